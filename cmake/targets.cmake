@@ -1,0 +1,24 @@
+# flockfork_add_library(NAME SOURCES ... [LIBRARIES ...]) defines the static library ff_NAME.
+function(flockfork_add_library name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SOURCES;LIBRARIES")
+  add_library(ff_${name} STATIC ${arg_SOURCES})
+  target_include_directories(ff_${name} PUBLIC
+    ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(ff_${name} PUBLIC ${arg_LIBRARIES})
+endfunction()
+
+# flockfork_add_test(NAME SOURCES ... [LIBRARIES ...]) defines the GoogleTest program NAME_test and
+# adds it to CTest and to the target unit_tests.
+add_custom_target(unit_tests)
+function(flockfork_add_test name)
+  if(NOT FLOCKFORK_BUILD_TESTS)
+    return()
+  endif()
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SOURCES;LIBRARIES")
+  add_executable(${name}_test ${arg_SOURCES})
+  target_link_libraries(${name}_test PRIVATE ${arg_LIBRARIES} GTest::gmock GTest::gtest_main)
+  set_target_properties(${name}_test PROPERTIES
+    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  add_test(NAME ${name} COMMAND ${name}_test)
+  add_dependencies(unit_tests ${name}_test)
+endfunction()

@@ -1,0 +1,10 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+set(test_sources ${sources})
+list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+
+flockfork_add_library(base
+  SOURCES ${sources}
+  LIBRARIES absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::status absl::statusor
+            absl::str_format absl::strings spdlog::spdlog Threads::Threads)
+flockfork_add_test(base SOURCES ${test_sources} LIBRARIES ff_base)

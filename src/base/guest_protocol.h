@@ -1,0 +1,103 @@
+// The protocol between libflockfork and flockforkd on the guest socket, a Unix stream socket.
+//
+// Each API call opens one connection, sends one Request and its payload, and reads one Reply and
+// its payload. The daemon identifies the member by fork_id and the socket's peer credentials, so a
+// handle holds no descriptor and survives a restart of the daemon. Integers are little-endian.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace flockfork::guest_protocol {
+
+inline constexpr uint32_t kVersion = 1;
+inline constexpr char kSocketPathVariable[] = "FLOCKFORK_SOCKET";
+inline constexpr char kDefaultSocketPath[] = "/run/flockfork/guest.sock";
+
+inline constexpr uint32_t kMaxCloneCount = 256;
+inline constexpr uint32_t kMaxAttempts = 100;
+inline constexpr size_t kMaxMessageBytes = size_t{16} << 20;
+inline constexpr size_t kMaxHintCount = 65536;
+inline constexpr size_t kMaxErrorTextBytes = 1023;
+inline constexpr size_t kForkIdCapacity = 32;  // Includes the terminating NUL.
+
+enum class Operation : uint32_t {
+  // Payload: ForkArguments, then the scratch and the prefetch AddressRanges. Any reply below can
+  // be an error instead, which ends the exchange.
+  //   1. The daemon replies with a ForkGrant that has only fork_id set.
+  //   2. The guest runs RunCheckpointAgent on the connection.
+  //   3. Parent only: the daemon sends an empty reply before it tries to commit. If the connection
+  //      breaks before this reply, no commit can happen. If it breaks later, the outcome is
+  //      unknown, and the guest repeats kResolveFork until a daemon answers.
+  //   4. The daemon replies with the complete ForkGrant, in the parent and in each clone.
+  kFork = 1,
+  // Reply: the parent's ForkGrant if the fork is committed; otherwise aborts it and fails.
+  kResolveFork = 2,
+  // Reads member_id. Reply payload: ff_member.
+  kGetMember = 3,
+  // Payload: the message for member_id.
+  kSendMessage = 4,
+  // Reads capacity and timeout_ms. Reply: value is the source ID and the payload is the message.
+  // With -EMSGSIZE, value is the size of the message.
+  kReceiveMessage = 5,
+  // Reads timeout_ms.
+  kWaitBarrier = 6,
+  // Payload: the result. The library sends the contents of a file as chunks instead: payload_bytes
+  // is kChunkedPayload, each chunk follows its uint64_t size, and size 0 ends the result. A stream
+  // that breaks earlier commits nothing. The daemon may fail before it has read the payload.
+  kCommitResult = 7,
+  // Reads timeout_ms. Reply: value is the number of clones that succeeded.
+  kJoinClones = 8,
+  // Reads member_id, offset and capacity. Reply payload: the bytes, at most kMaxMessageBytes, and
+  // fewer than that and than capacity only at the end of the result.
+  kReadResult = 9,
+  kKillClones = 10,
+  // Sent by the parent: member 0 becomes final.
+  kCloseCluster = 11,
+  // Clone only. offset is the address and capacity is the size.
+  kPrefetchMemory = 12,
+};
+
+inline constexpr uint64_t kChunkedPayload = UINT64_MAX;
+
+struct Request {
+  uint32_t version = kVersion;
+  Operation operation{};
+  char fork_id[kForkIdCapacity] = {};
+  uint32_t member_id = 0;
+  int32_t timeout_ms = -1;
+  uint64_t offset = 0;
+  uint64_t capacity = 0;
+  uint64_t payload_bytes = 0;
+};
+
+struct Reply {
+  int32_t error = 0;  // 0, or a negative errno value; the payload is then the error text.
+  uint32_t payload_bytes = 0;
+  int64_t value = 0;
+};
+
+// Each clone's standard output is its result, committed when the clone exits with status 0.
+inline constexpr uint32_t kStdoutIsResult = 1;
+
+// Zero fields select the defaults of ff_fork_options.
+struct ForkArguments {
+  uint32_t clone_count = 0;
+  uint32_t min_clone_count = 0;
+  uint32_t max_attempts = 0;
+  uint32_t timeout_ms = 0;
+  uint32_t flags = 0;
+  uint32_t scratch_range_count = 0;
+  uint32_t prefetch_range_count = 0;
+  uint32_t reserved = 0;
+};
+
+struct ForkGrant {
+  char fork_id[kForkIdCapacity] = {};
+  uint32_t member_id = 0;
+  uint32_t clone_count = 0;
+  uint32_t attempt = 0;
+  char socket_path[108] = {};  // The guest socket of the member's host.
+};
+
+}  // namespace flockfork::guest_protocol

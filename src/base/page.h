@@ -1,0 +1,38 @@
+// Units of guest memory and of the image.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace flockfork {
+
+inline constexpr size_t kPageSize = 4096;
+inline constexpr size_t kHugePageSize = size_t{2} << 20;
+inline constexpr size_t kPagesPerHugePage = kHugePageSize / kPageSize;
+
+// Index of a page in a generation's image.
+using PageIndex = uint64_t;
+
+struct PageRange {
+  PageIndex first_page = 0;
+  uint64_t page_count = 0;
+
+  PageIndex GetEnd() const { return first_page + page_count; }
+  bool operator==(const PageRange&) const = default;
+};
+
+// Guest virtual addresses [address, address + size_bytes).
+struct AddressRange {
+  uint64_t address = 0;
+  uint64_t size_bytes = 0;
+
+  uint64_t GetEnd() const { return address + size_bytes; }
+  bool operator==(const AddressRange&) const = default;
+};
+
+constexpr uint64_t RoundDown(uint64_t value, uint64_t unit) { return value - value % unit; }
+constexpr uint64_t RoundUp(uint64_t value, uint64_t unit) {
+  return RoundDown(value + unit - 1, unit);
+}
+
+}  // namespace flockfork
