@@ -1,0 +1,31 @@
+// Starts a program as a parent on a host. Shared by `flockfork run` and `flockfork map`.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace flockfork {
+
+struct GuestLaunchOptions {
+  std::string host_name;  // Empty selects host0 of a local pool, or else this machine.
+  bool use_huge_pages = true;
+  bool use_common_cpu_features = false;
+};
+
+// Adds --host, --no-huge-pages and --common-cpu-features to `command`. `options` must outlive it.
+void AddGuestLaunchOptions(CLI::App& command, GuestLaunchOptions& options);
+
+// Adds the library `file_name` of this installation to LD_PRELOAD of the calling process.
+absl::Status PreloadLibrary(const std::filesystem::path& file_name);
+
+// Moves the calling process, which must have one thread, onto the host and replaces it with
+// `command`, whose first element is searched in PATH. The user, environment, working directory and
+// inheritable descriptors carry over. Returns only on failure.
+absl::Status ExecuteGuest(const GuestLaunchOptions& options,
+                          const std::vector<std::string>& command);
+
+}  // namespace flockfork
