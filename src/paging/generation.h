@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <sys/types.h>
+
+#include <functional>
+#include <memory>
+
+#include "base/page_source.h"
+#include "base/unique_fd.h"
+#include "paging/clone_memory.h"
+#include "transport/peer_group.h"
+
+namespace flockfork {
+
+// One host's part in the distribution of one frozen image. Thread-safe. The host leaves the peer
+// group when the last reference is dropped; each CloneMemory holds one.
+//
+// ReadPages blocks until the pages have arrived, and returns Unavailable once no page has arrived
+// for the source timeout.
+class Generation : public PageSource {
+ public:
+  // A host that finds itself in `group.servers` becomes a standby and completes its copy.
+  virtual void UpdateGroup(PeerGroup group) = 0;
+
+  // Returns whether this host can serve the whole image.
+  virtual bool IsComplete() const = 0;
+
+  // Starts serving `userfaultfd`, on which the layout's memory extents are registered in missing
+  // mode, with the FORK, REMAP, REMOVE and UNMAP events enabled. `pid` owns that memory. SIGKILL to
+  // `kill_pidfd`, which is duplicated, must end the clone's whole PID namespace.
+  //
+  // `on_failure` runs at most once, on a pager thread, just before the pager kills the clone. Its
+  // status is Unavailable if a fault got no page for the source timeout; any other code is a
+  // failure of this attempt only. It must not block or destroy the CloneMemory.
+  virtual absl::StatusOr<std::unique_ptr<CloneMemory>> AttachClone(
+      UniqueFd userfaultfd, pid_t pid, int kill_pidfd,
+      std::function<void(absl::Status)> on_failure) = 0;
+};
+
+}  // namespace flockfork

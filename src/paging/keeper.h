@@ -1,0 +1,35 @@
+// The keeper process, which prevents clones from reading zeros when the daemon dies.
+//
+// When the last descriptor of a userfaultfd closes, missing pages read as zeros, even for a fault
+// that already waits. The keeper shares the daemon's descriptor table, so the daemon's death closes
+// nothing. Whichever of the two processes survives kills every clone, waits until none can run, and
+// only then exits.
+#pragma once
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <memory>
+
+namespace flockfork {
+
+// Starts the keeper. Call it once, before the process has a second thread. The keeper sends no
+// SIGCHLD and is invisible to wait(2) without __WALL.
+absl::Status StartKeeper();
+
+// Returns a pidfd that becomes readable when the keeper has died, or -1 before StartKeeper.
+int GetKeeperPidfd();
+
+// Kills every registered clone, waits until none can run, and ends the calling process.
+[[noreturn]] void KillClonesAndExit();
+
+// While the registration exists, the keeper sends SIGKILL to `kill_pidfd` if the daemon dies.
+// `kill_pidfd` must stay open for that time. Thread-safe. Fails before StartKeeper.
+struct KeeperSlotReleaser {
+  void operator()(std::atomic<int>* slot) const;
+};
+using KeeperRegistration = std::unique_ptr<std::atomic<int>, KeeperSlotReleaser>;
+absl::StatusOr<KeeperRegistration> RegisterWithKeeper(int kill_pidfd);
+
+}  // namespace flockfork
