@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+
+#include "metrics/metrics.h"
+#include "results/data_directory.h"
+#include "rpc/channel_pool.h"
+#include "store/etcd_client.h"
+#include "store/host_directory.h"
+#include "store/host_registry.h"
+
+namespace flockfork {
+
+// The daemon's shared objects.
+struct HostContext {
+  EtcdClient& etcd;
+  ChannelPool& channels;
+  HostRegistry& registry;
+  HostDirectory& hosts;
+  DataDirectory& data_directory;
+};
+
+// A finished fork expires once its results are all collected and it is either older than
+// `max_age` or not among the newest `max_fork_count` finished forks.
+struct RetentionRule {
+  Duration max_age = 24h;
+  size_t max_fork_count = 1000;
+};
+
+struct AdminOptions {
+  std::string socket_path;
+  uint16_t metrics_port = 0;  // 0 disables the HTTP endpoint.
+  MetricSource paging_metrics;
+  RetentionRule retention;
+};
+
+}  // namespace flockfork

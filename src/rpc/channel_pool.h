@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/statusor.h>
+#include <grpcpp/grpcpp.h>
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/time.h"
+#include "proto/records.pb.h"
+
+namespace flockfork {
+
+// Every certificate of a pool, those of etcd included, has this DNS subject alternative name. A
+// peer is trusted because the pool's authority signed its certificate, whatever its address.
+inline constexpr char kPoolServerName[] = "flockfork";
+
+// A message of 16 MiB, or a descriptor, with its envelope.
+inline constexpr int kMaxRpcMessageBytes = 64 << 20;
+
+// Paths of PEM files.
+struct TlsFiles {
+  std::string ca_path;
+  std::string certificate_path;
+  std::string key_path;
+};
+
+// Mutually authenticated connections to the other hosts and to etcd. Thread-safe.
+class ChannelPool {
+ public:
+  // Fails if a file is unreadable, or if the certificate is expired, does not match the key or is
+  // not signed by the authority.
+  static absl::StatusOr<std::unique_ptr<ChannelPool>> Create(const TlsFiles& files);
+
+  // Returns the cached channel to this incarnation of `host`. Does not block: the first call
+  // connects. A call in progress fails about 10 s after the peer stops responding.
+  std::shared_ptr<grpc::Channel> GetChannel(const proto::HostReference& host);
+
+  // Returns a new channel to `endpoint`, which is ADDRESS:PORT or NAME:PORT.
+  std::shared_ptr<grpc::Channel> CreateEtcdChannel(const std::string& endpoint) const;
+
+  // Starts a server on `address`:`port` that requires the pool's certificate from each client.
+  // The synchronous `services` must outlive it. Each call in progress occupies one thread.
+  absl::StatusOr<std::unique_ptr<grpc::Server>> StartServer(
+      const std::string& address, uint16_t port, const std::vector<grpc::Service*>& services) const;
+
+ private:
+  struct CachedChannel {
+    uint64_t incarnation = 0;
+    TimePoint last_use_time;
+    std::shared_ptr<grpc::Channel> channel;
+  };
+
+  explicit ChannelPool(const grpc::SslCredentialsOptions& pem);
+  void EvictChannels(TimePoint now);
+
+  std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;
+  std::shared_ptr<grpc::ServerCredentials> server_credentials_;
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string, CachedChannel> channels_;  // Keyed by ADDRESS:PORT.
+};
+
+}  // namespace flockfork

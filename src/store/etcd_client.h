@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "proto/etcd.pb.h"
+#include "rpc/channel_pool.h"
+
+namespace flockfork {
+
+namespace etcd = etcdserverpb;
+
+class EtcdWatcher;
+
+// A client of one etcd cluster. It uses one member at a time and moves to the next when a call
+// fails or takes more than about 1 s. Calls are retried until their deadline, and then fail with
+// Unavailable. Thread-safe.
+class EtcdClient {
+ public:
+  struct TransactionResult {
+    etcd::TxnResponse response;
+    // An earlier try had an unknown outcome, and may be the reason why a comparison failed.
+    bool was_retried = false;
+  };
+
+  // Each endpoint is [https://]HOST:PORT. Does not connect yet.
+  static absl::StatusOr<std::unique_ptr<EtcdClient>> Create(
+      const ChannelPool& channels, const std::vector<std::string>& endpoints);
+  ~EtcdClient();
+
+  absl::StatusOr<etcd::RangeResponse> ReadRange(const etcd::RangeRequest& request,
+                                                TimePoint deadline);
+  // `request` may be applied more than once, so its comparisons must make it idempotent.
+  absl::StatusOr<TransactionResult> RunTransaction(const etcd::TxnRequest& request,
+                                                   TimePoint deadline);
+  // Discards the history before `revision`.
+  absl::Status CompactHistory(int64_t revision, TimePoint deadline);
+
+  absl::StatusOr<int64_t> GrantLease(std::chrono::seconds ttl, TimePoint deadline);
+  // Returns NotFound if the lease has expired.
+  absl::Status RenewLease(int64_t lease_id, TimePoint deadline);
+  absl::Status RevokeLease(int64_t lease_id, TimePoint deadline);
+
+  EtcdWatcher& GetWatcher() { return *watcher_; }
+
+ private:
+  friend class EtcdWatcher;
+  struct Member;
+  using Call = std::function<absl::Status(Member&, TimePoint deadline)>;
+
+  EtcdClient();
+  // Repeats `call` until it succeeds, fails permanently or `deadline` passes.
+  absl::Status CallWithFailover(TimePoint deadline, const Call& call);
+  // The member in use is member number GetSelection() modulo the member count.
+  uint64_t GetSelection() const { return selection_; }
+  std::shared_ptr<grpc::Channel> GetChannel(uint64_t selection) const;
+  // Moves to the next member, unless another thread has already moved on from `selection`.
+  void ReportFailure(uint64_t selection);
+
+  std::vector<std::unique_ptr<Member>> members_;
+  std::atomic<uint64_t> selection_;
+  std::unique_ptr<EtcdWatcher> watcher_;
+};
+
+}  // namespace flockfork

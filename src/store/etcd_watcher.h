@@ -1,0 +1,79 @@
+#pragma once
+
+#include <grpcpp/alarm.h>
+#include <grpcpp/completion_queue.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "store/etcd_client.h"
+
+namespace flockfork {
+
+struct WatchUpdate {
+  // If true, `events` has one PUT for every key under the prefix and replaces all earlier updates.
+  bool is_snapshot = false;
+  int64_t revision = 0;  // Never decreases.
+  std::vector<etcd::Event> events;
+};
+
+using WatchCallback = std::function<void(const WatchUpdate&)>;
+
+class EtcdWatch;
+
+// Follows key prefixes over one stream and on one thread. Each watch starts with a snapshot, and
+// gets another after every reconnection, so compaction of etcd's history cannot affect it.
+// Thread-safe. Must outlive its watches.
+class EtcdWatcher {
+ public:
+  explicit EtcdWatcher(EtcdClient& client);
+  ~EtcdWatcher();
+
+  // Never blocks. `callback` runs on the watcher's thread and must not block.
+  std::unique_ptr<EtcdWatch> WatchPrefix(std::string prefix, WatchCallback callback);
+
+ private:
+  friend class EtcdClient;
+  friend class EtcdWatch;
+  struct Registration;
+  class Stream;
+  using Registrations = std::map<int64_t, std::shared_ptr<Registration>>;  // Keyed by watch ID.
+
+  void WakeThread();
+  void RunThread();
+  // Returns when the stream breaks, the client selects another member, or the watcher stops.
+  void RunStream();
+  Registrations GetRegistrations();
+
+  EtcdClient& client_;
+  grpc::CompletionQueue queue_;
+  std::mutex mutex_;
+  Registrations registrations_;
+  int64_t next_watch_id_ = 1;
+  std::unique_ptr<grpc::Alarm> wake_alarm_;  // Set while a wake-up is in queue_.
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;  // Starts with the first watch.
+};
+
+// No callback starts after the destructor, which waits for one in progress on another thread.
+class EtcdWatch {
+ public:
+  EtcdWatch(EtcdWatcher& watcher, std::shared_ptr<EtcdWatcher::Registration> registration);
+  EtcdWatch(const EtcdWatch&) = delete;
+  EtcdWatch& operator=(const EtcdWatch&) = delete;
+  ~EtcdWatch();
+
+  // Requests a snapshot that includes every write completed before this call. Never blocks.
+  void RequestSnapshot();
+
+ private:
+  EtcdWatcher& watcher_;
+  std::shared_ptr<EtcdWatcher::Registration> registration_;
+};
+
+}  // namespace flockfork

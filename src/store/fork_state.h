@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "proto/records.pb.h"
+
+namespace flockfork {
+
+// The keys of one fork at one revision of etcd.
+struct ForkState {
+  proto::ForkRecord record;
+  int64_t record_revision = 0;  // 0 if the record does not exist.
+  // Indexed by member ID: the parent, then one entry for each of record.clone_hosts(). A member
+  // without a key has its default value and revision 0.
+  std::vector<proto::MemberRecord> members;
+  std::vector<int64_t> member_revisions;
+  bool has_coordinator = false;
+  // The record existed and no longer does. A watch that starts before the record is created, or
+  // after it is removed, reports record_revision 0 and is_removed false.
+  bool is_removed = false;
+  int64_t revision = 0;
+
+  // True if the fork was committed, whether or not it has finished since.
+  bool IsCommitted() const;
+  size_t CountClones(proto::MemberRecord::State state) const;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "proto/records.pb.h"
+#include "store/etcd_client.h"
+#include "store/etcd_watcher.h"
+#include "store/fork_state.h"
+
+namespace flockfork {
+
+// No callback runs after the destructor. It waits for a callback in progress, so it must not run
+// under a lock that the callback takes.
+using ForkWatch = EtcdWatch;
+
+// Fork records and member records in etcd. Thread-safe.
+//
+// Every write is a compare-and-swap that sets format_version and returns the key's new revision.
+// Its errors are:
+//   Aborted      A comparison failed. The write had no effect.
+//   NotFound     The fork has no record. The write had no effect.
+//   Unavailable  The outcome is unknown. The write may still take effect while its comparison holds.
+class ForkStore {
+ public:
+  // A mutation returns true to write its change, false for no change, or an error to give up. It
+  // runs again on fresh values after a conflict or an unknown outcome, and may then see the effect
+  // of its own previous run.
+  using RecordMutation = std::function<absl::StatusOr<bool>(proto::ForkRecord&)>;
+  using MemberMutation =
+      std::function<absl::StatusOr<bool>(const proto::ForkRecord&, proto::MemberRecord&)>;
+
+  explicit ForkStore(EtcdClient& etcd) : etcd_(etcd) {}
+
+  // Linearizable. Returns NotFound if the fork has no record.
+  absl::StatusOr<ForkState> ReadFork(const std::string& fork_id, TimePoint deadline);
+
+  // Like ReadFork, but reads only the record and the key of `member_id`. The other members have
+  // their default values. Returns OutOfRange if the record does not list `member_id`.
+  absl::StatusOr<ForkState> ReadMember(const std::string& fork_id, uint32_t member_id,
+                                       TimePoint deadline);
+
+  // `expected_revision` 0 creates the record. The same transaction puts the coordinator key under
+  // `lease_id` unless that is 0, or deletes the key if the phase is ABORTED or FINISHED. Returns
+  // FailedPrecondition, without effect, if the lease has expired. Write FINISHED only after every
+  // clone's member record is final.
+  absl::StatusOr<int64_t> WriteRecord(const proto::ForkRecord& record, int64_t expected_revision,
+                                      int64_t lease_id, TimePoint deadline);
+
+  // `expected_revision` 0 means that the member has no key. Unless `record_revision` is 0, the fork
+  // record must have that revision, which fences a superseded coordinator.
+  absl::StatusOr<int64_t> WriteMember(const std::string& fork_id, uint32_t member_id,
+                                      const proto::MemberRecord& member, int64_t expected_revision,
+                                      int64_t record_revision, TimePoint deadline);
+
+  // Read-modify-write loops that return the state after the write, as ReadFork and ReadMember
+  // would. The write takes effect only if the fork record is still the one that `mutate` saw.
+  absl::StatusOr<ForkState> UpdateRecord(const std::string& fork_id, const RecordMutation& mutate,
+                                         TimePoint deadline);
+  absl::StatusOr<ForkState> UpdateMember(const std::string& fork_id, uint32_t member_id,
+                                         const MemberMutation& mutate, TimePoint deadline);
+
+  // Sets is_killed, then fails every running clone with the reason "killed". A fork that is still
+  // PREPARING is aborted instead. The hosts see the records and end the processes.
+  absl::Status KillFork(const std::string& fork_id, TimePoint deadline);
+
+  // Fails every running clone with `reason`. Returns the state after that.
+  absl::StatusOr<ForkState> FailRunningClones(const std::string& fork_id, const std::string& reason,
+                                              TimePoint deadline);
+
+  // Records that the owner has read the whole result of `clone_id`, which allows it to expire.
+  absl::Status MarkResultCollected(const std::string& fork_id, uint32_t clone_id,
+                                   TimePoint deadline);
+
+  // Calls `on_change` with the current state and then after each batch of changes, with a revision
+  // that never decreases. All watches share one thread, so `on_change` must not block. Never blocks.
+  std::unique_ptr<ForkWatch> WatchFork(const std::string& fork_id,
+                                       std::function<void(const ForkState&)> on_change);
+
+ private:
+  EtcdClient& etcd_;
+};
+
+}  // namespace flockfork

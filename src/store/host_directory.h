@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/records.pb.h"
+#include "store/etcd_client.h"
+
+namespace flockfork {
+
+// A cached view of the hosts that hold a lease. It watches etcd only while it is in use, so an
+// idle daemon receives no events. Thread-safe.
+class HostDirectory {
+ public:
+  // No callback runs once the last copy is destroyed. That waits for a callback in progress, so
+  // it must not happen under a lock that the callback takes.
+  using Subscription = std::shared_ptr<void>;
+
+  explicit HostDirectory(EtcdClient& etcd);
+  ~HostDirectory();
+
+  // Sorted by name; includes draining hosts. Blocks only if there is no view yet.
+  absl::StatusOr<std::vector<proto::HostRecord>> GetLiveHosts(TimePoint deadline);
+
+  // Returns Unavailable if the host `name` is down.
+  absl::StatusOr<proto::HostReference> FindLiveHost(const std::string& name, TimePoint deadline);
+
+  // True if `host` has no lease or has restarted, in a view at least as new as `min_revision`: the
+  // revision of the record that names `host`. Never blocks. If the view is too old to tell, returns
+  // false, refreshes the view and then notifies the subscribers.
+  bool IsKnownDown(const proto::HostReference& host, int64_t min_revision);
+
+  // Calls `on_change` on the watch thread after each change of the view. It must not block.
+  [[nodiscard]] Subscription Subscribe(std::function<void()> on_change);
+
+ private:
+  class View;
+  std::unique_ptr<View> view_;
+};
+
+}  // namespace flockfork

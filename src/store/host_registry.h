@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <memory>
+#include <stop_token>
+#include <thread>
+
+#include "proto/records.pb.h"
+#include "store/etcd_client.h"
+
+namespace flockfork {
+
+// Lists this host in the pool for as long as the object exists and etcd is reachable. The entry
+// has a lease of 3 s. After an expiry the host registers again under a new lease, so keys that
+// were tied to the old one, such as a fork's coordinator key, stay deleted. Thread-safe.
+class HostRegistry {
+ public:
+  // Returns once the host is listed. Sets format_version, and keeps is_draining from the host's
+  // previous run. Fails with Unavailable if etcd is unreachable until `deadline`, and with
+  // FailedPrecondition if the pool has another format version.
+  static absl::StatusOr<std::unique_ptr<HostRegistry>> Register(EtcdClient& etcd,
+                                                                proto::HostRecord record,
+                                                                TimePoint deadline);
+  ~HostRegistry();  // Revokes the lease.
+
+  const proto::HostReference& GetHost() const { return record_.host(); }
+  int64_t GetLeaseId() const { return lease_id_; }
+
+ private:
+  HostRegistry(EtcdClient& etcd, proto::HostRecord record);
+  absl::Status PublishHost(TimePoint deadline);
+  void KeepRegistered(const std::stop_token& stop_token);
+
+  EtcdClient& etcd_;
+  const proto::HostRecord record_;
+  std::atomic<int64_t> lease_id_ = 0;
+  std::jthread renewal_thread_;
+};
+
+}  // namespace flockfork
