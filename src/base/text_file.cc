@@ -1,0 +1,37 @@
+#include "base/text_file.h"
+
+#include <fcntl.h>
+
+#include <array>
+
+#include "base/unique_fd.h"
+
+namespace flockfork {
+
+absl::StatusOr<std::string> ReadTextFile(const std::filesystem::path& path, size_t max_size_bytes) {
+  const UniqueFd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.IsValid()) return MakeErrnoError("cannot open %s", path.string());
+  std::string text;
+  std::array<char, 16384> buffer;
+  while (text.size() <= max_size_bytes) {
+    const ssize_t read_bytes = TEMP_FAILURE_RETRY(read(file.Get(), buffer.data(), buffer.size()));
+    if (read_bytes < 0) return MakeErrnoError("cannot read %s", path.string());
+    if (read_bytes == 0) return text;
+    text.append(buffer.data(), read_bytes);
+  }
+  return absl::OutOfRangeError(
+      absl::StrFormat("%s is larger than the limit of %d bytes", path.string(), max_size_bytes));
+}
+
+absl::Status WriteTextFile(const std::filesystem::path& path, std::string_view text, mode_t mode) {
+  const UniqueFd file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
+  if (!file.IsValid()) return MakeErrnoError("cannot create %s", path.string());
+  while (!text.empty()) {
+    const ssize_t written_bytes = TEMP_FAILURE_RETRY(write(file.Get(), text.data(), text.size()));
+    if (written_bytes < 0) return MakeErrnoError("cannot write %s", path.string());
+    text.remove_prefix(written_bytes);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

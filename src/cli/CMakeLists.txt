@@ -1,0 +1,24 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+set(test_sources ${sources})
+list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+
+flockfork_add_library(cli
+  SOURCES ${sources}
+  LIBRARIES
+    CLI11::CLI11
+    ff_config
+    nlohmann_json::nlohmann_json)
+if(test_sources)
+  flockfork_add_test(cli SOURCES ${test_sources} LIBRARIES ff_cli)
+endif()
+
+# The target name flockfork belongs to the library.
+add_executable(flockfork_cli main.cc)
+set_target_properties(flockfork_cli PROPERTIES OUTPUT_NAME flockfork)
+target_compile_definitions(flockfork_cli PRIVATE FLOCKFORK_VERSION="${PROJECT_VERSION}")
+target_link_libraries(flockfork_cli PRIVATE ff_cli)
+install(TARGETS flockfork_cli RUNTIME DESTINATION bin)

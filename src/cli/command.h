@@ -1,0 +1,21 @@
+// The glue between CLI11 and the commands of `flockfork`.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/status.h"
+
+namespace flockfork {
+
+// Makes `handler` run when `command` is selected. An error is printed to standard error, and
+// `flockfork` exits with status 1. Option values must outlive parsing: keep them in a shared_ptr
+// that `handler` captures.
+void SetHandler(CLI::App& command, std::function<absl::Status()> handler);
+
+// Like SetHandler, for a command that chooses its exit status.
+void SetExitStatusHandler(CLI::App& command, std::function<absl::StatusOr<int>()> handler);
+
+// Each function adds its subcommands to `app`, and is defined in the file of the same name.
+
+}  // namespace flockfork

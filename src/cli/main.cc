@@ -1,0 +1,32 @@
+#include <exception>
+#include <iostream>
+
+#include "cli/command.h"
+
+namespace flockfork {
+namespace {
+
+int RunCommandLine(int argument_count, char** arguments) {
+  CLI::App app("Forks a running process onto many hosts.", "flockfork");
+  app.set_version_flag("--version", "flockfork " FLOCKFORK_VERSION);
+  app.require_subcommand(1);
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+}  // namespace flockfork
+
+int main(int argument_count, char** arguments) {
+  try {
+    return flockfork::RunCommandLine(argument_count, arguments);
+  } catch (const std::exception& error) {  // From std::filesystem and the JSON library.
+    std::cerr << "flockfork: " << error.what() << '\n';
+    return EXIT_FAILURE;
+  }
+}

@@ -1,0 +1,35 @@
+// Finds the daemon that a command talks to.
+//
+// FLOCKFORK_POOL selects a local pool. Without it the command uses this machine's daemon: the one
+// behind FLOCKFORK_SOCKET, or else the one in /run/flockfork.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace flockfork {
+
+struct HostLocation {
+  std::string host_name;  // Empty for this machine's daemon.
+  std::filesystem::path guest_socket_path;
+  std::filesystem::path admin_socket_path;
+};
+
+// Returns the host that --host names. An empty `host_name` selects host0 of a local pool, or this
+// machine's daemon. Does not check that the daemon runs.
+absl::StatusOr<HostLocation> LocateHost(const std::string& host_name);
+
+// Returns the hosts that can answer for the whole pool, best first. On a local pool these are the
+// hosts that no fault has killed, paused or isolated, followed by the isolated ones. Never returns
+// an empty list: if no daemon runs, the error says how to start one.
+absl::StatusOr<std::vector<HostLocation>> LocateLiveHosts();
+
+// Makes the calling process and its future children processes of `host`, so that they use its link
+// and `flockfork local fault` reaches them. Call it before starting threads. Does nothing for this
+// machine's daemon. An unprivileged caller keeps its own network namespace.
+absl::Status EnterHost(const HostLocation& host);
+
+}  // namespace flockfork

@@ -1,0 +1,129 @@
+#include "config/daemon_config.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <arpa/inet.h>
+#include <sys/utsname.h>
+
+#include <algorithm>
+
+#include "base/machine.h"
+#include "base/text_file.h"
+#include "config/table_reader.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr uint32_t kMinDefaultCloneCount = 4;
+
+bool IsUnicastAddress(const std::string& text) {
+  in_addr address{};
+  return inet_pton(AF_INET, text.c_str(), &address) == 1 && address.s_addr != INADDR_ANY &&
+         !IN_MULTICAST(ntohl(address.s_addr));
+}
+
+bool IsEndpoint(const std::string& text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, ':');
+  int port = 0;
+  return parts.size() == 2 && IsUnicastAddress(parts[0]) && absl::SimpleAtoi(parts[1], &port) &&
+         port > 0 && port <= UINT16_MAX;
+}
+
+void ReadIdentity(TableReader& reader, DaemonConfig& config) {
+  utsname system_names{};
+  uname(&system_names);
+  config.host_name = system_names.nodename;
+  reader.ReadString("host_name", config.host_name);
+  if (!IsValidHostName(config.host_name)) {
+    reader.RejectValue("host_name", "1 to 63 letters, digits, '-', '_' or '.'");
+  }
+
+  const auto read_tls_path = [&](const char* key, std::filesystem::path& path) {
+    reader.ReadPath(key, path);
+    if (path.empty()) reader.RejectValue(key, "the path of a file from `flockfork certificates`");
+  };
+  read_tls_path("tls.ca", config.tls.ca_path);
+  read_tls_path("tls.certificate", config.tls.certificate_path);
+  read_tls_path("tls.key", config.tls.key_path);
+}
+
+void ReadAddresses(TableReader& reader, DaemonConfig& config) {
+  reader.ReadString("address", config.address);
+  if (!IsUnicastAddress(config.address)) {
+    reader.RejectValue("address", "the IPv4 address at which other hosts reach this one");
+  }
+  reader.ReadInteger("control_port", config.control_port, 1);
+  reader.ReadInteger("page_port", config.page_port, 1);
+  reader.ReadInteger("metrics_port", config.metrics_port, 0);
+  reader.ReadString("metrics_address", config.metrics_address);
+  reader.ReadStrings("etcd_endpoints", config.etcd_endpoints);
+  if (config.etcd_endpoints.empty() || !std::ranges::all_of(config.etcd_endpoints, IsEndpoint)) {
+    reader.RejectValue("etcd_endpoints", "an array of \"IPV4_ADDRESS:PORT\" strings");
+  }
+}
+
+void ReadLimits(TableReader& reader, DaemonConfig& config) {
+  config.memory_limit_bytes = GetPhysicalMemoryBytes() / 10 * 9;
+  reader.ReadMebibytes("memory_limit_mib", config.memory_limit_bytes);
+  config.core_count = GetUsableCoreCount();
+  reader.ReadInteger("core_count", config.core_count, 1);
+  config.max_clone_count = std::max(config.core_count, kMinDefaultCloneCount);
+  reader.ReadInteger("max_clone_count", config.max_clone_count, 0);
+  reader.ReadMebibytes("min_free_disk_mib", config.min_free_disk_bytes);
+  reader.ReadSeconds("source_timeout_seconds", config.source_timeout);
+  reader.ReadSeconds("retention_seconds", config.retention);
+
+  reader.ReadBoolean("cache.enabled", config.cache.is_enabled);
+  config.cache.limit_bytes = config.memory_limit_bytes / 2;
+  reader.ReadMebibytes("cache.limit_mib", config.cache.limit_bytes);
+}
+
+void ReadTransport(TableReader& reader, DaemonConfig::Transport& transport) {
+  reader.ReadChoice("transport.fan_out", transport.fan_out, {"auto", "multicast", "relay"});
+}
+
+}  // namespace
+
+bool IsValidHostName(std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  return !name.empty() && name.size() <= 63 && name[0] != '.' &&
+         std::ranges::all_of(name, is_allowed);
+}
+
+absl::StatusOr<DaemonConfig> ParseDaemonConfig(std::string_view text,
+                                               const std::filesystem::path& path) {
+  FF_ASSIGN_OR_RETURN(toml::table table, ParseToml(text, path.native()));
+  // Checked first: a file of another version is likely to have unknown keys too.
+  if (const int version = table["format_version"].value_or(kFormatVersion);
+      version != kFormatVersion) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("%s: format_version is %d, but this release reads version %d",
+                        path.string(), version, kFormatVersion));
+  }
+  TableReader reader(std::move(table), std::filesystem::absolute(path));
+  int format_version = kFormatVersion;
+  reader.ReadInteger("format_version", format_version, kFormatVersion, kFormatVersion);
+
+  DaemonConfig config;
+  ReadAddresses(reader, config);
+  ReadIdentity(reader, config);
+  ReadLimits(reader, config);
+  ReadTransport(reader, config.transport);
+  reader.ReadPath("data_directory", config.data_directory);
+  reader.ReadPath("runtime_directory", config.runtime_directory);
+  reader.ReadChoice("log_level", config.log_level, {"trace", "debug", "info", "warning", "error"});
+  FF_RETURN_IF_ERROR(reader.GetStatus());
+  return config;
+}
+
+absl::StatusOr<DaemonConfig> LoadDaemonConfig(const std::filesystem::path& path) {
+  FF_ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path));
+  return ParseDaemonConfig(text, path);
+}
+
+}  // namespace flockfork

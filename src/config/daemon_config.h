@@ -1,0 +1,76 @@
+// The settings of one flockforkd, read from a TOML file. docs/operations.md lists every key.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+
+namespace flockfork {
+
+inline constexpr char kDefaultConfigPath[] = "/etc/flockfork/flockforkd.toml";
+inline constexpr char kDefaultRuntimeDirectory[] = "/run/flockfork";
+inline constexpr char kGuestSocketName[] = "guest.sock";
+inline constexpr char kAdminSocketName[] = "admin.sock";
+
+// A parsed configuration is validated and complete: defaults that depend on the machine are filled
+// in, and paths are absolute.
+struct DaemonConfig {
+  struct Tls {
+    std::filesystem::path ca_path;
+    std::filesystem::path certificate_path;
+    std::filesystem::path key_path;
+  };
+
+  struct Transport {
+    std::string fan_out = "auto";  // "auto", "multicast" or "relay".
+  };
+
+  struct Cache {
+    bool is_enabled = true;
+    uint64_t limit_bytes = 0;  // Default: half of memory_limit_bytes.
+  };
+
+  std::string host_name;  // Default: the kernel's host name.
+  std::string address;    // The IPv4 address at which other hosts reach this one.
+  uint16_t control_port = 7420;
+  uint16_t page_port = 7421;
+  uint16_t metrics_port = 0;  // 0 disables the Prometheus endpoint.
+  std::string metrics_address = "127.0.0.1";
+  std::vector<std::string> etcd_endpoints;  // Each is "ADDRESS:PORT".
+  Tls tls;
+
+  std::filesystem::path data_directory = "/var/lib/flockfork";
+  std::filesystem::path runtime_directory = kDefaultRuntimeDirectory;
+  std::string log_level = "info";  // An spdlog level name.
+
+  uint64_t memory_limit_bytes = 0;  // Default: 90% of physical memory.
+  uint32_t core_count = 0;          // Default: the size of the CPU affinity mask.
+  uint32_t max_clone_count = 0;     // Clones that run at once. Default: core_count, at least 4.
+  uint64_t min_free_disk_bytes = uint64_t{256} << 20;
+
+  Duration source_timeout = 60s;  // A clone fails after waiting this long for a lost page.
+  Duration retention = 24h;       // Lifetime of a finished fork without uncollected results.
+
+  Transport transport;
+  Cache cache;
+
+  std::filesystem::path GetGuestSocketPath() const { return runtime_directory / kGuestSocketName; }
+  std::filesystem::path GetAdminSocketPath() const { return runtime_directory / kAdminSocketName; }
+};
+
+// Host names appear in file names, etcd keys and certificates, so their alphabet is restricted.
+bool IsValidHostName(std::string_view name);
+
+// Parses TOML `text`. `path` appears in error messages, and relative paths in `text` start at its
+// directory. An unknown key, a wrong type or a value out of range gives InvalidArgument.
+absl::StatusOr<DaemonConfig> ParseDaemonConfig(std::string_view text,
+                                               const std::filesystem::path& path);
+
+absl::StatusOr<DaemonConfig> LoadDaemonConfig(const std::filesystem::path& path);
+
+}  // namespace flockfork
