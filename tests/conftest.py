@@ -1,0 +1,56 @@
+"""Fixtures for the tests that need a local pool. They need root and a finished build."""
+
+import contextlib
+import tempfile
+from collections.abc import Callable, Generator, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from local_pool import LocalPool
+
+LOG_TAIL_LINE_COUNT = 25
+LOG_HOST_LIMIT = 12
+
+_running_pools: list[LocalPool] = []
+
+
+@contextlib.contextmanager
+def _run_pool(host_count: int, **options: Any) -> Iterator[LocalPool]:
+    # pytest's tmp_path is private to one user, and can exceed the length of a socket address.
+    with tempfile.TemporaryDirectory(prefix="flockfork-") as directory:
+        Path(directory).chmod(0o755)
+        local_pool = LocalPool(Path(directory))
+        _running_pools.append(local_pool)
+        try:
+            local_pool.start_pool(host_count, **options)
+            yield local_pool
+        finally:
+            _running_pools.remove(local_pool)
+            local_pool.stop_pool()
+
+
+@pytest.fixture
+def create_pool() -> Iterator[Callable[..., LocalPool]]:
+    """A function with the arguments of LocalPool.start_pool. Its pools end with the test."""
+    with contextlib.ExitStack() as stack:
+        yield lambda host_count, **options: stack.enter_context(_run_pool(host_count, **options))
+
+
+@pytest.fixture(scope="session")
+def shared_pool() -> Iterator[LocalPool]:
+    """Five hosts for tests that inject no fault. It also lists the forks of earlier tests."""
+    with _run_pool(5) as local_pool:
+        yield local_pool
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport() -> Generator[None, Any, None]:
+    """Adds the end of each daemon's log to the report of a failed test."""
+    report = (yield).get_result()
+    if not report.failed:
+        return
+    for local_pool in _running_pools:
+        for log_path in sorted(local_pool.directory.glob("host*/log"))[:LOG_HOST_LIMIT]:
+            lines = log_path.read_text(errors="replace").splitlines()
+            report.sections.append((str(log_path), "\n".join(lines[-LOG_TAIL_LINE_COUNT:])))

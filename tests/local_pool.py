@@ -1,0 +1,133 @@
+"""Drives a local pool through the `flockfork` command, as a user would."""
+
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+BUILD_DIRECTORY = Path(
+    os.environ.get("FLOCKFORK_BUILD_DIRECTORY", Path(__file__).parent.parent / "build")
+).resolve()
+FLOCKFORK_PATH = BUILD_DIRECTORY / "bin" / "flockfork"
+DEFAULT_TIMEOUT_SECONDS = 120.0
+
+Argument = str | int | float | Path
+Value = TypeVar("Value")
+
+
+def get_guest_path(name: str) -> Path:
+    """Returns the program that is built from tests/guests/`name`.c."""
+    return BUILD_DIRECTORY / "tests" / "guests" / name
+
+
+def wait_until(predicate: Callable[[], Value | None], timeout_seconds: float = 60.0) -> Value:
+    """Polls `predicate` and returns its first true result. Raises TimeoutError otherwise."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := predicate()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"predicate is still false after timeout_seconds={timeout_seconds}")
+        time.sleep(0.05)
+    return result
+
+
+class LocalPool:
+    """One pool. Keyword arguments that a method does not name are passed to subprocess.Popen."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.environment = {**os.environ, "FLOCKFORK_POOL": str(directory)}
+        self._processes: list[subprocess.Popen[Any]] = []
+
+    def start_pool(
+        self,
+        host_count: int,
+        settings: Mapping[str, object] | None = None,
+        **options: Argument,
+    ) -> None:
+        """Runs `local up`. `settings` holds TOML keys; link_mbit=100 becomes --link-mbit 100."""
+        overrides = [f"--set={key}={json.dumps(value)}" for key, value in (settings or {}).items()]
+        self.run_command("local", "up", "--hosts", host_count, *overrides, *_format_flags(options))
+
+    def stop_pool(self) -> None:
+        """Ends the processes from start_command, and then the pool."""
+        for process in self._processes:
+            process.kill()
+        self.run_command("local", "down")
+        for process in self._processes:
+            with process:  # Closes the pipes and reaps the process.
+                pass
+
+    def start_command(self, *arguments: Argument, **options: Any) -> subprocess.Popen[Any]:
+        """Starts `flockfork arguments...`, by default with text pipes for its standard streams."""
+        defaults: dict[str, Any] = {
+            "env": self.environment,
+            "text": True,
+            **dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE),
+        }
+        process = subprocess.Popen([FLOCKFORK_PATH, *map(str, arguments)], **(defaults | options))
+        self._processes.append(process)
+        return process
+
+    def run_command(
+        self,
+        *arguments: Argument,
+        check: bool = True,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        **options: Any,
+    ) -> subprocess.CompletedProcess[Any]:
+        """Runs `flockfork arguments...`. With `check`, asserts that its exit status is 0."""
+        process = self.start_command(*arguments, **options)
+        stdout, stderr = process.communicate(timeout=timeout_seconds)
+        assert not check or process.returncode == 0, (
+            f"flockfork {' '.join(map(str, arguments))} exited with status {process.returncode}\n"
+            f"stdout: {stdout}\nstderr: {stderr}"
+        )
+        return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
+
+    def read_json(self, *arguments: Argument) -> Any:
+        """Returns the parsed output of `flockfork arguments... --json`."""
+        return json.loads(self.run_command(*arguments, "--json").stdout)
+
+    def start_guest(
+        self, name: str, *arguments: Argument, host: str = "host0", **options: Any
+    ) -> subprocess.Popen[Any]:
+        """Starts the test guest `name` as a parent on `host`."""
+        return self.start_command(*_format_run_command(name, arguments, host), **options)
+
+    def run_guest(
+        self, name: str, *arguments: Argument, host: str = "host0", **options: Any
+    ) -> subprocess.CompletedProcess[Any]:
+        """Runs the test guest `name` as a parent on `host`. Takes the options of run_command."""
+        return self.run_command(*_format_run_command(name, arguments, host), **options)
+
+    def inject_fault(self, host: str, action: str) -> None:
+        self.run_command("local", "fault", host, action)
+
+    def set_link(self, host: str, **options: Argument) -> None:
+        self.run_command("local", "link", host, *_format_flags(options))
+
+    def get_traffic(self) -> dict[str, dict[str, int]]:
+        """Maps each host's name to its sent_bytes and received_bytes."""
+        return {row.pop("host"): row for row in self.read_json("local", "traffic")}
+
+    def get_daemon_pid(self, host: str) -> int | None:
+        """Returns the PID of the flockforkd or etcd of `host`, or None if it does not run."""
+        pids = {row["host"]: row["pid"] for row in self.read_json("local", "status")}
+        return int(pids[host]) if pids[host] else None
+
+    def get_data_directory(self, host: str) -> Path:
+        return self.directory / host / "data"
+
+    def read_daemon_log(self, host: str) -> str:
+        return (self.directory / host / "log").read_text(errors="replace")
+
+
+def _format_flags(options: Mapping[str, Argument]) -> list[str]:
+    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+
+
+def _format_run_command(name: str, arguments: Sequence[Argument], host: str) -> list[Argument]:
+    return ["run", "--host", host, "--", get_guest_path(name), *arguments]
