@@ -1,0 +1,18 @@
+// The part of a capture that runs inside the guest. Linked into libflockfork, so it depends on
+// nothing but the C library.
+#pragma once
+
+namespace flockfork {
+
+enum class AgentRole { kParent, kClone };
+
+// Serves one Snapshot::Capture at the other end of `connection_fd`. Returns twice: in the parent
+// once the capture has succeeded or was refused, and in each clone, where `connection_fd` then
+// leads to the clone's daemon. Returns 0 and sets `role`, or a negative errno value if the
+// connection broke. After 0, the next bytes on `connection_fd` are the daemon's reply.
+//
+// The calling thread must have all signals blocked. At most one thread of a process may be in this
+// function at a time.
+int RunCheckpointAgent(int connection_fd, AgentRole* role);
+
+}  // namespace flockfork

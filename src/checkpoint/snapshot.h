@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/page_source.h"
+#include "base/peer_identity.h"
+#include "base/time.h"
+#include "proto/descriptor.pb.h"
+
+namespace flockfork {
+
+class FrozenImage;
+
+struct CaptureRequest {
+  int connection_fd = -1;  // A blocking socket whose peer runs RunCheckpointAgent. Not owned.
+  PeerIdentity guest;
+  std::vector<AddressRange> scratch_ranges;  // As the guest sent them: unsorted and unaligned.
+  std::vector<AddressRange> prefetch_ranges;
+  TimePoint deadline;
+  // Set if the guest is a clone, whose unfetched pages look untouched to the kernel. Called on
+  // another thread while the guest is paused.
+  std::function<std::vector<AddressRange>()> get_unfetched_ranges;
+};
+
+// The frozen state of a guest. It outlives the guest, and ends with this object or the daemon.
+// Thread-safe.
+class Snapshot : public PageSource {
+ public:
+  // Pauses the guest, captures it and resumes it. Whatever the outcome, the guest continues
+  // unchanged and its agent has been told to return, so the caller sends its reply next.
+  // Unimplemented names state that cannot be forked or a limit that it exceeds.
+  //
+  // No other thread of the calling process may wait for arbitrary children (waitpid(-1)).
+  static absl::StatusOr<std::unique_ptr<Snapshot>> Capture(const CaptureRequest& request);
+
+  ~Snapshot() override;
+
+  const proto::Descriptor& GetDescriptor() const { return descriptor_; }
+  Duration GetPauseDuration() const { return pause_duration_; }
+  // The part of the pause spent copying memory that fork(2) does not freeze.
+  Duration GetCopyDuration() const { return copy_duration_; }
+
+  // Padding and zero runs read as zeros. DataLoss is permanent: the snapshot process was killed,
+  // or a file that backs the range has changed since the fork.
+  absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override;
+
+ private:
+  Snapshot();
+
+  proto::Descriptor descriptor_;
+  std::unique_ptr<FrozenImage> image_;
+  Duration pause_duration_{};
+  Duration copy_duration_{};
+};
+
+}  // namespace flockfork

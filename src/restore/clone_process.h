@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <sys/types.h>
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "base/page_source.h"
+#include "base/time.h"
+#include "base/unique_fd.h"
+#include "proto/descriptor.pb.h"
+
+namespace flockfork {
+
+struct RestoreRequest {
+  const proto::Descriptor& descriptor;
+  int stdout_fd = -1;  // Not owned.
+  int stderr_fd = -1;  // Not owned.
+  TimePoint deadline;
+  // Called once, on another thread, when the layout's memory extents are mapped and registered and
+  // before any access to them. `userfaultfd` is non-blocking and has the FORK, REMAP, REMOVE and
+  // UNMAP events. SIGKILL to `kill_pidfd`, which is not owned, ends the clone's PID namespace.
+  std::function<absl::Status(UniqueFd userfaultfd, pid_t pid, int kill_pidfd)> attach_pager;
+  // Blocking reads of the layout's file extents. A failed read kills the clone. The destructor of
+  // CloneProcess waits for a read in progress.
+  std::shared_ptr<PageSource> served_files;
+};
+
+// One attempt of a clone, in its own PID, time and mount namespaces. The methods may be called
+// from different threads, in the order Restore, Release, WaitForExit. No other thread of the
+// calling process may wait for arbitrary children (waitpid(-1)).
+class CloneProcess {
+ public:
+  // Creates the namespaces, which do not depend on the descriptor.
+  static absl::StatusOr<std::unique_ptr<CloneProcess>> CreateShell();
+
+  // Ends every process of the namespace and waits for them. Until then, descendants of the guest,
+  // such as the snapshot of a nested fork, outlive it.
+  ~CloneProcess();
+
+  // Validates the descriptor and returns once the guest has reported from inside
+  // RunCheckpointAgent. Its other threads stay stopped. A failure kills the clone.
+  absl::Status Restore(const RestoreRequest& request);
+
+  // Lets all threads run and writes `reply` to the guest's connection.
+  absl::Status Release(std::span<const std::byte> reply);
+
+  // The guest's ID in the daemon's PID namespace, or 0 before Restore has created it.
+  pid_t GetPid() const;
+
+  // Ends every process of the namespace without waiting. Callable at any time.
+  void Kill();
+
+  // Returns the wait(2) status of the guest once it has exited.
+  int WaitForExit();
+
+ private:
+  struct State;
+  explicit CloneProcess(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace flockfork
