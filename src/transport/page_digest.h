@@ -1,0 +1,23 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace flockfork {
+
+// SHA-256 of one page's bytes, independent of its index and generation.
+using PageDigest = std::array<uint8_t, 32>;
+
+// Stores the digest of each page of `pages` in `digests`, which has one element for each page.
+// Thread-safe.
+void ComputePageDigests(std::span<const std::byte> pages, std::span<PageDigest> digests);
+
+inline PageDigest ComputePageDigest(std::span<const std::byte> page) {
+  PageDigest digest;
+  ComputePageDigests(page, {&digest, 1});
+  return digest;
+}
+
+}  // namespace flockfork

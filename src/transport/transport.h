@@ -1,0 +1,93 @@
+// Distributes the pages of frozen images between hosts. See docs/protocol.md.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/page.h"
+#include "base/page_source.h"
+#include "base/time.h"
+#include "transport/counters.h"
+#include "transport/options.h"
+#include "transport/page_store.h"
+#include "transport/peer_group.h"
+
+namespace flockfork {
+
+// The pages of an image by role. Equal on all hosts of a generation.
+struct ImageShape {
+  uint64_t page_count = 0;
+  // The only pages that are ever transferred: the extents without their zero runs.
+  std::vector<PageRange> data_ranges;
+  // Sent to all receivers without a request, `startup_ranges` first. They may include pages outside
+  // `data_ranges`, which are skipped.
+  std::vector<PageRange> startup_ranges;
+  std::vector<PageRange> prefetch_ranges;
+  std::vector<PageRange> standby_excluded_ranges;
+};
+
+struct SessionConfig {
+  GenerationSecret secret;
+  ImageShape image;
+  PeerGroup group;
+  // Exactly one of these two is set. The host with the snapshot receives nothing, so a clone on it
+  // reads `snapshot` directly. ReadPages is called from several threads and may block.
+  std::shared_ptr<PageSource> snapshot;
+  PageStore* store = nullptr;  // Must outlive the session.
+  // Whether PageStore::FillFromCache can succeed, so that digests are worth sending before pages.
+  bool has_cached_pages = false;
+};
+
+// One host's part in one generation. Thread-safe. Only the destructor blocks: it leaves the group
+// and waits for running calls to the PageStore and the PageSource.
+class Session {
+ public:
+  virtual ~Session() = default;
+
+  // Reports a blocking fault. The request is repeated until the page has been passed to the store.
+  // No effect if it has been passed already, or is outside ImageShape::data_ranges.
+  virtual void RequestPage(PageIndex page) = 0;
+
+  // Fetches the missing data pages of `range` at bulk priority.
+  virtual void PrefetchPages(PageRange range) = 0;
+
+  // Reports that the store no longer has the pages of `range`, so that they can be fetched again.
+  // A standby fetches them by itself.
+  virtual void ForgetPages(PageRange range) = 0;
+
+  // A host that is in `group.servers` completes its copy and serves if those before it do not. Its
+  // store must then keep every page unmodified.
+  virtual void UpdateGroup(PeerGroup group) = 0;
+
+  // Whether the host has every data page outside ImageShape::standby_excluded_ranges.
+  virtual bool IsComplete() const = 0;
+
+  // The server's digest of a page that has been passed to the store.
+  virtual std::optional<PageDigest> GetPageDigest(PageIndex page) const = 0;
+
+  virtual TransportCounters GetCounters() const = 0;
+};
+
+// One host's UDP socket and I/O thread. Thread-safe. Uses no CPU while it has no session.
+class Transport {
+ public:
+  static absl::StatusOr<std::unique_ptr<Transport>> Create(const TransportOptions& options);
+
+  // All sessions must have been destroyed.
+  virtual ~Transport() = default;
+
+  // Returns AlreadyExists if the generation is open on this host, and InvalidArgument if a range
+  // of `config.image` exceeds its page count.
+  virtual absl::StatusOr<std::unique_ptr<Session>> OpenSession(SessionConfig config) = 0;
+
+  // The bound address, which differs from TransportOptions::endpoint if that has port 0.
+  virtual Endpoint GetEndpoint() const = 0;
+
+  // Totals over all sessions, closed ones included.
+  virtual TransportCounters GetCounters() const = 0;
+};
+
+}  // namespace flockfork
