@@ -115,7 +115,8 @@ ssize_t ff_receive_message(ff_cluster* cluster, uint32_t* source_id, void* buffe
 
 /* The n-th call returns when all members, the parent included, have made their n-th call, or with
  * -EHOSTDOWN when a member became final without making it. A call that timed out does not count:
- * the next one waits for the same barrier. A restarted clone does not wait at completed barriers. */
+ * the next one waits for the same barrier. A restarted clone does not wait at completed barriers.
+ */
 int ff_wait_barrier(ff_cluster* cluster, int timeout_ms);
 
 /* ---- Results ---- */

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/status.h"
+#include "cli/guest_launcher.h"
 
 namespace flockfork {
 
@@ -16,6 +17,10 @@ void SetHandler(CLI::App& command, std::function<absl::Status()> handler);
 // Like SetHandler, for a command that chooses its exit status.
 void SetExitStatusHandler(CLI::App& command, std::function<absl::StatusOr<int>()> handler);
 
+// Adds the options that `run` and `map` share. `options` must outlive parsing.
+void AddGuestLaunchOptions(CLI::App& command, GuestLaunchOptions& options);
+
 // Each function adds its subcommands to `app`, and is defined in the file of the same name.
+void AddRunCommand(CLI::App& app);
 
 }  // namespace flockfork

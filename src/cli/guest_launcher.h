@@ -1,7 +1,6 @@
 // Starts a program as a parent on a host. Shared by `flockfork run` and `flockfork map`.
 #pragma once
 
-#include <CLI/CLI.hpp>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -15,9 +14,6 @@ struct GuestLaunchOptions {
   bool use_huge_pages = true;
   bool use_common_cpu_features = false;
 };
-
-// Adds --host, --no-huge-pages and --common-cpu-features to `command`. `options` must outlive it.
-void AddGuestLaunchOptions(CLI::App& command, GuestLaunchOptions& options);
 
 // Adds the library `file_name` of this installation to LD_PRELOAD of the calling process.
 absl::Status PreloadLibrary(const std::filesystem::path& file_name);

@@ -10,6 +10,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   CLI::App app("Forks a running process onto many hosts.", "flockfork");
   app.set_version_flag("--version", "flockfork " FLOCKFORK_VERSION);
   app.require_subcommand(1);
+  AddRunCommand(app);
 
   try {
     app.parse(argument_count, arguments);

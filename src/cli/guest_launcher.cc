@@ -1,0 +1,67 @@
+#include "cli/guest_launcher.h"
+
+#include <absl/strings/match.h>
+#include <unistd.h>
+
+#include "base/guest_protocol.h"
+#include "base/text_file.h"
+#include "cli/pool_locator.h"
+
+namespace flockfork {
+namespace {
+
+// NOLINTBEGIN(concurrency-mt-unsafe): the process has one thread.
+void SetVariable(const std::string& name, const std::string& value) {
+  setenv(name.c_str(), value.c_str(), /*replace=*/1);
+}
+
+void AppendToVariable(const std::string& name, const std::string& item) {
+  const char* items = std::getenv(name.c_str());
+  SetVariable(name, items == nullptr || *items == '\0' ? item : absl::StrCat(items, ":", item));
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
+// In the modes `always` and `never`, advice changes nothing.
+bool DoHugePagesNeedAdvice() {
+  const auto mode = ReadTextFile("/sys/kernel/mm/transparent_hugepage/enabled");
+  return mode.ok() && absl::StrContains(*mode, "[madvise]");
+}
+
+}  // namespace
+
+absl::Status PreloadLibrary(const std::filesystem::path& file_name) {
+  const std::filesystem::path prefix =
+      std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
+  const std::string path = prefix / "lib" / file_name;
+  if (access(path.c_str(), R_OK) != 0) {
+    return MakeErrnoError("the installation is incomplete: cannot read %s", path);
+  }
+  if (path.find_first_of(": ") != std::string::npos) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "LD_PRELOAD cannot hold \"%s\"; install Flockfork in a path without spaces or colons",
+        path));
+  }
+  AppendToVariable("LD_PRELOAD", path);
+  return absl::OkStatus();
+}
+
+absl::Status ExecuteGuest(const GuestLaunchOptions& options,
+                          const std::vector<std::string>& command) {
+  FF_ASSIGN_OR_RETURN(const HostLocation host, LocateHost(options.host_name));
+  SetVariable(guest_protocol::kSocketPathVariable, host.guest_socket_path);
+  if (options.use_huge_pages && DoHugePagesNeedAdvice()) {
+    FF_RETURN_IF_ERROR(PreloadLibrary("libflockfork_huge_pages.so"));
+  }
+  FF_RETURN_IF_ERROR(EnterHost(host));
+
+  std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
+  for (const std::string& argument : command) {
+    arguments.push_back(const_cast<char*>(argument.c_str()));
+  }
+  arguments.push_back(nullptr);
+  execvp(arguments.front(), arguments.data());
+  return MakeErrnoError("cannot execute %s", command.front());
+}
+
+}  // namespace flockfork

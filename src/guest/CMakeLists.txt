@@ -1,0 +1,35 @@
+include(CMakePackageConfigHelpers)
+
+# Both libraries are loaded into other people's programs, so they depend on libc alone.
+set(guest_compile_options -fno-exceptions -fno-rtti -fno-threadsafe-statics)
+
+add_library(flockfork SHARED
+  cluster_calls.cc cluster_handle.cc daemon_connection.cc fork.cc hints.cc last_error.cc)
+target_include_directories(flockfork
+  PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
+  PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(flockfork PRIVATE ${guest_compile_options})
+target_link_libraries(flockfork PRIVATE $<TARGET_NAME_IF_EXISTS:ff_guest_agent>)
+target_link_options(flockfork INTERFACE LINKER:--allow-shlib-undefined)
+# Lazy binding would fetch the dynamic linker's pages in every clone.
+target_link_options(flockfork PRIVATE
+  LINKER:-z,now LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(flockfork PROPERTIES SOVERSION 0)
+
+configure_file(flockfork.pc.in flockfork.pc @ONLY)
+write_basic_package_version_file(flockfork-config-version.cmake COMPATIBILITY SameMajorVersion)
+install(TARGETS flockfork EXPORT flockfork LIBRARY DESTINATION lib)
+install(EXPORT flockfork NAMESPACE flockfork:: FILE flockfork-config.cmake
+  DESTINATION lib/cmake/flockfork)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/flockfork-config-version.cmake
+  DESTINATION lib/cmake/flockfork)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/flockfork.pc DESTINATION lib/pkgconfig)
+install(FILES ${PROJECT_SOURCE_DIR}/include/flockfork.h DESTINATION include)
+
+add_library(flockfork_huge_pages MODULE huge_page_shim.cc)
+target_include_directories(flockfork_huge_pages PRIVATE ${PROJECT_SOURCE_DIR}/src)
+# Interposed allocators must not be sanitized, nor folded into calls of each other.
+target_compile_options(flockfork_huge_pages PRIVATE
+  ${guest_compile_options} -fno-builtin -fno-sanitize=all)
+target_link_options(flockfork_huge_pages PRIVATE LINKER:-z,now -fno-sanitize=all)
+install(TARGETS flockfork_huge_pages LIBRARY DESTINATION lib)

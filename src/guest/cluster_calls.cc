@@ -1,0 +1,277 @@
+// The API calls that take a handle.
+#include <poll.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "guest/cluster_handle.h"
+#include "guest/daemon_connection.h"
+#include "guest/last_error.h"
+#include "guest/malloc_ptr.h"
+
+namespace flockfork::guest {
+namespace {
+
+using guest_protocol::Operation;
+
+// A parent outlives its daemon, so its calls wait this long for the daemon to restart.
+constexpr int kReconnectTimeoutMs = 30'000;
+constexpr size_t kResultChunkBytes = size_t{256} << 10;
+
+enum class Role { kAny, kParent, kClone };
+
+int CheckHandle(const char* function_name, const ff_cluster* cluster, Role role = Role::kAny) {
+  if (cluster == nullptr) return SetLastError(-EINVAL, "%s: cluster is NULL", function_name);
+  if (!IsOwnedByThisProcess(*cluster)) {
+    return SetLastError(-EPERM, "%s: the handle of fork %s was inherited from another process",
+                        function_name, cluster->grant.fork_id);
+  }
+  const bool is_parent = cluster->grant.member_id == 0;
+  if (role == Role::kAny || is_parent == (role == Role::kParent)) return 0;
+  return SetLastError(-EPERM, "%s: only %s can make this call", function_name,
+                      is_parent ? "a clone" : "the parent");
+}
+
+// One API call that is a single request and reply.
+struct Call {
+  const char* function_name = nullptr;
+  Operation operation{};
+  Role role = Role::kAny;
+  // Whether the request may be sent again if the daemon died before it replied.
+  bool is_idempotent = false;
+  uint32_t member_id = 0;
+  int timeout_ms = -1;
+  uint64_t offset = 0;
+  const void* payload = nullptr;
+  size_t payload_bytes = 0;
+  void* buffer = nullptr;
+  size_t capacity = 0;
+};
+
+struct CallResult {
+  int error = 0;
+  guest_protocol::Reply reply;
+  bool can_retry = false;
+};
+
+int CheckCall(const ff_cluster* cluster, const Call& call) {
+  if (const int error = CheckHandle(call.function_name, cluster, call.role); error != 0) {
+    return error;
+  }
+  if (call.member_id > cluster->grant.clone_count) {
+    return SetLastError(-EINVAL, "%s: ID %u is not a member; the IDs are 0 to %u",
+                        call.function_name, call.member_id, cluster->grant.clone_count);
+  }
+  if ((call.payload == nullptr && call.payload_bytes > 0) ||
+      (call.buffer == nullptr && call.capacity > 0)) {
+    return SetLastError(-EINVAL, "%s: a required pointer is NULL", call.function_name);
+  }
+  return 0;
+}
+
+CallResult AttemptCall(const ff_cluster& cluster, const Call& call, Deadline deadline) {
+  guest_protocol::Request request = MakeRequest(cluster.grant, call.operation);
+  request.member_id = call.member_id;
+  request.timeout_ms = deadline.GetRemainingMilliseconds();
+  request.offset = call.offset;
+  request.capacity = call.capacity;
+  request.payload_bytes = call.payload_bytes;
+
+  DaemonConnection connection(cluster.grant.socket_path);
+  int error = connection.Open(request);
+  if (error == 0) error = connection.Send(call.payload, call.payload_bytes);
+  const bool was_delivered = error == 0;
+  if (error == 0) {
+    error = connection.ReceiveReply(deadline.Extend(kReplyGraceMs), call.buffer, call.capacity);
+  }
+  return {error, connection.GetReply(),
+          connection.IsBroken() && (!was_delivered || call.is_idempotent)};
+}
+
+CallResult ExecuteCall(const ff_cluster* cluster, const Call& call) {
+  if (const int error = CheckCall(cluster, call); error != 0) return {error};
+  const Deadline deadline(call.timeout_ms);
+  CallResult result = AttemptCall(*cluster, call, deadline);
+  const Deadline reconnect_deadline(kReconnectTimeoutMs);
+  while (result.can_retry && !reconnect_deadline.HasExpired()) {
+    if (deadline.HasExpired()) return {-ETIMEDOUT};  // The error text names the daemon.
+    poll(nullptr, 0, kReconnectIntervalMs);
+    // The connection also breaks in the clones of a fork that another thread made meanwhile.
+    if (const int error = CheckCall(cluster, call); error != 0) return {error};
+    result = AttemptCall(*cluster, call, deadline);
+  }
+  return result;
+}
+
+// read(2) that waits for data also if `fd` is non-blocking. Returns a size or a negative errno.
+ssize_t ReadChunk(int fd, void* buffer, size_t capacity) {
+  while (true) {
+    const ssize_t size = read(fd, buffer, capacity);
+    if (size >= 0) return size;
+    if (errno != EINTR && errno != EAGAIN) {
+      return SetLastError(-errno, "ff_commit_result_file: cannot read fd=%d: %s", fd,
+                          DescribeError(-errno));
+    }
+    pollfd poll_entry{.fd = fd, .events = POLLIN};
+    poll(&poll_entry, 1, /*timeout=*/-1);
+  }
+}
+
+}  // namespace
+
+extern "C" {
+
+const char* ff_get_fork_id(const ff_cluster* cluster) {
+  return cluster != nullptr ? cluster->grant.fork_id : "";
+}
+
+int ff_get_member_id(const ff_cluster* cluster) {
+  const int error = CheckHandle(__func__, cluster);
+  return error != 0 ? error : static_cast<int>(cluster->grant.member_id);
+}
+
+int ff_get_attempt(const ff_cluster* cluster) {
+  const int error = CheckHandle(__func__, cluster);
+  return error != 0 ? error : std::max(1, static_cast<int>(cluster->grant.attempt));
+}
+
+int ff_get_clone_ids(const ff_cluster* cluster, uint32_t* clone_ids, size_t capacity) {
+  const Call call{.function_name = __func__, .buffer = clone_ids, .capacity = capacity};
+  if (const int error = CheckCall(cluster, call); error != 0) return error;
+  const uint32_t clone_count = cluster->grant.clone_count;
+  for (uint32_t index = 0; index < clone_count && index < capacity; ++index) {
+    clone_ids[index] = index + 1;
+  }
+  return static_cast<int>(clone_count);
+}
+
+int ff_get_member(const ff_cluster* cluster, uint32_t member_id, ff_member* member) {
+  const Call call{.function_name = __func__,
+                  .operation = Operation::kGetMember,
+                  .is_idempotent = true,
+                  .member_id = member_id,
+                  .buffer = member,
+                  .capacity = sizeof *member};
+  return ExecuteCall(cluster, call).error;
+}
+
+int ff_join_clones(ff_cluster* cluster, int timeout_ms) {
+  const Call call{.function_name = __func__,
+                  .operation = Operation::kJoinClones,
+                  .role = Role::kParent,
+                  .is_idempotent = true,
+                  .timeout_ms = timeout_ms};
+  const CallResult result = ExecuteCall(cluster, call);
+  return result.error != 0 ? result.error : static_cast<int>(result.reply.value);
+}
+
+int ff_kill_clones(ff_cluster* cluster) {
+  const Call call{.function_name = __func__,
+                  .operation = Operation::kKillClones,
+                  .role = Role::kParent,
+                  .is_idempotent = true};
+  return ExecuteCall(cluster, call).error;
+}
+
+int ff_send_message(ff_cluster* cluster, uint32_t destination_id, const void* data, size_t size) {
+  if (size > guest_protocol::kMaxMessageBytes) {
+    return SetLastError(-EMSGSIZE, "%s: size=%zu exceeds the limit of %zu bytes", __func__, size,
+                        guest_protocol::kMaxMessageBytes);
+  }
+  const Call call{.function_name = __func__,
+                  .operation = Operation::kSendMessage,
+                  .member_id = destination_id,
+                  .payload = data,
+                  .payload_bytes = size};
+  return ExecuteCall(cluster, call).error;
+}
+
+ssize_t ff_receive_message(ff_cluster* cluster, uint32_t* source_id, void* buffer, size_t capacity,
+                           int timeout_ms) {
+  const Call call{.function_name = __func__,
+                  .operation = Operation::kReceiveMessage,
+                  .timeout_ms = timeout_ms,
+                  .buffer = buffer,
+                  .capacity = capacity};
+  const CallResult result = ExecuteCall(cluster, call);
+  if (result.error != 0) return result.error;
+  if (source_id != nullptr) *source_id = static_cast<uint32_t>(result.reply.value);
+  return result.reply.payload_bytes;
+}
+
+int ff_wait_barrier(ff_cluster* cluster, int timeout_ms) {
+  const Call call{
+      .function_name = __func__, .operation = Operation::kWaitBarrier, .timeout_ms = timeout_ms};
+  return ExecuteCall(cluster, call).error;
+}
+
+int ff_commit_result(ff_cluster* cluster, const void* data, size_t size) {
+  const Call call{.function_name = __func__,
+                  .operation = Operation::kCommitResult,
+                  .role = Role::kClone,
+                  .payload = data,
+                  .payload_bytes = size};
+  return ExecuteCall(cluster, call).error;
+}
+
+int ff_commit_result_file(ff_cluster* cluster, int fd) {
+  if (const int error = CheckHandle(__func__, cluster, Role::kClone); error != 0) return error;
+  struct Chunk {
+    uint64_t size_bytes;
+    std::byte bytes[kResultChunkBytes];
+  };
+  const MallocPtr<Chunk> chunk = AllocateZeroed<Chunk>();
+  if (!chunk) return SetLastError(-ENOMEM, "%s: no memory for a buffer", __func__);
+
+  guest_protocol::Request request = MakeRequest(cluster->grant, Operation::kCommitResult);
+  request.payload_bytes = guest_protocol::kChunkedPayload;
+  DaemonConnection connection(cluster->grant.socket_path);
+  // Read first: if `fd` is closed, the connection could be assigned its number.
+  ssize_t size = ReadChunk(fd, chunk->bytes, sizeof chunk->bytes);
+  int error = size < 0 ? static_cast<int>(size) : connection.Open(request);
+  while (error == 0) {
+    chunk->size_bytes = size;
+    error = connection.Send(chunk.get(), sizeof chunk->size_bytes + size);
+    if (error != 0) break;
+    if (size == 0) return connection.ReceiveReply(Deadline());
+    size = ReadChunk(fd, chunk->bytes, sizeof chunk->bytes);
+    if (size < 0) error = static_cast<int>(size);
+  }
+  return error;
+}
+
+ssize_t ff_read_result(ff_cluster* cluster, uint32_t clone_id, uint64_t offset, void* buffer,
+                       size_t capacity) {
+  if (cluster != nullptr && (clone_id == 0 || clone_id > cluster->grant.clone_count)) {
+    return SetLastError(-ENOENT, "%s: clone_id=%u is outside the range 1 to %u", __func__, clone_id,
+                        cluster->grant.clone_count);
+  }
+  size_t total_bytes = 0;
+  while (true) {
+    const Call call{.function_name = __func__,
+                    .operation = Operation::kReadResult,
+                    .is_idempotent = true,
+                    .member_id = clone_id,
+                    .offset = offset + total_bytes,
+                    .buffer = static_cast<std::byte*>(buffer) + total_bytes,
+                    .capacity = std::min(capacity - total_bytes, guest_protocol::kMaxMessageBytes)};
+    const CallResult result = ExecuteCall(cluster, call);
+    if (result.error != 0) return result.error;
+    total_bytes += result.reply.payload_bytes;
+    if (total_bytes == capacity || result.reply.payload_bytes < call.capacity) {
+      return static_cast<ssize_t>(total_bytes);
+    }
+  }
+}
+
+void ff_close_cluster(ff_cluster* cluster) {
+  const MallocPtr<ff_cluster> handle(cluster);
+  if (handle && IsOwnedByThisProcess(*handle) && handle->grant.member_id == 0) {
+    // Best effort: the daemon also ends the membership when the parent exits.
+    AttemptCall(*handle, {.operation = Operation::kCloseCluster}, Deadline(kReplyGraceMs));
+  }
+}
+
+}  // extern "C"
+
+}  // namespace flockfork::guest

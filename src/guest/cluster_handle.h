@@ -1,0 +1,38 @@
+// The handle, and the identity of the process that may use it.
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/guest_protocol.h"
+#include "flockfork.h"
+
+struct ff_cluster {
+  flockfork::guest_protocol::ForkGrant grant;
+  // A fork(2) child has another PID. A clone keeps the PID, but has a greater clone depth.
+  pid_t owner_pid;
+  uint32_t owner_clone_depth;
+};
+
+namespace flockfork::guest {
+
+// The number of ff_fork calls that returned as a clone in the history of this process.
+uint32_t GetCloneDepth();
+
+// Records that this process is now the clone that `grant` describes.
+void BecomeClone(const guest_protocol::ForkGrant& grant);
+
+// This process's handle to the fork that created it, or null if it is not a clone.
+const ff_cluster* GetCloneHandle();
+
+// The guest socket of the host on which this process runs.
+const char* GetLocalSocketPath();
+
+// Returns a handle that belongs to the calling process.
+ff_cluster MakeHandle(const guest_protocol::ForkGrant& grant);
+
+bool IsOwnedByThisProcess(const ff_cluster& cluster);
+
+guest_protocol::Request MakeRequest(const guest_protocol::ForkGrant& grant,
+                                    guest_protocol::Operation operation);
+
+}  // namespace flockfork::guest

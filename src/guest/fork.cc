@@ -1,0 +1,221 @@
+// ff_fork: the guest's side of Operation::kFork.
+#include <poll.h>
+#include <pthread.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+
+#include "checkpoint/guest_agent.h"
+#include "guest/atomic_list.h"
+#include "guest/cluster_handle.h"
+#include "guest/daemon_connection.h"
+#include "guest/hints.h"
+#include "guest/last_error.h"
+
+namespace flockfork::guest {
+namespace {
+
+using guest_protocol::ForkArguments;
+using guest_protocol::ForkGrant;
+using guest_protocol::Operation;
+
+static_assert(FF_FORK_STDOUT_IS_RESULT == guest_protocol::kStdoutIsResult);
+
+constexpr uint32_t kDefaultTimeoutMs = 5000;
+
+struct CloneHook {
+  ff_clone_hook function;
+  void* context;
+};
+AtomicList<CloneHook> clone_hooks;
+
+// Admits one ff_fork call at a time, because each stops all other threads. The forking thread holds
+// the lock in the parent and in the clones alike. The lock word is the holder's PID, so a fork(2)
+// child, which lacks the holding thread, sees a foreign PID and takes the lock over.
+class ForkLock {
+ public:
+  ForkLock() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_); }
+  ForkLock(const ForkLock&) = delete;
+  ForkLock& operator=(const ForkLock&) = delete;
+  ~ForkLock() {
+    if (is_held_) holder_pid = 0;
+    pthread_setcancelstate(cancel_state_, nullptr);
+  }
+
+  int Acquire(Deadline deadline) {
+    const uint32_t clone_depth = GetCloneDepth();
+    while (holder_pid.exchange(getpid()) == getpid()) {
+      if (deadline.HasExpired()) {
+        return SetLastError(-ETIMEDOUT, "ff_fork: timed out behind another thread's ff_fork");
+      }
+      poll(nullptr, 0, /*timeout=*/1);
+    }
+    is_held_ = true;
+    if (GetCloneDepth() == clone_depth) return 0;
+    return SetLastError(-ECANCELED, "ff_fork: another thread's ff_fork cloned this call");
+  }
+
+ private:
+  static inline std::atomic<pid_t> holder_pid = 0;
+  bool is_held_ = false;
+  int cancel_state_ = 0;
+};
+
+// Keeps signal handlers, which are user code, from running in a clone that may never be listed.
+class SignalBlock {
+ public:
+  SignalBlock() {
+    sigset_t all_signals;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
+  }
+  SignalBlock(const SignalBlock&) = delete;
+  SignalBlock& operator=(const SignalBlock&) = delete;
+  ~SignalBlock() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+ private:
+  sigset_t previous_mask_{};
+};
+
+int ValidateOptions(const ff_fork_options& options, uint32_t flags) {
+  if (options.clone_count == 0 || options.clone_count > guest_protocol::kMaxCloneCount) {
+    return SetLastError(-EINVAL, "ff_fork: clone_count=%u is outside the range 1 to %u",
+                        options.clone_count, guest_protocol::kMaxCloneCount);
+  }
+  if (options.min_clone_count > options.clone_count) {
+    return SetLastError(-EINVAL, "ff_fork: min_clone_count=%u exceeds clone_count=%u",
+                        options.min_clone_count, options.clone_count);
+  }
+  if (options.max_attempts > guest_protocol::kMaxAttempts) {
+    return SetLastError(-EINVAL, "ff_fork: max_attempts=%u exceeds the limit of %u",
+                        options.max_attempts, guest_protocol::kMaxAttempts);
+  }
+  if ((flags & ~FF_FORK_STDOUT_IS_RESULT) != 0) {
+    return SetLastError(-EINVAL, "ff_fork: flags=%#x has an unknown bit", flags);
+  }
+  return 0;
+}
+
+// The steps of one fork, numbered as in guest_protocol.h.
+class ForkExchange {
+ public:
+  ForkExchange(const ff_fork_options& options, uint32_t flags)
+      : arguments_{.clone_count = options.clone_count,
+                   .min_clone_count = options.min_clone_count,
+                   .max_attempts = options.max_attempts,
+                   .flags = flags},
+        deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs) {}
+
+  // Returns 0 in the parent and in each clone, or an error in the parent alone.
+  int Run() {
+    ForkLock lock;
+    if (const int error = lock.Acquire(deadline_); error != 0) return error;
+    if (const int error = hints_.TakePending(); error != 0) return error;
+    if (const int error = RequestFork(); error != 0) return error;
+    int agent_error = 0;
+    {
+      const SignalBlock signal_block;
+      AgentRole role = AgentRole::kParent;
+      agent_error = RunCheckpointAgent(connection_.GetFd(), &role);
+      if (role == AgentRole::kClone) return FinishInClone();
+    }
+    return agent_error != 0 ? ReportAgentError(agent_error) : FinishInParent();
+  }
+
+  const ForkGrant& GetGrant() const { return grant_; }
+
+ private:
+  // Step 1.
+  int RequestFork() {
+    const std::span scratch = hints_.GetScratchPages();
+    const std::span prefetch = hints_.GetPrefetchRanges();
+    arguments_.timeout_ms = std::max(1, deadline_.GetRemainingMilliseconds());
+    arguments_.scratch_range_count = scratch.size();
+    arguments_.prefetch_range_count = prefetch.size();
+    int error = connection_.Open(
+        {.operation = Operation::kFork,
+         .payload_bytes = sizeof arguments_ + scratch.size_bytes() + prefetch.size_bytes()});
+    if (error == 0) error = connection_.Send(&arguments_, sizeof arguments_);
+    if (error == 0) error = connection_.Send(scratch.data(), scratch.size_bytes());
+    if (error == 0) error = connection_.Send(prefetch.data(), prefetch.size_bytes());
+    if (error != 0) return error;
+    return connection_.ReceiveReply(deadline_.Extend(kReplyGraceMs), &grant_, sizeof grant_);
+  }
+
+  // Step 4. A clone without a grant is unlisted and must not return.
+  int FinishInClone() {
+    hints_.ZeroScratchEdges();
+    if (connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_) != 0) _exit(EXIT_FAILURE);
+    BecomeClone(grant_);
+    return 0;
+  }
+
+  // Prefers the daemon's explanation, which names the state that cannot be forked.
+  int ReportAgentError(int agent_error) {
+    shutdown(connection_.GetFd(), SHUT_WR);
+    const int error = connection_.ReceiveReply(Deadline(kReplyGraceMs));
+    if (error != 0 && !connection_.IsBroken()) return error;
+    return SetLastError(agent_error, "ff_fork: the checkpoint failed: %s; see the daemon's log",
+                        DescribeError(agent_error));
+  }
+
+  // Steps 3 and 4.
+  int FinishInParent() {
+    if (const int error = connection_.ReceiveReply(deadline_.Extend(kReplyGraceMs)); error != 0) {
+      return error;
+    }
+    const auto resolve_request = MakeRequest(grant_, Operation::kResolveFork);
+    int error = connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_);
+    // The member list may have been written, so only a daemon's answer can end the call.
+    while (error != 0 && connection_.IsBroken()) {
+      poll(nullptr, 0, kReconnectIntervalMs);
+      connection_ = DaemonConnection(GetLocalSocketPath());
+      error = connection_.Open(resolve_request);
+      if (error == 0) error = connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_);
+    }
+    return error;
+  }
+
+  ForkArguments arguments_;
+  Deadline deadline_;
+  ForkHints hints_;
+  DaemonConnection connection_{GetLocalSocketPath()};
+  ForkGrant grant_;
+};
+
+}  // namespace
+
+extern "C" int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags,
+                                  ff_cluster** cluster) {
+  if (cluster != nullptr) *cluster = nullptr;
+  if (options == nullptr || cluster == nullptr) {
+    return SetLastError(-EINVAL, "ff_fork: options and cluster must not be NULL");
+  }
+  if (const int error = ValidateOptions(*options, flags); error != 0) return error;
+  // Allocated first, because nothing may fail after the commit.
+  MallocPtr<ff_cluster> handle = AllocateZeroed<ff_cluster>();
+  if (!handle) return SetLastError(-ENOMEM, "ff_fork: no memory for the handle");
+
+  ForkExchange exchange(*options, flags);
+  if (const int error = exchange.Run(); error != 0) return error;
+  *handle = MakeHandle(exchange.GetGrant());
+  *cluster = handle.release();
+  const uint32_t member_id = exchange.GetGrant().member_id;
+  if (member_id != 0) {
+    clone_hooks.VisitOldestFirst([&](CloneHook hook) { hook.function(member_id, hook.context); });
+  }
+  return static_cast<int>(member_id);
+}
+
+extern "C" int ff_fork(const ff_fork_options* options, ff_cluster** cluster) {
+  return ff_fork_with_flags(options, /*flags=*/0, cluster);
+}
+
+extern "C" int ff_register_clone_hook(ff_clone_hook hook, void* context) {
+  if (hook == nullptr) return SetLastError(-EINVAL, "%s: hook is NULL", __func__);
+  return clone_hooks.Push({hook, context}) ? 0 : SetLastError(-ENOMEM, "%s: no memory", __func__);
+}
+
+}  // namespace flockfork::guest

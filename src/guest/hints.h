@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+
+#include "base/page.h"
+#include "guest/malloc_ptr.h"
+
+namespace flockfork::guest {
+
+// The ranges of ff_mark_scratch and ff_prefetch_memory that one ff_fork call consumes.
+class ForkHints {
+ public:
+  // Takes every hint recorded since the previous call. Returns 0 or -ENOMEM.
+  int TakePending();
+
+  // The whole pages of each scratch range, which the daemon records as zero.
+  std::span<const AddressRange> GetScratchPages() const { return scratch_pages_.GetSpan(); }
+  std::span<const AddressRange> GetPrefetchRanges() const { return prefetch_ranges_.GetSpan(); }
+
+  // In a clone: zeroes the scratch bytes outside GetScratchPages().
+  void ZeroScratchEdges() const;
+
+ private:
+  class RangeArray {
+   public:
+    // Returns false if memory is exhausted. Ignores an empty range.
+    bool Append(AddressRange range);
+    std::span<const AddressRange> GetSpan() const { return {ranges_.get(), range_count_}; }
+
+   private:
+    MallocPtr<AddressRange> ranges_;
+    size_t range_count_ = 0;
+  };
+
+  RangeArray scratch_pages_;
+  RangeArray scratch_edges_;
+  RangeArray prefetch_ranges_;
+};
+
+}  // namespace flockfork::guest
