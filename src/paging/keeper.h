@@ -14,15 +14,9 @@
 
 namespace flockfork {
 
-// Starts the keeper. Call it once, before the process has a second thread. The keeper sends no
-// SIGCHLD and is invisible to wait(2) without __WALL.
+// Starts the keeper. Call it once, before the process has a second thread; it starts one,
+// with all signals blocked. The keeper sends no SIGCHLD and is invisible to wait(2) without __WALL.
 absl::Status StartKeeper();
-
-// Returns a pidfd that becomes readable when the keeper has died, or -1 before StartKeeper.
-int GetKeeperPidfd();
-
-// Kills every registered clone, waits until none can run, and ends the calling process.
-[[noreturn]] void KillClonesAndExit();
 
 // While the registration exists, the keeper sends SIGKILL to `kill_pidfd` if the daemon dies.
 // `kill_pidfd` must stay open for that time. Thread-safe. Fails before StartKeeper.
