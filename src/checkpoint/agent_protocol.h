@@ -1,0 +1,68 @@
+// Messages between the daemon and the agent in the guest. The agent sends Hello and then answers
+// commands. The daemon treats every value as the guest's claim about its own state.
+#pragma once
+
+#include <sys/time.h>
+
+#include <cstdint>
+#include <ctime>
+
+namespace flockfork::agent_protocol {
+
+inline constexpr uint32_t kVersion = 1;
+inline constexpr int kSignalCount = 64;
+inline constexpr int kIntervalTimerCount = 3;
+
+struct Hello {
+  uint32_t version = kVersion;
+  int32_t tid = 0;
+  int64_t connection_fd = -1;
+  uint64_t trampoline_address = 0;  // See syscall_trampoline.S.
+  // A clone's calling thread starts with a call of resume_address(resume_argument) on this stack.
+  uint64_t resume_address = 0;
+  uint64_t resume_argument = 0;
+  uint64_t resume_stack_pointer = 0;
+};
+
+enum class Opcode : uint64_t {
+  // On the guest's connection.
+  kFinish = 1,          // No answer.
+  kReportState = 2,     // Answer: ProcessReport.
+  kReportTimer = 3,     // `argument` is a POSIX timer ID. Answer: itimerspec.
+  kCreateSnapshot = 4,  // Carries the snapshot's socket. Answer: int64_t, 0 or -errno.
+  // On either socket. Answer: `argument`, as uint64_t.
+  kEcho = 5,
+  // On the snapshot's socket. Makes `size_bytes` at address `argument` readable and resident.
+  // Answer: int64_t, 0 or -errno.
+  kPopulate = 6,
+};
+
+struct Command {
+  Opcode opcode{};
+  uint64_t argument = 0;
+  uint64_t size_bytes = 0;
+};
+
+// The argument of rt_sigaction(2), which differs from the C library's struct sigaction.
+struct KernelSignalAction {
+  uint64_t handler = 0;
+  uint64_t flags = 0;
+  uint64_t restorer = 0;
+  uint64_t mask = 0;
+};
+
+// Process-wide state that only the process itself can read.
+struct ProcessReport {
+  KernelSignalAction signal_actions[kSignalCount];  // Indexed by the signal number minus 1.
+  itimerval interval_timers[kIntervalTimerCount] = {};
+  timespec monotonic_clock{};
+  timespec boot_clock{};
+  uint64_t brk = 0;
+  int32_t dumpable = 0;
+  int32_t is_child_subreaper = 0;
+};
+
+// The byte that a clone sends once it executes inside the agent.
+inline constexpr char kCloneStarted = 'C';
+
+}  // namespace flockfork::agent_protocol

@@ -1,0 +1,156 @@
+#include "checkpoint/guest_agent.h"
+
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/socket_io.h"
+#include "checkpoint/agent_protocol.h"
+#include "checkpoint/raw_syscall.h"
+
+extern "C" void flockfork_syscall_trampoline();  // NOLINT(readability-identifier-naming)
+
+namespace flockfork {
+namespace {
+
+using agent_protocol::Command;
+using agent_protocol::Opcode;
+
+constexpr size_t kSnapshotStackBytes = size_t{64} << 10;
+
+template <typename Message>
+int SendMessage(int socket_fd, const Message& message) {
+  return SendAll(socket_fd, &message, sizeof message);
+}
+
+int64_t PopulateRange(uint64_t address, uint64_t size_bytes) {
+  const int64_t error = InvokeSyscall(SYS_mprotect, address, size_bytes, PROT_READ);
+  return error != 0 ? error : InvokeSyscall(SYS_madvise, address, size_bytes, MADV_POPULATE_READ);
+}
+
+// The snapshot process. Its memory is the image, so it writes nothing but its own stack: no errno
+// and no lazily bound symbol. It ends when the daemon closes `socket_fd`.
+[[noreturn]] void RunSnapshotProcess(int socket_fd) {
+  InvokeSyscall(SYS_setsid);
+  InvokeSyscall(SYS_prctl, PR_SET_NAME, "ff-snapshot");
+  InvokeSyscall(SYS_chdir, "/");
+  InvokeSyscall(SYS_dup2, socket_fd, 0);
+  InvokeSyscall(SYS_close_range, 1, ~0U, 0);
+  Command command;
+  while (InvokeSyscall(SYS_recvfrom, 0, &command, sizeof command, MSG_WAITALL) == sizeof command) {
+    const uint64_t answer = command.opcode == Opcode::kPopulate
+                                ? PopulateRange(command.argument, command.size_bytes)
+                                : command.argument;
+    InvokeSyscall(SYS_sendto, 0, &answer, sizeof answer, MSG_NOSIGNAL);
+  }
+  ExitProcess(0);
+}
+
+// Runs in a short-lived child that shares the guest's memory, so that the snapshot is an orphan,
+// which the guest's wait(2) cannot see, at the cost of one copy of the page tables. The exit code
+// is an errno value.
+int ForkSnapshotProcess(void* socket_fd) {
+  const int fd = *static_cast<int*>(socket_fd);
+  const int64_t pid = InvokeSyscall(SYS_clone, SIGCHLD);
+  if (pid == 0) RunSnapshotProcess(fd);
+  return pid < 0 ? static_cast<int>(-pid) : 0;
+}
+
+int64_t CreateSnapshot(int socket_fd) {
+  if (socket_fd < 0) return -EMFILE;
+  void* stack = mmap(nullptr, kSnapshotStackBytes, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+  if (stack == MAP_FAILED) return -errno;
+  int is_child_subreaper = 0;  // A subreaper would adopt the snapshot.
+  prctl(PR_GET_CHILD_SUBREAPER, &is_child_subreaper);
+  prctl(PR_SET_CHILD_SUBREAPER, 0);
+
+  // Without an exit signal, the child raises no SIGCHLD.
+  const pid_t pid = clone(ForkSnapshotProcess, static_cast<char*>(stack) + kSnapshotStackBytes,
+                          CLONE_VM | CLONE_FILES | CLONE_VFORK, &socket_fd);
+  int status = 0;
+  int64_t result = pid < 0 ? -errno : InvokeSyscall(SYS_wait4, pid, &status, __WCLONE);
+  if (result > 0) result = WIFEXITED(status) ? -WEXITSTATUS(status) : -ECHILD;
+
+  prctl(PR_SET_CHILD_SUBREAPER, is_child_subreaper);
+  munmap(stack, kSnapshotStackBytes);
+  return result;
+}
+
+agent_protocol::ProcessReport ReportState() {
+  agent_protocol::ProcessReport report;
+  for (int index = 0; index < agent_protocol::kSignalCount; ++index) {
+    InvokeSyscall(SYS_rt_sigaction, index + 1, 0, &report.signal_actions[index], sizeof(uint64_t));
+  }
+  for (int index = 0; index < agent_protocol::kIntervalTimerCount; ++index) {
+    InvokeSyscall(SYS_getitimer, index, &report.interval_timers[index]);
+  }
+  InvokeSyscall(SYS_clock_gettime, CLOCK_MONOTONIC, &report.monotonic_clock);
+  InvokeSyscall(SYS_clock_gettime, CLOCK_BOOTTIME, &report.boot_clock);
+  report.brk = InvokeSyscall(SYS_brk, 0);
+  report.dumpable = prctl(PR_GET_DUMPABLE);
+  prctl(PR_GET_CHILD_SUBREAPER, &report.is_child_subreaper);
+  return report;
+}
+
+int AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
+  switch (command.opcode) {
+    case Opcode::kEcho:
+      return SendMessage(connection_fd, command.argument);
+    case Opcode::kReportState:
+      return SendMessage(connection_fd, ReportState());
+    case Opcode::kReportTimer: {
+      itimerspec setting{};
+      InvokeSyscall(SYS_timer_gettime, command.argument, &setting);
+      return SendMessage(connection_fd, setting);
+    }
+    case Opcode::kCreateSnapshot:
+      return SendMessage(connection_fd, CreateSnapshot(attached_fd));
+    default:
+      return -EPROTO;
+  }
+}
+
+[[noreturn, gnu::noinline]] void ResumeInClone(void** jump_buffer) {
+  __builtin_longjmp(jump_buffer, 1);
+}
+
+// Not inlined: a clone overwrites this frame, and needs that of the caller intact.
+[[gnu::noinline]] int ServeCapture(int connection_fd, void** jump_buffer) {
+  const agent_protocol::Hello hello{
+      .tid = static_cast<int32_t>(InvokeSyscall(SYS_gettid)),
+      .connection_fd = connection_fd,
+      .trampoline_address = reinterpret_cast<uint64_t>(&flockfork_syscall_trampoline),
+      .resume_address = reinterpret_cast<uint64_t>(&ResumeInClone),
+      .resume_argument = reinterpret_cast<uint64_t>(jump_buffer),
+      .resume_stack_pointer = reinterpret_cast<uint64_t>(__builtin_frame_address(0)) - 8};
+  int error = SendMessage(connection_fd, hello);
+  while (error == 0) {
+    Command command;
+    UniqueFd attached_fd;
+    error = ReceiveAll(connection_fd, &command, sizeof command, &attached_fd);
+    if (error != 0 || command.opcode == Opcode::kFinish) break;
+    error = AnswerCommand(connection_fd, command, attached_fd.Get());
+  }
+  return error;
+}
+
+}  // namespace
+
+int RunCheckpointAgent(int connection_fd, AgentRole* role) {
+  // The builtin needs no page of the C library, each of which would cost a clone a page fault.
+  void* jump_buffer[5];
+  if (__builtin_setjmp(jump_buffer) == 0) {
+    *role = AgentRole::kParent;
+    return ServeCapture(connection_fd, jump_buffer);
+  }
+  *role = AgentRole::kClone;
+  const int64_t result =
+      InvokeSyscall(SYS_sendto, connection_fd, &agent_protocol::kCloneStarted, 1, MSG_NOSIGNAL);
+  return result < 0 ? static_cast<int>(result) : 0;
+}
+
+}  // namespace flockfork

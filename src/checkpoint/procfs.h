@@ -1,0 +1,50 @@
+// Parsers for the files of /proc/PID. A thread's ID works in place of a process ID.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "base/page.h"
+#include "base/status.h"
+#include "base/unique_fd.h"
+
+namespace flockfork {
+
+absl::StatusOr<UniqueFd> OpenProcFile(pid_t pid, absl::string_view name, int flags);
+absl::StatusOr<std::string> ReadProcFile(pid_t pid, absl::string_view name);
+absl::StatusOr<std::string> ReadProcLink(pid_t pid, absl::string_view name);
+// Returns the sorted entries of "task" or "fd".
+absl::StatusOr<std::vector<int>> ListProcDirectory(pid_t pid, absl::string_view name);
+
+std::vector<absl::string_view> SplitWords(absl::string_view text);
+
+// Returns the value of the first line "KEY: VALUE" of `text`, or an empty string.
+absl::string_view FindField(absl::string_view text, absl::string_view key);
+
+// Returns the number at the start of `word`, or 0. A negative number wraps around.
+uint64_t ParseNumber(absl::string_view word, int base = 10);
+
+struct ProcMapping {
+  AddressRange range;
+  uint32_t protection = 0;
+  bool is_shared = false;
+  uint64_t file_offset = 0;
+  std::string device;
+  uint64_t inode = 0;
+  std::string name;
+  // Only from smaps.
+  std::string flags;
+  bool has_protection_key = false;
+
+  bool IsFileBacked() const { return inode != 0 || is_shared; }
+  // The vDSO and its data pages.
+  bool IsKernelMapping() const { return name == "[vdso]" || name.starts_with("[vvar"); }
+  bool HasFlag(absl::string_view flag) const;
+};
+
+// Parses "maps" or "smaps", without [vsyscall]. Reading smaps walks the page tables.
+absl::StatusOr<std::vector<ProcMapping>> ReadMappings(pid_t pid, absl::string_view name);
+
+}  // namespace flockfork

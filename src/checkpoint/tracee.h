@@ -1,0 +1,75 @@
+#pragma once
+
+#include <sys/ptrace.h>
+#include <sys/types.h>
+#include <sys/user.h>
+
+#include <array>
+#include <string>
+
+#include "base/status.h"
+#include "base/time.h"
+
+namespace flockfork {
+
+struct Syscall {
+  int64_t number = 0;
+  std::array<uint64_t, 6> arguments{};
+};
+
+// The value of orig_rax outside a system call, which keeps the kernel from restarting one.
+inline constexpr uint64_t kNoSyscall = UINT64_MAX;
+
+// A thread under ptrace(2). Only the thread that attached may call these functions, and its exit
+// detaches the tracee in any state.
+class Tracee {
+ public:
+  // A thread that is attached already, such as the child of a traced clone(2).
+  explicit Tracee(pid_t tid) : tid_(tid) {}
+
+  // Attaches without stopping the thread. NotFound: it has exited.
+  static absl::StatusOr<Tracee> Seize(pid_t tid, int options = 0);
+
+  pid_t GetTid() const { return tid_; }
+
+  absl::Status Interrupt() const;
+  absl::Status Continue(int signal_number = 0) const;
+  absl::Status Detach() const;
+
+  // Returns the wait(2) status of the next stop. NotFound: the thread has exited.
+  absl::StatusOr<int> WaitForStop(TimePoint deadline) const;
+  // Waits for the stop that Interrupt requested. Signals that arrive first are delivered.
+  absl::Status WaitForInterrupt(TimePoint deadline) const;
+
+  // A system call by the stopped thread has four steps, so that many threads can take each step
+  // together. `registers` has the address of a `syscall` instruction in rip. The thread must have
+  // all signals blocked before EnterSyscall.
+  absl::Status PrepareSyscall(user_regs_struct registers, const Syscall& call) const;
+  absl::Status EnterSyscall() const;
+  absl::Status ExecuteSyscall(TimePoint deadline) const;
+  // Returns the result, a negative errno value on failure. The thread stops at the call's exit.
+  absl::StatusOr<int64_t> FinishSyscall(const Syscall& call, TimePoint deadline) const;
+
+  absl::StatusOr<user_regs_struct> GetRegisters() const;
+  absl::Status SetRegisters(const user_regs_struct& registers) const;
+  // The XSAVE area, in the standard format of this host.
+  absl::StatusOr<std::string> GetXsaveArea() const;
+  absl::Status SetXsaveArea(std::string area) const;
+  absl::StatusOr<uint64_t> GetSignalMask() const;
+  absl::Status SetSignalMask(uint64_t mask) const;
+
+  // These obey the memory's protection, and wait for missing pages of a clone.
+  absl::Status ReadMemory(uint64_t address, void* data, size_t size) const;
+  absl::Status WriteMemory(uint64_t address, const void* data, size_t size) const;
+
+  // Any other request.
+  absl::StatusOr<int64_t> CallPtrace(int request, uint64_t address, const void* data) const;
+
+ private:
+  absl::Status SendRequest(int request, uint64_t data = 0) const;
+  absl::Status WaitForSyscallStop(TimePoint deadline) const;
+
+  pid_t tid_;
+};
+
+}  // namespace flockfork
