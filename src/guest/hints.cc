@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 
-#include <bit>
 #include <cerrno>
 #include <cstring>
 
@@ -121,7 +120,7 @@ int RequestPrefetch(const ff_cluster& clone, AddressRange range) {
 
 bool ForkHints::RangeArray::Append(AddressRange range) {
   if (range.size_bytes == 0) return true;
-  if (range_count_ == 0 || std::has_single_bit(range_count_)) {
+  if ((range_count_ & (range_count_ - 1)) == 0) {  // Doubles at each power of two.
     MallocPtr<AddressRange> grown = AllocateZeroed<AddressRange>(2 * range_count_ + 1);
     if (!grown) return false;
     std::copy_n(ranges_.get(), range_count_, grown.get());
