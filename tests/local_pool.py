@@ -126,7 +126,10 @@ class LocalPool:
 
 
 def _format_flags(options: Mapping[str, Argument]) -> list[str]:
-    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+    return [
+        "--" + name.replace("_", "-") + ("" if value is True else f"={value}")
+        for name, value in options.items()
+    ]
 
 
 def _format_run_command(name: str, arguments: Sequence[Argument], host: str) -> list[Argument]:

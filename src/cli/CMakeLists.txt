@@ -10,7 +10,7 @@ flockfork_add_library(cli
   SOURCES ${sources}
   LIBRARIES
     CLI11::CLI11
-    ff_config
+    ff_local
     nlohmann_json::nlohmann_json)
 if(test_sources)
   flockfork_add_test(cli SOURCES ${test_sources} LIBRARIES ff_cli)

@@ -20,4 +20,18 @@ void SetExitStatusHandler(CLI::App& command, std::function<absl::StatusOr<int>()
   });
 }
 
+void AddProgramArgument(CLI::App& command, std::vector<std::string>& program) {
+  // An ordinary vector option would split an argument such as "[1,2]" into two. One that expects an
+  // unreachable number of values takes every remaining argument as it is.
+  const auto store_arguments = [&program](const CLI::results_t& arguments) {
+    program = arguments;
+    return true;
+  };
+  command.add_option("PROGRAM", store_arguments, "The program and its arguments, after --")
+      ->required()
+      ->expected(CLI::detail::expected_max_vector_size, CLI::detail::expected_max_vector_size)
+      ->allow_extra_args(false)
+      ->take_all();
+}
+
 }  // namespace flockfork

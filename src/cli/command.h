@@ -17,10 +17,15 @@ void SetHandler(CLI::App& command, std::function<absl::Status()> handler);
 // Like SetHandler, for a command that chooses its exit status.
 void SetExitStatusHandler(CLI::App& command, std::function<absl::StatusOr<int>()> handler);
 
+// Adds the final argument of `command`: a program and its arguments, which are stored verbatim.
+void AddProgramArgument(CLI::App& command, std::vector<std::string>& program);
+
 // Adds the options that `run` and `map` share. `options` must outlive parsing.
 void AddGuestLaunchOptions(CLI::App& command, GuestLaunchOptions& options);
 
 // Each function adds its subcommands to `app`, and is defined in the file of the same name.
+void AddDeploymentCommands(CLI::App& app);
+void AddLocalCommands(CLI::App& app);
 void AddRunCommand(CLI::App& app);
 
 }  // namespace flockfork

@@ -22,9 +22,8 @@ struct HostLocation {
 // machine's daemon. Does not check that the daemon runs.
 absl::StatusOr<HostLocation> LocateHost(const std::string& host_name);
 
-// Returns the hosts that can answer for the whole pool, best first. On a local pool these are the
-// hosts that no fault has killed, paused or isolated, followed by the isolated ones. Never returns
-// an empty list: if no daemon runs, the error says how to start one.
+// Returns the hosts that can answer for the whole pool, best first. On a local pool these are all
+// hosts, with the paused and isolated ones last. Does not check that the daemons run.
 absl::StatusOr<std::vector<HostLocation>> LocateLiveHosts();
 
 // Makes the calling process and its future children processes of `host`, so that they use its link

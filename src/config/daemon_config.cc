@@ -15,14 +15,8 @@
 namespace flockfork {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kMinMtu = 1280;
 constexpr uint32_t kMinDefaultCloneCount = 4;
-
-bool IsUnicastAddress(const std::string& text) {
-  in_addr address{};
-  return inet_pton(AF_INET, text.c_str(), &address) == 1 && address.s_addr != INADDR_ANY &&
-         !IN_MULTICAST(ntohl(address.s_addr));
-}
 
 bool IsEndpoint(const std::string& text) {
   const std::vector<std::string> parts = absl::StrSplit(text, ':');
@@ -73,18 +67,44 @@ void ReadLimits(TableReader& reader, DaemonConfig& config) {
   reader.ReadInteger("max_clone_count", config.max_clone_count, 0);
   reader.ReadMebibytes("min_free_disk_mib", config.min_free_disk_bytes);
   reader.ReadSeconds("source_timeout_seconds", config.source_timeout);
-  reader.ReadSeconds("retention_seconds", config.retention);
+  reader.ReadSeconds("retention.max_age_seconds", config.retention);
+  reader.ReadInteger("retention.max_fork_count", config.max_retained_fork_count, 1);
+  reader.ReadBoolean("paging.huge_pages", config.is_huge_page_collapse_enabled);
 
   reader.ReadBoolean("cache.enabled", config.cache.is_enabled);
   config.cache.limit_bytes = config.memory_limit_bytes / 2;
   reader.ReadMebibytes("cache.limit_mib", config.cache.limit_bytes);
 }
 
-void ReadTransport(TableReader& reader, DaemonConfig::Transport& transport) {
-  reader.ReadChoice("transport.fan_out", transport.fan_out, {"auto", "multicast", "relay"});
+void ReadTransport(TableReader& reader, TransportOptions& transport) {
+  reader.ReadChoice("transport.fan_out", transport.fan_out,
+                    {{"auto", FanOut::kAuto},
+                     {"multicast", FanOut::kMulticast},
+                     {"relay", FanOut::kRelay},
+                     {"unicast", FanOut::kUnicast}});
+  reader.ReadChoice("transport.repair_source", transport.repair_source,
+                    {{"siblings", RepairSource::kSiblings}, {"server", RepairSource::kServer}});
+  reader.ReadChoice("transport.compression", transport.compression,
+                    {{"adaptive", Compression::kAdaptive},
+                     {"off", Compression::kOff},
+                     {"lz4", Compression::kLz4},
+                     {"zstd", Compression::kZstd}});
+  reader.ReadInteger("transport.multicast_port", transport.multicast_port, 1);
+  reader.ReadInteger("transport.mtu", transport.mtu, kMinMtu, UINT16_MAX);
+  reader.ReadBoolean("transport.prefetch", transport.is_prefetch_enabled);
+  reader.ReadBoolean("transport.startup_push", transport.is_startup_push_enabled);
+  int64_t queue_delay_us = ToMicroseconds(transport.queue_delay_target);
+  reader.ReadInteger("transport.queue_delay_target_us", queue_delay_us, 1, ToMicroseconds(1s));
+  transport.queue_delay_target = std::chrono::microseconds(queue_delay_us);
 }
 
 }  // namespace
+
+bool IsUnicastAddress(const std::string& text) {
+  in_addr address{};
+  return inet_pton(AF_INET, text.c_str(), &address) == 1 && address.s_addr != INADDR_ANY &&
+         !IN_MULTICAST(ntohl(address.s_addr));
+}
 
 bool IsValidHostName(std::string_view name) {
   const auto is_allowed = [](char character) {
@@ -99,15 +119,15 @@ absl::StatusOr<DaemonConfig> ParseDaemonConfig(std::string_view text,
                                                const std::filesystem::path& path) {
   FF_ASSIGN_OR_RETURN(toml::table table, ParseToml(text, path.native()));
   // Checked first: a file of another version is likely to have unknown keys too.
-  if (const int version = table["format_version"].value_or(kFormatVersion);
-      version != kFormatVersion) {
+  if (const int version = table["format_version"].value_or(kConfigFormatVersion);
+      version != kConfigFormatVersion) {
     return absl::InvalidArgumentError(
         absl::StrFormat("%s: format_version is %d, but this release reads version %d",
-                        path.string(), version, kFormatVersion));
+                        path.string(), version, kConfigFormatVersion));
   }
   TableReader reader(std::move(table), std::filesystem::absolute(path));
-  int format_version = kFormatVersion;
-  reader.ReadInteger("format_version", format_version, kFormatVersion, kFormatVersion);
+  int format_version = kConfigFormatVersion;
+  reader.ReadInteger("format_version", format_version, kConfigFormatVersion, kConfigFormatVersion);
 
   DaemonConfig config;
   ReadAddresses(reader, config);
@@ -116,8 +136,11 @@ absl::StatusOr<DaemonConfig> ParseDaemonConfig(std::string_view text,
   ReadTransport(reader, config.transport);
   reader.ReadPath("data_directory", config.data_directory);
   reader.ReadPath("runtime_directory", config.runtime_directory);
-  reader.ReadChoice("log_level", config.log_level, {"trace", "debug", "info", "warning", "error"});
+  reader.ReadChoice(
+      "log_level", config.log_level,
+      {{"debug", "debug"}, {"info", "info"}, {"warning", "warning"}, {"error", "error"}});
   FF_RETURN_IF_ERROR(reader.GetStatus());
+  config.transport.endpoint = {ntohl(inet_addr(config.address.c_str())), config.page_port};
   return config;
 }
 

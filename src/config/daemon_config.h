@@ -9,9 +9,11 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "transport/options.h"
 
 namespace flockfork {
 
+inline constexpr int kConfigFormatVersion = 1;
 inline constexpr char kDefaultConfigPath[] = "/etc/flockfork/flockforkd.toml";
 inline constexpr char kDefaultRuntimeDirectory[] = "/run/flockfork";
 inline constexpr char kGuestSocketName[] = "guest.sock";
@@ -24,10 +26,6 @@ struct DaemonConfig {
     std::filesystem::path ca_path;
     std::filesystem::path certificate_path;
     std::filesystem::path key_path;
-  };
-
-  struct Transport {
-    std::string fan_out = "auto";  // "auto", "multicast" or "relay".
   };
 
   struct Cache {
@@ -55,8 +53,10 @@ struct DaemonConfig {
 
   Duration source_timeout = 60s;  // A clone fails after waiting this long for a lost page.
   Duration retention = 24h;       // Lifetime of a finished fork without uncollected results.
+  uint32_t max_retained_fork_count = 1000;  // Beyond this, the oldest such forks expire early.
 
-  Transport transport;
+  TransportOptions transport;  // Its endpoint is address and page_port.
+  bool is_huge_page_collapse_enabled = true;
   Cache cache;
 
   std::filesystem::path GetGuestSocketPath() const { return runtime_directory / kGuestSocketName; }
@@ -65,6 +65,8 @@ struct DaemonConfig {
 
 // Host names appear in file names, etcd keys and certificates, so their alphabet is restricted.
 bool IsValidHostName(std::string_view name);
+// Returns true if `text` is an IPv4 address in dotted notation that can identify a host.
+bool IsUnicastAddress(const std::string& text);
 
 // Parses TOML `text`. `path` appears in error messages, and relative paths in `text` start at its
 // directory. An unknown key, a wrong type or a value out of range gives InvalidArgument.

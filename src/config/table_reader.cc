@@ -36,17 +36,6 @@ void TableReader::ReadString(std::string_view key, std::string& value) {
   value = node->as_string()->get();
 }
 
-void TableReader::ReadChoice(std::string_view key, std::string& value,
-                             std::initializer_list<std::string_view> choices) {
-  const toml::node* node = FindNode(key);
-  if (node == nullptr) return;
-  const std::string choice = node->value_or(std::string());
-  if (std::ranges::find(choices, choice) == choices.end()) {
-    return RejectValue(key, fmt::format("one of \"{}\"", fmt::join(choices, "\", \"")));
-  }
-  value = choice;
-}
-
 void TableReader::ReadStrings(std::string_view key, std::vector<std::string>& values) {
   const toml::node* node = FindNode(key);
   if (node == nullptr) return;
@@ -109,6 +98,16 @@ std::optional<int64_t> TableReader::FindInteger(std::string_view key, int64_t mi
   const std::optional<int64_t> number = node->value_exact<int64_t>();
   if (number.has_value() && *number >= minimum && *number <= maximum) return number;
   RejectValue(key, fmt::format("an integer from {} to {}", minimum, maximum));
+  return std::nullopt;
+}
+
+std::optional<size_t> TableReader::FindChoice(std::string_view key,
+                                              const std::vector<std::string_view>& names) {
+  const toml::node* node = FindNode(key);
+  if (node == nullptr) return std::nullopt;
+  const auto name = std::ranges::find(names, node->value_or(std::string_view()));
+  if (name != names.end()) return name - names.begin();
+  RejectValue(key, fmt::format("one of \"{}\"", fmt::join(names, "\", \"")));
   return std::nullopt;
 }
 

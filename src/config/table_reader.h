@@ -4,8 +4,8 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <initializer_list>
 #include <limits>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -28,8 +28,6 @@ class TableReader {
 
   void ReadBoolean(std::string_view key, bool& value);
   void ReadString(std::string_view key, std::string& value);
-  void ReadChoice(std::string_view key, std::string& value,
-                  std::initializer_list<std::string_view> choices);
   void ReadStrings(std::string_view key, std::vector<std::string>& values);
   void ReadPath(std::string_view key, std::filesystem::path& value);
   void ReadSeconds(std::string_view key, Duration& value);
@@ -43,6 +41,16 @@ class TableReader {
     }
   }
 
+  // Each of `choices` pairs a name with the value that it selects.
+  template <typename Value>
+  void ReadChoice(std::string_view key, Value& value,
+                  const std::vector<std::pair<std::string_view, Value>>& choices) {
+    std::vector<std::string_view> names;
+    names.reserve(choices.size());
+    for (const auto& choice : choices) names.push_back(choice.first);
+    if (const auto index = FindChoice(key, names)) value = choices[*index].second;
+  }
+
   // Records that the value of `key`, or its absence, violates "`key` must be `expectation`".
   void RejectValue(std::string_view key, std::string_view expectation);
 
@@ -52,6 +60,8 @@ class TableReader {
  private:
   const toml::node* FindNode(std::string_view key);
   std::optional<int64_t> FindInteger(std::string_view key, int64_t minimum, int64_t maximum);
+  std::optional<size_t> FindChoice(std::string_view key,
+                                   const std::vector<std::string_view>& names);
   absl::Status CheckKeysKnown(const toml::table& table, const std::string& prefix) const;
   std::string FormatLocation(const toml::node* node) const;
 

@@ -1,0 +1,172 @@
+#include "deployment/etcd_member.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/subprocess.h"
+#include "base/text_file.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kReplacementRetryInterval = 500ms;
+
+// A member's name is its address, and its peer port follows its client port.
+struct Member {
+  std::string name;
+  std::string client_url;
+  std::string peer_url;
+};
+
+struct Cluster {
+  Member self;
+  std::vector<Member> others;
+};
+
+absl::StatusOr<Cluster> GetCluster(const DaemonConfig& config) {
+  Cluster cluster;
+  for (const std::string& endpoint : config.etcd_endpoints) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(endpoint, ':');
+    int client_port = 0;
+    FF_CHECK(absl::SimpleAtoi(parts.second, &client_port));
+    const Member member{parts.first, "https://" + endpoint,
+                        absl::StrCat("https://", parts.first, ":", client_port + 1)};
+    if (member.name == config.address) {
+      cluster.self = member;
+    } else {
+      cluster.others.push_back(member);
+    }
+  }
+  if (cluster.self.name.empty()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "address %s is not one of etcd_endpoints, so this host runs no member", config.address));
+  }
+  return cluster;
+}
+
+std::filesystem::path GetEtcdDirectory(const DaemonConfig& config) {
+  return config.data_directory / "etcd";
+}
+
+std::filesystem::path GetFounderMarkerPath(const DaemonConfig& config) {
+  return GetEtcdDirectory(config) / "founder";
+}
+
+bool HasWriteAheadLog(const DaemonConfig& config) {
+  return std::filesystem::exists(GetEtcdDirectory(config) / "member" / "wal");
+}
+
+// Runs `etcdctl member ARGUMENTS...` against the other members, and returns its member list.
+absl::StatusOr<nlohmann::json> RunMemberCommand(const DaemonConfig& config, const Cluster& cluster,
+                                                const std::vector<std::string>& arguments) {
+  const auto append_url = [](std::string* text, const Member& member) {
+    text->append(member.client_url);
+  };
+  std::vector<std::string> command = {
+      "etcdctl",
+      "--endpoints=" + absl::StrJoin(cluster.others, ",", append_url),
+      "--cacert=" + config.tls.ca_path.string(),
+      "--cert=" + config.tls.certificate_path.string(),
+      "--key=" + config.tls.key_path.string(),
+      "--command-timeout=3s",
+      "--write-out=json",
+      "member"};
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  FF_ASSIGN_OR_RETURN(const std::string output, RunProgram(command));
+  return nlohmann::json::parse(output).at("members");
+}
+
+// Gives this member a new ID, and returns the value of --initial-cluster with which it joins. Safe
+// to repeat after a failure at any step.
+absl::StatusOr<std::string> ReplaceMember(const DaemonConfig& config, const Cluster& cluster) {
+  FF_ASSIGN_OR_RETURN(nlohmann::json members, RunMemberCommand(config, cluster, {"list"}));
+  for (const nlohmann::json& member : members) {
+    if (member.at("peerURLs").at(0) != cluster.self.peer_url) continue;
+    const std::string id = absl::StrCat(absl::Hex(member.at("ID").get<uint64_t>()));
+    FF_RETURN_IF_ERROR(RunMemberCommand(config, cluster, {"remove", id}).status());
+  }
+  FF_ASSIGN_OR_RETURN(
+      members, RunMemberCommand(config, cluster,
+                                {"add", cluster.self.name, "--peer-urls", cluster.self.peer_url}));
+  std::vector<std::string> entries;
+  for (const nlohmann::json& member : members) {
+    // A member has no name until it has started; only this member's own name is significant.
+    const std::string peer_url = member.at("peerURLs").at(0);
+    const std::string name =
+        peer_url == cluster.self.peer_url ? cluster.self.name : member.at("ID").dump();
+    entries.push_back(absl::StrCat(name, "=", peer_url));
+  }
+  return absl::StrJoin(entries, ",");
+}
+
+absl::StatusOr<std::vector<std::string>> GetJoinArguments(const DaemonConfig& config,
+                                                          const Cluster& cluster) {
+  if (HasWriteAheadLog(config)) return std::vector<std::string>{"--initial-cluster-state=existing"};
+  if (std::filesystem::remove(GetFounderMarkerPath(config))) {
+    std::string members = absl::StrCat(cluster.self.name, "=", cluster.self.peer_url);
+    for (const Member& other : cluster.others) {
+      absl::StrAppend(&members, ",", other.name, "=", other.peer_url);
+    }
+    return std::vector<std::string>{"--initial-cluster-state=new", "--initial-cluster=" + members};
+  }
+  const std::string problem = absl::StrFormat(
+      "%s has no data. For a new pool, run `flockfork store init` on each member's host first",
+      GetEtcdDirectory(config).string());
+  if (cluster.others.empty()) return absl::FailedPreconditionError(problem);
+  spdlog::warn("{}. Asking the other members to replace this one", problem);
+  while (true) {
+    const absl::StatusOr<std::string> members = ReplaceMember(config, cluster);
+    if (members.ok()) {
+      return std::vector<std::string>{"--initial-cluster-state=existing",
+                                      "--initial-cluster=" + *members};
+    }
+    spdlog::warn("waiting for a healthy quorum: {}", members.status().ToString());
+    std::this_thread::sleep_for(kReplacementRetryInterval);
+  }
+}
+
+}  // namespace
+
+absl::Status InitializeEtcdMember(const DaemonConfig& config) {
+  FF_RETURN_IF_ERROR(GetCluster(config).status());
+  const std::filesystem::path directory = GetEtcdDirectory(config);
+  if (HasWriteAheadLog(config)) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("%s already holds an etcd member; start it with `flockfork store run`",
+                        directory.string()));
+  }
+  std::filesystem::create_directories(directory);
+  std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  return WriteTextFile(GetFounderMarkerPath(config), "");
+}
+
+absl::Status ExecuteEtcdMember(const DaemonConfig& config) {
+  FF_ASSIGN_OR_RETURN(const Cluster cluster, GetCluster(config));
+  FF_ASSIGN_OR_RETURN(const std::filesystem::path program, FindProgram("etcd"));
+  FF_ASSIGN_OR_RETURN(std::vector<std::string> command, GetJoinArguments(config, cluster));
+  command.insert(command.begin(),
+                 {program.string(), "--name=" + cluster.self.name,
+                  "--data-dir=" + GetEtcdDirectory(config).string(),
+                  "--listen-client-urls=" + cluster.self.client_url,
+                  "--advertise-client-urls=" + cluster.self.client_url,
+                  "--listen-peer-urls=" + cluster.self.peer_url,
+                  "--initial-advertise-peer-urls=" + cluster.self.peer_url,
+                  // A member that returns from a partition must not depose a healthy leader.
+                  "--pre-vote=true",
+                  // The default keeps 100,000 log entries in memory.
+                  "--snapshot-count=10000", "--enable-grpc-gateway=false", "--logger=zap"});
+  for (const std::string prefix : {"--", "--peer-"}) {
+    command.insert(command.end(), {prefix + "client-cert-auth=true",
+                                   prefix + "trusted-ca-file=" + config.tls.ca_path.string(),
+                                   prefix + "cert-file=" + config.tls.certificate_path.string(),
+                                   prefix + "key-file=" + config.tls.key_path.string()});
+  }
+  return ExecuteProgram(command);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,225 @@
+#include "local/supervisor.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <iostream>
+#include <set>
+
+#include "base/service_notification.h"
+#include "base/socket_io.h"
+#include "base/subprocess.h"
+#include "deployment/host_config.h"
+#include "local/node_processes.h"
+#include "local/private_socket.h"
+
+namespace flockfork {
+namespace {
+
+using supervisor_protocol::Operation;
+using supervisor_protocol::Reply;
+using supervisor_protocol::Request;
+
+constexpr int kSocketCheckIntervalMs = 1000;
+constexpr timeval kRequestTimeout = {.tv_sec = 5};
+
+absl::Status RedirectStreams(const std::filesystem::path& output_path) {
+  const UniqueFd input(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  const UniqueFd output(open(output_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (dup2(input.Get(), STDIN_FILENO) < 0 || dup2(output.Get(), STDOUT_FILENO) < 0 ||
+      dup2(output.Get(), STDERR_FILENO) < 0) {
+    return MakeErrnoError("cannot redirect output to %s", output_path.string());
+  }
+  return absl::OkStatus();
+}
+
+// Runs in a new child of the supervisor. Returns only an error.
+absl::Status ExecuteDaemon(const Node& node, const NetworkNamespace& node_namespace,
+                           const char* notify_socket_path) {
+  FF_RETURN_IF_ERROR(RedirectStreams(node.GetLogPath()));
+  FF_RETURN_IF_ERROR(node_namespace.Enter());
+  setsid();
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  setenv(kNotifySocketVariable, notify_socket_path, /*overwrite=*/1);
+
+  const std::string config_path = node.directory / kConfigFileName;
+  FF_ASSIGN_OR_RETURN(const std::string program,
+                      FindProgram(node.is_store ? "flockfork" : "flockforkd"));
+  if (node.is_store) return ExecuteProgram({program, "store", "run", "--config", config_path});
+  return ExecuteProgram({program, "--config", config_path});
+}
+
+class Supervisor {
+ public:
+  Supervisor(const PoolLayout& layout, const PoolNetwork& network, UniqueFd listener)
+      : layout_(layout),
+        network_(network),
+        listener_(std::move(listener)),
+        daemon_pids_(layout.GetNodes().size()) {}
+
+  // Leaves the session of the command that forked this process.
+  absl::Status Detach() {
+    setsid();
+    prctl(PR_SET_NAME, "ff-supervisor");
+    prctl(PR_SET_CHILD_SUBREAPER, 1);
+    if (chdir("/") != 0) return MakeErrnoError("chdir(\"/\") failed");
+    CloseInheritedFds();
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal_number : {SIGCHLD, SIGTERM, SIGINT}) sigaddset(&signals, signal_number);
+    sigprocmask(SIG_BLOCK, &signals, nullptr);
+    signal_fd_.Reset(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+    if (!signal_fd_.IsValid()) return MakeErrnoError("signalfd failed");
+    return RedirectStreams("/dev/null");
+  }
+
+  void ServeRequests() {
+    while (!is_shut_down_) {
+      std::array<pollfd, 2> events = {{{listener_.Get(), POLLIN}, {signal_fd_.Get(), POLLIN}}};
+      poll(events.data(), events.size(), kSocketCheckIntervalMs);
+      if (ConsumeSignals() || access(layout_.GetSupervisorSocketPath().c_str(), F_OK) != 0) {
+        return ShutDown();
+      }
+      ReapChildren(WNOHANG);
+      if (events[0].revents != 0) ServeConnection();
+    }
+  }
+
+ private:
+  // A caller that waits for the end of a pipe must not wait for the pool.
+  void CloseInheritedFds() const {
+    std::set<int> kept_fds = {STDERR_FILENO, listener_.Get(), network_.switch_namespace.GetFd()};
+    for (const auto& node_namespace : network_.node_namespaces) {
+      kept_fds.insert(node_namespace.GetFd());
+    }
+    int first_fd = STDERR_FILENO;
+    for (const int kept_fd : kept_fds) {
+      if (first_fd < kept_fd) close_range(first_fd, kept_fd - 1, 0);
+      first_fd = kept_fd + 1;
+    }
+    closefrom(first_fd);
+  }
+
+  // Returns true if a termination signal has arrived.
+  bool ConsumeSignals() const {
+    signalfd_siginfo signal{};
+    while (read(signal_fd_.Get(), &signal, sizeof signal) > 0) {
+      if (signal.ssi_signo != SIGCHLD) return true;
+    }
+    return false;
+  }
+
+  void ReapChildren(int options) {
+    for (pid_t pid = 0; (pid = waitpid(-1, nullptr, options | __WALL)) > 0;) {
+      std::ranges::replace(daemon_pids_, pid, 0);
+    }
+  }
+
+  void ServeConnection() {
+    const UniqueFd connection(accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC));
+    setsockopt(connection.Get(), SOL_SOCKET, SO_RCVTIMEO, &kRequestTimeout, sizeof kRequestTimeout);
+    Request request;
+    if (ReceiveAll(connection.Get(), &request, sizeof request) != 0) return;
+    ReapChildren(WNOHANG);
+    Reply reply{.supervisor_pid = getpid()};
+    int attached_fd = -1;
+    switch (request.operation) {
+      case Operation::kGetNamespace:
+        attached_fd = request.node_index == supervisor_protocol::kSwitchIndex
+                          ? network_.switch_namespace.GetFd()
+                          : network_.node_namespaces.at(request.node_index).GetFd();
+        break;
+      case Operation::kStartDaemon:
+        StartDaemon(request);
+        [[fallthrough]];
+      case Operation::kGetDaemon:
+        reply.daemon_pid = daemon_pids_.at(request.node_index);
+        break;
+      case Operation::kShutDown:
+        ShutDown();
+        break;
+    }
+    SendAll(connection.Get(), &reply, sizeof reply, attached_fd);
+  }
+
+  void StartDaemon(const Request& request) {
+    if (daemon_pids_.at(request.node_index) != 0) return;
+    const pid_t pid = fork();
+    if (pid == 0) {
+      std::cerr << ExecuteDaemon(layout_.GetNodes()[request.node_index],
+                                 network_.node_namespaces[request.node_index],
+                                 request.notify_socket_path)
+                       .message()
+                << std::endl;
+      _exit(EXIT_FAILURE);
+    }
+    daemon_pids_[request.node_index] = std::max(pid, 0);
+  }
+
+  void ShutDown() {
+    NamespaceInodes inodes = {network_.switch_namespace.GetInode()};
+    for (const auto& node_namespace : network_.node_namespaces) {
+      inodes.insert(node_namespace.GetInode());
+    }
+    // A child that has not entered its namespace yet would escape the scan.
+    for (const pid_t pid : daemon_pids_) {
+      if (pid != 0) kill(pid, SIGKILL);
+    }
+    ReapChildren(KillProcesses(inodes).ok() ? 0 : WNOHANG);
+    is_shut_down_ = true;
+  }
+
+  const PoolLayout& layout_;
+  const PoolNetwork& network_;
+  UniqueFd listener_;
+  UniqueFd signal_fd_;
+  std::vector<pid_t> daemon_pids_;  // Indexed by Node::index; 0 if the daemon does not run.
+  bool is_shut_down_ = false;
+};
+
+absl::Status MountDisks(const PoolLayout& layout, uint64_t disk_bytes) {
+  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
+    return MakeErrnoError("cannot create a mount namespace");
+  }
+  const std::string options = absl::StrCat("mode=0700,size=", disk_bytes);
+  for (const Node& host : layout.GetHosts()) {
+    if (mount("tmpfs", host.GetDataDirectory().c_str(), "tmpfs", 0, options.c_str()) != 0) {
+      return MakeErrnoError("cannot mount a tmpfs on %s", host.GetDataDirectory().string());
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status StartSupervisor(const PoolLayout& layout, const PoolNetwork& network,
+                             uint64_t disk_bytes) {
+  if (disk_bytes != 0) FF_RETURN_IF_ERROR(MountDisks(layout, disk_bytes));
+  FF_ASSIGN_OR_RETURN(UniqueFd listener,
+                      BindPrivateSocket(layout.GetSupervisorSocketPath(), SOCK_STREAM));
+  if (listen(listener.Get(), SOMAXCONN) != 0) return MakeErrnoError("listen failed");
+  const pid_t pid = fork();
+  if (pid < 0) return MakeErrnoError("cannot fork the supervisor");
+  if (pid > 0) return absl::OkStatus();
+
+  Supervisor supervisor(layout, network, std::move(listener));
+  if (const absl::Status status = supervisor.Detach(); !status.ok()) {
+    std::cerr << "flockfork: supervisor: " << status.message() << std::endl;
+    _exit(EXIT_FAILURE);
+  }
+  supervisor.ServeRequests();
+  _exit(EXIT_SUCCESS);
+}
+
+}  // namespace flockfork
