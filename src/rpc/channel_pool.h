@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "proto/records.pb.h"
+#include "rpc/tls_files.h"
 
 namespace flockfork {
 
@@ -20,18 +21,10 @@ inline constexpr char kPoolServerName[] = "flockfork";
 // A message of 16 MiB, or a descriptor, with its envelope.
 inline constexpr int kMaxRpcMessageBytes = 64 << 20;
 
-// Paths of PEM files.
-struct TlsFiles {
-  std::string ca_path;
-  std::string certificate_path;
-  std::string key_path;
-};
-
 // Mutually authenticated connections to the other hosts and to etcd. Thread-safe.
 class ChannelPool {
  public:
-  // Fails if a file is unreadable, or if the certificate is expired, does not match the key or is
-  // not signed by the authority.
+  // Fails as LoadTlsFiles does.
   static absl::StatusOr<std::unique_ptr<ChannelPool>> Create(const TlsFiles& files);
 
   // Returns the cached channel to this incarnation of `host`. Does not block: the first call

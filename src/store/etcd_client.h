@@ -18,6 +18,10 @@ namespace etcd = etcdserverpb;
 
 class EtcdWatcher;
 
+// Sets the deadline, and makes a member without a leader refuse the call, or end it if it is a
+// stream, instead of waiting for an election.
+void PrepareEtcdCall(grpc::ClientContext& context, TimePoint deadline);
+
 // A client of one etcd cluster. It uses one member at a time and moves to the next when a call
 // fails or takes more than about 1 s. Calls are retried until their deadline, and then fail with
 // Unavailable. Thread-safe.
@@ -51,6 +55,10 @@ class EtcdClient {
 
  private:
   friend class EtcdWatcher;
+
+// Sets the deadline, and makes a member without a leader refuse the call, or end it if it is a
+// stream, instead of waiting for an election.
+void PrepareEtcdCall(grpc::ClientContext& context, TimePoint deadline);
   struct Member;
   using Call = std::function<absl::Status(Member&, TimePoint deadline)>;
 

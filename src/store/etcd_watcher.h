@@ -3,6 +3,7 @@
 #include <grpcpp/alarm.h>
 #include <grpcpp/completion_queue.h>
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -31,8 +32,7 @@ class EtcdWatch;
 // Thread-safe. Must outlive its watches.
 class EtcdWatcher {
  public:
-  explicit EtcdWatcher(EtcdClient& client);
-  ~EtcdWatcher();
+  explicit EtcdWatcher(EtcdClient& client) : client_(client) {}
 
   // Never blocks. `callback` runs on the watcher's thread and must not block.
   std::unique_ptr<EtcdWatch> WatchPrefix(std::string prefix, WatchCallback callback);
@@ -44,10 +44,11 @@ class EtcdWatcher {
   class Stream;
   using Registrations = std::map<int64_t, std::shared_ptr<Registration>>;  // Keyed by watch ID.
 
+  void Stop();
   void WakeThread();
   void RunThread();
-  // Returns when the stream breaks, the client selects another member, or the watcher stops.
-  void RunStream();
+  // Returns the tag of the next completed operation, or null after a wake-up.
+  void* WaitForEvent(bool& succeeded);
   Registrations GetRegistrations();
 
   EtcdClient& client_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "proto/index.pb.h"
 #include "proto/records.pb.h"
 
 namespace flockfork {
@@ -24,6 +25,8 @@ struct ForkState {
   // True if the fork was committed, whether or not it has finished since.
   bool IsCommitted() const;
   size_t CountClones(proto::MemberRecord::State state) const;
+  // RUNNING until every clone is final, then SUCCEEDED if all succeeded. FAILED if aborted.
+  proto::ForkSummary::State GetOverallState() const;
 };
 
 }  // namespace flockfork

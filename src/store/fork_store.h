@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
 #include <functional>
@@ -57,7 +58,7 @@ class ForkStore {
                                       int64_t record_revision, TimePoint deadline);
 
   // Read-modify-write loops that return the state after the write, as ReadFork and ReadMember
-  // would. The write takes effect only if the fork record is still the one that `mutate` saw.
+  // would, but with the read's `revision`. The write takes effect only if the fork record is still the one that `mutate` saw.
   absl::StatusOr<ForkState> UpdateRecord(const std::string& fork_id, const RecordMutation& mutate,
                                          TimePoint deadline);
   absl::StatusOr<ForkState> UpdateMember(const std::string& fork_id, uint32_t member_id,
@@ -75,12 +76,18 @@ class ForkStore {
   absl::Status MarkResultCollected(const std::string& fork_id, uint32_t clone_id,
                                    TimePoint deadline);
 
+  // For each host name, the clones that unfinished forks started there. One small read.
+  absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> CountClonesPerHost(TimePoint deadline);
+
   // Calls `on_change` with the current state and then after each batch of changes, with a revision
   // that never decreases. All watches share one thread, so `on_change` must not block. Never blocks.
   std::unique_ptr<ForkWatch> WatchFork(const std::string& fork_id,
                                        std::function<void(const ForkState&)> on_change);
 
  private:
+  absl::StatusOr<int64_t> CompareAndSwap(etcd::TxnRequest request, const std::string& fork_id,
+                                         TimePoint deadline);
+
   EtcdClient& etcd_;
 };
 

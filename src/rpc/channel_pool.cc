@@ -1,0 +1,118 @@
+#include "rpc/channel_pool.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace flockfork {
+namespace {
+
+// Above the largest fork with its spare hosts, so that one fork never evicts its own channels.
+constexpr size_t kMaxCachedChannels = 320;
+constexpr std::chrono::milliseconds kIdleTimeout = 10min;
+constexpr int kKeepaliveIntervalMs = 3000;
+constexpr int kKeepaliveTimeoutMs = 7000;
+// etcd closes a connection that pings more often than every 5 s.
+constexpr int kEtcdKeepaliveIntervalMs = 10000;
+
+grpc::ChannelArguments MakeChannelArguments(int keepalive_interval_ms) {
+  grpc::ChannelArguments arguments;
+  arguments.SetSslTargetNameOverride(kPoolServerName);
+  arguments.SetMaxReceiveMessageSize(kMaxRpcMessageBytes);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+  // A shared subchannel would carry its back-off over to the host's next incarnation.
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 1000);
+  // Despite its name, this is the timeout of one connection attempt.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 5000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_interval_ms);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  arguments.SetInt(GRPC_ARG_CLIENT_IDLE_TIMEOUT_MS, static_cast<int>(kIdleTimeout.count()));
+  return arguments;
+}
+
+// The scheme ipv4: bypasses the resolver.
+std::string MakeTarget(const std::string& endpoint) {
+  in_addr address{};
+  const bool is_numeric =
+      inet_pton(AF_INET, endpoint.substr(0, endpoint.rfind(':')).c_str(), &address) == 1;
+  return (is_numeric ? "ipv4:" : "dns:///") + endpoint;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<ChannelPool>> ChannelPool::Create(const TlsFiles& files) {
+  FF_ASSIGN_OR_RETURN(const grpc::SslCredentialsOptions pem, LoadTlsFiles(files));
+  return std::unique_ptr<ChannelPool>(new ChannelPool(pem));
+}
+
+ChannelPool::ChannelPool(const grpc::SslCredentialsOptions& pem)
+    : channel_credentials_(grpc::SslCredentials(pem)) {
+  grpc::SslServerCredentialsOptions options(
+      GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  options.pem_root_certs = pem.pem_root_certs;
+  options.pem_key_cert_pairs.push_back({pem.pem_private_key, pem.pem_cert_chain});
+  server_credentials_ = grpc::SslServerCredentials(options);
+}
+
+std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const proto::HostReference& host) {
+  const std::string endpoint = absl::StrCat(host.address(), ":", host.control_port());
+  const TimePoint now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  if (!channels_.contains(endpoint)) EvictChannels(now);
+  CachedChannel& cached = channels_[endpoint];
+  cached.last_use_time = now;
+  if (cached.channel == nullptr || cached.incarnation != host.incarnation()) {
+    cached.incarnation = host.incarnation();
+    cached.channel = grpc::CreateCustomChannel(MakeTarget(endpoint), channel_credentials_,
+                                               MakeChannelArguments(kKeepaliveIntervalMs));
+  }
+  return cached.channel;
+}
+
+void ChannelPool::EvictChannels(TimePoint now) {
+  absl::erase_if(channels_, [now](const auto& entry) {
+    return now - entry.second.last_use_time > kIdleTimeout;
+  });
+  if (channels_.size() < kMaxCachedChannels) return;
+  channels_.erase(std::ranges::min_element(
+      channels_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
+}
+
+std::shared_ptr<grpc::Channel> ChannelPool::CreateEtcdChannel(const std::string& endpoint) const {
+  return grpc::CreateCustomChannel(MakeTarget(endpoint), channel_credentials_,
+                                   MakeChannelArguments(kEtcdKeepaliveIntervalMs));
+}
+
+absl::StatusOr<std::unique_ptr<grpc::Server>> ChannelPool::StartServer(
+    const std::string& address, uint16_t port, const std::vector<grpc::Service*>& services) const {
+  const std::string endpoint = absl::StrCat(address, ":", port);
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(endpoint, server_credentials_);
+  builder.SetMaxReceiveMessageSize(kMaxRpcMessageBytes);
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  // Frees the connections of clients that died between calls, when no keepalive runs.
+  builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_IDLE_MS,
+                             static_cast<int>(3 * kIdleTimeout.count()));
+  for (grpc::Service* service : services) builder.RegisterService(service);
+  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
+  if (server == nullptr) {
+    return absl::UnavailableError(absl::StrCat(
+        "cannot listen on ", endpoint,
+        ": check that the address belongs to this machine and that control_port is free"));
+  }
+  return server;
+}
+
+}  // namespace flockfork

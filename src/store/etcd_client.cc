@@ -1,0 +1,191 @@
+#include "store/etcd_client.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "base/random.h"
+#include "base/status.h"
+#include "metrics/metrics.h"
+#include "proto/etcd.grpc.pb.h"
+#include "rpc/status.h"
+#include "store/etcd_watcher.h"
+
+namespace flockfork {
+namespace {
+
+// Grows with each round over the members, so that a slow cluster is not flooded with retries.
+constexpr Duration kFirstTryTimeout = 1s;
+constexpr Duration kRoundDelay = 50ms;
+
+// etcd also reports transient conditions as FailedPrecondition ("not leader") and as
+// ResourceExhausted ("too many requests").
+bool IsPermanent(const absl::Status& status) {
+  return absl::IsInvalidArgument(status) || absl::IsOutOfRange(status) ||
+         absl::IsNotFound(status) || absl::StrContains(status.message(), "space exceeded");
+}
+
+template <typename Stub, typename Request, typename Response>
+absl::Status CallUnary(Stub& stub,
+                       grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
+                                                    Response*),
+                       const Request& request, Response& response, TimePoint deadline) {
+  grpc::ClientContext context;
+  PrepareEtcdCall(context, deadline);
+  return FromGrpcStatus((stub.*method)(&context, request, &response));
+}
+
+}  // namespace
+
+void PrepareEtcdCall(grpc::ClientContext& context, TimePoint deadline) {
+  SetDeadline(context, deadline);
+  context.AddMetadata("hasleader", "true");
+}
+
+struct EtcdClient::Member {
+  Member(std::string endpoint, const ChannelPool& channels)
+      : endpoint(std::move(endpoint)),
+        channel(channels.CreateEtcdChannel(this->endpoint)),
+        keys(channel),
+        leases(channel) {}
+
+  std::string endpoint;
+  std::shared_ptr<grpc::Channel> channel;
+  etcd::KV::Stub keys;
+  etcd::Lease::Stub leases;
+};
+
+absl::StatusOr<std::unique_ptr<EtcdClient>> EtcdClient::Create(
+    const ChannelPool& channels, const std::vector<std::string>& endpoints) {
+  if (endpoints.empty()) return absl::InvalidArgumentError("the list of etcd endpoints is empty");
+  std::unique_ptr<EtcdClient> client(new EtcdClient);
+  for (const std::string& url : endpoints) {
+    const absl::string_view endpoint = absl::StripSuffix(absl::StripPrefix(url, "https://"), "/");
+    if (absl::StrContains(endpoint, '/') || !absl::StrContains(endpoint, ':')) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("etcd endpoint \"", url, "\" does not have the form https://HOST:PORT"));
+    }
+    client->members_.push_back(std::make_unique<Member>(std::string(endpoint), channels));
+  }
+  return client;
+}
+
+// The random first selection spreads the pool's daemons over the members.
+EtcdClient::EtcdClient()
+    : selection_(GenerateRandom<uint32_t>()), watcher_(std::make_unique<EtcdWatcher>(*this)) {}
+
+EtcdClient::~EtcdClient() { watcher_->Stop(); }
+
+absl::StatusOr<etcd::RangeResponse> EtcdClient::ReadRange(const etcd::RangeRequest& request,
+                                                          TimePoint deadline) {
+  etcd::RangeResponse response;
+  FF_RETURN_IF_ERROR(CallWithFailover(deadline, [&](Member& member, TimePoint try_deadline) {
+    return CallUnary(member.keys, &etcd::KV::Stub::Range, request, response, try_deadline);
+  }));
+  return response;
+}
+
+absl::StatusOr<EtcdClient::TransactionResult> EtcdClient::RunTransaction(
+    const etcd::TxnRequest& request, TimePoint deadline) {
+  TransactionResult result;
+  const absl::Status status = CallWithFailover(deadline, [&](Member& member, TimePoint try_end) {
+    absl::Status try_status =
+        CallUnary(member.keys, &etcd::KV::Stub::Txn, request, result.response, try_end);
+    if (!try_status.ok() && !IsPermanent(try_status)) result.was_retried = true;
+    return try_status;
+  });
+  if (status.ok()) return result;
+  // A refusal of the last try says nothing about the earlier ones.
+  return result.was_retried ? absl::UnavailableError(status.message()) : status;
+}
+
+absl::Status EtcdClient::CompactHistory(int64_t revision, TimePoint deadline) {
+  etcd::CompactionRequest request;
+  request.set_revision(revision);
+  etcd::CompactionResponse response;
+  const absl::Status status = CallWithFailover(deadline, [&](Member& member, TimePoint try_end) {
+    return CallUnary(member.keys, &etcd::KV::Stub::Compact, request, response, try_end);
+  });
+  return absl::IsOutOfRange(status) ? absl::OkStatus() : status;  // Already compacted.
+}
+
+absl::StatusOr<int64_t> EtcdClient::GrantLease(std::chrono::seconds ttl, TimePoint deadline) {
+  etcd::LeaseGrantRequest request;
+  request.set_ttl_seconds(ttl.count());
+  etcd::LeaseResponse response;
+  FF_RETURN_IF_ERROR(CallWithFailover(deadline, [&](Member& member, TimePoint try_deadline) {
+    return CallUnary(member.leases, &etcd::Lease::Stub::LeaseGrant, request, response,
+                     try_deadline);
+  }));
+  return response.lease_id();
+}
+
+absl::Status EtcdClient::RenewLease(int64_t lease_id, TimePoint deadline) {
+  etcd::LeaseRequest request;
+  request.set_lease_id(lease_id);
+  return CallWithFailover(deadline, [&](Member& member, TimePoint try_deadline) {
+    grpc::ClientContext context;
+    PrepareEtcdCall(context, try_deadline);
+    context.set_initial_metadata_corked(true);  // Headers and request share one TLS record.
+    const auto stream = member.leases.LeaseKeepAlive(&context);
+    stream->WriteLast(request, {});
+    etcd::LeaseResponse response;
+    const bool has_response = stream->Read(&response);
+    FF_RETURN_IF_ERROR(FromGrpcStatus(stream->Finish()));
+    if (!has_response) return absl::UnavailableError("the renewal got no response");
+    if (response.ttl_seconds() <= 0) return absl::NotFoundError("the lease has expired");
+    return absl::OkStatus();
+  });
+}
+
+absl::Status EtcdClient::RevokeLease(int64_t lease_id, TimePoint deadline) {
+  etcd::LeaseRequest request;
+  request.set_lease_id(lease_id);
+  etcd::LeaseResponse response;
+  return CallWithFailover(deadline, [&](Member& member, TimePoint try_deadline) {
+    return CallUnary(member.leases, &etcd::Lease::Stub::LeaseRevoke, request, response,
+                     try_deadline);
+  });
+}
+
+absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) {
+  std::string last_error = "the deadline passed before the first try";
+  for (size_t try_count = 0; Clock::now() < deadline;) {
+    const uint64_t selection = selection_;
+    Member& member = *members_[selection % members_.size()];
+    const TimePoint start_time = Clock::now();
+    const auto round_number = static_cast<int>(std::min<size_t>(try_count / members_.size(), 4));
+    const TimePoint try_deadline =
+        std::min(deadline, start_time + (round_number + 1) * kFirstTryTimeout);
+    const absl::Status status = call(member, try_deadline);
+    if (status.ok() || IsPermanent(status)) return status;
+
+    last_error = absl::StrCat(member.endpoint, ": ", status.message());
+    // The remainder of a caller's deadline can be too short for a healthy member.
+    if (!absl::IsDeadlineExceeded(status) || try_deadline - start_time > kFirstTryTimeout / 2) {
+      spdlog::debug("etcd call failed: {}", last_error);
+      ReportFailure(selection);
+    }
+    if (++try_count % members_.size() == 0) {
+      std::this_thread::sleep_until(
+          std::min(deadline, Clock::now() + (round_number + 1) * kRoundDelay));
+    }
+  }
+  return absl::UnavailableError(
+      absl::StrCat("etcd is unavailable (", last_error,
+                   "); check that a majority of its members runs with the pool's certificates"));
+}
+
+std::shared_ptr<grpc::Channel> EtcdClient::GetChannel(uint64_t selection) const {
+  return members_[selection % members_.size()]->channel;
+}
+
+void EtcdClient::ReportFailure(uint64_t selection) {
+  if (!selection_.compare_exchange_strong(selection, selection + 1)) return;
+  GetMetrics().etcd_failovers.Increment();
+  watcher_->WakeThread();
+}
+
+}  // namespace flockfork

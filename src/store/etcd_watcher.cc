@@ -1,0 +1,244 @@
+#include "store/etcd_watcher.h"
+
+#include <deque>
+
+#include "proto/etcd.grpc.pb.h"
+#include "store/etcd_requests.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kSnapshotTimeout = 3s;
+constexpr Duration kReconnectDelay = 100ms;
+
+}  // namespace
+
+struct EtcdWatcher::Registration {
+  void Deliver(const WatchUpdate& update) {
+    const std::lock_guard lock(callback_mutex);
+    revision = update.revision;
+    if (!is_canceled) callback(update);
+  }
+
+  int64_t watch_id = 0;
+  std::string prefix;
+  WatchCallback callback;
+  std::recursive_mutex callback_mutex;  // A callback may destroy its own watch.
+  bool is_canceled = false;
+  std::atomic<bool> needs_snapshot = true;
+  int64_t revision = 0;  // Of the last update. Only the watcher's thread uses it.
+};
+
+// One Watch call to one member.
+//
+// A watch is created at the member's current revision, and the snapshot is read after that. The
+// usual order, a read and then a watch from the read's revision, is slower: etcd puts a watch that
+// starts in the past into a group that it serves only every 100 ms.
+class EtcdWatcher::Stream {
+ public:
+  explicit Stream(EtcdWatcher& watcher)
+      : watcher_(watcher), client_(watcher.client_), selection_(client_.GetSelection()) {
+    PrepareEtcdCall(context_, TimePoint::max());
+    call_ = etcd::Watch::Stub(client_.GetChannel(selection_))
+                .AsyncWatch(&context_, &watcher_.queue_, &is_writing_);
+  }
+
+  // gRPC requires that every operation has completed.
+  ~Stream() {
+    context_.TryCancel();
+    is_broken_ = true;
+    while (is_writing_ || is_reading_) HandleEvent();
+    grpc::Status status;
+    is_reading_ = true;
+    call_->Finish(&status, &is_reading_);
+    while (is_reading_) HandleEvent();
+  }
+
+  // Returns when the call breaks, the client selects another member, or the watcher stops.
+  void Run() {
+    while (!is_broken_ && !watcher_.is_stopping_ && client_.GetSelection() == selection_) {
+      UpdateWatches();
+      StartOperations();
+      if (!DeliverSnapshot()) HandleEvent();
+    }
+  }
+
+ private:
+  struct Watch {
+    std::shared_ptr<Registration> registration;
+    bool is_created = false;
+  };
+
+  void UpdateWatches() {
+    const Registrations registrations = watcher_.GetRegistrations();
+    std::erase_if(watches_, [&](const auto& entry) {
+      if (registrations.contains(entry.first)) return false;
+      requests_.emplace_back().mutable_cancel()->set_watch_id(entry.first);
+      return true;
+    });
+    for (const auto& [watch_id, registration] : registrations) {
+      if (!watches_.try_emplace(watch_id, Watch{registration}).second) continue;
+      registration->needs_snapshot = true;
+      etcd::WatchRequest::Create& create = *requests_.emplace_back().mutable_create();
+      create.set_watch_id(watch_id);
+      create.set_key(registration->prefix);
+      create.set_range_end(GetPrefixEnd(registration->prefix));
+    }
+  }
+
+  void StartOperations() {
+    if (!is_started_) return;
+    if (!std::exchange(is_reading_, true)) call_->Read(&response_, &is_reading_);
+    if (is_writing_ || requests_.empty()) return;
+    is_writing_ = true;
+    call_->Write(requests_.front(), &is_writing_);
+    requests_.pop_front();
+  }
+
+  // Serves one watch that needs a snapshot. Returns false if there is none.
+  bool DeliverSnapshot() {
+    for (auto& [watch_id, watch] : watches_) {
+      if (!watch.is_created || !watch.registration->needs_snapshot.exchange(false)) continue;
+      auto range = client_.ReadRange(MakePrefixRead(watch.registration->prefix),
+                                     Clock::now() + kSnapshotTimeout);
+      is_broken_ = !range.ok();
+      if (is_broken_) return true;
+      WatchUpdate update{.is_snapshot = true, .revision = range->header().revision()};
+      for (etcd::KeyValue& entry : *range->mutable_entries()) {
+        *update.events.emplace_back().mutable_entry() = std::move(entry);
+      }
+      watch.registration->Deliver(update);
+      return true;
+    }
+    return false;
+  }
+
+  // The tag of an operation is the address of the flag that is set while it is outstanding.
+  void HandleEvent() {
+    bool succeeded = false;
+    auto* const flag = static_cast<bool*>(watcher_.WaitForEvent(succeeded));
+    if (flag == nullptr) return;
+    *flag = false;
+    is_started_ = true;
+    if (is_broken_) return;
+    if (!succeeded) {
+      is_broken_ = true;
+      client_.ReportFailure(selection_);
+    } else if (flag == &is_reading_) {
+      HandleResponse();
+    }
+  }
+
+  void HandleResponse() {
+    const auto entry = watches_.find(response_.watch_id());
+    if (entry == watches_.end()) return;
+    if (response_.canceled()) {  // The watch fell behind a compaction.
+      is_broken_ = true;
+      return;
+    }
+    entry->second.is_created = true;
+    Registration& registration = *entry->second.registration;
+    if (registration.needs_snapshot) return;  // The snapshot will include these events.
+    WatchUpdate update;
+    for (etcd::Event& event : *response_.mutable_events()) {
+      if (event.entry().mod_revision() <= registration.revision) continue;
+      update.revision = event.entry().mod_revision();
+      update.events.push_back(std::move(event));
+    }
+    if (!update.events.empty()) registration.Deliver(update);
+  }
+
+  EtcdWatcher& watcher_;
+  EtcdClient& client_;
+  const uint64_t selection_;
+  grpc::ClientContext context_;
+  std::unique_ptr<grpc::ClientAsyncReaderWriter<etcd::WatchRequest, etcd::WatchResponse>> call_;
+  std::map<int64_t, Watch> watches_;
+  std::deque<etcd::WatchRequest> requests_;
+  etcd::WatchResponse response_;
+  bool is_started_ = false;
+  bool is_writing_ = true;  // The start of the call counts as a write.
+  bool is_reading_ = false;
+  bool is_broken_ = false;
+};
+
+std::unique_ptr<EtcdWatch> EtcdWatcher::WatchPrefix(std::string prefix, WatchCallback callback) {
+  auto registration = std::make_shared<Registration>();
+  registration->prefix = std::move(prefix);
+  registration->callback = std::move(callback);
+  {
+    const std::lock_guard lock(mutex_);
+    registration->watch_id = next_watch_id_++;
+    registrations_.emplace(registration->watch_id, registration);
+    if (!thread_.joinable()) thread_ = std::thread(&EtcdWatcher::RunThread, this);
+  }
+  WakeThread();
+  return std::make_unique<EtcdWatch>(*this, std::move(registration));
+}
+
+void EtcdWatcher::Stop() {
+  is_stopping_ = true;
+  WakeThread();
+  if (thread_.joinable()) thread_.join();
+  queue_.Shutdown();
+  void* tag = nullptr;
+  bool succeeded = false;
+  while (queue_.Next(&tag, &succeeded)) {
+  }
+}
+
+void EtcdWatcher::WakeThread() {
+  const std::lock_guard lock(mutex_);
+  if (wake_alarm_ != nullptr) return;
+  wake_alarm_ = std::make_unique<grpc::Alarm>();
+  wake_alarm_->Set(&queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC), &wake_alarm_);
+}
+
+void EtcdWatcher::RunThread() {
+  bool succeeded = false;
+  while (!is_stopping_) {
+    if (GetRegistrations().empty()) {
+      WaitForEvent(succeeded);
+      continue;
+    }
+    const TimePoint earliest_reconnect_time = Clock::now() + kReconnectDelay;
+    Stream(*this).Run();
+    std::this_thread::sleep_until(earliest_reconnect_time);
+  }
+}
+
+void* EtcdWatcher::WaitForEvent(bool& succeeded) {
+  void* tag = nullptr;
+  queue_.Next(&tag, &succeeded);
+  if (tag != &wake_alarm_) return tag;
+  const std::lock_guard lock(mutex_);
+  wake_alarm_.reset();
+  return nullptr;
+}
+
+EtcdWatcher::Registrations EtcdWatcher::GetRegistrations() {
+  const std::lock_guard lock(mutex_);
+  return registrations_;
+}
+
+EtcdWatch::EtcdWatch(EtcdWatcher& watcher, std::shared_ptr<EtcdWatcher::Registration> registration)
+    : watcher_(watcher), registration_(std::move(registration)) {}
+
+EtcdWatch::~EtcdWatch() {
+  {
+    const std::lock_guard lock(registration_->callback_mutex);
+    registration_->is_canceled = true;
+  }
+  {
+    const std::lock_guard lock(watcher_.mutex_);
+    watcher_.registrations_.erase(registration_->watch_id);
+  }
+  watcher_.WakeThread();
+}
+
+void EtcdWatch::RequestSnapshot() {
+  registration_->needs_snapshot = true;
+  watcher_.WakeThread();
+}
+
+}  // namespace flockfork

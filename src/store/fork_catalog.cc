@@ -1,0 +1,85 @@
+#include "store/fork_catalog.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "store/etcd_requests.h"
+#include "store/fork_store.h"
+#include "store/schema.h"
+
+namespace flockfork {
+
+absl::StatusOr<std::vector<proto::ForkSummary>> ForkCatalog::ListSummaries(TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const auto entries, ReadAllEntries(etcd_, kSummaryPrefix, deadline));
+  std::vector<proto::ForkSummary> summaries;
+  for (const etcd::KeyValue& entry : entries) {
+    FF_ASSIGN_OR_RETURN(summaries.emplace_back(), DecodeRecord<proto::ForkSummary>(entry));
+  }
+  return summaries;
+}
+
+absl::StatusOr<std::vector<ForkState>> ForkCatalog::ReadActiveForks(TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const auto entries, ReadAllEntries(etcd_, kActiveForkPrefix, deadline));
+  ForkStore store(etcd_);
+  std::vector<ForkState> forks;
+  for (const etcd::KeyValue& entry : entries) {
+    auto fork = store.ReadFork(entry.key().substr(std::strlen(kActiveForkPrefix)), deadline);
+    if (absl::IsNotFound(fork.status())) continue;
+    FF_ASSIGN_OR_RETURN(forks.emplace_back(), std::move(fork));
+  }
+  return forks;
+}
+
+absl::StatusOr<absl::flat_hash_set<std::string>> ForkCatalog::FindExistingForks(
+    const std::vector<std::string>& fork_ids, TimePoint deadline) {
+  std::vector<etcd::Operation> reads;
+  reads.reserve(fork_ids.size());
+  for (const std::string& fork_id : fork_ids) {
+    reads.push_back(MakeRead(MakeKeyRead(kSummaryPrefix + fork_id)));
+  }
+  FF_ASSIGN_OR_RETURN(const auto responses, RunOperations(etcd_, std::move(reads), deadline));
+  absl::flat_hash_set<std::string> existing_ids;
+  for (size_t index = 0; index < fork_ids.size(); ++index) {
+    if (!responses.at(index).range().entries().empty()) existing_ids.insert(fork_ids[index]);
+  }
+  return existing_ids;
+}
+
+absl::Status ForkCatalog::DeleteFork(const ForkState& state, TimePoint deadline) {
+  const std::string& fork_id = state.record.fork_id();
+  // The first transaction removes the fork. Hosts delete any replica entries that a crash leaves.
+  std::vector<etcd::Operation> deletions = {MakePrefixDelete(GetForkPrefix(fork_id)),
+                                            MakeDelete(kSummaryPrefix + fork_id),
+                                            MakeDelete(kActiveForkPrefix + fork_id)};
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    for (const std::string& host_name : state.members[clone_id].result().replica_hosts()) {
+      deletions.push_back(MakeDelete(GetReplicaKey(host_name, fork_id, clone_id)));
+    }
+  }
+  return RunOperations(etcd_, std::move(deletions), deadline).status();
+}
+
+absl::StatusOr<std::vector<ReplicaEntry>> ForkCatalog::ListReplicas(const std::string& host_name,
+                                                                    TimePoint deadline) {
+  const std::string prefix = GetReplicaPrefix(host_name);
+  FF_ASSIGN_OR_RETURN(const auto entries, ReadAllEntries(etcd_, prefix, deadline));
+  std::vector<ReplicaEntry> replicas;
+  for (const etcd::KeyValue& entry : entries) {
+    const std::pair<std::string, std::string> ids =
+        absl::StrSplit(entry.key().substr(prefix.size()), '/');
+    ReplicaEntry replica{ids.first, 0, entry.value(), entry.mod_revision()};
+    if (absl::SimpleAtoi(ids.second, &replica.clone_id)) replicas.push_back(std::move(replica));
+  }
+  return replicas;
+}
+
+absl::Status ForkCatalog::DeleteReplicaEntry(const std::string& host_name,
+                                             const ReplicaEntry& entry, TimePoint deadline) {
+  const std::string key = GetReplicaKey(host_name, entry.fork_id, entry.clone_id);
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireRevision(key, entry.revision);
+  *request.add_on_success() = MakeDelete(key);
+  return etcd_.RunTransaction(request, deadline).status();
+}
+
+}  // namespace flockfork

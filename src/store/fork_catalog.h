@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <vector>
+
+#include "proto/index.pb.h"
+#include "store/etcd_client.h"
+#include "store/fork_state.h"
+
+namespace flockfork {
+
+// A hint that a host holds a replica. The member record is authoritative: every replica that it
+// lists has an entry, but an entry can outlive its replica.
+struct ReplicaEntry {
+  std::string fork_id;
+  uint32_t clone_id = 0;
+  std::string digest;
+  int64_t revision = 0;
+};
+
+// Listings over all forks, and their removal. Thread-safe.
+class ForkCatalog {
+ public:
+  explicit ForkCatalog(EtcdClient& etcd) : etcd_(etcd) {}
+
+  // Oldest first.
+  absl::StatusOr<std::vector<proto::ForkSummary>> ListSummaries(TimePoint deadline);
+  // The forks that are PREPARING or COMMITTED.
+  absl::StatusOr<std::vector<ForkState>> ReadActiveForks(TimePoint deadline);
+  // Returns those of `fork_ids` that have a record.
+  absl::StatusOr<absl::flat_hash_set<std::string>> FindExistingForks(
+      const std::vector<std::string>& fork_ids, TimePoint deadline);
+
+  // Deletes every key of the fork.
+  absl::Status DeleteFork(const ForkState& state, TimePoint deadline);
+
+  absl::StatusOr<std::vector<ReplicaEntry>> ListReplicas(const std::string& host_name,
+                                                         TimePoint deadline);
+  // Has no effect if the entry has been written again since it was listed.
+  absl::Status DeleteReplicaEntry(const std::string& host_name, const ReplicaEntry& entry,
+                                  TimePoint deadline);
+
+ private:
+  EtcdClient& etcd_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,275 @@
+#include "store/fork_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/etcd_requests.h"
+#include "store/schema.h"
+
+namespace flockfork {
+namespace {
+
+using proto::ForkRecord;
+using proto::MemberRecord;
+
+// Each member key costs one comparison and one put.
+constexpr int kMembersPerTransaction = kMaxTransactionOperations - 1;
+
+// A write with an unknown outcome is repeated too: the next read shows whether it took effect.
+bool ShouldRetry(const absl::Status& status, TimePoint deadline) {
+  return absl::IsAborted(status) || (absl::IsUnavailable(status) && Clock::now() < deadline);
+}
+
+proto::ForkSummary SummarizeFork(const ForkState& state) {
+  const ForkRecord& record = state.record;
+  proto::ForkSummary summary;
+  summary.set_fork_id(record.fork_id());
+  summary.set_owner_uid(record.owner_uid());
+  summary.set_parent_host(record.parent_host().name());
+  summary.set_phase(record.phase());
+  summary.set_state(state.GetOverallState());
+  summary.set_clone_count(record.clone_hosts_size());
+  summary.set_created_unix_us(record.created_unix_us());
+  summary.set_finished_unix_us(record.finished_unix_us());
+  summary.set_program(record.command().substr(0, record.command().find(' ')));
+  return summary;
+}
+
+proto::ActiveFork DescribeActiveFork(const ForkRecord& record) {
+  proto::ActiveFork fork;
+  for (const auto& host : record.clone_hosts()) fork.add_clone_host_names(host.name());
+  return fork;
+}
+
+absl::StatusOr<ForkState> DecodeFork(const std::string& fork_id, const etcd::TxnResponse& reads) {
+  ForkDecoder decoder(fork_id);
+  for (const etcd::OperationResponse& read : reads.responses()) {
+    for (const etcd::KeyValue& entry : read.range().entries()) {
+      FF_RETURN_IF_ERROR(decoder.ApplyPut(entry));
+    }
+  }
+  ForkState state = decoder.GetState(reads.header().revision());
+  if (state.record_revision == 0) return MakeForkNotFoundError(fork_id);
+  return state;
+}
+
+// Returns a transaction that fails as many running clones as one transaction can.
+etcd::TxnRequest MakeFailureRequest(const ForkState& state, const std::string& reason) {
+  const std::string& fork_id = state.record.fork_id();
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireKey(GetRecordKey(fork_id));
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    if (state.members[clone_id].state() != MemberRecord::RUNNING) continue;
+    MemberRecord member = state.members[clone_id];
+    member.set_state(MemberRecord::FAILED);
+    member.set_failure_reason(reason);
+    member.set_ended_unix_us(GetUnixMicroseconds());
+    const std::string key = GetMemberKey(fork_id, clone_id);
+    *request.add_comparisons() = RequireRevision(key, state.member_revisions[clone_id]);
+    *request.add_on_success() = MakePut(key, EncodeRecord(member));
+    if (request.on_success_size() == kMembersPerTransaction) break;
+  }
+  return request;
+}
+
+}  // namespace
+
+absl::StatusOr<ForkState> ForkStore::ReadFork(const std::string& fork_id, TimePoint deadline) {
+  FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
+  etcd::TxnRequest request;
+  *request.add_on_success() = MakeRead(MakePrefixRead(GetForkPrefix(fork_id)));
+  FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
+  return DecodeFork(fork_id, result.response);
+}
+
+absl::StatusOr<ForkState> ForkStore::ReadMember(const std::string& fork_id, uint32_t member_id,
+                                                TimePoint deadline) {
+  FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
+  etcd::TxnRequest request;
+  for (const std::string& key :
+       {GetRecordKey(fork_id), GetCoordinatorKey(fork_id), GetMemberKey(fork_id, member_id)}) {
+    *request.add_on_success() = MakeRead(MakeKeyRead(key));
+  }
+  FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
+  FF_ASSIGN_OR_RETURN(ForkState state, DecodeFork(fork_id, result.response));
+  if (member_id >= state.members.size()) {
+    return absl::OutOfRangeError(absl::StrFormat("fork %s has %d clones and no clone %d", fork_id,
+                                                 state.members.size() - 1, member_id));
+  }
+  return state;
+}
+
+absl::StatusOr<int64_t> ForkStore::WriteRecord(const ForkRecord& record, int64_t expected_revision,
+                                               int64_t lease_id, TimePoint deadline) {
+  const std::string& fork_id = record.fork_id();
+  FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
+  ForkState state;
+  if (record.phase() == ForkRecord::FINISHED) {
+    FF_ASSIGN_OR_RETURN(state, ReadFork(fork_id, deadline));
+  }
+  state.record = record;
+  proto::ForkSummary summary = SummarizeFork(state);
+  if (record.phase() == ForkRecord::COMMITTED) summary.set_state(proto::ForkSummary::RUNNING);
+
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireRevision(GetRecordKey(fork_id), expected_revision);
+  *request.add_on_success() = MakePut(GetRecordKey(fork_id), EncodeRecord(record));
+  *request.add_on_success() = MakePut(kSummaryPrefix + fork_id, EncodeRecord(summary));
+  if (record.phase() == ForkRecord::ABORTED || record.phase() == ForkRecord::FINISHED) {
+    *request.add_on_success() = MakeDelete(kActiveForkPrefix + fork_id);
+    *request.add_on_success() = MakeDelete(GetCoordinatorKey(fork_id));
+  } else {
+    *request.add_on_success() =
+        MakePut(kActiveForkPrefix + fork_id, EncodeRecord(DescribeActiveFork(record)));
+    if (lease_id != 0) {
+      *request.add_on_success() =
+          MakePut(GetCoordinatorKey(fork_id), record.coordinator().name(), lease_id);
+    }
+  }
+  return CompareAndSwap(std::move(request), fork_id, deadline);
+}
+
+absl::StatusOr<int64_t> ForkStore::WriteMember(const std::string& fork_id, uint32_t member_id,
+                                               const MemberRecord& member,
+                                               int64_t expected_revision, int64_t record_revision,
+                                               TimePoint deadline) {
+  const std::string key = GetMemberKey(fork_id, member_id);
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireRevision(key, expected_revision);
+  *request.add_comparisons() = record_revision == 0
+                                   ? RequireKey(GetRecordKey(fork_id))
+                                   : RequireRevision(GetRecordKey(fork_id), record_revision);
+  *request.add_on_success() = MakePut(key, EncodeRecord(member));
+  for (const std::string& host_name : member.result().replica_hosts()) {
+    *request.add_on_success() =
+        MakePut(GetReplicaKey(host_name, fork_id, member_id), member.result().digest());
+  }
+  return CompareAndSwap(std::move(request), fork_id, deadline);
+}
+
+// The first operation of `request` puts the key that the first comparison tests.
+absl::StatusOr<int64_t> ForkStore::CompareAndSwap(etcd::TxnRequest request,
+                                                  const std::string& fork_id, TimePoint deadline) {
+  const etcd::PutRequest& put = request.on_success(0).put();
+  etcd::RangeRequest record_read = MakeKeyRead(GetRecordKey(fork_id));
+  record_read.set_keys_only(true);
+  *request.add_on_failure() = MakeRead(MakeKeyRead(put.key()));
+  *request.add_on_failure() = MakeRead(record_read);
+
+  const auto result = etcd_.RunTransaction(request, deadline);
+  if (absl::IsNotFound(result.status())) {
+    return absl::FailedPreconditionError("this host's etcd lease has expired");
+  }
+  FF_RETURN_IF_ERROR(result.status());
+  if (result->response.succeeded()) return result->response.header().revision();
+
+  const etcd::KeyValue& current = GetFirstEntry(result->response, 0);
+  if (GetFirstEntry(result->response, 1).mod_revision() == 0) return MakeForkNotFoundError(fork_id);
+  if (result->was_retried && current.mod_revision() != request.comparisons(0).mod_revision()) {
+    if (current.value() == put.value()) return current.mod_revision();
+    return absl::UnavailableError(
+        absl::StrCat("a write of ", put.key(), " got no response, and the key has changed since"));
+  }
+  return absl::AbortedError(absl::StrCat("another write preceded the write of ", put.key()));
+}
+
+absl::StatusOr<ForkState> ForkStore::UpdateRecord(const std::string& fork_id,
+                                                  const RecordMutation& mutate,
+                                                  TimePoint deadline) {
+  while (true) {
+    FF_ASSIGN_OR_RETURN(ForkState state, ReadFork(fork_id, deadline));
+    ForkRecord record = state.record;
+    FF_ASSIGN_OR_RETURN(const bool is_changed, mutate(record));
+    if (!is_changed) return state;
+    const auto revision = WriteRecord(record, state.record_revision, /*lease_id=*/0, deadline);
+    if (ShouldRetry(revision.status(), deadline)) continue;
+    FF_ASSIGN_OR_RETURN(state.record_revision, revision);
+    state.record = std::move(record);
+    return state;
+  }
+}
+
+absl::StatusOr<ForkState> ForkStore::UpdateMember(const std::string& fork_id, uint32_t member_id,
+                                                  const MemberMutation& mutate,
+                                                  TimePoint deadline) {
+  while (true) {
+    FF_ASSIGN_OR_RETURN(ForkState state, ReadMember(fork_id, member_id, deadline));
+    MemberRecord member = state.members[member_id];
+    FF_ASSIGN_OR_RETURN(const bool is_changed, mutate(state.record, member));
+    if (!is_changed) return state;
+    const auto revision = WriteMember(fork_id, member_id, member, state.member_revisions[member_id],
+                                      state.record_revision, deadline);
+    if (ShouldRetry(revision.status(), deadline)) continue;
+    FF_ASSIGN_OR_RETURN(state.member_revisions[member_id], revision);
+    state.members[member_id] = std::move(member);
+    return state;
+  }
+}
+
+absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline) {
+  const auto mark_killed = [](ForkRecord& record) {
+    if (record.phase() == ForkRecord::PREPARING) {
+      record.set_phase(ForkRecord::ABORTED);
+      record.set_abort_reason("killed");
+      record.set_finished_unix_us(GetUnixMicroseconds());
+    } else if (record.phase() != ForkRecord::COMMITTED || record.is_killed()) {
+      return false;
+    }
+    record.set_is_killed(true);
+    return true;
+  };
+  FF_ASSIGN_OR_RETURN(const ForkState state, UpdateRecord(fork_id, mark_killed, deadline));
+  if (!state.IsCommitted()) return absl::OkStatus();
+  return FailRunningClones(fork_id, "killed", deadline).status();
+}
+
+absl::StatusOr<ForkState> ForkStore::FailRunningClones(const std::string& fork_id,
+                                                       const std::string& reason,
+                                                       TimePoint deadline) {
+  while (true) {
+    FF_ASSIGN_OR_RETURN(ForkState state, ReadFork(fork_id, deadline));
+    if (state.CountClones(MemberRecord::RUNNING) == 0) return state;
+    FF_RETURN_IF_ERROR(etcd_.RunTransaction(MakeFailureRequest(state, reason), deadline).status());
+  }
+}
+
+absl::Status ForkStore::MarkResultCollected(const std::string& fork_id, uint32_t clone_id,
+                                            TimePoint deadline) {
+  const auto mark_collected = [](const ForkRecord&, MemberRecord& member) {
+    if (!member.has_result() || member.result().is_collected()) return false;
+    member.mutable_result()->set_is_collected(true);
+    return true;
+  };
+  return UpdateMember(fork_id, clone_id, mark_collected, deadline).status();
+}
+
+absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> ForkStore::CountClonesPerHost(
+    TimePoint deadline) {
+  etcd::RangeRequest request = MakePrefixRead(kActiveForkPrefix);
+  request.set_serializable(true);  // A placement hint does not need the leader's round trip.
+  FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range, etcd_.ReadRange(request, deadline));
+  absl::flat_hash_map<std::string, uint32_t> clone_counts;
+  for (const etcd::KeyValue& entry : range.entries()) {
+    FF_ASSIGN_OR_RETURN(const auto fork, DecodeRecord<proto::ActiveFork>(entry));
+    for (const std::string& host_name : fork.clone_host_names()) ++clone_counts[host_name];
+  }
+  return clone_counts;
+}
+
+std::unique_ptr<ForkWatch> ForkStore::WatchFork(const std::string& fork_id,
+                                                std::function<void(const ForkState&)> on_change) {
+  auto apply_update = [fork_id, decoder = ForkDecoder(fork_id),
+                       on_change = std::move(on_change)](const WatchUpdate& update) mutable {
+    if (update.is_snapshot) decoder.DeleteAllKeys();
+    for (const etcd::Event& event : update.events) {
+      if (event.type() == etcd::Event::DELETE) {
+        decoder.ApplyDelete(event.entry().key());
+      } else if (const absl::Status status = decoder.ApplyPut(event.entry()); !status.ok()) {
+        spdlog::error("fork_id={} {}", fork_id, status.ToString());
+      }
+    }
+    on_change(decoder.GetState(update.revision));
+  };
+  return etcd_.GetWatcher().WatchPrefix(GetForkPrefix(fork_id), std::move(apply_update));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,156 @@
+#include "store/host_catalog.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/random.h"
+#include "proto/index.pb.h"
+#include "store/etcd_requests.h"
+#include "store/schema.h"
+
+namespace flockfork {
+namespace {
+
+absl::Status MakeHostNotFoundError(const std::string& host_name) {
+  return absl::NotFoundError(
+      absl::StrCat("the pool has no host \"", host_name, "\"; `flockfork hosts` lists its hosts"));
+}
+
+}  // namespace
+
+// The two keys of one host. The revision of an absent key is 0.
+struct HostCatalog::HostEntries {
+  // Returns a transaction that runs only if neither key has changed.
+  etcd::TxnRequest StartUpdate(const std::string& host_name) const {
+    etcd::TxnRequest request;
+    *request.add_comparisons() = RequireRevision(kKnownHostPrefix + host_name, known.mod_revision());
+    *request.add_comparisons() = RequireRevision(kLiveHostPrefix + host_name, live.mod_revision());
+    return request;
+  }
+
+  etcd::KeyValue known;
+  etcd::KeyValue live;
+};
+
+absl::StatusOr<HostCatalog::HostEntries> HostCatalog::ReadHost(const std::string& host_name,
+                                                               TimePoint deadline) {
+  etcd::TxnRequest request;
+  *request.add_on_success() = MakeRead(MakeKeyRead(kKnownHostPrefix + host_name));
+  *request.add_on_success() = MakeRead(MakeKeyRead(kLiveHostPrefix + host_name));
+  FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
+  return HostEntries{GetFirstEntry(result.response, 0), GetFirstEntry(result.response, 1)};
+}
+
+absl::StatusOr<std::string> HostCatalog::GetPoolId(TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const auto range, etcd_.ReadRange(MakeKeyRead(kPoolKey), deadline));
+  proto::PoolRecord pool;
+  if (!range.entries().empty()) {
+    FF_ASSIGN_OR_RETURN(pool, DecodeRecord<proto::PoolRecord>(range.entries(0)));
+    return pool.pool_id();
+  }
+  pool.set_pool_id(absl::StrFormat("%016x", GenerateRandom<uint64_t>()));
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireRevision(kPoolKey, 0);
+  *request.add_on_success() = MakePut(kPoolKey, EncodeRecord(pool));
+  *request.add_on_failure() = MakeRead(MakeKeyRead(kPoolKey));
+  FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
+  if (!result.response.succeeded()) {
+    FF_ASSIGN_OR_RETURN(pool, DecodeRecord<proto::PoolRecord>(GetFirstEntry(result.response, 0)));
+  }
+  return pool.pool_id();
+}
+
+absl::Status HostCatalog::PublishHost(proto::HostRecord record, int64_t lease_id,
+                                      TimePoint deadline) {
+  const std::string& host_name = record.host().name();
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
+    if (entries.live.lease_id() == lease_id) return absl::OkStatus();
+    if (entries.known.mod_revision() != 0) {
+      FF_ASSIGN_OR_RETURN(const auto previous, DecodeRecord<proto::HostRecord>(entries.known));
+      if (entries.live.mod_revision() != 0 &&
+          previous.host().address() != record.host().address()) {
+        return absl::AlreadyExistsError(
+            absl::StrFormat("the daemon at %s is already registered as \"%s\"; give each host its "
+                            "own host_name",
+                            previous.host().address(), host_name));
+      }
+      record.set_is_draining(previous.is_draining());
+    }
+    etcd::TxnRequest request = entries.StartUpdate(host_name);
+    *request.add_on_success() = MakePut(kKnownHostPrefix + host_name, EncodeRecord(record));
+    *request.add_on_success() =
+        MakePut(kLiveHostPrefix + host_name, EncodeRecord(record), lease_id);
+    FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
+    if (!result.response.succeeded()) continue;
+    // The previous run's lease would keep its coordinator keys for up to 3 s more.
+    if (entries.live.lease_id() != 0) {
+      etcd_.RevokeLease(entries.live.lease_id(), deadline).IgnoreError();
+    }
+    return absl::OkStatus();
+  }
+}
+
+absl::StatusOr<std::vector<KnownHost>> HostCatalog::ListHosts(TimePoint deadline) {
+  etcd::RangeRequest live_read = MakePrefixRead(kLiveHostPrefix);
+  live_read.set_keys_only(true);
+  FF_ASSIGN_OR_RETURN(
+      const auto reads,
+      RunOperations(etcd_, {MakeRead(live_read), MakeRead(MakePrefixRead(kKnownHostPrefix))},
+                    deadline));
+  absl::flat_hash_set<std::string> live_keys;
+  for (const etcd::KeyValue& entry : reads.at(0).range().entries()) live_keys.insert(entry.key());
+  std::vector<KnownHost> hosts;
+  for (const etcd::KeyValue& entry : reads.at(1).range().entries()) {
+    KnownHost& host = hosts.emplace_back();
+    FF_ASSIGN_OR_RETURN(host.record, DecodeRecord<proto::HostRecord>(entry));
+    host.is_up = live_keys.contains(kLiveHostPrefix + host.record.host().name());
+  }
+  return hosts;
+}
+
+absl::Status HostCatalog::SetDraining(const std::string& host_name, bool is_draining,
+                                      TimePoint deadline) {
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
+    if (entries.known.mod_revision() == 0) return MakeHostNotFoundError(host_name);
+    FF_ASSIGN_OR_RETURN(auto record, DecodeRecord<proto::HostRecord>(entries.known));
+    if (record.is_draining() == is_draining) return absl::OkStatus();
+    record.set_is_draining(is_draining);
+    etcd::TxnRequest request = entries.StartUpdate(host_name);
+    *request.add_on_success() = MakePut(entries.known.key(), EncodeRecord(record));
+    if (entries.live.mod_revision() != 0) {
+      *request.add_on_success() =
+          MakePut(entries.live.key(), EncodeRecord(record), entries.live.lease_id());
+    }
+    FF_RETURN_IF_ERROR(etcd_.RunTransaction(request, deadline).status());
+  }
+}
+
+absl::Status HostCatalog::ForgetHost(const std::string& host_name, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
+  if (entries.known.mod_revision() == 0) return MakeHostNotFoundError(host_name);
+  if (entries.live.mod_revision() == 0) {
+    etcd::TxnRequest request = entries.StartUpdate(host_name);
+    *request.add_on_success() = MakeDelete(entries.known.key());
+    FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
+    if (result.response.succeeded()) return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      absl::StrCat("host ", host_name, " is up; drain it and stop its daemon first"));
+}
+
+absl::StatusOr<bool> HostCatalog::ClaimJanitorRole(const std::string& host_name, int64_t lease_id,
+                                                   TimePoint deadline) {
+  // Every daemon calls this periodically, so the usual case must not involve the leader.
+  etcd::RangeRequest read = MakeKeyRead(kJanitorKey);
+  read.set_serializable(true);
+  FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range, etcd_.ReadRange(read, deadline));
+  if (!range.entries().empty()) return range.entries(0).lease_id() == lease_id;
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireRevision(kJanitorKey, 0);
+  *request.add_on_success() = MakePut(kJanitorKey, host_name, lease_id);
+  FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
+  return result.response.succeeded();
+}
+
+}  // namespace flockfork

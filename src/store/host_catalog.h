@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <vector>
+
+#include "proto/records.pb.h"
+#include "store/etcd_client.h"
+
+namespace flockfork {
+
+struct KnownHost {
+  proto::HostRecord record;  // Of the last run if the host is down.
+  bool is_up = false;
+};
+
+// Every host that has ever registered, and the keys of the pool as a whole. Reads are linearizable.
+// Thread-safe.
+class HostCatalog {
+ public:
+  explicit HostCatalog(EtcdClient& etcd) : etcd_(etcd) {}
+
+  // Returns the pool's random ID, which the first caller creates. Returns FailedPrecondition if the
+  // pool has another format version.
+  absl::StatusOr<std::string> GetPoolId(TimePoint deadline);
+
+  // Lists the host under `lease_id`, with the is_draining flag of its previous run.
+  absl::Status PublishHost(proto::HostRecord record, int64_t lease_id, TimePoint deadline);
+
+  // Sorted by name.
+  absl::StatusOr<std::vector<KnownHost>> ListHosts(TimePoint deadline);
+  // Works whether the host is up or down.
+  absl::Status SetDraining(const std::string& host_name, bool is_draining, TimePoint deadline);
+  // Removes a host that is down from the listing.
+  absl::Status ForgetHost(const std::string& host_name, TimePoint deadline);
+
+  // Returns true if the janitor key is held under `lease_id`, taking it if it is free.
+  absl::StatusOr<bool> ClaimJanitorRole(const std::string& host_name, int64_t lease_id,
+                                        TimePoint deadline);
+
+ private:
+  struct HostEntries;
+  absl::StatusOr<HostEntries> ReadHost(const std::string& host_name, TimePoint deadline);
+
+  EtcdClient& etcd_;
+};
+
+}  // namespace flockfork

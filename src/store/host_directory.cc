@@ -1,0 +1,175 @@
+#include "store/host_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "store/etcd_watcher.h"
+#include "store/schema.h"
+
+namespace flockfork {
+namespace {
+
+// An unused watch is dropped at the first event after this time. Without events it costs nothing.
+constexpr Duration kLingerTime = 60s;
+
+}  // namespace
+
+class HostDirectory::View {
+ public:
+  explicit View(EtcdClient& etcd) : etcd_(etcd) {}
+
+  ~View() {
+    std::unique_lock lock(mutex_);
+    const std::unique_ptr<EtcdWatch> watch = std::move(watch_);
+    lock.unlock();  // The watch's destructor waits for ApplyUpdate.
+  }
+
+  absl::StatusOr<std::vector<proto::HostRecord>> GetLiveHosts(TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    FF_RETURN_IF_ERROR(WaitForSnapshot(lock, deadline));
+    std::vector<proto::HostRecord> records;
+    records.reserve(hosts_.size());
+    for (const auto& [name, record] : hosts_) records.push_back(record);
+    return records;
+  }
+
+  absl::StatusOr<proto::HostReference> FindLiveHost(const std::string& name, TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    FF_RETURN_IF_ERROR(WaitForSnapshot(lock, deadline));
+    const auto entry = hosts_.find(name);
+    if (entry == hosts_.end()) return absl::UnavailableError("host " + name + " is down");
+    return entry->second.host();
+  }
+
+  bool IsKnownDown(const proto::HostReference& host, int64_t min_revision) {
+    const std::lock_guard lock(mutex_);
+    KeepWatching();
+    if (revision_ == 0) return false;
+    const auto entry = hosts_.find(host.name());
+    if (entry != hosts_.end() && entry->second.host().incarnation() == host.incarnation()) {
+      return false;
+    }
+    // Only the first revision asked for counts, or a busy fork's could outrun every snapshot.
+    const auto [suspect, is_new] =
+        suspects_[host.name()].try_emplace(host.incarnation(), min_revision);
+    if (revision_ >= std::min(min_revision, suspect->second)) return true;
+    if (is_new) watch_->RequestSnapshot();
+    return false;
+  }
+
+  Subscription Subscribe(std::function<void()> on_change) {
+    auto subscriber = std::make_shared<Subscriber>();
+    subscriber->on_change = std::move(on_change);
+    const std::lock_guard lock(mutex_);
+    KeepWatching();
+    subscribers_.push_back(subscriber);
+    return {subscriber.get(), [this, subscriber](void*) { Unsubscribe(subscriber); }};
+  }
+
+ private:
+  struct Subscriber {
+    std::function<void()> on_change;
+    std::recursive_mutex callback_mutex;  // A callback may end its own subscription.
+    bool is_canceled = false;
+  };
+
+  void Unsubscribe(const std::shared_ptr<Subscriber>& subscriber) {
+    const std::lock_guard callback_lock(subscriber->callback_mutex);
+    subscriber->is_canceled = true;
+    const std::lock_guard lock(mutex_);
+    subscribers_.remove(subscriber);
+  }
+
+  void KeepWatching() {
+    last_use_time_ = Clock::now();
+    if (watch_ != nullptr) return;
+    watch_ = etcd_.GetWatcher().WatchPrefix(kLiveHostPrefix,
+                                            std::bind_front(&View::ApplyUpdate, this));
+  }
+
+  absl::Status WaitForSnapshot(std::unique_lock<std::mutex>& lock, TimePoint deadline) {
+    KeepWatching();
+    ++waiter_count_;
+    const bool has_snapshot = updated_.wait_until(lock, deadline, [&] { return revision_ != 0; });
+    --waiter_count_;
+    if (has_snapshot) return absl::OkStatus();
+    return absl::UnavailableError(
+        "etcd is unavailable (the list of hosts cannot be read); check that a majority of its "
+        "members runs");
+  }
+
+  void ApplyUpdate(const WatchUpdate& update) {
+    std::unique_lock lock(mutex_);
+    if (subscribers_.empty() && waiter_count_ == 0 && Clock::now() - last_use_time_ > kLingerTime) {
+      watch_.reset();
+      hosts_.clear();
+      suspects_.clear();
+      revision_ = 0;
+      return;
+    }
+    if (update.is_snapshot) hosts_.clear();
+    for (const etcd::Event& event : update.events) ApplyEvent(event);
+    revision_ = update.revision;
+    const auto subscribers = subscribers_;
+    lock.unlock();
+    updated_.notify_all();
+    for (const auto& subscriber : subscribers) {
+      const std::lock_guard callback_lock(subscriber->callback_mutex);
+      if (!subscriber->is_canceled) subscriber->on_change();
+    }
+  }
+
+  void ApplyEvent(const etcd::Event& event) {
+    const std::string name = event.entry().key().substr(std::strlen(kLiveHostPrefix));
+    hosts_.erase(name);
+    if (event.type() == etcd::Event::DELETE) return;
+    auto record = DecodeRecord<proto::HostRecord>(event.entry());
+    if (!record.ok()) {
+      spdlog::error("ignoring host {}: {}", name, record.status().ToString());
+      return;
+    }
+    if (const auto suspect = suspects_.find(name); suspect != suspects_.end()) {
+      suspect->second.erase(record->host().incarnation());
+    }
+    hosts_.emplace(name, *std::move(record));
+  }
+
+  EtcdClient& etcd_;
+  std::mutex mutex_;
+  std::condition_variable updated_;
+  std::map<std::string, proto::HostRecord> hosts_;
+  int64_t revision_ = 0;  // 0 until the first snapshot.
+  // By host name and incarnation: the revision from which an absence from hosts_ means "down".
+  std::map<std::string, std::map<uint64_t, int64_t>> suspects_;
+  std::list<std::shared_ptr<Subscriber>> subscribers_;
+  int waiter_count_ = 0;
+  TimePoint last_use_time_;
+  std::unique_ptr<EtcdWatch> watch_;
+};
+
+HostDirectory::HostDirectory(EtcdClient& etcd) : view_(std::make_unique<View>(etcd)) {}
+
+HostDirectory::~HostDirectory() = default;
+
+absl::StatusOr<std::vector<proto::HostRecord>> HostDirectory::GetLiveHosts(TimePoint deadline) {
+  return view_->GetLiveHosts(deadline);
+}
+
+absl::StatusOr<proto::HostReference> HostDirectory::FindLiveHost(const std::string& name,
+                                                                 TimePoint deadline) {
+  return view_->FindLiveHost(name, deadline);
+}
+
+bool HostDirectory::IsKnownDown(const proto::HostReference& host, int64_t min_revision) {
+  return view_->IsKnownDown(host, min_revision);
+}
+
+HostDirectory::Subscription HostDirectory::Subscribe(std::function<void()> on_change) {
+  return view_->Subscribe(std::move(on_change));
+}
+
+}  // namespace flockfork

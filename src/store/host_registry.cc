@@ -1,0 +1,75 @@
+#include "store/host_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/sleep.h"
+#include "base/status.h"
+#include "metrics/metrics.h"
+#include "store/host_catalog.h"
+
+namespace flockfork {
+namespace {
+
+// A renewal that goes to an unresponsive member times out after 1 s, which leaves more than 1 s
+// for the next member.
+constexpr std::chrono::seconds kLeaseTtl = 3s;
+constexpr Duration kRenewalInterval = 750ms;
+constexpr Duration kRevokeTimeout = 500ms;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<HostRegistry>> HostRegistry::Register(EtcdClient& etcd,
+                                                                     proto::HostRecord record,
+                                                                     TimePoint deadline) {
+  FF_RETURN_IF_ERROR(HostCatalog(etcd).GetPoolId(deadline).status());
+  std::unique_ptr<HostRegistry> registry(new HostRegistry(etcd, std::move(record)));
+  absl::Status status;
+  do {  // On a busy etcd the lease can expire before the host's key is written.
+    status = registry->PublishHost(deadline);
+  } while (absl::IsNotFound(status));
+  FF_RETURN_IF_ERROR(status);
+  registry->renewal_thread_ =
+      std::jthread(std::bind_front(&HostRegistry::KeepRegistered, registry.get()));
+  return registry;
+}
+
+HostRegistry::HostRegistry(EtcdClient& etcd, proto::HostRecord record)
+    : etcd_(etcd), record_(std::move(record)) {}
+
+HostRegistry::~HostRegistry() {
+  if (!renewal_thread_.joinable()) return;
+  renewal_thread_.request_stop();
+  renewal_thread_.join();
+  etcd_.RevokeLease(lease_id_, Clock::now() + kRevokeTimeout).IgnoreError();
+}
+
+absl::Status HostRegistry::PublishHost(TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const int64_t lease_id, etcd_.GrantLease(kLeaseTtl, deadline));
+  FF_RETURN_IF_ERROR(HostCatalog(etcd_).PublishHost(record_, lease_id, deadline));
+  lease_id_ = lease_id;
+  return absl::OkStatus();
+}
+
+void HostRegistry::KeepRegistered(const std::stop_token& stop_token) {
+  bool is_published = true;
+  bool was_healthy = true;
+  TimePoint next_renewal_time = Clock::now() + kRenewalInterval / 2;
+  while (SleepUnlessStopped(next_renewal_time - Clock::now(), stop_token)) {
+    next_renewal_time = Clock::now() + kRenewalInterval;
+    absl::Status status;
+    if (is_published) status = etcd_.RenewLease(lease_id_, Clock::now() + kLeaseTtl);
+    if (absl::IsNotFound(status)) {
+      spdlog::warn("this host's etcd lease has expired; registering again");
+      GetMetrics().lease_expiries.Increment();
+      is_published = false;
+    }
+    if (!is_published) {
+      status = PublishHost(Clock::now() + kLeaseTtl);
+      is_published = status.ok();
+    }
+    if (was_healthy && !status.ok()) spdlog::warn("lease renewal failed: {}", status.ToString());
+    was_healthy = status.ok();
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,81 @@
+// The keys and values in etcd. docs/stored-formats.md describes them.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/status.h"
+#include "store/etcd_client.h"
+#include "store/fork_state.h"
+
+namespace flockfork {
+
+inline constexpr uint32_t kStoreFormatVersion = 1;
+
+inline constexpr char kPoolKey[] = "/flockfork/pool";
+inline constexpr char kJanitorKey[] = "/flockfork/janitor";
+inline constexpr char kLiveHostPrefix[] = "/flockfork/live-hosts/";
+inline constexpr char kKnownHostPrefix[] = "/flockfork/known-hosts/";
+inline constexpr char kSummaryPrefix[] = "/flockfork/summaries/";
+inline constexpr char kActiveForkPrefix[] = "/flockfork/active-forks/";
+
+std::string GetForkPrefix(const std::string& fork_id);
+std::string GetRecordKey(const std::string& fork_id);
+std::string GetCoordinatorKey(const std::string& fork_id);
+std::string GetMemberKey(const std::string& fork_id, uint32_t member_id);
+std::string GetReplicaPrefix(const std::string& host_name);
+std::string GetReplicaKey(const std::string& host_name, const std::string& fork_id,
+                          uint32_t clone_id);
+
+// Returns NotFound unless `fork_id` is 1 to 31 characters of [0-9a-f-], and so is safe as a part of
+// a key and as a file name.
+absl::Status ValidateForkId(const std::string& fork_id);
+absl::Status MakeForkNotFoundError(const std::string& fork_id);
+
+template <typename Record>
+std::string EncodeRecord(Record record) {
+  record.set_format_version(kStoreFormatVersion);
+  return record.SerializeAsString();
+}
+
+template <typename Record>
+absl::StatusOr<Record> DecodeRecord(const etcd::KeyValue& entry) {
+  Record record;
+  if (!record.ParseFromString(entry.value())) {
+    return absl::DataLossError(absl::StrCat("the value of etcd key ", entry.key(), " is corrupt"));
+  }
+  if (record.format_version() != kStoreFormatVersion) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "etcd key %s has format version %d, but this flockforkd reads version %d; run the same "
+        "release of Flockfork on every host",
+        entry.key(), record.format_version(), kStoreFormatVersion));
+  }
+  return record;
+}
+
+// Accumulates the keys under one fork's prefix. Member keys are deleted only with the record, and a
+// removed fork keeps its last record and members.
+class ForkDecoder {
+ public:
+  explicit ForkDecoder(const std::string& fork_id);
+
+  absl::Status ApplyPut(const etcd::KeyValue& entry);
+  void ApplyDelete(const std::string& key);
+  void DeleteAllKeys();
+  ForkState GetState(int64_t revision) const;
+
+ private:
+  struct StoredMember {
+    proto::MemberRecord record;
+    int64_t revision = 0;
+  };
+
+  std::string fork_id_;
+  proto::ForkRecord record_;
+  int64_t record_revision_ = 0;
+  bool has_seen_record_ = false;
+  bool has_coordinator_ = false;
+  std::map<std::string, StoredMember> members_;  // Keyed by etcd key.
+};
+
+}  // namespace flockfork
