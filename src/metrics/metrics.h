@@ -41,7 +41,8 @@ using MetricSource = std::function<std::vector<prometheus::MetricFamily>()>;
 // Renders GetMetrics() and `source` in Prometheus's text format.
 std::string FormatMetrics(const MetricSource& source);
 
-// Serves GetMetrics() and `source` at http://`address`:`port`/metrics until the result is destroyed.
+// Serves GetMetrics() and `source` at http://`address`:`port`/metrics until the result is
+// destroyed.
 absl::StatusOr<std::shared_ptr<void>> ServeMetrics(const std::string& address, uint16_t port,
                                                    MetricSource source);
 

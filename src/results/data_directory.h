@@ -4,12 +4,31 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/unique_fd.h"
 
 namespace flockfork {
+
+// A file that is deleted with the object, or at the daemon's next start, unless it is published.
+class TemporaryFile {
+ public:
+  TemporaryFile(std::filesystem::path path, UniqueFd fd)
+      : path_(std::move(path)), fd_(std::move(fd)) {}
+  TemporaryFile(TemporaryFile&& other) noexcept = default;
+  TemporaryFile& operator=(TemporaryFile&& other) noexcept;
+  ~TemporaryFile();
+
+  int GetFd() const { return fd_.Get(); }
+  const std::filesystem::path& GetPath() const { return path_; }
+
+ private:
+  std::filesystem::path path_;  // Unique, so that nothing has this name once the file is published.
+  UniqueFd fd_;
+};
 
 // One host's results and logs, in one directory for each fork. Thread-safe.
 class DataDirectory {
@@ -22,10 +41,12 @@ class DataDirectory {
   // which leaves the rest of the disk to the results of running ones.
   absl::Status CheckDiskSpace() const;
 
-  // Returns a file without a name, which vanishes when it is closed unless it has been published.
-  absl::StatusOr<UniqueFd> CreateUnnamedFile() const;
-  // Gives the unnamed file `fd` the name `file_name`, atomically replacing an existing file.
-  absl::Status PublishFile(int fd, const std::string& fork_id, const std::string& file_name) const;
+  // `open_flags` are added to O_WRONLY. Returns ResourceExhausted unless the disk has room for
+  // `size_bytes`.
+  absl::StatusOr<TemporaryFile> CreateFile(uint64_t size_bytes, int open_flags = 0) const;
+  // Renames `file` to `file_name`, atomically replacing an existing file.
+  absl::Status PublishFile(const TemporaryFile& file, const std::string& fork_id,
+                           const std::string& file_name) const;
   // Makes the names of the published files of `fork_id` durable.
   absl::Status SyncNames(const std::string& fork_id) const;
   // Returns NotFound if the file does not exist.
@@ -46,13 +67,22 @@ class DataDirectory {
   // Moves the files of `fork_id` to the directory `quarantine`, where nothing deletes them.
   absl::Status QuarantineFork(const std::string& fork_id) const;
 
+  // Tells the disk audit that a read has found a file corrupt or missing.
+  void ReportDamage(const std::string& file_name) const;
+  // Returns and forgets the reported names.
+  std::set<std::string> TakeDamageReports() const;
+
  private:
   DataDirectory(std::filesystem::path path, uint64_t min_free_bytes)
       : path_(std::move(path)), min_free_bytes_(min_free_bytes) {}
+  absl::Status RequireFreeBytes(uint64_t size_bytes) const;
+  absl::Status WriteMetadataFile(const std::string& file_name, const std::string& text) const;
   absl::StatusOr<std::filesystem::path> GetForkPath(const std::string& fork_id) const;
 
   std::filesystem::path path_;
   uint64_t min_free_bytes_;
+  mutable std::mutex mutex_;
+  mutable std::set<std::string> damaged_file_names_;
 };
 
 }  // namespace flockfork

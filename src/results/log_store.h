@@ -12,18 +12,18 @@ namespace flockfork {
 // The output of a clone that may not have an ID yet. Leaves no file unless Assign succeeds.
 class PendingLog {
  public:
-  PendingLog(const DataDirectory& directory, std::string fork_id, UniqueFd file)
+  PendingLog(const DataDirectory& directory, std::string fork_id, TemporaryFile file)
       : directory_(&directory), fork_id_(std::move(fork_id)), file_(std::move(file)) {}
 
   // Open for appending.
-  int GetFd() const { return file_.Get(); }
+  int GetFd() const { return file_.GetFd(); }
   // Publishes the file as the log of this attempt. Call at most once.
   absl::Status Assign(uint32_t clone_id, uint32_t attempt) const;
 
  private:
   const DataDirectory* directory_;
   std::string fork_id_;
-  UniqueFd file_;
+  TemporaryFile file_;
 };
 
 // The standard output and error of the attempts that ran on this host. Logs are not replicated.

@@ -20,13 +20,12 @@ namespace flockfork {
 using ResultReader = std::function<absl::StatusOr<size_t>(std::span<std::byte>)>;
 // Returns hosts for replicas in order of preference. May include this host.
 using CandidateSource = std::function<std::vector<proto::HostReference>()>;
-using ByteConsumer = std::function<absl::Status(std::span<const std::byte>)>;
 
 // Stores results on two hosts and reads them from either. Memory use does not depend on the size
 // of a result. The caller records a stored result in the ledger. Thread-safe.
 class ResultService {
  public:
-  ResultService(proto::HostReference this_host, const DataDirectory& directory,
+  ResultService(const proto::HostReference& this_host, const DataDirectory& directory,
                 ChannelPool& channels, HostDirectory& hosts);
   ~ResultService();
 

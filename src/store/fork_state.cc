@@ -11,8 +11,9 @@ bool ForkState::IsCommitted() const {
 
 size_t ForkState::CountClones(proto::MemberRecord::State state) const {
   if (members.empty()) return 0;
-  return std::count_if(members.begin() + 1, members.end(),
-                       [state](const proto::MemberRecord& clone) { return clone.state() == state; });
+  return std::count_if(
+      members.begin() + 1, members.end(),
+      [state](const proto::MemberRecord& clone) { return clone.state() == state; });
 }
 
 proto::ForkSummary::State ForkState::GetOverallState() const {

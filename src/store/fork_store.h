@@ -24,7 +24,8 @@ using ForkWatch = EtcdWatch;
 // Its errors are:
 //   Aborted      A comparison failed. The write had no effect.
 //   NotFound     The fork has no record. The write had no effect.
-//   Unavailable  The outcome is unknown. The write may still take effect while its comparison holds.
+//   Unavailable  The outcome is unknown. The write may still take effect while its comparison
+//   holds.
 class ForkStore {
  public:
   // A mutation returns true to write its change, false for no change, or an error to give up. It
@@ -58,7 +59,8 @@ class ForkStore {
                                       int64_t record_revision, TimePoint deadline);
 
   // Read-modify-write loops that return the state after the write, as ReadFork and ReadMember
-  // would, but with the read's `revision`. The write takes effect only if the fork record is still the one that `mutate` saw.
+  // would, but with the read's `revision`. The write takes effect only if the fork record is still
+  // the one that `mutate` saw.
   absl::StatusOr<ForkState> UpdateRecord(const std::string& fork_id, const RecordMutation& mutate,
                                          TimePoint deadline);
   absl::StatusOr<ForkState> UpdateMember(const std::string& fork_id, uint32_t member_id,
@@ -80,7 +82,8 @@ class ForkStore {
   absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> CountClonesPerHost(TimePoint deadline);
 
   // Calls `on_change` with the current state and then after each batch of changes, with a revision
-  // that never decreases. All watches share one thread, so `on_change` must not block. Never blocks.
+  // that never decreases. All watches share one thread, so `on_change` must not block. Never
+  // blocks.
   std::unique_ptr<ForkWatch> WatchFork(const std::string& fork_id,
                                        std::function<void(const ForkState&)> on_change);
 

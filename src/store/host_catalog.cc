@@ -22,7 +22,8 @@ struct HostCatalog::HostEntries {
   // Returns a transaction that runs only if neither key has changed.
   etcd::TxnRequest StartUpdate(const std::string& host_name) const {
     etcd::TxnRequest request;
-    *request.add_comparisons() = RequireRevision(kKnownHostPrefix + host_name, known.mod_revision());
+    *request.add_comparisons() =
+        RequireRevision(kKnownHostPrefix + host_name, known.mod_revision());
     *request.add_comparisons() = RequireRevision(kLiveHostPrefix + host_name, live.mod_revision());
     return request;
   }

@@ -87,8 +87,8 @@ class HostDirectory::View {
   void KeepWatching() {
     last_use_time_ = Clock::now();
     if (watch_ != nullptr) return;
-    watch_ = etcd_.GetWatcher().WatchPrefix(kLiveHostPrefix,
-                                            std::bind_front(&View::ApplyUpdate, this));
+    watch_ =
+        etcd_.GetWatcher().WatchPrefix(kLiveHostPrefix, std::bind_front(&View::ApplyUpdate, this));
   }
 
   absl::Status WaitForSnapshot(std::unique_lock<std::mutex>& lock, TimePoint deadline) {

@@ -1,0 +1,197 @@
+#include "results/data_directory.h"
+
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/file_io.h"
+#include "base/random.h"
+#include "base/text_file.h"
+#include "store/schema.h"
+
+namespace flockfork {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kFormatVersion[] = "1";
+constexpr char kFormatFileName[] = "format-version";
+constexpr char kPoolIdFileName[] = "pool-id";
+constexpr char kForksName[] = "forks";
+constexpr char kTemporaryName[] = "temporary";
+constexpr char kQuarantineName[] = "quarantine";
+constexpr size_t kMaxDamageReports = 1024;
+
+// Only the daemon's user can enter the directories, so the modes of files do not matter.
+absl::Status CreateDirectory(const fs::path& path) {
+  if (mkdir(path.c_str(), 0700) == 0 || errno == EEXIST) return absl::OkStatus();
+  return MakeErrnoError("cannot create %s", path.string());
+}
+
+absl::Status SyncDirectory(const fs::path& path) {
+  const UniqueFd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory.IsValid() && fsync(directory.Get()) == 0) return absl::OkStatus();
+  return MakeErrnoError("cannot fsync %s", path.string());
+}
+
+absl::Status RenamePath(const fs::path& from, const fs::path& to) {
+  if (rename(from.c_str(), to.c_str()) == 0) return absl::OkStatus();
+  return MakeErrnoError("cannot rename %s to %s", from.string(), to.string());
+}
+
+absl::Status DeleteTree(const fs::path& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  if (!error || error == std::errc::no_such_file_or_directory) return absl::OkStatus();
+  return absl::ErrnoToStatus(error.value(), "cannot delete " + path.string());
+}
+
+std::vector<DataDirectory::Entry> ListEntries(const fs::path& path) {
+  std::vector<DataDirectory::Entry> entries;
+  std::error_code error;
+  for (fs::directory_iterator next(path, error); next != fs::end(next); next.increment(error)) {
+    const fs::file_time_type write_time = next->last_write_time(error);
+    if (error) continue;  // Deleted meanwhile.
+    const auto age = fs::file_time_type::clock::now() - write_time;
+    entries.push_back({next->path().filename(), duration_cast<std::chrono::seconds>(age)});
+  }
+  return entries;
+}
+
+std::string ReadMetadataFile(const fs::path& path) {
+  return std::string(absl::StripAsciiWhitespace(ReadTextFile(path).value_or("")));
+}
+
+}  // namespace
+
+TemporaryFile& TemporaryFile::operator=(TemporaryFile&& other) noexcept {
+  std::swap(path_, other.path_);
+  std::swap(fd_, other.fd_);
+  return *this;
+}
+
+TemporaryFile::~TemporaryFile() {
+  if (fd_.IsValid()) unlink(path_.c_str());
+}
+
+absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::Open(const fs::path& path,
+                                                                   uint64_t min_free_bytes) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  if (error) return absl::ErrnoToStatus(error.value(), "cannot create " + path.string());
+  const std::string version = ReadMetadataFile(path / kFormatFileName);
+  if (!version.empty() && version != kFormatVersion) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "data directory %s has format version %s, but this flockforkd reads version %s; run the "
+        "release that wrote it, or choose another data_directory",
+        path.string(), version, kFormatVersion));
+  }
+  FF_RETURN_IF_ERROR(DeleteTree(path / kTemporaryName));
+  FF_RETURN_IF_ERROR(CreateDirectory(path / kTemporaryName));
+  FF_RETURN_IF_ERROR(CreateDirectory(path / kForksName));
+  std::unique_ptr<DataDirectory> directory(new DataDirectory(path, min_free_bytes));
+  if (version.empty()) {
+    FF_RETURN_IF_ERROR(directory->WriteMetadataFile(kFormatFileName, kFormatVersion));
+  }
+  return directory;
+}
+
+absl::Status DataDirectory::CheckDiskSpace() const { return RequireFreeBytes(min_free_bytes_); }
+
+absl::Status DataDirectory::RequireFreeBytes(uint64_t size_bytes) const {
+  std::error_code error;
+  const uint64_t free_bytes = fs::space(path_, error).available;
+  if (error) return absl::ErrnoToStatus(error.value(), "cannot read " + path_.string());
+  if (free_bytes >= size_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "disk: %s has %d MiB free and needs %d MiB; collect results and remove old forks",
+      path_.string(), free_bytes >> 20, ((size_bytes - 1) >> 20) + 1));
+}
+
+absl::StatusOr<TemporaryFile> DataDirectory::CreateFile(uint64_t size_bytes, int open_flags) const {
+  FF_RETURN_IF_ERROR(RequireFreeBytes(size_bytes));
+  fs::path path = path_ / kTemporaryName / absl::StrFormat("%016x", GenerateRandom<uint64_t>());
+  UniqueFd fd(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC | open_flags, 0600));
+  if (!fd.IsValid()) return MakeErrnoError("cannot create %s", path.string());
+  return TemporaryFile(std::move(path), std::move(fd));
+}
+
+absl::Status DataDirectory::PublishFile(const TemporaryFile& file, const std::string& fork_id,
+                                        const std::string& file_name) const {
+  FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
+  FF_RETURN_IF_ERROR(CreateDirectory(fork_path));
+  return RenamePath(file.GetPath(), fork_path / file_name);
+}
+
+absl::Status DataDirectory::SyncNames(const std::string& fork_id) const {
+  FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
+  FF_RETURN_IF_ERROR(SyncDirectory(fork_path));
+  return SyncDirectory(path_ / kForksName);
+}
+
+absl::StatusOr<UniqueFd> DataDirectory::OpenFile(const std::string& fork_id,
+                                                 const std::string& file_name) const {
+  FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
+  UniqueFd fd(open((fork_path / file_name).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!fd.IsValid()) return MakeErrnoError("cannot open %s", (fork_path / file_name).string());
+  return fd;
+}
+
+std::vector<DataDirectory::Entry> DataDirectory::ListForks() const {
+  return ListEntries(path_ / kForksName);
+}
+
+std::vector<DataDirectory::Entry> DataDirectory::ListFiles(const std::string& fork_id) const {
+  const auto fork_path = GetForkPath(fork_id);
+  return fork_path.ok() ? ListEntries(*fork_path) : std::vector<Entry>();
+}
+
+absl::Status DataDirectory::DeleteFile(const std::string& fork_id,
+                                       const std::string& file_name) const {
+  FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
+  return DeleteTree(fork_path / file_name);
+}
+
+absl::Status DataDirectory::DeleteFork(const std::string& fork_id) const {
+  FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
+  return DeleteTree(fork_path);
+}
+
+std::string DataDirectory::ReadPoolId() const { return ReadMetadataFile(path_ / kPoolIdFileName); }
+
+absl::Status DataDirectory::WritePoolId(const std::string& pool_id) const {
+  return WriteMetadataFile(kPoolIdFileName, pool_id);
+}
+
+absl::Status DataDirectory::QuarantineFork(const std::string& fork_id) const {
+  FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
+  FF_RETURN_IF_ERROR(CreateDirectory(path_ / kQuarantineName));
+  return RenamePath(fork_path, path_ / kQuarantineName / fork_id);
+}
+
+void DataDirectory::ReportDamage(const std::string& file_name) const {
+  const std::lock_guard lock(mutex_);
+  if (damaged_file_names_.size() < kMaxDamageReports) damaged_file_names_.insert(file_name);
+}
+
+std::set<std::string> DataDirectory::TakeDamageReports() const {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(damaged_file_names_, {});
+}
+
+absl::Status DataDirectory::WriteMetadataFile(const std::string& file_name,
+                                              const std::string& text) const {
+  const std::string line = text + "\n";
+  FF_ASSIGN_OR_RETURN(const TemporaryFile file, CreateFile(line.size()));
+  FF_RETURN_IF_ERROR(WriteFully(file.GetFd(), std::as_bytes(std::span(line))));
+  if (fsync(file.GetFd()) != 0) return MakeErrnoError("cannot fsync %s", file.GetPath().string());
+  FF_RETURN_IF_ERROR(RenamePath(file.GetPath(), path_ / file_name));
+  return SyncDirectory(path_);
+}
+
+absl::StatusOr<fs::path> DataDirectory::GetForkPath(const std::string& fork_id) const {
+  FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
+  return path_ / kForksName / fork_id;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,165 @@
+#include "results/replica_client.h"
+
+#include <deque>
+#include <map>
+
+#include "metrics/metrics.h"
+#include "results/replica_file.h"
+#include "rpc/timed_stream.h"
+
+namespace flockfork {
+namespace {
+
+using Stub = proto::ReplicaServiceV1::Stub;
+
+constexpr Duration kHostLookupTimeout = 5s;
+// For a host that is the last resort.
+constexpr Duration kExtendedResponseTimeout = 5 * kReplicaResponseTimeout;
+
+template <typename Request>
+absl::Status ReceiveChunks(TimedStream<Request, proto::Chunk>& stream, const Request& request,
+                           Duration response_timeout, const ByteConsumer& consume) {
+  FF_RETURN_IF_ERROR(stream.Write(request, response_timeout));
+  ChunkDecoder decoder;
+  proto::Chunk chunk;
+  for (Duration timeout = response_timeout;; timeout = kExtendedResponseTimeout) {
+    FF_ASSIGN_OR_RETURN(const bool has_chunk, stream.Read(chunk, timeout));
+    if (!has_chunk) return absl::OkStatus();
+    FF_ASSIGN_OR_RETURN(const auto bytes, decoder.Decode(chunk));
+    if (!bytes.empty()) FF_RETURN_IF_ERROR(consume(bytes));
+  }
+}
+
+absl::Status MakeReadError(const proto::CloneKey& key,
+                           const std::map<std::string, absl::Status>& errors_by_host) {
+  absl::Status status = absl::DataLossError("");
+  std::string message = absl::StrFormat("cannot read the result of clone %d of fork %s",
+                                        key.clone_id(), key.fork_id());
+  for (const auto& [host_name, error] : errors_by_host) {
+    if (!absl::IsDataLoss(error)) status = absl::UnavailableError("");
+    absl::StrAppend(&message, "; ", host_name, ": ", error.message());
+  }
+  return {status.code(), message};
+}
+
+}  // namespace
+
+absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64_t offset,
+                                       uint64_t size, const ByteConsumer& consume,
+                                       const std::stop_token& stop_token) {
+  const proto::ResultRecord& record = result.record();
+  if (record.replica_hosts().empty()) {
+    return absl::NotFoundError(absl::StrFormat("the result of clone %d of fork %s has been freed",
+                                               result.key().clone_id(), result.key().fork_id()));
+  }
+  if (offset >= record.size_bytes() || size == 0) return absl::OkStatus();
+  proto::ReadReplicaRequest request;
+  *request.mutable_result() = result;
+  request.set_offset(offset);
+  request.set_size(std::min(size, record.size_bytes() - offset));
+
+  absl::Status consumer_status;
+  const ByteConsumer advance = [&](std::span<const std::byte> bytes) {
+    if (bytes.size() > request.size()) return absl::DataLossError("the host sent too many bytes");
+    request.set_offset(request.offset() + bytes.size());
+    request.set_size(request.size() - bytes.size());
+    return consumer_status = consume(bytes);
+  };
+
+  std::vector<std::string> sources(record.replica_hosts().begin(), record.replica_hosts().end());
+  std::ranges::stable_partition(sources, [&](const auto& name) { return name == host_name_; });
+  std::map<std::string, absl::Status> errors;
+  // Gives up after two rounds over the replicas without progress.
+  for (size_t try_count = 0, failure_count = 0; failure_count < 2 * sources.size(); ++try_count) {
+    const std::string& source = sources[try_count % sources.size()];
+    const uint64_t start_offset = request.offset();
+    const Duration timeout =
+        failure_count < sources.size() ? kReplicaResponseTimeout : kExtendedResponseTimeout;
+    errors[source] = ReadReplica(source, request, timeout, advance, stop_token);
+    FF_RETURN_IF_ERROR(consumer_status);
+    if (request.size() == 0) return absl::OkStatus();
+    failure_count = request.offset() == start_offset ? failure_count + 1 : 0;
+  }
+  return MakeReadError(result.key(), errors);
+}
+
+absl::Status ReplicaClient::ReadReplica(const std::string& host_name,
+                                        const proto::ReadReplicaRequest& request,
+                                        Duration response_timeout, const ByteConsumer& consume,
+                                        const std::stop_token& stop_token) {
+  if (host_name == host_name_) {
+    return ReadReplicaFile(directory_, request.result(), request.offset(), request.size(), consume);
+  }
+  FF_ASSIGN_OR_RETURN(Stub stub, FindStub(host_name));
+  TimedStream stream(stub, &Stub::PrepareAsyncReadReplica, stop_token);
+  return ReceiveChunks(stream, request, response_timeout, consume);
+}
+
+absl::Status ReplicaClient::RestoreLocalReplica(const proto::StoredResult& result,
+                                                const std::function<absl::Status()>& on_progress,
+                                                const std::stop_token& stop_token) {
+  const uint64_t size_bytes = result.record().size_bytes();
+  FF_ASSIGN_OR_RETURN(auto writer, ReplicaWriter::Create(directory_, result.key(), size_bytes));
+  // A read from offset 0 yields whole blocks, also across a change of replica.
+  const auto append = [&](std::span<const std::byte> bytes) {
+    FF_RETURN_IF_ERROR(writer.Append(bytes));
+    return on_progress();
+  };
+  FF_RETURN_IF_ERROR(ReadResult(result, 0, size_bytes, append, stop_token));
+  FF_ASSIGN_OR_RETURN(const proto::ResultRecord record, writer.Commit());
+  if (record.digest() != result.record().digest()) {
+    return absl::DataLossError("the copy of the result has the wrong digest");
+  }
+  GetMetrics().restored_replicas.Increment();
+  return absl::OkStatus();
+}
+
+absl::Status ReplicaClient::CopyReplica(const proto::HostReference& target,
+                                        const proto::StoredResult& result,
+                                        const std::stop_token& stop_token) {
+  TimedStream stream(MakeStub(target), &Stub::PrepareAsyncCopyReplica, stop_token);
+  FF_RETURN_IF_ERROR(stream.Write(result, kReplicaResponseTimeout));
+  proto::ResultRecord progress;
+  for (Duration timeout = kReplicaResponseTimeout;; timeout = kReplicaProgressTimeout) {
+    FF_ASSIGN_OR_RETURN(const bool is_running, stream.Read(progress, timeout));
+    if (!is_running) return absl::OkStatus();
+  }
+}
+
+absl::Status ReplicaClient::ReadLog(const std::string& host_name,
+                                    const proto::ReadLogRequest& request,
+                                    const ByteConsumer& consume) {
+  FF_ASSIGN_OR_RETURN(Stub stub, FindStub(host_name));
+  TimedStream stream(stub, &Stub::PrepareAsyncReadLog);
+  return ReceiveChunks(stream, request, kExtendedResponseTimeout, consume);
+}
+
+void ReplicaClient::DeleteFiles(const std::set<std::string>& host_names,
+                                const proto::DeleteFilesRequest& request) {
+  struct Call {
+    grpc::ClientContext context;
+    proto::DeleteFilesResponse response;
+    grpc::Status status;
+  };
+  grpc::CompletionQueue queue;
+  std::deque<Call> calls;
+  for (const std::string& host_name : host_names) {
+    auto stub = FindStub(host_name);
+    if (!stub.ok()) continue;
+    Call& call = calls.emplace_back();
+    SetDeadline(call.context, Clock::now() + kReplicaResponseTimeout);
+    stub->AsyncDeleteFiles(&call.context, request, &queue)
+        ->Finish(&call.response, &call.status, &call);
+  }
+  void* tag = nullptr;
+  bool succeeded = false;
+  for (size_t index = 0; index < calls.size(); ++index) queue.Next(&tag, &succeeded);
+}
+
+absl::StatusOr<Stub> ReplicaClient::FindStub(const std::string& host_name) {
+  FF_ASSIGN_OR_RETURN(const proto::HostReference host,
+                      hosts_.FindLiveHost(host_name, Clock::now() + kHostLookupTimeout));
+  return MakeStub(host);
+}
+
+}  // namespace flockfork

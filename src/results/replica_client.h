@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <set>
+#include <stop_token>
+#include <string>
+
+#include "proto/results.grpc.pb.h"
+#include "results/chunk_codec.h"
+#include "results/data_directory.h"
+#include "rpc/channel_pool.h"
+#include "store/host_directory.h"
+
+namespace flockfork {
+
+// A host that does not answer a request within this time is passed over for another one.
+inline constexpr Duration kReplicaResponseTimeout = 2s;
+// For each step of a transfer under way, fsync included. The channel's keepalive detects a dead or
+// paused host sooner; this covers a hung disk.
+inline constexpr Duration kReplicaProgressTimeout = 60s;
+
+// Operations on the replicas and logs of any host, this one included. Thread-safe.
+class ReplicaClient {
+ public:
+  ReplicaClient(std::string host_name, const DataDirectory& directory, ChannelPool& channels,
+                HostDirectory& hosts)
+      : host_name_(std::move(host_name)),
+        directory_(directory),
+        channels_(channels),
+        hosts_(hosts) {}
+
+  // Passes up to `size` verified bytes from `offset` on to `consume`, and moves to the other
+  // replica if one fails. Errors are those of ResultService::ReadResult, and of `consume`
+  // unchanged.
+  absl::Status ReadResult(const proto::StoredResult& result, uint64_t offset, uint64_t size,
+                          const ByteConsumer& consume, const std::stop_token& stop_token = {});
+
+  // Writes this host's replica from those that `result` lists, and calls `on_progress` after each
+  // chunk. An existing replica is replaced, and its intact blocks are used.
+  absl::Status RestoreLocalReplica(const proto::StoredResult& result,
+                                   const std::function<absl::Status()>& on_progress,
+                                   const std::stop_token& stop_token = {});
+
+  // Makes `target` run RestoreLocalReplica, and waits for it.
+  absl::Status CopyReplica(const proto::HostReference& target, const proto::StoredResult& result,
+                           const std::stop_token& stop_token);
+
+  // Passes the log from request.offset() to its current end to `consume`.
+  absl::Status ReadLog(const std::string& host_name, const proto::ReadLogRequest& request,
+                       const ByteConsumer& consume);
+
+  // Best effort: a host that misses the request deletes the files in its next disk audit.
+  void DeleteFiles(const std::set<std::string>& host_names,
+                   const proto::DeleteFilesRequest& request);
+
+  proto::ReplicaServiceV1::Stub MakeStub(const proto::HostReference& host) {
+    return {channels_.GetChannel(host)};
+  }
+
+ private:
+  absl::StatusOr<proto::ReplicaServiceV1::Stub> FindStub(const std::string& host_name);
+  absl::Status ReadReplica(const std::string& host_name, const proto::ReadReplicaRequest& request,
+                           Duration response_timeout, const ByteConsumer& consume,
+                           const std::stop_token& stop_token);
+
+  std::string host_name_;
+  const DataDirectory& directory_;
+  ChannelPool& channels_;
+  HostDirectory& hosts_;
+};
+
+}  // namespace flockfork

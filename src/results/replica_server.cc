@@ -1,0 +1,140 @@
+#include "results/replica_server.h"
+
+#include <algorithm>
+
+#include "base/file_io.h"
+#include "results/log_store.h"
+#include "results/replica_file.h"
+#include "rpc/status.h"
+
+namespace flockfork {
+namespace {
+
+template <typename Request, typename Response>
+using Stream = ReplicaServer::Stream<Request, Response>;
+
+template <typename Request, typename Response>
+absl::Status ReceiveRequest(Stream<Request, Response>& stream, Request& request) {
+  return stream.Read(&request) ? absl::OkStatus() : absl::CancelledError("the client is gone");
+}
+
+template <typename Request, typename Response>
+absl::Status SendResponse(Stream<Request, Response>& stream, const Response& response = {}) {
+  return stream.Write(response) ? absl::OkStatus() : absl::CancelledError("the client is gone");
+}
+
+template <typename Request>
+class ChunkSender {
+ public:
+  explicit ChunkSender(Stream<Request, proto::Chunk>& stream) : stream_(stream) {}
+
+  absl::Status operator()(std::span<const std::byte> bytes) {
+    encoder_.Encode(bytes, chunk_);
+    const TimePoint start_time = Clock::now();
+    FF_RETURN_IF_ERROR(SendResponse(stream_, chunk_));
+    encoder_.RecordSend(chunk_, Clock::now() - start_time);
+    return absl::OkStatus();
+  }
+
+ private:
+  Stream<Request, proto::Chunk>& stream_;
+  ChunkEncoder encoder_;
+  proto::Chunk chunk_;
+};
+
+absl::Status ReceiveReplica(const DataDirectory& directory,
+                            Stream<proto::WriteReplicaRequest, proto::ResultRecord>& stream) {
+  proto::WriteReplicaRequest request;
+  FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
+  FF_ASSIGN_OR_RETURN(auto writer, ReplicaWriter::Create(directory, request.key(), kChunkBytes));
+  FF_RETURN_IF_ERROR(SendResponse(stream));
+  ChunkDecoder decoder;
+  while (true) {
+    FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
+    if (!request.has_chunk()) break;
+    FF_ASSIGN_OR_RETURN(const auto bytes, decoder.Decode(request.chunk()));
+    FF_RETURN_IF_ERROR(writer.Append(bytes));
+  }
+  FF_ASSIGN_OR_RETURN(const proto::ResultRecord record, writer.Commit());
+  return SendResponse(stream, record);
+}
+
+absl::Status FetchReplica(ReplicaClient& client,
+                          Stream<proto::StoredResult, proto::ResultRecord>& stream) {
+  proto::StoredResult result;
+  FF_RETURN_IF_ERROR(ReceiveRequest(stream, result));
+  FF_RETURN_IF_ERROR(SendResponse(stream));
+  return client.RestoreLocalReplica(result, [&] { return SendResponse(stream); });
+}
+
+absl::Status SendReplica(const DataDirectory& directory,
+                         Stream<proto::ReadReplicaRequest, proto::Chunk>& stream) {
+  proto::ReadReplicaRequest request;
+  FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
+  // An empty chunk shows that this host is alive, however slow its disk or link.
+  FF_RETURN_IF_ERROR(SendResponse(stream));
+  ChunkSender send(stream);
+  return ReadReplicaFile(directory, request.result(), request.offset(), request.size(),
+                         std::ref(send));
+}
+
+absl::Status SendLog(const DataDirectory& directory,
+                     Stream<proto::ReadLogRequest, proto::Chunk>& stream) {
+  proto::ReadLogRequest request;
+  FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
+  FF_ASSIGN_OR_RETURN(const UniqueFd log,
+                      LogStore(directory).OpenLog(request.key().fork_id(), request.key().clone_id(),
+                                                  request.attempt()));
+  ChunkSender send(stream);
+  ChunkBuffer buffer;
+  // A clone that keeps writing must not prolong the call.
+  const off_t end = lseek(log.Get(), 0, SEEK_END);
+  for (uint64_t offset = request.offset(); std::cmp_less(offset, end); offset += kChunkBytes) {
+    FF_ASSIGN_OR_RETURN(const size_t size, ReadFullyAt(log.Get(), offset, buffer.GetBytes()));
+    FF_RETURN_IF_ERROR(send(buffer.GetBytes().first(size)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status DeleteForkFiles(const DataDirectory& directory,
+                             const proto::DeleteFilesRequest& request) {
+  if (request.result_clone_ids().empty()) return directory.DeleteFork(request.fork_id());
+  for (const DataDirectory::Entry& file : directory.ListFiles(request.fork_id())) {
+    const std::optional<uint32_t> clone_id = ParseReplicaFileName(file.name);
+    if (clone_id && std::ranges::count(request.result_clone_ids(), *clone_id) > 0) {
+      FF_RETURN_IF_ERROR(directory.DeleteFile(request.fork_id(), file.name));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+grpc::Status ReplicaServer::WriteReplica(
+    grpc::ServerContext* /*context*/,
+    Stream<proto::WriteReplicaRequest, proto::ResultRecord>* stream) {
+  return ToGrpcStatus(ReceiveReplica(directory_, *stream));
+}
+
+grpc::Status ReplicaServer::CopyReplica(grpc::ServerContext* /*context*/,
+                                        Stream<proto::StoredResult, proto::ResultRecord>* stream) {
+  return ToGrpcStatus(FetchReplica(client_, *stream));
+}
+
+grpc::Status ReplicaServer::ReadReplica(grpc::ServerContext* /*context*/,
+                                        Stream<proto::ReadReplicaRequest, proto::Chunk>* stream) {
+  return ToGrpcStatus(SendReplica(directory_, *stream));
+}
+
+grpc::Status ReplicaServer::ReadLog(grpc::ServerContext* /*context*/,
+                                    Stream<proto::ReadLogRequest, proto::Chunk>* stream) {
+  return ToGrpcStatus(SendLog(directory_, *stream));
+}
+
+grpc::Status ReplicaServer::DeleteFiles(grpc::ServerContext* /*context*/,
+                                        const proto::DeleteFilesRequest* request,
+                                        proto::DeleteFilesResponse* /*response*/) {
+  return ToGrpcStatus(DeleteForkFiles(directory_, *request));
+}
+
+}  // namespace flockfork

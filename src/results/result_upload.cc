@@ -1,0 +1,216 @@
+#include "results/result_upload.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/sleep.h"
+#include "results/replica_file.h"
+#include "rpc/timed_stream.h"
+
+namespace flockfork {
+
+// A replica that is being written. Discarded after any error.
+class ResultUpload::Destination {
+ public:
+  explicit Destination(std::string host_name) : host_name_(std::move(host_name)) {}
+  virtual ~Destination() = default;
+
+  const std::string& GetHostName() const { return host_name_; }
+  virtual absl::Status Append(std::span<const std::byte> bytes) = 0;
+  // Two steps, so that both hosts fsync at the same time.
+  virtual absl::Status StartCommit() = 0;
+  virtual absl::StatusOr<proto::ResultRecord> FinishCommit() = 0;
+
+ private:
+  std::string host_name_;
+};
+
+namespace {
+
+// With one destination open, further tries delay the stream for little gain.
+constexpr int kMaxOpenFailures = 3;
+constexpr Duration kRefusalTimeout = 60s;
+constexpr Duration kRetryDelay = 500ms;
+
+class LocalDestination : public ResultUpload::Destination {
+ public:
+  LocalDestination(std::string host_name, ReplicaWriter writer)
+      : Destination(std::move(host_name)), writer_(std::move(writer)) {}
+
+  absl::Status Append(std::span<const std::byte> bytes) override { return writer_.Append(bytes); }
+  absl::Status StartCommit() override { return absl::OkStatus(); }
+  absl::StatusOr<proto::ResultRecord> FinishCommit() override { return writer_.Commit(); }
+
+ private:
+  ReplicaWriter writer_;
+};
+
+class RemoteDestination : public ResultUpload::Destination {
+ public:
+  RemoteDestination(const proto::HostReference& host, ReplicaClient& client,
+                    const std::stop_token& stop_token)
+      : Destination(host.name()),
+        stream_(client.MakeStub(host), &proto::ReplicaServiceV1::Stub::PrepareAsyncWriteReplica,
+                stop_token) {}
+
+  absl::Status Open(const proto::CloneKey& key) {
+    proto::WriteReplicaRequest request;
+    *request.mutable_key() = key;
+    FF_RETURN_IF_ERROR(stream_.Write(request, kReplicaResponseTimeout));
+    return ReadResponse(kReplicaResponseTimeout).status();
+  }
+
+  absl::Status Append(std::span<const std::byte> bytes) override {
+    encoder_.Encode(bytes, *request_.mutable_chunk());
+    const TimePoint start_time = Clock::now();
+    FF_RETURN_IF_ERROR(stream_.Write(request_, kReplicaProgressTimeout));
+    encoder_.RecordSend(request_.chunk(), Clock::now() - start_time);
+    return absl::OkStatus();
+  }
+
+  absl::Status StartCommit() override { return stream_.Write({}, kReplicaProgressTimeout); }
+
+  absl::StatusOr<proto::ResultRecord> FinishCommit() override {
+    return ReadResponse(kReplicaProgressTimeout);
+  }
+
+ private:
+  absl::StatusOr<proto::ResultRecord> ReadResponse(Duration timeout) {
+    proto::ResultRecord response;
+    FF_ASSIGN_OR_RETURN(const bool has_response, stream_.Read(response, timeout));
+    if (!has_response) return absl::InternalError("WriteReplica ended without a response");
+    return response;
+  }
+
+  TimedStream<proto::WriteReplicaRequest, proto::ResultRecord> stream_;
+  ChunkEncoder encoder_;
+  proto::WriteReplicaRequest request_;
+};
+
+// Returns less than the whole buffer only at the end of the input.
+absl::StatusOr<std::span<const std::byte>> FillBuffer(const ResultReader& read,
+                                                      std::span<std::byte> buffer) {
+  size_t total_bytes = 0;
+  while (total_bytes < buffer.size()) {
+    FF_ASSIGN_OR_RETURN(const size_t read_bytes, read(buffer.subspan(total_bytes)));
+    if (read_bytes == 0) break;
+    total_bytes += read_bytes;
+  }
+  return buffer.first(total_bytes);
+}
+
+}  // namespace
+
+ResultUpload::ResultUpload(proto::CloneKey key, std::string host_name,
+                           const DataDirectory& directory, ReplicaClient& client,
+                           CandidateSource get_candidates, std::stop_token stop_token)
+    : host_name_(std::move(host_name)),
+      directory_(directory),
+      client_(client),
+      get_candidates_(std::move(get_candidates)),
+      stop_token_(std::move(stop_token)) {
+  *result_.mutable_key() = std::move(key);
+}
+
+ResultUpload::~ResultUpload() = default;
+
+absl::StatusOr<proto::ResultRecord> ResultUpload::Run(const ResultReader& read) {
+  FF_RETURN_IF_ERROR(StreamInput(read));
+  FF_RETURN_IF_ERROR(CommitDestinations());
+  if (result_.record().replica_hosts_size() < kReplicaCount) {
+    FF_RETURN_IF_ERROR(AddMissingReplica());
+  }
+  return result_.record();
+}
+
+absl::Status ResultUpload::StreamInput(const ResultReader& read) {
+  ChunkBuffer buffer;
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const auto bytes, FillBuffer(read, buffer.GetBytes()));
+    // Hosts are chosen late, because the first chunk can take as long as the clone runs.
+    if (destinations_.empty()) OpenDestinations();
+    FF_RETURN_IF_ERROR(ApplyToDestinations([&](Destination& destination) {
+      return bytes.empty() ? absl::OkStatus() : destination.Append(bytes);
+    }));
+    if (bytes.size() < kChunkBytes) return absl::OkStatus();
+  }
+}
+
+void ResultUpload::OpenDestinations() {
+  if (auto writer = ReplicaWriter::Create(directory_, result_.key(), kChunkBytes); writer.ok()) {
+    destinations_.push_back(std::make_unique<LocalDestination>(host_name_, *std::move(writer)));
+  } else {
+    RecordFailure(host_name_, writer.status());
+  }
+  int failure_count = 0;
+  for (const proto::HostReference& host : get_candidates_()) {
+    auto destination = std::make_unique<RemoteDestination>(host, client_, stop_token_);
+    if (const absl::Status status = destination->Open(result_.key()); status.ok()) {
+      destinations_.push_back(std::move(destination));
+    } else {
+      RecordFailure(host.name(), status);
+      ++failure_count;
+    }
+    if (destinations_.size() == kReplicaCount || stop_token_.stop_requested()) return;
+    if (failure_count >= kMaxOpenFailures && !destinations_.empty()) return;
+  }
+}
+
+absl::Status ResultUpload::ApplyToDestinations(
+    const std::function<absl::Status(Destination&)>& step) {
+  std::erase_if(destinations_, [&](const std::unique_ptr<Destination>& destination) {
+    const absl::Status status = step(*destination);
+    if (!status.ok()) RecordFailure(destination->GetHostName(), status);
+    return !status.ok();
+  });
+  if (stop_token_.stop_requested()) return absl::CancelledError("the commit was canceled");
+  if (!destinations_.empty()) return absl::OkStatus();
+  return AddContext(last_failure_, "no host can store the result");
+}
+
+absl::Status ResultUpload::CommitDestinations() {
+  FF_RETURN_IF_ERROR(ApplyToDestinations(&Destination::StartCommit));
+  proto::ResultRecord& record = *result_.mutable_record();
+  return ApplyToDestinations([&](Destination& destination) {
+    FF_ASSIGN_OR_RETURN(const proto::ResultRecord replica, destination.FinishCommit());
+    if (record.replica_hosts().empty()) record = replica;
+    if (replica.digest() != record.digest()) return absl::DataLossError("the digests differ");
+    record.add_replica_hosts(destination.GetHostName());
+    return absl::OkStatus();
+  });
+}
+
+absl::Status ResultUpload::AddMissingReplica() {
+  const std::string source_name = result_.record().replica_hosts(0);
+  const TimePoint refusal_deadline = Clock::now() + kRefusalTimeout;
+  do {
+    std::vector<proto::HostReference> hosts = get_candidates_();
+    std::erase_if(hosts, [&](const auto& host) { return host.name() == source_name; });
+    std::ranges::stable_partition(
+        hosts, [&](const auto& host) { return host.name() != last_failed_host_; });
+    // A partition ends by itself, but a full disk or a lost source does not.
+    bool may_recover = hosts.empty();
+    for (const proto::HostReference& host : hosts) {
+      const absl::Status status = client_.CopyReplica(host, result_, stop_token_);
+      if (status.ok()) {
+        result_.mutable_record()->add_replica_hosts(host.name());
+        return status;
+      }
+      if (stop_token_.stop_requested()) break;
+      RecordFailure(host.name(), status);
+      may_recover = may_recover || absl::IsUnavailable(status);
+    }
+    if (!(may_recover && source_name == host_name_) && Clock::now() >= refusal_deadline) {
+      return AddContext(last_failure_, "no second host can store the result");
+    }
+  } while (SleepUnlessStopped(kRetryDelay, stop_token_));
+  return absl::CancelledError("the commit was canceled");
+}
+
+void ResultUpload::RecordFailure(const std::string& host_name, const absl::Status& status) {
+  last_failed_host_ = host_name;
+  last_failure_ = AddContext(status, host_name);
+  spdlog::info("fork_id={} clone_id={} cannot store a replica on {}", result_.key().fork_id(),
+               result_.key().clone_id(), std::string(last_failure_.message()));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "results/replica_client.h"
+#include "results/result_service.h"
+
+namespace flockfork {
+
+inline constexpr int kReplicaCount = 2;
+
+// One call of ResultService::StoreResult.
+//
+// The input can be read only once, so it streams to two hosts at the same time. If one of them
+// fails, the stream continues to the other, and a third host then copies from that one.
+class ResultUpload {
+ public:
+  // `get_candidates` excludes this host.
+  ResultUpload(proto::CloneKey key, std::string host_name, const DataDirectory& directory,
+               ReplicaClient& client, CandidateSource get_candidates, std::stop_token stop_token);
+  ~ResultUpload();
+
+  // Returns the size, the digest and the replica hosts.
+  absl::StatusOr<proto::ResultRecord> Run(const ResultReader& read);
+
+  class Destination;
+
+ private:
+  absl::Status StreamInput(const ResultReader& read);
+  void OpenDestinations();
+  // Applies `step` to each destination and drops those that fail. Fails if none remains.
+  absl::Status ApplyToDestinations(const std::function<absl::Status(Destination&)>& step);
+  absl::Status CommitDestinations();
+  absl::Status AddMissingReplica();
+  void RecordFailure(const std::string& host_name, const absl::Status& status);
+
+  proto::StoredResult result_;
+  std::string host_name_;
+  const DataDirectory& directory_;
+  ReplicaClient& client_;
+  CandidateSource get_candidates_;
+  std::stop_token stop_token_;
+  std::vector<std::unique_ptr<Destination>> destinations_;
+  std::string last_failed_host_;
+  absl::Status last_failure_ = absl::UnavailableError("no other host is up");
+};
+
+}  // namespace flockfork
