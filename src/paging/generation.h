@@ -23,7 +23,7 @@ class Generation : public PageSource {
   // A host that finds itself in `group.servers` becomes a standby and completes its copy.
   virtual void UpdateGroup(PeerGroup group) = 0;
 
-  // Returns whether this host can serve the whole image.
+  // Returns whether this host has the snapshot, or is a standby that holds the whole image.
   virtual bool IsComplete() const = 0;
 
   // Starts serving `userfaultfd`, on which the layout's memory extents are registered in missing

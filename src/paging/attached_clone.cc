@@ -1,0 +1,113 @@
+#include "paging/attached_clone.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+#include "paging/pidfd.h"
+
+namespace flockfork {
+namespace {
+
+// Each member record in etcd holds the samples.
+constexpr size_t kMaxSampleCount = 48;
+
+// Above every user address, and low enough that sums do not overflow.
+constexpr uint64_t kAddressLimit = uint64_t{1} << 62;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<CloneMemory>> AttachedClone::Create(
+    std::shared_ptr<ReceivedImage> image, const PagerOptions& options, PagingCounters& counters,
+    UniqueFd userfaultfd, pid_t pid, int kill_pidfd, std::function<void(absl::Status)> on_failure) {
+  absl::Cleanup kill_clone = [kill_pidfd] { KillProcess(kill_pidfd); };
+  FF_ASSIGN_OR_RETURN(CloneHandle handle, CloneHandle::Open(pid, kill_pidfd));
+  std::unique_ptr<AttachedClone> clone(new AttachedClone(std::move(image)));
+  AttachedClone* self = clone.get();
+  FF_ASSIGN_OR_RETURN(self->handler_,
+                      FaultHandler::Create({.image = self->image_->GetIndex(),
+                                            .provider = *self->image_,
+                                            .options = options,
+                                            .counters = counters,
+                                            .on_failure = std::move(on_failure),
+                                            .on_timer = [self] { self->RecordSample(); }},
+                                           std::move(userfaultfd), std::move(handle)));
+  std::move(kill_clone).Cancel();
+  self->clone_space_ = &self->handler_->GetCloneSpace();
+  self->image_->AddHandler(*self->handler_);
+  self->handler_->Start();
+  self->earlier_page_thread_ = std::jthread([self](const std::stop_token& stop_token) {
+    self->image_->DeliverEarlierPages(*self->handler_, stop_token);
+  });
+  return clone;
+}
+
+AttachedClone::~AttachedClone() {
+  if (handler_ != nullptr) image_->RemoveHandler(*handler_);
+}
+
+void AttachedClone::Prefetch(AddressRange range) {
+  if (range.size_bytes == 0 || range.address >= kAddressLimit) return;
+  const uint64_t start = RoundDown(range.address, kPageSize);
+  const uint64_t end =
+      RoundUp(range.address + std::min(range.size_bytes, kAddressLimit), kPageSize);
+  for (const Region& region : clone_space_->FindImageRegions({start, end - start})) {
+    image_->PrefetchPages(region.GetPages());
+  }
+}
+
+std::vector<AddressRange> AttachedClone::GetUnfetchedRanges() const {
+  std::vector<AddressRange> ranges;
+  for (const Region& region : clone_space_->FindImageRegions({0, kAddressLimit})) {
+    VisitRuns(
+        region.GetPages(), [&](PageIndex page) { return image_->GetIndex().IsData(page); },
+        [&](PageRange run) { ranges.push_back(region.ClipToPages(run).range); });
+  }
+  std::ranges::sort(ranges, {}, &AddressRange::address);
+  return ranges;
+}
+
+proto::PagingSummary AttachedClone::GetSummary() const {
+  proto::PagingSummary summary;
+  summary.set_fault_count(clone_space_->GetPendingFaults().GetFaultCount());
+  summary.set_received_bytes(image_->GetFetchedBytes());
+  summary.set_reused_bytes(image_->GetReusedBytes());
+  const std::lock_guard lock(mutex_);
+  summary.mutable_samples()->Add(samples_.begin(), samples_.end());
+  *summary.add_samples() = TakeSample();
+  return summary;
+}
+
+proto::PagingSummary::Sample AttachedClone::TakeSample() const {
+  const TimePoint now = Clock::now();
+  proto::PagingSummary::Sample sample;
+  sample.set_elapsed_ms(ToMicroseconds(now - start_time_) / 1000);
+  sample.set_received_bytes(image_->GetFetchedBytes() + image_->GetReusedBytes());
+  sample.set_stalled_ms(ToMicroseconds(clone_space_->GetPendingFaults().GetStallTime(now)) / 1000);
+  return sample;
+}
+
+void AttachedClone::RecordSample() {
+  const proto::PagingSummary::Sample sample = TakeSample();
+  const std::lock_guard lock(mutex_);
+  if (!samples_.empty()) {
+    const proto::PagingSummary::Sample& last = samples_.back();
+    if (sample.elapsed_ms() < last.elapsed_ms() + sample_interval_ms_ ||
+        (sample.received_bytes() == last.received_bytes() &&
+         sample.stalled_ms() == last.stalled_ms())) {
+      return;
+    }
+  }
+  if (samples_.size() == kMaxSampleCount) {
+    for (size_t index = 1; index < kMaxSampleCount / 2; ++index) {
+      samples_[index] = samples_[2 * index];
+    }
+    samples_.resize(kMaxSampleCount / 2);
+    sample_interval_ms_ *= 2;
+  }
+  samples_.push_back(sample);
+}
+
+}  // namespace flockfork

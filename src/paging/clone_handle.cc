@@ -1,0 +1,71 @@
+#include "paging/clone_handle.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <string>
+#include <utility>
+
+#include "base/status.h"
+#include "base/text_file.h"
+#include "paging/pidfd.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kAdviceCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does not define.
+
+}  // namespace
+
+absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd) {
+  CloneHandle handle;
+  handle.pid_ = pid;
+  FF_ASSIGN_OR_RETURN(handle.pidfd_, OpenPidfd(pid));
+  const std::string memory_path = absl::StrFormat("/proc/%d/mem", pid);
+  handle.memory_fd_.Reset(open(memory_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!handle.memory_fd_.IsValid()) return MakeErrnoError("open(%s)", memory_path);
+  handle.kill_pidfd_.Reset(fcntl(kill_pidfd, F_DUPFD_CLOEXEC, 0));
+  if (!handle.kill_pidfd_.IsValid()) return MakeErrnoError("dup(kill_pidfd=%d)", kill_pidfd);
+  FF_ASSIGN_OR_RETURN(handle.keeper_registration_, RegisterWithKeeper(handle.kill_pidfd_.Get()));
+  return handle;
+}
+
+void CloneHandle::Kill() const { KillProcess(kill_pidfd_.Get()); }
+
+bool CloneHandle::HasNamespaceExited() const { return HasProcessExited(kill_pidfd_.Get()); }
+
+bool CloneHandle::ReadPage(uint64_t address, std::span<std::byte> destination) const {
+  return pread(memory_fd_.Get(), destination.data(), kPageSize, static_cast<off_t>(address)) ==
+         kPageSize;
+}
+
+int CloneHandle::CollapseBlock(uint64_t address) const {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to the clone.
+  const iovec block{reinterpret_cast<void*>(address), kHugePageSize};
+  return syscall(SYS_process_madvise, pidfd_.Get(), &block, 1, kAdviceCollapse, 0) < 0 ? errno : 0;
+}
+
+std::vector<AddressRange> CloneHandle::ReadWipeOnForkRanges() const {
+  const auto smaps = ReadTextFile(absl::StrFormat("/proc/%d/smaps", pid_));
+  // After the exit, pid_ may belong to another process.
+  if (!smaps.ok() || HasProcessExited(pidfd_.Get())) return {};
+  std::vector<AddressRange> ranges;
+  AddressRange mapping;
+  for (const absl::string_view line : absl::StrSplit(*smaps, '\n')) {
+    const std::pair<absl::string_view, absl::string_view> bounds =
+        absl::StrSplit(line.substr(0, line.find(' ')), '-');
+    if (uint64_t start = 0, end = 0;
+        absl::SimpleHexAtoi(bounds.first, &start) && absl::SimpleHexAtoi(bounds.second, &end)) {
+      mapping = {start, end - start};
+    } else if (absl::StartsWith(line, "VmFlags:") && absl::StrContains(line, " wf")) {
+      ranges.push_back(mapping);
+    }
+  }
+  return ranges;
+}
+
+}  // namespace flockfork

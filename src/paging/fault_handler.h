@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "paging/address_space.h"
+#include "paging/clone_handle.h"
+#include "paging/huge_page_collapser.h"
+#include "paging/options.h"
+#include "paging/page_provider.h"
+
+namespace flockfork {
+
+// Answers the faults of one clone and of its fork(2) descendants. Thread-safe.
+//
+// Every arriving page is installed in the clone at once. A descendant usually calls execve or exits
+// soon, so it gets only the 2 MiB blocks in which it has faulted.
+class FaultHandler {
+ public:
+  // Each fork(2) descendant that has not called execve occupies a descriptor in the daemon.
+  static constexpr size_t kMaxDescendantCount = 512;
+
+  struct Dependencies {
+    const ImageIndex& image;
+    PageProvider& provider;
+    const PagerOptions& options;
+    PagingCounters& counters;
+    std::function<void(absl::Status)> on_failure;
+    std::function<void()> on_timer;  // Runs on the handler's thread at least four times a second.
+  };
+
+  static absl::StatusOr<std::unique_ptr<FaultHandler>> Create(Dependencies dependencies,
+                                                              UniqueFd userfaultfd,
+                                                              CloneHandle clone);
+
+  // Kills the clone, and waits until none of its processes can run.
+  ~FaultHandler();
+
+  // Starts the handler's thread.
+  void Start();
+
+  // Installs `pages`. If the clone keeps changing its mappings they are left to later faults.
+  void DeliverPages(ConstPageSpan pages);
+
+  // Copies the clone's current, possibly modified, bytes of `page` if it is resident.
+  bool ReadInstalledPage(PageIndex page, std::span<std::byte> destination) const;
+
+  AddressSpace& GetCloneSpace() const { return *clone_space_; }
+
+ private:
+  struct Fault {
+    std::shared_ptr<AddressSpace> address_space;
+    uint64_t address = 0;
+  };
+  using AddressSpaces = std::vector<std::shared_ptr<AddressSpace>>;
+  using Outcome = AddressSpace::Outcome;
+
+  FaultHandler(Dependencies dependencies, UniqueFd userfaultfd, CloneHandle clone,
+               UniqueFd stop_event);
+
+  AddressSpaces GetAddressSpaces() const;
+  Outcome InstallPages(AddressSpace& address_space, ConstPageSpan pages);
+
+  // These run on the handler's thread.
+  absl::Status RunEventLoop(const std::stop_token& stop_token);
+  absl::Status WaitAndReadMessages(Duration timeout);
+  absl::Status ReadMessages(const std::shared_ptr<AddressSpace>& address_space);
+  Outcome HandleFault(AddressSpace& address_space, uint64_t address);
+  absl::Status RetryPendingFaults(TimePoint now);
+  void RemoveExitedDescendants();
+
+  const Dependencies dependencies_;
+  const CloneHandle clone_;
+  const UniqueFd stop_event_;
+  const std::shared_ptr<AddressSpace> clone_space_;
+  mutable std::mutex mutex_;
+  AddressSpaces address_spaces_;  // The clone's comes first. Guarded by `mutex_`.
+  std::vector<Fault> unhandled_faults_;
+  std::optional<HugePageCollapser> collapser_;
+  std::jthread thread_;
+};
+
+}  // namespace flockfork

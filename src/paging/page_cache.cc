@@ -1,0 +1,245 @@
+#include "paging/page_cache.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "paging/cache_index.h"
+#include "paging/huge_page.h"
+
+namespace flockfork {
+
+// Shared, so that a reader can copy from a chunk while it is evicted.
+struct PageCache::Chunk {
+  std::byte* GetPage(uint64_t slot) const {
+    return memory.get() + slot % kPagesPerHugePage * kPageSize;
+  }
+
+  HugePage memory;
+  Partition* partition = nullptr;
+  CacheIndex::Slot first_slot = 0;
+  uint32_t page_count = 0;
+  uint32_t pin_count = 1;
+  std::list<Chunk*>::iterator lru_position;  // Valid if pin_count is 0.
+};
+
+struct PageCache::Partition {
+  const std::shared_ptr<Chunk>& GetChunk(CacheIndex::Slot slot) const {
+    return chunks[slot / kPagesPerHugePage];
+  }
+  uint64_t GetSizeBytes() const { return (chunks.size() - free_indexes.size()) * kHugePageSize; }
+
+  bool is_private = false;
+  CacheIndex index;
+  std::vector<std::shared_ptr<Chunk>> chunks;
+  std::vector<size_t> free_indexes;  // Of the null elements of `chunks`.
+};
+
+PageCache::Handle::Handle(PageCache& cache, std::shared_ptr<Partition> partition)
+    : cache_(cache), partition_(std::move(partition)) {}
+
+PageCache::Handle::~Handle() {
+  Unpin();
+  const std::lock_guard lock(cache_.mutex_);
+  for (const auto& chunk : open_chunks_) cache_.RemovePin(*chunk);
+  if (!partition_->is_private) return;
+  for (const auto& chunk : partition_->chunks) {
+    if (chunk != nullptr) cache_.Evict(*chunk);
+  }
+}
+
+bool PageCache::Handle::Insert(std::span<const std::byte> pages,
+                               std::span<const PageDigest> digests, Retention retention) {
+  std::unique_lock lock(cache_.mutex_);
+  std::vector<size_t> new_indexes;
+  for (size_t index = 0; index < digests.size(); ++index) {
+    if (!FindIntact(digests[index], &pages[index * kPageSize], retention)) {
+      new_indexes.push_back(index);
+    }
+  }
+  for (std::span<size_t> remainder = new_indexes; !remainder.empty();) {
+    const std::shared_ptr<Chunk> chunk = TakeOpenChunk(retention);
+    if (chunk == nullptr) return false;
+    const auto part =
+        remainder.first(std::min<size_t>(remainder.size(), kPagesPerHugePage - chunk->page_count));
+    remainder = remainder.subspan(part.size());
+
+    lock.unlock();
+    for (size_t slot = chunk->page_count; const size_t index : part) {
+      std::memcpy(chunk->GetPage(slot++), &pages[index * kPageSize], kPageSize);
+    }
+    lock.lock();
+
+    if (retention == Retention::kPinned) Pin(*chunk);
+    for (const size_t index : part) {
+      const CacheIndex::Slot slot = chunk->first_slot + chunk->page_count++;
+      // Another writer may have stored, and pinned, the same page meanwhile.
+      if (!FindIntact(digests[index], &pages[index * kPageSize], retention)) {
+        partition_->index.Assign(digests[index], slot);
+      }
+    }
+    if (chunk->page_count < kPagesPerHugePage) {
+      open_chunks_.push_back(chunk);
+    } else {
+      cache_.RemovePin(*chunk);
+    }
+  }
+  return true;
+}
+
+void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std::byte> pages,
+                             std::span<bool> is_found) {
+  std::vector<const std::byte*> sources(digests.size());
+  std::vector<std::shared_ptr<Chunk>> chunks;
+  {
+    const std::lock_guard lock(cache_.mutex_);
+    for (size_t index = 0; index < digests.size(); ++index) {
+      const std::optional<CacheIndex::Slot> slot = partition_->index.Find(digests[index]);
+      if (!slot.has_value()) continue;
+      const std::shared_ptr<Chunk>& chunk = partition_->GetChunk(*slot);
+      sources[index] = chunk->GetPage(*slot);
+      if (!chunks.empty() && chunks.back() == chunk) continue;
+      chunks.push_back(chunk);
+      cache_.MarkUsed(*chunk);
+    }
+  }
+  for (size_t index = 0; index < digests.size(); ++index) {
+    is_found[index] = sources[index] != nullptr;
+    if (is_found[index]) std::memcpy(&pages[index * kPageSize], sources[index], kPageSize);
+  }
+}
+
+void PageCache::Handle::Unpin() {
+  const std::lock_guard lock(cache_.mutex_);
+  for (Chunk* chunk : std::exchange(pinned_chunks_, {})) cache_.RemovePin(*chunk);
+}
+
+bool PageCache::Handle::IsEmpty() const {
+  const std::lock_guard lock(cache_.mutex_);
+  return partition_->GetSizeBytes() == 0;
+}
+
+// Returns whether the partition holds the bytes of `page`, now with the given retention.
+bool PageCache::Handle::FindIntact(const PageDigest& digest, const std::byte* page,
+                                   Retention retention) {
+  const std::optional<CacheIndex::Slot> slot = partition_->index.Find(digest);
+  if (!slot.has_value()) return false;
+  Chunk& chunk = *partition_->GetChunk(*slot);
+  // Pinning comes first, because the kernel could reclaim the page after the comparison.
+  if (retention == Retention::kPinned) Pin(chunk);
+  cache_.MarkUsed(chunk);
+  return std::memcmp(chunk.GetPage(*slot), page, kPageSize) == 0;
+}
+
+std::shared_ptr<PageCache::Chunk> PageCache::Handle::TakeOpenChunk(Retention retention) {
+  if (!open_chunks_.empty()) {
+    std::shared_ptr<Chunk> chunk = std::move(open_chunks_.back());
+    open_chunks_.pop_back();
+    return chunk;
+  }
+  const uint64_t evictable_bytes =
+      retention == Retention::kIfSpace ? 0 : cache_.unpinned_chunks_.size() * kHugePageSize;
+  const uint64_t needed_bytes = (cache_.unpinned_chunks_.size() + 1) * kHugePageSize;
+  if (retention != Retention::kPinned && needed_bytes - evictable_bytes > cache_.limit_bytes_) {
+    return nullptr;
+  }
+  auto chunk = std::make_shared<Chunk>(Chunk{MapHugePage(), partition_.get()});
+  if (chunk->memory == nullptr) return nullptr;
+  if (partition_->free_indexes.empty()) {
+    partition_->free_indexes.push_back(partition_->chunks.size());
+    partition_->chunks.emplace_back();
+  }
+  const size_t chunk_index = partition_->free_indexes.back();
+  partition_->free_indexes.pop_back();
+  chunk->first_slot = chunk_index * kPagesPerHugePage;
+  ++cache_.chunk_count_;
+  return partition_->chunks[chunk_index] = chunk;
+}
+
+void PageCache::Handle::Pin(Chunk& chunk) {
+  if (pinned_chunks_.insert(&chunk).second) cache_.AddPin(chunk);
+}
+
+PageCache::PageCache(uint64_t limit_bytes, PagingCounters& counters)
+    : counters_(counters), limit_bytes_(limit_bytes) {}
+
+PageCache::~PageCache() = default;
+
+std::unique_ptr<PageCache::Handle> PageCache::OpenHandle(std::optional<uid_t> owner_uid) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Partition> private_partition;
+  std::shared_ptr<Partition>& partition =
+      owner_uid.has_value() ? user_partitions_[*owner_uid] : private_partition;
+  if (partition == nullptr) {
+    partition = std::make_shared<Partition>();
+    partition->is_private = !owner_uid.has_value();
+  }
+  return std::make_unique<Handle>(*this, partition);
+}
+
+void PageCache::SetLimit(uint64_t limit_bytes) {
+  const std::lock_guard lock(mutex_);
+  limit_bytes_ = limit_bytes;
+  EnforceLimit();
+}
+
+uint64_t PageCache::GetLimit() const {
+  const std::lock_guard lock(mutex_);
+  return limit_bytes_;
+}
+
+uint64_t PageCache::GetUserBytes(uid_t owner_uid) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = user_partitions_.find(owner_uid);
+  return entry == user_partitions_.end() ? 0 : entry->second->GetSizeBytes();
+}
+
+uint64_t PageCache::GetTotalBytes() const {
+  const std::lock_guard lock(mutex_);
+  return chunk_count_ * kHugePageSize;
+}
+
+void PageCache::MarkUsed(Chunk& chunk) {
+  if (chunk.pin_count == 0) {
+    unpinned_chunks_.splice(unpinned_chunks_.end(), unpinned_chunks_, chunk.lru_position);
+  }
+}
+
+void PageCache::AddPin(Chunk& chunk) {
+  if (chunk.pin_count++ > 0) return;
+  unpinned_chunks_.erase(chunk.lru_position);
+  // Only a write cancels MADV_FREE.
+  for (uint64_t slot = 0; slot < chunk.page_count; ++slot) {
+    volatile std::byte* page = chunk.GetPage(slot);
+    *page = *page;
+  }
+}
+
+void PageCache::RemovePin(Chunk& chunk) {
+  if (--chunk.pin_count > 0) return;
+  madvise(chunk.memory.get(), kHugePageSize, MADV_FREE);
+  chunk.lru_position = unpinned_chunks_.insert(unpinned_chunks_.end(), &chunk);
+  EnforceLimit();
+}
+
+void PageCache::EnforceLimit() {
+  while (unpinned_chunks_.size() * kHugePageSize > limit_bytes_) {
+    counters_.evicted_pages += unpinned_chunks_.front()->page_count;
+    Evict(*unpinned_chunks_.front());
+  }
+}
+
+void PageCache::Evict(Chunk& chunk) {
+  unpinned_chunks_.erase(chunk.lru_position);
+  Partition& partition = *chunk.partition;
+  for (uint32_t offset = 0; offset < chunk.page_count; ++offset) {
+    partition.index.Erase(chunk.first_slot + offset);
+  }
+  --chunk_count_;
+  partition.free_indexes.push_back(chunk.first_slot / kPagesPerHugePage);
+  partition.chunks[partition.free_indexes.back()].reset();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <sys/types.h>
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "paging/counters.h"
+#include "transport/page_digest.h"
+
+namespace flockfork {
+
+// One host's unmodified pages, addressed by digest: the reuse caches and the standby copies.
+// Thread-safe.
+//
+// Pages are appended to 2 MiB chunks, which are the unit of pinning and of LRU eviction. The kernel
+// may also reclaim an unpinned chunk at any time (MADV_FREE), after which it reads as zeros. What
+// Read returns is therefore only a candidate, which the caller must verify in its own buffer.
+class PageCache {
+ private:
+  struct Chunk;
+  struct Partition;
+
+ public:
+  enum class Retention {
+    kPinned,       // Kept until Handle::Unpin, whatever the limit.
+    kEvictOthers,  // Cached, at the cost of the least recently used pages.
+    kIfSpace,      // Cached only if nothing has to be evicted.
+  };
+
+  // One generation's access to a partition of the cache. Thread-safe.
+  class Handle {
+   public:
+    Handle(PageCache& cache, std::shared_ptr<Partition> partition);
+    Handle(const Handle&) = delete;
+    ~Handle();
+
+    // Stores `pages`, which must match `digests`. A damaged entry with the same digest is replaced.
+    // Returns false if not every page was stored.
+    bool Insert(std::span<const std::byte> pages, std::span<const PageDigest> digests,
+                Retention retention);
+
+    // Copies the candidate for each digest to its page of `pages`, and sets all of `is_found`.
+    void Read(std::span<const PageDigest> digests, std::span<std::byte> pages,
+              std::span<bool> is_found);
+
+    void Unpin();
+    bool IsEmpty() const;
+
+   private:
+    bool FindIntact(const PageDigest& digest, const std::byte* page, Retention retention);
+    std::shared_ptr<Chunk> TakeOpenChunk(Retention retention);
+    void Pin(Chunk& chunk);
+
+    PageCache& cache_;
+    std::shared_ptr<Partition> partition_;
+    // Both are guarded by the cache's mutex, and each element holds one pin. A writer takes an open
+    // chunk out of the list, so that page faults on new chunks run in parallel.
+    std::vector<std::shared_ptr<Chunk>> open_chunks_;
+    absl::flat_hash_set<Chunk*> pinned_chunks_;
+  };
+
+  PageCache(uint64_t limit_bytes, PagingCounters& counters);
+  ~PageCache();
+
+  // Opens the partition of `owner_uid`, which outlives the handle, or without one a partition that
+  // only this handle sees. Partitions never share pages.
+  std::unique_ptr<Handle> OpenHandle(std::optional<uid_t> owner_uid);
+
+  // Limits the unpinned chunks, and evicts at once.
+  void SetLimit(uint64_t limit_bytes);
+  uint64_t GetLimit() const;
+
+  uint64_t GetUserBytes(uid_t owner_uid) const;
+  uint64_t GetTotalBytes() const;
+
+ private:
+  // These require `mutex_`.
+  void MarkUsed(Chunk& chunk);
+  void AddPin(Chunk& chunk);
+  void RemovePin(Chunk& chunk);
+  void EnforceLimit();
+  void Evict(Chunk& chunk);
+
+  PagingCounters& counters_;
+  mutable std::mutex mutex_;
+  uint64_t limit_bytes_;
+  uint64_t chunk_count_ = 0;
+  std::list<Chunk*> unpinned_chunks_;  // Least recently used first.
+  absl::flat_hash_map<uid_t, std::shared_ptr<Partition>> user_partitions_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,60 @@
+// Arithmetic on ranges of image pages.
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "base/page.h"
+
+namespace flockfork {
+
+// Pages are copied, verified and installed in batches of at most this size, which fits an L2 cache.
+inline constexpr uint64_t kBatchPageCount = 64;
+
+// The result is empty if the ranges are disjoint.
+inline PageRange IntersectRanges(PageRange left, PageRange right) {
+  const PageIndex first_page = std::max(left.first_page, right.first_page);
+  return {first_page, std::max(first_page, std::min(left.GetEnd(), right.GetEnd())) - first_page};
+}
+
+// Returns the aligned range of `page_count` pages that contains `page`.
+inline PageRange GetAlignedRange(PageIndex page, uint64_t page_count) {
+  return {RoundDown(page, page_count), page_count};
+}
+
+// Calls `visit(run)` for each maximal run of `range` whose pages satisfy `predicate(page)`.
+template <typename Predicate, typename Visitor>
+void VisitRuns(PageRange range, Predicate predicate, Visitor visit) {
+  for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
+    const PageIndex first_page = page;
+    while (page < range.GetEnd() && predicate(page)) ++page;
+    if (page > first_page) visit(PageRange{first_page, page - first_page});
+  }
+}
+
+// Calls `visit(batch)` for each part of `range` between multiples of kBatchPageCount.
+template <typename Visitor>
+void VisitBatches(PageRange range, Visitor visit) {
+  for (PageIndex page = range.first_page; page < range.GetEnd();) {
+    const PageRange batch = IntersectRanges(range, GetAlignedRange(page, kBatchPageCount));
+    visit(batch);
+    page = batch.GetEnd();
+  }
+}
+
+// The bytes of consecutive pages.
+template <typename Byte>
+struct PageSpan {
+  PageIndex first_page = 0;
+  std::span<Byte> bytes;
+
+  PageRange GetRange() const { return {first_page, bytes.size() / kPageSize}; }
+  PageSpan Slice(PageRange range) const {
+    return {range.first_page, bytes.subspan((range.first_page - first_page) * kPageSize,
+                                            range.page_count * kPageSize)};
+  }
+};
+using ConstPageSpan = PageSpan<const std::byte>;
+using MutablePageSpan = PageSpan<std::byte>;
+
+}  // namespace flockfork

@@ -1,0 +1,258 @@
+#include "paging/received_image.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+#include "paging/verified_batch.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kReadRetryInterval = 50ms;
+
+}  // namespace
+
+ReceivedImage::ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, bool is_standby,
+                             PageCache& cache, const PagerOptions& options,
+                             PagingCounters& counters)
+    : image_(std::move(layout)),
+      cache_(cache),
+      cache_handle_(
+          cache.OpenHandle(options.is_reuse_enabled ? std::optional(owner_uid) : std::nullopt)),
+      options_(options),
+      counters_(counters),
+      data_bytes_(image_.CountDataPages(image_.GetAllPages()) * kPageSize),
+      received_pages_(image_.GetAllPages().page_count),
+      is_standby_(is_standby) {}
+
+void ReceivedImage::StorePages(PageIndex first_page, std::span<const std::byte> pages,
+                               std::span<const PageDigest> digests) {
+  fetched_page_count_ += AcceptPages({first_page, pages}, digests, /*is_cached=*/false);
+}
+
+bool ReceivedImage::ReadStoredPage(PageIndex page, std::span<std::byte> destination) {
+  const Session* session = session_;
+  if (session == nullptr) return false;
+  const std::optional<PageDigest> digest = session->GetPageDigest(page);
+  if (!digest.has_value()) return false;
+  bool is_found = false;
+  cache_handle_->Read({&*digest, 1}, destination, {&is_found, 1});
+  return is_found || ReadFromClone(page, destination);
+}
+
+void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDigest> digests,
+                                  std::span<bool> is_filled) {
+  for (size_t offset = 0; offset < digests.size(); offset += kBatchPageCount) {
+    const auto batch_digests =
+        digests.subspan(offset, std::min<size_t>(kBatchPageCount, digests.size() - offset));
+    VerifiedBatch batch(first_page + offset, batch_digests);
+    cache_handle_->Read(batch_digests, batch.GetPages().bytes, batch.GetCandidateFlags());
+    counters_.cache_mismatches += batch.VerifyCandidates();
+    batch.VisitVerifiedRuns([&](ConstPageSpan pages, std::span<const PageDigest> run_digests) {
+      reused_page_count_ += AcceptPages(pages, run_digests, /*is_cached=*/true);
+      std::ranges::fill(is_filled.subspan(pages.first_page - first_page, run_digests.size()), true);
+    });
+  }
+  const auto hit_count = static_cast<uint64_t>(std::ranges::count(is_filled, true));
+  counters_.cache_hits += hit_count;
+  counters_.cache_misses += digests.size() - hit_count;
+}
+
+void ReceivedImage::LoadPages(PageRange batch, absl::FunctionRef<void(ConstPageSpan)> consume) {
+  LoadVerifiedPages(batch,
+                    [&](ConstPageSpan pages, std::span<const PageDigest>) { consume(pages); });
+}
+
+void ReceivedImage::AddHandler(FaultHandler& handler) {
+  const absl::MutexLock lock(&mutex_);
+  handlers_.push_back(&handler);
+  is_first_clone_expected_ = false;
+}
+
+void ReceivedImage::RemoveHandler(FaultHandler& handler) {
+  const absl::MutexLock lock(&mutex_);
+  std::erase(handlers_, &handler);
+  if (handlers_.empty()) ++removed_handler_count_;
+}
+
+void ReceivedImage::DeliverEarlierPages(FaultHandler& handler, const std::stop_token& stop_token) {
+  const PageSet& installed_pages = handler.GetCloneSpace().GetInstalledPages();
+  VisitReceivedBatches(
+      stop_token,
+      [&](PageIndex page) { return !image_.IsFilePage(page) && !installed_pages.Contains(page); },
+      [&](ConstPageSpan pages, std::span<const PageDigest>) { handler.DeliverPages(pages); });
+  const absl::MutexLock lock(&mutex_);
+  UnpinIfUnneeded();
+}
+
+bool ReceivedImage::SetStandby(bool is_standby) {
+  const absl::MutexLock lock(&mutex_);
+  if (std::exchange(is_standby_, is_standby) == is_standby) return false;
+  UnpinIfUnneeded();
+  return true;
+}
+
+bool ReceivedImage::IsStandby() const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return is_standby_;
+}
+
+void ReceivedImage::PinEarlierPages(const std::stop_token& stop_token) {
+  VisitReceivedBatches(
+      stop_token, [&](PageIndex page) { return !image_.IsExcludedFromStandby(page); },
+      [&](ConstPageSpan pages, std::span<const PageDigest> digests) {
+        const absl::ReaderMutexLock lock(&mutex_);
+        CachePages(pages, digests, /*is_cached=*/false);
+      });
+}
+
+absl::Status ReceivedImage::ReadPages(MutablePageSpan destination) {
+  const PageRange range = destination.GetRange();
+  if (range.GetEnd() > image_.GetAllPages().page_count) {
+    return absl::OutOfRangeError(
+        absl::StrFormat("pages [%d, %d) exceed the image", range.first_page, range.GetEnd()));
+  }
+  BlockingRead read(image_, destination);
+  const uint64_t initial_removal_count = removed_handler_count_;
+  AddRead(read);
+  const absl::Cleanup remove_read = [&] { RemoveRead(read); };
+
+  // Intervals are counted instead of elapsed time, so that a pause of this host does not count.
+  Duration time_without_progress{};
+  for (uint64_t missing_count = UINT64_MAX; time_without_progress < options_.source_timeout;) {
+    RequestMissingPages(range, read);
+    const uint64_t earlier_count =
+        std::exchange(missing_count, read.WaitForPages(kReadRetryInterval));
+    if (missing_count == 0) return absl::OkStatus();
+    if (removed_handler_count_ != initial_removal_count) {
+      return absl::CancelledError("the clone that read the file has ended");
+    }
+    time_without_progress =
+        missing_count < earlier_count ? Duration{} : time_without_progress + kReadRetryInterval;
+  }
+  ++counters_.source_timeouts;
+  return absl::UnavailableError(absl::StrFormat(
+      "page source lost: file pages [%d, %d) did not arrive within %d ms", range.first_page,
+      range.GetEnd(), ToMicroseconds(options_.source_timeout) / 1000));
+}
+
+uint64_t ReceivedImage::AcceptPages(ConstPageSpan pages, std::span<const PageDigest> digests,
+                                    bool is_cached) {
+  const absl::ReaderMutexLock lock(&mutex_);
+  for (FaultHandler* handler : handlers_) handler->DeliverPages(pages);
+  for (BlockingRead* read : reads_) read->DeliverPages(pages);
+  CachePages(pages, digests, is_cached);
+  return received_pages_.Insert(pages.GetRange());
+}
+
+void ReceivedImage::CachePages(ConstPageSpan pages, std::span<const PageDigest> digests,
+                               bool is_cached) {
+  const auto insert = [&](PageRange run, PageCache::Retention retention) {
+    return cache_handle_->Insert(pages.Slice(run).bytes,
+                                 digests.subspan(run.first_page - pages.first_page, run.page_count),
+                                 retention);
+  };
+  VisitRuns(
+      pages.GetRange(), [&](PageIndex page) { return ShouldPin(page); },
+      // Without its copy, a standby would claim pages that it cannot serve.
+      [&](PageRange run) { FF_CHECK(insert(run, PageCache::Retention::kPinned)); });
+  if (is_cached) return;
+
+  // When a mostly cached image exceeds the limit, each page added would evict one that this
+  // generation is about to use.
+  const bool may_evict =
+      reused_page_count_ <= fetched_page_count_ || data_bytes_ <= cache_.GetLimit();
+  VisitRuns(
+      pages.GetRange(),
+      [&](PageIndex page) {
+        return !ShouldPin(page) && (options_.is_reuse_enabled || image_.IsFilePage(page));
+      },
+      [&](PageRange run) {
+        insert(run,
+               may_evict ? PageCache::Retention::kEvictOthers : PageCache::Retention::kIfSpace);
+      });
+}
+
+bool ReceivedImage::ShouldPin(PageIndex page) const {
+  if (image_.IsFilePage(page)) return is_standby_ && !image_.IsExcludedFromStandby(page);
+  return is_standby_ || is_first_clone_expected_;
+}
+
+void ReceivedImage::UnpinIfUnneeded() {
+  if (!is_standby_ && !is_first_clone_expected_) cache_handle_->Unpin();
+}
+
+void ReceivedImage::LoadVerifiedPages(PageRange range, VerifiedPageConsumer consume) {
+  Session& session = *session_;
+  std::vector<PageDigest> digests;
+  for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
+    // No page matches the all-zero digest, so a page without one is fetched again.
+    digests.push_back(session.GetPageDigest(page).value_or(PageDigest{}));
+  }
+  VerifiedBatch batch(range.first_page, digests);
+  cache_handle_->Read(digests, batch.GetPages().bytes, batch.GetCandidateFlags());
+  counters_.cache_mismatches += batch.VerifyCandidates();
+  for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
+    batch.GetCandidateFlags()[page - range.first_page] =
+        !batch.IsVerified(page) && ReadFromClone(page, batch.GetPages().Slice({page, 1}).bytes);
+  }
+  batch.VerifyCandidates();
+  batch.VisitVerifiedRuns(consume);
+  VisitRuns(
+      range, [&](PageIndex page) { return !batch.IsVerified(page); },
+      [&](PageRange run) {
+        counters_.refetched_pages += run.page_count;
+        session.ForgetPages(run);
+      });
+}
+
+bool ReceivedImage::ReadFromClone(PageIndex page, std::span<std::byte> destination) const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return std::ranges::any_of(handlers_, [&](const FaultHandler* handler) {
+    return handler->ReadInstalledPage(page, destination);
+  });
+}
+
+void ReceivedImage::VisitReceivedBatches(const std::stop_token& stop_token,
+                                         absl::FunctionRef<bool(PageIndex)> is_needed,
+                                         VerifiedPageConsumer consume) {
+  // Pages that arrive from now on are delivered by AcceptPages.
+  const PageSet earlier_pages = received_pages_;
+  VisitBatches(image_.GetAllPages(), [&](PageRange batch) {
+    if (stop_token.stop_requested() || earlier_pages.Count(batch) == 0) return;
+    VisitRuns(
+        batch, [&](PageIndex page) { return earlier_pages.Contains(page) && is_needed(page); },
+        [&](PageRange run) { LoadVerifiedPages(run, consume); });
+  });
+}
+
+void ReceivedImage::AddRead(BlockingRead& read) {
+  const absl::MutexLock lock(&mutex_);
+  reads_.push_back(&read);
+}
+
+void ReceivedImage::RemoveRead(BlockingRead& read) {
+  const absl::MutexLock lock(&mutex_);
+  std::erase(reads_, &read);
+}
+
+void ReceivedImage::RequestMissingPages(PageRange range, BlockingRead& read) {
+  VisitBatches(range, [&](PageRange batch) {
+    VisitRuns(
+        batch, [&](PageIndex page) { return HasReceived(page) && read.IsMissing(page); },
+        [&](PageRange run) {
+          LoadPages(run, [&](ConstPageSpan pages) { read.DeliverPages(pages); });
+        });
+  });
+  VisitRuns(
+      range, [&](PageIndex page) { return read.IsMissing(page); },
+      [&](PageRange run) {
+        RequestPage(run.first_page);
+        PrefetchPages(run);
+      });
+}
+
+}  // namespace flockfork

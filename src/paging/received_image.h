@@ -1,0 +1,112 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
+
+#include <atomic>
+#include <memory>
+#include <stop_token>
+#include <vector>
+
+#include "paging/blocking_read.h"
+#include "paging/fault_handler.h"
+#include "paging/image_index.h"
+#include "paging/options.h"
+#include "paging/page_cache.h"
+#include "paging/page_provider.h"
+#include "transport/transport.h"
+
+namespace flockfork {
+
+// The pages of one generation on a host without the snapshot. Thread-safe.
+//
+// An arriving page goes straight into the attached clones. An unmodified copy goes to the cache:
+// pinned on a standby and until the first clone has it, otherwise only if reuse is on. A page that
+// is needed again comes from the cache or from a clone's memory, in both cases only if it matches
+// the server's digest, and otherwise from the network. See journal/page-landing.md.
+class ReceivedImage final : public PageStore, public PageProvider {
+ public:
+  ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, bool is_standby, PageCache& cache,
+                const PagerOptions& options, PagingCounters& counters);
+
+  // `session` must stay valid for as long as any method can run.
+  void SetSession(Session* session) { session_ = session; }
+
+  // PageStore:
+  void StorePages(PageIndex first_page, std::span<const std::byte> pages,
+                  std::span<const PageDigest> digests) override;
+  bool ReadStoredPage(PageIndex page, std::span<std::byte> destination) override;
+  void FillFromCache(PageIndex first_page, std::span<const PageDigest> digests,
+                     std::span<bool> is_filled) override;
+
+  // PageProvider:
+  bool HasReceived(PageIndex page) const override { return received_pages_.Contains(page); }
+  void LoadPages(PageRange batch, absl::FunctionRef<void(ConstPageSpan)> consume) override;
+  void RequestPage(PageIndex page) override { session_.load()->RequestPage(page); }
+
+  void PrefetchPages(PageRange range) { session_.load()->PrefetchPages(range); }
+
+  // `handler` gets every page that arrives between these calls.
+  void AddHandler(FaultHandler& handler);
+  void RemoveHandler(FaultHandler& handler);
+
+  // Gives `handler` the pages that arrived before AddHandler.
+  void DeliverEarlierPages(FaultHandler& handler, const std::stop_token& stop_token);
+
+  // Returns whether the role changed. A new standby must then call PinEarlierPages.
+  bool SetStandby(bool is_standby);
+  bool IsStandby() const;
+  void PinEarlierPages(const std::stop_token& stop_token);
+
+  // See Generation.
+  absl::Status ReadPages(MutablePageSpan destination);
+
+  const ImageIndex& GetIndex() const { return image_; }
+  bool HasCachedPages() const { return options_.is_reuse_enabled && !cache_handle_->IsEmpty(); }
+  uint64_t GetFetchedBytes() const { return fetched_page_count_ * kPageSize; }
+  uint64_t GetReusedBytes() const { return reused_page_count_ * kPageSize; }
+
+ private:
+  using VerifiedPageConsumer = absl::FunctionRef<void(ConstPageSpan, std::span<const PageDigest>)>;
+
+  // Returns the number of pages that had not been received before.
+  uint64_t AcceptPages(ConstPageSpan pages, std::span<const PageDigest> digests, bool is_cached);
+
+  // These require `mutex_`.
+  void CachePages(ConstPageSpan pages, std::span<const PageDigest> digests, bool is_cached);
+  bool ShouldPin(PageIndex page) const;
+  void UnpinIfUnneeded();
+
+  void LoadVerifiedPages(PageRange range, VerifiedPageConsumer consume);
+  bool ReadFromClone(PageIndex page, std::span<std::byte> destination) const;
+  void VisitReceivedBatches(const std::stop_token& stop_token,
+                            absl::FunctionRef<bool(PageIndex)> is_needed,
+                            VerifiedPageConsumer consume);
+  void AddRead(BlockingRead& read);
+  void RemoveRead(BlockingRead& read);
+  void RequestMissingPages(PageRange range, BlockingRead& read);
+
+  const ImageIndex image_;
+  PageCache& cache_;
+  const std::unique_ptr<PageCache::Handle> cache_handle_;
+  const PagerOptions& options_;
+  PagingCounters& counters_;
+  const uint64_t data_bytes_;
+  std::atomic<Session*> session_ = nullptr;
+
+  // Never cleared: a page can be forgotten while the transport still passes it to StorePages.
+  PageSet received_pages_;
+  std::atomic<uint64_t> fetched_page_count_ = 0;
+  std::atomic<uint64_t> reused_page_count_ = 0;
+  std::atomic<uint64_t> removed_handler_count_ = 0;
+
+  // Shared for the whole delivery of a page, so that a new handler or standby finds each page
+  // either in `received_pages_` or delivered to it.
+  mutable absl::Mutex mutex_;
+  std::vector<FaultHandler*> handlers_;
+  std::vector<BlockingRead*> reads_;
+  bool is_standby_;
+  bool is_first_clone_expected_ = true;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <linux/userfaultfd.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/page.h"
+#include "base/unique_fd.h"
+
+namespace flockfork {
+
+// An address that passes the kernel's range check, for probes in which the address is irrelevant.
+inline constexpr uint64_t kProbeAddress = uint64_t{1} << 32;
+
+// Returns whether a process can still run in the address space behind the userfaultfd `fd`.
+bool IsAddressSpaceAlive(int fd);
+
+// The userfaultfd of one address space. Thread-safe.
+class Userfaultfd {
+ public:
+  enum class Outcome {
+    kDone,
+    kBusy,           // An event is outstanding. Read it, then retry; see userfaultfd(2).
+    kNotRegistered,  // The page is in no registered mapping.
+    kProcessExited,
+    kFailed,  // errno has the cause.
+  };
+
+  struct FillResult {
+    Outcome outcome;      // Unless kDone, describes the first page after `done_bytes`.
+    uint64_t done_bytes;  // Length of the prefix that is now resident.
+  };
+
+  explicit Userfaultfd(UniqueFd fd);
+
+  int GetFd() const { return fd_.Get(); }
+
+  // Returns the prefix of `buffer` that was filled, which is empty if nothing is pending.
+  absl::StatusOr<std::span<uffd_msg>> ReadMessages(std::span<uffd_msg> buffer) const;
+
+  // Makes `range` resident with the bytes at `source`, or with zeros if `source` is null, and
+  // wakes its faults. Resident pages keep their contents. The range may span mappings.
+  FillResult Fill(AddressRange range, const std::byte* source) const;
+
+  // Makes the threads that wait in `range` repeat their access.
+  void Wake(AddressRange range) const;
+
+  // Returns kDone if the page at `address` is registered. Changes nothing.
+  Outcome ProbePage(uint64_t address) const;
+
+ private:
+  UniqueFd fd_;
+};
+
+}  // namespace flockfork
