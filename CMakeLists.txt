@@ -3,6 +3,7 @@ project(Flockfork VERSION 0.1.0 LANGUAGES C CXX ASM)
 
 option(FLOCKFORK_BUILD_TESTS "Build unit tests and test guests" ON)
 option(FLOCKFORK_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(FLOCKFORK_FUZZ "Instrument for libFuzzer and link the fuzzers; needs Clang" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -23,6 +24,9 @@ add_link_options(LINKER:--as-needed)
 if(FLOCKFORK_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)
+endif()
+if(FLOCKFORK_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
 find_package(absl REQUIRED)

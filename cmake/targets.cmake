@@ -22,3 +22,22 @@ function(flockfork_add_test name)
   add_test(NAME ${name} COMMAND ${name}_test)
   add_dependencies(unit_tests ${name}_test)
 endfunction()
+
+# flockfork_add_fuzzer(NAME SOURCES ... [LIBRARIES ...]) defines the libFuzzer program NAME_fuzzer
+# and adds it to the target fuzzers. Without FLOCKFORK_FUZZ it is compiled but not linked.
+add_custom_target(fuzzers)
+function(flockfork_add_fuzzer name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SOURCES;LIBRARIES")
+  if(FLOCKFORK_FUZZ)
+    add_executable(${name}_fuzzer ${arg_SOURCES})
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    set_target_properties(${name}_fuzzer PROPERTIES
+      RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/fuzzers)
+    add_dependencies(fuzzers ${name}_fuzzer)
+  elseif(FLOCKFORK_BUILD_TESTS)
+    add_library(${name}_fuzzer OBJECT ${arg_SOURCES})
+  else()
+    return()
+  endif()
+  target_link_libraries(${name}_fuzzer PRIVATE ${arg_LIBRARIES})
+endfunction()

@@ -44,7 +44,7 @@ def shared_pool() -> Iterator[LocalPool]:
         yield local_pool
 
 
-@pytest.hookimpl(hookwrapper=True)
+@pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]  # pluggy has no annotations.
 def pytest_runtest_makereport() -> Generator[None, Any, None]:
     """Adds the end of each daemon's log to the report of a failed test."""
     report = (yield).get_result()

@@ -10,6 +10,7 @@ flockfork_add_library(cli
   SOURCES ${sources}
   LIBRARIES
     CLI11::CLI11
+    ff_doctor
     ff_local
     nlohmann_json::nlohmann_json)
 if(test_sources)

@@ -48,8 +48,7 @@ void AddCertificatesCommand(CLI::App& app) {
       ->allow_extra_args(false)
       ->needs(store_option);
   command.add_option("HOST", options->hosts, "Each host's name and IPv4 address")
-      ->type_name("NAME=ADDRESS")
-      ->required();
+      ->type_name("NAME=ADDRESS");
   SetHandler(command, [options] { return WriteHostFiles(*options); });
 }
 

@@ -13,6 +13,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddRunCommand(app);
   AddLocalCommands(app);
   AddDeploymentCommands(app);
+  AddDoctorCommand(app);
 
   try {
     app.parse(argument_count, arguments);

@@ -18,13 +18,6 @@ namespace {
 constexpr int kMinMtu = 1280;
 constexpr uint32_t kMinDefaultCloneCount = 4;
 
-bool IsEndpoint(const std::string& text) {
-  const std::vector<std::string> parts = absl::StrSplit(text, ':');
-  int port = 0;
-  return parts.size() == 2 && IsUnicastAddress(parts[0]) && absl::SimpleAtoi(parts[1], &port) &&
-         port > 0 && port <= UINT16_MAX;
-}
-
 void ReadIdentity(TableReader& reader, DaemonConfig& config) {
   utsname system_names{};
   uname(&system_names);
@@ -53,7 +46,8 @@ void ReadAddresses(TableReader& reader, DaemonConfig& config) {
   reader.ReadInteger("metrics_port", config.metrics_port, 0);
   reader.ReadString("metrics_address", config.metrics_address);
   reader.ReadStrings("etcd_endpoints", config.etcd_endpoints);
-  if (config.etcd_endpoints.empty() || !std::ranges::all_of(config.etcd_endpoints, IsEndpoint)) {
+  const auto is_valid = [](const auto& text) { return ParseEtcdEndpoint(text).has_value(); };
+  if (config.etcd_endpoints.empty() || !std::ranges::all_of(config.etcd_endpoints, is_valid)) {
     reader.RejectValue("etcd_endpoints", "an array of \"IPV4_ADDRESS:PORT\" strings");
   }
 }
@@ -104,6 +98,16 @@ bool IsUnicastAddress(const std::string& text) {
   in_addr address{};
   return inet_pton(AF_INET, text.c_str(), &address) == 1 && address.s_addr != INADDR_ANY &&
          !IN_MULTICAST(ntohl(address.s_addr));
+}
+
+std::optional<EtcdEndpoint> ParseEtcdEndpoint(const std::string& text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, ':');
+  int port = 0;
+  if (parts.size() != 2 || !IsUnicastAddress(parts[0]) || !absl::SimpleAtoi(parts[1], &port) ||
+      port <= 0 || port > UINT16_MAX) {
+    return std::nullopt;
+  }
+  return EtcdEndpoint{parts[0], port};
 }
 
 bool IsValidHostName(std::string_view name) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -62,6 +63,14 @@ struct DaemonConfig {
   std::filesystem::path GetGuestSocketPath() const { return runtime_directory / kGuestSocketName; }
   std::filesystem::path GetAdminSocketPath() const { return runtime_directory / kAdminSocketName; }
 };
+
+struct EtcdEndpoint {
+  std::string address;
+  int port = 0;
+};
+
+// Parses "IPV4_ADDRESS:PORT". Succeeds for each of the etcd_endpoints of a parsed configuration.
+std::optional<EtcdEndpoint> ParseEtcdEndpoint(const std::string& text);
 
 // Host names appear in file names, etcd keys and certificates, so their alphabet is restricted.
 bool IsValidHostName(std::string_view name);

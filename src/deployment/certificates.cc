@@ -9,7 +9,6 @@
 
 #include "base/random.h"
 #include "base/text_file.h"
-#include "config/daemon_config.h"
 
 namespace flockfork {
 namespace {
@@ -104,6 +103,17 @@ absl::StatusOr<std::shared_ptr<Object>> ReadPem(const std::filesystem::path& pat
   return object;
 }
 
+absl::StatusOr<Credentials> ReadCredentials(const std::filesystem::path& key_path,
+                                            const std::filesystem::path& certificate_path) {
+  FF_ASSIGN_OR_RETURN(Key key, ReadPem(key_path, PEM_read_bio_PrivateKey, EVP_PKEY_free));
+  FF_ASSIGN_OR_RETURN(Certificate certificate,
+                      ReadPem(certificate_path, PEM_read_bio_X509, X509_free));
+  if (!X509_check_private_key(certificate.get(), key.get())) {
+    return MakeOpenSslError(key_path.string() + " is not the key of " + certificate_path.string());
+  }
+  return Credentials{std::move(key), std::move(certificate)};
+}
+
 absl::Status CreateAuthority(const std::filesystem::path& directory) {
   FF_ASSIGN_OR_RETURN(const Credentials authority,
                       GenerateCredentials("Flockfork pool authority",
@@ -125,13 +135,8 @@ absl::StatusOr<CertificateAuthority> CertificateAuthority::Open(
   if (!std::filesystem::exists(key_path) && !std::filesystem::exists(certificate_path)) {
     FF_RETURN_IF_ERROR(CreateAuthority(directory));
   }
-  FF_ASSIGN_OR_RETURN(Key key, ReadPem(key_path, PEM_read_bio_PrivateKey, EVP_PKEY_free));
-  FF_ASSIGN_OR_RETURN(Certificate certificate,
-                      ReadPem(certificate_path, PEM_read_bio_X509, X509_free));
-  if (!X509_check_private_key(certificate.get(), key.get())) {
-    return MakeOpenSslError(key_path.string() + " is not the key of " + certificate_path.string());
-  }
-  return CertificateAuthority(std::move(key), std::move(certificate));
+  FF_ASSIGN_OR_RETURN(const Credentials authority, ReadCredentials(key_path, certificate_path));
+  return CertificateAuthority(authority.key, authority.certificate);
 }
 
 absl::Status CertificateAuthority::IssueCertificate(
@@ -157,6 +162,21 @@ absl::Status CertificateAuthority::IssueCertificate(
   FF_RETURN_IF_ERROR(WriteKey(output_directory / kHostKeyName, host.key));
   FF_RETURN_IF_ERROR(WriteCertificate(output_directory / kHostCertificateName, host.certificate));
   return WriteCertificate(output_directory / kAuthorityCertificateName, certificate_);
+}
+
+absl::Status VerifyCertificate(const DaemonConfig::Tls& tls, Duration time_from_now) {
+  FF_ASSIGN_OR_RETURN(const Credentials host, ReadCredentials(tls.key_path, tls.certificate_path));
+  const std::shared_ptr<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
+  const std::shared_ptr<X509_STORE_CTX> context(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  if (!X509_STORE_load_file(store.get(), tls.ca_path.c_str()) ||
+      !X509_STORE_CTX_init(context.get(), store.get(), host.certificate.get(), nullptr)) {
+    return MakeOpenSslError("cannot load " + tls.ca_path.string());
+  }
+  X509_STORE_CTX_set_time(context.get(), 0, std::time(nullptr) + time_from_now / 1s);
+  if (X509_verify_cert(context.get()) == 1) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "%s does not verify against %s: %s", tls.certificate_path.string(), tls.ca_path.string(),
+      X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()))));
 }
 
 }  // namespace flockfork

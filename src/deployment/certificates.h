@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "config/daemon_config.h"
 
 namespace flockfork {
 
@@ -34,5 +35,9 @@ class CertificateAuthority {
   std::shared_ptr<EVP_PKEY> key_;
   std::shared_ptr<X509> certificate_;
 };
+
+// Checks that the key in `tls` belongs to its certificate, and that the certificate is signed by
+// its authority and will be valid `time_from_now`.
+absl::Status VerifyCertificate(const DaemonConfig::Tls& tls, Duration time_from_now);
 
 }  // namespace flockfork

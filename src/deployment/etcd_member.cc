@@ -1,8 +1,6 @@
 #include "deployment/etcd_member.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
@@ -31,11 +29,9 @@ struct Cluster {
 absl::StatusOr<Cluster> GetCluster(const DaemonConfig& config) {
   Cluster cluster;
   for (const std::string& endpoint : config.etcd_endpoints) {
-    const std::pair<std::string, std::string> parts = absl::StrSplit(endpoint, ':');
-    int client_port = 0;
-    FF_CHECK(absl::SimpleAtoi(parts.second, &client_port));
-    const Member member{parts.first, "https://" + endpoint,
-                        absl::StrCat("https://", parts.first, ":", client_port + 1)};
+    const auto [address, client_port] = *ParseEtcdEndpoint(endpoint);
+    const Member member{address, "https://" + endpoint,
+                        absl::StrCat("https://", address, ":", client_port + 1)};
     if (member.name == config.address) {
       cluster.self = member;
     } else {

@@ -116,7 +116,11 @@ def test_cap_applies_in_each_direction(create_pool, capped_host):
 
 @pytest.mark.parametrize(
     "action, can_receive, can_send",
-    [("isolate", False, False), ("isolate-inbound", False, True), ("isolate-outbound", True, False)],
+    [
+        ("isolate", False, False),
+        ("isolate-inbound", False, True),
+        ("isolate-outbound", True, False),
+    ],
 )
 def test_isolation_blocks_its_directions_until_healed(create_pool, action, can_receive, can_send):
     pool, (other, target) = start_peers(create_pool, 2)

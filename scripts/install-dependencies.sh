@@ -1,0 +1,59 @@
+#!/usr/bin/env bash
+# Installs the Debian 12 packages that are missing.
+#
+# Usage: scripts/install-dependencies.sh [--no-test-tools]
+#
+# --no-test-tools leaves out what only the linters, tests, benchmarks and packaging need.
+set -euo pipefail
+
+build_packages=(
+  cmake g++ make ninja-build pkg-config python3
+  libabsl-dev libcli11-dev libdeflate-dev libfuse3-dev libgmock-dev libgrpc++-dev libgtest-dev
+  libipsec-mb-dev libisal-dev liblz4-dev libminimap2-dev libprotobuf-dev librapidcheck-dev
+  libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
+  protobuf-compiler protobuf-compiler-grpc zlib1g-dev
+)
+runtime_packages=(etcd-client etcd-server iproute2 minimap2 nftables util-linux)
+test_packages=(
+  clang clang-format clang-tidy flake8 libclang-rt-14-dev mypy shellcheck
+  python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist
+  bowtie2 bwa kraken2 ragout-examples rna-star samtools tabix udpcast uftp
+  debhelper git patchelf
+)
+
+case "${1-}" in
+  "") packages=("${build_packages[@]}" "${runtime_packages[@]}" "${test_packages[@]}") ;;
+  --no-test-tools) packages=("${build_packages[@]}" "${runtime_packages[@]}") ;;
+  *)
+    echo "usage: $0 [--no-test-tools]" >&2
+    exit 2
+    ;;
+esac
+
+if ! command -v apt-get >/dev/null; then
+  echo "$0: apt-get is missing; install the equivalents of: ${packages[*]}" >&2
+  exit 1
+fi
+
+missing_packages=()
+for package in "${packages[@]}"; do
+  state=$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null || true)
+  [[ $state == installed ]] || missing_packages+=("$package")
+done
+((${#missing_packages[@]} > 0)) || exit 0
+
+run_as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+echo "Installing ${missing_packages[*]}"
+run_as_root apt-get update -qq
+run_as_root env DEBIAN_FRONTEND=noninteractive \
+  apt-get install -y -qq --no-install-recommends "${missing_packages[@]}"
+
+# etcd-server enables an unauthenticated server of its own, which Flockfork does not use.
+if [[ -d /run/systemd/system ]]; then
+  for package in "${missing_packages[@]}"; do
+    if [[ $package == etcd-server ]]; then run_as_root systemctl disable --now etcd.service; fi
+  done
+fi

@@ -1,0 +1,44 @@
+#!/usr/bin/env bash
+# Runs every linter, and reports all findings before it fails.
+#
+# Usage: scripts/lint.sh [PATH...]
+#
+# Each PATH is a file or directory relative to the repository; the default is everything. clang-tidy
+# needs a finished build in FLOCKFORK_BUILD_DIRECTORY (default: build).
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+build_directory=${FLOCKFORK_BUILD_DIRECTORY:-build}
+job_count=${FLOCKFORK_JOB_COUNT:-$(nproc)}
+search_paths=("${@:-.}")
+failed_linters=()
+
+# Prints the files whose path matches the regular expression $1, largest first, so that no long job
+# starts last.
+list_files() {
+  find "${search_paths[@]}" -regextype posix-extended \
+    -regex '\./(\.git|build[^/]*|stage[^/]*)' -prune -o -type f -regex "$1" -printf '%s %p\n' |
+    sort --reverse --numeric-sort | cut --delimiter=' ' --fields=2-
+}
+
+# Passes the file names on standard input to xargs with the remaining arguments.
+run_linter() {
+  local name=$1
+  shift
+  echo "--- $name"
+  xargs --no-run-if-empty --delimiter='\n' "$@" || failed_linters+=("$name")
+}
+
+run_linter clang-format clang-format --dry-run --Werror < <(list_files '.*\.(c|cc|h)')
+run_linter shellcheck shellcheck --external-sources < <(list_files '.*(\.sh|\.ci/run)')
+run_linter flake8 /usr/bin/python3 -m flake8 < <(list_files '.*\.py')
+run_linter mypy /usr/bin/python3 -m mypy < <(list_files '.*\.py' | grep -Ev '(^|/)test_[^/]*$')
+# Code under experiments/ is not part of the build, so it has no compilation command.
+run_linter clang-tidy --max-args=1 --max-procs="$job_count" \
+  clang-tidy -p "$build_directory" --quiet --extra-arg=-fno-caret-diagnostics \
+  < <(list_files '.*\.(c|cc)' | grep -Ev '^(\./)?experiments/')
+
+if ((${#failed_linters[@]} > 0)); then
+  echo "$0: failed: ${failed_linters[*]}" >&2
+  exit 1
+fi

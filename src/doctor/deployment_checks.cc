@@ -1,0 +1,69 @@
+#include <arpa/inet.h>
+
+#include "base/unique_fd.h"
+#include "deployment/certificates.h"
+#include "doctor/diagnosis.h"
+
+namespace flockfork {
+namespace {
+
+constexpr timeval kConnectTimeout = {.tv_sec = 2};
+constexpr Duration kRenewalPeriod = 30 * 24h;
+
+sockaddr_in MakeSocketAddress(const std::string& address, int port) {
+  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(address.c_str())}};
+}
+
+absl::Status CheckAddressIsLocal(const std::string& address) {
+  const UniqueFd probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in local_address = MakeSocketAddress(address, /*port=*/0);
+  if (bind(probe.Get(), reinterpret_cast<const sockaddr*>(&local_address), sizeof local_address) !=
+      0) {
+    return MakeErrnoError("cannot bind %s", address);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckReachable(const EtcdEndpoint& endpoint) {
+  const UniqueFd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  setsockopt(probe.Get(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
+  const sockaddr_in address = MakeSocketAddress(endpoint.address, endpoint.port);
+  if (connect(probe.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) {
+    return absl::OkStatus();
+  }
+  if (errno == EINPROGRESS) errno = ETIMEDOUT;
+  return MakeErrnoError("cannot connect");
+}
+
+absl::Status CheckFreeDiskSpace(const DaemonConfig& config) {
+  std::filesystem::path directory = config.data_directory;
+  while (!std::filesystem::exists(directory)) directory = directory.parent_path();
+  const uint64_t free_bytes = std::filesystem::space(directory).available;
+  if (free_bytes >= config.min_free_disk_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      absl::StrFormat("%s has %d MiB free, and min_free_disk_mib is %d", directory.string(),
+                      free_bytes >> 20, config.min_free_disk_bytes >> 20));
+}
+
+}  // namespace
+
+std::vector<Diagnosis> DiagnoseDeployment(const DaemonConfig& config) {
+  const std::string certificate_remedy =
+      "Issue this host's files again with `flockfork certificates`, from the pool's authority.";
+  std::vector<Diagnosis> diagnoses = {
+      {"address", CheckAddressIsLocal(config.address),
+       "Set `address` to one of those that `ip address` lists."},
+      {"certificate", VerifyCertificate(config.tls, /*time_from_now=*/0s), certificate_remedy},
+      {"certificate in 30 days", VerifyCertificate(config.tls, kRenewalPeriod), certificate_remedy,
+       /*is_required=*/false},
+      {"disk space", CheckFreeDiskSpace(config),
+       "Free space, for example with `flockfork remove FORK_ID`."},
+  };
+  for (const std::string& endpoint : config.etcd_endpoints) {
+    diagnoses.push_back({"etcd member " + endpoint, CheckReachable(*ParseEtcdEndpoint(endpoint)),
+                         "Start flockfork-store.service on that host, and open its TCP port."});
+  }
+  return diagnoses;
+}
+
+}  // namespace flockfork
