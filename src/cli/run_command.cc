@@ -21,8 +21,7 @@ void AddRunCommand(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
   CLI::App& run = *app.add_subcommand("run", "Run a program that calls ff_fork");
   AddGuestLaunchOptions(run, arguments->launch);
-  run.add_option("command", arguments->command, "The program and its arguments, after --")
-      ->required();
+  AddProgramArgument(run, arguments->command);
   SetHandler(run, [arguments] { return ExecuteGuest(arguments->launch, arguments->command); });
 }
 

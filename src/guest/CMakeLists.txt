@@ -9,8 +9,7 @@ target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
   PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(flockfork PRIVATE ${guest_compile_options})
-target_link_libraries(flockfork PRIVATE $<TARGET_NAME_IF_EXISTS:ff_guest_agent>)
-target_link_options(flockfork INTERFACE LINKER:--allow-shlib-undefined)
+target_link_libraries(flockfork PRIVATE ff_guest_agent)
 # Lazy binding would fetch the dynamic linker's pages in every clone.
 target_link_options(flockfork PRIVATE
   LINKER:-z,now LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
@@ -33,3 +32,5 @@ target_compile_options(flockfork_huge_pages PRIVATE
   ${guest_compile_options} -fno-builtin -fno-sanitize=all)
 target_link_options(flockfork_huge_pages PRIVATE LINKER:-z,now -fno-sanitize=all)
 install(TARGETS flockfork_huge_pages LIBRARY DESTINATION lib)
+
+flockfork_add_test(guest SOURCES fork_test.cc hints_test.cc LIBRARIES ff_base flockfork)
