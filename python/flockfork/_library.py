@@ -1,0 +1,80 @@
+"""The ctypes binding of libflockfork. include/flockfork.h has the semantics."""
+
+import ctypes
+import errno
+from ctypes import POINTER, c_char, c_char_p, c_int, c_size_t, c_ssize_t, c_uint32, c_uint64
+from ctypes import c_void_p
+from pathlib import Path
+
+from .errors import create_error
+
+_LIBRARY_NAME = "libflockfork.so.0"
+
+
+class ForkOptions(ctypes.Structure):
+    _fields_ = [
+        ("clone_count", c_uint32),
+        ("min_clone_count", c_uint32),
+        ("max_attempts", c_uint32),
+        ("timeout_ms", c_uint32),
+    ]
+
+
+class MemberRecord(ctypes.Structure):
+    _fields_ = [
+        ("state", c_int),
+        ("attempt", c_uint32),
+        ("host_name", c_char * 64),
+        ("failure_reason", c_char * 192),
+    ]
+
+
+# The return type, followed by the parameter types.
+_SIGNATURES: dict[str, tuple[type | None, ...]] = {
+    "ff_fork": (c_int, POINTER(ForkOptions), POINTER(c_void_p)),
+    "ff_close_cluster": (None, c_void_p),
+    "ff_get_last_error": (c_char_p,),
+    "ff_get_fork_id": (c_char_p, c_void_p),
+    "ff_get_attempt": (c_int, c_void_p),
+    "ff_get_clone_ids": (c_int, c_void_p, c_void_p, c_size_t),
+    "ff_get_member": (c_int, c_void_p, c_uint32, POINTER(MemberRecord)),
+    "ff_join_clones": (c_int, c_void_p, c_int),
+    "ff_kill_clones": (c_int, c_void_p),
+    "ff_send_message": (c_int, c_void_p, c_uint32, c_void_p, c_size_t),
+    "ff_receive_message": (c_ssize_t, c_void_p, POINTER(c_uint32), c_void_p, c_size_t, c_int),
+    "ff_wait_barrier": (c_int, c_void_p, c_int),
+    "ff_commit_result": (c_int, c_void_p, c_void_p, c_size_t),
+    "ff_commit_result_file": (c_int, c_void_p, c_int),
+    "ff_read_result": (c_ssize_t, c_void_p, c_uint32, c_uint64, c_void_p, c_size_t),
+    "ff_discard_memory": (c_int, c_void_p, c_size_t),
+    "ff_mark_scratch": (c_int, c_void_p, c_size_t),
+    "ff_prefetch_memory": (c_int, c_void_p, c_size_t),
+}
+
+
+def _load_library() -> ctypes.CDLL:
+    # The package is PREFIX/lib/python3/dist-packages/flockfork, and the library is in PREFIX/lib.
+    path = (Path(__file__).parent / "../../.." / _LIBRARY_NAME).resolve()
+    loaded = ctypes.CDLL(str(path) if path.exists() else _LIBRARY_NAME)
+    for name, (return_type, *parameter_types) in _SIGNATURES.items():
+        function = getattr(loaded, name)
+        function.restype = return_type
+        function.argtypes = parameter_types
+    return loaded
+
+
+library = _load_library()
+
+
+def check_result(result: int) -> int:
+    """Returns `result`, the value of a library call, or raises its error."""
+    if result >= 0:
+        return result
+    raise create_error(-result, library.ff_get_last_error().decode(errors="replace"))
+
+
+def convert_to_uint32(name: str, value: int) -> int:
+    """Returns `value`. ctypes would silently truncate one that is out of range."""
+    if not 0 <= value < 1 << 32:
+        raise create_error(errno.EINVAL, f"{name}={value} is outside the range 0 to 2**32 - 1")
+    return value
