@@ -1,0 +1,5 @@
+add_subdirectory(guests)
+
+# What scripts/demo.sh needs, without the tests.
+add_custom_target(demo_programs)
+add_dependencies(demo_programs align flockfork_cli fork_guest generate_genome)

@@ -1,0 +1,249 @@
+"""The benchmark matrix: each case's flags for fork_benchmark.py, and its metrics with targets."""
+
+import random
+import statistics
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from benchmark_pool import JsonObject
+from fork_figures import get_percentile
+
+SCRATCH_MIB = 1024
+SLOW_LINK_DIVISOR = 10
+
+
+@dataclass(frozen=True)
+class Metric:
+    name: str
+    compute: Callable[[JsonObject], float]
+    maximum: float | None = None
+    minimum: float | None = None
+
+
+@dataclass(frozen=True)
+class Case:
+    flags: str
+    metrics: Sequence[Metric]
+
+
+def list_clones(result: JsonObject, fork_index: int = 0) -> list[JsonObject]:
+    """Leaves out a standby's host, which copies the whole image, unless it is the only one."""
+    fork = result["forks"][fork_index]
+    clones = [clone for clone in fork["clones"] if clone["host"] not in fork["memory_servers"]]
+    return clones or list(fork["clones"])
+
+
+def get_overhead(result: JsonObject, is_host1: bool) -> float:
+    """Returns the worst overhead in W of the clone on host1, or of all the others."""
+    clones = result["forks"][0]["clones"]
+    return float(
+        max(
+            clone["overhead_seconds"] / result["wire_time_seconds"]
+            for clone in clones
+            if is_host1 == (clone["host"] == "host1" or clone["attempt"] > 1)
+        )
+    )
+
+
+def get_received_fractions(result: JsonObject, fork_index: int = 0) -> list[float]:
+    image_bytes = result["forks"][fork_index]["image_bytes"]
+    return [clone["received_bytes"] / image_bytes for clone in list_clones(result, fork_index)]
+
+
+def get_tail_fraction(result: JsonObject) -> float:
+    """Returns the largest share of its time that a clone spent on the last 10% of its pages."""
+
+    def find_time(clone: JsonObject, fraction: float) -> float:
+        size_bytes = fraction * result["index_bytes"]
+        times = [time for time, size in clone["timeline"] if size >= size_bytes]
+        return float(min([*times, clone["finish_seconds"]]))
+
+    return max(1 - find_time(clone, 0.9) / find_time(clone, 1) for clone in list_clones(result))
+
+
+def get_duplicate_fraction(result: JsonObject) -> float:
+    clones = list_clones(result)
+    return float(max(c["counters"]["duplicate_bytes"] / c["received_bytes"] for c in clones))
+
+
+def get_link_shares(result: JsonObject) -> list[float]:
+    """Returns each fork's mean rate as a fraction of the link."""
+    return [1 / fork["overhead_in_wire_times"] for fork in result["forks"]]
+
+
+def get_hit_rate(result: JsonObject) -> float:
+    counters = [clone["counters"] for fork in result["forks"] for clone in fork["clones"]]
+    reused_count = sum(counter["reused_pages"] for counter in counters)
+    received_count = sum(counter["received_pages"] for counter in counters)
+    return float(reused_count / (reused_count + received_count))
+
+
+def select_field(name: str, *path: str | int, **target: float) -> Metric:
+    """Returns the metric that is found at `path` in a result."""
+
+    def compute(result: JsonObject) -> float:
+        value = result
+        for key in path:
+            value = value[key]  # type: ignore[index]
+        return float(value)  # type: ignore[arg-type]
+
+    return Metric(name, compute, **target)
+
+
+def select_overhead(**target: float) -> Metric:
+    return select_field("overhead / W", "overhead_in_wire_times", **target)
+
+
+def select_copies(**target: float) -> Metric:
+    return select_field("copies", "copies", **target)
+
+
+def select_baseline(name: str) -> Metric:
+    return Metric(f"{name} / W", lambda r: r["baselines"][name]["seconds"] / r["wire_time_seconds"])
+
+
+def define_distribution_cases(wire_seconds: float, link_mbit: int) -> dict[str, Case]:
+    end_game = [
+        Metric("time share of the last 10%", get_tail_fraction, maximum=0.15),
+        Metric("duplicate share, worst host", get_duplicate_fraction, maximum=0.05),
+    ]
+    others = Metric("others' overhead / W", lambda r: get_overhead(r, is_host1=False))
+    slow_host = Metric(
+        "slow host's overhead / its W",
+        lambda r: get_overhead(r, is_host1=True) / SLOW_LINK_DIVISOR,
+        maximum=1.25,
+    )
+    standby = select_field("standby copies", "standby_copies")
+    fault_time = wire_seconds / 3
+    return {
+        "random": Case("", [select_overhead(maximum=1.15), select_copies(maximum=1.05), standby]),
+        "sequential": Case("--workload sequential", [select_overhead(), select_copies()]),
+        "implosion": Case("--workload same-order", [select_copies(maximum=1.05)]),
+        "loss-1": Case(
+            "--loss-percent 1 --timeline",
+            [select_overhead(maximum=1.25), select_copies(maximum=1.15), *end_game],
+        ),
+        "loss-5": Case("--loss-percent 5 --timeline", [select_overhead(), *end_game]),
+        "slow-receiver": Case(
+            f"--slow-link-mbit {link_mbit // SLOW_LINK_DIVISOR}",
+            [others, select_copies(maximum=1.15), slow_host],
+        ),
+        "stopped-receiver": Case(
+            f"--fault {fault_time}:host1:pause --fault {fault_time + 10}:host1:resume", [others]
+        ),
+        "multicast-dropped": Case(f"--fault {fault_time}:all:drop-multicast", [select_overhead()]),
+        "four-forks": Case(
+            "--concurrent-forks 4",
+            [
+                Metric("smallest link share", lambda r: min(get_link_shares(r)), minimum=0.2),
+                Metric("combined link share", lambda r: 4 * min(get_link_shares(r)), minimum=0.85),
+            ],
+        ),
+        "no-multicast": Case('--set transport.fan_out="unicast"', [select_overhead()]),
+        "no-prefetch": Case("--set transport.prefetch=false", [select_overhead()]),
+        **{
+            name: Case(f"--baseline {name}", [select_overhead(), select_baseline(name)])
+            for name in ("parallel-tcp", "tcp-chain", "udpcast", "uftp")
+        },
+    }
+
+
+def define_laziness_cases(wire_seconds: float) -> dict[str, Case]:
+    def count_missing_pages(result: JsonObject) -> float:
+        return float(max(clone["missing_page_count"] for clone in list_clones(result)))
+
+    def get_second_half_fraction(result: JsonObject) -> float:
+        received_bytes = max(clone["second_half_resident_bytes"] for clone in list_clones(result))
+        return float(2 * received_bytes / result["index_bytes"])
+
+    def get_added_fault_ms(result: JsonObject) -> float:
+        return float(result["loaded_fault_ms"]["p99"] - result["idle_fault_ms"]["p50"])
+
+    linger = f"--linger-seconds {2 * wire_seconds}"
+    scratch = f"--workload none --scratch-mib {SCRATCH_MIB}"
+    received_mib = Metric(
+        "MiB received, worst host",
+        lambda r: max(clone["received_bytes"] for clone in list_clones(r)) / 2**20,
+    )
+    median_share = Metric(
+        "image share, median host", lambda r: statistics.median(get_received_fractions(r)), 0.05
+    )
+    return {
+        "sibling-prefetch": Case(
+            "--workload leader --set transport.prefetch=false",
+            [Metric("missing pages, worst clone", count_missing_pages, maximum=0)],
+        ),
+        "fault-latency": Case(
+            "--workload fault-probe", [Metric("loaded p99 - idle p50, ms", get_added_fault_ms, 5)]
+        ),
+        "sparse": Case(f"--workload sparse {linger}", [median_share]),
+        "half": Case(
+            f"--workload half {linger}",
+            [Metric("share of the other half", get_second_half_fraction, maximum=0.05)],
+        ),
+        "scratch": Case(scratch, [received_mib]),
+        "no-hints": Case(f"{scratch} --no-hints", [received_mib]),
+    }
+
+
+def define_reuse_cases() -> dict[str, Case]:
+    def get_overheads(result: JsonObject) -> list[float]:
+        return [fork["overhead_in_wire_times"] for fork in result["forks"]]
+
+    def describe_second_fork(max_share: float) -> list[Metric]:
+        return [
+            select_field("second overhead / W", "forks", 1, "overhead_in_wire_times"),
+            Metric("image share, worst host", lambda r: max(get_received_fractions(r, 1)), max_share),
+        ]
+
+    zipf_weights = [1 / rank for rank in range(1, 6)]
+    zipf_seeds = " ".join(random.Random(1).choices("12345", zipf_weights, k=30))
+    both_off = '--set cache.enabled=false --set transport.compression="off"'
+    return {
+        "compressible": Case("--compressible", [select_overhead(maximum=0.7), select_copies()]),
+        "no-compression-no-reuse": Case(both_off, [select_overhead()]),
+        "warm": Case("--seed 1 1", describe_second_fork(0.03)),
+        "rewritten": Case("--forks 2 --rewrite-percent 1", describe_second_fork(0.05)),
+        "zipf": Case(
+            f"--seed {zipf_seeds}",
+            [
+                Metric("hit rate", get_hit_rate),
+                Metric("p50 overhead / W", lambda r: get_percentile(get_overheads(r), 50)),
+                Metric("p99 overhead / W", lambda r: get_percentile(get_overheads(r), 99)),
+            ],
+        ),
+    }
+
+
+def define_cases(index_mib: int, link_mbit: int) -> dict[str, Case]:
+    wire_seconds = index_mib * 2**20 * 8e-6 / link_mbit
+    latency = "start_latency_percentiles_ms"
+    return {
+        **define_distribution_cases(wire_seconds, link_mbit),
+        **define_laziness_cases(wire_seconds),
+        **define_reuse_cases(),
+        "start-latency": Case(
+            "--workload none --forks 100",
+            [
+                select_field("p50, ms", latency, "p50", maximum=150),
+                select_field("p99, ms", latency, "p99", maximum=300),
+            ],
+        ),
+        "pause": Case(
+            "--workload none --index-mib 3815",
+            [
+                select_field("pause, ms", "pause_ms"),
+                Metric("pause - fork(2), ms", lambda r: r["pause_ms"] - r["bare_fork_ms"], 3),
+            ],
+        ),
+        "uncapped": Case(
+            "--clones 1 --link-mbit 0 --index-mib 3072",
+            [
+                Metric(
+                    "installed Gbit/s",
+                    lambda r: r["index_bytes"] * 8e-9 / r["slowest_finish_seconds"],
+                    minimum=10,
+                )
+            ],
+        ),
+    }

@@ -1,0 +1,42 @@
+"""The benchmark runs and its output keeps its fields. Nothing here asserts a speed."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+from local_pool import BUILD_DIRECTORY
+
+BENCHMARK_PATH = Path(__file__).parents[2] / "bench" / "fork_benchmark.py"
+GENOME_PATH = "/usr/share/doc/ragout/examples/H.Pylori/references/G27.fasta.gz"
+
+
+def run_benchmark(flags, environment=None):
+    command = [BENCHMARK_PATH, "--build-directory", BUILD_DIRECTORY, "--clones=3", *flags.split()]
+    return json.loads(subprocess.check_output(command, env=environment, timeout=300))
+
+
+def test_default_workload_reports_every_headline_figure():
+    result = run_benchmark("--index-mib 16 --baseline tcp-chain --baseline parallel-tcp")
+    assert result["is_verified"]
+    assert result["wire_time_seconds"] == pytest.approx(16 * 2**20 * 8 / 1e9, abs=1e-4)
+    assert 0 < result["pause_ms"] < result["start_latency_ms"]
+    assert 0 < result["fork_overhead_seconds"] < result["slowest_finish_seconds"]
+    assert result["copies"] >= 0.99
+    assert result["bytes_sent"] >= 16 << 20
+    assert result["baselines"]["parallel-tcp"]["bytes_sent"] >= 3 * (16 << 20)
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        f"--workload align --reference {GENOME_PATH} --slice-reads 2000 --threads 2",
+        "--index-mib 8 --forks 2 --rewrite-percent 10 --scratch-mib 4 --timeline",
+        "--index-mib 8 --workload leader",
+    ],
+    ids=["align", "rewritten", "leader"],
+)
+def test_workload_on_an_existing_pool_measures_the_link(shared_pool, flags):
+    result = run_benchmark(f"--existing-pool {flags}", shared_pool.environment)
+    assert result["is_verified"]
+    assert result["link_mbit"] > 0
