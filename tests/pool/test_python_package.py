@@ -1,0 +1,184 @@
+"""The Python package. Each test runs a parent script that asserts for itself."""
+
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+from local_pool import BUILD_DIRECTORY
+
+EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "python" / "read_depth.py"
+GENOME_PATH = "/usr/share/doc/ragout/examples/H.Pylori/references/G27.fasta.gz"
+PRELUDE = """
+import contextlib, errno, functools, os, random, sys, tempfile, threading
+import flockfork
+
+fork = functools.partial(flockfork.fork, timeout=60, max_attempts=1)
+map_items = functools.partial(flockfork.map, timeout=60)
+
+@contextlib.contextmanager
+def expect_error(error_type, text=""):
+    try:
+        yield
+    except error_type as error:
+        assert text in str(error), error
+    else:
+        raise AssertionError(f"{error_type} was not raised")
+"""
+
+
+@pytest.fixture
+def run_python(shared_pool):
+    package_directory = BUILD_DIRECTORY / "lib" / "python3" / "dist-packages"
+    environment = shared_pool.environment | {"PYTHONPATH": str(package_directory)}
+    return lambda *arguments: shared_pool.run_command(
+        "run", "--", sys.executable, *arguments, env=environment
+    ).stdout
+
+
+@pytest.fixture
+def run_script(run_python):
+    return lambda script: run_python("-c", PRELUDE + textwrap.dedent(script))
+
+
+def test_messages_barrier_and_results(run_script):
+    output = run_script("""
+        print("before", end=" ")
+        with fork(3) as cluster:
+            if cluster.is_clone:
+                source_id, data = cluster.receive_message()
+                assert source_id == 0
+                cluster.wait_barrier()
+                cluster.commit_result(data * 2)
+            else:
+                with expect_error(TimeoutError):
+                    cluster.receive_message(timeout=0.01)
+                messages = {1: b"", 2: b"short", 3: random.randbytes(16 << 20)}
+                for clone_id, data in messages.items():
+                    cluster.send_message(clone_id, data)
+                cluster.wait_barrier()
+        assert list(cluster.clone_ids) == [1, 2, 3]
+        for clone_id, data in messages.items():
+            assert cluster.read_result(clone_id) == data * 2
+            assert cluster.get_member(clone_id).state is flockfork.MemberState.SUCCEEDED
+        assert cluster.read_result(2, offset=3, size=4) == b"rtsh"
+        print("after")
+    """)
+    assert output == "before after\n"
+
+
+def test_result_file_is_committed_from_its_position_and_only_once(run_script):
+    run_script("""
+        with fork(1) as cluster:
+            if cluster.is_clone:
+                with tempfile.TemporaryFile() as file:
+                    file.write(b"0123456789" * 100_000)
+                    file.seek(0)
+                    file.read(4)
+                    cluster.commit_result_file(file)
+                with expect_error(flockfork.FlockforkError, f"[Errno {errno.EALREADY}]"):
+                    cluster.commit_result(b"second")
+                cluster.send_message(0, b"refused")
+            else:
+                assert cluster.receive_message(timeout=60) == (1, b"refused")
+        assert cluster.read_result(1) == (b"0123456789" * 100_000)[4:]
+    """)
+
+
+def test_handle_is_refused_in_a_fork_child_and_in_the_wrong_role(run_script):
+    run_script("""
+        with fork(1) as cluster:
+            if (pid := os.fork()) == 0:
+                with expect_error(flockfork.FlockforkError, "inherited from another process"):
+                    cluster.get_member(0)
+                os._exit(0)
+            assert os.waitpid(pid, 0)[1] == 0
+            with expect_error(flockfork.FlockforkError, "can make this call"):
+                cluster.join_clones() if cluster.is_clone else cluster.commit_result(b"")
+    """)
+
+
+def test_errors_become_exceptions(run_script):
+    run_script("""
+        with expect_error(flockfork.TooFewHostsError):
+            flockfork.fork(200, timeout=1)
+        with expect_error(flockfork.FlockforkError, "clone_count=-1"):
+            fork(-1)
+        with expect_error(flockfork.CloneFailedError, "clone 2 failed"), fork(2) as cluster:
+            assert cluster.member_id != 2
+        with expect_error(flockfork.NoResultError):
+            cluster.read_result(1)
+    """)
+
+
+def test_exception_in_the_parent_kills_the_clones(run_script):
+    run_script("""
+        with expect_error(KeyError), fork(2) as cluster:
+            if cluster.is_clone:
+                threading.Event().wait()
+            raise KeyError
+        assert cluster.join_clones(timeout=60) == 0
+    """)
+
+
+def test_clones_reseed_and_run_hooks(run_script):
+    run_script("""
+        random.seed(1)
+        hook_ids = []
+        flockfork.register_clone_hook(hook_ids.append)
+        values = map_items(lambda _: (random.random(), hook_ids), range(3), clone_count=3)
+        assert [ids for _, ids in values] == [[1], [2], [3]] and not hook_ids
+        assert len({value for value, _ in values} | {random.Random(1).random()}) == 4
+        assert random.random() == random.Random(1).random()
+    """)
+
+
+def test_map_keeps_order_and_inherits_unpicklable_state(run_script):
+    run_script("""
+        state = {"lock": threading.Lock(), "squares": [n * n for n in range(100_000)]}
+        def get_square(n):
+            with state["lock"]:
+                return state["squares"][n]
+        assert map_items(get_square, iter(range(100_000)), clone_count=3) == state["squares"]
+        assert map_items(get_square, [5], clone_count=64) == [25]
+        assert map_items(get_square, []) == []
+    """)
+
+
+def test_map_raises_the_exception_of_the_first_failed_item(run_script):
+    run_script("""
+        try:
+            map_items(lambda key: {0: 0, 1: 1}[key], range(6), clone_count=3)
+        except KeyError as error:
+            assert error.args == (2,) and "item 2 failed in a clone" in str(error.__cause__)
+        else:
+            sys.exit("KeyError was not raised")
+        with expect_error(TypeError, "pickle"):
+            map_items(lambda _: threading.Lock(), [0])
+    """)
+
+
+def test_hints_take_numpy_arrays(run_script):
+    run_script("""
+        import numpy
+        scratch, discarded, kept = (numpy.ones((1000, 1000)) for _ in range(3))
+        flockfork.mark_scratch(scratch)
+        flockfork.prefetch_memory(kept)
+        def sum_arrays(_):
+            flockfork.discard_memory(discarded.T)
+            return scratch.sum(), discarded.sum(), kept.sum()
+        assert map_items(sum_arrays, [0]) == [(0, 0, 1e6)]
+        assert scratch.sum() == 1e6
+    """)
+
+
+def test_mappy_example_equals_one_process(run_python, tmp_path):
+    reads_path = tmp_path / "reads.fq"
+    command = f"wgsim -S 1 -N 5000 -1 150 -2 150 {GENOME_PATH} {reads_path} /dev/null"
+    subprocess.run(command.split(), check=True, capture_output=True)
+    expected, actual = (
+        run_python(EXAMPLE_PATH, GENOME_PATH, reads_path, f"--clones={count}") for count in (0, 4)
+    )
+    assert actual == expected
+    assert float(actual.splitlines()[1].split("\t")[1]) > 0.3

@@ -1,0 +1,45 @@
+"""`flockfork run`."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+HUGE_PAGE_SCRIPT = """
+import re
+blocks = [bytes([index % 256]) * 50_000 for index in range(4000)] + [b"x" * 200_000_000]
+rollup = open("/proc/self/smaps_rollup").read()
+sizes = dict(re.findall(r"(\\w+): +(\\d+)", rollup))
+print(int(sizes["AnonHugePages"]) / int(sizes["Anonymous"]))
+"""
+
+
+def test_program_inherits_arguments_environment_directory_and_streams(shared_pool, tmp_path):
+    script = 'read line; echo "$line $1 $GREETING $PWD"; echo warning >&2; exit 7'
+    process = shared_pool.start_command(
+        *("run", "--host", "host2", "--", "sh", "-c", script, "sh", "[1,2]"),
+        env=shared_pool.environment | {"GREETING": "hello"},
+        cwd=tmp_path,
+    )
+    assert process.communicate("input\n") == (f"input [1,2] hello {tmp_path}\n", "warning\n")
+    assert process.returncode == 7
+
+
+@pytest.mark.parametrize(
+    "arguments, expected_error",
+    [
+        (["--", "no-such-program"], "cannot execute no-such-program: No such file or directory"),
+        (["--host", "host99", "--", "true"], "host99"),
+    ],
+)
+def test_bad_argument_is_named(shared_pool, arguments, expected_error):
+    result = shared_pool.run_command("run", *arguments, check=False)
+    assert result.returncode != 0
+    assert expected_error in result.stderr
+
+
+def test_heap_and_large_allocations_are_on_huge_pages(shared_pool):
+    if "[never]" in Path("/sys/kernel/mm/transparent_hugepage/enabled").read_text():
+        pytest.skip("transparent huge pages are disabled on this machine")
+    result = shared_pool.run_command("run", "--", sys.executable, "-c", HUGE_PAGE_SCRIPT)
+    assert float(result.stdout) > 0.9
