@@ -4,6 +4,7 @@ import random
 import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from benchmark_pool import JsonObject
 from fork_figures import get_percentile
@@ -15,7 +16,7 @@ SLOW_LINK_DIVISOR = 10
 @dataclass(frozen=True)
 class Metric:
     name: str
-    compute: Callable[[JsonObject], float]
+    compute: Callable[[JsonObject], Any]  # Returns a number.
     maximum: float | None = None
     minimum: float | None = None
 
@@ -81,11 +82,11 @@ def get_hit_rate(result: JsonObject) -> float:
 def select_field(name: str, *path: str | int, **target: float) -> Metric:
     """Returns the metric that is found at `path` in a result."""
 
-    def compute(result: JsonObject) -> float:
-        value = result
+    def compute(result: JsonObject) -> Any:
+        value: Any = result
         for key in path:
-            value = value[key]  # type: ignore[index]
-        return float(value)  # type: ignore[arg-type]
+            value = value[key]
+        return value
 
     return Metric(name, compute, **target)
 
@@ -193,7 +194,7 @@ def define_reuse_cases() -> dict[str, Case]:
     def describe_second_fork(max_share: float) -> list[Metric]:
         return [
             select_field("second overhead / W", "forks", 1, "overhead_in_wire_times"),
-            Metric("image share, worst host", lambda r: max(get_received_fractions(r, 1)), max_share),
+            Metric("worst image share", lambda r: max(get_received_fractions(r, 1)), max_share),
         ]
 
     zipf_weights = [1 / rank for rank in range(1, 6)]

@@ -5,13 +5,13 @@
 #include <stdio.h>
 #include <unistd.h>
 
-#define EXPECT(condition)                                                                  \
-  do {                                                                                     \
-    if (!(condition)) {                                                                    \
-      fprintf(stderr, "%s:%d: expected %s (last error: %s)\n", __FILE__, __LINE__,         \
-              #condition, ff_get_last_error());                                            \
-      _exit(1);                                                                            \
-    }                                                                                      \
+#define EXPECT(condition)                                                                      \
+  do {                                                                                         \
+    if (!(condition)) {                                                                        \
+      fprintf(stderr, "%s:%d: expected %s (last error: %s)\n", __FILE__, __LINE__, #condition, \
+              ff_get_last_error());                                                            \
+      _exit(1);                                                                                \
+    }                                                                                          \
   } while (0)
 
 /* Forks without restarts, which would hide a failure. The timeout allows for a loaded machine. */

@@ -1,7 +1,7 @@
 /* The three hints, at unaligned bounds, on anonymous memory and on a private file mapping. */
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/random.h>
-#include <string.h>
 #include <time.h>
 
 #include "expect.h"

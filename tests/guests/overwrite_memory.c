@@ -26,7 +26,9 @@ static uint64_t bss_words[kRegionWordCount];
 static volatile uint64_t* regions[kRegionCount];
 static atomic_ulong written_word_count;
 
-static uint64_t compute_word(uint64_t write_index) { return (write_index + 1) * 0x9e3779b97f4a7c15; }
+static uint64_t compute_word(uint64_t write_index) {
+  return (write_index + 1) * 0x9e3779b97f4a7c15;
+}
 
 static volatile uint64_t* locate_word(uint64_t write_index) {
   return &regions[write_index / kRegionWordCount % kRegionCount][write_index % kRegionWordCount];
