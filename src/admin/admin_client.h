@@ -3,7 +3,9 @@
 
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,15 +31,16 @@ class AdminClient {
   absl::StatusOr<std::vector<proto::ForkSummary>> ListForks() const;
   absl::StatusOr<proto::ForkDetails> InspectFork(const std::string& fork_id) const;
 
-  // Returns the fork once every clone is final, or DeadlineExceeded. Outlasts failures of etcd and
-  // of daemons. Calls `observe`, if set, with each state seen and at least once per second while a
-  // daemon answers.
+  // Returns the fork once every clone is final, or DeadlineExceeded. After its first read it
+  // retries through failures of etcd and of daemons. Calls `observe`, if set, with each state seen
+  // and about once per second while a daemon answers.
   absl::StatusOr<proto::ForkDetails> WaitForFork(const std::string& fork_id, TimePoint deadline,
                                                  const ForkObserver& observe = {}) const;
 
-  // Passes the verified bytes of a committed result to `consume`, in order.
+  // Passes up to `size` verified bytes of a committed result, from `offset` on, to `consume`.
   absl::Status ReadResult(const std::string& fork_id, uint32_t clone_id,
-                          const DataConsumer& consume) const;
+                          const DataConsumer& consume, uint64_t offset = 0,
+                          uint64_t size = UINT64_MAX) const;
   // Allows the result to expire. Call it once the bytes are safe elsewhere.
   absl::Status MarkCollected(const std::string& fork_id, uint32_t clone_id) const;
   absl::Status ReadLog(const std::string& fork_id, uint32_t clone_id, uint32_t attempt,
@@ -54,7 +57,16 @@ class AdminClient {
   absl::Status ReadMetrics(const DataConsumer& consume) const;
 
  private:
+  using ResponseHandler = std::function<absl::Status(proto::AdminResponse&)>;
+
+  // `handle` may advance `request`, which the next daemon receives after a failure.
+  absl::Status Call(const proto::AdminRequest& request, const ResponseHandler& handle = {},
+                    TimePoint deadline = TimePoint::max()) const;
+  absl::Status ReadData(proto::AdminRequest request, const DataConsumer& consume) const;
+
   std::vector<std::string> socket_paths_;
+  // The daemon that answered last. Shared, so that the client can be copied.
+  std::shared_ptr<std::atomic<size_t>> preferred_index_ = std::make_shared<std::atomic<size_t>>();
 };
 
 }  // namespace flockfork

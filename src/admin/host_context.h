@@ -2,8 +2,10 @@
 
 #include <string>
 
+#include "base/status.h"
 #include "metrics/metrics.h"
 #include "results/data_directory.h"
+#include "results/replica_client.h"
 #include "rpc/channel_pool.h"
 #include "store/etcd_client.h"
 #include "store/host_directory.h"
@@ -11,8 +13,16 @@
 
 namespace flockfork {
 
+// The limit for each step of an administrative operation. It covers an election in etcd.
+inline TimePoint GetEtcdDeadline() { return Clock::now() + 5s; }
+
 // The daemon's shared objects.
 struct HostContext {
+  const std::string& GetHostName() const { return registry.GetHost().name(); }
+  ReplicaClient MakeReplicaClient() const {
+    return {GetHostName(), data_directory, channels, hosts};
+  }
+
   EtcdClient& etcd;
   ChannelPool& channels;
   HostRegistry& registry;
@@ -29,6 +39,7 @@ struct RetentionRule {
 
 struct AdminOptions {
   std::string socket_path;
+  std::string metrics_address = "127.0.0.1";
   uint16_t metrics_port = 0;  // 0 disables the HTTP endpoint.
   MetricSource paging_metrics;
   RetentionRule retention;

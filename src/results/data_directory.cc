@@ -169,14 +169,14 @@ absl::Status DataDirectory::QuarantineFork(const std::string& fork_id) const {
   return RenamePath(fork_path, path_ / kQuarantineName / fork_id);
 }
 
-void DataDirectory::ReportDamage(const std::string& file_name) const {
+void DataDirectory::ReportDamage(FileKey file) const {
   const std::lock_guard lock(mutex_);
-  if (damaged_file_names_.size() < kMaxDamageReports) damaged_file_names_.insert(file_name);
+  if (damaged_files_.size() < kMaxDamageReports) damaged_files_.insert(std::move(file));
 }
 
-std::set<std::string> DataDirectory::TakeDamageReports() const {
+std::set<DataDirectory::FileKey> DataDirectory::TakeDamageReports() const {
   const std::lock_guard lock(mutex_);
-  return std::exchange(damaged_file_names_, {});
+  return std::exchange(damaged_files_, {});
 }
 
 absl::Status DataDirectory::WriteMetadataFile(const std::string& file_name,

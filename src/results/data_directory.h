@@ -68,9 +68,10 @@ class DataDirectory {
   absl::Status QuarantineFork(const std::string& fork_id) const;
 
   // Tells the disk audit that a read has found a file corrupt or missing.
-  void ReportDamage(const std::string& file_name) const;
-  // Returns and forgets the reported names.
-  std::set<std::string> TakeDamageReports() const;
+  using FileKey = std::pair<std::string, std::string>;  // The fork ID and the file name.
+  void ReportDamage(FileKey file) const;
+  // Returns and forgets the reports.
+  std::set<FileKey> TakeDamageReports() const;
 
  private:
   DataDirectory(std::filesystem::path path, uint64_t min_free_bytes)
@@ -82,7 +83,7 @@ class DataDirectory {
   std::filesystem::path path_;
   uint64_t min_free_bytes_;
   mutable std::mutex mutex_;
-  mutable std::set<std::string> damaged_file_names_;
+  mutable std::set<FileKey> damaged_files_;
 };
 
 }  // namespace flockfork

@@ -200,7 +200,7 @@ absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::Stored
   }
   const std::string name = GetReplicaFileName(result.key().clone_id(), result.record().digest());
   const auto report_damage = [&](const absl::Status& cause) {
-    directory.ReportDamage(name);
+    directory.ReportDamage({result.key().fork_id(), name});
     if (!absl::IsNotFound(cause)) GetMetrics().corrupt_replicas.Increment();
     return absl::DataLossError(absl::IsNotFound(cause)
                                    ? "the replica is missing"

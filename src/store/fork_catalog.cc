@@ -47,10 +47,20 @@ absl::StatusOr<absl::flat_hash_set<std::string>> ForkCatalog::FindExistingForks(
 
 absl::Status ForkCatalog::DeleteFork(const ForkState& state, TimePoint deadline) {
   const std::string& fork_id = state.record.fork_id();
-  // The first transaction removes the fork. Hosts delete any replica entries that a crash leaves.
-  std::vector<etcd::Operation> deletions = {MakePrefixDelete(GetForkPrefix(fork_id)),
-                                            MakeDelete(kSummaryPrefix + fork_id),
-                                            MakeDelete(kActiveForkPrefix + fork_id)};
+  FF_RETURN_IF_ERROR(
+      RunOperations(etcd_,
+                    {MakePrefixDelete(GetForkPrefix(fork_id)), MakeDelete(kSummaryPrefix + fork_id),
+                     MakeDelete(kActiveForkPrefix + fork_id)},
+                    deadline)
+          .status());
+  // The hosts' disk audits delete any entries that remain.
+  DeleteReplicaEntries(state, deadline).IgnoreError();
+  return absl::OkStatus();
+}
+
+absl::Status ForkCatalog::DeleteReplicaEntries(const ForkState& state, TimePoint deadline) {
+  const std::string& fork_id = state.record.fork_id();
+  std::vector<etcd::Operation> deletions;
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
     for (const std::string& host_name : state.members[clone_id].result().replica_hosts()) {
       deletions.push_back(MakeDelete(GetReplicaKey(host_name, fork_id, clone_id)));

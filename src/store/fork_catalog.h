@@ -39,6 +39,8 @@ class ForkCatalog {
 
   absl::StatusOr<std::vector<ReplicaEntry>> ListReplicas(const std::string& host_name,
                                                          TimePoint deadline);
+  // Deletes the entries of every replica that `state` lists.
+  absl::Status DeleteReplicaEntries(const ForkState& state, TimePoint deadline);
   // Has no effect if the entry has been written again since it was listed.
   absl::Status DeleteReplicaEntry(const std::string& host_name, const ReplicaEntry& entry,
                                   TimePoint deadline);

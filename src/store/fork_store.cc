@@ -52,17 +52,14 @@ absl::StatusOr<ForkState> DecodeFork(const std::string& fork_id, const etcd::Txn
   return state;
 }
 
-// Returns a transaction that fails as many running clones as one transaction can.
-etcd::TxnRequest MakeFailureRequest(const ForkState& state, const std::string& reason) {
+// Returns a transaction with as many of the changes of `mutate` as fit.
+etcd::TxnRequest MakeCloneUpdate(const ForkState& state, const ForkStore::CloneMutation& mutate) {
   const std::string& fork_id = state.record.fork_id();
   etcd::TxnRequest request;
   *request.add_comparisons() = RequireKey(GetRecordKey(fork_id));
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
-    if (state.members[clone_id].state() != MemberRecord::RUNNING) continue;
     MemberRecord member = state.members[clone_id];
-    member.set_state(MemberRecord::FAILED);
-    member.set_failure_reason(reason);
-    member.set_ended_unix_us(GetUnixMicroseconds());
+    if (!mutate(member)) continue;
     const std::string key = GetMemberKey(fork_id, clone_id);
     *request.add_comparisons() = RequireRevision(key, state.member_revisions[clone_id]);
     *request.add_on_success() = MakePut(key, EncodeRecord(member));
@@ -225,10 +222,23 @@ absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline)
 absl::StatusOr<ForkState> ForkStore::FailRunningClones(const std::string& fork_id,
                                                        const std::string& reason,
                                                        TimePoint deadline) {
+  const auto fail_clone = [&](MemberRecord& clone) {
+    if (clone.state() != MemberRecord::RUNNING) return false;
+    clone.set_state(MemberRecord::FAILED);
+    clone.set_failure_reason(reason);
+    clone.set_ended_unix_us(GetUnixMicroseconds());
+    return true;
+  };
+  return UpdateClones(fork_id, fail_clone, deadline);
+}
+
+absl::StatusOr<ForkState> ForkStore::UpdateClones(const std::string& fork_id,
+                                                  const CloneMutation& mutate, TimePoint deadline) {
   while (true) {
     FF_ASSIGN_OR_RETURN(ForkState state, ReadFork(fork_id, deadline));
-    if (state.CountClones(MemberRecord::RUNNING) == 0) return state;
-    FF_RETURN_IF_ERROR(etcd_.RunTransaction(MakeFailureRequest(state, reason), deadline).status());
+    const etcd::TxnRequest request = MakeCloneUpdate(state, mutate);
+    if (request.on_success().empty()) return state;
+    FF_RETURN_IF_ERROR(etcd_.RunTransaction(request, deadline).status());
   }
 }
 

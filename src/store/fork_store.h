@@ -34,6 +34,7 @@ class ForkStore {
   using RecordMutation = std::function<absl::StatusOr<bool>(proto::ForkRecord&)>;
   using MemberMutation =
       std::function<absl::StatusOr<bool>(const proto::ForkRecord&, proto::MemberRecord&)>;
+  using CloneMutation = std::function<bool(proto::MemberRecord&)>;
 
   explicit ForkStore(EtcdClient& etcd) : etcd_(etcd) {}
 
@@ -65,6 +66,11 @@ class ForkStore {
                                          TimePoint deadline);
   absl::StatusOr<ForkState> UpdateMember(const std::string& fork_id, uint32_t member_id,
                                          const MemberMutation& mutate, TimePoint deadline);
+
+  // Applies `mutate` to the clones in batches until it changes none, and returns that state.
+  // `mutate` must not add replica hosts.
+  absl::StatusOr<ForkState> UpdateClones(const std::string& fork_id, const CloneMutation& mutate,
+                                         TimePoint deadline);
 
   // Sets is_killed, then fails every running clone with the reason "killed". A fork that is still
   // PREPARING is aborted instead. The hosts see the records and end the processes.

@@ -1,0 +1,9 @@
+flockfork_add_library(admin_client
+  SOURCES admin_client.cc framing.cc
+  LIBRARIES ff_admin_proto ff_base)
+
+flockfork_add_library(admin
+  SOURCES
+    admin_server.cc admin_session.cc disk_audit.cc fork_reaper.cc fork_removal.cc host_listing.cc
+    janitor.cc replica_repair.cc retention.cc
+  LIBRARIES ff_admin_client ff_results)

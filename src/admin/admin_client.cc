@@ -1,0 +1,196 @@
+#include "admin/admin_client.h"
+
+#include <thread>
+
+#include "admin/framing.h"
+#include "base/socket_io.h"
+#include "base/status.h"
+
+namespace flockfork {
+namespace {
+
+using Request = proto::AdminRequest;
+
+constexpr size_t kMaxResponseBytes = size_t{256} << 20;
+// For the first response, while another daemon is available as an alternative.
+constexpr Duration kAcceptTimeout = 2s;
+constexpr Duration kResponseTimeout = 90s;
+constexpr Duration kWatchResponseTimeout = 10s;
+// If this many running daemons fail, the cause is the pool and not the daemon.
+constexpr size_t kMaxFailedDaemons = 3;
+constexpr Duration kWaitRetryDelay = 200ms;
+
+Request MakeRequest(Request::Operation operation, const std::string& fork_id = "",
+                    uint32_t clone_id = 0) {
+  Request request;
+  request.set_version(kAdminProtocolVersion);
+  request.set_operation(operation);
+  request.set_fork_id(fork_id);
+  request.set_clone_id(clone_id);
+  return request;
+}
+
+absl::Status RunExchange(int socket_fd, const Request& request, Duration accept_timeout,
+                         TimePoint deadline,
+                         const std::function<absl::Status(proto::AdminResponse&)>& handle) {
+  // A daemon that refuses the connection closes it at once, but its response is still readable.
+  SendFrame(socket_fd, request).IgnoreError();
+  proto::AdminResponse response;
+  for (Duration timeout = accept_timeout;;) {
+    FF_RETURN_IF_ERROR(AddContext(ReceiveFrame(socket_fd, response, kMaxResponseBytes,
+                                               std::min(timeout, deadline - Clock::now())),
+                                  "no answer from flockforkd"));
+    if (response.is_last()) {
+      return {static_cast<absl::StatusCode>(response.error_code()), response.error_message()};
+    }
+    FF_RETURN_IF_ERROR(handle(response));
+    timeout = request.operation() == Request::WATCH_FORK ? kWatchResponseTimeout : kResponseTimeout;
+  }
+}
+
+}  // namespace
+
+AdminClient::AdminClient(std::vector<std::string> socket_paths)
+    : socket_paths_(std::move(socket_paths)) {}
+
+absl::Status AdminClient::Call(const Request& request, const ResponseHandler& handle,
+                               TimePoint deadline) const {
+  absl::Status handler_status;
+  const auto record_status = [&](proto::AdminResponse& response) {
+    return handler_status = handle ? handle(response) : absl::OkStatus();
+  };
+  absl::Status status;
+  size_t failure_count = 0;
+  const size_t first_index = *preferred_index_;
+  for (size_t step = 0; step < socket_paths_.size(); ++step) {
+    const size_t index = (first_index + step) % socket_paths_.size();
+    UniqueFd connection;
+    if (const int error = ConnectUnixSocket(socket_paths_[index].c_str(), connection); error != 0) {
+      if (!status.ok()) continue;
+      status = absl::UnavailableError(absl::StrCat(
+          absl::ErrnoToStatus(-error, "no flockforkd listens on " + socket_paths_[index]).message(),
+          "; start it with `systemctl start flockforkd`, or set FLOCKFORK_POOL and run `flockfork "
+          "local up`"));
+      continue;
+    }
+    const bool is_last = ++failure_count == kMaxFailedDaemons || step + 1 == socket_paths_.size();
+    status = RunExchange(connection.Get(), request,
+                         is_last ? kWatchResponseTimeout : kAcceptTimeout, deadline, record_status);
+    FF_RETURN_IF_ERROR(handler_status);
+    if (!absl::IsUnavailable(status)) {
+      *preferred_index_ = index;
+      return status;
+    }
+    *preferred_index_ = index + 1;
+    if (is_last || Clock::now() >= deadline) break;
+  }
+  return status.ok() ? absl::UnavailableError("the pool has no hosts") : status;
+}
+
+absl::StatusOr<std::vector<proto::HostStatus>> AdminClient::ListHosts() const {
+  std::vector<proto::HostStatus> hosts;
+  FF_RETURN_IF_ERROR(Call(MakeRequest(Request::LIST_HOSTS), [&](proto::AdminResponse& response) {
+    hosts.assign(response.hosts().begin(), response.hosts().end());
+    return absl::OkStatus();
+  }));
+  return hosts;
+}
+
+absl::StatusOr<std::vector<proto::ForkSummary>> AdminClient::ListForks() const {
+  std::vector<proto::ForkSummary> forks;
+  FF_RETURN_IF_ERROR(Call(MakeRequest(Request::LIST_FORKS), [&](proto::AdminResponse& response) {
+    forks.assign(response.forks().begin(), response.forks().end());
+    return absl::OkStatus();
+  }));
+  return forks;
+}
+
+absl::StatusOr<proto::ForkDetails> AdminClient::InspectFork(const std::string& fork_id) const {
+  proto::ForkDetails fork;
+  const auto keep_fork = [&](proto::AdminResponse& response) {
+    fork.Swap(response.mutable_fork());
+    return absl::OkStatus();
+  };
+  FF_RETURN_IF_ERROR(Call(MakeRequest(Request::INSPECT_FORK, fork_id), keep_fork));
+  return fork;
+}
+
+absl::StatusOr<proto::ForkDetails> AdminClient::WaitForFork(const std::string& fork_id,
+                                                            TimePoint deadline,
+                                                            const ForkObserver& observe) const {
+  // A first read reports a missing pool or fork at once, and answers even if `deadline` has passed.
+  FF_ASSIGN_OR_RETURN(proto::ForkDetails fork, InspectFork(fork_id));
+  absl::Status observer_status = observe ? observe(fork) : absl::OkStatus();
+  const auto keep_fork = [&](proto::AdminResponse& response) {
+    if (!response.has_fork()) return absl::OkStatus();
+    fork.Swap(response.mutable_fork());
+    return observer_status = observe ? observe(fork) : absl::OkStatus();
+  };
+  while (observer_status.ok() && fork.state() == proto::ForkSummary::RUNNING) {
+    if (Clock::now() >= deadline) {
+      return absl::DeadlineExceededError(absl::StrCat("fork ", fork_id, " is still running"));
+    }
+    const absl::Status status =
+        Call(MakeRequest(Request::WATCH_FORK, fork_id), keep_fork, deadline);
+    if (status.ok()) continue;
+    if (!absl::IsUnavailable(status)) return status;
+    std::this_thread::sleep_until(std::min(deadline, Clock::now() + kWaitRetryDelay));
+  }
+  FF_RETURN_IF_ERROR(observer_status);
+  return fork;
+}
+
+absl::Status AdminClient::ReadResult(const std::string& fork_id, uint32_t clone_id,
+                                     const DataConsumer& consume, uint64_t offset,
+                                     uint64_t size) const {
+  Request request = MakeRequest(Request::READ_RESULT, fork_id, clone_id);
+  request.set_offset(offset);
+  request.set_size(size);
+  return ReadData(std::move(request), consume);
+}
+
+absl::Status AdminClient::MarkCollected(const std::string& fork_id, uint32_t clone_id) const {
+  return Call(MakeRequest(Request::MARK_COLLECTED, fork_id, clone_id));
+}
+
+absl::Status AdminClient::ReadLog(const std::string& fork_id, uint32_t clone_id, uint32_t attempt,
+                                  const DataConsumer& consume) const {
+  Request request = MakeRequest(Request::READ_LOG, fork_id, clone_id);
+  request.set_attempt(attempt);
+  return ReadData(std::move(request), consume);
+}
+
+absl::Status AdminClient::KillFork(const std::string& fork_id) const {
+  return Call(MakeRequest(Request::KILL_FORK, fork_id));
+}
+
+absl::Status AdminClient::RemoveFork(const std::string& fork_id) const {
+  return Call(MakeRequest(Request::REMOVE_FORK, fork_id));
+}
+
+absl::Status AdminClient::FreeResults(const std::string& fork_id) const {
+  return Call(MakeRequest(Request::FREE_RESULTS, fork_id));
+}
+
+absl::Status AdminClient::ChangeHost(Request::Operation operation,
+                                     const std::string& host_name) const {
+  Request request = MakeRequest(operation);
+  request.set_host_name(host_name);
+  return Call(request);
+}
+
+absl::Status AdminClient::ReadMetrics(const DataConsumer& consume) const {
+  return ReadData(MakeRequest(Request::READ_METRICS), consume);
+}
+
+absl::Status AdminClient::ReadData(Request request, const DataConsumer& consume) const {
+  return Call(request, [&](proto::AdminResponse& response) {
+    const std::string& data = response.data();
+    if (data.empty()) return absl::OkStatus();
+    request.set_offset(request.offset() + data.size());
+    request.set_size(request.size() - std::min<uint64_t>(request.size(), data.size()));
+    return consume(std::as_bytes(std::span(data)));
+  });
+}
+
+}  // namespace flockfork

@@ -1,0 +1,48 @@
+#include "admin/admin_server.h"
+
+#include "admin/admin_session.h"
+#include "admin/janitor.h"
+#include "base/unix_server.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kMaxConnectionsPerUser = 512;
+
+}  // namespace
+
+struct AdminServer::Parts {
+  HostContext context;
+  AdminOptions options;
+  std::shared_ptr<void> metrics_endpoint;
+  std::unique_ptr<UnixServer> socket_server;
+  std::unique_ptr<Janitor> janitor;
+};
+
+absl::StatusOr<std::unique_ptr<AdminServer>> AdminServer::Start(const HostContext& context,
+                                                                const AdminOptions& options) {
+  auto parts = std::make_unique<Parts>(context, options);
+  if (options.metrics_port != 0) {
+    FF_ASSIGN_OR_RETURN(
+        parts->metrics_endpoint,
+        ServeMetrics(options.metrics_address, options.metrics_port, options.paging_metrics));
+  }
+  const auto serve = [&owned = *parts](UniqueFd connection, const PeerIdentity& peer,
+                                       const std::stop_token& stop_token) {
+    AdminSession(owned.context, owned.options.paging_metrics, connection.Get(), peer, stop_token)
+        .Serve();
+  };
+  FF_ASSIGN_OR_RETURN(parts->socket_server,
+                      UnixServer::Start({.socket_path = options.socket_path,
+                                         .max_connections_per_user = kMaxConnectionsPerUser,
+                                         .serve = serve,
+                                         .refuse = SendLastResponse}));
+  parts->janitor = std::make_unique<Janitor>(context, options.retention);
+  return std::unique_ptr<AdminServer>(new AdminServer(std::move(parts)));
+}
+
+AdminServer::AdminServer(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+AdminServer::~AdminServer() = default;
+
+}  // namespace flockfork

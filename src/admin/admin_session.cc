@@ -1,0 +1,253 @@
+#include "admin/admin_session.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <condition_variable>
+
+#include "admin/fork_removal.h"
+#include "admin/framing.h"
+#include "admin/host_listing.h"
+#include "base/sleep.h"
+#include "results/replica_file.h"
+#include "store/fork_catalog.h"
+#include "store/host_catalog.h"
+
+namespace flockfork {
+namespace {
+
+using Request = proto::AdminRequest;
+
+constexpr size_t kMaxRequestBytes = 4096;
+constexpr Duration kRequestTimeout = 10s;
+constexpr Duration kMinReadInterval = 20ms;
+constexpr Duration kMaxReadInterval = 1s;
+// A kill request waits this long for the processes to end. A host that is cut off ends them later.
+constexpr Duration kExitTimeout = 5s;
+
+// Returns an empty name if the attempt never had a host.
+std::string GetAttemptHost(const proto::MemberRecord& clone, uint32_t attempt) {
+  if (attempt >= 1 && std::cmp_less_equal(attempt, clone.earlier_attempts_size())) {
+    return clone.earlier_attempts(static_cast<int>(attempt) - 1).host_name();
+  }
+  return attempt == clone.attempt() ? clone.host().name() : "";
+}
+
+}  // namespace
+
+void SendLastResponse(int connection_fd, const absl::Status& status) {
+  proto::AdminResponse response;
+  response.set_is_last(true);
+  response.set_error_code(status.raw_code());
+  response.set_error_message(std::string(status.message()));
+  SendFrame(connection_fd, response).IgnoreError();
+}
+
+void AdminSession::Serve() {
+  const std::stop_callback unblock(stop_token_, [this] { shutdown(connection_fd_, SHUT_RDWR); });
+  SendLastResponse(connection_fd_, HandleRequest());
+}
+
+absl::Status AdminSession::HandleRequest() {
+  FF_RETURN_IF_ERROR(ReceiveFrame(connection_fd_, request_, kMaxRequestBytes, kRequestTimeout));
+  if (request_.version() != kAdminProtocolVersion) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "this command uses admin protocol version %d, but flockforkd uses version %d; restart the "
+        "daemon after an upgrade",
+        request_.version(), kAdminProtocolVersion));
+  }
+  FF_RETURN_IF_ERROR(SendFrame(connection_fd_, proto::AdminResponse()));
+  return RunOperation();
+}
+
+absl::Status AdminSession::RunOperation() {
+  switch (request_.operation()) {
+    case Request::LIST_HOSTS:
+      return SendHosts();
+    case Request::LIST_FORKS:
+      return SendForks();
+    case Request::INSPECT_FORK: {
+      FF_ASSIGN_OR_RETURN(const ForkState state, ReadFork());
+      return SendFork(state);
+    }
+    case Request::WATCH_FORK:
+      return FollowFork([this](const ForkState& state) -> absl::StatusOr<bool> {
+        FF_RETURN_IF_ERROR(SendFork(state));
+        return state.GetOverallState() != proto::ForkSummary::RUNNING;
+      });
+    case Request::READ_RESULT:
+      return SendResult();
+    case Request::MARK_COLLECTED:
+      FF_RETURN_IF_ERROR(ReadClone().status());
+      return store_.MarkResultCollected(request_.fork_id(), request_.clone_id(), GetEtcdDeadline());
+    case Request::READ_LOG:
+      return SendLog();
+    case Request::KILL_FORK:
+      return KillFork().status();
+    case Request::REMOVE_FORK: {
+      FF_ASSIGN_OR_RETURN(const ForkState state, KillFork());
+      return RemoveFork(context_, state);
+    }
+    case Request::FREE_RESULTS:
+      FF_RETURN_IF_ERROR(ReadFork().status());
+      return FreeResults(context_, request_.fork_id());
+    case Request::DRAIN_HOST:
+    case Request::RESUME_HOST:
+    case Request::FORGET_HOST:
+      return ChangeHost();
+    case Request::READ_METRICS: {
+      const std::string text = FormatMetrics(paging_metrics_);
+      return SendData(std::as_bytes(std::span(text)));
+    }
+    default:
+      return absl::UnimplementedError(absl::StrCat("unknown operation ", request_.operation()));
+  }
+}
+
+absl::StatusOr<ForkState> AdminSession::ReadFork() {
+  FF_ASSIGN_OR_RETURN(ForkState state, store_.ReadFork(request_.fork_id(), GetEtcdDeadline()));
+  FF_RETURN_IF_ERROR(CheckOwner(state.record));
+  return state;
+}
+
+absl::StatusOr<proto::MemberRecord> AdminSession::ReadClone() {
+  if (request_.clone_id() == 0) return absl::OutOfRangeError("clone IDs start at 1");
+  FF_ASSIGN_OR_RETURN(ForkState state, store_.ReadMember(request_.fork_id(), request_.clone_id(),
+                                                         GetEtcdDeadline()));
+  FF_RETURN_IF_ERROR(CheckOwner(state.record));
+  return std::move(state.members[request_.clone_id()]);
+}
+
+absl::Status AdminSession::CheckOwner(const proto::ForkRecord& record) const {
+  if (peer_.MayAccess(record.owner_uid())) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      absl::StrFormat("permission denied: fork %s belongs to uid %d; run as that user or as root",
+                      record.fork_id(), record.owner_uid()));
+}
+
+// The watch only signals changes. A read, unlike a watch, fails if this host is cut off, which
+// sends the client to another daemon.
+absl::Status AdminSession::FollowFork(const ForkVisitor& visit) {
+  std::mutex mutex;
+  std::condition_variable_any changed;
+  int64_t latest_revision = 0;
+  std::unique_ptr<ForkWatch> watch;
+  do {
+    FF_ASSIGN_OR_RETURN(const ForkState state, ReadFork());
+    FF_ASSIGN_OR_RETURN(const bool is_done, visit(state));
+    if (is_done) return absl::OkStatus();
+    if (watch == nullptr) {
+      watch = store_.WatchFork(request_.fork_id(), [&](const ForkState& latest) {
+        const std::lock_guard lock(mutex);
+        latest_revision = latest.revision;
+        changed.notify_one();
+      });
+    }
+    SleepUnlessStopped(kMinReadInterval, stop_token_);
+    std::unique_lock lock(mutex);
+    changed.wait_for(lock, stop_token_, kMaxReadInterval,
+                     [&] { return latest_revision > state.revision; });
+  } while (!stop_token_.stop_requested());
+  return absl::UnavailableError("flockforkd is stopping");
+}
+
+absl::Status AdminSession::SendHosts() {
+  FF_ASSIGN_OR_RETURN(const std::vector<proto::HostStatus> hosts, DescribeHosts(context_.etcd));
+  proto::AdminResponse response;
+  response.mutable_hosts()->Assign(hosts.begin(), hosts.end());
+  return SendFrame(connection_fd_, response);
+}
+
+absl::Status AdminSession::SendForks() {
+  FF_ASSIGN_OR_RETURN(auto summaries, ForkCatalog(context_.etcd).ListSummaries(GetEtcdDeadline()));
+  proto::AdminResponse response;
+  for (proto::ForkSummary& summary : summaries) {
+    if (!peer_.MayAccess(summary.owner_uid()) || summary.phase() == proto::ForkRecord::PREPARING ||
+        summary.phase() == proto::ForkRecord::ABORTED) {
+      continue;
+    }
+    if (summary.state() == proto::ForkSummary::RUNNING) {
+      const auto state = store_.ReadFork(summary.fork_id(), GetEtcdDeadline());
+      if (absl::IsNotFound(state.status())) continue;
+      FF_RETURN_IF_ERROR(state.status());
+      summary.set_state(state->GetOverallState());
+    }
+    *response.add_forks() = std::move(summary);
+  }
+  return SendFrame(connection_fd_, response);
+}
+
+absl::Status AdminSession::SendFork(const ForkState& state) const {
+  proto::AdminResponse response;
+  proto::ForkDetails& fork = *response.mutable_fork();
+  fork.set_state(state.GetOverallState());
+  *fork.mutable_record() = state.record;
+  fork.mutable_members()->Assign(state.members.begin(), state.members.end());
+  return SendFrame(connection_fd_, response);
+}
+
+absl::Status AdminSession::SendData(std::span<const std::byte> bytes) const {
+  proto::AdminResponse response;
+  response.set_data(bytes.data(), bytes.size());
+  return SendFrame(connection_fd_, response);
+}
+
+absl::Status AdminSession::SendResult() {
+  FF_ASSIGN_OR_RETURN(const proto::MemberRecord clone, ReadClone());
+  if (!clone.has_result()) {
+    return absl::NotFoundError(absl::StrFormat("clone %d of fork %s has not committed a result",
+                                               request_.clone_id(), request_.fork_id()));
+  }
+  return context_.MakeReplicaClient().ReadResult(
+      MakeStoredResult(request_.fork_id(), request_.clone_id(), clone.result()), request_.offset(),
+      request_.size(), std::bind_front(&AdminSession::SendData, this), stop_token_);
+}
+
+absl::Status AdminSession::SendLog() {
+  FF_ASSIGN_OR_RETURN(const proto::MemberRecord clone, ReadClone());
+  const std::string host_name = GetAttemptHost(clone, request_.attempt());
+  if (host_name.empty()) return absl::OkStatus();
+  proto::ReadLogRequest request;
+  request.mutable_key()->set_fork_id(request_.fork_id());
+  request.mutable_key()->set_clone_id(request_.clone_id());
+  request.set_attempt(request_.attempt());
+  request.set_offset(request_.offset());
+  const absl::Status status = context_.MakeReplicaClient().ReadLog(
+      host_name, request, std::bind_front(&AdminSession::SendData, this));
+  if (absl::IsNotFound(status)) return absl::NotFoundError("the log is not on " + host_name);
+  return status;
+}
+
+absl::StatusOr<ForkState> AdminSession::KillFork() {
+  FF_ASSIGN_OR_RETURN(ForkState last_state, ReadFork());
+  if (last_state.record.phase() == proto::ForkRecord::FINISHED) return last_state;
+  spdlog::info("fork_id={} killed by uid {}", request_.fork_id(), peer_.uid);
+  FF_RETURN_IF_ERROR(store_.KillFork(request_.fork_id(), GetEtcdDeadline()));
+  const TimePoint deadline = Clock::now() + kExitTimeout;
+  FF_RETURN_IF_ERROR(FollowFork([&](const ForkState& state) {
+    last_state = state;
+    return state.record.phase() != proto::ForkRecord::COMMITTED || Clock::now() >= deadline;
+  }));
+  return last_state;
+}
+
+absl::Status AdminSession::ChangeHost() {
+  if (peer_.uid != 0) return absl::PermissionDeniedError("permission denied: run this as root");
+  const std::string& host_name = request_.host_name();
+  HostCatalog catalog(context_.etcd);
+  if (request_.operation() != Request::FORGET_HOST) {
+    return catalog.SetDraining(host_name, request_.operation() == Request::DRAIN_HOST,
+                               GetEtcdDeadline());
+  }
+  // The janitor repairs only the replicas of listed hosts.
+  FF_ASSIGN_OR_RETURN(const auto replicas,
+                      ForkCatalog(context_.etcd).ListReplicas(host_name, GetEtcdDeadline()));
+  if (!replicas.empty()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "host %s still has %d result replicas, among them one of fork %s; drain it first",
+        host_name, replicas.size(), replicas.front().fork_id));
+  }
+  return catalog.ForgetHost(host_name, GetEtcdDeadline());
+}
+
+}  // namespace flockfork

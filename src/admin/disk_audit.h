@@ -1,0 +1,40 @@
+#pragma once
+
+#include <set>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "admin/host_context.h"
+#include "store/fork_catalog.h"
+
+namespace flockfork {
+
+// Reconciles this host's disk with the ledger: restores the replicas that are missing or corrupt,
+// and deletes the files that no record refers to.
+class DiskAudit {
+ public:
+  // Younger files are kept, because a file is written before the record that refers to it.
+  static constexpr std::chrono::seconds kMinOrphanAge = 120s;
+  // Each pass verifies the checksums of one in this many replicas: each about once a day.
+  static constexpr uint64_t kPassesPerScrub = 288;
+
+  explicit DiskAudit(const HostContext& context);
+
+  // Returns true if a read has found damage that is not yet known.
+  bool TakeNewDamage();
+  absl::Status RunPass(const std::stop_token& stop_token);
+
+ private:
+  absl::Status DeleteOrphanForks();
+  absl::Status DeleteOrphanReplicas(const std::vector<ReplicaEntry>& entries);
+  absl::Status CheckReplica(const ReplicaEntry& entry, bool should_verify,
+                            const std::stop_token& stop_token);
+
+  const HostContext& context_;
+  const DataDirectory& directory_;
+  std::set<DataDirectory::FileKey> damaged_files_;
+  uint64_t pass_number_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,61 @@
+#include "admin/fork_removal.h"
+
+#include <set>
+
+#include "store/fork_catalog.h"
+#include "store/fork_store.h"
+
+namespace flockfork {
+namespace {
+
+std::set<std::string> GetReplicaHosts(const ForkState& state) {
+  std::set<std::string> host_names;
+  for (const proto::MemberRecord& member : state.members) {
+    const auto& replica_hosts = member.result().replica_hosts();
+    host_names.insert(replica_hosts.begin(), replica_hosts.end());
+  }
+  return host_names;
+}
+
+}  // namespace
+
+absl::Status RemoveFork(const HostContext& context, const ForkState& state) {
+  FF_RETURN_IF_ERROR(ForkCatalog(context.etcd).DeleteFork(state, GetEtcdDeadline()));
+  if (!state.IsCommitted()) return absl::OkStatus();
+  std::set<std::string> host_names = GetReplicaHosts(state);
+  for (const proto::MemberRecord& member : state.members) {
+    host_names.insert(member.host().name());
+    for (const auto& attempt : member.earlier_attempts()) host_names.insert(attempt.host_name());
+  }
+  proto::DeleteFilesRequest request;
+  request.set_fork_id(state.record.fork_id());
+  context.MakeReplicaClient().DeleteFiles(host_names, request);
+  return absl::OkStatus();
+}
+
+absl::Status FreeResults(const HostContext& context, const std::string& fork_id) {
+  ForkStore store(context.etcd);
+  FF_ASSIGN_OR_RETURN(const ForkState before, store.ReadFork(fork_id, GetEtcdDeadline()));
+  const auto free_result = [](proto::MemberRecord& clone) {
+    if (clone.result().replica_hosts().empty()) return false;
+    clone.mutable_result()->clear_replica_hosts();
+    clone.mutable_result()->set_is_collected(true);
+    return true;
+  };
+  FF_ASSIGN_OR_RETURN(const ForkState after,
+                      store.UpdateClones(fork_id, free_result, GetEtcdDeadline()));
+  FF_RETURN_IF_ERROR(ForkCatalog(context.etcd).DeleteReplicaEntries(before, GetEtcdDeadline()));
+
+  // Clones are named one by one, because another may be about to commit.
+  proto::DeleteFilesRequest request;
+  request.set_fork_id(fork_id);
+  for (uint32_t clone_id = 1; clone_id < after.members.size(); ++clone_id) {
+    if (after.members[clone_id].has_result()) request.add_result_clone_ids(clone_id);
+  }
+  if (!request.result_clone_ids().empty()) {
+    context.MakeReplicaClient().DeleteFiles(GetReplicaHosts(before), request);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,62 @@
+#include "admin/host_listing.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "admin/host_context.h"
+#include "store/fork_catalog.h"
+#include "store/host_catalog.h"
+
+namespace flockfork {
+namespace {
+
+struct HostLoad {
+  uint32_t clone_count = 0;
+  uint32_t served_fork_count = 0;
+};
+
+// The result is keyed by incarnation.
+absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& forks) {
+  absl::flat_hash_map<uint64_t, HostLoad> loads;
+  for (const ForkState& fork : forks) {
+    std::set<uint64_t> servers = {fork.record.coordinator().incarnation()};
+    for (const auto& server : fork.record.memory_servers()) servers.insert(server.incarnation());
+    for (const uint64_t incarnation : servers) ++loads[incarnation].served_fork_count;
+    for (size_t clone_id = 1; clone_id < fork.members.size(); ++clone_id) {
+      const proto::MemberRecord& clone = fork.members[clone_id];
+      if (clone.state() != proto::MemberRecord::FAILED && !clone.has_exited()) {
+        ++loads[clone.host().incarnation()].clone_count;
+      }
+    }
+  }
+  return loads;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd) {
+  ForkCatalog catalog(etcd);
+  FF_ASSIGN_OR_RETURN(auto known_hosts, HostCatalog(etcd).ListHosts(GetEtcdDeadline()));
+  FF_ASSIGN_OR_RETURN(const auto forks, catalog.ReadActiveForks(GetEtcdDeadline()));
+  auto loads = CountLoad(forks);
+  std::vector<proto::HostStatus> hosts;
+  for (KnownHost& known_host : known_hosts) {
+    const proto::HostReference& reference = known_host.record.host();
+    proto::HostStatus& host = hosts.emplace_back();
+    host.set_is_up(known_host.is_up);
+    if (known_host.is_up) {
+      host.set_clone_count(loads[reference.incarnation()].clone_count);
+      host.set_served_fork_count(loads[reference.incarnation()].served_fork_count);
+    }
+    if (known_host.record.is_draining()) {
+      FF_ASSIGN_OR_RETURN(const auto replicas,
+                          catalog.ListReplicas(reference.name(), GetEtcdDeadline()));
+      host.set_replica_count(replicas.size());
+    }
+    *host.mutable_record() = std::move(known_host.record);
+  }
+  return hosts;
+}
+
+}  // namespace flockfork

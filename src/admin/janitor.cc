@@ -1,0 +1,98 @@
+#include "admin/janitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/disk_audit.h"
+#include "admin/fork_reaper.h"
+#include "admin/replica_repair.h"
+#include "admin/retention.h"
+#include "base/sleep.h"
+#include "store/host_catalog.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kElectionInterval = 4s;
+constexpr Duration kPoolDutyInterval = 2s;
+// The interval doubles from one to the other. A commit that was under way during a restart can
+// add a missing replica shortly after the first audit.
+constexpr Duration kMinAuditInterval = 4s;
+constexpr Duration kMaxAuditInterval = 5min;
+// A duty pauses for this multiple of its last pass, up to a limit, which bounds its load on etcd.
+constexpr int kPausePerPassDuration = 4;
+constexpr Duration kMaxPoolDutyInterval = 10s;
+
+// Logs an error only when it differs from the previous one.
+void RepeatDuty(const char* name, const std::stop_token& stop_token,
+                const std::function<absl::Status()>& run_pass) {
+  absl::Status previous_status;
+  Duration pause;
+  do {
+    const TimePoint start_time = Clock::now();
+    const absl::Status status = run_pass();
+    if (!status.ok() && status != previous_status) spdlog::warn("{}: {}", name, status.ToString());
+    previous_status = status;
+    pause = std::clamp(kPausePerPassDuration * (Clock::now() - start_time), kPoolDutyInterval,
+                       kMaxPoolDutyInterval);
+  } while (SleepUnlessStopped(pause, stop_token));
+}
+
+}  // namespace
+
+Janitor::Janitor(const HostContext& context, const RetentionRule& retention_rule)
+    : context_(context),
+      retention_rule_(retention_rule),
+      host_thread_(std::bind_front(&Janitor::RunHostDuties, this)) {}
+
+void Janitor::RunHostDuties(const std::stop_token& stop_token) {
+  DiskAudit audit(context_);
+  Duration audit_interval = kMinAuditInterval;
+  TimePoint next_audit_time;
+  int64_t audited_lease_id = 0;
+  do {
+    // A new lease means that this host was cut off, and may have missed requests to delete files.
+    const int64_t lease_id = context_.registry.GetLeaseId();
+    if (audit.TakeNewDamage() || std::exchange(audited_lease_id, lease_id) != lease_id) {
+      audit_interval = kMinAuditInterval;
+      next_audit_time = {};
+    }
+    if (Clock::now() >= next_audit_time) {
+      const absl::Status status = audit.RunPass(stop_token);
+      if (!status.ok()) spdlog::warn("disk audit: {}", status.ToString());
+      next_audit_time = Clock::now() + audit_interval;
+      audit_interval = std::min(2 * audit_interval, kMaxAuditInterval);
+    }
+    UpdateRole();
+  } while (SleepUnlessStopped(kElectionInterval, stop_token));
+}
+
+void Janitor::UpdateRole() {
+  const absl::StatusOr<bool> is_elected =
+      HostCatalog(context_.etcd)
+          .ClaimJanitorRole(context_.GetHostName(), context_.registry.GetLeaseId(),
+                            GetEtcdDeadline());
+  if (!is_elected.ok()) return;
+  if (!*is_elected) pool_duty_threads_.clear();
+  if (!*is_elected || !pool_duty_threads_.empty()) return;
+
+  spdlog::info("this host is now the pool's janitor");
+  pool_duty_threads_.emplace_back([this](const std::stop_token& stop_token) {
+    ForkReaper reaper(context_);
+    RepeatDuty("fork reaper", stop_token, [&] { return reaper.RunPass(Clock::now()); });
+  });
+  pool_duty_threads_.emplace_back([this](const std::stop_token& stop_token) {
+    ReplicaRepair repair(context_);
+    RepeatDuty("replica repair", stop_token,
+               [&] { return repair.RunPass(Clock::now(), stop_token); });
+  });
+  pool_duty_threads_.emplace_back([this](const std::stop_token& stop_token) {
+    Retention retention(context_, retention_rule_);
+    RepeatDuty("retention", stop_token, [&] {
+      absl::Status status = retention.CompactHistory(Clock::now());
+      status.Update(retention.RemoveExpiredForks(GetUnixMicroseconds(), stop_token));
+      return status;
+    });
+  });
+}
+
+}  // namespace flockfork

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <stop_token>
+#include <thread>
+
+#include "admin/host_context.h"
+
+namespace flockfork {
+
+// Background maintenance. Every daemon audits its own disk. One daemon, elected through etcd, also
+// ends abandoned forks, repairs replicas and applies retention. Each change is a compare-and-swap
+// or a deletion that no later state can make wrong, so two janitors at once only waste work.
+class Janitor {
+ public:
+  Janitor(const HostContext& context, const RetentionRule& retention_rule);
+
+ private:
+  void RunHostDuties(const std::stop_token& stop_token);
+  void UpdateRole();
+
+  const HostContext context_;
+  const RetentionRule retention_rule_;
+  // Separate threads, so that a long copy does not delay the end of an abandoned fork.
+  std::vector<std::jthread> pool_duty_threads_;
+  std::jthread host_thread_;
+};
+
+}  // namespace flockfork

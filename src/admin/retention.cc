@@ -1,0 +1,95 @@
+#include "admin/retention.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "admin/fork_removal.h"
+#include "store/etcd_requests.h"
+#include "store/fork_catalog.h"
+#include "store/fork_store.h"
+#include "store/schema.h"
+
+namespace flockfork {
+namespace {
+
+// Uncollected forks can be many, so each pass reads only a few of them again, in rotation.
+constexpr int kMaxRechecksPerPass = 16;
+
+}  // namespace
+
+absl::Status Retention::RemoveExpiredForks(int64_t now_unix_us, const std::stop_token& stop_token) {
+  FF_ASSIGN_OR_RETURN(const std::vector<std::string> fork_ids, ListExpiredForks(now_unix_us));
+  std::vector<std::pair<uint64_t, std::string>> queue;
+  queue.reserve(fork_ids.size());
+  for (const std::string& fork_id : fork_ids) queue.emplace_back(kept_forks_[fork_id], fork_id);
+  std::ranges::sort(queue);
+  kept_forks_.clear();
+  for (const auto& [check_number, fork_id] : queue) kept_forks_[fork_id] = check_number;
+
+  int recheck_count = 0;
+  for (const auto& [check_number, fork_id] : queue) {
+    if (stop_token.stop_requested()) break;
+    if (check_number != 0 && ++recheck_count > kMaxRechecksPerPass) break;
+    kept_forks_[fork_id] = ++check_count_;
+    const auto fork = ForkStore(context_.etcd).ReadFork(fork_id, GetEtcdDeadline());
+    if (absl::IsNotFound(fork.status())) continue;
+    FF_RETURN_IF_ERROR(fork.status());
+    FF_ASSIGN_OR_RETURN(const bool is_in_use, IsInUse(*fork));
+    if (is_in_use) continue;
+    FF_RETURN_IF_ERROR(RemoveFork(context_, *fork));
+    spdlog::info("fork_id={} removed by the retention rule", fork_id);
+    GetMetrics().expired_forks.Increment();
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> Retention::ListExpiredForks(int64_t now_unix_us) const {
+  FF_ASSIGN_OR_RETURN(auto forks, ForkCatalog(context_.etcd).ListSummaries(GetEtcdDeadline()));
+  std::erase_if(forks, [](const proto::ForkSummary& fork) {
+    return fork.phase() != proto::ForkRecord::FINISHED &&
+           fork.phase() != proto::ForkRecord::ABORTED;
+  });
+  std::ranges::sort(forks, std::greater(), &proto::ForkSummary::finished_unix_us);
+  std::vector<std::string> fork_ids;
+  for (size_t rank = 0; rank < forks.size(); ++rank) {
+    const std::chrono::microseconds age(now_unix_us - forks[rank].finished_unix_us());
+    if (age > rule_.max_age || (rank >= rule_.max_fork_count && age > kMinAge)) {
+      fork_ids.push_back(forks[rank].fork_id());
+    }
+  }
+  return fork_ids;
+}
+
+// A fork for which this is false stays so: only a running clone can commit a result.
+absl::StatusOr<bool> Retention::IsInUse(const ForkState& fork) const {
+  if (!fork.IsCommitted()) return false;
+  const auto is_uncollected = [](const proto::MemberRecord& member) {
+    return member.has_result() && !member.result().is_collected();
+  };
+  if (fork.GetOverallState() == proto::ForkSummary::RUNNING ||
+      std::ranges::any_of(fork.members, is_uncollected)) {
+    return true;
+  }
+  // The parent has not closed its handle, and its daemon would have recorded its exit.
+  if (fork.members[0].state() != proto::MemberRecord::RUNNING) return false;
+  FF_ASSIGN_OR_RETURN(const auto live_hosts, context_.hosts.GetLiveHosts(GetEtcdDeadline()));
+  return std::ranges::any_of(live_hosts, [&](const proto::HostRecord& record) {
+    return record.host().incarnation() == fork.record.parent_host().incarnation();
+  });
+}
+
+absl::Status Retention::CompactHistory(TimePoint now) {
+  if (now < next_compaction_time_) return absl::OkStatus();
+  next_compaction_time_ = now + kCompactionInterval;
+  if (next_compaction_revision_ > compacted_revision_) {
+    FF_RETURN_IF_ERROR(context_.etcd.CompactHistory(next_compaction_revision_, GetEtcdDeadline()));
+    compacted_revision_ = next_compaction_revision_;
+  }
+  FF_ASSIGN_OR_RETURN(const auto range,
+                      context_.etcd.ReadRange(MakeKeyRead(kPoolKey), GetEtcdDeadline()));
+  next_compaction_revision_ = range.header().revision();
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <stop_token>
+#include <string>
+
+#include "admin/host_context.h"
+#include "store/fork_state.h"
+
+namespace flockfork {
+
+// Applies the RetentionRule, and compacts etcd's history.
+class Retention {
+ public:
+  // RetentionRule::max_fork_count spares forks that finished more recently than this.
+  static constexpr Duration kMinAge = 60s;
+  // etcd keeps between one and two intervals of history, for watches that are slow to read.
+  static constexpr Duration kCompactionInterval = 30s;
+
+  Retention(const HostContext& context, const RetentionRule& rule)
+      : context_(context), rule_(rule) {}
+
+  absl::Status RemoveExpiredForks(int64_t now_unix_us, const std::stop_token& stop_token);
+  absl::Status CompactHistory(TimePoint now);
+
+ private:
+  absl::StatusOr<std::vector<std::string>> ListExpiredForks(int64_t now_unix_us) const;
+  absl::StatusOr<bool> IsInUse(const ForkState& fork) const;
+
+  const HostContext& context_;
+  RetentionRule rule_;
+  // Expired forks that were in use, each with the value of check_count_ at its last check.
+  absl::flat_hash_map<std::string, uint64_t> kept_forks_;
+  uint64_t check_count_ = 0;
+  TimePoint next_compaction_time_;
+  int64_t next_compaction_revision_ = 0;
+  int64_t compacted_revision_ = 0;
+};
+
+}  // namespace flockfork
