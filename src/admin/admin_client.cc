@@ -33,8 +33,7 @@ Request MakeRequest(Request::Operation operation, const std::string& fork_id = "
 absl::Status RunExchange(int socket_fd, const Request& request, Duration accept_timeout,
                          TimePoint deadline,
                          const std::function<absl::Status(proto::AdminResponse&)>& handle) {
-  // A daemon that refuses the connection closes it at once, but its response is still readable.
-  SendFrame(socket_fd, request).IgnoreError();
+  FF_RETURN_IF_ERROR(SendFrame(socket_fd, request));
   proto::AdminResponse response;
   for (Duration timeout = accept_timeout;;) {
     FF_RETURN_IF_ERROR(AddContext(ReceiveFrame(socket_fd, response, kMaxResponseBytes,

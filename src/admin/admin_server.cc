@@ -5,15 +5,11 @@
 #include "base/unix_server.h"
 
 namespace flockfork {
-namespace {
-
-constexpr int kMaxConnectionsPerUser = 512;
-
-}  // namespace
 
 struct AdminServer::Parts {
   HostContext context;
   AdminOptions options;
+  std::stop_source stop_source;
   std::shared_ptr<void> metrics_endpoint;
   std::unique_ptr<UnixServer> socket_server;
   std::unique_ptr<Janitor> janitor;
@@ -21,28 +17,24 @@ struct AdminServer::Parts {
 
 absl::StatusOr<std::unique_ptr<AdminServer>> AdminServer::Start(const HostContext& context,
                                                                 const AdminOptions& options) {
-  auto parts = std::make_unique<Parts>(context, options);
+  auto parts = std::make_unique<Parts>(Parts{context, options});
   if (options.metrics_port != 0) {
     FF_ASSIGN_OR_RETURN(
         parts->metrics_endpoint,
         ServeMetrics(options.metrics_address, options.metrics_port, options.paging_metrics));
   }
-  const auto serve = [&owned = *parts](UniqueFd connection, const PeerIdentity& peer,
-                                       const std::stop_token& stop_token) {
-    AdminSession(owned.context, owned.options.paging_metrics, connection.Get(), peer, stop_token)
+  const auto serve = [&owned = *parts](UniqueFd connection, const PeerIdentity& peer) {
+    AdminSession(owned.context, owned.options.paging_metrics, connection.Get(), peer,
+                 owned.stop_source.get_token())
         .Serve();
   };
-  FF_ASSIGN_OR_RETURN(parts->socket_server,
-                      UnixServer::Start({.socket_path = options.socket_path,
-                                         .max_connections_per_user = kMaxConnectionsPerUser,
-                                         .serve = serve,
-                                         .refuse = SendLastResponse}));
+  FF_ASSIGN_OR_RETURN(parts->socket_server, UnixServer::Start(options.socket_path, serve));
   parts->janitor = std::make_unique<Janitor>(context, options.retention);
   return std::unique_ptr<AdminServer>(new AdminServer(std::move(parts)));
 }
 
 AdminServer::AdminServer(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 
-AdminServer::~AdminServer() = default;
+AdminServer::~AdminServer() { parts_->stop_source.request_stop(); }
 
 }  // namespace flockfork

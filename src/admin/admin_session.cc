@@ -35,17 +35,14 @@ std::string GetAttemptHost(const proto::MemberRecord& clone, uint32_t attempt) {
 
 }  // namespace
 
-void SendLastResponse(int connection_fd, const absl::Status& status) {
+void AdminSession::Serve() {
+  const std::stop_callback unblock(stop_token_, [this] { shutdown(connection_fd_, SHUT_RDWR); });
+  const absl::Status status = HandleRequest();
   proto::AdminResponse response;
   response.set_is_last(true);
   response.set_error_code(status.raw_code());
   response.set_error_message(std::string(status.message()));
-  SendFrame(connection_fd, response).IgnoreError();
-}
-
-void AdminSession::Serve() {
-  const std::stop_callback unblock(stop_token_, [this] { shutdown(connection_fd_, SHUT_RDWR); });
-  SendLastResponse(connection_fd_, HandleRequest());
+  SendFrame(connection_fd_, response).IgnoreError();
 }
 
 absl::Status AdminSession::HandleRequest() {

@@ -9,8 +9,6 @@
 
 namespace flockfork {
 
-void SendLastResponse(int connection_fd, const absl::Status& status);
-
 // Serves one connection to the admin socket.
 class AdminSession {
  public:

@@ -10,6 +10,8 @@ flockfork_add_library(cli
   SOURCES ${sources}
   LIBRARIES
     CLI11::CLI11
+    absl::time
+    ff_admin_client
     ff_doctor
     ff_local
     nlohmann_json::nlohmann_json)

@@ -26,6 +26,8 @@ void AddGuestLaunchOptions(CLI::App& command, GuestLaunchOptions& options);
 // Each function adds its subcommands to `app`, and is defined in the file of the same name.
 void AddDeploymentCommands(CLI::App& app);
 void AddDoctorCommand(CLI::App& app);
+void AddForkCommands(CLI::App& app);
+void AddHostCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
 void AddRunCommand(CLI::App& app);
 

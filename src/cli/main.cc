@@ -11,6 +11,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   app.set_version_flag("--version", "flockfork " FLOCKFORK_VERSION);
   app.require_subcommand(1);
   AddRunCommand(app);
+  AddForkCommands(app);
+  AddHostCommands(app);
   AddLocalCommands(app);
   AddDeploymentCommands(app);
   AddDoctorCommand(app);

@@ -25,4 +25,18 @@ proto::ForkSummary::State ForkState::GetOverallState() const {
                                                        : proto::ForkSummary::FAILED;
 }
 
+ForkState MakeInitialState(const proto::ForkRecord& record, int64_t revision) {
+  ForkState state{
+      .record = record, .record_revision = revision, .has_coordinator = true, .revision = revision};
+  const auto add_member = [&state](const proto::HostReference& host) {
+    proto::MemberRecord& member = state.members.emplace_back();
+    member.set_attempt(1);
+    *member.mutable_host() = host;
+  };
+  add_member(record.parent_host());
+  std::ranges::for_each(record.clone_hosts(), add_member);
+  state.member_revisions.resize(state.members.size());
+  return state;
+}
+
 }  // namespace flockfork

@@ -29,4 +29,7 @@ struct ForkState {
   proto::ForkSummary::State GetOverallState() const;
 };
 
+// Returns the state right after `record` was written at `revision`: no member has a key yet.
+ForkState MakeInitialState(const proto::ForkRecord& record, int64_t revision);
+
 }  // namespace flockfork

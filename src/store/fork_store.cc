@@ -99,18 +99,16 @@ absl::StatusOr<int64_t> ForkStore::WriteRecord(const ForkRecord& record, int64_t
                                                int64_t lease_id, TimePoint deadline) {
   const std::string& fork_id = record.fork_id();
   FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
-  ForkState state;
+  ForkState state = MakeInitialState(record, expected_revision);
   if (record.phase() == ForkRecord::FINISHED) {
-    FF_ASSIGN_OR_RETURN(state, ReadFork(fork_id, deadline));
+    FF_ASSIGN_OR_RETURN(ForkState stored_state, ReadFork(fork_id, deadline));
+    state.members = std::move(stored_state.members);
   }
-  state.record = record;
-  proto::ForkSummary summary = SummarizeFork(state);
-  if (record.phase() == ForkRecord::COMMITTED) summary.set_state(proto::ForkSummary::RUNNING);
 
   etcd::TxnRequest request;
   *request.add_comparisons() = RequireRevision(GetRecordKey(fork_id), expected_revision);
   *request.add_on_success() = MakePut(GetRecordKey(fork_id), EncodeRecord(record));
-  *request.add_on_success() = MakePut(kSummaryPrefix + fork_id, EncodeRecord(summary));
+  *request.add_on_success() = MakePut(kSummaryPrefix + fork_id, EncodeRecord(SummarizeFork(state)));
   if (record.phase() == ForkRecord::ABORTED || record.phase() == ForkRecord::FINISHED) {
     *request.add_on_success() = MakeDelete(kActiveForkPrefix + fork_id);
     *request.add_on_success() = MakeDelete(GetCoordinatorKey(fork_id));

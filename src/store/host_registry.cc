@@ -36,7 +36,7 @@ absl::StatusOr<std::unique_ptr<HostRegistry>> HostRegistry::Register(EtcdClient&
 HostRegistry::HostRegistry(EtcdClient& etcd, proto::HostRecord record)
     : etcd_(etcd), record_(std::move(record)) {}
 
-HostRegistry::~HostRegistry() {
+void HostRegistry::Withdraw() {
   if (!renewal_thread_.joinable()) return;
   renewal_thread_.request_stop();
   renewal_thread_.join();

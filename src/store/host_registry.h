@@ -23,7 +23,10 @@ class HostRegistry {
   static absl::StatusOr<std::unique_ptr<HostRegistry>> Register(EtcdClient& etcd,
                                                                 proto::HostRecord record,
                                                                 TimePoint deadline);
-  ~HostRegistry();  // Revokes the lease.
+  ~HostRegistry() { Withdraw(); }
+
+  // Revokes the lease, so that the pool sees at once that the host is down. Not thread-safe.
+  void Withdraw();
 
   const proto::HostReference& GetHost() const { return record_.host(); }
   int64_t GetLeaseId() const { return lease_id_; }

@@ -5,17 +5,6 @@
 #include "base/guest_protocol.h"
 
 namespace flockfork {
-namespace {
-
-proto::MemberRecord MakeDefaultMember(const proto::ForkRecord& record, int member_id) {
-  proto::MemberRecord member;
-  member.set_attempt(1);
-  *member.mutable_host() =
-      member_id == 0 ? record.parent_host() : record.clone_hosts(member_id - 1);
-  return member;
-}
-
-}  // namespace
 
 std::string GetForkPrefix(const std::string& fork_id) {
   return absl::StrCat("/flockfork/forks/", fork_id, "/");
@@ -78,16 +67,15 @@ void ForkDecoder::DeleteAllKeys() {
 }
 
 ForkState ForkDecoder::GetState(int64_t revision) const {
-  ForkState state{.record = record_,
-                  .record_revision = record_revision_,
-                  .has_coordinator = has_coordinator_,
-                  .is_removed = has_seen_record_ && record_revision_ == 0,
-                  .revision = revision};
-  for (int member_id = 0; member_id <= record_.clone_hosts_size(); ++member_id) {
+  ForkState state = MakeInitialState(record_, record_revision_);
+  state.has_coordinator = has_coordinator_;
+  state.is_removed = has_seen_record_ && record_revision_ == 0;
+  state.revision = revision;
+  for (uint32_t member_id = 0; member_id < state.members.size(); ++member_id) {
     const auto entry = members_.find(GetMemberKey(fork_id_, member_id));
-    const bool has_key = entry != members_.end();
-    state.members.push_back(has_key ? entry->second.record : MakeDefaultMember(record_, member_id));
-    state.member_revisions.push_back(has_key ? entry->second.revision : 0);
+    if (entry == members_.end()) continue;
+    state.members[member_id] = entry->second.record;
+    state.member_revisions[member_id] = entry->second.revision;
   }
   return state;
 }

@@ -1,0 +1,66 @@
+#include "base/unix_server.h"
+
+#include <sys/stat.h>
+
+#include "base/socket_io.h"
+#include "base/status.h"
+#include "base/time.h"
+
+namespace flockfork {
+
+absl::StatusOr<std::unique_ptr<UnixServer>> UnixServer::Start(const std::string& path,
+                                                              Handler handler) {
+  sockaddr_un address{};
+  if (MakeUnixAddress(path.c_str(), address) != 0) {
+    return absl::InvalidArgumentError(absl::StrFormat("socket path %s is longer than %d bytes",
+                                                      path, sizeof address.sun_path - 1));
+  }
+  if (UniqueFd probe; ConnectUnixSocket(path.c_str(), probe) == 0) {
+    return absl::AlreadyExistsError(absl::StrCat("another process listens on ", path));
+  }
+  unlink(path.c_str());
+  UniqueFd listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (bind(listener.Get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
+      chmod(path.c_str(), 0666) != 0 || listen(listener.Get(), SOMAXCONN) != 0) {
+    return MakeErrnoError("listening on %s failed", path);
+  }
+  return std::unique_ptr<UnixServer>(new UnixServer(std::move(listener), std::move(handler)));
+}
+
+UnixServer::UnixServer(UniqueFd listener, Handler handler)
+    : listener_(std::move(listener)),
+      handler_(std::move(handler)),
+      accept_thread_(&UnixServer::AcceptConnections, this) {}
+
+UnixServer::~UnixServer() {
+  shutdown(listener_.Get(), SHUT_RDWR);  // Makes accept4 fail with EINVAL.
+  accept_thread_.join();
+  std::unique_lock lock(mutex_);
+  connection_ended_.wait(lock, [this] { return connection_counts_.empty(); });
+}
+
+void UnixServer::AcceptConnections() {
+  while (true) {
+    UniqueFd connection(accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!connection.IsValid()) {
+      if (errno == EINVAL) return;
+      std::this_thread::sleep_for(1ms);  // Out of descriptors or memory, which passes.
+      continue;
+    }
+    const absl::StatusOr<PeerIdentity> peer = GetPeerIdentity(connection.Get());
+    if (!peer.ok()) continue;
+    const std::lock_guard lock(mutex_);
+    if (connection_counts_[peer->uid] == kMaxConnectionsPerUser) continue;
+    ++connection_counts_[peer->uid];
+    std::thread(&UnixServer::ServeConnection, this, std::move(connection), *peer).detach();
+  }
+}
+
+void UnixServer::ServeConnection(UniqueFd connection, const PeerIdentity& peer) {
+  handler_(std::move(connection), peer);
+  const std::lock_guard lock(mutex_);
+  if (--connection_counts_[peer.uid] == 0) connection_counts_.erase(peer.uid);
+  connection_ended_.notify_all();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,113 @@
+#include <unistd.h>
+
+#include <iostream>
+#include <thread>
+
+#include "base/file_io.h"
+#include "cli/admin_connection.h"
+#include "cli/command.h"
+#include "cli/fork_json.h"
+#include "cli/listing.h"
+#include "cli/pool_locator.h"
+
+namespace flockfork {
+namespace {
+
+using Request = proto::AdminRequest;
+
+constexpr Duration kDrainPollInterval = 500ms;
+
+struct HostArguments {
+  std::string host_name;
+  bool is_json = false;
+  bool should_cancel = false;
+  bool should_not_wait = false;
+};
+
+// Orders host2 before host10.
+auto GetSortKey(const proto::HostStatus& host) {
+  const std::string& name = host.record().host().name();
+  const size_t stem_length = name.find_last_not_of("0123456789") + 1;
+  return std::tuple(name.substr(0, stem_length), name.size(), name);
+}
+
+absl::Status ListHosts(const HostArguments& arguments) {
+  FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
+  FF_ASSIGN_OR_RETURN(std::vector<proto::HostStatus> hosts, client.ListHosts());
+  std::ranges::sort(hosts, {}, GetSortKey);
+  Json rows = Json::array();
+  for (const proto::HostStatus& host : hosts) rows.push_back(DescribeHost(host));
+  PrintListing(rows, arguments.is_json);
+  return absl::OkStatus();
+}
+
+absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host_name) {
+  std::string previous_load;
+  while (true) {
+    // Also before the first check: a fork that chose the host before the drain must become visible.
+    std::this_thread::sleep_for(kDrainPollInterval);
+    FF_ASSIGN_OR_RETURN(const std::vector<proto::HostStatus> hosts, client.ListHosts());
+    const auto host = std::ranges::find(
+        hosts, host_name, [](const auto& status) { return status.record().host().name(); });
+    if (host == hosts.end() || !host->record().is_draining()) {
+      return absl::CancelledError(absl::StrCat("the drain of ", host_name, " was canceled"));
+    }
+    if (host->clone_count() + host->served_fork_count() + host->replica_count() == 0) {
+      std::cout << host_name << " is drained\n";
+      return absl::OkStatus();
+    }
+    const std::string load =
+        absl::StrFormat("waiting for %d clones, %d served forks and %d result replicas\n",
+                        host->clone_count(), host->served_fork_count(), host->replica_count());
+    if (std::exchange(previous_load, load) != load) std::cerr << load;
+  }
+}
+
+absl::Status DrainHost(const HostArguments& arguments) {
+  FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
+  if (arguments.should_cancel) return client.ChangeHost(Request::RESUME_HOST, arguments.host_name);
+  FF_RETURN_IF_ERROR(client.ChangeHost(Request::DRAIN_HOST, arguments.host_name));
+  if (arguments.should_not_wait) return absl::OkStatus();
+  return WaitUntilDrained(client, arguments.host_name);
+}
+
+absl::Status ForgetHost(const HostArguments& arguments) {
+  FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
+  return client.ChangeHost(Request::FORGET_HOST, arguments.host_name);
+}
+
+absl::Status PrintMetrics(const HostArguments& arguments) {
+  FF_ASSIGN_OR_RETURN(const HostLocation host, LocateHost(arguments.host_name));
+  return AdminClient({host.admin_socket_path})
+      .ReadMetrics(std::bind_front(WriteFully, STDOUT_FILENO));
+}
+
+}  // namespace
+
+void AddHostCommands(CLI::App& app) {
+  const auto arguments = std::make_shared<HostArguments>();
+  const auto add_command = [&](const char* name, const char* description,
+                               absl::Status (*run)(const HostArguments&)) {
+    CLI::App* command = app.add_subcommand(name, description);
+    SetHandler(*command, [arguments, run] { return run(*arguments); });
+    return command;
+  };
+
+  add_command("hosts", "List the pool's hosts", ListHosts)
+      ->add_flag("--json", arguments->is_json, "Print JSON");
+
+  CLI::App* drain = add_command(
+      "drain", "Stop placing clones on a host, and wait until it can be shut down", DrainHost);
+  drain->add_option("HOST", arguments->host_name)->required();
+  drain->add_flag("--no-wait", arguments->should_not_wait, "Return at once");
+  drain->add_flag("--cancel", arguments->should_cancel, "Return the host to service");
+
+  add_command("forget", "Remove a host that is down from the list of hosts", ForgetHost)
+      ->add_option("HOST", arguments->host_name)
+      ->required();
+
+  add_command("metrics", "Print one daemon's Prometheus metrics", PrintMetrics)
+      ->add_option("--host", arguments->host_name, "A host of the local pool (default: host0)");
+}
+
+}  // namespace flockfork

@@ -1,0 +1,101 @@
+#include "cli/result_download.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+
+#include <iostream>
+
+#include "base/file_io.h"
+#include "base/parallel.h"
+#include "base/unique_fd.h"
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kConcurrentDownloadCount = 8;
+
+absl::Status DownloadResult(const AdminClient& client, const std::string& fork_id,
+                            uint32_t clone_id, int directory_fd) {
+  const std::string name = absl::StrCat(clone_id);
+  const std::string partial_name = absl::StrCat(".", clone_id, ".", getpid(), ".partial");
+  const UniqueFd file(
+      openat(directory_fd, partial_name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (!file.IsValid()) return MakeErrnoError("cannot create %s", partial_name);
+  const absl::Cleanup delete_partial = [&] { unlinkat(directory_fd, partial_name.c_str(), 0); };
+  FF_RETURN_IF_ERROR(client.ReadResult(fork_id, clone_id, std::bind_front(WriteFully, file.Get())));
+  if (fsync(file.Get()) != 0 ||
+      renameat(directory_fd, partial_name.c_str(), directory_fd, name.c_str()) != 0 ||
+      fsync(directory_fd) != 0) {
+    return MakeErrnoError("cannot save %s", name);
+  }
+  return client.MarkCollected(fork_id, clone_id);
+}
+
+// `title`, unless it is empty, precedes the first byte of the log.
+absl::Status PrintLog(const AdminClient& client, const std::string& fork_id, uint32_t clone_id,
+                      uint32_t attempt, std::string title) {
+  bool needs_newline = false;
+  const bool has_title = !title.empty();
+  absl::Status status = client.ReadLog(fork_id, clone_id, attempt, [&](auto bytes) {
+    std::cout << std::exchange(title, "") << std::flush;
+    needs_newline = has_title && bytes.back() != std::byte{'\n'};
+    return WriteFully(STDOUT_FILENO, bytes);
+  });
+  if (needs_newline) std::cout << '\n';
+  return status;
+}
+
+}  // namespace
+
+absl::Status DownloadResults(const AdminClient& client, const std::string& fork_id,
+                             const std::filesystem::path& output_directory) {
+  FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork, client.InspectFork(fork_id));
+  std::error_code error;
+  std::filesystem::create_directories(output_directory, error);
+  if (error)
+    return absl::ErrnoToStatus(error.value(), "cannot create " + output_directory.string());
+  const UniqueFd directory(open(output_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.IsValid()) return MakeErrnoError("cannot open %s", output_directory.string());
+
+  std::vector<uint32_t> clone_ids;
+  for (int clone_id = 1; clone_id < fork.members_size(); ++clone_id) {
+    if (fork.members(clone_id).has_result()) clone_ids.push_back(clone_id);
+  }
+  std::atomic<size_t> failure_count = 0;
+  RunInParallel(clone_ids.size(), kConcurrentDownloadCount, [&](size_t index) {
+    const absl::Status status = DownloadResult(client, fork_id, clone_ids[index], directory.Get());
+    if (status.ok()) return;
+    ++failure_count;
+    std::cerr << absl::StrCat("flockfork: clone ", clone_ids[index], ": ", status.message(), "\n");
+  });
+  if (failure_count == 0) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrFormat("%d of %d results were not collected",
+                                                failure_count.load(), clone_ids.size()));
+}
+
+absl::Status PrintLogs(const AdminClient& client, const std::string& fork_id,
+                       std::optional<uint32_t> clone_id) {
+  FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork, client.InspectFork(fork_id));
+  const uint32_t clone_count = fork.record().clone_hosts_size();
+  if (clone_id && (*clone_id == 0 || *clone_id > clone_count)) {
+    return absl::OutOfRangeError(absl::StrFormat("fork %s has clones 1 to %d and no clone %d",
+                                                 fork_id, clone_count, *clone_id));
+  }
+  int missing_count = 0;
+  for (uint32_t id = clone_id.value_or(1); id <= clone_id.value_or(clone_count); ++id) {
+    const uint32_t last_attempt = fork.members(static_cast<int>(id)).attempt();
+    for (uint32_t attempt = 1; attempt <= last_attempt; ++attempt) {
+      const std::string subject = absl::StrFormat("clone %d, attempt %d", id, attempt);
+      const bool is_only_log = clone_id && last_attempt == 1;
+      const absl::Status status =
+          PrintLog(client, fork_id, id, attempt, is_only_log ? "" : "==> " + subject + " <==\n");
+      if (status.ok()) continue;
+      std::cerr << "flockfork: " << subject << ": " << status.message() << '\n';
+      if (attempt == last_attempt) ++missing_count;
+    }
+  }
+  if (missing_count == 0) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrCat("the logs of ", missing_count, " clones are missing"));
+}
+
+}  // namespace flockfork
