@@ -59,6 +59,9 @@ void ReadLimits(TableReader& reader, DaemonConfig& config) {
   reader.ReadInteger("core_count", config.core_count, 1);
   config.max_clone_count = std::max(config.core_count, kMinDefaultCloneCount);
   reader.ReadInteger("max_clone_count", config.max_clone_count, 0);
+  reader.ReadInteger("max_fork_count", config.max_fork_count, 0);
+  reader.ReadSeconds("restart_timeout_seconds", config.restart_timeout);
+  reader.ReadBoolean("standby", config.is_standby_enabled);
   reader.ReadMebibytes("min_free_disk_mib", config.min_free_disk_bytes);
   reader.ReadSeconds("source_timeout_seconds", config.source_timeout);
   reader.ReadSeconds("retention.max_age_seconds", config.retention);

@@ -50,9 +50,12 @@ struct DaemonConfig {
   uint64_t memory_limit_bytes = 0;  // Default: 90% of physical memory.
   uint32_t core_count = 0;          // Default: the size of the CPU affinity mask.
   uint32_t max_clone_count = 0;     // Clones that run at once. Default: core_count, at least 4.
+  uint32_t max_fork_count = 16;     // Forks that share the host's link, in any role.
   uint64_t min_free_disk_bytes = uint64_t{256} << 20;
 
   Duration source_timeout = 60s;  // A clone fails after waiting this long for a lost page.
+  Duration restart_timeout = 60s;  // A clone fails after waiting this long for a new host.
+  bool is_standby_enabled = true;  // For the forks that this host coordinates.
   Duration retention = 24h;       // Lifetime of a finished fork without uncollected results.
   uint32_t max_retained_fork_count = 1000;  // Beyond this, the oldest such forks expire early.
 

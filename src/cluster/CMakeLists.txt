@@ -1,0 +1,15 @@
+# The parts without I/O, which tests and fuzzers link without gRPC.
+flockfork_add_library(cluster_rules
+  SOURCES admission.cc guest_error.cc mailbox.cc member_rules.cc placement.cc
+  LIBRARIES absl::cord ff_base ff_platform ff_records_proto)
+
+flockfork_add_library(cluster
+  SOURCES clone_attempt.cc clone_recruiter.cc control_client.cc control_service.cc coordinator.cc
+          fork_image.cc fork_launch.cc fork_participant.cc fork_table.cc fork_view.cc
+          guest_process.cc local_member.cc messenger.cc participant_loop.cc
+  LIBRARIES ff_checkpoint ff_cluster_rules ff_config ff_control_proto ff_metrics ff_paging
+            ff_restore ff_results ff_rpc ff_store)
+
+flockfork_add_test(cluster
+  SOURCES admission_test.cc mailbox_test.cc member_rules_test.cc placement_test.cc
+  LIBRARIES ff_cluster_rules)

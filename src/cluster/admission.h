@@ -1,0 +1,59 @@
+// Accounts for the capacity of this host. Each host is the authority on its own capacity.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+namespace flockfork {
+
+struct Resources {
+  uint64_t memory_bytes = 0;
+  uint32_t clone_count = 0;
+  // Forks whose pages share this host's link.
+  uint32_t fork_count = 0;
+};
+
+// Thread-safe.
+class Admission {
+ public:
+  // The resources of one fork on this host. They return to the host when it is destroyed.
+  class Allocation {
+   public:
+    explicit Allocation(Admission& admission) : admission_(admission) {}
+    Allocation(const Allocation&) = delete;
+    Allocation& operator=(const Allocation&) = delete;
+    ~Allocation() { ForceResize({}); }
+
+    // Changes the allocation to `demand`. Shrinking always succeeds. If the host is short, returns
+    // ResourceExhausted with the name of the resource and changes nothing.
+    absl::Status Resize(const Resources& demand);
+
+    // Like Resize, for resources that are in use already and so cannot be refused.
+    void ForceResize(const Resources& demand);
+
+   private:
+    absl::Status CheckCapacity(const Resources& demand) const;
+    void ApplyDemand(const Resources& demand);
+
+    Admission& admission_;
+    Resources resources_;
+  };
+
+  // `on_memory_change` receives the allocated total after each change, in order.
+  Admission(const Resources& capacity, std::function<void(uint64_t)> on_memory_change)
+      : capacity_(capacity), on_memory_change_(std::move(on_memory_change)) {}
+
+  Resources GetUsage() const;
+
+ private:
+  const Resources capacity_;
+  const std::function<void(uint64_t)> on_memory_change_;
+  mutable std::mutex mutex_;
+  Resources usage_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,185 @@
+#include "cluster/clone_attempt.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "base/status.h"
+#include "cluster/fork_grant.h"
+#include "cluster/guest_process.h"
+#include "metrics/metrics.h"
+#include "store/fork_store.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kStdoutPipeBytes = 1 << 20;
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<CloneAttempt>> CloneAttempt::CreateShell(
+    const ClusterContext& context, const std::string& fork_id) {
+  FF_ASSIGN_OR_RETURN(PendingLog log, context.logs.CreateLog(fork_id));
+  FF_ASSIGN_OR_RETURN(auto process, CloneProcess::CreateShell());
+  return std::make_shared<CloneAttempt>(context, std::move(process), std::move(log));
+}
+
+CloneAttempt::CloneAttempt(const ClusterContext& context, std::unique_ptr<CloneProcess> process,
+                           PendingLog log)
+    : context_(context), log_(std::move(log)), process_(std::move(process)) {}
+
+CloneAttempt::~CloneAttempt() { process_->Kill(); }
+
+absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimePoint deadline) {
+  image_ = std::move(image);
+  UniqueFd stdout_writer;
+  if (image_->spec.stdout_is_result()) {
+    std::array<int, 2> fds{};
+    if (pipe2(fds.data(), O_CLOEXEC) != 0)
+      return MakeErrnoError("pipe2 for standard output failed");
+    stdout_pipe_.Reset(fds[0]);
+    stdout_writer.Reset(fds[1]);
+    fcntl(stdout_pipe_.Get(), F_SETPIPE_SZ, kStdoutPipeBytes);  // Affects speed only.
+  }
+
+  const auto on_paging_failure = [this](const absl::Status& status) {
+    // Without a source, every further attempt would block on the same pages.
+    const bool is_source_lost = absl::IsUnavailable(status);
+    Kill({absl::StrCat(is_source_lost ? "page source lost: " : "paging failed: ", status.message()),
+          /*is_retriable=*/!is_source_lost});
+  };
+  const auto attach_pager = [&](UniqueFd userfaultfd, pid_t pid, int kill_pidfd) -> absl::Status {
+    FF_ASSIGN_OR_RETURN(memory_, image_->generation->AttachClone(std::move(userfaultfd), pid,
+                                                                 kill_pidfd, on_paging_failure));
+    return absl::OkStatus();
+  };
+  FF_RETURN_IF_ERROR(process_->Restore({
+      .descriptor = image_->descriptor,
+      .stdout_fd = stdout_writer.IsValid() ? stdout_writer.Get() : log_.GetFd(),
+      .stderr_fd = log_.GetFd(),
+      .deadline = deadline,
+      .attach_pager = attach_pager,
+      .served_files = image_->generation,
+  }));
+  FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(GetPid()));
+  pid_namespace_inode_ = namespaces.front();
+  return absl::OkStatus();
+}
+
+void CloneAttempt::Release(std::shared_ptr<LocalMember> member) {
+  {
+    const std::lock_guard lock(mutex_);
+    member_ = std::move(member);
+  }
+  started_unix_us_ = GetUnixMicroseconds();
+  const MemberIdentity& identity = member_->GetIdentity();
+  const ForkGrantReply reply = MakeForkGrantReply(identity, context_.config);
+  absl::Status status = process_->Release(std::as_bytes(std::span(&reply, 1)));
+  status.Update(log_.Assign(identity.member_id, identity.attempt));
+  if (!status.ok()) Kill({absl::StrCat("release failed: ", status.message())});
+}
+
+void CloneAttempt::Supervise() {
+  GetMetrics().running_clones.Increment();
+  const AttemptOutcome outcome = WaitForOutcome();
+  member_->CancelCommit();
+  const MemberIdentity& identity = member_->GetIdentity();
+  spdlog::log(outcome.failure_reason.empty() ? spdlog::level::debug : spdlog::level::warn,
+              "fork_id={} clone_id={} attempt={} ended: {}", identity.fork_id, identity.member_id,
+              identity.attempt,
+              outcome.failure_reason.empty() ? "success" : outcome.failure_reason);
+
+  std::unique_lock lock(mutex_);
+  const auto is_unheld = [this] { return hold_count_ == 0 || kill_outcome_.has_value(); };
+  if (!is_unheld()) {
+    lock.unlock();
+    RecordOutcome(outcome, /*has_exited=*/false);
+    lock.lock();
+    changed_.wait(lock, is_unheld);
+  }
+  lock.unlock();
+  process_->Kill();
+  RecordOutcome(outcome, /*has_exited=*/true);
+  GetMetrics().running_clones.Decrement();
+}
+
+AttemptOutcome CloneAttempt::WaitForOutcome() {
+  // Output streams to its replicas while the clone runs, and enters the ledger only after the exit.
+  std::future<absl::StatusOr<proto::ResultRecord>> stored_output;
+  if (stdout_pipe_.IsValid()) {
+    stored_output = std::async(std::launch::async, [this] {
+      auto result = member_->StoreResult(std::bind_front(&CloneAttempt::ReadStandardOutput, this));
+      if (!result.ok() && !absl::IsCancelled(result.status())) {
+        Kill({absl::StrCat("storing standard output failed: ", result.status().message())});
+      }
+      return result;
+    });
+  }
+
+  if (std::string reason = DescribeWaitStatus(process_->WaitForExit()); !reason.empty()) {
+    Kill({std::move(reason)});
+  } else if (!stored_output.valid()) {
+    return {};
+  } else {
+    const auto result = stored_output.get();
+    const absl::Status status = result.ok() ? member_->RecordResult(*result) : result.status();
+    if (status.ok()) return {};
+    Kill({absl::StrCat("committing standard output failed: ", status.message())});
+  }
+  const std::lock_guard lock(mutex_);
+  return kill_outcome_.value_or(AttemptOutcome{kKilledReason});
+}
+
+absl::StatusOr<size_t> CloneAttempt::ReadStandardOutput(std::span<std::byte> buffer) {
+  const ssize_t size_bytes =
+      TEMP_FAILURE_RETRY(read(stdout_pipe_.Get(), buffer.data(), buffer.size()));
+  if (size_bytes < 0) return MakeErrnoError("reading the clone's standard output failed");
+  return size_bytes;
+}
+
+void CloneAttempt::RecordOutcome(const AttemptOutcome& outcome, bool has_exited) {
+  const MemberIdentity& identity = member_->GetIdentity();
+  const proto::PagingSummary paging = memory_->GetSummary();
+  const auto end_attempt = [&](const proto::ForkRecord& fork, proto::MemberRecord& member) {
+    if (member.attempt() != identity.attempt || member.has_exited()) return false;
+    member.set_started_unix_us(started_unix_us_);
+    *member.mutable_paging() = paging;
+    EndAttempt(fork, outcome, GetUnixMicroseconds(), member);
+    if (!has_exited) member.set_has_exited(false);
+    return true;
+  };
+  while (absl::IsUnavailable(
+      context_.forks
+          .UpdateMember(identity.fork_id, identity.member_id, end_attempt, GetStoreDeadline())
+          .status())) {
+  }
+}
+
+void CloneAttempt::Kill(AttemptOutcome outcome) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!kill_outcome_) kill_outcome_ = std::move(outcome);
+    changed_.notify_all();
+    // Before the kill closes the pipe, so that truncated output is never taken for complete.
+    if (member_ != nullptr) member_->CancelCommit();
+  }
+  process_->Kill();
+}
+
+bool CloneAttempt::ContainsProcess(pid_t pid) const {
+  const auto namespaces = ListPidNamespaces(pid);
+  return namespaces.ok() && std::ranges::count(*namespaces, pid_namespace_inode_) > 0;
+}
+
+std::shared_ptr<void> CloneAttempt::HoldNamespace() {
+  const std::lock_guard lock(mutex_);
+  ++hold_count_;
+  return {nullptr, [self = shared_from_this()](void*) {
+            const std::lock_guard release_lock(self->mutex_);
+            --self->hold_count_;
+            self->changed_.notify_all();
+          }};
+}
+
+}  // namespace flockfork

@@ -1,0 +1,279 @@
+#include "cluster/clone_recruiter.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/random.h"
+#include "base/status.h"
+#include "store/fork_store.h"
+#include "store/host_directory.h"
+
+namespace flockfork {
+namespace {
+
+using Stub = ControlClient::Stub;
+
+// A reservation outlives the deadline by this time, in which a successor of a lost coordinator can
+// still release the clones of a committed fork.
+constexpr Duration kReservationGracePeriod = 10s;
+constexpr Duration kCancellationTimeout = 300ms;
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kMaxRetryDelay = 400ms;
+
+}  // namespace
+
+absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
+                                           const PlacementRequest& request, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const auto clone_counts, context.forks.CountClonesPerHost(deadline));
+  FF_ASSIGN_OR_RETURN(const auto live_hosts, context.hosts.GetLiveHosts(deadline));
+  return RankHosts(live_hosts, clone_counts, request);
+}
+
+CloneRecruiter::CloneRecruiter(const ClusterContext& context, RecruitmentRequest request)
+    : context_(context),
+      request_(std::move(request)),
+      client_(context.channels, request_.fork_id, request_.epoch) {}
+
+CloneRecruiter::~CloneRecruiter() { CancelReservations(); }
+
+absl::Status CloneRecruiter::ReserveHosts() { return AdvanceTo(Stage::kReserved); }
+
+absl::StatusOr<std::vector<proto::HostReference>> CloneRecruiter::RestoreClones(
+    const ForkImage& image, proto::PageGroup group, int64_t known_revision) {
+  image_ = &image;
+  base_group_ = std::move(group);
+  *restore_request_.mutable_generation() = image.spec;
+  restore_request_.set_known_revision(known_revision);
+  FF_RETURN_IF_ERROR(AdvanceTo(Stage::kRestored));
+
+  std::vector<proto::HostReference> hosts;
+  for (const Reservation& reservation : reservations_) {
+    if (reservation.stage == Stage::kRestored && hosts.size() < request_.clone_count) {
+      hosts.push_back(reservation.candidate.host);
+    }
+  }
+  return hosts;
+}
+
+void CloneRecruiter::KeepReservation(const proto::HostReference& host) {
+  std::erase_if(reservations_, [&](const Reservation& reservation) {
+    return reservation.stage == Stage::kRestored &&
+           reservation.candidate.host.name() == host.name();
+  });
+}
+
+absl::Status CloneRecruiter::AdvanceTo(Stage goal) {
+  if (!has_candidate_list_) FF_RETURN_IF_ERROR(RefillCandidates());
+  // Near the deadline, fewer clones are better than a commit that has no time left.
+  const TimePoint settle_time =
+      Clock::now() + std::min<Duration>((request_.deadline - Clock::now()) / 2, 1s);
+  while (!request_.is_cancelled()) {
+    Progress progress = MeasureProgress(goal);
+    if (progress.arrived_count >= request_.clone_count) return absl::OkStatus();
+    while (progress.arrived_count + progress.pending_count - progress.slow_count <
+               request_.clone_count &&
+           !candidates_.empty()) {
+      StartReservation();
+      ++progress.pending_count;
+    }
+
+    const bool has_minimum = progress.arrived_count >= request_.min_clone_count;
+    const bool is_expired = Clock::now() >= request_.deadline;
+    const bool is_only_slow_pending = progress.pending_count == progress.slow_count;
+    if (has_minimum && (progress.pending_count == 0 || is_expired ||
+                        (is_only_slow_pending && Clock::now() >= settle_time))) {
+      return absl::OkStatus();
+    }
+    if (is_expired) return DescribeShortage(progress.arrived_count);
+    if (progress.arrived_count + progress.pending_count < request_.min_clone_count &&
+        is_only_slow_pending) {
+      best_available_count_ = std::max(best_available_count_, progress.arrived_count);
+      FF_RETURN_IF_ERROR(RetryAfterShortage());
+      continue;
+    }
+    if (goal == Stage::kRestored) StartRestores();
+    client_.Poll(std::min(request_.deadline, Clock::now() + kPollInterval));
+  }
+  return absl::CancelledError("the fork was cancelled");
+}
+
+CloneRecruiter::Progress CloneRecruiter::MeasureProgress(Stage goal) const {
+  const TimePoint now = Clock::now();
+  Progress progress;
+  for (const Reservation& reservation : reservations_) {
+    if (reservation.stage >= goal) {
+      ++progress.arrived_count;
+      continue;
+    }
+    ++progress.pending_count;
+    if (reservation.stage != Stage::kReserved &&
+        now - reservation.call_start_time > GetHedgeDelay(reservation.stage)) {
+      ++progress.slow_count;
+    }
+  }
+  return progress;
+}
+
+// Relative to the median call once that is known, so that a busy pool does not attract spares.
+Duration CloneRecruiter::GetHedgeDelay(Stage stage) const {
+  const bool is_reserving = stage == Stage::kReserving;
+  const std::vector<Duration>& durations = is_reserving ? reserve_durations_ : restore_durations_;
+  const size_t median_index = (request_.clone_count - 1) / 2;
+  if (durations.size() > median_index) return 3 * durations[median_index] + 50ms;
+  return is_reserving ? 400ms + request_.clone_count * 5ms : 2000ms;
+}
+
+absl::Status CloneRecruiter::RefillCandidates() {
+  FF_ASSIGN_OR_RETURN(Placement placement,
+                      PlaceOnLiveHosts(context_, request_.placement, request_.deadline));
+  has_candidate_list_ = true;
+  candidates_.assign(placement.candidates.begin(), placement.candidates.end());
+  refusals_.merge(placement.refusals);
+  if (candidates_.size() >= request_.min_clone_count) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "min_clone_count=%d needs that many usable hosts besides the parent's, and the pool has "
+      "%d%s; start more hosts or request fewer clones",
+      request_.min_clone_count, candidates_.size(), SummarizeRefusals(refusals_)));
+}
+
+absl::Status CloneRecruiter::RetryAfterShortage() {
+  CancelReservations();
+  // Random, so that coordinators that blocked each other do not return together.
+  const Duration delay =
+      retry_delay_ / 2 + Duration(GenerateRandom<uint64_t>() % retry_delay_.count());
+  retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+  const TimePoint retry_time = Clock::now() + delay;
+  if (retry_time + kMaxRetryDelay / 4 >= request_.deadline) {
+    std::this_thread::sleep_until(request_.deadline);
+    return DescribeShortage(0);
+  }
+  std::this_thread::sleep_until(retry_time);
+  return RefillCandidates();
+}
+
+absl::Status CloneRecruiter::DescribeShortage(size_t available_count) const {
+  HostRefusals refusals = refusals_;
+  for (const Reservation& reservation : reservations_) {
+    if (reservation.stage == Stage::kReserving || reservation.stage == Stage::kRestoring) {
+      refusals.emplace(reservation.candidate.host.name(), "no answer before the deadline");
+    }
+  }
+  const bool is_pool_full = std::ranges::any_of(
+      refusals, [](const auto& refusal) { return refusal.second.starts_with("short of"); });
+  const std::string message = absl::StrFormat(
+      "only %d of min_clone_count=%d hosts were available within the timeout%s; add hosts, request "
+      "fewer clones or raise timeout_ms",
+      std::max(available_count, best_available_count_), request_.min_clone_count,
+      SummarizeRefusals(refusals));
+  return is_pool_full || reservations_.empty() ? absl::ResourceExhaustedError(message)
+                                               : absl::DeadlineExceededError(message);
+}
+
+void CloneRecruiter::StartReservation() {
+  const auto reservation =
+      reservations_.insert(reservations_.end(), {.candidate = std::move(candidates_.front()),
+                                                 .id = GenerateRandom<uint64_t>(),
+                                                 .call_start_time = Clock::now()});
+  candidates_.pop_front();
+  proto::ReserveCloneRequest request;
+  request.set_reservation_id(reservation->id);
+  request.set_memory_bytes(request_.memory_bytes);
+  // A host may decline only if a less loaded one remains to be asked.
+  request.set_expected_clone_count(candidates_.empty() ? UINT32_MAX
+                                                       : reservation->candidate.clone_count);
+  request.set_lifetime_ms(
+      ToMicroseconds(request_.deadline - Clock::now() + kReservationGracePeriod) / 1000);
+  client_.StartCall(
+      reservation->candidate.host, &Stub::AsyncReserveClone, request, request_.deadline + 1s,
+      [this, reservation](const absl::Status& status, const proto::ReserveCloneReply& reply) {
+        if (!status.ok() || reply.is_reserved()) {
+          FinishCall(reservation, status, Stage::kReserved);
+          return;
+        }
+        Candidate candidate = std::move(reservation->candidate);
+        reservations_.erase(reservation);
+        candidate.clone_count = reply.clone_count();
+        const auto position =
+            std::ranges::upper_bound(candidates_, candidate, &Candidate::IsPreferredTo);
+        candidates_.insert(position, std::move(candidate));
+      });
+}
+
+void CloneRecruiter::StartRestores() {
+  const auto count_stage = [this](Stage stage) {
+    return static_cast<size_t>(std::ranges::count(reservations_, stage, &Reservation::stage));
+  };
+  // Pages are wasted on a set of hosts that is about to be returned.
+  if (count_stage(Stage::kReserved) == 0 ||
+      reservations_.size() - count_stage(Stage::kReserving) < request_.min_clone_count) {
+    return;
+  }
+
+  // A spare that arrived together with the host that it replaces stays unused.
+  size_t active_count = count_stage(Stage::kRestored);
+  for (const Reservation& reservation : reservations_) {
+    active_count += reservation.stage == Stage::kRestoring &&
+                    Clock::now() - reservation.call_start_time <= GetHedgeDelay(Stage::kRestoring);
+  }
+  std::vector<ReservationIterator> selected;
+  proto::PageGroup& group = *restore_request_.mutable_group() = base_group_;
+  for (auto reservation = reservations_.begin(); reservation != reservations_.end();
+       ++reservation) {
+    if (reservation->stage == Stage::kReserved &&
+        active_count + selected.size() < request_.clone_count) {
+      reservation->stage = Stage::kRestoring;
+      reservation->call_start_time = Clock::now();
+      selected.push_back(reservation);
+    }
+    if (reservation->stage >= Stage::kRestoring)
+      *group.add_receivers() = reservation->candidate.host;
+  }
+  if (selected.empty()) return;
+
+  image_->generation->UpdateGroup(ToPeerGroup(group));
+  for (const ReservationIterator& reservation : selected) {
+    restore_request_.set_reservation_id(reservation->id);
+    client_.StartCall(reservation->candidate.host, &Stub::AsyncRestoreClone, restore_request_,
+                      request_.deadline + 1s,
+                      [this, reservation](const absl::Status& status, const proto::EmptyReply&) {
+                        FinishCall(reservation, status, Stage::kRestored);
+                      });
+  }
+}
+
+void CloneRecruiter::FinishCall(ReservationIterator reservation, const absl::Status& status,
+                                Stage next_stage) {
+  const std::string& host_name = reservation->candidate.host.name();
+  if (!status.ok()) {
+    refusals_[host_name] = absl::IsUnavailable(status)
+                               ? absl::StrCat("unreachable: ", status.message())
+                               : std::string(status.message());
+    if (!absl::IsResourceExhausted(status)) StartCancellation(*reservation);
+    reservations_.erase(reservation);
+    return;
+  }
+  if (next_stage == Stage::kRestored) refusals_.erase(host_name);
+  (next_stage == Stage::kReserved ? reserve_durations_ : restore_durations_)
+      .push_back(Clock::now() - reservation->call_start_time);
+  reservation->stage = next_stage;
+}
+
+// Best effort: a reservation that is not cancelled expires.
+void CloneRecruiter::StartCancellation(const Reservation& reservation) {
+  proto::CancelReservationRequest request;
+  request.set_reservation_id(reservation.id);
+  client_.StartCall(reservation.candidate.host, &Stub::AsyncCancelReservation, request,
+                    Clock::now() + kCancellationTimeout,
+                    [](const absl::Status&, const proto::EmptyReply&) {});
+}
+
+void CloneRecruiter::CancelReservations() {
+  client_.CancelCalls();
+  for (const Reservation& reservation : reservations_) StartCancellation(reservation);
+  reservations_.clear();
+  reserve_durations_.clear();
+  restore_durations_.clear();
+  client_.Drain();
+}
+
+}  // namespace flockfork

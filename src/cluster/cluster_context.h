@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/time.h"
+#include "proto/records.pb.h"
+
+namespace flockfork {
+
+class Admission;
+class ChannelPool;
+class ForkStore;
+class HostDirectory;
+class HostRegistry;
+class LogStore;
+class Pager;
+class ResultService;
+struct DaemonConfig;
+
+// The deadline of a store call that its caller repeats, or whose failure it can report.
+inline TimePoint GetStoreDeadline() { return Clock::now() + 3s; }
+
+// The services of one daemon. All are thread-safe and live until the process exits.
+struct ClusterContext {
+  const DaemonConfig& config;
+  const proto::HostReference& this_host;
+  Admission& admission;
+  ChannelPool& channels;
+  ForkStore& forks;
+  HostDirectory& hosts;
+  HostRegistry& registry;
+  LogStore& logs;
+  Pager& pager;
+  ResultService& results;
+};
+
+}  // namespace flockfork

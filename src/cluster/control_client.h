@@ -1,0 +1,84 @@
+// Concurrent Control calls from one thread.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <grpcpp/grpcpp.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "proto/control.grpc.pb.h"
+#include "rpc/channel_pool.h"
+#include "rpc/status.h"
+
+namespace flockfork {
+
+inline constexpr uint32_t kControlProtocolVersion = 1;
+
+// Makes the calls of one coordinator epoch. Callbacks run inside Poll and Drain. Not thread-safe.
+class ControlClient {
+ public:
+  using Stub = proto::Control::Stub;
+  template <typename Request, typename Reply>
+  using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> (Stub::*)(
+      grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
+  template <typename Reply>
+  using Callback = std::function<void(const absl::Status&, const std::type_identity_t<Reply>&)>;
+
+  ControlClient(ChannelPool& channels, std::string fork_id, uint64_t epoch)
+      : channels_(channels), fork_id_(std::move(fork_id)), epoch_(epoch) {}
+  ControlClient(const ControlClient&) = delete;
+  ControlClient& operator=(const ControlClient&) = delete;
+  ~ControlClient();
+
+  // Sets the header of `request` and starts the call. `request` can be reused at once.
+  template <typename Request, typename Reply>
+  void StartCall(const proto::HostReference& host, Method<Request, Reply> method, Request& request,
+                 TimePoint deadline, std::type_identity_t<Callback<Reply>> on_finish) {
+    *request.mutable_header() = MakeHeader(host);
+    auto call = std::make_unique<TypedCall<Reply>>();
+    call->on_finish = std::move(on_finish);
+    SetDeadline(call->context, deadline);
+    Stub stub(channels_.GetChannel(host));
+    call->reader = (stub.*method)(&call->context, request, &queue_);
+    call->reader->Finish(&call->reply, &call->status, static_cast<Call*>(call.get()));
+    calls_.insert(std::move(call));
+  }
+
+  // Waits until a call has finished or `deadline` passes, and runs the callbacks that are due.
+  void Poll(TimePoint deadline);
+  // Waits for every call.
+  void Drain();
+  // Ends the calls in progress without running their callbacks.
+  void CancelCalls();
+
+ private:
+  struct Call {
+    virtual ~Call() = default;
+    virtual void RunCallback() = 0;
+
+    grpc::ClientContext context;
+    grpc::Status status;
+    bool is_cancelled = false;
+  };
+
+  template <typename Reply>
+  struct TypedCall : Call {
+    void RunCallback() override { on_finish(FromGrpcStatus(status), reply); }
+
+    Reply reply;
+    std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> reader;
+    Callback<Reply> on_finish;
+  };
+
+  proto::CallHeader MakeHeader(const proto::HostReference& host) const;
+
+  ChannelPool& channels_;
+  const std::string fork_id_;
+  const uint64_t epoch_;
+  grpc::CompletionQueue queue_;
+  absl::flat_hash_set<std::unique_ptr<Call>> calls_;
+};
+
+}  // namespace flockfork

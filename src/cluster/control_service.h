@@ -1,0 +1,38 @@
+#pragma once
+
+#include "cluster/fork_table.h"
+#include "proto/control.grpc.pb.h"
+
+namespace flockfork {
+
+// Checks each call of proto/control.proto and passes it to the fork's participant.
+class ControlService final : public proto::Control::Service {
+ public:
+  ControlService(const ClusterContext& context, ForkTable& table)
+      : context_(context), table_(table) {}
+
+  grpc::Status ReserveClone(grpc::ServerContext* call, const proto::ReserveCloneRequest* request,
+                            proto::ReserveCloneReply* reply) override;
+  grpc::Status RestoreClone(grpc::ServerContext* call, const proto::RestoreCloneRequest* request,
+                            proto::EmptyReply* reply) override;
+  grpc::Status ReleaseClone(grpc::ServerContext* call, const proto::ReleaseCloneRequest* request,
+                            proto::EmptyReply* reply) override;
+  grpc::Status CancelReservation(grpc::ServerContext* call,
+                                 const proto::CancelReservationRequest* request,
+                                 proto::EmptyReply* reply) override;
+  grpc::Status PrepareStandby(grpc::ServerContext* call,
+                              const proto::PrepareStandbyRequest* request,
+                              proto::EmptyReply* reply) override;
+  grpc::Status DeliverMessage(grpc::ServerContext* call,
+                              const proto::DeliverMessageRequest* request,
+                              proto::EmptyReply* reply) override;
+
+ private:
+  grpc::Status Dispatch(const proto::CallHeader& header,
+                        const std::function<absl::Status(ForkParticipant&)>& handler);
+
+  const ClusterContext& context_;
+  ForkTable& table_;
+};
+
+}  // namespace flockfork

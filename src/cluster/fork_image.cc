@@ -1,0 +1,68 @@
+#include "cluster/fork_image.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "paging/pager.h"
+#include "restore/descriptor_validation.h"
+
+namespace flockfork {
+
+absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
+    Pager& pager, proto::GenerationSpec spec, const proto::PageGroup& group,
+    std::shared_ptr<PageSource> snapshot) {
+  auto image = std::make_shared<ForkImage>();
+  GenerationSecret secret;
+  if (spec.generation_id().size() != secret.id.size() ||
+      spec.generation_key().size() != secret.key.size() ||
+      !image->descriptor.ParseFromString(spec.serialized_descriptor())) {
+    return absl::InvalidArgumentError("malformed GenerationSpec");
+  }
+  FF_RETURN_IF_ERROR(ValidateDescriptor(image->descriptor));
+  std::ranges::copy(spec.generation_id(), secret.id.begin());
+  std::ranges::copy(spec.generation_key(), secret.key.begin());
+
+  GenerationConfig config;
+  config.secret = secret;
+  config.layout = image->descriptor.layout();
+  config.owner_uid = spec.owner_uid();
+  config.group = ToPeerGroup(group);
+  config.snapshot = std::move(snapshot);
+  FF_ASSIGN_OR_RETURN(image->generation, pager.OpenGeneration(std::move(config)));
+  image->spec = std::move(spec);
+  return image;
+}
+
+uint64_t CountImageBytes(const proto::ImageLayout& layout) {
+  uint64_t page_count = 0;
+  for (const auto& extent : layout.memory_extents()) page_count += extent.page_count();
+  for (const auto& run : layout.zero_runs()) page_count -= std::min(page_count, run.page_count());
+  return page_count * kPageSize;
+}
+
+proto::PageGroup GetPageGroup(const ForkState& state) {
+  proto::PageGroup group;
+  *group.mutable_servers() = state.record.memory_servers();
+  for (size_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    const proto::MemberRecord& clone = state.members[clone_id];
+    if (clone.has_host() && !clone.has_exited()) *group.add_receivers() = clone.host();
+  }
+  return group;
+}
+
+PeerGroup ToPeerGroup(const proto::PageGroup& group) {
+  const auto to_endpoints = [](const auto& hosts) {
+    std::vector<Endpoint> endpoints;
+    for (const proto::HostReference& host : hosts) {
+      const Endpoint endpoint{ntohl(inet_addr(host.address().c_str())),
+                              static_cast<uint16_t>(host.page_port())};
+      if (std::ranges::count(endpoints, endpoint) == 0) endpoints.push_back(endpoint);
+    }
+    return endpoints;
+  };
+  return {.servers = to_endpoints(group.servers()), .receivers = to_endpoints(group.receivers())};
+}
+
+}  // namespace flockfork

@@ -1,0 +1,253 @@
+// The calls that a participant serves. participant_loop.cc has its own thread.
+#include "cluster/fork_participant.h"
+
+#include <sys/eventfd.h>
+
+#include <thread>
+
+#include "base/status.h"
+#include "metrics/metrics.h"
+#include "paging/pager.h"
+
+namespace flockfork {
+namespace {
+
+// A clone that has no ID after this time suggests that its coordinator is lost. Until then, the
+// host does not watch the store, which is busy with the commit.
+constexpr Duration kUnreleasedWatchDelay = 1s;
+// A prepared standby that the record does not list within this time leaves.
+constexpr Duration kStandbyListingTimeout = 5s;
+
+}  // namespace
+
+ForkParticipant::ForkParticipant(const ClusterContext& context, std::string fork_id)
+    : context_(context),
+      fork_id_(std::move(fork_id)),
+      wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      allocation_(context.admission) {}
+
+ForkParticipant::Pin ForkParticipant::AcquirePin() {
+  const std::lock_guard lock(mutex_);
+  if (is_retired_) return nullptr;
+  ++pin_count_;
+  return {this, [self = shared_from_this()](ForkParticipant*) {
+            const std::lock_guard release_lock(self->mutex_);
+            --self->pin_count_;
+            self->Wake();
+          }};
+}
+
+void ForkParticipant::Wake() { eventfd_write(wake_event_.Get(), 1); }
+
+absl::Status ForkParticipant::CheckEpoch(uint64_t epoch) {
+  const std::lock_guard lock(mutex_);
+  highest_epoch_ = std::max({highest_epoch_, epoch, view_->GetState()->record.epoch()});
+  if (epoch == highest_epoch_) return absl::OkStatus();
+  return absl::AbortedError(absl::StrFormat("epoch %d is superseded by %d", epoch, highest_epoch_));
+}
+
+absl::StatusOr<proto::ReserveCloneReply> ForkParticipant::ReserveClone(
+    const proto::ReserveCloneRequest& request) {
+  FF_RETURN_IF_ERROR(AddContext(context_.results.CheckDiskSpace(), "short of disk"));
+  proto::ReserveCloneReply reply;
+  std::optional<Reservation> replaced;  // Destroyed after the lock is released, since that waits.
+  {
+    const std::lock_guard lock(mutex_);
+    replaced = std::exchange(
+        reservation_, Reservation{.id = request.reservation_id(),
+                                  .expiry_time = Clock::now() +
+                                                 std::chrono::milliseconds(request.lifetime_ms())});
+    if (replaced && replaced->attempt != nullptr) replaced->attempt->Kill({"reservation replaced"});
+    image_memory_bytes_ = std::max(image_memory_bytes_, request.memory_bytes());
+    const absl::Status admitted = allocation_.Resize(GetDemand());
+    if (admitted.ok()) reply.set_clone_count(context_.admission.GetUsage().clone_count - 1);
+    if (!admitted.ok() || reply.clone_count() > request.expected_clone_count()) {
+      reservation_.reset();
+      allocation_.ForceResize(GetDemand());
+      GetMetrics().reservations_refused.Increment();
+      FF_RETURN_IF_ERROR(admitted);
+      return reply;
+    }
+  }
+
+  auto attempt = CloneAttempt::CreateShell(context_, fork_id_);
+  const std::lock_guard lock(mutex_);
+  if (!reservation_ || reservation_->id != request.reservation_id()) {
+    return absl::AbortedError("the reservation was cancelled");
+  }
+  if (!attempt.ok()) {
+    reservation_.reset();
+    return attempt.status();
+  }
+  reservation_->attempt = *std::move(attempt);
+  reply.set_is_reserved(true);
+  return reply;
+}
+
+absl::Status ForkParticipant::RestoreClone(const proto::RestoreCloneRequest& request) {
+  std::shared_ptr<CloneAttempt> attempt;
+  TimePoint deadline;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!reservation_ || reservation_->id != request.reservation_id() ||
+        reservation_->attempt == nullptr || std::exchange(reservation_->is_restore_started, true)) {
+      return absl::NotFoundError("the reservation has expired");
+    }
+    FF_RETURN_IF_ERROR(OpenImage(request.generation(), request.group()));
+    attempt = reservation_->attempt;
+    deadline = reservation_->expiry_time;
+  }
+  FF_RETURN_IF_ERROR(AddContext(attempt->Restore(GetImage(), deadline), "restore failed"));
+
+  const std::lock_guard lock(mutex_);
+  if (!reservation_ || reservation_->attempt != attempt) {
+    return absl::AbortedError("the reservation was cancelled");
+  }
+  reservation_->restored_revision = request.known_revision();
+  if (!watch_start_time_) watch_start_time_ = Clock::now() + kUnreleasedWatchDelay;
+  return absl::OkStatus();
+}
+
+absl::Status ForkParticipant::ReleaseClone(const proto::ReleaseCloneRequest& request) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& attempt : attempts_) {
+    const MemberIdentity& identity = attempt->GetMember()->GetIdentity();
+    if (identity.member_id == request.clone_id() && identity.attempt == request.attempt()) {
+      return absl::OkStatus();
+    }
+  }
+  if (!reservation_ || !reservation_->restored_revision ||
+      request.assignment_revision() <= *reservation_->restored_revision) {
+    return absl::NotFoundError("its daemon has no process for the attempt");
+  }
+
+  view_->NoteExistence(request.assignment_revision());
+  std::shared_ptr<CloneAttempt> attempt = std::move(reservation_->attempt);
+  reservation_.reset();
+  const MemberIdentity identity{.fork_id = fork_id_,
+                                .member_id = request.clone_id(),
+                                .attempt = request.attempt(),
+                                .clone_count = request.clone_count()};
+  attempt->Release(
+      std::make_shared<LocalMember>(context_, identity, image_->spec.stdout_is_result(), view_));
+  attempts_.push_back(attempt);
+  watch_start_time_ = Clock::now();
+  std::thread(&ForkParticipant::SuperviseAttempt, shared_from_this(), std::move(attempt)).detach();
+  return absl::OkStatus();
+}
+
+void ForkParticipant::SuperviseAttempt(std::shared_ptr<CloneAttempt> attempt) {
+  const Pin pin = AcquirePin();  // Not null, because attempts_ is not empty.
+  attempt->Supervise();
+  {
+    const std::lock_guard lock(mutex_);
+    attempts_.remove(attempt);
+  }
+  attempt.reset();
+}
+
+void ForkParticipant::CancelReservation(uint64_t reservation_id) {
+  std::optional<Reservation> cancelled;  // Destroyed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  if (!reservation_ || reservation_->id != reservation_id) return;
+  cancelled = std::exchange(reservation_, std::nullopt);
+  if (cancelled->attempt != nullptr) cancelled->attempt->Kill({"reservation cancelled"});
+  allocation_.ForceResize(GetDemand());
+}
+
+absl::Status ForkParticipant::PrepareStandby(const proto::PrepareStandbyRequest& request) {
+  const std::lock_guard lock(mutex_);
+  const auto previous_expiry_time =
+      std::exchange(standby_expiry_time_, Clock::now() + kStandbyListingTimeout);
+  if (absl::Status status = OpenImage(request.generation(), request.group()); !status.ok()) {
+    standby_expiry_time_ = previous_expiry_time;
+    return status;
+  }
+  watch_start_time_ = Clock::now();
+  return absl::OkStatus();
+}
+
+absl::Status ForkParticipant::OpenImage(const proto::GenerationSpec& spec,
+                                        const proto::PageGroup& group) {
+  image_memory_bytes_ = std::max(image_memory_bytes_, spec.memory_bytes());
+  FF_RETURN_IF_ERROR(allocation_.Resize(GetDemand()));
+  if (image_ == nullptr) {
+    FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, spec, group, /*snapshot=*/nullptr));
+  } else {
+    image_->generation->UpdateGroup(ToPeerGroup(group));
+  }
+  return absl::OkStatus();
+}
+
+Resources ForkParticipant::GetDemand() const {
+  const auto clone_count = static_cast<uint32_t>(attempts_.size() + reservation_.has_value());
+  const bool is_standby = standby_expiry_time_.has_value();
+  // The snapshot shares the parent's memory, which no clone may be promised.
+  if (call_time_ && image_ != nullptr) return {image_memory_bytes_, 0, 1};
+  if (clone_count == 0 && !is_standby) return {};
+  return {Pager::EstimateMemory(image_memory_bytes_, clone_count > 0, is_standby), clone_count, 1};
+}
+
+void ForkParticipant::AdoptFork(CommittedFork fork) {
+  view_->ApplyState(std::move(fork.state));
+  const std::lock_guard lock(mutex_);
+  image_ = std::move(fork.image);
+  image_memory_bytes_ = image_->spec.memory_bytes();
+  namespace_hold_ = std::move(fork.namespace_hold);
+  call_time_ = fork.call_time;
+  watch_start_time_ = Clock::now();
+  allocation_.ForceResize(GetDemand());
+  Wake();
+}
+
+void ForkParticipant::AttachParent(pid_t pid, UniqueFd pidfd, const MemberIdentity& identity) {
+  const std::lock_guard lock(mutex_);
+  if (parent_) return;
+  parent_ = {pid, std::move(pidfd),
+             std::make_shared<LocalMember>(context_, identity, /*stdout_is_result=*/false, view_)};
+  watch_start_time_ = Clock::now();
+}
+
+void ForkParticipant::CloseParent() {
+  const std::lock_guard lock(mutex_);
+  if (parent_ && !parent_->outcome) parent_->outcome = AttemptOutcome{};
+  Wake();
+}
+
+std::shared_ptr<const ForkImage> ForkParticipant::GetImage() const {
+  const std::lock_guard lock(mutex_);
+  return image_;
+}
+
+std::shared_ptr<LocalMember> ForkParticipant::FindMemberByPid(pid_t pid) const {
+  const std::lock_guard lock(mutex_);
+  if (parent_ && parent_->pid == pid) return parent_->member;
+  for (const auto& attempt : attempts_) {
+    if (attempt->GetPid() == pid) return attempt->GetMember();
+  }
+  return nullptr;
+}
+
+std::shared_ptr<LocalMember> ForkParticipant::FindMember(const proto::MemberAttempt& member) const {
+  const std::lock_guard lock(mutex_);
+  if (member.member_id() == kParentId) {
+    return parent_ && !parent_->member->GetIdentity().is_recovered ? parent_->member : nullptr;
+  }
+  for (const auto& attempt : attempts_) {
+    const MemberIdentity& identity = attempt->GetMember()->GetIdentity();
+    if (identity.member_id == member.member_id() && identity.attempt == member.attempt()) {
+      return attempt->GetMember();
+    }
+  }
+  return nullptr;
+}
+
+std::shared_ptr<CloneAttempt> ForkParticipant::FindEnclosingAttempt(pid_t pid) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& attempt : attempts_) {
+    if (attempt->ContainsProcess(pid)) return attempt;
+  }
+  return nullptr;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "base/guest_protocol.h"
+#include "base/page.h"
+
+namespace flockfork {
+
+struct ForkRequest {
+  guest_protocol::ForkArguments arguments;  // Validated, with the defaults filled in.
+  std::vector<AddressRange> scratch_ranges;
+  std::vector<AddressRange> prefetch_ranges;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,59 @@
+#include "cluster/fork_view.h"
+
+#include "base/status.h"
+
+namespace flockfork {
+namespace {
+
+void CopyNewerMembers(const ForkState& source, ForkState& target) {
+  const size_t member_count = std::min(source.members.size(), target.members.size());
+  for (size_t member_id = 0; member_id < member_count; ++member_id) {
+    if (source.member_revisions[member_id] > target.member_revisions[member_id]) {
+      target.members[member_id] = source.members[member_id];
+      target.member_revisions[member_id] = source.member_revisions[member_id];
+    }
+  }
+}
+
+}  // namespace
+
+void ForkView::ApplyState(ForkState state) {
+  const std::lock_guard lock(mutex_);
+  if (state.revision < state_->revision) return;
+  if (state.record_revision != 0)
+    existence_revision_ = std::min(existence_revision_, state.revision);
+  state.is_removed = state.record_revision == 0 && state.revision >= existence_revision_;
+  CopyNewerMembers(*state_, state);
+  state_ = std::make_shared<ForkState>(std::move(state));
+  changed_.notify_all();
+}
+
+void ForkView::ApplyMembers(const ForkState& state) {
+  const std::lock_guard lock(mutex_);
+  ForkState merged = *state_;
+  CopyNewerMembers(state, merged);
+  state_ = std::make_shared<ForkState>(std::move(merged));
+  changed_.notify_all();
+}
+
+void ForkView::NoteExistence(int64_t revision) {
+  const std::lock_guard lock(mutex_);
+  existence_revision_ = std::min(existence_revision_, revision);
+}
+
+SharedForkState ForkView::GetState() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+absl::StatusOr<SharedForkState> ForkView::WaitForState(
+    const std::function<bool(const ForkState&)>& predicate, const WaitLimit& limit) const {
+  std::unique_lock lock(mutex_);
+  FF_RETURN_IF_ERROR(limit.WaitUntil(changed_, lock, [&] {
+    return state_->is_removed || (state_->IsCommitted() && predicate(*state_));
+  }));
+  if (state_->is_removed) return absl::NotFoundError("the fork has been removed");
+  return state_;
+}
+
+}  // namespace flockfork

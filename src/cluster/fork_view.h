@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "cluster/wait_limit.h"
+#include "store/fork_state.h"
+
+namespace flockfork {
+
+using SharedForkState = std::shared_ptr<const ForkState>;
+
+// This host's newest knowledge of one fork's records. No record in it ever moves back to an older
+// revision, whether it came from a watch or from a direct read. Thread-safe.
+class ForkView {
+ public:
+  // Replaces the state unless `state` is older.
+  void ApplyState(ForkState state);
+  // Takes only the newer member records of `state`, which may be the result of a partial read.
+  void ApplyMembers(const ForkState& state);
+
+  // Notes that the fork record existed at `revision`, so a later state without it is a removal.
+  void NoteExistence(int64_t revision);
+
+  // Has record_revision 0 until the fork record is known.
+  SharedForkState GetState() const;
+
+  // Returns the first state that has the member list and satisfies `predicate`. Returns NotFound
+  // once the fork is removed.
+  absl::StatusOr<SharedForkState> WaitForState(
+      const std::function<bool(const ForkState&)>& predicate, const WaitLimit& limit) const;
+
+ private:
+  mutable std::mutex mutex_;
+  mutable std::condition_variable changed_;
+  int64_t existence_revision_ = INT64_MAX;
+  SharedForkState state_ = std::make_shared<ForkState>();
+};
+
+}  // namespace flockfork

@@ -1,0 +1,93 @@
+#include "cluster/guest_process.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/nsfs.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <fstream>
+
+#include "base/status.h"
+#include "base/text_file.h"
+
+namespace flockfork {
+namespace {
+
+// struct pidfd_info of Linux 6.15, which Debian 12's headers predate.
+struct PidfdInfo {
+  static constexpr uint64_t kExitMask = 1 << 3;
+
+  uint64_t mask = kExitMask;
+  std::array<uint32_t, 13> identifiers{};
+  int32_t exit_code = 0;
+};
+constexpr auto kPidfdGetInfo = _IOWR(0xFF, 11, PidfdInfo);
+
+std::string ReadCommand(pid_t pid) {
+  std::string arguments(200, '\0');
+  std::ifstream file(absl::StrFormat("/proc/%d/cmdline", pid));
+  arguments.resize(file.read(arguments.data(), std::ssize(arguments)).gcount());
+  std::ranges::replace(arguments, '\0', ' ');
+  // A protobuf string must be valid UTF-8, which neither arguments nor their prefix need be.
+  std::ranges::replace_if(
+      arguments, [](char byte) { return !absl::ascii_isprint(byte); }, '?');
+  return std::string(absl::StripTrailingAsciiWhitespace(arguments));
+}
+
+}  // namespace
+
+absl::StatusOr<GuestSummary> SummarizeGuest(pid_t pid) {
+  FF_ASSIGN_OR_RETURN(const std::string status,
+                      ReadTextFile(absl::StrFormat("/proc/%d/status", pid)));
+  GuestSummary summary{.command = ReadCommand(pid)};
+  for (const absl::string_view line : absl::StrSplit(status, '\n')) {
+    const std::vector<absl::string_view> fields =
+        absl::StrSplit(line, absl::ByAnyChar("\t "), absl::SkipEmpty());
+    if (fields.size() < 2) continue;
+    if (fields[0] == "Name:") summary.name = std::string(fields[1]);
+    if (uint64_t kibibytes = 0; (fields[0] == "VmRSS:" || fields[0] == "VmSwap:") &&
+                                absl::SimpleAtoi(fields[1], &kibibytes)) {
+      summary.memory_bytes += kibibytes << 10;
+    }
+  }
+  return summary;
+}
+
+absl::StatusOr<std::vector<ino_t>> ListPidNamespaces(pid_t pid) {
+  const std::string path = absl::StrFormat("/proc/%d/ns/pid", pid);
+  std::vector<ino_t> inodes;
+  struct stat attributes {};
+  for (UniqueFd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+       fd.IsValid() && fstat(fd.Get(), &attributes) == 0;
+       fd.Reset(ioctl(fd.Get(), NS_GET_PARENT))) {
+    inodes.push_back(attributes.st_ino);
+  }
+  if (inodes.empty()) return MakeErrnoError("opening %s failed", path);
+  return inodes;
+}
+
+absl::StatusOr<UniqueFd> OpenPidfd(pid_t pid) {
+  UniqueFd pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  if (!pidfd.IsValid()) return MakeErrnoError("pidfd_open(pid=%d) failed", pid);
+  return pidfd;
+}
+
+std::optional<int> ReadExitStatus(pid_t pid, int pidfd) {
+  // A zombie's status is the last field of its stat file. The ioctl answers once it is reaped.
+  const auto stat = ReadTextFile(absl::StrFormat("/proc/%d/stat", pid));
+  if (PidfdInfo info;
+      ioctl(pidfd, kPidfdGetInfo, &info) == 0 && (info.mask & PidfdInfo::kExitMask) != 0) {
+    return info.exit_code;
+  }
+  if (int status = 0; stat.ok() && absl::SimpleAtoi(stat->substr(stat->rfind(' ') + 1), &status)) {
+    return status;
+  }
+  return std::nullopt;
+}
+
+}  // namespace flockfork

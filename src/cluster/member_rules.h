@@ -1,0 +1,58 @@
+// The rules by which member records change, as functions without I/O. Callers apply the result
+// with a compare-and-swap.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <span>
+#include <string>
+
+#include "proto/records.pb.h"
+
+namespace flockfork {
+
+inline constexpr uint32_t kParentId = 0;
+inline constexpr char kKilledReason[] = "killed";
+
+inline bool IsFinal(const proto::MemberRecord& member) {
+  return member.state() != proto::MemberRecord::RUNNING;
+}
+
+inline bool IsSameHost(const proto::HostReference& left, const proto::HostReference& right) {
+  return left.name() == right.name() && left.incarnation() == right.incarnation();
+}
+
+// True if `attempt` must have no process: it is superseded, failed, written off or killed.
+bool IsFenced(const proto::ForkRecord& fork, const proto::MemberRecord& member, uint32_t attempt);
+
+// How the process of an attempt ended.
+struct AttemptOutcome {
+  std::string failure_reason;  // Empty for exit status 0.
+  bool is_retriable = true;
+};
+
+// Applies the end of the current attempt. A final state never changes. A running member succeeds,
+// moves to its next attempt without a host, or fails if no attempt remains.
+void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, int64_t now_unix_us,
+                proto::MemberRecord& member);
+
+// Makes `result` the member's only result. Returns -EALREADY or -ESTALE as a guest error if it
+// cannot be, and leaves `member` unchanged.
+absl::Status CheckCommitAllowed(const proto::MemberRecord& member, uint32_t attempt);
+absl::Status AcceptResult(const proto::ResultRecord& result, int64_t now_unix_us,
+                          proto::MemberRecord& member);
+
+struct BarrierState {
+  enum Kind { kWaiting, kComplete, kBroken };
+  Kind kind = kComplete;
+  uint32_t absent_member_id = 0;  // Unless complete: a member that has not arrived.
+};
+
+// Returns the state of the `barrier_number`-th barrier, counted from 1. Complete and broken are
+// permanent, since counts only grow and a final member's count is frozen.
+BarrierState GetBarrierState(std::span<const proto::MemberRecord> members, uint64_t barrier_number);
+
+// Returns the failure reason for a wait(2) status; empty for exit status 0.
+std::string DescribeWaitStatus(int wait_status);
+
+}  // namespace flockfork

@@ -1,0 +1,148 @@
+#include "cluster/messenger.h"
+
+#include <thread>
+
+#include "base/status.h"
+#include "cluster/guest_error.h"
+#include "proto/control.grpc.pb.h"
+#include "rpc/channel_pool.h"
+#include "rpc/status.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kSpaceProbeDuration = 1s;
+constexpr Duration kMaxRetryDelay = 100ms;
+
+bool CanNeverReceive(const proto::MemberRecord& member) {
+  return member.state() == proto::MemberRecord::FAILED || member.has_exited();
+}
+
+}  // namespace
+
+absl::Status MemberIdentity::CheckMemberId(uint32_t other_member_id) const {
+  if (other_member_id <= clone_count) return absl::OkStatus();
+  return MakeGuestError(
+      EINVAL, absl::StrFormat("member ID %d is out of range; the fork has 0 to %d", other_member_id,
+                              clone_count));
+}
+
+Messenger::Messenger(ChannelPool& channels, MemberIdentity identity,
+                     std::shared_ptr<const ForkView> view)
+    : channels_(channels),
+      identity_(std::move(identity)),
+      view_(std::move(view)),
+      destinations_(identity_.clone_count + 1) {}
+
+absl::Status Messenger::SendMessage(uint32_t destination_id, std::string data,
+                                    const WaitLimit& limit) {
+  FF_RETURN_IF_ERROR(identity_.CheckMemberId(destination_id));
+  Destination& destination = destinations_[destination_id];
+  const std::lock_guard lock(destination.mutex);
+
+  proto::DeliverMessageRequest request;
+  request.set_fork_id(identity_.fork_id);
+  request.mutable_source()->set_member_id(identity_.member_id);
+  request.mutable_source()->set_attempt(identity_.attempt);
+  request.mutable_destination()->set_member_id(destination_id);
+  request.set_sequence_number(++destination.last_sequence_number);
+
+  // After a call with an unknown outcome, an attempt may have consumed the message. Sending it to
+  // the next attempt as well would hand a restarted clone a consumed message.
+  uint32_t possible_recipient_attempt = 0;
+  for (Duration retry_delay = 1ms;; retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
+    const auto has_destination = [&](const ForkState& state) {
+      return state.members[destination_id].has_host() ||
+             CanNeverReceive(state.members[destination_id]);
+    };
+    FF_ASSIGN_OR_RETURN(const SharedForkState state, view_->WaitForState(has_destination, limit));
+    const proto::MemberRecord& recipient = state->members[destination_id];
+    const proto::MemberRecord& sender = state->members[identity_.member_id];
+    if (sender.attempt() > identity_.attempt || sender.state() == proto::MemberRecord::FAILED) {
+      return MakeGuestError(ESTALE, "this attempt is superseded or has been reported failed");
+    }
+    if (CanNeverReceive(recipient)) {
+      return MakeGuestError(EHOSTDOWN, absl::StrFormat("member %d has ended", destination_id));
+    }
+    if (possible_recipient_attempt != 0 && recipient.attempt() != possible_recipient_attempt) {
+      return absl::OkStatus();
+    }
+
+    // An empty probe precedes each repetition. It waits for space, and it shows without any doubt
+    // about the message whether the recipient can be reached.
+    request.mutable_destination()->set_attempt(recipient.attempt());
+    absl::Status status;
+    if (retry_delay > 1ms) {
+      request.set_is_space_probe(true);
+      status = CallDestination(recipient.host(), request);
+      request.set_is_space_probe(false);
+    }
+    if (status.ok()) {
+      request.mutable_data()->swap(data);
+      status = CallDestination(recipient.host(), request);
+      request.mutable_data()->swap(data);
+      if (status.ok()) return status;
+      if (!absl::IsNotFound(status) && !absl::IsResourceExhausted(status)) {
+        possible_recipient_attempt = recipient.attempt();
+      }
+    }
+    FF_RETURN_IF_ERROR(limit.CheckLimit());
+    if (!absl::IsResourceExhausted(status)) std::this_thread::sleep_for(retry_delay);
+  }
+}
+
+absl::Status Messenger::CallDestination(const proto::HostReference& host,
+                                        const proto::DeliverMessageRequest& request) {
+  // Long enough for a link that 64 senders share, and short enough to notice a restart.
+  const Duration timeout = 2 * kSpaceProbeDuration + 4us * request.data().size();
+  grpc::ClientContext context;
+  SetDeadline(context, Clock::now() + timeout);
+  proto::EmptyReply reply;
+  return FromGrpcStatus(
+      proto::Control::Stub(channels_.GetChannel(host)).DeliverMessage(&context, request, &reply));
+}
+
+absl::StatusOr<Messenger::Receipt> Messenger::ReceiveMessage(size_t capacity,
+                                                             const WaitLimit& limit) {
+  std::unique_lock lock(mailbox_mutex_);
+  FF_RETURN_IF_ERROR(AddContext(limit.WaitUntil(mailbox_changed_, lock,
+                                                [this] {
+                                                  DropSupersededMessages();
+                                                  return mailbox_.PeekMessage() != nullptr;
+                                                }),
+                                "no message has arrived"));
+  const Message& message = *mailbox_.PeekMessage();
+  Receipt receipt{.source_id = message.source_id, .size_bytes = message.data.size()};
+  if (receipt.size_bytes <= capacity) {
+    receipt.data = mailbox_.TakeMessage().data;
+    mailbox_changed_.notify_all();
+  }
+  return receipt;
+}
+
+absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& request) {
+  const uint32_t source_id = request.source().member_id();
+  FF_RETURN_IF_ERROR(identity_.CheckMemberId(source_id));
+  Message message{source_id, request.source().attempt(), request.sequence_number(), request.data()};
+  std::unique_lock lock(mailbox_mutex_);
+  const bool is_accepted =
+      request.is_space_probe()
+          ? mailbox_changed_.wait_for(lock, kSpaceProbeDuration,
+                                      [&] { return mailbox_.HasSpace(source_id); })
+          : mailbox_.AddMessage(std::move(message));
+  if (!is_accepted) return absl::ResourceExhaustedError("the mailbox is full");
+  if (!request.is_space_probe()) mailbox_changed_.notify_all();
+  return absl::OkStatus();
+}
+
+void Messenger::DropSupersededMessages() {
+  const SharedForkState state = view_->GetState();
+  while (const Message* message = mailbox_.PeekMessage()) {
+    if (message->source_id >= state->members.size()) return;
+    const uint32_t current_attempt = state->members[message->source_id].attempt();
+    if (message->source_attempt >= current_attempt) return;
+    mailbox_.SupersedeAttempts(message->source_id, current_attempt);
+  }
+}
+
+}  // namespace flockfork

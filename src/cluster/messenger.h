@@ -1,0 +1,68 @@
+// Messages between the members of one fork, sent directly from daemon to daemon.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "cluster/fork_view.h"
+#include "cluster/mailbox.h"
+#include "proto/control.pb.h"
+
+namespace flockfork {
+
+class ChannelPool;
+
+struct MemberIdentity {
+  std::string fork_id;
+  uint32_t member_id = 0;
+  uint32_t attempt = 0;
+  uint32_t clone_count = 0;
+  // The parent, as a restarted daemon finds it: its messages and barrier position are lost.
+  bool is_recovered = false;
+
+  absl::Status CheckMemberId(uint32_t other_member_id) const;
+};
+
+// Both directions for one member attempt. Errors are guest errors. Thread-safe.
+class Messenger {
+ public:
+  Messenger(ChannelPool& channels, MemberIdentity identity, std::shared_ptr<const ForkView> view);
+
+  // Returns once the message is in the mailbox of the destination's current attempt. Waits while
+  // that mailbox is full or the destination is being restarted. Returns -EHOSTDOWN once the
+  // destination has failed or exited.
+  absl::Status SendMessage(uint32_t destination_id, std::string data, const WaitLimit& limit);
+
+  struct Receipt {
+    uint32_t source_id = 0;
+    size_t size_bytes = 0;
+    std::optional<std::string> data;  // Absent, and still queued, if it exceeds the capacity.
+  };
+  absl::StatusOr<Receipt> ReceiveMessage(size_t capacity, const WaitLimit& limit);
+
+  // Serves Control.DeliverMessage.
+  absl::Status AcceptMessage(const proto::DeliverMessageRequest& request);
+
+ private:
+  struct Destination {
+    std::mutex mutex;  // Held for a whole send, which keeps messages in order.
+    uint64_t last_sequence_number = 0;
+  };
+
+  absl::Status CallDestination(const proto::HostReference& host,
+                               const proto::DeliverMessageRequest& request);
+  void DropSupersededMessages();
+
+  ChannelPool& channels_;
+  const MemberIdentity identity_;
+  const std::shared_ptr<const ForkView> view_;
+  std::vector<Destination> destinations_;  // Indexed by member ID.
+
+  std::mutex mailbox_mutex_;
+  std::condition_variable mailbox_changed_;
+  Mailbox mailbox_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,202 @@
+// How a ForkParticipant follows the fork's records.
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include "cluster/fork_participant.h"
+#include "cluster/guest_process.h"
+#include "metrics/metrics.h"
+#include "store/host_registry.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kStepIntervalMs = 200;
+
+bool IsListedServer(const proto::ForkRecord& record, const proto::HostReference& host) {
+  return std::ranges::any_of(record.memory_servers(),
+                             [&](const auto& server) { return IsSameHost(server, host); });
+}
+
+bool HasEnded(const ForkState& state) {
+  return state.is_removed || state.record.phase() == proto::ForkRecord::ABORTED ||
+         state.record.phase() == proto::ForkRecord::FINISHED;
+}
+
+// The order of succession: the coordinator whose lease lapsed, then a memory server, then any host.
+Duration GetTakeoverDelay(const proto::ForkRecord& record, const proto::HostReference& host) {
+  if (IsSameHost(record.coordinator(), host)) return 0s;
+  if (IsListedServer(record, host)) return 100ms;
+  return 1s + std::chrono::milliseconds(host.incarnation() % 1000);
+}
+
+}  // namespace
+
+void ForkParticipant::Run() {
+  while (true) {
+    StartWatchIfDue();
+    Coordinate(*view_->GetState());
+    RecordParentOutcome();
+    const SharedForkState state = view_->GetState();
+    RecordCompleteCopy(*state);
+    if (TryRetire(*state)) break;
+    WaitForEvent();
+  }
+  coordinator_.reset();
+  watch_.reset();
+}
+
+void ForkParticipant::WaitForEvent() {
+  std::unique_lock lock(mutex_);
+  std::array<pollfd, 2> events{
+      {{.fd = wake_event_.Get(), .events = POLLIN},
+       {.fd = parent_ && !parent_->outcome ? parent_->pidfd.Get() : -1, .events = POLLIN}}};
+  const bool has_timed_duties = image_ != nullptr || reservation_ || (parent_ && parent_->outcome);
+  lock.unlock();
+  poll(events.data(), events.size(), has_timed_duties ? kStepIntervalMs : -1);
+  eventfd_t wake_count = 0;
+  eventfd_read(wake_event_.Get(), &wake_count);
+
+  lock.lock();
+  if (events[1].revents != 0 && parent_ && !parent_->outcome) {
+    parent_->outcome = {DescribeWaitStatus(ReadExitStatus(parent_->pid, events[1].fd).value_or(0)),
+                        /*is_retriable=*/false};
+  }
+}
+
+void ForkParticipant::StartWatchIfDue() {
+  if (watch_ != nullptr) return;
+  if (const std::lock_guard lock(mutex_); !watch_start_time_ || Clock::now() < *watch_start_time_) {
+    return;
+  }
+  watch_ = context_.forks.WatchFork(fork_id_, std::bind_front(&ForkParticipant::ApplyState, this));
+}
+
+// Runs on the watch thread, so that fencing never waits for a step of the coordinator.
+void ForkParticipant::ApplyState(const ForkState& update) {
+  view_->ApplyState(update);
+  const SharedForkState state = view_->GetState();
+  const std::lock_guard lock(mutex_);
+  for (const auto& attempt : attempts_) {
+    const MemberIdentity& identity = attempt->GetMember()->GetIdentity();
+    if (state->is_removed ||
+        (state->IsCommitted() &&
+         IsFenced(state->record, state->members[identity.member_id], identity.attempt))) {
+      attempt->Kill({kKilledReason});
+    }
+  }
+  if (image_ != nullptr && state->record.phase() == proto::ForkRecord::COMMITTED) {
+    proto::PageGroup group = GetPageGroup(*state);
+    if (reservation_ || !attempts_.empty()) *group.add_receivers() = context_.this_host;
+    if (standby_expiry_time_) *group.add_servers() = context_.this_host;
+    image_->generation->UpdateGroup(ToPeerGroup(group));
+  }
+  Wake();
+}
+
+void ForkParticipant::RecordParentOutcome() {
+  std::unique_lock lock(mutex_);
+  if (!parent_ || !parent_->outcome) return;
+  const AttemptOutcome outcome = *parent_->outcome;
+  lock.unlock();
+  const auto end_parent = [&](const proto::ForkRecord& fork, proto::MemberRecord& parent) {
+    if (parent.has_exited()) return false;
+    EndAttempt(fork, outcome, GetUnixMicroseconds(), parent);
+    return true;
+  };
+  if (absl::IsUnavailable(
+          context_.forks.UpdateMember(fork_id_, kParentId, end_parent, Clock::now() + 1s)
+              .status())) {
+    return;
+  }
+  lock.lock();
+  parent_.reset();
+}
+
+void ForkParticipant::RecordCompleteCopy(const ForkState& state) {
+  const auto is_due = [this](const proto::ForkRecord& record) {
+    return record.phase() == proto::ForkRecord::COMMITTED &&
+           IsListedServer(record, context_.this_host) &&
+           std::ranges::count(record.complete_server_names(), context_.this_host.name()) == 0;
+  };
+  const auto image = GetImage();
+  if (image == nullptr || !is_due(state.record) || !image->generation->IsComplete()) return;
+  const auto add_this_host = [&](proto::ForkRecord& record) {
+    if (!is_due(record)) return false;
+    record.add_complete_server_names(context_.this_host.name());
+    return true;
+  };
+  context_.forks.UpdateRecord(fork_id_, add_this_host, Clock::now() + 1s).IgnoreError();
+}
+
+void ForkParticipant::Coordinate(const ForkState& state) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const ForkImage> image = image_;
+  const std::optional<TimePoint> call_time = state.record.epoch() == 1 ? call_time_ : std::nullopt;
+  lock.unlock();
+
+  const bool is_active = image != nullptr && state.IsCommitted() && !HasEnded(state);
+  const bool is_vacant = is_active && !state.has_coordinator;
+  if (!is_vacant) vacant_since_.reset();
+  if (!is_active || is_vacant || !IsSameHost(state.record.coordinator(), context_.this_host)) {
+    coordinator_.reset();
+    if (is_vacant) TakeOver(state);
+    return;
+  }
+  if (coordinator_ == nullptr || coordinator_->GetEpoch() != state.record.epoch()) {
+    coordinator_ = std::make_unique<Coordinator>(context_, image, *view_, state.record, call_time,
+                                                 [this] { Wake(); });
+  }
+  coordinator_->RunStep();
+}
+
+// The outcome arrives through the watch, which also settles a write whose outcome is unknown.
+void ForkParticipant::TakeOver(const ForkState& state) {
+  if (!vacant_since_) vacant_since_ = Clock::now();
+  if (Clock::now() - *vacant_since_ < GetTakeoverDelay(state.record, context_.this_host)) return;
+  proto::ForkRecord record = state.record;
+  record.set_epoch(record.epoch() + 1);
+  *record.mutable_coordinator() = context_.this_host;
+  if (context_.forks
+          .WriteRecord(record, state.record_revision, context_.registry.GetLeaseId(),
+                       Clock::now() + 1s)
+          .ok()) {
+    GetMetrics().coordinator_takeovers.Increment();
+    spdlog::warn("fork_id={} epoch={} this host takes over from host={}", fork_id_, record.epoch(),
+                 state.record.coordinator().name());
+  }
+}
+
+// Gives up the roles that have ended, and returns true if none is left.
+bool ForkParticipant::TryRetire(const ForkState& state) {
+  // Destroyed in reverse order after the lock is released, since that waits for processes.
+  std::shared_ptr<void> namespace_hold;
+  std::shared_ptr<const ForkImage> image;
+  std::optional<Reservation> expired;
+  const std::lock_guard lock(mutex_);
+
+  const TimePoint now = Clock::now();
+  const bool has_ended = HasEnded(state);
+  if (reservation_ && (has_ended || now >= reservation_->expiry_time)) {
+    expired = std::exchange(reservation_, std::nullopt);
+    if (expired->attempt != nullptr) expired->attempt->Kill({"reservation expired"});
+  }
+  const bool is_server = !has_ended && IsListedServer(state.record, context_.this_host);
+  if (standby_expiry_time_ && (has_ended || (!is_server && now >= *standby_expiry_time_))) {
+    standby_expiry_time_.reset();
+  }
+
+  const bool is_coordinator = !has_ended && state.has_coordinator &&
+                              IsSameHost(state.record.coordinator(), context_.this_host);
+  const bool needs_image = pin_count_ > 0 || reservation_ || !attempts_.empty() ||
+                           standby_expiry_time_ || is_coordinator || (call_time_ && !has_ended);
+  if (!needs_image) {
+    image = std::move(image_);
+    namespace_hold = std::move(namespace_hold_);
+  }
+  allocation_.ForceResize(GetDemand());
+  is_retired_ = !needs_image && !parent_;
+  return is_retired_;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,143 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "admin/admin_server.h"
+#include "base/random.h"
+#include "base/service_notification.h"
+#include "base/unix_server.h"
+#include "checkpoint/platform.h"
+#include "cluster/control_service.h"
+#include "daemon/guest_session.h"
+#include "daemon/pager_setup.h"
+#include "paging/keeper.h"
+
+namespace flockfork {
+namespace {
+
+// Blocks the signals that end the daemon, in every future thread, and returns them.
+sigset_t PrepareProcess() {
+  rlimit open_files{};
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  open_files.rlim_cur = open_files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &open_files);
+  std::signal(SIGPIPE, SIG_IGN);
+
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  return stop_signals;
+}
+
+proto::HostRecord DescribeThisHost(const DaemonConfig& config) {
+  proto::HostRecord record;
+  proto::HostReference& host = *record.mutable_host();
+  host.set_name(config.host_name);
+  host.set_incarnation(GenerateRandom<uint64_t>());
+  host.set_address(config.address);
+  host.set_control_port(config.control_port);
+  host.set_page_port(config.page_port);
+  record.set_memory_bytes(config.memory_limit_bytes);
+  record.set_core_count(config.core_count);
+  record.set_platform(DetectPlatform().SerializeAsString());
+  return record;
+}
+
+absl::StatusOr<std::unique_ptr<HostRegistry>> RegisterHost(EtcdClient& etcd,
+                                                           const proto::HostRecord& record,
+                                                           const sigset_t& stop_signals) {
+  while (true) {
+    auto registry = HostRegistry::Register(etcd, record, Clock::now() + 5s);
+    if (!absl::IsUnavailable(registry.status())) return registry;
+    spdlog::warn(
+        "waiting for etcd; check that it runs and that etcd_endpoints and the certificates "
+        "are right: {}",
+        std::string(registry.status().message()));
+    if (const timespec no_wait{}; sigtimedwait(&stop_signals, nullptr, &no_wait) > 0) {
+      return absl::CancelledError("stopped while waiting for etcd");
+    }
+  }
+}
+
+AdminOptions MakeAdminOptions(const DaemonConfig& config, const Pager& pager) {
+  AdminOptions options;
+  options.socket_path = config.GetAdminSocketPath();
+  options.metrics_address = config.metrics_address;
+  options.metrics_port = config.metrics_port;
+  options.paging_metrics = [&pager] { return CollectPagerMetrics(pager); };
+  options.retention = {.max_age = config.retention,
+                       .max_fork_count = config.max_retained_fork_count};
+  return options;
+}
+
+}  // namespace
+
+absl::Status RunDaemon(const DaemonConfig& config) {
+  if (geteuid() != 0) {
+    return absl::PermissionDeniedError(
+        "flockforkd needs root to trace guests, create namespaces and use userfaultfd; start it "
+        "with sudo or through its systemd unit");
+  }
+  const sigset_t stop_signals = PrepareProcess();
+  FF_RETURN_IF_ERROR(StartKeeper());
+  if (std::error_code error; !create_directories(config.runtime_directory, error) && error) {
+    return absl::ErrnoToStatus(error.value(), "creating " + config.runtime_directory.string());
+  }
+
+  FF_ASSIGN_OR_RETURN(const auto data_directory,
+                      DataDirectory::Open(config.data_directory, config.min_free_disk_bytes));
+  FF_ASSIGN_OR_RETURN(
+      const auto channels,
+      ChannelPool::Create({config.tls.ca_path, config.tls.certificate_path, config.tls.key_path}));
+  FF_ASSIGN_OR_RETURN(const auto etcd, EtcdClient::Create(*channels, config.etcd_endpoints));
+  FF_ASSIGN_OR_RETURN(const auto pager, Pager::Create(MakePagerOptions(config)));
+
+  // Coordinators that find the host before it listens ask another, or retry.
+  FF_ASSIGN_OR_RETURN(const auto registry,
+                      RegisterHost(*etcd, DescribeThisHost(config), stop_signals));
+  const proto::HostReference& this_host = registry->GetHost();
+  ForkStore forks(*etcd);
+  HostDirectory hosts(*etcd);
+  LogStore logs(*data_directory);
+  ResultService results(this_host, *data_directory, *channels, hosts);
+  Admission admission({config.memory_limit_bytes, config.max_clone_count, config.max_fork_count},
+                      [&pager](uint64_t total_bytes) { pager->ReserveMemory(total_bytes); });
+  const ClusterContext context{config, this_host, admission, *channels, forks,
+                               hosts,  *registry, logs,      *pager,    results};
+  ForkTable table(context);
+  ControlService control(context, table);
+
+  const auto serve = [&]() -> absl::Status {
+    const auto admin_server = AdminServer::Start(
+        {*etcd, *channels, *registry, hosts, *data_directory}, MakeAdminOptions(config, *pager));
+    FF_RETURN_IF_ERROR(admin_server.status());
+    const auto rpc_server = channels->StartServer(config.address, config.control_port,
+                                                  {&control, &results.GetRpcService()});
+    FF_RETURN_IF_ERROR(rpc_server.status());
+    const auto guest_server = UnixServer::Start(config.GetGuestSocketPath(),
+                                                [&](UniqueFd socket, const PeerIdentity& guest) {
+                                                  GuestConnection connection(std::move(socket));
+                                                  ServeGuestCall(context, table, guest, connection);
+                                                });
+    FF_RETURN_IF_ERROR(guest_server.status());
+
+    spdlog::info("host={} is ready at {}:{}", config.host_name, config.address,
+                 config.control_port);
+    NotifyServiceReady();
+    int signal_number = 0;
+    sigwait(&stop_signals, &signal_number);
+    spdlog::info("host={} stops on signal {}", config.host_name, signal_number);
+    registry->Withdraw();
+    _exit(EXIT_SUCCESS);
+  };
+  spdlog::critical("{}", std::string(serve().message()));
+  registry->Withdraw();
+  _exit(EXIT_FAILURE);
+}
+
+}  // namespace flockfork

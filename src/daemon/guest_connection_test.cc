@@ -1,0 +1,67 @@
+#include "daemon/guest_connection.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+
+#include "base/socket_io.h"
+#include "cluster/guest_error.h"
+
+namespace flockfork {
+namespace {
+
+using guest_protocol::ForkArguments;
+using guest_protocol::Operation;
+using guest_protocol::Request;
+
+// Returns a connection whose guest has sent `values` and closed its socket.
+template <typename... Values>
+GuestConnection ConnectGuest(const Values&... values) {
+  std::array<int, 2> fds{};
+  EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, fds.data()), 0);
+  const UniqueFd guest(fds[1]);
+  (SendAll(guest.Get(), &values, sizeof values), ...);
+  return GuestConnection(UniqueFd(fds[0]));
+}
+
+absl::StatusOr<ForkRequest> ParseFork(const ForkArguments& arguments) {
+  GuestConnection connection = ConnectGuest(
+      Request{.operation = Operation::kFork, .payload_bytes = sizeof arguments}, arguments);
+  EXPECT_TRUE(connection.ReceiveRequest().ok());
+  return connection.ReceiveForkRequest();
+}
+
+TEST(GuestConnectionTest, NamesBothVersionsOfAMismatch) {
+  const absl::Status status = ConnectGuest(uint32_t{7}).ReceiveRequest().status();
+  EXPECT_EQ(GetGuestErrorNumber(status), EPROTO);
+  EXPECT_THAT(std::string(status.message()),
+              testing::HasSubstr("version 7 and flockforkd version 1"));
+}
+
+TEST(GuestConnectionTest, RejectsAForkIdThatCouldNameAnotherKey) {
+  EXPECT_EQ(
+      GetGuestErrorNumber(ConnectGuest(Request{.fork_id = "../hosts"}).ReceiveRequest().status()),
+      EINVAL);
+}
+
+TEST(GuestConnectionTest, FillsInDefaultsAndEnforcesLimits) {
+  EXPECT_THAT(ParseFork({.clone_count = 4})->arguments,
+              testing::FieldsAre(4, 4, 3, 5000, 0, 0, 0, 0));
+  EXPECT_EQ(ParseFork({.clone_count = 257}).status().message(),
+            "clone_count=257 is outside the range 1 to 256");
+  EXPECT_FALSE(ParseFork({.clone_count = 1, .scratch_range_count = 1}).ok());
+}
+
+TEST(GuestConnectionTest, ChunkedResultWithoutItsEndMarkerIsAnError) {
+  GuestConnection connection =
+      ConnectGuest(Request{.operation = Operation::kCommitResult,
+                           .payload_bytes = guest_protocol::kChunkedPayload},
+                   uint64_t{4}, uint32_t{0});
+  ASSERT_TRUE(connection.ReceiveRequest().ok());
+  std::array<std::byte, 16> buffer{};
+  EXPECT_EQ(*connection.ReceiveResultBytes(buffer), 4U);
+  EXPECT_FALSE(connection.ReceiveResultBytes(buffer).ok());
+}
+
+}  // namespace
+}  // namespace flockfork

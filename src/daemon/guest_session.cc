@@ -1,0 +1,219 @@
+#include "daemon/guest_session.h"
+
+#include <flockfork.h>
+
+#include "base/status.h"
+#include "cluster/fork_grant.h"
+#include "cluster/fork_launch.h"
+#include "cluster/guest_error.h"
+
+namespace flockfork {
+namespace {
+
+using guest_protocol::Operation;
+
+template <typename Value>
+std::span<const std::byte> AsBytes(const Value& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
+
+class GuestSession {
+ public:
+  GuestSession(const ClusterContext& context, ForkTable& table, const PeerIdentity& guest,
+               GuestConnection& connection, const guest_protocol::Request& request)
+      : context_(context),
+        table_(table),
+        guest_(guest),
+        connection_(connection),
+        request_(request) {
+    limit_.is_abandoned = [&connection] { return connection.IsClosedByGuest(); };
+    if (request.timeout_ms >= 0)
+      limit_.deadline = Clock::now() + std::chrono::milliseconds(request.timeout_ms);
+  }
+
+  // Sends the reply, except for the error that it returns.
+  absl::Status ServeCall() {
+    if (request_.operation == Operation::kFork) return ServeFork();
+    if (request_.operation == Operation::kResolveFork) return ServeResolveFork();
+    if (request_.operation == Operation::kPrefetchMemory) return ServePrefetch();
+    FF_ASSIGN_OR_RETURN(const std::shared_ptr<LocalMember> member, FindCaller());
+    switch (request_.operation) {
+      case Operation::kGetMember:
+        return ServeGetMember(*member);
+      case Operation::kSendMessage:
+        return ServeSendMessage(*member);
+      case Operation::kReceiveMessage:
+        return ServeReceiveMessage(*member);
+      case Operation::kWaitBarrier:
+        FF_RETURN_IF_ERROR(CheckCanCommunicate(*member));
+        return ReplyIfOk(member->WaitBarrier(limit_));
+      case Operation::kCommitResult:
+        return ReplyIfOk(member->CommitResult(
+            std::bind_front(&GuestConnection::ReceiveResultBytes, &connection_)));
+      case Operation::kJoinClones:
+        return ServeJoinClones(*member);
+      case Operation::kReadResult:
+        return ServeReadResult(*member);
+      case Operation::kKillClones:
+        return ReplyIfOk(member->KillClones());
+      case Operation::kCloseCluster:
+        return ServeClose(*member);
+      default:
+        return MakeGuestError(EPROTO, absl::StrCat("unknown operation ", request_.operation));
+    }
+  }
+
+ private:
+  absl::Status ReplyIfOk(const absl::Status& status) {
+    return status.ok() ? connection_.SendReply() : status;
+  }
+
+  absl::Status SendGrant(const MemberIdentity& identity) {
+    return connection_.SendReply(0, AsBytes(MakeForkGrantReply(identity, context_.config).grant));
+  }
+
+  absl::Status ServeFork() {
+    FF_ASSIGN_OR_RETURN(ForkRequest request, connection_.ReceiveForkRequest());
+    ForkLaunch launch(context_, table_, guest_, std::move(request));
+    FF_RETURN_IF_ERROR(SendGrant({.fork_id = launch.GetForkId()}));
+    FF_RETURN_IF_ERROR(launch.Prepare(connection_.GetFd(), limit_.is_abandoned));
+    // A guest that does not get this notice reports failure, so nothing may be committed then.
+    if (absl::Status notice = connection_.SendReply(); !notice.ok())
+      return launch.Abort(std::move(notice));
+    FF_ASSIGN_OR_RETURN(const MemberIdentity parent, launch.Commit());
+    return SendGrant(parent);
+  }
+
+  // Closes the connection without a reply while the outcome stays unknown; the guest asks again.
+  absl::Status ServeResolveFork() {
+    absl::StatusOr<ForkState> state = ReadOwnFork();
+    if (state.ok()) {
+      state = ResolveFork(context_.forks, request_.fork_id,
+                          "the parent lost its daemon during the commit", GetStoreDeadline());
+    }
+    if (absl::IsUnavailable(state.status())) return absl::OkStatus();
+    if (!state.ok()) return MakeGuestError(ETIMEDOUT, state.status().message());
+    return SendGrant(GetParentIdentity(state->record));
+  }
+
+  absl::Status ServePrefetch() {
+    if (const auto attempt = table_.FindEnclosingAttempt(guest_.pid);
+        attempt && attempt->GetPid() == guest_.pid) {
+      attempt->GetMemory().Prefetch(
+          {request_.offset, std::min(request_.capacity, UINT64_MAX - request_.offset)});
+    }
+    return connection_.SendReply();
+  }
+
+  // Returns the fork's record if the caller is its parent.
+  absl::StatusOr<ForkState> ReadOwnFork() {
+    FF_ASSIGN_OR_RETURN(ForkState state,
+                        context_.forks.ReadMember(request_.fork_id, kParentId, GetStoreDeadline()));
+    const proto::ForkRecord& record = state.record;
+    if (!guest_.MayAccess(record.owner_uid()) || record.parent_pid() != guest_.pid ||
+        record.parent_host().name() != context_.this_host.name()) {
+      return MakeGuestError(EPERM,
+                            absl::StrFormat("process %d is not a member of fork %s; a handle works "
+                                            "only in the process that ff_fork returned it to",
+                                            guest_.pid, request_.fork_id));
+    }
+    return state;
+  }
+
+  absl::StatusOr<std::shared_ptr<LocalMember>> FindCaller() {
+    if (const auto participant = table_.FindFork(request_.fork_id)) {
+      if (auto member = participant->FindMemberByPid(guest_.pid)) return member;
+    }
+    // A parent survives a restart of its daemon, and can still collect its results.
+    FF_ASSIGN_OR_RETURN(const ForkState state, ReadOwnFork());
+    if (!state.IsCommitted()) return MakeGuestError(EINVAL, "the fork is not committed");
+    FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(guest_.pid));
+    MemberIdentity identity = GetParentIdentity(state.record);
+    identity.is_recovered = true;
+    const ForkParticipant::Pin participant = table_.JoinFork(request_.fork_id);
+    participant->AttachParent(guest_.pid, std::move(pidfd), identity);
+    if (auto member = participant->FindMemberByPid(guest_.pid)) return member;
+    return MakeGuestError(EINVAL, "the handle is closed");
+  }
+
+  static absl::Status CheckCanCommunicate(const LocalMember& member) {
+    if (!member.GetIdentity().is_recovered) return absl::OkStatus();
+    return MakeGuestError(EHOSTDOWN,
+                          "flockforkd has restarted on the parent's host, which ends the "
+                          "parent's messages and barriers; results remain readable");
+  }
+
+  absl::Status ServeGetMember(LocalMember& caller) {
+    FF_ASSIGN_OR_RETURN(const proto::MemberRecord record, caller.ReadMember(request_.member_id));
+    static_assert(+FF_MEMBER_SUCCEEDED == +proto::MemberRecord::SUCCEEDED &&
+                  +FF_MEMBER_FAILED == +proto::MemberRecord::FAILED);
+    ff_member member{.state = static_cast<ff_member_state>(record.state()),
+                     .attempt = record.attempt()};
+    absl::SNPrintF(member.host_name, sizeof member.host_name, "%s", record.host().name());
+    absl::SNPrintF(member.failure_reason, sizeof member.failure_reason, "%s",
+                   record.failure_reason());
+    return connection_.SendReply(0, AsBytes(member));
+  }
+
+  absl::Status ServeSendMessage(LocalMember& member) {
+    FF_RETURN_IF_ERROR(CheckCanCommunicate(member));
+    FF_ASSIGN_OR_RETURN(std::string data, connection_.ReceiveMessage());
+    return ReplyIfOk(
+        member.GetMessenger().SendMessage(request_.member_id, std::move(data), limit_));
+  }
+
+  absl::Status ServeReceiveMessage(LocalMember& member) {
+    FF_RETURN_IF_ERROR(CheckCanCommunicate(member));
+    FF_ASSIGN_OR_RETURN(const Messenger::Receipt receipt,
+                        member.GetMessenger().ReceiveMessage(request_.capacity, limit_));
+    if (receipt.data)
+      return connection_.SendReply(receipt.source_id, std::as_bytes(std::span(*receipt.data)));
+    connection_.SendError(
+        MakeGuestError(EMSGSIZE,
+                       absl::StrFormat("the next message has %d bytes, and capacity is %d",
+                                       receipt.size_bytes, request_.capacity)),
+        static_cast<int64_t>(receipt.size_bytes));
+    return absl::OkStatus();
+  }
+
+  absl::Status ServeJoinClones(LocalMember& member) {
+    FF_ASSIGN_OR_RETURN(const size_t succeeded_count, member.JoinClones(limit_));
+    return connection_.SendReply(static_cast<int64_t>(succeeded_count));
+  }
+
+  absl::Status ServeReadResult(LocalMember& member) {
+    std::string buffer;
+    FF_RETURN_IF_ERROR(member.ReadResult(
+        request_.member_id, request_.offset,
+        std::min<uint64_t>(request_.capacity, guest_protocol::kMaxMessageBytes), buffer));
+    return connection_.SendReply(0, std::as_bytes(std::span(buffer)));
+  }
+
+  absl::Status ServeClose(const LocalMember& member) {
+    if (const auto participant = table_.FindFork(request_.fork_id);
+        participant != nullptr && member.GetIdentity().member_id == kParentId) {
+      participant->CloseParent();
+    }
+    return connection_.SendReply();
+  }
+
+  const ClusterContext& context_;
+  ForkTable& table_;
+  const PeerIdentity& guest_;
+  GuestConnection& connection_;
+  const guest_protocol::Request& request_;
+  WaitLimit limit_;
+};
+
+}  // namespace
+
+void ServeGuestCall(const ClusterContext& context, ForkTable& table, const PeerIdentity& guest,
+                    GuestConnection& connection) {
+  const absl::StatusOr<guest_protocol::Request> request = connection.ReceiveRequest();
+  const absl::Status status =
+      request.ok() ? GuestSession(context, table, guest, connection, *request).ServeCall()
+                   : request.status();
+  if (!status.ok()) connection.SendError(status);
+}
+
+}  // namespace flockfork

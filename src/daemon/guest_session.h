@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/peer_identity.h"
+#include "cluster/fork_table.h"
+#include "daemon/guest_connection.h"
+
+namespace flockfork {
+
+// Serves the one API call on `connection`, on the calling thread.
+void ServeGuestCall(const ClusterContext& context, ForkTable& table, const PeerIdentity& guest,
+                    GuestConnection& connection);
+
+}  // namespace flockfork

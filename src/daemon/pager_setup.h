@@ -1,0 +1,14 @@
+// Connects the pager to the daemon's configuration and metrics.
+#pragma once
+
+#include "config/daemon_config.h"
+#include "metrics/metrics.h"
+#include "paging/pager.h"
+
+namespace flockfork {
+
+PagerOptions MakePagerOptions(const DaemonConfig& config);
+
+std::vector<prometheus::MetricFamily> CollectPagerMetrics(const Pager& pager);
+
+}  // namespace flockfork
