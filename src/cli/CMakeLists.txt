@@ -14,6 +14,7 @@ flockfork_add_library(cli
     ff_admin_client
     ff_doctor
     ff_local
+    ff_map
     nlohmann_json::nlohmann_json)
 if(test_sources)
   flockfork_add_test(cli SOURCES ${test_sources} LIBRARIES ff_cli)
@@ -25,4 +26,4 @@ set_target_properties(flockfork_cli PROPERTIES OUTPUT_NAME flockfork)
 target_compile_definitions(flockfork_cli PRIVATE FLOCKFORK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(flockfork_cli PRIVATE ff_cli)
 install(TARGETS flockfork_cli RUNTIME DESTINATION bin)
-add_dependencies(flockfork_cli flockfork_huge_pages)
+add_dependencies(flockfork_cli flockfork_huge_pages flockfork_map)

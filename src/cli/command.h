@@ -29,6 +29,7 @@ void AddDoctorCommand(CLI::App& app);
 void AddForkCommands(CLI::App& app);
 void AddHostCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
+void AddMapCommand(CLI::App& app);
 void AddRunCommand(CLI::App& app);
 
 }  // namespace flockfork

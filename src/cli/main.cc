@@ -11,6 +11,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   app.set_version_flag("--version", "flockfork " FLOCKFORK_VERSION);
   app.require_subcommand(1);
   AddRunCommand(app);
+  AddMapCommand(app);
   AddForkCommands(app);
   AddHostCommands(app);
   AddLocalCommands(app);

@@ -1,0 +1,136 @@
+#include "map/control_server.h"
+
+#include <poll.h>
+
+#include "base/socket_io.h"
+
+namespace flockfork {
+namespace {
+
+using map_protocol::Operation;
+using map_protocol::Reply;
+using map_protocol::Request;
+
+// A failure is ignored: the peer has ended, which other threads detect and explain.
+void SendReply(int connection_fd, uint64_t request_id, const std::string& payload) {
+  const Reply reply{request_id, payload.size()};
+  if (SendAll(connection_fd, &reply, sizeof reply) == 0) {
+    SendAll(connection_fd, payload.data(), payload.size());
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> ControlServer::CreateSocket() {
+  // Not TMPDIR, which can exceed the length of a socket address.
+  std::string directory = "/tmp/flockfork-map-XXXXXX";
+  if (mkdtemp(directory.data()) == nullptr) return MakeErrnoError("cannot create %s", directory);
+  directory_ = directory;
+  const std::string socket_path = directory_ / "socket";
+  sockaddr_un address{};
+  FF_CHECK(MakeUnixAddress(socket_path.c_str(), address) == 0);
+  listener_.Reset(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (bind(listener_.Get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
+      listen(listener_.Get(), SOMAXCONN) != 0) {
+    return MakeErrnoError("cannot listen on %s", socket_path);
+  }
+  return socket_path;
+}
+
+void ControlServer::RemoveSocket() const {
+  std::error_code error;
+  if (!directory_.empty()) std::filesystem::remove_all(directory_, error);
+}
+
+absl::Status ControlServer::ServeRequests() {
+  while (true) {
+    UniqueFd connection(accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!connection.IsValid() && errno == EINTR) continue;
+    if (!connection.IsValid()) return MakeErrnoError("accept4 on the control socket failed");
+    // Serving continues after an error, because the cleanup may still need the fork's ID.
+    state_.RecordError(ServeConnection(std::move(connection)));
+  }
+}
+
+void ControlServer::WaitForParentExit() const {
+  pollfd entry{.fd = parent_connection_.Get(), .events = POLLIN};
+  while (poll(&entry, 1, -1) < 0 && errno == EINTR) continue;
+}
+
+void ControlServer::ReleaseParent() const { SendReply(parent_connection_.Get(), 0, ""); }
+
+absl::Status ControlServer::ServeConnection(UniqueFd connection) {
+  Request request;
+  UniqueFd attached_fd;
+  if (ReceiveAll(connection.Get(), &request, sizeof request, &attached_fd) != 0) {
+    return absl::OkStatus();
+  }
+  if (request.version != map_protocol::kVersion) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("libflockfork_map.so has protocol version %d, but flockfork has %d",
+                        request.version, map_protocol::kVersion));
+  }
+  std::string payload;
+  if (request.operation == Operation::kAnnounceFork) {
+    FF_RETURN_IF_ERROR(HandleAnnounceFork(std::move(attached_fd)));
+  } else if (request.operation == Operation::kReportFork) {
+    parent_connection_ = std::move(connection);
+    state_.UpdateProgress([&request](JobProgress& progress) {
+      progress.fork_id = request.GetText();
+      progress.timeline.fork_end = Clock::now();
+    });
+    return absl::OkStatus();
+  } else if (request.operation == Operation::kReportFailure) {
+    state_.UpdateProgress([&request](JobProgress& progress) {
+      progress.error.Update(absl::UnknownError(request.GetText()));
+      progress.has_fork_failed = progress.fork_id.empty();
+    });
+  } else {
+    FF_ASSIGN_OR_RETURN(payload, HandleCloneRequest(request));
+  }
+  SendReply(connection.Get(), request.request_id, payload);
+  return absl::OkStatus();
+}
+
+absl::Status ControlServer::HandleAnnounceFork(UniqueFd attached_fd) {
+  if (parent_stdout_read_end_.IsValid()) {
+    return absl::FailedPreconditionError(
+        "a second process of the command uses the input, but only one can be forked; select it "
+        "with --fork-in NAME");
+  }
+  parent_stdout_read_end_ = std::move(attached_fd);
+  state_.UpdateProgress([](JobProgress& progress) { progress.timeline.fork_point = Clock::now(); });
+  return state_.ReadProgress([](const JobProgress& progress) { return progress.error; });
+}
+
+absl::StatusOr<std::string> ControlServer::HandleCloneRequest(const Request& request) {
+  const size_t slice_index = size_t{request.clone_id} - 1;
+  const size_t slice_count =
+      state_.ReadProgress([](const JobProgress& progress) { return progress.slices.size(); });
+  if (slice_index >= slice_count || request.input_index >= inputs_.size()) {
+    return absl::InternalError(absl::StrFormat("invalid request: clone_id=%d, input_index=%d",
+                                               request.clone_id, request.input_index));
+  }
+  std::string payload;
+  if (request.operation == Operation::kReadInput) {
+    const InputFile& input = inputs_[request.input_index];
+    payload.resize(kRawBlockBytes);
+    const absl::StatusOr<size_t> byte_count = input.ReadAt(request.value, payload);
+    FF_RETURN_IF_ERROR(AddContext(byte_count.status(), input.GetPath()));
+    payload.resize(*byte_count);
+  }
+  state_.UpdateProgress([&](JobProgress& progress) {
+    SliceProgress& slice = progress.slices[slice_index];
+    slice.streamed_bytes += payload.size();
+    if (request.operation == Operation::kGetSlice && !slice.inputs.empty()) {
+      payload.assign(reinterpret_cast<const char*>(&slice.inputs[request.input_index]),
+                     sizeof(Slice));
+    } else if (request.operation == Operation::kReportProgress) {
+      uint64_t& record_count = slice.fed_record_counts.at(request.input_index);
+      record_count = std::max(record_count, request.value);
+    }
+  });
+  return payload;
+}
+
+}  // namespace flockfork

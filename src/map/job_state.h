@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "map/slice.h"
+
+namespace flockfork {
+
+struct SliceProgress {
+  std::vector<Slice> inputs;  // One for each input file, or none until the slice is planned.
+  std::array<uint64_t, kMaxInputCount> fed_record_counts{};
+  uint64_t streamed_bytes = 0;
+  std::optional<uint64_t> result_bytes;  // Set once the result is committed.
+  uint64_t merged_bytes = 0;
+  bool is_merged = false;
+};
+
+// The times at which the job passed each step.
+struct JobTimeline {
+  TimePoint start = Clock::now();
+  std::optional<TimePoint> fork_point;
+  std::optional<TimePoint> fork_end;
+  std::optional<TimePoint> planning_end;
+  std::optional<TimePoint> first_commit;
+  std::optional<TimePoint> last_commit;
+  std::optional<TimePoint> merge_end;
+  std::optional<TimePoint> end;
+};
+
+struct JobProgress {
+  absl::Status error;  // The first error. Later ones are its consequences.
+  std::string fork_id;
+  bool has_fork_failed = false;
+  std::optional<int> program_wait_status;
+  std::vector<SliceProgress> slices;  // Indexed by clone ID - 1.
+  JobTimeline timeline;
+};
+
+// The JobProgress that the threads of `flockfork map` share. Thread-safe.
+class JobState {
+ public:
+  explicit JobState(uint32_t slice_count) { progress_.slices.resize(slice_count); }
+
+  template <typename Function>
+  auto ReadProgress(Function function) const {
+    const std::scoped_lock lock(mutex_);
+    return function(progress_);
+  }
+
+  template <typename Function>
+  void UpdateProgress(Function function) {
+    const std::scoped_lock lock(mutex_);
+    function(progress_);
+    changed_.notify_all();
+  }
+
+  // Does nothing if `status` is OK.
+  void RecordError(const absl::Status& status) {
+    UpdateProgress([&status](JobProgress& progress) { progress.error.Update(status); });
+  }
+
+  // Returns false if `predicate` is still false at `deadline`.
+  template <typename Predicate>
+  bool WaitUntil(TimePoint deadline, Predicate predicate) const {
+    std::unique_lock lock(mutex_);
+    return changed_.wait_until(lock, deadline, [&] { return predicate(progress_); });
+  }
+
+  // Waits for `predicate` or an error, and returns the error.
+  template <typename Predicate>
+  absl::Status WaitForProgress(Predicate predicate) const {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return !progress_.error.ok() || predicate(progress_); });
+    return progress_.error;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  mutable std::condition_variable changed_;
+  JobProgress progress_;
+};
+
+}  // namespace flockfork

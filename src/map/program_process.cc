@@ -1,0 +1,98 @@
+#include "map/program_process.h"
+
+#include <absl/strings/match.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/text_file.h"
+#include "map/control_protocol.h"
+
+namespace flockfork {
+namespace {
+
+constexpr off_t kMaxOutputBytes = off_t{256} << 20;  // A SAM header with 5 million sequences.
+
+absl::Status ExecuteInChild(const std::vector<std::string>& command, const ShimConfig& config,
+                            int stdout_fd, const CommandExecutor& execute) {
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  const UniqueFd null_fd(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  if (setpgid(0, 0) != 0 || sigprocmask(SIG_SETMASK, &no_signals, nullptr) != 0 ||
+      dup2(null_fd.Get(), STDIN_FILENO) < 0 || dup2(stdout_fd, STDOUT_FILENO) < 0) {
+    return MakeErrnoError("cannot set up the process of %s", command[0]);
+  }
+  // Descriptors inherited by accident, such as a job scheduler's sockets, would prevent the fork.
+  if (std::ranges::none_of(command, [](const std::string& argument) {
+        return absl::StrContains(argument, "/dev/fd/");
+      })) {
+    close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  }
+  ExportShimConfig(config);
+  return execute(command);
+}
+
+}  // namespace
+
+absl::Status ProgramProcess::Start(const std::vector<std::string>& command, ShimConfig config,
+                                   const CommandExecutor& execute) {
+  stdout_file_.Reset(memfd_create("flockfork-map-stdout", MFD_CLOEXEC));
+  struct stat status {};
+  if (fcntl(stdout_file_.Get(), F_SETFL, O_APPEND) != 0 ||
+      fstat(stdout_file_.Get(), &status) != 0) {
+    return MakeErrnoError("cannot create the standard output of %s", command[0]);
+  }
+  config.stdout_device = status.st_dev;
+  config.stdout_inode = status.st_ino;
+
+  const pid_t pid = fork();
+  if (pid < 0) return MakeErrnoError("fork failed");
+  if (pid == 0) {
+    map_protocol::ReportFailureAndExit(
+        config.socket_path, ExecuteInChild(command, config, stdout_file_.Get(), execute));
+  }
+  setpgid(pid, pid);  // Also done here, so that KillProcesses cannot precede it.
+  pid_ = pid;
+  return absl::OkStatus();
+}
+
+int ProgramProcess::WaitForExit() const {
+  siginfo_t info{};
+  while (waitid(P_PID, pid_, &info, WEXITED | WNOWAIT) != 0 && errno == EINTR) continue;
+  return info.si_code == CLD_EXITED ? W_EXITCODE(info.si_status, 0) : info.si_status;
+}
+
+void ProgramProcess::KillProcesses() const {
+  if (pid_ != 0) kill(-pid_, SIGKILL);
+}
+
+absl::Status ProgramProcess::CheckOutputSize() const {
+  struct stat status {};
+  if (fstat(stdout_file_.Get(), &status) != 0 || status.st_size <= kMaxOutputBytes) {
+    return absl::OkStatus();
+  }
+  return absl::OutOfRangeError(absl::StrFormat(
+      "the program wrote more than %d MiB without reaching its fork point; it must be dynamically "
+      "linked and open the path that replaces {}",
+      kMaxOutputBytes >> 20));
+}
+
+absl::StatusOr<std::string> ProgramProcess::ReadOutput(uint64_t offset) const {
+  FF_RETURN_IF_ERROR(CheckOutputSize());
+  FF_ASSIGN_OR_RETURN(
+      std::string text,
+      ReadTextFile(absl::StrCat("/proc/self/fd/", stdout_file_.Get()), kMaxOutputBytes));
+  text.erase(0, offset);
+  return text;
+}
+
+std::string DescribeWaitStatus(int wait_status) {
+  if (WIFEXITED(wait_status)) return absl::StrCat("exited with status ", WEXITSTATUS(wait_status));
+  return absl::StrCat("was killed by signal ", WTERMSIG(wait_status));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,41 @@
+// Inspection of the calling process's file descriptors.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/unique_fd.h"
+
+namespace flockfork {
+
+struct FileId {
+  uint64_t device = 0;
+  uint64_t inode = 0;
+
+  bool operator==(const FileId&) const = default;
+};
+
+struct Pipe {
+  UniqueFd read_end;
+  UniqueFd write_end;
+};
+
+// Returns std::nullopt if `fd` is not open.
+std::optional<FileId> GetFileId(int fd);
+
+// Returns the path of `fd`, or a text such as "pipe:[123]".
+std::string GetDescriptorTarget(int fd);
+
+// The list may include descriptors that have been closed since.
+absl::StatusOr<std::vector<int>> ListDescriptors();
+
+// Both ends have FD_CLOEXEC.
+absl::StatusOr<Pipe> CreatePipe();
+
+// Like dup2, but keeps the FD_CLOEXEC flag of `target_fd`.
+absl::Status ReplaceDescriptor(int target_fd, int source_fd);
+
+}  // namespace flockfork

@@ -1,0 +1,158 @@
+// The libc functions that the shim replaces. Each has a C++ name and libc's name as its symbol, so
+// that it does not collide with the fortified inline definitions in libc's headers.
+
+#include <dlfcn.h>
+#include <fcntl.h>
+
+#include <cstdarg>
+#include <cstdio>
+#include <string_view>
+
+#include "map/shim/shim.h"
+#include "map/shim/shim_thread.h"
+
+#define FF_EXPORT_AS(name) __asm__(name) __attribute__((visibility("default")))
+#define FF_ALIAS_OF(name) __attribute__((alias(name)))
+
+namespace flockfork {
+
+// On x86-64, each large-file variant equals the plain function.
+int InterposeOpen(const char* path, int flags, ...) FF_EXPORT_AS("open");
+int InterposeOpen64(const char* path, int flags, ...) FF_EXPORT_AS("open64") FF_ALIAS_OF("open");
+int InterposeCheckedOpen(const char* path, int flags, ...) FF_EXPORT_AS("__open_2")
+    FF_ALIAS_OF("open");
+int InterposeCheckedOpen64(const char* path, int flags, ...) FF_EXPORT_AS("__open64_2")
+    FF_ALIAS_OF("open");
+int InterposeOpenAt(int directory_fd, const char* path, int flags, ...) FF_EXPORT_AS("openat");
+int InterposeOpenAt64(int directory_fd, const char* path, int flags, ...) FF_EXPORT_AS("openat64")
+    FF_ALIAS_OF("openat");
+int InterposeCheckedOpenAt(int directory_fd, const char* path, int flags, ...)
+    FF_EXPORT_AS("__openat_2") FF_ALIAS_OF("openat");
+int InterposeCheckedOpenAt64(int directory_fd, const char* path, int flags, ...)
+    FF_EXPORT_AS("__openat64_2") FF_ALIAS_OF("openat");
+int InterposeCreate(const char* path, mode_t mode) FF_EXPORT_AS("creat");
+int InterposeCreate64(const char* path, mode_t mode) FF_EXPORT_AS("creat64") FF_ALIAS_OF("creat");
+FILE* InterposeOpenStream(const char* path, const char* mode) FF_EXPORT_AS("fopen");
+FILE* InterposeOpenStream64(const char* path, const char* mode) FF_EXPORT_AS("fopen64")
+    FF_ALIAS_OF("fopen");
+FILE* InterposeReopenStream(const char* path, const char* mode, FILE* stream)
+    FF_EXPORT_AS("freopen");
+FILE* InterposeReopenStream64(const char* path, const char* mode, FILE* stream)
+    FF_EXPORT_AS("freopen64") FF_ALIAS_OF("freopen");
+ssize_t InterposeRead(int fd, void* buffer, size_t size) FF_EXPORT_AS("read");
+ssize_t InterposeCheckedRead(int fd, void* buffer, size_t size, size_t capacity)
+    FF_EXPORT_AS("__read_chk");
+
+namespace {
+
+template <typename Function>
+Function* FindNextDefinition(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+// Calls `function` with the shim, unless the caller is the shim itself. Preserves errno.
+template <typename Function>
+void CallShim(Function function) {
+  if (is_inside_shim) return;
+  const int saved_errno = errno;
+  is_inside_shim = true;
+  if (Shim* shim = Shim::GetInstance()) function(*shim);
+  is_inside_shim = false;
+  errno = saved_errno;
+}
+
+std::optional<int> InterceptOpen(int directory_fd, const char* path, int flags) {
+  std::optional<int> fd;
+  if (path != nullptr) {
+    CallShim([&](Shim& shim) { fd = shim.InterceptOpen(directory_fd, path, flags); });
+  }
+  return fd;
+}
+
+int OpenFile(int directory_fd, const char* path, int flags, va_list arguments) {
+  static auto* const next_openat = FindNextDefinition<int(int, const char*, int, ...)>("openat");
+  const bool has_mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
+  const mode_t mode = has_mode ? va_arg(arguments, mode_t) : 0;
+  const std::optional<int> fd = InterceptOpen(directory_fd, path, flags);
+  return fd.has_value() ? *fd : next_openat(directory_fd, path, flags, mode);
+}
+
+// Returns those flags of open(2) that matter to the shim.
+int ParseStreamMode(std::string_view mode) {
+  mode = mode.substr(0, mode.find(','));
+  const auto has_letter = [mode](char letter) { return mode.find(letter) != std::string::npos; };
+  return (mode.starts_with('r') && !has_letter('+') ? O_RDONLY : O_RDWR) |
+         (has_letter('e') ? O_CLOEXEC : 0) | (has_letter('x') ? O_EXCL : 0);
+}
+
+// An ordinary FILE reads through an internal function of libc that cannot be interposed.
+FILE* OpenPlaceholderStream(int fd) {
+  const cookie_io_functions_t functions{
+      .read =
+          [](void* cookie, char* buffer, size_t size) {
+            return InterposeRead(static_cast<UniqueFd*>(cookie)->Get(), buffer, size);
+          },
+      .close =
+          [](void* cookie) {
+            delete static_cast<UniqueFd*>(cookie);
+            return 0;
+          }};
+  FILE* stream = fopencookie(new UniqueFd(fd), "r", functions);
+  if (stream != nullptr) stream->_fileno = fd;  // std::ifstream reads from fileno(stream).
+  return stream;
+}
+
+}  // namespace
+
+int InterposeOpen(const char* path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  const int fd = OpenFile(AT_FDCWD, path, flags, arguments);
+  va_end(arguments);
+  return fd;
+}
+
+int InterposeOpenAt(int directory_fd, const char* path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  const int fd = OpenFile(directory_fd, path, flags, arguments);
+  va_end(arguments);
+  return fd;
+}
+
+int InterposeCreate(const char* path, mode_t mode) {
+  return InterposeOpen(path, O_CREAT | O_WRONLY | O_TRUNC, mode);
+}
+
+FILE* InterposeOpenStream(const char* path, const char* mode) {
+  static auto* const next_fopen = FindNextDefinition<FILE*(const char*, const char*)>("fopen");
+  const int flags = ParseStreamMode(mode);
+  const std::optional<int> fd = InterceptOpen(AT_FDCWD, path, flags);
+  if (!fd.has_value()) return next_fopen(path, mode);
+  bool is_placeholder = false;
+  CallShim([&](Shim& shim) { is_placeholder = shim.IsPlaceholder(*fd); });
+  if (is_placeholder) return OpenPlaceholderStream(*fd);
+  return fdopen(*fd, (flags & O_ACCMODE) == O_RDONLY ? "r" : "w");
+}
+
+FILE* InterposeReopenStream(const char* path, const char* mode, FILE* stream) {
+  static auto* const next_freopen =
+      FindNextDefinition<FILE*(const char*, const char*, FILE*)>("freopen");
+  const UniqueFd fd(InterceptOpen(AT_FDCWD, path, ParseStreamMode(mode)).value_or(-1));
+  if (!fd.IsValid()) return next_freopen(path, mode, stream);
+  if (next_freopen("/dev/null", mode, stream) == nullptr) return nullptr;
+  return ReplaceDescriptor(fileno(stream), fd.Get()).ok() ? stream : nullptr;
+}
+
+ssize_t InterposeRead(int fd, void* buffer, size_t size) {
+  static auto* const next_read = FindNextDefinition<ssize_t(int, void*, size_t)>("read");
+  CallShim([fd](Shim& shim) { shim.InterceptRead(fd); });
+  return next_read(fd, buffer, size);
+}
+
+ssize_t InterposeCheckedRead(int fd, void* buffer, size_t size, size_t capacity) {
+  FF_CHECK(size <= capacity);
+  return InterposeRead(fd, buffer, size);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,200 @@
+#include "map/shim/shim.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+
+#include "base/text_file.h"
+#include "map/control_protocol.h"
+#include "map/shim/output_guard.h"
+#include "map/shim/parent_relay.h"
+
+namespace flockfork {
+namespace {
+
+ProcessNames GetProcessNames() {
+  std::error_code error;
+  const std::string command_line = ReadTextFile("/proc/self/comm").value_or("");
+  return {.command_name = command_line.substr(0, command_line.find('\n')),
+          .executable_name = std::filesystem::read_symlink("/proc/self/exe", error).filename()};
+}
+
+absl::StatusOr<UniqueFd> OpenNullDevice() {
+  UniqueFd fd(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  if (!fd.IsValid()) return MakeErrnoError("cannot open /dev/null");
+  return fd;
+}
+
+absl::StatusOr<UniqueFd> DuplicateDescriptor(int source_fd) {
+  UniqueFd fd(fcntl(source_fd, F_DUPFD_CLOEXEC, 0));
+  if (!fd.IsValid()) return MakeErrnoError("cannot duplicate descriptor %d", source_fd);
+  return fd;
+}
+
+}  // namespace
+
+Shim::Shim(ShimConfig config, const ProcessNames& names)
+    : config_(std::move(config)), profile_(SelectProgramProfile(names, config_.options)) {}
+
+Shim* Shim::GetInstance() {
+  // Created on first use, which can precede this library's constructors. Never destroyed, because
+  // feeder threads may run while the program exits.
+  static Shim* const instance = []() -> Shim* {
+    std::optional<ShimConfig> config = ImportShimConfig();
+    return config.has_value() ? new Shim(*std::move(config), GetProcessNames()) : nullptr;
+  }();
+  return instance;
+}
+
+std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int flags) {
+  absl::StatusOr<UniqueFd> fd = OpenReplacement(directory_fd, path, flags);
+  if (!fd.ok()) ReportFailureAndExit(fd.status());
+  if (!fd->IsValid()) return std::nullopt;
+  if ((flags & O_CLOEXEC) == 0) fcntl(fd->Get(), F_SETFD, 0);
+  return fd->Release();
+}
+
+void Shim::InterceptRead(int fd) {
+  if (!has_placeholders_) return;
+  const std::scoped_lock lock(mutex_);
+  if (FindPlaceholder(fd) == nullptr) return;
+  if (const absl::Status status = ForkProgram(); !status.ok()) ReportFailureAndExit(status);
+}
+
+bool Shim::IsPlaceholder(int fd) {
+  if (!has_placeholders_) return false;
+  const std::scoped_lock lock(mutex_);
+  return FindPlaceholder(fd) != nullptr;
+}
+
+std::optional<uint32_t> Shim::FindInput(int directory_fd, const char* path) const {
+  struct stat status {};
+  const bool exists = fstatat(directory_fd, path, &status, 0) == 0;
+  for (uint32_t input_index = 0; input_index < config_.inputs.size(); ++input_index) {
+    const ShimInput& input = config_.inputs[input_index];
+    if (path == input.argument) return input_index;
+    // A clone's host may lack the file, and its inode numbers belong to other files.
+    const bool is_same_file = feeder_ != nullptr ? path == input.absolute_path
+                                                 : exists && status.st_dev == input.device &&
+                                                       status.st_ino == input.inode;
+    if (is_same_file && !input.is_matched_by_spelling) return input_index;
+  }
+  return std::nullopt;
+}
+
+// Returns an invalid descriptor if the file is not replaced.
+absl::StatusOr<UniqueFd> Shim::OpenReplacement(int directory_fd, const char* path, int flags) {
+  if ((flags & O_ACCMODE) == O_RDONLY) {
+    const std::optional<uint32_t> input_index = FindInput(directory_fd, path);
+    if (!input_index.has_value() || (flags & (O_PATH | O_DIRECTORY)) != 0) return UniqueFd();
+    return OpenInput(*input_index);
+  }
+  // A new open would have its own offset, and with O_TRUNC would erase earlier output.
+  if (IsStdoutPath(path)) return DuplicateDescriptor(STDOUT_FILENO);
+  if (feeder_ == nullptr) return UniqueFd();
+  FF_ASSIGN_OR_RETURN(const std::optional<int> source_fd,
+                      CheckWriteInClone(profile_, directory_fd, path, flags));
+  return source_fd.has_value() ? DuplicateDescriptor(*source_fd) : UniqueFd();
+}
+
+absl::StatusOr<UniqueFd> Shim::OpenInput(uint32_t input_index) {
+  const std::scoped_lock lock(mutex_);
+  if (feeder_ == nullptr) {
+    switch (profile_.input_policy) {
+      case InputPolicy::kForkAtOpen:
+        FF_RETURN_IF_ERROR(ForkProgram());
+        break;
+      case InputPolicy::kForkAtRead:
+        return CreatePlaceholder(input_index);
+      case InputPolicy::kProvideEmptyFile:
+        return OpenNullDevice();
+      case InputPolicy::kProvideRealFile:
+        return UniqueFd();
+      case InputPolicy::kRefuse:
+        return absl::FailedPreconditionError(profile_.refusal_reason);
+    }
+  }
+  if (getpid() != clone_pid_) {
+    return absl::FailedPreconditionError(
+        "only the forked process can open the input, not its child");
+  }
+  return feeder_.load()->OpenSlice(input_index);
+}
+
+absl::StatusOr<UniqueFd> Shim::CreatePlaceholder(uint32_t input_index) {
+  FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
+  placeholders_.push_back({GetFileId(pipe.write_end.Get()).value_or(FileId{}), input_index});
+  has_placeholders_ = true;
+  return std::move(pipe.write_end);
+}
+
+Shim::Placeholder* Shim::FindPlaceholder(int fd) {
+  const auto placeholder = std::ranges::find(placeholders_, GetFileId(fd), &Placeholder::file_id);
+  return placeholder == placeholders_.end() ? nullptr : &*placeholder;
+}
+
+// A pipe with only one end cannot be forked, so /dev/null holds the descriptor numbers meanwhile.
+absl::Status Shim::DetachPlaceholders() {
+  FF_ASSIGN_OR_RETURN(const std::vector<int> fds, ListDescriptors());
+  FF_ASSIGN_OR_RETURN(const UniqueFd null_fd, OpenNullDevice());
+  for (const int fd : fds) {
+    if (Placeholder* placeholder = FindPlaceholder(fd)) {
+      placeholder->fds.push_back(fd);
+      FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, null_fd.Get()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Shim::ReplacePlaceholdersWithSlices() {
+  for (const Placeholder& placeholder : std::exchange(placeholders_, {})) {
+    if (placeholder.fds.empty()) continue;
+    FF_ASSIGN_OR_RETURN(const UniqueFd slice_fd,
+                        feeder_.load()->OpenSlice(placeholder.input_index));
+    for (const int fd : placeholder.fds) FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, slice_fd.Get()));
+  }
+  has_placeholders_ = false;
+  return absl::OkStatus();
+}
+
+absl::Status Shim::ForkProgram() {
+  FF_RETURN_IF_ERROR(DetachPlaceholders());
+  {
+    FF_ASSIGN_OR_RETURN(
+        const UniqueFd stdout_read_end,
+        PrepareOutputForFork(profile_, {config_.stdout_device, config_.stdout_inode}));
+    FF_RETURN_IF_ERROR(
+        map_protocol::CallCommand(config_.socket_path,
+                                  {.operation = map_protocol::Operation::kAnnounceFork},
+                                  stdout_read_end.Get())
+            .status());
+  }
+  const ff_fork_options options{.clone_count = config_.options.clone_count,
+                                .max_attempts = config_.options.max_attempts,
+                                .timeout_ms = config_.options.fork_timeout_ms};
+  ff_cluster* cluster = nullptr;
+  const int member_id = ff_fork_with_flags(&options, FF_FORK_STDOUT_IS_RESULT, &cluster);
+  if (member_id < 0) return absl::UnknownError(absl::StrCat("cannot fork: ", ff_get_last_error()));
+  if (member_id == 0) RunParentRelay(cluster, config_.socket_path);
+
+  clone_pid_ = getpid();
+  feeder_ = new SliceFeeder(config_, cluster, member_id);
+  pthread_atfork([] { GetInstance()->feeder_.load()->LockWriteEnds(); },
+                 [] { GetInstance()->feeder_.load()->UnlockWriteEnds(); },
+                 [] { GetInstance()->feeder_.load()->CloseWriteEndsInChild(); });
+  return ReplacePlaceholdersWithSlices();
+}
+
+void Shim::ReportFailureAndExit(const absl::Status& error) {
+  if (feeder_ == nullptr) map_protocol::ReportFailureAndExit(config_.socket_path, error);
+  if (getpid() == clone_pid_) feeder_.load()->ReportFailureAndExit(error);
+  // A child of the clone cannot send messages, and the clone might ignore the child's failure.
+  kill(clone_pid_, SIGKILL);
+  map_protocol::PrintErrorAndExit(error);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "map/shim/descriptors.h"
+#include "map/shim/program_profile.h"
+#include "map/shim/slice_feeder.h"
+#include "map/shim_config.h"
+
+namespace flockfork {
+
+// Watches one process of the program for its fork point, and forks it there. Thread-safe. A method
+// that reaches the fork point returns only in the clones; one that fails ends the process.
+class Shim {
+ public:
+  // Returns null if the process does not run under `flockfork map`.
+  static Shim* GetInstance();
+
+  // Returns the descriptor that replaces the file `path`, or std::nullopt to open it normally.
+  std::optional<int> InterceptOpen(int directory_fd, const char* path, int flags);
+
+  // Called before each read of `fd`.
+  void InterceptRead(int fd);
+
+  // Returns whether `fd` stands for an input whose first read is the fork point.
+  bool IsPlaceholder(int fd);
+
+ private:
+  // The write end of a pipe. Like the slice that replaces it, it is a FIFO, so programs do not seek
+  // in it. A read that bypasses the shim fails instead of returning a false end of file.
+  struct Placeholder {
+    FileId file_id;
+    uint32_t input_index = 0;
+    std::vector<int> fds;  // Set at the fork point.
+  };
+
+  Shim(ShimConfig config, const ProcessNames& names);
+
+  std::optional<uint32_t> FindInput(int directory_fd, const char* path) const;
+  absl::StatusOr<UniqueFd> OpenReplacement(int directory_fd, const char* path, int flags);
+  absl::StatusOr<UniqueFd> OpenInput(uint32_t input_index);
+  absl::StatusOr<UniqueFd> CreatePlaceholder(uint32_t input_index);
+  Placeholder* FindPlaceholder(int fd);
+  absl::Status DetachPlaceholders();
+  absl::Status ReplacePlaceholdersWithSlices();
+  absl::Status ForkProgram();
+  [[noreturn]] void ReportFailureAndExit(const absl::Status& error);
+
+  const ShimConfig config_;
+  const ProgramProfile profile_;
+  // Held during the fork, and for ever in the parent, so that other threads wait for their slices.
+  std::mutex mutex_;
+  std::vector<Placeholder> placeholders_;
+  std::atomic<bool> has_placeholders_ = false;
+  std::atomic<SliceFeeder*> feeder_ = nullptr;  // Set in clones.
+  pid_t clone_pid_ = 0;
+};
+
+}  // namespace flockfork

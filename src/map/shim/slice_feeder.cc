@@ -1,0 +1,103 @@
+#include "map/shim/slice_feeder.h"
+
+#include <fcntl.h>
+
+#include <memory>
+
+#include "base/file_io.h"
+#include "base/time.h"
+#include "map/shim/descriptors.h"
+#include "map/shim/shim_thread.h"
+
+namespace flockfork {
+namespace {
+
+using map_protocol::Operation;
+
+constexpr int kPipeBytes = 1 << 20;  // The default of fs.pipe-max-size.
+constexpr Duration kSlicePollInterval = 200ms;
+constexpr Duration kProgressInterval = 1s;
+
+}  // namespace
+
+absl::StatusOr<UniqueFd> SliceFeeder::OpenSlice(uint32_t input_index) {
+  const std::scoped_lock lock(mutex_);
+  FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
+  fcntl(pipe.write_end.Get(), F_SETPIPE_SZ, kPipeBytes);  // A smaller pipe is only slower.
+  const int write_fd = *write_fds_.insert(pipe.write_end.Release()).first;
+  StartShimThread([this, input_index, write_fd] {
+    const absl::Status status = FeedSlice(input_index, write_fd);
+    if (!status.ok() && !absl::IsCancelled(status)) map_protocol::PrintErrorAndExit(status);
+    const std::scoped_lock thread_lock(mutex_);
+    write_fds_.erase(write_fd);
+    close(write_fd);
+  });
+  return std::move(pipe.read_end);
+}
+
+void SliceFeeder::ReportFailureAndExit(const absl::Status& error) {
+  map_protocol::Request request{.operation = Operation::kReportFailure};
+  request.SetText(std::string(error.message()));
+  channel_.CallCommand(request).IgnoreError();
+  map_protocol::PrintErrorAndExit(error);
+}
+
+void SliceFeeder::CloseWriteEndsInChild() {
+  for (const int write_fd : std::exchange(write_fds_, {})) close(write_fd);
+  mutex_.unlock();
+}
+
+absl::StatusOr<Slice> SliceFeeder::FetchSlice(uint32_t input_index) {
+  while (true) {
+    FF_ASSIGN_OR_RETURN(
+        const std::string payload,
+        channel_.CallCommand({.operation = Operation::kGetSlice, .input_index = input_index}));
+    if (payload.size() == sizeof(Slice)) {
+      Slice slice;
+      std::memcpy(&slice, payload.data(), sizeof slice);
+      return slice;
+    }
+    std::this_thread::sleep_for(kSlicePollInterval);
+  }
+}
+
+// Reads the file directly if this host sees the very file that was sliced, else from the parent.
+RawReader SliceFeeder::CreateRawReader(uint32_t input_index, const Slice& slice) {
+  if (!config_.options.always_stream_input) {
+    absl::StatusOr<InputFile> file = InputFile::Open(config_.inputs[input_index].absolute_path);
+    if (file.ok() && file->GetVersion() == slice.file_version) {
+      return std::bind_front(&InputFile::ReadAt, std::make_shared<InputFile>(*std::move(file)));
+    }
+  }
+  return [this, input_index](uint64_t offset, std::span<char> buffer) -> absl::StatusOr<size_t> {
+    FF_CHECK(buffer.size() == kRawBlockBytes);
+    FF_ASSIGN_OR_RETURN(
+        const std::string payload,
+        channel_.CallCommand(
+            {.operation = Operation::kReadInput, .input_index = input_index, .value = offset}));
+    return payload.copy(buffer.data(), buffer.size());
+  };
+}
+
+// Returns Cancelled if the program closes the pipe early, as it may after detecting the format.
+absl::Status SliceFeeder::FeedSlice(uint32_t input_index, int write_fd) {
+  FF_ASSIGN_OR_RETURN(const Slice slice, FetchSlice(input_index));
+  if (slice.record_count == 0 && clone_id_ != 1) _exit(EXIT_SUCCESS);
+
+  TimePoint report_time = Clock::now() + kProgressInterval;
+  const auto write_text = [&](std::string_view text, uint64_t record_count) -> absl::Status {
+    if (!WriteFully(write_fd, std::as_bytes(std::span(text))).ok()) return absl::CancelledError();
+    // The last report precedes the end of file, so it reaches the command before the clone exits.
+    if (record_count < slice.record_count && Clock::now() < report_time) return absl::OkStatus();
+    report_time = Clock::now() + kProgressInterval;
+    return channel_
+        .CallCommand({.operation = Operation::kReportProgress,
+                      .input_index = input_index,
+                      .value = record_count})
+        .status();
+  };
+  return ReadSlice(config_.inputs[input_index].argument, CreateRawReader(input_index, slice), slice,
+                   write_text);
+}
+
+}  // namespace flockfork

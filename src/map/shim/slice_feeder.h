@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <set>
+
+#include "flockfork.h"
+#include "map/shim/parent_channel.h"
+#include "map/shim_config.h"
+#include "map/slice.h"
+
+namespace flockfork {
+
+// Provides a clone's slices to the program through pipes. Thread-safe, and never destroyed.
+class SliceFeeder {
+ public:
+  SliceFeeder(const ShimConfig& config, ff_cluster* cluster, uint32_t clone_id)
+      : config_(config), channel_(cluster), clone_id_(clone_id) {}
+
+  // Returns the read end of a new pipe that yields the whole slice of input `input_index`. The
+  // program never sees an early end of file: if the slice cannot be read, the clone exits with
+  // status 1 and is restarted. A clone with an empty slice exits with status 0, except for clone 1,
+  // which has to produce the header.
+  absl::StatusOr<UniqueFd> OpenSlice(uint32_t input_index);
+
+  // Makes the command fail with `error`, and ends the clone.
+  [[noreturn]] void ReportFailureAndExit(const absl::Status& error);
+
+  // The handlers of pthread_atfork. A child must not keep the write ends open, or the program
+  // would never see the end of its slice.
+  void LockWriteEnds() { mutex_.lock(); }
+  void UnlockWriteEnds() { mutex_.unlock(); }
+  void CloseWriteEndsInChild();
+
+ private:
+  absl::StatusOr<Slice> FetchSlice(uint32_t input_index);
+  RawReader CreateRawReader(uint32_t input_index, const Slice& slice);
+  absl::Status FeedSlice(uint32_t input_index, int write_fd);
+
+  const ShimConfig& config_;
+  ParentChannel channel_;
+  const uint32_t clone_id_;
+  std::mutex mutex_;
+  std::set<int> write_fds_;
+};
+
+}  // namespace flockfork

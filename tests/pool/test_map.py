@@ -1,0 +1,239 @@
+"""`flockfork map` with Debian's unmodified aligners and other programs."""
+
+import gzip
+import itertools
+import os
+import pty
+import signal
+import sys
+
+import map_jobs
+import pytest
+from local_pool import wait_until
+from map_jobs import ALIGNERS, CLONE_COUNT, MapJob, get_aligner_command
+
+MATES = map_jobs.generate_reads()
+READS = MATES[:1]
+
+
+@pytest.fixture(scope="module")
+def index_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("indexes")
+    map_jobs.build_indexes(directory)
+    return directory
+
+
+def create_aligner_job(directory, index_directory, name, is_paired=False):
+    command = get_aligner_command(name, index_directory, is_paired)
+    return MapJob(directory, command, MATES if is_paired else READS)
+
+
+def finish_process(process):
+    """Returns the exit status and the standard error."""
+    _, stderr = process.communicate(timeout=120)
+    return process.returncode, stderr
+
+
+@pytest.mark.parametrize("is_paired", [False, True])
+@pytest.mark.parametrize("name", ALIGNERS)
+def test_slices_equal_standalone_runs(shared_pool, tmp_path, index_directory, name, is_paired):
+    job = create_aligner_job(tmp_path, index_directory, name, is_paired)
+    job.run_map(shared_pool)
+    job.assert_slices_equal_standalone_runs()
+    if name != "bwa":
+        assert job.read_output_lines() == job.run_standalone()
+
+
+def test_slices_equal_standalone_runs_after_host_is_killed(create_pool, tmp_path, index_directory):
+    # host4 is down at the forks, so that each of them has a clone on host2.
+    pool = create_pool(CLONE_COUNT + 2, settings={"max_clone_count": 32})
+    pool.inject_fault("host4", "kill")
+    processes = []
+    for name, is_paired in itertools.product(ALIGNERS, [False, True]):
+        job = create_aligner_job(tmp_path / f"{name}-{is_paired}", index_directory, name, is_paired)
+        processes.append((job, job.start_gated_map(pool, *["--stream-input"] * is_paired)))
+    for job, process in processes:
+        job.wait_for_clones_at_gate(process)
+    pool.inject_fault("host4", "restart")
+    pool.inject_fault("host2", "kill")
+
+    for job, process in processes:
+        job.open_gate()
+    for job, process in processes:
+        exit_status, stderr = finish_process(process)
+        assert exit_status == 0, stderr
+        members = pool.read_json("inspect", job.read_report()["fork_id"])["members"]
+        attempts = [attempt for member in members for attempt in member["earlier_attempts"]]
+        assert [attempt["host"] for attempt in attempts] == ["host2"]
+        job.assert_slices_equal_standalone_runs()
+
+
+@pytest.mark.parametrize("name", ["minimap2", "bwa", "bowtie2"])
+def test_interleaved_mates_stay_paired(shared_pool, tmp_path, index_directory, name):
+    # 1,198 records, so that equal shares would end between mates.
+    records = list(itertools.chain(*zip(*MATES)))[:1198]
+    command = get_aligner_command(name, index_directory)
+    if name != "minimap2":
+        command = [word for word in command if word not in ("-U", "{}")]
+        command += ["-p" if name == "bwa" else "--interleaved", "{}"]
+    job = MapJob(tmp_path, command, (records,))
+    job.run_map(shared_pool, "--clones=4")
+    job.assert_slices_equal_standalone_runs()
+    flags = [int(line.split("\t")[1]) for line in job.read_output_lines() if line[0] != "@"]
+    assert all(flag & 1 for flag in flags)
+
+
+@pytest.mark.parametrize("record_count", [0, 1])
+@pytest.mark.parametrize("name", ALIGNERS)
+def test_fewer_reads_than_clones(shared_pool, tmp_path, index_directory, name, record_count):
+    job = MapJob(tmp_path, get_aligner_command(name, index_directory), (READS[0][:record_count],))
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == job.run_standalone()
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_input_of_several_blocks_reaches_program_normalized(shared_pool, tmp_path, is_streamed):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    text = "".join(READS[0]) * 30
+    stored_bytes = text.replace("\n", "\r\n").rstrip().encode()
+    (tmp_path / "reads1").write_bytes(gzip.compress(stored_bytes, compresslevel=0))
+    job.run_map(shared_pool, *["--stream-input"] * is_streamed)
+    assert job.output_path.read_text() == text
+    assert all((row["streamed_bytes"] > 0) == is_streamed for row in job.read_report()["slices"])
+
+
+def test_success_frees_results_and_keeps_record(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    arguments = [word.replace("--output=output", "--output=-") for word in job.format_arguments()]
+    assert shared_pool.run_command(*arguments, cwd=tmp_path).stdout == "".join(READS[0])
+    fork_id = job.read_report()["fork_id"]
+    assert shared_pool.read_json("inspect", fork_id)["state"] == "succeeded"
+    results_directory = tmp_path / "results"
+    shared_pool.run_command(
+        "results", fork_id, "--output-directory", results_directory, check=False
+    )
+    assert not list(results_directory.glob("*"))
+
+
+def test_input_that_is_also_the_reference_stays_whole_as_reference(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["minimap2", "-x", "sr", "reads1", "{}"], READS)
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == job.run_standalone()
+
+
+def test_fork_at_read_follows_work_done_after_open(shared_pool, tmp_path):
+    script = """
+import os, sys
+with open(sys.argv[1]) as reads, open("progress.log", "w") as log:
+    index = os.urandom(8).hex()
+    print("index", "lines")
+    line_count = len(reads.readlines())
+    print(index, line_count)
+    print("logged", line_count, file=log)
+"""
+    job = MapJob(tmp_path, [sys.executable, "-c", script, "{}"], READS)
+    job.run_map(shared_pool, "--fork-at=read", "--header-lines=1", "--log-file=*.log")
+    header, *rows = job.read_output_lines()
+    assert header == "index lines"
+    assert rows == [f"{rows[0].split()[0]} 1600"] * CLONE_COUNT
+    assert "logged 1600" in shared_pool.run_command("logs", job.read_report()["fork_id"], 2).stdout
+
+
+def test_fork_in_selects_process_of_wrapper_script(shared_pool, tmp_path):
+    script = "head -c 2 {} | od -An -tx1; sed -n 1~4p {}; echo end"
+    job = MapJob(tmp_path, ["sh", "-c", script], READS)
+    job.run_map(shared_pool, "--fork-in=sed", "--fork-at=read")
+    names = [record.split()[0] for record in READS[0]]
+    assert job.read_output_lines() == [" 1f 8b", *names, "end"]
+
+
+@pytest.mark.parametrize(
+    "name, extra_arguments, expected_text",
+    [
+        ("minimap2", "-o lost.sam", "lost.sam, where the clones' output would be lost"),
+        ("bowtie2", "-S lost.sam", "lost.sam, where the clones' output would be lost"),
+        ("bowtie2", "--no-unal", "for --no-unal, run bowtie2-align-s"),
+        ("kraken2", "--report lost.txt", "lost.txt, where the clones' output would be lost"),
+        ("kraken2", "--gzip-compressed", "slices are plain text"),
+        ("STAR", "--outReadsUnmapped Fastx", "mate1, where the clones' output would be lost"),
+    ],
+)
+def test_aligner_option_that_loses_output_is_refused(
+    shared_pool, tmp_path, index_directory, name, extra_arguments, expected_text
+):
+    job = create_aligner_job(tmp_path, index_directory, name)
+    job.command += extra_arguments.split()
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and expected_text in result.stderr
+    job.assert_no_output_remains()
+
+
+@pytest.mark.parametrize(
+    "command, expected_text",
+    [
+        (["echo", "{}"], "echo exited with status 0 before it reached its fork point"),
+        (["no-such-program", "{}"], "cannot execute no-such-program"),
+        (["cat", "reads1"], "the command does not use input reads1"),
+        (["sh", "-c", "cat {} | sort"], "where the clones' output would be lost"),
+        (["sh", "-c", "cat < {}"], "pass {} to the program as an argument"),
+        (["sh", "-c", "cat {}; cat {}"], "only one can be forked"),
+        (["sh", "-c", "cat {}; exit 3"], "exited with status 3 after the clones had finished"),
+        (["head", "-1", "{}"], "exited before it had read all"),
+        (["cat", "{}", "absent"], "its log ends with:\ncat: absent: No such file"),
+    ],
+)
+def test_unusable_command_fails_without_output(shared_pool, tmp_path, command, expected_text):
+    job = MapJob(tmp_path, command, (READS[0] * 30,))
+    result = job.run_map(shared_pool, "--max-attempts=1", check=False)
+    assert result.returncode == 1 and expected_text in result.stderr
+    job.assert_no_output_remains()
+
+
+def test_unequal_mate_files_leave_earlier_output_unchanged(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["paste", "{1}", "{2}"], (MATES[0], MATES[1][:-1]))
+    job.output_path.write_text("earlier output")
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1
+    assert "reads1: record 1200: the mate is missing, because reads2 ends after" in result.stderr
+    assert job.output_path.read_text() == "earlier output"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_signal_ends_clones(shared_pool, tmp_path, signal_number):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    process = job.start_gated_map(shared_pool)
+    job.wait_for_clones_at_gate(process)
+    fork_id = shared_pool.read_json("forks")[-1]["fork_id"]
+    process.send_signal(signal_number)
+    exit_status, _ = finish_process(process)
+    wait_until(lambda: shared_pool.read_json("inspect", fork_id)["state"] == "failed")
+    assert not job.output_path.exists()
+    if signal_number == signal.SIGINT:
+        assert exit_status == 128 + signal.SIGINT
+        job.assert_no_output_remains()
+
+
+@pytest.mark.parametrize("action", ["kill", "kill-daemon", "isolate"])
+def test_loss_of_parent_host_fails_job(create_pool, tmp_path, action):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    process = job.start_gated_map(pool, "--stream-input")
+    job.wait_for_clones_at_gate(process)
+    pool.inject_fault("host0", action)
+    exit_status, stderr = finish_process(process)
+    assert exit_status == 1 and "the parent" in stderr
+    job.assert_no_output_remains()
+    wait_until(lambda: pool.read_json("forks")[0]["state"] == "failed")
+
+
+def test_terminal_shows_progress_bar(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    controller_fd, terminal_fd = pty.openpty()
+    process = job.start_gated_map(shared_pool, stderr=terminal_fd)
+    os.close(terminal_fd)
+    with open(controller_fd, "rb", buffering=0) as terminal:
+        text = b""
+        while b"[##########----------] read 100%, 0/3 slices done, merged   0%" not in text:
+            text += terminal.read(4096)
+        job.open_gate()
+        assert process.wait(timeout=120) == 0
