@@ -7,3 +7,10 @@ target_compile_options(ff_guest_agent PRIVATE
 flockfork_add_library(platform
   SOURCES platform.cc procfs.cc xsave_area.cc
   LIBRARIES ff_base ff_descriptor_proto OpenSSL::Crypto)
+
+flockfork_add_library(checkpoint
+  SOURCES byte_source.cc channel_capture.cc confinement.cc file_capture.cc frozen_image.cc
+          guest_file.cc guest_threads.cc mapping_capture.cc memory_files.cc memory_layout.cc
+          page_map.cc process_capture.cc process_socket.cc range_set.cc snapshot.cc
+          snapshot_process.cc source_file.cc startup_pages.cc stopped_thread.cc tracee.cc
+  LIBRARIES ff_platform)

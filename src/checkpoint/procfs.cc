@@ -102,6 +102,11 @@ uint64_t ParseNumber(absl::string_view word, int base) {
   return is_negative ? -value : value;
 }
 
+pid_t ParseInnerTid(absl::string_view status_text) {
+  const std::vector<absl::string_view> ids = SplitWords(FindField(status_text, "NSpid"));
+  return ids.empty() ? 0 : static_cast<pid_t>(ParseNumber(ids.back()));
+}
+
 // Flags have two letters and are separated by spaces, so a substring is a whole flag.
 bool ProcMapping::HasFlag(absl::string_view flag) const { return absl::StrContains(flags, flag); }
 

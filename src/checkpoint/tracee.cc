@@ -71,6 +71,9 @@ absl::Status Tracee::WaitForInterrupt(TimePoint deadline) const {
   while (true) {
     FF_ASSIGN_OR_RETURN(const int status, WaitForStop(deadline));
     if (IsEventStop(status)) return absl::OkStatus();
+    if (status >> 16 == PTRACE_EVENT_EXEC) {
+      return absl::AbortedError(absl::StrFormat("thread %d has executed another program", tid_));
+    }
     FF_RETURN_IF_ERROR(Interrupt());  // Any stop cancels the earlier request.
     FF_RETURN_IF_ERROR(Continue(WSTOPSIG(status)));
   }

@@ -1,0 +1,55 @@
+#include "checkpoint/byte_source.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "base/machine.h"
+#include "checkpoint/limits.h"
+#include "checkpoint/refusal.h"
+
+namespace flockfork {
+
+absl::StatusOr<std::shared_ptr<CopiedBytes>> CopiedBytes::Allocate(uint64_t size_bytes) {
+  size_bytes = RoundUp(size_bytes, kPageSize);
+  void* address = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) return MakeErrnoError("mmap(size_bytes=%d) failed", size_bytes);
+  return std::shared_ptr<CopiedBytes>(
+      new CopiedBytes({static_cast<std::byte*>(address), size_bytes}));
+}
+
+CopiedBytes::~CopiedBytes() { munmap(bytes_.data(), bytes_.size()); }
+
+absl::Status CopiedBytes::ReadBytes(uint64_t offset, std::span<std::byte> destination) {
+  FF_CHECK(offset + destination.size() <= bytes_.size());
+  std::memcpy(destination.data(), bytes_.data() + offset, destination.size());
+  return absl::OkStatus();
+}
+
+absl::Status CopyBudget::Charge(uint64_t size_bytes, absl::string_view subject) {
+  const uint64_t limit_bytes = std::min(kMaxCopiedBytes, GetPhysicalMemoryBytes() / 2);
+  if (size_bytes > limit_bytes - used_bytes_) {
+    return MakeRefusal(
+        "%s (%d bytes) must be copied because fork(2) does not freeze it, and this host copies at "
+        "most %d bytes per fork; use private memory",
+        subject, size_bytes, limit_bytes);
+  }
+  used_bytes_ += size_bytes;
+  return absl::OkStatus();
+}
+
+size_t ReadAvailableBytes(int fd, uint64_t offset, std::span<std::byte> destination) {
+  size_t total_bytes = 0;
+  while (total_bytes < destination.size()) {
+    const ssize_t read_bytes =
+        TEMP_FAILURE_RETRY(pread(fd, &destination[total_bytes], destination.size() - total_bytes,
+                                 static_cast<off_t>(offset + total_bytes)));
+    if (read_bytes <= 0) break;
+    total_bytes += read_bytes;
+  }
+  return total_bytes;
+}
+
+}  // namespace flockfork

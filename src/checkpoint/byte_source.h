@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/page.h"
+#include "base/status.h"
+
+namespace flockfork {
+
+// Bytes that are part of an image. Thread-safe.
+class ByteSource {
+ public:
+  virtual ~ByteSource() = default;
+  virtual absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) = 0;
+};
+
+// A copy in the daemon's memory. Pages that are never written occupy none.
+class CopiedBytes : public ByteSource {
+ public:
+  // Returns zeros. `size_bytes` is positive, and is rounded up to whole pages.
+  static absl::StatusOr<std::shared_ptr<CopiedBytes>> Allocate(uint64_t size_bytes);
+  CopiedBytes(const CopiedBytes&) = delete;
+  ~CopiedBytes() override;
+
+  std::span<std::byte> GetBytes() const { return bytes_; }
+  absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
+
+ private:
+  explicit CopiedBytes(std::span<std::byte> bytes) : bytes_(bytes) {}
+
+  std::span<std::byte> bytes_;
+};
+
+// Accounts for the copies of one capture, so that a guest cannot exhaust the daemon's memory.
+class CopyBudget {
+ public:
+  // Refuses the fork, naming `subject`, if `size_bytes` more would exceed the limit.
+  absl::Status Charge(uint64_t size_bytes, absl::string_view subject);
+
+ private:
+  uint64_t used_bytes_ = 0;
+};
+
+// Reads until `destination` is full, the file ends or a read fails. Returns the number of bytes.
+size_t ReadAvailableBytes(int fd, uint64_t offset, std::span<std::byte> destination);
+
+}  // namespace flockfork

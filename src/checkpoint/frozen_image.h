@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/page_source.h"
+#include "checkpoint/byte_source.h"
+#include "checkpoint/source_file.h"
+#include "proto/descriptor.pb.h"
+
+namespace flockfork {
+
+// Where the bytes of a range of the image are.
+struct ImageSource {
+  std::shared_ptr<ByteSource> bytes;
+  uint64_t offset = 0;
+  // Set if the bytes are valid only while this file is unchanged.
+  std::shared_ptr<SourceFile> backing_file;
+  bool is_program_file = false;  // An executable or library, which nobody rewrites in place.
+};
+
+// Assigns page indexes to a guest's files and memory, and reads pages. Once it is built, ReadPages
+// is thread-safe.
+class FrozenImage : public PageSource {
+ public:
+  // Appends a file whose first `skipped_bytes` the guest has read already.
+  proto::FileContents AddServedFile(ImageSource source, uint64_t size_bytes,
+                                    uint64_t skipped_bytes);
+  // Appends a file that every clone reads in full, and that the standby therefore holds.
+  proto::FileContents AddMemoryFile(std::shared_ptr<ByteSource> bytes, uint64_t size_bytes);
+
+  // Appends memory, in ascending order and after all files. `extent` lacks only its first page.
+  void AddMemory(ImageSource source, proto::MemoryExtent extent);
+
+  // Returns the pages of the memory extents that hold `ranges`, which are sorted and aligned.
+  google::protobuf::RepeatedPtrField<proto::PageRun> TranslateRanges(
+      std::span<const AddressRange> ranges) const;
+
+  // Makes `ranges` read as zeros and records them in the layout.
+  void SetZeroRanges(std::span<const AddressRange> ranges);
+
+  // Copies the smallest data files, so that the parent may rewrite them after the fork.
+  absl::Status CopySmallFiles();
+
+  const proto::ImageLayout& GetLayout() const { return layout_; }
+
+  absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override;
+
+ private:
+  struct Segment {
+    PageRange pages;
+    ImageSource source;
+  };
+
+  proto::FileContents AddFile(ImageSource source, uint64_t size_bytes);
+  static absl::Status ReadSource(const ImageSource& source, uint64_t offset,
+                                 std::span<std::byte> destination);
+  absl::Status ReadSegments(PageIndex first_page, std::span<std::byte> destination) const;
+
+  std::vector<Segment> segments_;
+  proto::ImageLayout layout_;
+  uint64_t standby_file_bytes_ = 0;
+};
+
+}  // namespace flockfork

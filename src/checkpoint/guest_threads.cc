@@ -1,0 +1,209 @@
+#include "checkpoint/guest_threads.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <linux/kcmp.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "checkpoint/confinement.h"
+#include "checkpoint/limits.h"
+#include "checkpoint/procfs.h"
+#include "checkpoint/refusal.h"
+#include "checkpoint/xsave_area.h"
+
+namespace flockfork {
+namespace {
+
+constexpr uint32_t kAmxTileComponent = 18;
+
+absl::StatusOr<pid_t> FindThread(pid_t pid, pid_t inner_tid) {
+  const auto is_match = [&](pid_t tid) {
+    const auto status_text = ReadProcFile(pid, absl::StrCat("task/", tid, "/status"));
+    return status_text.ok() && ParseInnerTid(*status_text) == inner_tid;
+  };
+  if (is_match(inner_tid)) return inner_tid;
+  FF_ASSIGN_OR_RETURN(const std::vector<int> tids, ListProcDirectory(pid, "task"));
+  if (const auto tid = std::ranges::find_if(tids, is_match); tid != tids.end()) return *tid;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("process %d has no thread with ID %d", pid, inner_tid));
+}
+
+// NotFound: the thread is exiting.
+absl::StatusOr<Tracee> SeizeThread(pid_t pid, pid_t tid) {
+  absl::StatusOr<Tracee> tracee = Tracee::Seize(tid, PTRACE_O_TRACEEXEC);
+  if (!absl::IsPermissionDenied(tracee.status())) return tracee;
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
+  if (const auto tracer = FindField(status_text, "TracerPid"); tracer != "0") {
+    return MakeRefusal("thread %d is traced by process %s; detach the debugger", tid, tracer);
+  }
+  if (FindField(status_text, "State").find_first_of("ZX") != 0) return tracee;
+  if (tid == pid) return MakeRefusal("the main thread has exited");
+  return absl::NotFoundError(absl::StrFormat("thread %d has exited", tid));
+}
+
+absl::StatusOr<size_t> CountThreads(pid_t pid) {
+  struct stat directory {};
+  const std::string path = absl::StrCat("/proc/", pid, "/task");
+  if (stat(path.c_str(), &directory) != 0) return MakeErrnoError("stat(%s) failed", path);
+  return directory.st_nlink - 2;
+}
+
+absl::Status ReadPendingSignals(const Tracee& tracee, uint32_t flags,
+                                google::protobuf::RepeatedPtrField<std::string>& signals) {
+  for (uint64_t index = 0; index <= kMaxPendingSignalCount; ++index) {
+    const __ptrace_peeksiginfo_args request{.off = index, .flags = flags, .nr = 1};
+    siginfo_t signal{};
+    FF_ASSIGN_OR_RETURN(
+        const int64_t count,
+        tracee.CallPtrace(PTRACE_PEEKSIGINFO, reinterpret_cast<uint64_t>(&request), &signal));
+    if (count == 0) return absl::OkStatus();
+    if (signal.si_signo == SIGKILL || signal.si_signo == SIGSTOP) continue;
+    signals.Add()->assign(reinterpret_cast<const char*>(&signal), sizeof signal);
+  }
+  return MakeRefusal("more than %d signals are pending", kMaxPendingSignalCount);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
+    const PeerIdentity& guest, const agent_protocol::Hello& hello, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const pid_t tid, FindThread(guest.pid, hello.tid));
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
+  FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
+  FF_ASSIGN_OR_RETURN(const Tracee caller, SeizeThread(guest.pid, tid));
+  return std::unique_ptr<GuestThreads>(new GuestThreads(guest, hello, caller, deadline));
+}
+
+GuestThreads::~GuestThreads() {
+  for (const StoppedThread& thread : stopped_threads_) thread.GetTracee().Detach().IgnoreError();
+}
+
+absl::Status GuestThreads::StopOtherThreads() {
+  // A listing can miss threads while others start and exit, so the kernel's count decides.
+  while (Clock::now() < deadline_) {
+    FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest_.pid));
+    if (thread_count == stopped_threads_.size() + 1) return absl::OkStatus();
+    if (thread_count > kMaxThreadCount) {
+      return MakeRefusal("the process has %d threads, and the limit is %d", thread_count,
+                         kMaxThreadCount);
+    }
+    FF_RETURN_IF_ERROR(StopNewThreads());
+  }
+  return absl::DeadlineExceededError("the guest's threads did not stop before the deadline");
+}
+
+absl::Status GuestThreads::StopNewThreads() {
+  absl::flat_hash_set<pid_t> known_tids = {caller_.GetTid()};
+  for (const auto& thread : stopped_threads_) known_tids.insert(thread.GetTracee().GetTid());
+  FF_ASSIGN_OR_RETURN(const std::vector<int> tids, ListProcDirectory(guest_.pid, "task"));
+
+  // After an error, threads that were interrupted still need their system calls restarted.
+  absl::Status status;
+  const auto record_error = [&](const absl::Status& error) {
+    if (!absl::IsNotFound(error)) status.Update(error);
+  };
+  std::vector<Tracee> tracees;
+  for (const pid_t tid : tids) {
+    if (known_tids.contains(tid) || !status.ok()) continue;
+    const absl::StatusOr<Tracee> tracee = SeizeThread(guest_.pid, tid);
+    record_error(tracee.ok() ? tracees.emplace_back(*tracee).Interrupt() : tracee.status());
+  }
+  for (const Tracee& tracee : tracees) {
+    const absl::StatusOr<StoppedThread> thread = StoppedThread::WaitForInterrupt(tracee, deadline_);
+    if (thread.ok()) stopped_threads_.push_back(*thread);
+    record_error(thread.status());
+  }
+  return status;
+}
+
+absl::Status GuestThreads::CheckThread(pid_t tid, absl::string_view status_text) const {
+  if (static_cast<pid_t>(ParseNumber(FindField(status_text, "Tgid"))) != guest_.pid) {
+    return absl::AbortedError(absl::StrFormat("thread ID %d was reused during the capture", tid));
+  }
+  if (ParseInnerTid(status_text) == 1) {
+    return MakeRefusal("the process has PID 1; start it from an init process or a shell");
+  }
+  for (const int resource : {KCMP_FILES, KCMP_FS}) {
+    if (syscall(SYS_kcmp, guest_.pid, tid, resource, 0, 0) == 0) continue;
+    return MakeRefusal("thread %d has its own descriptor table or working directory", tid);
+  }
+  FF_RETURN_IF_ERROR(CheckOwnership(guest_, status_text));
+  return CheckThreadConfinement(tid, status_text);
+}
+
+absl::Status GuestThreads::DescribeThread(const StoppedThread& thread,
+                                          proto::Thread& description) const {
+  const Tracee& tracee = thread.GetTracee();
+  const pid_t tid = tracee.GetTid();
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
+  FF_RETURN_IF_ERROR(CheckThread(tid, status_text));
+  description.set_tid(ParseInnerTid(status_text));
+  description.set_name(std::string(FindField(status_text, "Name")));
+  *description.mutable_credentials() = ParseCredentials(status_text);
+  description.set_nice(getpriority(PRIO_PROCESS, tid));
+
+  user_regs_struct registers = thread.GetCloneRegisters();
+  if (tid == caller_.GetTid()) {
+    registers.orig_rax = kNoSyscall;
+    registers.rip = hello_.resume_address;
+    registers.rdi = hello_.resume_argument;
+    registers.rsp = hello_.resume_stack_pointer;
+  }
+  description.set_registers(&registers, sizeof registers);
+  FF_ASSIGN_OR_RETURN(const std::string xsave_area, tracee.GetXsaveArea());
+  *description.mutable_extended_registers() = SplitXsaveArea(xsave_area);
+  if (description.extended_registers().components().contains(kAmxTileComponent)) {
+    return MakeRefusal("thread %d has AMX tiles in use; release them before ff_fork", tid);
+  }
+
+  description.set_signal_mask(thread.GetSignalMask());
+  description.set_rseq_address(thread.GetRseq().rseq_abi_pointer);
+  description.set_rseq_bytes(thread.GetRseq().rseq_abi_size);
+  description.set_rseq_signature(thread.GetRseq().signature);
+  uint64_t robust_list_address = 0;
+  size_t robust_list_bytes = 0;
+  if (syscall(SYS_get_robust_list, tid, &robust_list_address, &robust_list_bytes) != 0) {
+    return MakeErrnoError("get_robust_list(tid=%d) failed", tid);
+  }
+  description.set_robust_list_address(robust_list_address);
+  return ReadPendingSignals(tracee, 0, *description.mutable_pending_signals());
+}
+
+absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
+  FF_RETURN_IF_ERROR(caller_.Interrupt());
+  FF_ASSIGN_OR_RETURN(const auto caller, StoppedThread::WaitForInterrupt(caller_, deadline_));
+  stopped_threads_.push_back(caller);
+  std::ranges::partition(stopped_threads_, [&](const StoppedThread& thread) {
+    return thread.GetTracee().GetTid() == guest_.pid;
+  });
+
+  FF_RETURN_IF_ERROR(CheckProcessConfinement(guest_.pid));
+  FF_RETURN_IF_ERROR(
+      ReadPendingSignals(caller_, PTRACE_PEEKSIGINFO_SHARED, *descriptor.mutable_pending_signals()));
+  for (const StoppedThread& thread : stopped_threads_) {
+    FF_RETURN_IF_ERROR(DescribeThread(thread, *descriptor.add_threads()));
+  }
+  descriptor.set_calling_tid(hello_.tid);
+
+  FF_ASSIGN_OR_RETURN(
+      const auto states,
+      StoppedThread::QueryPrivateState(stopped_threads_, hello_.trampoline_address, deadline_));
+  for (int index = 0; const StoppedThread::PrivateState& state : states) {
+    proto::Thread& description = *descriptor.mutable_threads(index++);
+    description.set_signal_stack_address(reinterpret_cast<uint64_t>(state.signal_stack.ss_sp));
+    description.set_signal_stack_bytes(state.signal_stack.ss_size);
+    description.set_signal_stack_flags(state.signal_stack.ss_flags & ~SS_ONSTACK);
+    description.set_clear_tid_address(state.clear_tid_address);
+    description.mutable_credentials()->set_securebits(state.securebits);
+  }
+
+  std::erase_if(stopped_threads_, [&](const StoppedThread& thread) {
+    return thread.GetTracee().GetTid() == caller_.GetTid();
+  });
+  return caller_.Detach();
+}
+
+}  // namespace flockfork

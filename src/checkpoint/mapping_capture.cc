@@ -1,0 +1,151 @@
+#include "checkpoint/mapping_capture.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "checkpoint/limits.h"
+#include "checkpoint/page_map.h"
+#include "checkpoint/refusal.h"
+#include "checkpoint/tracee.h"
+
+namespace flockfork {
+namespace {
+
+std::string GetMappingName(const ProcMapping& mapping) {
+  return absl::StrFormat("the mapping at %#x (%s)", mapping.range.address,
+                         mapping.name.empty() ? "anonymous" : mapping.name);
+}
+
+// MAP_DROPPABLE memory is wiped too, but the kernel may zero it at any time anyway.
+bool IsExcludedFromFork(const ProcMapping& mapping) {
+  return mapping.HasFlag("dc") || (mapping.HasFlag("wf") && !mapping.HasFlag("dp"));
+}
+
+// The kernel's tracing code, which is meaningless elsewhere.
+bool IsIgnored(const ProcMapping& mapping) { return mapping.name == "[uprobes]"; }
+
+}  // namespace
+
+AddressRange GuestMapping::GetBackedRange() const {
+  if (file == nullptr) return range;
+  const uint64_t file_end = RoundUp(file->GetSize(), kPageSize);
+  return {range.address, std::min(range.size_bytes, file_end - std::min(file_end, file_offset))};
+}
+
+absl::StatusOr<std::shared_ptr<SourceFile>> MappingCapture::OpenMappedFile(
+    const ProcMapping& mapping) {
+  if (!mapping.IsFileBacked()) return nullptr;
+  std::shared_ptr<SourceFile>& file =
+      files_[absl::StrCat(mapping.device, " ", mapping.inode, " ", mapping.name)];
+  if (file != nullptr && file->CheckUnchanged().ok()) return file;
+
+  const std::string link_name =
+      absl::StrFormat("map_files/%x-%x", mapping.range.address, mapping.range.GetEnd());
+  FF_ASSIGN_OR_RETURN(const UniqueFd path_fd, OpenProcFile(pid_, link_name, O_PATH));
+  struct stat status {};
+  if (fstat(path_fd.Get(), &status) != 0) return MakeErrnoError("fstat of %s failed", mapping.name);
+  if (mapping.name == "/dev/zero" && !mapping.is_shared) return nullptr;
+  if (!S_ISREG(status.st_mode) || mapping.name.starts_with("anon_inode:") ||
+      mapping.name.starts_with("/[aio]")) {
+    return MakeRefusal("%s belongs to a device or to the kernel; unmap it before ff_fork",
+                       GetMappingName(mapping));
+  }
+  FF_ASSIGN_OR_RETURN(auto opened_file, SourceFile::Open(path_fd.Get(), mapping.name));
+  // While the guest runs, the address may have been reused for another file.
+  if (status.st_ino == mapping.inode) file = opened_file;
+  return opened_file;
+}
+
+void MappingCapture::OpenMappedFiles() {
+  const auto mappings = ReadMappings(pid_, "maps");
+  if (!mappings.ok()) return;
+  for (const ProcMapping& mapping : *mappings) OpenMappedFile(mapping).IgnoreError();
+}
+
+absl::Status MappingCapture::ListMappings(bool reads_flags, const RangeSet& scratch_ranges, MemoryFileTable& memory_files) {
+  FF_ASSIGN_OR_RETURN(auto listed_mappings, ReadMappings(pid_, reads_flags ? "smaps" : "maps"));
+  if (listed_mappings.size() > kMaxMappingCount) {
+    return MakeRefusal("the process has %d mappings, and the limit is %d", listed_mappings.size(),
+                       kMaxMappingCount);
+  }
+  std::erase_if(listed_mappings, IsIgnored);
+  for (ProcMapping& listed_mapping : listed_mappings) {
+    GuestMapping& mapping = mappings_.emplace_back(GuestMapping{std::move(listed_mapping)});
+    if (mapping.range.GetEnd() > kUserAddressLimit) {
+      return MakeRefusal("%s lies above the 47-bit address space", GetMappingName(mapping));
+    }
+    FF_ASSIGN_OR_RETURN(mapping.file, OpenMappedFile(mapping));
+    if (!mapping.is_shared) continue;
+    if ((mapping.protection & PROT_WRITE) != 0 && !mapping.file->IsMemoryObject()) {
+      return MakeRefusal(
+          "%s is shared and writable, so clones would lose their output or overwrite each "
+          "other's; use MAP_PRIVATE or unmap it before ff_fork",
+          GetMappingName(mapping));
+    }
+    memory_files.AddSharedMapping(mapping.file, mapping, scratch_ranges);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status MappingCapture::CopyMapping(GuestMapping& mapping, const RangeSet& unfetched_ranges,
+                                         CopyBudget& budget) const {
+  const AddressRange range = mapping.GetBackedRange();
+  if (range.size_bytes == 0) return absl::OkStatus();
+  mapping.copied_ranges = {range};
+  if (mapping.file == nullptr) {
+    FF_ASSIGN_OR_RETURN(const PageMap page_map, PageMap::Open(pid_));
+    FF_ASSIGN_OR_RETURN(auto populated_ranges, page_map.FindPopulatedRanges(range));
+    mapping.copied_ranges =
+        RangeSet(std::move(populated_ranges)).Unite(unfetched_ranges).FindOverlaps(range);
+  }
+  FF_ASSIGN_OR_RETURN(const UniqueFd memory, OpenProcFile(pid_, "mem", O_RDONLY));
+  FF_ASSIGN_OR_RETURN(mapping.copy, CopiedBytes::Allocate(range.size_bytes));
+  for (const AddressRange& part : mapping.copied_ranges) {
+    FF_RETURN_IF_ERROR(budget.Charge(part.size_bytes, GetMappingName(mapping)));
+    const auto bytes = mapping.copy->GetBytes().subspan(part.address - range.address, part.size_bytes);
+    // The first read passes PROT_NONE, and the second waits for pages that a clone lacks.
+    if (ReadAvailableBytes(memory.Get(), part.address, bytes) == bytes.size()) continue;
+    FF_RETURN_IF_ERROR(Tracee(pid_).ReadMemory(part.address, bytes.data(), bytes.size()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_files,
+                                                const RangeSet& unfetched_ranges,
+                                                CopyBudget& budget) {
+  for (GuestMapping& mapping : mappings_) {
+    if (mapping.is_shared) mapping.memory_file_index = memory_files.FindIndex(*mapping.file);
+    if (mapping.memory_file_index.has_value() || mapping.IsKernelMapping()) continue;
+    const bool can_change = mapping.file != nullptr && (mapping.file->IsVolatile() ||
+                                                        (mapping.is_shared &&
+                                                         (mapping.protection & PROT_WRITE) != 0));
+    if (can_change || IsExcludedFromFork(mapping)) {
+      FF_RETURN_IF_ERROR(CopyMapping(mapping, unfetched_ranges, budget));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> MappingCapture::AdoptSnapshotFlags(pid_t snapshot_pid) {
+  FF_ASSIGN_OR_RETURN(const auto snapshot_mappings, ReadMappings(snapshot_pid, "smaps"));
+  for (GuestMapping& mapping : mappings_) {
+    const auto match =
+        std::ranges::upper_bound(snapshot_mappings, mapping.range.address, {},
+                                 [](const ProcMapping& other) { return other.range.GetEnd(); });
+    const bool is_present =
+        match != snapshot_mappings.end() && match->range.address <= mapping.range.address;
+    if (!is_present || IsExcludedFromFork(*match)) {
+      if (!IsExcludedFromFork(mapping)) return false;
+    } else {
+      mapping.flags = match->flags;
+      mapping.has_protection_key = match->has_protection_key;
+    }
+    if (mapping.has_protection_key && mapping.protection != PROT_EXEC) {
+      return MakeRefusal("%s has a protection key", GetMappingName(mapping));
+    }
+  }
+  return true;
+}
+
+}  // namespace flockfork

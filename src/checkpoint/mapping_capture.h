@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "checkpoint/memory_files.h"
+#include "checkpoint/range_set.h"
+
+namespace flockfork {
+
+struct GuestMapping : ProcMapping {
+  std::shared_ptr<SourceFile> file;           // Null for private anonymous memory.
+  std::optional<uint32_t> memory_file_index;  // Set if the bytes are those of a memory file.
+  std::shared_ptr<CopiedBytes> copy;          // Set if the snapshot process lacks the bytes.
+  std::vector<AddressRange> copied_ranges;    // The rest of `copy` is untouched memory.
+
+  // Returns the part of the mapping that can be accessed, which ends with its file.
+  AddressRange GetBackedRange() const;
+};
+
+// Lists a guest's mappings, and copies those that fork(2) does not freeze.
+class MappingCapture {
+ public:
+  explicit MappingCapture(pid_t pid) : pid_(pid) {}
+
+  // Opens the mapped files ahead of the pause. Affects speed only.
+  void OpenMappedFiles();
+
+  // During the pause, in this order, with MemoryFileTable::CopyFiles in between. Without
+  // `reads_flags`, which walks the page tables, MADV_DONTFORK and MADV_WIPEONFORK go unnoticed.
+  absl::Status ListMappings(bool reads_flags, const RangeSet& scratch_ranges, MemoryFileTable& memory_files);
+  absl::Status CopyUnfrozenMemory(const MemoryFileTable& memory_files,
+                                  const RangeSet& unfetched_ranges, CopyBudget& budget);
+
+  // After the pause, takes the flags from the snapshot process. Returns false if that lacks memory
+  // that was not copied, in which case the capture must be repeated with `reads_flags`.
+  absl::StatusOr<bool> AdoptSnapshotFlags(pid_t snapshot_pid);
+
+  const std::vector<GuestMapping>& GetMappings() const { return mappings_; }
+
+ private:
+  absl::StatusOr<std::shared_ptr<SourceFile>> OpenMappedFile(const ProcMapping& mapping);
+  absl::Status CopyMapping(GuestMapping& mapping, const RangeSet& unfetched_ranges,
+                           CopyBudget& budget) const;
+
+  pid_t pid_;
+  std::map<std::string, std::shared_ptr<SourceFile>> files_;  // By device, inode and name.
+  std::vector<GuestMapping> mappings_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+
+#include "checkpoint/frozen_image.h"
+#include "checkpoint/mapping_capture.h"
+#include "checkpoint/snapshot_process.h"
+
+namespace flockfork {
+
+// Returns the addresses that are zero by record: private anonymous pages that the snapshot has
+// neither present nor swapped out and that are not in `unfetched_ranges`. To keep the descriptor
+// small, only the longest ranges are returned; the others are read like any page.
+absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappings,
+                                             pid_t snapshot_pid, const RangeSet& unfetched_ranges);
+
+// Adds `mappings` to `descriptor` and their contents, without `zero_ranges`, to `image`.
+void DescribeMemory(std::span<const GuestMapping> mappings,
+                    const std::shared_ptr<SnapshotProcess>& snapshot, const RangeSet& zero_ranges,
+                    FrozenImage& image, proto::Descriptor& descriptor);
+
+}  // namespace flockfork

@@ -1,0 +1,155 @@
+#include "checkpoint/process_capture.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "checkpoint/kernel_time.h"
+#include "checkpoint/limits.h"
+#include "checkpoint/process_socket.h"
+#include "checkpoint/procfs.h"
+#include "checkpoint/refusal.h"
+#include "checkpoint/source_file.h"
+
+namespace flockfork {
+namespace {
+
+using agent_protocol::Opcode;
+
+void DescribeReport(const agent_protocol::ProcessReport& report, proto::Descriptor& descriptor) {
+  for (uint32_t signal_number = 0; const auto& action : report.signal_actions) {
+    ++signal_number;
+    if (action.handler == 0 && action.flags == 0) continue;
+    proto::SignalAction& description = *descriptor.add_signal_actions();
+    description.set_signal_number(signal_number);
+    description.set_handler(action.handler);
+    description.set_flags(action.flags);
+    description.set_restorer(action.restorer);
+    description.set_mask(action.mask);
+  }
+  for (const itimerval& timer : report.interval_timers) {
+    *descriptor.add_interval_timers() = DescribeTimerSetting(timer);
+  }
+  // While its signal is pending, a periodic ITIMER_REAL looks disarmed.
+  proto::TimerSetting& real_timer = *descriptor.mutable_interval_timers(ITIMER_REAL);
+  if (real_timer.remaining_ns() == 0) real_timer.set_remaining_ns(real_timer.interval_ns());
+
+  descriptor.set_monotonic_clock_ns(ToNanoseconds(report.monotonic_clock));
+  descriptor.set_boot_clock_ns(ToNanoseconds(report.boot_clock));
+  descriptor.mutable_address_space()->set_brk(report.brk);
+  descriptor.set_is_dumpable(report.dumpable == 1);
+  descriptor.set_is_child_subreaper(report.is_child_subreaper != 0);
+}
+
+// Parses "ID: 1 signal: 10/000000000000002a notify: signal/tid.57 ClockID: 0".
+absl::StatusOr<proto::PosixTimer> ParsePosixTimer(std::span<const absl::string_view, 8> words) {
+  proto::PosixTimer timer;
+  timer.set_timer_id(ParseNumber(words[1]));
+  timer.set_signal_number(ParseNumber(words[3]));
+  timer.set_signal_value(ParseNumber(words[3].substr(words[3].find('/') + 1), 16));
+  timer.set_notification(absl::StartsWith(words[5], "none") ? SIGEV_NONE : SIGEV_SIGNAL);
+  timer.set_clock_id(static_cast<int32_t>(ParseNumber(words[7])));
+  if (absl::StrContains(words[5], "/tid.")) {
+    const auto tid = static_cast<pid_t>(ParseNumber(words[5].substr(words[5].find('.') + 1)));
+    FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
+    timer.set_notification(SIGEV_THREAD_ID);
+    timer.set_target_tid(ParseInnerTid(status_text));
+  }
+  // A negative clock ID is a CPU clock. It holds the complement of a PID, and bit 2 for a thread.
+  if (timer.clock_id() < 0 && (timer.clock_id() >> 2) != -2) {
+    return MakeRefusal("POSIX timer %d uses the CPU clock of a thread or of a given PID",
+                       timer.timer_id());
+  }
+  if (timer.timer_id() > kMaxTimerId) {
+    return MakeRefusal("POSIX timer ID %d is above the limit of %d", timer.timer_id(), kMaxTimerId);
+  }
+  return timer;
+}
+
+absl::Status DescribePosixTimers(pid_t pid, int connection_fd, TimePoint deadline,
+                                 proto::Descriptor& descriptor) {
+  FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(pid, "timers"));
+  const std::vector<absl::string_view> words = SplitWords(text);
+  for (std::span rest(words); rest.size() >= 8; rest = rest.subspan(8)) {
+    FF_ASSIGN_OR_RETURN(proto::PosixTimer timer, ParsePosixTimer(rest.first<8>()));
+    FF_ASSIGN_OR_RETURN(
+        const auto setting,
+        CallAgent<itimerspec>(connection_fd, {Opcode::kReportTimer, timer.timer_id()}, deadline));
+    *timer.mutable_setting() = DescribeTimerSetting(setting);
+    *descriptor.add_posix_timers() = std::move(timer);
+  }
+  auto& timers = *descriptor.mutable_posix_timers();
+  std::sort(timers.begin(), timers.end(),
+            [](const auto& left, const auto& right) { return left.timer_id() < right.timer_id(); });
+  return absl::OkStatus();
+}
+
+// prlimit(2) on another user's process would need CAP_SYS_RESOURCE, which containers lack.
+absl::Status DescribeResourceLimits(pid_t pid, proto::Descriptor& descriptor) {
+  constexpr size_t kNameColumnWidth = 26;
+  const auto parse_limit = [](absl::string_view word) {
+    return word == "unlimited" ? RLIM_INFINITY : ParseNumber(word);
+  };
+  FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(pid, "limits"));
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    if (!absl::StartsWith(line, "Max ")) continue;
+    const std::vector<absl::string_view> words = SplitWords(line.substr(kNameColumnWidth));
+    proto::ResourceLimit& limit = *descriptor.add_resource_limits();
+    limit.set_soft(parse_limit(words.at(0)));
+    limit.set_hard(parse_limit(words.at(1)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status DescribeAddressSpace(pid_t pid, proto::AddressSpace& space) {
+  FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(pid, "stat"));
+  // Fields are numbered as in proc_pid_stat(5). The second, the name, can contain spaces.
+  const auto words = SplitWords(absl::string_view(text).substr(text.rfind(')') + 1));
+  const auto get_field = [&](size_t number) { return ParseNumber(words.at(number - 3)); };
+  space.set_start_code(get_field(26));
+  space.set_end_code(get_field(27));
+  space.set_start_stack(get_field(28));
+  space.set_start_data(get_field(45));
+  space.set_end_data(get_field(46));
+  space.set_start_brk(get_field(47));
+  space.set_arg_start(get_field(48));
+  space.set_arg_end(get_field(49));
+  space.set_env_start(get_field(50));
+  space.set_env_end(get_field(51));
+  FF_ASSIGN_OR_RETURN(*space.mutable_auxiliary_vector(), ReadProcFile(pid, "auxv"));
+  return absl::OkStatus();
+}
+
+absl::Status DescribeFileSystemState(pid_t pid, proto::Descriptor& descriptor) {
+  FF_ASSIGN_OR_RETURN(*descriptor.mutable_working_directory(), ReadProcLink(pid, "cwd"));
+  FF_ASSIGN_OR_RETURN(*descriptor.mutable_executable_path(), ReadProcLink(pid, "exe"));
+  FF_ASSIGN_OR_RETURN(const UniqueFd executable, OpenProcFile(pid, "exe", O_PATH));
+  FF_ASSIGN_OR_RETURN(*descriptor.mutable_executable_identity(), GetFileIdentity(executable.Get()));
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
+  descriptor.set_umask(ParseNumber(FindField(status_text, "Umask"), 8));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status DescribeProcess(pid_t pid, int connection_fd, TimePoint deadline,
+                             proto::Descriptor& descriptor) {
+  // The agent works on its report while the files are read.
+  const agent_protocol::Command command{Opcode::kReportState};
+  FF_RETURN_IF_ERROR(SendToProcess(connection_fd, &command, sizeof command));
+  FF_RETURN_IF_ERROR(DescribeResourceLimits(pid, descriptor));
+  FF_RETURN_IF_ERROR(DescribeAddressSpace(pid, *descriptor.mutable_address_space()));
+  FF_RETURN_IF_ERROR(DescribeFileSystemState(pid, descriptor));
+  FF_ASSIGN_OR_RETURN(const std::string personality, ReadProcFile(pid, "personality"));
+  descriptor.set_personality(ParseNumber(personality, 16));
+  FF_ASSIGN_OR_RETURN(const auto report,
+                      ReceiveMessage<agent_protocol::ProcessReport>(connection_fd, deadline));
+  DescribeReport(report, descriptor);
+  return DescribePosixTimers(pid, connection_fd, deadline, descriptor);
+}
+
+}  // namespace flockfork

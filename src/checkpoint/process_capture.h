@@ -1,0 +1,17 @@
+// Process-wide state other than memory and file descriptors.
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "proto/descriptor.pb.h"
+
+namespace flockfork {
+
+// Adds signal actions, timers, clocks, limits, directories and the address space's boundaries to
+// `descriptor`. The agent on `connection_fd` must be the only thread of `pid` that runs.
+absl::Status DescribeProcess(pid_t pid, int connection_fd, TimePoint deadline,
+                             proto::Descriptor& descriptor);
+
+}  // namespace flockfork

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "base/peer_identity.h"
+#include "base/time.h"
+#include "base/unique_fd.h"
+#include "checkpoint/byte_source.h"
+
+namespace flockfork {
+
+// The fork(2) child of a guest, whose memory the kernel keeps frozen by copy-on-write. It ends with
+// this object. Offsets are guest addresses.
+class SnapshotProcess : public ByteSource {
+ public:
+  // Makes the agent on `connection_fd` fork, and returns once the memory is frozen.
+  static absl::StatusOr<std::shared_ptr<SnapshotProcess>> Fork(int connection_fd,
+                                                               TimePoint deadline);
+  ~SnapshotProcess() override;
+
+  // Identifies the process and opens its memory. The guest need not be paused for this.
+  absl::Status Open(const PeerIdentity& guest, TimePoint deadline);
+
+  // Succeeds if the process still runs the agent. What was read from /proc/PID before this call
+  // then describes the snapshot, and not a dying process, whose pages look untouched, or another.
+  absl::Status CheckAlive(TimePoint deadline);
+
+  pid_t GetPid() const { return pid_; }
+
+  absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
+
+ private:
+  explicit SnapshotProcess(UniqueFd socket) : socket_(std::move(socket)) {}
+
+  absl::Status Populate(AddressRange range);
+
+  std::mutex socket_mutex_;
+  UniqueFd socket_;
+  pid_t pid_ = 0;
+  UniqueFd pidfd_;
+  UniqueFd memory_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <span>
+
+#include "checkpoint/mapping_capture.h"
+
+namespace flockfork {
+
+// Predicts the addresses that a clone touches until ff_fork has returned. A page that is missing
+// from the prediction costs the clone a network round trip. See journal/startup-pages.md.
+RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
+                              const proto::Descriptor& descriptor);
+
+}  // namespace flockfork

@@ -1,0 +1,169 @@
+#include "checkpoint/stopped_thread.h"
+
+#include <linux/rseq.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "base/page.h"
+
+namespace flockfork {
+namespace {
+
+// Results of an interrupted system call that are visible only to a tracer.
+constexpr int64_t kRestartUnlessHandlerForbids = -512;  // ERESTARTSYS
+constexpr int64_t kRestartAlways = -513;                // ERESTARTNOINTR
+constexpr int64_t kRestartUnlessHandlerRuns = -514;     // ERESTARTNOHAND
+constexpr int64_t kRestartThroughBlock = -516;          // ERESTART_RESTARTBLOCK
+
+constexpr uint64_t kSyscallInstructionBytes = 2;
+constexpr uint64_t kRedZoneBytes = 128;
+
+// Calls that fail with EINTR after a stop although no handler ran (signal(7)). None has had an
+// effect by then.
+constexpr int kCallsThatFailAfterStop[] = {
+    SYS_accept,      SYS_accept4,    SYS_connect,      SYS_epoll_pwait, SYS_epoll_pwait2,
+    SYS_epoll_wait,  SYS_read,       SYS_readv,        SYS_recvfrom,    SYS_recvmmsg,
+    SYS_recvmsg,     SYS_semop,      SYS_semtimedop,   SYS_sendmmsg,    SYS_sendmsg,
+    SYS_sendto,      SYS_write,      SYS_writev,       SYS_rt_sigtimedwait};
+
+// A timed wait continues as restart_syscall, from state in the kernel that a clone lacks, so a
+// clone repeats the original call. The kernel forgets that call's number, but ignores and keeps the
+// upper half of rax, where a later capture finds it again behind this tag.
+constexpr uint64_t kRestartTag = 0xf10c'0000'0000'0000 | SYS_restart_syscall;
+constexpr uint64_t kRestartTagMask = 0xffff'0000'ffff'ffff;
+
+bool IsTaggedRestart(uint64_t number) { return (number & kRestartTagMask) == kRestartTag; }
+
+// The layout that syscall_trampoline.S pops, followed by room for the results of the queries.
+struct RecoveryFrame {
+  uint64_t signal_mask, rax, rcx, rdx, rsi, rdi, r8, r9, r10, r11, rip, cs, eflags, rsp, ss;
+  StoppedThread::PrivateState results;
+};
+
+// Does what the kernel does to restart a call, with `number` in place of the original call.
+void RewindSyscall(user_regs_struct& registers, uint64_t number) {
+  registers.rax = number;
+  registers.rip -= kSyscallInstructionBytes;
+  registers.orig_rax = kNoSyscall;
+}
+
+void MakeSyscallRestart(user_regs_struct& registers) {
+  const uint64_t number = registers.orig_rax;
+  const auto result = static_cast<int64_t>(registers.rax);
+  if (number == kNoSyscall) return;
+  if (result == -EINTR && std::ranges::count(kCallsThatFailAfterStop, number) > 0) {
+    registers.rax = kRestartUnlessHandlerRuns;
+  } else if (result == kRestartThroughBlock) {
+    RewindSyscall(registers, IsTaggedRestart(number) ? number : kRestartTag | number << 32);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<StoppedThread> StoppedThread::WaitForInterrupt(Tracee tracee, TimePoint deadline) {
+  FF_RETURN_IF_ERROR(tracee.WaitForInterrupt(deadline));
+  StoppedThread thread(tracee);
+  FF_ASSIGN_OR_RETURN(thread.registers_, tracee.GetRegisters());
+  MakeSyscallRestart(thread.registers_);
+  FF_RETURN_IF_ERROR(thread.AbortRestartableSequence());
+  FF_RETURN_IF_ERROR(tracee.SetRegisters(thread.registers_));
+  FF_ASSIGN_OR_RETURN(thread.signal_mask_, tracee.GetSignalMask());
+  return thread;
+}
+
+// The kernel would abort the sequence when the thread continues, but not once it has seen the
+// thread in the trampoline, and not in a clone.
+absl::Status StoppedThread::AbortRestartableSequence() {
+  FF_RETURN_IF_ERROR(
+      tracee_.CallPtrace(PTRACE_GET_RSEQ_CONFIGURATION, sizeof rseq_, &rseq_).status());
+  if (rseq_.rseq_abi_pointer == 0) return absl::OkStatus();
+  uint64_t sequence_address = 0;
+  FF_RETURN_IF_ERROR(tracee_.ReadMemory(rseq_.rseq_abi_pointer + offsetof(rseq, rseq_cs),
+                                        &sequence_address, sizeof sequence_address));
+  if (sequence_address == 0) return absl::OkStatus();
+  rseq_cs sequence{};
+  FF_RETURN_IF_ERROR(tracee_.ReadMemory(sequence_address, &sequence, sizeof sequence));
+  if (registers_.rip - sequence.start_ip < sequence.post_commit_offset) {
+    registers_.rip = sequence.abort_ip;
+  }
+  return absl::OkStatus();
+}
+
+user_regs_struct StoppedThread::GetCloneRegisters() const {
+  user_regs_struct registers = registers_;
+  if (IsTaggedRestart(registers.rax)) registers.rax = (registers.rax & ~kRestartTagMask) >> 32;
+  return registers;
+}
+
+// The frame lies where the kernel would put the frame of a signal handler.
+uint64_t StoppedThread::GetFrameAddress() const {
+  return RoundDown(registers_.rsp - kRedZoneBytes - sizeof(RecoveryFrame), 16);
+}
+
+absl::Status StoppedThread::WriteRecoveryFrame() const {
+  user_regs_struct target = registers_;
+  const auto result = static_cast<int64_t>(target.rax);
+  if (target.orig_rax != kNoSyscall &&
+      (result == kRestartUnlessHandlerForbids || result == kRestartAlways ||
+       result == kRestartUnlessHandlerRuns)) {
+    RewindSyscall(target, target.orig_rax);
+  }
+  const RecoveryFrame frame{signal_mask_, target.rax, target.rcx,    target.rdx, target.rsi,
+                            target.rdi,   target.r8,  target.r9,     target.r10, target.r11,
+                            target.rip,   target.cs,  target.eflags, target.rsp, target.ss};
+  // Unlike WriteMemory, this request grows the main thread's stack if necessary.
+  uint64_t word = 0;
+  tracee_.CallPtrace(PTRACE_PEEKDATA, GetFrameAddress(), &word).IgnoreError();
+  return tracee_.WriteMemory(GetFrameAddress(), &frame, sizeof frame);
+}
+
+absl::StatusOr<std::vector<StoppedThread::PrivateState>> StoppedThread::QueryPrivateState(
+    std::span<const StoppedThread> threads, uint64_t trampoline_address, TimePoint deadline) {
+  const auto get_results_address = [](const StoppedThread& thread) {
+    return thread.GetFrameAddress() + offsetof(RecoveryFrame, results);
+  };
+  const auto get_queries = [&](const StoppedThread& thread) -> std::array<Syscall, 3> {
+    const uint64_t address = get_results_address(thread);
+    return {{{SYS_sigaltstack, {0, address + offsetof(PrivateState, signal_stack)}},
+             {SYS_prctl, {PR_GET_TID_ADDRESS, address + offsetof(PrivateState, clear_tid_address)}},
+             {SYS_prctl, {PR_GET_SECUREBITS}}}};
+  };
+  for (const StoppedThread& thread : threads) FF_RETURN_IF_ERROR(thread.WriteRecoveryFrame());
+
+  std::vector<int64_t> last_results(threads.size());
+  for (size_t query_index = 0; query_index < 3; ++query_index) {
+    for (const StoppedThread& thread : threads) {
+      user_regs_struct registers = thread.registers_;
+      registers.rip = trampoline_address;
+      registers.rsp = thread.GetFrameAddress();
+      FF_RETURN_IF_ERROR(
+          thread.tracee_.PrepareSyscall(registers, get_queries(thread)[query_index]));
+      if (query_index == 0) FF_RETURN_IF_ERROR(thread.tracee_.SetSignalMask(UINT64_MAX));
+      FF_RETURN_IF_ERROR(thread.tracee_.EnterSyscall());
+    }
+    for (const StoppedThread& thread : threads) {
+      FF_RETURN_IF_ERROR(thread.tracee_.ExecuteSyscall(deadline));
+    }
+    for (size_t index = 0; const StoppedThread& thread : threads) {
+      const Syscall query = get_queries(thread)[query_index];
+      FF_ASSIGN_OR_RETURN(const int64_t result, thread.tracee_.FinishSyscall(query, deadline));
+      if (result < 0) return absl::ErrnoToStatus(static_cast<int>(-result), "thread query failed");
+      last_results[index++] = result;
+    }
+  }
+
+  std::vector<PrivateState> states(threads.size());
+  for (size_t index = 0; const StoppedThread& thread : threads) {
+    PrivateState& state = states[index];
+    FF_RETURN_IF_ERROR(
+        thread.tracee_.ReadMemory(get_results_address(thread), &state, sizeof state));
+    state.securebits = last_results[index++];
+    FF_RETURN_IF_ERROR(thread.tracee_.SetSignalMask(thread.signal_mask_));
+    FF_RETURN_IF_ERROR(thread.tracee_.SetRegisters(thread.registers_));
+  }
+  return states;
+}
+
+}  // namespace flockfork
