@@ -18,7 +18,7 @@ test_packages=(
   clang clang-format clang-tidy flake8 libclang-rt-14-dev mypy shellcheck
   python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist
   bowtie2 bwa kraken2 ragout-examples rna-star samtools tabix udpcast uftp
-  debhelper git patchelf
+  dpkg-dev file git patchelf
 )
 
 case "${1-}" in

@@ -1,0 +1,73 @@
+"""`certificates` and `doctor`, on files made for the purpose."""
+
+import shutil
+import stat
+import subprocess
+
+import pytest
+from local_pool import FLOCKFORK_PATH, LocalPool
+
+
+@pytest.fixture
+def cli(tmp_path):
+    return LocalPool(tmp_path / "no-pool")
+
+
+def issue_files(cli, directory, *hosts, **options):
+    arguments = ["--output-directory", directory, "--store", "127.0.0.1", *hosts]
+    return cli.run_command("certificates", *arguments, **options)
+
+
+def run_doctor(pool, host):
+    """Checks the files of `host` from inside its namespace, where only the pool is reachable."""
+    command = [FLOCKFORK_PATH, "doctor", "--config", pool.directory / host / "flockforkd.toml"]
+    return pool.run_command("local", "exec", host, "--", *command, check=False)
+
+
+def test_second_run_adds_a_host_to_the_same_authority(cli, tmp_path):
+    issue_files(cli, tmp_path, "first=192.0.2.1")
+    issue_files(cli, tmp_path, "second=192.0.2.2")
+
+    assert (tmp_path / "first/ca.crt").read_text() == (tmp_path / "second/ca.crt").read_text()
+    assert (tmp_path / "first/host.key").read_text() != (tmp_path / "second/host.key").read_text()
+    file_names = sorted(path.name for path in (tmp_path / "second").iterdir())
+    assert file_names == ["ca.crt", "flockforkd.toml", "host.crt", "host.key"]
+    for key_path in (tmp_path / "ca.key", tmp_path / "second/host.key"):
+        assert stat.S_IMODE(key_path.stat().st_mode) == 0o600
+
+
+@pytest.mark.parametrize("host", ["a", "a=b", "../a=192.0.2.1", "a,DNS:b=192.0.2.1", "=192.0.2.1"])
+def test_invalid_host_gets_no_certificate(cli, tmp_path, host):
+    result = issue_files(cli, tmp_path / "files", host, check=False)
+    assert result.returncode == 1 and "invalid host" in result.stderr
+    assert list(tmp_path.rglob("host.*")) == []
+
+
+def test_authority_without_its_key_is_not_replaced(cli, tmp_path):
+    issue_files(cli, tmp_path)
+    certificate = (tmp_path / "ca.crt").read_text()
+    (tmp_path / "ca.key").unlink()
+
+    assert "ca.key" in issue_files(cli, tmp_path, "a=192.0.2.1", check=False).stderr
+    assert (tmp_path / "ca.crt").read_text() == certificate
+
+
+def test_doctor_names_each_failure_and_its_remedy(create_pool, tmp_path):
+    pool = create_pool(1)
+    healthy = run_doctor(pool, "host0")
+    assert healthy.returncode == 0, healthy.stdout
+
+    issue_files(pool, tmp_path)
+    shutil.copy(tmp_path / "ca.crt", pool.directory / "host0")
+    pool.inject_fault("store1", "kill")
+    broken = run_doctor(pool, "host0")
+    assert broken.stderr == "flockfork: failed checks: 2\n"
+    assert "host.crt does not verify against" in broken.stdout
+    assert "cannot connect: Connection refused\n         Start flockfork-store" in broken.stdout
+
+
+def test_doctor_reports_missing_privileges(cli):
+    command = ["setpriv", "--bounding-set=-sys_ptrace", FLOCKFORK_PATH, "doctor"]
+    result = subprocess.run(command, env=cli.environment, capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "FAILED   privileges: this process lacks CAP_SYS_PTRACE" in result.stdout
