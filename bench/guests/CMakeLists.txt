@@ -8,3 +8,6 @@ add_executable(fork_guest align_workload.cc fork_guest.cc scan_workload.cc)
 add_executable(transfer_guest transfer_guest.cc)
 target_link_libraries(fork_guest PRIVATE ff_bench_guest)
 target_link_libraries(transfer_guest PRIVATE ff_bench_guest)
+
+add_executable(load_guest load_guest.cc)
+target_link_libraries(load_guest PRIVATE ff_bench_guest)

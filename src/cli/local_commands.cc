@@ -94,6 +94,11 @@ void AddUpCommand(CLI::App& local) {
   command
       .add_option("--disk-mib", options->disk_mib, "Give each host a tmpfs of this size as disk")
       ->check(CLI::Range(1, 1 << 20));
+  command
+      .add_option("--receive-cpus", options->receive_cpu_count,
+                  "CPUs that deliver packets in a multicast pool; 0 leaves it to each sender's")
+      ->capture_default_str()
+      ->check(CLI::Range(0, CPU_SETSIZE));
   command.add_option("--set", options->settings, "A setting of every flockforkd; repeatable")
       ->type_name("KEY=VALUE");
   command.add_flag("--network-only", options->is_network_only, "Start no etcd and no flockforkd");

@@ -53,10 +53,10 @@ struct DaemonConfig {
   uint32_t max_fork_count = 16;     // Forks that share the host's link, in any role.
   uint64_t min_free_disk_bytes = uint64_t{256} << 20;
 
-  Duration source_timeout = 60s;  // A clone fails after waiting this long for a lost page.
+  Duration source_timeout = 60s;   // A clone fails after waiting this long for a lost page.
   Duration restart_timeout = 60s;  // A clone fails after waiting this long for a new host.
   bool is_standby_enabled = true;  // For the forks that this host coordinates.
-  Duration retention = 24h;       // Lifetime of a finished fork without uncollected results.
+  Duration retention = 24h;        // Lifetime of a finished fork without uncollected results.
   uint32_t max_retained_fork_count = 1000;  // Beyond this, the oldest such forks expire early.
 
   TransportOptions transport;  // Its endpoint is address and page_port.

@@ -12,6 +12,7 @@
 #include "local/daemon_startup.h"
 #include "local/directory_lock.h"
 #include "local/for_each_node.h"
+#include "local/packet_steering.h"
 
 namespace flockfork {
 namespace {
@@ -90,7 +91,11 @@ absl::Status StartNetwork(const PoolLayout& layout, const LocalPoolOptions& opti
   setrlimit(RLIMIT_NOFILE, &file_limit);
 
   FF_ASSIGN_OR_RETURN(const PoolNetwork network, CreateNetwork(layout.GetNodes(), options.mtu));
-  if (!options.has_multicast) FF_RETURN_IF_ERROR(DisableMulticast(network));
+  if (!options.has_multicast) {
+    FF_RETURN_IF_ERROR(DisableMulticast(network));
+  } else if (options.receive_cpu_count > 0 && options.host_count > options.receive_cpu_count) {
+    FF_RETURN_IF_ERROR(SteerReceivedPackets(network, layout.GetHosts(), options.receive_cpu_count));
+  }
   const NodeState host_state{.link_mbit = options.link_mbit, .loss_percent = options.loss_percent};
   FF_RETURN_IF_ERROR(ForEachNode(layout.GetNodes(), [&](const Node& node) {
     const NodeState state = node.is_store ? NodeState{} : host_state;

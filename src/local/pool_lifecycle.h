@@ -16,7 +16,8 @@ struct LocalPoolOptions {
   double link_mbit = 0;       // 0 means no cap. The links of the etcd members have no cap or loss.
   double loss_percent = 0;
   int mtu = 9000;
-  uint64_t disk_mib = 0;              // If not 0, each host's data directory has this capacity.
+  int receive_cpu_count = 8;  // See packet_steering.h. Applies to multicast pools with more hosts.
+  uint64_t disk_mib = 0;      // If not 0, each host's data directory has this capacity.
   std::vector<std::string> settings;  // As in HostConfigTemplate.
   bool is_network_only = false;       // Starts neither etcd nor flockforkd.
 };

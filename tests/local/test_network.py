@@ -48,7 +48,7 @@ def send_until_received(sender, receiver, address):
 
 
 def test_multicast_reaches_only_the_hosts_that_joined(create_pool):
-    pool, (sender, member, _) = start_peers(create_pool, 3)
+    pool, (sender, member, _) = start_peers(create_pool, 3, receive_cpus=2)
     member.run_command("join", GROUP)
     send_until_received(sender, member, GROUP)
     sender.run_command("send", GROUP, 100)
