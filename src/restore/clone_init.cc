@@ -1,0 +1,90 @@
+// The init process of a clone's PID namespace: a static program without a C library, embedded in
+// the daemon. Its child has an almost empty address space, and becomes the guest.
+
+#include <linux/sched.h>
+#include <poll.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include "checkpoint/raw_syscall.h"
+#include "restore/init_protocol.h"
+
+asm(".text\nsyscall_instruction: syscall\nud2");
+extern "C" const char syscall_instruction[];
+
+namespace flockfork {
+namespace {
+
+using init_protocol::kSocketFd;
+using init_protocol::Step;
+
+void SendReport(Step step, int64_t result) {
+  const init_protocol::Report report{step, result};
+  InvokeSyscall(SYS_sendto, kSocketFd, &report, sizeof report, MSG_NOSIGNAL);
+}
+
+int64_t RequireSuccess(Step step, int64_t result) {
+  if (result >= 0) return result;
+  SendReport(step, result);
+  ExitProcess(1);
+}
+
+void CreateNamespaces() {
+  InvokeSyscall(SYS_close_range, kSocketFd + 1, ~0U, 0);
+  InvokeSyscall(SYS_setsid);
+  InvokeSyscall(SYS_chdir, "/");
+  InvokeSyscall(SYS_prctl, PR_SET_NAME, "ff-init");
+  RequireSuccess(Step::kPrivateMounts, InvokeSyscall(SYS_mount, 0, "/", 0, MS_REC | MS_SLAVE, 0));
+  RequireSuccess(Step::kProcMount, InvokeSyscall(SYS_mount, "proc", "/proc", "proc",
+                                                 MS_NOSUID | MS_NODEV | MS_NOEXEC, 0));
+  // Only children enter the new time namespace, and its offsets can be set until the first does.
+  RequireSuccess(Step::kTimeNamespace, InvokeSyscall(SYS_unshare, CLONE_NEWTIME));
+  SendReport(Step::kTimeNamespace, 0);
+}
+
+int32_t CreateGuestProcess() {
+  static int32_t pid;
+  static clone_args arguments;
+  if (InvokeSyscall(SYS_recvfrom, kSocketFd, &pid, sizeof pid, MSG_WAITALL) != sizeof pid) {
+    ExitProcess(0);
+  }
+  arguments.exit_signal = SIGCHLD;
+  arguments.set_tid = reinterpret_cast<uint64_t>(&pid);
+  arguments.set_tid_size = 1;
+  if (RequireSuccess(Step::kGuestProcess,
+                     InvokeSyscall(SYS_clone3, &arguments, sizeof arguments)) != 0) {
+    return pid;
+  }
+  SendReport(Step::kGuestProcess, reinterpret_cast<int64_t>(syscall_instruction));
+  while (true) InvokeSyscall(SYS_pause);
+}
+
+// Reaps the namespace's orphans until the daemon closes the socket, which ends the namespace.
+void ReapChildren(int32_t guest_pid) {
+  const uint64_t signals = uint64_t{1} << (SIGCHLD - 1);
+  const auto signal_fd = static_cast<int>(RequireSuccess(
+      Step::kGuestExit, InvokeSyscall(SYS_signalfd4, -1, &signals, sizeof signals, SFD_NONBLOCK)));
+  pollfd entries[2] = {{kSocketFd, POLLRDHUP, 0}, {signal_fd, POLLIN, 0}};
+  while (entries[0].revents == 0) {
+    static signalfd_siginfo signal;
+    InvokeSyscall(SYS_read, signal_fd, &signal, sizeof signal);
+    int status = 0;
+    for (int64_t pid = 0; (pid = InvokeSyscall(SYS_wait4, -1, &status, WNOHANG | __WALL)) > 0;) {
+      if (pid == guest_pid) SendReport(Step::kGuestExit, status);
+    }
+    InvokeSyscall(SYS_poll, entries, 2, -1);
+  }
+}
+
+}  // namespace
+}  // namespace flockfork
+
+// The daemon starts the program with all signals blocked.
+extern "C" [[noreturn, gnu::force_align_arg_pointer]] void RunInit() {
+  flockfork::CreateNamespaces();
+  flockfork::ReapChildren(flockfork::CreateGuestProcess());
+  flockfork::ExitProcess(0);
+}

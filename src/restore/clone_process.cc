@@ -1,0 +1,171 @@
+#include "restore/clone_process.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "checkpoint/pidfd.h"
+#include "checkpoint/platform.h"
+#include "checkpoint/process_socket.h"
+#include "restore/clone_namespace.h"
+#include "restore/credential_restore.h"
+#include "restore/descriptor_validation.h"
+#include "restore/file_restore.h"
+#include "restore/memory_restore.h"
+#include "restore/process_restore.h"
+#include "restore/served_file_system.h"
+#include "restore/thread_restore.h"
+
+namespace flockfork {
+
+// Only the thread that attached to a process may trace it, so the restore runs on a thread that
+// then holds the guest's threads stopped until the release. If that thread ends early for any
+// reason, PTRACE_O_EXITKILL kills the guest, so an unlisted clone never runs user code.
+struct CloneProcess::State {
+  absl::StatusOr<Restorer> StartRestorer(const RestoreRequest& request);
+  absl::Status RestoreDescriptors(const RestoreRequest& request, Restorer& restorer,
+                                  FdTable& fd_table);
+  absl::StatusOr<std::vector<Tracee>> RebuildGuest(const RestoreRequest& request);
+  absl::StatusOr<std::vector<Tracee>> StartCallingThread(const RestoreRequest& request);
+  void WaitForRelease(const std::vector<Tracee>& stopped_threads) const;
+
+  std::unique_ptr<CloneNamespace> clone_namespace;
+  UniqueFd guest_pidfd;
+  std::unique_ptr<ServedFileSystem> served_files;  // Mounted when the first file needs it.
+  UniqueFd connection;
+  UniqueFd release_event;
+  std::atomic<pid_t> pid = 0;
+  std::jthread tracer;
+};
+
+absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const RestoreRequest& request) {
+  FF_ASSIGN_OR_RETURN(const auto process,
+                      clone_namespace->CreateGuestProcess(request.descriptor, request.deadline));
+  pid = process.pid;
+  FF_ASSIGN_OR_RETURN(guest_pidfd, OpenPidfd(process.pid));
+  FF_ASSIGN_OR_RETURN(const Tracee leader,
+                      Tracee::Seize(process.pid, PTRACE_O_EXITKILL | PTRACE_O_TRACECLONE));
+  FF_RETURN_IF_ERROR(leader.Interrupt());
+  FF_RETURN_IF_ERROR(leader.WaitForInterrupt(request.deadline));
+  return Restorer::Install(leader, process.syscall_address, request.descriptor, request.deadline);
+}
+
+absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& request,
+                                                     Restorer& restorer, FdTable& fd_table) {
+  const auto kill_clone = [this](const absl::Status& status) {
+    spdlog::warn("killing the clone with pid={}: reading a served file failed: {}", pid.load(),
+                 status.ToString());
+    KillProcess(guest_pidfd.Get());  // Init would take the guest down only after the read returns.
+    clone_namespace->Kill();
+  };
+  const auto open_served_file = [&](int file_index) -> absl::StatusOr<UniqueFd> {
+    if (served_files == nullptr) {
+      FF_ASSIGN_OR_RETURN(served_files, ServedFileSystem::Mount(request.descriptor,
+                                                                request.served_files, kill_clone));
+    }
+    return served_files->OpenFile(file_index);
+  };
+  FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
+  connection = std::move(sockets.local);
+  return RestoreFiles(request.descriptor,
+                      {request.stdout_fd, request.stderr_fd, sockets.remote.Get(),
+                       request.served_files.get(), open_served_file},
+                      restorer, fd_table);
+}
+
+absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
+    const RestoreRequest& request) {
+  const proto::Descriptor& descriptor = request.descriptor;
+  FF_ASSIGN_OR_RETURN(Restorer restorer, StartRestorer(request));
+  FF_ASSIGN_OR_RETURN(FdTable fd_table,
+                      FdTable::Create(restorer, clone_namespace->GetSocket(), guest_pidfd.Get(), descriptor));
+  FF_ASSIGN_OR_RETURN(UniqueFd userfaultfd, RestoreMemory(descriptor, restorer, fd_table));
+  FF_RETURN_IF_ERROR(
+      request.attach_pager(std::move(userfaultfd), pid, clone_namespace->GetInitPidfd()));
+
+  CreateThreads(descriptor, restorer);
+  AssumeIdentity(descriptor.threads(0).credentials(), restorer, restorer.GetProgram());
+  FF_RETURN_IF_ERROR(RestoreDescriptors(request, restorer, fd_table));
+  FF_RETURN_IF_ERROR(RestoreProcessState(descriptor, restorer, fd_table));
+  fd_table.CloseSocket();
+  FF_RETURN_IF_ERROR(RestoreThreadState(descriptor, restorer));
+  FinishProcessState(descriptor, restorer);
+  FF_RETURN_IF_ERROR(restorer.Run().status());
+  FF_RETURN_IF_ERROR(restorer.Uninstall());
+  FF_RETURN_IF_ERROR(RestoreRegisters(descriptor, restorer.GetThreads()));
+  return restorer.GetThreads();
+}
+
+// Returns the threads that are still stopped.
+absl::StatusOr<std::vector<Tracee>> CloneProcess::State::StartCallingThread(
+    const RestoreRequest& request) {
+  FF_ASSIGN_OR_RETURN(const std::vector<Tracee> threads, RebuildGuest(request));
+  std::vector<Tracee> stopped_threads;
+  for (int index = 0; const Tracee& thread : threads) {
+    if (request.descriptor.threads(index++).tid() == request.descriptor.calling_tid()) {
+      FF_RETURN_IF_ERROR(thread.Detach());
+    } else {
+      stopped_threads.push_back(thread);
+    }
+  }
+  FF_RETURN_IF_ERROR(AddContext(ReceiveMessage<char>(connection.Get(), request.deadline).status(),
+                                "the clone did not report from ff_fork"));
+  return stopped_threads;
+}
+
+// A killed namespace cannot end while its threads are traced, so the end of init ends the wait too.
+void CloneProcess::State::WaitForRelease(const std::vector<Tracee>& stopped_threads) const {
+  pollfd entries[] = {{release_event.Get(), POLLIN}, {clone_namespace->GetSocket(), POLLRDHUP}};
+  TEMP_FAILURE_RETRY(poll(entries, 2, -1));
+  if (entries[0].revents == 0) return;
+  for (const Tracee& thread : stopped_threads) thread.Detach().IgnoreError();
+}
+
+CloneProcess::CloneProcess(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+CloneProcess::~CloneProcess() { Kill(); }
+
+absl::StatusOr<std::unique_ptr<CloneProcess>> CloneProcess::CreateShell() {
+  auto state = std::make_unique<State>();
+  state->release_event.Reset(eventfd(0, EFD_CLOEXEC));
+  if (!state->release_event.IsValid()) return MakeErrnoError("eventfd failed");
+  FF_ASSIGN_OR_RETURN(state->clone_namespace, CloneNamespace::Create());
+  return std::unique_ptr<CloneProcess>(new CloneProcess(std::move(state)));
+}
+
+absl::Status CloneProcess::Restore(const RestoreRequest& request) {
+  FF_CHECK(!state_->tracer.joinable());
+  absl::Status status = ValidateDescriptor(request.descriptor);
+  if (status.ok()) status = CheckPlatformCompatible(request.descriptor.platform(), DetectPlatform());
+  if (status.ok()) {
+    std::promise<absl::Status> promise;
+    std::future<absl::Status> result = promise.get_future();
+    state_->tracer = std::jthread([this, &request, promise = std::move(promise)]() mutable {
+      const auto stopped_threads = state_->StartCallingThread(request);
+      promise.set_value(stopped_threads.status());
+      if (stopped_threads.ok()) state_->WaitForRelease(*stopped_threads);
+    });
+    status = result.get();
+  }
+  if (!status.ok()) Kill();
+  return status;
+}
+
+absl::Status CloneProcess::Release(std::span<const std::byte> reply) {
+  eventfd_write(state_->release_event.Get(), 1);
+  if (state_->tracer.joinable()) state_->tracer.join();
+  const UniqueFd connection = std::move(state_->connection);
+  return SendToProcess(connection.Get(), reply.data(), reply.size());
+}
+
+pid_t CloneProcess::GetPid() const { return state_->pid; }
+
+void CloneProcess::Kill() { state_->clone_namespace->Kill(); }
+
+int CloneProcess::WaitForExit() { return state_->clone_namespace->WaitForGuest(); }
+
+}  // namespace flockfork

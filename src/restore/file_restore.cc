@@ -1,0 +1,251 @@
+#include "restore/file_restore.h"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+
+#include "checkpoint/kernel_time.h"
+#include "checkpoint/process_socket.h"
+#include "checkpoint/source_file.h"
+#include "restore/memory_restore.h"
+
+namespace flockfork {
+namespace {
+
+using proto::OpenFile;
+
+// TFD_IOC_SET_TICKS. linux/timerfd.h conflicts with the C library's headers.
+constexpr auto kSetTimerTicks = _IOW('T', 0, uint64_t);
+constexpr size_t kMemoryFileChunkBytes = size_t{4} << 20;
+
+absl::StatusOr<UniqueFd> CheckCreated(int fd, const char* call_name) {
+  if (fd < 0) return MakeErrnoError("%s failed", call_name);
+  return UniqueFd(fd);
+}
+
+absl::StatusOr<UniqueFd> DuplicateFd(int fd) {
+  return CheckCreated(fcntl(fd, F_DUPFD_CLOEXEC, 0), "duplicating a descriptor");
+}
+
+absl::StatusOr<UniqueFd> CreateMemoryFile(const proto::FileContents& contents, PageSource& pages) {
+  FF_ASSIGN_OR_RETURN(UniqueFd file,
+                      CheckCreated(memfd_create("flockfork", MFD_CLOEXEC), "memfd_create"));
+  std::vector<std::byte> buffer;
+  for (uint64_t offset = 0; offset < contents.size_bytes(); offset += kMemoryFileChunkBytes) {
+    const size_t size_bytes = std::min(kMemoryFileChunkBytes, contents.size_bytes() - offset);
+    buffer.resize(RoundUp(size_bytes, kPageSize));
+    FF_RETURN_IF_ERROR(pages.ReadPages(contents.first_page() + offset / kPageSize, buffer));
+    if (write(file.Get(), buffer.data(), size_bytes) != static_cast<ssize_t>(size_bytes)) {
+      return MakeErrnoError("filling a memory file of %d bytes failed", contents.size_bytes());
+    }
+  }
+  return file;
+}
+
+absl::StatusOr<UniqueFd> CreateEventCounter(const OpenFile::EventCounter& counter) {
+  const int flags = EFD_CLOEXEC | EFD_NONBLOCK | (counter.is_semaphore() ? EFD_SEMAPHORE : 0);
+  FF_ASSIGN_OR_RETURN(UniqueFd file, CheckCreated(eventfd(0, flags), "eventfd"));
+  if (eventfd_write(file.Get(), counter.count()) != 0) return MakeErrnoError("eventfd_write failed");
+  return file;
+}
+
+absl::StatusOr<UniqueFd> CreateTimer(const OpenFile::Timer& timer) {
+  FF_ASSIGN_OR_RETURN(UniqueFd file, CheckCreated(timerfd_create(static_cast<int>(timer.clock_id()),
+                                                                 TFD_CLOEXEC), "timerfd_create"));
+  const itimerspec setting = ToItimerspec(timer.setting());
+  const uint64_t expiration_count = timer.expiration_count();
+  if (timerfd_settime(file.Get(), 0, &setting, nullptr) != 0 ||
+      (expiration_count > 0 && ioctl(file.Get(), kSetTimerTicks, &expiration_count) != 0)) {
+    return MakeErrnoError("setting a timerfd failed");
+  }
+  return file;
+}
+
+absl::StatusOr<UniqueFd> CreateSignalFd(uint64_t mask) {
+  return CheckCreated(static_cast<int>(syscall(SYS_signalfd4, -1, &mask, sizeof mask, SFD_CLOEXEC)),
+                      "signalfd");
+}
+
+absl::Status RestoreFlagsAndOffset(int fd, const OpenFile& description) {
+  if (description.has_endpoint() || (description.status_flags() & O_PATH) != 0) {
+    return absl::OkStatus();
+  }
+  const uint32_t flags = description.status_flags() & (O_APPEND | O_NONBLOCK);
+  const bool is_seekable = description.has_regular_file() || description.has_host_path() ||
+                           description.has_memory_file_index();
+  if (fcntl(fd, F_SETFL, flags) != 0 ||
+      (is_seekable && description.offset() != 0 &&
+       lseek(fd, static_cast<off_t>(description.offset()), SEEK_SET) < 0)) {
+    return MakeErrnoError("restoring flags %#o and offset %d failed", flags, description.offset());
+  }
+  return absl::OkStatus();
+}
+
+class FileRestorer {
+ public:
+  FileRestorer(const proto::Descriptor& descriptor, const HostFiles& host_files, Restorer& restorer,
+               FdTable& fd_table)
+      : descriptor_(descriptor), host_files_(host_files), restorer_(restorer), fd_table_(fd_table) {}
+
+  absl::Status RestoreMemoryFiles();
+  absl::Status CreateChannels();
+  absl::Status InstallFiles();
+  void FillEpollSets();
+
+ private:
+  absl::StatusOr<UniqueFd> CreateFile(int file_index);
+  absl::StatusOr<UniqueFd> CreateEndpoint(OpenFile::Endpoint endpoint) const;
+
+  const proto::Descriptor& descriptor_;
+  const HostFiles& host_files_;
+  Restorer& restorer_;
+  FdTable& fd_table_;
+  std::vector<UniqueFd> memory_files_;
+  std::vector<std::array<UniqueFd, 2>> channels_;
+};
+
+absl::Status FileRestorer::RestoreMemoryFiles() {
+  for (const proto::FileContents& contents : descriptor_.memory_files()) {
+    FF_ASSIGN_OR_RETURN(memory_files_.emplace_back(), CreateMemoryFile(contents, *host_files_.pages));
+  }
+  for (const proto::Mapping& mapping : descriptor_.mappings()) {
+    if (!mapping.has_memory_file_index()) continue;
+    FF_ASSIGN_OR_RETURN(const int number,
+                        fd_table_.SendFile(memory_files_[mapping.memory_file_index()].Get()));
+    AddMappingCalls(mapping, number, restorer_.GetProgram());
+    fd_table_.CloseNumber(number);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status FileRestorer::CreateChannels() {
+  for (const proto::Channel& channel : descriptor_.channels()) {
+    const bool is_pipe = channel.socket_type() == 0;
+    const uint64_t result_address = restorer_.Store(std::array<int, 2>{});
+    if (is_pipe) {
+      restorer_.GetProgram().AddCall("pipe2", SYS_pipe2, result_address, O_NONBLOCK);
+    } else {
+      restorer_.GetProgram().AddCall("socketpair", SYS_socketpair, AF_UNIX,
+                                     channel.socket_type() | SOCK_NONBLOCK, 0, result_address);
+    }
+    const std::array<int, 2> numbers = {fd_table_.AllocateNumber(), fd_table_.AllocateNumber()};
+    std::array<UniqueFd, 2>& ends = channels_.emplace_back();
+    FF_ASSIGN_OR_RETURN(ends[0], fd_table_.TakeFile(numbers[0]));
+    FF_ASSIGN_OR_RETURN(ends[1], fd_table_.TakeFile(numbers[1]));
+    if (is_pipe) fcntl(ends[1].Get(), F_SETPIPE_SZ, channel.pipe_capacity_bytes());
+    for (int index = 0; index < 2; ++index) {
+      const std::string& data = channel.unread_data(index);
+      if (!data.empty() &&
+          write(ends[1 - index].Get(), data.data(), data.size()) != std::ssize(data)) {
+        return absl::ResourceExhaustedError(absl::StrFormat(
+            "%d unread bytes exceed the capacity of a pipe or socket on this host", data.size()));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<UniqueFd> FileRestorer::CreateEndpoint(OpenFile::Endpoint endpoint) const {
+  switch (endpoint) {
+    case OpenFile::STANDARD_OUTPUT:
+      return DuplicateFd(host_files_.stdout_fd);
+    case OpenFile::STANDARD_ERROR:
+      return DuplicateFd(host_files_.stderr_fd);
+    case OpenFile::FORK_CONNECTION:
+      return DuplicateFd(host_files_.connection_fd);
+    case OpenFile::CLOSED_CONNECTION: {
+      FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
+      return std::move(sockets.remote);
+    }
+    default:
+      // With access mode 3, reads fail with EBADF instead of reporting a false end of the input.
+      return CheckCreated(open("/dev/null", O_ACCMODE | O_CLOEXEC), "opening /dev/null");
+  }
+}
+
+absl::StatusOr<UniqueFd> FileRestorer::CreateFile(int file_index) {
+  const OpenFile& file = descriptor_.open_files(file_index);
+  const auto open_flags = static_cast<int>(file.status_flags() & (O_ACCMODE | O_PATH | O_DIRECTORY));
+  switch (file.kind_case()) {
+    case OpenFile::kRegularFile: {
+      FF_ASSIGN_OR_RETURN(UniqueFd same_file, OpenSameFile(file.regular_file().path(),
+                                                           file.regular_file().identity(), fd_table_));
+      if (same_file.IsValid()) return same_file;
+      return host_files_.open_served_file(file_index);
+    }
+    case OpenFile::kHostPath:
+      return fd_table_.OpenFile(file.host_path(), open_flags);
+    case OpenFile::kMemoryFileIndex:
+      return CheckCreated(
+          ReopenFile(memory_files_[file.memory_file_index()].Get(), open_flags & O_ACCMODE).Release(),
+          "reopening a memory file");
+    case OpenFile::kChannelEnd:
+      return DuplicateFd(
+          channels_[file.channel_end().channel_index()][file.channel_end().end_index()].Get());
+    case OpenFile::kEventCounter:
+      return CreateEventCounter(file.event_counter());
+    case OpenFile::kTimer:
+      return CreateTimer(file.timer());
+    case OpenFile::kSignalfdMask:
+      return CreateSignalFd(file.signalfd_mask());
+    case OpenFile::kEpollSet:
+      return CheckCreated(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
+    default:
+      return CreateEndpoint(file.endpoint());
+  }
+}
+
+absl::Status FileRestorer::InstallFiles() {
+  const auto install_file = [&](int file_index) -> absl::Status {
+    FF_ASSIGN_OR_RETURN(const UniqueFd file, CreateFile(file_index));
+    FF_RETURN_IF_ERROR(RestoreFlagsAndOffset(file.Get(), descriptor_.open_files(file_index)));
+    return fd_table_.InstallFile(file.Get(), descriptor_.open_files(file_index));
+  };
+  for (int index = 0; index < descriptor_.open_files_size(); ++index) {
+    FF_RETURN_IF_ERROR(AddContext(
+        install_file(index),
+        absl::StrCat("descriptor ", descriptor_.open_files(index).numbers(0).fd())));
+  }
+  return absl::OkStatus();
+}
+
+// An epoll set identifies a target by its descriptor number too, so the clone must add it.
+void FileRestorer::FillEpollSets() {
+  for (const OpenFile& file : descriptor_.open_files()) {
+    for (const OpenFile::EpollSet::Target& target : file.epoll_set().targets()) {
+      const epoll_event event{.events = target.events(), .data = {.u64 = target.data()}};
+      restorer_.GetProgram().AddCall("epoll_ctl", SYS_epoll_ctl, file.numbers(0).fd(),
+                                     EPOLL_CTL_ADD, target.fd(), restorer_.Store(event));
+    }
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<UniqueFd> OpenSameFile(const std::string& path, const proto::FileIdentity& identity,
+                                      FdTable& fd_table) {
+  absl::StatusOr<UniqueFd> file = fd_table.OpenFile(path, O_RDONLY);
+  if (absl::IsNotFound(file.status())) return UniqueFd();
+  FF_RETURN_IF_ERROR(file.status());
+  FF_ASSIGN_OR_RETURN(const proto::FileIdentity found_identity, GetFileIdentity(file->Get()));
+  if (found_identity.SerializeAsString() != identity.SerializeAsString()) return UniqueFd();
+  return file;
+}
+
+absl::Status RestoreFiles(const proto::Descriptor& descriptor, const HostFiles& host_files,
+                          Restorer& restorer, FdTable& fd_table) {
+  FileRestorer file_restorer(descriptor, host_files, restorer, fd_table);
+  FF_RETURN_IF_ERROR(file_restorer.RestoreMemoryFiles());
+  FF_RETURN_IF_ERROR(file_restorer.CreateChannels());
+  FF_RETURN_IF_ERROR(file_restorer.InstallFiles());
+  file_restorer.FillEpollSets();
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+
+#include "base/page_source.h"
+#include "restore/fd_table.h"
+
+namespace flockfork {
+
+// What the clone's host supplies. No descriptor is owned.
+struct HostFiles {
+  int stdout_fd = -1;
+  int stderr_fd = -1;
+  int connection_fd = -1;
+  PageSource* pages = nullptr;  // For memory files.
+  // Opens descriptor.open_files(file_index), a regular file that this host lacks.
+  std::function<absl::StatusOr<UniqueFd>(int file_index)> open_served_file;
+};
+
+// Opens `path` for reading in the clone. The result is not valid if that fails or is another file.
+absl::StatusOr<UniqueFd> OpenSameFile(const std::string& path, const proto::FileIdentity& identity,
+                                      FdTable& fd_table);
+
+// Restores file descriptors and the mappings of memory files. The leader has assumed its identity,
+// so paths are opened, and pipes and sockets created, with the guest's credentials.
+absl::Status RestoreFiles(const proto::Descriptor& descriptor, const HostFiles& host_files,
+                          Restorer& restorer, FdTable& fd_table);
+
+}  // namespace flockfork

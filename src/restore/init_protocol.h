@@ -1,0 +1,24 @@
+// Messages between the daemon and the init process of a clone's PID namespace, on init's
+// descriptor 0. Both come from one build, so there is no version.
+//
+//   1. Init sets up the namespaces and sends a Report.
+//   2. The daemon sends the guest's PID as int32_t.
+//   3. Init creates that process, which sends a Report with the address of a `syscall` instruction
+//      and waits to be traced. On failure init sends the Report.
+//   4. When the guest has exited, init sends a Report with its wait(2) status.
+#pragma once
+
+#include <cstdint>
+
+namespace flockfork::init_protocol {
+
+inline constexpr int kSocketFd = 0;
+
+enum class Step : int64_t { kPrivateMounts, kProcMount, kTimeNamespace, kGuestProcess, kGuestExit };
+
+struct Report {
+  Step step;
+  int64_t result;  // A negative errno value on failure.
+};
+
+}  // namespace flockfork::init_protocol

@@ -1,0 +1,99 @@
+#include "restore/memory_restore.h"
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "checkpoint/limits.h"
+#include "checkpoint/range_set.h"
+
+namespace flockfork {
+namespace {
+
+void AddMoveCall(AddressRange range, uint64_t new_address, SyscallProgram& program) {
+  program.AddCall("mremap of the vDSO", SYS_mremap, range.address, range.size_bytes,
+                  range.size_bytes, MREMAP_MAYMOVE | MREMAP_FIXED, new_address);
+}
+
+// The C library holds pointers into the vDSO, so it moves to the parent's address. It gets there by
+// way of the staging area, since its present and future ranges may overlap.
+absl::Status ClearAddressSpace(const proto::Descriptor& descriptor, Restorer& restorer) {
+  SyscallProgram& program = restorer.GetProgram();
+  std::vector<std::pair<AddressRange, uint64_t>> final_moves;
+  uint64_t staging_address = restorer.GetStagingArea().address;
+  for (const proto::KernelMapping& target : descriptor.kernel_mappings()) {
+    const auto& mappings = restorer.GetInitialMappings();
+    const auto source = std::ranges::find(mappings, target.name(), &ProcMapping::name);
+    if (source == mappings.end() || !source->IsKernelMapping() ||
+        source->range.size_bytes != target.page_count() * kPageSize) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "this kernel has no mapping %s of %d pages", target.name(), target.page_count()));
+    }
+    AddMoveCall(source->range, staging_address, program);
+    final_moves.push_back({{staging_address, source->range.size_bytes}, target.address()});
+    staging_address += source->range.size_bytes;
+  }
+  for (const AddressRange& range : RangeSet({restorer.GetRegion()}).FindGaps({0, kUserAddressLimit})) {
+    program.AddCall("munmap", SYS_munmap, range.address, range.size_bytes);
+  }
+  for (const auto& [range, address] : final_moves) AddMoveCall(range, address, program);
+  return absl::OkStatus();
+}
+
+absl::Status RegisterExtents(int userfaultfd, const proto::ImageLayout& layout) {
+  uffdio_api api{.api = UFFD_API,
+                 .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
+                             UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_UNMAP};
+  if (ioctl(userfaultfd, UFFDIO_API, &api) != 0) {
+    return MakeErrnoError("UFFDIO_API failed; flockforkd needs CAP_SYS_PTRACE");
+  }
+  std::vector<AddressRange> extents;
+  for (const proto::MemoryExtent& extent : layout.memory_extents()) {
+    extents.push_back({extent.address(), extent.page_count() * kPageSize});
+  }
+  const RangeSet joined_extents(std::move(extents));
+  for (const AddressRange& range : joined_extents.GetRanges()) {
+    uffdio_register request{.range = {range.address, range.size_bytes},
+                            .mode = UFFDIO_REGISTER_MODE_MISSING};
+    if (ioctl(userfaultfd, UFFDIO_REGISTER, &request) != 0) {
+      return MakeErrnoError("UFFDIO_REGISTER(address=%#x, size_bytes=%d) failed", range.address,
+                            range.size_bytes);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AddMappingCalls(const proto::Mapping& mapping, int fd, SyscallProgram& program) {
+  const uint64_t size_bytes = mapping.page_count() * kPageSize;
+  const int flags = (fd >= 0 ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS) | MAP_NORESERVE |
+                    MAP_FIXED_NOREPLACE | (mapping.grows_down() ? MAP_GROWSDOWN : 0);
+  program.AddCall("mmap", SYS_mmap, mapping.address(), size_bytes, mapping.protection(), flags, fd,
+                  mapping.file_offset());
+  for (const uint32_t advice : mapping.advice()) {
+    // The huge page advice fails on a kernel without transparent huge pages.
+    program.AddOptionalCall(SYS_madvise, mapping.address(), size_bytes, advice);
+  }
+}
+
+absl::StatusOr<UniqueFd> RestoreMemory(const proto::Descriptor& descriptor, Restorer& restorer,
+                                       FdTable& fd_table) {
+  FF_RETURN_IF_ERROR(ClearAddressSpace(descriptor, restorer));
+  SyscallProgram& program = restorer.GetProgram();
+  for (const proto::Mapping& mapping : descriptor.mappings()) {
+    if (!mapping.has_memory_file_index()) AddMappingCalls(mapping, -1, program);
+  }
+  // Without UFFD_USER_MODE_ONLY, so that system calls wait for missing pages too. The clone's
+  // descriptor is closed before it runs, or it would bypass vm.unprivileged_userfaultfd.
+  program.AddCall("userfaultfd", SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK);
+  FF_ASSIGN_OR_RETURN(UniqueFd userfaultfd, fd_table.TakeFile(fd_table.AllocateNumber()));
+  FF_RETURN_IF_ERROR(RegisterExtents(userfaultfd.Get(), descriptor.layout()));
+  return userfaultfd;
+}
+
+}  // namespace flockfork

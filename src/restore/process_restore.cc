@@ -1,0 +1,165 @@
+#include "restore/process_restore.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "checkpoint/agent_protocol.h"
+#include "checkpoint/kernel_time.h"
+#include "restore/credential_restore.h"
+#include "restore/file_restore.h"
+#include "restore/thread_restore.h"
+
+namespace flockfork {
+namespace {
+
+// Every relative path fails there with ENOENT, so no output goes to an unexpected directory.
+absl::StatusOr<UniqueFd> CreateDeletedDirectory() {
+  char path[] = "/tmp/flockfork-XXXXXX";
+  if (mkdtemp(path) == nullptr) return MakeErrnoError("creating a directory in /tmp failed");
+  UniqueFd directory(open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  rmdir(path);
+  if (fchmod(directory.Get(), 0555) != 0) return MakeErrnoError("opening %s failed", path);
+  return directory;
+}
+
+absl::Status RestoreWorkingDirectory(const std::string& path, Restorer& restorer,
+                                     FdTable& fd_table) {
+  restorer.GetProgram().AddOptionalCall(SYS_chdir, restorer.StoreString(path));
+  FF_ASSIGN_OR_RETURN(const int64_t result, restorer.Run());
+  if (result == 0) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const UniqueFd directory, CreateDeletedDirectory());
+  FF_ASSIGN_OR_RETURN(const int number, fd_table.SendFile(directory.Get()));
+  restorer.GetProgram().AddCall("fchdir", SYS_fchdir, number);
+  fd_table.CloseNumber(number);
+  return absl::OkStatus();
+}
+
+prctl_mm_map DescribeBoundaries(const proto::AddressSpace& space, Restorer& restorer) {
+  return {.start_code = space.start_code(),
+          .end_code = space.end_code(),
+          .start_data = space.start_data(),
+          .end_data = space.end_data(),
+          .start_brk = space.start_brk(),
+          .brk = space.brk(),
+          .start_stack = space.start_stack(),
+          .arg_start = space.arg_start(),
+          .arg_end = space.arg_end(),
+          .env_start = space.env_start(),
+          .env_end = space.env_end(),
+          .auxv = reinterpret_cast<__u64*>(restorer.StoreBytes(space.auxiliary_vector())),
+          .auxv_size = static_cast<uint32_t>(space.auxiliary_vector().size()),
+          .exe_fd = UINT32_MAX};
+}
+
+absl::Status RestoreAddressSpace(const proto::Descriptor& descriptor, Restorer& restorer,
+                                 FdTable& fd_table) {
+  FF_ASSIGN_OR_RETURN(const UniqueFd executable,
+                      OpenSameFile(descriptor.executable_path(), descriptor.executable_identity(),
+                                   fd_table));
+  SyscallProgram& program = restorer.GetProgram();
+  RaiseCapabilities(descriptor.threads(0).credentials(), restorer, program);
+  prctl_mm_map boundaries = DescribeBoundaries(descriptor.address_space(), restorer);
+  program.AddCall("PR_SET_MM_MAP", SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, restorer.Store(boundaries),
+                  sizeof boundaries);
+  if (!executable.IsValid()) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const int number, fd_table.SendFile(executable.Get()));
+  boundaries.exe_fd = number;
+  program.AddOptionalCall(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, restorer.Store(boundaries),
+                          sizeof boundaries);
+  fd_table.CloseNumber(number);
+  return absl::OkStatus();
+}
+
+// Default actions are set too, because the process inherits the signals that the daemon ignores.
+void RestoreSignalActions(const proto::Descriptor& descriptor, Restorer& restorer) {
+  std::array<agent_protocol::KernelSignalAction, agent_protocol::kSignalCount + 1> actions{};
+  for (const proto::SignalAction& action : descriptor.signal_actions()) {
+    actions.at(action.signal_number()) = {action.handler(), action.flags(), action.restorer(),
+                                          action.mask()};
+  }
+  for (int number = 1; number <= agent_protocol::kSignalCount; ++number) {
+    if (number == SIGKILL || number == SIGSTOP) continue;
+    restorer.GetProgram().AddCall("rt_sigaction", SYS_rt_sigaction, number,
+                                  restorer.Store(actions[number]), 0, sizeof(uint64_t));
+  }
+}
+
+// A limit above the daemon's hard limit is kept only if the daemon may raise it.
+void RestoreResourceLimits(const proto::Descriptor& descriptor, Restorer& restorer) {
+  SyscallProgram& program = restorer.GetProgram();
+  for (int resource = 0; resource < descriptor.resource_limits_size(); ++resource) {
+    rlimit own{};
+    if (getrlimit(static_cast<__rlimit_resource>(resource), &own) != 0) continue;
+    const proto::ResourceLimit& limit = descriptor.resource_limits(resource);
+    const rlimit lowered{std::min(limit.soft(), own.rlim_max), std::min(limit.hard(), own.rlim_max)};
+    program.AddCall("setrlimit", SYS_setrlimit, resource, restorer.Store(lowered));
+    if (limit.hard() == lowered.rlim_max) continue;
+    program.AddOptionalCall(SYS_setrlimit, resource,
+                            restorer.Store(rlimit{limit.soft(), limit.hard()}));
+  }
+}
+
+// The kernel numbers a process's timers consecutively, so unused IDs are created and deleted.
+void RestorePosixTimers(const proto::Descriptor& descriptor, Restorer& restorer) {
+  SyscallProgram& program = restorer.GetProgram();
+  const uint64_t id_address = restorer.Store(uint64_t{0});
+  uint32_t next_id = 0;
+  for (const proto::PosixTimer& timer : descriptor.posix_timers()) {
+    sigevent event{.sigev_value = {.sival_ptr = reinterpret_cast<void*>(timer.signal_value())},
+                   .sigev_signo = static_cast<int>(timer.signal_number()),
+                   .sigev_notify = static_cast<int>(timer.notification())};
+    event._sigev_un._tid = timer.target_tid();
+    const uint64_t event_address = restorer.Store(event);
+    for (; next_id <= timer.timer_id(); ++next_id) {
+      program.AddCall("timer_create", SYS_timer_create, timer.clock_id(), event_address, id_address);
+      if (next_id < timer.timer_id()) program.AddCall("timer_delete", SYS_timer_delete, next_id);
+    }
+    program.AddCall("timer_settime", SYS_timer_settime, timer.timer_id(), 0,
+                    restorer.Store(ToItimerspec(timer.setting())), 0);
+  }
+}
+
+void RestoreIntervalTimers(const proto::Descriptor& descriptor, Restorer& restorer) {
+  const auto to_timeval = [](uint64_t nanoseconds) {
+    const timespec time = ToTimespec(nanoseconds);
+    return timeval{time.tv_sec, time.tv_nsec / 1000};
+  };
+  for (int which = 0; which < descriptor.interval_timers_size(); ++which) {
+    const proto::TimerSetting& setting = descriptor.interval_timers(which);
+    const itimerval timer{to_timeval(setting.interval_ns()), to_timeval(setting.remaining_ns())};
+    restorer.GetProgram().AddCall("setitimer", SYS_setitimer, which, restorer.Store(timer), 0);
+  }
+}
+
+}  // namespace
+
+absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& restorer,
+                                 FdTable& fd_table) {
+  FF_RETURN_IF_ERROR(RestoreWorkingDirectory(descriptor.working_directory(), restorer, fd_table));
+  FF_RETURN_IF_ERROR(RestoreAddressSpace(descriptor, restorer, fd_table));
+  RestoreSignalActions(descriptor, restorer);
+  RestoreResourceLimits(descriptor, restorer);
+  SyscallProgram& program = restorer.GetProgram();
+  program.AddCall("umask", SYS_umask, descriptor.umask());
+  program.AddCall("PR_SET_CHILD_SUBREAPER", SYS_prctl, PR_SET_CHILD_SUBREAPER,
+                  descriptor.is_child_subreaper());
+  return absl::OkStatus();
+}
+
+void FinishProcessState(const proto::Descriptor& descriptor, Restorer& restorer) {
+  SyscallProgram& program = restorer.GetProgram();
+  program.AddCall("PR_SET_DUMPABLE", SYS_prctl, PR_SET_DUMPABLE, descriptor.is_dumpable());
+  for (const std::string& signal : descriptor.pending_signals()) {
+    program.AddCall("rt_sigqueueinfo", SYS_rt_sigqueueinfo, descriptor.threads(0).tid(),
+                    GetSignalNumber(signal), restorer.StoreBytes(signal));
+  }
+  RestorePosixTimers(descriptor, restorer);
+  RestoreIntervalTimers(descriptor, restorer);
+}
+
+}  // namespace flockfork

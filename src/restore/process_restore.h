@@ -1,0 +1,16 @@
+// Process-wide state other than memory and file descriptors.
+#pragma once
+
+#include "restore/fd_table.h"
+
+namespace flockfork {
+
+// Restores the working directory, the executable, the address space's boundaries, signal actions
+// and limits. The leader has assumed its identity, and has not dropped its privileges yet.
+absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& restorer,
+                                 FdTable& fd_table);
+
+// Adds the calls that must follow the last change of credentials, and those that start timers.
+void FinishProcessState(const proto::Descriptor& descriptor, Restorer& restorer);
+
+}  // namespace flockfork

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/page.h"
+#include "checkpoint/procfs.h"
+#include "checkpoint/tracee.h"
+#include "proto/descriptor.pb.h"
+
+namespace flockfork {
+
+// A list of system calls for one thread of a clone. Pointer arguments come from Restorer::Store.
+class SyscallProgram {
+ public:
+  // The program ends at the first failure, whose message contains `name`.
+  template <typename... Arguments>
+  void AddCall(const char* name, int64_t number, Arguments... arguments) {
+    instructions_.push_back({{number, {static_cast<uint64_t>(arguments)...}}});
+    names_.push_back(name);
+  }
+  // A failure of this call is ignored.
+  template <typename... Arguments>
+  void AddOptionalCall(int64_t number, Arguments... arguments) {
+    AddCall("", number, arguments...);
+    instructions_.back().is_optional = 1;
+  }
+
+ private:
+  friend class Restorer;
+
+  // The layout that embedded_code.S reads.
+  struct Instruction {
+    Syscall call;
+    uint64_t is_optional = 0;
+  };
+
+  std::vector<Instruction> instructions_;
+  std::vector<const char*> names_;
+};
+
+// Rebuilds a process from within, by running SyscallPrograms in it. The code that runs them is a
+// few instructions in a region that is free in the guest's address space. A program costs one
+// ptrace stop, where single injected calls would cost two each.
+class Restorer {
+ public:
+  // `leader` is stopped with all signals blocked, and traces clone(2). It has a `syscall`
+  // instruction at `syscall_address`.
+  static absl::StatusOr<Restorer> Install(Tracee leader, uint64_t syscall_address,
+                                          const proto::Descriptor& descriptor, TimePoint deadline);
+
+  // The process's mappings before Install.
+  const std::vector<ProcMapping>& GetInitialMappings() const { return initial_mappings_; }
+  AddressRange GetRegion() const { return region_; }
+  // An unused part of the region.
+  AddressRange GetStagingArea() const;
+
+  // Copies bytes into the region before the next program runs, and returns their address.
+  uint64_t StoreBytes(absl::string_view bytes);
+  uint64_t StoreString(const std::string& text) { return StoreBytes({text.c_str(), text.size() + 1}); }
+  template <typename Value>
+  uint64_t Store(const Value& value) {
+    return StoreBytes({reinterpret_cast<const char*>(&value), sizeof value});
+  }
+
+  // The calls that the leader executes at the next Run.
+  SyscallProgram& GetProgram() { return program_; }
+  // Returns the result of the last call, which can be negative if that is optional.
+  absl::StatusOr<int64_t> Run();
+
+  // The leader, then the threads that its programs have created, in order.
+  const std::vector<Tracee>& GetThreads() const { return threads_; }
+  // Runs programs[i] in GetThreads()[i], in parallel.
+  absl::Status RunInThreads(const std::vector<SyscallProgram>& programs);
+
+  // Unmaps the region. All threads stay stopped, and need new registers.
+  absl::Status Uninstall();
+
+ private:
+  Restorer(Tracee leader, TimePoint deadline) : threads_{leader}, deadline_(deadline) {}
+
+  absl::Status InjectSyscall(uint64_t syscall_address, const Syscall& call);
+  // Returns the address of the program's first instruction.
+  absl::StatusOr<uint64_t> StartProgram(Tracee thread, const SyscallProgram& program);
+  absl::StatusOr<int64_t> FinishProgram(Tracee thread, const SyscallProgram& program,
+                                        uint64_t address);
+
+  std::vector<Tracee> threads_;
+  TimePoint deadline_;
+  user_regs_struct initial_registers_{};
+  std::vector<ProcMapping> initial_mappings_;
+  AddressRange region_;
+  uint64_t written_bytes_ = 0;
+  std::string unwritten_data_;
+  SyscallProgram program_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/page_source.h"
+#include "base/status.h"
+#include "base/unique_fd.h"
+#include "proto/descriptor.pb.h"
+
+namespace flockfork {
+
+// A FUSE file system, mounted nowhere, through which one clone reads the regular files that its
+// host lacks. They keep their size, and can be read at any offset and mapped.
+class ServedFileSystem {
+ public:
+  // `on_read_failure` runs, on another thread, before the clone could see the error.
+  static absl::StatusOr<std::unique_ptr<ServedFileSystem>> Mount(
+      const proto::Descriptor& descriptor, std::shared_ptr<PageSource> pages,
+      std::function<void(const absl::Status&)> on_read_failure);
+  // Waits for a read in progress. Later reads fail.
+  ~ServedFileSystem();
+
+  // Opens descriptor.open_files(file_index), which is a regular file.
+  absl::StatusOr<UniqueFd> OpenFile(int file_index) const;
+
+ private:
+  class Server;
+  ServedFileSystem();
+
+  std::unique_ptr<Server> server_;
+  UniqueFd mount_;
+};
+
+}  // namespace flockfork

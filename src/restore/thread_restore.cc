@@ -1,0 +1,93 @@
+#include "restore/thread_restore.h"
+
+#include <linux/futex.h>
+#include <linux/sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "checkpoint/xsave_area.h"
+#include "restore/credential_restore.h"
+
+namespace flockfork {
+namespace {
+
+void AddStateCalls(const proto::Thread& thread, pid_t pid, Restorer& restorer,
+                   SyscallProgram& program) {
+  program.AddCall("PR_SET_NAME", SYS_prctl, PR_SET_NAME, restorer.StoreString(thread.name()));
+  program.AddCall("set_tid_address", SYS_set_tid_address, thread.clear_tid_address());
+  program.AddCall("set_robust_list", SYS_set_robust_list, thread.robust_list_address(),
+                  sizeof(robust_list_head));
+  if (thread.signal_stack_bytes() != 0) {
+    const stack_t stack{.ss_sp = reinterpret_cast<void*>(thread.signal_stack_address()),
+                        .ss_flags = static_cast<int>(thread.signal_stack_flags()),
+                        .ss_size = thread.signal_stack_bytes()};
+    program.AddCall("sigaltstack", SYS_sigaltstack, restorer.Store(stack), 0);
+  }
+  // Only a thread itself may queue a signal that claims to come from the kernel.
+  for (const std::string& signal : thread.pending_signals()) {
+    program.AddCall("rt_tgsigqueueinfo", SYS_rt_tgsigqueueinfo, pid, thread.tid(),
+                    GetSignalNumber(signal), restorer.StoreBytes(signal));
+  }
+  if (thread.rseq_address() != 0) {
+    program.AddCall("rseq", SYS_rseq, thread.rseq_address(), thread.rseq_bytes(), 0,
+                    thread.rseq_signature());
+  }
+}
+
+}  // namespace
+
+int GetSignalNumber(const std::string& signal_information) {
+  siginfo_t signal{};
+  std::memcpy(&signal, signal_information.data(), sizeof signal);
+  return signal.si_signo;
+}
+
+void CreateThreads(const proto::Descriptor& descriptor, Restorer& restorer) {
+  SyscallProgram& program = restorer.GetProgram();
+  for (int index = 1; index < descriptor.threads_size(); ++index) {
+    const clone_args arguments{
+        .flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM,
+        .set_tid = restorer.Store(descriptor.threads(index).tid()),
+        .set_tid_size = 1};
+    program.AddCall("clone3", SYS_clone3, restorer.Store(arguments), sizeof arguments);
+  }
+  for (const proto::Thread& thread : descriptor.threads()) {
+    program.AddOptionalCall(SYS_setpriority, PRIO_PROCESS, thread.tid(), thread.nice());
+  }
+}
+
+absl::Status RestoreThreadState(const proto::Descriptor& descriptor, Restorer& restorer) {
+  FF_RETURN_IF_ERROR(restorer.Run().status());
+  std::vector<SyscallProgram> programs(descriptor.threads_size());
+  for (int index = 0; index < descriptor.threads_size(); ++index) {
+    const proto::Thread& thread = descriptor.threads(index);
+    if (index > 0) AssumeIdentity(thread.credentials(), restorer, programs[index]);
+    DropPrivileges(thread.credentials(), restorer, programs[index]);
+    programs[index].AddCall("personality", SYS_personality, descriptor.personality());
+    AddStateCalls(thread, descriptor.threads(0).tid(), restorer, programs[index]);
+  }
+  return restorer.RunInThreads(programs);
+}
+
+absl::Status RestoreRegisters(const proto::Descriptor& descriptor,
+                              const std::vector<Tracee>& threads) {
+  FF_ASSIGN_OR_RETURN(const std::string initial_area, threads.front().GetXsaveArea());
+  for (int index = 0; const Tracee& tracee : threads) {
+    const proto::Thread& thread = descriptor.threads(index++);
+    // If the registers show an interrupted system call, the kernel restarts it at the detach.
+    user_regs_struct registers{};
+    std::memcpy(&registers, thread.registers().data(), sizeof registers);
+    FF_RETURN_IF_ERROR(tracee.SetRegisters(registers));
+    std::string area = initial_area;
+    FF_RETURN_IF_ERROR(FillXsaveArea(thread.extended_registers(), area));
+    FF_RETURN_IF_ERROR(tracee.SetXsaveArea(std::move(area)));
+    FF_RETURN_IF_ERROR(tracee.SetSignalMask(thread.signal_mask()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork
