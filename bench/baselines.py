@@ -4,6 +4,7 @@ import contextlib
 import filecmp
 import json
 import random
+import re
 import subprocess
 import tempfile
 import time
@@ -17,6 +18,8 @@ BASELINE_NAMES = ("parallel-tcp", "tcp-chain", "udpcast", "uftp")
 TRANSFER_PORT = 7450
 MAX_PROBE_BYTES = 1 << 30
 PEER_TIMEOUT_SECONDS = 300
+UDPCAST_SLICE_BYTES = 128 * 9000
+DATA_PHASE_PATTERN = re.compile("Starting transfer|Sending file")
 UFTP_MAX_BLOCK_BYTES = 8800
 
 
@@ -55,10 +58,12 @@ def measure_link_mbit(pool: BenchmarkPool, host_names: Collection[str], size_byt
 
 def format_udpcast_commands(transfer: Transfer, path: Path) -> tuple[str, str]:
     """Returns the commands of the sender and of a receiver; {} stands for its directory."""
-    common = "--interface eth0 --nokbd --no-progress"
+    # The hosts have no broadcast address, from which udpcast would derive both of its groups.
+    common = "--interface eth0 --nokbd --no-progress --mcast-rdv-address 239.255.0.1"
     return (
         f"udp-sender {common} --full-duplex --min-receivers {transfer.clone_count} "
-        f"--blocksize {transfer.mtu - 44} --slice-size 128 --file {path}",
+        f"--mcast-data-address 239.255.0.2 --blocksize {transfer.mtu - 44} "
+        f"--slice-size {min(UDPCAST_SLICE_BYTES // transfer.mtu, 1024)} --file {path}",
         f"udp-receiver {common} --nosync --rcvbuf 4194304 --file {{}}/{path.name}",
     )
 
@@ -69,10 +74,21 @@ def format_uftp_commands(
     """Like format_udpcast_commands. uftp is paced at 95% of the link, without encryption."""
     block_bytes = min(transfer.mtu - 200, UFTP_MAX_BLOCK_BYTES)
     return (
-        f"uftp -I eth0 -Y none -x 1 -b {block_bytes} -H {','.join(addresses)} "
+        f"uftp -I eth0 -Y none -x 2 -b {block_bytes} -H {','.join(addresses)} "
         f"-R {int(transfer.link_mbit * 950)} -B 4194304 -r 0.1:0.1:2 -s 50 {path}",
         "uftpd -d -q -x 1 -I eth0 -B 4194304 -c 1048576 -K ec:prime256v1 -D {}",
     )
+
+
+def time_data_phase(sender: subprocess.Popen[str]) -> float:
+    """Leaves out the discovery of receivers, which takes these tools up to 2 s."""
+    assert sender.stderr is not None
+    start_times = [
+        time.monotonic() for line in sender.stderr if DATA_PHASE_PATTERN.search(line)
+    ]
+    if sender.wait() != 0 or not start_times:
+        raise BenchmarkError(f"the sender exited with status {sender.returncode}")
+    return time.monotonic() - start_times[0]
 
 
 def time_multicast_tool(pool: BenchmarkPool, name: str, transfer: Transfer) -> float:
@@ -95,22 +111,19 @@ def time_multicast_tool(pool: BenchmarkPool, name: str, transfer: Transfer) -> f
                 transfer, path, [addresses[host_name] for host_name in host_names]
             )
 
-        def start_on_host(host_name: str, command: str) -> subprocess.Popen[str]:
+        def start_on_host(host_name: str, command: str, stderr: int) -> subprocess.Popen[str]:
             arguments = ["local", "exec", host_name, "--", *command.split()]
-            process = pool.start_command(
-                *arguments, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-            )
+            process = pool.start_command(*arguments, stdout=subprocess.DEVNULL, stderr=stderr)
             stack.enter_context(process)
             stack.callback(process.kill)
             return process
 
         for host_name in host_names:
             (directory / host_name).mkdir()
-            start_on_host(host_name, receiver.format(directory / host_name))
+            start_on_host(host_name, receiver.format(directory / host_name), subprocess.DEVNULL)
         time.sleep(1)  # Neither tool signals that its receivers listen; this is not timed.
-        start_time = time.monotonic()
-        start_on_host("host0", sender).wait(PEER_TIMEOUT_SECONDS)
-        seconds = time.monotonic() - start_time
+        sender = f"timeout {PEER_TIMEOUT_SECONDS} {sender}"
+        seconds = time_data_phase(start_on_host("host0", sender, subprocess.PIPE))
         time.sleep(1)  # A receiver acknowledges data before it has written it.
         for copy_path in (directory / host_name / path.name for host_name in host_names):
             if not copy_path.exists() or not filecmp.cmp(path, copy_path, shallow=False):

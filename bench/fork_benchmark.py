@@ -9,7 +9,6 @@ import contextlib
 import json
 import os
 import platform
-import subprocess
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -158,7 +157,7 @@ def main() -> None:
     options = parse_arguments()
     try:
         result = run_benchmark(options)
-    except (BenchmarkError, OSError, subprocess.TimeoutExpired) as error:
+    except (BenchmarkError, OSError) as error:
         sys.exit(f"benchmark: {error}")
     if not options.details:
         del result["forks"]

@@ -6,7 +6,6 @@ Other flags, such as --clones or --transport, go to every run of fork_benchmark.
 
 import argparse
 import json
-import subprocess
 import sys
 from pathlib import Path
 
@@ -21,7 +20,7 @@ def run_case(name: str, case: Case, common_flags: list[str]) -> JsonObject | Non
     options = fork_benchmark.parse_arguments([*common_flags, *case.flags.split(), "--quiet"])
     try:
         return {"case": name, **fork_benchmark.run_benchmark(options)}
-    except (BenchmarkError, subprocess.TimeoutExpired) as error:
+    except BenchmarkError as error:
         print(f"matrix: {name} failed: {error}", file=sys.stderr)
         return None
 
