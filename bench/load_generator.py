@@ -60,17 +60,16 @@ def draw_jobs(arguments: argparse.Namespace, host_count: int) -> Iterator[JsonOb
     arrival_seconds = 0.0
     for _ in range(arguments.forks):
         seed = generator.choices(index_seeds, weights)[0] if weights else generator.getrandbits(48)
-        clone_factor = size_factor = duration_factor = 1.0
+        clone_count, size_factor, duration_factor = arguments.clones, 1.0, 1.0
         if arguments.skewed:
-            clone_factor, duration_factor = (generator.lognormvariate(0, 1) for _ in range(2))
+            clone_count = math.ceil(clone_count * generator.lognormvariate(0, 1))
+            clone_count = min(clone_count, MAX_CLONE_COUNT, host_count // 2)
+            duration_factor = generator.lognormvariate(0, 1)
             size_factor = random.Random(seed).paretovariate(SIZE_TAIL_EXPONENT)  # Fixed per image.
-        clone_count = math.ceil(arguments.clones * clone_factor)
         yield {
             "arrival_seconds": arrival_seconds,
             "seed": seed,
-            "clone_count": (
-                min(clone_count, MAX_CLONE_COUNT, host_count // 2) if arguments.skewed else clone_count
-            ),
+            "clone_count": clone_count,
             "image_mib": int(arguments.image_mib * min(size_factor, MAX_SIZE_FACTOR)),
             "duration_seconds": arguments.duration_seconds * duration_factor,
         }

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from local_pool import LocalPool
+from local_pool import FLOCKFORK_PATH, LocalPool
 
 LOG_TAIL_LINE_COUNT = 25
 LOG_HOST_LIMIT = 12
@@ -16,11 +16,13 @@ _running_pools: list[LocalPool] = []
 
 
 @contextlib.contextmanager
-def _run_pool(host_count: int, **options: Any) -> Iterator[LocalPool]:
+def _run_pool(
+    host_count: int, flockfork_path: Path = FLOCKFORK_PATH, **options: Any
+) -> Iterator[LocalPool]:
     # pytest's tmp_path is private to one user, and can exceed the length of a socket address.
     with tempfile.TemporaryDirectory(prefix="flockfork-") as directory:
         Path(directory).chmod(0o755)
-        local_pool = LocalPool(Path(directory))
+        local_pool = LocalPool(Path(directory), flockfork_path)
         _running_pools.append(local_pool)
         try:
             local_pool.start_pool(host_count, **options)

@@ -36,8 +36,9 @@ def wait_until(predicate: Callable[[], Value | None], timeout_seconds: float = 6
 class LocalPool:
     """One pool. Keyword arguments that a method does not name are passed to subprocess.Popen."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, flockfork_path: Path = FLOCKFORK_PATH) -> None:
         self.directory = directory
+        self.flockfork_path = flockfork_path
         self.environment = {**os.environ, "FLOCKFORK_POOL": str(directory)}
         self._processes: list[subprocess.Popen[Any]] = []
 
@@ -67,7 +68,8 @@ class LocalPool:
             "text": True,
             **dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE),
         }
-        process = subprocess.Popen([FLOCKFORK_PATH, *map(str, arguments)], **(defaults | options))
+        command = list(map(str, (self.flockfork_path, *arguments)))
+        process = subprocess.Popen(command, **(defaults | options))
         self._processes.append(process)
         return process
 

@@ -156,7 +156,8 @@ def test_fill_disk_leaves_the_daemon_no_space(create_pool):
 
 def test_fill_disk_refuses_the_machines_own_disk(create_pool):
     pool = create_pool(1, network_only=True)
-    assert "--disk-mib" in pool.run_command("local", "fault", "host0", "fill-disk", check=False).stderr
+    result = pool.run_command("local", "fault", "host0", "fill-disk", check=False)
+    assert "start the pool with --disk-mib" in result.stderr
 
 
 def test_wiped_etcd_member_rejoins_under_a_new_id_with_all_data(create_pool):

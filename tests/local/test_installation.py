@@ -1,0 +1,64 @@
+"""Flockfork outside the build tree: `cmake --install`, and the contents of the Debian package."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from local_pool import BUILD_DIRECTORY
+
+EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "hello" / "hello.c"
+CMAKE_PROJECT = """
+cmake_minimum_required(VERSION 3.25)
+project(Hello C)
+find_package(flockfork REQUIRED)
+add_executable(with_cmake hello.c)
+target_link_libraries(with_cmake flockfork::flockfork)
+"""
+PYTHON_GUEST = "import flockfork; print(list(flockfork.map(abs, [-1, -2], clone_count=2)))"
+
+
+def run_program(*arguments, **options):
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=600, **options)
+    assert result.returncode == 0, f"{arguments}: {result.stdout}{result.stderr}"
+    return result.stdout
+
+
+def install_with_cmake(directory):
+    run_program("cmake", "--install", BUILD_DIRECTORY, "--prefix", directory / "prefix")
+    return directory / "prefix"
+
+
+def unpack_package(directory):
+    run_program("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", cwd=directory)
+    (package_path,) = directory.glob("flockfork_*_amd64.deb")
+    assert "libgrpc++" in run_program("dpkg-deb", "--field", package_path, "Depends")
+    run_program("dpkg-deb", "--extract", package_path, directory / "root")
+    return directory / "root" / "usr"
+
+
+def build_example(prefix, directory, environment):
+    shutil.copy(EXAMPLE_PATH, directory)
+    (directory / "CMakeLists.txt").write_text(CMAKE_PROJECT)
+    run_program("cmake", f"-DCMAKE_PREFIX_PATH={prefix}", ".", cwd=directory)
+    run_program("cmake", "--build", ".", cwd=directory)
+    flags = run_program("pkg-config", "--cflags", "--libs", "flockfork", env=environment).split()
+    flags.append(f"-Wl,-rpath,{prefix}/lib")
+    run_program("cc", "hello.c", *flags, "-o", "with_pkg_config", cwd=directory)
+    return [directory / "with_cmake", directory / "with_pkg_config"]
+
+
+@pytest.mark.parametrize("install", [install_with_cmake, unpack_package])
+def test_installation_builds_and_forks_c_and_python_programs(create_pool, tmp_path, install):
+    prefix = install(tmp_path)
+    assert (prefix / "lib/systemd/system/flockforkd.service").exists()
+    pool = create_pool(5, flockfork_path=prefix / "bin" / "flockfork")
+    assert Path(f"/proc/{pool.get_daemon_pid('host0')}/exe").resolve() == prefix / "bin/flockforkd"
+    pool.environment["PKG_CONFIG_PATH"] = str(prefix / "lib/pkgconfig")
+    pool.environment["PYTHONPATH"] = str(prefix / "lib/python3/dist-packages")
+
+    for program in build_example(prefix, tmp_path, pool.environment):
+        pool.run_command("run", "--", program)
+    python_result = pool.run_command("run", "--", sys.executable, "-c", PYTHON_GUEST, cwd=tmp_path)
+    assert python_result.stdout == "[1, 2]\n"
