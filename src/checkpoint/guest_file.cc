@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/limits.h"
-#include "checkpoint/pidfd.h"
+#include "base/pidfd.h"
 #include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
 

@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "checkpoint/confinement.h"
-#include "checkpoint/pidfd.h"
+#include "base/pidfd.h"
 #include "checkpoint/process_socket.h"
 #include "checkpoint/procfs.h"
 

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/status.h"
-#include "paging/pidfd.h"
+#include "base/pidfd.h"
 
 namespace flockfork {
 namespace {

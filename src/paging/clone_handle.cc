@@ -12,7 +12,7 @@
 
 #include "base/status.h"
 #include "base/text_file.h"
-#include "paging/pidfd.h"
+#include "base/pidfd.h"
 
 namespace flockfork {
 namespace {

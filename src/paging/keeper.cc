@@ -18,7 +18,7 @@
 #include "base/text_file.h"
 #include "base/time.h"
 #include "base/unique_fd.h"
-#include "paging/pidfd.h"
+#include "base/pidfd.h"
 #include "paging/userfaultfd.h"
 
 namespace flockfork {

@@ -9,7 +9,7 @@
 
 #include "base/text_file.h"
 #include "checkpoint/kernel_time.h"
-#include "checkpoint/pidfd.h"
+#include "base/pidfd.h"
 #include "checkpoint/process_socket.h"
 #include "checkpoint/procfs.h"
 #include "checkpoint/raw_syscall.h"

@@ -8,7 +8,7 @@
 #include <future>
 #include <thread>
 
-#include "checkpoint/pidfd.h"
+#include "base/pidfd.h"
 #include "checkpoint/platform.h"
 #include "checkpoint/process_socket.h"
 #include "restore/clone_namespace.h"
