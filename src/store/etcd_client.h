@@ -55,10 +55,6 @@ class EtcdClient {
 
  private:
   friend class EtcdWatcher;
-
-  // Sets the deadline, and makes a member without a leader refuse the call, or end it if it is a
-  // stream, instead of waiting for an election.
-  void PrepareEtcdCall(grpc::ClientContext& context, TimePoint deadline);
   struct Member;
   using Call = std::function<absl::Status(Member&, TimePoint deadline)>;
 
