@@ -15,6 +15,7 @@ flockfork_add_library(cli
     ff_doctor
     ff_local
     ff_map
+    ff_platform
     nlohmann_json::nlohmann_json)
 if(test_sources)
   flockfork_add_test(cli SOURCES ${test_sources} LIBRARIES ff_cli)

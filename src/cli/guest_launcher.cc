@@ -3,8 +3,10 @@
 #include <absl/strings/match.h>
 #include <unistd.h>
 
+#include "admin/admin_client.h"
 #include "base/guest_protocol.h"
 #include "base/text_file.h"
+#include "checkpoint/platform.h"
 #include "cli/pool_locator.h"
 
 namespace flockfork {
@@ -25,6 +27,20 @@ void AppendToVariable(const std::string& name, const std::string& item) {
 bool DoHugePagesNeedAdvice() {
   const auto mode = ReadTextFile("/sys/kernel/mm/transparent_hugepage/enabled");
   return mode.ok() && absl::StrContains(*mode, "[madvise]");
+}
+
+absl::Status RestrictCpuFeatures(const HostLocation& host) {
+  FF_ASSIGN_OR_RETURN(const auto hosts, AdminClient({host.admin_socket_path}).ListHosts());
+  std::vector<proto::Platform> platforms;
+  for (const proto::HostStatus& status : hosts) {
+    if (!platforms.emplace_back().ParseFromString(status.record().platform())) {
+      return absl::DataLossError("cannot parse the platform of " + status.record().host().name());
+    }
+  }
+  for (const auto& [name, value] : GetCommonFeatureEnvironment(platforms)) {
+    (name == "GLIBC_TUNABLES" ? AppendToVariable : SetVariable)(name, value);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -52,6 +68,7 @@ absl::Status ExecuteGuest(const GuestLaunchOptions& options,
   if (options.use_huge_pages && DoHugePagesNeedAdvice()) {
     FF_RETURN_IF_ERROR(PreloadLibrary("libflockfork_huge_pages.so"));
   }
+  if (options.use_common_cpu_features) FF_RETURN_IF_ERROR(RestrictCpuFeatures(host));
   FF_RETURN_IF_ERROR(EnterHost(host));
 
   std::vector<char*> arguments;
