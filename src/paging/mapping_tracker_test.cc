@@ -1,0 +1,77 @@
+#include "paging/mapping_tracker.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace flockfork {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr AddressRange MakeRange(uint64_t first_page, uint64_t page_count) {
+  return {first_page * kPageSize, page_count * kPageSize};
+}
+
+Region MakeImageRegion(AddressRange range, PageIndex first_page) {
+  return {range, Region::Kind::kAnonymous, first_page};
+}
+
+// Image pages 0 to 99 are mapped at the addresses of pages 0 to 99.
+class MappingTrackerTest : public testing::Test {
+ protected:
+  static proto::ImageLayout MakeLayout() {
+    proto::ImageLayout layout;
+    layout.add_memory_extents()->set_page_count(100);
+    return layout;
+  }
+
+  std::vector<Region> SettleAndFind(PageRange pages, bool is_mapped = true) {
+    tracker_.Settle([&](uint64_t) { return is_mapped; });
+    EXPECT_TRUE(tracker_.IsSettled());
+    return tracker_.GetRegions().FindByPage(pages);
+  }
+
+  static constexpr AddressRange kFirst = MakeRange(10, 10);
+  static constexpr AddressRange kSecond = MakeRange(30, 10);
+  static constexpr AddressRange kOutside = MakeRange(200, 10);
+  MappingTracker tracker_{MakeLayout()};
+};
+
+TEST_F(MappingTrackerTest, UnmapAndDiscardSplitARegion) {
+  tracker_.HandleUnmap(kFirst);
+  tracker_.HandleDiscard(kSecond);
+  EXPECT_THAT(
+      tracker_.GetRegions().GetAll(),
+      ElementsAre(MakeImageRegion(MakeRange(0, 10), 0), MakeImageRegion(MakeRange(20, 10), 20),
+                  Region{kSecond}, MakeImageRegion(MakeRange(40, 60), 40)));
+}
+
+TEST_F(MappingTrackerTest, MoveSurvivesALateUnmapOfItsDestination) {
+  tracker_.HandleMove(kSecond, kFirst.address);
+  tracker_.HandleUnmap(kFirst);
+  tracker_.HandleUnmap(kSecond);
+  EXPECT_THAT(SettleAndFind({10, 30}),
+              ElementsAre(MakeImageRegion(MakeRange(20, 10), 20), MakeImageRegion(kFirst, 30)));
+}
+
+TEST_F(MappingTrackerTest, MoveIntoAHoleSurvivesALateMoveOutOfIt) {
+  tracker_.HandleMove(kSecond, kFirst.address);
+  tracker_.HandleUnmap(kSecond);
+  tracker_.HandleMove(kFirst, kOutside.address);
+  tracker_.HandleUnmap(kFirst);
+  EXPECT_THAT(SettleAndFind({10, 10}), ElementsAre(MakeImageRegion(kOutside, 10)));
+  EXPECT_THAT(SettleAndFind({30, 10}), ElementsAre(MakeImageRegion(kFirst, 30)));
+}
+
+TEST_F(MappingTrackerTest, OneUnmapOfOldAndMovedRegionsRemovesBoth) {
+  tracker_.HandleMove(kFirst, kOutside.address);
+  tracker_.HandleUnmap(kFirst);
+  tracker_.HandleUnmap(MakeRange(0, 300));
+  tracker_.Settle([](uint64_t) { return std::nullopt; });
+  EXPECT_FALSE(tracker_.IsSettled());
+  EXPECT_THAT(SettleAndFind({0, 100}, /*is_mapped=*/false), IsEmpty());
+}
+
+}  // namespace
+}  // namespace flockfork

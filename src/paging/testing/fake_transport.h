@@ -1,0 +1,83 @@
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <thread>
+#include <vector>
+
+#include "transport/transport.h"
+
+namespace flockfork {
+
+// Serves a PageSource in the same process. It answers each request with that page alone, on its own
+// thread, and offers the digest first if the store has cached pages. Thread-safe.
+class FakeSession final : public Session {
+ public:
+  FakeSession(SessionConfig config, std::shared_ptr<PageSource> source);
+
+  // Passes the data pages of `range` that the store does not have, on the calling thread.
+  void SendPages(PageRange range);
+
+  // While paused, requests are queued but not answered.
+  void SetPaused(bool is_paused);
+
+  bool IsRequested(PageIndex page) const;
+  bool WasSent(PageIndex page) const;
+  uint64_t GetSentPageCount() const;
+  PageStore& GetStore() const { return *config_.store; }
+
+  void RequestPage(PageIndex page) override { PrefetchPages({page, 1}); }
+  void PrefetchPages(PageRange range) override;
+  void ForgetPages(PageRange range) override;
+  void UpdateGroup(PeerGroup /*group*/) override {}
+  bool IsComplete() const override;
+  std::optional<PageDigest> GetPageDigest(PageIndex page) const override;
+  TransportCounters GetCounters() const override { return {}; }
+
+ private:
+  struct Page {
+    bool is_missing = false;
+    bool is_data = false;
+    bool was_sent = false;
+    std::optional<PageDigest> digest;
+  };
+
+  void AnswerRequests(const std::stop_token& stop_token);
+  void SendRun(PageRange run);
+
+  const SessionConfig config_;
+  const std::shared_ptr<PageSource> source_;
+  mutable std::mutex mutex_;
+  std::condition_variable_any has_requests_;
+  std::vector<Page> pages_;
+  std::set<PageIndex> requests_;
+  uint64_t sent_page_count_ = 0;
+  bool is_paused_ = false;
+  std::jthread thread_;
+};
+
+class FakeTransport final : public Transport {
+ public:
+  static constexpr Endpoint kEndpoint{.ipv4_address = 0x7f000001, .port = 1};
+
+  // Selects what the next session serves.
+  void SetSource(std::shared_ptr<PageSource> source) { source_ = std::move(source); }
+  FakeSession& GetLastSession() const { return *last_session_; }
+
+  absl::StatusOr<std::unique_ptr<Session>> OpenSession(SessionConfig config) override {
+    auto session = std::make_unique<FakeSession>(std::move(config), source_);
+    last_session_ = session.get();
+    return session;
+  }
+  Endpoint GetEndpoint() const override { return kEndpoint; }
+  TransportCounters GetCounters() const override { return {}; }
+
+ private:
+  std::shared_ptr<PageSource> source_;
+  FakeSession* last_session_ = nullptr;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <memory>
+#include <utility>
+
+#include "paging/keeper.h"
+#include "paging/pager.h"
+#include "paging/testing/fake_transport.h"
+#include "paging/testing/test_clone.h"
+#include "paging/testing/test_image.h"
+
+namespace flockfork {
+
+// A pager on a FakeTransport. The first one in a process starts the keeper.
+class TestHost {
+ public:
+  explicit TestHost(const PagerOptions& options = {}) {
+    static const absl::Status keeper_status = StartKeeper();
+    FF_CHECK(keeper_status.ok());
+    auto transport = std::make_unique<FakeTransport>();
+    transport_ = transport.get();
+    pager_ = std::make_unique<Pager>(options, std::move(transport));
+  }
+
+  Pager& GetPager() const { return *pager_; }
+  FakeTransport& GetTransport() const { return *transport_; }
+  const PagingCounters& GetCounters() const { return pager_->GetCounters(); }
+
+ private:
+  FakeTransport* transport_;
+  std::unique_ptr<Pager> pager_;
+};
+
+// One generation on a TestHost, with at most one clone at a time.
+class TestFork {
+ public:
+  TestFork(TestHost& host, const std::shared_ptr<TestImage>& image, uid_t owner_uid = 0,
+           PeerGroup group = {})
+      : image_(image) {
+    host.GetTransport().SetSource(image);
+    generation_ =
+        host.GetPager()
+            .OpenGeneration(
+                {.layout = image->GetLayout(), .owner_uid = owner_uid, .group = std::move(group)})
+            .value();
+    session_ = &host.GetTransport().GetLastSession();
+  }
+
+  // Attaches a clone that waits for Release before it runs `body`.
+  void AttachClone(const std::function<void()>& body, int mapping_flags = 0) {
+    memory_.reset();
+    failure_ = {};
+    clone_ = std::make_unique<TestClone>(image_->GetLayout().memory_extents(0).page_count(), body,
+                                         mapping_flags);
+    memory_ = generation_
+                  ->AttachClone(clone_->TakeUserfaultfd(), clone_->GetPid(), clone_->GetPidfd(),
+                                [this](const absl::Status& status) { failure_.set_value(status); })
+                  .value();
+  }
+
+  void StartClone(const std::function<void()>& body, int mapping_flags = 0) {
+    AttachClone(body, mapping_flags);
+    clone_->Release();
+  }
+
+  // Returns the wait(2) status.
+  int RunClone(const std::function<void()>& body, int mapping_flags = 0) {
+    StartClone(body, mapping_flags);
+    return clone_->WaitForExit();
+  }
+
+  // Sends the whole image, and returns whether a clone then reads exactly its bytes.
+  bool SendAndVerifyImage() {
+    AttachClone([&] { FF_CHECK(image_->Matches(GetTestPage(0), image_->GetAllPages())); });
+    session_->SendPages(image_->GetAllPages());
+    clone_->Release();
+    return clone_->WaitForExit() == 0;
+  }
+
+  void DetachClone() { memory_.reset(); }
+  absl::Status WaitForFailure() { return failure_.get_future().get(); }
+
+  Generation& GetGeneration() const { return *generation_; }
+  FakeSession& GetSession() const { return *session_; }
+  TestClone& GetClone() const { return *clone_; }
+  CloneMemory& GetMemory() const { return *memory_; }
+
+ private:
+  std::shared_ptr<TestImage> image_;
+  std::shared_ptr<Generation> generation_;
+  FakeSession* session_;
+  std::promise<absl::Status> failure_;
+  std::unique_ptr<TestClone> clone_;
+  std::unique_ptr<CloneMemory> memory_;
+};
+
+}  // namespace flockfork
