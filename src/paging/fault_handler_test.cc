@@ -197,6 +197,7 @@ TEST_F(FaultHandlerTest, DiscardOfAFileMappingRestoresItsBytes) {
 }
 
 TEST_F(FaultHandlerTest, StackGrowthReadsZeros) {
+  image_ = std::make_shared<TestImage>(8);  // Well below RLIMIT_STACK.
   TestFork fork(host_, image_);
   const auto grow_stack = [&] {
     for (int index = 1; index <= 8; ++index)
