@@ -29,6 +29,7 @@ AddressSpace::AddressSpace(UniqueFd userfaultfd, const AddressSpace& parent)
       counters_(parent.counters_),
       userfaultfd_(std::move(userfaultfd)),
       tracker_(parent.tracker_),
+      is_tracking_lost_(parent.is_tracking_lost_),
       installed_pages_(parent.installed_pages_),
       faulted_blocks_(image_.GetAllPages().page_count),
       pending_faults_(counters_) {}
@@ -38,11 +39,21 @@ absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages() {
   const absl::MutexLock lock(&mutex_);
   FF_ASSIGN_OR_RETURN(const std::span<uffd_msg> batch, userfaultfd_.ReadMessages(buffer));
   Messages messages;
-  for (const uffd_msg& message : batch) ApplyMessage(message, messages);
+  for (const uffd_msg& message : batch) {
+    for (const Region& region : ApplyMessage(message, messages)) {
+      if (!HasMissingPages(region)) continue;
+      is_tracking_lost_ = true;
+      messages.tracking_status = absl::AbortedError(absl::StrFormat(
+          "threads remapped address %#x at the same time, before its pages had arrived, and the "
+          "kernel did not report in which order",
+          region.range.address));
+    }
+  }
   return messages;
 }
 
-void AddressSpace::ApplyMessage(const uffd_msg& message, Messages& messages) {
+// Returns the regions whose address has become ambiguous.
+std::vector<Region> AddressSpace::ApplyMessage(const uffd_msg& message, Messages& messages) {
   switch (message.event) {
     case UFFD_EVENT_PAGEFAULT:
       messages.fault_addresses.push_back(RoundDown(message.arg.pagefault.address, kPageSize));
@@ -54,22 +65,28 @@ void AddressSpace::ApplyMessage(const uffd_msg& message, Messages& messages) {
           new AddressSpace(UniqueFd(static_cast<int>(message.arg.fork.ufd)), *this));
       break;
     case UFFD_EVENT_REMAP:
-      tracker_.HandleMove({message.arg.remap.from, message.arg.remap.len}, message.arg.remap.to);
-      break;
+      return tracker_.HandleMove({message.arg.remap.from, message.arg.remap.len},
+                                 message.arg.remap.to);
     case UFFD_EVENT_UNMAP:
-      tracker_.HandleUnmap(MakeRange(message.arg.remove.start, message.arg.remove.end));
-      break;
+      return tracker_.HandleUnmap(MakeRange(message.arg.remove.start, message.arg.remove.end));
     case UFFD_EVENT_REMOVE: {
       const AddressRange range = MakeRange(message.arg.remove.start, message.arg.remove.end);
-      tracker_.HandleDiscard(range);
-      for (const Region& region : tracker_.GetRegions().FindByAddress(range)) {
-        if (region.HasImagePages()) installed_pages_.Erase(region.GetPages());
+      for (const Region& region : tracker_.FindInAllLayers(range)) {
+        if (region.kind == Region::Kind::kFile) installed_pages_.Erase(region.GetPages());
       }
-      break;
+      return tracker_.HandleDiscard(range);
     }
     default:
       FF_CHECK(!"userfaultfd event that was not enabled");
   }
+  return {};
+}
+
+bool AddressSpace::HasMissingPages(const Region& region) const {
+  if (!region.HasImagePages()) return false;
+  // The bytes of a file mapping are needed again after a discard.
+  return region.kind == Region::Kind::kFile ||
+         installed_pages_.Count(region.GetPages()) < image_.CountDataPages(region.GetPages());
 }
 
 bool AddressSpace::TrySettle() {
@@ -86,7 +103,7 @@ bool AddressSpace::TrySettle() {
 
 AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {
   const absl::ReaderMutexLock lock(&mutex_);
-  if (!tracker_.IsSettled()) return {Outcome::kBusy};
+  if (!CanFill()) return {Outcome::kBusy};
   const uint64_t block_address = RoundDown(address, kHugePageSize);
   const std::vector<Region> regions =
       tracker_.GetRegions().FindByAddress({block_address, kHugePageSize});
@@ -112,7 +129,7 @@ AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {
 
 AddressSpace::Outcome AddressSpace::InstallPages(ConstPageSpan pages) {
   const absl::ReaderMutexLock lock(&mutex_);
-  if (!tracker_.IsSettled()) return Outcome::kBusy;
+  if (!CanFill()) return Outcome::kBusy;
   for (const Region& region : tracker_.GetRegions().FindByPage(pages.GetRange())) {
     const Outcome outcome = Fill(region.range, pages.Slice(region.GetPages()).bytes.data());
     if (outcome != Outcome::kDone) return outcome;
@@ -123,7 +140,7 @@ AddressSpace::Outcome AddressSpace::InstallPages(ConstPageSpan pages) {
 
 std::pair<AddressSpace::Outcome, uint64_t> AddressSpace::PrepareHugePage(PageIndex first_page) {
   const absl::ReaderMutexLock lock(&mutex_);
-  if (!tracker_.IsSettled()) return {Outcome::kBusy, 0};
+  if (!CanFill()) return {Outcome::kBusy, 0};
   const std::vector<Region> regions =
       tracker_.GetRegions().FindByPage({first_page, kPagesPerHugePage});
   if (regions.size() != 1 || regions[0].range.size_bytes != kHugePageSize ||

@@ -30,6 +30,8 @@ class AddressSpace {
   struct Messages {
     std::vector<uint64_t> fault_addresses;  // Already added to GetPendingFaults().
     std::vector<std::shared_ptr<AddressSpace>> children;
+    // If not OK, the process must be killed, and stay unserved until it is gone.
+    absl::Status tracking_status;
   };
 
   struct FaultResolution {
@@ -77,7 +79,9 @@ class AddressSpace {
   AddressSpace(UniqueFd userfaultfd, const AddressSpace& parent);
 
   // These require `mutex_`.
-  void ApplyMessage(const uffd_msg& message, Messages& messages);
+  bool CanFill() const { return tracker_.IsSettled() && !is_tracking_lost_; }
+  std::vector<Region> ApplyMessage(const uffd_msg& message, Messages& messages);
+  bool HasMissingPages(const Region& region) const;
   Outcome FillZeroRecords(const Region& region);
   Outcome FillGrowth(AddressRange range);
   Outcome Fill(AddressRange range, const std::byte* source);
@@ -87,6 +91,7 @@ class AddressSpace {
   const Userfaultfd userfaultfd_;
   mutable absl::Mutex mutex_;
   MappingTracker tracker_;
+  bool is_tracking_lost_ = false;
   PageSet installed_pages_;
   PageSet faulted_blocks_;
   PendingFaults pending_faults_;

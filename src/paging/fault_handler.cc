@@ -157,7 +157,7 @@ absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& add
   for (const uint64_t address : messages.fault_addresses) {
     unhandled_faults_.push_back({address_space, address});
   }
-  if (messages.children.empty()) return absl::OkStatus();
+  if (messages.children.empty()) return messages.tracking_status;
 
   if (address_space == clone_space_) {
     for (const AddressRange range : clone_.ReadWipeOnForkRanges()) {
@@ -169,7 +169,7 @@ absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& add
   }
   const std::lock_guard lock(mutex_);
   address_spaces_.insert(address_spaces_.end(), messages.children.begin(), messages.children.end());
-  if (address_spaces_.size() <= kMaxDescendantCount + 1) return absl::OkStatus();
+  if (address_spaces_.size() <= kMaxDescendantCount + 1) return messages.tracking_status;
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the clone has more than %d fork(2) descendants that share its image", kMaxDescendantCount));
 }

@@ -225,10 +225,12 @@ TEST_F(FaultHandlerTest, UnfetchedPagesFollowMremap) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-// The kernel reuses each hole for the next move, often before it has reported the hole.
-TEST_F(FaultHandlerTest, ConcurrentMovesKeepUnfetchedPages) {
+// The kernel reuses each hole for the next move, often before it has reported the hole. If the
+// order of the calls cannot be recovered, the clone must fail.
+TEST_F(FaultHandlerTest, ConcurrentMovesNeverYieldWrongPages) {
   constexpr uint64_t kThreadCount = 8;
   constexpr uint64_t kPartPageCount = 4;
+  std::atomic<uint64_t>& wrong_part_count = CreateSharedCounter();
   const auto move_parts = [&](uint64_t thread_index) {
     for (PageIndex page = thread_index * 2 * kPartPageCount; page < kPageCount;
          page += kThreadCount * 2 * kPartPageCount) {
@@ -237,8 +239,10 @@ TEST_F(FaultHandlerTest, ConcurrentMovesKeepUnfetchedPages) {
       for (; page_count < kPartPageCount + 8; ++page_count) {
         memory = RemapPages(memory, page_count, page_count + 1);
       }
-      FF_CHECK(image_->Matches(memory, {page, kPartPageCount}));
-      FF_CHECK(IsZero(memory + kPartPageCount * kPageSize, page_count - kPartPageCount));
+      if (!image_->Matches(memory, {page, kPartPageCount}) ||
+          !IsZero(memory + kPartPageCount * kPageSize, page_count - kPartPageCount)) {
+        ++wrong_part_count;
+      }
       FF_CHECK(munmap(memory, page_count * kPageSize) == 0);
     }
   };
@@ -247,7 +251,12 @@ TEST_F(FaultHandlerTest, ConcurrentMovesKeepUnfetchedPages) {
     std::vector<std::jthread> threads;
     for (uint64_t index = 0; index < kThreadCount; ++index) threads.emplace_back(move_parts, index);
   });
-  EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
+  const int status = fork.GetClone().WaitForExit();
+  EXPECT_EQ(wrong_part_count, 0);
+  if (status != 0) {
+    ASSERT_EQ(status, SIGKILL);
+    EXPECT_THAT(std::string(fork.WaitForFailure().message()), HasSubstr("in which order"));
+  }
 }
 
 TEST_F(FaultHandlerTest, DescendantsReadUnfetchedPages) {

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "paging/region_table.h"
@@ -17,13 +18,18 @@ namespace flockfork {
 // unmap event for that hole. Applying them in arrival order would drop the moved pages, which would
 // then read as zeros. Each move therefore starts a new layer, and a later event applies to the
 // oldest layer that it overlaps. Settle merges the layers once no event is outstanding.
+//
+// That attribution is provably right unless the newer occupant of the addresses leaves them too
+// before the next Settle. Then the two events could be swapped, and nothing says whether they are.
+// The Handle methods return the regions that may thus be misplaced, normally none. The caller must
+// stop the process if one of their pages is still missing. See journal/address-space-tracking.md.
 class MappingTracker {
  public:
   explicit MappingTracker(const proto::ImageLayout& layout);
 
-  void HandleMove(AddressRange source, uint64_t destination_address);
-  void HandleUnmap(AddressRange range);
-  void HandleDiscard(AddressRange range);
+  [[nodiscard]] std::vector<Region> HandleMove(AddressRange source, uint64_t destination_address);
+  [[nodiscard]] std::vector<Region> HandleUnmap(AddressRange range);
+  [[nodiscard]] std::vector<Region> HandleDiscard(AddressRange range);
 
   // Turns `range` into zeros whatever its kind, as MADV_WIPEONFORK does in a child.
   void Wipe(AddressRange range);
@@ -32,23 +38,34 @@ class MappingTracker {
   // is registered, or std::nullopt if a new event is outstanding, which leaves the tracker as is.
   void Settle(absl::FunctionRef<std::optional<bool>(uint64_t address)> is_mapped);
 
-  bool IsSettled() const { return layers_.size() == 1; }
+  bool IsSettled() const { return departures_.empty(); }
 
   // Complete only if IsSettled(). A registered address outside every region is zero: each move is
   // reported, so only the growth of a stack or of a remapped range can have added it.
-  const RegionTable& GetRegions() const { return layers_.front().regions; }
+  const RegionTable& GetRegions() const { return layers_.front(); }
 
   // Returns the parts within `range` of all regions, settled or not. They can overlap.
   std::vector<Region> FindInAllLayers(AddressRange range) const;
 
  private:
-  struct Layer {
-    RegionTable regions;
-    // Overlaps with unmap events that were attributed to an older layer.
-    std::vector<AddressRange> unconfirmed_ranges;
+  // A move or unmap event since the last Settle.
+  struct Departure {
+    AddressRange range;
+    bool is_move = false;
+    bool is_unmap_expected = false;
+    std::vector<Region> regions;  // What it removed from the oldest layer.
+    // What it overlapped in newer layers, each with the index of the layer.
+    std::vector<std::pair<size_t, AddressRange>> newer_ranges;
   };
 
-  std::vector<Layer> layers_;  // Oldest first.
+  Departure& RemoveOldest(AddressRange range, bool is_move);
+
+  // Returns the regions that are misplaced if an event for `range` took effect before one of
+  // `departures_` did.
+  std::vector<Region> FindAmbiguousRegions(AddressRange range, bool is_move) const;
+
+  std::vector<RegionTable> layers_;  // Oldest first.
+  std::vector<Departure> departures_;
 };
 
 }  // namespace flockfork

@@ -39,8 +39,8 @@ class MappingTrackerTest : public testing::Test {
 };
 
 TEST_F(MappingTrackerTest, UnmapAndDiscardSplitARegion) {
-  tracker_.HandleUnmap(kFirst);
-  tracker_.HandleDiscard(kSecond);
+  EXPECT_THAT(tracker_.HandleUnmap(kFirst), IsEmpty());
+  EXPECT_THAT(tracker_.HandleDiscard(kSecond), IsEmpty());
   EXPECT_THAT(
       tracker_.GetRegions().GetAll(),
       ElementsAre(MakeImageRegion(MakeRange(0, 10), 0), MakeImageRegion(MakeRange(20, 10), 20),
@@ -48,26 +48,33 @@ TEST_F(MappingTrackerTest, UnmapAndDiscardSplitARegion) {
 }
 
 TEST_F(MappingTrackerTest, MoveSurvivesALateUnmapOfItsDestination) {
-  tracker_.HandleMove(kSecond, kFirst.address);
-  tracker_.HandleUnmap(kFirst);
-  tracker_.HandleUnmap(kSecond);
+  EXPECT_THAT(tracker_.HandleMove(kSecond, kFirst.address), IsEmpty());
+  EXPECT_THAT(tracker_.HandleUnmap(kFirst), IsEmpty());
+  EXPECT_THAT(tracker_.HandleUnmap(kSecond), IsEmpty());
   EXPECT_THAT(SettleAndFind({10, 30}),
               ElementsAre(MakeImageRegion(MakeRange(20, 10), 20), MakeImageRegion(kFirst, 30)));
 }
 
 TEST_F(MappingTrackerTest, MoveIntoAHoleSurvivesALateMoveOutOfIt) {
-  tracker_.HandleMove(kSecond, kFirst.address);
-  tracker_.HandleUnmap(kSecond);
-  tracker_.HandleMove(kFirst, kOutside.address);
-  tracker_.HandleUnmap(kFirst);
+  EXPECT_THAT(tracker_.HandleMove(kSecond, kFirst.address), IsEmpty());
+  EXPECT_THAT(tracker_.HandleUnmap(kSecond), IsEmpty());
+  EXPECT_THAT(tracker_.HandleMove(kFirst, kOutside.address), IsEmpty());
+  EXPECT_THAT(tracker_.HandleUnmap(kFirst), IsEmpty());
   EXPECT_THAT(SettleAndFind({10, 10}), ElementsAre(MakeImageRegion(kOutside, 10)));
   EXPECT_THAT(SettleAndFind({30, 10}), ElementsAre(MakeImageRegion(kFirst, 30)));
 }
 
+TEST_F(MappingTrackerTest, ReportsTwoMovesOutOfOneRangeAsAmbiguous) {
+  EXPECT_THAT(tracker_.HandleMove(kSecond, kFirst.address), IsEmpty());
+  EXPECT_THAT(tracker_.HandleMove(kFirst, kOutside.address), IsEmpty());
+  EXPECT_THAT(tracker_.HandleMove(kFirst, kOutside.GetEnd()),
+              ElementsAre(MakeImageRegion(kFirst, 10), MakeImageRegion(kFirst, 30)));
+}
+
 TEST_F(MappingTrackerTest, OneUnmapOfOldAndMovedRegionsRemovesBoth) {
-  tracker_.HandleMove(kFirst, kOutside.address);
-  tracker_.HandleUnmap(kFirst);
-  tracker_.HandleUnmap(MakeRange(0, 300));
+  EXPECT_THAT(tracker_.HandleMove(kFirst, kOutside.address), IsEmpty());
+  EXPECT_THAT(tracker_.HandleUnmap(kFirst), IsEmpty());
+  EXPECT_THAT(tracker_.HandleUnmap(MakeRange(0, 300)), IsEmpty());
   tracker_.Settle([](uint64_t) { return std::nullopt; });
   EXPECT_FALSE(tracker_.IsSettled());
   EXPECT_THAT(SettleAndFind({0, 100}, /*is_mapped=*/false), IsEmpty());

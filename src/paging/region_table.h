@@ -14,7 +14,6 @@ struct Region {
     kAnonymous,  // Image pages, which a discard turns into kZero.
     kFile,       // Image pages of a file mapping, which a discard brings back.
     kZero,       // Discarded, or added by the growth of a mapping.
-    kVacated,    // Zero. Its pages were moved away by mremap, and an unmap event may follow.
   };
 
   AddressRange range;

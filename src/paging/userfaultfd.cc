@@ -31,12 +31,14 @@ int ProbeWithContinue(int fd, uint64_t address) {
   return ioctl(fd, UFFDIO_CONTINUE, &request) == 0 ? 0 : errno;
 }
 
-Userfaultfd::Outcome ConvertError(int64_t error_number) {
+Userfaultfd::Outcome ConvertError(int fd, int64_t error_number) {
   switch (error_number) {
     case EAGAIN:
       return Userfaultfd::Outcome::kBusy;
     case ENOENT:
-      return Userfaultfd::Outcome::kNotRegistered;
+      // A move that starts during the request also gives ENOENT, before its event has been read.
+      return ProbeWithContinue(fd, kProbeAddress) == EAGAIN ? Userfaultfd::Outcome::kBusy
+                                                            : Userfaultfd::Outcome::kNotRegistered;
     case ESRCH:
       return Userfaultfd::Outcome::kProcessExited;
     default:
@@ -82,7 +84,7 @@ Userfaultfd::FillResult Userfaultfd::Fill(AddressRange range, const std::byte* s
       // One request cannot span mappings, and mprotect splits them without an event.
       step_bytes = RoundUp(step_bytes / 2, kPageSize);
     } else {
-      return {ConvertError(-result), done_bytes};
+      return {ConvertError(fd_.Get(), -result), done_bytes};
     }
   }
   return {Outcome::kDone, done_bytes};
@@ -95,7 +97,7 @@ void Userfaultfd::Wake(AddressRange range) const {
 
 Userfaultfd::Outcome Userfaultfd::ProbePage(uint64_t address) const {
   const int error_number = ProbeWithContinue(fd_.Get(), address);
-  return error_number == EINVAL ? Outcome::kDone : ConvertError(error_number);
+  return error_number == EINVAL ? Outcome::kDone : ConvertError(fd_.Get(), error_number);
 }
 
 }  // namespace flockfork

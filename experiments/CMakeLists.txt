@@ -1,0 +1,3 @@
+# Designs that were measured and not chosen. Each names its journal entry. None is installed.
+add_executable(page_landing page_landing/page_landing.cc)
+target_link_libraries(page_landing PRIVATE ff_base)
