@@ -72,7 +72,9 @@ void CopyBlock(const Landing& landing, size_t offset) {
 }
 
 void CollapseBlock(std::byte* block) {
-  while (madvise(block, kHugePageSize, kAdviceCollapse) != 0) FF_CHECK(errno == EAGAIN);
+  while (madvise(block, kHugePageSize, kAdviceCollapse) != 0) {
+    if (errno != EAGAIN) return std::perror("MADV_COLLAPSE");
+  }
 }
 
 void CopyAndCollapseBlock(const Landing& landing, size_t offset) {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/status.h"
 #include "base/pidfd.h"
+#include "base/status.h"
 
 namespace flockfork {
 namespace {

@@ -10,9 +10,9 @@
 #include <string>
 #include <utility>
 
+#include "base/pidfd.h"
 #include "base/status.h"
 #include "base/text_file.h"
-#include "base/pidfd.h"
 
 namespace flockfork {
 namespace {

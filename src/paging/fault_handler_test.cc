@@ -9,7 +9,7 @@
 #include <algorithm>
 #include <array>
 
-#include "paging/pidfd.h"
+#include "base/pidfd.h"
 #include "paging/testing/test_host.h"
 
 namespace flockfork {

@@ -14,11 +14,11 @@
 #include <thread>
 #include <vector>
 
+#include "base/pidfd.h"
 #include "base/status.h"
 #include "base/text_file.h"
 #include "base/time.h"
 #include "base/unique_fd.h"
-#include "base/pidfd.h"
 #include "paging/userfaultfd.h"
 
 namespace flockfork {

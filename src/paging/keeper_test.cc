@@ -5,8 +5,8 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include "base/pidfd.h"
 #include "base/text_file.h"
-#include "paging/pidfd.h"
 #include "paging/testing/test_host.h"
 
 namespace flockfork {

@@ -10,9 +10,9 @@
 
 #include <array>
 
+#include "base/pidfd.h"
 #include "base/socket_io.h"
 #include "base/status.h"
-#include "paging/pidfd.h"
 
 namespace flockfork {
 namespace {
