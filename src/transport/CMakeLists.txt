@@ -1,3 +1,13 @@
+pkg_check_modules(codecs REQUIRED IMPORTED_TARGET GLOBAL liblz4 libzstd)
+find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+set(test_sources ${sources})
+list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+
 flockfork_add_library(transport
-  SOURCES page_digest.cc
-  LIBRARIES ff_base OpenSSL::Crypto)
+  SOURCES ${sources}
+  LIBRARIES ff_base ff_transport_proto absl::any_invocable absl::btree absl::node_hash_map
+            OpenSSL::Crypto PkgConfig::codecs ${IPSEC_MB_LIBRARY})
+flockfork_add_test(transport SOURCES ${test_sources} LIBRARIES ff_transport)

@@ -29,7 +29,7 @@ namespace flockfork {
   X(takeovers, "Times that this host began to serve in place of another")                     \
   X(digest_mismatches, "Stored pages withheld from a sibling because they had been modified") \
   X(malformed_datagrams, "Datagrams dropped as truncated, malformed or of another version")   \
-  X(foreign_datagrams, "Datagrams dropped because their generation is not open")              \
+  X(foreign_datagrams, "Datagrams dropped because their generation or stream is not open")    \
   X(forged_datagrams, "Datagrams dropped because authentication failed")                      \
   X(replayed_datagrams, "Datagrams dropped because their sequence number had been seen")
 

@@ -18,7 +18,7 @@ enum class FanOut {
 
 enum class RepairSource {
   kSiblings,
-  // Saves each receiver a retransmission buffer of up to 24 MiB. Off by default, because the
+  // Saves each receiver a retransmission buffer of up to 16 MiB. Off by default, because the
   // server's traffic grows with receivers times loss; usable with few receivers or no loss. See
   // journal/page-repair.md.
   kServer,

@@ -41,8 +41,8 @@ struct SessionConfig {
   bool has_cached_pages = false;
 };
 
-// One host's part in one generation. Thread-safe. Only the destructor blocks: it leaves the group
-// and waits for running calls to the PageStore and the PageSource.
+// One host's part in one generation. Thread-safe. No method waits for the network or for a worker.
+// The destructor leaves the group, and waits for running calls to the PageStore and the PageSource.
 class Session {
  public:
   virtual ~Session() = default;

@@ -1,0 +1,68 @@
+// A block is the unit that is read, compressed and installed at once: a list of pages, their
+// digests and, unless it is an offer, their bytes. A stream carries it in one or more fragments.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "transport/bytes.h"
+#include "transport/page_bitmap.h"
+#include "transport/page_digest.h"
+
+namespace flockfork {
+
+inline constexpr size_t kMaxDataBlockPageCount = 64;
+inline constexpr size_t kMaxOfferPageCount = 512;
+inline constexpr size_t kMaxBlockBytes = kMaxDataBlockPageCount * (kPageSize + 64);
+
+enum class Encoding : uint8_t {
+  kRaw,
+  kLz4,
+  kZstd,
+  kOffer,  // Digests only.
+};
+
+struct Block {
+  Encoding encoding = Encoding::kRaw;
+  // Whether the pages are among those sent to the whole group, even if this copy is a unicast.
+  bool is_shared = false;
+  PageList pages;
+  std::vector<PageDigest> digests;
+  std::span<const std::byte> payload;
+};
+
+// Serializes `block`, whose payload is the uncompressed pages. Falls back to Encoding::kRaw if
+// compression does not reduce the size.
+Bytes EncodeBlock(const Block& block);
+
+// Returns std::nullopt unless `encoded` is well-formed and its pages are below `image_page_count`.
+// The result's payload points into `encoded`.
+std::optional<Block> ParseBlock(std::span<const std::byte> encoded, uint64_t image_page_count);
+
+// Returns the pages of a parsed data block, which are in its payload or in `buffer`, or
+// std::nullopt if the payload does not decompress to exactly their size.
+std::optional<std::span<const std::byte>> DecodePages(const Block& block, Bytes& buffer);
+
+// The start of a stream datagram's plaintext. All fragments of a block but the last have the same
+// size, and consecutive sequence numbers.
+struct FragmentHeader {
+  static constexpr size_t kSize = 5;
+
+  uint32_t index = 0;
+  uint32_t count = 0;
+  uint32_t block_bytes = 0;
+
+  // Returns std::nullopt unless the header is consistent with the size of `plaintext`.
+  static std::optional<FragmentHeader> Parse(std::span<const std::byte> plaintext);
+  void Write(std::span<std::byte> plaintext) const;
+
+  size_t GetOffset() const { return index * DivideRoundingUp(block_bytes, count); }
+  size_t GetLength() const {
+    return std::min(DivideRoundingUp(block_bytes, count), block_bytes - GetOffset());
+  }
+};
+
+}  // namespace flockfork

@@ -1,0 +1,158 @@
+#include "transport/block_pipeline.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace flockfork {
+
+// The part of an order's processing that runs on a worker thread.
+struct BlockPipeline::Preparation {
+  PreparedBlock block;
+  PageList failed_pages;
+  uint64_t mismatch_count = 0;
+  absl::Status read_status;
+
+  void Run(PeerContext& context) {
+    // An offer is hashed in slices, which stay in the CPU's cache.
+    thread_local Bytes buffer(kMaxDataBlockPageCount * kPageSize);
+    Block content{.encoding = block.order.encoding, .is_shared = block.order.is_shared};
+    for (std::span<const PageIndex> pages = block.order.pages; !pages.empty();) {
+      const auto slice = pages.first(std::min(pages.size(), kMaxDataBlockPageCount));
+      if (context.config.snapshot != nullptr) {
+        ReadSnapshot(context, slice, buffer, content);
+      } else {
+        ReadStore(context, slice, buffer, content);
+      }
+      pages = pages.subspan(slice.size());
+    }
+    if (content.encoding != Encoding::kOffer) {
+      content.payload = std::span(buffer).first(content.pages.size() * kPageSize);
+    }
+    if (!content.pages.empty()) block.encoded = EncodeBlock(content);
+    block.order.pages = std::move(content.pages);
+  }
+
+  // Reads `pages` to the start of `buffer`, and appends them and their digests to `content`.
+  void ReadSnapshot(PeerContext& context, std::span<const PageIndex> pages,
+                    std::span<std::byte> buffer, Block& content) {
+    ForEachRun(pages, [&](PageRange run, size_t index) {
+      read_status.Update(context.config.snapshot->ReadPages(
+          run.first_page, buffer.subspan(index * kPageSize, run.page_count * kPageSize)));
+    });
+    if (!read_status.ok()) {
+      failed_pages.insert(failed_pages.end(), pages.begin(), pages.end());
+      return;
+    }
+    auto digests = context.digests.Find(pages);
+    if (!digests) {
+      ComputePageDigests(buffer.first(pages.size() * kPageSize), digests.emplace(pages.size()));
+      context.digests.Store(pages, *digests);
+    }
+    content.pages.insert(content.pages.end(), pages.begin(), pages.end());
+    content.digests.insert(content.digests.end(), digests->begin(), digests->end());
+  }
+
+  // The same for those of `pages` that the store has unmodified.
+  void ReadStore(PeerContext& context, std::span<const PageIndex> pages,
+                 std::span<std::byte> buffer, Block& content) {
+    const auto get_slot = [&](size_t index) {
+      return buffer.subspan(index * kPageSize, kPageSize);
+    };
+    PageList read_pages;
+    for (const PageIndex page : pages) {
+      const bool is_read = context.config.store->ReadStoredPage(page, get_slot(read_pages.size()));
+      (is_read ? read_pages : failed_pages).push_back(page);
+    }
+    std::vector<PageDigest> digests(read_pages.size());
+    ComputePageDigests(buffer.first(read_pages.size() * kPageSize), digests);
+    const auto expected_digests = context.digests.Find(read_pages);
+    size_t kept_count = 0;
+    for (size_t index = 0; index < read_pages.size(); ++index) {
+      if (!expected_digests || digests[index] != (*expected_digests)[index]) {
+        ++mismatch_count;
+        failed_pages.push_back(read_pages[index]);
+        continue;
+      }
+      if (kept_count != index) std::ranges::copy(get_slot(index), get_slot(kept_count).begin());
+      ++kept_count;
+      content.pages.push_back(read_pages[index]);
+      content.digests.push_back(digests[index]);
+    }
+  }
+};
+
+BlockPipeline::BlockPipeline(PeerContext& context, PreparedCallback on_prepared)
+    : context_(context),
+      on_prepared_(std::move(on_prepared)),
+      compression_policy_(context.options.compression) {}
+
+void BlockPipeline::Submit(BlockOrder order) {
+  ++GetLane(order.priority).running_count;
+  Task task{.kind = Task::Kind::kRead,
+            .is_urgent = order.priority == Priority::kUrgent,
+            .size_bytes = order.pages.size() * kPageSize};
+  const auto preparation = std::make_shared<Preparation>();
+  preparation->block.order = std::move(order);
+  task.run = [preparation, &context = context_] { preparation->Run(context); };
+  task.finish = [preparation, weak_self = std::weak_ptr(self_)] {
+    if (const auto self = weak_self.lock()) (*self)->FinishPreparation(*preparation);
+  };
+  context_.io.SubmitTask(std::move(task));
+}
+
+void BlockPipeline::FinishPreparation(Preparation& preparation) {
+  PreparedBlock& block = preparation.block;
+  Lane& lane = GetLane(block.order.priority);
+  --lane.running_count;
+  context_.counters.digest_mismatches += preparation.mismatch_count;
+  if (preparation.read_status.ok()) {
+    context_.read_failure_count = 0;
+  } else if (context_.read_failure_count++ == 0) {
+    spdlog::warn("reading the snapshot failed: {}", preparation.read_status.ToString());
+  }
+  on_prepared_(block.order, preparation.failed_pages);
+  if (block.order.pages.empty()) return;
+  compression_policy_.RecordBlock(block.order.encoding, block.order.pages.size(),
+                                  block.encoded.size());
+  lane.blocks.push_back(std::move(block));
+}
+
+void BlockPipeline::Promote(PageIndex page, Endpoint blocked_receiver) {
+  std::deque<PreparedBlock>& bulk_blocks = GetLane(Priority::kBulk).blocks;
+  const auto block = std::ranges::find_if(bulk_blocks, [&](const PreparedBlock& candidate) {
+    return std::ranges::binary_search(candidate.order.pages, page);
+  });
+  if (block == bulk_blocks.end()) return;
+  block->order.priority = Priority::kFault;
+  block->order.blocked_receiver = blocked_receiver;
+  GetLane(Priority::kFault).blocks.push_back(std::move(*block));
+  bulk_blocks.erase(block);
+}
+
+std::optional<Priority> BlockPipeline::GetNextPriority() const {
+  for (const Lane& lane : lanes_) {
+    if (!lane.blocks.empty()) return lane.blocks.front().order.priority;
+  }
+  return std::nullopt;
+}
+
+PreparedBlock BlockPipeline::Pop() {
+  std::deque<PreparedBlock>& blocks = GetLane(GetNextPriority().value_or(Priority::kBulk)).blocks;
+  PreparedBlock block = std::move(blocks.front());
+  blocks.pop_front();
+  return block;
+}
+
+size_t BlockPipeline::GetBlockCount(Priority priority) const {
+  const Lane& lane = lanes_[static_cast<size_t>(priority)];
+  return lane.running_count + lane.blocks.size();
+}
+
+bool BlockPipeline::IsEmpty() const {
+  return std::ranges::all_of(
+      lanes_, [](const Lane& lane) { return lane.running_count == 0 && lane.blocks.empty(); });
+}
+
+}  // namespace flockfork

@@ -1,0 +1,109 @@
+// The format of a datagram, and its encryption. docs/protocol.md has the field layout.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "transport/bytes.h"
+#include "transport/peer_group.h"
+
+struct gcm_key_data;
+
+namespace flockfork {
+
+inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr size_t kDatagramHeaderBytes = 32;
+inline constexpr size_t kAuthenticationTagBytes = 16;
+inline constexpr size_t kDatagramOverheadBytes = kDatagramHeaderBytes + kAuthenticationTagBytes;
+inline constexpr size_t kIpAndUdpHeaderBytes = 28;
+inline constexpr size_t kMinMtu = 1280;
+// Every path carries a datagram of this size, and no control message is larger.
+inline constexpr size_t kMinDatagramBytes = kMinMtu - kIpAndUdpHeaderBytes;
+// The limits of one segmented send (UDP_SEGMENT).
+inline constexpr size_t kMaxBatchBytes = 65000;
+inline constexpr size_t kMaxBatchDatagramCount = 64;
+
+// Random, and used for one key: a host's control messages in one session, or one stream.
+using SenderId = std::array<std::byte, 12>;
+using Sequence = uint32_t;
+// The first 40 bits of a hash of the generation ID. It only selects the key to try.
+using GenerationTag = uint64_t;
+
+enum class DatagramKind : uint8_t { kControl, kGroupStream, kUnicastStream };
+
+enum class Route : uint8_t {
+  kDeliver,
+  kRepair,         // A retransmission, so its delay says nothing about the path.
+  kForward,        // The receiver is the relay, and forwards it to the other members.
+  kForwardUrgent,  // The same, ahead of the relay's queue.
+};
+
+// The fields that each hop rewrites. They are not authenticated: like the IP header they affect
+// when and where a datagram arrives, and never what a receiver accepts.
+struct HopHeader {
+  static constexpr uint16_t kNoReceiver = 0xffff;
+
+  Route route = Route::kDeliver;
+  // For a relay: the roster index of a member that is blocked on this datagram.
+  uint16_t first_receiver = kNoReceiver;
+  // For a relay: the stream's rate in bytes per second, or 0 to forward without pacing.
+  double rate = 0;
+  // The sender's clock at transmission, plus the time spent in a relay. Wraps around.
+  uint32_t send_time_us = 0;
+
+  bool IsForwarded() const { return route >= Route::kForward; }
+};
+
+struct DatagramHeader {
+  HopHeader hop;
+  DatagramKind kind = DatagramKind::kControl;
+  GenerationTag generation_tag = 0;
+  SenderId sender_id{};
+  Sequence sequence = 0;
+};
+
+GenerationTag ComputeGenerationTag(const GenerationSecret& secret);
+
+// Returns std::nullopt if `datagram` is too short, of another version, or has an unknown
+// enumerator.
+std::optional<DatagramHeader> ParseDatagramHeader(std::span<const std::byte> datagram);
+
+void WriteHopHeader(const HopHeader& hop, std::span<std::byte> datagram);
+
+// AES-256-GCM under the key of one sender in one generation. The nonce is the sequence number.
+class DatagramCipher {
+ public:
+  DatagramCipher(const GenerationSecret& secret, DatagramKind kind, const SenderId& sender_id);
+
+  // Completes `datagram`, whose plaintext is already in GetPayload(datagram), in place. No
+  // `sequence` may be sealed twice.
+  void Seal(Sequence sequence, std::span<std::byte> datagram) const;
+
+  // Decrypts `datagram` to `plaintext`. Returns false, and leaves `plaintext` unspecified, if
+  // authentication fails. ParseDatagramHeader must have accepted `datagram`.
+  [[nodiscard]] bool Open(std::span<const std::byte> datagram, Bytes& plaintext) const;
+
+  const SenderId& GetSenderId() const { return sender_id_; }
+
+  static std::span<std::byte> GetPayload(std::span<std::byte> datagram) {
+    return datagram.subspan(kDatagramHeaderBytes, datagram.size() - kDatagramOverheadBytes);
+  }
+
+ private:
+  DatagramKind kind_;
+  GenerationTag generation_tag_;
+  SenderId sender_id_;
+  std::shared_ptr<gcm_key_data> key_;
+};
+
+// A sealed datagram inside a buffer that it shares with its neighbours.
+struct StoredDatagram {
+  std::shared_ptr<Bytes> buffer;
+  std::span<std::byte> bytes;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/page.h"
+#include "transport/page_digest.h"
+
+namespace flockfork {
+
+// The server's digests of an image's pages, as far as they are known. Thread-safe.
+class DigestTable {
+ public:
+  void Store(std::span<const PageIndex> pages, std::span<const PageDigest> digests) {
+    const std::scoped_lock lock(mutex_);
+    for (size_t index = 0; index < pages.size(); ++index) {
+      std::unique_ptr<Chunk>& chunk = chunks_[pages[index] / kChunkPageCount];
+      if (chunk == nullptr) chunk = std::make_unique<Chunk>();
+      (*chunk)[pages[index] % kChunkPageCount] = digests[index];
+    }
+  }
+
+  // Returns std::nullopt unless the digests of all `pages` are known.
+  std::optional<std::vector<PageDigest>> Find(std::span<const PageIndex> pages) const {
+    const std::scoped_lock lock(mutex_);
+    std::vector<PageDigest> digests;
+    digests.reserve(pages.size());
+    for (const PageIndex page : pages) {
+      const auto chunk = chunks_.find(page / kChunkPageCount);
+      if (chunk == chunks_.end()) return std::nullopt;
+      if (digests.emplace_back((*chunk->second)[page % kChunkPageCount]) == PageDigest{}) {
+        return std::nullopt;
+      }
+    }
+    return digests;
+  }
+
+ private:
+  static constexpr size_t kChunkPageCount = 512;
+  using Chunk = std::array<PageDigest, kChunkPageCount>;  // An unknown digest is all zeros.
+
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Chunk>> chunks_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,201 @@
+#include "transport/flow_controller.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "transport/timing.h"
+
+namespace flockfork {
+namespace {
+
+// Bounds a receiver's socket buffer and its queue of pages to install.
+constexpr uint64_t kBacklogWindowBytes = 16 << 20;
+// Bounds the sender's log.
+constexpr uint64_t kUnacknowledgedWindowBytes = 24 << 20;
+// A minority cannot lower the rate below this share of what the majority has sustained.
+constexpr double kMinMajorityRateShare = 0.7;
+constexpr Duration kMaxLaggingDuration = 600ms;
+constexpr Duration kSilenceTimeout = 400ms;
+// If no member answers, the cause is probably at the sender, and removing them all gains nothing.
+constexpr Duration kGroupSilenceTimeout = 3s;
+constexpr uint32_t kLossSampleSize = 64;
+
+// The lower median, so that one of two members can be found slow.
+template <typename Value>
+Value FindMedian(std::vector<Value>& values) {
+  const auto median = values.begin() + (values.size() - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+void UpdateLossFraction(MemberProgress& member, const proto::StreamFeedback& feedback) {
+  const uint32_t received_count = feedback.received_count() - member.received_count;
+  const uint32_t lost_count = feedback.lost_count() - member.lost_count;
+  if (received_count + lost_count < kLossSampleSize) return;
+  const double fraction = static_cast<double>(lost_count) / (received_count + lost_count);
+  member.loss_fraction += (fraction - member.loss_fraction) / 3;
+  member.received_count = feedback.received_count();
+  member.lost_count = feedback.lost_count();
+}
+
+}  // namespace
+
+void FlowController::AddMember(Endpoint endpoint, Sequence start_sequence, TimePoint now) {
+  MemberProgress& member = members_[endpoint];
+  member = {.start_sequence = start_sequence,
+            .cumulative_sequence = start_sequence,
+            .end_sequence = start_sequence,
+            .feedback_time = now};
+  UpdateMemberLimit(member);
+  UpdateGroupLimit();
+}
+
+void FlowController::RemoveMember(Endpoint endpoint) {
+  const auto member = members_.find(endpoint);
+  if (member == members_.end()) return;
+  if (member->second.lagging_duration >= kMaxLaggingDuration) {
+    rate_controller_.RaiseRate(0.9 * majority_rate_);
+  }
+  members_.erase(member);
+  UpdateGroupLimit();
+}
+
+void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedback& feedback,
+                                    TimePoint now) {
+  const auto entry = members_.find(endpoint);
+  if (entry == members_.end()) return;
+  MemberProgress& member = entry->second;
+  if (feedback.start_sequence() != member.start_sequence ||
+      feedback.cumulative_sequence() < member.cumulative_sequence ||
+      feedback.cumulative_sequence() > feedback.end_sequence() ||
+      feedback.end_sequence() < member.end_sequence ||
+      feedback.end_sequence() > log_.GetEndSequence() ||
+      feedback.received_count() < member.received_count) {
+    return;
+  }
+  if (feedback.has_queue_delay_us()) {
+    member.queue_delay = std::chrono::microseconds(feedback.queue_delay_us());
+    member.queue_delay_time = now;
+    const SentBlock* newest_block = log_.FindBlock(feedback.end_sequence() - 1);
+    if (newest_block != nullptr && feedback.end_sequence() > member.end_sequence) {
+      const Duration sample = std::min(now - newest_block->send_time, 2 * feedback_delay_ + 1ms);
+      feedback_delay_ += (sample - feedback_delay_) / static_cast<int64_t>(4 + members_.size());
+    }
+  }
+  member.cumulative_sequence = feedback.cumulative_sequence();
+  member.end_sequence = feedback.end_sequence();
+  member.backlog_bytes = feedback.backlog_bytes();
+  member.feedback_time = now;
+  UpdateLossFraction(member, feedback);
+  UpdateMemberLimit(member);
+  UpdateGroupLimit();
+}
+
+void FlowController::UpdateRate(Duration interval, double sent_rate, TimePoint now) {
+  if (members_.empty()) return;
+  std::vector<Duration> delays;
+  std::vector<double> losses;
+  for (const auto& [endpoint, member] : members_) {
+    delays.push_back(GetRecentDelay(member, now));
+    losses.push_back(member.loss_fraction);
+  }
+  const RateSample majority{interval, FindMedian(delays), FindMedian(losses), sent_rate};
+  const RateSample slowest{interval, std::ranges::max(delays), std::ranges::max(losses), sent_rate};
+  const bool is_majority_congested =
+      majority.queue_delay > rate_controller_.GetDelayTarget() / 2 ||
+      majority.loss_fraction > RateController::kCongestionLossFraction;
+  UpdateLaggingDurations(interval, is_majority_congested, now);
+
+  // The start ignores the minority, to learn what the majority can take.
+  rate_controller_.Update(rate_controller_.IsStarting() ? majority : slowest);
+  const double sustained_rate = std::min(sent_rate, GetRate());
+  majority_rate_ = is_majority_congested ? GetRate() : std::max(majority_rate_, sustained_rate);
+  rate_controller_.RaiseRate(kMinMajorityRateShare * majority_rate_);
+}
+
+void FlowController::UpdateLaggingDurations(Duration interval, bool is_majority_congested,
+                                            TimePoint now) {
+  const StreamOffset end = log_.GetEndOffset();
+  const auto has_room = [&](const MemberProgress& member, uint64_t room_bytes) {
+    return member.limit.wire_bytes > end.wire_bytes + room_bytes &&
+           member.limit.backlog_bytes > end.backlog_bytes + room_bytes;
+  };
+  const size_t roomy_count = std::ranges::count_if(
+      members_, [&](const auto& entry) { return has_room(entry.second, kBacklogWindowBytes / 2); });
+  const bool has_majority_room = 2 * roomy_count >= members_.size();
+  const Duration max_delay = 2 * rate_controller_.GetDelayTarget() + 5ms;
+
+  for (auto& [endpoint, member] : members_) {
+    const bool is_congested = GetRecentDelay(member, now) > max_delay ||
+                              member.loss_fraction > RateController::kCongestionLossFraction;
+    if (is_congested && !is_majority_congested) {
+      // Heavy loss leaves no doubt, and every repair for the member is wasted.
+      member.lagging_duration += member.loss_fraction > 0.3 ? 6 * interval : 2 * interval;
+    } else if (has_majority_room && !has_room(member, kBacklogWindowBytes / 8)) {
+      member.lagging_duration += interval;
+    } else {
+      member.lagging_duration -= std::min(member.lagging_duration, interval);
+    }
+  }
+}
+
+std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
+  const bool has_responsive_member = std::ranges::any_of(members_, [&](const auto& entry) {
+    return GetSilence(entry.second, now) < kSilenceTimeout / 2;
+  });
+  const Duration timeout = has_responsive_member ? kSilenceTimeout : kGroupSilenceTimeout;
+  std::vector<Endpoint> endpoints;
+  for (const auto& [endpoint, member] : members_) {
+    if (member.lagging_duration >= kMaxLaggingDuration || GetSilence(member, now) > timeout) {
+      endpoints.push_back(endpoint);
+    }
+  }
+  return endpoints;
+}
+
+Duration FlowController::GetSilence(const MemberProgress& member, TimePoint now) const {
+  if (IsSettled(member)) return {};
+  const SentBlock* oldest_block = log_.FindBlock(member.cumulative_sequence);
+  if (oldest_block == nullptr) return now - member.feedback_time;
+  return now - std::max(member.feedback_time, oldest_block->send_time);
+}
+
+bool FlowController::IsWindowOpen(bool is_urgent) const {
+  const StreamOffset end = log_.GetEndOffset();
+  const uint64_t slack_bytes = is_urgent ? kBacklogWindowBytes / 4 : 0;
+  return end.wire_bytes < limit_.wire_bytes + slack_bytes &&
+         end.backlog_bytes < limit_.backlog_bytes + slack_bytes;
+}
+
+bool FlowController::IsSettled(const MemberProgress& member) const {
+  return member.cumulative_sequence == log_.GetEndSequence() && member.backlog_bytes == 0;
+}
+
+Duration FlowController::GetControlInterval() const {
+  return std::clamp<Duration>(feedback_delay_ + GetFeedbackInterval(members_.size()), 8ms, 100ms);
+}
+
+void FlowController::UpdateMemberLimit(MemberProgress& member) const {
+  member.limit = {
+      .wire_bytes =
+          log_.GetOffset(member.cumulative_sequence).wire_bytes + kUnacknowledgedWindowBytes,
+      .backlog_bytes = log_.GetOffset(member.end_sequence).backlog_bytes + kBacklogWindowBytes -
+                       std::min(member.backlog_bytes, kBacklogWindowBytes)};
+}
+
+void FlowController::UpdateGroupLimit() {
+  constexpr uint64_t kUnlimited = std::numeric_limits<int64_t>::max();
+  limit_ = {kUnlimited, kUnlimited};
+  stable_sequence_ = log_.GetEndSequence();
+  for (const auto& [endpoint, member] : members_) {
+    limit_.wire_bytes = std::min(limit_.wire_bytes, member.limit.wire_bytes);
+    limit_.backlog_bytes = std::min(limit_.backlog_bytes, member.limit.backlog_bytes);
+    stable_sequence_ = std::min(stable_sequence_, member.cumulative_sequence);
+  }
+}
+
+Duration FlowController::GetRecentDelay(const MemberProgress& member, TimePoint now) const {
+  return now - member.queue_delay_time < 3 * GetControlInterval() ? member.queue_delay : Duration{};
+}
+
+}  // namespace flockfork

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "proto/transport.pb.h"
+#include "transport/peer_group.h"
+#include "transport/rate_controller.h"
+#include "transport/stream_log.h"
+
+namespace flockfork {
+
+// How often each of `member_count` receivers reports. The sender gets at most 4,000 reports/s.
+inline Duration GetFeedbackInterval(size_t member_count) {
+  return 2ms + member_count * Duration(250us);
+}
+
+// What the sender knows about one receiver of a stream.
+struct MemberProgress {
+  Sequence start_sequence = 0;
+  Sequence cumulative_sequence = 0;
+  Sequence end_sequence = 0;
+  uint64_t backlog_bytes = 0;
+  TimePoint feedback_time;
+  // The member can take the stream up to this offset.
+  StreamOffset limit;
+
+  Duration queue_delay{};
+  TimePoint queue_delay_time;
+  double loss_fraction = 0;
+  // The feedback's totals when `loss_fraction` was computed.
+  uint32_t received_count = 0;
+  uint32_t lost_count = 0;
+
+  // For how long it has been congested, or has closed the window, while most members have not.
+  Duration lagging_duration{};
+};
+
+// Derives a stream's rate and window from the feedback of its members. The rate follows the slowest
+// member, unless that would cost the majority too much: such a member is reported for removal.
+class FlowController {
+ public:
+  using MemberMap = absl::btree_map<Endpoint, MemberProgress>;
+
+  FlowController(const StreamLog& log, Duration delay_target)
+      : log_(log), rate_controller_(delay_target) {}
+
+  void AddMember(Endpoint endpoint, Sequence start_sequence, TimePoint now);
+  void RemoveMember(Endpoint endpoint);
+  // Ignores feedback from other hosts and from an earlier membership.
+  void HandleFeedback(Endpoint endpoint, const proto::StreamFeedback& feedback, TimePoint now);
+
+  // Ends a control interval in which paced data was sent at `sent_rate`.
+  void UpdateRate(Duration interval, double sent_rate, TimePoint now);
+
+  // Members that are too slow, or that do not answer.
+  std::vector<Endpoint> FindFailedMembers(TimePoint now) const;
+
+  // For how long `member` has owed feedback.
+  Duration GetSilence(const MemberProgress& member, TimePoint now) const;
+
+  // Whether every member has room for another block. Urgent ones may exceed the backlog limit.
+  bool IsWindowOpen(bool is_urgent) const;
+  // Whether every member has received and processed everything.
+  bool IsSettled(const MemberProgress& member) const;
+  Sequence GetStableSequence() const { return stable_sequence_; }
+  // The time from sending a block until feedback about it arrives.
+  Duration GetFeedbackDelay() const { return feedback_delay_; }
+  Duration GetControlInterval() const;
+
+  const MemberMap& GetMembers() const { return members_; }
+  RateController& GetRateController() { return rate_controller_; }
+  double GetRate() const { return rate_controller_.GetRate(); }
+
+ private:
+  void UpdateMemberLimit(MemberProgress& member) const;
+  void UpdateGroupLimit();
+  void UpdateLaggingDurations(Duration interval, bool is_majority_congested, TimePoint now);
+  Duration GetRecentDelay(const MemberProgress& member, TimePoint now) const;
+
+  const StreamLog& log_;
+  RateController rate_controller_;
+  MemberMap members_;
+  StreamOffset limit_;
+  Sequence stable_sequence_ = 0;
+  Duration feedback_delay_ = 2ms;
+  // The highest rate that the majority has sustained since it was last congested.
+  double majority_rate_ = 0;
+};
+
+}  // namespace flockfork

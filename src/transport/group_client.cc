@@ -1,0 +1,140 @@
+#include "transport/group_client.h"
+
+#include <algorithm>
+
+#include "transport/flow_controller.h"
+#include "transport/group_membership.h"
+
+namespace flockfork {
+namespace {
+
+constexpr uint32_t kSiblingAttemptCount = 3;
+
+}  // namespace
+
+GroupClient::GroupClient(PeerContext& context, Endpoint server, const SenderId& stream_id)
+    : context_(context),
+      server_(server),
+      stream_id_(stream_id),
+      announcement_time_(context.now),
+      forwarder_(context) {}
+
+bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement) {
+  if (announcement.number() < announcement_number_) return false;
+  announcement_number_ = announcement.number();
+  announcement_time_ = context_.now;
+  is_status_due_ = true;
+  helper_.reset();
+  if (announcement.helper() != 0) helper_ = DecodeEndpoint(announcement.helper());
+  history_.Trim(announcement.stable_sequence());
+
+  const bool was_removed = std::exchange(is_removed_, announcement.is_removed());
+  if (!announcement.has_start_sequence()) {
+    stream_.reset();
+    history_ = {};
+    return is_removed_ && !was_removed;
+  }
+  UpdateRoster(announcement);
+  if (stream_ && stream_->GetStartSequence() == announcement.start_sequence()) return false;
+  stream_.emplace(context_, DatagramKind::kGroupStream, stream_id_, announcement.start_sequence());
+  history_ = {};
+  multicast_datagram_count_ = 0;
+  return announcement.has_missed_pages();
+}
+
+void GroupClient::UpdateRoster(const proto::Announcement& announcement) {
+  if (announcement.roster_offset() == 0) {
+    partial_roster_.clear();
+    partial_roster_version_ = announcement.roster_version();
+  }
+  if (announcement.roster_version() != partial_roster_version_ ||
+      announcement.roster_offset() != partial_roster_.size() ||
+      announcement.roster_size() > kMaxGroupSize ||
+      partial_roster_.size() >= announcement.roster_size()) {
+    return;
+  }
+  for (auto entries = std::as_bytes(std::span(announcement.roster()));
+       entries.size() >= kRosterEntryBytes; entries = entries.subspan(kRosterEntryBytes)) {
+    partial_roster_.push_back(DecodeEndpoint(LoadInteger(entries.first(kRosterEntryBytes))));
+  }
+  if (partial_roster_.size() != announcement.roster_size()) return;
+  roster_ = std::make_shared<std::vector<Endpoint>>(std::exchange(partial_roster_, {}));
+  roster_version_ = partial_roster_version_;
+}
+
+std::optional<Bytes> GroupClient::HandleDatagram(const InboundDatagram& datagram) {
+  if (!stream_) return std::nullopt;
+  StreamReceiver::Result result = stream_->HandleDatagram(datagram);
+  if (!result.new_fragment) return std::nullopt;
+  if (datagram.is_multicast) ++multicast_datagram_count_;
+  if (IsSiblingRepairEnabled()) history_.Add(datagram.header.sequence, datagram.stored);
+  if (datagram.header.hop.IsForwarded()) {
+    forwarder_.AddDatagram(datagram, *result.new_fragment, roster_);
+  }
+  return std::move(result.completed_block);
+}
+
+void GroupClient::HandleStreamProbe(const proto::StreamProbe& probe) {
+  if (stream_ && DecodeSenderId(probe.stream_id()) == stream_id_) {
+    stream_->HandleProbe(probe.end_sequence());
+  }
+}
+
+void GroupClient::HandleMulticastProbe() {
+  if (multicast_datagram_count_++ == 0) is_status_due_ = true;
+}
+
+void GroupClient::HandleRepairRequest(Endpoint sibling, const proto::RepairRequest& request) {
+  const std::vector<StoredDatagram> datagrams = history_.FindDatagrams(request);
+  context_.SendDatagrams(sibling, datagrams, {.route = Route::kRepair});
+  context_.counters.repair_bytes += GetTotalBytes(datagrams);
+}
+
+void GroupClient::Poll(const proto::ReceiverStatus& status, uint64_t backlog_bytes,
+                       Wakeup& wakeup) {
+  forwarder_.Poll(wakeup);
+  if (stream_) {
+    stream_->RequestRepairs(
+        [&](std::optional<Endpoint> block_source, uint32_t attempt_count) {
+          return SelectRepairSource(block_source, attempt_count);
+        },
+        wakeup);
+    is_status_due_ |=
+        stream_->IsFeedbackDue(backlog_bytes, GetFeedbackInterval(roster_->size()), wakeup);
+  }
+  if (!std::exchange(is_status_due_, false)) return;
+
+  proto::ControlMessage message;
+  proto::ReceiverStatus& report = *message.mutable_status();
+  report = status;
+  if (stream_) stream_->WriteFeedback(backlog_bytes, *report.mutable_feedback());
+  report.set_roster_version(roster_version_);
+  report.set_multicast_datagram_count(multicast_datagram_count_);
+  report.set_forward_backlog_bytes(forwarder_.GetBacklogBytes());
+  context_.SendMessage(server_, message);
+}
+
+TimePoint GroupClient::GetContactTime() const {
+  return stream_ ? std::max(announcement_time_, stream_->GetLastArrivalTime()) : announcement_time_;
+}
+
+Endpoint GroupClient::SelectRepairSource(std::optional<Endpoint> block_source,
+                                         uint32_t attempt_count) {
+  if (!IsSiblingRepairEnabled() || block_source == server_) return server_;
+  const uint32_t sibling_attempt_count =
+      std::min<uint32_t>(kSiblingAttemptCount, roster_->size() - 1);
+  // After the first attempts the server and the siblings alternate, as either may be unreachable.
+  if (attempt_count >= sibling_attempt_count && (attempt_count - sibling_attempt_count) % 2 == 0) {
+    return server_;
+  }
+  if (attempt_count == 0 && block_source) return *block_source;
+  const size_t index = context_.random() % roster_->size();
+  const Endpoint sibling = (*roster_)[index];
+  return sibling != context_.GetEndpoint() ? sibling : (*roster_)[(index + 1) % roster_->size()];
+}
+
+bool GroupClient::IsSiblingRepairEnabled() const {
+  return context_.options.repair_source == RepairSource::kSiblings && roster_->size() > 1;
+}
+
+}  // namespace flockfork

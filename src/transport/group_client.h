@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "transport/datagram_history.h"
+#include "transport/relay_forwarder.h"
+#include "transport/stream_receiver.h"
+
+namespace flockfork {
+
+// A host's side of one server's group stream: follows the announcements, receives, relays and
+// repairs while it is a member, and reports its status.
+class GroupClient {
+ public:
+  GroupClient(PeerContext& context, Endpoint server, const SenderId& stream_id);
+
+  // Returns true if the host has just learned that the group has pages that it was not sent.
+  bool HandleAnnouncement(const proto::Announcement& announcement);
+  // Returns the block that `datagram` completes, if any.
+  std::optional<Bytes> HandleDatagram(const InboundDatagram& datagram);
+  void HandleStreamProbe(const proto::StreamProbe& probe);
+  void HandleMulticastProbe();
+  void HandleRepairRequest(Endpoint sibling, const proto::RepairRequest& request);
+
+  // `status` has the fields that do not concern the stream.
+  void Poll(const proto::ReceiverStatus& status, uint64_t backlog_bytes, Wakeup& wakeup);
+  // Makes the next Poll send the status.
+  void ScheduleStatus() { is_status_due_ = true; }
+
+  Endpoint GetServer() const { return server_; }
+  const SenderId& GetStreamId() const { return stream_id_; }
+  // When the server was last heard from.
+  TimePoint GetContactTime() const;
+  std::optional<Endpoint> GetHelper() const { return helper_; }
+  // Whether the server has removed this host from the group.
+  bool IsRemoved() const { return is_removed_; }
+  // Null unless the host is a member.
+  const StreamReceiver* GetStream() const { return stream_ ? &*stream_ : nullptr; }
+
+ private:
+  void UpdateRoster(const proto::Announcement& announcement);
+  Endpoint SelectRepairSource(std::optional<Endpoint> block_source, uint32_t attempt_count);
+  bool IsSiblingRepairEnabled() const;
+
+  PeerContext& context_;
+  Endpoint server_;
+  SenderId stream_id_;
+  uint64_t announcement_number_ = 0;
+  TimePoint announcement_time_;
+  std::optional<Endpoint> helper_;
+  bool is_removed_ = false;
+
+  Roster roster_ = std::make_shared<std::vector<Endpoint>>();
+  uint32_t roster_version_ = 0;
+  // The parts of a newer roster that have arrived.
+  std::vector<Endpoint> partial_roster_;
+  uint32_t partial_roster_version_ = 0;
+
+  std::optional<StreamReceiver> stream_;
+  DatagramHistory history_;
+  RelayForwarder forwarder_;
+  uint32_t multicast_datagram_count_ = 0;
+  bool is_status_due_ = true;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,274 @@
+#include "transport/group_membership.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace flockfork {
+namespace {
+
+// Receivers open a generation at slightly different times, and all need its first pages.
+constexpr Duration kAssemblyTimeout = 30ms;
+constexpr Duration kMinAnnouncementInterval = 4ms;
+constexpr Duration kAnnouncementRetryInterval = 20ms;
+constexpr Duration kCheckInterval = 10ms;
+constexpr Duration kHostTimeout = 5s;
+constexpr Duration kMinRejoinDelay = 100ms;
+constexpr size_t kMaxRosterEntriesPerMessage = 180;
+constexpr uint32_t kMinOfferSampleSize = 256;
+
+enum class Warmth { kUnknown, kWarm, kCold };
+
+Warmth GetWarmth(const proto::ReceiverStatus& status) {
+  if (status.offered_page_count() < kMinOfferSampleSize) return Warmth::kUnknown;
+  return status.reused_page_count() >= status.offered_page_count() / 2 ? Warmth::kWarm
+                                                                       : Warmth::kCold;
+}
+
+}  // namespace
+
+GroupMembership::GroupMembership(PeerContext& context, StreamSender& stream)
+    : context_(context),
+      stream_(stream),
+      multicast_detector_(context),
+      has_predecessor_(context.shared_pages.GetSize() > 0) {
+  HandleGroupUpdate();
+}
+
+void GroupMembership::HandleGroupUpdate() {
+  const PeerGroup& group = context_.config.group;
+  for (auto& [endpoint, host] : hosts_) host.is_listed = false;
+  for (const std::vector<Endpoint>* endpoints : {&group.servers, &group.receivers}) {
+    for (const Endpoint endpoint : *endpoints) {
+      if (endpoint != context_.GetEndpoint()) hosts_[endpoint].is_listed = true;
+    }
+  }
+  has_due_announcement_ = true;
+}
+
+void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatus& status) {
+  if (!hosts_.contains(endpoint) && hosts_.size() >= kMaxGroupSize) return;
+  HostState& host = hosts_[endpoint];
+  host.status = status;
+  host.status_time = context_.now;
+  if (IsMember(endpoint)) {
+    stream_.HandleFeedback(endpoint, status.feedback());
+    multicast_detector_.HandleReport(endpoint, status.multicast_datagram_count());
+  } else if (!host.earliest_rejoin_time || (context_.now >= *host.earliest_rejoin_time &&
+                                            !status.has_feedback() && !status.is_catching_up())) {
+    AddMember(endpoint, host);
+    return;
+  }
+  const bool is_current = IsMember(endpoint)
+                              ? status.has_feedback() && status.roster_version() == roster_version_
+                              : !status.has_feedback();
+  if (!is_current && context_.now - host.announcement_time > kAnnouncementRetryInterval) {
+    host.is_announcement_due = has_due_announcement_ = true;
+  }
+}
+
+void GroupMembership::HandleDeparture(Endpoint endpoint) {
+  const auto host = hosts_.find(endpoint);
+  if (host == hosts_.end()) return;
+  EraseMember(endpoint);
+  host->second = {.is_listed = host->second.is_listed, .is_announcement_due = false};
+  AssignHelpers();
+}
+
+void GroupMembership::RemoveMember(Endpoint endpoint) {
+  if (!IsMember(endpoint)) return;
+  HostState& host = hosts_.at(endpoint);
+  host.earliest_rejoin_time =
+      context_.now + kMinRejoinDelay * (1 << std::min(host.removal_count, 5U));
+  ++host.removal_count;
+  host.is_announcement_due = true;
+  EraseMember(endpoint);
+  AssignHelpers();
+}
+
+bool GroupMembership::IsMember(Endpoint endpoint) const {
+  return stream_.GetFlowController().GetMembers().contains(endpoint);
+}
+
+void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
+  // While the log still has the whole stream, repairs are the quickest way to catch up.
+  const StreamLog& log = stream_.GetLog();
+  const bool is_from_start = log.GetBeginSequence() == 0 && host.removal_count == 0;
+  stream_.GetFlowController().AddMember(endpoint, is_from_start ? 0 : log.GetEndSequence(),
+                                        context_.now);
+  host.earliest_rejoin_time.reset();
+  multicast_detector_.AddMember(endpoint);
+  if (!first_join_time_) first_join_time_ = context_.now;
+  UpdateRoster();
+  if (HasMissedPages(endpoint)) AssignHelpers();
+  // Before the first block, every member is announced the complete roster.
+  if (is_assembled_) Announce(endpoint, host);
+}
+
+void GroupMembership::EraseMember(Endpoint endpoint) {
+  if (!IsMember(endpoint)) return;
+  stream_.GetFlowController().RemoveMember(endpoint);
+  multicast_detector_.RemoveMember(endpoint);
+  UpdateRoster();
+}
+
+void GroupMembership::UpdateRoster() {
+  roster_.clear();
+  ++roster_version_;
+  has_warm_member_ = false;
+  size_t max_datagram_bytes = kMaxBatchBytes;
+  for (const auto& [endpoint, progress] : stream_.GetFlowController().GetMembers()) {
+    HostState& host = hosts_.at(endpoint);
+    roster_.push_back(endpoint);
+    host.is_announcement_due = true;
+    has_warm_member_ |= host.status.has_cached_pages();
+    max_datagram_bytes = std::min<size_t>(max_datagram_bytes, host.status.max_datagram_bytes());
+  }
+  if (!roster_.empty()) stream_.SetMaxDatagramBytes(context_.GetDatagramBytes(max_datagram_bytes));
+  has_due_announcement_ = true;
+}
+
+void GroupMembership::Poll(Wakeup& wakeup) {
+  const FlowController& flow_controller = stream_.GetFlowController();
+  const bool is_active = flow_controller.GetStableSequence() < stream_.GetLog().GetEndSequence();
+  multicast_detector_.Poll(is_active, wakeup);
+  if (wakeup.IsDue(check_time_ + (is_active ? kCheckInterval : kHeartbeatInterval))) CheckHosts();
+  UpdateAssembly(wakeup);
+  if (wakeup.IsPeriodDue(next_heartbeat_time_, kHeartbeatInterval)) {
+    for (auto& [endpoint, host] : hosts_) Announce(endpoint, host);
+  }
+  if (is_assembled_ && has_due_announcement_ && wakeup.IsDue(next_announcement_time_)) {
+    for (auto& [endpoint, host] : hosts_) {
+      if (host.is_announcement_due) Announce(endpoint, host);
+    }
+    has_due_announcement_ = false;
+    next_announcement_time_ = context_.now + kMinAnnouncementInterval;
+  }
+}
+
+void GroupMembership::UpdateAssembly(Wakeup& wakeup) {
+  if (is_assembled_ || !first_join_time_) return;
+  is_assembled_ =
+      std::ranges::all_of(context_.config.group.receivers,
+                          [&](Endpoint endpoint) {
+                            return endpoint == context_.GetEndpoint() || IsMember(endpoint);
+                          }) ||
+      wakeup.IsDue(*first_join_time_ + kAssemblyTimeout);
+}
+
+void GroupMembership::CheckHosts() {
+  check_time_ = context_.now;
+  for (const Endpoint endpoint : stream_.GetFlowController().FindFailedMembers(context_.now)) {
+    spdlog::info("receiver {} is slow or unresponsive, and leaves the group until it has caught up",
+                 FormatEndpoint(endpoint));
+    ++context_.counters.slow_receivers;
+    RemoveMember(endpoint);
+  }
+  for (auto entry = hosts_.begin(); entry != hosts_.end();) {
+    const auto& [endpoint, host] = *entry;
+    const bool is_silent = !host.status_time || context_.now - *host.status_time > kHostTimeout;
+    if (is_silent) RemoveMember(endpoint);
+    entry = is_silent && !host.is_listed ? hosts_.erase(entry) : std::next(entry);
+  }
+  AssignHelpers();
+}
+
+void GroupMembership::AssignHelpers() {
+  for (auto& [endpoint, host] : hosts_) host.helped_count = 0;
+  for (auto& [endpoint, host] : hosts_) {
+    if (!host.status_time || context_.now - *host.status_time > kHostTimeout) continue;
+    if (!host.helper || !IsMember(*host.helper)) {
+      // A host may forget pages at any time, so even one that has missed none needs a helper.
+      const bool is_needed = HasMissedPages(endpoint) || host.status.is_catching_up();
+      const std::optional<Endpoint> helper = is_needed ? SelectHelper(endpoint) : std::nullopt;
+      if (helper != host.helper) host.is_announcement_due = has_due_announcement_ = true;
+      host.helper = helper;
+    }
+    if (host.helper && host.status.is_catching_up()) ++hosts_.at(*host.helper).helped_count;
+  }
+}
+
+// Prefers members that have the most pages, then idle ones, then standbys, which keep all pages
+// unmodified and outlive the other receivers.
+std::optional<Endpoint> GroupMembership::SelectHelper(Endpoint endpoint) const {
+  const auto get_rank = [&](Endpoint candidate) {
+    const HostState& host = hosts_.at(candidate);
+    const auto assigned_count = std::ranges::count_if(
+        hosts_, [&](const auto& entry) { return entry.second.helper == candidate; });
+    return std::tuple(host.status.is_catching_up(), GetWarmth(host.status) == Warmth::kCold,
+                      assigned_count,
+                      !absl::c_linear_search(context_.config.group.servers, candidate));
+  };
+  std::optional<std::pair<decltype(get_rank(endpoint)), Endpoint>> best;
+  for (const Endpoint candidate : roster_) {
+    if (candidate == endpoint) continue;
+    const std::pair ranked(get_rank(candidate), candidate);
+    if (!best || ranked < *best) best = ranked;
+  }
+  return best ? std::optional(best->second) : std::nullopt;
+}
+
+bool GroupMembership::HasMissedPages(Endpoint endpoint) const {
+  const auto& members = stream_.GetFlowController().GetMembers();
+  const auto member = members.find(endpoint);
+  return has_predecessor_ || member == members.end() || member->second.start_sequence > 0;
+}
+
+GroupMembership::CacheRole GroupMembership::GetCacheRole(Endpoint endpoint) const {
+  const auto host = hosts_.find(endpoint);
+  if (host == hosts_.end() || !IsMember(endpoint) ||
+      GetWarmth(host->second.status) != Warmth::kCold) {
+    return CacheRole::kMajority;
+  }
+  size_t warm_count = 0;
+  size_t unknown_count = 0;
+  for (const Endpoint member : roster_) {
+    const proto::ReceiverStatus& status = hosts_.at(member).status;
+    if (GetWarmth(status) == Warmth::kWarm) ++warm_count;
+    if (GetWarmth(status) == Warmth::kUnknown && status.has_cached_pages() &&
+        !HasMissedPages(member)) {
+      ++unknown_count;
+    }
+  }
+  if (2 * warm_count >= roster_.size()) return CacheRole::kMinority;
+  return 2 * (warm_count + unknown_count) >= roster_.size() ? CacheRole::kUnknown
+                                                            : CacheRole::kMajority;
+}
+
+void GroupMembership::Announce(Endpoint endpoint, HostState& host) {
+  host.is_announcement_due = false;
+  host.announcement_time = context_.now;
+  proto::ControlMessage message;
+  proto::Announcement& announcement = *message.mutable_announcement();
+  announcement.set_stream_id(EncodeSenderId(stream_.GetLog().GetStreamId()));
+  announcement.set_number(++announcement_count_);
+  announcement.set_stable_sequence(stream_.GetLog().GetBeginSequence());
+  announcement.set_is_removed(host.earliest_rejoin_time.has_value());
+  announcement.set_has_missed_pages(HasMissedPages(endpoint));
+  if (host.helper) announcement.set_helper(EncodeEndpoint(*host.helper));
+  std::span<const Endpoint> entries;
+  if (IsMember(endpoint)) {
+    announcement.set_start_sequence(
+        stream_.GetFlowController().GetMembers().at(endpoint).start_sequence);
+    announcement.set_roster_version(roster_version_);
+    announcement.set_roster_size(roster_.size());
+    if (!host.status.has_feedback() || host.status.roster_version() != roster_version_) {
+      entries = roster_;
+    }
+  }
+  do {
+    const auto part = entries.first(std::min(entries.size(), kMaxRosterEntriesPerMessage));
+    Bytes encoded;
+    for (const Endpoint entry : part) {
+      AppendInteger(encoded, EncodeEndpoint(entry), kRosterEntryBytes);
+    }
+    announcement.set_roster(encoded.data(), encoded.size());
+    context_.SendMessage(endpoint, message);
+    announcement.set_roster_offset(announcement.roster_offset() + part.size());
+    entries = entries.subspan(part.size());
+  } while (!entries.empty());
+}
+
+}  // namespace flockfork

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "transport/multicast_detector.h"
+#include "transport/stream_sender.h"
+
+namespace flockfork {
+
+inline constexpr size_t kRosterEntryBytes = 6;
+
+// The server's record of a host.
+struct HostState {
+  proto::ReceiverStatus status;
+  std::optional<TimePoint> status_time;
+  bool is_listed = false;  // In the PeerGroup.
+  bool is_announcement_due = true;
+  TimePoint announcement_time;
+
+  // Set from a removal until the host has caught up and joins again.
+  std::optional<TimePoint> earliest_rejoin_time;
+  uint32_t removal_count = 0;
+  std::optional<Endpoint> helper;
+  uint32_t helped_count = 0;  // Hosts that are catching up from this one.
+};
+
+// The server's side of group membership: admits the hosts that report to it, removes slow and
+// unresponsive ones, gives each host that has missed pages a helper, and announces the result.
+class GroupMembership {
+ public:
+  enum class CacheRole {
+    kMajority,  // The group should be sent what the host misses.
+    kMinority,  // Most members have cached what it misses, so it should copy from one of them.
+    kUnknown,   // Too few members have reported on the offers.
+  };
+
+  GroupMembership(PeerContext& context, StreamSender& stream);
+
+  void HandleGroupUpdate();
+  void HandleStatus(Endpoint endpoint, const proto::ReceiverStatus& status);
+  // Forgets a host that has closed or restarted its session.
+  void HandleDeparture(Endpoint endpoint);
+  // The host catches up from a helper, and then joins again.
+  void RemoveMember(Endpoint endpoint);
+  void Poll(Wakeup& wakeup);
+
+  // Whether the listed receivers have joined, or have had time to.
+  bool IsAssembled() const { return is_assembled_; }
+  bool IsMulticast() const { return multicast_detector_.IsMulticast(); }
+  bool HasWarmMember() const { return has_warm_member_; }
+  CacheRole GetCacheRole(Endpoint endpoint) const;
+  // The members in ascending order.
+  const std::vector<Endpoint>& GetRoster() const { return roster_; }
+  const HostState& GetHost(Endpoint member) const { return hosts_.at(member); }
+
+ private:
+  bool IsMember(Endpoint endpoint) const;
+  void AddMember(Endpoint endpoint, HostState& host);
+  void EraseMember(Endpoint endpoint);
+  void UpdateRoster();
+  void CheckHosts();
+  void AssignHelpers();
+  std::optional<Endpoint> SelectHelper(Endpoint endpoint) const;
+  bool HasMissedPages(Endpoint endpoint) const;
+  void UpdateAssembly(Wakeup& wakeup);
+  void Announce(Endpoint endpoint, HostState& host);
+
+  PeerContext& context_;
+  StreamSender& stream_;
+  MulticastDetector multicast_detector_;
+  const bool has_predecessor_;
+  absl::btree_map<Endpoint, HostState> hosts_;
+  std::vector<Endpoint> roster_;
+  uint32_t roster_version_ = 0;
+  bool has_warm_member_ = false;
+
+  bool is_assembled_ = false;
+  std::optional<TimePoint> first_join_time_;
+  bool has_due_announcement_ = true;
+  uint64_t announcement_count_ = 0;
+  TimePoint next_announcement_time_;
+  TimePoint next_heartbeat_time_;
+  TimePoint check_time_;
+};
+
+}  // namespace flockfork

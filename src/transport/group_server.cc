@@ -1,0 +1,151 @@
+#include "transport/group_server.h"
+
+#include <algorithm>
+
+namespace flockfork {
+namespace {
+
+// The log is not trimmed below this size, so that a host that joins soon after the others can still
+// get the startup pages as repairs.
+constexpr uint64_t kRetainedStartBytes = 4 << 20;
+
+}  // namespace
+
+GroupServer::GroupServer(PeerContext& context)
+    : context_(context),
+      stream_(context, DatagramKind::kGroupStream, *this),
+      membership_(context, stream_),
+      scheduler_(context, stream_),
+      relay_selector_(context, membership_, stream_.GetFlowController()) {}
+
+PageList GroupServer::HandleFaultRequest(Endpoint receiver, const proto::FaultRequest& request) {
+  const auto& members = stream_.GetFlowController().GetMembers();
+  PageScheduler::Fault fault{.receiver = receiver};
+  proto::StreamFeedback position = request.position();
+  if (const auto member = members.find(receiver); member != members.end()) {
+    if (DecodeSenderId(position.stream_id()) != stream_.GetLog().GetStreamId() ||
+        position.start_sequence() != member->second.start_sequence) {
+      // The announcement of its membership has not reached the receiver yet.
+      position.set_cumulative_sequence(member->second.start_sequence);
+      position.set_end_sequence(member->second.start_sequence);
+    }
+    fault.position = &position;
+  }
+  scheduler_.SetOffersEnabled(membership_.HasWarmMember());
+
+  PageList missed_pages;
+  for (const auto* pages : {&request.pages(), &request.cacheable_pages()}) {
+    fault.is_cacheable = pages == &request.cacheable_pages();
+    for (const PageIndex page : *pages) {
+      fault.page = page;
+      const PageScheduler::FaultResult result = scheduler_.HandleFault(fault);
+      if (result == PageScheduler::FaultResult::kMerged) ++context_.counters.merged_requests;
+      if (result == PageScheduler::FaultResult::kMissed ||
+          result == PageScheduler::FaultResult::kUnavailable) {
+        missed_pages.push_back(page);
+      }
+    }
+  }
+  return missed_pages;
+}
+
+void GroupServer::HandlePullRequest(Endpoint receiver, const proto::PullRequest& request) {
+  proto::ControlMessage message;
+  proto::PullReply& reply = *message.mutable_pull_reply();
+  reply.set_request_id(request.request_id());
+  reply.set_state(proto::PullReply::DONE);
+  switch (membership_.GetCacheRole(receiver)) {
+    case GroupMembership::CacheRole::kMajority:
+      scheduler_.SetOffersEnabled(membership_.HasWarmMember());
+      scheduler_.HandlePullRequest(request);
+      break;
+    case GroupMembership::CacheRole::kMinority:
+      membership_.RemoveMember(receiver);
+      break;
+    case GroupMembership::CacheRole::kUnknown:
+      reply.set_state(proto::PullReply::DEFERRED);
+      break;
+  }
+  context_.SendMessage(receiver, message);
+}
+
+void GroupServer::Poll(Wakeup& wakeup) {
+  membership_.Poll(wakeup);
+  if (!membership_.IsAssembled()) return;
+  if (!std::exchange(is_started_, true)) {
+    scheduler_.SetOffersEnabled(membership_.HasWarmMember());
+    scheduler_.QueueInitialPages();
+  }
+  if (stream_.GetLog().GetEndOffset().wire_bytes > kRetainedStartBytes) stream_.TrimLog();
+  // Pages that were sent to nobody would have to be unicast to each host that joins later.
+  if (!membership_.GetRoster().empty()) stream_.Poll(wakeup);
+}
+
+size_t GroupServer::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
+  const BlockOrder& order = prepared.order;
+  scheduler_.HandleSentBlock(order, block.GetEndSequence());
+  const size_t size_bytes = GetTotalBytes(block.datagrams);
+  size_t copy_count = 1;
+  if (IsRelayed()) {
+    const bool is_urgent = order.priority == Priority::kUrgent;
+    block.relay =
+        relay_selector_.SelectRelay(size_bytes, is_urgent ? order.blocked_receiver : std::nullopt);
+    SendToRelay(*block.relay, block.datagrams, is_urgent, order.blocked_receiver);
+  } else {
+    copy_count = SendDirectly(block.datagrams, Route::kDeliver);
+  }
+  context_.counters.group_payload_bytes += copy_count * prepared.encoded.size();
+  return copy_count * size_bytes;
+}
+
+size_t GroupServer::SendRepair(const Repair& repair) {
+  const size_t size_bytes = GetTotalBytes(repair.datagrams);
+  const std::optional<Endpoint> relay = repair.block->relay;
+  if (repair.is_for_group && !IsRelayed()) {
+    return size_bytes * SendDirectly(repair.datagrams, Route::kRepair);
+  }
+  if (repair.is_for_group) {
+    if (relay) relay_selector_.RecordFailure(*relay, repair.block->first_sequence);
+    SendToRelay(relay_selector_.SelectRelay(size_bytes, std::nullopt), repair.datagrams,
+                /*is_urgent=*/size_bytes < 2 * kPageSize, repair.requester);
+  } else if (repair.requester == relay) {
+    // What the relay misses, the other members miss too.
+    SendToRelay(*relay, repair.datagrams, /*is_urgent=*/true, std::nullopt);
+  } else {
+    context_.SendDatagrams(repair.requester, repair.datagrams, {.route = Route::kRepair});
+  }
+  return size_bytes;
+}
+
+bool GroupServer::IsRelayed() const {
+  return membership_.GetRoster().size() > 1 && !membership_.IsMulticast() &&
+         context_.options.fan_out != FanOut::kUnicast;
+}
+
+size_t GroupServer::SendDirectly(std::span<const StoredDatagram> datagrams, Route route) {
+  const HopHeader hop{.route = route, .send_time_us = ToWireTime(context_.now)};
+  const std::vector<Endpoint>& roster = membership_.GetRoster();
+  if (membership_.IsMulticast() && roster.size() > 1) {
+    context_.SendDatagrams(kMulticastDestination, datagrams, hop);
+    return 1;
+  }
+  for (const Endpoint member : roster) context_.SendDatagrams(member, datagrams, hop);
+  return roster.size();
+}
+
+void GroupServer::SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams,
+                              bool is_urgent, std::optional<Endpoint> blocked_receiver) {
+  HopHeader hop{.route = is_urgent ? Route::kForwardUrgent : Route::kForward,
+                .rate = is_urgent && !stream_.IsBusy() ? 0 : stream_.GetFlowController().GetRate(),
+                .send_time_us = ToWireTime(context_.now)};
+  const std::vector<Endpoint>& roster = membership_.GetRoster();
+  if (blocked_receiver) {
+    const auto entry = std::ranges::lower_bound(roster, *blocked_receiver);
+    if (entry != roster.end() && *entry == *blocked_receiver) {
+      hop.first_receiver = entry - roster.begin();
+    }
+  }
+  context_.SendDatagrams(relay, datagrams, hop);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+
+#include "transport/peer_context.h"
+#include "transport/timing.h"
+
+namespace flockfork {
+
+// Finds out whether IP multicast reaches every member, at the start and for as long as the server
+// runs. Members report how many multicast datagrams they have received, and the server sends
+// probes so that this count must increase.
+class MulticastDetector {
+ public:
+  explicit MulticastDetector(PeerContext& context)
+      : context_(context), is_multicast_(context.options.fan_out == FanOut::kMulticast) {}
+
+  void AddMember(Endpoint endpoint);
+  void RemoveMember(Endpoint endpoint);
+  void HandleReport(Endpoint endpoint, uint32_t multicast_datagram_count);
+  // Probes more often while `is_stream_active`.
+  void Poll(bool is_stream_active, Wakeup& wakeup);
+
+  bool IsMulticast() const { return is_multicast_; }
+
+ private:
+  struct Member {
+    uint32_t datagram_count = 0;
+    uint64_t acknowledged_probe_count = 0;  // `probe_count_` when `datagram_count` last increased.
+    bool is_reached = false;
+  };
+
+  void SendProbe();
+  void UpdateFanOut();
+
+  PeerContext& context_;
+  absl::flat_hash_map<Endpoint, Member> members_;
+  bool is_multicast_;
+  bool has_new_member_ = false;
+  uint64_t probe_count_ = 0;  // Of periodic probes.
+  TimePoint periodic_probe_time_;
+  TimePoint probe_time_;
+};
+
+}  // namespace flockfork

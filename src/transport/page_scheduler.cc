@@ -1,0 +1,164 @@
+#include "transport/page_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "transport/pull_request.h"
+
+namespace flockfork {
+namespace {
+
+// Single pages cost a datagram at every receiver. When a dense scan makes all receivers fault all
+// the time, only this share of the stream goes to them; the other replies are whole blocks.
+constexpr double kUrgentRateShare = 0.02;
+constexpr int kUrgentBurstPageCount = 32;
+constexpr size_t kFaultOfferPageCount = 128;
+// Further requests are dropped, and their receivers repeat them.
+constexpr size_t kMaxFaultBlockCount = 192;
+constexpr size_t kMaxUrgentBlockCount = 2048;
+// Offers run ahead of the data that they cause, without taking the workers from it.
+constexpr uint32_t kBulkBlocksPerOffer = 8;
+
+}  // namespace
+
+PageScheduler::PageScheduler(PeerContext& context, StreamSender& stream)
+    : context_(context),
+      stream_(stream),
+      prefetch_policy_(context.config.image.page_count),
+      data_queue_(context.config.image.page_count),
+      offer_queue_(context.config.image.page_count),
+      sent_pages_(context.shared_pages),
+      offered_pages_(context.config.image.page_count),
+      end_sequences_(context.config.image.page_count) {}
+
+PageScheduler::FaultResult PageScheduler::HandleFault(const Fault& fault) {
+  const PageIndex page = fault.page;
+  if (!context_.HasPage(page)) return FaultResult::kUnavailable;
+  if (context_.options.is_prefetch_enabled) {
+    for (const uint64_t chunk_index : prefetch_policy_.HandleFault(page)) {
+      for (const PageIndex chunk_page :
+           context_.data_pages.ListPages(GetChunkRange(chunk_index), kChunkPageCount)) {
+        if (!offered_pages_.Contains(chunk_page)) QueuePage(chunk_page);
+      }
+    }
+  }
+  const bool is_offer = fault.is_cacheable && is_offer_enabled_ && fault.position != nullptr;
+  if (sent_pages_.Contains(page) || (is_offer && offered_pages_.Contains(page))) {
+    return HandleFaultOnScheduledPage(fault);
+  }
+  SubmitFaultReply(fault, is_offer && !data_queue_.Contains(page));
+  return fault.position != nullptr ? FaultResult::kScheduled : FaultResult::kMissed;
+}
+
+// The request carries the receiver's position at the time that it was sent, so no timer is needed
+// to tell a page that is in flight from one that the receiver has missed or dropped.
+PageScheduler::FaultResult PageScheduler::HandleFaultOnScheduledPage(const Fault& fault) {
+  const Sequence end_sequence = end_sequences_[fault.page];
+  if (fault.position == nullptr || end_sequence <= fault.position->cumulative_sequence()) {
+    return FaultResult::kMissed;
+  }
+  if (end_sequence == kInPipeline) {
+    stream_.GetPipeline().Promote(fault.page, fault.receiver);
+  } else if (end_sequence > fault.position->end_sequence()) {
+    // No later datagram has shown the receiver a gap, so it would not ask for a repair itself.
+    stream_.RepairOverdueBlock(fault.receiver, end_sequence - 1);
+  }
+  return FaultResult::kMerged;
+}
+
+void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
+  BlockOrder order{.pages = {fault.page},
+                   .encoding = is_offer ? Encoding::kOffer : Encoding::kRaw,
+                   .priority = Priority::kUrgent,
+                   .blocked_receiver = fault.receiver};
+  PageQueue& queue = is_offer ? offer_queue_ : data_queue_;
+  const BlockPipeline& pipeline = stream_.GetPipeline();
+  if (queue.Contains(fault.page) && (is_offer || !TakeUrgentToken())) {
+    if (pipeline.GetBlockCount(Priority::kFault) >= kMaxFaultBlockCount) return;
+    size_t page_count = kFaultOfferPageCount;
+    if (!is_offer) std::tie(order.encoding, page_count) = stream_.PlanDataBlock();
+    order.pages = queue.PopFrom(fault.page, page_count);
+    order.priority = Priority::kFault;
+  } else if (pipeline.GetBlockCount(Priority::kUrgent) >= kMaxUrgentBlockCount) {
+    return;
+  }
+  Submit(std::move(order));
+}
+
+bool PageScheduler::TakeUrgentToken() {
+  const Duration cost =
+      GetTransmissionTime(kPageSize, kUrgentRateShare * stream_.GetFlowController().GetRate());
+  urgent_budget_time_ = std::max(urgent_budget_time_, context_.now);
+  if (urgent_budget_time_ > context_.now + kUrgentBurstPageCount * cost) return false;
+  urgent_budget_time_ += cost;
+  return true;
+}
+
+void PageScheduler::HandlePullRequest(const proto::PullRequest& request) {
+  const auto get_unsent_word = [&](uint64_t word_index) {
+    return ~sent_pages_.GetWord(word_index) & ~data_queue_.GetPages().GetWord(word_index);
+  };
+  for (const PageIndex page : ListPulledPages(request, get_unsent_word)) QueuePage(page);
+}
+
+void PageScheduler::QueueInitialPages() {
+  const ImageShape& image = context_.config.image;
+  if (context_.options.is_startup_push_enabled) {
+    for (const PageRange& range : image.startup_ranges) {
+      for (const PageIndex page : context_.data_pages.ListPages(range, range.page_count)) {
+        if (context_.HasPage(page) && !sent_pages_.Contains(page)) data_queue_.Push(page);
+      }
+    }
+  }
+  for (const PageRange& range : image.prefetch_ranges) {
+    for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) QueuePage(page);
+  }
+}
+
+void PageScheduler::QueuePage(PageIndex page) {
+  if (!context_.HasPage(page) || sent_pages_.Contains(page) || data_queue_.Contains(page)) return;
+  (is_offer_enabled_ && !offered_pages_.Contains(page) ? offer_queue_ : data_queue_).Push(page);
+}
+
+bool PageScheduler::SubmitBulkBlock() {
+  const bool is_offer_due = data_queue_.IsEmpty() || ++bulk_block_count_ % kBulkBlocksPerOffer == 0;
+  if (is_offer_due && !offer_queue_.IsEmpty()) {
+    Submit({.pages = offer_queue_.Pop(kMaxOfferPageCount), .encoding = Encoding::kOffer});
+    return true;
+  }
+  if (data_queue_.IsEmpty()) return false;
+  const auto [encoding, page_count] = stream_.PlanDataBlock();
+  Submit({.pages = data_queue_.Pop(page_count), .encoding = encoding});
+  return true;
+}
+
+void PageScheduler::Submit(BlockOrder order) {
+  const bool is_offer = order.encoding == Encoding::kOffer;
+  for (const PageIndex page : order.pages) {
+    offer_queue_.Erase(page);
+    if (!is_offer) data_queue_.Erase(page);
+    (is_offer ? offered_pages_ : sent_pages_).Insert(page);
+    end_sequences_[page] = kInPipeline;
+  }
+  order.is_shared = true;
+  stream_.GetPipeline().Submit(std::move(order));
+}
+
+void PageScheduler::HandleFailedPages(const BlockOrder& order, const PageList& pages) {
+  for (const PageIndex page : pages) {
+    (order.encoding == Encoding::kOffer ? offered_pages_ : sent_pages_).Erase(page);
+    end_sequences_[page] = 0;
+  }
+}
+
+void PageScheduler::HandleSentBlock(const BlockOrder& order, Sequence end_sequence) {
+  for (const PageIndex page : order.pages) {
+    context_.shared_pages.Insert(page);
+    // An offer that follows its page's submission as data must not stand in for that data.
+    if (order.encoding != Encoding::kOffer || !sent_pages_.Contains(page)) {
+      end_sequences_[page] = end_sequence;
+    }
+  }
+}
+
+}  // namespace flockfork

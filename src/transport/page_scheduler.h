@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <vector>
+
+#include "transport/page_queue.h"
+#include "transport/prefetch_policy.h"
+#include "transport/stream_sender.h"
+
+namespace flockfork {
+
+// Decides which pages the group is sent, in which order, and whether as data or as an offer. Each
+// page is sent at most once in each form.
+class PageScheduler {
+ public:
+  enum class FaultResult {
+    kScheduled,    // This request put the page on the group stream.
+    kMerged,       // The stream will deliver the page to the requester.
+    kMissed,       // The requester needs a copy of its own.
+    kUnavailable,  // This host does not have the page.
+  };
+
+  struct Fault {
+    Endpoint receiver;
+    PageIndex page = 0;
+    bool is_cacheable = false;
+    // Null unless the receiver is a member of the stream.
+    const proto::StreamFeedback* position = nullptr;
+  };
+
+  // Pages that are in `context.shared_pages` count as sent by an earlier server.
+  PageScheduler(PeerContext& context, StreamSender& stream);
+
+  // While enabled, prefetched pages are offered, and sent only if a receiver then asks for them.
+  void SetOffersEnabled(bool is_enabled) { is_offer_enabled_ = is_enabled; }
+
+  FaultResult HandleFault(const Fault& fault);
+  void HandlePullRequest(const proto::PullRequest& request);
+  // Schedules the image's startup and prefetch ranges.
+  void QueueInitialPages();
+
+  // The scheduler's part of StreamSender::Delegate.
+  bool SubmitBulkBlock();
+  void HandleFailedPages(const BlockOrder& order, const PageList& pages);
+  void HandleSentBlock(const BlockOrder& order, Sequence end_sequence);
+
+ private:
+  static constexpr Sequence kInPipeline = std::numeric_limits<Sequence>::max();
+
+  FaultResult HandleFaultOnScheduledPage(const Fault& fault);
+  void SubmitFaultReply(const Fault& fault, bool is_offer);
+  bool TakeUrgentToken();
+  void QueuePage(PageIndex page);
+  void Submit(BlockOrder order);
+
+  PeerContext& context_;
+  StreamSender& stream_;
+  PrefetchPolicy prefetch_policy_;
+  bool is_offer_enabled_ = false;
+
+  PageQueue data_queue_;
+  PageQueue offer_queue_;
+  uint32_t bulk_block_count_ = 0;
+  // Submitted to the pipeline in that form.
+  PageBitmap sent_pages_;
+  PageBitmap offered_pages_;
+  // For each such page, the end of its newest block in the stream, or kInPipeline.
+  std::vector<Sequence> end_sequences_;
+
+  // The earliest time at which the budget for single-page replies has a full burst again.
+  TimePoint urgent_budget_time_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,87 @@
+#include "transport/peer_context.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/status.h"
+
+namespace flockfork {
+namespace {
+
+// The number of leading `datagrams` that one segmented send can carry.
+size_t CountBatch(std::span<const StoredDatagram> datagrams) {
+  const size_t datagram_size = datagrams[0].bytes.size();
+  const size_t max_count =
+      std::min({datagrams.size(), kMaxBatchDatagramCount, kMaxBatchBytes / datagram_size});
+  size_t count = 1;
+  while (count < max_count && datagrams[count].buffer == datagrams[0].buffer &&
+         datagrams[count - 1].bytes.size() == datagram_size &&
+         datagrams[count].bytes.size() <= datagram_size &&
+         datagrams[count].bytes.data() == datagrams[count - 1].bytes.data() + datagram_size) {
+    ++count;
+  }
+  return count;
+}
+
+}  // namespace
+
+PeerContext::PeerContext(const TransportOptions& options, SessionConfig config, PeerIo& io,
+                         TimePoint now)
+    : options(options),
+      config(std::move(config)),
+      io(io),
+      now(now),
+      random(EncodeEndpoint(options.endpoint)),
+      data_pages(this->config.image.page_count, this->config.image.data_ranges),
+      stored_pages(this->config.image.page_count),
+      shared_pages(this->config.image.page_count),
+      control_cipher_(this->config.secret, DatagramKind::kControl, io.GenerateSenderId()) {}
+
+void PeerContext::SendMessage(Endpoint destination, proto::ControlMessage& message) {
+  if (control_sequence_ == std::numeric_limits<Sequence>::max()) {
+    control_cipher_ = DatagramCipher(config.secret, DatagramKind::kControl, io.GenerateSenderId());
+    control_sequence_ = 0;
+  }
+  message.set_sender(EncodeEndpoint(GetEndpoint()));
+  message.set_receiver(EncodeEndpoint(destination));
+  Bytes datagram(kDatagramOverheadBytes + message.ByteSizeLong());
+  FF_CHECK(datagram.size() <= kMinDatagramBytes);
+  message.SerializeWithCachedSizesToArray(
+      reinterpret_cast<uint8_t*>(DatagramCipher::GetPayload(datagram).data()));
+  control_cipher_.Seal(control_sequence_++, datagram);
+  counters.sent_bytes += datagram.size();
+  io.SendBatch(destination, datagram, datagram.size());
+}
+
+void PeerContext::SendDatagrams(Endpoint destination, std::span<const StoredDatagram> datagrams,
+                                const HopHeader& hop) {
+  while (!datagrams.empty()) {
+    const auto batch = datagrams.first(CountBatch(datagrams));
+    for (const StoredDatagram& datagram : batch) WriteHopHeader(hop, datagram.bytes);
+    const size_t batch_bytes = GetTotalBytes(batch);
+    counters.sent_bytes += batch_bytes;
+    io.SendBatch(destination, {batch[0].bytes.data(), batch_bytes}, batch[0].bytes.size());
+    datagrams = datagrams.subspan(batch.size());
+  }
+}
+
+size_t PeerContext::GetMaxDatagramBytes() const {
+  return std::min<size_t>(options.mtu - kIpAndUdpHeaderBytes, kMaxBatchBytes);
+}
+
+size_t PeerContext::GetDatagramBytes(size_t peer_max_bytes) const {
+  return std::clamp(peer_max_bytes, kMinDatagramBytes, GetMaxDatagramBytes());
+}
+
+bool PeerContext::HasPage(PageIndex page) const {
+  return (config.snapshot != nullptr ? data_pages : stored_pages).Contains(page);
+}
+
+size_t GetTotalBytes(std::span<const StoredDatagram> datagrams) {
+  size_t total_bytes = 0;
+  for (const StoredDatagram& datagram : datagrams) total_bytes += datagram.bytes.size();
+  return total_bytes;
+}
+
+}  // namespace flockfork

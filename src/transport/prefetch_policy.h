@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/page.h"
+#include "transport/page_bitmap.h"
+
+namespace flockfork {
+
+inline constexpr uint64_t kChunkPageCount = kPagesPerHugePage;
+
+inline PageRange GetChunkRange(uint64_t chunk_index) {
+  return {chunk_index * kChunkPageCount, kChunkPageCount};
+}
+
+// Selects 2 MiB chunks for prefetch from the combined faults of all receivers. A chunk is selected
+// if its own fault density is high, or if it continues a sequential scan. See
+// journal/page-prefetch.md.
+class PrefetchPolicy {
+ public:
+  explicit PrefetchPolicy(uint64_t page_count);
+
+  // Returns the indices of the chunks that this fault selects, each once in the policy's life.
+  // `page` must be below `page_count`.
+  std::vector<uint64_t> HandleFault(PageIndex page);
+
+ private:
+  struct Chunk {
+    uint16_t fault_count = 0;  // Of distinct pages.
+    bool is_selected = false;
+  };
+
+  uint32_t GetFaultThreshold(uint64_t chunk_index) const;
+  uint64_t GetReadAheadCount(uint64_t chunk_index) const;
+
+  PageBitmap faulted_pages_;
+  std::vector<Chunk> chunks_;
+};
+
+}  // namespace flockfork

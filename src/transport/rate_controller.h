@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace flockfork {
+
+// What a stream observed in one control interval. Rates are in bytes per second.
+struct RateSample {
+  Duration interval{};
+  Duration queue_delay{};
+  double loss_fraction = 0;
+  double sent_rate = 0;
+};
+
+// Congestion control by queueing delay. Random loss therefore costs no throughput, and the queue
+// that a fault reply meets stays short. The delay target falls as the rate rises, so streams that
+// share a queue converge to equal rates. See journal/page-flow-control.md.
+class RateController {
+ public:
+  // Loss above this fraction is taken as congestion at a queue too short to show in the delay.
+  static constexpr double kCongestionLossFraction = 0.2;
+
+  // `delay_target` applies at 1 Gbit/s.
+  explicit RateController(Duration delay_target) : delay_target_(delay_target) {}
+
+  void Update(const RateSample& sample);
+
+  // A background stream has a lower delay target, so it yields most of a shared link.
+  void SetBackground(bool is_background) { is_background_ = is_background; }
+  void RaiseRate(double min_rate);
+
+  double GetRate() const { return rate_; }
+  bool IsStarting() const { return is_starting_; }
+  Duration GetDelayTarget() const;
+
+ private:
+  double ComputeRateChange(const RateSample& sample, bool is_rate_limited);
+
+  Duration delay_target_;
+  bool is_background_ = false;
+  double rate_ = 25e6;
+  bool is_starting_ = true;
+  Duration previous_delay_{};
+  uint32_t uncongested_interval_count_ = 0;
+};
+
+}  // namespace flockfork

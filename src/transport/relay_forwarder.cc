@@ -1,0 +1,88 @@
+#include "transport/relay_forwarder.h"
+
+#include <algorithm>
+
+namespace flockfork {
+namespace {
+
+// How long a job waits for the next fragment of its block.
+constexpr Duration kFragmentTimeout = 1ms;
+// Beyond this many blocks are dropped, and repaired like any other loss.
+constexpr size_t kMaxJobCount = 256;
+constexpr double kMinRate = 250e3;
+
+}  // namespace
+
+void RelayForwarder::AddDatagram(const InboundDatagram& datagram, const FragmentHeader& fragment,
+                                 const Roster& roster) {
+  const Sequence block_sequence = datagram.header.sequence - fragment.index;
+  const std::span<const std::byte> bytes = datagram.stored.bytes;
+  if (open_job_ && (open_job_->block_sequence != block_sequence ||
+                    open_job_->buffer->size() + bytes.size() > open_job_->buffer->capacity())) {
+    QueueOpenJob();
+  }
+  if (!open_job_) {
+    open_job_ = {.block_sequence = block_sequence,
+                 .hop = datagram.header.hop,
+                 .arrival_time = datagram.arrival_time,
+                 .roster = roster,
+                 .buffer = std::make_shared<Bytes>()};
+    open_job_->buffer->reserve(bytes.size() * (fragment.count - fragment.index));
+  }
+  AppendBytes(*open_job_->buffer, bytes);
+  open_job_->datagrams.push_back(
+      {open_job_->buffer, std::span(*open_job_->buffer).last(bytes.size())});
+  open_job_deadline_ = context_.now + kFragmentTimeout;
+  if (fragment.index + 1 == fragment.count) QueueOpenJob();
+}
+
+void RelayForwarder::QueueOpenJob() {
+  Job job = *std::exchange(open_job_, std::nullopt);
+  if (urgent_jobs_.size() + bulk_jobs_.size() >= kMaxJobCount) return;
+  if (backlog_bytes_ == 0) pacer_.ResumeAfterIdle(context_.now);
+  if (job.hop.rate > 0) stream_rate_ = job.hop.rate;
+  if (job.hop.first_receiver < job.roster->size()) {
+    pacer_.Charge(SendCopy(job, job.hop.first_receiver), GetForwardRate(job), context_.now);
+  }
+  backlog_bytes_ += job.buffer->size() * job.roster->size();
+  (job.hop.route == Route::kForwardUrgent ? urgent_jobs_ : bulk_jobs_).push_back(std::move(job));
+}
+
+void RelayForwarder::Poll(Wakeup& wakeup) {
+  if (open_job_ && wakeup.IsDue(open_job_deadline_)) QueueOpenJob();
+  while (!urgent_jobs_.empty() || !bulk_jobs_.empty()) {
+    std::deque<Job>& jobs = urgent_jobs_.empty() ? bulk_jobs_ : urgent_jobs_;
+    Job& job = jobs.front();
+    if (job.next_index == job.roster->size()) {
+      jobs.pop_front();
+      continue;
+    }
+    const bool is_paced = job.hop.rate > 0;
+    if (is_paced && !wakeup.IsDue(pacer_.GetSendTime())) return;
+    const size_t index = job.next_index++;
+    backlog_bytes_ -= job.buffer->size();
+    const size_t sent_bytes = index == job.hop.first_receiver ? 0 : SendCopy(job, index);
+    if (is_paced) pacer_.Charge(sent_bytes, GetForwardRate(job), context_.now);
+  }
+}
+
+size_t RelayForwarder::SendCopy(const Job& job, size_t roster_index) {
+  const Endpoint member = (*job.roster)[roster_index];
+  if (member == context_.GetEndpoint()) return 0;
+  // Adding the time spent here leaves the member with the delay in the network's queues alone.
+  const auto residence_us = static_cast<uint32_t>(ToMicroseconds(context_.now - job.arrival_time));
+  context_.SendDatagrams(member, job.datagrams,
+                         {.send_time_us = job.hop.send_time_us + residence_us});
+  context_.counters.forwarded_bytes += job.buffer->size();
+  return job.buffer->size();
+}
+
+// A relay's share of the stream takes its uplink all the time at the stream's rate. One that has
+// fallen behind, or has been given a larger share, speeds up.
+double RelayForwarder::GetForwardRate(const Job& job) const {
+  const size_t waiting_count = bulk_jobs_.empty() ? 0 : bulk_jobs_.size() - 1;
+  return std::max({stream_rate_, job.hop.rate, kMinRate}) *
+         (1.02 + 0.08 * static_cast<double>(waiting_count * waiting_count));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,67 @@
+#include "transport/relay_selector.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace flockfork {
+namespace {
+
+// Three failures in quick succession suspend a relay; random loss on the first hop does not.
+constexpr double kFailureWeight = 0.3;
+constexpr double kFailureDecay = 0.85;
+constexpr double kMaxFailureRate = 0.7;
+constexpr Duration kSuspensionDuration = 1s;
+constexpr Duration kMinSilenceTimeout = 20ms;
+constexpr size_t kMaxForwardBacklogBlockCount = 3;
+
+}  // namespace
+
+Endpoint RelaySelector::SelectRelay(size_t size_bytes, std::optional<Endpoint> urgent_receiver) {
+  const TimePoint now = context_.now;
+  const bool is_direct = urgent_receiver &&
+                         flow_controller_.GetMembers().contains(*urgent_receiver) &&
+                         relays_[*urgent_receiver].urgent_idle_time <= now;
+  const Endpoint endpoint = is_direct ? *urgent_receiver : FindLeastLoadedMember();
+  const Duration forward_time = GetTransmissionTime(
+      size_bytes * (membership_.GetRoster().size() - 1), flow_controller_.GetRate());
+  Relay& relay = relays_[endpoint];
+  relay.idle_time = std::max(relay.idle_time, now) + forward_time;
+  if (urgent_receiver)
+    relay.urgent_idle_time = std::max(relay.urgent_idle_time, now) + forward_time;
+  relay.failure_rate *= kFailureDecay;
+  return endpoint;
+}
+
+void RelaySelector::RecordFailure(Endpoint relay, Sequence first_sequence) {
+  Relay& state = relays_[relay];
+  if (std::exchange(state.last_failed_sequence, first_sequence) == first_sequence) return;
+  state.failure_rate += kFailureWeight;
+  if (state.failure_rate > kMaxFailureRate) {
+    state.suspension_end_time = context_.now + kSuspensionDuration;
+  }
+}
+
+Endpoint RelaySelector::FindLeastLoadedMember() {
+  const size_t max_backlog_bytes =
+      kMaxForwardBacklogBlockCount * kMaxBatchBytes * membership_.GetRoster().size();
+  std::optional<std::tuple<bool, bool, TimePoint, Endpoint>> best;
+  for (const auto& [endpoint, progress] : flow_controller_.GetMembers()) {
+    const Relay& relay = relays_[endpoint];
+    const HostState& host = membership_.GetHost(endpoint);
+    const bool is_failing =
+        IsUnresponsive(endpoint, progress) || context_.now < relay.suspension_end_time;
+    const bool is_overloaded = host.helped_count > 0 || progress.lagging_duration > 100ms ||
+                               host.status.forward_backlog_bytes() > max_backlog_bytes;
+    const std::tuple rank(is_failing, is_overloaded, relay.idle_time, endpoint);
+    if (!best || rank < *best) best = rank;
+  }
+  return std::get<Endpoint>(best.value());
+}
+
+bool RelaySelector::IsUnresponsive(Endpoint endpoint, const MemberProgress& progress) const {
+  return flow_controller_.GetSilence(progress, context_.now) >
+             kMinSilenceTimeout + 2 * flow_controller_.GetControlInterval() ||
+         membership_.GetHost(endpoint).status_time < context_.now - 3 * kHeartbeatInterval;
+}
+
+}  // namespace flockfork

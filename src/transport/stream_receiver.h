@@ -1,0 +1,103 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <span>
+
+#include "transport/block.h"
+#include "transport/peer_context.h"
+#include "transport/queue_delay_meter.h"
+#include "transport/timing.h"
+
+namespace flockfork {
+
+// A datagram as it came from the network. Nothing in it has been authenticated.
+struct InboundDatagram {
+  DatagramHeader header;
+  StoredDatagram stored;
+  Endpoint source;
+  TimePoint arrival_time;
+  bool is_multicast = false;
+};
+
+// Receives one stream: authenticates its datagrams, reassembles blocks, detects losses and requests
+// their repair. Blocks are delivered as soon as they are complete, in any order.
+class StreamReceiver {
+ public:
+  struct Result {
+    bool is_authentic = false;
+    std::optional<FragmentHeader> new_fragment;  // Absent for a duplicate.
+    std::optional<Bytes> completed_block;
+  };
+
+  // Given the host from which the rest of the datagram's block came, if any did, and the number of
+  // earlier requests, returns the host to ask for the datagram.
+  using RepairSourceSelector =
+      absl::FunctionRef<Endpoint(std::optional<Endpoint> block_source, uint32_t attempt_count)>;
+
+  StreamReceiver(PeerContext& context, DatagramKind kind, const SenderId& stream_id,
+                 Sequence start_sequence);
+
+  Result HandleDatagram(const InboundDatagram& datagram);
+  void HandleProbe(Sequence end_sequence);
+  void RequestRepairs(RepairSourceSelector select_source, Wakeup& wakeup);
+
+  // Whether there is news for the sender, and `interval` has passed since the last feedback.
+  bool IsFeedbackDue(uint64_t backlog_bytes, Duration interval, Wakeup& wakeup) const;
+  void WriteFeedback(uint64_t backlog_bytes, proto::StreamFeedback& feedback);
+  // Writes only the stream ID and the sequence numbers.
+  void WritePosition(proto::StreamFeedback& feedback) const;
+
+  const SenderId& GetStreamId() const { return cipher_.GetSenderId(); }
+  Sequence GetStartSequence() const { return start_sequence_; }
+  TimePoint GetLastArrivalTime() const { return last_arrival_time_; }
+
+ private:
+  struct Gap {
+    TimePoint detection_time;
+    TimePoint request_time;
+    uint32_t attempt_count = 0;
+  };
+  struct PartialBlock {
+    Bytes bytes;
+    uint32_t fragment_count = 0;
+    uint32_t missing_count = 0;
+    std::optional<Endpoint> source;
+    TimePoint last_arrival_time;
+  };
+
+  // Marks the sequence numbers from `end_sequence_` up to `sequence` as missing.
+  void AddGaps(Sequence sequence);
+  // Returns false if the datagram had been received before.
+  bool RecordArrival(const InboundDatagram& datagram);
+  void RecordReordering(Duration lateness);
+  std::optional<Bytes> AddFragment(const InboundDatagram& datagram, const FragmentHeader& fragment);
+  const PartialBlock* FindPartialBlock(Sequence sequence) const;
+  TimePoint GetRequestTime(const Gap& gap, const PartialBlock* block) const;
+
+  PeerContext& context_;
+  DatagramCipher cipher_;
+  Sequence start_sequence_;
+  Sequence end_sequence_;
+  absl::btree_map<Sequence, Gap> gaps_;
+  absl::btree_map<Sequence, PartialBlock> partial_blocks_;  // By first sequence number.
+  Bytes plaintext_;
+
+  QueueDelayMeter delay_meter_;
+  // By how much an original has recently been overtaken. Relays reorder whole blocks.
+  Duration reordering_;
+  TimeoutEstimator repair_timeout_{5ms, 4ms};
+  TimePoint next_scan_time_;
+  TimePoint last_scan_time_;
+  TimePoint last_arrival_time_;
+
+  uint32_t received_count_ = 0;
+  uint32_t lost_count_ = 0;
+  bool has_news_ = false;
+  uint64_t reported_backlog_bytes_ = 0;
+  TimePoint feedback_time_;
+};
+
+}  // namespace flockfork

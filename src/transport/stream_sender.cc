@@ -1,0 +1,192 @@
+#include "transport/stream_sender.h"
+
+#include <algorithm>
+
+namespace flockfork {
+namespace {
+
+// A block holds this much of the stream, which is what an urgent reply can wait behind.
+constexpr Duration kBlockDuration = 1500us;
+constexpr size_t kMinBlockBytes = 17 << 10;
+// Prepared blocks cover a scheduling delay of the workers of up to this long.
+constexpr Duration kPipelineDuration = 8ms;
+constexpr size_t kMinPipelineBlockCount = 6;
+constexpr size_t kMaxPipelineBlockCount = 48;
+constexpr Duration kBusyDuration = 50ms;
+constexpr uint32_t kMaxRepairCountPerRequest = 4096;
+
+}  // namespace
+
+StreamSender::StreamSender(PeerContext& context, DatagramKind kind, Delegate& delegate)
+    : context_(context),
+      kind_(kind),
+      delegate_(delegate),
+      log_(DatagramCipher(context.config.secret, kind, context.io.GenerateSenderId())),
+      flow_controller_(log_, context.options.queue_delay_target),
+      repair_queue_(log_),
+      pipeline_(context, [&delegate](const BlockOrder& order, const PageList& failed_pages) {
+        delegate.HandlePreparedBlock(order, failed_pages);
+      }) {}
+
+void StreamSender::Poll(Wakeup& wakeup) {
+  FillPipeline();
+  if (is_idle_) pacer_.ResumeAfterIdle(context_.now);
+  if (cpu_wait_start_time_) {
+    interval_.cpu_wait += context_.now - *std::exchange(cpu_wait_start_time_, std::nullopt);
+  }
+  if (!IsBusy()) interval_ = {.start_time = context_.now};
+  while (SendNext(wakeup)) FillPipeline();
+  is_idle_ = pipeline_.IsEmpty() && repair_queue_.IsEmpty();
+
+  if (IsBusy() && wakeup.IsDue(interval_.start_time + flow_controller_.GetControlInterval())) {
+    EndControlInterval();
+  }
+  ProbeLaggingMembers(wakeup);
+}
+
+void StreamSender::FillPipeline() {
+  const double pipeline_bytes = flow_controller_.GetRate() * ToSeconds(kPipelineDuration);
+  const size_t block_count = std::clamp(static_cast<size_t>(pipeline_bytes) / GetBlockBytes(),
+                                        kMinPipelineBlockCount, kMaxPipelineBlockCount);
+  while (pipeline_.GetBlockCount(Priority::kBulk) < block_count && delegate_.SubmitBulkBlock()) {
+  }
+}
+
+bool StreamSender::SendNext(Wakeup& wakeup) {
+  const double rate = flow_controller_.GetRate();
+  const std::optional<Priority> priority = pipeline_.GetNextPriority();
+  if (priority == Priority::kUrgent && flow_controller_.IsWindowOpen(/*is_urgent=*/true)) {
+    const size_t sent_bytes = SendNextBlock();
+    pacer_.Charge(sent_bytes, rate, context_.now);
+    interval_.urgent_bytes += sent_bytes;
+    return true;
+  }
+  const bool has_block = priority && flow_controller_.IsWindowOpen(/*is_urgent=*/false);
+  if (!has_block && repair_queue_.IsEmpty()) {
+    if (pipeline_.GetBlockCount(Priority::kBulk) > 0 && wakeup.IsDue(pacer_.GetSendTime())) {
+      cpu_wait_start_time_ = context_.now;
+    }
+    return false;
+  }
+  if (!wakeup.IsDue(pacer_.GetSendTime())) return false;
+
+  size_t sent_bytes = 0;
+  if (const std::optional<Repair> repair = repair_queue_.Pop(context_.now)) {
+    sent_bytes = delegate_.SendRepair(*repair);
+    context_.counters.repair_bytes += sent_bytes;
+  } else {
+    sent_bytes = SendNextBlock();
+    last_paced_time_ = context_.now;
+  }
+  pacer_.Charge(sent_bytes, rate, context_.now);
+  interval_.paced_bytes += sent_bytes;
+  return true;
+}
+
+size_t StreamSender::SendNextBlock() {
+  const PreparedBlock prepared = pipeline_.Pop();
+  const BlockOrder& order = prepared.order;
+  SentBlock& block =
+      log_.Append(prepared.encoded, ComputeBacklogBytes(order.encoding, order.pages.size()),
+                  max_datagram_bytes_, context_.now);
+  TransportCounters& counters = context_.counters;
+  (order.encoding == Encoding::kOffer ? counters.offered_pages : counters.sent_pages) +=
+      order.pages.size();
+  last_block_time_ = context_.now;
+  return delegate_.SendBlock(prepared, block);
+}
+
+void StreamSender::EndControlInterval() {
+  const Duration duration = context_.now - interval_.start_time;
+  // Urgent blocks are not paced, so a queue that they cause says nothing about the rate.
+  if (interval_.paced_bytes >= interval_.urgent_bytes) {
+    const auto sent_bytes = static_cast<double>(interval_.paced_bytes + interval_.urgent_bytes);
+    flow_controller_.UpdateRate(duration, sent_bytes / ToSeconds(duration), context_.now);
+    pipeline_.GetCompressionPolicy().RecordCpuWait(ToSeconds(interval_.cpu_wait) /
+                                                   ToSeconds(duration));
+  }
+  interval_ = {.start_time = context_.now};
+}
+
+// A receiver detects a loss when a later datagram arrives. After the last one, a probe stands in.
+void StreamSender::ProbeLaggingMembers(Wakeup& wakeup) {
+  const auto& members = flow_controller_.GetMembers();
+  const auto is_settled = [&](const auto& entry) {
+    return flow_controller_.IsSettled(entry.second);
+  };
+  const Duration interval = 2 * flow_controller_.GetControlInterval();
+  if (std::ranges::all_of(members, is_settled) || !wakeup.IsDue(last_block_time_ + interval) ||
+      !wakeup.IsPeriodDue(next_probe_time_, interval)) {
+    return;
+  }
+  proto::ControlMessage message;
+  proto::StreamProbe& probe = *message.mutable_stream_probe();
+  probe.set_stream_id(EncodeSenderId(log_.GetStreamId()));
+  probe.set_end_sequence(log_.GetEndSequence());
+  probe.set_is_unicast(kind_ == DatagramKind::kUnicastStream);
+  for (const auto& entry : members) {
+    if (!is_settled(entry)) context_.SendMessage(entry.first, message);
+  }
+}
+
+std::pair<Encoding, size_t> StreamSender::PlanDataBlock() {
+  CompressionPolicy& policy = pipeline_.GetCompressionPolicy();
+  const Encoding encoding = policy.SelectEncoding();
+  return {encoding,
+          std::min(GetBlockBytes() / policy.EstimatePageBytes(encoding), kMaxDataBlockPageCount)};
+}
+
+void StreamSender::HandleFeedback(Endpoint receiver, const proto::StreamFeedback& feedback) {
+  if (DecodeSenderId(feedback.stream_id()) != log_.GetStreamId()) return;
+  flow_controller_.HandleFeedback(receiver, feedback, context_.now);
+}
+
+void StreamSender::HandleRepairRequest(Endpoint receiver, const proto::RepairRequest& request) {
+  if (DecodeSenderId(request.stream_id()) != log_.GetStreamId() ||
+      !flow_controller_.GetMembers().contains(receiver)) {
+    return;
+  }
+  // Receivers that ask their siblings first rarely ask the sender for a datagram that others have.
+  const size_t member_count = flow_controller_.GetMembers().size();
+  repair_queue_.SetGroupRequesterCount(std::max<size_t>(
+      2, context_.options.repair_source == RepairSource::kSiblings ? 0 : member_count / 2));
+  uint32_t remaining_count = kMaxRepairCountPerRequest;
+  for (const proto::SequenceRange& range : request.ranges()) {
+    for (uint32_t index = 0; index < range.count() && remaining_count > 0; ++index) {
+      repair_queue_.Request(range.first() + index, receiver, GetFlightTime(), context_.now);
+      --remaining_count;
+    }
+  }
+}
+
+void StreamSender::RepairOverdueBlock(Endpoint receiver, Sequence sequence) {
+  const SentBlock* block = log_.FindBlock(sequence);
+  if (block == nullptr || context_.now - block->send_time < GetFlightTime()) return;
+  for (sequence = block->first_sequence; sequence < block->GetEndSequence(); ++sequence) {
+    repair_queue_.Request(sequence, receiver, GetFlightTime(), context_.now);
+  }
+}
+
+void StreamSender::TrimLog() {
+  log_.Trim(flow_controller_.GetStableSequence());
+  repair_queue_.Trim();
+}
+
+bool StreamSender::IsBusy() const {
+  return pipeline_.GetBlockCount(Priority::kBulk) + pipeline_.GetBlockCount(Priority::kFault) > 0 ||
+         context_.now - last_paced_time_ < kBusyDuration;
+}
+
+// At most what one segmented send carries, which has the lowest cost per byte.
+size_t StreamSender::GetBlockBytes() const {
+  const size_t batch_bytes = kMaxBatchBytes / max_datagram_bytes_ *
+                             (max_datagram_bytes_ - kDatagramOverheadBytes - FragmentHeader::kSize);
+  return std::clamp(static_cast<size_t>(flow_controller_.GetRate() * ToSeconds(kBlockDuration)),
+                    kMinBlockBytes, batch_bytes);
+}
+
+Duration StreamSender::GetFlightTime() const {
+  return 2 * flow_controller_.GetFeedbackDelay() + 10ms;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+
+#include "transport/block_pipeline.h"
+#include "transport/flow_controller.h"
+#include "transport/repair_queue.h"
+#include "transport/stream_log.h"
+#include "transport/timing.h"
+
+namespace flockfork {
+
+// Delivers blocks reliably to the members of one stream, which is the group or a single receiver.
+// It decides when to send, and its delegate decides what and by which route.
+class StreamSender {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+
+    // Submits one bulk block and returns true, or returns false if no pages are waiting.
+    virtual bool SubmitBulkBlock() = 0;
+    // See BlockPipeline::PreparedCallback.
+    virtual void HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) = 0;
+    // Both return the number of bytes that they put on this host's link.
+    virtual size_t SendBlock(const PreparedBlock& prepared, SentBlock& block) = 0;
+    virtual size_t SendRepair(const Repair& repair) = 0;
+  };
+
+  StreamSender(PeerContext& context, DatagramKind kind, Delegate& delegate);
+
+  // Sends what is due.
+  void Poll(Wakeup& wakeup);
+
+  // Selects the encoding of the next data block, and the page count that fills it.
+  std::pair<Encoding, size_t> PlanDataBlock();
+
+  void HandleFeedback(Endpoint receiver, const proto::StreamFeedback& feedback);
+  void HandleRepairRequest(Endpoint receiver, const proto::RepairRequest& request);
+  // Retransmits the block that has `sequence`, unless it may still be in flight.
+  void RepairOverdueBlock(Endpoint receiver, Sequence sequence);
+
+  // Discards the datagrams that every member has.
+  void TrimLog();
+
+  void SetMaxDatagramBytes(size_t size_bytes) { max_datagram_bytes_ = size_bytes; }
+  // Whether paced blocks are queued or have just been sent.
+  bool IsBusy() const;
+
+  BlockPipeline& GetPipeline() { return pipeline_; }
+  FlowController& GetFlowController() { return flow_controller_; }
+  const FlowController& GetFlowController() const { return flow_controller_; }
+  const StreamLog& GetLog() const { return log_; }
+
+ private:
+  // What the stream did in the current control interval.
+  struct IntervalStatistics {
+    TimePoint start_time;
+    uint64_t paced_bytes = 0;
+    uint64_t urgent_bytes = 0;
+    Duration cpu_wait{};
+  };
+
+  void FillPipeline();
+  // Sends one block or repair, or returns false.
+  bool SendNext(Wakeup& wakeup);
+  size_t SendNextBlock();
+  void EndControlInterval();
+  void ProbeLaggingMembers(Wakeup& wakeup);
+  size_t GetBlockBytes() const;
+  Duration GetFlightTime() const;
+
+  PeerContext& context_;
+  DatagramKind kind_;
+  Delegate& delegate_;
+  StreamLog log_;
+  FlowController flow_controller_;
+  RepairQueue repair_queue_;
+  BlockPipeline pipeline_;
+  Pacer pacer_;
+  size_t max_datagram_bytes_ = kMinDatagramBytes;
+
+  bool is_idle_ = true;
+  std::optional<TimePoint> cpu_wait_start_time_;
+  IntervalStatistics interval_;
+  TimePoint last_block_time_;
+  TimePoint last_paced_time_;
+  TimePoint next_probe_time_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,103 @@
+// Timers and estimators that the protocol's state machines share.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace flockfork {
+
+inline constexpr TimePoint kNever = TimePoint::max();
+
+inline double ToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+inline Duration FromSeconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+inline Duration GetTransmissionTime(size_t size_bytes, double bytes_per_second) {
+  return FromSeconds(static_cast<double>(size_bytes) / bytes_per_second);
+}
+
+// The value of HopHeader::send_time_us for `time`.
+inline uint32_t ToWireTime(TimePoint time) {
+  return static_cast<uint32_t>(ToMicroseconds(time.time_since_epoch()));
+}
+
+// Collects the earliest time at which a state machine must be polled again.
+class Wakeup {
+ public:
+  explicit Wakeup(TimePoint now) : now_(now) {}
+
+  // Returns true if `deadline` has passed, and otherwise requests a wake-up at it.
+  bool IsDue(TimePoint deadline) {
+    if (deadline <= now_) return true;
+    Request(deadline);
+    return false;
+  }
+
+  // Returns true, and advances `deadline`, once in each `interval`.
+  bool IsPeriodDue(TimePoint& deadline, Duration interval) {
+    if (!IsDue(deadline)) return false;
+    deadline = now_ + interval;
+    Request(deadline);
+    return true;
+  }
+
+  void Request(TimePoint time) { time_ = std::min(time_, time); }
+  TimePoint GetTime() const { return time_; }
+
+ private:
+  TimePoint now_;
+  TimePoint time_ = kNever;
+};
+
+// Derives a retry timeout from response times, in the manner of RFC 6298.
+class TimeoutEstimator {
+ public:
+  TimeoutEstimator(Duration initial_mean, Duration min_timeout)
+      : mean_(initial_mean), deviation_(initial_mean / 2), min_timeout_(min_timeout) {}
+
+  void AddSample(Duration response_time) {
+    deviation_ += (std::chrono::abs(response_time - mean_) - deviation_) / 4;
+    mean_ += (response_time - mean_) / 8;
+  }
+
+  // Doubles with each retry, up to 200 ms.
+  Duration GetTimeout(uint32_t retry_count) const {
+    const Duration timeout = std::max(min_timeout_, mean_ + 4 * deviation_);
+    return std::min<Duration>(timeout * (1 << std::min(retry_count, 8U)), 200ms);
+  }
+
+ private:
+  Duration mean_;
+  Duration deviation_;
+  Duration min_timeout_;
+};
+
+// Spaces transmissions at a rate.
+class Pacer {
+ public:
+  TimePoint GetSendTime() const { return send_time_; }
+
+  // Discards the credit for time in which there was nothing to send.
+  void ResumeAfterIdle(TimePoint now) { send_time_ = std::max(send_time_, now); }
+
+  // Accounts for a transmission, which may be early if it is urgent.
+  void Charge(size_t size_bytes, double bytes_per_second, TimePoint now) {
+    // The credit lets a thread that was woken late keep the average rate.
+    constexpr Duration kMaxCredit = 3ms;
+    constexpr Duration kMaxDebt = 5ms;
+    send_time_ = std::clamp(send_time_, now - kMaxCredit, now + kMaxDebt) +
+                 GetTransmissionTime(size_bytes, bytes_per_second);
+  }
+
+ private:
+  TimePoint send_time_;
+};
+
+}  // namespace flockfork

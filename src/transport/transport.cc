@@ -1,0 +1,302 @@
+// Runs one Peer for each session on real sockets and threads.
+#include "transport/transport.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/machine.h"
+#include "base/random.h"
+#include "base/status.h"
+#include "transport/event_loop.h"
+#include "transport/peer.h"
+#include "transport/udp_socket.h"
+#include "transport/worker_pool.h"
+
+namespace flockfork {
+namespace {
+
+constexpr uint32_t kMaxWorkerCount = 4;
+// After this many system calls for one socket, timers and posted functions get their turn.
+constexpr int kMaxReceiveRoundCount = 4;
+
+// 239.0.0.0/8 is reserved for private use. Switches flood groups whose low 23 bits are below 256.
+uint32_t GetMulticastAddress(GenerationTag tag) { return 0xef400000 | (tag & 0x3fffff); }
+
+absl::Status ValidateConfig(const SessionConfig& config) {
+  if ((config.snapshot == nullptr) == (config.store == nullptr)) {
+    return absl::InvalidArgumentError("exactly one of snapshot and store must be set");
+  }
+  const ImageShape& image = config.image;
+  if (image.page_count > kMaxImagePageCount) {
+    return absl::InvalidArgumentError(absl::StrFormat("page_count=%d exceeds the limit of %d pages",
+                                                      image.page_count, kMaxImagePageCount));
+  }
+  for (const auto* ranges : {&image.data_ranges, &image.startup_ranges, &image.prefetch_ranges,
+                             &image.standby_excluded_ranges}) {
+    for (const PageRange& range : *ranges) {
+      if (range.first_page > image.page_count ||
+          range.page_count > image.page_count - range.first_page) {
+        return absl::InvalidArgumentError(
+            absl::StrFormat("the range first_page=%d, page_count=%d exceeds the image's %d pages",
+                            range.first_page, range.page_count, image.page_count));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+class UdpSession;
+
+// All members but `options_` and `loop_` belong to the loop's thread.
+class UdpTransport final : public Transport {
+ public:
+  UdpTransport(const TransportOptions& options, UdpSocket socket)
+      : options_(options), socket_(std::move(socket)) {}
+
+  absl::Status Start();
+  absl::StatusOr<std::unique_ptr<Session>> OpenSession(SessionConfig config) override;
+  Endpoint GetEndpoint() const override { return options_.endpoint; }
+  TransportCounters GetCounters() const override;
+
+ private:
+  friend class UdpSession;
+
+  void ReadSocket(UdpSocket& socket);
+  void HandleBatch(const ReceivedBatch& batch, bool is_multicast);
+  TimePoint PollSessions();
+
+  const TransportOptions options_;
+  UdpSocket socket_;
+  Bytes receive_buffer_;
+  absl::flat_hash_map<GenerationTag, UdpSession*> sessions_;
+  // Of closed sessions, and of datagrams that belong to none.
+  TransportCounters counters_;
+  std::unique_ptr<EventLoop> loop_;
+};
+
+class UdpSession final : public Session, private PeerIo {
+ public:
+  UdpSession(UdpTransport& transport, SessionConfig config)
+      : transport_(transport),
+        tag_(ComputeGenerationTag(config.secret)),
+        peer_(transport.options_, std::move(config), *this, Clock::now()) {}
+
+  ~UdpSession() override {
+    GetLoop().RunAndWait([this] { Unregister(); });
+    read_workers_.reset();
+    store_workers_.reset();
+    // Functions that the workers have posted refer to this object.
+    GetLoop().RunAndWait([] {});
+  }
+
+  void RequestPage(PageIndex page) override {
+    PostEvent([page](Peer& peer) { peer.RequestPage(page); });
+  }
+  void PrefetchPages(PageRange range) override {
+    PostEvent([range](Peer& peer) { peer.PrefetchPages(range); });
+  }
+  void ForgetPages(PageRange range) override {
+    PostEvent([range](Peer& peer) { peer.ForgetPages(range); });
+  }
+  void UpdateGroup(PeerGroup group) override {
+    PostEvent([group = std::move(group)](Peer& peer) { peer.UpdateGroup(group); });
+  }
+
+  bool IsComplete() const override {
+    bool is_complete = false;
+    GetLoop().RunAndWait([&] { is_complete = peer_.IsComplete(); });
+    return is_complete;
+  }
+
+  std::optional<PageDigest> GetPageDigest(PageIndex page) const override {
+    const auto digests = peer_.GetDigests().Find({&page, 1});
+    return digests ? std::optional(digests->front()) : std::nullopt;
+  }
+
+  TransportCounters GetCounters() const override {
+    TransportCounters counters;
+    GetLoop().RunAndWait([&] { counters = peer_.GetCounters(); });
+    return counters;
+  }
+
+  // The remaining public methods are for the loop's thread.
+  bool Register() {
+    is_registered_ = transport_.sessions_.try_emplace(tag_, this).second;
+    return is_registered_;
+  }
+
+  // Returns the peer with its time set, and schedules a poll.
+  Peer& BeginEvent(TimePoint now) {
+    peer_.SetTime(now);
+    poll_time_ = {};
+    return peer_;
+  }
+
+  TimePoint Poll() {
+    const TimePoint now = Clock::now();
+    if (poll_time_ > now) return poll_time_;
+    poll_time_ = BeginEvent(now).Poll();
+    return poll_time_;
+  }
+
+  const Peer& GetPeer() const { return peer_; }
+
+ private:
+  EventLoop& GetLoop() const { return *transport_.loop_; }
+
+  template <typename Event>
+  void PostEvent(Event event) {
+    GetLoop().Post([this, event = std::move(event)]() mutable {
+      if (is_registered_) event(BeginEvent(Clock::now()));
+    });
+  }
+
+  void Unregister() {
+    if (!std::exchange(is_registered_, false)) return;
+    peer_.Close();
+    SetMulticastMembership(false);
+    transport_.counters_ += peer_.GetCounters();
+    transport_.sessions_.erase(tag_);
+  }
+
+  Endpoint GetMulticastGroup() const {
+    return {GetMulticastAddress(tag_), transport_.options_.multicast_port};
+  }
+
+  void SendBatch(Endpoint destination, std::span<const std::byte> datagrams,
+                 size_t datagram_size) override {
+    transport_.socket_.SendBatch(
+        destination == kMulticastDestination ? GetMulticastGroup() : destination, datagrams,
+        datagram_size);
+  }
+
+  void SetMulticastMembership(bool is_member) override {
+    if (multicast_socket_) GetLoop().UnwatchDescriptor(multicast_socket_->GetFd());
+    multicast_socket_.reset();
+    if (!is_member) return;
+    auto socket = UdpSocket::JoinGroup(GetMulticastGroup(), transport_.GetEndpoint().ipv4_address);
+    if (!socket.ok()) {
+      // The server sees that its probes do not arrive, and uses the relay.
+      spdlog::debug("joining a multicast group failed: {}", socket.status().ToString());
+      return;
+    }
+    multicast_socket_ = *std::move(socket);
+    GetLoop().WatchDescriptor(multicast_socket_->GetFd(),
+                              [this] { transport_.ReadSocket(*multicast_socket_); });
+  }
+
+  void SubmitTask(Task task) override {
+    WorkerPool& workers = task.kind == Task::Kind::kRead ? *read_workers_ : *store_workers_;
+    const bool is_urgent = task.is_urgent;
+    workers.Submit(
+        [this, task = std::move(task)]() mutable {
+          task.run();
+          PostEvent([task = std::move(task)](Peer& /*peer*/) mutable { task.finish(); });
+        },
+        is_urgent);
+  }
+
+  SenderId GenerateSenderId() override { return GenerateRandom<SenderId>(); }
+
+  static size_t GetWorkerCount() { return std::clamp(GetUsableCoreCount(), 2U, kMaxWorkerCount); }
+
+  UdpTransport& transport_;
+  const GenerationTag tag_;
+  Peer peer_;
+  bool is_registered_ = false;
+  TimePoint poll_time_;
+  std::optional<UdpSocket> multicast_socket_;
+  std::optional<WorkerPool> read_workers_{std::in_place, "ff-page-read", GetWorkerCount()};
+  std::optional<WorkerPool> store_workers_{std::in_place, "ff-page-store", GetWorkerCount()};
+};
+
+absl::Status UdpTransport::Start() {
+  FF_ASSIGN_OR_RETURN(loop_, EventLoop::Create("ff-transport", [this] { return PollSessions(); }));
+  loop_->RunAndWait(
+      [this] { loop_->WatchDescriptor(socket_.GetFd(), [this] { ReadSocket(socket_); }); });
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::unique_ptr<Session>> UdpTransport::OpenSession(SessionConfig config) {
+  FF_RETURN_IF_ERROR(ValidateConfig(config));
+  auto session = std::make_unique<UdpSession>(*this, std::move(config));
+  bool is_registered = false;
+  loop_->RunAndWait([&] { is_registered = session->Register(); });
+  if (!is_registered) return absl::AlreadyExistsError("the generation is open on this host");
+  return session;
+}
+
+TransportCounters UdpTransport::GetCounters() const {
+  TransportCounters counters;
+  loop_->RunAndWait([&] {
+    counters = counters_;
+    for (const auto& [tag, session] : sessions_) counters += session->GetPeer().GetCounters();
+  });
+  return counters;
+}
+
+void UdpTransport::ReadSocket(UdpSocket& socket) {
+  const auto handle_batch = [&](const ReceivedBatch& batch) {
+    HandleBatch(batch, /*is_multicast=*/&socket != &socket_);
+  };
+  for (int round = 0;
+       round < kMaxReceiveRoundCount && socket.ReceiveBatches(receive_buffer_, handle_batch);
+       ++round) {
+  }
+}
+
+void UdpTransport::HandleBatch(const ReceivedBatch& batch, bool is_multicast) {
+  const TimePoint now = Clock::now();
+  // A copy of the exact size, because the peer may keep the datagrams for repairs.
+  InboundDatagram datagram{
+      .stored = {.buffer = std::make_shared<Bytes>(batch.bytes.begin(), batch.bytes.end())},
+      .source = batch.source,
+      .arrival_time = batch.arrival_time,
+      .is_multicast = is_multicast};
+  std::span<std::byte> remaining_bytes = *datagram.stored.buffer;
+  do {
+    datagram.stored.bytes =
+        remaining_bytes.first(std::min(batch.datagram_size, remaining_bytes.size()));
+    remaining_bytes = remaining_bytes.subspan(datagram.stored.bytes.size());
+    const std::optional<DatagramHeader> header = ParseDatagramHeader(datagram.stored.bytes);
+    if (!header) {
+      ++counters_.malformed_datagrams;
+    } else if (const auto entry = sessions_.find(header->generation_tag);
+               entry == sessions_.end()) {
+      ++counters_.foreign_datagrams;
+    } else {
+      datagram.header = *header;
+      entry->second->BeginEvent(now).HandleDatagram(datagram);
+    }
+  } while (!remaining_bytes.empty());
+}
+
+TimePoint UdpTransport::PollSessions() {
+  TimePoint poll_time = kNever;
+  for (const auto& [tag, session] : sessions_) poll_time = std::min(poll_time, session->Poll());
+  return poll_time;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Transport>> Transport::Create(const TransportOptions& options) {
+  FF_ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::Bind(options.endpoint));
+  TransportOptions actual_options = options;
+  FF_ASSIGN_OR_RETURN(actual_options.endpoint, socket.GetLocalEndpoint());
+  if (options.mtu == 0) {
+    FF_ASSIGN_OR_RETURN(actual_options.mtu, GetInterfaceMtu(options.endpoint.ipv4_address));
+  }
+  if (actual_options.mtu < kMinMtu) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "mtu=%d is below the minimum of %d bytes; raise the interface's MTU or transport.mtu",
+        actual_options.mtu, kMinMtu));
+  }
+  auto transport = std::make_unique<UdpTransport>(actual_options, std::move(socket));
+  FF_RETURN_IF_ERROR(transport->Start());
+  return transport;
+}
+
+}  // namespace flockfork
