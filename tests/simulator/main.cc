@@ -1,0 +1,120 @@
+// Runs one scenario in the simulator and prints its figures as JSON.
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <iostream>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "scenario.h"
+
+namespace flockfork::simulator {
+namespace {
+
+template <typename Enum>
+void AddChoice(CLI::App& app, const std::string& name, Enum& value,
+               const std::map<std::string, Enum>& choices) {
+  app.add_option(name, value)->transform(CLI::CheckedTransformer(choices));
+}
+
+template <typename Target>
+void AddMilliseconds(CLI::App& app, const std::string& name, Target& duration) {
+  app.add_option_function<double>(name, [&](double value) { duration = FromSeconds(value / 1e3); });
+}
+
+void AddNetworkOptions(CLI::App& app, SimulationConfig& config) {
+  LinkConfig& link = config.link;
+  app.add_option("--seed", config.seed);
+  app.add_option_function<double>("--link-mbit",
+                                  [&](double mbit) { link.bytes_per_second = mbit * 1e6 / 8; });
+  AddMilliseconds(app, "--delay-ms", link.delay);
+  AddMilliseconds(app, "--queue-ms", link.queue_limit);
+  AddMilliseconds(app, "--scheduling-delay-ms", config.scheduling_delay);
+  app.add_option("--loss", link.loss_fraction);
+  app.add_option("--loss-burst-length", link.mean_loss_burst_length);
+  app.add_option("--duplication", link.duplicate_fraction);
+  app.add_option("--reordering", link.reorder_fraction);
+  app.add_option("--multicast", config.has_multicast);
+
+  TransportOptions& options = config.options;
+  app.add_option("--mtu", options.mtu)->check(CLI::Range(1280, 65535));
+  app.add_option("--prefetch", options.is_prefetch_enabled);
+  AddChoice(app, "--fan-out", options.fan_out,
+            {{"auto", FanOut::kAuto}, {"relay", FanOut::kRelay}, {"unicast", FanOut::kUnicast}});
+  AddChoice(app, "--repair-source", options.repair_source,
+            {{"siblings", RepairSource::kSiblings}, {"server", RepairSource::kServer}});
+}
+
+void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
+  app.add_option("--clones", scenario.clone_count)->check(CLI::Range(1, 512));
+  app.add_option("--image-mib", scenario.image_mib)->check(CLI::Range(4, 65536));
+  app.add_option("--random-fraction", scenario.random_fraction);
+  AddChoice(app, "--workload", scenario.workload,
+            {{"random", Workload::kRandom},
+             {"sequential", Workload::kSequential},
+             {"same-order", Workload::kSameOrder},
+             {"sparse", Workload::kSparse},
+             {"random-half", Workload::kRandomHalf},
+             {"sequential-half", Workload::kSequentialHalf},
+             {"probe", Workload::kProbe}});
+  app.add_option("--forks", scenario.fork_count)->check(CLI::Range(1, 16));
+  AddMilliseconds(app, "--fork-interval-ms", scenario.fork_interval);
+  app.add_flag("--standby", scenario.has_standby);
+  AddMilliseconds(app, "--linger-ms", scenario.linger_duration);
+  app.add_option("--warm-hosts", scenario.warm_count);
+  app.add_option("--cached-fraction", scenario.cached_fraction);
+  app.add_option("--modified-fraction", scenario.modified_fraction);
+  app.add_option("--slow-rate-fraction", scenario.slow_rate_fraction);
+  AddMilliseconds(app, "--event-ms", scenario.event_time);
+  AddMilliseconds(app, "--pause-ms", scenario.pause_duration);
+  app.add_flag("--drop-multicast", scenario.is_multicast_dropped);
+  app.add_flag("--kill-server", scenario.is_server_killed);
+}
+
+nlohmann::ordered_json FormatCounters(const TransportCounters& counters) {
+  nlohmann::ordered_json json;
+  for (const TransportCounterField& field : kTransportCounterFields) {
+    if (counters.*field.member != 0) json[std::string(field.name)] = counters.*field.member;
+  }
+  return json;
+}
+
+nlohmann::ordered_json FormatFigures(const Figures& figures) {
+  const auto round = [](double value) { return std::round(value * 1e3) / 1e3; };
+  return {{"is_finished", figures.is_finished},
+          {"wire_time_s", round(figures.wire_time)},
+          {"finish_w", round(figures.finish_time / figures.wire_time)},
+          {"first_fork_finish_w", round(figures.first_finish_time / figures.wire_time)},
+          {"last_clone_finish_w", round(figures.disturbed_finish_time / figures.wire_time)},
+          {"server_copies", round(figures.server_copies)},
+          {"standby_copies", round(figures.standby_copies)},
+          {"sends_per_page", round(figures.sends_per_page)},
+          {"median_received", round(figures.median_received_bytes)},
+          {"duplicate_fraction", round(figures.duplicate_fraction)},
+          {"end_game_fraction", round(figures.end_game_fraction)},
+          {"upper_half_fraction", round(figures.upper_half_fraction)},
+          {"p99_fault_ms", round(figures.p99_fault_latency * 1e3)},
+          {"longest_fault_s", round(figures.longest_fault)},
+          {"server_counters", FormatCounters(figures.server_counters)},
+          {"clone_counters", FormatCounters(figures.clone_counters)}};
+}
+
+int RunSimulator(int argc, char** argv) {
+  CLI::App app("Simulates page distribution. The options are the fields of scenario.h.");
+  Scenario scenario;
+  AddNetworkOptions(app, scenario.simulation);
+  AddScenarioOptions(app, scenario);
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::warn);
+  const Figures figures = RunScenario(scenario);
+  std::cout << FormatFigures(figures) << '\n';
+  return figures.is_finished ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace flockfork::simulator
+
+// NOLINTNEXTLINE(bugprone-exception-escape)
+int main(int argc, char** argv) { return flockfork::simulator::RunSimulator(argc, argv); }

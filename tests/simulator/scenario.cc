@@ -1,0 +1,204 @@
+#include "scenario.h"
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+namespace flockfork::simulator {
+namespace {
+
+constexpr Duration kTimeout = 120s;
+constexpr size_t kSampledPageCount = 2000;
+
+PageList ListPages(PageIndex first_page, PageIndex end_page) {
+  PageList pages(end_page - first_page);
+  std::iota(pages.begin(), pages.end(), first_page);
+  return pages;
+}
+
+PageList SamplePages(PageList pages, size_t count, uint64_t seed) {
+  std::ranges::shuffle(pages, std::mt19937_64(seed));
+  pages.resize(std::min(count, pages.size()));
+  return pages;
+}
+
+template <typename Value>
+Value FindQuantile(std::vector<Value> values, double quantile) {
+  if (values.empty()) return {};
+  std::ranges::sort(values);
+  return values[static_cast<size_t>(quantile * static_cast<double>(values.size() - 1))];
+}
+
+// Hosts 0 to clone_count - 1 run the clones of all forks. The standby and the servers follow.
+class ScenarioRun {
+ public:
+  explicit ScenarioRun(const Scenario& scenario)
+      : scenario_(scenario),
+        page_count_((scenario.image_mib << 20) / kPageSize),
+        simulation_(GetSimulationConfig(scenario)),
+        forks_(scenario.fork_count) {}
+
+  Figures Run() {
+    for (size_t index = 0; index < forks_.size(); ++index) {
+      simulation_.ScheduleAt(index * scenario_.fork_interval, [this, index] { StartFork(index); });
+    }
+    if (scenario_.slow_rate_fraction) {
+      simulation_.GetPort(GetLastClone()).link.bytes_per_second *= *scenario_.slow_rate_fraction;
+    }
+    simulation_.ScheduleAt(scenario_.event_time, [this] { Disturb(); });
+    const bool is_finished = simulation_.RunUntil([&] { return IsFinished(); }, kTimeout);
+    simulation_.RunFor(scenario_.linger_duration);
+    Figures figures = ComputeFigures();
+    figures.is_finished = is_finished;
+    return figures;
+  }
+
+ private:
+  struct ForkRun {
+    Duration start_time{};
+    Participant* server = nullptr;
+    Participant* standby = nullptr;
+    std::vector<Participant*> clones;
+  };
+
+  static SimulationConfig GetSimulationConfig(const Scenario& scenario) {
+    SimulationConfig config = scenario.simulation;
+    config.host_count = scenario.clone_count + 1 + scenario.fork_count;
+    return config;
+  }
+
+  size_t GetLastClone() const { return scenario_.clone_count - 1; }
+
+  void StartFork(size_t fork_index) {
+    std::vector<size_t> servers = {scenario_.clone_count + 1 + fork_index};
+    if (scenario_.has_standby) servers.push_back(scenario_.clone_count);
+    std::vector<size_t> receivers(scenario_.clone_count);
+    std::iota(receivers.begin(), receivers.end(), 0);
+    Fork fork = simulation_.CreateFork(page_count_, servers, receivers, scenario_.random_fraction);
+    if (scenario_.workload == Workload::kProbe) {
+      fork.shape.prefetch_ranges = {{0, page_count_ * 9 / 10}};
+    }
+    ForkRun& run = forks_[fork_index];
+    run.start_time = simulation_.GetElapsedTime();
+    run.server = &simulation_.OpenSession(servers[0], fork, {.has_snapshot = true});
+    if (scenario_.has_standby) run.standby = &simulation_.OpenSession(servers[1], fork);
+    for (const size_t host : receivers) {
+      Participant::Config config{.modified_fraction = scenario_.modified_fraction};
+      if (host < scenario_.warm_count) config.cached_fraction = scenario_.cached_fraction;
+      Participant& clone = simulation_.OpenSession(host, fork, config);
+      const bool is_probe = scenario_.workload == Workload::kProbe && host == 0;
+      clone.StartClone(ListAccesses(host), is_probe ? Duration(5ms) : 300ns);
+      run.clones.push_back(&clone);
+    }
+  }
+
+  PageList ListAccesses(size_t clone_index) {
+    const uint64_t seed = simulation_.GetRandom()();
+    switch (scenario_.workload) {
+      case Workload::kRandom:
+        return SamplePages(ListPages(0, page_count_), page_count_, seed);
+      case Workload::kSequential:
+        return ListPages(0, page_count_);
+      case Workload::kSameOrder:
+        return SamplePages(ListPages(0, page_count_), kSampledPageCount, scenario_.simulation.seed);
+      case Workload::kSparse:
+        return SamplePages(ListPages(0, page_count_),
+                           (page_count_ / 1000 + clone_index) / scenario_.clone_count, seed);
+      case Workload::kRandomHalf:
+        return SamplePages(ListPages(0, page_count_ / 2), page_count_, seed);
+      case Workload::kSequentialHalf:
+        return ListPages(0, page_count_ / 2);
+      case Workload::kProbe:
+        if (clone_index > 0) return {page_count_ * 9 / 10 - 1};
+        return SamplePages(ListPages(page_count_ * 9 / 10, page_count_), page_count_ / 400, seed);
+    }
+    return {};
+  }
+
+  void Disturb() {
+    if (scenario_.pause_duration) simulation_.PauseHost(GetLastClone(), *scenario_.pause_duration);
+    if (scenario_.is_multicast_dropped) simulation_.SetMulticastEnabled(false);
+    if (scenario_.is_server_killed) simulation_.PauseHost(forks_[0].server->GetHost(), 24h);
+  }
+
+  bool IsFinished() const {
+    return std::ranges::all_of(forks_, [](const ForkRun& run) {
+      return run.server != nullptr && std::ranges::all_of(run.clones, [](const Participant* clone) {
+               return clone->GetFinishTime().has_value();
+             });
+    });
+  }
+
+  std::span<Participant* const> GetUndisturbedClones(const ForkRun& run) const {
+    const bool is_disturbed = scenario_.slow_rate_fraction || scenario_.pause_duration;
+    return std::span(run.clones).first(run.clones.size() - (is_disturbed ? 1 : 0));
+  }
+
+  static double GetFinishTime(const ForkRun& run, std::span<Participant* const> clones) {
+    Duration time{};
+    for (const Participant* clone : clones) {
+      time = std::max(time, clone->GetFinishTime().value_or(kTimeout) - run.start_time);
+    }
+    return ToSeconds(time);
+  }
+
+  double ToImageFraction(uint64_t size_bytes) const {
+    return static_cast<double>(size_bytes) / static_cast<double>(page_count_ * kPageSize);
+  }
+
+  Figures ComputeFigures() {
+    const ForkRun& run = forks_[0];
+    const TransportCounters& counters = run.server->GetPeer().GetCounters();
+    std::vector<double> finish_times;
+    finish_times.reserve(forks_.size());
+    for (const ForkRun& fork : forks_) {
+      finish_times.push_back(GetFinishTime(fork, GetUndisturbedClones(fork)));
+    }
+    Figures figures{
+        .wire_time = static_cast<double>(page_count_ * kPageSize) /
+                     scenario_.simulation.link.bytes_per_second,
+        .first_finish_time = std::ranges::min(finish_times),
+        .finish_time = std::ranges::max(finish_times),
+        .disturbed_finish_time = GetFinishTime(run, std::span(run.clones).last(1)),
+        .server_copies = ToImageFraction(counters.group_payload_bytes +
+                                         counters.unicast_payload_bytes + counters.repair_bytes),
+        .standby_copies = ToImageFraction(counters.standby_payload_bytes),
+        .p99_fault_latency = ToSeconds(FindQuantile(run.clones[0]->GetFaultLatencies(), 0.99)),
+        .is_standby_complete = run.standby != nullptr && run.standby->GetPeer().IsComplete(),
+        .server_counters = counters};
+    figures.sends_per_page =
+        figures.server_copies / ToImageFraction(run.clones[0]->GetPages().GetSize() * kPageSize);
+    std::vector<uint64_t> received_bytes;
+    for (const Participant* clone : GetUndisturbedClones(run)) {
+      received_bytes.push_back(simulation_.GetPort(clone->GetHost()).received_bytes);
+      AddCloneFigures(*clone, figures);
+    }
+    figures.median_received_bytes = ToImageFraction(FindQuantile(received_bytes, 0.5));
+    return figures;
+  }
+
+  void AddCloneFigures(const Participant& clone, Figures& figures) const {
+    const auto raise = [](double& maximum, double value) { maximum = std::max(maximum, value); };
+    const TransportCounters& counters = clone.GetPeer().GetCounters();
+    figures.clone_counters += counters;
+    raise(figures.duplicate_fraction, static_cast<double>(counters.duplicate_bytes) /
+                                          static_cast<double>(counters.received_bytes));
+    raise(figures.end_game_fraction, 1 - ToSeconds(FindQuantile(clone.GetStoreTimes(), 0.9)) /
+                                             ToSeconds(FindQuantile(clone.GetStoreTimes(), 1)));
+    const PageList upper_pages =
+        clone.GetPages().ListPages({page_count_ / 2, page_count_ / 2}, page_count_);
+    raise(figures.upper_half_fraction, 2 * ToImageFraction(upper_pages.size() * kPageSize));
+    raise(figures.longest_fault, ToSeconds(FindQuantile(clone.GetFaultLatencies(), 1)));
+  }
+
+  const Scenario& scenario_;
+  uint64_t page_count_;
+  Simulation simulation_;
+  std::vector<ForkRun> forks_;
+};
+
+}  // namespace
+
+Figures RunScenario(const Scenario& scenario) { return ScenarioRun(scenario).Run(); }
+
+}  // namespace flockfork::simulator

@@ -1,0 +1,74 @@
+// One or more identical forks, the events that disturb them, and the figures that they yield.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "simulation.h"
+
+namespace flockfork::simulator {
+
+enum class Workload {
+  kRandom,      // Each clone reads every page, in its own random order.
+  kSequential,  // Each clone reads every page, in ascending order.
+  kSameOrder,   // All clones read the same 2,000 random pages in the same order.
+  kSparse,      // The clones together read 0.1% of the pages.
+  kRandomHalf,
+  kSequentialHalf,
+  kProbe,  // The first 90% is hinted, while the first clone faults on pages of the rest.
+};
+
+struct Scenario {
+  // `host_count` is derived.
+  SimulationConfig simulation;
+  size_t clone_count = 16;
+  uint64_t image_mib = 64;
+  double random_fraction = 1;
+  Workload workload = Workload::kRandom;
+  size_t fork_count = 1;
+  Duration fork_interval{};
+  // The standby is on a host without a clone.
+  bool has_standby = false;
+  // How long the simulation continues after the last clone has finished.
+  Duration linger_duration{};
+
+  // This many clones' hosts have `cached_fraction` of the pages in their caches.
+  size_t warm_count = 0;
+  double cached_fraction = 0.995;
+  double modified_fraction = 0;
+
+  // The last clone is the disturbed one.
+  std::optional<double> slow_rate_fraction;
+  // The following happen at `event_time`.
+  Duration event_time = 500ms;
+  std::optional<Duration> pause_duration;
+  bool is_multicast_dropped = false;
+  bool is_server_killed = false;
+};
+
+// Times are in seconds. Byte counts are fractions of the image size.
+struct Figures {
+  bool is_finished = false;
+  double wire_time = 0;
+  // Of the slowest undisturbed clone, in the fork that was first and last to finish.
+  double first_finish_time = 0;
+  double finish_time = 0;
+  double disturbed_finish_time = 0;
+  double server_copies = 0;
+  double standby_copies = 0;
+  double median_received_bytes = 0;
+  // The highest among the undisturbed clones' hosts.
+  double duplicate_fraction = 0;
+  double end_game_fraction = 0;  // The share of the time that the last 10% of the pages took.
+  double upper_half_fraction = 0;
+  double longest_fault = 0;
+  double p99_fault_latency = 0;  // Of the first clone.
+  double sends_per_page = 0;
+  bool is_standby_complete = false;
+  TransportCounters server_counters;  // Of the first fork.
+  TransportCounters clone_counters;   // Summed over the clones of the first fork.
+};
+
+Figures RunScenario(const Scenario& scenario);
+
+}  // namespace flockfork::simulator

@@ -1,0 +1,265 @@
+#include "simulation.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+
+namespace flockfork::simulator {
+namespace {
+
+constexpr Duration kTaskLatency = 30us;
+constexpr double kWorkerBytesPerSecond = 2e9;
+
+// Whether `page` belongs to a fixed pseudo-random subset that has `fraction` of all pages.
+bool IsInSubset(PageIndex page, double fraction) {
+  return static_cast<double>((page * 0x9e3779b97f4a7c15) >> 44) < fraction * (1 << 20);
+}
+
+TransportOptions WithEndpoint(TransportOptions options, Endpoint endpoint) {
+  options.endpoint = endpoint;
+  return options;
+}
+
+}  // namespace
+
+Participant::Participant(Simulation& simulation, size_t host, const Fork& fork,
+                         const Config& config)
+    : simulation_(simulation),
+      host_(host),
+      config_(config),
+      image_(fork.image),
+      tag_(ComputeGenerationTag(fork.secret)),
+      pages_(fork.shape.page_count),
+      peer_(WithEndpoint(simulation.config_.options, Simulation::GetEndpoint(host)),
+            {.secret = fork.secret,
+             .image = fork.shape,
+             .group = fork.group,
+             .snapshot = config.has_snapshot ? fork.image : nullptr,
+             .store = config.has_snapshot ? nullptr : static_cast<PageStore*>(this),
+             .has_cached_pages = config.cached_fraction.has_value()},
+            *this, simulation.GetHostTime(host)) {
+  SchedulePoll(simulation.events_.GetTime());
+}
+
+void Participant::StartClone(PageList pages, Duration time_per_page) {
+  accesses_ = std::move(pages);
+  access_index_ = 0;
+  time_per_page_ = time_per_page;
+  finish_time_.reset();
+  RunClone();
+}
+
+void Participant::RunClone() {
+  const size_t first_index = access_index_;
+  while (access_index_ < accesses_.size() && pages_.Contains(accesses_[access_index_])) {
+    ++access_index_;
+  }
+  const TimePoint now = simulation_.events_.GetTime();
+  if (access_index_ > first_index) {
+    simulation_.ScheduleOnHost(host_, now + (access_index_ - first_index) * time_per_page_,
+                               [this] { RunClone(); });
+  } else if (access_index_ == accesses_.size()) {
+    finish_time_ = simulation_.GetElapsedTime();
+  } else {
+    fault_time_ = now;
+    RunEvent([page = accesses_[access_index_]](Peer& peer) { peer.RequestPage(page); });
+  }
+}
+
+void Participant::DropPages() {
+  for (const PageIndex page : pages_.ListPages({0, kMaxImagePageCount}, pages_.GetSize())) {
+    pages_.Erase(page);
+  }
+  RunEvent([](Peer& peer) { peer.ForgetPages({0, kMaxImagePageCount}); });
+}
+
+void Participant::Close() {
+  RunEvent([](Peer& peer) { peer.Close(); });
+  is_open_ = false;
+  std::erase(simulation_.hosts_[host_].participants, this);
+}
+
+void Participant::RunEvent(absl::AnyInvocable<void(Peer&)> event) {
+  if (!is_open_) return;
+  peer_.SetTime(simulation_.GetHostTime(host_));
+  event(peer_);
+  SchedulePoll(simulation_.events_.GetTime());
+}
+
+void Participant::SchedulePoll(TimePoint time) {
+  if (time >= poll_time_) return;
+  poll_time_ = time;
+  simulation_.ScheduleOnHost(host_, time, [this, time] {
+    if (poll_time_ != time || !is_open_) return;
+    poll_time_ = kNever;
+    peer_.SetTime(simulation_.GetHostTime(host_));
+    const TimePoint next_time = peer_.Poll();
+    if (next_time != kNever) SchedulePoll(next_time - simulation_.hosts_[host_].clock_offset);
+  });
+}
+
+void Participant::ReceiveDatagrams(size_t source, std::span<const StoredDatagram> datagrams,
+                                   bool is_multicast) {
+  InboundDatagram inbound{.source = Simulation::GetEndpoint(source),
+                          .arrival_time = simulation_.GetHostTime(host_),
+                          .is_multicast = is_multicast};
+  auto handle_datagrams =
+      [inbound, copies = std::vector(datagrams.begin(), datagrams.end())](Peer& peer) mutable {
+        for (StoredDatagram& datagram : copies) {
+          inbound.header = ParseDatagramHeader(datagram.bytes).value();
+          inbound.stored = std::move(datagram);
+          peer.HandleDatagram(inbound);
+        }
+      };
+  simulation_.ScheduleOnHost(
+      host_, simulation_.events_.GetTime(),
+      [this, event = std::move(handle_datagrams)]() mutable { RunEvent(std::move(event)); });
+}
+
+void Participant::SendBatch(Endpoint destination, std::span<const std::byte> datagrams,
+                            size_t datagram_size) {
+  FF_CHECK(datagram_size + kIpAndUdpHeaderBytes <= simulation_.config_.options.mtu);
+  const bool is_multicast = destination == kMulticastDestination;
+  std::vector<size_t> hosts;
+  if (!is_multicast) {
+    hosts.push_back(Simulation::GetHost(destination));
+  } else if (simulation_.config_.has_multicast) {
+    for (const Participant& other : simulation_.participants_) {
+      if (other.tag_ == tag_ && other.is_open_ && other.is_in_multicast_group_) {
+        hosts.push_back(other.host_);
+      }
+    }
+  }
+  simulation_.network_.Send(host_, hosts, is_multicast, datagrams, datagram_size);
+}
+
+void Participant::SubmitTask(Task task) {
+  const TimePoint now = simulation_.events_.GetTime();
+  const Duration duration = GetTransmissionTime(task.size_bytes, kWorkerBytesPerSecond);
+  worker_idle_time_ = std::max(worker_idle_time_, now) + duration;
+  const TimePoint end_time = (task.is_urgent ? now + duration : worker_idle_time_) + kTaskLatency;
+  simulation_.ScheduleOnHost(host_, end_time, [this, task = std::move(task)]() mutable {
+    RunEvent([&](Peer& /*peer*/) {
+      task.run();
+      task.finish();
+    });
+  });
+}
+
+SenderId Participant::GenerateSenderId() {
+  SenderId sender_id;
+  std::ranges::generate(sender_id, [&] { return static_cast<std::byte>(simulation_.random_()); });
+  return sender_id;
+}
+
+void Participant::StorePages(PageIndex first_page, std::span<const std::byte> pages,
+                             std::span<const PageDigest> digests) {
+  for (size_t index = 0; index < digests.size(); ++index) {
+    FF_CHECK(image_->IsPageEqual(first_page + index, pages.subspan(index * kPageSize, kPageSize)));
+    AddPage(first_page + index);
+  }
+}
+
+bool Participant::ReadStoredPage(PageIndex page, std::span<std::byte> destination) {
+  if (!pages_.Contains(page) || !image_->ReadPages(page, destination).ok()) return false;
+  if (IsInSubset(page + host_, config_.modified_fraction)) destination.back() ^= std::byte{1};
+  return true;
+}
+
+void Participant::FillFromCache(PageIndex first_page, std::span<const PageDigest> /*digests*/,
+                                std::span<bool> is_filled) {
+  for (size_t index = 0; index < is_filled.size(); ++index) {
+    is_filled[index] = IsInSubset(first_page + index, config_.cached_fraction.value_or(0));
+    if (is_filled[index]) AddPage(first_page + index);
+  }
+}
+
+void Participant::AddPage(PageIndex page) {
+  if (pages_.Insert(page)) store_times_.push_back(simulation_.GetElapsedTime());
+  if (!fault_time_ || accesses_[access_index_] != page) return;
+  const TimePoint now = simulation_.events_.GetTime();
+  fault_latencies_.push_back(now - *fault_time_);
+  fault_time_.reset();
+  simulation_.ScheduleOnHost(host_, now + kTaskLatency, [this] { RunClone(); });
+}
+
+Simulation::Simulation(const SimulationConfig& config)
+    : config_(config),
+      random_(config.seed),
+      network_(events_, config.host_count, config.link, config.seed),
+      hosts_(config.host_count) {
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    hosts_[index].clock_offset = std::chrono::microseconds(random_() % 10'000'000'000);
+    network_.GetPort(index).receive = [this, index](size_t source, auto datagrams,
+                                                    bool is_multicast) {
+      if (datagrams.empty() || events_.GetTime() < hosts_[index].resume_time) return;
+      const GenerationTag tag = ParseDatagramHeader(datagrams[0].bytes).value().generation_tag;
+      for (Participant* participant : hosts_[index].participants) {
+        if (participant->GetTag() == tag) {
+          participant->ReceiveDatagrams(source, datagrams, is_multicast);
+        }
+      }
+    };
+  }
+}
+
+Fork Simulation::CreateFork(uint64_t page_count, const std::vector<size_t>& servers,
+                            const std::vector<size_t>& receivers, double random_fraction) {
+  Fork fork{.shape = {.page_count = page_count, .data_ranges = {{0, page_count}}},
+            .image = std::make_shared<SyntheticImage>(random_(), random_fraction)};
+  std::ranges::generate(fork.secret.id, [&] { return random_(); });
+  std::ranges::generate(fork.secret.key, [&] { return random_(); });
+  for (const size_t host : servers) fork.group.servers.push_back(GetEndpoint(host));
+  for (const size_t host : receivers) fork.group.receivers.push_back(GetEndpoint(host));
+  return fork;
+}
+
+Participant& Simulation::OpenSession(size_t host, const Fork& fork,
+                                     const Participant::Config& config) {
+  Participant& participant = participants_.emplace_back(*this, host, fork, config);
+  hosts_[host].participants.push_back(&participant);
+  return participant;
+}
+
+void Simulation::ScheduleAt(Duration time, absl::AnyInvocable<void()> function) {
+  events_.Schedule(EventQueue::kStartTime + time, std::move(function));
+}
+
+void Simulation::PauseHost(size_t host, Duration duration) {
+  hosts_[host].resume_time = events_.GetTime() + duration;
+}
+
+bool Simulation::RunUntil(const std::function<bool()>& is_done, Duration timeout) {
+  const TimePoint deadline = events_.GetTime() + timeout;
+  while (!is_done()) {
+    if (events_.GetTime() >= deadline) return false;
+    RunFor(1ms);
+  }
+  return true;
+}
+
+void Simulation::RunFor(Duration duration) {
+  const TimePoint deadline = events_.GetTime() + duration;
+  events_.Schedule(deadline, [] {});
+  while (events_.RunNext(deadline)) {
+  }
+}
+
+void Simulation::ScheduleOnHost(size_t host, TimePoint time, absl::AnyInvocable<void()> function) {
+  events_.Schedule(time, [this, host, function = std::move(function)]() mutable {
+    Host& state = hosts_[host];
+    const TimePoint now = events_.GetTime();
+    if (now > state.wakeup_time && config_.scheduling_delay > Duration{}) {
+      std::exponential_distribution<double> delay(1 / ToSeconds(config_.scheduling_delay));
+      state.wakeup_time = now + FromSeconds(delay(random_));
+    }
+    if (const TimePoint run_time = std::max(state.resume_time, state.wakeup_time); run_time > now) {
+      ScheduleOnHost(host, run_time, std::move(function));
+    } else {
+      function();
+    }
+  });
+}
+
+}  // namespace flockfork::simulator

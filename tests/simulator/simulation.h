@@ -1,0 +1,160 @@
+// A seeded discrete-event simulation that runs the production protocol (Peer) on every host.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "event_queue.h"
+#include "network.h"
+#include "synthetic_image.h"
+#include "transport/peer.h"
+
+namespace flockfork::simulator {
+
+struct SimulationConfig {
+  uint64_t seed = 1;
+  size_t host_count = 17;
+  LinkConfig link;
+  TransportOptions options{.mtu = 9000};
+  bool has_multicast = true;
+  // The mean of an exponentially distributed delay before a host handles a wake-up.
+  Duration scheduling_delay{};
+};
+
+class Simulation;
+
+struct Fork {
+  GenerationSecret secret;
+  ImageShape shape;
+  PeerGroup group;
+  std::shared_ptr<SyntheticImage> image;
+};
+
+// One host's session in one fork, with a store that verifies every page and a model of a clone.
+class Participant final : private PeerIo, private PageStore {
+ public:
+  struct Config {
+    bool has_snapshot = false;
+    // The fraction of pages in the reuse cache. All hosts with the same fraction have the same
+    // ones.
+    std::optional<double> cached_fraction;
+    // The store returns modified bytes for this fraction of the pages.
+    double modified_fraction = 0;
+  };
+
+  Participant(Simulation& simulation, size_t host, const Fork& fork, const Config& config);
+
+  // The clone reads `pages` in order, and blocks on each one that is missing.
+  void StartClone(PageList pages, Duration time_per_page = 300ns);
+  // The store drops all pages.
+  void DropPages();
+  void Close();
+
+  // Passes an event to the peer, and polls it afterwards.
+  void RunEvent(absl::AnyInvocable<void(Peer&)> event);
+  void ReceiveDatagrams(size_t source, std::span<const StoredDatagram> datagrams,
+                        bool is_multicast);
+
+  const Peer& GetPeer() const { return peer_; }
+  size_t GetHost() const { return host_; }
+  GenerationTag GetTag() const { return tag_; }
+  bool IsInMulticastGroup() const { return is_in_multicast_group_; }
+  const PageBitmap& GetPages() const { return pages_; }
+  // Measured from the start of the simulation.
+  std::optional<Duration> GetFinishTime() const { return finish_time_; }
+  // When the store had 1, 2, 3... pages.
+  const std::vector<Duration>& GetStoreTimes() const { return store_times_; }
+  const std::vector<Duration>& GetFaultLatencies() const { return fault_latencies_; }
+
+ private:
+  void SendBatch(Endpoint destination, std::span<const std::byte> datagrams,
+                 size_t datagram_size) override;
+  void SetMulticastMembership(bool is_member) override { is_in_multicast_group_ = is_member; }
+  void SubmitTask(Task task) override;
+  SenderId GenerateSenderId() override;
+
+  void StorePages(PageIndex first_page, std::span<const std::byte> pages,
+                  std::span<const PageDigest> digests) override;
+  bool ReadStoredPage(PageIndex page, std::span<std::byte> destination) override;
+  void FillFromCache(PageIndex first_page, std::span<const PageDigest> digests,
+                     std::span<bool> is_filled) override;
+
+  void AddPage(PageIndex page);
+  void RunClone();
+  void SchedulePoll(TimePoint time);
+
+  Simulation& simulation_;
+  size_t host_;
+  Config config_;
+  std::shared_ptr<SyntheticImage> image_;
+  GenerationTag tag_;
+  bool is_open_ = true;
+  bool is_in_multicast_group_ = false;
+  TimePoint poll_time_ = kNever;
+  TimePoint worker_idle_time_;
+  PageBitmap pages_;
+  std::vector<Duration> store_times_;
+
+  PageList accesses_;
+  size_t access_index_ = 0;
+  Duration time_per_page_{};
+  std::optional<TimePoint> fault_time_;
+  std::vector<Duration> fault_latencies_;
+  std::optional<Duration> finish_time_;
+
+  Peer peer_;
+};
+
+class Simulation {
+ public:
+  explicit Simulation(const SimulationConfig& config);
+
+  // The first of `servers` is to have the snapshot.
+  Fork CreateFork(uint64_t page_count, const std::vector<size_t>& servers,
+                  const std::vector<size_t>& receivers, double random_fraction = 1);
+  Participant& OpenSession(size_t host, const Fork& fork, const Participant::Config& config = {});
+
+  // Schedules `function` at `time` from the start.
+  void ScheduleAt(Duration time, absl::AnyInvocable<void()> function);
+  // A paused host runs nothing, and the datagrams that arrive for it are dropped.
+  void PauseHost(size_t host, Duration duration);
+  void SetMulticastEnabled(bool is_enabled) { config_.has_multicast = is_enabled; }
+
+  // Returns false if `is_done` has not become true within `timeout`.
+  bool RunUntil(const std::function<bool()>& is_done, Duration timeout);
+  void RunFor(Duration duration);
+
+  static Endpoint GetEndpoint(size_t host) { return {static_cast<uint32_t>(host + 1), 1}; }
+  static size_t GetHost(Endpoint endpoint) { return endpoint.ipv4_address - 1; }
+  Duration GetElapsedTime() const { return events_.GetTime() - EventQueue::kStartTime; }
+  Network::Port& GetPort(size_t host) { return network_.GetPort(host); }
+  std::mt19937_64& GetRandom() { return random_; }
+
+ private:
+  friend class Participant;
+
+  struct Host {
+    // Clocks differ by an arbitrary offset, as they do between machines.
+    Duration clock_offset;
+    TimePoint resume_time;
+    TimePoint wakeup_time;
+    std::vector<Participant*> participants;
+  };
+
+  TimePoint GetHostTime(size_t host) const { return events_.GetTime() + hosts_[host].clock_offset; }
+  // Runs `function` at `time`, or later if `host` is paused or not scheduled.
+  void ScheduleOnHost(size_t host, TimePoint time, absl::AnyInvocable<void()> function);
+
+  SimulationConfig config_;
+  std::mt19937_64 random_;
+  EventQueue events_;
+  Network network_;
+  std::vector<Host> hosts_;
+  std::deque<Participant> participants_;
+};
+
+}  // namespace flockfork::simulator
