@@ -82,7 +82,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
 
   // Any thread.
   void Wake();
-  void ApplyState(const ForkState& state);
+  void ApplyState(const ForkState& update);
   void SuperviseAttempt(std::shared_ptr<CloneAttempt> attempt);
   std::shared_ptr<const ForkImage> GetImage() const;
 
