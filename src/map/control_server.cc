@@ -83,7 +83,7 @@ absl::Status ControlServer::ServeConnection(UniqueFd connection) {
   } else if (request.operation == Operation::kReportFailure) {
     state_.UpdateProgress([&request](JobProgress& progress) {
       progress.error.Update(absl::UnknownError(request.GetText()));
-      progress.has_fork_failed = progress.fork_id.empty();
+      progress.has_fork_failed |= request.clone_id == 0;
     });
   } else {
     FF_ASSIGN_OR_RETURN(payload, HandleCloneRequest(request));

@@ -14,8 +14,8 @@ namespace {
 using map_protocol::Operation;
 using map_protocol::Request;
 
-// A clone has one request outstanding. More than that are repetitions, while a reply is stuck.
-constexpr int kMaxRequestsPerClone = 2;
+// A clone has one request outstanding. The limit drops its repetitions while replies are stuck.
+constexpr int kMaxRequestsPerClone = 4;
 
 // One thread for each request, so that a dead or slow clone delays no other.
 [[noreturn]] void RelayRequests(ff_cluster* cluster, const std::string& socket_path) {
