@@ -8,3 +8,9 @@ if(FLOCKFORK_BUILD_TESTS)
   flockfork_add_library(paging_testing
     SOURCES testing/fake_transport.cc testing/test_clone.cc LIBRARIES ff_paging)
 endif()
+flockfork_add_test(paging
+  SOURCES fault_handler_test.cc mapping_tracker_test.cc pending_faults_test.cc
+          received_image_test.cc
+  LIBRARIES ff_paging_testing)
+# A process starts its keeper once, and these tests start one in each of their child processes.
+flockfork_add_test(keeper SOURCES keeper_test.cc LIBRARIES ff_paging_testing)

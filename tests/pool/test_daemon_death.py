@@ -1,0 +1,69 @@
+"""SIGKILL to flockforkd while a clone, or its fork(2) child, is blocked on a page.
+
+FLOCKFORK_KILL_COUNT sets the number of killed daemons for each kind of reader.
+"""
+
+import contextlib
+import math
+import os
+import signal
+from pathlib import Path
+
+import pytest
+from local_pool import wait_until
+
+CLONE_COUNT = 4
+KILL_COUNT = int(os.environ.get("FLOCKFORK_KILL_COUNT", 8))
+CLONE_HOSTS = ",".join(f"host{index + 1}" for index in range(CLONE_COUNT))
+
+
+def get_wait_channels(state_path):
+    """Returns the kernel function in which each process that maps `state_path` waits."""
+    channels = []
+    for directory in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if (directory / "comm").read_text().strip() != "blocked_reader":
+                continue
+            if str(state_path) in (directory / "maps").read_text():
+                channels.append((directory / "wchan").read_text())
+    return channels
+
+
+def start_blocked_readers(pool, state_path, reader):
+    """Returns the parent and the fork ID once every reader waits for a page of the paused host0."""
+    state_path.write_bytes(bytes(1 + CLONE_COUNT))
+    parent = pool.start_guest("blocked_reader", state_path, CLONE_COUNT, reader)
+    fork_id = parent.stdout.readline().strip()
+    assert fork_id, parent.stderr.read()
+    wait_until(lambda: state_path.read_bytes()[1:] == b"r" * CLONE_COUNT)
+    os.kill(pool.get_daemon_pid("host0"), signal.SIGSTOP)
+    with state_path.open("r+b") as state_file:
+        state_file.write(b"\1")
+    wait_until(lambda: get_wait_channels(state_path).count("handle_userfault") == CLONE_COUNT)
+    return parent, fork_id
+
+
+@pytest.mark.parametrize("reader", ["clone", "child"])
+def test_blocked_reader_never_reads_a_zero(create_pool, reader):
+    pool = create_pool(1 + CLONE_COUNT, settings={"standby": False})
+    state_path = pool.directory / "state"
+    for _ in range(math.ceil(KILL_COUNT / CLONE_COUNT)):
+        parent, fork_id = start_blocked_readers(pool, state_path, reader)
+        daemon_pids = {row["host"]: row["pid"] for row in pool.read_json("local", "status")}
+        for host in CLONE_HOSTS.split(","):
+            os.kill(daemon_pids[host], signal.SIGKILL)
+        wait_until(lambda: not get_wait_channels(state_path))
+        assert state_path.read_bytes()[1:] == b"r" * CLONE_COUNT
+
+        os.kill(daemon_pids["host0"], signal.SIGCONT)
+        pool.inject_fault(CLONE_HOSTS, "restart")
+        pool.run_command("kill", fork_id)
+        parent.communicate(timeout=60)
+
+
+def test_blocked_reader_continues_when_the_source_returns(create_pool):
+    pool = create_pool(1 + CLONE_COUNT, settings={"standby": False})
+    state_path = pool.directory / "state"
+    start_blocked_readers(pool, state_path, "child")
+    os.kill(pool.get_daemon_pid("host0"), signal.SIGCONT)
+    wait_until(lambda: state_path.read_bytes()[1:] == b"d" * CLONE_COUNT)
