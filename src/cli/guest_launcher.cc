@@ -1,7 +1,10 @@
 #include "cli/guest_launcher.h"
 
 #include <absl/strings/match.h>
+#include <fcntl.h>
 #include <unistd.h>
+
+#include <regex>
 
 #include "admin/admin_client.h"
 #include "base/guest_protocol.h"
@@ -27,6 +30,19 @@ void AppendToVariable(const std::string& name, const std::string& item) {
 bool DoHugePagesNeedAdvice() {
   const auto mode = ReadTextFile("/sys/kernel/mm/transparent_hugepage/enabled");
   return mode.ok() && absl::StrContains(*mode, "[madvise]");
+}
+
+// A pipe that the caller has leaked, such as make's jobserver, would make every fork fail. Process
+// substitution, which a shell passes as /dev/fd/N, keeps working.
+void CloseUnnamedDescriptorsOnExec(const std::vector<std::string>& command) {
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  const std::regex fd_path("/(?:dev|proc/self)/fd/([0-9]{1,9})");
+  for (const std::string& argument : command) {
+    for (std::sregex_iterator match(argument.begin(), argument.end(), fd_path);
+         match != std::sregex_iterator(); ++match) {
+      fcntl(std::stoi(match->str(1)), F_SETFD, 0);
+    }
+  }
 }
 
 absl::Status RestrictCpuFeatures(const HostLocation& host) {
@@ -70,6 +86,7 @@ absl::Status ExecuteGuest(const GuestLaunchOptions& options,
   }
   if (options.use_common_cpu_features) FF_RETURN_IF_ERROR(RestrictCpuFeatures(host));
   FF_RETURN_IF_ERROR(EnterHost(host));
+  CloseUnnamedDescriptorsOnExec(command);
 
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);

@@ -20,7 +20,8 @@ absl::Status PreloadLibrary(const std::filesystem::path& file_name);
 
 // Moves the calling process, which must have one thread, onto the host and replaces it with
 // `command`, whose first element is searched in PATH. The user, environment, working directory and
-// inheritable descriptors carry over. Returns only on failure.
+// standard streams carry over, as do descriptors that `command` names as /dev/fd/N.
+// Returns only on failure.
 absl::Status ExecuteGuest(const GuestLaunchOptions& options,
                           const std::vector<std::string>& command);
 

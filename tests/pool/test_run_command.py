@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from local_pool import BUILD_DIRECTORY
 
 HUGE_PAGE_SCRIPT = """
 import re
@@ -43,3 +44,20 @@ def test_heap_and_large_allocations_are_on_huge_pages(shared_pool):
         pytest.skip("transparent huge pages are disabled on this machine")
     result = shared_pool.run_command("run", "--", sys.executable, "-c", HUGE_PAGE_SCRIPT)
     assert float(result.stdout) > 0.9
+
+
+def test_parent_with_common_cpu_features_forks(shared_pool):
+    script = f'echo "$GLIBC_TUNABLES"; exec {BUILD_DIRECTORY}/bin/hello'
+    result = shared_pool.run_command(
+        *("run", "--common-cpu-features", "--", "sh", "-c", script),
+        env=shared_pool.environment | {"GLIBC_TUNABLES": "glibc.malloc.check=0"},
+    )
+    assert result.stdout.startswith("glibc.malloc.check=0:glibc.cpu.hwcaps=\nsum = ")
+
+
+def test_only_descriptors_that_an_argument_names_are_inherited(shared_pool):
+    with open("/dev/null") as named_file, open("/dev/null") as leaked_file:
+        fds = [named_file.fileno(), leaked_file.fileno()]
+        script = f'cat "$0" && cd /dev/fd && test ! -e {fds[1]}'
+        command = ["run", "--", "sh", "-c", script, f"/dev/fd/{fds[0]}"]
+        assert shared_pool.run_command(*command, pass_fds=fds, check=False).returncode == 0
