@@ -169,8 +169,12 @@ absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) 
       ReportFailure(selection);
     }
     if (++try_count % members_.size() == 0) {
-      std::this_thread::sleep_until(
-          std::min(deadline, Clock::now() + (round_number + 1) * kRoundDelay));
+      const TimePoint retry_time =
+          std::min(deadline, Clock::now() + (round_number + 1) * kRoundDelay);
+      // gRPC advances a reconnection only while some thread waits inside it. A call on a
+      // disconnected channel fails without waiting, so retries alone would never connect.
+      member.channel->WaitForConnected(ToGrpcDeadline(retry_time));
+      std::this_thread::sleep_until(retry_time);
     }
   }
   return absl::UnavailableError(
