@@ -7,3 +7,6 @@ flockfork_add_library(admin
     admin_server.cc admin_session.cc disk_audit.cc fork_reaper.cc fork_removal.cc host_listing.cc
     janitor.cc replica_repair.cc retention.cc
   LIBRARIES ff_admin_client ff_results)
+flockfork_add_test(admin
+  SOURCES admin_server_test.cc janitor_test.cc
+  LIBRARIES ff_admin ff_results_testing)

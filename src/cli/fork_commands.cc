@@ -3,10 +3,13 @@
 #include <iostream>
 #include <optional>
 
+#include "base/file_io.h"
+#include "base/text_file.h"
 #include "cli/admin_connection.h"
 #include "cli/command.h"
 #include "cli/fork_json.h"
 #include "cli/fork_monitor.h"
+#include "cli/fork_report.h"
 #include "cli/listing.h"
 #include "cli/result_download.h"
 
@@ -43,6 +46,19 @@ absl::Status InspectFork(const AdminClient& client, const ForkArguments& argumen
   } else {
     PrintForkTables(DescribeFork(fork));
   }
+  return absl::OkStatus();
+}
+
+absl::Status WriteReport(const AdminClient& client, const ForkArguments& arguments) {
+  FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork, client.InspectFork(arguments.fork_id));
+  const std::string html = RenderForkReport(fork, GetUnixMicroseconds());
+  if (arguments.output_path.empty() && isatty(STDOUT_FILENO) != 1) {
+    return WriteFully(STDOUT_FILENO, std::as_bytes(std::span(html)));
+  }
+  const std::string path =
+      arguments.output_path.empty() ? "fork-" + arguments.fork_id + ".html" : arguments.output_path;
+  FF_RETURN_IF_ERROR(WriteTextFile(path, html));
+  std::cerr << "wrote " << path << '\n';
   return absl::OkStatus();
 }
 
@@ -142,6 +158,10 @@ void AddOutputCommands(CLI::App& app) {
                         return PrintLogs(client, arguments.fork_id, arguments.clone_id);
                       })
       .add_option("CLONE_ID", values->clone_id, "Default: all clones");
+  builder.AddForkCommand("report", "Write a fork's timeline as one HTML file", WriteReport)
+      .add_option("--output", values->output_path,
+                  "Default: standard output, or fork-FORK_ID.html if that is a terminal")
+      ->type_name("FILE");
 }
 
 void AddRemovalCommands(CLI::App& app) {

@@ -3,3 +3,11 @@ flockfork_add_library(store
     etcd_client.cc etcd_requests.cc etcd_watcher.cc fork_catalog.cc fork_state.cc fork_store.cc
     host_catalog.cc host_directory.cc host_registry.cc schema.cc
   LIBRARIES ff_etcd_proto ff_index_proto ff_metrics ff_rpc)
+
+if(FLOCKFORK_BUILD_TESTS)
+  flockfork_add_library(store_testing
+    SOURCES testing/test_etcd.cc
+    LIBRARIES ff_deployment ff_store GTest::gmock)
+endif()
+flockfork_add_test(etcd_client SOURCES etcd_client_test.cc LIBRARIES ff_store_testing)
+flockfork_add_test(store SOURCES fork_store_test.cc host_registry_test.cc LIBRARIES ff_store_testing)

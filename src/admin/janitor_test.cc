@@ -1,0 +1,209 @@
+#include <gmock/gmock.h>
+
+#include "admin/disk_audit.h"
+#include "admin/fork_reaper.h"
+#include "admin/replica_repair.h"
+#include "admin/retention.h"
+#include "admin/testing/admin_fixture.h"
+#include "store/host_catalog.h"
+
+namespace flockfork {
+namespace {
+
+namespace fs = std::filesystem;
+using proto::ForkRecord;
+using ::testing::AnyOf;
+using ::testing::ElementsAre;
+
+constexpr int64_t kHourUs = int64_t{3600} * 1'000'000;
+
+class JanitorTest : public AdminFixture {
+ protected:
+  absl::Status AuditDisk(int index) {
+    const HostContext context = GetContext(index);
+    return DiskAudit(context).RunPass({});
+  }
+
+  void AgeFiles(int index) {
+    for (const auto& entry : fs::recursive_directory_iterator(GetDataPath(index))) {
+      fs::last_write_time(entry, fs::file_time_type::clock::now() - 2 * DiskAudit::kMinOrphanAge);
+    }
+  }
+
+  std::vector<std::string> ListForkIds() {
+    std::vector<std::string> fork_ids;
+    for (const auto& fork : GetValue(catalog_.ListSummaries(GetTestDeadline()))) {
+      fork_ids.push_back(fork.fork_id());
+    }
+    return fork_ids;
+  }
+
+  const HostContext context_ = GetContext(0);
+  ForkCatalog catalog_{etcd_.GetClient()};
+  const TimePoint start_ = Clock::now();
+};
+
+TEST_F(JanitorTest, ReaperEndsAbandonedForksInEachPhaseAndKeepsResults) {
+  ForkRecord preparing = MakeTestRecord("a", 0);
+  preparing.set_phase(ForkRecord::PREPARING);
+  CreateFork(preparing);
+  CreateFork(MakeTestRecord("f", 2));
+  CommitResult();
+  const int64_t lease_id = GetValue(etcd_.GetClient().GrantLease(600s, GetTestDeadline()));
+  GetValue(store_.WriteRecord(MakeTestRecord("c", 1), 0, lease_id, GetTestDeadline()));
+
+  ForkReaper reaper(context_);
+  ASSERT_OK(reaper.RunPass(start_));
+  ASSERT_OK(reaper.RunPass(start_ + ForkReaper::kAbandonedTimeout - 1s));
+  EXPECT_EQ(GetValue(catalog_.ReadActiveForks(GetTestDeadline())).size(), 3);
+  ASSERT_OK(reaper.RunPass(start_ + ForkReaper::kAbandonedTimeout));
+
+  EXPECT_EQ(GetValue(catalog_.ReadActiveForks(GetTestDeadline())).at(0).record.fork_id(), "c");
+  EXPECT_EQ(GetValue(store_.ReadFork("a", GetTestDeadline())).record.phase(), ForkRecord::ABORTED);
+  const ForkState state = ReadFork();
+  EXPECT_EQ(state.record.phase(), ForkRecord::FINISHED);
+  EXPECT_TRUE(state.members[1].has_result());
+  EXPECT_EQ(state.members[2].failure_reason(), "every host of the fork was lost");
+}
+
+TEST_F(JanitorTest, ReaperWaitsLongerWhileAParticipantCanTakeOver) {
+  ForkRecord record = MakeTestRecord("f", 1);
+  *record.mutable_clone_hosts(0) = GetHost(1).registry->GetHost();
+  CreateFork(record);
+  ForkReaper reaper(context_);
+  ASSERT_OK(reaper.RunPass(start_));
+  ASSERT_OK(reaper.RunPass(start_ + ForkReaper::kAbandonedTimeout));
+  EXPECT_EQ(ReadFork().record.phase(), ForkRecord::COMMITTED);
+  ASSERT_OK(reaper.RunPass(start_ + ForkReaper::kTakeoverTimeout));
+  EXPECT_EQ(ReadFork().record.phase(), ForkRecord::FINISHED);
+}
+
+TEST_F(JanitorTest, RepairReplacesAHostThatStaysDownAndTheAuditDeletesItsOldCopy) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord original = CommitResult();
+  ASSERT_OK(AuditDisk(1));
+  StopHost(1);
+  ReplicaRepair repair(context_);
+  ASSERT_OK(repair.RunPass(start_, {}));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), ElementsAre("host1", "host2"));
+  ASSERT_OK(repair.RunPass(start_ + ReplicaRepair::kDownTimeout, {}));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), ElementsAre(AnyOf("host0", "host3"), "host2"));
+  StopHost(2);
+  EXPECT_TRUE(GetValue(ReadResult(0, ReadResultRecord())) == text_);
+
+  StartHost(1);
+  AgeFiles(1);
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_FALSE(fs::exists(GetReplicaPath(1, original)));
+}
+
+TEST_F(JanitorTest, RepairKeepsTheLedgerWhileBothHostsAreDown) {
+  CreateFork(MakeTestRecord("f", 1));
+  CommitResult();
+  StopHost(1);
+  StopHost(2);
+  ReplicaRepair repair(context_);
+  ASSERT_OK(repair.RunPass(start_, {}));
+  EXPECT_EQ(repair.RunPass(start_ + 1h, {}).code(), absl::StatusCode::kUnavailable);
+  StartHost(2);
+  ASSERT_OK(repair.RunPass(start_ + 2h, {}));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), ElementsAre(AnyOf("host0", "host3"), "host2"));
+}
+
+TEST_F(JanitorTest, RepairEmptiesDrainingHosts) {
+  CreateFork(MakeTestRecord("f", 1));
+  CommitResult();
+  for (const char* host_name : {"host1", "host2"}) {
+    ASSERT_OK(HostCatalog(etcd_.GetClient()).SetDraining(host_name, true, GetTestDeadline()));
+  }
+  ASSERT_TRUE(WaitUntil(
+      [&] { return GetValue(context_.hosts.GetLiveHosts(GetTestDeadline()))[2].is_draining(); }));
+  ASSERT_OK(ReplicaRepair(context_).RunPass(start_, {}));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), testing::UnorderedElementsAre("host0", "host3"));
+  EXPECT_TRUE(GetValue(catalog_.ListReplicas("host1", GetTestDeadline())).empty());
+}
+
+TEST_F(JanitorTest, AuditRestoresAWipedDiskAndACorruptReplica) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord record = CommitResult();
+  StopHost(2);
+  fs::remove_all(GetDataPath(2));
+  StartHost(2);
+  ASSERT_OK(AuditDisk(2));
+
+  FlipFileByte(GetReplicaPath(1, record), kChunkBytes * 3 / 2);
+  EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
+  ASSERT_OK(AuditDisk(1));
+  StopHost(2);
+  EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
+}
+
+TEST_F(JanitorTest, AuditMovesAReplicaThatItsDiskCannotHold) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord record = CommitResult();
+  ASSERT_OK(AuditDisk(1));
+  fs::remove(GetReplicaPath(1, record));
+  fs::remove(GetDataPath(1) / "temporary");
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), ElementsAre(AnyOf("host0", "host3"), "host2"));
+}
+
+TEST_F(JanitorTest, AuditDeletesOnlyFilesThatNoRecordCanReferTo) {
+  CreateFork(MakeTestRecord("f", 1));
+  const std::string other_text = "from a superseded attempt";
+  const proto::ResultRecord uncommitted = GetValue(StoreResult(MakeTextReader(other_text)));
+  AgeFiles(1);
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_TRUE(fs::exists(GetReplicaPath(1, uncommitted)));
+
+  const proto::ResultRecord committed = CommitResult();
+  AgeFiles(1);
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_FALSE(fs::exists(GetReplicaPath(1, uncommitted)));
+  EXPECT_TRUE(fs::exists(GetReplicaPath(1, committed)));
+
+  ASSERT_OK(catalog_.DeleteFork(ReadFork(), GetTestDeadline()));
+  AgeFiles(1);
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_TRUE(fs::is_empty(GetDataPath(1) / "forks"));
+}
+
+TEST_F(JanitorTest, AuditQuarantinesTheFilesOfAnotherPool) {
+  GetValue(StoreResult(MakeTextReader(text_)));
+  ASSERT_OK(GetHost(1).directory->WritePoolId("another pool"));
+  AgeFiles(1);
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_FALSE(fs::is_empty(GetDataPath(1) / "quarantine/f"));
+}
+
+TEST_F(JanitorTest, RetentionNeverRemovesAnUncollectedResult) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord record = CommitResult();
+  FinishFork("f", /*finished_unix_us=*/0);
+  Retention retention(context_, {.max_age = 1h, .max_fork_count = 0});
+  ASSERT_OK(retention.RemoveExpiredForks(1000 * kHourUs, {}));
+  EXPECT_TRUE(GetValue(ReadResult(0, ReadResultRecord())) == text_);
+
+  ASSERT_OK(store_.MarkResultCollected("f", 1, GetTestDeadline()));
+  ASSERT_OK(retention.RemoveExpiredForks(1000 * kHourUs, {}));
+  EXPECT_THAT(ListForkIds(), ElementsAre());
+  EXPECT_TRUE(WaitUntil([&] { return !fs::exists(GetReplicaPath(2, record)); }));
+}
+
+TEST_F(JanitorTest, RetentionAppliesBothLimitsAndSparesForksInUse) {
+  ForkRecord with_live_parent = MakeTestRecord("a", 1);
+  *with_live_parent.mutable_parent_host() = GetHost(0).registry->GetHost();
+  CreateFork(with_live_parent);
+  for (const char* fork_id : {"b", "c", "d", "e"}) CreateFork(MakeTestRecord(fork_id, 1));
+  int64_t finished_unix_us = 0;
+  for (const char* fork_id : {"a", "b", "c", "d"}) FinishFork(fork_id, finished_unix_us += kHourUs);
+
+  Retention retention(context_, {.max_age = 10h, .max_fork_count = 2});
+  ASSERT_OK(retention.RemoveExpiredForks(5 * kHourUs, {}));
+  EXPECT_THAT(ListForkIds(), ElementsAre("a", "c", "d", "e"));
+  ASSERT_OK(retention.RemoveExpiredForks(14 * kHourUs, {}));
+  EXPECT_THAT(ListForkIds(), ElementsAre("a", "d", "e"));
+}
+
+}  // namespace
+}  // namespace flockfork

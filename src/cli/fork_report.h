@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "proto/admin.pb.h"
+
+namespace flockfork {
+
+// Returns an HTML page without scripts or external resources: a timeline of every attempt, and of
+// page delivery and stalls. Running attempts extend to `now_unix_us`.
+std::string RenderForkReport(const proto::ForkDetails& fork, int64_t now_unix_us);
+
+}  // namespace flockfork

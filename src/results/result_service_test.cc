@@ -1,0 +1,155 @@
+#include "results/result_service.h"
+
+#include <gmock/gmock.h>
+
+#include "base/text_file.h"
+#include "proto/results.grpc.pb.h"
+#include "results/chunk_codec.h"
+#include "results/testing/test_pool.h"
+#include "rpc/status.h"
+#include "store/host_catalog.h"
+
+namespace flockfork {
+namespace {
+
+namespace fs = std::filesystem;
+using absl::StatusCode;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class ResultServiceTest : public TestPool {
+ protected:
+  // Returns a reader of text_ that calls `inject_fault` in the third chunk.
+  ResultReader MakeFaultyReader(const std::function<absl::Status()>& inject_fault) {
+    return [read = MakeTextReader(text_), inject_fault,
+            call_count = 0](std::span<std::byte> buffer) mutable -> absl::StatusOr<size_t> {
+      if (++call_count == 25) FF_RETURN_IF_ERROR(inject_fault());
+      return read(buffer);
+    };
+  }
+
+  void BreakDisk(int index) { fs::remove_all(GetDataPath(index) / "temporary"); }
+
+  const std::string text_ = MakeRandomBytes(4 * kChunkBytes + 17);
+};
+
+TEST_F(ResultServiceTest, StoresResultsOfEverySizeClassOnTwoHosts) {
+  for (const std::string& text :
+       {std::string(), std::string("x"), std::string(kChunkBytes, 'A'), text_}) {
+    const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text)));
+    EXPECT_THAT(record.replica_hosts(), ElementsAre("host1", "host2"));
+    EXPECT_EQ(record.size_bytes(), text.size());
+    for (const int index : {0, 1, 2}) EXPECT_TRUE(GetValue(ReadResult(index, record)) == text);
+  }
+}
+
+TEST_F(ResultServiceTest, ReadsLikePread) {
+  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  std::string buffer(100, '\0');
+  const auto read_at = [&](size_t offset) {
+    const auto bytes = std::as_writable_bytes(std::span(buffer));
+    return buffer.substr(0,
+                         GetValue(GetHost(0).results->ReadResult("f", 1, record, offset, bytes)));
+  };
+  EXPECT_EQ(read_at(kChunkBytes - 50), text_.substr(kChunkBytes - 50, 100));
+  EXPECT_EQ(read_at(text_.size() - 3), text_.substr(text_.size() - 3));
+  EXPECT_EQ(read_at(text_.size() + 1), "");
+}
+
+TEST_F(ResultServiceTest, ReadsFromEitherReplicaAndNamesBothWhenBothAreDown) {
+  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  StopHost(1);
+  EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
+  StopHost(2);
+  EXPECT_EQ(ReadResult(0, record).status(),
+            absl::UnavailableError("cannot read the result of clone 1 of fork f; host1: host host1 "
+                                   "is down; host2: host host2 is down"));
+  StartHost(1);
+  EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
+}
+
+TEST_F(ResultServiceTest, CombinesReplicasThatAreCorruptInDifferentChunks) {
+  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  FlipFileByte(GetReplicaPath(1, record), kChunkBytes * 3 / 2);
+  FlipFileByte(GetReplicaPath(2, record), kChunkBytes * 7 / 2);
+  EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
+  FlipFileByte(GetReplicaPath(2, record), kChunkBytes * 3 / 2);
+  EXPECT_EQ(ReadResult(0, record).status().code(), StatusCode::kDataLoss);
+}
+
+TEST_F(ResultServiceTest, UsesAnotherHostWhenTheReplicaHostDiesInMidStream) {
+  const proto::ResultRecord record = GetValue(StoreResult(MakeFaultyReader([&] {
+    StopHost(2);
+    return absl::OkStatus();
+  })));
+  EXPECT_THAT(record.replica_hosts(), ElementsAre("host1", "host3"));
+  StopHost(1);
+  EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
+}
+
+TEST_F(ResultServiceTest, UsesTwoOtherHostsWhenTheLocalDiskFails) {
+  const proto::ResultRecord record = GetValue(StoreResult(MakeFaultyReader([&] {
+    BreakDisk(1);
+    return absl::OkStatus();
+  })));
+  EXPECT_THAT(record.replica_hosts(), ElementsAre("host2", "host3"));
+  EXPECT_TRUE(GetValue(ReadResult(3, record)) == text_);
+  EXPECT_THAT(GetValue(StoreResult(MakeTextReader(text_))).replica_hosts(),
+              ElementsAre("host2", "host3"));
+}
+
+TEST_F(ResultServiceTest, UsesAHostOutsideTheForkWhenNoCandidateWorks) {
+  BreakDisk(2);
+  BreakDisk(3);
+  EXPECT_THAT(GetValue(StoreResult(MakeTextReader(text_))).replica_hosts(),
+              ElementsAre("host1", "host0"));
+}
+
+TEST_F(ResultServiceTest, NeverAcknowledgesASingleReplica) {
+  for (const int index : {0, 2, 3}) StopHost(index);
+  std::stop_source stop_source;
+  const std::jthread stopper([&] {
+    EXPECT_TRUE(WaitUntil([&] { return fs::exists(GetDataPath(1) / "forks/f"); }));
+    stop_source.request_stop();
+  });
+  EXPECT_EQ(StoreResult(MakeTextReader(text_), stop_source.get_token()).status().code(),
+            StatusCode::kCancelled);
+}
+
+TEST_F(ResultServiceTest, BrokenInputLeavesNoFile) {
+  const absl::Status error = absl::AbortedError("the guest has exited");
+  EXPECT_EQ(StoreResult(MakeFaultyReader([&] { return error; })).status(), error);
+  for (const int index : {1, 2}) {
+    EXPECT_TRUE(WaitUntil([&] { return fs::is_empty(GetDataPath(index) / "temporary"); }));
+    EXPECT_TRUE(fs::is_empty(GetDataPath(index) / "forks"));
+  }
+}
+
+TEST_F(ResultServiceTest, HostWithoutThePoolsCertificateCannotJoinOrDeleteFiles) {
+  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  const TemporaryDirectory directory;
+  TlsFiles files = IssueTestCertificate(directory.GetPath());
+  // It trusts the pool too, so that only the servers' checks stand in its way.
+  ASSERT_OK(WriteTextFile(files.ca_path, GetValue(ReadTextFile(files.ca_path)) +
+                                             GetValue(ReadTextFile(etcd_.GetTlsFiles().ca_path))));
+  const auto channels = GetValue(ChannelPool::Create(files));
+  const auto client = GetValue(EtcdClient::Create(*channels, etcd_.GetEndpoints()));
+  EXPECT_EQ(HostCatalog(*client).GetPoolId(Clock::now() + 1s).status().code(),
+            StatusCode::kUnavailable);
+
+  grpc::ClientContext context;
+  SetDeadline(context, GetTestDeadline());
+  proto::DeleteFilesRequest request;
+  request.set_fork_id("f");
+  proto::DeleteFilesResponse response;
+  proto::ReplicaServiceV1::Stub stub(channels->GetChannel(GetHost(1).registry->GetHost()));
+  EXPECT_EQ(stub.DeleteFiles(&context, request, &response).error_code(), grpc::UNAVAILABLE);
+  EXPECT_TRUE(fs::exists(GetReplicaPath(1, record)));
+
+  files.ca_path = etcd_.GetTlsFiles().ca_path;
+  EXPECT_THAT(ChannelPool::Create(files).status().ToString(),
+              HasSubstr("is not valid under the authority"));
+}
+
+}  // namespace
+}  // namespace flockfork

@@ -1,0 +1,144 @@
+#include "store/etcd_client.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <map>
+
+#include "base/parallel.h"
+#include "store/etcd_requests.h"
+#include "store/etcd_watcher.h"
+#include "store/fork_store.h"
+#include "store/testing/test_etcd.h"
+
+namespace flockfork {
+namespace {
+
+using Values = std::map<std::string, std::string>;
+using ::testing::HasSubstr;
+
+void RunOperation(EtcdClient& client, const etcd::Operation& operation) {
+  GetValue(RunOperations(client, {operation}, GetTestDeadline()));
+}
+
+// The keys under "/a/" according to a watch.
+class Mirror {
+ public:
+  explicit Mirror(EtcdClient& client)
+      : watch_(client.GetWatcher().WatchPrefix("/a/", std::bind_front(&Mirror::Apply, this))) {}
+
+  [[nodiscard]] bool WaitForValues(const Values& expected) {
+    return WaitUntil([&] {
+      const std::lock_guard lock(mutex_);
+      return revision_ != 0 && values_ == expected;
+    });
+  }
+
+ private:
+  void Apply(const WatchUpdate& update) {
+    const std::lock_guard lock(mutex_);
+    EXPECT_GE(update.revision, std::exchange(revision_, update.revision));
+    if (update.is_snapshot) values_.clear();
+    for (const etcd::Event& event : update.events) {
+      values_[event.entry().key()] = event.entry().value();
+      if (event.type() == etcd::Event::DELETE) values_.erase(event.entry().key());
+    }
+  }
+
+  std::mutex mutex_;
+  Values values_;
+  int64_t revision_ = 0;
+  std::unique_ptr<EtcdWatch> watch_;
+};
+
+TEST(EtcdClientTest, ReadsMoreKeysThanOnePageOrTransactionHolds) {
+  TestEtcd etcd;
+  std::vector<etcd::Operation> puts(2500);
+  int index = 0;
+  for (etcd::Operation& put : puts) put = MakePut(absl::StrCat("/a/", index++), "value");
+  puts.push_back(MakePut("/a0", "outside the prefix"));
+  GetValue(RunOperations(etcd.GetClient(), puts, GetTestDeadline()));
+  EXPECT_EQ(GetValue(ReadAllEntries(etcd.GetClient(), "/a/", GetTestDeadline())).size(), 2500);
+}
+
+TEST(EtcdClientTest, RejectsEndpointsWithoutTlsOrPort) {
+  const TemporaryDirectory directory;
+  const auto channels = GetValue(ChannelPool::Create(IssueTestCertificate(directory.GetPath())));
+  for (const char* endpoint : {"http://127.0.0.1:1", "127.0.0.1"}) {
+    EXPECT_THAT(EtcdClient::Create(*channels, {endpoint}).status().ToString(),
+                HasSubstr("does not have the form https://HOST:PORT"));
+  }
+}
+
+TEST(EtcdClientTest, WatchFollowsPutsAndDeletesAcrossARestartAndACompaction) {
+  TestEtcd etcd;
+  RunOperation(etcd.GetClient(), MakePut("/a/1", "old"));
+  const auto watching_client = etcd.CreateClient();
+  Mirror mirror(*watching_client);
+  ASSERT_TRUE(mirror.WaitForValues({{"/a/1", "old"}}));
+  RunOperation(etcd.GetClient(), MakePut("/a/2", "new"));
+  ASSERT_TRUE(mirror.WaitForValues({{"/a/1", "old"}, {"/a/2", "new"}}));
+
+  etcd.KillMember(0);
+  etcd.StartMember(0);
+  RunOperation(etcd.GetClient(), MakeDelete("/a/1"));
+  RunOperation(etcd.GetClient(), MakePut("/b", "other"));
+  const auto range = GetValue(etcd.GetClient().ReadRange(MakeKeyRead("/b"), GetTestDeadline()));
+  ASSERT_OK(etcd.GetClient().CompactHistory(range.header().revision(), GetTestDeadline()));
+  EXPECT_TRUE(mirror.WaitForValues({{"/a/2", "new"}}));
+}
+
+TEST(EtcdClientTest, WatchesThatStartDuringWritesReachTheLastValue) {
+  TestEtcd etcd;
+  std::vector<std::unique_ptr<Mirror>> mirrors;
+  for (int count = 1; count <= 40; ++count) {
+    mirrors.push_back(std::make_unique<Mirror>(etcd.GetClient()));
+    const Mirror short_lived(etcd.GetClient());
+    RunOperation(etcd.GetClient(), MakePut("/a/count", absl::StrCat(count)));
+  }
+  for (const auto& mirror : mirrors) EXPECT_TRUE(mirror->WaitForValues({{"/a/count", "40"}}));
+}
+
+TEST(EtcdClientTest, NamesEtcdWhenItHasNoQuorum) {
+  TestEtcd etcd(3);
+  etcd.KillMember(0);
+  etcd.KillMember(1);
+  const absl::Status status =
+      etcd.GetClient().ReadRange(MakeKeyRead("/a"), Clock::now() + 1s).status();
+  EXPECT_EQ(status.code(), absl::StatusCode::kUnavailable);
+  EXPECT_THAT(status.ToString(), HasSubstr("etcd is unavailable"));
+}
+
+// Pausing each member in turn hits the leader and the member in use. A write to a paused member
+// times out and is applied late, which is the case of an unknown outcome.
+TEST(EtcdClientTest, LosesAndRepeatsNoUpdateWhileMembersPause) {
+  TestEtcd etcd(3);
+  ForkStore store(etcd.GetClient());
+  GetValue(store.WriteRecord(MakeTestRecord("f", 1), 0, 0, GetTestDeadline()));
+  Mirror mirror(etcd.GetClient());
+  std::atomic<int> next_token = 0;
+  const auto append_token = [&](size_t) {
+    const std::string token = absl::StrCat(next_token++);
+    const auto append_once = [&](const proto::ForkRecord&, proto::MemberRecord& member) {
+      for (const auto& attempt : member.earlier_attempts()) {
+        if (attempt.host_name() == token) return false;
+      }
+      member.add_earlier_attempts()->set_host_name(token);
+      return true;
+    };
+    EXPECT_OK(store.UpdateMember("f", 1, append_once, GetTestDeadline()).status());
+  };
+  for (int index = 0; index < 3; ++index) {
+    const std::jthread writers([&] { RunInParallel(20, 4, append_token); });
+    EXPECT_TRUE(WaitUntil([&] { return next_token > 20 * index + 4; }));
+    etcd.SignalMember(index, SIGSTOP);
+    RunOperation(etcd.GetClient(), MakePut("/a/paused", absl::StrCat(index)));
+    EXPECT_TRUE(mirror.WaitForValues({{"/a/paused", absl::StrCat(index)}}));
+    etcd.SignalMember(index, SIGCONT);
+  }
+  EXPECT_EQ(GetValue(store.ReadFork("f", GetTestDeadline())).members[1].earlier_attempts_size(),
+            60);
+}
+
+}  // namespace
+}  // namespace flockfork

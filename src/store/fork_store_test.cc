@@ -1,0 +1,170 @@
+#include "store/fork_store.h"
+
+#include <gmock/gmock.h>
+
+#include "base/parallel.h"
+#include "store/etcd_requests.h"
+#include "store/fork_catalog.h"
+#include "store/schema.h"
+#include "store/testing/test_etcd.h"
+
+namespace flockfork {
+namespace {
+
+using absl::StatusCode;
+using proto::ForkRecord;
+using proto::MemberRecord;
+using ::testing::HasSubstr;
+using ::testing::Pair;
+using ::testing::UnorderedElementsAre;
+
+class ForkStoreTest : public ::testing::Test {
+ protected:
+  int64_t CreateFork(const ForkRecord& record, int64_t lease_id = 0) {
+    return GetValue(store_.WriteRecord(record, 0, lease_id, deadline_));
+  }
+  ForkState ReadFork() { return GetValue(store_.ReadFork("f", deadline_)); }
+
+  static MemberRecord MakeSucceededClone() {
+    MemberRecord member;
+    member.set_state(MemberRecord::SUCCEEDED);
+    member.mutable_result()->add_replica_hosts("host1");
+    return member;
+  }
+
+  TestEtcd etcd_;
+  ForkStore store_{etcd_.GetClient()};
+  ForkCatalog catalog_{etcd_.GetClient()};
+  const TimePoint deadline_ = GetTestDeadline();
+};
+
+TEST_F(ForkStoreTest, MembersWithoutKeysRunAttemptOneOnTheListedHosts) {
+  const int64_t revision = CreateFork(MakeTestRecord("f", 2));
+  const ForkState state = ReadFork();
+  EXPECT_EQ(state.record_revision, revision);
+  ASSERT_EQ(state.members.size(), 3);
+  EXPECT_EQ(state.members[0].host().name(), "host0");
+  EXPECT_EQ(state.members[2].host().name(), "host2");
+  EXPECT_EQ(state.members[2].attempt(), 1);
+  EXPECT_EQ(state.GetOverallState(), proto::ForkSummary::RUNNING);
+  EXPECT_EQ(store_.ReadMember("f", 3, deadline_).status().code(), StatusCode::kOutOfRange);
+}
+
+TEST_F(ForkStoreTest, UnknownAndMalformedForkIdsAreNotFound) {
+  CreateFork(MakeTestRecord("ff", 1));
+  for (const char* fork_id : {"f", "", "ff/", "../ff"}) {
+    EXPECT_EQ(store_.ReadFork(fork_id, deadline_).status().code(), StatusCode::kNotFound);
+  }
+  EXPECT_EQ(store_.WriteMember("f", 1, {}, 0, 0, deadline_).status().code(), StatusCode::kNotFound);
+}
+
+TEST_F(ForkStoreTest, StaleRevisionsAbortWrites) {
+  const ForkRecord record = MakeTestRecord("f", 1);
+  const int64_t first_revision = CreateFork(record);
+  EXPECT_EQ(store_.WriteRecord(record, 0, 0, deadline_).status().code(), StatusCode::kAborted);
+  const int64_t second_revision =
+      GetValue(store_.WriteRecord(record, first_revision, 0, deadline_));
+  EXPECT_EQ(store_.WriteMember("f", 1, {}, 0, first_revision, deadline_).status().code(),
+            StatusCode::kAborted);
+  ASSERT_OK(store_.WriteMember("f", 1, {}, 0, second_revision, deadline_).status());
+  EXPECT_EQ(store_.WriteMember("f", 1, {}, 0, 0, deadline_).status().code(), StatusCode::kAborted);
+}
+
+TEST_F(ForkStoreTest, ConcurrentUpdatesAllTakeEffect) {
+  CreateFork(MakeTestRecord("f", 1));
+  const auto set_bit = [](size_t index, const ForkRecord&, MemberRecord& member) {
+    if ((member.barrier_count() >> index & 1) != 0) return false;
+    member.set_barrier_count(member.barrier_count() | uint64_t{1} << index);
+    return true;
+  };
+  RunInParallel(16, 8, [&](size_t index) {
+    EXPECT_OK(store_.UpdateMember("f", 1, std::bind_front(set_bit, index), deadline_).status());
+  });
+  EXPECT_EQ(ReadFork().members[1].barrier_count(), 0xffff);
+}
+
+TEST_F(ForkStoreTest, CoordinatorKeyEndsWithItsLease) {
+  const int64_t lease_id = GetValue(etcd_.GetClient().GrantLease(600s, deadline_));
+  const int64_t revision = CreateFork(MakeTestRecord("f", 1), lease_id);
+  EXPECT_TRUE(ReadFork().has_coordinator);
+  ASSERT_OK(etcd_.GetClient().RevokeLease(lease_id, deadline_));
+  EXPECT_FALSE(ReadFork().has_coordinator);
+  EXPECT_EQ(
+      store_.WriteRecord(MakeTestRecord("f", 1), revision, lease_id, deadline_).status().code(),
+      StatusCode::kFailedPrecondition);
+  EXPECT_EQ(ReadFork().record_revision, revision);
+}
+
+TEST_F(ForkStoreTest, KillFailsTheRunningClonesOfTheLargestFork) {
+  CreateFork(MakeTestRecord("f", 256));
+  ASSERT_OK(store_.WriteMember("f", 7, MakeSucceededClone(), 0, 0, deadline_).status());
+  ASSERT_OK(store_.KillFork("f", deadline_));
+  const ForkState state = ReadFork();
+  EXPECT_TRUE(state.record.is_killed());
+  EXPECT_EQ(state.CountClones(MemberRecord::FAILED), 255);
+  EXPECT_EQ(state.members[7].state(), MemberRecord::SUCCEEDED);
+  EXPECT_EQ(state.members[256].failure_reason(), "killed");
+}
+
+TEST_F(ForkStoreTest, KillPreventsTheCommitOfAPreparingFork) {
+  ForkRecord record = MakeTestRecord("f", 0);
+  record.set_phase(ForkRecord::PREPARING);
+  const int64_t revision = CreateFork(record);
+  ASSERT_OK(store_.KillFork("f", deadline_));
+  EXPECT_EQ(store_.WriteRecord(MakeTestRecord("f", 1), revision, 0, deadline_).status().code(),
+            StatusCode::kAborted);
+  EXPECT_EQ(ReadFork().record.phase(), ForkRecord::ABORTED);
+}
+
+TEST_F(ForkStoreTest, ListingsFollowThePhase) {
+  ForkRecord record = MakeTestRecord("f", 1);
+  record.set_command("program\xff argument");  // Not UTF-8.
+  const int64_t revision = CreateFork(record);
+  CreateFork(MakeTestRecord("e", 2));
+  EXPECT_THAT(GetValue(store_.CountClonesPerHost(deadline_)),
+              UnorderedElementsAre(Pair("host1", 2), Pair("host2", 1)));
+
+  ASSERT_OK(store_.WriteMember("f", 1, MakeSucceededClone(), 0, 0, deadline_).status());
+  record.set_phase(ForkRecord::FINISHED);
+  ASSERT_OK(store_.WriteRecord(record, revision, 0, deadline_).status());
+  const auto summaries = GetValue(catalog_.ListSummaries(deadline_));
+  ASSERT_EQ(summaries.size(), 2);
+  EXPECT_EQ(summaries[0].state(), proto::ForkSummary::RUNNING);
+  EXPECT_EQ(summaries[1].state(), proto::ForkSummary::SUCCEEDED);
+  EXPECT_EQ(summaries[1].program(), "program\xff");
+  EXPECT_EQ(GetValue(catalog_.ReadActiveForks(deadline_)).size(), 1);
+}
+
+TEST_F(ForkStoreTest, WatchReportsCreationChangeAndRemoval) {
+  std::mutex mutex;
+  ForkState latest;
+  const auto watch = store_.WatchFork("f", [&](const ForkState& state) {
+    const std::lock_guard lock(mutex);
+    latest = state;
+  });
+  const auto wait_for_state = [&](const std::function<bool()>& predicate) {
+    return WaitUntil([&] {
+      const std::lock_guard lock(mutex);
+      return predicate();
+    });
+  };
+  ASSERT_TRUE(wait_for_state([&] { return latest.revision != 0 && !latest.is_removed; }));
+  CreateFork(MakeTestRecord("f", 2));
+  ASSERT_OK(store_.WriteMember("f", 2, MakeSucceededClone(), 0, 0, deadline_).status());
+  ASSERT_TRUE(wait_for_state([&] { return latest.CountClones(MemberRecord::SUCCEEDED) == 1; }));
+  ASSERT_OK(catalog_.DeleteFork(ReadFork(), deadline_));
+  EXPECT_TRUE(wait_for_state([&] { return latest.is_removed; }));
+  EXPECT_TRUE(GetValue(ReadAllEntries(etcd_.GetClient(), "/", deadline_)).empty());
+}
+
+TEST_F(ForkStoreTest, NamesBothFormatVersionsOnAMismatch) {
+  ForkRecord record = MakeTestRecord("f", 1);
+  record.set_format_version(2);
+  GetValue(RunOperations(etcd_.GetClient(),
+                         {MakePut(GetRecordKey("f"), record.SerializeAsString())}, deadline_));
+  EXPECT_THAT(store_.ReadFork("f", deadline_).status().ToString(),
+              HasSubstr("has format version 2, but this flockforkd reads version 1"));
+}
+
+}  // namespace
+}  // namespace flockfork

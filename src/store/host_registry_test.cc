@@ -1,0 +1,113 @@
+#include "store/host_registry.h"
+
+#include <gmock/gmock.h>
+
+#include "proto/index.pb.h"
+#include "store/etcd_requests.h"
+#include "store/host_catalog.h"
+#include "store/host_directory.h"
+#include "store/schema.h"
+#include "store/testing/test_etcd.h"
+
+namespace flockfork {
+namespace {
+
+using ::testing::HasSubstr;
+
+class HostRegistryTest : public ::testing::Test {
+ protected:
+  absl::StatusOr<std::unique_ptr<HostRegistry>> Register(uint64_t incarnation,
+                                                         const std::string& address = "10.0.0.1") {
+    proto::HostRecord record;
+    record.mutable_host()->set_name("host0");
+    record.mutable_host()->set_incarnation(incarnation);
+    record.mutable_host()->set_address(address);
+    return HostRegistry::Register(etcd_.GetClient(), record, deadline_);
+  }
+
+  int64_t GetRevision() {
+    return GetValue(etcd_.GetClient().ReadRange(MakeKeyRead("/"), deadline_)).header().revision();
+  }
+
+  TestEtcd etcd_;
+  HostCatalog catalog_{etcd_.GetClient()};
+  HostDirectory directory_{etcd_.GetClient()};
+  const TimePoint deadline_ = GetTestDeadline();
+};
+
+TEST_F(HostRegistryTest, WithdrawnHostIsListedAsDownUntilItIsForgotten) {
+  const auto registry = GetValue(Register(1));
+  EXPECT_EQ(GetValue(directory_.FindLiveHost("host0", deadline_)).incarnation(), 1);
+  EXPECT_EQ(catalog_.ForgetHost("host0", deadline_).code(), absl::StatusCode::kFailedPrecondition);
+  std::atomic<int> change_count = 0;
+  const auto subscription = directory_.Subscribe([&] { ++change_count; });
+  registry->Withdraw();
+  ASSERT_TRUE(WaitUntil([&] { return GetValue(directory_.GetLiveHosts(deadline_)).empty(); }));
+  EXPECT_TRUE(WaitUntil([&] { return change_count > 0; }));
+  EXPECT_FALSE(GetValue(catalog_.ListHosts(deadline_)).at(0).is_up);
+  ASSERT_OK(catalog_.ForgetHost("host0", deadline_));
+  EXPECT_TRUE(GetValue(catalog_.ListHosts(deadline_)).empty());
+}
+
+TEST_F(HostRegistryTest, RegistersAgainAfterItsLeaseEnds) {
+  const auto registry = GetValue(Register(1));
+  const int64_t lease_id = registry->GetLeaseId();
+  ASSERT_OK(etcd_.GetClient().RevokeLease(lease_id, deadline_));
+  ASSERT_TRUE(WaitUntil([&] { return registry->GetLeaseId() != lease_id; }));
+  EXPECT_TRUE(GetValue(catalog_.ListHosts(deadline_)).at(0).is_up);
+}
+
+TEST_F(HostRegistryTest, DrainSurvivesARestart) {
+  GetValue(Register(1));
+  ASSERT_OK(catalog_.SetDraining("host0", true, deadline_));
+  const auto registry = GetValue(Register(2));
+  EXPECT_TRUE(GetValue(directory_.GetLiveHosts(deadline_)).at(0).is_draining());
+  ASSERT_OK(catalog_.SetDraining("host0", false, deadline_));
+  EXPECT_TRUE(
+      WaitUntil([&] { return !GetValue(directory_.GetLiveHosts(deadline_)).at(0).is_draining(); }));
+}
+
+TEST_F(HostRegistryTest, PreviousIncarnationIsDownEvenIfOnlyOtherKeysChange) {
+  const proto::HostReference previous = GetValue(Register(1))->GetHost();
+  const auto registry = GetValue(Register(2));
+  // Each query names a revision that no event of the hosts' watch will ever reach.
+  EXPECT_TRUE(WaitUntil([&] {
+    GetValue(RunOperations(etcd_.GetClient(), {MakePut("/other", "")}, deadline_));
+    return directory_.IsKnownDown(previous, GetRevision());
+  }));
+  EXPECT_FALSE(directory_.IsKnownDown(registry->GetHost(), GetRevision()));
+}
+
+TEST_F(HostRegistryTest, HostIsNotDownInAViewOlderThanTheRecordThatNamesIt) {
+  ASSERT_OK(directory_.GetLiveHosts(deadline_).status());
+  proto::HostReference host;
+  host.set_name("host0");
+  EXPECT_FALSE(directory_.IsKnownDown(host, GetRevision() + 1));
+}
+
+TEST_F(HostRegistryTest, RefusesANameThatAnotherAddressUses) {
+  const auto registry = GetValue(Register(1));
+  EXPECT_THAT(Register(2, "10.0.0.2").status().ToString(),
+              HasSubstr("the daemon at 10.0.0.1 is already registered as \"host0\""));
+}
+
+TEST_F(HostRegistryTest, RefusesAPoolOfAnotherFormatVersion) {
+  proto::PoolRecord pool;
+  pool.set_format_version(2);
+  GetValue(
+      RunOperations(etcd_.GetClient(), {MakePut(kPoolKey, pool.SerializeAsString())}, deadline_));
+  EXPECT_THAT(Register(1).status().ToString(), HasSubstr("has format version 2"));
+}
+
+TEST_F(HostRegistryTest, JanitorRolePassesOnWhenItsLeaseEnds) {
+  const int64_t first_lease = GetValue(etcd_.GetClient().GrantLease(600s, deadline_));
+  const int64_t second_lease = GetValue(etcd_.GetClient().GrantLease(600s, deadline_));
+  EXPECT_TRUE(GetValue(catalog_.ClaimJanitorRole("host0", first_lease, deadline_)));
+  EXPECT_FALSE(GetValue(catalog_.ClaimJanitorRole("host1", second_lease, deadline_)));
+  EXPECT_TRUE(GetValue(catalog_.ClaimJanitorRole("host0", first_lease, deadline_)));
+  ASSERT_OK(etcd_.GetClient().RevokeLease(first_lease, deadline_));
+  EXPECT_TRUE(GetValue(catalog_.ClaimJanitorRole("host1", second_lease, deadline_)));
+}
+
+}  // namespace
+}  // namespace flockfork
