@@ -1,3 +1,4 @@
+add_subdirectory(capture)
 add_subdirectory(guests)
 
 # What scripts/demo.sh needs, without the tests.
