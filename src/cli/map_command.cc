@@ -66,10 +66,14 @@ void AddShimOptions(CLI::App& command, ShimOptions& options) {
       ->allow_extra_args(false);
   command.add_flag("--stream-input", options.always_stream_input,
                    "Stream the input from the parent's host, also to hosts that see the file");
-  command.add_option("--max-attempts", options.max_attempts, "Attempts per slice (default: 3)")
+  command.add_option("--max-attempts", options.max_attempts, "Attempts per slice")
+      ->capture_default_str()
       ->check(CLI::Range(1U, guest_protocol::kMaxAttempts));
-  command.add_option("--fork-timeout-ms", options.fork_timeout_ms,
-                     "Time allowed for starting the clones (default: 5000)");
+  command
+      .add_option("--fork-timeout-ms", options.fork_timeout_ms,
+                  "Time allowed for starting the clones")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
 }
 
 }  // namespace

@@ -135,9 +135,23 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     return absl::CancelledError(absl::StrCat("interrupted by SIG", sigabbrev_np(signal_number)));
   }
 
-  absl::Status ProduceOutput() {
+  // ff_fork outlasts its timeout while its outcome is unknown, for ever if the daemon stays down.
+  absl::Status WaitForFork() {
     FF_RETURN_IF_ERROR(state_.WaitForProgress(
-        [](const JobProgress& progress) { return !progress.fork_id.empty(); }));
+        [](const JobProgress& progress) { return progress.timeline.fork_point.has_value(); }));
+    const Duration timeout =
+        std::chrono::milliseconds(options_.shim_options.fork_timeout_ms) + kForkOutcomeTimeout;
+    if (state_.WaitUntil(Clock::now() + timeout,
+                         [](const JobProgress& progress) { return !progress.fork_id.empty(); })) {
+      return absl::OkStatus();
+    }
+    return absl::UnavailableError(
+        "the fork has no outcome: the parent's flockforkd or etcd stopped answering; run "
+        "`flockfork doctor`");
+  }
+
+  absl::Status ProduceOutput() {
+    FF_RETURN_IF_ERROR(WaitForFork());
     StartThread(&MapJob::WatchFork);
     StartThread(&MapJob::WatchParent);
 

@@ -16,8 +16,8 @@ enum class ForkPoint {
 // The settings of `flockfork map` that take effect inside the program.
 struct ShimOptions {
   uint32_t clone_count = 0;
-  uint32_t max_attempts = 0;     // 0 selects the default of ff_fork.
-  uint32_t fork_timeout_ms = 0;  // Likewise.
+  uint32_t max_attempts = 3;
+  uint32_t fork_timeout_ms = 5000;
   ForkPoint fork_point = ForkPoint::kAuto;
   std::string process_pattern;  // If not empty, only a process with a matching name can fork.
   std::vector<std::string> log_file_patterns;
