@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "rpc/grpc_runtime.h"
 
 namespace flockfork {
 namespace {
@@ -48,6 +49,7 @@ std::string MakeTarget(const std::string& endpoint) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ChannelPool>> ChannelPool::Create(const TlsFiles& files) {
+  ConfigureGrpcRuntime();
   FF_ASSIGN_OR_RETURN(const grpc::SslCredentialsOptions pem, LoadTlsFiles(files));
   return std::unique_ptr<ChannelPool>(new ChannelPool(pem));
 }

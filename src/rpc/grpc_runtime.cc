@@ -1,0 +1,29 @@
+#include "rpc/grpc_runtime.h"
+
+#include <grpc/support/cpu.h>
+#include <grpc/support/log.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+namespace {
+
+constexpr unsigned kReportedCoreCount = 2;
+
+}  // namespace
+
+// gRPC 1.51 keeps one idle timer thread for each core, up to 32, and has no setting for that. These
+// definitions take precedence over those in its shared library. They do not limit the threads that
+// serve calls. See journal/control-connections.md.
+unsigned gpr_cpu_num_cores() { return kReportedCoreCount; }
+unsigned gpr_cpu_current_cpu() { return static_cast<unsigned>(sched_getcpu()) % kReportedCoreCount; }
+
+namespace flockfork {
+
+void ConfigureGrpcRuntime() {
+  gpr_set_log_function([](gpr_log_func_args* entry) {
+    spdlog::log(entry->severity == GPR_LOG_SEVERITY_ERROR ? spdlog::level::warn : spdlog::level::info,
+                "grpc: {}", entry->message);
+  });
+}
+
+}  // namespace flockfork
