@@ -15,14 +15,17 @@ constexpr unsigned kReportedCoreCount = 2;
 // definitions take precedence over those in its shared library. They do not limit the threads that
 // serve calls. See journal/control-connections.md.
 unsigned gpr_cpu_num_cores() { return kReportedCoreCount; }
-unsigned gpr_cpu_current_cpu() { return static_cast<unsigned>(sched_getcpu()) % kReportedCoreCount; }
+unsigned gpr_cpu_current_cpu() {
+  return static_cast<unsigned>(sched_getcpu()) % kReportedCoreCount;
+}
 
 namespace flockfork {
 
 void ConfigureGrpcRuntime() {
   gpr_set_log_function([](gpr_log_func_args* entry) {
-    spdlog::log(entry->severity == GPR_LOG_SEVERITY_ERROR ? spdlog::level::warn : spdlog::level::info,
-                "grpc: {}", entry->message);
+    spdlog::log(
+        entry->severity == GPR_LOG_SEVERITY_ERROR ? spdlog::level::warn : spdlog::level::info,
+        "grpc: {}", entry->message);
   });
 }
 
