@@ -108,7 +108,7 @@ std::optional<DatagramHeader> ParseDatagramHeader(std::span<const std::byte> dat
       .generation_tag = kGenerationTag.Load(datagram),
       .sequence = static_cast<Sequence>(kSequence.Load(datagram))};
   std::ranges::copy(kSenderId.GetBytes(datagram), header.sender_id.begin());
-  if (header.hop.route > Route::kForwardUrgent || header.kind > DatagramKind::kUnicastStream) {
+  if (header.hop.route > Route::kForwardRepair || header.kind > DatagramKind::kUnicastStream) {
     return std::nullopt;
   }
   return header;

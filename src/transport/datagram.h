@@ -37,9 +37,11 @@ enum class DatagramKind : uint8_t { kControl, kGroupStream, kUnicastStream };
 
 enum class Route : uint8_t {
   kDeliver,
-  kRepair,         // A retransmission, so its delay says nothing about the path.
-  kForward,        // The receiver is the relay, and forwards it to the other members.
+  kEarly,    // A relay has sent it ahead of earlier datagrams, which are therefore not overdue.
+  kRepair,   // A retransmission, so its delay says nothing about the path.
+  kForward,  // The receiver is the relay, and forwards it to the other members.
   kForwardUrgent,  // The same, ahead of the relay's queue.
+  kForwardRepair,  // The same for a retransmission.
 };
 
 // The fields that each hop rewrites. They are not authenticated: like the IP header they affect
@@ -55,6 +57,7 @@ struct HopHeader {
   // The sender's clock at transmission, plus the time spent in a relay. Wraps around.
   uint32_t send_time_us = 0;
 
+  bool IsRepair() const { return route == Route::kRepair || route == Route::kForwardRepair; }
   bool IsForwarded() const { return route >= Route::kForward; }
 };
 

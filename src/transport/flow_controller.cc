@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "transport/timing.h"
 
@@ -18,24 +19,23 @@ constexpr Duration kMaxLaggingDuration = 600ms;
 constexpr Duration kSilenceTimeout = 400ms;
 // If no member answers, the cause is probably at the sender, and removing them all gains nothing.
 constexpr Duration kGroupSilenceTimeout = 3s;
-constexpr uint32_t kLossSampleSize = 64;
+// Repairs make up for random loss, so a lasting shortfall means a full queue that is too short to
+// show in the delay.
+constexpr double kShortfallRateShare = 0.7;
+constexpr uint32_t kMinShortfallCount = 4;
 
-// The lower median, so that one of two members can be found slow.
-template <typename Value>
-Value FindMedian(std::vector<Value>& values) {
-  const auto median = values.begin() + (values.size() - 1) / 2;
-  std::ranges::nth_element(values, median);
-  return *median;
-}
-
-void UpdateLossFraction(MemberProgress& member, const proto::StreamFeedback& feedback) {
-  const uint32_t received_count = feedback.received_count() - member.received_count;
-  const uint32_t lost_count = feedback.lost_count() - member.lost_count;
-  if (received_count + lost_count < kLossSampleSize) return;
-  const double fraction = static_cast<double>(lost_count) / (received_count + lost_count);
-  member.loss_fraction += (fraction - member.loss_fraction) / 3;
-  member.received_count = feedback.received_count();
-  member.lost_count = feedback.lost_count();
+void UpdateReceivedRate(MemberProgress& member, const proto::StreamFeedback& feedback,
+                        Duration min_duration) {
+  const std::chrono::microseconds duration(feedback.arrival_time_us() - member.arrival_time_us);
+  if (member.received_bytes > 0 && duration < min_duration) return;
+  // A sample that spans an idle period says nothing about the link.
+  const bool is_valid = member.received_bytes > 0 && duration < 4 * min_duration;
+  member.received_rate =
+      is_valid ? static_cast<double>(feedback.received_bytes() - member.received_bytes) /
+                     ToSeconds(duration)
+               : 0;
+  member.received_bytes = feedback.received_bytes();
+  member.arrival_time_us = feedback.arrival_time_us();
 }
 
 }  // namespace
@@ -70,7 +70,7 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
       feedback.cumulative_sequence() > feedback.end_sequence() ||
       feedback.end_sequence() < member.end_sequence ||
       feedback.end_sequence() > log_.GetEndSequence() ||
-      feedback.received_count() < member.received_count) {
+      feedback.received_bytes() < member.received_bytes) {
     return;
   }
   if (feedback.has_queue_delay_us()) {
@@ -86,35 +86,44 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   member.end_sequence = feedback.end_sequence();
   member.backlog_bytes = feedback.backlog_bytes();
   member.feedback_time = now;
-  UpdateLossFraction(member, feedback);
+  UpdateReceivedRate(member, feedback, GetControlInterval() * 2 / 3);
   UpdateMemberLimit(member);
   UpdateGroupLimit();
 }
 
 void FlowController::UpdateRate(Duration interval, double sent_rate, TimePoint now) {
-  if (members_.empty()) return;
-  std::vector<Duration> delays;
-  std::vector<double> losses;
-  for (const auto& [endpoint, member] : members_) {
-    delays.push_back(GetRecentDelay(member, now));
-    losses.push_back(member.loss_fraction);
+  const double expected_rate = std::min(sent_rate, std::exchange(previous_sent_rate_, sent_rate));
+  std::vector<RateSample> samples;
+  for (auto& [endpoint, member] : members_) {
+    if (!HasRecentDelay(member, now)) continue;
+    const bool is_short =
+        member.received_rate > 0 && member.received_rate < kShortfallRateShare * expected_rate;
+    member.shortfall_count = is_short ? member.shortfall_count + 1 : 0;
+    samples.push_back({interval, member.queue_delay, member.shortfall_count >= kMinShortfallCount,
+                       sent_rate, member.received_rate});
   }
-  const RateSample majority{interval, FindMedian(delays), FindMedian(losses), sent_rate};
-  const RateSample slowest{interval, std::ranges::max(delays), std::ranges::max(losses), sent_rate};
+  // Without feedback, as when multicast has stopped, the rate has no basis on which to change.
+  if (samples.empty()) return;
+  std::ranges::sort(samples, {}, [](const RateSample& sample) {
+    return std::pair(sample.is_overflowing, sample.queue_delay);
+  });
+  // The lower median, so that one of two members can be found slow.
+  const RateSample& majority = samples[(samples.size() - 1) / 2];
+  const RateSample& slowest = samples.back();
   const bool is_majority_congested =
-      majority.queue_delay > rate_controller_.GetDelayTarget() / 2 ||
-      majority.loss_fraction > RateController::kCongestionLossFraction;
-  UpdateLaggingDurations(interval, is_majority_congested, now);
+      majority.queue_delay > rate_controller_.GetDelayTarget() / 2 || majority.is_overflowing;
+  UpdateLaggingDurations(majority, is_majority_congested, now);
 
   // The start ignores the minority, to learn what the majority can take.
   rate_controller_.Update(rate_controller_.IsStarting() ? majority : slowest);
-  const double sustained_rate = std::min(sent_rate, GetRate());
+  const double sustained_rate = std::min({sent_rate, majority.received_rate, GetRate()});
   majority_rate_ = is_majority_congested ? GetRate() : std::max(majority_rate_, sustained_rate);
   rate_controller_.RaiseRate(kMinMajorityRateShare * majority_rate_);
 }
 
-void FlowController::UpdateLaggingDurations(Duration interval, bool is_majority_congested,
+void FlowController::UpdateLaggingDurations(const RateSample& majority, bool is_majority_congested,
                                             TimePoint now) {
+  const Duration interval = majority.interval;
   const StreamOffset end = log_.GetEndOffset();
   const auto has_room = [&](const MemberProgress& member, uint64_t room_bytes) {
     return member.limit.wire_bytes > end.wire_bytes + room_bytes &&
@@ -126,11 +135,15 @@ void FlowController::UpdateLaggingDurations(Duration interval, bool is_majority_
   const Duration max_delay = 2 * rate_controller_.GetDelayTarget() + 5ms;
 
   for (auto& [endpoint, member] : members_) {
-    const bool is_congested = GetRecentDelay(member, now) > max_delay ||
-                              member.loss_fraction > RateController::kCongestionLossFraction;
-    if (is_congested && !is_majority_congested) {
-      // Heavy loss leaves no doubt, and every repair for the member is wasted.
-      member.lagging_duration += member.loss_fraction > 0.3 ? 6 * interval : 2 * interval;
+    const bool is_congested =
+        HasRecentDelay(member, now) &&
+        (member.queue_delay > max_delay || member.shortfall_count >= kMinShortfallCount);
+    if (is_congested && member.received_rate > 0 &&
+        member.received_rate < majority.received_rate / 3) {
+      // Such a link leaves no doubt, and every repair for the member is wasted.
+      member.lagging_duration += 8 * interval;
+    } else if (is_congested && !is_majority_congested) {
+      member.lagging_duration += 2 * interval;
     } else if (has_majority_room && !has_room(member, kBacklogWindowBytes / 8)) {
       member.lagging_duration += interval;
     } else {
@@ -194,8 +207,8 @@ void FlowController::UpdateGroupLimit() {
   }
 }
 
-Duration FlowController::GetRecentDelay(const MemberProgress& member, TimePoint now) const {
-  return now - member.queue_delay_time < 3 * GetControlInterval() ? member.queue_delay : Duration{};
+bool FlowController::HasRecentDelay(const MemberProgress& member, TimePoint now) const {
+  return now - member.queue_delay_time < 2 * GetControlInterval();
 }
 
 }  // namespace flockfork

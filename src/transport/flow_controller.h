@@ -29,11 +29,13 @@ struct MemberProgress {
 
   Duration queue_delay{};
   TimePoint queue_delay_time;
-  double loss_fraction = 0;
-  // The feedback's totals when `loss_fraction` was computed.
-  uint32_t received_count = 0;
-  uint32_t lost_count = 0;
+  double received_rate = 0;  // 0 if unknown.
+  // The feedback's values when `received_rate` was computed.
+  uint64_t received_bytes = 0;
+  uint32_t arrival_time_us = 0;
 
+  // Consecutive control intervals in which it received much less than was sent.
+  uint32_t shortfall_count = 0;
   // For how long it has been congested, or has closed the window, while most members have not.
   Duration lagging_duration{};
 };
@@ -77,8 +79,9 @@ class FlowController {
  private:
   void UpdateMemberLimit(MemberProgress& member) const;
   void UpdateGroupLimit();
-  void UpdateLaggingDurations(Duration interval, bool is_majority_congested, TimePoint now);
-  Duration GetRecentDelay(const MemberProgress& member, TimePoint now) const;
+  void UpdateLaggingDurations(const RateSample& majority, bool is_majority_congested,
+                              TimePoint now);
+  bool HasRecentDelay(const MemberProgress& member, TimePoint now) const;
 
   const StreamLog& log_;
   RateController rate_controller_;
@@ -88,6 +91,7 @@ class FlowController {
   Duration feedback_delay_ = 2ms;
   // The highest rate that the majority has sustained since it was last congested.
   double majority_rate_ = 0;
+  double previous_sent_rate_ = 0;
 };
 
 }  // namespace flockfork

@@ -90,7 +90,8 @@ size_t GroupServer::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
     const bool is_urgent = order.priority == Priority::kUrgent;
     block.relay =
         relay_selector_.SelectRelay(size_bytes, is_urgent ? order.blocked_receiver : std::nullopt);
-    SendToRelay(*block.relay, block.datagrams, is_urgent, order.blocked_receiver);
+    SendToRelay(*block.relay, block.datagrams, is_urgent ? Route::kForwardUrgent : Route::kForward,
+                order.blocked_receiver);
   } else {
     copy_count = SendDirectly(block.datagrams, Route::kDeliver);
   }
@@ -107,10 +108,10 @@ size_t GroupServer::SendRepair(const Repair& repair) {
   if (repair.is_for_group) {
     if (relay) relay_selector_.RecordFailure(*relay, repair.block->first_sequence);
     SendToRelay(relay_selector_.SelectRelay(size_bytes, std::nullopt), repair.datagrams,
-                /*is_urgent=*/size_bytes < 2 * kPageSize, repair.requester);
+                Route::kForwardRepair, repair.requester);
   } else if (repair.requester == relay) {
     // What the relay misses, the other members miss too.
-    SendToRelay(*relay, repair.datagrams, /*is_urgent=*/true, std::nullopt);
+    SendToRelay(*relay, repair.datagrams, Route::kForwardRepair, std::nullopt);
   } else {
     context_.SendDatagrams(repair.requester, repair.datagrams, {.route = Route::kRepair});
   }
@@ -134,9 +135,10 @@ size_t GroupServer::SendDirectly(std::span<const StoredDatagram> datagrams, Rout
 }
 
 void GroupServer::SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams,
-                              bool is_urgent, std::optional<Endpoint> blocked_receiver) {
-  HopHeader hop{.route = is_urgent ? Route::kForwardUrgent : Route::kForward,
-                .rate = is_urgent && !stream_.IsBusy() ? 0 : stream_.GetFlowController().GetRate(),
+                              Route route, std::optional<Endpoint> blocked_receiver) {
+  const bool is_paced = route != Route::kForwardUrgent || stream_.IsBusy();
+  HopHeader hop{.route = route,
+                .rate = is_paced ? stream_.GetFlowController().GetRate() : 0,
                 .send_time_us = ToWireTime(context_.now)};
   const std::vector<Endpoint>& roster = membership_.GetRoster();
   if (blocked_receiver) {

@@ -37,7 +37,7 @@ class GroupServer final : private StreamSender::Delegate {
   bool IsRelayed() const;
   // Sends to the multicast group or to each member, and returns the number of copies.
   size_t SendDirectly(std::span<const StoredDatagram> datagrams, Route route);
-  void SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams, bool is_urgent,
+  void SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams, Route route,
                    std::optional<Endpoint> blocked_receiver);
 
   PeerContext& context_;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "transport/bytes.h"
@@ -22,21 +24,19 @@ class PageQueue {
     is_chunk_queued_[chunk_index] = true;
   }
 
-  // Removes up to `max_count` pages of the oldest chunk. Returns none only if the queue is empty.
-  PageList Pop(size_t max_count) {
-    for (; !chunk_indices_.empty(); chunk_indices_.pop_front()) {
-      PageList pages = PopFrom(chunk_indices_.front() * kChunkPageCount, max_count);
-      if (!pages.empty()) return pages;
+  // Removes `max_count` pages, or all. If `first_page` is given, the result starts with the pages
+  // from there to the end of its chunk. Blocks are filled across chunks because relays space a
+  // stream evenly only if its blocks have equal sizes.
+  PageList Pop(size_t max_count, std::optional<PageIndex> first_page = std::nullopt) {
+    PageList pages;
+    if (first_page) MovePages(*first_page, max_count, pages);
+    while (pages.size() < max_count && !chunk_indices_.empty()) {
+      MovePages(chunk_indices_.front() * kChunkPageCount, max_count, pages);
+      if (pages.size() == max_count) break;
       is_chunk_queued_[chunk_indices_.front()] = false;
+      chunk_indices_.pop_front();
     }
-    return {};
-  }
-
-  // Removes up to `max_count` pages between `first_page` and the end of its chunk.
-  PageList PopFrom(PageIndex first_page, size_t max_count) {
-    PageList pages =
-        pages_.ListPages({first_page, kChunkPageCount - first_page % kChunkPageCount}, max_count);
-    for (const PageIndex page : pages) pages_.Erase(page);
+    std::ranges::sort(pages);
     return pages;
   }
 
@@ -46,6 +46,14 @@ class PageQueue {
   const PageBitmap& GetPages() const { return pages_; }
 
  private:
+  void MovePages(PageIndex first_page, size_t max_count, PageList& pages) {
+    const PageRange range{first_page, kChunkPageCount - first_page % kChunkPageCount};
+    for (const PageIndex page : pages_.ListPages(range, max_count - pages.size())) {
+      pages_.Erase(page);
+      pages.push_back(page);
+    }
+  }
+
   PageBitmap pages_;
   std::deque<uint64_t> chunk_indices_;
   std::vector<bool> is_chunk_queued_;

@@ -77,7 +77,7 @@ void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
     if (pipeline.GetBlockCount(Priority::kFault) >= kMaxFaultBlockCount) return;
     size_t page_count = kFaultOfferPageCount;
     if (!is_offer) std::tie(order.encoding, page_count) = stream_.PlanDataBlock();
-    order.pages = queue.PopFrom(fault.page, page_count);
+    order.pages = queue.Pop(page_count, fault.page);
     order.priority = Priority::kFault;
   } else if (pipeline.GetBlockCount(Priority::kUrgent) >= kMaxUrgentBlockCount) {
     return;

@@ -10,8 +10,10 @@ namespace flockfork {
 struct RateSample {
   Duration interval{};
   Duration queue_delay{};
-  double loss_fraction = 0;
+  // Whether a queue that is too short to show in the delay is dropping much of the stream.
+  bool is_overflowing = false;
   double sent_rate = 0;
+  double received_rate = 0;  // 0 if unknown.
 };
 
 // Congestion control by queueing delay. Random loss therefore costs no throughput, and the queue
@@ -19,9 +21,6 @@ struct RateSample {
 // share a queue converge to equal rates. See journal/page-flow-control.md.
 class RateController {
  public:
-  // Loss above this fraction is taken as congestion at a queue too short to show in the delay.
-  static constexpr double kCongestionLossFraction = 0.2;
-
   // `delay_target` applies at 1 Gbit/s.
   explicit RateController(Duration delay_target) : delay_target_(delay_target) {}
 

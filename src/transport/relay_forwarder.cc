@@ -9,7 +9,15 @@ namespace {
 constexpr Duration kFragmentTimeout = 1ms;
 // Beyond this many blocks are dropped, and repaired like any other loss.
 constexpr size_t kMaxJobCount = 256;
+constexpr size_t kMaxUrgentRepairBytes = 16 << 10;
 constexpr double kMinRate = 250e3;
+
+Route GetRoute(const HopHeader& received_hop, size_t roster_index) {
+  if (received_hop.IsRepair()) return Route::kRepair;
+  const bool is_early =
+      received_hop.route == Route::kForwardUrgent || roster_index == received_hop.first_receiver;
+  return is_early && received_hop.rate > 0 ? Route::kEarly : Route::kDeliver;
+}
 
 }  // namespace
 
@@ -45,7 +53,9 @@ void RelayForwarder::QueueOpenJob() {
     pacer_.Charge(SendCopy(job, job.hop.first_receiver), GetForwardRate(job), context_.now);
   }
   backlog_bytes_ += job.buffer->size() * job.roster->size();
-  (job.hop.route == Route::kForwardUrgent ? urgent_jobs_ : bulk_jobs_).push_back(std::move(job));
+  const bool is_urgent = job.hop.route == Route::kForwardUrgent ||
+                         (job.hop.IsRepair() && job.buffer->size() <= kMaxUrgentRepairBytes);
+  (is_urgent ? urgent_jobs_ : bulk_jobs_).push_back(std::move(job));
 }
 
 void RelayForwarder::Poll(Wakeup& wakeup) {
@@ -72,7 +82,8 @@ size_t RelayForwarder::SendCopy(const Job& job, size_t roster_index) {
   // Adding the time spent here leaves the member with the delay in the network's queues alone.
   const auto residence_us = static_cast<uint32_t>(ToMicroseconds(context_.now - job.arrival_time));
   context_.SendDatagrams(member, job.datagrams,
-                         {.send_time_us = job.hop.send_time_us + residence_us});
+                         {.route = GetRoute(job.hop, roster_index),
+                          .send_time_us = job.hop.send_time_us + residence_us});
   context_.counters.forwarded_bytes += job.buffer->size();
   return job.buffer->size();
 }

@@ -10,9 +10,11 @@ namespace {
 constexpr Sequence kMaxWindowDatagramCount = 1 << 17;
 constexpr Duration kMinScanInterval = 1ms;
 constexpr Duration kMaxReordering = 200ms;
-constexpr double kReorderingDecaySeconds = 1.0;
+constexpr double kReorderingDecaySeconds = 0.5;
 // The fragments of a block travel back to back.
 constexpr Duration kFragmentTimeout = 2ms;
+// A sibling that lacks a datagram does not answer, so the first attempts must be short.
+constexpr Duration kMaxRepairTimeout = 25ms;
 constexpr int kMaxRangesPerRequest = 80;
 // Bounds the burst with which siblings answer one scan.
 constexpr size_t kMaxRequestedBytesPerScan = 128 << 10;
@@ -34,7 +36,8 @@ StreamReceiver::StreamReceiver(PeerContext& context, DatagramKind kind, const Se
       cipher_(context.config.secret, kind, stream_id),
       start_sequence_(start_sequence),
       end_sequence_(start_sequence),
-      reordering_(kind == DatagramKind::kGroupStream ? 20ms : 1ms),
+      ordered_end_sequence_(start_sequence),
+      reordering_(kind == DatagramKind::kGroupStream ? 10ms : 1ms),
       last_scan_time_(context.now),
       last_arrival_time_(context.now) {}
 
@@ -46,13 +49,14 @@ StreamReceiver::Result StreamReceiver::HandleDatagram(const InboundDatagram& dat
   }
   const auto fragment = FragmentHeader::Parse(plaintext_);
   const Sequence sequence = datagram.header.sequence;
-  const Sequence oldest_sequence = gaps_.empty() ? end_sequence_ : gaps_.begin()->first;
   if (!fragment || fragment->index > sequence ||
-      sequence >= uint64_t{oldest_sequence} + kMaxWindowDatagramCount) {
+      sequence >= uint64_t{GetCumulativeSequence()} + kMaxWindowDatagramCount) {
     ++counters.malformed_datagrams;
     return {};
   }
-  if (!RecordArrival(datagram)) {
+  received_bytes_ += datagram.stored.bytes.size();
+  arrival_time_us_ = ToWireTime(datagram.arrival_time);
+  if (!RecordArrival(datagram, *fragment)) {
     ++counters.replayed_datagrams;
     counters.duplicate_bytes += datagram.stored.bytes.size();
     return {.is_authentic = true};
@@ -64,37 +68,53 @@ StreamReceiver::Result StreamReceiver::HandleDatagram(const InboundDatagram& dat
           .completed_block = AddFragment(datagram, *fragment)};
 }
 
-bool StreamReceiver::RecordArrival(const InboundDatagram& datagram) {
+bool StreamReceiver::RecordArrival(const InboundDatagram& datagram,
+                                   const FragmentHeader& fragment) {
   const HopHeader& hop = datagram.header.hop;
   const Sequence sequence = datagram.header.sequence;
-  const bool is_original = hop.route != Route::kRepair;
   if (sequence >= end_sequence_) {
     AddGaps(sequence);
     end_sequence_ = sequence + 1;
   } else if (const auto gap = gaps_.find(sequence); gap == gaps_.end()) {
     // The original has arrived after its repair, so the request was premature.
-    if (is_original && sequence >= start_sequence_) RecordReordering(reordering_ + 100us);
+    if (!hop.IsRepair() && fragment.index == 0 && sequence >= start_sequence_) {
+      RecordReordering(reordering_ * 5 / 4 + 1ms);
+    }
     return false;
   } else {
-    if (is_original && gap->second.attempt_count == 0) {
-      RecordReordering(datagram.arrival_time - gap->second.detection_time);
-    } else if (!is_original && gap->second.attempt_count == 1) {
+    if (!hop.IsRepair()) {
+      RecordReordering(datagram.arrival_time - gap->second.due_time);
+    } else if (gap->second.attempt_count == 1) {
       repair_timeout_.AddSample(datagram.arrival_time - gap->second.request_time);
     }
-    if (!is_original) ++lost_count_;
     gaps_.erase(gap);
   }
-  if (is_original) ++received_count_;
+  if (hop.route == Route::kDeliver) AdvanceOrderedEnd(sequence + 1);
   // A datagram for this host as a relay has crossed one link less than the others.
-  if (hop.route == Route::kDeliver) delay_meter_.AddSample(hop.send_time_us, datagram.arrival_time);
+  if (hop.route <= Route::kEarly) delay_meter_.AddSample(hop.send_time_us, datagram.arrival_time);
   return true;
 }
 
 void StreamReceiver::AddGaps(Sequence sequence) {
-  if (end_sequence_ < sequence) next_scan_time_ = std::min(next_scan_time_, context_.now + 2ms);
+  const TimePoint due_time = context_.now + kMaxReordering;
   for (; end_sequence_ < sequence; ++end_sequence_) {
-    gaps_.emplace_hint(gaps_.end(), end_sequence_, Gap{.detection_time = context_.now});
+    gaps_.emplace_hint(gaps_.end(), end_sequence_, Gap{.due_time = due_time});
+    next_scan_time_ = std::min(next_scan_time_, due_time);
   }
+}
+
+void StreamReceiver::AdvanceOrderedEnd(Sequence sequence) {
+  if (sequence <= ordered_end_sequence_) return;
+  for (auto gap = gaps_.lower_bound(ordered_end_sequence_);
+       gap != gaps_.end() && gap->first < sequence; ++gap) {
+    gap->second.due_time = std::min(gap->second.due_time, context_.now);
+    next_scan_time_ = std::min(next_scan_time_, GetRequestTime(gap->second, nullptr));
+  }
+  ordered_end_sequence_ = sequence;
+}
+
+Sequence StreamReceiver::GetCumulativeSequence() const {
+  return gaps_.empty() ? end_sequence_ : gaps_.begin()->first;
 }
 
 void StreamReceiver::RecordReordering(Duration lateness) {
@@ -118,18 +138,18 @@ std::optional<Bytes> StreamReceiver::AddFragment(const InboundDatagram& datagram
               fragment.GetLength());
   if (--block.missing_count == 0) return std::move(partial_blocks_.extract(entry).mapped().bytes);
 
+  // A relay's repair can overtake its block, so only an original shows that the rest is overdue.
+  if (datagram.header.hop.IsRepair()) return std::nullopt;
   block.last_arrival_time = context_.now;
-  if (datagram.header.hop.route != Route::kRepair && !datagram.is_multicast) {
-    block.source = datagram.source;
-  }
+  if (!datagram.is_multicast) block.source = datagram.source;
   next_scan_time_ = std::min(next_scan_time_, context_.now + kFragmentTimeout);
   return std::nullopt;
 }
 
 void StreamReceiver::HandleProbe(Sequence end_sequence) {
-  const Sequence oldest_sequence = gaps_.empty() ? end_sequence_ : gaps_.begin()->first;
-  if (end_sequence > uint64_t{oldest_sequence} + kMaxWindowDatagramCount) return;
+  if (end_sequence > uint64_t{GetCumulativeSequence()} + kMaxWindowDatagramCount) return;
   AddGaps(end_sequence);
+  AdvanceOrderedEnd(end_sequence);
   has_news_ = true;
   last_arrival_time_ = context_.now;
 }
@@ -181,10 +201,12 @@ const StreamReceiver::PartialBlock* StreamReceiver::FindPartialBlock(Sequence se
 
 TimePoint StreamReceiver::GetRequestTime(const Gap& gap, const PartialBlock* block) const {
   if (gap.attempt_count > 0) {
-    return gap.request_time + repair_timeout_.GetTimeout(gap.attempt_count / 3);
+    return gap.request_time +
+           std::min(repair_timeout_.GetTimeout(0), kMaxRepairTimeout) * (1 + gap.attempt_count / 4);
   }
-  if (block != nullptr) return block->last_arrival_time + kFragmentTimeout;
-  return gap.detection_time + reordering_ * 5 / 4 + kFragmentTimeout;
+  if (block != nullptr && block->last_arrival_time)
+    return *block->last_arrival_time + kFragmentTimeout;
+  return gap.due_time + reordering_ * 5 / 4 + kFragmentTimeout;
 }
 
 bool StreamReceiver::IsFeedbackDue(uint64_t backlog_bytes, Duration interval,
@@ -196,8 +218,8 @@ bool StreamReceiver::IsFeedbackDue(uint64_t backlog_bytes, Duration interval,
 void StreamReceiver::WriteFeedback(uint64_t backlog_bytes, proto::StreamFeedback& feedback) {
   WritePosition(feedback);
   if (const auto delay_us = delay_meter_.TakeMinDelayUs()) feedback.set_queue_delay_us(*delay_us);
-  feedback.set_received_count(received_count_);
-  feedback.set_lost_count(lost_count_);
+  feedback.set_received_bytes(received_bytes_);
+  feedback.set_arrival_time_us(arrival_time_us_);
   feedback.set_backlog_bytes(backlog_bytes);
   has_news_ = false;
   reported_backlog_bytes_ = backlog_bytes;
@@ -207,8 +229,8 @@ void StreamReceiver::WriteFeedback(uint64_t backlog_bytes, proto::StreamFeedback
 void StreamReceiver::WritePosition(proto::StreamFeedback& feedback) const {
   feedback.set_stream_id(EncodeSenderId(GetStreamId()));
   feedback.set_start_sequence(start_sequence_);
-  feedback.set_cumulative_sequence(gaps_.empty() ? end_sequence_ : gaps_.begin()->first);
-  feedback.set_end_sequence(end_sequence_);
+  feedback.set_cumulative_sequence(GetCumulativeSequence());
+  feedback.set_end_sequence(std::max(ordered_end_sequence_, GetCumulativeSequence()));
 }
 
 }  // namespace flockfork

@@ -56,7 +56,8 @@ class StreamReceiver {
 
  private:
   struct Gap {
-    TimePoint detection_time;
+    // When the datagram was, or is, expected.
+    TimePoint due_time;
     TimePoint request_time;
     uint32_t attempt_count = 0;
   };
@@ -65,13 +66,16 @@ class StreamReceiver {
     uint32_t fragment_count = 0;
     uint32_t missing_count = 0;
     std::optional<Endpoint> source;
-    TimePoint last_arrival_time;
+    std::optional<TimePoint> last_arrival_time;  // Of an original fragment.
   };
 
   // Marks the sequence numbers from `end_sequence_` up to `sequence` as missing.
   void AddGaps(Sequence sequence);
+  // Marks the missing datagrams below `sequence` as due now.
+  void AdvanceOrderedEnd(Sequence sequence);
+  Sequence GetCumulativeSequence() const;
   // Returns false if the datagram had been received before.
-  bool RecordArrival(const InboundDatagram& datagram);
+  bool RecordArrival(const InboundDatagram& datagram, const FragmentHeader& fragment);
   void RecordReordering(Duration lateness);
   std::optional<Bytes> AddFragment(const InboundDatagram& datagram, const FragmentHeader& fragment);
   const PartialBlock* FindPartialBlock(Sequence sequence) const;
@@ -81,6 +85,7 @@ class StreamReceiver {
   DatagramCipher cipher_;
   Sequence start_sequence_;
   Sequence end_sequence_;
+  Sequence ordered_end_sequence_;  // The same without datagrams that came early.
   absl::btree_map<Sequence, Gap> gaps_;
   absl::btree_map<Sequence, PartialBlock> partial_blocks_;  // By first sequence number.
   Bytes plaintext_;
@@ -93,8 +98,8 @@ class StreamReceiver {
   TimePoint last_scan_time_;
   TimePoint last_arrival_time_;
 
-  uint32_t received_count_ = 0;
-  uint32_t lost_count_ = 0;
+  uint64_t received_bytes_ = 0;
+  uint32_t arrival_time_us_ = 0;
   bool has_news_ = false;
   uint64_t reported_backlog_bytes_ = 0;
   TimePoint feedback_time_;

@@ -34,7 +34,7 @@ void StreamSender::Poll(Wakeup& wakeup) {
   if (cpu_wait_start_time_) {
     interval_.cpu_wait += context_.now - *std::exchange(cpu_wait_start_time_, std::nullopt);
   }
-  if (!IsBusy()) interval_ = {.start_time = context_.now};
+  if (!std::exchange(was_busy_, IsBusy())) interval_ = {.start_time = context_.now};
   while (SendNext(wakeup)) FillPipeline();
   is_idle_ = pipeline_.IsEmpty() && repair_queue_.IsEmpty();
 

@@ -81,6 +81,7 @@ class StreamSender {
   size_t max_datagram_bytes_ = kMinDatagramBytes;
 
   bool is_idle_ = true;
+  bool was_busy_ = false;
   std::optional<TimePoint> cpu_wait_start_time_;
   IntervalStatistics interval_;
   TimePoint last_block_time_;

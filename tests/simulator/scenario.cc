@@ -7,7 +7,7 @@
 namespace flockfork::simulator {
 namespace {
 
-constexpr Duration kTimeout = 120s;
+constexpr Duration kTimeout = 60s;
 constexpr size_t kSampledPageCount = 2000;
 
 PageList ListPages(PageIndex first_page, PageIndex end_page) {
