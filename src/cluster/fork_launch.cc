@@ -175,7 +175,7 @@ absl::StatusOr<MemberIdentity> ForkLaunch::Commit() {
   const absl::StatusOr<int64_t> revision =
       context_.forks.WriteRecord(record_, record_revision_, context_.registry.GetLeaseId(),
                                  std::max(deadline_, Clock::now() + 1s));
-  absl::StatusOr<ForkState> state = revision.status();
+  absl::StatusOr<ForkState> state;
   if (revision.ok()) {
     state = MakeInitialState(record_, *revision);
   } else {
