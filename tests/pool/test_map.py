@@ -77,7 +77,7 @@ def test_interleaved_mates_stay_paired(shared_pool, tmp_path, index_directory, n
         command = [word for word in command if word not in ("-U", "{}")]
         command += ["-p" if name == "bwa" else "--interleaved", "{}"]
     job = MapJob(tmp_path, command, (records,))
-    job.run_map(shared_pool, "--clones=4")
+    job.run_map(shared_pool)
     job.assert_slices_equal_standalone_runs()
     flags = [int(line.split("\t")[1]) for line in job.read_output_lines() if line[0] != "@"]
     assert all(flag & 1 for flag in flags)
