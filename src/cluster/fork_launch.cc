@@ -91,6 +91,7 @@ absl::Status ForkLaunch::PrepareClones(int connection_fd,
   });
   absl::Status status =
       ReserveHosts([this, is_abandoned] { return has_capture_failed_ || is_abandoned(); });
+  NoteStep("reserved");
   absl::StatusOr<std::unique_ptr<Snapshot>> snapshot = capture.get();
   const absl::StatusOr<int64_t> revision = creation.get();
   record_revision_ = revision.value_or(0);
@@ -104,10 +105,12 @@ absl::Status ForkLaunch::PrepareClones(int connection_fd,
   FF_RETURN_IF_ERROR(status);
 
   FF_RETURN_IF_ERROR(OpenImage(*std::move(snapshot)));
+  NoteStep("captured");
   proto::PageGroup group;
   *group.mutable_servers() = record_.memory_servers();
   FF_ASSIGN_OR_RETURN(const auto hosts,
                       recruiter_->RestoreClones(*image_, group, record_revision_));
+  NoteStep("restored");
   *record_.mutable_clone_hosts() = {hosts.begin(), hosts.end()};
   return absl::OkStatus();
 }
@@ -198,15 +201,20 @@ absl::StatusOr<MemberIdentity> ForkLaunch::Commit() {
 
   GetMetrics().forks_committed.Increment();
   GetMetrics().pause_seconds.Observe(static_cast<double>(record_.pause_us()) / 1e6);
-  spdlog::info("fork_id={} committed clone_count={} uid={} image_bytes={} pause_us={} commit_us={}",
+  NoteStep("committed");
+  spdlog::info("fork_id={} committed clone_count={} uid={} image_bytes={} pause_us={}{}",
                GetForkId(), record_.clone_hosts_size(), guest_.uid, record_.image_bytes(),
-               record_.pause_us(), ToMicroseconds(Clock::now() - call_time_));
+               record_.pause_us(), timeline_);
   return identity;
+}
+
+void ForkLaunch::NoteStep(const char* name) {
+  absl::StrAppend(&timeline_, " ", name, "_us=", ToMicroseconds(Clock::now() - call_time_));
 }
 
 absl::Status ForkLaunch::ReportFailure(absl::Status status) const {
   GetMetrics().forks_failed.Increment();
-  spdlog::warn("fork_id={} failed: {}", GetForkId(), status.ToString());
+  spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, status.ToString());
   return status;
 }
 

@@ -40,6 +40,7 @@ class ForkLaunch {
   absl::Status ReserveHosts(const std::function<bool()>& is_cancelled);
   absl::Status OpenImage(std::unique_ptr<Snapshot> snapshot);
   absl::Status PrepareClones(int connection_fd, const std::function<bool()>& is_abandoned);
+  void NoteStep(const char* name);
   absl::Status ReportFailure(absl::Status status) const;
 
   const ClusterContext& context_;
@@ -49,6 +50,7 @@ class ForkLaunch {
   const TimePoint call_time_ = Clock::now();
   const TimePoint deadline_;
 
+  std::string timeline_;  // The time of each completed step since the call, for the log.
   proto::ForkRecord record_;
   int64_t record_revision_ = 0;
   UniqueFd guest_pidfd_;

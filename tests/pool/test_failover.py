@@ -1,0 +1,129 @@
+"""The control plane while hosts and etcd members fail."""
+
+import errno
+
+import pytest
+from local_pool import wait_until
+from scripted_fork import FAILED, LONG_TIMEOUT_MS, ScriptedFork
+
+
+def verify_in_all_clones(fork, gate_path):
+    for clone_id in range(1, fork.status + 1):
+        fork.post_command(clone_id, f"verify 0 {gate_path}")
+
+
+def read_results(fork, output_directory):
+    fork.pool.run_command("results", fork.fork_id, "--output-directory", output_directory)
+    return {int(path.name): path.read_text() for path in output_directory.iterdir()}
+
+
+def wait_for_standby(fork, excluded_hosts=()):
+    def find_servers():
+        servers = set(fork.inspect_fork()["memory_servers"]) - set(excluded_hosts)
+        return servers if len(servers) == 2 else None
+
+    return wait_until(find_servers)
+
+
+@pytest.mark.parametrize("action", ["kill", "kill-daemon", "pause", "isolate"])
+def test_clone_of_a_lost_host_restarts_elsewhere(create_pool, action):
+    pool = create_pool(4)
+    fork = ScriptedFork(pool, 2)
+    lost_host = fork.get_member(1)["host"]
+    pool.inject_fault(lost_host, action)
+    fork.wait_for_attempt(1, 2)
+    assert fork.call_clone(1, "attempt 0") == (2, "")
+    member = fork.get_member(1)
+    assert member["host"] not in (lost_host, "host0", fork.get_member(2)["host"])
+    assert member["earlier_attempts"][0]["host"] == lost_host
+    assert fork.call_clone(2, "attempt 0") == (1, "")
+
+
+def test_fenced_attempt_cannot_commit_when_its_host_returns(create_pool):
+    pool = create_pool(4)
+    fork = ScriptedFork(pool, 1)
+    gate_path = pool.directory / "gate"
+    verify_in_all_clones(fork, gate_path)
+    paused_host = fork.get_member(1)["host"]
+    pool.inject_fault(paused_host, "pause")
+    fork.wait_for_attempt(1, 2)
+    gate_path.touch()
+    pool.inject_fault(paused_host, "resume")
+    wait_until(lambda: "attempt=1 ended" in pool.read_daemon_log(paused_host))
+    assert fork.call_clone(1, "commit 0 second") == (0, "")
+    assert fork.call_parent("read 1") == (6, "second")
+
+
+def test_fork_avoids_a_paused_host_that_is_still_listed(create_pool):
+    pool = create_pool(5)
+    first = ScriptedFork(pool, 3)
+    preferred_host = first.get_member(1)["host"]
+    assert first.call_parent("kill 0") == (0, "")
+    pool.inject_fault(preferred_host, "pause")
+    second = ScriptedFork(pool, 3)
+    assert second.status == 3
+    assert preferred_host not in [member["host"] for member in second.inspect_fork()["members"]]
+
+
+@pytest.mark.parametrize("transport", ["multicast", "relay"])
+def test_fork_survives_two_successive_memory_servers(create_pool, tmp_path, transport):
+    pool = create_pool(7, transport=transport)
+    fork = ScriptedFork(pool, 3, image_mib=32)
+    gate_path = pool.directory / "gate"
+    verify_in_all_clones(fork, gate_path)
+    (standby,) = wait_for_standby(fork) - {"host0"}
+    pool.inject_fault("host0", "kill")
+    wait_for_standby(fork, excluded_hosts=["host0"])
+    pool.inject_fault(standby, "kill")
+    gate_path.touch()
+    pool.run_command("wait", fork.fork_id, "--timeout", 60)
+    assert read_results(fork, tmp_path) == {1: "intact", 2: "intact", 3: "intact"}
+
+
+def test_clones_fail_when_the_only_copy_of_a_page_is_lost(create_pool):
+    pool = create_pool(3, settings={"standby": False, "source_timeout_seconds": 2})
+    fork = ScriptedFork(pool, 2, image_mib=64)
+    gate_path = pool.directory / "gate"
+    verify_in_all_clones(fork, gate_path)
+    pool.inject_fault("host0", "kill")
+    gate_path.touch()
+    assert pool.run_command("wait", fork.fork_id, "--timeout", 60, check=False).returncode == 1
+    for member in fork.inspect_fork()["members"]:
+        assert member["failure_reason"].startswith("page source lost")
+
+
+def test_clone_fails_when_no_host_can_restart_it(create_pool):
+    pool = create_pool(3, settings={"restart_timeout_seconds": 1})
+    fork = ScriptedFork(pool, 2)
+    pool.inject_fault(fork.get_member(1)["host"], "kill")
+    assert fork.call_parent(f"barrier {LONG_TIMEOUT_MS}")[0] == -errno.EHOSTDOWN
+    state, text = fork.call_parent("member 1")
+    assert state == FAILED and "no host could restart the clone" in text
+
+
+def test_parent_collects_results_after_its_daemon_restarts(create_pool):
+    pool = create_pool(4)
+    fork = ScriptedFork(pool, 2)
+    gate_path = pool.directory / "gate"
+    verify_in_all_clones(fork, gate_path)
+    wait_for_standby(fork)
+    pool.inject_fault("host0", "kill-daemon")
+    pool.inject_fault("host0", "restart")
+    gate_path.touch()
+    assert fork.join_clones() == 2
+    assert fork.call_parent("read 2") == (6, "intact")
+    assert fork.call_parent("barrier 0")[0] == -errno.EHOSTDOWN
+
+
+def test_commit_waits_for_quorum_and_new_forks_fail_clearly(create_pool):
+    pool = create_pool(3)
+    fork = ScriptedFork(pool, 1)
+    assert fork.call_clone(1, "attempt 0") == (1, "")
+    pool.inject_fault("store0,store1", "kill")
+    fork.post_command(1, "commit 0 delayed")
+    refused = ScriptedFork(pool, 1, timeout_ms=2000)
+    assert refused.status == -errno.ETIMEDOUT and "etcd" in refused.text
+    assert fork.call_parent("receive 0")[0] == -errno.ETIMEDOUT
+    pool.inject_fault("store0,store1", "restart")
+    assert fork.receive_answer() == (0, "")
+    assert fork.call_parent("read 1") == (7, "delayed")

@@ -1,0 +1,113 @@
+"""Placement, messages, barriers and commits on a pool without host faults."""
+
+import errno
+from concurrent.futures import ThreadPoolExecutor
+
+from local_pool import wait_until
+from scripted_fork import FAILED, LONG_TIMEOUT_MS, SUCCEEDED, ScriptedFork
+
+
+def test_clones_run_on_distinct_hosts_other_than_the_parents(shared_pool):
+    fork = ScriptedFork(shared_pool, 4, host="host2")
+    members = fork.inspect_fork()["members"]
+    assert [member["clone_id"] for member in members] == [1, 2, 3, 4]
+    assert {member["host"] for member in members} == {"host0", "host1", "host3", "host4"}
+    assert fork.call_parent("kill 0") == (0, "")
+    assert fork.join_clones() == 0
+    state, text = fork.call_parent("member 3")
+    assert (state, text.split()[-1]) == (FAILED, "killed")
+
+
+def test_min_clone_count_gives_ids_without_gaps(shared_pool):
+    fork = ScriptedFork(shared_pool, 9, min_clone_count=2)
+    assert fork.status == 4
+    for clone_id in range(1, 5):
+        fork.post_command(clone_id, "exit 0")
+    assert fork.join_clones() == 4
+
+
+def test_first_commit_is_the_only_result(shared_pool):
+    fork = ScriptedFork(shared_pool, 2)
+    assert fork.call_parent("read 1")[0] == -errno.ENOENT
+    assert fork.call_parent("commit 0 parent")[0] == -errno.EPERM
+    assert fork.call_clone(1, "commit_in_child 0")[0] == -errno.EPERM
+    assert fork.call_clone(1, "commit 0 first") == (0, "")
+    assert fork.call_clone(1, "commit 0 second")[0] == -errno.EALREADY
+    assert fork.call_clone(2, "read 1") == (5, "first")
+    assert fork.call_parent("join 0")[0] == -errno.ETIMEDOUT
+    fork.post_command(1, "exit 9")
+    fork.post_command(2, "exit 0")
+    assert fork.join_clones() == 2
+    assert fork.call_parent("member 1")[0] == SUCCEEDED
+    assert fork.call_parent("read 1") == (5, "first")
+
+
+def test_crashed_clone_restarts_until_its_attempts_are_exhausted(shared_pool):
+    fork = ScriptedFork(shared_pool, 4, max_attempts=2)
+    fork.post_command(2, "exit 7")
+    fork.wait_for_attempt(2, 2)
+    assert fork.call_clone(2, "attempt 0") == (2, "")
+    fork.post_command(2, "exit 8")
+    for clone_id in (1, 3, 4):
+        fork.post_command(clone_id, "exit 0")
+    assert fork.join_clones() == 3
+    member = fork.get_member(2)
+    assert (member["state"], member["failure_reason"]) == ("failed", "exited with status 8")
+    assert member["earlier_attempts"][0]["failure_reason"] == "exited with status 7"
+    assert fork.call_parent("send 2 attempt 0")[0] == -errno.EHOSTDOWN
+
+
+def test_barrier_survives_timeouts_and_restarts_and_breaks_on_a_final_member(shared_pool):
+    fork = ScriptedFork(shared_pool, 1)
+    assert fork.call_parent("barrier 0")[0] == -errno.ETIMEDOUT
+    assert fork.call_parent("barrier 10")[0] == -errno.ETIMEDOUT
+    assert fork.call_clone(1, f"barrier {LONG_TIMEOUT_MS}") == (0, "")
+    assert fork.call_parent(f"barrier {LONG_TIMEOUT_MS}") == (0, "")
+
+    fork.post_command(1, "exit 1")
+    fork.wait_for_attempt(1, 2)
+    assert fork.call_clone(1, "barrier 0") == (0, "")
+    fork.post_command(1, "exit 0")
+    assert fork.call_parent(f"barrier {LONG_TIMEOUT_MS}")[0] == -errno.EHOSTDOWN
+
+
+def test_large_messages_stay_in_order_past_the_mailbox_capacity(shared_pool):
+    fork = ScriptedFork(shared_pool, 1)
+    fork.post_command(1, "send_large 8")
+    assert fork.call_parent(f"receive {LONG_TIMEOUT_MS}")[0] == -errno.EMSGSIZE
+    assert [fork.call_parent("receive_large 0")[0] for _ in range(8)] == list(range(8))
+    assert fork.receive_answer() == (8, "")
+    assert fork.call_parent("kill 0") == (0, "")
+
+
+def test_full_pool_waits_for_capacity_and_then_names_the_shortage(create_pool):
+    pool = create_pool(3, settings={"max_clone_count": 1})
+    occupant = ScriptedFork(pool, 2)
+    refused = ScriptedFork(pool, 2, timeout_ms=2000)
+    assert refused.status == -errno.EAGAIN
+    assert "short of cores: max_clone_count=1" in refused.text
+
+    with ThreadPoolExecutor() as executor:
+        waiting = executor.submit(ScriptedFork, pool, 2)
+        assert occupant.call_parent("kill 0") == (0, "")
+        assert waiting.result().status == 2
+
+
+def test_competing_coordinators_all_get_their_turn(create_pool):
+    pool = create_pool(6, settings={"max_clone_count": 1})
+
+    def run_fork(host_index):
+        fork = ScriptedFork(pool, 4, host=f"host{host_index}")
+        assert fork.status == 4, fork.text
+        return fork.call_parent("kill 0")
+
+    with ThreadPoolExecutor(6) as executor:
+        assert list(executor.map(run_fork, range(6))) == [(0, "")] * 6
+    wait_until(lambda: all(host["clone_count"] == 0 for host in pool.read_json("hosts")))
+
+
+def test_host_short_of_memory_is_refused(create_pool):
+    pool = create_pool(2, settings={"memory_limit_mib": 64})
+    fork = ScriptedFork(pool, 1, timeout_ms=3000, image_mib=128)
+    assert fork.status == -errno.EAGAIN
+    assert "host1: short of memory" in fork.text
