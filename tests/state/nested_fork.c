@@ -1,0 +1,49 @@
+/* A clone forks before it has fetched most of its memory, which must not pass for zero. */
+#include <sys/socket.h>
+
+#include "state.h"
+
+enum { kSize = 32 * kMebibyte, kSmallSize = kMebibyte };
+static char *unfetched_memory, *changed_memory, *protected_memory, *omitted_memory;
+static int served_fd, sockets[2];
+
+static void verify(bool is_clone) {
+  (void)is_clone;
+  EXPECT(has_pattern(unfetched_memory, kSize, 1) && has_pattern(changed_memory, kPageSize, 9));
+  EXPECT(is_zero(changed_memory + kPageSize, kSmallSize - kPageSize));
+  EXPECT(mprotect(protected_memory, kSmallSize, PROT_READ) == 0);
+  EXPECT(has_pattern(protected_memory, kSmallSize, 3) && has_pattern(omitted_memory, kSmallSize, 4));
+  EXPECT(read(served_fd, changed_memory, kSmallSize) == kSmallSize);
+  EXPECT(has_pattern(changed_memory, kSmallSize, 5));
+  EXPECT(write(sockets[0], "x", 1) == 1 && read(sockets[1], changed_memory, 1) == 1);
+}
+
+static char* map_pattern(size_t size, unsigned seed) {
+  char* memory = map_memory(size, MAP_PRIVATE, -1);
+  fill_pattern(memory, size, seed);
+  return memory;
+}
+
+static void* wait_forever(void* argument) { return pause() == 0 ? argument : NULL; }
+
+int main(void) {
+  unfetched_memory = map_pattern(kSize, 1);
+  changed_memory = map_pattern(kSmallSize, 2);
+  protected_memory = map_pattern(kSmallSize, 3);
+  omitted_memory = map_pattern(kSmallSize, 4);
+  EXPECT(mprotect(protected_memory, kSmallSize, PROT_NONE) == 0);
+  EXPECT(madvise(omitted_memory, kSmallSize, MADV_DONTFORK) == 0);
+  write_pattern_file("input", kSmallSize, 5);
+  served_fd = open("input", O_RDONLY);
+  EXPECT(unlink("input") == 0 && socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) == 0);
+  start_thread(wait_forever, NULL);
+
+  ff_cluster* cluster = NULL;
+  if (fork_clones(1, &cluster) == 0) {
+    expect_clones_succeed(cluster);
+    return 0;
+  }
+  EXPECT(madvise(changed_memory, kSmallSize, MADV_DONTNEED) == 0);
+  fill_pattern(changed_memory, kPageSize, 9);
+  fork_and_verify(verify);
+}

@@ -1,0 +1,117 @@
+/* Creates the state that the argument names, expects -ENOTSUP, and prints the message. */
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <netinet/in.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/inotify.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include "state.h"
+
+static void open_output_file(void) { EXPECT(open("output", O_WRONLY | O_CREAT, 0644) >= 0); }
+
+static void map_output_file(void) {
+  write_pattern_file("output", kPageSize, 1);
+  const int fd = open("output", O_RDWR);
+  map_memory(kPageSize, MAP_SHARED, fd);
+  close(fd);
+}
+
+static void open_external_pipe(void) {
+  int fds[2];
+  EXPECT(pipe(fds) == 0);
+  char byte = 0;
+  if (fork() == 0) _exit(close(fds[1]) + (int)read(fds[0], &byte, 1));
+  close(fds[0]);
+}
+
+static void open_socket(void) { EXPECT(socket(AF_INET, SOCK_STREAM, 0) >= 0); }
+
+static void queue_datagram(void) {
+  int fds[2];
+  EXPECT(socketpair(AF_UNIX, SOCK_DGRAM, 0, fds) == 0 && write(fds[0], "x", 1) == 1);
+}
+
+static void open_inotify(void) { EXPECT(inotify_init() >= 0); }
+
+static void open_terminal(void) { EXPECT(posix_openpt(O_RDWR | O_NOCTTY) >= 0); }
+
+static void watch_closed_descriptor(void) {
+  const int epoll_fd = epoll_create1(0);
+  const int fd = eventfd(0, 0);
+  EXPECT(epoll_ctl(epoll_fd, EPOLL_CTL_ADD, fd, &(struct epoll_event){EPOLLIN, {0}}) == 0);
+  EXPECT(dup(fd) >= 0 && close(fd) == 0);
+}
+
+static void open_many_descriptors(void) {
+  struct rlimit limit;
+  EXPECT(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  limit.rlim_cur = limit.rlim_max;
+  EXPECT(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+  for (int index = 0; index < 2048; ++index) EXPECT(dup(STDERR_FILENO) >= 0);
+}
+
+static void create_many_mappings(void) {
+  for (int index = 0; index < 61000; ++index) {
+    const int protection = index % 2 == 0 ? PROT_NONE : PROT_READ;
+    EXPECT(mmap(NULL, kPageSize, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED);
+  }
+}
+
+static void* wait_forever(void* argument) { return pause() == 0 ? argument : NULL; }
+
+static void start_many_threads(void) {
+  for (int index = 0; index < 1024; ++index) start_thread(wait_forever, NULL);
+}
+
+static void install_seccomp_filter(void) {
+  struct sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+  EXPECT(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow}) == 0);
+}
+
+static void enter_user_namespace(void) { EXPECT(unshare(CLONE_NEWUSER) == 0); }
+
+static void keep_saved_user_id(void) { EXPECT(setresuid(54321, 54321, 0) == 0); }
+
+static const struct {
+  const char* name;
+  void (*create)(void);
+} kCases[] = {
+    {"output_file", open_output_file},
+    {"output_mapping", map_output_file},
+    {"external_pipe", open_external_pipe},
+    {"socket", open_socket},
+    {"unread_datagram", queue_datagram},
+    {"inotify", open_inotify},
+    {"terminal", open_terminal},
+    {"stale_epoll_target", watch_closed_descriptor},
+    {"many_descriptors", open_many_descriptors},
+    {"many_mappings", create_many_mappings},
+    {"many_threads", start_many_threads},
+    {"seccomp", install_seccomp_filter},
+    {"user_namespace", enter_user_namespace},
+    {"saved_user_id", keep_saved_user_id},
+};
+
+static void* wait_at_barrier(void* barrier) {
+  pthread_barrier_wait(barrier);
+  return NULL;
+}
+
+int main(int argument_count, char** arguments) {
+  EXPECT(argument_count == 2);
+  for (size_t index = 0; index < sizeof kCases / sizeof kCases[0]; ++index) {
+    if (strcmp(arguments[1], kCases[index].name) == 0) kCases[index].create();
+  }
+  pthread_barrier_t barrier;
+  pthread_barrier_init(&barrier, NULL, 2);
+  const pthread_t thread = start_thread(wait_at_barrier, &barrier);
+  ff_cluster* cluster = NULL;
+  EXPECT(ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 60000}, &cluster) == -ENOTSUP);
+  puts(ff_get_last_error());
+  pthread_barrier_wait(&barrier);
+  EXPECT(pthread_join(thread, NULL) == 0);
+}

@@ -1,0 +1,62 @@
+"""Runs the state programs on a pool. Each verifies one kind of state in its parent and clones."""
+
+import re
+from pathlib import Path
+
+import pytest
+from local_pool import BUILD_DIRECTORY
+
+PROGRAMS_WITH_OWN_TEST = {"changed_files", "refused_state", "standard_streams"}
+PROGRAM_NAMES = sorted({path.stem for path in Path(__file__).parent.glob("*.c")})
+
+EXPECTED_REFUSALS = {
+    "output_file": r"descriptor 3 \(/.*/output\) is open for writing, .*; close it before ff_fork",
+    "output_mapping": r"the mapping at 0x\w+ \(/.*/output\) is shared and writable",
+    "external_pipe": r"descriptor 4 \(pipe:\[\d+\]\) is a pipe to another process",
+    "socket": r"descriptor 3 \(socket:\[\d+\]\) is a socket that leads out of the process",
+    "unread_datagram": r"descriptor 4 \(socket:\[\d+\]\) has unread datagrams",
+    "inotify": r"descriptor 3 \(anon_inode:inotify\) is a kind of file that cannot be forked",
+    "terminal": r"descriptor 3 \(/dev/.*ptmx\) is a device",
+    "stale_epoll_target": r"\(anon_inode:\[eventpoll\]\) watches a file that is no longer desc",
+    "many_descriptors": r"the process has \d+ descriptors up to number \d+; the limits are 2048",
+    "many_mappings": r"the process has \d+ mappings, and the limit is 60000",
+    "many_threads": r"the process has 1026 threads, and the limit is 1024",
+    "seccomp": r"thread \d+ has a seccomp filter",
+    "user_namespace": r"the process is in a user namespace other than that of flockforkd",
+    "saved_user_id": r"thread \d+ has a user or group ID other than uid=54321",
+}
+
+
+def read_logs(pool, fork_ids):
+    return "".join(pool.run_command("logs", fork_id, check=False).stdout for fork_id in fork_ids)
+
+
+def run_program(pool, directory, name, *arguments):
+    """Returns the program's standard output, in which it lists its forks."""
+    program = BUILD_DIRECTORY / "tests" / "state" / name
+    result = pool.run_command("run", "--", program, *arguments, check=False, cwd=directory)
+    assert result.returncode == 0, result.stderr + read_logs(pool, result.stdout.split())
+    return result.stdout
+
+
+@pytest.mark.parametrize("name", sorted(set(PROGRAM_NAMES) - PROGRAMS_WITH_OWN_TEST))
+def test_state_survives_the_fork(shared_pool, tmp_path, name):
+    run_program(shared_pool, tmp_path, name)
+
+
+def test_standard_streams_and_their_duplicates_go_to_the_log(shared_pool, tmp_path):
+    fork_id = run_program(shared_pool, tmp_path, "standard_streams").strip()
+    log = shared_pool.run_command("logs", fork_id, 1).stdout
+    assert "output\noutput copy\nerror\nerror copy\n" in log
+
+
+@pytest.mark.parametrize("access", ["mapped", "served"])
+def test_file_that_changes_after_the_fork_is_never_read(create_pool, tmp_path, access):
+    pool = create_pool(3, settings={"source_timeout_seconds": 2})
+    run_program(pool, tmp_path, "changed_files", access)
+
+
+@pytest.mark.parametrize("case", EXPECTED_REFUSALS)
+def test_unsupported_state_is_refused_by_name(shared_pool, tmp_path, case):
+    message = run_program(shared_pool, tmp_path, "refused_state", case)
+    assert re.search(EXPECTED_REFUSALS[case], message), message
