@@ -176,7 +176,7 @@ absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
   FF_RETURN_IF_ERROR(caller_.Interrupt());
   FF_ASSIGN_OR_RETURN(const auto caller, StoppedThread::WaitForInterrupt(caller_, deadline_));
   stopped_threads_.push_back(caller);
-  std::ranges::partition(stopped_threads_, [&](const StoppedThread& thread) {
+  std::partition(stopped_threads_.begin(), stopped_threads_.end(), [&](const StoppedThread& thread) {
     return thread.GetTracee().GetTid() == guest_.pid;
   });
 

@@ -9,9 +9,9 @@ namespace flockfork {
 inline constexpr uint32_t kDescriptorFormatVersion = 1;
 inline constexpr size_t kMaxDescriptorBytes = size_t{32} << 20;
 
-inline constexpr int kMaxThreadCount = 1024;
+inline constexpr int kMaxThreadCount = 4096;
 inline constexpr int kMaxMappingCount = 60000;  // Below the default of vm.max_map_count.
-inline constexpr int kMaxFdCount = 2048;
+inline constexpr int kMaxFdCount = 4096;
 inline constexpr int kMaxFdNumber = 1 << 20;
 inline constexpr int kMaxTimerId = 65535;
 inline constexpr int kMaxPendingSignalCount = 1024;  // For each thread and for the process.

@@ -51,7 +51,7 @@ static void open_many_descriptors(void) {
   EXPECT(getrlimit(RLIMIT_NOFILE, &limit) == 0);
   limit.rlim_cur = limit.rlim_max;
   EXPECT(setrlimit(RLIMIT_NOFILE, &limit) == 0);
-  for (int index = 0; index < 2048; ++index) EXPECT(dup(STDERR_FILENO) >= 0);
+  for (int index = 0; index < 4096; ++index) EXPECT(dup(STDERR_FILENO) >= 0);
 }
 
 static void create_many_mappings(void) {
@@ -64,7 +64,7 @@ static void create_many_mappings(void) {
 static void* wait_forever(void* argument) { return pause() == 0 ? argument : NULL; }
 
 static void start_many_threads(void) {
-  for (int index = 0; index < 1024; ++index) start_thread(wait_forever, NULL);
+  for (int index = 0; index < 4096; ++index) start_thread(wait_forever, NULL);
 }
 
 static void install_seccomp_filter(void) {
