@@ -24,6 +24,11 @@ constexpr Duration kGroupSilenceTimeout = 3s;
 constexpr double kShortfallRateShare = 0.7;
 constexpr uint32_t kMinShortfallCount = 4;
 
+bool IsLessCongested(const RateSample& left, const RateSample& right) {
+  return std::pair(left.is_overflowing, left.queue_delay) <
+         std::pair(right.is_overflowing, right.queue_delay);
+}
+
 void UpdateReceivedRate(MemberProgress& member, const proto::StreamFeedback& feedback,
                         Duration min_duration) {
   const std::chrono::microseconds duration(feedback.arrival_time_us() - member.arrival_time_us);
@@ -76,6 +81,8 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   if (feedback.has_queue_delay_us()) {
     member.queue_delay = std::chrono::microseconds(feedback.queue_delay_us());
     member.queue_delay_time = now;
+    member.min_queue_delay =
+        std::min(member.queue_delay, member.min_queue_delay.value_or(Duration::max()));
     const SentBlock* newest_block = log_.FindBlock(feedback.end_sequence() - 1);
     if (newest_block != nullptr && feedback.end_sequence() > member.end_sequence) {
       const Duration sample = std::min(now - newest_block->send_time, 2 * feedback_delay_ + 1ms);
@@ -86,30 +93,40 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   member.end_sequence = feedback.end_sequence();
   member.backlog_bytes = feedback.backlog_bytes();
   member.feedback_time = now;
+  member.competing_rate = feedback.competing_rate();
   UpdateReceivedRate(member, feedback, GetControlInterval() * 2 / 3);
   UpdateMemberLimit(member);
   UpdateGroupLimit();
 }
 
-void FlowController::UpdateRate(Duration interval, double sent_rate, TimePoint now) {
+void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
+  const double sent_rate = local.sent_rate;
   const double expected_rate = std::min(sent_rate, std::exchange(previous_sent_rate_, sent_rate));
   std::vector<RateSample> samples;
+  RateSample slowest;
   for (auto& [endpoint, member] : members_) {
     if (!HasRecentDelay(member, now)) continue;
     const bool is_short =
         member.received_rate > 0 && member.received_rate < kShortfallRateShare * expected_rate;
     member.shortfall_count = is_short ? member.shortfall_count + 1 : 0;
-    samples.push_back({interval, member.queue_delay, member.shortfall_count >= kMinShortfallCount,
-                       sent_rate, member.received_rate});
+    RateSample sample{local.interval,
+                      member.queue_delay,
+                      member.shortfall_count >= kMinShortfallCount,
+                      sent_rate,
+                      member.received_rate,
+                      std::max(local.competing_rate, member.competing_rate)};
+    samples.push_back(sample);
+    // Among many members one always has a passing queue, so the slowest is judged for longer.
+    sample.queue_delay =
+        std::exchange(member.min_queue_delay, std::nullopt).value_or(member.queue_delay);
+    slowest = std::max(slowest, sample, IsLessCongested);
   }
   // Without feedback, as when multicast has stopped, the rate has no basis on which to change.
   if (samples.empty()) return;
-  std::ranges::sort(samples, {}, [](const RateSample& sample) {
-    return std::pair(sample.is_overflowing, sample.queue_delay);
-  });
+  std::ranges::sort(samples, IsLessCongested);
   // The lower median, so that one of two members can be found slow.
   const RateSample& majority = samples[(samples.size() - 1) / 2];
-  const RateSample& slowest = samples.back();
+  slowest = std::max(majority, slowest, IsLessCongested);
   const bool is_majority_congested =
       majority.queue_delay > rate_controller_.GetDelayTarget() / 2 || majority.is_overflowing;
   UpdateLaggingDurations(majority, is_majority_congested, now);

@@ -29,6 +29,9 @@ struct MemberProgress {
 
   Duration queue_delay{};
   TimePoint queue_delay_time;
+  // The lowest in the current control interval.
+  std::optional<Duration> min_queue_delay;
+  double competing_rate = 0;
   double received_rate = 0;  // 0 if unknown.
   // The feedback's values when `received_rate` was computed.
   uint64_t received_bytes = 0;
@@ -54,8 +57,8 @@ class FlowController {
   // Ignores feedback from other hosts and from an earlier membership.
   void HandleFeedback(Endpoint endpoint, const proto::StreamFeedback& feedback, TimePoint now);
 
-  // Ends a control interval in which paced data was sent at `sent_rate`.
-  void UpdateRate(Duration interval, double sent_rate, TimePoint now);
+  // Ends a control interval. `local` has what the sender has observed itself.
+  void UpdateRate(const RateSample& local, TimePoint now);
 
   // Members that are too slow, or that do not answer.
   std::vector<Endpoint> FindFailedMembers(TimePoint now) const;

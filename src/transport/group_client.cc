@@ -71,6 +71,9 @@ std::optional<Bytes> GroupClient::HandleDatagram(const InboundDatagram& datagram
   if (datagram.header.hop.IsForwarded()) {
     forwarder_.AddDatagram(datagram, *result.new_fragment, roster_);
   }
+  if (result.completed_block)
+    context_.io.GetLinkUsage().downlink.RecordBytes(stream_id_, result.completed_block->size(),
+                                                    context_.now);
   return std::move(result.completed_block);
 }
 
@@ -107,7 +110,11 @@ void GroupClient::Poll(const proto::ReceiverStatus& status, uint64_t backlog_byt
   proto::ControlMessage message;
   proto::ReceiverStatus& report = *message.mutable_status();
   report = status;
-  if (stream_) stream_->WriteFeedback(backlog_bytes, *report.mutable_feedback());
+  if (stream_) {
+    stream_->WriteFeedback(backlog_bytes, *report.mutable_feedback());
+    report.mutable_feedback()->set_competing_rate(static_cast<float>(
+        context_.io.GetLinkUsage().downlink.GetCompetingRate(stream_id_, context_.now)));
+  }
   report.set_roster_version(roster_version_);
   report.set_multicast_datagram_count(multicast_datagram_count_);
   report.set_forward_backlog_bytes(forwarder_.GetBacklogBytes());

@@ -107,7 +107,7 @@ size_t GroupServer::SendRepair(const Repair& repair) {
   }
   if (repair.is_for_group) {
     if (relay) relay_selector_.RecordFailure(*relay, repair.block->first_sequence);
-    SendToRelay(relay_selector_.SelectRelay(size_bytes, std::nullopt), repair.datagrams,
+    SendToRelay(relay_selector_.SelectRepairRelay(size_bytes, repair.requester), repair.datagrams,
                 Route::kForwardRepair, repair.requester);
   } else if (repair.requester == relay) {
     // What the relay misses, the other members miss too.

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "transport/datagram.h"
+#include "transport/link_usage.h"
 #include "transport/peer_group.h"
 
 namespace flockfork {
@@ -40,6 +41,7 @@ class PeerIo {
   virtual void SubmitTask(Task task) = 0;
   // Unique among all senders of a generation: a repeated ID would repeat nonces.
   virtual SenderId GenerateSenderId() = 0;
+  virtual HostLinkUsage& GetLinkUsage() = 0;
 };
 
 }  // namespace flockfork

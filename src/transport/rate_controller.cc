@@ -15,6 +15,7 @@ constexpr double kReferenceRate = 125e6;
 // The gains of a proportional-derivative controller whose feedback lags by about one interval.
 constexpr double kGradientGain = 0.45;
 constexpr double kErrorGain = 0.15;
+constexpr double kFairnessGain = 0.15;
 constexpr double kStartGrowth = 1.4;
 constexpr double kMaxChange = 0.25;
 
@@ -57,6 +58,9 @@ double RateController::ComputeRateChange(const RateSample& sample, bool is_rate_
   } else {
     uncongested_interval_count_ = 0;
   }
+  // A stream with less than its share raises the queue, to which the others then yield.
+  if (sample.competing_rate > rate_ && sample.queue_delay < 3 * target)
+    change += kFairnessGain * (1 - rate_ / sample.competing_rate);
   return std::clamp(change, -kMaxChange, is_rate_limited ? kMaxChange : 0.0);
 }
 

@@ -14,6 +14,8 @@ struct RateSample {
   bool is_overflowing = false;
   double sent_rate = 0;
   double received_rate = 0;  // 0 if unknown.
+  // Of the fastest other stream on the sender's or the receiver's link.
+  double competing_rate = 0;
 };
 
 // Congestion control by queueing delay. Random loss therefore costs no throughput, and the queue

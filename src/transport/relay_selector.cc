@@ -22,14 +22,30 @@ Endpoint RelaySelector::SelectRelay(size_t size_bytes, std::optional<Endpoint> u
                          flow_controller_.GetMembers().contains(*urgent_receiver) &&
                          relays_[*urgent_receiver].urgent_idle_time <= now;
   const Endpoint endpoint = is_direct ? *urgent_receiver : FindLeastLoadedMember();
-  const Duration forward_time = GetTransmissionTime(
-      size_bytes * (membership_.GetRoster().size() - 1), flow_controller_.GetRate());
+  const Duration forward_time = AssignBytes(endpoint, size_bytes);
   Relay& relay = relays_[endpoint];
-  relay.idle_time = std::max(relay.idle_time, now) + forward_time;
   if (urgent_receiver)
     relay.urgent_idle_time = std::max(relay.urgent_idle_time, now) + forward_time;
   relay.failure_rate *= kFailureDecay;
   return endpoint;
+}
+
+Endpoint RelaySelector::SelectRepairRelay(size_t size_bytes, Endpoint requester) {
+  const Duration max_backlog = GetTransmissionTime(
+      kMaxBatchBytes * 3 / 2 * membership_.GetRoster().size(), flow_controller_.GetRate());
+  const bool is_direct = flow_controller_.GetMembers().contains(requester) &&
+                         relays_[requester].idle_time <= context_.now + max_backlog;
+  const Endpoint endpoint = is_direct ? requester : FindLeastLoadedMember();
+  AssignBytes(endpoint, size_bytes);
+  return endpoint;
+}
+
+Duration RelaySelector::AssignBytes(Endpoint endpoint, size_t size_bytes) {
+  const Duration forward_time = GetTransmissionTime(
+      size_bytes * (membership_.GetRoster().size() - 1), flow_controller_.GetRate());
+  TimePoint& idle_time = relays_[endpoint].idle_time;
+  idle_time = std::max(idle_time, context_.now) + forward_time;
+  return forward_time;
 }
 
 void RelaySelector::RecordFailure(Endpoint relay, Sequence first_sequence) {

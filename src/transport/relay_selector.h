@@ -20,6 +20,10 @@ class RelaySelector {
   // still forwarding its previous page, which saves it a hop. The roster must not be empty.
   Endpoint SelectRelay(size_t size_bytes, std::optional<Endpoint> urgent_receiver);
 
+  // The same for a retransmission. A relay forwards only what is new to it, so `requester` is the
+  // choice unless it is far behind.
+  Endpoint SelectRepairRelay(size_t size_bytes, Endpoint requester);
+
   // Reports that the members did not get the block with `first_sequence` from `relay`.
   void RecordFailure(Endpoint relay, Sequence first_sequence);
 
@@ -33,6 +37,8 @@ class RelaySelector {
     TimePoint suspension_end_time;
   };
 
+  // Returns the time that `endpoint` needs to forward `size_bytes`.
+  Duration AssignBytes(Endpoint endpoint, size_t size_bytes);
   Endpoint FindLeastLoadedMember();
   bool IsUnresponsive(Endpoint endpoint, const MemberProgress& progress) const;
 

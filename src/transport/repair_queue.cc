@@ -51,7 +51,9 @@ void RepairQueue::Trim() {
 }
 
 bool RepairQueue::IsForGroup(Sequence sequence) const {
-  return histories_.at(sequence).requesters.size() >= group_requester_count_;
+  const History& history = histories_.at(sequence);
+  // After one retransmission to all, those who still miss the datagram have lost it independently.
+  return history.requesters.size() >= group_requester_count_ * (history.group_send_time ? 3 : 1);
 }
 
 }  // namespace flockfork

@@ -57,7 +57,10 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   const std::optional<Priority> priority = pipeline_.GetNextPriority();
   if (priority == Priority::kUrgent && flow_controller_.IsWindowOpen(/*is_urgent=*/true)) {
     const size_t sent_bytes = SendNextBlock();
-    pacer_.Charge(sent_bytes, rate, context_.now);
+    // The initial rate is a guess, and a burst of faults must not keep paced blocks from testing
+    // it.
+    if (!flow_controller_.GetRateController().IsStarting())
+      pacer_.Charge(sent_bytes, rate, context_.now);
     interval_.urgent_bytes += sent_bytes;
     return true;
   }
@@ -93,6 +96,9 @@ size_t StreamSender::SendNextBlock() {
   (order.encoding == Encoding::kOffer ? counters.offered_pages : counters.sent_pages) +=
       order.pages.size();
   last_block_time_ = context_.now;
+  if (kind_ == DatagramKind::kGroupStream)
+    context_.io.GetLinkUsage().uplink.RecordBytes(log_.GetStreamId(), prepared.encoded.size(),
+                                                  context_.now);
   return delegate_.SendBlock(prepared, block);
 }
 
@@ -101,7 +107,14 @@ void StreamSender::EndControlInterval() {
   // Urgent blocks are not paced, so a queue that they cause says nothing about the rate.
   if (interval_.paced_bytes >= interval_.urgent_bytes) {
     const auto sent_bytes = static_cast<double>(interval_.paced_bytes + interval_.urgent_bytes);
-    flow_controller_.UpdateRate(duration, sent_bytes / ToSeconds(duration), context_.now);
+    const double competing_rate =
+        kind_ == DatagramKind::kGroupStream
+            ? context_.io.GetLinkUsage().uplink.GetCompetingRate(log_.GetStreamId(), context_.now)
+            : 0;
+    flow_controller_.UpdateRate({.interval = duration,
+                                 .sent_rate = sent_bytes / ToSeconds(duration),
+                                 .competing_rate = competing_rate},
+                                context_.now);
     pipeline_.GetCompressionPolicy().RecordCpuWait(ToSeconds(interval_.cpu_wait) /
                                                    ToSeconds(duration));
   }
@@ -114,7 +127,7 @@ void StreamSender::ProbeLaggingMembers(Wakeup& wakeup) {
   const auto is_settled = [&](const auto& entry) {
     return flow_controller_.IsSettled(entry.second);
   };
-  const Duration interval = 2 * flow_controller_.GetControlInterval();
+  const Duration interval = GetFlightTime() + GetFeedbackInterval(members.size());
   if (std::ranges::all_of(members, is_settled) || !wakeup.IsDue(last_block_time_ + interval) ||
       !wakeup.IsPeriodDue(next_probe_time_, interval)) {
     return;
@@ -186,7 +199,12 @@ size_t StreamSender::GetBlockBytes() const {
 }
 
 Duration StreamSender::GetFlightTime() const {
-  return 2 * flow_controller_.GetFeedbackDelay() + 10ms;
+  // A relay takes one block's time for each member.
+  const size_t relayed_bytes =
+      IsBusy() ? GetBlockBytes() * flow_controller_.GetMembers().size() : 0;
+  return std::max(2 * flow_controller_.GetFeedbackDelay(),
+                  GetTransmissionTime(relayed_bytes, flow_controller_.GetRate())) +
+         10ms;
 }
 
 }  // namespace flockfork

@@ -71,6 +71,7 @@ class UdpTransport final : public Transport {
   const TransportOptions options_;
   UdpSocket socket_;
   Bytes receive_buffer_;
+  HostLinkUsage link_usage_;
   absl::flat_hash_map<GenerationTag, UdpSession*> sessions_;
   // Of closed sessions, and of datagrams that belong to none.
   TransportCounters counters_;
@@ -200,6 +201,8 @@ class UdpSession final : public Session, private PeerIo {
   }
 
   SenderId GenerateSenderId() override { return GenerateRandom<SenderId>(); }
+
+  HostLinkUsage& GetLinkUsage() override { return transport_.link_usage_; }
 
   static size_t GetWorkerCount() { return std::clamp(GetUsableCoreCount(), 2U, kMaxWorkerCount); }
 

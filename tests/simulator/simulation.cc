@@ -153,6 +153,8 @@ SenderId Participant::GenerateSenderId() {
   return sender_id;
 }
 
+HostLinkUsage& Participant::GetLinkUsage() { return simulation_.hosts_[host_].link_usage; }
+
 void Participant::StorePages(PageIndex first_page, std::span<const std::byte> pages,
                              std::span<const PageDigest> digests) {
   for (size_t index = 0; index < digests.size(); ++index) {

@@ -76,6 +76,7 @@ class Participant final : private PeerIo, private PageStore {
   void SetMulticastMembership(bool is_member) override { is_in_multicast_group_ = is_member; }
   void SubmitTask(Task task) override;
   SenderId GenerateSenderId() override;
+  HostLinkUsage& GetLinkUsage() override;
 
   void StorePages(PageIndex first_page, std::span<const std::byte> pages,
                   std::span<const PageDigest> digests) override;
@@ -142,6 +143,7 @@ class Simulation {
     Duration clock_offset;
     TimePoint resume_time;
     TimePoint wakeup_time;
+    HostLinkUsage link_usage;
     std::vector<Participant*> participants;
   };
 
