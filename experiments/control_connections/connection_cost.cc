@@ -3,10 +3,12 @@
 //
 // Usage: connection_cost DIRECTORY, where DIRECTORY holds ca.crt, host.crt and host.key.
 #include <malloc.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <cstring>
 #include <ctime>
 #include <deque>
 
@@ -23,6 +25,9 @@ constexpr uint16_t kFirstPort = 27500;
 // Starts one server for each host. Every call ends with UNIMPLEMENTED.
 [[noreturn]] void RunServers(const TlsFiles& files) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  cpu_set_t all_cpus;  // taskset is meant for the client.
+  std::memset(&all_cpus, 0xff, sizeof all_cpus);
+  sched_setaffinity(0, sizeof all_cpus, &all_cpus);
   const auto channels = ChannelPool::Create(files).value();
   std::deque<proto::ReplicaServiceV1::Service> services(kHostCount);
   std::vector<std::unique_ptr<grpc::Server>> servers;
@@ -33,7 +38,7 @@ constexpr uint16_t kFirstPort = 27500;
   while (true) pause();
 }
 
-void MeasureCalls(const char* label, ChannelPool& channels, uint64_t incarnation) {
+void MeasureCalls(const char* label, ChannelPool& channels, bool is_parallel) {
   struct Call {
     grpc::ClientContext context;
     proto::DeleteFilesResponse response;
@@ -43,15 +48,17 @@ void MeasureCalls(const char* label, ChannelPool& channels, uint64_t incarnation
   const std::clock_t start_clock = std::clock();
   grpc::CompletionQueue queue;
   std::deque<Call> calls(kHostCount);
-  proto::HostReference host;
-  host.set_address("127.0.0.1");
-  host.set_incarnation(incarnation);
-  host.set_control_port(kFirstPort);
-  for (Call& call : calls) {
-    proto::ReplicaServiceV1::Stub(channels.GetChannel(host))
+  std::vector<proto::HostReference> hosts(kHostCount);
+  for (int index = 0; index < kHostCount; ++index) {
+    hosts[index].set_address("127.0.0.1");
+    hosts[index].set_control_port(kFirstPort + index);
+  }
+  if (is_parallel) channels.StartConnecting(hosts);
+  for (int index = 0; index < kHostCount; ++index) {
+    Call& call = calls[index];
+    proto::ReplicaServiceV1::Stub(channels.GetChannel(hosts[index]))
         .AsyncDeleteFiles(&call.context, {}, &queue)
         ->Finish(&call.response, &call.status, &call);
-    host.set_control_port(host.control_port() + 1);
   }
   for (int count = 0; count < kHostCount; ++count) {
     void* tag = nullptr;
@@ -74,9 +81,10 @@ int main(int argument_count, char** arguments) {
                                   directory + "/host.key"};
   if (fork() == 0) flockfork::RunServers(files);
   sleep(2);
-  const auto channels = flockfork::ChannelPool::Create(files).value();
-  for (uint64_t incarnation = 1; incarnation <= 3; ++incarnation) {
-    flockfork::MeasureCalls("new connections", *channels, incarnation);
-    flockfork::MeasureCalls("open connections", *channels, incarnation);
+  for (int run = 0; run < 6; ++run) {
+    const bool is_parallel = run % 2 == 1;
+    const auto channels = flockfork::ChannelPool::Create(files).value();
+    flockfork::MeasureCalls(is_parallel ? "new, parallel" : "new, serial", *channels, is_parallel);
+    flockfork::MeasureCalls("open", *channels, is_parallel);
   }
 }

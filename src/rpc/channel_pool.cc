@@ -3,9 +3,12 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
+#include <thread>
 
+#include "base/machine.h"
 #include "base/status.h"
 #include "rpc/grpc_runtime.h"
+#include "rpc/status.h"
 
 namespace flockfork {
 namespace {
@@ -13,6 +16,8 @@ namespace {
 // Above the largest fork with its spare hosts, so that one fork never evicts its own channels.
 constexpr size_t kMaxCachedChannels = 320;
 constexpr std::chrono::milliseconds kIdleTimeout = 10min;
+constexpr size_t kMaxConnectingThreads = 8;
+constexpr Duration kConnectingTimeout = 500ms;
 constexpr int kKeepaliveIntervalMs = 3000;
 constexpr int kKeepaliveTimeoutMs = 7000;
 // etcd closes a connection that pings more often than every 5 s.
@@ -46,6 +51,14 @@ std::string MakeTarget(const std::string& endpoint) {
   return (is_numeric ? "ipv4:" : "dns:///") + endpoint;
 }
 
+// gRPC sets up TLS on the thread that asks for a connection, and runs the handshake on any thread
+// that waits.
+void ConnectChannels(const std::vector<std::shared_ptr<grpc::Channel>>& channels) {
+  for (const auto& channel : channels) channel->GetState(/*try_to_connect=*/true);
+  const gpr_timespec deadline = ToGrpcDeadline(Clock::now() + kConnectingTimeout);
+  for (const auto& channel : channels) channel->WaitForConnected(deadline);
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ChannelPool>> ChannelPool::Create(const TlsFiles& files) {
@@ -76,6 +89,20 @@ std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const proto::HostReferenc
                                                MakeChannelArguments(kKeepaliveIntervalMs));
   }
   return cached.channel;
+}
+
+void ChannelPool::StartConnecting(std::span<const proto::HostReference> hosts) {
+  const size_t thread_count = std::min<size_t>(GetUsableCoreCount(), kMaxConnectingThreads);
+  std::vector<std::vector<std::shared_ptr<grpc::Channel>>> shares(thread_count);
+  size_t idle_count = 0;
+  for (auto host = hosts.rbegin(); host != hosts.rend(); ++host) {
+    std::shared_ptr<grpc::Channel> channel = GetChannel(*host);
+    if (channel->GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_IDLE) continue;
+    shares[idle_count++ % thread_count].push_back(std::move(channel));
+  }
+  for (auto& share : shares) {
+    if (!share.empty()) std::thread(ConnectChannels, std::move(share)).detach();
+  }
 }
 
 void ChannelPool::EvictChannels(TimePoint now) {

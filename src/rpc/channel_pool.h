@@ -6,6 +6,7 @@
 
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 
 #include "base/time.h"
@@ -30,6 +31,11 @@ class ChannelPool {
   // Returns the cached channel to this incarnation of `host`. Does not block: the first call
   // connects. A call in progress fails about 10 s after the peer stops responding.
   std::shared_ptr<grpc::Channel> GetChannel(const proto::HostReference& host);
+
+  // Starts connecting to those of `hosts` that have no connection, on several cores and last host
+  // first. Does not block. A connection costs about 4 ms of processor time, which a thread that
+  // calls many new hosts would otherwise spend one after another.
+  void StartConnecting(std::span<const proto::HostReference> hosts);
 
   // Returns a new channel to `endpoint`, which is ADDRESS:PORT or NAME:PORT.
   std::shared_ptr<grpc::Channel> CreateEtcdChannel(const std::string& endpoint) const;
