@@ -5,8 +5,6 @@
 
 #include "base/random.h"
 #include "base/status.h"
-#include "store/fork_store.h"
-#include "store/host_directory.h"
 
 namespace flockfork {
 namespace {
@@ -21,13 +19,6 @@ constexpr Duration kPollInterval = 10ms;
 constexpr Duration kMaxRetryDelay = 400ms;
 
 }  // namespace
-
-absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
-                                           const PlacementRequest& request, TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const auto clone_counts, context.forks.CountClonesPerHost(deadline));
-  FF_ASSIGN_OR_RETURN(const auto live_hosts, context.hosts.GetLiveHosts(deadline));
-  return RankHosts(live_hosts, clone_counts, request);
-}
 
 CloneRecruiter::CloneRecruiter(const ClusterContext& context, RecruitmentRequest request)
     : context_(context),

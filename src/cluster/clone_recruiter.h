@@ -10,7 +10,7 @@
 #include "cluster/cluster_context.h"
 #include "cluster/control_client.h"
 #include "cluster/fork_image.h"
-#include "cluster/placement.h"
+#include "cluster/live_placement.h"
 
 namespace flockfork {
 
@@ -24,10 +24,6 @@ struct RecruitmentRequest {
   TimePoint deadline;
   std::function<bool()> is_cancelled = [] { return false; };
 };
-
-// Ranks the live hosts for `request` by their current load.
-absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
-                                           const PlacementRequest& request, TimePoint deadline);
 
 // Asks the preferred hosts in parallel, and a spare for each one that refuses, fails or is much
 // slower than the others. If the pool cannot supply min_clone_count hosts, it returns all that it

@@ -20,11 +20,6 @@ constexpr Duration kSuspicionTimeout = 10s;
 // The parent cannot be restarted, so its host gets longer to regain its lease.
 constexpr Duration kParentGracePeriod = 5s;
 constexpr Duration kRestartRoundTimeout = 3s;
-constexpr size_t kStandbyCandidateLimit = 4;
-
-bool IsComplete(const proto::ForkRecord& record, const proto::HostReference& server) {
-  return std::ranges::count(record.complete_server_names(), server.name()) > 0;
-}
 
 }  // namespace
 
@@ -38,7 +33,8 @@ Coordinator::Coordinator(const ClusterContext& context, std::shared_ptr<const Fo
       epoch_(record.epoch()),
       call_time_(call_time),
       host_subscription_(context.hosts.Subscribe(std::move(on_host_change))),
-      client_(context.channels, fork_id_, epoch_) {}
+      client_(context.channels, fork_id_, epoch_),
+      servers_(context, *image_, client_) {}
 
 void Coordinator::RunStep() {
   for (const auto part : {&Coordinator::CheckClones, &Coordinator::CheckParent,
@@ -139,7 +135,7 @@ void Coordinator::CheckParent() {
 
 void Coordinator::RestartClones() {
   std::vector<uint32_t> clone_ids;
-  PlacementRequest placement = MakePlacementRequest();
+  PlacementRequest placement = MakePlacementRequest(*image_, state_->record);
   for (uint32_t clone_id = 1; clone_id < state_->members.size(); ++clone_id) {
     const proto::MemberRecord& clone = state_->members[clone_id];
     if (clone.has_host() && !clone.has_exited())
@@ -229,7 +225,7 @@ void Coordinator::UpdateRecord() {
     record.set_phase(proto::ForkRecord::FINISHED);
     record.set_finished_unix_us(GetUnixMicroseconds());
   } else if (!record.is_killed()) {
-    MaintainServers(record);
+    servers_.UpdateServers(*state_, record);
   }
   if (record.SerializeAsString() == state_->record.SerializeAsString()) return;
 
@@ -243,74 +239,6 @@ void Coordinator::UpdateRecord() {
       .WaitForState([&](const ForkState& state) { return state.record_revision >= *revision; },
                     {.deadline = Clock::now() + 1s})
       .IgnoreError();
-}
-
-void Coordinator::MaintainServers(proto::ForkRecord& record) {
-  const auto is_down = [&](const proto::HostReference& server) {
-    return !IsSameHost(server, context_.this_host) &&
-           context_.hosts.IsKnownDown(server, state_->record_revision);
-  };
-  const bool has_live_copy = std::ranges::any_of(record.memory_servers(), [&](const auto& server) {
-    return IsComplete(record, server) && !is_down(server);
-  });
-
-  // A server that holds the only complete copy stays listed, because it may only be paused.
-  std::vector<proto::HostReference> servers;
-  std::vector<std::string> complete_names;
-  size_t live_count = 0;
-  for (const proto::HostReference& server : record.memory_servers()) {
-    const bool is_live = !is_down(server);
-    if (!is_live && (has_live_copy || !IsComplete(record, server))) continue;
-    live_count += is_live;
-    servers.push_back(server);
-    if (IsComplete(record, server)) complete_names.push_back(server.name());
-  }
-  *record.mutable_memory_servers() = {servers.begin(), servers.end()};
-  *record.mutable_complete_server_names() = {complete_names.begin(), complete_names.end()};
-
-  if (live_count < 2 && context_.config.is_standby_enabled &&
-      Clock::now() >= next_standby_search_time_) {
-    if (const auto standby = RecruitStandby(record)) {
-      *record.add_memory_servers() = *standby;
-    } else {
-      next_standby_search_time_ = Clock::now() + 2s;
-    }
-  }
-}
-
-std::optional<proto::HostReference> Coordinator::RecruitStandby(const proto::ForkRecord& record) {
-  // A clone's host is second best: its loss would take the standby and a clone together.
-  PlacementRequest placement_request = MakePlacementRequest();
-  for (const auto& server : record.memory_servers())
-    placement_request.excluded_hosts.insert(server.name());
-  proto::PrepareStandbyRequest request;
-  proto::PageGroup& group = *request.mutable_group() = GetPageGroup(*state_);
-  for (const auto& host : group.receivers())
-    placement_request.last_resort_hosts.insert(host.name());
-  *request.mutable_generation() = image_->spec;
-
-  const auto placement = PlaceOnLiveHosts(context_, placement_request, Clock::now() + 1s);
-  if (!placement.ok()) return std::nullopt;
-  const size_t candidate_count = std::min(placement->candidates.size(), kStandbyCandidateLimit);
-  for (const Candidate& candidate : std::span(placement->candidates).first(candidate_count)) {
-    *group.mutable_servers() = record.memory_servers();
-    *group.add_servers() = candidate.host;
-    absl::Status outcome;
-    client_.StartCall(
-        candidate.host, &Stub::AsyncPrepareStandby, request, Clock::now() + kProbeTimeout,
-        [&](const absl::Status& status, const proto::EmptyReply&) { outcome = status; });
-    client_.Drain();
-    if (outcome.ok()) return candidate.host;
-    spdlog::info("fork_id={} host={} cannot be the standby: {}", fork_id_, candidate.host.name(),
-                 outcome.ToString());
-  }
-  return std::nullopt;
-}
-
-PlacementRequest Coordinator::MakePlacementRequest() const {
-  return {.platform = image_->descriptor.platform(),
-          .affinity_key = image_->spec.affinity_key(),
-          .excluded_hosts = {state_->record.parent_host().name()}};
 }
 
 }  // namespace flockfork

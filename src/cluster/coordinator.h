@@ -12,7 +12,7 @@
 #include "cluster/fork_image.h"
 #include "cluster/fork_view.h"
 #include "cluster/member_rules.h"
-#include "cluster/placement.h"
+#include "cluster/server_roster.h"
 #include "store/host_directory.h"
 
 namespace flockfork {
@@ -55,9 +55,6 @@ class Coordinator {
   absl::Status WriteMember(uint32_t member_id, const proto::MemberRecord& member);
 
   void UpdateRecord();
-  void MaintainServers(proto::ForkRecord& record);
-  std::optional<proto::HostReference> RecruitStandby(const proto::ForkRecord& record);
-  PlacementRequest MakePlacementRequest() const;
 
   const ClusterContext& context_;
   const std::shared_ptr<const ForkImage> image_;
@@ -70,10 +67,10 @@ class Coordinator {
   SharedForkState state_;
   std::map<uint32_t, Observation> observations_;  // By member ID.
   TimePoint last_initial_release_time_;
-  TimePoint next_standby_search_time_;
   TimePoint next_restart_time_;
   std::vector<std::pair<uint32_t, AttemptOutcome>> failed_probes_;
   ControlClient client_;
+  ServerRoster servers_;
 };
 
 }  // namespace flockfork

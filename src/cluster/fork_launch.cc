@@ -5,6 +5,7 @@
 #include <bit>
 #include <future>
 
+#include "base/pidfd.h"
 #include "base/random.h"
 #include "base/status.h"
 #include "checkpoint/platform.h"

@@ -7,13 +7,13 @@
 #include <linux/nsfs.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <array>
 #include <fstream>
 
 #include "base/status.h"
 #include "base/text_file.h"
+#include "base/unique_fd.h"
 
 namespace flockfork {
 namespace {
@@ -33,7 +33,7 @@ std::string ReadCommand(pid_t pid) {
   std::ifstream file(absl::StrFormat("/proc/%d/cmdline", pid));
   arguments.resize(file.read(arguments.data(), std::ssize(arguments)).gcount());
   std::ranges::replace(arguments, '\0', ' ');
-  // A protobuf string must be valid UTF-8, which neither arguments nor their prefix need be.
+  // Listings print the command, so it must not carry terminal control sequences.
   std::ranges::replace_if(
       arguments, [](char byte) { return !absl::ascii_isprint(byte); }, '?');
   return std::string(absl::StripTrailingAsciiWhitespace(arguments));
@@ -69,12 +69,6 @@ absl::StatusOr<std::vector<ino_t>> ListPidNamespaces(pid_t pid) {
   }
   if (inodes.empty()) return MakeErrnoError("opening %s failed", path);
   return inodes;
-}
-
-absl::StatusOr<UniqueFd> OpenPidfd(pid_t pid) {
-  UniqueFd pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-  if (!pidfd.IsValid()) return MakeErrnoError("pidfd_open(pid=%d) failed", pid);
-  return pidfd;
 }
 
 std::optional<int> ReadExitStatus(pid_t pid, int pidfd) {

@@ -8,8 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "base/unique_fd.h"
-
 namespace flockfork {
 
 struct GuestSummary {
@@ -23,8 +21,6 @@ absl::StatusOr<GuestSummary> SummarizeGuest(pid_t pid);
 // Returns the inode numbers of the PID namespace of `pid` and of its visible ancestors, in this
 // order.
 absl::StatusOr<std::vector<ino_t>> ListPidNamespaces(pid_t pid);
-
-absl::StatusOr<UniqueFd> OpenPidfd(pid_t pid);
 
 // Returns the wait(2) status of another process's child that has exited. It is unknown once the
 // process is reaped, on kernels before 6.15.

@@ -117,7 +117,7 @@ void ForkParticipant::RecordCompleteCopy(const ForkState& state) {
   const auto is_due = [this](const proto::ForkRecord& record) {
     return record.phase() == proto::ForkRecord::COMMITTED &&
            IsListedServer(record, context_.this_host) &&
-           std::ranges::count(record.complete_server_names(), context_.this_host.name()) == 0;
+           !HasCompleteCopy(record, context_.this_host);
   };
   const auto image = GetImage();
   if (image == nullptr || !is_due(state.record) || !image->generation->IsComplete()) return;

@@ -2,6 +2,7 @@
 
 #include <flockfork.h>
 
+#include "base/pidfd.h"
 #include "base/status.h"
 #include "cluster/fork_grant.h"
 #include "cluster/fork_launch.h"
