@@ -15,6 +15,8 @@ from local_pool import wait_until
 CLONE_COUNT = 4
 KILL_COUNT = int(os.environ.get("FLOCKFORK_KILL_COUNT", 8))
 CLONE_HOSTS = ",".join(f"host{index + 1}" for index in range(CLONE_COUNT))
+# Nothing but the reader's own fault may fetch its page.
+SETTINGS = {"standby": False, "transport.prefetch": False}
 
 
 def get_wait_channels(state_path):
@@ -30,13 +32,13 @@ def get_wait_channels(state_path):
 
 
 def start_blocked_readers(pool, state_path, reader):
-    """Returns the parent and the fork ID once every reader waits for a page of the paused host0."""
+    """Returns the parent and the fork ID once every reader waits for a page of the isolated host0."""
     state_path.write_bytes(bytes(1 + CLONE_COUNT))
     parent = pool.start_guest("blocked_reader", state_path, CLONE_COUNT, reader)
     fork_id = parent.stdout.readline().strip()
     assert fork_id, parent.stderr.read()
     wait_until(lambda: state_path.read_bytes()[1:] == b"r" * CLONE_COUNT)
-    os.kill(pool.get_daemon_pid("host0"), signal.SIGSTOP)
+    pool.inject_fault("host0", "isolate")
     with state_path.open("r+b") as state_file:
         state_file.write(b"\1")
     wait_until(lambda: get_wait_channels(state_path).count("handle_userfault") == CLONE_COUNT)
@@ -45,7 +47,7 @@ def start_blocked_readers(pool, state_path, reader):
 
 @pytest.mark.parametrize("reader", ["clone", "child"])
 def test_blocked_reader_never_reads_a_zero(create_pool, reader):
-    pool = create_pool(1 + CLONE_COUNT, settings={"standby": False})
+    pool = create_pool(1 + CLONE_COUNT, settings=SETTINGS)
     state_path = pool.directory / "state"
     for _ in range(math.ceil(KILL_COUNT / CLONE_COUNT)):
         parent, fork_id = start_blocked_readers(pool, state_path, reader)
@@ -55,15 +57,15 @@ def test_blocked_reader_never_reads_a_zero(create_pool, reader):
         wait_until(lambda: not get_wait_channels(state_path))
         assert state_path.read_bytes()[1:] == b"r" * CLONE_COUNT
 
-        os.kill(daemon_pids["host0"], signal.SIGCONT)
+        pool.inject_fault("host0", "heal")
         pool.inject_fault(CLONE_HOSTS, "restart")
         pool.run_command("kill", fork_id)
         parent.communicate(timeout=60)
 
 
 def test_blocked_reader_continues_when_the_source_returns(create_pool):
-    pool = create_pool(1 + CLONE_COUNT, settings={"standby": False})
+    pool = create_pool(1 + CLONE_COUNT, settings=SETTINGS)
     state_path = pool.directory / "state"
     start_blocked_readers(pool, state_path, "child")
-    os.kill(pool.get_daemon_pid("host0"), signal.SIGCONT)
+    pool.inject_fault("host0", "heal")
     wait_until(lambda: state_path.read_bytes()[1:] == b"d" * CLONE_COUNT)
