@@ -1,0 +1,106 @@
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <chrono>
+#include <csignal>
+#include <thread>
+
+#include "roles.h"
+
+namespace flockfork::promises {
+namespace {
+
+[[noreturn]] void ExitAsPlanned(const Recorder& recorder, int status) {
+  recorder.RecordEvent("planned_exit", {{"status", status}});
+  if (status < 0) {
+    const rlimit no_core_file{};
+    setrlimit(RLIMIT_CORE, &no_core_file);
+    raise(-status);
+  }
+  _exit(status);
+}
+
+void ScanInChild(const Image& image, const Member& member) {
+  const Recorder& recorder = member.GetRecorder();
+  const pid_t pid = fork();
+  RequireSuccess(pid >= 0, "fork");
+  if (pid == 0) {
+    const Recorder child_recorder = recorder.ExtendContext({{"is_child", true}});
+    child_recorder.RecordContract("ff_commit_result in a fork(2) child", -EPERM,
+                                  ff_commit_result(member.GetCluster(), "x", 1));
+    image.ScanPages({"shuffled", image.GetPageCount() / 2, 0, GetRandomValue()}, child_recorder);
+    _exit(0);
+  }
+  int status = 0;
+  RequireSuccess(waitpid(pid, &status, 0) == pid, "waitpid");
+  recorder.RecordEvent("child_exit", {{"wait_status", status}});
+}
+
+// Every call commits different bytes, so the history shows which call a stored result came from.
+int CommitResult(const AttemptPlan& attempt, const Member& member, uint64_t size) {
+  const std::vector<uint8_t> bytes = GenerateBytes(GetRandomValue(), size);
+  const int fd = attempt.commits_file ? CreateUnlinkedFile(bytes) : -1;
+  const Json fields = {{"digest", ComputeDigest(bytes)}};
+  member.GetRecorder().RecordEvent("commit_call", fields);
+  const double call_time = GetTime();
+  const int result = fd >= 0 ? ff_commit_result_file(member.GetCluster(), fd)
+                             : ff_commit_result(member.GetCluster(), bytes.data(), bytes.size());
+  member.GetRecorder().RecordReturn("commit", call_time, result, fields);
+  if (fd >= 0) close(fd);
+  return result;
+}
+
+void PrintResult(const AttemptPlan& attempt, const Recorder& recorder) {
+  const std::vector<uint8_t> bytes = GenerateBytes(GetRandomValue(), attempt.result_size);
+  if (write(STDOUT_FILENO, bytes.data(), bytes.size()) != std::ssize(bytes)) {
+    ExitAsPlanned(recorder, EXIT_FAILURE);  // The host is out of disk space.
+  }
+  recorder.RecordEvent("commit_call", {{"digest", ComputeDigest(bytes)}, {"is_stdout", true}});
+}
+
+}  // namespace
+
+void RunClone(const ForkPlan& plan, ProcessState& state, const Member& member,
+              const Recorder& job_recorder) {
+  const Recorder& recorder = member.GetRecorder();
+  const auto& attempts = plan.attempts[(member.GetId() - 1) % plan.attempts.size()];
+  const AttemptPlan& attempt =
+      attempts[(ff_get_attempt(member.GetCluster()) - 1) % attempts.size()];
+  const auto exit_if_planned = [&](std::string_view point) {
+    if (attempt.exit_point == point) ExitAsPlanned(recorder, attempt.exit_status);
+  };
+
+  // With standard output as the result, an exit with status 0 commits what has been written.
+  if (plan.stdout_is_result) PrintResult(attempt, recorder);
+  exit_if_planned("start");
+  member.ObserveMember(member.GetId());
+  if (attempt.edits_image) state.image.EditRandomRanges(recorder);
+  if (attempt.remaps_image) state.image.MoveMapping();
+  if (attempt.scans_in_child) ScanInChild(state.image, member);
+  state.image.ScanPages(attempt.first_scan, recorder);
+  if (member.GetId() == 1) {
+    const Recorder nested_recorder = job_recorder.ExtendContext({{"is_nested", true}});
+    for (const ForkPlan& nested_plan : plan.nested_forks) {
+      RunFork(nested_plan, state, nested_recorder);
+    }
+  }
+  member.ExchangeMessages();
+  std::this_thread::sleep_for(std::chrono::milliseconds(attempt.sleep_ms));
+  state.image.ScanPages(attempt.second_scan, recorder);
+  state.file.VerifyRemainder(recorder);
+  member.ObserveMember(1 + GetRandomValue() % member.GetCloneCount());
+  exit_if_planned("before_commit");
+  if (plan.stdout_is_result) ExitAsPlanned(recorder, EXIT_SUCCESS);
+
+  if (CommitResult(attempt, member, attempt.result_size) != 0) {
+    ExitAsPlanned(recorder, EXIT_FAILURE);
+  }
+  exit_if_planned("after_commit");
+  CommitResult(attempt, member, attempt.result_size / 2 + 16);  // Must give -EALREADY.
+  state.image.ScanPages(attempt.scan_after_commit, recorder);
+  ExitAsPlanned(recorder, EXIT_SUCCESS);
+}
+
+}  // namespace flockfork::promises

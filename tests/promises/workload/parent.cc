@@ -1,0 +1,141 @@
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <mutex>
+
+#include "roles.h"
+#include "writer_thread.h"
+
+namespace flockfork::promises {
+namespace {
+
+constexpr size_t kResultChunkSize = 300000;  // Unaligned, so that reads span stored blocks.
+constexpr int kJoinIntervalMs = 500;
+constexpr size_t kMaxMessageSize = 16 << 20;
+
+std::vector<uint32_t> hook_clone_ids;
+
+void RecordHookCall(uint32_t clone_id, void* /*context*/) { hook_clone_ids.push_back(clone_id); }
+
+void ObserveClones(const Member& member) {
+  for (uint32_t id = 1; id <= member.GetCloneCount(); ++id) member.ObserveMember(id);
+}
+
+void ReadResult(const Member& member, uint32_t clone_id) {
+  const double call_time = GetTime();
+  std::vector<uint8_t> bytes;
+  ssize_t count = 0;
+  do {
+    const size_t offset = bytes.size();
+    bytes.resize(offset + kResultChunkSize);
+    count = ff_read_result(member.GetCluster(), clone_id, offset, &bytes[offset], kResultChunkSize);
+    bytes.resize(offset + std::max<ssize_t>(count, 0));
+  } while (count == kResultChunkSize);
+  member.GetRecorder().RecordReturn("read_result", call_time, std::min<ssize_t>(count, 0),
+                                    {{"subject", clone_id}, {"digest", ComputeDigest(bytes)}});
+}
+
+void JoinClones(const Member& member) {
+  const double call_time = GetTime();
+  int result = 0;
+  while ((result = ff_join_clones(member.GetCluster(), kJoinIntervalMs)) == -ETIMEDOUT) {
+    member.ObserveMember(1 + GetRandomValue() % member.GetCloneCount());
+  }
+  member.GetRecorder().RecordReturn("join", call_time, result);
+  ObserveClones(member);
+  for (uint32_t id = 1; id <= member.GetCloneCount(); ++id) ReadResult(member, id);
+}
+
+void MakeInvalidCalls(const Member& member) {
+  ff_cluster* cluster = member.GetCluster();
+  const Recorder& recorder = member.GetRecorder();
+  const std::vector<uint8_t> bytes(GetRandomValue() % 16 == 0 ? kMaxMessageSize + 1 : 0);
+  if (!bytes.empty()) {
+    recorder.RecordContract("ff_send_message above 16 MiB", -EMSGSIZE,
+                            ff_send_message(cluster, 1, bytes.data(), bytes.size()));
+  }
+  recorder.RecordContract("ff_commit_result in the parent", -EPERM,
+                          ff_commit_result(cluster, "x", 1));
+  recorder.RecordContract("ff_discard_memory, unmapped", -EFAULT,
+                          ff_discard_memory(reinterpret_cast<void*>(kPageSize), kPageSize));
+}
+
+void RunParent(const ForkPlan& plan, ProcessState& state, const Member& member) {
+  const Recorder& recorder = member.GetRecorder();
+  state.image.FlipBytes(GetRandomValue(), 1);  // No clone may see these writes.
+  ObserveClones(member);
+  if (plan.parent_ending == "crash") {
+    recorder.RecordEvent("planned_exit", {{"status", -SIGKILL}});
+    raise(SIGKILL);
+  }
+  MakeInvalidCalls(member);
+  member.ExchangeMessages();
+  if (plan.parent_ending == "kill") {
+    recorder.RecordEvent("kill_call");
+    const double call_time = GetTime();
+    recorder.RecordReturn("kill", call_time, ff_kill_clones(member.GetCluster()));
+  }
+  if (plan.parent_ending != "close") JoinClones(member);
+  // Neither the scratch mark nor a clone may have changed the parent's memory.
+  state.image.ScanPages({.read_count = state.image.GetPageCount()}, recorder);
+  recorder.RecordEvent("planned_exit", {{"status", 0}});
+  ff_close_cluster(member.GetCluster());
+}
+
+// Returns the range that clones must see as zeros.
+Image::Range GiveHints(const ForkPlan& plan, const Image& image, const Recorder& recorder) {
+  const uint64_t max_size = image.GetPageCount() * kPageSize / 4;
+  if (plan.prefetches) {
+    const Image::Range range = image.ChooseRange(max_size);
+    recorder.RecordContract("ff_prefetch_memory", 0,
+                            ff_prefetch_memory(image.GetAddress(range), range.size));
+  }
+  if (!plan.marks_scratch) return {};
+  const Image::Range range = image.ChooseRange(max_size);
+  recorder.RecordContract("ff_mark_scratch", 0,
+                          ff_mark_scratch(image.GetAddress(range), range.size));
+  return range;
+}
+
+}  // namespace
+
+void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_recorder) {
+  static std::once_flag hook_flag;
+  std::call_once(hook_flag, ff_register_clone_hook, RecordHookCall, nullptr);
+  hook_clone_ids.clear();
+
+  // A failed call yields no fork ID, so the history identifies forks by a label of its own.
+  const Recorder recorder =
+      job_recorder.ExtendContext({{"fork", std::to_string(GetRandomValue())}});
+  const Image::Range scratch_range = GiveHints(plan, state.image, recorder);
+  const ff_fork_options options = {plan.clone_count, plan.min_clone_count, plan.max_attempts,
+                                   plan.timeout_ms};
+  recorder.RecordEvent("fork_call", {{"clone_count", plan.clone_count},
+                                     {"min_clone_count", plan.min_clone_count},
+                                     {"max_attempts", plan.max_attempts},
+                                     {"timeout_ms", plan.timeout_ms},
+                                     {"model_digest", state.image.ComputeModelDigest()},
+                                     {"machine", GetMachineId()},
+                                     {"uid", geteuid()}});
+  WriterThread writer(recorder);
+  ff_cluster* cluster = nullptr;
+  const double call_time = GetTime();
+  const int result =
+      ff_fork_with_flags(&options, plan.stdout_is_result ? FF_FORK_STDOUT_IS_RESULT : 0, &cluster);
+  if (result <= 0) {
+    recorder.RecordReturn("fork", call_time, result);
+    writer.StopInParent();
+  }
+  if (result < 0) return;
+
+  const Member member(
+      cluster, result, plan, recorder,
+      {{"hook_clone_ids", hook_clone_ids}, {"model_digest", state.image.ComputeModelDigest()}});
+  if (result == 0) return RunParent(plan, state, member);
+  writer.VerifyInClone(member.GetRecorder());
+  state.image.ExpectZeros(scratch_range);
+  RunClone(plan, state, member, job_recorder);
+}
+
+}  // namespace flockfork::promises

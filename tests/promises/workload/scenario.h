@@ -1,0 +1,82 @@
+// The JSON argument of the workload. scenarios.py generates it; absent keys take these defaults.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace flockfork::promises {
+
+struct ScanPlan {
+  std::string pattern = "sequential";  // Or "shuffled" (each page once), "uniform" or "skewed".
+  uint64_t read_count = 0;
+  uint32_t interval_us = 0;  // Sleep after each page.
+  uint64_t seed = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanPlan, pattern, read_count, interval_us, seed)
+
+// What one attempt of one clone does, in the order of the fields.
+struct AttemptPlan {
+  bool edits_image = false;  // Writes and discards, mostly in pages that have not arrived.
+  bool remaps_image = false;
+  bool scans_in_child = false;  // In a fork(2) child.
+  ScanPlan first_scan;
+  uint32_t sleep_ms = 0;
+  ScanPlan second_scan;
+  uint64_t result_size = 64;
+  bool commits_file = false;
+  ScanPlan scan_after_commit;
+
+  std::string exit_point;  // "start", "before_commit" or "after_commit"; empty for none.
+  int exit_status = 0;     // At exit_point. A negative value is a signal number.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AttemptPlan, edits_image, remaps_image,
+                                                scans_in_child, first_scan, sleep_ms, second_scan,
+                                                result_size, commits_file, scan_after_commit,
+                                                exit_point, exit_status)
+
+struct ForkPlan {
+  uint32_t clone_count = 1;
+  uint32_t min_clone_count = 0;
+  uint32_t max_attempts = 0;
+  uint32_t timeout_ms = 0;
+  bool stdout_is_result = false;
+  bool marks_scratch = false;
+  bool prefetches = false;
+  uint32_t message_count = 0;     // From each member to each of its destinations.
+  uint32_t max_message_size = 0;  // Of the first message; the others are small.
+  uint32_t barrier_count = 0;
+  std::string parent_ending = "join";  // Or "kill", "close" (no join) or "crash" (no barrier).
+
+  // Indexed by clone ID - 1 and then by attempt - 1, each modulo the size.
+  std::vector<std::vector<AttemptPlan>> attempts = {{AttemptPlan{}}};
+  std::vector<ForkPlan> nested_forks;  // Made by clone 1 after its first scan.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ForkPlan, clone_count, min_clone_count,
+                                                max_attempts, timeout_ms, stdout_is_result,
+                                                marks_scratch, prefetches, message_count,
+                                                max_message_size, barrier_count, parent_ending,
+                                                attempts, nested_forks)
+
+struct ImagePlan {
+  uint64_t page_count = 256;
+  uint64_t family = 0;             // Images of one family start with equal contents.
+  uint64_t variant = 0;            // If not 0, selects one byte that differs from the family's...
+  uint64_t variant_page_step = 1;  // ...in every page whose index is a multiple of this.
+  bool is_shared = false;          // MAP_SHARED instead of MAP_PRIVATE.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ImagePlan, page_count, family, variant,
+                                                variant_page_step, is_shared)
+
+struct Scenario {
+  std::string job;
+  std::string history_path;
+  ImagePlan image;
+  uint64_t file_size = 0;       // Of an unlinked file that clones read; 0 for none.
+  std::vector<ForkPlan> forks;  // Made one after another by the same process.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Scenario, job, history_path, image, file_size,
+                                                forks)
+
+}  // namespace flockfork::promises
