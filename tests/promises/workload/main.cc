@@ -13,7 +13,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): a bad s
   }
   const auto scenario = promises::Json::parse(argv[1]).get<promises::Scenario>();
   promises::SetHistoryPath(scenario.history_path);
-  const promises::Recorder recorder({{"job", scenario.job}});
+  const promises::Recorder recorder(promises::Json{{"job", scenario.job}});
   promises::ProcessState state = {promises::Image(scenario.image),
                                   promises::UnlinkedFile(scenario.file_size)};
   for (const promises::ForkPlan& plan : scenario.forks) RunFork(plan, state, recorder);

@@ -59,7 +59,8 @@ void Recorder::RecordEvent(std::string_view kind, const Json& fields) const {
   event["kind"] = kind;
   event["time"] = GetTime();
   // The leading newline separates this event from one that a SIGKILL truncated.
-  const std::string line = "\n" + event.dump(-1, ' ', true, Json::error_handler_t::replace);
+  std::string line = "\n";
+  line += event.dump(-1, ' ', true, Json::error_handler_t::replace);
   const int fd = open(history_path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
   if (fd < 0 || write(fd, line.data(), line.size()) != std::ssize(line)) {
     std::perror(history_path.c_str());

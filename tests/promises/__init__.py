@@ -1,0 +1,1 @@
+"""A black-box check of Flockfork's promises. docs/guarantees.md describes it."""

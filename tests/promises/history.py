@@ -1,0 +1,153 @@
+"""The record of a run: one JSON object per line, in the *.jsonl files below one directory."""
+
+import contextlib
+import json
+import math
+import time
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+Event = dict[str, Any]
+
+ANY_HOST = "all"
+STORE_HOSTS = ("store0", "store1", "store2")
+# How long after its end a fault may still explain an error: leases, elections and reconnects.
+RECOVERY_SECONDS = 10.0
+
+
+def record_event(path: Path, kind: str, **fields: Any) -> None:
+    """Appends one event. Threads and processes may share `path`."""
+    line = "\n" + json.dumps({"kind": kind, "time": time.time(), **fields})
+    with path.open("ab", buffering=0) as file:
+        file.write(line.encode())
+
+
+def read_file_events(path: Path) -> list[Event]:
+    events = []
+    for line in path.read_bytes().splitlines():
+        with contextlib.suppress(json.JSONDecodeError):  # A SIGKILL can truncate a line.
+            events.append(json.loads(line))
+    return events
+
+
+def read_events(directory: Path) -> list[Event]:
+    events = [event for path in directory.rglob("*.jsonl") for event in read_file_events(path)]
+    return sorted(events, key=lambda event: float(event["time"]))
+
+
+class EventList:
+    """Events in order of time."""
+
+    def __init__(self, events: Iterable[Event]) -> None:
+        self.events = list(events)
+        self._events_by_kind = group_events(self.events, "kind")
+
+    def find_events(self, kind: str, **fields: Any) -> list[Event]:
+        candidates = self._events_by_kind.get(kind, [])
+        return [event for event in candidates if fields.items() <= event.items()]
+
+    def find_event(self, kind: str, **fields: Any) -> Event | None:
+        return next(iter(self.find_events(kind, **fields)), None)
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """One attempt of a clone, as the audit reports it."""
+
+    clone_id: int
+    number: int
+    host: str
+    state: str  # Every attempt but the last is "failed".
+    failure_reason: str
+
+
+class Fork(EventList):
+    """The events of one call of ff_fork, and those of the commands that named its fork ID."""
+
+    def __init__(self, history: "History", guest_events: list[Event]) -> None:
+        starts = [event for event in guest_events if event["kind"] == "member_start"]
+        self.fork_id: str | None = starts[0]["fork_id"] if starts else None
+        super().__init__(guest_events + history.command_events.get(self.fork_id, []))
+        self.history = history
+        self.call = self.find_events("fork_call")[0]
+        self.start_time: float = self.call["time"]
+        self.clone_ids: list[int] = starts[0]["clone_ids"] if starts else []
+        self.clone_starts = [event for event in starts if event["member"] != 0]
+        self.max_attempts: int = self.call["max_attempts"] or 3
+        audit = self.find_event("inspect", is_audit=True, status=0)
+        # The report of `flockfork inspect` after all faults have ended.
+        self.audit: Event | None = audit["report"] if audit else None
+        # A clone that fails while it waits for a page leaves no event, so only the audit is
+        # certain to be later than the fork.
+        self.end_time: float = audit["time"] if audit else math.inf
+
+    @cached_property
+    def attempts(self) -> list[Attempt]:
+        attempts = []
+        for member in self.audit["members"] if self.audit else []:
+            for number, record in enumerate([*member["earlier_attempts"], member], start=1):
+                state, reason = record.get("state", "failed"), record["failure_reason"]
+                attempts.append(Attempt(member["clone_id"], number, record["host"], state, reason))
+        return attempts
+
+    @cached_property
+    def final_attempts(self) -> dict[int, Attempt]:
+        return {attempt.clone_id: attempt for attempt in self.attempts}
+
+    @property
+    def is_killed(self) -> bool:
+        return self.find_event("kill_call") is not None
+
+    def is_disturbed(self, hosts: Collection[str] | None = None, until: float = math.inf) -> bool:
+        """Whether a fault on one of `hosts` (default: any host) overlapped the fork."""
+        return any(
+            fault["start_time"] < min(until, self.end_time)
+            and self.start_time < fault["end_time"] + RECOVERY_SECONDS
+            and (hosts is None or fault["host"] in (ANY_HOST, *hosts))
+            for fault in self.history.find_events("fault")
+        )
+
+    def is_parent_disturbed(self, until: float = math.inf) -> bool:
+        """Whether a fault hit the store or a host that the parent's pages depend on."""
+        parent_host = self.history.host_by_machine.get(self.call["machine"])
+        if parent_host is None or self.call.get("is_nested"):
+            return self.is_disturbed(until=until)
+        return self.is_disturbed((parent_host, *STORE_HOSTS), until)
+
+
+class History(EventList):
+    def __init__(self, events: Iterable[Event], clock_error_seconds: float = 0.0) -> None:
+        """`clock_error_seconds` bounds the difference between the clocks of any two hosts."""
+        super().__init__(events)
+        self.clock_error_seconds = clock_error_seconds
+        commands = [event for event in self.events if "fork" not in event]
+        self.command_events = group_events(commands, "fork_id")
+        self.forks = [Fork(self, group) for group in group_events(self.events, "fork").values()]
+
+    def is_before(self, earlier_time: float, later_time: float) -> bool:
+        """Whether the order of two times on different hosts is certain."""
+        return earlier_time + self.clock_error_seconds < later_time
+
+    @cached_property
+    def host_by_machine(self) -> dict[str, str]:
+        """Maps the machine IDs that guests measure to the host names that Flockfork reports."""
+        machines = {e["process"]: e["machine"] for e in self.find_events("member_start")}
+        return {
+            machines[event["process"]]: event["host"]
+            for event in self.find_events("get_member", result=0)
+            if (event["subject"], event["subject_attempt"]) == (event["member"], event["attempt"])
+        }
+
+
+def group_events(events: Iterable[Event], *keys: str) -> dict[Any, list[Event]]:
+    """Groups the events that have all of `keys` by their value, or by the tuple of values."""
+    groups = defaultdict(list)
+    for event in events:
+        if all(key in event for key in keys):
+            values = tuple(event[key] for key in keys)
+            groups[values if len(keys) > 1 else values[0]].append(event)
+    return dict(groups)

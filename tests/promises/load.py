@@ -1,0 +1,58 @@
+"""Keeps several random jobs running at once."""
+
+import contextlib
+import itertools
+import random
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from promises.client import LIVENESS_SECONDS, Client
+from promises.history import read_file_events
+from promises.scenarios import ScenarioGenerator, ScenarioLimits, draw_skewed_index
+
+USER_IDS = (0, 61001, 61002)
+MIN_JOB_INTERVAL_SECONDS = 0.25  # Keeps a worker from spinning while its host is down.
+
+
+@contextlib.contextmanager
+def run_load(
+    client: Client, seed: str, hosts: Sequence[str | None], limits: ScenarioLimits, job_count: int
+) -> Iterator[None]:
+    """Runs `job_count` jobs at a time during the block, with parents mostly on the first `hosts`.
+
+    The block must end all faults: afterwards, the jobs that still run get LIVENESS_SECONDS.
+    """
+    stop_event = threading.Event()
+
+    def run_jobs(worker_seed: str) -> None:
+        generator = random.Random(worker_seed)
+        scenarios = ScenarioGenerator(worker_seed, limits)
+        for job_index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
+            job = f"{worker_seed}-{job_index}"
+            next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS
+            host = hosts[draw_skewed_index(generator, len(hosts))]
+            client.run_job(job, scenarios.draw_scenario(), host, generator.choice(USER_IDS))
+            observer_host = generator.choice(hosts)
+            if generator.random() < 0.3:
+                for fork_id in _get_fork_ids(client, job)[:1]:
+                    client.observe_fork(fork_id, 1, is_audit=False, host=observer_host)
+            stop_event.wait(next_job_time - time.monotonic())
+
+    with ThreadPoolExecutor(job_count) as executor:
+        workers = [executor.submit(run_jobs, f"{seed}-{index}") for index in range(job_count)]
+        try:
+            yield
+        finally:
+            stop_event.set()
+            wait(workers, timeout=LIVENESS_SECONDS)
+            client.kill_jobs()
+        for worker in workers:
+            worker.result()
+
+
+def _get_fork_ids(client: Client, job: str) -> list[str]:
+    path = client.get_job_path(job)
+    events = read_file_events(path) if path.exists() else []
+    return [event["fork_id"] for event in events if event["kind"] == "member_start"]

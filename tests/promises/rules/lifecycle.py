@@ -1,0 +1,157 @@
+"""Member states, restarts, joins and kills."""
+
+import errno
+import itertools
+from collections.abc import Iterator
+
+from promises.history import Attempt, Event, Fork, group_events
+
+# The errors that flockfork.h allows in a pool without faults.
+PERMITTED_ERRORS = {
+    "barrier": (errno.EHOSTDOWN,),
+    "commit": (errno.EALREADY,),
+    "get_member": (),
+    "join": (),
+    "kill": (),
+    "read_result": (errno.ENOENT,),
+    "receive": (errno.ETIMEDOUT,),
+    "send": (errno.EHOSTDOWN,),
+}
+
+
+def _get_observations(fork: Fork) -> list[Event]:
+    """Returns what ff_get_member and `flockfork inspect` reported about clones, in one format."""
+    observations = [e for e in fork.find_events("get_member", result=0) if e["subject"] != 0]
+    for inspection in fork.find_events("inspect", status=0):
+        observations += [
+            {**member, "subject": member["clone_id"], "subject_attempt": member["attempt"]}
+            for member in inspection["report"]["members"]
+        ]
+    return observations
+
+
+def _find_exit(fork: Fork, attempt: Attempt) -> Event | None:
+    return fork.find_event("planned_exit", member=attempt.clone_id, attempt=attempt.number)
+
+
+def check_final_states(fork: Fork) -> Iterator[object]:
+    """A final state never changes, and no observer sees an attempt after the last one."""
+    for observation in _get_observations(fork):
+        if not (final := fork.final_attempts.get(observation["subject"])):
+            continue
+        observed = (observation["state"], observation["subject_attempt"])
+        is_final = observation["state"] != "running"
+        if observed[1] > final.number or (is_final and observed != (final.state, final.number)):
+            yield observation, final
+
+
+def check_monotonic_states(fork: Fork) -> Iterator[object]:
+    """A member never sees an attempt number decrease, or a final clone run again."""
+    observations = fork.find_events("get_member", result=0)
+    for series in group_events(observations, "process", "subject").values():
+        for earlier, later in itertools.pairwise(series):
+            if later["subject_attempt"] < earlier["subject_attempt"] or (
+                earlier["state"] not in ("running", later["state"])
+            ):
+                yield earlier, later
+
+
+def check_success_has_cause(fork: Fork) -> Iterator[object]:
+    """A clone succeeds only if its last attempt committed a result or exited with status 0."""
+    for attempt in fork.final_attempts.values():
+        commit = fork.find_event("commit_call", member=attempt.clone_id, attempt=attempt.number)
+        planned_exit = _find_exit(fork, attempt)
+        has_commit = commit is not None and not commit.get("is_stdout")
+        has_exited = planned_exit is not None and planned_exit["status"] == 0
+        if attempt.state == "succeeded" and not has_commit and not has_exited:
+            yield attempt
+
+
+def check_failure_has_cause(fork: Fork) -> Iterator[object]:
+    """An attempt fails only by its own exit or a fault that concerns it, and keeps its reason."""
+    for attempt in fork.attempts:
+        if attempt.state != "failed":
+            continue
+        planned_exit = _find_exit(fork, attempt)
+        has_cause = (
+            fork.is_killed
+            or (planned_exit is not None and planned_exit["status"] != 0)
+            or fork.is_parent_disturbed()
+            or fork.is_disturbed([attempt.host])
+        )
+        if not has_cause or not attempt.failure_reason:
+            yield attempt
+
+
+def check_restarts(fork: Fork) -> Iterator[object]:
+    """While its pages exist, a clone fails only after max_attempts attempts."""
+    for attempt in fork.final_attempts.values():
+        has_attempts_left = attempt.state == "failed" and attempt.number < fork.max_attempts
+        if has_attempts_left and not fork.is_killed and not fork.is_parent_disturbed():
+            yield attempt
+        if attempt.number > fork.max_attempts:
+            yield attempt
+
+
+def check_join(fork: Fork) -> Iterator[object]:
+    """P4: ff_join_clones returns when all clones are final, and counts each success once."""
+    join = fork.find_event("join")
+    if not join or join["result"] < 0 or not fork.audit:
+        return
+    if join["result"] != sum(attempt.state == "succeeded" for attempt in fork.attempts):
+        yield join, fork.attempts
+    for observation in fork.find_events("get_member", member=0, result=0, state="running"):
+        if observation["call_time"] > join["time"]:
+            yield join, observation
+
+
+def check_kill(fork: Fork) -> Iterator[object]:
+    """After ff_kill_clones has returned, no new commit succeeds."""
+    for kill in fork.find_events("kill", result=0):
+        for commit in fork.find_events("commit", result=0):
+            if fork.history.is_before(kill["time"], commit["call_time"]):
+                yield kill, commit
+
+
+def check_commands(fork: Fork) -> Iterator[object]:
+    """The fork's state and the exit status of `flockfork wait` follow from the clones' states."""
+    if not fork.audit or fork.audit["state"] == "running":
+        return
+    has_succeeded = all(attempt.state == "succeeded" for attempt in fork.final_attempts.values())
+    if fork.audit["state"] != ("succeeded" if has_succeeded else "failed"):
+        yield fork.audit
+    for wait in fork.find_events("wait"):
+        if (wait["status"] == 0 and not has_succeeded) or (
+            wait["is_audit"] and wait["status"] != int(not has_succeeded)
+        ):
+            yield wait, fork.audit
+
+
+def check_errors(fork: Fork) -> Iterator[object]:
+    """Invalid calls are refused, and without a fault each call gives a documented result."""
+    for call in fork.find_events("contract"):
+        is_excused = call["result"] < 0 and fork.is_disturbed(until=call["time"])
+        if call["result"] != call["expected"] and not is_excused:
+            yield call
+    for kind, permitted_errors in PERMITTED_ERRORS.items():
+        for call in fork.find_events(kind):
+            if call["result"] >= 0:
+                continue
+            is_excused = fork.is_disturbed(until=call["time"]) or (
+                fork.is_killed and call["member"] != 0
+            )
+            if not call["error"] or not (is_excused or -call["result"] in permitted_errors):
+                yield call
+
+
+RULES = (
+    check_final_states,
+    check_monotonic_states,
+    check_success_has_cause,
+    check_failure_has_cause,
+    check_restarts,
+    check_join,
+    check_kill,
+    check_commands,
+    check_errors,
+)

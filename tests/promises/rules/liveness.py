@@ -1,0 +1,54 @@
+"""What must hold for the whole pool once all faults have ended."""
+
+import signal
+from collections.abc import Iterator
+
+from promises.history import History, group_events
+
+KILLED_STATUSES = (-signal.SIGKILL, 128 + signal.SIGKILL)
+
+
+def check_unique_fork_ids(history: History) -> Iterator[object]:
+    """No two forks have the same fork ID."""
+    for starts in group_events(history.find_events("member_start", member=0), "fork_id").values():
+        if len(starts) > 1:
+            yield starts
+
+
+def check_forks_end(history: History) -> Iterator[object]:
+    """Every parent returns from its calls, and every fork is listed and becomes final."""
+    yield from history.find_events("job_timeout")
+    for inspection in history.find_events("inspect", is_audit=True):
+        if inspection["status"] != 0 or inspection["report"]["state"] == "running":
+            yield inspection
+    for fork in history.forks:
+        if fork.fork_id and not fork.find_event("inspect", is_audit=True):
+            yield "absent from `flockfork forks`", fork.fork_id
+
+
+def check_parents_survive(history: History) -> Iterator[object]:
+    """A parent that called ff_fork ends normally or by a planned SIGKILL, never by a crash."""
+    yield from history.find_events("workload_error")
+    started_jobs = {event["job"] for event in history.find_events("fork_call")}
+    for job_exit in history.find_events("job_exit"):
+        if job_exit["job"] in started_jobs and job_exit["status"] not in (0, *KILLED_STATUSES):
+            yield job_exit
+
+
+def check_pool_recovers(history: History) -> Iterator[object]:
+    """Every daemon survives, and every host becomes ready and can use its whole capacity."""
+    yield from history.find_events("recovery_failure")
+
+
+def check_no_leak(history: History) -> Iterator[object]:
+    """No process, snapshot, reservation, group membership or result file outlives its fork."""
+    yield from history.find_events("leak")
+
+
+RULES = (
+    check_unique_fork_ids,
+    check_forks_end,
+    check_parents_survive,
+    check_pool_recovers,
+    check_no_leak,
+)

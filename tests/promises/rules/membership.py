@@ -1,0 +1,123 @@
+"""P2: the outcome of ff_fork, and who runs where."""
+
+import errno
+import itertools
+from collections import Counter
+from collections.abc import Iterator
+
+from promises.history import Fork, group_events
+
+DEFAULT_TIMEOUT_MS = 5000
+SCHEDULING_SLACK_SECONDS = 2.0
+
+
+def check_failed_fork(fork: Fork) -> Iterator[object]:
+    """P2: if ff_fork fails, no thread of any clone runs."""
+    outcome = fork.find_event("fork")
+    clone_events = fork.clone_starts + fork.find_events("thread_resumed")
+    if outcome and outcome["result"] < 0 and clone_events:
+        yield outcome, clone_events[0]
+
+
+def check_fork_outcome(fork: Fork) -> Iterator[object]:
+    """ff_fork keeps its timeout, and without a fault it fails only for lack of room."""
+    for outcome in fork.find_events("fork"):
+        timeout_seconds = (fork.call["timeout_ms"] or DEFAULT_TIMEOUT_MS) / 1000
+        is_late = outcome["time"] > outcome["call_time"] + timeout_seconds + SCHEDULING_SLACK_SECONDS
+        if is_late and not fork.is_parent_disturbed(until=outcome["time"]):
+            yield outcome
+        has_expired = outcome["time"] >= outcome["call_time"] + timeout_seconds / 2
+        is_short_timeout = 0 < fork.call["timeout_ms"] < DEFAULT_TIMEOUT_MS
+        if outcome["result"] == -errno.ETIMEDOUT and is_short_timeout and has_expired:
+            continue
+        if outcome["result"] not in (0, -errno.EAGAIN) and not fork.is_disturbed(
+            until=outcome["time"]
+        ):
+            yield outcome
+
+
+def check_clone_list(fork: Fork) -> Iterator[object]:
+    """P2: all members and the command line have the same list, 1 to N, of a permitted length."""
+    clone_count = len(fork.clone_ids)
+    expected_ids = list(range(1, clone_count + 1))
+    min_count = fork.call["min_clone_count"] or fork.call["clone_count"]
+    if fork.fork_id and not min_count <= clone_count <= fork.call["clone_count"]:
+        yield fork.call, fork.clone_ids
+    for start in fork.find_events("member_start"):
+        if (start["fork_id"], start["clone_ids"]) != (fork.fork_id, expected_ids):
+            yield start
+    for inspection in fork.find_events("inspect", status=0):
+        if [member["clone_id"] for member in inspection["report"]["members"]] != expected_ids:
+            yield inspection
+
+
+def check_unique_ids(fork: Fork) -> Iterator[object]:
+    """P2: each attempt of each listed ID belongs to at most one process."""
+    for starts in group_events(fork.clone_starts, "member", "attempt").values():
+        if len(starts) > 1:
+            yield starts
+    for start in fork.clone_starts:
+        if start["member"] not in fork.clone_ids or not 1 <= start["attempt"] <= fork.max_attempts:
+            yield start
+
+
+def check_clone_identity(fork: Fork) -> Iterator[object]:
+    """A clone has the parent's user, knows its ID, and ran its hook once with that ID."""
+    for start in fork.find_events("member_start"):
+        expected_hook_ids = [start["member"]] if start["member"] else []
+        if (start["reported_id"], start["hook_clone_ids"]) != (start["member"], expected_hook_ids):
+            yield start
+    for event in fork.clone_starts + fork.find_events("thread_resumed"):
+        if event["uid"] != fork.call["uid"]:
+            yield fork.call, event
+
+
+def check_only_listed_clones_run(fork: Fork) -> Iterator[object]:
+    """P2: guest code runs only in listed attempts, on the hosts that the list names."""
+    if not fork.audit:
+        return
+    host_by_machine = fork.history.host_by_machine
+    listed_hosts = {(attempt.clone_id, attempt.number): attempt.host for attempt in fork.attempts}
+    for start in fork.clone_starts:
+        listed_host = listed_hosts.get((start["member"], start["attempt"]))
+        if listed_host is None or listed_host != host_by_machine.get(start["machine"], listed_host):
+            yield start, listed_host
+    resumptions = fork.find_events("thread_resumed")
+    hosts = Counter(host_by_machine.get(event["machine"]) for event in resumptions)
+    del hosts[None]
+    if hosts - Counter(listed_hosts.values()) or len(resumptions) > len(listed_hosts):
+        yield resumptions, fork.attempts
+
+
+def check_listed_clones_run(fork: Fork) -> Iterator[object]:
+    """P2: every listed clone returns from ff_fork, unless a fault or a kill prevents it."""
+    if fork.is_killed or fork.is_parent_disturbed():
+        return
+    for attempt in fork.attempts:
+        start = fork.find_event("member_start", member=attempt.clone_id, attempt=attempt.number)
+        if attempt.number == 1 and not start and not fork.is_disturbed([attempt.host]):
+            yield attempt
+
+
+def check_placement(fork: Fork) -> Iterator[object]:
+    """Each clone has a host of its own, which is never the parent's."""
+    yield from (start for start in fork.clone_starts if start["machine"] == fork.call["machine"])
+    for starts in group_events(fork.clone_starts, "machine").values():
+        for earlier, later in itertools.combinations(starts, 2):
+            # Once a clone has begun to commit, it may be final and its host free for a sibling.
+            commit = fork.find_event("commit_call", process=earlier["process"])
+            is_first = earlier["attempt"] == later["attempt"] == 1
+            if is_first or (commit and later["time"] < commit["time"]):
+                yield earlier, later
+
+
+RULES = (
+    check_failed_fork,
+    check_fork_outcome,
+    check_clone_list,
+    check_unique_ids,
+    check_clone_identity,
+    check_only_listed_clones_run,
+    check_listed_clones_run,
+    check_placement,
+)

@@ -1,0 +1,64 @@
+"""P1 and P3: what clones read."""
+
+import re
+import signal
+from collections.abc import Iterator
+
+from promises.history import Fork
+
+CRASH_PATTERN = re.compile(r"SIG(SEGV|ILL|ABRT|BUS|FPE|TRAP)|signal (4|5|6|7|8|11)\b")
+
+
+def check_page_contents(fork: Fork) -> Iterator[object]:
+    """P1: a page holds the parent's bytes of the fork instant, or the reader's own writes."""
+    yield from fork.find_events("page_mismatch", is_zero=False)
+    for start in fork.clone_starts:
+        if start["model_digest"] != fork.call["model_digest"]:
+            yield fork.call, start
+
+
+def check_no_zeroed_page(fork: Fork) -> Iterator[object]:
+    """P3: a page that is not available never reads as zeros."""
+    yield from fork.find_events("page_mismatch", is_zero=True)
+
+
+def check_fork_instant(fork: Fork) -> Iterator[object]:
+    """P1: all pages and threads of all attempts come from one instant."""
+    instants = fork.find_events("fork_instant")
+    for instant in instants:
+        if not instant["is_consistent"] or instant["write_count"] != instants[0]["write_count"]:
+            yield instants[0], instant
+
+
+def check_file_contents(fork: Fork) -> Iterator[object]:
+    """P3: an inherited file never gives wrong bytes or a false end of file."""
+    for read in fork.find_events("file_read"):
+        if read["errno"] == 0 and read["digest"] != read["expected_digest"]:
+            yield read
+        if read["errno"] != 0 and not fork.is_disturbed(until=read["time"]):
+            yield read
+
+
+def check_no_crash(fork: Fork) -> Iterator[object]:
+    """P1: the workload crashes only where planned; a wrong code, heap or stack page would not."""
+    for attempt in fork.attempts:
+        is_planned = any(
+            event["status"] < 0
+            for event in fork.find_events(
+                "planned_exit", member=attempt.clone_id, attempt=attempt.number
+            )
+        )
+        if CRASH_PATTERN.search(attempt.failure_reason) and not is_planned:
+            yield attempt
+    for child_exit in fork.find_events("child_exit"):
+        if child_exit["wait_status"] not in (0, signal.SIGKILL):
+            yield child_exit
+
+
+RULES = (
+    check_page_contents,
+    check_no_zeroed_page,
+    check_fork_instant,
+    check_file_contents,
+    check_no_crash,
+)
