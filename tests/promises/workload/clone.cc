@@ -76,8 +76,8 @@ void RunClone(const ForkPlan& plan, ProcessState& state, const Member& member,
   if (plan.stdout_is_result) PrintResult(attempt, recorder);
   exit_if_planned("start");
   member.ObserveMember(member.GetId());
-  if (attempt.edits_image) state.image.EditRandomRanges(recorder);
   if (attempt.remaps_image) state.image.MoveMapping();
+  if (attempt.edits_image) state.image.EditRandomRanges(recorder);
   if (attempt.scans_in_child) ScanInChild(state.image, member);
   state.image.ScanPages(attempt.first_scan, recorder);
   if (member.GetId() == 1) {

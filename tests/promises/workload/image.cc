@@ -83,7 +83,13 @@ void Image::EditRandomRanges(const Recorder& recorder) {
   }
 }
 
+void Image::ExpectZeros(Range range) {
+  edits_.push_back({.range = range});
+  has_discarded_range_ |= range.size > 0;
+}
+
 void Image::MoveMapping() {
+  if (has_discarded_range_) return;
   const uint64_t size = plan_.page_count * kPageSize;
   uint8_t* destination = MapMemory(size, MAP_PRIVATE);
   RequireSuccess(mremap(bytes_, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, destination) ==

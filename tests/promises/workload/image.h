@@ -36,8 +36,9 @@ class Image {
   void EditRandomRanges(const Recorder& recorder);
 
   // Updates the model alone, for a write that Flockfork or the kernel makes.
-  void ExpectZeros(Range range) { edits_.push_back({.range = range}); }
+  void ExpectZeros(Range range);
 
+  // Calls mremap(2), unless a discard may have split the mapping, as docs/api.md allows.
   void MoveMapping();
 
   // Compares pages with the model. Records "page_mismatch" events, and "scan" events as progress.
@@ -63,6 +64,7 @@ class Image {
   ImagePlan plan_;
   uint8_t* bytes_;
   std::vector<Edit> edits_;
+  bool has_discarded_range_ = false;
 };
 
 }  // namespace flockfork::promises

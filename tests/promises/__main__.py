@@ -1,0 +1,184 @@
+"""The command line of the promise checker: PYTHONPATH=tests python3 -m promises --help."""
+
+import argparse
+import itertools
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path
+
+from promises import resources
+from promises.client import Client, stage_workload
+from promises.history import ANY_HOST, History, read_events
+from promises.load import run_load
+from promises.local_check import LocalOptions, start_local_check
+from promises.rules import find_violations
+from promises.scenarios import ScenarioLimits
+from promises.summary import count_coverage, format_times
+
+PRINTED_VIOLATIONS_PER_RULE = 3
+PRINTED_CHARACTER_COUNT = 1500
+
+
+def report_violations(history: History, directory: Path) -> int:
+    """Writes all violations to violations.txt, prints the first ones, and returns their count."""
+    violations = list(find_violations(history))
+    (directory / "violations.txt").write_text("".join(f"{entry}\n" for entry in violations))
+    counts: Counter[str] = Counter()
+    for violation in violations:
+        counts[violation.rule] += 1
+        if counts[violation.rule] <= PRINTED_VIOLATIONS_PER_RULE:
+            print(str(violation)[:PRINTED_CHARACTER_COUNT])
+    print(f"{directory}: {len(violations)} violations {dict(counts) or ''}", flush=True)
+    return len(violations)
+
+
+def print_coverage(coverage: Counter[str]) -> None:
+    print(", ".join(f"{name}: {count}" for name, count in sorted(coverage.items())))
+
+
+def run_local(arguments: argparse.Namespace) -> int:
+    """Start local pools and check them under random faults."""
+    violation_count = 0
+    for transport in arguments.transport:
+        options = LocalOptions(
+            transport, arguments.hosts, arguments.jobs, arguments.image_mib, arguments.seconds
+        )
+        coverage: Counter[str] = Counter()
+        with start_local_check(options) as check:
+            for index in itertools.count():
+                seed = f"{arguments.seed}-{transport}-{index}"
+                directory = arguments.history / seed
+                history = check.run_episode(seed, not arguments.no_faults, directory)
+                violation_count += report_violations(history, directory)
+                coverage += count_coverage(history)
+                if violation_count or coverage["forks committed"] >= arguments.forks:
+                    break
+        print_coverage(coverage)
+    return violation_count
+
+
+def create_client(arguments: argparse.Namespace, staging_directory: Path) -> Client:
+    workload = shutil.which("promise_workload", path=FLOCKFORK_PATH.parent)
+    workload_path = Path(workload or get_guest_path("promise_workload"))
+    staged_path = stage_workload(workload_path, BUILD_DIRECTORY / "lib", staging_directory)
+    return Client(FLOCKFORK_PATH, staged_path, arguments.history, dict(os.environ))
+
+
+def run_jobs(arguments: argparse.Namespace, client: Client) -> None:
+    """Run random jobs on a pool that is already up."""
+    limits = ScenarioLimits(arguments.clones, arguments.image_mib)
+    seed = f"{arguments.seed}-{socket.gethostname()}"
+    with run_load(client, seed, arguments.parent_hosts or [None], limits, arguments.jobs):
+        time.sleep(arguments.seconds)
+
+
+def run_single_job(arguments: argparse.Namespace, client: Client) -> None:
+    """Run one job whose clones read slowly, then read the whole image and commit."""
+    page_count = arguments.image_mib * 256
+    attempt = {
+        # All clones read the same few pages, so they depend on the page source throughout.
+        "first_scan": {
+            "pattern": "uniform",
+            "read_count": round(arguments.slow_seconds * 20),
+            "interval_us": 50_000,
+        },
+        "second_scan": {"pattern": "shuffled", "read_count": page_count},
+        "result_size": 1 << 20,
+    }
+    plan = {"clone_count": arguments.clones, "attempts": [[attempt]]}
+    image = {"page_count": page_count, "family": time.time_ns()}
+    scenario = {"image": image, "forks": [plan] * arguments.forks}
+    client.run_job(f"{socket.gethostname()}-{image['family']}", scenario)
+
+
+def run_audit(_: argparse.Namespace, client: Client) -> None:
+    """After all faults have ended, record the final state of every fork. Run it on one host."""
+    client.audit_forks()
+
+
+def run_leak_check(_: argparse.Namespace, client: Client) -> None:
+    """After the audit, record what forks left on this machine. Run it on every host."""
+    pgrep = ["pgrep", "--oldest", "--exact", "flockforkd"]
+    pid = int(subprocess.run(pgrep, capture_output=True, check=True).stdout)
+    resources.record_leaks(client, {socket.gethostname(): pid}, resources.IDLE_RESOURCES)
+
+
+def run_check(arguments: argparse.Namespace) -> int:
+    """Check the histories below one directory."""
+    events = read_events(arguments.history)
+    if arguments.external_faults:
+        fault = {"host": ANY_HOST, "action": "external", "start_time": 0, "end_time": time.time()}
+        events.append({"kind": "fault", "time": time.time(), **fault})
+    history = History(events, arguments.clock_error)
+    if not history.forks:
+        sys.exit(f"{arguments.history} holds no fork")
+    print_coverage(count_coverage(history))
+    for fork in history.forks if arguments.each_fork else ():
+        states = Counter(attempt.state for attempt in fork.final_attempts.values())
+        print(fork.fork_id, json.dumps(states), *format_times([fork]), sep="\n    ")
+    print(*format_times(history.forks), sep="\n")
+    return report_violations(history, arguments.history)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="promises", description="FLOCKFORK_BUILD_DIRECTORY names the build or bundle to test."
+    )
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    def add_command(name: str, handler: object) -> argparse.ArgumentParser:
+        command = commands.add_parser(
+            name, help=handler.__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+        )
+        command.add_argument("history", type=Path, help="directory of the history")
+        command.set_defaults(handler=handler)
+        return command
+
+    local = add_command("local", run_local)
+    local.add_argument("--forks", type=int, default=1000, help="forks to commit per transport")
+    local.add_argument("--transport", nargs="+", default=["multicast", "relay"], help="fan-outs")
+    local.add_argument("--hosts", type=int, default=LocalOptions.host_count, help="pool size")
+    local.add_argument("--no-faults", action="store_true", help="inject no fault")
+    load = add_command("load", run_jobs)
+    load.add_argument("--parent-hosts", nargs="+", help="for a local pool; default: this host")
+    for command in (local, load):
+        command.add_argument("--seed", default=str(int(time.time())), help="of jobs and faults")
+        command.add_argument("--jobs", type=int, default=LocalOptions.job_count, help="at a time")
+        command.add_argument("--seconds", type=float, default=30, help="duration of one episode")
+    job = add_command("job", run_single_job)
+    job.add_argument("--slow-seconds", type=float, default=0, help="duration of the slow reads")
+    job.add_argument("--forks", type=int, default=1, help="repetitions of the fork")
+    for command in (load, job):
+        command.add_argument("--clones", type=int, default=64, help="clones per fork, at most")
+    for command in (local, load, job):
+        command.add_argument("--image-mib", type=int, default=32, help="image size, at most")
+    add_command("audit", run_audit)
+    add_command("leaks", run_leak_check)
+    check = add_command("check", run_check)
+    check.add_argument("--external-faults", action="store_true", help="faults are not recorded")
+    check.add_argument("--clock-error", type=float, default=0, help="between hosts, in seconds")
+    check.add_argument("--each-fork", action="store_true", help="print the times of each fork")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    arguments.history = arguments.history.resolve()
+    if arguments.command in ("local", "check"):
+        return 1 if arguments.handler(arguments) else 0
+    with tempfile.TemporaryDirectory(prefix="promises-") as directory:
+        arguments.handler(arguments, create_client(arguments, Path(directory)))
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,136 @@
+"""The whole check on a local pool, as a series of episodes.
+
+An episode runs jobs under a schedule of faults, ends the faults, audits and removes every fork,
+and looks for leaks. It has a history of its own.
+"""
+
+import contextlib
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, LocalPool, get_guest_path, wait_until
+
+from promises import faults, resources
+from promises.client import LIVENESS_SECONDS, Client, stage_workload
+from promises.history import STORE_HOSTS, History, read_events
+from promises.load import run_load
+from promises.scenarios import ScenarioLimits
+
+DISK_MIB = 256
+SOURCE_TIMEOUT_SECONDS = 8  # Below MAX_FAULT_SECONDS, so that clones do lose their page source.
+
+
+@dataclass(frozen=True)
+class LocalOptions:
+    transport: str = "multicast"
+    host_count: int = 9
+    job_count: int = 8
+    max_image_mib: int = 32
+    episode_seconds: float = 30.0
+
+
+class LocalCheck:
+    def __init__(self, pool: LocalPool, workload: Path, options: LocalOptions) -> None:
+        self._pool = pool
+        self._workload = workload
+        self._options = options
+        self._hosts = [f"host{index}" for index in range(options.host_count)]
+        self._baseline = resources.count_resources(self._get_daemon_pids()["host0"])
+
+    def run_episode(self, seed: str, has_faults: bool, directory: Path) -> History:
+        """Writes the history to `directory`, and the daemons' logs to its subdirectory logs."""
+        options = self._options
+        client = Client(FLOCKFORK_PATH, self._workload, directory, self._pool.environment)
+        limits = ScenarioLimits(options.host_count - 3, options.max_image_mib)
+        end_time = time.monotonic() + options.episode_seconds
+        try:
+            with run_load(client, seed, self._hosts, limits, options.job_count):
+                if has_faults:
+                    schedule = faults.draw_schedule(seed, self._hosts, options.episode_seconds)
+                    faults.apply_schedule(client, schedule)
+                time.sleep(max(0, end_time - time.monotonic()))
+            if self._wait_for_recovery(client):
+                self._audit_pool(client)
+        finally:
+            (directory / "logs").mkdir(exist_ok=True)
+            for host in (*self._hosts, *STORE_HOSTS):
+                shutil.copy(self._pool.directory / host / "log", directory / "logs" / host)
+        return History(read_events(directory))
+
+    def _get_daemon_pids(self) -> dict[str, int]:
+        return {row["host"]: row["pid"] for row in self._pool.read_json("local", "status")}
+
+    def _wait_for_recovery(self, client: Client) -> bool:
+        def is_pool_ready() -> bool:
+            states = [row["state"] for row in client.read_listing("hosts") or []]
+            return states == ["ready"] * len(self._hosts) and all(self._get_daemon_pids().values())
+
+        try:
+            return wait_until(is_pool_ready, LIVENESS_SECONDS)
+        except TimeoutError:
+            client.record_event(
+                "recovery_failure", hosts=client.read_listing("hosts"), pids=self._get_daemon_pids()
+            )
+            return False
+
+    def _audit_pool(self, client: Client) -> None:
+        fork_ids = client.audit_forks()
+        self._record_leaks(client)
+        client.remove_forks(fork_ids)
+        directories = [self._pool.get_data_directory(host) for host in self._hosts]
+        resources.record_leaked_files(client, directories, fork_ids)
+        self._probe_capacity(client)
+
+    def _record_leaks(self, client: Client) -> None:
+        pids = self._get_daemon_pids()
+        resources.record_leaks(client, {host: pids[host] for host in self._hosts}, self._baseline)
+
+    def _probe_capacity(self, client: Client) -> None:
+        """Needs every reservation of the pool at once: each host forks onto all the others."""
+        plan = {
+            "clone_count": len(self._hosts) - 1,
+            "timeout_ms": 30_000,
+            "parent_ending": "close",
+            "attempts": [[{"sleep_ms": 3_600_000}]],
+        }
+        with tempfile.TemporaryDirectory() as directory:
+            prober = Client(FLOCKFORK_PATH, self._workload, Path(directory), client.environment)
+            for host in self._hosts:
+                prober.run_job(host, {"forks": [plan]}, host)
+            outcomes = History(read_events(Path(directory))).find_events("fork")
+            if [outcome["result"] for outcome in outcomes] != [0] * len(self._hosts):
+                client.record_event("recovery_failure", capacity_probes=outcomes)
+            client.remove_forks([row["fork_id"] for row in client.read_listing("forks") or []])
+            self._record_leaks(client)
+
+
+@contextlib.contextmanager
+def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
+    settings = {
+        "max_clone_count": options.host_count - 1,
+        "max_fork_count": 4 * options.host_count,
+        "source_timeout_seconds": SOURCE_TIMEOUT_SECONDS,
+        "cache.limit_mib": 4 * options.max_image_mib,
+    }
+    with tempfile.TemporaryDirectory(prefix="promises-") as name:
+        directory = Path(name)
+        workload = get_guest_path("promise_workload")
+        workload = stage_workload(workload, BUILD_DIRECTORY / "lib", directory)
+        os.mkdir(directory / "pool", 0o755)
+        pool = LocalPool(directory / "pool")
+        try:
+            pool.start_pool(
+                options.host_count,
+                settings,
+                transport=options.transport,
+                link_mbit=faults.LINK_MBIT,
+                disk_mib=DISK_MIB,
+            )
+            yield LocalCheck(pool, workload, options)
+        finally:
+            pool.stop_pool()

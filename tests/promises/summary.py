@@ -1,0 +1,59 @@
+"""What a history covered, and how long recovery took."""
+
+import errno
+import statistics
+from collections import Counter
+from collections.abc import Iterator
+
+from promises.history import Fork, History, group_events
+
+
+def count_coverage(history: History) -> Counter[str]:
+    """Counts the cases that occurred, so that a run without violations shows what it tested."""
+    counts: Counter[str] = Counter()
+    for fork in history.forks:
+        counts["forks committed" if fork.fork_id else "forks not committed"] += 1
+        counts["forks nested"] += bool(fork.fork_id and fork.call.get("is_nested"))
+        counts.update(f"attempts {attempt.state}" for attempt in fork.attempts)
+        counts["restarts"] += len(fork.attempts) - len(fork.final_attempts)
+        counts.update(f"clones {attempt.state}" for attempt in fork.final_attempts.values())
+    counts["pages verified"] = sum(scan["page_count"] for scan in history.find_events("scan"))
+    counts.update(f"fault {fault['action']}" for fault in history.find_events("fault"))
+    for kind in ("fork", "commit", "receive", "barrier", "read_result"):
+        for call in history.find_events(kind):
+            counts[f"{kind} {errno.errorcode.get(-call['result'], 'ok')}"] += 1
+    return counts
+
+
+def _measure_start_latency(fork: Fork) -> Iterator[float]:
+    """From the call until it has returned in the parent and in every first attempt."""
+    for outcome in fork.find_events("fork", result=0):
+        last_start = fork.find_events("member_start", attempt=1)[-1:] or [outcome]
+        yield last_start[0]["time"] - outcome["call_time"]
+
+
+def _measure_restart_gaps(fork: Fork) -> Iterator[float]:
+    """From the last event of an attempt that a fault ended until its successor runs."""
+    events_by_attempt = group_events(fork.events, "member", "attempt")
+    for start in fork.clone_starts:
+        events = events_by_attempt.get((start["member"], start["attempt"] - 1), [])
+        earlier_events = [event for event in events if event["time"] < start["time"]]
+        if earlier_events and earlier_events[-1]["kind"] != "planned_exit":
+            yield start["time"] - earlier_events[-1]["time"]
+
+
+def _measure_longest_read(fork: Fork) -> Iterator[float]:
+    """The longest time for which a member waited for one page."""
+    if scans := fork.find_events("scan"):
+        yield max(scan["longest_read"] for scan in scans)
+
+
+def format_times(forks: list[Fork]) -> Iterator[str]:
+    for name, measure in (
+        ("start latency", _measure_start_latency),
+        ("restart after a fault", _measure_restart_gaps),
+        ("longest page read", _measure_longest_read),
+    ):
+        if seconds := [value for fork in forks for value in measure(fork)]:
+            median = statistics.median(seconds)
+            yield f"{name}: median {median:.3f} s, max {max(seconds):.3f} s, of {len(seconds)}"
