@@ -1,7 +1,6 @@
 """Runs parents and commands as a user would, and records what they return."""
 
 import json
-import os
 import shutil
 import subprocess
 import tempfile
@@ -27,6 +26,11 @@ def compute_digest(data: bytes) -> str:
     return f"{len(data)}:{zlib.crc32(data)}"
 
 
+def format_user_switch(uid: int) -> list[str]:
+    """Returns the command prefix that runs a program as `uid`."""
+    return ["setpriv", f"--reuid={uid}", f"--regid={uid}", "--clear-groups"] if uid else []
+
+
 def stage_workload(workload: Path, library_directory: Path, directory: Path) -> Path:
     """Copies `workload` and libflockfork to `directory`, where every user can execute them."""
     for library in library_directory.glob("libflockfork.so*"):
@@ -45,7 +49,7 @@ class Client:
         self.workload = workload
         self.history_directory = history_directory
         self.environment = environment
-        self._jobs: dict[str, subprocess.Popen[str]] = {}
+        self._jobs: dict[str, subprocess.Popen[bytes]] = {}
         self._lock = threading.Lock()
         history_directory.mkdir(parents=True, exist_ok=True)
         history_directory.chmod(0o777)  # Guests of every user create files here.
@@ -76,26 +80,26 @@ class Client:
     def run_job(self, job: str, scenario: Plan, host: str | None = None, uid: int = 0) -> None:
         """Runs the workload as a parent, until it exits or kill_jobs ends it."""
         scenario = {**scenario, "job": job, "history_path": str(self.get_job_path(job))}
-        user_switch = ["setpriv", f"--reuid={uid}", f"--regid={uid}", "--clear-groups"]
-        command = [self.flockfork, "run", *_format_host_option(host), "--"]
-        command += [*(user_switch if uid else []), self.workload, json.dumps(scenario)]
+        command = [str(self.flockfork), "run", *(["--host", host] if host else []), "--"]
+        command += [*format_user_switch(uid), str(self.workload), json.dumps(scenario)]
         self.record_event("job_start", job=job, host=host, uid=uid)
-        with subprocess.Popen(
-            [os.fspath(argument) for argument in command],  # type: ignore[call-overload]
-            env={**self.environment, "LD_LIBRARY_PATH": self._get_library_path()},
-            cwd="/",
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.DEVNULL,
-            stderr=(stderr := tempfile.TemporaryFile("w+")),
-            text=True,
-        ) as process, stderr:
+        # A pipe would stay open in a leaked snapshot process, and hide the parent's exit.
+        with tempfile.TemporaryFile() as stderr:
             with self._lock:
-                self._jobs[job] = process
+                process = self._jobs[job] = subprocess.Popen(
+                    command,
+                    env={**self.environment, "LD_LIBRARY_PATH": str(self.workload.parent)},
+                    cwd="/",
+                    stdin=subprocess.DEVNULL,
+                    stdout=subprocess.DEVNULL,
+                    stderr=stderr,
+                )
             status = process.wait()
             with self._lock:
                 del self._jobs[job]
             stderr.seek(0)
-            self.record_event("job_exit", job=job, status=status, stderr=stderr.read(2000))
+            error = stderr.read().decode(errors="replace")
+        self.record_event("job_exit", job=job, status=status, error=error)
 
     def kill_jobs(self) -> None:
         """Records that the jobs that still run have exceeded their time, and ends them."""
@@ -107,39 +111,22 @@ class Client:
     def get_job_path(self, job: str) -> Path:
         return self.history_directory / f"{job}.jsonl"
 
-    def observe_fork(
-        self, fork_id: str, wait_seconds: float, is_audit: bool, host: str | None = None
-    ) -> None:
+    def observe_fork(self, fork_id: str, wait_seconds: float, is_audit: bool) -> None:
         """Records `flockfork wait`, `inspect` and `results`. An audit runs without faults."""
 
-        def run_and_record(name: str, *options: object, **parsers: Any) -> None:
-            call_time = time.time()
-            result = self.run_command(
-                name,
-                fork_id,
-                *options,
-                *_format_host_option(host),
-                timeout_seconds=wait_seconds + COMMAND_TIMEOUT_SECONDS,
-            )
-            self.record_event(
-                name,
-                fork_id=fork_id,
-                is_audit=is_audit,
-                call_time=call_time,
-                status=result.returncode,
-                error=result.stderr,
-                **{field: parse(result) for field, parse in parsers.items()},
-            )
+        def run_fork_command(name: str, *options: object) -> tuple[str, dict[str, Any]]:
+            fields = {"fork_id": fork_id, "is_audit": is_audit, "call_time": time.time()}
+            timeout_seconds = wait_seconds + COMMAND_TIMEOUT_SECONDS
+            result = self.run_command(name, fork_id, *options, timeout_seconds=timeout_seconds)
+            return result.stdout, fields | {"status": result.returncode, "error": result.stderr}
 
-        run_and_record("wait", "--timeout", max(1, round(wait_seconds)))
-        run_and_record("inspect", "--json", report=lambda result: json.loads(result.stdout or "{}"))
+        _, fields = run_fork_command("wait", "--timeout", round(wait_seconds))
+        self.record_event("wait", **fields)
+        report, fields = run_fork_command("inspect", "--json")
+        self.record_event("inspect", report=json.loads(report or "{}"), **fields)
         with tempfile.TemporaryDirectory() as directory:
-            run_and_record(
-                "results",
-                "--output-directory",
-                directory,
-                digests=lambda _: _read_result_digests(Path(directory)),
-            )
+            _, fields = run_fork_command("results", "--output-directory", directory)
+            self.record_event("results", digests=_read_result_digests(Path(directory)), **fields)
 
     def audit_forks(self) -> list[str]:
         """Waits for every fork of the pool, records its final state, and returns the fork IDs."""
@@ -159,14 +146,6 @@ class Client:
             for result in results:
                 if result.returncode != 0:
                     self.record_event("recovery_failure", command=result.args, error=result.stderr)
-
-    def _get_library_path(self) -> str:
-        inherited_path = self.environment.get("LD_LIBRARY_PATH")
-        return ":".join(filter(None, [str(self.workload.parent), inherited_path]))
-
-
-def _format_host_option(host: str | None) -> list[str]:
-    return ["--host", host] if host else []
 
 
 def _read_result_digests(directory: Path) -> dict[str, str]:

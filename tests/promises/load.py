@@ -34,10 +34,9 @@ def run_load(
             next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS
             host = hosts[draw_skewed_index(generator, len(hosts))]
             client.run_job(job, scenarios.draw_scenario(), host, generator.choice(USER_IDS))
-            observer_host = generator.choice(hosts)
             if generator.random() < 0.3:
                 for fork_id in _get_fork_ids(client, job)[:1]:
-                    client.observe_fork(fork_id, 1, is_audit=False, host=observer_host)
+                    client.observe_fork(fork_id, 1, is_audit=False)
             stop_event.wait(next_job_time - time.monotonic())
 
     with ThreadPoolExecutor(job_count) as executor:

@@ -1,0 +1,118 @@
+"""Shows that the checker accepts a correct run, and that each broken promise trips its rule."""
+
+import copy
+import errno
+import tempfile
+from pathlib import Path
+
+import pytest
+from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path
+
+from promises.client import Client, stage_workload
+from promises.history import History, read_events
+from promises.rules import find_violations
+
+PAGE_COUNT = 512
+SCENARIO = {
+    "image": {"page_count": PAGE_COUNT, "family": 1},
+    "file_size": 10_000,
+    "forks": [
+        {
+            "clone_count": 3,
+            "timeout_ms": 60_000,
+            "message_count": 3,
+            "barrier_count": 1,
+            "attempts": [[{"second_scan": {"read_count": PAGE_COUNT}}]],
+        }
+    ],
+}
+
+
+def record_run(pool, defect="", scenario=SCENARIO):
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        workload = get_guest_path("promise_workload_with_defect")
+        workload = stage_workload(workload, BUILD_DIRECTORY / "lib", directory)
+        environment = {**pool.environment, "PROMISE_DEFECT": defect}
+        client = Client(FLOCKFORK_PATH, workload, directory / "history", environment)
+        client.run_job("job", scenario)
+        fork_id = pool.read_json("forks")[-1]["fork_id"]
+        client.observe_fork(fork_id, wait_seconds=60, is_audit=True)
+        return read_events(client.history_directory)
+
+
+def get_violated_rules(events):
+    return {violation.rule for violation in find_violations(History(events))}
+
+
+@pytest.fixture(scope="module")
+def correct_events(shared_pool):
+    return record_run(shared_pool)
+
+
+def test_correct_run_has_no_violation(correct_events):
+    history = History(correct_events)
+    assert [len(fork.clone_starts) for fork in history.forks] == [3]
+    assert [str(violation) for violation in find_violations(history)] == []
+
+
+@pytest.mark.parametrize(
+    "defect, expected_rule",
+    [
+        ("wrong-page", "check_page_contents"),
+        ("zeroed-page", "check_no_zeroed_page"),
+        ("duplicate-id", "check_unique_ids"),
+        ("double-commit", "check_single_commit"),
+        ("double-count", "check_join"),
+        ("lost-result", "check_result_durability"),
+        ("false-failure", "check_failed_fork"),
+    ],
+)
+def test_defective_library_is_caught(shared_pool, defect, expected_rule):
+    assert expected_rule in get_violated_rules(record_run(shared_pool, defect))
+
+
+# Each case changes the first event of a correct run that has the kind and the selector's fields.
+@pytest.mark.parametrize(
+    "kind, selector, changes, expected_rule",
+    [
+        ("member_start", {"member": 1}, {"model_digest": 0}, "check_page_contents"),
+        ("fork_instant", {}, {"write_count": 1}, "check_fork_instant"),
+        ("fork_instant", {}, {"is_consistent": False}, "check_fork_instant"),
+        ("file_read", {}, {"digest": "0:0"}, "check_file_contents"),
+        ("fork", {}, {"call_time": 0}, "check_fork_outcome"),
+        ("member_start", {"member": 2}, {"clone_ids": [1, 2]}, "check_clone_list"),
+        ("member_start", {"member": 2}, {"uid": 1}, "check_clone_identity"),
+        ("member_start", {"member": 2}, {"attempt": 2}, "check_only_listed_clones_run"),
+        ("member_start", {"member": 2}, {"member": 3}, "check_listed_clones_run"),
+        ("get_member", {"member": 0}, {"state": "failed"}, "check_final_states"),
+        ("get_member", {"member": 0}, {"subject_attempt": 2}, "check_monotonic_states"),
+        ("wait", {}, {"status": 1}, "check_commands"),
+        ("contract", {}, {"result": 1}, "check_errors"),
+        ("join", {}, {"result": -errno.EIO, "error": "I/O"}, "check_errors"),
+        ("receive", {}, {"digest": "16:0"}, "check_message_integrity"),
+        ("receive", {}, {"source": 9}, "check_message_integrity"),
+        ("send_call", {}, {"sequence_number": 2}, "check_message_order"),
+        ("barrier", {}, {"time": 0}, "check_barrier_release"),
+        ("barrier", {}, {"result": -errno.EHOSTDOWN, "error": "down"}, "check_barrier_failure"),
+        ("read_result", {}, {"digest": "64:0"}, "check_result_contents"),
+        ("results", {}, {"digests": {}}, "check_result_durability"),
+        ("commit", {"result": 0}, {"result": -errno.ESTALE, "error": "x"}, "check_commit_refusals"),
+        ("inspect", {}, {"status": 1}, "check_forks_end"),
+        ("job_exit", {}, {"status": -11}, "check_parents_survive"),
+    ],
+)
+def test_altered_event_is_caught(correct_events, kind, selector, changes, expected_rule):
+    events = copy.deepcopy(correct_events)
+    History(events).find_event(kind, **selector).update(changes)
+    assert expected_rule in get_violated_rules(events)
+
+
+def test_repeated_message_is_caught(correct_events):
+    receipt = History(correct_events).find_event("receive")
+    assert "check_no_duplicate_message" in get_violated_rules([*correct_events, receipt])
+
+
+def test_fault_does_not_excuse_a_wrong_page(shared_pool):
+    fault = {"kind": "fault", "time": 0, "host": "all", "start_time": 0, "end_time": float("inf")}
+    assert "check_page_contents" in get_violated_rules([fault, *record_run(shared_pool, "wrong-page")])
