@@ -115,4 +115,5 @@ def test_repeated_message_is_caught(correct_events):
 
 def test_fault_does_not_excuse_a_wrong_page(shared_pool):
     fault = {"kind": "fault", "time": 0, "host": "all", "start_time": 0, "end_time": float("inf")}
-    assert "check_page_contents" in get_violated_rules([fault, *record_run(shared_pool, "wrong-page")])
+    events = record_run(shared_pool, "wrong-page")
+    assert "check_page_contents" in get_violated_rules([fault, *events])

@@ -9,7 +9,9 @@ from promises.summary import count_coverage
 
 @pytest.mark.parametrize("transport", ["multicast", "relay"])
 def test_promises_hold_under_random_faults(transport, tmp_path):
-    options = LocalOptions(transport, host_count=6, job_count=3, max_image_mib=8, episode_seconds=15)
+    options = LocalOptions(
+        transport, host_count=6, job_count=3, max_image_mib=8, episode_seconds=15
+    )
     with start_local_check(options) as check:
         history = check.run_episode(f"1-{transport}", has_faults=True, directory=tmp_path)
     violations = [str(violation) for violation in find_violations(history)]

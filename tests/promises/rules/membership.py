@@ -23,10 +23,11 @@ def check_fork_outcome(fork: Fork) -> Iterator[object]:
     """ff_fork keeps its timeout, and without a fault it fails only for lack of room."""
     for outcome in fork.find_events("fork"):
         timeout_seconds = (fork.call["timeout_ms"] or DEFAULT_TIMEOUT_MS) / 1000
-        is_late = outcome["time"] > outcome["call_time"] + timeout_seconds + SCHEDULING_SLACK_SECONDS
+        duration_seconds = outcome["time"] - outcome["call_time"]
+        is_late = duration_seconds > timeout_seconds + SCHEDULING_SLACK_SECONDS
         if is_late and not fork.is_parent_disturbed(until=outcome["time"]):
             yield outcome
-        has_expired = outcome["time"] >= outcome["call_time"] + timeout_seconds / 2
+        has_expired = duration_seconds >= timeout_seconds / 2
         is_short_timeout = 0 < fork.call["timeout_ms"] < DEFAULT_TIMEOUT_MS
         if outcome["result"] == -errno.ETIMEDOUT and is_short_timeout and has_expired:
             continue

@@ -36,7 +36,7 @@ def check_no_duplicate_message(fork: Fork) -> Iterator[object]:
 
 def check_message_order(fork: Fork) -> Iterator[object]:
     """Messages arrive in order, without a gap, and never after those of a later attempt."""
-    deliveries = [{**send, "receiver": receipt["process"]} for send, receipt in _match_messages(fork)]
+    deliveries = [send | {"receiver": event["process"]} for send, event in _match_messages(fork)]
     for series in group_events(deliveries, "receiver", "member").values():
         for earlier, later in itertools.pairwise(series):
             first, last = earlier["sequence_number"], later["sequence_number"]

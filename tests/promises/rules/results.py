@@ -71,14 +71,16 @@ def check_result_durability(fork: Fork) -> Iterator[object]:
 
 
 def check_commit_refusals(fork: Fork) -> Iterator[object]:
-    """P4: -EALREADY and -ESTALE are true, and the bytes of a refused commit are never the result."""
+    """P4: -EALREADY and -ESTALE are true, and a refused commit never becomes the result."""
     stored_digests = _get_stored_digests(fork)
     for commit in fork.find_events("commit"):
         final = fork.final_attempts.get(commit["member"])
         if not final or commit["result"] not in (-errno.EALREADY, -errno.ESTALE):
             continue
-        is_winner = (final.state, final.number) == ("succeeded", commit["attempt"])
-        is_true = final.state == "succeeded" if commit["result"] == -errno.EALREADY else not is_winner
+        if commit["result"] == -errno.EALREADY:
+            is_true = final.state == "succeeded"
+        else:
+            is_true = (final.state, final.number) != ("succeeded", commit["attempt"])
         # Two commits of zero bytes have one digest.
         is_stored = stored_digests.get(final.clone_id) == commit["digest"] != "0:0"
         if is_stored or not is_true:

@@ -92,9 +92,9 @@ void Image::MoveMapping() {
   if (has_discarded_range_) return;
   const uint64_t size = plan_.page_count * kPageSize;
   uint8_t* destination = MapMemory(size, MAP_PRIVATE);
-  RequireSuccess(mremap(bytes_, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, destination) ==
-                     destination,
-                 "mremap");
+  RequireSuccess(
+      mremap(bytes_, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, destination) == destination,
+      "mremap");
   bytes_ = destination;
 }
 

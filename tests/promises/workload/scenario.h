@@ -19,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanPlan, pattern, read_count, i
 // What one attempt of one clone does, in the order of the fields.
 struct AttemptPlan {
   bool remaps_image = false;
-  bool edits_image = false;  // Writes and discards, mostly in pages that have not arrived.
+  bool edits_image = false;     // Writes and discards, mostly in pages that have not arrived.
   bool scans_in_child = false;  // In a fork(2) child.
   ScanPlan first_scan;
   uint32_t sleep_ms = 0;
