@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -171,6 +172,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def main() -> int:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Takes the pool down, too.
     arguments = parse_arguments()
     arguments.history = arguments.history.resolve()
     if arguments.command in ("local", "check"):

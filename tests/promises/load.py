@@ -43,9 +43,10 @@ def run_load(
         workers = [executor.submit(run_jobs, f"{seed}-{index}") for index in range(job_count)]
         try:
             yield
-        finally:
             stop_event.set()
             wait(workers, timeout=LIVENESS_SECONDS)
+        finally:
+            stop_event.set()
             client.kill_jobs()
         for worker in workers:
             worker.result()
