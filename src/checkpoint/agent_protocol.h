@@ -32,9 +32,11 @@ enum class Opcode : uint64_t {
   kCreateSnapshot = 4,  // Carries the snapshot's socket. Answer: int64_t, 0 or -errno.
   // On either socket. Answer: `argument`, as uint64_t.
   kEcho = 5,
-  // On the snapshot's socket. Makes `size_bytes` at address `argument` readable and resident.
-  // Answer: int64_t, 0 or -errno.
-  kPopulate = 6,
+  // On the snapshot's socket. A range is `size_bytes` at address `argument`. Answer: int64_t,
+  // negative on failure.
+  kPopulate = 6,          // Makes the range readable and resident.
+  kExcludeFromProbe = 7,  // Applies MADV_DONTFORK to the range.
+  kForkProbe = 8,         // Creates an idle child, which lives until the next command.
 };
 
 struct Command {

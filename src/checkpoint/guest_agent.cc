@@ -1,5 +1,6 @@
 #include "checkpoint/guest_agent.h"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -31,6 +32,27 @@ int64_t PopulateRange(uint64_t address, uint64_t size_bytes) {
   return error != 0 ? error : InvokeSyscall(SYS_madvise, address, size_bytes, MADV_POPULATE_READ);
 }
 
+int64_t ForkProbe() {
+  const int64_t pid = InvokeSyscall(SYS_clone, SIGCHLD);
+  if (pid != 0) return pid;
+  pollfd daemon_exit{.fd = 0, .events = POLLRDHUP};
+  InvokeSyscall(SYS_poll, &daemon_exit, 1, -1);
+  ExitProcess(0);
+}
+
+int64_t ExecuteSnapshotCommand(const Command& command) {
+  switch (command.opcode) {
+    case Opcode::kPopulate:
+      return PopulateRange(command.argument, command.size_bytes);
+    case Opcode::kExcludeFromProbe:
+      return InvokeSyscall(SYS_madvise, command.argument, command.size_bytes, MADV_DONTFORK);
+    case Opcode::kForkProbe:
+      return ForkProbe();
+    default:
+      return static_cast<int64_t>(command.argument);
+  }
+}
+
 // The snapshot process. Its memory is the image, so it writes nothing but its own stack: no errno
 // and no lazily bound symbol. It ends when the daemon closes `socket_fd`.
 [[noreturn]] void RunSnapshotProcess(int socket_fd) {
@@ -40,11 +62,15 @@ int64_t PopulateRange(uint64_t address, uint64_t size_bytes) {
   InvokeSyscall(SYS_dup2, socket_fd, 0);
   InvokeSyscall(SYS_close_range, 1, ~0U, 0);
   Command command;
+  int64_t probe_pid = 0;
   while (InvokeSyscall(SYS_recvfrom, 0, &command, sizeof command, MSG_WAITALL) == sizeof command) {
-    const uint64_t answer = command.opcode == Opcode::kPopulate
-                                ? PopulateRange(command.argument, command.size_bytes)
-                                : command.argument;
+    const int64_t answer = ExecuteSnapshotCommand(command);
     InvokeSyscall(SYS_sendto, 0, &answer, sizeof answer, MSG_NOSIGNAL);
+    if (probe_pid > 0) {
+      InvokeSyscall(SYS_kill, probe_pid, SIGKILL);
+      InvokeSyscall(SYS_wait4, probe_pid, 0, 0);
+    }
+    probe_pid = command.opcode == Opcode::kForkProbe ? answer : 0;
   }
   ExitProcess(0);
 }

@@ -1,6 +1,7 @@
 #include "checkpoint/guest_threads.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_replace.h>
 #include <linux/kcmp.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -141,7 +142,7 @@ absl::Status GuestThreads::DescribeThread(const StoppedThread& thread,
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
   FF_RETURN_IF_ERROR(CheckThread(tid, status_text));
   description.set_tid(ParseInnerTid(status_text));
-  description.set_name(std::string(FindField(status_text, "Name")));
+  description.set_name(absl::StrReplaceAll(FindField(status_text, "Name"), {{R"(\\)", R"(\)"}, {R"(\n)", "\n"}}));
   *description.mutable_credentials() = ParseCredentials(status_text);
   description.set_nice(getpriority(PRIO_PROCESS, tid));
 

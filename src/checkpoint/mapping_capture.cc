@@ -12,6 +12,8 @@
 namespace flockfork {
 namespace {
 
+constexpr uint64_t kLargeMappingBytes = uint64_t{16} << 20;
+
 std::string GetMappingName(const ProcMapping& mapping) {
   return absl::StrFormat("the mapping at %#x (%s)", mapping.range.address,
                          mapping.name.empty() ? "anonymous" : mapping.name);
@@ -127,8 +129,15 @@ absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_fi
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> MappingCapture::AdoptSnapshotFlags(pid_t snapshot_pid) {
-  FF_ASSIGN_OR_RETURN(const auto snapshot_mappings, ReadMappings(snapshot_pid, "smaps"));
+absl::StatusOr<bool> MappingCapture::AdoptSnapshotFlags(SnapshotProcess& snapshot, TimePoint deadline) {
+  std::vector<AddressRange> large_ranges;
+  for (const GuestMapping& mapping : mappings_) {
+    // The probe executes the agent's code.
+    if (mapping.range.size_bytes >= kLargeMappingBytes && (mapping.protection & PROT_EXEC) == 0) {
+      large_ranges.push_back(mapping.range);
+    }
+  }
+  FF_ASSIGN_OR_RETURN(const auto snapshot_mappings, snapshot.ReadMappingFlags(large_ranges, deadline));
   for (GuestMapping& mapping : mappings_) {
     const auto match =
         std::ranges::upper_bound(snapshot_mappings, mapping.range.address, {},

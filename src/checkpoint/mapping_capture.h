@@ -6,6 +6,7 @@
 
 #include "checkpoint/memory_files.h"
 #include "checkpoint/range_set.h"
+#include "checkpoint/snapshot_process.h"
 
 namespace flockfork {
 
@@ -35,7 +36,7 @@ class MappingCapture {
 
   // After the pause, takes the flags from the snapshot process. Returns false if that lacks memory
   // that was not copied, in which case the capture must be repeated with `reads_flags`.
-  absl::StatusOr<bool> AdoptSnapshotFlags(pid_t snapshot_pid);
+  absl::StatusOr<bool> AdoptSnapshotFlags(SnapshotProcess& snapshot, TimePoint deadline);
 
   const std::vector<GuestMapping>& GetMappings() const { return mappings_; }
 

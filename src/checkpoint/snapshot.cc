@@ -109,9 +109,9 @@ absl::Status CaptureAttempt::CaptureFilesAndMappings(bool reads_flags) {
 
 absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
   FF_RETURN_IF_ERROR(snapshot_->Open(request_.guest, request_.deadline));
-  // Both steps walk the page tables. They touch different fields of the mappings.
+  // The two steps use different fields of the mappings.
   auto flags_result = std::async(std::launch::async, [this] {
-    return mappings_.AdoptSnapshotFlags(snapshot_->GetPid());
+    return mappings_.AdoptSnapshotFlags(*snapshot_, request_.deadline);
   });
   const std::vector<GuestMapping>& mappings = mappings_.GetMappings();
   const absl::StatusOr<RangeSet> untouched_ranges =

@@ -57,6 +57,23 @@ absl::Status SnapshotProcess::CheckAlive(TimePoint deadline) {
   return absl::OkStatus();
 }
 
+// Only smaps has the flags, and it inspects every resident page, which takes 40 ms per GiB. So they
+// are read from a child of the snapshot that inherits just the start of each large mapping.
+absl::StatusOr<std::vector<ProcMapping>> SnapshotProcess::ReadMappingFlags(
+    std::span<const AddressRange> large_ranges, TimePoint deadline) {
+  const std::lock_guard lock(socket_mutex_);
+  for (const AddressRange& range : large_ranges) {
+    const uint64_t start = RoundUp(range.address + 1, kHugePageSize);  // Splits no huge page.
+    const agent_protocol::Command command{Opcode::kExcludeFromProbe, start, range.GetEnd() - start};
+    FF_RETURN_IF_ERROR(CallAgent<int64_t>(socket_.Get(), command, deadline).status());
+  }
+  FF_RETURN_IF_ERROR(CallAgent<int64_t>(socket_.Get(), {Opcode::kForkProbe}, deadline).status());
+  FF_ASSIGN_OR_RETURN(const std::string children,
+                      ReadProcFile(pid_, absl::StrCat("task/", pid_, "/children")));
+  // The fork fails if the guest is at its limit of processes.
+  return ReadMappings(children.empty() ? pid_ : static_cast<pid_t>(ParseNumber(children)), "smaps");
+}
+
 absl::Status SnapshotProcess::Populate(AddressRange range) {
   const std::lock_guard lock(socket_mutex_);
   const absl::StatusOr<int64_t> error =

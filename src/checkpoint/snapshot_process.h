@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "checkpoint/byte_source.h"
+#include "checkpoint/procfs.h"
 
 namespace flockfork {
 
@@ -25,6 +26,11 @@ class SnapshotProcess : public ByteSource {
   // Succeeds if the process still runs the agent. What was read from /proc/PID before this call
   // then describes the snapshot, and not a dying process, whose pages look untouched, or another.
   absl::Status CheckAlive(TimePoint deadline);
+
+  // Returns the snapshot's mappings with their flags. Of each range in `large_ranges`, only a
+  // mapping at the range's start is listed. Call CheckAlive afterwards.
+  absl::StatusOr<std::vector<ProcMapping>> ReadMappingFlags(
+      std::span<const AddressRange> large_ranges, TimePoint deadline);
 
   pid_t GetPid() const { return pid_; }
 

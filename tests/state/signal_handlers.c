@@ -3,7 +3,7 @@
 
 static char signal_stacks[2][65536];
 static _Thread_local char* expected_stack;
-static _Thread_local int received_value;
+static _Thread_local volatile sig_atomic_t received_value;
 static pthread_barrier_t barrier;
 static pthread_t thread;
 
