@@ -11,6 +11,7 @@ Plan = dict[str, Any]
 PAGES_PER_MIB = 256
 MAX_MESSAGE_SIZE = 16 << 20
 FAMILY_COUNT = 5  # Few, so that hosts often hold pages of an equal or almost equal image.
+BURST_FORK_COUNT = 8
 DISTINCT_CLONE_PLAN_COUNT = 8  # Larger forks repeat plans, which bounds the argument's size.
 
 
@@ -45,6 +46,8 @@ class ScenarioGenerator:
             "variant_page_step": self._random.choice([1, 1, 7, 1000]),
             "is_shared": self._draw_flag(0.1),
         }
+        if self._draw_flag(0.15):
+            return {"image": image, "forks": self._draw_burst()}
         return {
             "image": image,
             "file_size": self._draw_size(2 << 20) if self._draw_flag(0.2) else 0,
@@ -56,6 +59,15 @@ class ScenarioGenerator:
 
     def _draw_size(self, max_size: int) -> int:
         return round(draw_log_uniform(self._random, 16, max_size))
+
+    def _draw_burst(self) -> list[Plan]:
+        """Short forks back to back, so that faults often strike during ff_fork or a commit."""
+        plan = {
+            "clone_count": self._random.randint(1, self._limits.max_clone_count),
+            "min_clone_count": 1,
+            "attempts": [[{"first_scan": self._draw_sparse_scan() | {"interval_us": 0}}]],
+        }
+        return [plan] * BURST_FORK_COUNT
 
     def _draw_fork(self, is_nested: bool) -> Plan:
         clone_count = self._random.randint(1, 2 if is_nested else self._limits.max_clone_count)
