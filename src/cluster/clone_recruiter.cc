@@ -120,7 +120,15 @@ absl::Status CloneRecruiter::RefillCandidates() {
   has_candidate_list_ = true;
   candidates_.assign(placement.candidates.begin(), placement.candidates.end());
   refusals_.merge(placement.refusals);
-  if (candidates_.size() >= request_.min_clone_count) return absl::OkStatus();
+  if (candidates_.size() >= request_.min_clone_count) {
+    // Otherwise this thread would perform the TLS handshakes one after the other.
+    std::vector<proto::HostReference> first_hosts;
+    for (const Candidate& candidate : candidates_) {
+      if (first_hosts.size() < request_.clone_count) first_hosts.push_back(candidate.host);
+    }
+    context_.channels.StartConnecting(first_hosts);
+    return absl::OkStatus();
+  }
   return absl::ResourceExhaustedError(absl::StrFormat(
       "min_clone_count=%d needs that many usable hosts besides the parent's, and the pool has "
       "%d%s; start more hosts or request fewer clones",
