@@ -87,8 +87,7 @@ def apply_schedule(client: Client, schedule: Sequence[Fault]) -> None:
     def apply_host_faults(host: str) -> None:
         for fault in (fault for fault in schedule if fault.host == host):
             time.sleep(max(0, origin + fault.start_seconds - time.monotonic()))
-            if not is_daemon_running(client, host):
-                client.record_event("recovery_failure", host=host, error="the daemon has exited")
+            _restart_crashed_daemons(client, [host])
             start_time = time.time()
             injection, removal = FAULT_COMMANDS[fault.kind]
             run_step(host, injection, fault.start_seconds)
@@ -100,9 +99,12 @@ def apply_schedule(client: Client, schedule: Sequence[Fault]) -> None:
     hosts = {fault.host for fault in schedule}
     with ThreadPoolExecutor(len(hosts) or 1) as executor:
         list(executor.map(apply_host_faults, hosts))
+    _restart_crashed_daemons(client, hosts=None)
 
 
-def is_daemon_running(client: Client, host: str) -> bool:
-    return any(
-        row["host"] == host and row["pid"] for row in client.read_listing("local", "status") or []
-    )
+def _restart_crashed_daemons(client: Client, hosts: Sequence[str] | None) -> None:
+    """A daemon that has ended without a fault is a violation, which a later fault would hide."""
+    for row in client.read_listing("local", "status") or []:
+        if not row["pid"] and (hosts is None or row["host"] in hosts):
+            client.record_event("recovery_failure", host=row["host"], error="the daemon has exited")
+            client.run_command("local", "fault", row["host"], "restart")

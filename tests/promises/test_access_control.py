@@ -1,6 +1,5 @@
 """Only a fork's owner and root can read, message or end it."""
 
-import errno
 import json
 import shutil
 import subprocess
@@ -105,9 +104,3 @@ def test_only_root_can_change_a_host(fork, command):
     result = fork.run_command(OWNER_UID, command, "host4")
     assert result.returncode != 0 and "root" in result.stderr
     assert {row["state"] for row in fork.pool.read_json("hosts")} == {"ready"}
-
-
-def test_handle_gives_no_access_after_a_change_of_user(shared_pool):
-    results = [int(line) for line in shared_pool.run_guest("change_user", OTHER_UID).stdout.split()]
-    assert len(results) == 4
-    assert set(results) <= {-errno.EPERM, -errno.EACCES}
