@@ -20,7 +20,7 @@ from promises import resources
 from promises.client import Client, stage_workload
 from promises.history import ANY_HOST, History, read_events
 from promises.load import run_load
-from promises.local_check import LocalOptions, start_local_check
+from promises.local_check import PROFILES, LocalOptions, start_local_check
 from promises.rules import find_violations
 from promises.scenarios import ScenarioLimits
 from promises.summary import count_coverage, format_times
@@ -47,24 +47,24 @@ def print_coverage(coverage: Counter[str]) -> None:
 
 
 def run_local(arguments: argparse.Namespace) -> int:
-    """Start local pools and check them under random faults."""
-    violation_count = 0
+    """Start local pools and check them under random faults. Stops after a failed episode."""
     for transport in arguments.transport:
         options = LocalOptions(
             transport, arguments.hosts, arguments.jobs, arguments.image_mib, arguments.seconds
         )
-        coverage: Counter[str] = Counter()
         with start_local_check(options) as check:
-            for index in itertools.count():
-                seed = f"{arguments.seed}-{transport}-{index}"
-                directory = arguments.history / seed
-                history = check.run_episode(seed, not arguments.no_faults, directory)
-                violation_count += report_violations(history, directory)
-                coverage += count_coverage(history)
-                if violation_count or coverage["forks committed"] >= arguments.forks:
-                    break
-        print_coverage(coverage)
-    return violation_count
+            for profile in arguments.profile:
+                coverage: Counter[str] = Counter()
+                for index in itertools.count():
+                    seed = f"{arguments.seed}-{transport}-{profile}-{index}"
+                    history = check.run_episode(seed, profile, arguments.history / seed)
+                    if violation_count := report_violations(history, arguments.history / seed):
+                        return violation_count
+                    coverage += count_coverage(history)
+                    if profile == "faultless" or coverage["forks committed"] >= arguments.forks:
+                        break
+                print_coverage(coverage)
+    return 0
 
 
 def create_client(arguments: argparse.Namespace, staging_directory: Path) -> Client:
@@ -145,10 +145,10 @@ def parse_arguments() -> argparse.Namespace:
         return command
 
     local = add_command("local", run_local)
-    local.add_argument("--forks", type=int, default=1000, help="forks to commit per transport")
+    local.add_argument("--forks", type=int, default=500, help="per transport and profile")
     local.add_argument("--transport", nargs="+", default=["multicast", "relay"], help="fan-outs")
     local.add_argument("--hosts", type=int, default=LocalOptions.host_count, help="pool size")
-    local.add_argument("--no-faults", action="store_true", help="inject no fault")
+    local.add_argument("--profile", nargs="+", choices=PROFILES, default=PROFILES, help="faults")
     load = add_command("load", run_jobs)
     load.add_argument("--parent-hosts", nargs="+", help="for a local pool; default: this host")
     for command in (local, load):

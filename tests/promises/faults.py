@@ -1,5 +1,6 @@
 """Draws a schedule of overlapping faults from a seed, and applies it to a local pool."""
 
+import bisect
 import random
 import time
 from collections.abc import Sequence
@@ -11,6 +12,7 @@ from promises.history import STORE_HOSTS
 from promises.scenarios import draw_log_uniform, draw_skewed_index
 
 LINK_MBIT = 1000  # Without a cap, transfers would end before a fault could interrupt them.
+MIN_FAULT_SECONDS = 0.2
 MAX_FAULT_SECONDS = 12.0  # Longer than a host's lease and the pool's page source timeout.
 
 # Each kind's `flockfork local` arguments, without the host: first to inject it, then to end it.
@@ -29,10 +31,11 @@ FAULT_COMMANDS = {
     "slow-link": ("link --link-mbit=10", f"link --link-mbit={LINK_MBIT}"),
 }
 HOST_FAULT_KINDS = tuple(kind for kind in FAULT_COMMANDS if kind != "wipe")
+PROCESS_FAULT_KINDS = ("kill", "kill-daemon", "kill-daemon", "pause")
 STORE_FAULT_KINDS = ("kill", "pause", "isolate", "isolate-inbound", "isolate-outbound")
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, order=True)
 class Fault:
     start_seconds: float
     end_seconds: float
@@ -43,34 +46,49 @@ class Fault:
         return self.start_seconds < other.end_seconds and other.start_seconds < self.end_seconds
 
 
-def draw_schedule(seed: str, hosts: Sequence[str], duration_seconds: float) -> list[Fault]:
-    """Returns about one fault per second, each ending within `duration_seconds`.
+class FaultSchedule:
+    """Faults that overlap only on different hosts, and that all end within `duration_seconds`."""
 
-    Results survive the loss of any one host, so one host is wiped, and at most one etcd member.
-    In a third of the schedules the store has no fault, which makes the rules stricter.
-    """
-    generator = random.Random(seed)
-    schedule: list[Fault] = []
+    def __init__(self, seed: str, hosts: Sequence[str], duration_seconds: float) -> None:
+        self.faults: list[Fault] = []
+        self._random = random.Random(seed)
+        self._hosts = hosts
+        self._duration_seconds = duration_seconds
 
-    def add_fault(host: str, kind: str, earliest_seconds: float = 0) -> None:
-        start_seconds = generator.uniform(earliest_seconds, duration_seconds - 1)
-        end_seconds = start_seconds + draw_log_uniform(generator, 0.2, MAX_FAULT_SECONDS)
-        fault = Fault(start_seconds, min(end_seconds, duration_seconds), host, kind)
-        if not any(other.host == host and other.overlaps(fault) for other in schedule):
-            schedule.append(fault)
+    def add_mixed_faults(self) -> None:
+        """Adds about one fault per second, of every kind.
 
-    add_fault(generator.choice(hosts), "wipe", earliest_seconds=duration_seconds / 3)
-    if generator.random() < 2 / 3:
-        if generator.random() < 1 / 2:
-            add_fault(generator.choice(STORE_HOSTS), "wipe")
-        for _ in range(round(duration_seconds / 6)):
-            add_fault(generator.choice(STORE_HOSTS), generator.choice(STORE_FAULT_KINDS))
-    # The first hosts run most parents. Half of the schedules spare them, again for stricter rules.
-    targets = hosts if generator.random() < 1 / 2 else hosts[::-1]
-    for _ in range(round(duration_seconds * 0.8)):
-        host = targets[draw_skewed_index(generator, len(targets))]
-        add_fault(host, generator.choice(("kill", "kill-daemon", "pause", *HOST_FAULT_KINDS)))
-    return sorted(schedule, key=lambda fault: fault.start_seconds)
+        Results survive the loss of any one host, so one host is wiped, and at most one etcd member.
+        Some schedules spare the store or the first hosts, which run most parents, because the
+        rules demand more of a fork that such faults did not disturb.
+        """
+        choose = self._random.choice
+        self._add_fault(choose(self._hosts), "wipe", MAX_FAULT_SECONDS)
+        if self._random.random() < 2 / 3:
+            if self._random.random() < 1 / 2:
+                self._add_fault(choose(STORE_HOSTS), "wipe", MAX_FAULT_SECONDS)
+            for _ in range(round(self._duration_seconds / 6)):
+                self._add_fault(choose(STORE_HOSTS), choose(STORE_FAULT_KINDS), MAX_FAULT_SECONDS)
+        hosts = choose([self._hosts, self._hosts[::-1]])
+        for _ in range(round(self._duration_seconds)):
+            host = hosts[draw_skewed_index(self._random, len(hosts))]
+            kind = choose((*PROCESS_FAULT_KINDS, *HOST_FAULT_KINDS))
+            self._add_fault(host, kind, MAX_FAULT_SECONDS)
+
+    def add_rapid_faults(self) -> None:
+        """Adds many short faults, mostly on parents' hosts, to hit windows of a few ms."""
+        for _ in range(round(self._duration_seconds * 4)):
+            host = self._hosts[draw_skewed_index(self._random, len(self._hosts))]
+            self._add_fault(host, self._random.choice(PROCESS_FAULT_KINDS), MIN_FAULT_SECONDS)
+        for _ in range(round(self._duration_seconds / 10)):
+            self._add_fault(self._random.choice(STORE_HOSTS), "kill", MIN_FAULT_SECONDS)
+
+    def _add_fault(self, host: str, kind: str, max_seconds: float) -> None:
+        start_seconds = self._random.uniform(0, self._duration_seconds - 1)
+        end_seconds = start_seconds + draw_log_uniform(self._random, MIN_FAULT_SECONDS, max_seconds)
+        fault = Fault(start_seconds, min(end_seconds, self._duration_seconds), host, kind)
+        if not any(other.host == host and other.overlaps(fault) for other in self.faults):
+            bisect.insort(self.faults, fault)
 
 
 def apply_schedule(client: Client, schedule: Sequence[Fault]) -> None:

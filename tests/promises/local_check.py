@@ -21,6 +21,8 @@ from promises.history import STORE_HOSTS, History, read_events
 from promises.load import run_load
 from promises.scenarios import ScenarioLimits
 
+# Episodes without faults, with long faults of every kind, and with short faults and short forks.
+PROFILES = ("faultless", "mixed", "rapid")
 DISK_MIB = 256
 SOURCE_TIMEOUT_SECONDS = 8  # Below MAX_FAULT_SECONDS, so that clones do lose their page source.
 
@@ -42,17 +44,21 @@ class LocalCheck:
         self._hosts = [f"host{index}" for index in range(options.host_count)]
         self._baseline = resources.count_resources(self._get_daemon_pids()["host0"])
 
-    def run_episode(self, seed: str, has_faults: bool, directory: Path) -> History:
+    def run_episode(self, seed: str, profile: str, directory: Path) -> History:
         """Writes the history to `directory`, and the daemons' logs to its subdirectory logs."""
         options = self._options
         client = Client(FLOCKFORK_PATH, self._workload, directory, self._pool.environment)
         limits = ScenarioLimits(options.host_count - 3, options.max_image_mib)
+        schedule = faults.FaultSchedule(seed, self._hosts, options.episode_seconds)
+        if profile == "mixed":
+            schedule.add_mixed_faults()
+        elif profile == "rapid":
+            schedule.add_rapid_faults()
+            limits = ScenarioLimits(limits.max_clone_count, max_image_mib=4, burst_probability=0.8)
         end_time = time.monotonic() + options.episode_seconds
         try:
             with run_load(client, seed, self._hosts, limits, options.job_count):
-                if has_faults:
-                    schedule = faults.draw_schedule(seed, self._hosts, options.episode_seconds)
-                    faults.apply_schedule(client, schedule)
+                faults.apply_schedule(client, schedule.faults)
                 time.sleep(max(0, end_time - time.monotonic()))
             if self._wait_for_recovery(client):
                 self._audit_pool(client)
@@ -115,6 +121,7 @@ def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
         "max_clone_count": options.host_count - 1,
         "max_fork_count": 4 * options.host_count,
         "source_timeout_seconds": SOURCE_TIMEOUT_SECONDS,
+        "retention.max_fork_count": 100_000,  # The audit needs every fork.
         "cache.limit_mib": 4 * options.max_image_mib,
     }
     with tempfile.TemporaryDirectory(prefix="promises-") as name:

@@ -19,6 +19,7 @@ DISTINCT_CLONE_PLAN_COUNT = 8  # Larger forks repeat plans, which bounds the arg
 class ScenarioLimits:
     max_clone_count: int
     max_image_mib: int
+    burst_probability: float = 0.1
 
 
 def draw_log_uniform(generator: random.Random, low: float, high: float) -> float:
@@ -46,7 +47,7 @@ class ScenarioGenerator:
             "variant_page_step": self._random.choice([1, 1, 7, 1000]),
             "is_shared": self._draw_flag(0.1),
         }
-        if self._draw_flag(0.15):
+        if self._draw_flag(self._limits.burst_probability):
             return {"image": image, "forks": self._draw_burst()}
         return {
             "image": image,

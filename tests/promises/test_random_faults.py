@@ -13,7 +13,7 @@ def test_promises_hold_under_random_faults(transport, tmp_path):
         transport, host_count=6, job_count=3, max_image_mib=8, episode_seconds=15
     )
     with start_local_check(options) as check:
-        history = check.run_episode(f"1-{transport}", has_faults=True, directory=tmp_path)
+        history = check.run_episode(f"1-{transport}", "mixed", tmp_path)
     violations = [str(violation) for violation in find_violations(history)]
     assert not violations, "\n".join([f"history and logs: {tmp_path}", *violations])
     assert count_coverage(history)["commit ok"] > 0
