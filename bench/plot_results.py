@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmark_pool import JsonObject
-from matplotlib import figure, rcParams  # type: ignore[import]
+from matplotlib import figure, rcParams
 
 
 def plot_overhead(axes: Any, results: list[JsonObject]) -> None:

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <limits>
+#include <thread>
 
 #include "guest_support.h"
 
@@ -16,7 +17,10 @@ struct ClockOffset {
 
 // Clone. Each round trip bounds the offset from both sides. Hosts that share a clock get exactly 0.
 inline ClockOffset MeasureClockOffset(ff_cluster* cluster) {
-  constexpr int kRoundTripCount = 8;
+  constexpr int kRoundTripCount = 3;
+  // The clones take turns: 64 at once would each queue for 270 ms at the parent.
+  constexpr std::chrono::milliseconds kTurnDuration(20);
+  std::this_thread::sleep_for(kTurnDuration * (ff_get_member_id(cluster) - 1));
   double lower_bound = -std::numeric_limits<double>::infinity();
   double upper_bound = std::numeric_limits<double>::infinity();
   for (int round_trip = 0; round_trip < kRoundTripCount; ++round_trip) {

@@ -9,7 +9,7 @@ The aligner cannot be pickled, and it need not be: each clone inherits it.
 import argparse
 import math
 
-import mappy  # type: ignore[import]
+import mappy
 import numpy
 import numpy.typing
 
