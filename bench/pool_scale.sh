@@ -1,0 +1,67 @@
+#!/usr/bin/env bash
+# Runs scale cases, in order, on one new local pool, and prints one JSON line for each step.
+#
+# Usage: bench/pool_scale.sh CASE...
+#
+#   idle       the resources of idle daemons
+#   sizes      lone forks of 64 and of 256 clones, alternately
+#   rate       FORK_COUNT (500) forks of 64 clones at 3,000 per hour
+#   lone       forks of 64 clones, one at a time
+#   overlap    FORK_COUNT (40) forks of 64 clones at 300 per hour that run for 180 s, so 15 at once
+#   faults     overlap, while hosts and the etcd leader fail
+#   endurance  FORK_COUNT (2,000) skewed forks, with the resources after each quarter
+#
+# HOST_COUNT (1000) and IMAGE_MIB (32) set the scale. All hosts share this machine's CPUs and
+# memory, so reuse caches and the collapse into huge pages are off; UP_FLAGS can override that.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+FLOCKFORK_POOL=$(mktemp --directory)
+export FLOCKFORK_POOL PATH=$PWD/build/bin:$PATH
+trap 'flockfork local down && rmdir "$FLOCKFORK_POOL"' EXIT
+
+# Prints the JSON output of the command after $1 on one line, labelled with $1.
+run_step() {
+  local label=$1 output
+  shift
+  output=$("$@") || exit_status=1
+  echo "{\"$label\": $(tr --delete '\n' <<<"$output" | tr --squeeze-repeats ' ')}"
+}
+
+run_load() {
+  local label=$1
+  shift
+  run_step "$label" bench/load_generator.py --image-mib "${IMAGE_MIB:-32}" "$@"
+}
+
+run_case() {
+  local overlap_flags=(--forks "${FORK_COUNT:-40}" --forks-per-hour 300 --duration-seconds 180)
+  case $1 in
+    idle) sleep 30 && run_step idle bench/pool_resources.py ;;
+    sizes)
+      for clone_count in 64 256 64 256 64 256; do
+        run_load "clones_$clone_count" --clones "$clone_count" --forks 3 --forks-per-hour 0
+      done
+      ;;
+    rate) run_load rate --forks "${FORK_COUNT:-500}" --forks-per-hour 3000 ;;
+    lone) run_load lone --forks 10 --forks-per-hour 0 ;;
+    overlap) run_load overlap "${overlap_flags[@]}" ;;
+    faults) run_load faults "${overlap_flags[@]}" --faults ;;
+    endurance)
+      for quarter in 1 2 3 4; do
+        run_load "quarter_$quarter" --forks $((${FORK_COUNT:-2000} / 4)) --forks-per-hour 18000 \
+          --skewed --clones 3 --duration-seconds 0.2
+        run_step "resources_$quarter" bench/pool_resources.py --seconds 10
+      done
+      ;;
+    *) echo "$0: unknown case \"$1\"" >&2 && exit 2 ;;
+  esac
+}
+
+exit_status=0
+read -ra up_flags <<<"${UP_FLAGS-}"
+flockfork local up --hosts "${HOST_COUNT:-1000}" --set cache.enabled=false \
+  --set paging.huge_pages=false "${up_flags[@]}"
+echo "{\"cold_start_seconds\": $SECONDS}"
+for case_name in "$@"; do run_case "$case_name"; done
+exit "$exit_status"
