@@ -1,5 +1,6 @@
 #include "admin/janitor.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "admin/disk_audit.h"
@@ -13,6 +14,7 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kElectionInterval = 4s;
+constexpr uint64_t kCyclesPerMemoryRelease = 4;
 constexpr Duration kPoolDutyInterval = 2s;
 // The interval doubles from one to the other. A commit that was under way during a restart can
 // add a missing replica shortly after the first audit.
@@ -49,6 +51,7 @@ void Janitor::RunHostDuties(const std::stop_token& stop_token) {
   Duration audit_interval = kMinAuditInterval;
   TimePoint next_audit_time;
   int64_t audited_lease_id = 0;
+  uint64_t cycle_count = 0;
   do {
     // A new lease means that this host was cut off, and may have missed requests to delete files.
     const int64_t lease_id = context_.registry.GetLeaseId();
@@ -63,6 +66,10 @@ void Janitor::RunHostDuties(const std::stop_token& stop_token) {
       audit_interval = std::min(2 * audit_interval, kMaxAuditInterval);
     }
     UpdateRole();
+    if (++cycle_count % kCyclesPerMemoryRelease == 0) {
+      context_.channels.CloseIdleChannels();
+      malloc_trim(0);  // free() returns only the top of each heap to the kernel.
+    }
   } while (SleepUnlessStopped(kElectionInterval, stop_token));
 }
 

@@ -7,9 +7,10 @@
 
 namespace flockfork {
 
-// Background maintenance. Every daemon audits its own disk. One daemon, elected through etcd, also
-// ends abandoned forks, repairs replicas and applies retention. Each change is a compare-and-swap
-// or a deletion that no later state can make wrong, so two janitors at once only waste work.
+// Background maintenance. Every daemon audits its own disk and releases idle memory. One daemon,
+// elected through etcd, also ends abandoned forks, repairs replicas and applies retention. Each
+// change is a compare-and-swap or a deletion that no later state can make wrong, so two janitors at
+// once only waste work.
 class Janitor {
  public:
   Janitor(const HostContext& context, const RetentionRule& retention_rule);

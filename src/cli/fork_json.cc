@@ -124,8 +124,11 @@ Json DescribeFork(const proto::ForkDetails& fork) {
 void PrintForkTables(const Json& fork) {
   Json fields = Json::array();
   for (const auto& field : fork.items()) {
-    if (field.key() == "members" || field.value().empty() || field.value() == "") continue;
-    fields.push_back({{"field", field.key()}, {"value", field.value()}});
+    const Json& value = field.value();
+    const bool is_blank = value.is_string() ? value.get<std::string>().empty() : value.empty();
+    if (!is_blank && field.key() != "members") {
+      fields.push_back({{"field", field.key()}, {"value", value}});
+    }
   }
   PrintListing(fields, /*is_json=*/false);
 

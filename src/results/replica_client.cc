@@ -67,7 +67,8 @@ absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64
   };
 
   std::vector<std::string> sources(record.replica_hosts().begin(), record.replica_hosts().end());
-  std::ranges::stable_partition(sources, [&](const auto& name) { return name == host_name_; });
+  std::stable_partition(sources.begin(), sources.end(),
+                        [&](const auto& name) { return name == host_name_; });
   std::map<std::string, absl::Status> errors;
   // Gives up after two rounds over the replicas without progress.
   for (size_t try_count = 0, failure_count = 0; failure_count < 2 * sources.size(); ++try_count) {

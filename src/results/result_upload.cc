@@ -185,8 +185,8 @@ absl::Status ResultUpload::AddMissingReplica() {
   do {
     std::vector<proto::HostReference> hosts = get_candidates_();
     std::erase_if(hosts, [&](const auto& host) { return host.name() == source_name; });
-    std::ranges::stable_partition(
-        hosts, [&](const auto& host) { return host.name() != last_failed_host_; });
+    std::stable_partition(hosts.begin(), hosts.end(),
+                          [&](const auto& host) { return host.name() != last_failed_host_; });
     // A partition ends by itself, but a full disk or a lost source does not.
     bool may_recover = hosts.empty();
     for (const proto::HostReference& host : hosts) {

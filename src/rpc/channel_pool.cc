@@ -15,7 +15,8 @@ namespace {
 
 // Above the largest fork with its spare hosts, so that one fork never evicts its own channels.
 constexpr size_t kMaxCachedChannels = 320;
-constexpr std::chrono::milliseconds kIdleTimeout = 10min;
+// An open connection holds 200 KiB, and a new one costs about 2 ms.
+constexpr std::chrono::milliseconds kIdleTimeout = 60s;
 constexpr size_t kMaxConnectingThreads = 8;
 constexpr Duration kConnectingTimeout = 500ms;
 constexpr int kKeepaliveIntervalMs = 3000;
@@ -78,11 +79,13 @@ ChannelPool::ChannelPool(const grpc::SslCredentialsOptions& pem)
 
 std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const proto::HostReference& host) {
   const std::string endpoint = absl::StrCat(host.address(), ":", host.control_port());
-  const TimePoint now = Clock::now();
   const std::lock_guard lock(mutex_);
-  if (!channels_.contains(endpoint)) EvictChannels(now);
+  if (channels_.size() == kMaxCachedChannels && !channels_.contains(endpoint)) {
+    channels_.erase(std::ranges::min_element(
+        channels_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
+  }
   CachedChannel& cached = channels_[endpoint];
-  cached.last_use_time = now;
+  cached.last_use_time = Clock::now();
   if (cached.channel == nullptr || cached.incarnation != host.incarnation()) {
     cached.incarnation = host.incarnation();
     cached.channel = grpc::CreateCustomChannel(MakeTarget(endpoint), channel_credentials_,
@@ -105,13 +108,11 @@ void ChannelPool::StartConnecting(std::span<const proto::HostReference> hosts) {
   }
 }
 
-void ChannelPool::EvictChannels(TimePoint now) {
-  absl::erase_if(channels_, [now](const auto& entry) {
-    return now - entry.second.last_use_time > kIdleTimeout;
-  });
-  if (channels_.size() < kMaxCachedChannels) return;
-  channels_.erase(std::ranges::min_element(
-      channels_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
+void ChannelPool::CloseIdleChannels() {
+  const TimePoint idle_time = Clock::now() - kIdleTimeout;
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(channels_,
+                 [idle_time](const auto& entry) { return entry.second.last_use_time < idle_time; });
 }
 
 std::shared_ptr<grpc::Channel> ChannelPool::CreateEtcdChannel(const std::string& endpoint) const {

@@ -33,9 +33,12 @@ class ChannelPool {
   std::shared_ptr<grpc::Channel> GetChannel(const proto::HostReference& host);
 
   // Starts connecting to those of `hosts` that have no connection, on several cores and last host
-  // first. Does not block. A connection costs about 4 ms of processor time, which a thread that
+  // first. Does not block. A connection costs about 2 ms of processor time, which a thread that
   // calls many new hosts would otherwise spend one after another.
   void StartConnecting(std::span<const proto::HostReference> hosts);
+
+  // Drops the channels that nobody has asked for in 60 s. Calls in progress continue.
+  void CloseIdleChannels();
 
   // Returns a new channel to `endpoint`, which is ADDRESS:PORT or NAME:PORT.
   std::shared_ptr<grpc::Channel> CreateEtcdChannel(const std::string& endpoint) const;
@@ -53,7 +56,6 @@ class ChannelPool {
   };
 
   explicit ChannelPool(const grpc::SslCredentialsOptions& pem);
-  void EvictChannels(TimePoint now);
 
   std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;
   std::shared_ptr<grpc::ServerCredentials> server_credentials_;

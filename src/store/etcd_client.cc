@@ -122,24 +122,6 @@ absl::StatusOr<int64_t> EtcdClient::GrantLease(std::chrono::seconds ttl, TimePoi
   return response.lease_id();
 }
 
-absl::Status EtcdClient::RenewLease(int64_t lease_id, TimePoint deadline) {
-  etcd::LeaseRequest request;
-  request.set_lease_id(lease_id);
-  return CallWithFailover(deadline, [&](Member& member, TimePoint try_deadline) {
-    grpc::ClientContext context;
-    PrepareEtcdCall(context, try_deadline);
-    context.set_initial_metadata_corked(true);  // Headers and request share one TLS record.
-    const auto stream = member.leases.LeaseKeepAlive(&context);
-    stream->WriteLast(request, {});
-    etcd::LeaseResponse response;
-    const bool has_response = stream->Read(&response);
-    FF_RETURN_IF_ERROR(FromGrpcStatus(stream->Finish()));
-    if (!has_response) return absl::UnavailableError("the renewal got no response");
-    if (response.ttl_seconds() <= 0) return absl::NotFoundError("the lease has expired");
-    return absl::OkStatus();
-  });
-}
-
 absl::Status EtcdClient::RevokeLease(int64_t lease_id, TimePoint deadline) {
   etcd::LeaseRequest request;
   request.set_lease_id(lease_id);

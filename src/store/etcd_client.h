@@ -47,14 +47,13 @@ class EtcdClient {
   absl::Status CompactHistory(int64_t revision, TimePoint deadline);
 
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds ttl, TimePoint deadline);
-  // Returns NotFound if the lease has expired.
-  absl::Status RenewLease(int64_t lease_id, TimePoint deadline);
   absl::Status RevokeLease(int64_t lease_id, TimePoint deadline);
 
   EtcdWatcher& GetWatcher() { return *watcher_; }
 
  private:
   friend class EtcdWatcher;
+  friend class LeaseRenewer;
   struct Member;
   using Call = std::function<absl::Status(Member&, TimePoint deadline)>;
 
@@ -63,6 +62,7 @@ class EtcdClient {
   absl::Status CallWithFailover(TimePoint deadline, const Call& call);
   // The member in use is member number GetSelection() modulo the member count.
   uint64_t GetSelection() const { return selection_; }
+  size_t GetMemberCount() const { return members_.size(); }
   std::shared_ptr<grpc::Channel> GetChannel(uint64_t selection) const;
   // Moves to the next member, unless another thread has already moved on from `selection`.
   void ReportFailure(uint64_t selection);

@@ -3,12 +3,15 @@
 #include <deque>
 
 #include "proto/etcd.grpc.pb.h"
+#include "rpc/status.h"
 #include "store/etcd_requests.h"
 
 namespace flockfork {
 namespace {
 
 constexpr Duration kSnapshotTimeout = 3s;
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kReconnectDelay = 100ms;
 
 }  // namespace
@@ -59,7 +62,14 @@ class EtcdWatcher::Stream {
     while (!is_broken_ && !watcher_.is_stopping_ && client_.GetSelection() == selection_) {
       UpdateWatches();
       StartOperations();
-      if (!DeliverSnapshot()) HandleEvent();
+      if (DeliverSnapshot()) continue;
+      if (watches_.empty()) {
+        HandleEvent();
+      } else if (Clock::now() < next_probe_time_) {
+        HandleEvent(next_probe_time_);
+      } else {
+        ProbeMember();
+      }
     }
   }
 
@@ -113,10 +123,20 @@ class EtcdWatcher::Stream {
     return false;
   }
 
+  // A member that is paused or cut off just sends nothing. A read then times out, which makes the
+  // client select another member.
+  void ProbeMember() {
+    client_.ReadRange(MakeKeyRead("/"), Clock::now() + kProbeTimeout).IgnoreError();
+    next_probe_time_ = Clock::now() + kProbeInterval;
+    for (const auto& [watch_id, watch] : watches_) {
+      watch.registration->Deliver({.revision = watch.registration->revision});
+    }
+  }
+
   // The tag of an operation is the address of the flag that is set while it is outstanding.
-  void HandleEvent() {
+  void HandleEvent(TimePoint deadline = TimePoint::max()) {
     bool succeeded = false;
-    auto* const flag = static_cast<bool*>(watcher_.WaitForEvent(succeeded));
+    auto* const flag = static_cast<bool*>(watcher_.WaitForEvent(succeeded, deadline));
     if (flag == nullptr) return;
     *flag = false;
     is_started_ = true;
@@ -130,6 +150,7 @@ class EtcdWatcher::Stream {
   }
 
   void HandleResponse() {
+    next_probe_time_ = Clock::now() + kProbeInterval;
     const auto entry = watches_.find(response_.watch_id());
     if (entry == watches_.end()) return;
     if (response_.canceled()) {  // The watch fell behind a compaction.
@@ -156,6 +177,7 @@ class EtcdWatcher::Stream {
   std::map<int64_t, Watch> watches_;
   std::deque<etcd::WatchRequest> requests_;
   etcd::WatchResponse response_;
+  TimePoint next_probe_time_ = Clock::now() + kProbeInterval;
   bool is_started_ = false;
   bool is_writing_ = true;  // The start of the call counts as a write.
   bool is_reading_ = false;
@@ -207,9 +229,9 @@ void EtcdWatcher::RunThread() {
   }
 }
 
-void* EtcdWatcher::WaitForEvent(bool& succeeded) {
+void* EtcdWatcher::WaitForEvent(bool& succeeded, TimePoint deadline) {
   void* tag = nullptr;
-  queue_.Next(&tag, &succeeded);
+  queue_.AsyncNext(&tag, &succeeded, ToGrpcDeadline(deadline));
   if (tag != &wake_alarm_) return tag;
   const std::lock_guard lock(mutex_);
   wake_alarm_.reset();

@@ -17,6 +17,9 @@
 namespace flockfork {
 
 struct WatchUpdate {
+  // One follows each second without a change.
+  bool IsHeartbeat() const { return !is_snapshot && events.empty(); }
+
   // If true, `events` has one PUT for every key under the prefix and replaces all earlier updates.
   bool is_snapshot = false;
   int64_t revision = 0;  // Never decreases.
@@ -47,8 +50,8 @@ class EtcdWatcher {
   void Stop();
   void WakeThread();
   void RunThread();
-  // Returns the tag of the next completed operation, or null after a wake-up.
-  void* WaitForEvent(bool& succeeded);
+  // Returns the tag of the next completed operation, or null after a wake-up or at `deadline`.
+  void* WaitForEvent(bool& succeeded, TimePoint deadline = TimePoint::max());
   Registrations GetRegistrations();
 
   EtcdClient& client_;

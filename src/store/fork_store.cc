@@ -267,6 +267,7 @@ std::unique_ptr<ForkWatch> ForkStore::WatchFork(const std::string& fork_id,
                                                 std::function<void(const ForkState&)> on_change) {
   auto apply_update = [fork_id, decoder = ForkDecoder(fork_id),
                        on_change = std::move(on_change)](const WatchUpdate& update) mutable {
+    if (update.IsHeartbeat()) return;
     if (update.is_snapshot) decoder.DeleteAllKeys();
     for (const etcd::Event& event : update.events) {
       if (event.type() == etcd::Event::DELETE) {

@@ -13,7 +13,7 @@
 namespace flockfork {
 namespace {
 
-// An unused watch is dropped at the first event after this time. Without events it costs nothing.
+// A watch that is unused for this long is dropped.
 constexpr Duration kLingerTime = 60s;
 
 }  // namespace
@@ -111,6 +111,7 @@ class HostDirectory::View {
       revision_ = 0;
       return;
     }
+    if (update.IsHeartbeat()) return;
     if (update.is_snapshot) hosts_.clear();
     for (const etcd::Event& event : update.events) ApplyEvent(event);
     revision_ = update.revision;

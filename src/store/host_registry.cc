@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "metrics/metrics.h"
 #include "store/host_catalog.h"
+#include "store/lease_renewer.h"
 
 namespace flockfork {
 namespace {
@@ -51,13 +52,14 @@ absl::Status HostRegistry::PublishHost(TimePoint deadline) {
 }
 
 void HostRegistry::KeepRegistered(const std::stop_token& stop_token) {
+  LeaseRenewer renewer(etcd_);
   bool is_published = true;
   bool was_healthy = true;
   TimePoint next_renewal_time = Clock::now() + kRenewalInterval / 2;
   while (SleepUnlessStopped(next_renewal_time - Clock::now(), stop_token)) {
     next_renewal_time = Clock::now() + kRenewalInterval;
     absl::Status status;
-    if (is_published) status = etcd_.RenewLease(lease_id_, Clock::now() + kLeaseTtl);
+    if (is_published) status = renewer.RenewLease(lease_id_);
     if (absl::IsNotFound(status)) {
       spdlog::warn("this host's etcd lease has expired; registering again");
       GetMetrics().lease_expiries.Increment();

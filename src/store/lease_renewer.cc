@@ -1,0 +1,72 @@
+#include "store/lease_renewer.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kRenewalTimeout = 1s;
+// A search must end well before the next renewal is due.
+constexpr Duration kStatusTimeout = 200ms;
+constexpr Duration kSearchInterval = 5s;
+
+}  // namespace
+
+absl::Status LeaseRenewer::RenewLease(int64_t lease_id) {
+  absl::Status status;
+  for (size_t try_count = 0; try_count < client_.GetMemberCount(); ++try_count) {
+    const absl::StatusOr<etcd::LeaseResponse> response = SendRenewal(lease_id);
+    if (!response.ok()) {
+      status = absl::UnavailableError(response.status().message());
+      SelectMember(member_index_ + 1);
+      continue;
+    }
+    if (response->ttl_seconds() <= 0) return absl::NotFoundError("the lease has expired");
+    const uint64_t term = response->header().raft_term();
+    if (term != leader_term_ && Clock::now() >= next_search_time_) {
+      next_search_time_ = Clock::now() + kSearchInterval;
+      if (SelectLeader()) leader_term_ = term;
+    }
+    return absl::OkStatus();
+  }
+  return status;
+}
+
+absl::StatusOr<etcd::LeaseResponse> LeaseRenewer::SendRenewal(int64_t lease_id) {
+  if (!stream_) {
+    stream_.emplace(etcd::Lease::Stub(client_.GetChannel(member_index_)),
+                    &etcd::Lease::Stub::PrepareAsyncLeaseKeepAlive);
+  }
+  const TimePoint deadline = Clock::now() + kRenewalTimeout;
+  etcd::LeaseRequest request;
+  request.set_lease_id(lease_id);
+  FF_RETURN_IF_ERROR(stream_->Write(request, kRenewalTimeout));
+  etcd::LeaseResponse response;
+  FF_ASSIGN_OR_RETURN(const bool has_response, stream_->Read(response, deadline - Clock::now()));
+  if (!has_response) return absl::UnavailableError("etcd ended the stream");
+  return response;
+}
+
+void LeaseRenewer::SelectMember(uint64_t member_index) {
+  if (std::exchange(member_index_, member_index) == member_index) return;
+  stream_.reset();
+  leader_term_ = 0;
+}
+
+bool LeaseRenewer::SelectLeader() {
+  for (size_t step = 0; step < client_.GetMemberCount(); ++step) {
+    if (!IsLeader(member_index_ + step)) continue;
+    SelectMember(member_index_ + step);
+    return true;
+  }
+  return false;
+}
+
+bool LeaseRenewer::IsLeader(uint64_t member_index) const {
+  grpc::ClientContext context;
+  PrepareEtcdCall(context, Clock::now() + kStatusTimeout);
+  etcd::StatusResponse response;
+  etcd::Maintenance::Stub stub(client_.GetChannel(member_index));
+  return stub.Status(&context, {}, &response).ok() &&
+         response.leader_id() == response.header().member_id();
+}
+
+}  // namespace flockfork
