@@ -22,9 +22,11 @@ using agent_protocol::Opcode;
 
 constexpr size_t kSnapshotStackBytes = size_t{64} << 10;
 
+// A failure is ignored. A daemon that has given up has queued kFinish and its reply before it closed
+// the connection, and the agent must still consume the first so that its caller can read the second.
 template <typename Message>
-int SendMessage(int socket_fd, const Message& message) {
-  return SendAll(socket_fd, &message, sizeof message);
+void SendMessage(int socket_fd, const Message& message) {
+  SendAll(socket_fd, &message, sizeof message);
 }
 
 int64_t PopulateRange(uint64_t address, uint64_t size_bytes) {
@@ -122,7 +124,7 @@ agent_protocol::ProcessReport ReportState() {
   return report;
 }
 
-int AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
+void AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
   switch (command.opcode) {
     case Opcode::kEcho:
       return SendMessage(connection_fd, command.argument);
@@ -136,7 +138,7 @@ int AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
     case Opcode::kCreateSnapshot:
       return SendMessage(connection_fd, CreateSnapshot(attached_fd));
     default:
-      return -EPROTO;
+      return;
   }
 }
 
@@ -153,15 +155,14 @@ int AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
       .resume_address = reinterpret_cast<uint64_t>(&ResumeInClone),
       .resume_argument = reinterpret_cast<uint64_t>(jump_buffer),
       .resume_stack_pointer = reinterpret_cast<uint64_t>(__builtin_frame_address(0)) - 8};
-  int error = SendMessage(connection_fd, hello);
-  while (error == 0) {
+  SendMessage(connection_fd, hello);
+  while (true) {
     Command command;
     UniqueFd attached_fd;
-    error = ReceiveAll(connection_fd, &command, sizeof command, &attached_fd);
-    if (error != 0 || command.opcode == Opcode::kFinish) break;
-    error = AnswerCommand(connection_fd, command, attached_fd.Get());
+    const int error = ReceiveAll(connection_fd, &command, sizeof command, &attached_fd);
+    if (error != 0 || command.opcode == Opcode::kFinish) return error;
+    AnswerCommand(connection_fd, command, attached_fd.Get());
   }
-  return error;
 }
 
 }  // namespace

@@ -20,6 +20,10 @@ namespace {
 
 constexpr uint32_t kAmxTileComponent = 18;
 
+// A step that has begun may outlast the deadline by this much. Abandoning it is safe, but can make
+// a blocking call of the guest fail with EINTR.
+constexpr Duration kStepGrace = 1s;
+
 absl::StatusOr<pid_t> FindThread(pid_t pid, pid_t inner_tid) {
   const auto is_match = [&](pid_t tid) {
     const auto status_text = ReadProcFile(pid, absl::StrCat("task/", tid, "/status"));
@@ -113,7 +117,7 @@ absl::Status GuestThreads::StopNewThreads() {
     record_error(tracee.ok() ? tracees.emplace_back(*tracee).Interrupt() : tracee.status());
   }
   for (const Tracee& tracee : tracees) {
-    const absl::StatusOr<StoppedThread> thread = StoppedThread::WaitForInterrupt(tracee, deadline_);
+    const absl::StatusOr<StoppedThread> thread = StoppedThread::WaitForInterrupt(tracee, deadline_ + kStepGrace);
     if (thread.ok()) stopped_threads_.push_back(*thread);
     record_error(thread.status());
   }
@@ -175,7 +179,7 @@ absl::Status GuestThreads::DescribeThread(const StoppedThread& thread,
 
 absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
   FF_RETURN_IF_ERROR(caller_.Interrupt());
-  FF_ASSIGN_OR_RETURN(const auto caller, StoppedThread::WaitForInterrupt(caller_, deadline_));
+  FF_ASSIGN_OR_RETURN(const auto caller, StoppedThread::WaitForInterrupt(caller_, deadline_ + kStepGrace));
   stopped_threads_.push_back(caller);
   std::partition(stopped_threads_.begin(), stopped_threads_.end(), [&](const StoppedThread& thread) {
     return thread.GetTracee().GetTid() == guest_.pid;
@@ -191,7 +195,7 @@ absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
 
   FF_ASSIGN_OR_RETURN(
       const auto states,
-      StoppedThread::QueryPrivateState(stopped_threads_, hello_.trampoline_address, deadline_));
+      StoppedThread::QueryPrivateState(stopped_threads_, hello_.trampoline_address, deadline_ + kStepGrace));
   for (int index = 0; const StoppedThread::PrivateState& state : states) {
     proto::Thread& description = *descriptor.mutable_threads(index++);
     description.set_signal_stack_address(reinterpret_cast<uint64_t>(state.signal_stack.ss_sp));

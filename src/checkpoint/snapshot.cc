@@ -131,7 +131,7 @@ absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
   proto::ImageLayout& layout = *descriptor.mutable_layout() = image->GetLayout();
   *layout.mutable_prefetch_runs() =
       translate(AlignHints(request_.prefetch_ranges, Rounding::kOutward));
-  *layout.mutable_startup_runs() = translate(PredictStartupRanges(mappings, descriptor));
+  *layout.mutable_startup_runs() = translate(PredictStartupRanges(mappings, descriptor, *snapshot_));
   descriptor.set_format_version(kDescriptorFormatVersion);
   descriptor.set_uid(request_.guest.uid);
   FF_ASSIGN_OR_RETURN(*descriptor.mutable_platform(), GetGuestPlatform(request_.guest.pid));

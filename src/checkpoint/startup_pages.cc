@@ -1,47 +1,112 @@
 #include "checkpoint/startup_pages.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/match.h>
 #include <sys/mman.h>
 #include <sys/user.h>
 
+#include <algorithm>
 #include <cstring>
 
 namespace flockfork {
 namespace {
 
-constexpr uint64_t kMaxLibraryBytes = uint64_t{256} << 10;
+constexpr uint64_t kMaxWholeMappingBytes = uint64_t{256} << 10;
+constexpr uint64_t kStackBytesBelow = 8192;  // For the calls that ff_fork makes next.
+constexpr uint64_t kScannedBytes = 8192;
+constexpr size_t kMaxPointerPageCount = 128;
 
-AddressRange GetPagesAround(uint64_t address, uint64_t bytes_before, uint64_t bytes_after) {
-  const uint64_t start = RoundDown(address - std::min(address, bytes_before), kPageSize);
-  return {start, RoundUp(bytes_before + bytes_after, kPageSize) + kPageSize};
-}
+class StartupPredictor {
+ public:
+  StartupPredictor(std::span<const GuestMapping> mappings, ByteSource& memory)
+      : mappings_(mappings), memory_(memory) {}
+
+  void AddPages(uint64_t address, uint64_t size_bytes) {
+    if (FindMapping(address) == nullptr) return;
+    const uint64_t start = RoundDown(address, kPageSize);
+    ranges_.push_back({start, RoundUp(address + size_bytes, kPageSize) - start});
+  }
+
+  // Adds the pages to which the words at `address` point: return addresses and live objects in a
+  // stack, and imported functions in a global offset table.
+  void AddPointerTargets(uint64_t address) {
+    const GuestMapping* mapping = FindMapping(address);
+    if (mapping == nullptr) return;
+    std::vector<uint64_t> words(std::min(kScannedBytes, mapping->range.GetEnd() - address) / 8);
+    if (!memory_.ReadBytes(address, std::as_writable_bytes(std::span(words))).ok()) return;
+    for (const uint64_t word : words) {
+      if (pointer_pages_.size() < kMaxPointerPageCount && FindMapping(word) != nullptr &&
+          pointer_pages_.insert(word / kPageSize).second) {
+        AddPages(word, 64);
+      }
+    }
+  }
+
+  // Adds the small mappings of the files that satisfy `is_selected`, and the .bss after them.
+  void AddProgramFiles(const auto& is_selected, bool scans_data) {
+    bool follows_selected = false;
+    for (const GuestMapping& mapping : mappings_) {
+      const bool is_bss = follows_selected && mapping.name.empty();
+      follows_selected = mapping.file != nullptr && is_selected(mapping);
+      if ((follows_selected || is_bss) && mapping.range.size_bytes <= kMaxWholeMappingBytes) {
+        ranges_.push_back(mapping.range);
+      }
+      // With RELRO, the global offset table ends just below the writable data.
+      if (follows_selected && scans_data && (mapping.protection & PROT_WRITE) != 0) {
+        AddPointerTargets(mapping.range.address - kPageSize);
+        AddPointerTargets(mapping.range.address);
+      }
+    }
+  }
+
+  const GuestMapping* FindMapping(uint64_t address) const {
+    const auto mapping = std::ranges::upper_bound(
+        mappings_, address, {}, [](const GuestMapping& other) { return other.range.GetEnd(); });
+    return mapping != mappings_.end() && mapping->range.address <= address ? &*mapping : nullptr;
+  }
+
+  RangeSet GetRanges() const { return RangeSet(ranges_); }
+
+ private:
+  std::span<const GuestMapping> mappings_;
+  ByteSource& memory_;
+  std::vector<AddressRange> ranges_;
+  absl::flat_hash_set<uint64_t> pointer_pages_;
+};
 
 }  // namespace
 
 RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
-                              const proto::Descriptor& descriptor) {
-  std::vector<AddressRange> ranges;
-  uint64_t agent_address = 0;
+                              const proto::Descriptor& descriptor, ByteSource& memory) {
+  StartupPredictor predictor(mappings, memory);
   for (const proto::Thread& thread : descriptor.threads()) {
     user_regs_struct registers{};
     std::memcpy(&registers, thread.registers().data(), sizeof registers);
-    const bool is_caller = thread.tid() == descriptor.calling_tid();
-    if (is_caller) agent_address = registers.rip;
-    ranges.push_back(GetPagesAround(registers.rsp, is_caller ? 8192 : 0, is_caller ? 16384 : 0));
-    ranges.push_back(GetPagesAround(registers.fs_base, 2048, 2048));
-    ranges.push_back(GetPagesAround(registers.rip, 0, 0));
+    predictor.AddPages(registers.rip, 1);
+    predictor.AddPages(registers.rsp, 1);
+    predictor.AddPages(registers.fs_base - kPageSize / 2, kPageSize);
+    predictor.AddPages(thread.rseq_address(), 1);
+    if (thread.tid() != descriptor.calling_tid()) continue;
+
+    const GuestMapping* agent = predictor.FindMapping(registers.rip);
+    predictor.AddProgramFiles(
+        [&](const GuestMapping& mapping) { return agent != nullptr && mapping.file == agent->file; },
+        /*scans_data=*/true);
+    predictor.AddPages(registers.rsp - kStackBytesBelow, kStackBytesBelow);
+    predictor.AddPages(registers.rsp, kScannedBytes);
+    predictor.AddPointerTargets(RoundDown(registers.rsp, sizeof(uint64_t)));
   }
-  const SourceFile* agent_file = nullptr;
-  for (const GuestMapping& mapping : mappings) {
-    if (agent_address - mapping.range.address < mapping.range.size_bytes) {
-      agent_file = mapping.file.get();
-    }
-  }
-  for (const GuestMapping& mapping : mappings) {
-    if (mapping.file.get() == agent_file && mapping.range.size_bytes <= kMaxLibraryBytes) {
-      ranges.push_back(mapping.range);
-    }
-  }
-  return RangeSet(std::move(ranges));
+  predictor.AddProgramFiles(
+      [&](const GuestMapping& mapping) { return mapping.name == descriptor.executable_path(); },
+      /*scans_data=*/true);
+  // A program's first call of a function runs the dynamic linker, which reads symbol tables.
+  predictor.AddProgramFiles(
+      [](const GuestMapping& mapping) {
+        return absl::StrContains(mapping.name, "/ld-linux") ||
+               absl::StrContains(mapping.name, "/libc.so");
+      },
+      /*scans_data=*/false);
+  return predictor.GetRanges();
 }
 
 }  // namespace flockfork

@@ -9,6 +9,6 @@ namespace flockfork {
 // Predicts the addresses that a clone touches until ff_fork has returned. A page that is missing
 // from the prediction costs the clone a network round trip. See journal/startup-pages.md.
 RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
-                              const proto::Descriptor& descriptor);
+                              const proto::Descriptor& descriptor, ByteSource& memory);
 
 }  // namespace flockfork
