@@ -1,6 +1,8 @@
 #include "map/job_report.h"
 
-#include <algorithm>
+#include <sys/resource.h>
+
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 namespace flockfork {
@@ -47,6 +49,9 @@ std::string FormatProgressBar(const JobProgress& progress, TimePoint now) {
 
 std::string FormatJobReport(const JobProgress& progress) {
   nlohmann::ordered_json report = {{"version", kReportVersion}, {"fork_id", progress.fork_id}};
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  report["peak_resident_kib"] = usage.ru_maxrss;
   const JobTimeline& timeline = progress.timeline;
   for (const auto& [name, time] : {std::pair{"fork_point", timeline.fork_point},
                                    {"fork_end", timeline.fork_end},
