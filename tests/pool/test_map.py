@@ -4,12 +4,14 @@ import gzip
 import itertools
 import os
 import pty
+import shutil
 import signal
+import subprocess
 import sys
 
 import map_jobs
 import pytest
-from local_pool import wait_until
+from local_pool import FLOCKFORK_PATH, wait_until
 from map_jobs import ALIGNERS, CLONE_COUNT, MapJob, get_aligner_command
 
 MATES = map_jobs.generate_reads()
@@ -66,6 +68,25 @@ def test_slices_equal_standalone_runs_after_host_is_killed(create_pool, tmp_path
         attempts = [attempt for member in members for attempt in member["earlier_attempts"]]
         assert [attempt["host"] for attempt in attempts] == ["host2"]
         job.assert_slices_equal_standalone_runs()
+
+
+@pytest.mark.parametrize("name", ALIGNERS)
+def test_hosts_need_no_shared_file_system(shared_pool, tmp_path, index_directory, name):
+    job = create_aligner_job(tmp_path / "job", ".", name, is_paired=True)
+    shutil.copytree(index_directory, job.directory, dirs_exist_ok=True)
+    # The mount is private to the parent, so the clones' hosts see an empty directory.
+    script = 'mkdir private && mount --bind job private && cd private && exec "$@"'
+    command = ["unshare", "--mount", "sh", "-c", script, "sh", FLOCKFORK_PATH]
+    subprocess.run(
+        command + job.format_arguments(),
+        cwd=tmp_path,
+        env=shared_pool.environment,
+        timeout=120,
+        check=True,
+    )
+    assert all(row["streamed_bytes"] > 0 for row in job.read_report()["slices"])
+    shutil.copytree(index_directory, job.directory / "standalone")
+    job.assert_slices_equal_standalone_runs()
 
 
 @pytest.mark.parametrize("name", ["minimap2", "bwa", "bowtie2"])
