@@ -1,0 +1,23 @@
+# Replacing an etcd member that has lost its disk
+
+Raft is safe only if a member remembers its votes and acknowledged entries. With etcd's usual static
+configuration (`--initial-cluster-state=new` in a file that never changes), a wiped member starts
+under its old ID again. etcd refuses that if it can reach a peer that knows the member has started
+before. But if two or three members are wiped together, they form an empty cluster with the old IDs,
+and hosts would take the missing records to mean that their results may be deleted.
+
+| Option | Outcome |
+|---|---|
+| Static flags, and a runbook for the operator | Rejected: unsafe in the case above, and `fault store0 wipe` must work unattended |
+| Join as a learner, then promote | Not built. It needs a process that stays to promote. A new ID has never voted, so it is safe as a voter too, and with three members the quorum stays at two |
+| A launcher that removes the old ID, adds a new one, and executes etcd | Chosen: `flockfork store run` |
+
+An empty directory founds a cluster only if `flockfork store init` has put a marker there, and the
+first start consumes the marker. So no configuration file can cause a second founding.
+
+The launcher repeats list, remove and add until they succeed, which also covers a crash between the
+steps. It uses `etcdctl`, so that the CLI needs no gRPC. etcd refuses to add a member until the others
+have been connected for 5 s, so a wipe right after `local up` takes 5.2 s.
+
+Not solved: a member restored from an old backup looks like one that was merely down. The manual says
+to delete its data first.
