@@ -61,15 +61,22 @@ void BulkFetcher::PollUnicastSweep(const SourceView& sources, Wakeup& wakeup) {
       wakeup.IsDue(next_unicast_sweep_time_ + kRetryInterval)) {
     stage_ = Stage::kServer;
   }
-  const std::optional<PageSweep::Plan> plan = PlanUnicastSweep(sources);
+  std::optional<PageSweep::Plan> plan = PlanUnicastSweep(sources);
+  if (plan)
+    plan->is_offer = unicast_sweep_ ? unicast_sweep_->GetPlan().is_offer && intake_.IsCacheUseful()
+                                    : !has_swept_offers_ && intake_.IsCacheUseful();
   if (unicast_sweep_ && unicast_sweep_->GetPlan() != plan) unicast_sweep_.reset();
   if (!unicast_sweep_) {
-    if (!plan || !wakeup.IsDue(next_unicast_sweep_time_)) return;
-    const bool is_standby_copy = plan->scope == proto::PullRequest::ALL;
-    unicast_sweep_.emplace(context_, *plan, [this, is_standby_copy](uint64_t index) {
-      const uint64_t excluded =
-          is_standby_copy ? intake_.GetStandbyExcludedPages().GetWord(index) : 0;
-      return intake_.GetMissingWord(index) & ~excluded;
+    // A page whose offer is still being looked up would be left out of the sweep for data.
+    if (!plan || (has_swept_offers_ && intake_.HasFillingPages()) ||
+        !wakeup.IsDue(next_unicast_sweep_time_))
+      return;
+    unicast_sweep_.emplace(context_, *plan, [this, plan = *plan](uint64_t index) {
+      uint64_t word = intake_.GetMissingWord(index);
+      if (plan.scope == proto::PullRequest::ALL)
+        word &= ~intake_.GetStandbyExcludedPages().GetWord(index);
+      if (plan.is_offer) word &= ~intake_.GetOfferedPages().GetWord(index);
+      return word;
     });
   }
   const std::optional<PageSweep::Outcome> outcome = unicast_sweep_->Poll(wakeup);
@@ -104,6 +111,9 @@ std::optional<PageSweep::Plan> BulkFetcher::PlanUnicastSweep(const SourceView& s
 }
 
 Duration BulkFetcher::FinishUnicastSweep(const SourceView& sources, PageSweep::Outcome outcome) {
+  const bool was_offer = unicast_sweep_->GetPlan().is_offer;
+  has_swept_offers_ = was_offer && outcome == PageSweep::Outcome::kDone;
+  if (has_swept_offers_) return {};
   if (!sources.server) {
     ++swept_sibling_count_;
     return {};

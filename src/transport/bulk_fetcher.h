@@ -42,6 +42,8 @@ class BulkFetcher {
   std::optional<PageSweep> unicast_sweep_;
   TimePoint next_unicast_sweep_time_;
   Stage stage_ = Stage::kCaughtUp;
+  // With a useful cache, a sweep for digests precedes each sweep for data.
+  bool has_swept_offers_ = false;
   // How many siblings have been swept since the server was lost.
   size_t swept_sibling_count_ = 0;
 };

@@ -97,50 +97,92 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   UpdateReceivedRate(member, feedback, GetControlInterval() * 2 / 3);
   UpdateMemberLimit(member);
   UpdateGroupLimit();
+  if (rate_controller_.IsStarting()) CheckStartOvershoot(now);
+}
+
+// The start would overload the link for a whole control interval, which relays make long. The
+// members that they serve first see the queue earlier.
+void FlowController::CheckStartOvershoot(TimePoint now) {
+  const Duration max_delay = 2 * rate_controller_.GetDelayTarget();
+  const size_t congested_count = std::ranges::count_if(members_, [&](const auto& entry) {
+    return HasRecentDelay(entry.second, now) && entry.second.queue_delay > max_delay;
+  });
+  if (congested_count > std::max<size_t>(1, members_.size() / 4)) rate_controller_.AbortStart();
 }
 
 void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
-  const double sent_rate = local.sent_rate;
-  const double expected_rate = std::min(sent_rate, std::exchange(previous_sent_rate_, sent_rate));
-  std::vector<RateSample> samples;
-  RateSample slowest;
+  UpdateWindowLag(local.interval);
+  const double expected_rate = std::min(local.received_rate, previous_sent_rate_);
+  previous_sent_rate_ = local.received_rate;
+  std::vector<MemberSample> samples;
   for (auto& [endpoint, member] : members_) {
-    if (!HasRecentDelay(member, now)) continue;
-    const bool is_short =
-        member.received_rate > 0 && member.received_rate < kShortfallRateShare * expected_rate;
-    member.shortfall_count = is_short ? member.shortfall_count + 1 : 0;
-    RateSample sample{local.interval,
-                      member.queue_delay,
-                      member.shortfall_count >= kMinShortfallCount,
-                      sent_rate,
-                      member.received_rate,
-                      std::max(local.competing_rate, member.competing_rate)};
-    samples.push_back(sample);
-    // Among many members one always has a passing queue, so the slowest is judged for longer.
-    sample.queue_delay =
-        std::exchange(member.min_queue_delay, std::nullopt).value_or(member.queue_delay);
-    slowest = std::max(slowest, sample, IsLessCongested);
+    if (HasRecentDelay(member, now))
+      samples.emplace_back(TakeSample(member, local, expected_rate), &member);
   }
   // Without feedback, as when multicast has stopped, the rate has no basis on which to change.
   if (samples.empty()) return;
-  std::ranges::sort(samples, IsLessCongested);
+  std::ranges::sort(samples, IsLessCongested, &MemberSample::first);
   // The lower median, so that one of two members can be found slow.
-  const RateSample& majority = samples[(samples.size() - 1) / 2];
-  slowest = std::max(majority, slowest, IsLessCongested);
-  const bool is_majority_congested =
-      majority.queue_delay > rate_controller_.GetDelayTarget() / 2 || majority.is_overflowing;
-  UpdateLaggingDurations(majority, is_majority_congested, now);
-
+  const RateSample& majority = samples[(samples.size() - 1) / 2].first;
+  const RateSample slowest = FindSlowestMember(samples, majority);
   // The start ignores the minority, to learn what the majority can take.
   rate_controller_.Update(rate_controller_.IsStarting() ? majority : slowest);
-  const double sustained_rate = std::min({sent_rate, majority.received_rate, GetRate()});
-  majority_rate_ = is_majority_congested ? GetRate() : std::max(majority_rate_, sustained_rate);
-  rate_controller_.RaiseRate(kMinMajorityRateShare * majority_rate_);
+  UpdateMajorityRate(majority, slowest);
 }
 
-void FlowController::UpdateLaggingDurations(const RateSample& majority, bool is_majority_congested,
-                                            TimePoint now) {
-  const Duration interval = majority.interval;
+RateSample FlowController::TakeSample(MemberProgress& member, const RateSample& local,
+                                      double expected_rate) {
+  const bool is_short =
+      member.received_rate > 0 && member.received_rate < kShortfallRateShare * expected_rate;
+  member.shortfall_count = is_short ? member.shortfall_count + 1 : 0;
+  return {.interval = local.interval,
+          .queue_delay = member.queue_delay,
+          .is_overflowing = member.shortfall_count >= kMinShortfallCount,
+          .sent_rate = local.sent_rate,
+          .received_rate = member.received_rate,
+          .competing_rate = std::max(local.competing_rate, member.competing_rate)};
+}
+
+RateSample FlowController::FindSlowestMember(std::span<const MemberSample> samples,
+                                             const RateSample& majority) {
+  const Duration max_delay = majority.queue_delay + 2 * rate_controller_.GetDelayTarget() + 2ms;
+  const double min_rate = kMinMajorityRateShare * std::max(majority_rate_, majority.received_rate);
+  RateSample slowest = majority;
+  for (auto [sample, member] : samples) {
+    // Among many members one always has a passing queue, so the slowest is judged for longer.
+    sample.queue_delay =
+        std::exchange(member->min_queue_delay, std::nullopt).value_or(sample.queue_delay);
+    const bool is_congested =
+        sample.queue_delay > max_delay || (sample.is_overflowing && !majority.is_overflowing);
+    if (!is_congested || sample.received_rate >= min_rate) {
+      slowest = std::max(slowest, sample, IsLessCongested);
+    } else if (sample.received_rate > 0) {
+      // A much slower link leaves no doubt, and every repair for the member is wasted.
+      member->lagging_duration += (sample.received_rate < min_rate / 2 ? 6 : 2) * sample.interval;
+    }
+  }
+  return slowest;
+}
+
+void FlowController::UpdateMajorityRate(const RateSample& majority, const RateSample& slowest) {
+  const Duration target = rate_controller_.GetDelayTarget();
+  const double sustained_rate = std::min({majority.sent_rate, majority.received_rate, GetRate()});
+  if (majority.queue_delay > target / 2 || majority.is_overflowing) {
+    majority_rate_ = sustained_rate;
+    minority_limit_duration_ = {};
+    return;
+  }
+  majority_rate_ = std::max(majority_rate_, sustained_rate);
+  rate_controller_.RaiseRate(kMinMajorityRateShare * majority_rate_);
+  if (slowest.queue_delay > target / 2) minority_limit_duration_ += majority.interval;
+  if (minority_limit_duration_ > majority_probe_interval_) {
+    minority_limit_duration_ = {};
+    majority_probe_interval_ *= 2;
+    rate_controller_.Restart();
+  }
+}
+
+void FlowController::UpdateWindowLag(Duration interval) {
   const StreamOffset end = log_.GetEndOffset();
   const auto has_room = [&](const MemberProgress& member, uint64_t room_bytes) {
     return member.limit.wire_bytes > end.wire_bytes + room_bytes &&
@@ -148,20 +190,8 @@ void FlowController::UpdateLaggingDurations(const RateSample& majority, bool is_
   };
   const size_t roomy_count = std::ranges::count_if(
       members_, [&](const auto& entry) { return has_room(entry.second, kBacklogWindowBytes / 2); });
-  const bool has_majority_room = 2 * roomy_count >= members_.size();
-  const Duration max_delay = 2 * rate_controller_.GetDelayTarget() + 5ms;
-
   for (auto& [endpoint, member] : members_) {
-    const bool is_congested =
-        HasRecentDelay(member, now) &&
-        (member.queue_delay > max_delay || member.shortfall_count >= kMinShortfallCount);
-    if (is_congested && member.received_rate > 0 &&
-        member.received_rate < majority.received_rate / 3) {
-      // Such a link leaves no doubt, and every repair for the member is wasted.
-      member.lagging_duration += 8 * interval;
-    } else if (is_congested && !is_majority_congested) {
-      member.lagging_duration += 2 * interval;
-    } else if (has_majority_room && !has_room(member, kBacklogWindowBytes / 8)) {
+    if (2 * roomy_count >= members_.size() && !has_room(member, kBacklogWindowBytes / 8)) {
       member.lagging_duration += interval;
     } else {
       member.lagging_duration -= std::min(member.lagging_duration, interval);

@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 
 #include <optional>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "proto/transport.pb.h"
@@ -57,7 +59,8 @@ class FlowController {
   // Ignores feedback from other hosts and from an earlier membership.
   void HandleFeedback(Endpoint endpoint, const proto::StreamFeedback& feedback, TimePoint now);
 
-  // Ends a control interval. `local` has what the sender has observed itself.
+  // Ends a control interval. `local` has what the sender has observed itself, and as its
+  // received rate the rate of what it has sent to all members.
   void UpdateRate(const RateSample& local, TimePoint now);
 
   // Members that are too slow, or that do not answer.
@@ -80,10 +83,16 @@ class FlowController {
   double GetRate() const { return rate_controller_.GetRate(); }
 
  private:
+  using MemberSample = std::pair<RateSample, MemberProgress*>;
+
   void UpdateMemberLimit(MemberProgress& member) const;
   void UpdateGroupLimit();
-  void UpdateLaggingDurations(const RateSample& majority, bool is_majority_congested,
-                              TimePoint now);
+  void UpdateWindowLag(Duration interval);
+  RateSample TakeSample(MemberProgress& member, const RateSample& local, double expected_rate);
+  // Returns the most congested member that is not too slow to follow, and counts the others' lag.
+  RateSample FindSlowestMember(std::span<const MemberSample> samples, const RateSample& majority);
+  void UpdateMajorityRate(const RateSample& majority, const RateSample& slowest);
+  void CheckStartOvershoot(TimePoint now);
   bool HasRecentDelay(const MemberProgress& member, TimePoint now) const;
 
   const StreamLog& log_;
@@ -95,6 +104,9 @@ class FlowController {
   // The highest rate that the majority has sustained since it was last congested.
   double majority_rate_ = 0;
   double previous_sent_rate_ = 0;
+  // For how long a minority has set the rate, and after how long the majority is probed again.
+  Duration minority_limit_duration_{};
+  Duration majority_probe_interval_ = 500ms;
 };
 
 }  // namespace flockfork

@@ -81,11 +81,10 @@ void GroupServer::Poll(Wakeup& wakeup) {
   if (!membership_.GetRoster().empty()) stream_.Poll(wakeup);
 }
 
-size_t GroupServer::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
+void GroupServer::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
   const BlockOrder& order = prepared.order;
   scheduler_.HandleSentBlock(order, block.GetEndSequence());
   const size_t size_bytes = GetTotalBytes(block.datagrams);
-  size_t copy_count = 1;
   if (IsRelayed()) {
     const bool is_urgent = order.priority == Priority::kUrgent;
     block.relay =
@@ -93,19 +92,19 @@ size_t GroupServer::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
     SendToRelay(*block.relay, block.datagrams, is_urgent ? Route::kForwardUrgent : Route::kForward,
                 order.blocked_receiver);
   } else {
-    copy_count = SendDirectly(block.datagrams, Route::kDeliver);
+    SendDirectly(block.datagrams, Route::kDeliver);
   }
+  const size_t copy_count =
+      context_.options.fan_out == FanOut::kUnicast ? membership_.GetRoster().size() : 1;
   context_.counters.group_payload_bytes += copy_count * prepared.encoded.size();
-  return copy_count * size_bytes;
 }
 
-size_t GroupServer::SendRepair(const Repair& repair) {
+void GroupServer::SendRepair(const Repair& repair) {
   const size_t size_bytes = GetTotalBytes(repair.datagrams);
   const std::optional<Endpoint> relay = repair.block->relay;
   if (repair.is_for_group && !IsRelayed()) {
-    return size_bytes * SendDirectly(repair.datagrams, Route::kRepair);
-  }
-  if (repair.is_for_group) {
+    SendDirectly(repair.datagrams, Route::kRepair);
+  } else if (repair.is_for_group) {
     if (relay) relay_selector_.RecordFailure(*relay, repair.block->first_sequence);
     SendToRelay(relay_selector_.SelectRepairRelay(size_bytes, repair.requester), repair.datagrams,
                 Route::kForwardRepair, repair.requester);
@@ -115,7 +114,6 @@ size_t GroupServer::SendRepair(const Repair& repair) {
   } else {
     context_.SendDatagrams(repair.requester, repair.datagrams, {.route = Route::kRepair});
   }
-  return size_bytes;
 }
 
 bool GroupServer::IsRelayed() const {
@@ -123,15 +121,14 @@ bool GroupServer::IsRelayed() const {
          context_.options.fan_out != FanOut::kUnicast;
 }
 
-size_t GroupServer::SendDirectly(std::span<const StoredDatagram> datagrams, Route route) {
+void GroupServer::SendDirectly(std::span<const StoredDatagram> datagrams, Route route) {
   const HopHeader hop{.route = route, .send_time_us = ToWireTime(context_.now)};
   const std::vector<Endpoint>& roster = membership_.GetRoster();
   if (membership_.IsMulticast() && roster.size() > 1) {
     context_.SendDatagrams(kMulticastDestination, datagrams, hop);
-    return 1;
+    return;
   }
   for (const Endpoint member : roster) context_.SendDatagrams(member, datagrams, hop);
-  return roster.size();
 }
 
 void GroupServer::SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams,

@@ -31,12 +31,12 @@ class GroupServer final : private StreamSender::Delegate {
   void HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) override {
     scheduler_.HandleFailedPages(order, failed_pages);
   }
-  size_t SendBlock(const PreparedBlock& prepared, SentBlock& block) override;
-  size_t SendRepair(const Repair& repair) override;
+  void SendBlock(const PreparedBlock& prepared, SentBlock& block) override;
+  void SendRepair(const Repair& repair) override;
 
   bool IsRelayed() const;
-  // Sends to the multicast group or to each member, and returns the number of copies.
-  size_t SendDirectly(std::span<const StoredDatagram> datagrams, Route route);
+  // Sends to the multicast group or to each member.
+  void SendDirectly(std::span<const StoredDatagram> datagrams, Route route);
   void SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams, Route route,
                    std::optional<Endpoint> blocked_receiver);
 

@@ -17,6 +17,7 @@ constexpr uint32_t kMinOfferSampleSize = 1024;
 
 // One block on its way to the store.
 struct PageIntake::Delivery {
+  DatagramKind stream_kind;
   Bytes encoded;
   Block block;  // Points into `encoded`.
   // The pages that the host did not have, and for each whether the store has it afterwards.
@@ -59,7 +60,8 @@ PageIntake::PageIntake(PeerContext& context)
   }
 }
 
-bool PageIntake::HandleBlock(Bytes encoded, absl::FunctionRef<bool(PageIndex)> is_blocking) {
+bool PageIntake::HandleBlock(Bytes encoded, DatagramKind stream_kind,
+                             absl::FunctionRef<bool(PageIndex)> is_blocking) {
   std::optional<Block> block = ParseBlock(encoded, context_.config.image.page_count);
   if (!block) {
     ++context_.counters.malformed_datagrams;
@@ -72,20 +74,20 @@ bool PageIntake::HandleBlock(Bytes encoded, absl::FunctionRef<bool(PageIndex)> i
     if (!IsMissing(page)) {
       if (!is_offer) context_.counters.duplicate_bytes += kPageSize;
     } else if ((is_offer ? filling_pages_ : arrived_pages_).Insert(page)) {
-      needed_pages_.Erase(page);
+      if (!is_offer || stream_kind == DatagramKind::kGroupStream) needed_pages_.Erase(page);
       new_pages.push_back(page);
     }
   }
   if (new_pages.empty()) return false;
   if (is_offer && !context_.config.has_cached_pages) {
-    for (const PageIndex page : new_pages) FinishOffer(page, /*is_filled=*/false);
+    for (const PageIndex page : new_pages) FinishOffer(page, stream_kind, /*is_filled=*/false);
     return false;
   }
   context_.digests.Store(block->pages, block->digests);
   const bool is_urgent = std::ranges::any_of(new_pages, is_blocking);
   const size_t new_count = new_pages.size();
-  SubmitDelivery(std::make_shared<Delivery>(Delivery{std::move(encoded), *std::move(block),
-                                                     std::move(new_pages),
+  SubmitDelivery(std::make_shared<Delivery>(Delivery{stream_kind, std::move(encoded),
+                                                     *std::move(block), std::move(new_pages),
                                                      absl::FixedArray<bool>(new_count, false)}),
                  is_urgent);
   return is_urgent;
@@ -106,7 +108,7 @@ void PageIntake::FinishDelivery(const Delivery& delivery) {
   for (size_t index = 0; index < delivery.new_pages.size(); ++index) {
     const PageIndex page = delivery.new_pages[index];
     if (delivery.block.encoding == Encoding::kOffer) {
-      FinishOffer(page, delivery.is_stored[index]);
+      FinishOffer(page, delivery.stream_kind, delivery.is_stored[index]);
     } else if (!delivery.is_stored[index]) {
       ++context_.counters.malformed_datagrams;
       ForgetPages({page, 1});
@@ -117,7 +119,7 @@ void PageIntake::FinishDelivery(const Delivery& delivery) {
   }
 }
 
-void PageIntake::FinishOffer(PageIndex page, bool is_filled) {
+void PageIntake::FinishOffer(PageIndex page, DatagramKind stream_kind, bool is_filled) {
   if (!filling_pages_.Erase(page)) return;  // It has been forgotten since.
   offered_pages_.Insert(page);
   ++offered_count_;
@@ -125,8 +127,9 @@ void PageIntake::FinishOffer(PageIndex page, bool is_filled) {
     ++reused_count_;
     ++context_.counters.reused_pages;
     arrived_pages_.Insert(page);
+    needed_pages_.Erase(page);
     MarkStored(page);
-  } else if (IsMissing(page)) {
+  } else if (IsMissing(page) && stream_kind == DatagramKind::kGroupStream) {
     needed_pages_.Insert(page);
   }
 }
@@ -158,8 +161,8 @@ bool PageIntake::IsMissing(PageIndex page) const {
   return context_.data_pages.Contains(page) && !arrived_pages_.Contains(page);
 }
 
-bool PageIntake::IsCacheable(PageIndex page) const {
-  return context_.config.has_cached_pages && !offered_pages_.Contains(page) &&
+bool PageIntake::IsCacheUseful() const {
+  return context_.config.has_cached_pages &&
          (offered_count_ < kMinOfferSampleSize || reused_count_ >= offered_count_ / 2);
 }
 

@@ -16,13 +16,14 @@ class PageIntake {
   explicit PageIntake(PeerContext& context);
 
   // `is_blocking` tells whether a clone waits for a page. Returns whether one did.
-  bool HandleBlock(Bytes encoded, absl::FunctionRef<bool(PageIndex)> is_blocking);
+  bool HandleBlock(Bytes encoded, DatagramKind stream_kind,
+                   absl::FunctionRef<bool(PageIndex)> is_blocking);
   void ForgetPages(PageRange range);
 
   // Marks the missing pages of `range` as needed.
   void AddNeededPages(PageRange range);
   void RemoveNeededPage(PageIndex page) { needed_pages_.Erase(page); }
-  // Missing pages that were hinted, or offered and not in the cache.
+  // Missing pages that were hinted, or offered to the group and not in the cache.
   const PageBitmap& GetNeededPages() const { return needed_pages_; }
 
   // Whether `page` has to be fetched: it is a data page that has not been passed to the store.
@@ -30,7 +31,12 @@ class PageIntake {
   // Whether the store is looking for `page` in its cache.
   bool IsFilling(PageIndex page) const { return filling_pages_.Contains(page); }
   // Whether an offer of `page` is likely to make its data unnecessary.
-  bool IsCacheable(PageIndex page) const;
+  bool IsCacheable(PageIndex page) const {
+    return IsCacheUseful() && !offered_pages_.Contains(page);
+  }
+  bool IsCacheUseful() const;
+  bool HasFillingPages() const { return filling_pages_.GetSize() > 0; }
+  const PageBitmap& GetOfferedPages() const { return offered_pages_; }
   // The pages in one bitmap word that are missing and not being filled.
   uint64_t GetMissingWord(uint64_t word_index) const;
   const PageBitmap& GetStandbyExcludedPages() const { return standby_excluded_pages_; }
@@ -45,7 +51,7 @@ class PageIntake {
 
   void SubmitDelivery(const std::shared_ptr<Delivery>& delivery, bool is_urgent);
   void FinishDelivery(const Delivery& delivery);
-  void FinishOffer(PageIndex page, bool is_filled);
+  void FinishOffer(PageIndex page, DatagramKind stream_kind, bool is_filled);
   void MarkStored(PageIndex page);
 
   PeerContext& context_;

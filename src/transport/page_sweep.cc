@@ -56,6 +56,7 @@ bool PageSweep::AddRequest() {
   request.set_request_id(++context_.pull_request_count);
   request.set_scope(plan_.scope);
   request.set_is_background(plan_.is_background);
+  request.set_is_offer(plan_.is_offer);
   request.set_max_datagram_bytes(context_.GetMaxDatagramBytes());
   WritePulledPages(next_word_index_, get_word_, request);
   next_word_index_ += kPullWordCount;

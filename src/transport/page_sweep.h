@@ -16,6 +16,7 @@ class PageSweep {
     Endpoint source;
     proto::PullRequest::Scope scope = proto::PullRequest::SHARED;
     bool is_background = false;
+    bool is_offer = false;
 
     bool operator==(const Plan&) const = default;
   };

@@ -1,6 +1,7 @@
 #include "transport/prefetch_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "transport/bytes.h"
 
@@ -8,8 +9,12 @@ namespace flockfork {
 namespace {
 
 // Random faults on 0.1% of the pages put this many in only 0.2% of the chunks.
-constexpr uint32_t kIsolatedFaultThreshold = 4;
-constexpr uint64_t kNeighbourhoodRadius = 16;
+constexpr uint32_t kChunkFaultThreshold = 4;
+// A region is dense at one fault for each chunk, which is twice the density of such faults. One
+// busy chunk says little about its region, so only its first faults count.
+constexpr uint64_t kRegionChunkCount = 16;
+constexpr uint16_t kMaxCountedFaults = 2;
+constexpr uint64_t kRegionSelectionRadius = 4;
 // Read-ahead past the end of a scan is wasted, so it is a small share of the scan's length.
 constexpr uint64_t kScanLengthPerReadAheadChunk = 48;
 constexpr uint64_t kMaxReadAheadCount = 16;
@@ -23,30 +28,31 @@ PrefetchPolicy::PrefetchPolicy(uint64_t page_count)
 std::vector<uint64_t> PrefetchPolicy::HandleFault(PageIndex page) {
   if (!faulted_pages_.Insert(page)) return {};
   const uint64_t chunk_index = page / kChunkPageCount;
-  if (++chunks_[chunk_index].fault_count < GetFaultThreshold(chunk_index)) return {};
+  // Evidence on both sides keeps the selection from crossing the edge of a scanned region.
+  const bool is_in_dense_region = chunk_index >= kRegionChunkCount &&
+                                  chunk_index + kRegionChunkCount < chunks_.size() &&
+                                  IsDense(chunk_index - kRegionChunkCount, chunk_index) &&
+                                  IsDense(chunk_index + 1, chunk_index + 1 + kRegionChunkCount);
+  if (++chunks_[chunk_index].fault_count < kChunkFaultThreshold && !is_in_dense_region) return {};
 
+  const uint64_t radius = is_in_dense_region ? kRegionSelectionRadius : 0;
+  const uint64_t end_index = std::min<uint64_t>(
+      chunk_index + 1 + std::max(radius, GetReadAheadCount(chunk_index)), chunks_.size());
   std::vector<uint64_t> selected_indices;
-  const uint64_t end_index =
-      std::min<uint64_t>(chunk_index + 1 + GetReadAheadCount(chunk_index), chunks_.size());
-  for (uint64_t index = chunk_index; index < end_index; ++index) {
-    if (!chunks_[index].is_selected) selected_indices.push_back(index);
-    chunks_[index].is_selected = true;
+  for (uint64_t index = chunk_index - radius; index < end_index; ++index) {
+    if (!std::exchange(chunks_[index].is_selected, true)) selected_indices.push_back(index);
   }
   return selected_indices;
 }
 
-// The more of its neighbours have been selected, the less evidence a chunk needs of its own.
-uint32_t PrefetchPolicy::GetFaultThreshold(uint64_t chunk_index) const {
-  const uint64_t begin = chunk_index - std::min(chunk_index, kNeighbourhoodRadius);
-  const uint64_t end = std::min<uint64_t>(chunk_index + kNeighbourhoodRadius + 1, chunks_.size());
-  uint64_t selected_count = 0;
-  for (uint64_t index = begin; index < end; ++index) {
-    if (chunks_[index].is_selected) ++selected_count;
+bool PrefetchPolicy::IsDense(uint64_t begin_index, uint64_t end_index) const {
+  uint64_t fault_count = 0;
+  for (uint64_t index = begin_index; index < end_index; ++index) {
+    const Chunk& chunk = chunks_[index];
+    fault_count +=
+        chunk.is_selected ? kMaxCountedFaults : std::min(chunk.fault_count, kMaxCountedFaults);
   }
-  // A one-sided neighbourhood, as at the edge of a scanned region, stays below this count.
-  if (selected_count > kNeighbourhoodRadius + 3) return 1;
-  if (selected_count >= kNeighbourhoodRadius / 2) return kIsolatedFaultThreshold - 1;
-  return kIsolatedFaultThreshold;
+  return fault_count >= end_index - begin_index;
 }
 
 uint64_t PrefetchPolicy::GetReadAheadCount(uint64_t chunk_index) const {

@@ -15,8 +15,8 @@ inline PageRange GetChunkRange(uint64_t chunk_index) {
 }
 
 // Selects 2 MiB chunks for prefetch from the combined faults of all receivers. A chunk is selected
-// if its own fault density is high, or if it continues a sequential scan. See
-// journal/page-prefetch.md.
+// if its own fault density is high, if it lies within a dense region, or if it continues a
+// sequential scan. See journal/page-prefetch.md.
 class PrefetchPolicy {
  public:
   explicit PrefetchPolicy(uint64_t page_count);
@@ -31,7 +31,8 @@ class PrefetchPolicy {
     bool is_selected = false;
   };
 
-  uint32_t GetFaultThreshold(uint64_t chunk_index) const;
+  // Whether the chunks from `begin_index` to `end_index` together have a high fault density.
+  bool IsDense(uint64_t begin_index, uint64_t end_index) const;
   uint64_t GetReadAheadCount(uint64_t chunk_index) const;
 
   PageBitmap faulted_pages_;

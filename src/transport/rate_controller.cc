@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "transport/timing.h"
 
@@ -12,59 +13,61 @@ constexpr double kMinRate = 500e3;
 constexpr double kMaxRate = 8e9;
 constexpr double kReferenceRate = 125e6;
 
-// The gains of a proportional-derivative controller whose feedback lags by about one interval.
-constexpr double kGradientGain = 0.45;
-constexpr double kErrorGain = 0.15;
-constexpr double kFairnessGain = 0.15;
-constexpr double kStartGrowth = 1.4;
-constexpr double kMaxChange = 0.25;
+constexpr double kStartGrowth = 0.4;
+constexpr double kMaxGrowth = 0.2;
+constexpr double kProbeAcceleration = 0.003;
+constexpr double kCapacityGain = 0.3;
+constexpr double kFairnessGain = 0.12;
+// Feedback lags by about one control interval, so an excess queue is drained over several.
+constexpr double kDrainIntervalCount = 3;
+constexpr double kMaxDrainShare = 0.4;
 
 }  // namespace
 
 void RateController::Update(const RateSample& sample) {
-  const Duration target = GetDelayTarget();
-  const bool is_rate_limited = sample.sent_rate > 0.7 * rate_;
-  // A rate that is not being reached has no effect on the queue until it has been lowered to that.
-  if (sample.queue_delay > target && !is_rate_limited)
-    rate_ = std::max(sample.sent_rate * 1.4, rate_ / 2);
-
-  const bool is_overloaded =
-      sample.is_overflowing || (sample.queue_delay > (is_starting_ ? target / 2 : 3 * target) &&
-                                sample.queue_delay > previous_delay_);
-  if (!is_starting_) {
-    rate_ *= 1 + ComputeRateChange(sample, is_rate_limited);
-  } else if (is_rate_limited && !is_overloaded) {
-    rate_ *= kStartGrowth;
-  }
-  if (is_overloaded) {
-    // The received rate is then the link's capacity.
-    if (sample.received_rate > 0) rate_ = std::clamp(sample.received_rate, rate_ / 2, rate_);
-    is_starting_ = false;
-    uncongested_interval_count_ = 0;
-  }
-  rate_ = std::clamp(rate_, kMinRate, kMaxRate);
-  previous_delay_ = sample.queue_delay;
+  UpdateCapacity(sample);
+  capacity_ = std::clamp(capacity_, kMinRate, kMaxRate);
+  const double correction = ToSeconds(GetDelayTarget() - sample.queue_delay) /
+                            (kDrainIntervalCount * ToSeconds(sample.interval));
+  rate_ = capacity_ * (1 + std::clamp(correction, -kMaxDrainShare, kMaxGrowth));
 }
 
-double RateController::ComputeRateChange(const RateSample& sample, bool is_rate_limited) {
+void RateController::UpdateCapacity(const RateSample& sample) {
   const Duration target = GetDelayTarget();
-  double change = (kErrorGain * ToSeconds(target - sample.queue_delay) -
-                   kGradientGain * ToSeconds(sample.queue_delay - previous_delay_)) /
-                  ToSeconds(sample.interval);
-  if (sample.queue_delay < target / 2 && is_rate_limited) {
+  const bool has_queue = sample.queue_delay > target / 2 || sample.is_overflowing;
+  const bool is_rate_limited = sample.sent_rate > 0.85 * rate_;
+  const bool had_queue = std::exchange(had_queue_, has_queue);
+  if (has_queue) probe_count_ = 0;
+  if (has_queue && (had_queue || sample.queue_delay > 2 * target) && sample.received_rate > 0) {
+    const double gain = is_starting_ || sample.is_overflowing ? 1 : kCapacityGain;
+    // A receiver that is draining a backlog gets more than the sender could sustain.
+    const double received_rate = std::clamp(sample.received_rate, capacity_ / 2, capacity_ * 1.2);
+    if (had_queue || is_starting_) capacity_ += gain * (received_rate - capacity_);
+    is_starting_ = false;
+  } else if (!has_queue && is_rate_limited) {
     // An empty queue does not show how much capacity is free, so the probe accelerates.
-    const double count = ++uncongested_interval_count_;
-    change += 0.004 * count * count;
+    const double count = ++probe_count_;
+    capacity_ *= 1 + (is_starting_ ? kStartGrowth
+                                   : std::min(kProbeAcceleration * count * count, kMaxGrowth));
   } else {
-    uncongested_interval_count_ = 0;
+    probe_count_ /= 2;
   }
   // A stream with less than its share raises the queue, to which the others then yield.
-  if (sample.competing_rate > rate_ && sample.queue_delay < 3 * target)
-    change += kFairnessGain * (1 - rate_ / sample.competing_rate);
-  return std::clamp(change, -kMaxChange, is_rate_limited ? kMaxChange : 0.0);
+  if (is_rate_limited && sample.competing_rate > capacity_ && sample.queue_delay < 4 * target) {
+    capacity_ *= 1 + kFairnessGain * (1 - capacity_ / sample.competing_rate);
+  }
 }
 
-void RateController::RaiseRate(double min_rate) { rate_ = std::max(rate_, min_rate); }
+void RateController::AbortStart() {
+  is_starting_ = false;
+  capacity_ /= 1 + kStartGrowth;
+  rate_ = capacity_;
+}
+
+void RateController::RaiseRate(double min_rate) {
+  capacity_ = std::max(capacity_, min_rate);
+  rate_ = std::max(rate_, min_rate);
+}
 
 Duration RateController::GetDelayTarget() const {
   const double scale = std::clamp(std::sqrt(kReferenceRate / rate_), 0.5, 6.0);

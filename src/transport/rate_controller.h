@@ -19,8 +19,9 @@ struct RateSample {
 };
 
 // Congestion control by queueing delay. Random loss therefore costs no throughput, and the queue
-// that a fault reply meets stays short. The delay target falls as the rate rises, so streams that
-// share a queue converge to equal rates. See journal/page-flow-control.md.
+// that a fault reply meets stays short. The rate is an estimate of the capacity, corrected by the
+// distance from the delay target. The estimate falls only to what arrives behind a standing queue,
+// so a stalled sender or a passing delay does not lower it. See journal/page-flow-control.md.
 class RateController {
  public:
   // `delay_target` applies at 1 Gbit/s.
@@ -31,20 +32,26 @@ class RateController {
   // A background stream has a lower delay target, so it yields most of a shared link.
   void SetBackground(bool is_background) { is_background_ = is_background; }
   void RaiseRate(double min_rate);
+  // The start raises the rate exponentially until a queue appears. Aborting it undoes the last
+  // step.
+  void Restart() { is_starting_ = true; }
+  void AbortStart();
 
   double GetRate() const { return rate_; }
   bool IsStarting() const { return is_starting_; }
   Duration GetDelayTarget() const;
 
  private:
-  double ComputeRateChange(const RateSample& sample, bool is_rate_limited);
+  void UpdateCapacity(const RateSample& sample);
 
   Duration delay_target_;
   bool is_background_ = false;
-  double rate_ = 25e6;
+  // The estimate of the stream's share of the bottleneck.
+  double capacity_ = 25e6;
+  double rate_ = capacity_;
   bool is_starting_ = true;
-  Duration previous_delay_{};
-  uint32_t uncongested_interval_count_ = 0;
+  bool had_queue_ = false;
+  uint32_t probe_count_ = 0;
 };
 
 }  // namespace flockfork

@@ -103,7 +103,7 @@ void Receiver::HandleStreamDatagram(const InboundDatagram& datagram) {
   } else if (!group_client_ || group_client_->GetStreamId() != datagram.header.sender_id) {
     ++context_.counters.foreign_datagrams;
   } else if (std::optional<Bytes> block = group_client_->HandleDatagram(datagram)) {
-    HandleBlock(*std::move(block));
+    HandleBlock(*std::move(block), DatagramKind::kGroupStream);
   }
 }
 
@@ -117,7 +117,9 @@ void Receiver::HandleUnicastDatagram(const InboundDatagram& datagram) {
     result = stream.receiver.HandleDatagram(datagram);
     if (result.is_authentic) AddUnicastStream(std::move(stream));
   }
-  if (!result.completed_block || !HandleBlock(*std::move(result.completed_block))) return;
+  if (!result.completed_block ||
+      !HandleBlock(*std::move(result.completed_block), DatagramKind::kUnicastStream))
+    return;
   if (bulk_fetcher_.IsCaughtUp() && ++missed_fault_count_ >= kCatchUpFaultCount) {
     missed_fault_count_ = 0;
     bulk_fetcher_.StartCatchUp();
@@ -135,8 +137,8 @@ Receiver::UnicastStream& Receiver::AddUnicastStream(UnicastStream stream) {
   return unicast_streams_.emplace(stream_id, std::move(stream)).first->second;
 }
 
-bool Receiver::HandleBlock(Bytes block) {
-  return intake_.HandleBlock(std::move(block),
+bool Receiver::HandleBlock(Bytes block, DatagramKind stream_kind) {
+  return intake_.HandleBlock(std::move(block), stream_kind,
                              [&](PageIndex page) { return fault_tracker_.HasFault(page); });
 }
 

@@ -10,6 +10,9 @@ constexpr Duration kFragmentTimeout = 1ms;
 // Beyond this many blocks are dropped, and repaired like any other loss.
 constexpr size_t kMaxJobCount = 256;
 constexpr size_t kMaxUrgentRepairBytes = 16 << 10;
+constexpr double kMinSpeedup = 1.04;
+constexpr double kSpeedupPerBlock = 0.1;
+constexpr double kMaxSpeedup = 2;
 constexpr double kMinRate = 250e3;
 
 Route GetRoute(const HopHeader& received_hop, size_t roster_index) {
@@ -31,6 +34,7 @@ void RelayForwarder::AddDatagram(const InboundDatagram& datagram, const Fragment
   }
   if (!open_job_) {
     open_job_ = {.block_sequence = block_sequence,
+                 .fragment_count = fragment.count,
                  .hop = datagram.header.hop,
                  .arrival_time = datagram.arrival_time,
                  .roster = roster,
@@ -83,6 +87,7 @@ size_t RelayForwarder::SendCopy(const Job& job, size_t roster_index) {
   const auto residence_us = static_cast<uint32_t>(ToMicroseconds(context_.now - job.arrival_time));
   context_.SendDatagrams(member, job.datagrams,
                          {.route = GetRoute(job.hop, roster_index),
+                          .is_block_incomplete = job.datagrams.size() < job.fragment_count,
                           .send_time_us = job.hop.send_time_us + residence_us});
   context_.counters.forwarded_bytes += job.buffer->size();
   return job.buffer->size();
@@ -91,9 +96,12 @@ size_t RelayForwarder::SendCopy(const Job& job, size_t roster_index) {
 // A relay's share of the stream takes its uplink all the time at the stream's rate. One that has
 // fallen behind, or has been given a larger share, speeds up.
 double RelayForwarder::GetForwardRate(const Job& job) const {
-  const size_t waiting_count = bulk_jobs_.empty() ? 0 : bulk_jobs_.size() - 1;
-  return std::max({stream_rate_, job.hop.rate, kMinRate}) *
-         (1.02 + 0.08 * static_cast<double>(waiting_count * waiting_count));
+  const double block_count =
+      static_cast<double>(backlog_bytes_) /
+      static_cast<double>(kMaxBatchBytes * std::max<size_t>(1, job.roster->size()));
+  const double speedup =
+      std::clamp(kMinSpeedup + kSpeedupPerBlock * (block_count - 1), kMinSpeedup, kMaxSpeedup);
+  return std::max(stream_rate_, kMinRate) * speedup;
 }
 
 }  // namespace flockfork

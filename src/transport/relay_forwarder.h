@@ -30,6 +30,7 @@ class RelayForwarder {
   // Datagrams of one block, copied to one buffer so that one call sends them to a member.
   struct Job {
     Sequence block_sequence = 0;
+    size_t fragment_count = 0;
     HopHeader hop;
     TimePoint arrival_time;
     Roster roster;

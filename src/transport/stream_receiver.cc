@@ -140,7 +140,9 @@ std::optional<Bytes> StreamReceiver::AddFragment(const InboundDatagram& datagram
 
   // A relay's repair can overtake its block, so only an original shows that the rest is overdue.
   if (datagram.header.hop.IsRepair()) return std::nullopt;
-  block.last_arrival_time = context_.now;
+  block.request_time =
+      context_.now + kFragmentTimeout +
+      (datagram.header.hop.is_block_incomplete ? 3 * GetRepairTimeout() : Duration{});
   if (!datagram.is_multicast) block.source = datagram.source;
   next_scan_time_ = std::min(next_scan_time_, context_.now + kFragmentTimeout);
   return std::nullopt;
@@ -201,12 +203,14 @@ const StreamReceiver::PartialBlock* StreamReceiver::FindPartialBlock(Sequence se
 
 TimePoint StreamReceiver::GetRequestTime(const Gap& gap, const PartialBlock* block) const {
   if (gap.attempt_count > 0) {
-    return gap.request_time +
-           std::min(repair_timeout_.GetTimeout(0), kMaxRepairTimeout) * (1 + gap.attempt_count / 4);
+    return gap.request_time + GetRepairTimeout() * (1 + gap.attempt_count / 4);
   }
-  if (block != nullptr && block->last_arrival_time)
-    return *block->last_arrival_time + kFragmentTimeout;
+  if (block != nullptr && block->request_time) return *block->request_time;
   return gap.due_time + reordering_ * 5 / 4 + kFragmentTimeout;
+}
+
+Duration StreamReceiver::GetRepairTimeout() const {
+  return std::min(repair_timeout_.GetTimeout(0), kMaxRepairTimeout);
 }
 
 bool StreamReceiver::IsFeedbackDue(uint64_t backlog_bytes, Duration interval,

@@ -66,7 +66,8 @@ class StreamReceiver {
     uint32_t fragment_count = 0;
     uint32_t missing_count = 0;
     std::optional<Endpoint> source;
-    std::optional<TimePoint> last_arrival_time;  // Of an original fragment.
+    // When to request its missing fragments. Absent until an original one has arrived.
+    std::optional<TimePoint> request_time;
   };
 
   // Marks the sequence numbers from `end_sequence_` up to `sequence` as missing.
@@ -80,6 +81,8 @@ class StreamReceiver {
   std::optional<Bytes> AddFragment(const InboundDatagram& datagram, const FragmentHeader& fragment);
   const PartialBlock* FindPartialBlock(Sequence sequence) const;
   TimePoint GetRequestTime(const Gap& gap, const PartialBlock* block) const;
+
+  Duration GetRepairTimeout() const;
 
   PeerContext& context_;
   DatagramCipher cipher_;

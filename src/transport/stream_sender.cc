@@ -75,8 +75,10 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
 
   size_t sent_bytes = 0;
   if (const std::optional<Repair> repair = repair_queue_.Pop(context_.now)) {
-    sent_bytes = delegate_.SendRepair(*repair);
+    delegate_.SendRepair(*repair);
+    sent_bytes = GetTotalBytes(repair->datagrams);
     context_.counters.repair_bytes += sent_bytes;
+    interval_.repair_bytes += sent_bytes;
   } else {
     sent_bytes = SendNextBlock();
     last_paced_time_ = context_.now;
@@ -99,7 +101,8 @@ size_t StreamSender::SendNextBlock() {
   if (kind_ == DatagramKind::kGroupStream)
     context_.io.GetLinkUsage().uplink.RecordBytes(log_.GetStreamId(), prepared.encoded.size(),
                                                   context_.now);
-  return delegate_.SendBlock(prepared, block);
+  delegate_.SendBlock(prepared, block);
+  return GetTotalBytes(block.datagrams);
 }
 
 void StreamSender::EndControlInterval() {
@@ -111,10 +114,13 @@ void StreamSender::EndControlInterval() {
         kind_ == DatagramKind::kGroupStream
             ? context_.io.GetLinkUsage().uplink.GetCompetingRate(log_.GetStreamId(), context_.now)
             : 0;
-    flow_controller_.UpdateRate({.interval = duration,
-                                 .sent_rate = sent_bytes / ToSeconds(duration),
-                                 .competing_rate = competing_rate},
-                                context_.now);
+    flow_controller_.UpdateRate(
+        {.interval = duration,
+         .sent_rate = sent_bytes / ToSeconds(duration),
+         .received_rate =
+             (sent_bytes - static_cast<double>(interval_.repair_bytes)) / ToSeconds(duration),
+         .competing_rate = competing_rate},
+        context_.now);
     pipeline_.GetCompressionPolicy().RecordCpuWait(ToSeconds(interval_.cpu_wait) /
                                                    ToSeconds(duration));
   }

@@ -22,9 +22,8 @@ class StreamSender {
     virtual bool SubmitBulkBlock() = 0;
     // See BlockPipeline::PreparedCallback.
     virtual void HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) = 0;
-    // Both return the number of bytes that they put on this host's link.
-    virtual size_t SendBlock(const PreparedBlock& prepared, SentBlock& block) = 0;
-    virtual size_t SendRepair(const Repair& repair) = 0;
+    virtual void SendBlock(const PreparedBlock& prepared, SentBlock& block) = 0;
+    virtual void SendRepair(const Repair& repair) = 0;
   };
 
   StreamSender(PeerContext& context, DatagramKind kind, Delegate& delegate);
@@ -57,6 +56,7 @@ class StreamSender {
   struct IntervalStatistics {
     TimePoint start_time;
     uint64_t paced_bytes = 0;
+    uint64_t repair_bytes = 0;  // Part of `paced_bytes`.
     uint64_t urgent_bytes = 0;
     Duration cpu_wait{};
   };

@@ -58,6 +58,7 @@ void UnicastSender::HandlePullRequest(const proto::PullRequest& request) {
   Pull& pull = pulls_.emplace_back();
   pull.reply.set_request_id(request.request_id());
   pull.is_background = request.is_background();
+  pull.is_offer = request.is_offer();
   pull.is_shared = request.scope() == proto::PullRequest::SHARED;
   const auto get_filter_word = [&](uint64_t word_index) {
     return (pull.is_shared ? context_.shared_pages : context_.data_pages).GetWord(word_index);
@@ -87,7 +88,8 @@ bool UnicastSender::SubmitBulkBlock() {
   const auto pull = std::ranges::find_if(
       pulls_, [](const Pull& candidate) { return !candidate.waiting_pages.empty(); });
   if (pull == pulls_.end()) return false;
-  const auto [encoding, page_count] = stream_.PlanDataBlock();
+  const auto [encoding, page_count] =
+      pull->is_offer ? std::pair(Encoding::kOffer, kMaxOfferPageCount) : stream_.PlanDataBlock();
   auto& pages = pull->waiting_pages;
   const auto end = pages.begin() + static_cast<ptrdiff_t>(std::min(page_count, pages.size()));
   stream_.GetFlowController().GetRateController().SetBackground(pull->is_background);
@@ -111,7 +113,7 @@ void UnicastSender::HandlePreparedBlock(const BlockOrder& order, const PageList&
   }
 }
 
-size_t UnicastSender::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
+void UnicastSender::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
   bool is_for_standby = false;
   if (prepared.order.priority != Priority::kUrgent) {
     Pull& pull = *FindPull(prepared.order.request_id);
@@ -124,12 +126,10 @@ size_t UnicastSender::SendBlock(const PreparedBlock& prepared, SentBlock& block)
   (is_for_standby ? counters.standby_payload_bytes : counters.unicast_payload_bytes) +=
       prepared.encoded.size();
   context_.SendDatagrams(receiver_, block.datagrams, {.send_time_us = ToWireTime(context_.now)});
-  return GetTotalBytes(block.datagrams);
 }
 
-size_t UnicastSender::SendRepair(const Repair& repair) {
+void UnicastSender::SendRepair(const Repair& repair) {
   context_.SendDatagrams(receiver_, repair.datagrams, {.route = Route::kRepair});
-  return GetTotalBytes(repair.datagrams);
 }
 
 UnicastSender::Pull* UnicastSender::FindPull(uint64_t request_id) {

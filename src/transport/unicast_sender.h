@@ -31,6 +31,7 @@ class UnicastSender final : private StreamSender::Delegate {
     proto::PullReply reply;
     bool is_background = false;
     bool is_shared = false;
+    bool is_offer = false;
     std::deque<PageIndex> waiting_pages;
     size_t unsent_block_count = 0;
     Sequence end_sequence = 0;
@@ -38,8 +39,8 @@ class UnicastSender final : private StreamSender::Delegate {
 
   bool SubmitBulkBlock() override;
   void HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) override;
-  size_t SendBlock(const PreparedBlock& prepared, SentBlock& block) override;
-  size_t SendRepair(const Repair& repair) override;
+  void SendBlock(const PreparedBlock& prepared, SentBlock& block) override;
+  void SendRepair(const Repair& repair) override;
 
   Pull* FindPull(uint64_t request_id);
   void FinishPulls(bool is_group_busy);
