@@ -25,6 +25,7 @@ from promises.scenarios import ScenarioLimits
 PROFILES = ("faultless", "mixed", "rapid")
 DISK_MIB = 256
 SOURCE_TIMEOUT_SECONDS = 8  # Below MAX_FAULT_SECONDS, so that clones do lose their page source.
+RESTART_TIMEOUT_SECONDS = 20  # Above MAX_FAULT_SECONDS, so that a restart can outwait a fault.
 
 
 @dataclass(frozen=True)
@@ -122,6 +123,7 @@ def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
         "max_fork_count": 4 * options.host_count,
         "source_timeout_seconds": SOURCE_TIMEOUT_SECONDS,
         "retention.max_fork_count": 100_000,  # The audit needs every fork.
+        "restart_timeout_seconds": RESTART_TIMEOUT_SECONDS,
         "cache.limit_mib": 4 * options.max_image_mib,
     }
     with tempfile.TemporaryDirectory(prefix="promises-") as name:
