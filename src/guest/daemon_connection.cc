@@ -35,8 +35,8 @@ int DaemonConnection::ReceiveReply(Deadline deadline, void* buffer, size_t capac
   // Bytes that were queued before the shutdown stay readable.
   if (has_timed_out) shutdown(socket_.Get(), SHUT_RD);
   int error = ReceiveAll(socket_.Get(), &reply_, sizeof reply_);
-  if (error == 0 && reply_.error != 0) return ReceiveErrorText();
-  if (error == 0 && reply_.payload_bytes > capacity) error = -EPROTO;
+  if (error == 0 && reply_.error < 0) return ReceiveErrorText();
+  if (error == 0 && (reply_.error > 0 || reply_.payload_bytes > capacity)) error = -EPROTO;
   if (error == 0) error = ReceiveAll(socket_.Get(), buffer, reply_.payload_bytes);
   if (error == 0) return 0;
   if (!has_timed_out) return MarkBroken(error);
