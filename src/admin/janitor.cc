@@ -7,6 +7,7 @@
 #include "admin/fork_reaper.h"
 #include "admin/replica_repair.h"
 #include "admin/retention.h"
+#include "base/random.h"
 #include "base/sleep.h"
 #include "store/host_catalog.h"
 
@@ -14,12 +15,16 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kElectionInterval = 4s;
+// About this many hosts check the janitor key in each interval, whatever the size of the pool.
+constexpr int64_t kCandidatesPerElection = 32;
 constexpr uint64_t kCyclesPerMemoryRelease = 4;
 constexpr Duration kPoolDutyInterval = 2s;
 // The interval doubles from one to the other. A commit that was under way during a restart can
 // add a missing replica shortly after the first audit.
 constexpr Duration kMinAuditInterval = 4s;
 constexpr Duration kMaxAuditInterval = 5min;
+// Keeps audits away from an etcd whose overload has made leases expire.
+constexpr Duration kReconnectionAuditDelay = 30s;
 // A duty pauses for this multiple of its last pass, up to a limit, which bounds its load on etcd.
 constexpr int kPausePerPassDuration = 4;
 constexpr Duration kMaxPoolDutyInterval = 10s;
@@ -50,22 +55,30 @@ void Janitor::RunHostDuties(const std::stop_token& stop_token) {
   DiskAudit audit(context_);
   Duration audit_interval = kMinAuditInterval;
   TimePoint next_audit_time;
-  int64_t audited_lease_id = 0;
+  int64_t known_lease_id = context_.registry.GetLeaseId();
+  int64_t host_count = 1;
   uint64_t cycle_count = 0;
   do {
-    // A new lease means that this host was cut off, and may have missed requests to delete files.
-    const int64_t lease_id = context_.registry.GetLeaseId();
-    if (audit.TakeNewDamage() || std::exchange(audited_lease_id, lease_id) != lease_id) {
+    if (audit.TakeNewDamage()) {
       audit_interval = kMinAuditInterval;
       next_audit_time = {};
+    }
+    // A new lease means that this host was cut off, and may have missed requests to delete files.
+    const int64_t lease_id = context_.registry.GetLeaseId();
+    if (std::exchange(known_lease_id, lease_id) != lease_id) {
+      next_audit_time = std::min(next_audit_time, Clock::now() + kReconnectionAuditDelay);
     }
     if (Clock::now() >= next_audit_time) {
       const absl::Status status = audit.RunPass(stop_token);
       if (!status.ok()) spdlog::warn("disk audit: {}", status.ToString());
+      host_count = HostCatalog(context_.etcd).CountLiveHosts(GetEtcdDeadline()).value_or(1);
       next_audit_time = Clock::now() + audit_interval;
       audit_interval = std::min(2 * audit_interval, kMaxAuditInterval);
     }
-    UpdateRole();
+    if (!pool_duty_threads_.empty() ||
+        GenerateRandom<uint32_t>() % std::max<int64_t>(host_count, 1) < kCandidatesPerElection) {
+      UpdateRole();
+    }
     if (++cycle_count % kCyclesPerMemoryRelease == 0) {
       context_.channels.CloseIdleChannels();
       malloc_trim(0);  // free() returns only the top of each heap to the kernel.

@@ -19,10 +19,8 @@ constexpr size_t kMaxCandidateCount = 16;
 }  // namespace
 
 struct ResultService::Parts {
-  // The caller's hosts come first. The pool's others are consulted only if those are few or have
-  // been tried, which keeps most clone hosts from ever reading the host list.
   std::vector<proto::HostReference> ListCandidates(
-      const std::vector<proto::HostReference>& preferred, bool is_first_try) const {
+      const std::vector<proto::HostReference>& preferred, CandidateScope scope) const {
     std::vector<proto::HostReference> candidates;
     absl::flat_hash_set<std::string> names = {host_name};
     const auto add_candidate = [&](const proto::HostReference& host, size_t max_count) {
@@ -32,7 +30,7 @@ struct ResultService::Parts {
       }
     };
     for (const auto& host : preferred) add_candidate(host, kMaxCandidateCount / 2);
-    if (is_first_try && candidates.size() >= kReplicaCount) return candidates;
+    if (scope == CandidateScope::kFork) return candidates;
 
     auto records = hosts.GetLiveHosts(Clock::now() + kHostListTimeout);
     if (!records.ok()) return candidates;
@@ -62,11 +60,10 @@ grpc::Service& ResultService::GetRpcService() { return parts_->server; }
 absl::StatusOr<proto::ResultRecord> ResultService::StoreResult(
     const std::string& fork_id, uint32_t clone_id, uint32_t attempt, const ResultReader& read,
     const CandidateSource& get_candidates, const std::stop_token& stop_token) {
-  bool is_first_try = true;
   ResultUpload upload(
       MakeStoredResult(fork_id, clone_id, {}).key(), parts_->host_name, parts_->directory,
       parts_->client,
-      [&] { return parts_->ListCandidates(get_candidates(), std::exchange(is_first_try, false)); },
+      [&](CandidateScope scope) { return parts_->ListCandidates(get_candidates(), scope); },
       stop_token);
   FF_ASSIGN_OR_RETURN(proto::ResultRecord record, upload.Run(read));
   record.set_attempt(attempt);

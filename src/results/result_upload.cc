@@ -102,7 +102,7 @@ absl::StatusOr<std::span<const std::byte>> FillBuffer(const ResultReader& read,
 
 ResultUpload::ResultUpload(proto::CloneKey key, std::string host_name,
                            const DataDirectory& directory, ReplicaClient& client,
-                           CandidateSource get_candidates, std::stop_token stop_token)
+                           HostSource get_candidates, std::stop_token stop_token)
     : host_name_(std::move(host_name)),
       directory_(directory),
       client_(client),
@@ -141,8 +141,14 @@ void ResultUpload::OpenDestinations() {
   } else {
     RecordFailure(host_name_, writer.status());
   }
+  OpenRemoteDestinations(CandidateScope::kFork);
+  if (destinations_.size() < kReplicaCount) OpenRemoteDestinations(CandidateScope::kPool);
+}
+
+void ResultUpload::OpenRemoteDestinations(CandidateScope scope) {
   int failure_count = 0;
-  for (const proto::HostReference& host : get_candidates_()) {
+  for (const proto::HostReference& host : get_candidates_(scope)) {
+    if (!tried_host_names_.insert(host.name()).second) continue;
     auto destination = std::make_unique<RemoteDestination>(host, client_, stop_token_);
     if (const absl::Status status = destination->Open(result_.key()); status.ok()) {
       destinations_.push_back(std::move(destination));
@@ -183,7 +189,7 @@ absl::Status ResultUpload::AddMissingReplica() {
   const std::string source_name = result_.record().replica_hosts(0);
   const TimePoint refusal_deadline = Clock::now() + kRefusalTimeout;
   do {
-    std::vector<proto::HostReference> hosts = get_candidates_();
+    std::vector<proto::HostReference> hosts = get_candidates_(CandidateScope::kPool);
     std::erase_if(hosts, [&](const auto& host) { return host.name() == source_name; });
     std::stable_partition(hosts.begin(), hosts.end(),
                           [&](const auto& host) { return host.name() != last_failed_host_; });

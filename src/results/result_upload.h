@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <memory>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -14,6 +15,10 @@ namespace flockfork {
 
 inline constexpr int kReplicaCount = 2;
 
+// The pool's hosts are a last resort, because listing them starts a watch on all their keys.
+enum class CandidateScope { kFork, kPool };
+using HostSource = std::function<std::vector<proto::HostReference>(CandidateScope)>;
+
 // One call of ResultService::StoreResult.
 //
 // The input can be read only once, so it streams to two hosts at the same time. If one of them
@@ -22,7 +27,7 @@ class ResultUpload {
  public:
   // `get_candidates` excludes this host.
   ResultUpload(proto::CloneKey key, std::string host_name, const DataDirectory& directory,
-               ReplicaClient& client, CandidateSource get_candidates, std::stop_token stop_token);
+               ReplicaClient& client, HostSource get_candidates, std::stop_token stop_token);
   ~ResultUpload();
 
   // Returns the size, the digest and the replica hosts.
@@ -33,6 +38,7 @@ class ResultUpload {
  private:
   absl::Status StreamInput(const ResultReader& read);
   void OpenDestinations();
+  void OpenRemoteDestinations(CandidateScope scope);
   // Applies `step` to each destination and drops those that fail. Fails if none remains.
   absl::Status ApplyToDestinations(const std::function<absl::Status(Destination&)>& step);
   absl::Status CommitDestinations();
@@ -43,9 +49,10 @@ class ResultUpload {
   std::string host_name_;
   const DataDirectory& directory_;
   ReplicaClient& client_;
-  CandidateSource get_candidates_;
+  HostSource get_candidates_;
   std::stop_token stop_token_;
   std::vector<std::unique_ptr<Destination>> destinations_;
+  std::set<std::string> tried_host_names_;
   std::string last_failed_host_;
   absl::Status last_failure_ = absl::UnavailableError("no other host is up");
 };

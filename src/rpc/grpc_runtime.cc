@@ -1,5 +1,6 @@
 #include "rpc/grpc_runtime.h"
 
+#include <absl/synchronization/mutex.h>
 #include <grpc/support/cpu.h>
 #include <grpc/support/log.h>
 #include <sched.h>
@@ -22,6 +23,8 @@ unsigned gpr_cpu_current_cpu() {
 namespace flockfork {
 
 void ConfigureGrpcRuntime() {
+  // Debian builds Abseil with this debugging aid, which takes a global lock for each of gRPC's.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   gpr_set_log_function([](gpr_log_func_args* entry) {
     spdlog::log(
         entry->severity == GPR_LOG_SEVERITY_ERROR ? spdlog::level::warn : spdlog::level::info,

@@ -13,14 +13,24 @@ constexpr Duration kSnapshotTimeout = 3s;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kReconnectDelay = 100ms;
+// After a callback, further events accumulate for this multiple of its duration. Every member of a
+// fork gets every member's events, and a callback's cost also grows with the number of members.
+constexpr int kDelayPerCallbackDuration = 100;
+constexpr Duration kMaxDeliveryDelay = 100ms;
 
 }  // namespace
 
 struct EtcdWatcher::Registration {
-  void Deliver(const WatchUpdate& update) {
+  // Delivers `pending`, which is a heartbeat if it has no events.
+  void DeliverUpdate() {
+    const WatchUpdate update = std::exchange(pending, {.revision = pending.revision});
     const std::lock_guard lock(callback_mutex);
-    revision = update.revision;
+    const TimePoint start_time = Clock::now();
     if (!is_canceled) callback(update);
+    if (update.is_snapshot || update.IsHeartbeat()) return;
+    const TimePoint end_time = Clock::now();
+    next_delivery_time =
+        end_time + std::min(kDelayPerCallbackDuration * (end_time - start_time), kMaxDeliveryDelay);
   }
 
   int64_t watch_id = 0;
@@ -29,7 +39,9 @@ struct EtcdWatcher::Registration {
   std::recursive_mutex callback_mutex;  // A callback may destroy its own watch.
   bool is_canceled = false;
   std::atomic<bool> needs_snapshot = true;
-  int64_t revision = 0;  // Of the last update. Only the watcher's thread uses it.
+  // Only the watcher's thread uses these two.
+  WatchUpdate pending;
+  TimePoint next_delivery_time;
 };
 
 // One Watch call to one member.
@@ -63,10 +75,11 @@ class EtcdWatcher::Stream {
       UpdateWatches();
       StartOperations();
       if (DeliverSnapshot()) continue;
+      const TimePoint next_delivery_time = DeliverEvents();
       if (watches_.empty()) {
         HandleEvent();
       } else if (Clock::now() < next_probe_time_) {
-        HandleEvent(next_probe_time_);
+        HandleEvent(std::min(next_probe_time_, next_delivery_time));
       } else {
         ProbeMember();
       }
@@ -113,14 +126,30 @@ class EtcdWatcher::Stream {
                                      Clock::now() + kSnapshotTimeout);
       is_broken_ = !range.ok();
       if (is_broken_) return true;
-      WatchUpdate update{.is_snapshot = true, .revision = range->header().revision()};
+      WatchUpdate& update = watch.registration->pending;
+      update = {.is_snapshot = true, .revision = range->header().revision()};
       for (etcd::KeyValue& entry : *range->mutable_entries()) {
         *update.events.emplace_back().mutable_entry() = std::move(entry);
       }
-      watch.registration->Deliver(update);
+      watch.registration->DeliverUpdate();
       return true;
     }
     return false;
+  }
+
+  // Delivers the pending events that are due, and returns when the next ones are.
+  TimePoint DeliverEvents() {
+    TimePoint next_time = TimePoint::max();
+    for (const auto& [watch_id, watch] : watches_) {
+      Registration& registration = *watch.registration;
+      if (registration.pending.events.empty()) continue;
+      if (Clock::now() >= registration.next_delivery_time) {
+        registration.DeliverUpdate();
+      } else {
+        next_time = std::min(next_time, registration.next_delivery_time);
+      }
+    }
+    return next_time;
   }
 
   // A member that is paused or cut off just sends nothing. A read then times out, which makes the
@@ -128,9 +157,7 @@ class EtcdWatcher::Stream {
   void ProbeMember() {
     client_.ReadRange(MakeKeyRead("/"), Clock::now() + kProbeTimeout).IgnoreError();
     next_probe_time_ = Clock::now() + kProbeInterval;
-    for (const auto& [watch_id, watch] : watches_) {
-      watch.registration->Deliver({.revision = watch.registration->revision});
-    }
+    for (const auto& [watch_id, watch] : watches_) watch.registration->DeliverUpdate();
   }
 
   // The tag of an operation is the address of the flag that is set while it is outstanding.
@@ -160,13 +187,13 @@ class EtcdWatcher::Stream {
     entry->second.is_created = true;
     Registration& registration = *entry->second.registration;
     if (registration.needs_snapshot) return;  // The snapshot will include these events.
-    WatchUpdate update;
+    WatchUpdate& update = registration.pending;
+    const int64_t known_revision = update.revision;
     for (etcd::Event& event : *response_.mutable_events()) {
-      if (event.entry().mod_revision() <= registration.revision) continue;
+      if (event.entry().mod_revision() <= known_revision) continue;
       update.revision = event.entry().mod_revision();
       update.events.push_back(std::move(event));
     }
-    if (!update.events.empty()) registration.Deliver(update);
   }
 
   EtcdWatcher& watcher_;

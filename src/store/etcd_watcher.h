@@ -37,7 +37,8 @@ class EtcdWatcher {
  public:
   explicit EtcdWatcher(EtcdClient& client) : client_(client) {}
 
-  // Never blocks. `callback` runs on the watcher's thread and must not block.
+  // Never blocks. `callback` runs on the watcher's thread and must not block. Events that follow
+  // a callback closely are delivered together, up to 100 ms later.
   std::unique_ptr<EtcdWatch> WatchPrefix(std::string prefix, WatchCallback callback);
 
  private:

@@ -41,7 +41,7 @@ proto::ActiveFork DescribeActiveFork(const ForkRecord& record) {
 }
 
 absl::StatusOr<ForkState> DecodeFork(const std::string& fork_id, const etcd::TxnResponse& reads) {
-  ForkDecoder decoder(fork_id);
+  ForkDecoder decoder(fork_id, /*keeps_paging_samples=*/true);
   for (const etcd::OperationResponse& read : reads.responses()) {
     for (const etcd::KeyValue& entry : read.range().entries()) {
       FF_RETURN_IF_ERROR(decoder.ApplyPut(entry));
@@ -265,7 +265,7 @@ absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> ForkStore::CountClone
 
 std::unique_ptr<ForkWatch> ForkStore::WatchFork(const std::string& fork_id,
                                                 std::function<void(const ForkState&)> on_change) {
-  auto apply_update = [fork_id, decoder = ForkDecoder(fork_id),
+  auto apply_update = [fork_id, decoder = ForkDecoder(fork_id, /*keeps_paging_samples=*/false),
                        on_change = std::move(on_change)](const WatchUpdate& update) mutable {
     if (update.IsHeartbeat()) return;
     if (update.is_snapshot) decoder.DeleteAllKeys();

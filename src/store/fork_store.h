@@ -89,7 +89,7 @@ class ForkStore {
 
   // Calls `on_change` with the current state and then after each batch of changes, with a revision
   // that never decreases. All watches share one thread, so `on_change` must not block. Never
-  // blocks.
+  // blocks. The members lack their paging samples, which would be most of the cost of each copy.
   std::unique_ptr<ForkWatch> WatchFork(const std::string& fork_id,
                                        std::function<void(const ForkState&)> on_change);
 

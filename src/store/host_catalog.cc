@@ -1,6 +1,10 @@
 #include "store/host_catalog.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/escaping.h>
+#include <openssl/sha.h>
+
+#include <map>
 
 #include "base/random.h"
 #include "proto/index.pb.h"
@@ -13,6 +17,20 @@ namespace {
 absl::Status MakeHostNotFoundError(const std::string& host_name) {
   return absl::NotFoundError(
       absl::StrCat("the pool has no host \"", host_name, "\"; `flockfork hosts` lists its hosts"));
+}
+
+// Returns the name under which `platform` is stored.
+absl::StatusOr<std::string> StorePlatform(EtcdClient& etcd, const std::string& platform,
+                                          TimePoint deadline) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(platform.data()), platform.size(), digest.data());
+  const std::string name =
+      absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size() / 2});
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireRevision(kPlatformPrefix + name, 0);
+  *request.add_on_success() = MakePut(kPlatformPrefix + name, platform);
+  FF_RETURN_IF_ERROR(etcd.RunTransaction(request, deadline).status());
+  return name;
 }
 
 }  // namespace
@@ -63,6 +81,8 @@ absl::StatusOr<std::string> HostCatalog::GetPoolId(TimePoint deadline) {
 absl::Status HostCatalog::PublishHost(proto::HostRecord record, int64_t lease_id,
                                       TimePoint deadline) {
   const std::string& host_name = record.host().name();
+  FF_ASSIGN_OR_RETURN(*record.mutable_platform(),
+                      StorePlatform(etcd_, record.platform(), deadline));
   while (true) {
     FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
     if (entries.live.lease_id() == lease_id) return absl::OkStatus();
@@ -94,16 +114,21 @@ absl::Status HostCatalog::PublishHost(proto::HostRecord record, int64_t lease_id
 absl::StatusOr<std::vector<KnownHost>> HostCatalog::ListHosts(TimePoint deadline) {
   etcd::RangeRequest live_read = MakePrefixRead(kLiveHostPrefix);
   live_read.set_keys_only(true);
-  FF_ASSIGN_OR_RETURN(
-      const auto reads,
-      RunOperations(etcd_, {MakeRead(live_read), MakeRead(MakePrefixRead(kKnownHostPrefix))},
-                    deadline));
+  FF_ASSIGN_OR_RETURN(const auto reads, RunOperations(etcd_,
+                                                      {MakeRead(live_read),
+                                                       MakeRead(MakePrefixRead(kKnownHostPrefix)),
+                                                       MakeRead(MakePrefixRead(kPlatformPrefix))},
+                                                      deadline));
   absl::flat_hash_set<std::string> live_keys;
   for (const etcd::KeyValue& entry : reads.at(0).range().entries()) live_keys.insert(entry.key());
+  std::map<std::string, std::string> platforms;
+  for (const etcd::KeyValue& entry : reads.at(2).range().entries())
+    platforms[entry.key()] = entry.value();
   std::vector<KnownHost> hosts;
   for (const etcd::KeyValue& entry : reads.at(1).range().entries()) {
     KnownHost& host = hosts.emplace_back();
     FF_ASSIGN_OR_RETURN(host.record, DecodeRecord<proto::HostRecord>(entry));
+    host.record.set_platform(platforms[kPlatformPrefix + host.record.platform()]);
     host.is_up = live_keys.contains(kLiveHostPrefix + host.record.host().name());
   }
   return hosts;
@@ -138,6 +163,13 @@ absl::Status HostCatalog::ForgetHost(const std::string& host_name, TimePoint dea
   }
   return absl::FailedPreconditionError(
       absl::StrCat("host ", host_name, " is up; drain it and stop its daemon first"));
+}
+
+absl::StatusOr<int64_t> HostCatalog::CountLiveHosts(TimePoint deadline) {
+  etcd::RangeRequest request = MakePrefixRead(kLiveHostPrefix);
+  request.set_count_only(true);
+  FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range, etcd_.ReadRange(request, deadline));
+  return range.count();
 }
 
 absl::StatusOr<bool> HostCatalog::ClaimJanitorRole(const std::string& host_name, int64_t lease_id,

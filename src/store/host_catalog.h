@@ -30,6 +30,7 @@ class HostCatalog {
 
   // Sorted by name.
   absl::StatusOr<std::vector<KnownHost>> ListHosts(TimePoint deadline);
+  absl::StatusOr<int64_t> CountLiveHosts(TimePoint deadline);
   // Works whether the host is up or down.
   absl::Status SetDraining(const std::string& host_name, bool is_draining, TimePoint deadline);
   // Removes a host that is down from the listing.

@@ -33,7 +33,9 @@ class HostDirectory::View {
     FF_RETURN_IF_ERROR(WaitForSnapshot(lock, deadline));
     std::vector<proto::HostRecord> records;
     records.reserve(hosts_.size());
-    for (const auto& [name, record] : hosts_) records.push_back(record);
+    for (const auto& [name, record] : hosts_) {
+      records.emplace_back(record).set_platform(platforms_[kPlatformPrefix + record.platform()]);
+    }
     return records;
   }
 
@@ -88,7 +90,7 @@ class HostDirectory::View {
     last_use_time_ = Clock::now();
     if (watch_ != nullptr) return;
     watch_ =
-        etcd_.GetWatcher().WatchPrefix(kLiveHostPrefix, std::bind_front(&View::ApplyUpdate, this));
+        etcd_.GetWatcher().WatchPrefix(kDirectoryPrefix, std::bind_front(&View::ApplyUpdate, this));
   }
 
   absl::Status WaitForSnapshot(std::unique_lock<std::mutex>& lock, TimePoint deadline) {
@@ -125,6 +127,10 @@ class HostDirectory::View {
   }
 
   void ApplyEvent(const etcd::Event& event) {
+    if (event.entry().key().starts_with(kPlatformPrefix)) {
+      platforms_[event.entry().key()] = event.entry().value();
+      return;
+    }
     const std::string name = event.entry().key().substr(std::strlen(kLiveHostPrefix));
     hosts_.erase(name);
     if (event.type() == etcd::Event::DELETE) return;
@@ -143,7 +149,8 @@ class HostDirectory::View {
   std::mutex mutex_;
   std::condition_variable updated_;
   std::map<std::string, proto::HostRecord> hosts_;
-  int64_t revision_ = 0;  // 0 until the first snapshot.
+  std::map<std::string, std::string> platforms_;  // Keyed by etcd key.
+  int64_t revision_ = 0;                          // 0 until the first snapshot.
   // By host name and incarnation: the revision from which an absence from hosts_ means "down".
   std::map<std::string, std::map<uint64_t, int64_t>> suspects_;
   std::list<std::shared_ptr<Subscriber>> subscribers_;

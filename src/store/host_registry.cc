@@ -1,6 +1,7 @@
 #include "store/host_registry.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include "base/sleep.h"
 #include "base/status.h"
@@ -15,6 +16,7 @@ namespace {
 // for the next member.
 constexpr std::chrono::seconds kLeaseTtl = 3s;
 constexpr Duration kRenewalInterval = 750ms;
+constexpr int kRenewalNiceness = -15;
 constexpr Duration kRevokeTimeout = 500ms;
 
 }  // namespace
@@ -52,6 +54,8 @@ absl::Status HostRegistry::PublishHost(TimePoint deadline) {
 }
 
 void HostRegistry::KeepRegistered(const std::stop_token& stop_token) {
+  // A host whose cores are all busy is not down. Without the privilege this has no effect.
+  setpriority(PRIO_PROCESS, gettid(), kRenewalNiceness);
   LeaseRenewer renewer(etcd_);
   bool is_published = true;
   bool was_healthy = true;

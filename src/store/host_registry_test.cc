@@ -22,6 +22,7 @@ class HostRegistryTest : public ::testing::Test {
     record.mutable_host()->set_name("host0");
     record.mutable_host()->set_incarnation(incarnation);
     record.mutable_host()->set_address(address);
+    record.set_platform(absl::StrCat("platform ", incarnation));
     return HostRegistry::Register(etcd_.GetClient(), record, deadline_);
   }
 
@@ -55,6 +56,14 @@ TEST_F(HostRegistryTest, RegistersAgainAfterItsLeaseEnds) {
   ASSERT_OK(etcd_.GetClient().RevokeLease(lease_id, deadline_));
   ASSERT_TRUE(WaitUntil([&] { return registry->GetLeaseId() != lease_id; }));
   EXPECT_TRUE(GetValue(catalog_.ListHosts(deadline_)).at(0).is_up);
+}
+
+TEST_F(HostRegistryTest, ListingsReturnTheCurrentPlatform) {
+  GetValue(Register(1));
+  const auto registry = GetValue(Register(2));
+  EXPECT_EQ(GetValue(directory_.GetLiveHosts(deadline_)).at(0).platform(), "platform 2");
+  EXPECT_EQ(GetValue(catalog_.ListHosts(deadline_)).at(0).record.platform(), "platform 2");
+  EXPECT_EQ(GetValue(catalog_.CountLiveHosts(deadline_)), 1);
 }
 
 TEST_F(HostRegistryTest, DrainSurvivesARestart) {

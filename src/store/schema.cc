@@ -40,8 +40,6 @@ absl::Status MakeForkNotFoundError(const std::string& fork_id) {
                                              absl::CHexEscape(fork_id.substr(0, 64))));
 }
 
-ForkDecoder::ForkDecoder(const std::string& fork_id) : fork_id_(fork_id) {}
-
 absl::Status ForkDecoder::ApplyPut(const etcd::KeyValue& entry) {
   if (entry.key() == GetRecordKey(fork_id_)) {
     FF_ASSIGN_OR_RETURN(record_, DecodeRecord<proto::ForkRecord>(entry));
@@ -51,6 +49,7 @@ absl::Status ForkDecoder::ApplyPut(const etcd::KeyValue& entry) {
     has_coordinator_ = true;
   } else {
     FF_ASSIGN_OR_RETURN(auto member, DecodeRecord<proto::MemberRecord>(entry));
+    if (!keeps_paging_samples_ && member.has_paging()) member.mutable_paging()->clear_samples();
     members_[entry.key()] = {std::move(member), entry.mod_revision()};
   }
   return absl::OkStatus();

@@ -14,7 +14,12 @@ inline constexpr uint32_t kStoreFormatVersion = 1;
 
 inline constexpr char kPoolKey[] = "/flockfork/pool";
 inline constexpr char kJanitorKey[] = "/flockfork/janitor";
-inline constexpr char kLiveHostPrefix[] = "/flockfork/live-hosts/";
+// One watch on kDirectoryPrefix covers the next two.
+inline constexpr char kDirectoryPrefix[] = "/flockfork/directory/";
+inline constexpr char kLiveHostPrefix[] = "/flockfork/directory/hosts/";
+// A platform is ten times the size of the rest of a HostRecord, and most hosts have the same one.
+// So a stored HostRecord holds only the rest of the platform's key.
+inline constexpr char kPlatformPrefix[] = "/flockfork/directory/platforms/";
 inline constexpr char kKnownHostPrefix[] = "/flockfork/known-hosts/";
 inline constexpr char kSummaryPrefix[] = "/flockfork/summaries/";
 inline constexpr char kActiveForkPrefix[] = "/flockfork/active-forks/";
@@ -57,7 +62,8 @@ absl::StatusOr<Record> DecodeRecord(const etcd::KeyValue& entry) {
 // removed fork keeps its last record and members.
 class ForkDecoder {
  public:
-  explicit ForkDecoder(const std::string& fork_id);
+  ForkDecoder(std::string fork_id, bool keeps_paging_samples)
+      : fork_id_(std::move(fork_id)), keeps_paging_samples_(keeps_paging_samples) {}
 
   absl::Status ApplyPut(const etcd::KeyValue& entry);
   void ApplyDelete(const std::string& key);
@@ -71,6 +77,7 @@ class ForkDecoder {
   };
 
   std::string fork_id_;
+  bool keeps_paging_samples_;
   proto::ForkRecord record_;
   int64_t record_revision_ = 0;
   bool has_seen_record_ = false;

@@ -1,0 +1,101 @@
+"""The commands that list, follow and end forks, and those that operate hosts."""
+
+import re
+
+from local_pool import wait_until
+from scripted_fork import ScriptedFork
+
+
+def get_host(pool, name):
+    return next(host for host in pool.read_json("hosts") if host["host"] == name)
+
+
+def test_commands_follow_a_fork_from_start_to_removal(create_pool, tmp_path):
+    pool = create_pool(3)
+    fork = ScriptedFork(pool, 2)
+    assert [host["clone_count"] for host in pool.read_json("hosts")] == [0, 1, 1]
+    assert re.search(rf"{fork.fork_id} +host0 +running", pool.run_command("forks").stdout)
+    assert re.search(rf"{fork.fork_id} .* 2 +0 +0 ", pool.run_command("top").stdout)
+    assert pool.run_command("wait", fork.fork_id, "--timeout", 0.1, check=False).returncode == 124
+
+    assert fork.call_clone(1, "commit 0 answer") == (0, "")
+    pool.run_command("kill", fork.fork_id)
+    waited = pool.run_command("wait", fork.fork_id, check=False)
+    assert (waited.returncode, waited.stderr) == (1, "flockfork: clone 2 failed: killed\n")
+    assert re.search(r"\n2 +1 +host\d +failed +- +killed\n",
+                     pool.run_command("inspect", fork.fork_id).stdout)
+    wait_until(lambda: not any(host["clone_count"] for host in pool.read_json("hosts")))
+    pool.run_command("results", fork.fork_id, "--output-directory", tmp_path)
+    assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"1": "answer"}
+
+    pool.run_command("remove", fork.fork_id)
+    assert pool.read_json("forks") == []
+    wait_until(lambda: not list(pool.directory.glob("host*/data/forks/*")))
+    waited = pool.run_command("wait", fork.fork_id, check=False)
+    assert waited.returncode == 2
+    assert waited.stderr == f'flockfork: fork "{fork.fork_id}" does not exist or has been removed\n'
+
+
+def test_logs_hold_both_streams_of_each_clone(shared_pool):
+    fork_id = shared_pool.run_guest("stream_result", 2, 0).stdout.strip()
+    shared_pool.run_command("wait", fork_id)
+    logs = {number: f"output of clone {number}\nerror of clone {number}\n" for number in (1, 2)}
+    assert shared_pool.run_command("logs", fork_id, 2).stdout == logs[2]
+    assert shared_pool.run_command("logs", fork_id).stdout == "".join(
+        f"==> clone {number}, attempt 1 <==\n{log}" for number, log in logs.items()
+    )
+    refused = shared_pool.run_command("logs", fork_id, 3, check=False)
+    assert refused.stderr == f"flockfork: fork {fork_id} has clones 1 to 2 and no clone 3\n"
+
+
+def test_report_shows_each_attempt_and_refers_to_nothing_outside(shared_pool):
+    fork = ScriptedFork(shared_pool, 1)
+    fork.post_command(1, "exit 3")
+    fork.wait_for_attempt(1, 2)
+    fork.post_command(1, "verify 0 /")
+    assert fork.join_clones() == 1
+    wait_until(lambda: fork.inspect_fork()["phase"] == "finished")
+    html = shared_pool.run_command("report", fork.fork_id).stdout
+    assert re.search(r"clone 1, attempt 1 on host\d: failed .*status 3", html)
+    assert re.search(r"class='delivery'.*clone 1, attempt 2", html)
+    assert not re.search(r"src=|href=|url\(|<script", html)
+
+
+def test_metrics_count_forks_and_faults(create_pool):
+    pool = create_pool(2)
+    pool.run_command("wait", pool.run_guest("stream_result", 1, 1).stdout.strip())
+    assert "\nflockfork_forks_committed_total 1\n" in pool.run_command("metrics").stdout
+    clone_metrics = pool.run_command("metrics", "--host", "host1").stdout
+    assert "\nflockfork_stored_result_bytes_total 1048576\n" in clone_metrics
+    assert re.search(r"fault_latency_seconds_count [1-9]", clone_metrics)
+
+
+def test_drain_waits_for_clones_and_moves_results(create_pool, tmp_path):
+    pool = create_pool(3)
+    fork = ScriptedFork(pool, 1)
+    host = fork.get_member(1)["host"]
+    drain = pool.start_command("drain", host)
+    assert drain.stderr.readline().startswith("waiting for 1 clones")
+    assert get_host(pool, host)["state"] == "draining"
+    assert ScriptedFork(pool, 2, timeout_ms=2000).status < 0
+
+    fork.post_command(1, "verify 0 /")
+    assert drain.communicate(timeout=60)[0] == f"{host} is drained\n"
+    assert host not in fork.get_member(1)["result"]["replica_hosts"]
+    pool.inject_fault(host, "kill")
+    wait_until(lambda: get_host(pool, host)["state"] == "down")
+    pool.run_command("results", fork.fork_id, "--output-directory", tmp_path)
+    assert (tmp_path / "1").read_text() == "intact"
+    pool.run_command("forget", host)
+    assert len(pool.read_json("hosts")) == 2
+
+
+def test_fork_fails_after_every_host_has_restarted(create_pool):
+    pool = create_pool(3)
+    fork = ScriptedFork(pool, 2)
+    pool.inject_fault("host0,host1,host2", "kill")
+    pool.inject_fault("host0,host1,host2", "restart")
+    waited = pool.run_command("wait", fork.fork_id, check=False)
+    assert waited.returncode == 1
+    assert "every host of the fork was lost" in waited.stderr
+    wait_until(lambda: fork.inspect_fork()["phase"] == "finished")

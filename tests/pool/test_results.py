@@ -1,0 +1,113 @@
+"""Results through the loss of hosts, disks and blocks, and their retention."""
+
+import re
+import struct
+from pathlib import Path
+
+import pytest
+from local_pool import wait_until
+
+MEBIBYTE = 1 << 20
+
+
+def run_fork(pool, clone_count, size_mib):
+    fork_id = pool.run_guest("stream_result", clone_count, size_mib).stdout.strip()
+    pool.run_command("wait", fork_id)
+    return fork_id
+
+
+def get_replica_hosts(pool, fork_id):
+    return pool.read_json("inspect", fork_id)["members"][0]["result"]["replica_hosts"]
+
+
+def find_replica(pool, host, fork_id):
+    return next((pool.get_data_directory(host) / "forks" / fork_id).glob("result-1-*"), None)
+
+
+def check_results(pool, fork_id, directory, clone_count, size_mib):
+    pool.run_command("results", fork_id, "--output-directory", directory)
+    assert sorted(int(path.name) for path in directory.iterdir()) == [*range(1, clone_count + 1)]
+    for path in directory.iterdir():
+        assert path.stat().st_size == size_mib * MEBIBYTE
+        with path.open("rb") as result:
+            body = result.read(MEBIBYTE)[16:]
+            result.seek(0)
+            for index in range(size_mib):
+                assert result.read(MEBIBYTE) == struct.pack("<QQ", index, int(path.name)) + body
+
+
+def read_peak_memory_mib(pool, host):
+    status = Path(f"/proc/{pool.get_daemon_pid(host)}/status").read_text()
+    return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10
+
+
+def test_daemon_memory_does_not_grow_with_the_result(create_pool, tmp_path):
+    pool = create_pool(3)
+    check_results(pool, run_fork(pool, 1, 384), tmp_path, 1, 384)
+    for host in ("host0", "host1", "host2"):
+        assert read_peak_memory_mib(pool, host) < 192
+
+
+@pytest.mark.parametrize("action", ["kill", "pause"])
+def test_result_is_readable_right_after_its_host_is_lost(create_pool, tmp_path, action):
+    pool = create_pool(3)
+    fork_id = run_fork(pool, 2, 3)
+    pool.inject_fault(get_replica_hosts(pool, fork_id)[0], action)
+    check_results(pool, fork_id, tmp_path, 2, 3)
+
+
+def test_result_survives_the_loss_of_both_original_hosts_in_turn(create_pool, tmp_path):
+    pool = create_pool(4)
+    fork_id = run_fork(pool, 1, 3)
+    first_host, second_host = get_replica_hosts(pool, fork_id)
+    pool.inject_fault(first_host, "kill")
+    wait_until(lambda: first_host not in get_replica_hosts(pool, fork_id))
+    pool.inject_fault(second_host, "kill")
+    check_results(pool, fork_id, tmp_path, 1, 3)
+
+
+def test_result_survives_wiping_each_host_in_turn(create_pool, tmp_path):
+    pool = create_pool(2)
+    fork_id = run_fork(pool, 1, 3)
+    for host in ("host0", "host1"):
+        pool.inject_fault(host, "wipe")
+        wait_until(lambda host=host: find_replica(pool, host, fork_id))
+    check_results(pool, fork_id, tmp_path, 1, 3)
+
+
+def test_corrupt_replica_is_never_returned_and_is_restored(create_pool, tmp_path):
+    pool = create_pool(2)
+    fork_id = run_fork(pool, 1, 3)
+    replica = find_replica(pool, "host0", fork_id)
+    intact_bytes = replica.read_bytes()
+    replica.write_bytes(intact_bytes[:MEBIBYTE] + bytes(8) + intact_bytes[MEBIBYTE + 8:])
+    check_results(pool, fork_id, tmp_path, 1, 3)
+    wait_until(lambda: replica.read_bytes() == intact_bytes)
+
+
+def test_result_that_fits_no_disk_fails_the_clone_and_leaves_no_file(create_pool):
+    pool = create_pool(2, disk_mib=16, settings={"min_free_disk_mib": 1})
+    fork_id = pool.run_guest("stream_result", 1, 32).stdout.strip()
+    assert pool.run_command("wait", fork_id, check=False).returncode == 1
+    assert "No space left on device" in pool.run_command("logs", fork_id).stdout
+    run_fork(pool, 1, 12)
+
+
+def test_pool_short_of_disk_refuses_forks_and_keeps_results(create_pool, tmp_path):
+    pool = create_pool(2, disk_mib=16, settings={"min_free_disk_mib": 8})
+    fork_id = run_fork(pool, 1, 12)
+    refusal = pool.run_guest("scripted_member", 1, 0, 0, 1000, 1).stdout
+    assert refusal.startswith("-11 ") and "disk" in refusal
+    check_results(pool, fork_id, tmp_path, 1, 12)
+    pool.run_command("remove", fork_id)
+    run_fork(pool, 1, 1)
+
+
+def test_retention_removes_a_fork_only_after_its_results_are_collected(create_pool, tmp_path):
+    pool = create_pool(2, settings={"retention.max_age_seconds": 1})
+    uncollected_id = run_fork(pool, 1, 1)
+    collected_id = run_fork(pool, 1, 1)
+    check_results(pool, collected_id, tmp_path, 1, 1)
+    wait_until(lambda: [fork["fork_id"] for fork in pool.read_json("forks")] == [uncollected_id])
+    wait_until(lambda: not find_replica(pool, "host1", collected_id))
+    check_results(pool, uncollected_id, tmp_path, 1, 1)
