@@ -11,10 +11,10 @@
 namespace flockfork {
 namespace {
 
-absl::Status CheckHostUsable(const proto::HostRecord& record, const proto::Platform& required) {
-  if (record.is_draining()) return absl::FailedPreconditionError("draining");
+absl::Status CheckPlatform(const std::string& serialized_platform,
+                           const proto::Platform& required) {
   proto::Platform platform;
-  if (!platform.ParseFromString(record.platform())) {
+  if (!platform.ParseFromString(serialized_platform)) {
     return absl::FailedPreconditionError("unreadable platform record");
   }
   return CheckPlatformCompatible(required, platform);
@@ -31,11 +31,15 @@ Placement RankHosts(std::span<const proto::HostRecord> live_hosts,
                     const absl::flat_hash_map<std::string, uint32_t>& clone_counts,
                     const PlacementRequest& request) {
   Placement placement;
+  absl::flat_hash_map<absl::string_view, absl::Status> verdicts;  // A pool has few platforms.
   for (const proto::HostRecord& record : live_hosts) {
     const std::string& name = record.host().name();
     if (request.excluded_hosts.contains(name)) continue;
-    if (const absl::Status status = CheckHostUsable(record, request.platform); !status.ok()) {
-      placement.refusals[name] = std::string(status.message());
+    const auto [verdict, is_new] = verdicts.try_emplace(record.platform());
+    if (is_new) verdict->second = CheckPlatform(record.platform(), request.platform);
+    if (record.is_draining() || !verdict->second.ok()) {
+      placement.refusals[name] =
+          record.is_draining() ? "draining" : std::string(verdict->second.message());
       continue;
     }
     const auto load = clone_counts.find(name);

@@ -13,7 +13,7 @@ namespace {
 // A search delays the coordinator's other duties, so it asks few hosts of each kind, briefly.
 constexpr size_t kCandidateLimit = 3;
 constexpr Duration kPrepareTimeout = 500ms;
-constexpr Duration kSearchInterval = 2s;
+constexpr Duration kMaxSearchInterval = 30s;
 
 }  // namespace
 
@@ -47,8 +47,10 @@ void ServerRoster::UpdateServers(const ForkState& state, proto::ForkRecord& reco
   }
   if (const auto standby = RecruitStandby(state, record)) {
     *record.add_memory_servers() = *standby;
+    search_interval_ = 0s;
   } else {
-    next_search_time_ = Clock::now() + kSearchInterval;
+    search_interval_ = std::clamp<Duration>(2 * search_interval_, 1s, kMaxSearchInterval);
+    next_search_time_ = Clock::now() + search_interval_;
   }
 }
 

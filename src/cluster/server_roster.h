@@ -28,6 +28,7 @@ class ServerRoster {
   const ClusterContext& context_;
   const ForkImage& image_;
   ControlClient& client_;
+  Duration search_interval_{};
   TimePoint next_search_time_;
 };
 
