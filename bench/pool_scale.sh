@@ -7,7 +7,8 @@
 #   sizes      lone forks of 64 and of 256 clones, alternately
 #   rate       FORK_COUNT (500) forks of 64 clones at 3,000 per hour
 #   lone       forks of 64 clones, one at a time
-#   overlap    FORK_COUNT (40) forks of 64 clones at 300 per hour that run for 180 s, so 15 at once
+#   overlap    FORK_COUNT (40) forks of 64 clones at 300 per hour that run for 180 s, so 15 at once;
+#              SPEEDUP (1) multiplies the rate and divides the duration
 #   faults     overlap, while hosts and the etcd leader fail
 #   endurance  FORK_COUNT (2,000) skewed forks, with the resources after each quarter
 #
@@ -35,9 +36,11 @@ run_load() {
 }
 
 run_case() {
-  local overlap_flags=(--forks "${FORK_COUNT:-40}" --forks-per-hour 300 --duration-seconds 180)
+  local speedup=${SPEEDUP:-1}
+  local overlap_flags=(--forks "${FORK_COUNT:-40}" --forks-per-hour $((300 * speedup))
+    --duration-seconds $((180 / speedup)))
   case $1 in
-    idle) sleep 30 && run_step idle bench/pool_resources.py ;;
+    idle) sleep 15 && run_step idle bench/pool_resources.py --seconds 15 ;;
     sizes)
       for clone_count in 64 256 64 256 64 256; do
         run_load "clones_$clone_count" --clones "$clone_count" --forks 3 --forks-per-hour 0

@@ -7,7 +7,7 @@
 #
 #   --name NAME            This machine's name; it must resolve to the address that others use.
 #   --store NAME,...       The machines that run etcd.
-#   --data-directory DIR   Where data, certificates and settings go.
+#   --data-directory DIR   Where data, certificates, settings and PID files go.
 #   --log-directory DIR    Default: the data directory.
 #   --new-pool             Found a new etcd cluster. Without it, a member without data rejoins.
 #   --daemon-count N       Default 1. With 0, only etcd runs. Further daemons are named NAME-1,
@@ -57,7 +57,9 @@ write_host_files() {
 start_service() {
   local service_name=$1
   shift
-  setsid --fork flock --nonblock --close "$data_directory/$service_name.lock" "$@" \
+  # shellcheck disable=SC2016  # The inner shell expands these.
+  setsid --fork flock --nonblock --close "$data_directory/$service_name.lock" \
+    sh -c 'echo $$ >"$0" && exec "$@"' "$data_directory/$service_name.pid" "$@" \
     </dev/null >>"$log_directory/$service_name.log" 2>&1
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -13,6 +14,7 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kReplacementRetryInterval = 500ms;
+constexpr int kEtcdNiceValue = -15;
 
 // A member's name is its address, and its peer port follows its client port.
 struct Member {
@@ -162,6 +164,8 @@ absl::Status ExecuteEtcdMember(const DaemonConfig& config) {
                                    prefix + "cert-file=" + config.tls.certificate_path.string(),
                                    prefix + "key-file=" + config.tls.key_path.string()});
   }
+  // A member that waits for a CPU behind clones lets healthy hosts' leases expire. Best effort.
+  setpriority(PRIO_PROCESS, 0, kEtcdNiceValue);
   return ExecuteProgram(command);
 }
 
