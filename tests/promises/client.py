@@ -80,9 +80,29 @@ class Client:
     def run_job(self, job: str, scenario: Plan, host: str | None = None, uid: int = 0) -> None:
         """Runs the workload as a parent, until it exits or kill_jobs ends it."""
         scenario = {**scenario, "job": job, "history_path": str(self.get_job_path(job))}
-        command = [str(self.flockfork), "run", *(["--host", host] if host else []), "--"]
-        command += [*format_user_switch(uid), str(self.workload), json.dumps(scenario)]
-        self.record_event("job_start", job=job, host=host, uid=uid)
+        program = [*format_user_switch(uid), str(self.workload), json.dumps(scenario)]
+        self._run_parent(job, "run", host, "--", *program)
+
+    def run_map_job(self, job: str, data: bytes, options: list[str], host: str | None) -> None:
+        """Maps a program that copies its input over `data`, and records what the output was."""
+        with tempfile.TemporaryDirectory() as directory:
+            input_path, output_path = Path(directory, "input"), Path(directory, "output")
+            input_path.write_bytes(data)
+            options = [*options, f"--input={input_path}", f"--output={output_path}"]
+            call_time = time.time()
+            status = self._run_parent(job, "map", host, *options, "--", "sed", "-n", "p", "{}")
+            self.record_event(
+                "map",
+                job=job,
+                call_time=call_time,
+                status=status,
+                digest=compute_digest(output_path.read_bytes()) if output_path.exists() else None,
+                expected_digest=compute_digest(data),
+            )
+
+    def _run_parent(self, job: str, name: str, host: str | None, *arguments: str) -> int:
+        command = [str(self.flockfork), name, *(["--host", host] if host else []), *arguments]
+        self.record_event("job_start", job=job, host=host)
         # A pipe would stay open in a leaked snapshot process, and hide the parent's exit.
         with tempfile.TemporaryFile() as stderr:
             with self._lock:
@@ -100,6 +120,7 @@ class Client:
             stderr.seek(0)
             error = stderr.read().decode(errors="replace")
         self.record_event("job_exit", job=job, status=status, error=error)
+        return status
 
     def kill_jobs(self) -> None:
         """Records that the jobs that still run have exceeded their time, and ends them."""

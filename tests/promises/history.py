@@ -104,12 +104,7 @@ class Fork(EventList):
 
     def is_disturbed(self, hosts: Collection[str] | None = None, until: float = math.inf) -> bool:
         """Whether a fault on one of `hosts` (default: any host) overlapped the fork."""
-        return any(
-            fault["start_time"] < min(until, self.end_time)
-            and self.start_time < fault["end_time"] + RECOVERY_SECONDS
-            and (hosts is None or fault["host"] in (ANY_HOST, *hosts))
-            for fault in self.history.find_events("fault")
-        )
+        return self.history.has_fault(self.start_time, min(until, self.end_time), hosts)
 
     def is_parent_disturbed(self, until: float = math.inf) -> bool:
         """Whether a fault hit the store or a host that the parent's pages depend on."""
@@ -131,6 +126,16 @@ class History(EventList):
     def is_before(self, earlier_time: float, later_time: float) -> bool:
         """Whether the order of two times on different hosts is certain."""
         return earlier_time + self.clock_error_seconds < later_time
+
+    def has_fault(
+        self, start_time: float, end_time: float, hosts: Collection[str] | None = None
+    ) -> bool:
+        return any(
+            fault["start_time"] < end_time
+            and start_time < fault["end_time"] + RECOVERY_SECONDS
+            and (hosts is None or fault["host"] in (ANY_HOST, *hosts))
+            for fault in self.find_events("fault")
+        )
 
     @cached_property
     def host_by_machine(self) -> dict[str, str]:

@@ -13,6 +13,7 @@ from promises.history import read_file_events
 from promises.scenarios import ScenarioGenerator, ScenarioLimits, draw_skewed_index
 
 USER_IDS = (0, 61001, 61002)
+MAP_JOB_PROBABILITY = 0.1
 MIN_JOB_INTERVAL_SECONDS = 0.25  # Keeps a worker from spinning while its host is down.
 
 
@@ -33,7 +34,10 @@ def run_load(
             job = f"{worker_seed}-{job_index}"
             next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS
             host = hosts[draw_skewed_index(generator, len(hosts))]
-            client.run_job(job, scenarios.draw_scenario(), host, generator.choice(USER_IDS))
+            if generator.random() < MAP_JOB_PROBABILITY:
+                client.run_map_job(job, scenarios.draw_reads(), scenarios.draw_map_options(), host)
+            else:
+                client.run_job(job, scenarios.draw_scenario(), host, generator.choice(USER_IDS))
             if generator.random() < 0.3:
                 for fork_id in _get_fork_ids(client, job)[:1]:
                     client.observe_fork(fork_id, 1, is_audit=False)

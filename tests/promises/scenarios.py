@@ -55,6 +55,16 @@ class ScenarioGenerator:
             "forks": [self._draw_fork(is_nested=False) for _ in range(1 + self._draw_flag(0.2))],
         }
 
+    def draw_reads(self) -> bytes:
+        """Returns a FASTA file of distinct records, as the input of `flockfork map`."""
+        sequence = "".join(self._random.choices("ACGT", k=150))
+        record_count = self._draw_size(100_000)
+        return "".join(f">read{index}\n{sequence}\n" for index in range(record_count)).encode()
+
+    def draw_map_options(self) -> list[str]:
+        options = [f"--clones={self._random.randint(1, self._limits.max_clone_count)}"]
+        return options + ["--stream-input"] * self._draw_flag(0.5)
+
     def _draw_flag(self, probability: float) -> bool:
         return self._random.random() < probability
 

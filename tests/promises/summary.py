@@ -7,6 +7,8 @@ from collections.abc import Iterator
 
 from promises.history import Fork, History, group_events
 
+PAGE_SIZE = 4096
+
 
 def count_coverage(history: History) -> Counter[str]:
     """Counts the cases that occurred, so that a run without violations shows what it tested."""
@@ -15,10 +17,16 @@ def count_coverage(history: History) -> Counter[str]:
         counts["forks committed" if fork.fork_id else "forks not committed"] += 1
         counts["forks nested"] += bool(fork.fork_id and fork.call.get("is_nested"))
         counts.update(f"attempts {attempt.state}" for attempt in fork.attempts)
+        if fork.audit:
+            counts["coordinator takeovers"] += fork.audit["epoch"] - 1
+            counts["pages reused"] += sum(
+                member["paging"]["reused_bytes"] // PAGE_SIZE for member in fork.audit["members"]
+            )
         counts["restarts"] += len(fork.attempts) - len(fork.final_attempts)
         counts.update(f"clones {attempt.state}" for attempt in fork.final_attempts.values())
     counts["pages verified"] = sum(scan["page_count"] for scan in history.find_events("scan"))
     counts.update(f"fault {fault['action']}" for fault in history.find_events("fault"))
+    counts.update("map failed" if job["status"] else "map ok" for job in history.find_events("map"))
     for kind in ("fork", "commit", "receive", "barrier", "read_result"):
         for call in history.find_events(kind):
             counts[f"{kind} {errno.errorcode.get(-call['result'], 'ok')}"] += 1

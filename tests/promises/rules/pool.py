@@ -1,4 +1,4 @@
-"""What must hold for the whole pool once all faults have ended."""
+"""The rules that concern whole jobs or the pool, and not one fork."""
 
 import signal
 from collections.abc import Iterator
@@ -35,6 +35,15 @@ def check_parents_survive(history: History) -> Iterator[object]:
             yield job_exit
 
 
+def check_map_output(history: History) -> Iterator[object]:
+    """P4: `flockfork map` exits 0 only with each slice once and in order, and else by a fault."""
+    for job in history.find_events("map"):
+        if job["status"] == 0 and job["digest"] != job["expected_digest"]:
+            yield job
+        if job["status"] != 0 and not history.has_fault(job["call_time"], job["time"]):
+            yield job, history.find_event("job_exit", job=job["job"])
+
+
 def check_pool_recovers(history: History) -> Iterator[object]:
     """Every daemon survives, and every host becomes ready and can use its whole capacity."""
     yield from history.find_events("recovery_failure")
@@ -49,6 +58,7 @@ RULES = (
     check_unique_fork_ids,
     check_forks_end,
     check_parents_survive,
+    check_map_output,
     check_pool_recovers,
     check_no_leak,
 )
