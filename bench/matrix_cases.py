@@ -160,6 +160,8 @@ def define_laziness_cases(wire_seconds: float) -> dict[str, Case]:
     def get_added_fault_ms(result: JsonObject) -> float:
         return float(result["loaded_fault_ms"]["p99"] - result["idle_fault_ms"]["p50"])
 
+    # Clone 1 would not fault on pages that prefetch or a standby on its host had fetched.
+    faults_only = "--set transport.prefetch=false --set standby=false"
     linger = f"--linger-seconds {2 * wire_seconds}"
     scratch = f"--workload none --scratch-mib {SCRATCH_MIB}"
     received_mib = Metric(
@@ -171,11 +173,15 @@ def define_laziness_cases(wire_seconds: float) -> dict[str, Case]:
     )
     return {
         "sibling-prefetch": Case(
-            "--workload leader --set transport.prefetch=false",
+            f"--workload leader {faults_only}",
             [Metric("missing pages, worst clone", count_missing_pages, maximum=0)],
         ),
         "fault-latency": Case(
-            "--workload fault-probe", [Metric("loaded p99 - idle p50, ms", get_added_fault_ms, 5)]
+            f"--workload fault-probe {faults_only}",
+            [
+                select_field("idle p50, ms", "idle_fault_ms", "p50"),
+                Metric("loaded p99 - idle p50, ms", get_added_fault_ms, maximum=5),
+            ],
         ),
         "sparse": Case(f"--workload sparse {linger}", [median_share]),
         "half": Case(
