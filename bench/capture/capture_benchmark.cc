@@ -35,7 +35,8 @@ double ToMilliseconds(Duration duration) {
 absl::StatusOr<double> MeasureReadRate(Snapshot& snapshot) {
   constexpr uint64_t kBlockPages = 16;
   std::vector<std::byte> block(kBlockPages * kPageSize);
-  const uint64_t page_count = RoundDown(snapshot.GetDescriptor().layout().page_count(), kBlockPages);
+  const uint64_t page_count =
+      RoundDown(snapshot.GetDescriptor().layout().page_count(), kBlockPages);
   const TimePoint start = Clock::now();
   for (PageIndex page = 0; page < page_count; page += kBlockPages) {
     FF_RETURN_IF_ERROR(snapshot.ReadPages(page, block));
@@ -46,16 +47,21 @@ absl::StatusOr<double> MeasureReadRate(Snapshot& snapshot) {
 // Returns JSON that counts `addresses` by the name of the parent's mapping.
 std::string CountByMapping(const std::vector<uint64_t>& addresses, pid_t pid) {
   std::map<std::string, int> counts;
-  for (const ProcMapping& mapping : ReadMappings(pid, "maps").value_or(std::vector<ProcMapping>())) {
+  for (const ProcMapping& mapping :
+       ReadMappings(pid, "maps").value_or(std::vector<ProcMapping>())) {
     for (const uint64_t address : addresses) {
       if (address - mapping.range.address >= mapping.range.size_bytes) continue;
       ++counts[absl::StrCat(std::filesystem::path(mapping.name).filename().string(), " ",
                             mapping.protection)];
     }
   }
-  return absl::StrCat("{", absl::StrJoin(counts, ", ", [](std::string* text, const auto& entry) {
-    absl::StrAppend(text, "\"", entry.first, "\": ", entry.second);
-  }), "}");
+  return absl::StrCat("{",
+                      absl::StrJoin(counts, ", ",
+                                    [](std::string* text, const auto& entry) {
+                                      absl::StrAppend(text, "\"", entry.first,
+                                                      "\": ", entry.second);
+                                    }),
+                      "}");
 }
 
 // Returns fields of the JSON line.
@@ -102,7 +108,8 @@ absl::Status MeasureFork(int connection_fd, const PeerIdentity& guest) {
   uint64_t startup_page_count = 0;
   for (const auto& run : descriptor.layout().startup_runs()) startup_page_count += run.page_count();
   absl::PrintF(R"({"pause_ms": %.2f, "copy_ms": %.2f, "capture_ms": %.2f, "descriptor_bytes": %d, )"
-               R"("startup_pages": %d, "read_gb_per_s": %.2f, %s})" "\n",
+               R"("startup_pages": %d, "read_gb_per_s": %.2f, %s})"
+               "\n",
                ToMilliseconds(snapshot->GetPauseDuration()),
                ToMilliseconds(snapshot->GetCopyDuration()), ToMilliseconds(capture_duration),
                descriptor.ByteSizeLong(), startup_page_count, read_rate, clone_fields);
@@ -112,8 +119,9 @@ absl::Status MeasureFork(int connection_fd, const PeerIdentity& guest) {
 
 void ServeConnection(UniqueFd connection, const PeerIdentity& guest) {
   const absl::Status status = MeasureFork(connection.Get(), guest);
-  const guest_protocol::Reply reply{.error = absl::IsCancelled(status) ? -ECANCELED : -EIO,
-                                    .payload_bytes = static_cast<uint32_t>(status.message().size())};
+  const guest_protocol::Reply reply{
+      .error = absl::IsCancelled(status) ? -ECANCELED : -EIO,
+      .payload_bytes = static_cast<uint32_t>(status.message().size())};
   SendAll(connection.Get(), &reply, sizeof reply);
   SendAll(connection.Get(), status.message().data(), status.message().size());
 }

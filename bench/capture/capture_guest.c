@@ -51,7 +51,8 @@ int main(int argument_count, char** arguments) {
   for (int repeat = 0; repeat < kRepeatCount; ++repeat) {
     time_bare_fork();
     ff_cluster* cluster = NULL;
-    const int result = ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 120000}, &cluster);
+    const int result =
+        ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 120000}, &cluster);
     if (result > 0) _exit(0);
     if (result != -ECANCELED) {
       fprintf(stderr, "capture_guest: %s\n", ff_get_last_error());

@@ -54,7 +54,8 @@ void DirectPager::ServeFault(uint64_t address) {
       missed_addresses_.push_back(address);
     }
   }
-  uffdio_copy copy{.dst = address, .src = reinterpret_cast<uint64_t>(bytes.data()), .len = kPageSize};
+  uffdio_copy copy{
+      .dst = address, .src = reinterpret_cast<uint64_t>(bytes.data()), .len = kPageSize};
   if (ioctl(userfaultfd_.Get(), UFFDIO_COPY, &copy) == 0) return;
   uffdio_range range{.start = address, .len = kPageSize};
   ioctl(userfaultfd_.Get(), UFFDIO_WAKE, &range);

@@ -10,6 +10,11 @@ inline constexpr size_t kPageSize = 4096;
 inline constexpr size_t kHugePageSize = size_t{2} << 20;
 inline constexpr size_t kPagesPerHugePage = kHugePageSize / kPageSize;
 
+// Pages of memory and of served files in one image, padding included: 1 TiB.
+inline constexpr uint64_t kMaxImagePageCount = uint64_t{1} << 28;
+// The end of user addresses with four-level page tables.
+inline constexpr uint64_t kUserAddressLimit = (uint64_t{1} << 47) - kPageSize;
+
 // Index of a page in a generation's image.
 using PageIndex = uint64_t;
 

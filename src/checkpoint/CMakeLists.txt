@@ -14,3 +14,19 @@ flockfork_add_library(checkpoint
           page_map.cc process_capture.cc process_socket.cc range_set.cc snapshot.cc
           snapshot_process.cc source_file.cc startup_pages.cc stopped_thread.cc tracee.cc
   LIBRARIES ff_platform)
+
+flockfork_add_test(checkpoint
+  SOURCES page_map_test.cc platform_test.cc range_set_test.cc snapshot_test.cc
+  LIBRARIES ff_checkpoint)
+if(FLOCKFORK_BUILD_TESTS)
+  # A sanitizer's shadow memory would exceed the limits of a forkable process.
+  add_executable(checkpoint_test_guest test_guest.cc)
+  target_compile_options(checkpoint_test_guest PRIVATE -fno-sanitize=all)
+  target_link_options(checkpoint_test_guest PRIVATE -fno-sanitize=all)
+  target_link_libraries(checkpoint_test_guest PRIVATE ff_guest_agent Threads::Threads)
+  set_target_properties(checkpoint_test_guest PROPERTIES
+    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  add_dependencies(checkpoint_test checkpoint_test_guest)
+  target_compile_definitions(checkpoint_test PRIVATE
+    TEST_GUEST_PATH="$<TARGET_FILE:checkpoint_test_guest>")
+endif()

@@ -52,10 +52,13 @@ ino_t FindPeerInode(const GuestFile& file) {
   const struct {
     nlmsghdr header;
     unix_diag_req body;
-  } request{{.nlmsg_len = sizeof request, .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+  } request{{.nlmsg_len = sizeof request,
+             .nlmsg_type = SOCK_DIAG_BY_FAMILY,
              .nlmsg_flags = NLM_F_REQUEST},
-            {.sdiag_family = AF_UNIX, .udiag_ino = static_cast<uint32_t>(file.status.st_ino),
-             .udiag_show = UDIAG_SHOW_PEER, .udiag_cookie = {UINT32_MAX, UINT32_MAX}}};
+            {.sdiag_family = AF_UNIX,
+             .udiag_ino = static_cast<uint32_t>(file.status.st_ino),
+             .udiag_show = UDIAG_SHOW_PEER,
+             .udiag_cookie = {UINT32_MAX, UINT32_MAX}}};
   struct {
     nlmsghdr header;
     unix_diag_msg body;

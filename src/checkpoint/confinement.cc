@@ -1,24 +1,27 @@
 #include "checkpoint/confinement.h"
 
 #include <absl/strings/match.h>
-#include <fcntl.h>
-#include <sys/stat.h>
+#include <linux/capability.h>
+#include <linux/landlock.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
+#include "checkpoint/tracee.h"
 
 namespace flockfork {
 namespace {
 
-absl::StatusOr<bool> IsSharedWithDaemon(pid_t pid, absl::string_view link_name) {
-  struct stat files[2] = {};
-  for (int index = 0; const pid_t process : {pid, getpid()}) {
-    FF_ASSIGN_OR_RETURN(const UniqueFd file, OpenProcFile(process, link_name, O_PATH));
-    if (fstat(file.Get(), &files[index++]) != 0) return MakeErrnoError("fstat failed");
-  }
-  return files[0].st_dev == files[1].st_dev && files[0].st_ino == files[1].st_ino;
+constexpr int kMaxLandlockLayerCount = 16;
+
+// Whether a link in /proc, such as a namespace, leads to the same file for both processes.
+bool IsShared(pid_t pid, pid_t other_pid, absl::string_view link_name) {
+  std::error_code error;
+  return std::filesystem::equivalent(absl::StrCat("/proc/", pid, "/", link_name),
+                                     absl::StrCat("/proc/", other_pid, "/", link_name), error);
 }
 
 // The file is unreadable if no security module labels processes.
@@ -51,8 +54,8 @@ absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_t
   const auto has_only = [](const auto& ids, uint32_t id) {
     return std::ranges::count(ids, id) == 4;
   };
-  if (peer.uid == 0 || (has_only(credentials.user_ids(), peer.uid) &&
-                        has_only(credentials.group_ids(), peer.gid))) {
+  if (peer.uid == 0 ||
+      (has_only(credentials.user_ids(), peer.uid) && has_only(credentials.group_ids(), peer.gid))) {
     return absl::OkStatus();
   }
   return MakeRefusal(
@@ -63,8 +66,8 @@ absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_t
 
 absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text) {
   // A clone inherits the daemon's confinement, such as that of a container around both.
-  static const auto* const daemon_filter_count = new std::string(
-      FindField(ReadProcFile(getpid(), "status").value_or(""), "Seccomp_filters"));
+  static const auto* const daemon_filter_count =
+      new std::string(FindField(ReadProcFile(getpid(), "status").value_or(""), "Seccomp_filters"));
   static const auto* const daemon_label = new std::string(ReadSecurityLabel(getpid()));
   if (FindField(status_text, "Seccomp_filters") != *daemon_filter_count) {
     return MakeRefusal("thread %d has a seccomp filter, which its clone would lack", tid);
@@ -82,16 +85,50 @@ absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text) {
 
 absl::Status CheckProcessConfinement(pid_t pid) {
   // Capabilities in a child user namespace would become real ones in a clone.
-  FF_ASSIGN_OR_RETURN(const bool has_same_user_namespace, IsSharedWithDaemon(pid, "ns/user"));
-  if (!has_same_user_namespace) {
+  if (!IsShared(pid, getpid(), "ns/user")) {
     return MakeRefusal("the process is in a user namespace other than that of flockforkd");
   }
-  FF_ASSIGN_OR_RETURN(const bool has_same_root, IsSharedWithDaemon(pid, "root"));
-  if (!has_same_root) {
+  if (!IsShared(pid, getpid(), "root")) {
     return MakeRefusal(
         "the process has a root directory other than that of flockforkd (chroot or a container)");
   }
+  // An ordinary user's parent on a local pool stays in the machine's network namespace.
+  if (!IsShared(pid, getpid(), "ns/net") && !IsShared(pid, 1, "ns/net")) {
+    FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
+    if ((ParseCredentials(status_text).permitted_capabilities() >> CAP_SYS_ADMIN & 1) == 0) {
+      return MakeRefusal(
+          "the process is confined to a network namespace, which its clone would leave");
+    }
+  }
   return absl::OkStatus();
+}
+
+// No interface shows a domain, but the kernel limits the depth of one. So the snapshot, which needs
+// no rights, is made to add the maximal number of layers, and any inherited layer makes that fail.
+absl::Status CheckLandlock(pid_t snapshot_pid, uint64_t syscall_address, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const Tracee snapshot, Tracee::Seize(snapshot_pid, PTRACE_O_EXITKILL));
+  FF_RETURN_IF_ERROR(snapshot.Interrupt());
+  FF_RETURN_IF_ERROR(snapshot.WaitForInterrupt(deadline));
+  FF_ASSIGN_OR_RETURN(const user_regs_struct original_registers, snapshot.GetRegisters());
+  user_regs_struct registers = original_registers;
+  registers.rip = syscall_address;
+  const uint64_t handled_rights = LANDLOCK_ACCESS_FS_EXECUTE;
+  const uint64_t rights_address = registers.rsp - kPageSize;
+  FF_RETURN_IF_ERROR(snapshot.WriteMemory(rights_address, &handled_rights, sizeof handled_rights));
+  FF_ASSIGN_OR_RETURN(
+      const int64_t ruleset_fd,
+      snapshot.InjectSyscall(registers,
+                             {SYS_landlock_create_ruleset, {rights_address, sizeof handled_rights}},
+                             deadline));
+  const bool has_landlock = ruleset_fd != -ENOSYS && ruleset_fd != -EOPNOTSUPP;
+  for (int layer = 0; has_landlock && layer < kMaxLandlockLayerCount; ++layer) {
+    const Syscall call{SYS_landlock_restrict_self, {static_cast<uint64_t>(ruleset_fd)}};
+    FF_ASSIGN_OR_RETURN(const int64_t result, snapshot.InjectSyscall(registers, call, deadline));
+    if (result != 0)
+      return MakeRefusal("the process has Landlock rules, which its clone would lack");
+  }
+  FF_RETURN_IF_ERROR(snapshot.SetRegisters(original_registers));
+  return snapshot.Detach();
 }
 
 }  // namespace flockfork

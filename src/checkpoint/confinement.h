@@ -3,6 +3,7 @@
 
 #include "base/peer_identity.h"
 #include "base/status.h"
+#include "base/time.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
@@ -16,5 +17,10 @@ absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_t
 // Refuses a thread that is restricted in a way that its clone would not be.
 absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text);
 absl::Status CheckProcessConfinement(pid_t pid);
+
+// Refuses a guest whose snapshot process has inherited a Landlock domain. The snapshot has
+// no_new_privs, and a `syscall` instruction at `syscall_address`. Call it on a thread that exits
+// afterwards.
+absl::Status CheckLandlock(pid_t snapshot_pid, uint64_t syscall_address, TimePoint deadline);
 
 }  // namespace flockfork

@@ -78,7 +78,8 @@ void DescribeStandardStreams(const GuestFile& file, proto::Descriptor& descripto
   if (descriptions.contains(OpenFile::UNREADABLE_INPUT) && IsStatelessDevice(file)) {
     descriptions[OpenFile::UNREADABLE_INPUT].set_host_path(file.path);
   }
-  for (const auto& [endpoint, description] : descriptions) *descriptor.add_open_files() = description;
+  for (const auto& [endpoint, description] : descriptions)
+    *descriptor.add_open_files() = description;
 }
 
 absl::Status RefuseFile(const GuestFile& file) {
@@ -145,7 +146,8 @@ absl::Status FileCapture::DescribeEpollSet(const GuestFile& file, OpenFile::Epol
     target.set_fd(ParseNumber(words.at(0)));
     target.set_events(ParseNumber(words.at(2), 16));
     target.set_data(ParseNumber(words.at(4), 16));
-    const kcmp_epoll_slot slot{file.numbers.front().fd(), target.fd(), target_counts[target.fd()]++};
+    const kcmp_epoll_slot slot{file.numbers.front().fd(), target.fd(),
+                               target_counts[target.fd()]++};
     if (syscall(SYS_kcmp, pid_, pid_, KCMP_EPOLL_TFD, target.fd(), &slot) != 0) {
       return MakeRefusal("%s watches a file that is no longer descriptor %d", file.GetName(),
                          target.fd());

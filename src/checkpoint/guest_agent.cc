@@ -22,8 +22,9 @@ using agent_protocol::Opcode;
 
 constexpr size_t kSnapshotStackBytes = size_t{64} << 10;
 
-// A failure is ignored. A daemon that has given up has queued kFinish and its reply before it closed
-// the connection, and the agent must still consume the first so that its caller can read the second.
+// A failure is ignored. A daemon that has given up has queued kFinish and its reply before it
+// closed the connection, and the agent must still consume the first so that its caller can read the
+// second.
 template <typename Message>
 void SendMessage(int socket_fd, const Message& message) {
   SendAll(socket_fd, &message, sizeof message);

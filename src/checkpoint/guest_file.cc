@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "checkpoint/limits.h"
 #include "base/pidfd.h"
+#include "checkpoint/limits.h"
 #include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
 

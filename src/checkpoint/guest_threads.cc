@@ -117,7 +117,8 @@ absl::Status GuestThreads::StopNewThreads() {
     record_error(tracee.ok() ? tracees.emplace_back(*tracee).Interrupt() : tracee.status());
   }
   for (const Tracee& tracee : tracees) {
-    const absl::StatusOr<StoppedThread> thread = StoppedThread::WaitForInterrupt(tracee, deadline_ + kStepGrace);
+    const absl::StatusOr<StoppedThread> thread =
+        StoppedThread::WaitForInterrupt(tracee, deadline_ + kStepGrace);
     if (thread.ok()) stopped_threads_.push_back(*thread);
     record_error(thread.status());
   }
@@ -146,7 +147,8 @@ absl::Status GuestThreads::DescribeThread(const StoppedThread& thread,
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
   FF_RETURN_IF_ERROR(CheckThread(tid, status_text));
   description.set_tid(ParseInnerTid(status_text));
-  description.set_name(absl::StrReplaceAll(FindField(status_text, "Name"), {{R"(\\)", R"(\)"}, {R"(\n)", "\n"}}));
+  description.set_name(
+      absl::StrReplaceAll(FindField(status_text, "Name"), {{R"(\\)", R"(\)"}, {R"(\n)", "\n"}}));
   *description.mutable_credentials() = ParseCredentials(status_text);
   description.set_nice(getpriority(PRIO_PROCESS, tid));
 
@@ -179,23 +181,24 @@ absl::Status GuestThreads::DescribeThread(const StoppedThread& thread,
 
 absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
   FF_RETURN_IF_ERROR(caller_.Interrupt());
-  FF_ASSIGN_OR_RETURN(const auto caller, StoppedThread::WaitForInterrupt(caller_, deadline_ + kStepGrace));
+  FF_ASSIGN_OR_RETURN(const auto caller,
+                      StoppedThread::WaitForInterrupt(caller_, deadline_ + kStepGrace));
   stopped_threads_.push_back(caller);
-  std::partition(stopped_threads_.begin(), stopped_threads_.end(), [&](const StoppedThread& thread) {
-    return thread.GetTracee().GetTid() == guest_.pid;
-  });
+  std::partition(
+      stopped_threads_.begin(), stopped_threads_.end(),
+      [&](const StoppedThread& thread) { return thread.GetTracee().GetTid() == guest_.pid; });
 
   FF_RETURN_IF_ERROR(CheckProcessConfinement(guest_.pid));
-  FF_RETURN_IF_ERROR(
-      ReadPendingSignals(caller_, PTRACE_PEEKSIGINFO_SHARED, *descriptor.mutable_pending_signals()));
+  FF_RETURN_IF_ERROR(ReadPendingSignals(caller_, PTRACE_PEEKSIGINFO_SHARED,
+                                        *descriptor.mutable_pending_signals()));
   for (const StoppedThread& thread : stopped_threads_) {
     FF_RETURN_IF_ERROR(DescribeThread(thread, *descriptor.add_threads()));
   }
   descriptor.set_calling_tid(hello_.tid);
 
-  FF_ASSIGN_OR_RETURN(
-      const auto states,
-      StoppedThread::QueryPrivateState(stopped_threads_, hello_.trampoline_address, deadline_ + kStepGrace));
+  FF_ASSIGN_OR_RETURN(const auto states,
+                      StoppedThread::QueryPrivateState(stopped_threads_, hello_.trampoline_address,
+                                                       deadline_ + kStepGrace));
   for (int index = 0; const StoppedThread::PrivateState& state : states) {
     proto::Thread& description = *descriptor.mutable_threads(index++);
     description.set_signal_stack_address(reinterpret_cast<uint64_t>(state.signal_stack.ss_sp));

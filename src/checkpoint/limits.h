@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/page.h"
+
 namespace flockfork {
 
 inline constexpr uint32_t kDescriptorFormatVersion = 1;
@@ -16,16 +18,11 @@ inline constexpr int kMaxFdNumber = 1 << 20;
 inline constexpr int kMaxTimerId = 65535;
 inline constexpr int kMaxPendingSignalCount = 1024;  // For each thread and for the process.
 
-// Pages of memory and of served files, padding included: 1 TiB.
-inline constexpr uint64_t kMaxImagePageCount = uint64_t{1} << 28;
 // Memory that fork(2) does not freeze, which the daemon copies during the pause.
 inline constexpr uint64_t kMaxCopiedBytes = uint64_t{16} << 30;
 // Shared memory objects and unlinked files, which a clone fetches before it starts.
 inline constexpr uint64_t kMaxMemoryFileBytes = uint64_t{1} << 30;
 // Unread parts of served files that the standby holds.
 inline constexpr uint64_t kMaxStandbyFileBytes = uint64_t{256} << 20;
-
-// The end of user addresses with four-level page tables.
-inline constexpr uint64_t kUserAddressLimit = (uint64_t{1} << 47) - 4096;
 
 }  // namespace flockfork

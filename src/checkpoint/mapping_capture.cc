@@ -65,7 +65,8 @@ void MappingCapture::OpenMappedFiles() {
   for (const ProcMapping& mapping : *mappings) OpenMappedFile(mapping).IgnoreError();
 }
 
-absl::Status MappingCapture::ListMappings(bool reads_flags, const RangeSet& scratch_ranges, MemoryFileTable& memory_files) {
+absl::Status MappingCapture::ListMappings(bool reads_flags, const RangeSet& scratch_ranges,
+                                          MemoryFileTable& memory_files) {
   FF_ASSIGN_OR_RETURN(auto listed_mappings, ReadMappings(pid_, reads_flags ? "smaps" : "maps"));
   if (listed_mappings.size() > kMaxMappingCount) {
     return MakeRefusal("the process has %d mappings, and the limit is %d", listed_mappings.size(),
@@ -105,7 +106,8 @@ absl::Status MappingCapture::CopyMapping(GuestMapping& mapping, const RangeSet& 
   FF_ASSIGN_OR_RETURN(mapping.copy, CopiedBytes::Allocate(range.size_bytes));
   for (const AddressRange& part : mapping.copied_ranges) {
     FF_RETURN_IF_ERROR(budget.Charge(part.size_bytes, GetMappingName(mapping)));
-    const auto bytes = mapping.copy->GetBytes().subspan(part.address - range.address, part.size_bytes);
+    const auto bytes =
+        mapping.copy->GetBytes().subspan(part.address - range.address, part.size_bytes);
     // The first read passes PROT_NONE, and the second waits for pages that a clone lacks.
     if (ReadAvailableBytes(memory.Get(), part.address, bytes) == bytes.size()) continue;
     FF_RETURN_IF_ERROR(Tracee(pid_).ReadMemory(part.address, bytes.data(), bytes.size()));
@@ -119,9 +121,9 @@ absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_fi
   for (GuestMapping& mapping : mappings_) {
     if (mapping.is_shared) mapping.memory_file_index = memory_files.FindIndex(*mapping.file);
     if (mapping.memory_file_index.has_value() || mapping.IsKernelMapping()) continue;
-    const bool can_change = mapping.file != nullptr && (mapping.file->IsVolatile() ||
-                                                        (mapping.is_shared &&
-                                                         (mapping.protection & PROT_WRITE) != 0));
+    const bool can_change =
+        mapping.file != nullptr && (mapping.file->IsVolatile() ||
+                                    (mapping.is_shared && (mapping.protection & PROT_WRITE) != 0));
     if (can_change || IsExcludedFromFork(mapping)) {
       FF_RETURN_IF_ERROR(CopyMapping(mapping, unfetched_ranges, budget));
     }
@@ -129,7 +131,8 @@ absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_fi
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> MappingCapture::AdoptSnapshotFlags(SnapshotProcess& snapshot, TimePoint deadline) {
+absl::StatusOr<bool> MappingCapture::AdoptSnapshotFlags(SnapshotProcess& snapshot,
+                                                        TimePoint deadline) {
   std::vector<AddressRange> large_ranges;
   for (const GuestMapping& mapping : mappings_) {
     // The probe executes the agent's code.
@@ -137,7 +140,8 @@ absl::StatusOr<bool> MappingCapture::AdoptSnapshotFlags(SnapshotProcess& snapsho
       large_ranges.push_back(mapping.range);
     }
   }
-  FF_ASSIGN_OR_RETURN(const auto snapshot_mappings, snapshot.ReadMappingFlags(large_ranges, deadline));
+  FF_ASSIGN_OR_RETURN(const auto snapshot_mappings,
+                      snapshot.ReadMappingFlags(large_ranges, deadline));
   for (GuestMapping& mapping : mappings_) {
     const auto match =
         std::ranges::upper_bound(snapshot_mappings, mapping.range.address, {},

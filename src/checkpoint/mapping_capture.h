@@ -30,7 +30,8 @@ class MappingCapture {
 
   // During the pause, in this order, with MemoryFileTable::CopyFiles in between. Without
   // `reads_flags`, which walks the page tables, MADV_DONTFORK and MADV_WIPEONFORK go unnoticed.
-  absl::Status ListMappings(bool reads_flags, const RangeSet& scratch_ranges, MemoryFileTable& memory_files);
+  absl::Status ListMappings(bool reads_flags, const RangeSet& scratch_ranges,
+                            MemoryFileTable& memory_files);
   absl::Status CopyUnfrozenMemory(const MemoryFileTable& memory_files,
                                   const RangeSet& unfetched_ranges, CopyBudget& budget);
 

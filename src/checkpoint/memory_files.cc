@@ -61,7 +61,8 @@ absl::Status MemoryFileTable::CopyFiles(CopyBudget& budget, FrozenImage& image,
     }
     FF_RETURN_IF_ERROR(budget.Charge(size_bytes, entry.file->GetPath()));
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(std::max<uint64_t>(size_bytes, 1)));
-    const RangeSet copied_ranges = RangeSet(entry.readable_ranges).Subtract(RangeSet(entry.scratch_ranges));
+    const RangeSet copied_ranges =
+        RangeSet(entry.readable_ranges).Subtract(RangeSet(entry.scratch_ranges));
     for (const AddressRange& range : copied_ranges.FindOverlaps({0, size_bytes})) {
       FF_RETURN_IF_ERROR(entry.file->ReadBytes(
           range.address, copy->GetBytes().subspan(range.address, range.size_bytes)));

@@ -18,7 +18,8 @@ class MemoryFileTable {
  public:
   // These ignore files that are not memory objects.
   void AddDescriptor(const std::shared_ptr<SourceFile>& file, const GuestFile& description);
-  void AddSharedMapping(const std::shared_ptr<SourceFile>& file, const ProcMapping& mapping, const RangeSet& scratch_ranges);
+  void AddSharedMapping(const std::shared_ptr<SourceFile>& file, const ProcMapping& mapping,
+                        const RangeSet& scratch_ranges);
 
   // Copies the objects into `image` and lists them in `descriptor`. A large object with just one
   // mapping is left out, so that it can be paged like private memory.
@@ -34,7 +35,7 @@ class MemoryFileTable {
     bool has_descriptor = false;
     int mapping_count = 0;
     std::vector<AddressRange> readable_ranges;  // File offsets. No other byte may reach a clone.
-    std::vector<AddressRange> scratch_ranges;  // File offsets.
+    std::vector<AddressRange> scratch_ranges;   // File offsets.
     std::optional<uint32_t> index;
   };
   // System V segments number their inodes independently of other shared memory.

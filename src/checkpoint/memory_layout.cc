@@ -16,17 +16,14 @@ constexpr size_t kMaxUntouchedRangeCount = 8192;  // At most 80 KiB of the descr
 // state. Smaller ones stay, because a clone's mapping is split at each such hole.
 constexpr uint64_t kMinHoleBytes = uint64_t{1} << 30;
 
-constexpr std::pair<const char*, int> kAdviceByFlag[] = {{"dc", MADV_DONTFORK},
-                                                         {"dd", MADV_DONTDUMP},
-                                                         {"nh", MADV_NOHUGEPAGE},
-                                                         {"wf", MADV_WIPEONFORK}};
+constexpr std::pair<const char*, int> kAdviceByFlag[] = {
+    {"dc", MADV_DONTFORK}, {"dd", MADV_DONTDUMP}, {"nh", MADV_NOHUGEPAGE}, {"wf", MADV_WIPEONFORK}};
 
 // Returns the parts of `range` that become extents of the image.
 std::vector<AddressRange> FindExtents(AddressRange range, const RangeSet& zero_ranges) {
   std::vector<AddressRange> holes = zero_ranges.FindOverlaps(range);
-  std::erase_if(holes, [&](AddressRange hole) {
-    return hole != range && hole.size_bytes < kMinHoleBytes;
-  });
+  std::erase_if(
+      holes, [&](AddressRange hole) { return hole != range && hole.size_bytes < kMinHoleBytes; });
   return RangeSet(std::move(holes)).FindGaps(range);
 }
 
@@ -71,7 +68,8 @@ absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappi
     if (mapping.copy == nullptr) {
       FF_ASSIGN_OR_RETURN(used_ranges, page_map.FindPopulatedRanges(mapping.range));
     }
-    std::ranges::copy(unfetched_ranges.FindOverlaps(mapping.range), std::back_inserter(used_ranges));
+    std::ranges::copy(unfetched_ranges.FindOverlaps(mapping.range),
+                      std::back_inserter(used_ranges));
     std::ranges::copy(RangeSet(std::move(used_ranges)).FindGaps(mapping.range),
                       std::back_inserter(untouched_ranges));
   }

@@ -157,8 +157,8 @@ absl::Status CheckPlatformCompatible(const proto::Platform& image, const proto::
     if (!ContainsName(host.cpu_features(), name)) missing_features.push_back(name);
   }
   if (!missing_features.empty()) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "its CPU lacks %s; %s", absl::StrJoin(missing_features, ", "), kAdvice));
+    return absl::FailedPreconditionError(
+        absl::StrFormat("its CPU lacks %s; %s", absl::StrJoin(missing_features, ", "), kAdvice));
   }
   if (!image.xsave_layout().empty() && image.xsave_layout() != host.xsave_layout()) {
     return absl::FailedPreconditionError(

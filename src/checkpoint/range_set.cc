@@ -32,6 +32,7 @@ RangeSet RangeSet::Subtract(const RangeSet& other) const {
 
 std::vector<AddressRange> RangeSet::FindOverlaps(AddressRange range) const {
   std::vector<AddressRange> overlaps;
+  if (range.size_bytes == 0) return overlaps;
   auto member = std::ranges::upper_bound(ranges_, range.address, {}, &AddressRange::GetEnd);
   for (; member != ranges_.end() && member->address < range.GetEnd(); ++member) {
     const uint64_t start = std::max(member->address, range.address);

@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "checkpoint/confinement.h"
 #include "checkpoint/file_capture.h"
 #include "checkpoint/guest_threads.h"
 #include "checkpoint/limits.h"
@@ -41,16 +42,17 @@ class CaptureAttempt {
         scratch_ranges_(AlignHints(request.scratch_ranges, Rounding::kInward)),
         mappings_(request.guest.pid) {}
 
-  // Pauses the guest, forks its snapshot and resumes it. Only one thread may trace a process, and
-  // its exit detaches threads in any state, so the work runs on a thread of its own.
-  absl::Status FreezeGuest(bool reads_flags) {
-    absl::Status status;
-    std::thread([&] { status = PauseAndFork(reads_flags); }).join();
-    return status;
+  // Returns false if the attempt must be repeated with `reads_flags`. Only one thread may trace a
+  // process, and its exit detaches threads in any state, so the work has a thread of its own.
+  absl::StatusOr<bool> Run(bool reads_flags) {
+    const auto capture = [&]() -> absl::StatusOr<bool> {
+      FF_RETURN_IF_ERROR(PauseAndFork(reads_flags));
+      return DescribeImage();
+    };
+    absl::StatusOr<bool> is_complete;
+    std::thread([&] { is_complete = capture(); }).join();
+    return is_complete;
   }
-
-  // Returns false if the attempt must be repeated with `reads_flags`.
-  absl::StatusOr<bool> DescribeImage();
 
   proto::Descriptor descriptor;
   std::unique_ptr<FrozenImage> image = std::make_unique<FrozenImage>();
@@ -60,6 +62,8 @@ class CaptureAttempt {
  private:
   absl::Status PauseAndFork(bool reads_flags);
   absl::Status CaptureFilesAndMappings(bool reads_flags);
+  absl::StatusOr<bool> DescribeImage();
+  bool CallerHasNoNewPrivs() const;
   absl::Status CheckSize() const;
 
   const CaptureRequest& request_;
@@ -109,6 +113,10 @@ absl::Status CaptureAttempt::CaptureFilesAndMappings(bool reads_flags) {
 
 absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
   FF_RETURN_IF_ERROR(snapshot_->Open(request_.guest, request_.deadline));
+  if (CallerHasNoNewPrivs()) {  // Without it, only an administrator can enter a Landlock domain.
+    FF_RETURN_IF_ERROR(
+        CheckLandlock(snapshot_->GetPid(), hello_.trampoline_address, request_.deadline));
+  }
   // The two steps use different fields of the mappings.
   auto flags_result = std::async(std::launch::async, [this] {
     return mappings_.AdoptSnapshotFlags(*snapshot_, request_.deadline);
@@ -131,12 +139,20 @@ absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
   proto::ImageLayout& layout = *descriptor.mutable_layout() = image->GetLayout();
   *layout.mutable_prefetch_runs() =
       translate(AlignHints(request_.prefetch_ranges, Rounding::kOutward));
-  *layout.mutable_startup_runs() = translate(PredictStartupRanges(mappings, descriptor, *snapshot_));
+  *layout.mutable_startup_runs() =
+      translate(PredictStartupRanges(mappings, descriptor, *snapshot_));
   descriptor.set_format_version(kDescriptorFormatVersion);
   descriptor.set_uid(request_.guest.uid);
   FF_ASSIGN_OR_RETURN(*descriptor.mutable_platform(), GetGuestPlatform(request_.guest.pid));
   FF_RETURN_IF_ERROR(CheckSize());
   return true;
+}
+
+bool CaptureAttempt::CallerHasNoNewPrivs() const {
+  const auto& threads = descriptor.threads();
+  return std::any_of(threads.begin(), threads.end(), [&](const proto::Thread& thread) {
+    return thread.tid() == hello_.tid && thread.credentials().no_new_privs();
+  });
 }
 
 absl::Status CaptureAttempt::CheckSize() const {
@@ -153,8 +169,8 @@ absl::Status CaptureAttempt::CheckSize() const {
 }
 
 absl::StatusOr<agent_protocol::Hello> ReceiveHello(const CaptureRequest& request) {
-  FF_ASSIGN_OR_RETURN(const auto hello, ReceiveMessage<agent_protocol::Hello>(
-                                            request.connection_fd, request.deadline));
+  FF_ASSIGN_OR_RETURN(const auto hello, ReceiveMessage<agent_protocol::Hello>(request.connection_fd,
+                                                                              request.deadline));
   if (hello.version != agent_protocol::kVersion) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "libflockfork has capture protocol version %d and flockforkd has version %d; install the "
@@ -183,10 +199,9 @@ absl::StatusOr<std::unique_ptr<Snapshot>> Snapshot::Capture(const CaptureRequest
   std::unique_ptr<Snapshot> snapshot(new Snapshot);
   for (const bool reads_flags : {false, true}) {
     CaptureAttempt attempt(request, hello);
-    FF_RETURN_IF_ERROR(attempt.FreezeGuest(reads_flags));
+    FF_ASSIGN_OR_RETURN(const bool is_complete, attempt.Run(reads_flags));
     snapshot->pause_duration_ += attempt.pause_duration;
     snapshot->copy_duration_ += attempt.copy_duration;
-    FF_ASSIGN_OR_RETURN(const bool is_complete, attempt.DescribeImage());
     if (!is_complete) continue;
     snapshot->descriptor_ = std::move(attempt.descriptor);
     snapshot->image_ = std::move(attempt.image);

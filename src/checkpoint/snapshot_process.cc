@@ -5,8 +5,8 @@
 
 #include <cstring>
 
-#include "checkpoint/confinement.h"
 #include "base/pidfd.h"
+#include "checkpoint/confinement.h"
 #include "checkpoint/process_socket.h"
 #include "checkpoint/procfs.h"
 

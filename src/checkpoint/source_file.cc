@@ -93,8 +93,8 @@ absl::Status SourceFile::CheckUnchanged() const {
 absl::Status SourceFile::ReadBytes(uint64_t offset, std::span<std::byte> destination) {
   const size_t size_bytes = std::min(destination.size(), GetSize() - std::min(offset, GetSize()));
   if (ReadAvailableBytes(GetFd(), offset, destination.first(size_bytes)) != size_bytes) {
-    return absl::DataLossError(absl::StrFormat("reading %d bytes at offset %d of %s failed",
-                                               size_bytes, offset, path_));
+    return absl::DataLossError(
+        absl::StrFormat("reading %d bytes at offset %d of %s failed", size_bytes, offset, path_));
   }
   std::ranges::fill(destination.subspan(size_bytes), std::byte{0});
   return absl::OkStatus();

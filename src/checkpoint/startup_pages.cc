@@ -79,6 +79,9 @@ class StartupPredictor {
 RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
                               const proto::Descriptor& descriptor, ByteSource& memory) {
   StartupPredictor predictor(mappings, memory);
+  const proto::AddressSpace& space = descriptor.address_space();
+  predictor.AddPages(space.arg_start(),
+                     std::min(space.env_end() - space.arg_start(), kMaxWholeMappingBytes));
   for (const proto::Thread& thread : descriptor.threads()) {
     user_regs_struct registers{};
     std::memcpy(&registers, thread.registers().data(), sizeof registers);
@@ -90,7 +93,9 @@ RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
 
     const GuestMapping* agent = predictor.FindMapping(registers.rip);
     predictor.AddProgramFiles(
-        [&](const GuestMapping& mapping) { return agent != nullptr && mapping.file == agent->file; },
+        [&](const GuestMapping& mapping) {
+          return agent != nullptr && mapping.file == agent->file;
+        },
         /*scans_data=*/true);
     predictor.AddPages(registers.rsp - kStackBytesBelow, kStackBytesBelow);
     predictor.AddPages(registers.rsp, kScannedBytes);

@@ -23,10 +23,10 @@ constexpr uint64_t kRedZoneBytes = 128;
 // Calls that fail with EINTR after a stop although no handler ran (signal(7)). None has had an
 // effect by then.
 constexpr int kCallsThatFailAfterStop[] = {
-    SYS_accept,      SYS_accept4,    SYS_connect,      SYS_epoll_pwait, SYS_epoll_pwait2,
-    SYS_epoll_wait,  SYS_read,       SYS_readv,        SYS_recvfrom,    SYS_recvmmsg,
-    SYS_recvmsg,     SYS_semop,      SYS_semtimedop,   SYS_sendmmsg,    SYS_sendmsg,
-    SYS_sendto,      SYS_write,      SYS_writev,       SYS_rt_sigtimedwait};
+    SYS_accept,     SYS_accept4, SYS_connect,    SYS_epoll_pwait,    SYS_epoll_pwait2,
+    SYS_epoll_wait, SYS_read,    SYS_readv,      SYS_recvfrom,       SYS_recvmmsg,
+    SYS_recvmsg,    SYS_semop,   SYS_semtimedop, SYS_sendmmsg,       SYS_sendmsg,
+    SYS_sendto,     SYS_write,   SYS_writev,     SYS_rt_sigtimedwait};
 
 // A timed wait continues as restart_syscall, from state in the kernel that a clone lacks, so a
 // clone repeats the original call. The kernel forgets that call's number, but ignores and keeps the
@@ -119,47 +119,61 @@ absl::Status StoppedThread::WriteRecoveryFrame() const {
   return tracee_.WriteMemory(GetFrameAddress(), &frame, sizeof frame);
 }
 
+uint64_t StoppedThread::GetResultsAddress() const {
+  return GetFrameAddress() + offsetof(RecoveryFrame, results);
+}
+
+Syscall StoppedThread::MakeSyscall(Query query) const {
+  const uint64_t address = GetResultsAddress();
+  switch (query) {
+    case Query::kSignalStack:
+      return {SYS_sigaltstack, {0, address + offsetof(PrivateState, signal_stack)}};
+    case Query::kClearTidAddress:
+      return {SYS_prctl, {PR_GET_TID_ADDRESS, address + offsetof(PrivateState, clear_tid_address)}};
+    default:
+      return {SYS_prctl, {PR_GET_SECUREBITS}};
+  }
+}
+
+absl::StatusOr<std::vector<int64_t>> StoppedThread::RunQuery(std::span<const StoppedThread> threads,
+                                                             Query query,
+                                                             uint64_t trampoline_address,
+                                                             TimePoint deadline) {
+  for (const StoppedThread& thread : threads) {
+    user_regs_struct registers = thread.registers_;
+    registers.rip = trampoline_address;
+    registers.rsp = thread.GetFrameAddress();
+    FF_RETURN_IF_ERROR(thread.tracee_.PrepareSyscall(registers, thread.MakeSyscall(query)));
+    FF_RETURN_IF_ERROR(thread.tracee_.SetSignalMask(UINT64_MAX));
+    FF_RETURN_IF_ERROR(thread.tracee_.EnterSyscall());
+  }
+  for (const StoppedThread& thread : threads) {
+    FF_RETURN_IF_ERROR(thread.tracee_.ExecuteSyscall(thread.MakeSyscall(query), deadline));
+  }
+  std::vector<int64_t> results;
+  for (const StoppedThread& thread : threads) {
+    FF_ASSIGN_OR_RETURN(const int64_t result, thread.tracee_.FinishSyscall(deadline));
+    if (result < 0)
+      return absl::ErrnoToStatus(static_cast<int>(-result), "a thread's query failed");
+    results.push_back(result);
+  }
+  return results;
+}
+
 absl::StatusOr<std::vector<StoppedThread::PrivateState>> StoppedThread::QueryPrivateState(
     std::span<const StoppedThread> threads, uint64_t trampoline_address, TimePoint deadline) {
-  const auto get_results_address = [](const StoppedThread& thread) {
-    return thread.GetFrameAddress() + offsetof(RecoveryFrame, results);
-  };
-  const auto get_queries = [&](const StoppedThread& thread) -> std::array<Syscall, 3> {
-    const uint64_t address = get_results_address(thread);
-    return {{{SYS_sigaltstack, {0, address + offsetof(PrivateState, signal_stack)}},
-             {SYS_prctl, {PR_GET_TID_ADDRESS, address + offsetof(PrivateState, clear_tid_address)}},
-             {SYS_prctl, {PR_GET_SECUREBITS}}}};
-  };
   for (const StoppedThread& thread : threads) FF_RETURN_IF_ERROR(thread.WriteRecoveryFrame());
-
-  std::vector<int64_t> last_results(threads.size());
-  for (size_t query_index = 0; query_index < 3; ++query_index) {
-    for (const StoppedThread& thread : threads) {
-      user_regs_struct registers = thread.registers_;
-      registers.rip = trampoline_address;
-      registers.rsp = thread.GetFrameAddress();
-      FF_RETURN_IF_ERROR(
-          thread.tracee_.PrepareSyscall(registers, get_queries(thread)[query_index]));
-      if (query_index == 0) FF_RETURN_IF_ERROR(thread.tracee_.SetSignalMask(UINT64_MAX));
-      FF_RETURN_IF_ERROR(thread.tracee_.EnterSyscall());
-    }
-    for (const StoppedThread& thread : threads) {
-      FF_RETURN_IF_ERROR(thread.tracee_.ExecuteSyscall(deadline));
-    }
-    for (size_t index = 0; const StoppedThread& thread : threads) {
-      const Syscall query = get_queries(thread)[query_index];
-      FF_ASSIGN_OR_RETURN(const int64_t result, thread.tracee_.FinishSyscall(query, deadline));
-      if (result < 0) return absl::ErrnoToStatus(static_cast<int>(-result), "thread query failed");
-      last_results[index++] = result;
-    }
+  for (const Query query : {Query::kSignalStack, Query::kClearTidAddress}) {
+    FF_RETURN_IF_ERROR(RunQuery(threads, query, trampoline_address, deadline).status());
   }
+  FF_ASSIGN_OR_RETURN(const std::vector<int64_t> securebits,
+                      RunQuery(threads, Query::kSecurebits, trampoline_address, deadline));
 
   std::vector<PrivateState> states(threads.size());
   for (size_t index = 0; const StoppedThread& thread : threads) {
     PrivateState& state = states[index];
-    FF_RETURN_IF_ERROR(
-        thread.tracee_.ReadMemory(get_results_address(thread), &state, sizeof state));
-    state.securebits = last_results[index++];
+    FF_RETURN_IF_ERROR(thread.tracee_.ReadMemory(thread.GetResultsAddress(), &state, sizeof state));
+    state.securebits = securebits[index++];
     FF_RETURN_IF_ERROR(thread.tracee_.SetSignalMask(thread.signal_mask_));
     FF_RETURN_IF_ERROR(thread.tracee_.SetRegisters(thread.registers_));
   }

@@ -35,11 +35,19 @@ class StoppedThread {
       std::span<const StoppedThread> threads, uint64_t trampoline_address, TimePoint deadline);
 
  private:
+  enum class Query { kSignalStack, kClearTidAddress, kSecurebits };
+
   explicit StoppedThread(Tracee tracee) : tracee_(tracee) {}
 
   absl::Status AbortRestartableSequence();
   uint64_t GetFrameAddress() const;
+  uint64_t GetResultsAddress() const;
   absl::Status WriteRecoveryFrame() const;
+  Syscall MakeSyscall(Query query) const;
+  // Returns the result of each thread's system call.
+  static absl::StatusOr<std::vector<int64_t>> RunQuery(std::span<const StoppedThread> threads,
+                                                       Query query, uint64_t trampoline_address,
+                                                       TimePoint deadline);
 
   Tracee tracee_;
   user_regs_struct registers_{};

@@ -1,6 +1,7 @@
 #include "checkpoint/tracee.h"
 
 #include <elf.h>
+#include <linux/audit.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -8,6 +9,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "checkpoint/xsave_area.h"
 
@@ -54,10 +56,14 @@ absl::Status Tracee::Detach() const { return SendRequest(PTRACE_DETACH); }
 absl::StatusOr<int> Tracee::WaitForStop(TimePoint deadline) const {
   const TimePoint start = Clock::now();
   while (true) {
-    int status = 0;
-    const pid_t result = waitpid(tid_, &status, __WALL | WNOHANG);
-    if (result > 0 && WIFSTOPPED(status)) return status;
-    if (result != 0) return absl::NotFoundError(absl::StrFormat("thread %d has exited", tid_));
+    // Consuming a stop would discard its signal if the daemon died before it resumes the thread.
+    siginfo_t change{};
+    const int result = waitid(P_PID, tid_, &change, WEXITED | __WALL | WNOHANG | WNOWAIT);
+    if (result == 0 && change.si_code == CLD_TRAPPED) return W_STOPCODE(change.si_status);
+    if (result != 0 || change.si_pid != 0) {
+      waitpid(tid_, nullptr, __WALL | WNOHANG);
+      return absl::NotFoundError(absl::StrFormat("thread %d has exited", tid_));
+    }
     const TimePoint now = Clock::now();
     if (now >= deadline) {
       return absl::DeadlineExceededError(
@@ -102,21 +108,32 @@ absl::Status Tracee::PrepareSyscall(user_regs_struct registers, const Syscall& c
 
 absl::Status Tracee::EnterSyscall() const { return SendRequest(PTRACE_SYSCALL); }
 
-absl::Status Tracee::ExecuteSyscall(TimePoint deadline) const {
+absl::Status Tracee::ExecuteSyscall(const Syscall& call, TimePoint deadline) const {
   FF_RETURN_IF_ERROR(WaitForSyscallStop(deadline));
+  // A guest chooses the instruction's address, and must not substitute another call.
+  __ptrace_syscall_info entered{};
+  FF_RETURN_IF_ERROR(CallPtrace(PTRACE_GET_SYSCALL_INFO, sizeof entered, &entered).status());
+  if (entered.op != PTRACE_SYSCALL_INFO_ENTRY || entered.arch != AUDIT_ARCH_X86_64 ||
+      std::cmp_not_equal(entered.entry.nr, call.number) ||
+      !std::ranges::equal(entered.entry.args, call.arguments)) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("thread %d did not enter system call %d", tid_, call.number));
+  }
   return SendRequest(PTRACE_SYSCALL);
 }
 
-absl::StatusOr<int64_t> Tracee::FinishSyscall(const Syscall& call, TimePoint deadline) const {
+absl::StatusOr<int64_t> Tracee::FinishSyscall(TimePoint deadline) const {
   FF_RETURN_IF_ERROR(WaitForSyscallStop(deadline));
   FF_ASSIGN_OR_RETURN(const user_regs_struct registers, GetRegisters());
-  // A guest chooses the instruction's address, and must not substitute another call's result.
-  if (static_cast<int64_t>(registers.orig_rax) != call.number ||
-      registers.rdi != call.arguments[0]) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("thread %d did not execute system call %d", tid_, call.number));
-  }
   return static_cast<int64_t>(registers.rax);
+}
+
+absl::StatusOr<int64_t> Tracee::InjectSyscall(const user_regs_struct& registers,
+                                              const Syscall& call, TimePoint deadline) const {
+  FF_RETURN_IF_ERROR(PrepareSyscall(registers, call));
+  FF_RETURN_IF_ERROR(EnterSyscall());
+  FF_RETURN_IF_ERROR(ExecuteSyscall(call, deadline));
+  return FinishSyscall(deadline);
 }
 
 absl::StatusOr<user_regs_struct> Tracee::GetRegisters() const {

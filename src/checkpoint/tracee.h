@@ -46,9 +46,12 @@ class Tracee {
   // all signals blocked before EnterSyscall.
   absl::Status PrepareSyscall(user_regs_struct registers, const Syscall& call) const;
   absl::Status EnterSyscall() const;
-  absl::Status ExecuteSyscall(TimePoint deadline) const;
+  absl::Status ExecuteSyscall(const Syscall& call, TimePoint deadline) const;
   // Returns the result, a negative errno value on failure. The thread stops at the call's exit.
-  absl::StatusOr<int64_t> FinishSyscall(const Syscall& call, TimePoint deadline) const;
+  absl::StatusOr<int64_t> FinishSyscall(TimePoint deadline) const;
+  // All four steps.
+  absl::StatusOr<int64_t> InjectSyscall(const user_regs_struct& registers, const Syscall& call,
+                                        TimePoint deadline) const;
 
   absl::StatusOr<user_regs_struct> GetRegisters() const;
   absl::Status SetRegisters(const user_regs_struct& registers) const;

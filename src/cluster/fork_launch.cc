@@ -16,8 +16,6 @@
 namespace flockfork {
 namespace {
 
-constexpr uint64_t kUserAddressLimit = uint64_t{1} << 47;
-
 // Sorts by creation time.
 std::string GenerateForkId(int64_t now_unix_us) {
   return absl::StrFormat("%013x-%08x", now_unix_us, GenerateRandom<uint32_t>());

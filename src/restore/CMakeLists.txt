@@ -19,3 +19,7 @@ flockfork_add_library(restore
           restorer.cc served_file_system.cc thread_restore.cc
   LIBRARIES ff_checkpoint PkgConfig::fuse3)
 add_dependencies(ff_restore clone_init)
+
+flockfork_add_test(restore SOURCES descriptor_validation_test.cc LIBRARIES ff_restore)
+flockfork_add_fuzzer(descriptor_validation
+  SOURCES descriptor_validation_fuzzer.cc LIBRARIES ff_restore)

@@ -1,6 +1,7 @@
 // The init process of a clone's PID namespace: a static program without a C library, embedded in
 // the daemon. Its child has an almost empty address space, and becomes the guest.
 
+#include <linux/keyctl.h>
 #include <linux/sched.h>
 #include <poll.h>
 #include <sys/mount.h>
@@ -37,6 +38,7 @@ void CreateNamespaces() {
   InvokeSyscall(SYS_setsid);
   InvokeSyscall(SYS_chdir, "/");
   InvokeSyscall(SYS_prctl, PR_SET_NAME, "ff-init");
+  InvokeSyscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, 0);  // Leaves the daemon's keyring.
   RequireSuccess(Step::kPrivateMounts, InvokeSyscall(SYS_mount, 0, "/", 0, MS_REC | MS_SLAVE, 0));
   RequireSuccess(Step::kProcMount, InvokeSyscall(SYS_mount, "proc", "/proc", "proc",
                                                  MS_NOSUID | MS_NODEV | MS_NOEXEC, 0));

@@ -7,9 +7,9 @@
 
 #include <array>
 
+#include "base/pidfd.h"
 #include "base/text_file.h"
 #include "checkpoint/kernel_time.h"
-#include "base/pidfd.h"
 #include "checkpoint/process_socket.h"
 #include "checkpoint/procfs.h"
 #include "checkpoint/raw_syscall.h"
@@ -130,6 +130,9 @@ absl::Status CloneNamespace::SetClocks(const proto::Descriptor& descriptor) cons
 absl::StatusOr<CloneNamespace::EmptyProcess> CloneNamespace::CreateGuestProcess(
     const proto::Descriptor& descriptor, TimePoint deadline) {
   FF_RETURN_IF_ERROR(SetClocks(descriptor));
+  // The guest must not inherit the daemon's protection from the out-of-memory killer. Lowering the
+  // value may be forbidden, which is harmless.
+  WriteTextFile(absl::StrCat("/proc/", init_pid_, "/oom_score_adj"), "0").IgnoreError();
   const int32_t inner_pid = descriptor.threads(0).tid();
   FF_RETURN_IF_ERROR(SendToProcess(socket_.Get(), &inner_pid, sizeof inner_pid));
   Report report{};

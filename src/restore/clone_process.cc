@@ -81,8 +81,8 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
     const RestoreRequest& request) {
   const proto::Descriptor& descriptor = request.descriptor;
   FF_ASSIGN_OR_RETURN(Restorer restorer, StartRestorer(request));
-  FF_ASSIGN_OR_RETURN(FdTable fd_table,
-                      FdTable::Create(restorer, clone_namespace->GetSocket(), guest_pidfd.Get(), descriptor));
+  FF_ASSIGN_OR_RETURN(FdTable fd_table, FdTable::Create(restorer, clone_namespace->GetSocket(),
+                                                        guest_pidfd.Get(), descriptor));
   FF_ASSIGN_OR_RETURN(UniqueFd userfaultfd, RestoreMemory(descriptor, restorer, fd_table));
   FF_RETURN_IF_ERROR(
       request.attach_pager(std::move(userfaultfd), pid, clone_namespace->GetInitPidfd()));
@@ -140,7 +140,8 @@ absl::StatusOr<std::unique_ptr<CloneProcess>> CloneProcess::CreateShell() {
 absl::Status CloneProcess::Restore(const RestoreRequest& request) {
   FF_CHECK(!state_->tracer.joinable());
   absl::Status status = ValidateDescriptor(request.descriptor);
-  if (status.ok()) status = CheckPlatformCompatible(request.descriptor.platform(), DetectPlatform());
+  if (status.ok())
+    status = CheckPlatformCompatible(request.descriptor.platform(), DetectPlatform());
   if (status.ok()) {
     std::promise<absl::Status> promise;
     std::future<absl::Status> result = promise.get_future();

@@ -26,7 +26,7 @@ void SetCapabilities(uint64_t effective, uint64_t permitted, uint64_t inheritabl
                      Restorer& restorer, SyscallProgram& program) {
   const __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
   std::array<__user_cap_data_struct, 2> words{};
-  for (int shift = 0; __user_cap_data_struct& word : words) {
+  for (int shift = 0; __user_cap_data_struct & word : words) {
     const auto select = [&](uint64_t set) {
       return static_cast<uint32_t>((set & GetAvailableCapabilities()) >> shift);
     };

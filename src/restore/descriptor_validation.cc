@@ -17,9 +17,10 @@
 #include "checkpoint/xsave_area.h"
 
 // The text of the violated condition is the most exact message for a defect of the sender.
-#define FF_REQUIRE(condition)                                                                  \
-  do {                                                                                         \
-    if (!(condition)) return absl::InvalidArgumentError("invalid descriptor: expected " #condition); \
+#define FF_REQUIRE(condition)                                                        \
+  do {                                                                               \
+    if (!(condition))                                                                \
+      return absl::InvalidArgumentError("invalid descriptor: expected " #condition); \
   } while (false)
 
 namespace flockfork {
@@ -45,7 +46,8 @@ absl::Status CollectRanges(const auto& items, std::vector<AddressRange>& ranges)
     FF_REQUIRE(item.address() % kPageSize == 0 && item.address() >= previous_end);
     FF_REQUIRE(item.address() < kUserAddressLimit && item.page_count() > 0);
     FF_REQUIRE(item.page_count() <= (kUserAddressLimit - item.address()) / kPageSize);
-    previous_end = ranges.emplace_back(AddressRange{item.address(), item.page_count() * kPageSize}).GetEnd();
+    previous_end =
+        ranges.emplace_back(AddressRange{item.address(), item.page_count() * kPageSize}).GetEnd();
   }
   return absl::OkStatus();
 }
@@ -151,8 +153,8 @@ absl::Status ValidateThreads(const proto::Descriptor& descriptor) {
 absl::Status ValidateContents(const proto::FileContents& contents, const RangeSet& file_pages) {
   FF_REQUIRE(contents.first_page() <= kMaxImagePageCount);
   FF_REQUIRE(contents.size_bytes() <= kMaxImagePageCount * kPageSize);
-  FF_REQUIRE(IsCovered(file_pages, {contents.first_page(),
-                                    RoundUp(contents.size_bytes(), kPageSize) / kPageSize}));
+  FF_REQUIRE(IsCovered(
+      file_pages, {contents.first_page(), RoundUp(contents.size_bytes(), kPageSize) / kPageSize}));
   return absl::OkStatus();
 }
 

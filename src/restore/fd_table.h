@@ -32,7 +32,8 @@ class FdTable {
   void CloseSocket() { CloseNumber(remote_socket_fd_); }
 
  private:
-  FdTable(Restorer& restorer, int socket_fd, int pidfd) : restorer_(restorer), socket_fd_(socket_fd), pidfd_(pidfd) {}
+  FdTable(Restorer& restorer, int socket_fd, int pidfd)
+      : restorer_(restorer), socket_fd_(socket_fd), pidfd_(pidfd) {}
 
   Restorer& restorer_;
   int socket_fd_;

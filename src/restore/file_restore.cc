@@ -51,13 +51,15 @@ absl::StatusOr<UniqueFd> CreateMemoryFile(const proto::FileContents& contents, P
 absl::StatusOr<UniqueFd> CreateEventCounter(const OpenFile::EventCounter& counter) {
   const int flags = EFD_CLOEXEC | EFD_NONBLOCK | (counter.is_semaphore() ? EFD_SEMAPHORE : 0);
   FF_ASSIGN_OR_RETURN(UniqueFd file, CheckCreated(eventfd(0, flags), "eventfd"));
-  if (eventfd_write(file.Get(), counter.count()) != 0) return MakeErrnoError("eventfd_write failed");
+  if (eventfd_write(file.Get(), counter.count()) != 0)
+    return MakeErrnoError("eventfd_write failed");
   return file;
 }
 
 absl::StatusOr<UniqueFd> CreateTimer(const OpenFile::Timer& timer) {
-  FF_ASSIGN_OR_RETURN(UniqueFd file, CheckCreated(timerfd_create(static_cast<int>(timer.clock_id()),
-                                                                 TFD_CLOEXEC), "timerfd_create"));
+  FF_ASSIGN_OR_RETURN(UniqueFd file,
+                      CheckCreated(timerfd_create(static_cast<int>(timer.clock_id()), TFD_CLOEXEC),
+                                   "timerfd_create"));
   const itimerspec setting = ToItimerspec(timer.setting());
   const uint64_t expiration_count = timer.expiration_count();
   if (timerfd_settime(file.Get(), 0, &setting, nullptr) != 0 ||
@@ -91,7 +93,10 @@ class FileRestorer {
  public:
   FileRestorer(const proto::Descriptor& descriptor, const HostFiles& host_files, Restorer& restorer,
                FdTable& fd_table)
-      : descriptor_(descriptor), host_files_(host_files), restorer_(restorer), fd_table_(fd_table) {}
+      : descriptor_(descriptor),
+        host_files_(host_files),
+        restorer_(restorer),
+        fd_table_(fd_table) {}
 
   absl::Status RestoreMemoryFiles();
   absl::Status CreateChannels();
@@ -112,7 +117,8 @@ class FileRestorer {
 
 absl::Status FileRestorer::RestoreMemoryFiles() {
   for (const proto::FileContents& contents : descriptor_.memory_files()) {
-    FF_ASSIGN_OR_RETURN(memory_files_.emplace_back(), CreateMemoryFile(contents, *host_files_.pages));
+    FF_ASSIGN_OR_RETURN(memory_files_.emplace_back(),
+                        CreateMemoryFile(contents, *host_files_.pages));
   }
   for (const proto::Mapping& mapping : descriptor_.mappings()) {
     if (!mapping.has_memory_file_index()) continue;
@@ -171,11 +177,13 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateEndpoint(OpenFile::Endpoint endpoin
 
 absl::StatusOr<UniqueFd> FileRestorer::CreateFile(int file_index) {
   const OpenFile& file = descriptor_.open_files(file_index);
-  const auto open_flags = static_cast<int>(file.status_flags() & (O_ACCMODE | O_PATH | O_DIRECTORY));
+  const auto open_flags =
+      static_cast<int>(file.status_flags() & (O_ACCMODE | O_PATH | O_DIRECTORY));
   switch (file.kind_case()) {
     case OpenFile::kRegularFile: {
-      FF_ASSIGN_OR_RETURN(UniqueFd same_file, OpenSameFile(file.regular_file().path(),
-                                                           file.regular_file().identity(), fd_table_));
+      FF_ASSIGN_OR_RETURN(
+          UniqueFd same_file,
+          OpenSameFile(file.regular_file().path(), file.regular_file().identity(), fd_table_));
       if (same_file.IsValid()) return same_file;
       return host_files_.open_served_file(file_index);
     }
@@ -183,7 +191,8 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateFile(int file_index) {
       return fd_table_.OpenFile(file.host_path(), open_flags);
     case OpenFile::kMemoryFileIndex:
       return CheckCreated(
-          ReopenFile(memory_files_[file.memory_file_index()].Get(), open_flags & O_ACCMODE).Release(),
+          ReopenFile(memory_files_[file.memory_file_index()].Get(), open_flags & O_ACCMODE)
+              .Release(),
           "reopening a memory file");
     case OpenFile::kChannelEnd:
       return DuplicateFd(
@@ -208,9 +217,9 @@ absl::Status FileRestorer::InstallFiles() {
     return fd_table_.InstallFile(file.Get(), descriptor_.open_files(file_index));
   };
   for (int index = 0; index < descriptor_.open_files_size(); ++index) {
-    FF_RETURN_IF_ERROR(AddContext(
-        install_file(index),
-        absl::StrCat("descriptor ", descriptor_.open_files(index).numbers(0).fd())));
+    FF_RETURN_IF_ERROR(
+        AddContext(install_file(index),
+                   absl::StrCat("descriptor ", descriptor_.open_files(index).numbers(0).fd())));
   }
   return absl::OkStatus();
 }

@@ -37,7 +37,8 @@ absl::Status ClearAddressSpace(const proto::Descriptor& descriptor, Restorer& re
     final_moves.push_back({{staging_address, source->range.size_bytes}, target.address()});
     staging_address += source->range.size_bytes;
   }
-  for (const AddressRange& range : RangeSet({restorer.GetRegion()}).FindGaps({0, kUserAddressLimit})) {
+  for (const AddressRange& range :
+       RangeSet({restorer.GetRegion()}).FindGaps({0, kUserAddressLimit})) {
     program.AddCall("munmap", SYS_munmap, range.address, range.size_bytes);
   }
   for (const auto& [range, address] : final_moves) AddMoveCall(range, address, program);

@@ -1,6 +1,7 @@
 #include "restore/process_restore.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -58,9 +59,9 @@ prctl_mm_map DescribeBoundaries(const proto::AddressSpace& space, Restorer& rest
 
 absl::Status RestoreAddressSpace(const proto::Descriptor& descriptor, Restorer& restorer,
                                  FdTable& fd_table) {
-  FF_ASSIGN_OR_RETURN(const UniqueFd executable,
-                      OpenSameFile(descriptor.executable_path(), descriptor.executable_identity(),
-                                   fd_table));
+  FF_ASSIGN_OR_RETURN(
+      const UniqueFd executable,
+      OpenSameFile(descriptor.executable_path(), descriptor.executable_identity(), fd_table));
   SyscallProgram& program = restorer.GetProgram();
   RaiseCapabilities(descriptor.threads(0).credentials(), restorer, program);
   prctl_mm_map boundaries = DescribeBoundaries(descriptor.address_space(), restorer);
@@ -96,7 +97,8 @@ void RestoreResourceLimits(const proto::Descriptor& descriptor, Restorer& restor
     rlimit own{};
     if (getrlimit(static_cast<__rlimit_resource>(resource), &own) != 0) continue;
     const proto::ResourceLimit& limit = descriptor.resource_limits(resource);
-    const rlimit lowered{std::min(limit.soft(), own.rlim_max), std::min(limit.hard(), own.rlim_max)};
+    const rlimit lowered{std::min(limit.soft(), own.rlim_max),
+                         std::min(limit.hard(), own.rlim_max)};
     program.AddCall("setrlimit", SYS_setrlimit, resource, restorer.Store(lowered));
     if (limit.hard() == lowered.rlim_max) continue;
     program.AddOptionalCall(SYS_setrlimit, resource,
@@ -116,7 +118,8 @@ void RestorePosixTimers(const proto::Descriptor& descriptor, Restorer& restorer)
     event._sigev_un._tid = timer.target_tid();
     const uint64_t event_address = restorer.Store(event);
     for (; next_id <= timer.timer_id(); ++next_id) {
-      program.AddCall("timer_create", SYS_timer_create, timer.clock_id(), event_address, id_address);
+      program.AddCall("timer_create", SYS_timer_create, timer.clock_id(), event_address,
+                      id_address);
       if (next_id < timer.timer_id()) program.AddCall("timer_delete", SYS_timer_delete, next_id);
     }
     program.AddCall("timer_settime", SYS_timer_settime, timer.timer_id(), 0,
@@ -154,6 +157,11 @@ absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& 
 void FinishProcessState(const proto::Descriptor& descriptor, Restorer& restorer) {
   SyscallProgram& program = restorer.GetProgram();
   program.AddCall("PR_SET_DUMPABLE", SYS_prctl, PR_SET_DUMPABLE, descriptor.is_dumpable());
+  // A read of /proc/PID/cmdline or environ does not wait for missing pages.
+  const proto::AddressSpace& space = descriptor.address_space();
+  const uint64_t arguments_start = RoundDown(space.arg_start(), kPageSize);
+  program.AddOptionalCall(SYS_madvise, arguments_start, space.env_end() - arguments_start,
+                          MADV_POPULATE_READ);
   for (const std::string& signal : descriptor.pending_signals()) {
     program.AddCall("rt_sigqueueinfo", SYS_rt_sigqueueinfo, descriptor.threads(0).tid(),
                     GetSignalNumber(signal), restorer.StoreBytes(signal));

@@ -38,7 +38,8 @@ absl::StatusOr<AddressRange> FindFreeRegion(const std::vector<ProcMapping>& init
   for (const ProcMapping& mapping : initial_mappings) used_ranges.push_back(mapping.range);
   const AddressRange candidates{kLowestAddress, kUserAddressLimit - kLowestAddress};
   for (const AddressRange& gap : RangeSet(std::move(used_ranges)).FindGaps(candidates)) {
-    if (gap.size_bytes >= 3 * kRegionBytes) return AddressRange{gap.address + kRegionBytes, kRegionBytes};
+    if (gap.size_bytes >= 3 * kRegionBytes)
+      return AddressRange{gap.address + kRegionBytes, kRegionBytes};
   }
   return absl::ResourceExhaustedError("the guest's address space has no room for the restorer");
 }
@@ -71,13 +72,10 @@ absl::Status Restorer::Uninstall() {
 }
 
 absl::Status Restorer::InjectSyscall(uint64_t syscall_address, const Syscall& call) {
-  const Tracee& leader = threads_.front();
   user_regs_struct registers = initial_registers_;
   registers.rip = syscall_address;
-  FF_RETURN_IF_ERROR(leader.PrepareSyscall(registers, call));
-  FF_RETURN_IF_ERROR(leader.EnterSyscall());
-  FF_RETURN_IF_ERROR(leader.ExecuteSyscall(deadline_));
-  FF_ASSIGN_OR_RETURN(const int64_t result, leader.FinishSyscall(call, deadline_));
+  FF_ASSIGN_OR_RETURN(const int64_t result,
+                      threads_.front().InjectSyscall(registers, call, deadline_));
   if (result >= 0) return absl::OkStatus();
   return absl::ErrnoToStatus(static_cast<int>(-result), "mapping or unmapping the restorer failed");
 }

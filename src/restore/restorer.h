@@ -57,7 +57,9 @@ class Restorer {
 
   // Copies bytes into the region before the next program runs, and returns their address.
   uint64_t StoreBytes(absl::string_view bytes);
-  uint64_t StoreString(const std::string& text) { return StoreBytes({text.c_str(), text.size() + 1}); }
+  uint64_t StoreString(const std::string& text) {
+    return StoreBytes({text.c_str(), text.size() + 1});
+  }
   template <typename Value>
   uint64_t Store(const Value& value) {
     return StoreBytes({reinterpret_cast<const char*>(&value), sizeof value});

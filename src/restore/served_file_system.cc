@@ -140,7 +140,8 @@ class ServedFileSystem::Server {
     pollfd entries[] = {{fuse_session_fd(session), POLLIN}, {stop_event_.Get(), POLLIN}};
     while (fuse_session_exited(session) == 0 && TEMP_FAILURE_RETRY(poll(entries, 2, -1)) > 0 &&
            entries[1].revents == 0) {
-      if (fuse_session_receive_buf(session, &buffer) > 0) fuse_session_process_buf(session, &buffer);
+      if (fuse_session_receive_buf(session, &buffer) > 0)
+        fuse_session_process_buf(session, &buffer);
     }
     std::free(buffer.mem);
     fuse_session_unmount(session);
@@ -148,7 +149,9 @@ class ServedFileSystem::Server {
   }
 
   struct stat GetAttributes(fuse_ino_t inode) const {
-    struct stat attributes {.st_ino = inode, .st_nlink = 1, .st_mode = S_IFDIR | 0500, .st_uid = uid_};
+    struct stat attributes {
+      .st_ino = inode, .st_nlink = 1, .st_mode = S_IFDIR | 0500, .st_uid = uid_
+    };
     if (const auto file = files_.find(inode); file != files_.end()) {
       attributes.st_mode = S_IFREG | 0400;
       attributes.st_size = static_cast<off_t>(file->second.contents().size_bytes());
@@ -187,12 +190,14 @@ class ServedFileSystem::Server {
     const uint64_t end = std::min(start + size, contents.size_bytes());
     std::vector<std::byte> pages(RoundUp(end, kPageSize) - RoundDown(start, kPageSize));
     const absl::Status status = server.executor_.RunTask([&] {
-      absl::Status result = server.pages_->ReadPages(contents.first_page() + start / kPageSize, pages);
+      absl::Status result =
+          server.pages_->ReadPages(contents.first_page() + start / kPageSize, pages);
       if (!result.ok()) server.on_read_failure_(result);
       return result;
     });
     if (status.ok()) {
-      fuse_reply_buf(request, reinterpret_cast<char*>(pages.data()) + start % kPageSize, end - start);
+      fuse_reply_buf(request, reinterpret_cast<char*>(pages.data()) + start % kPageSize,
+                     end - start);
     } else {
       fuse_reply_err(request, EIO);
     }

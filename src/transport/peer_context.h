@@ -18,7 +18,6 @@
 namespace flockfork {
 
 inline constexpr size_t kMaxGroupSize = 1024;
-inline constexpr uint64_t kMaxImagePageCount = uint64_t{1} << 28;
 // The server announces itself to every host, and every host answers, at least this often.
 inline constexpr Duration kHeartbeatInterval = 250ms;
 

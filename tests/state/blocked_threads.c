@@ -78,7 +78,8 @@ int main(void) {
   EXPECT(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) == 0);
   EXPECT(setsockopt(sockets[0], SOL_SOCKET, SO_RCVTIMEO, &kHour, sizeof kHour) == 0);
   epoll_fd = epoll_create1(0);
-  EXPECT(epoll_ctl(epoll_fd, EPOLL_CTL_ADD, ready_pipe[0], &(struct epoll_event){EPOLLIN, {0}}) == 0);
+  EXPECT(epoll_ctl(epoll_fd, EPOLL_CTL_ADD, ready_pipe[0], &(struct epoll_event){EPOLLIN, {0}}) ==
+         0);
   EXPECT(sigaction(SIGUSR2, &(struct sigaction){.sa_handler = count_signal}, NULL) == 0);
   for (long call = 0; call < kCallCount; ++call) {
     threads[call] = start_thread(block, (void*)call);

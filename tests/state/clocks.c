@@ -11,7 +11,8 @@ enum { kClockCount = sizeof kClocks / sizeof kClocks[0] };
 static struct timespec start_times[kClockCount];
 
 static void expect_continuation(struct timespec start, struct timespec now) {
-  const double seconds = (double)(now.tv_sec - start.tv_sec) + (double)(now.tv_nsec - start.tv_nsec) / 1e9;
+  const double seconds =
+      (double)(now.tv_sec - start.tv_sec) + (double)(now.tv_nsec - start.tv_nsec) / 1e9;
   EXPECT(seconds >= 0 && seconds < 1000);
 }
 
@@ -28,7 +29,8 @@ static void verify(bool is_clone) {
 }
 
 static void fork_with_other_uptime(void) {
-  for (int index = 0; index < kClockCount; ++index) clock_gettime(kClocks[index], &start_times[index]);
+  for (int index = 0; index < kClockCount; ++index)
+    clock_gettime(kClocks[index], &start_times[index]);
   EXPECT(start_times[0].tv_sec > 50000000);
   fork_and_verify(verify);
 }

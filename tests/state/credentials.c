@@ -18,7 +18,7 @@ typedef struct {
 } credentials;
 
 static credentials read_credentials(void) {
-  static const char* const kKeys[] = {"\nUid", "\nGid", "\nGroups", "\nCapInh", "\nCapPrm",
+  static const char* const kKeys[] = {"\nUid",    "\nGid",    "\nGroups", "\nCapInh",    "\nCapPrm",
                                       "\nCapEff", "\nCapBnd", "\nCapAmb", "\nNoNewPrivs"};
   char status[8192];
   read_text_file("/proc/thread-self/status", status, sizeof status);
@@ -34,7 +34,7 @@ static credentials read_credentials(void) {
 static credentials main_credentials;
 
 static void* keep_credentials(void* argument) {
-  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  EXPECT(prctl(PR_SET_SECUREBITS, 0) == -1 && prctl(PR_SET_KEEPCAPS, 1) == 0);
   const credentials expected = read_credentials();
   pthread_barrier_wait(&barrier);
   pthread_barrier_wait(&barrier);
@@ -48,7 +48,8 @@ static void verify(bool is_clone) {
   EXPECT(pthread_join(thread, NULL) == 0);
   char byte = 0;
   struct stat status;
-  EXPECT(read(secret_fd, &byte, 1) == 1 && has_pattern(&byte, 1, 1) && fstat(secret_fd, &status) == 0);
+  EXPECT(read(secret_fd, &byte, 1) == 1 && has_pattern(&byte, 1, 1) &&
+         fstat(secret_fd, &status) == 0);
   EXPECT((status.st_dev != secret_status.st_dev) == is_clone);
 }
 
@@ -59,6 +60,7 @@ int main(void) {
   EXPECT(prctl(PR_CAPBSET_DROP, CAP_NET_RAW) == 0);
   EXPECT(prctl(PR_SET_SECUREBITS, SECBIT_NOROOT | SECBIT_NOROOT_LOCKED) == 0);
   EXPECT(setgroups(2, (gid_t[]){7, 8}) == 0 && setgid(kGroup) == 0 && setuid(kUser) == 0);
+  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
   pthread_barrier_init(&barrier, NULL, 2);
   thread = start_thread(keep_credentials, NULL);
   pthread_barrier_wait(&barrier);

@@ -18,7 +18,8 @@ static void verify(bool is_clone) {
   EXPECT(read(end_fd, &byte, 1) == 0); /* minimap2 relies on this for its index. */
   EXPECT(fcntl(fd, F_GETFD) == FD_CLOEXEC && fcntl(kHighFd, F_GETFD) == 0);
   EXPECT((fcntl(fd, F_GETFL) & O_NONBLOCK) == 0 && (fcntl(end_fd, F_GETFL) & O_NONBLOCK) != 0);
-  for (int index = 0; index < kManyCount; ++index) EXPECT(lseek(many_fds[index], 0, SEEK_CUR) == index);
+  for (int index = 0; index < kManyCount; ++index)
+    EXPECT(lseek(many_fds[index], 0, SEEK_CUR) == index);
   EXPECT(read(random_fd, &byte, 1) == 1 && read(status_fd, &byte, 1) == 1 && byte == 'N');
   EXPECT(faccessat(dirfd(directory), "input", R_OK, 0) == 0 && readdir(directory) != NULL);
   /* The restore leaves no descriptor behind. */

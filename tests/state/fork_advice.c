@@ -17,7 +17,8 @@ static void verify_child(void) {
 
 static void verify(void) {
   EXPECT(run_in_child(verify_child) == 0);
-  EXPECT(has_pattern(omitted_memory, kSize / 2, 1) && is_zero(omitted_memory + kSize / 2, kSize / 2));
+  EXPECT(has_pattern(omitted_memory, kSize / 2, 1) &&
+         is_zero(omitted_memory + kSize / 2, kSize / 2));
   EXPECT(has_pattern(wiped_memory, kSize, 2) && has_pattern(paged_out_memory, kSize, 3));
 }
 

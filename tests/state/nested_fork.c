@@ -12,7 +12,8 @@ static void verify(bool is_clone) {
   EXPECT(has_pattern(unfetched_memory, kSize, 1) && has_pattern(changed_memory, kPageSize, 9));
   EXPECT(is_zero(changed_memory + kPageSize, kSmallSize - kPageSize));
   EXPECT(mprotect(protected_memory, kSmallSize, PROT_READ) == 0);
-  EXPECT(has_pattern(protected_memory, kSmallSize, 3) && has_pattern(omitted_memory, kSmallSize, 4));
+  EXPECT(has_pattern(protected_memory, kSmallSize, 3) &&
+         has_pattern(omitted_memory, kSmallSize, 4));
   EXPECT(read(served_fd, changed_memory, kSmallSize) == kSmallSize);
   EXPECT(has_pattern(changed_memory, kSmallSize, 5));
   EXPECT(write(sockets[0], "x", 1) == 1 && read(sockets[1], changed_memory, 1) == 1);

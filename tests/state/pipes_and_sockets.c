@@ -25,7 +25,8 @@ int main(void) {
   fill_pattern(buffer, kSize, 1);
   EXPECT(pipe2(large_pipe, O_NONBLOCK) == 0 && fcntl(large_pipe[1], F_SETPIPE_SZ, kSize) > 0);
   EXPECT(write(large_pipe[1], buffer, kSize) == kSize);
-  EXPECT(pipe(ended_pipe) == 0 && write(ended_pipe[1], buffer, 2) == 2 && close(ended_pipe[1]) == 0);
+  EXPECT(pipe(ended_pipe) == 0 && write(ended_pipe[1], buffer, 2) == 2 &&
+         close(ended_pipe[1]) == 0);
   EXPECT(socketpair(AF_UNIX, SOCK_STREAM, 0, stream_pair) == 0);
   EXPECT(write(stream_pair[1], buffer, 3) == 3 && write(stream_pair[0], buffer, 4) == 4);
   EXPECT(socketpair(AF_UNIX, SOCK_STREAM, 0, ended_pair) == 0);

@@ -1,5 +1,6 @@
 /* Creates the state that the argument names, expects -ENOTSUP, and prints the message. */
 #include <linux/filter.h>
+#include <linux/landlock.h>
 #include <linux/seccomp.h>
 #include <netinet/in.h>
 #include <sys/epoll.h>
@@ -72,6 +73,17 @@ static void install_seccomp_filter(void) {
   EXPECT(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow}) == 0);
 }
 
+static void enter_landlock_domain(void) {
+  const uint64_t handled_rights = LANDLOCK_ACCESS_FS_WRITE_FILE;
+  const long fd = syscall(SYS_landlock_create_ruleset, &handled_rights, sizeof handled_rights, 0);
+  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  EXPECT(syscall(SYS_landlock_restrict_self, fd, 0) == 0 && close((int)fd) == 0);
+}
+
+static void enter_network_namespace(void) {
+  EXPECT(unshare(CLONE_NEWNET) == 0 && setuid(54321) == 0);
+}
+
 static void enter_user_namespace(void) { EXPECT(unshare(CLONE_NEWUSER) == 0); }
 
 static void keep_saved_user_id(void) { EXPECT(setresuid(54321, 54321, 0) == 0); }
@@ -92,6 +104,8 @@ static const struct {
     {"many_mappings", create_many_mappings},
     {"many_threads", start_many_threads},
     {"seccomp", install_seccomp_filter},
+    {"landlock", enter_landlock_domain},
+    {"network_namespace", enter_network_namespace},
     {"user_namespace", enter_user_namespace},
     {"saved_user_id", keep_saved_user_id},
 };

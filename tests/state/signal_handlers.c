@@ -48,7 +48,8 @@ static void verify(bool is_clone) {
 }
 
 int main(void) {
-  const struct sigaction action = {.sa_sigaction = record_signal, .sa_flags = SA_SIGINFO | SA_ONSTACK};
+  const struct sigaction action = {.sa_sigaction = record_signal,
+                                   .sa_flags = SA_SIGINFO | SA_ONSTACK};
   EXPECT(sigaction(SIGRTMIN, &action, NULL) == 0 && sigaction(SIGTRAP, &action, NULL) == 0);
   signal(SIGTERM, SIG_IGN);
   signal(SIGPIPE, SIG_DFL);

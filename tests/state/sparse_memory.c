@@ -12,7 +12,8 @@ static void verify(bool is_clone) {
   EXPECT(has_pattern(reservation + kReservationSize / 2, kPageSize, 1));
   EXPECT(is_zero(reservation + kReservationSize / 2 - kMebibyte, kMebibyte));
   for (size_t index = 0; index < kFragmentCount; ++index) {
-    EXPECT(fragments[index * kStride] == 1 && is_zero(fragments + index * kStride + 1, kStride - 1));
+    EXPECT(fragments[index * kStride] == 1 &&
+           is_zero(fragments + index * kStride + 1, kStride - 1));
   }
   EXPECT(WTERMSIG(run_in_child(read_protected_memory)) == SIGSEGV);
   EXPECT(mprotect(protected_memory, kPageSize, PROT_READ) == 0);

@@ -16,7 +16,8 @@ int main(void) {
   EXPECT(pipe(input_pipe) == 0);
   const pid_t writer_pid = fork();
   if (writer_pid == 0) return close(input_pipe[0]) + pause();
-  EXPECT(dup2(input_pipe[0], STDIN_FILENO) == 0 && close(input_pipe[0]) + close(input_pipe[1]) == 0);
+  EXPECT(dup2(input_pipe[0], STDIN_FILENO) == 0 &&
+         close(input_pipe[0]) + close(input_pipe[1]) == 0);
   output_copy = dup(STDOUT_FILENO);
   error_copy = dup(STDERR_FILENO);
   fork_and_verify(verify);

@@ -44,7 +44,8 @@ static inline void fork_change_and_verify(void (*change)(void), void (*verify)(v
 }
 
 static inline void* map_memory(size_t size, int flags, int fd) {
-  void* memory = mmap(NULL, size, PROT_READ | PROT_WRITE, flags | (fd < 0 ? MAP_ANONYMOUS : 0), fd, 0);
+  void* memory =
+      mmap(NULL, size, PROT_READ | PROT_WRITE, flags | (fd < 0 ? MAP_ANONYMOUS : 0), fd, 0);
   EXPECT(memory != MAP_FAILED);
   return memory;
 }

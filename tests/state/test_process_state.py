@@ -22,6 +22,8 @@ EXPECTED_REFUSALS = {
     "many_mappings": r"the process has \d+ mappings, and the limit is 60000",
     "many_threads": r"the process has 4098 threads, and the limit is 4096",
     "seccomp": r"thread \d+ has a seccomp filter",
+    "landlock": r"the process has Landlock rules",
+    "network_namespace": r"the process is confined to a network namespace",
     "user_namespace": r"the process is in a user namespace other than that of flockforkd",
     "saved_user_id": r"thread \d+ has a user or group ID other than uid=54321",
 }

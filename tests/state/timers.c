@@ -47,7 +47,8 @@ int main(void) {
   EXPECT(timer_create(CLOCK_REALTIME, NULL, &long_timer) == 0 && timer_delete(long_timer) == 0);
   EXPECT(timer_create(CLOCK_PROCESS_CPUTIME_ID, NULL, &long_timer) == 0);
   EXPECT(timer_settime(long_timer, 0, &(struct itimerspec){{7, 0}, {3599, 0}}, NULL) == 0);
-  struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGUSR1, .sigev_value = {42}};
+  struct sigevent event = {
+      .sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGUSR1, .sigev_value = {42}};
   EXPECT(timer_create(CLOCK_MONOTONIC, &event, &periodic_timer) == 0);
   EXPECT(timer_settime(periodic_timer, 0, &(struct itimerspec){{0, 1000000}, {0, 1}}, NULL) == 0);
   event = (struct sigevent){.sigev_notify = SIGEV_THREAD,

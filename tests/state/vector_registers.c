@@ -7,13 +7,14 @@ static atomic_int is_loaded, should_stop;
 static pthread_t thread;
 
 /* Loads the registers from `input`, spins until should_stop, and stores them in `output`. */
-#define HOLD_REGISTERS(move, prefix, width, numbers)                                              \
-  __asm__ volatile(".irp n," numbers "\n" move " \\n*" width "(%1), %%" prefix "\\n\n.endr\n"     \
-                   "movl $1, %0\n1: pause\ncmpl $0, %3\nje 1b\n"                                  \
-                   ".irp n," numbers "\n" move " %%" prefix "\\n, \\n*" width "(%2)\n.endr"       \
-                   : "=m"(is_loaded)                                                              \
-                   : "r"(input), "r"(output), "m"(should_stop)                                    \
-                   : "memory", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7",    \
+#define HOLD_REGISTERS(move, prefix, width, numbers)                                           \
+  __asm__ volatile(".irp n," numbers "\n" move " \\n*" width "(%1), %%" prefix                 \
+                   "\\n\n.endr\n"                                                              \
+                   "movl $1, %0\n1: pause\ncmpl $0, %3\nje 1b\n"                               \
+                   ".irp n," numbers "\n" move " %%" prefix "\\n, \\n*" width "(%2)\n.endr"    \
+                   : "=m"(is_loaded)                                                           \
+                   : "r"(input), "r"(output), "m"(should_stop)                                 \
+                   : "memory", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", \
                      "xmm8", "xmm9", "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15")
 #define LOW_NUMBERS "0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15"
 #define HIGH_NUMBERS "16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31"
