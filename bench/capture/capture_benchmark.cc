@@ -31,12 +31,13 @@ double ToMilliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
-// Returns the read rate in GB/s, with the transport's block size.
+// Returns the read rate in GB/s, over at most 4 GiB in blocks of 64 KiB.
 absl::StatusOr<double> MeasureReadRate(Snapshot& snapshot) {
   constexpr uint64_t kBlockPages = 16;
+  constexpr uint64_t kMaxPageCount = uint64_t{1} << 20;
   std::vector<std::byte> block(kBlockPages * kPageSize);
-  const uint64_t page_count =
-      RoundDown(snapshot.GetDescriptor().layout().page_count(), kBlockPages);
+  const uint64_t page_count = std::min(
+      kMaxPageCount, RoundDown(snapshot.GetDescriptor().layout().page_count(), kBlockPages));
   const TimePoint start = Clock::now();
   for (PageIndex page = 0; page < page_count; page += kBlockPages) {
     FF_RETURN_IF_ERROR(snapshot.ReadPages(page, block));

@@ -61,6 +61,7 @@ absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimeP
       .deadline = deadline,
       .attach_pager = attach_pager,
       .served_files = image_->generation,
+      .on_read_failure = on_paging_failure,
   }));
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(GetPid()));
   pid_namespace_inode_ = namespaces.front();

@@ -1,7 +1,6 @@
 #include "restore/clone_process.h"
 
 #include <poll.h>
-#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
 #include <atomic>
@@ -56,9 +55,8 @@ absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const RestoreRequest
 
 absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& request,
                                                      Restorer& restorer, FdTable& fd_table) {
-  const auto kill_clone = [this](const absl::Status& status) {
-    spdlog::warn("killing the clone with pid={}: reading a served file failed: {}", pid.load(),
-                 status.ToString());
+  const auto kill_clone = [this, report = request.on_read_failure](const absl::Status& status) {
+    if (report) report(AddContext(status, "reading a file of the parent's host failed"));
     KillProcess(guest_pidfd.Get());  // Init would take the guest down only after the read returns.
     clone_namespace->Kill();
   };

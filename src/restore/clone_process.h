@@ -26,6 +26,8 @@ struct RestoreRequest {
   // Blocking reads of the layout's file extents. A failed read kills the clone. The destructor of
   // CloneProcess waits for a read in progress.
   std::shared_ptr<PageSource> served_files;
+  // If set, receives the error of a failed read, on another thread and before the kill.
+  std::function<void(absl::Status)> on_read_failure;
 };
 
 // One attempt of a clone, in its own PID, time and mount namespaces. The methods may be called
