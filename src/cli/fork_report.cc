@@ -12,8 +12,8 @@
 namespace flockfork {
 namespace {
 
-constexpr double kRowHeight = 14;
-constexpr double kBarHeight = 11;
+constexpr double kRowHeight = 16;
+constexpr double kBarHeight = 13;
 constexpr double kDeliveryHeight = 220;
 
 constexpr char kStyleSheet[] = R"(
@@ -30,6 +30,7 @@ th, td { padding: 0.15em 1em 0.15em 0; text-align: left; border-bottom: 1px soli
 td:not(:last-child) { white-space: nowrap; }
 svg text { font-size: 11px; fill: currentColor; }
 polyline { fill: none; }
+rect { shape-rendering: crispEdges; }
 i { display: inline-block; width: 0.8em; height: 0.8em; margin: 0 0.3em 0 0.8em; }
 .grid { stroke: #8884; }
 .delivery { stroke: #0072b2; stroke-opacity: 0.55; stroke-width: 1.5; }
@@ -38,7 +39,7 @@ i { display: inline-block; width: 0.8em; height: 0.8em; margin: 0 0.3em 0 0.8em;
 .running { fill: #56b4e9; background: #56b4e9; }
 .succeeded { fill: #009e73; background: #009e73; }
 .failed { fill: #d55e00; background: #d55e00; }
-.stalled { fill: #e69f00; background: #e69f00; }
+.stalled { fill: #f0e442; background: #f0e442; }
 )";
 
 // Times are in seconds since the call of ff_fork.
@@ -57,7 +58,7 @@ struct Attempt {
     return absl::StrFormat("clone %d, attempt %d on %s", clone_id, number, host_name);
   }
   double GetTime(const proto::PagingSummary::Sample& sample) const {
-    return start_time + sample.elapsed_ms() / 1e3;
+    return std::min(start_time + sample.elapsed_ms() / 1e3, end_time);
   }
 };
 
@@ -119,12 +120,15 @@ void DrawStalls(const Attempt& attempt, double top, SvgChart& chart) {
   for (const proto::PagingSummary::Sample& sample : attempt.paging.samples()) {
     const uint32_t stalled_ms = sample.stalled_ms() - previous.stalled_ms();
     const uint32_t elapsed_ms = std::max(sample.elapsed_ms() - previous.elapsed_ms(), 1U);
+    // The height is the fraction of the interval, and leaves the top of the bar visible.
+    const double height =
+        0.7 * kBarHeight * std::min(1.0, static_cast<double>(stalled_ms) / elapsed_ms);
     if (stalled_ms > 0) {
-      chart.AddBox({attempt.GetTime(previous), attempt.GetTime(sample), top, kBarHeight,
-                    std::min(1.0, static_cast<double>(stalled_ms) / elapsed_ms)},
-                   "stalled",
-                   absl::StrFormat("%s: waited for pages for %d of %d ms", attempt.GetName(),
-                                   stalled_ms, elapsed_ms));
+      chart.AddBox(
+          {attempt.GetTime(previous), attempt.GetTime(sample), top + kBarHeight - height, height},
+          "stalled",
+          absl::StrFormat("%s: waited for pages for %d of %d ms", attempt.GetName(), stalled_ms,
+                          elapsed_ms));
     }
     previous = sample;
   }

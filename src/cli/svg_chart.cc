@@ -44,10 +44,10 @@ SvgChart::SvgChart(double duration_seconds, double height)
 void SvgChart::AddBox(const Box& box, const std::string& style, const std::string& tooltip) {
   const double x = GetX(box.start_seconds);
   absl::StrAppendFormat(&elements_,
-                        "<rect class='%s' x='%.1f' y='%.1f' width='%.1f' height='%.1f' "
-                        "opacity='%.2f'><title>%s</title></rect>\n",
+                        "<rect class='%s' x='%.1f' y='%.1f' width='%.1f' height='%.1f'>"
+                        "<title>%s</title></rect>\n",
                         style, x, box.top, std::max(GetX(box.end_seconds) - x, 1.0), box.height,
-                        box.opacity, EscapeHtml(tooltip));
+                        EscapeHtml(tooltip));
 }
 
 void SvgChart::AddLine(const std::vector<std::pair<double, double>>& points,

@@ -17,7 +17,6 @@ class SvgChart {
     double end_seconds = 0;
     double top = 0;
     double height = 0;
-    double opacity = 1;
   };
 
   SvgChart(double duration_seconds, double height);
