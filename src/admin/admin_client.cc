@@ -104,13 +104,16 @@ absl::StatusOr<std::vector<proto::ForkSummary>> AdminClient::ListForks() const {
   return forks;
 }
 
-absl::StatusOr<proto::ForkDetails> AdminClient::InspectFork(const std::string& fork_id) const {
+absl::StatusOr<proto::ForkDetails> AdminClient::InspectFork(const std::string& fork_id,
+                                                            uint32_t live_paging_count) const {
+  Request request = MakeRequest(Request::INSPECT_FORK, fork_id);
+  request.set_live_paging_count(live_paging_count);
   proto::ForkDetails fork;
   const auto keep_fork = [&](proto::AdminResponse& response) {
     fork.Swap(response.mutable_fork());
     return absl::OkStatus();
   };
-  FF_RETURN_IF_ERROR(Call(MakeRequest(Request::INSPECT_FORK, fork_id), keep_fork));
+  FF_RETURN_IF_ERROR(Call(request, keep_fork));
   return fork;
 }
 

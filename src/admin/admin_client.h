@@ -29,7 +29,10 @@ class AdminClient {
 
   absl::StatusOr<std::vector<proto::HostStatus>> ListHosts() const;
   absl::StatusOr<std::vector<proto::ForkSummary>> ListForks() const;
-  absl::StatusOr<proto::ForkDetails> InspectFork(const std::string& fork_id) const;
+  // A clone's paging summary is recorded when it exits. The daemon asks the hosts of up to
+  // `live_paging_count` running clones for theirs, which adds up to 1 s.
+  absl::StatusOr<proto::ForkDetails> InspectFork(const std::string& fork_id,
+                                                 uint32_t live_paging_count = 0) const;
 
   // Returns the fork once every clone is final, or DeadlineExceeded. After its first read it
   // retries through failures of etcd and of daemons. Calls `observe`, if set, with each state seen

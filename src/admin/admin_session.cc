@@ -8,6 +8,7 @@
 #include "admin/fork_removal.h"
 #include "admin/framing.h"
 #include "admin/host_listing.h"
+#include "admin/live_paging.h"
 #include "base/sleep.h"
 #include "results/replica_file.h"
 #include "store/fork_catalog.h"
@@ -64,7 +65,8 @@ absl::Status AdminSession::RunOperation() {
     case Request::LIST_FORKS:
       return SendForks();
     case Request::INSPECT_FORK: {
-      FF_ASSIGN_OR_RETURN(const ForkState state, ReadFork());
+      FF_ASSIGN_OR_RETURN(ForkState state, ReadFork());
+      AddLivePaging(context_.channels, request_.live_paging_count(), state);
       return SendFork(state);
     }
     case Request::WATCH_FORK:

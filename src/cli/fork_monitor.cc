@@ -16,6 +16,8 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kRefreshInterval = 1s;
+// Asking every clone of every fork would open a connection to each host of the pool.
+constexpr uint32_t kSampledCloneCount = 4;
 constexpr char kClearScreen[] = "\033[H\033[2J";
 
 std::string SummarizeHosts(const std::vector<proto::HostStatus>& hosts) {
@@ -33,10 +35,12 @@ Json DescribeProgress(const proto::ForkSummary& summary, const proto::ForkDetail
   std::map<proto::MemberRecord::State, int> clone_counts;
   int restart_count = 0;
   uint64_t delivered_bytes = 0;
+  uint32_t reporting_count = 0;
   for (int clone_id = 1; clone_id < fork.members_size(); ++clone_id) {
     const proto::MemberRecord& clone = fork.members(clone_id);
     ++clone_counts[clone.state()];
     restart_count += clone.earlier_attempts_size();
+    if (clone.has_paging()) ++reporting_count;
     delivered_bytes += clone.paging().received_bytes() + clone.paging().reused_bytes();
   }
   const proto::ForkRecord& record = fork.record();
@@ -48,7 +52,7 @@ Json DescribeProgress(const proto::ForkSummary& summary, const proto::ForkDetail
           {"failed", clone_counts[proto::MemberRecord::FAILED]},
           {"restarts", restart_count},
           {"image_mib", record.image_bytes() >> 20},
-          {"delivered_mib", delivered_bytes / std::max(summary.clone_count(), 1U) >> 20},
+          {"delivered_mib", delivered_bytes / std::max(reporting_count, 1U) >> 20},
           {"servers", absl::StrJoin(record.complete_server_names(), ",")},
           {"program", std::filesystem::path(summary.program()).filename()}};
 }
@@ -59,7 +63,7 @@ absl::Status PrintFrame(const AdminClient& client, const char* prefix) {
   Json rows = Json::array();
   for (const proto::ForkSummary& summary : summaries) {
     if (summary.state() != proto::ForkSummary::RUNNING) continue;
-    const auto fork = client.InspectFork(summary.fork_id());
+    const auto fork = client.InspectFork(summary.fork_id(), kSampledCloneCount);
     if (absl::IsNotFound(fork.status())) continue;
     FF_RETURN_IF_ERROR(fork.status());
     rows.push_back(DescribeProgress(summary, *fork));

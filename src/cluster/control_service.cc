@@ -75,4 +75,14 @@ grpc::Status ControlService::DeliverMessage(grpc::ServerContext* /*call*/,
   return ToGrpcStatus(member->GetMessenger().AcceptMessage(*request));
 }
 
+grpc::Status ControlService::ReadPagingSummary(grpc::ServerContext* /*call*/,
+                                               const proto::ReadPagingSummaryRequest* request,
+                                               proto::PagingSummary* reply) {
+  const auto participant = table_.FindFork(request->fork_id());
+  const auto attempt = participant ? participant->FindAttempt(request->clone()) : nullptr;
+  if (attempt == nullptr) return {grpc::NOT_FOUND, "the attempt does not run on this host"};
+  *reply = attempt->GetMemory().GetSummary();
+  return grpc::Status::OK;
+}
+
 }  // namespace flockfork

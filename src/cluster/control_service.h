@@ -26,6 +26,9 @@ class ControlService final : public proto::Control::Service {
   grpc::Status DeliverMessage(grpc::ServerContext* call,
                               const proto::DeliverMessageRequest* request,
                               proto::EmptyReply* reply) override;
+  grpc::Status ReadPagingSummary(grpc::ServerContext* call,
+                                 const proto::ReadPagingSummaryRequest* request,
+                                 proto::PagingSummary* reply) override;
 
  private:
   grpc::Status Dispatch(const proto::CallHeader& header,

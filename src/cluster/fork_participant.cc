@@ -229,15 +229,21 @@ std::shared_ptr<LocalMember> ForkParticipant::FindMemberByPid(pid_t pid) const {
 }
 
 std::shared_ptr<LocalMember> ForkParticipant::FindMember(const proto::MemberAttempt& member) const {
-  const std::lock_guard lock(mutex_);
-  if (member.member_id() == kParentId) {
-    return parent_ && !parent_->member->GetIdentity().is_recovered ? parent_->member : nullptr;
+  if (member.member_id() != kParentId) {
+    const std::shared_ptr<CloneAttempt> attempt = FindAttempt(member);
+    return attempt ? attempt->GetMember() : nullptr;
   }
+  const std::lock_guard lock(mutex_);
+  return parent_ && !parent_->member->GetIdentity().is_recovered ? parent_->member : nullptr;
+}
+
+std::shared_ptr<CloneAttempt> ForkParticipant::FindAttempt(
+    const proto::MemberAttempt& clone) const {
+  const std::lock_guard lock(mutex_);
   for (const auto& attempt : attempts_) {
     const MemberIdentity& identity = attempt->GetMember()->GetIdentity();
-    if (identity.member_id == member.member_id() && identity.attempt == member.attempt()) {
-      return attempt->GetMember();
-    }
+    if (identity.member_id == clone.member_id() && identity.attempt == clone.attempt())
+      return attempt;
   }
   return nullptr;
 }

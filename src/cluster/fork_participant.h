@@ -49,9 +49,10 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   void AttachParent(pid_t pid, UniqueFd pidfd, const MemberIdentity& identity);
   void CloseParent();
 
-  // Both return null if there is no such member on this host.
+  // These three return null if there is no such member on this host.
   std::shared_ptr<LocalMember> FindMemberByPid(pid_t pid) const;
   std::shared_ptr<LocalMember> FindMember(const proto::MemberAttempt& member) const;
+  std::shared_ptr<CloneAttempt> FindAttempt(const proto::MemberAttempt& clone) const;
   // Returns the attempt in whose PID namespace `pid` runs, or null.
   std::shared_ptr<CloneAttempt> FindEnclosingAttempt(pid_t pid) const;
 

@@ -52,12 +52,12 @@ def test_report_shows_each_attempt_and_refers_to_nothing_outside(shared_pool):
     fork = ScriptedFork(shared_pool, 1)
     fork.post_command(1, "exit 3")
     fork.wait_for_attempt(1, 2)
-    fork.post_command(1, "verify 0 /")
-    assert fork.join_clones() == 1
-    wait_until(lambda: fork.inspect_fork()["phase"] == "finished")
+    assert fork.call_clone(1, "attempt") == (2, "")
     html = shared_pool.run_command("report", fork.fork_id).stdout
     assert re.search(r"clone 1, attempt 1 on host\d: failed .*status 3", html)
     assert re.search(r"class='delivery'.*clone 1, attempt 2", html)
+    shared_pool.run_command("kill", fork.fork_id)
+    assert "class='delivery'" in shared_pool.run_command("report", fork.fork_id).stdout
     assert not re.search(r"src=|href=|url\(|<script", html)
 
 

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "rpc/channel_pool.h"
+#include "store/fork_state.h"
+
+namespace flockfork {
+
+// Fills in the paging summaries of up to `max_clone_count` running clones of `fork` from their
+// hosts. Leaves out a host that does not answer within 1 s.
+void AddLivePaging(ChannelPool& channels, uint32_t max_clone_count, ForkState& fork);
+
+}  // namespace flockfork
