@@ -4,7 +4,7 @@
 
 #include <cerrno>
 
-#include "paging/page_runs.h"
+#include "base/sleep.h"
 
 namespace flockfork {
 namespace {
@@ -12,6 +12,9 @@ namespace {
 // MADV_COLLAPSE gives EAGAIN while another task holds a reference to one of the pages.
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kRetryDelay = 20ms;
+
+constexpr Duration kRateSampleInterval = 25ms;
+constexpr uint64_t kFastBytesPerMicrosecond = 400;
 
 }  // namespace
 
@@ -24,6 +27,7 @@ HugePageCollapser::HugePageCollapser(const ImageIndex& image, AddressSpace& addr
       queued_blocks_(image.GetAllPages().page_count) {}
 
 void HugePageCollapser::HandleInstalledPages(PageRange range) {
+  recent_page_count_ += range.page_count;
   for (PageIndex page = RoundDown(range.first_page, kPagesPerHugePage); page < range.GetEnd();
        page += kPagesPerHugePage) {
     const PageRange block{page, kPagesPerHugePage};
@@ -52,6 +56,8 @@ void HugePageCollapser::RunTasks(const std::stop_token& stop_token) {
     }
     tasks_.pop_front();
     lock.unlock();
+    while (IsDeliveryFast() && SleepUnlessStopped(kRateSampleInterval, stop_token)) {
+    }
     const bool is_final = TryCollapse(task.first_page);
     lock.lock();
     if (is_final) continue;
@@ -62,6 +68,14 @@ void HugePageCollapser::RunTasks(const std::stop_token& stop_token) {
     task.start_time = Clock::now() + kRetryDelay;
     tasks_.push_back(task);
   }
+}
+
+bool HugePageCollapser::IsDeliveryFast() {
+  const Duration elapsed_time = Clock::now() - rate_sample_time_;
+  if (elapsed_time < kRateSampleInterval) return false;
+  rate_sample_time_ += elapsed_time;
+  return recent_page_count_.exchange(0) * kPageSize >
+         kFastBytesPerMicrosecond * ToMicroseconds(elapsed_time);
 }
 
 bool HugePageCollapser::TryCollapse(PageIndex first_page) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -13,9 +14,9 @@
 
 namespace flockfork {
 
-// Turns the complete 2 MiB blocks of a clone into huge pages, on a thread of its own. Collapsing
-// each block as it completes recycles the same few small pages. See journal/huge-pages.md.
-// Thread-safe.
+// Turns the complete 2 MiB blocks of a clone into huge pages, on a thread of its own. It pauses
+// while pages arrive faster than a core can collapse them: delivery is then bound by CPU time, and
+// the clone waits for pages, not for huge pages. See journal/huge-pages.md. Thread-safe.
 class HugePageCollapser {
  public:
   HugePageCollapser(const ImageIndex& image, AddressSpace& address_space, const CloneHandle& clone,
@@ -33,6 +34,8 @@ class HugePageCollapser {
 
   void RunTasks(const std::stop_token& stop_token);
 
+  bool IsDeliveryFast();
+
   // Returns false if another attempt can succeed.
   bool TryCollapse(PageIndex first_page);
 
@@ -41,6 +44,8 @@ class HugePageCollapser {
   const CloneHandle& clone_;
   PagingCounters& counters_;
   PageSet queued_blocks_;
+  std::atomic<uint64_t> recent_page_count_ = 0;
+  TimePoint rate_sample_time_ = Clock::now();
   std::mutex mutex_;
   std::condition_variable_any has_tasks_;
   std::deque<Task> tasks_;
