@@ -9,6 +9,9 @@
 namespace flockfork {
 namespace {
 
+// A clone that ends sooner never earns back the 0.2 to 4 CPU seconds per GB that collapsing costs.
+constexpr Duration kInitialDelay = 2s;
+
 // MADV_COLLAPSE gives EAGAIN while another task holds a reference to one of the pages.
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kRetryDelay = 20ms;
@@ -24,6 +27,7 @@ HugePageCollapser::HugePageCollapser(const ImageIndex& image, AddressSpace& addr
       address_space_(address_space),
       clone_(clone),
       counters_(counters),
+      first_collapse_time_(Clock::now() + kInitialDelay),
       queued_blocks_(image.GetAllPages().page_count) {}
 
 void HugePageCollapser::HandleInstalledPages(PageRange range) {
@@ -36,8 +40,8 @@ void HugePageCollapser::HandleInstalledPages(PageRange range) {
       continue;
     }
     const std::lock_guard lock(mutex_);
-    tasks_.push_front({.first_page = page});
-    has_tasks_.notify_one();
+    if (tasks_.empty()) has_tasks_.notify_one();
+    tasks_.push_back({.first_page = page, .start_time = first_collapse_time_});
     if (!thread_.joinable()) {
       thread_ = std::jthread([this](const std::stop_token& stop_token) { RunTasks(stop_token); });
     }
@@ -51,7 +55,7 @@ void HugePageCollapser::RunTasks(const std::stop_token& stop_token) {
          !stop_token.stop_requested()) {
     Task task = tasks_.front();
     if (Clock::now() < task.start_time) {
-      has_tasks_.wait_until(lock, task.start_time);
+      has_tasks_.wait_until(lock, stop_token, task.start_time, [] { return false; });
       continue;
     }
     tasks_.pop_front();

@@ -43,6 +43,7 @@ class HugePageCollapser {
   AddressSpace& address_space_;
   const CloneHandle& clone_;
   PagingCounters& counters_;
+  const TimePoint first_collapse_time_;
   PageSet queued_blocks_;
   std::atomic<uint64_t> recent_page_count_ = 0;
   TimePoint rate_sample_time_ = Clock::now();

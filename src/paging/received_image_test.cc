@@ -80,7 +80,7 @@ TEST_F(ReceivedImageTest, ReusesEqualPagesAtOtherIndexes) {
   EXPECT_EQ(RunFork(host_, image_), kPageCount);
   auto rotated = std::make_shared<TestImage>(kPageCount);
   const std::span<std::byte> bytes = rotated->GetPages().bytes;
-  std::ranges::rotate(bytes, bytes.begin() + 77 * kPageSize);
+  std::rotate(bytes.begin(), bytes.begin() + 77 * kPageSize, bytes.end());
   EXPECT_EQ(RunFork(host_, rotated), 0);
   EXPECT_EQ(host_.GetPager().GetCachedBytes(0), kImageBytes);
 }

@@ -32,7 +32,7 @@ def get_wait_channels(state_path):
 
 
 def start_blocked_readers(pool, state_path, reader):
-    """Returns the parent and the fork ID once every reader waits for a page of the isolated host0."""
+    """Returns the parent and the fork ID once each reader waits for the isolated host0."""
     state_path.write_bytes(bytes(1 + CLONE_COUNT))
     parent = pool.start_guest("blocked_reader", state_path, CLONE_COUNT, reader)
     fork_id = parent.stdout.readline().strip()
