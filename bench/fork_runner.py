@@ -3,12 +3,14 @@
 import argparse
 import contextlib
 import json
+import os
 import sys
 import threading
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 
 from benchmark_pool import BenchmarkError, BenchmarkPool, JsonObject
 from fork_figures import SENT, describe_fork, describe_traffic, subtract_interface_bytes
@@ -38,6 +40,12 @@ class PoolCounters:
     by_host: dict[str, Counter[str]]  # Empty on separate machines.
 
 
+def read_cpu_ms(pid: int) -> int:
+    """Returns the user and system time of a process."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) * 1000 // os.sysconf("SC_CLK_TCK")
+
+
 def read_pool_counters(pool: BenchmarkPool) -> PoolCounters:
     by_host: dict[str, Counter[str]] = {}
     if pool.is_local():
@@ -45,9 +53,11 @@ def read_pool_counters(pool: BenchmarkPool) -> PoolCounters:
         host_names = [name for name in traffic if name.startswith("host")]
         with ThreadPoolExecutor(max_workers=8) as executor:
             by_host = dict(zip(host_names, executor.map(pool.read_counters, host_names)))
+        pids = {row["host"]: row["pid"] for row in pool.read_json("local", "status")}
         for name, counters in by_host.items():
+            counters["daemon_cpu_ms"] = read_cpu_ms(pids[name])
             counters["interface_received_bytes"] = traffic[name]["received_bytes"]
-    return PoolCounters(pool.read_counters(), by_host)
+    return PoolCounters(by_host.get("host0") or pool.read_counters(), by_host)
 
 
 @contextlib.contextmanager

@@ -79,6 +79,10 @@ def get_hit_rate(result: JsonObject) -> float:
     return float(reused_count / (reused_count + received_count))
 
 
+def get_cpu_per_gb(result: JsonObject, counters: JsonObject) -> float:
+    return float(counters["daemon_cpu_ms"] / 1000 / (result["index_bytes"] / 1e9))
+
+
 def select_field(name: str, *path: str | int, **target: float) -> Metric:
     """Returns the metric that is found at `path` in a result."""
 
@@ -250,7 +254,11 @@ def define_cases(index_mib: int, link_mbit: int) -> dict[str, Case]:
                     "installed Gbit/s",
                     lambda r: r["index_bytes"] * 8e-9 / r["slowest_finish_seconds"],
                     minimum=10,
-                )
+                ),
+                Metric("server CPU s/GB", lambda r: get_cpu_per_gb(r, r["server_counters"])),
+                Metric(
+                    "receiver CPU s/GB", lambda r: get_cpu_per_gb(r, list_clones(r)[0]["counters"])
+                ),
             ],
         ),
     }

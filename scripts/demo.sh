@@ -27,7 +27,7 @@ link_mbit=$(clamp_value $((core_count * 125)) 250 1000)
 slice_read_count=50000
 
 print_step "Installing dependencies and building"
-scripts/install-dependencies.sh
+scripts/install-dependencies.sh --no-test-tools
 cmake -S . -B build -DCMAKE_BUILD_TYPE=Release >/dev/null
 cmake --build build --parallel "$core_count" --target demo_programs
 PATH=$PWD/build/bin:$PATH

@@ -108,10 +108,18 @@ class ForkExchange {
                    .flags = flags},
         deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs) {}
 
-  // Returns 0 in the parent and in each clone, or an error in the parent alone.
-  int Run() {
+  // Fills `handle` and returns 0 in the parent and in each clone, or fails in the parent alone.
+  int Run(ff_cluster& handle) {
     ForkLock lock;
-    if (const int error = lock.Acquire(deadline_); error != 0) return error;
+    int error = lock.Acquire(deadline_);
+    if (error == 0) error = RunSteps();
+    // Under the lock, or the clones of the next fork could take the handle for their own.
+    if (error == 0) handle = MakeHandle(grant_);
+    return error;
+  }
+
+ private:
+  int RunSteps() {
     if (const int error = hints_.TakePending(); error != 0) return error;
     if (const int error = RequestFork(); error != 0) return error;
     int agent_error = 0;
@@ -124,9 +132,6 @@ class ForkExchange {
     return agent_error != 0 ? ReportAgentError(agent_error) : FinishInParent();
   }
 
-  const ForkGrant& GetGrant() const { return grant_; }
-
- private:
   // Step 1.
   int RequestFork() {
     const std::span scratch = hints_.GetScratchPages();
@@ -198,11 +203,9 @@ extern "C" int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags
   MallocPtr<ff_cluster> handle = AllocateZeroed<ff_cluster>();
   if (!handle) return SetLastError(-ENOMEM, "ff_fork: no memory for the handle");
 
-  ForkExchange exchange(*options, flags);
-  if (const int error = exchange.Run(); error != 0) return error;
-  *handle = MakeHandle(exchange.GetGrant());
+  if (const int error = ForkExchange(*options, flags).Run(*handle); error != 0) return error;
+  const uint32_t member_id = handle->grant.member_id;
   *cluster = handle.release();
-  const uint32_t member_id = exchange.GetGrant().member_id;
   if (member_id != 0) {
     clone_hooks.VisitOldestFirst([&](CloneHook hook) { hook.function(member_id, hook.context); });
   }

@@ -44,6 +44,20 @@ def test_hinted_ranges_read_as_zero_and_are_not_transferred(create_pool):
     assert min(traffic[f"host{index}"]["received_bytes"] for index in (1, 2, 3)) < 32 << 20
 
 
+def test_two_threads_fork_at_once(create_pool):
+    expect_guest_succeeds(create_pool(4), "concurrent_forks")
+
+
+def test_call_of_the_parent_waits_for_its_daemon_to_restart(create_pool):
+    pool = create_pool(3)
+    guest = pool.start_guest("read_across_restart")
+    assert [guest.stdout.readline() for _ in range(2)][1] == "joined\n"
+    pool.inject_fault("host0", "kill-daemon")
+    print(file=guest.stdin, flush=True)
+    pool.inject_fault("host0", "restart")
+    assert guest.wait(timeout=120) == 0, guest.stderr.read()
+
+
 def test_too_few_hosts_gives_eagain(create_pool):
     pool = create_pool(3)
     guest = pool.start_guest("refused_fork", 3)

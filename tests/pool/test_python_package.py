@@ -99,6 +99,22 @@ def test_handle_is_refused_in_a_fork_child_and_in_the_wrong_role(run_script):
     """)
 
 
+def test_call_that_is_blocked_during_a_fork_continues_in_the_parent_only(run_script):
+    run_script("""
+        from concurrent.futures import ThreadPoolExecutor
+        with fork(1) as first:
+            if first.is_clone:
+                first.send_message(0, first.receive_message()[1])
+            else:
+                reply = ThreadPoolExecutor().submit(first.receive_message)
+                with fork(2) as second:
+                    if second.is_clone:
+                        assert reply.exception().errno in (errno.EPERM, errno.ECONNRESET)
+                first.send_message(1, b"echo")
+                assert reply.result() == (1, b"echo")
+    """)
+
+
 def test_errors_become_exceptions(run_script):
     run_script("""
         with expect_error(flockfork.TooFewHostsError):
