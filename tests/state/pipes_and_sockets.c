@@ -14,9 +14,11 @@ static void verify(bool is_clone) {
   EXPECT(read(large_pipe[0], buffer, kSize) == kSize && has_pattern(buffer, kSize, 1));
   EXPECT(read(large_pipe[0], buffer, 1) == -1 && errno == EAGAIN);
   EXPECT(close(large_pipe[1]) == 0 && read(large_pipe[0], buffer, 1) == 0);
-  EXPECT(read(ended_pipe[0], buffer, 9) == 2 && read(ended_pipe[0], buffer, 9) == 0);
+  EXPECT(read(ended_pipe[0], buffer, 9) == 2);
+  EXPECT(read(ended_pipe[0], buffer, 9) == 0);
   EXPECT(read(stream_pair[0], buffer, 9) == 3 && read(stream_pair[1], buffer, 9) == 4);
-  EXPECT(read(ended_pair[0], buffer, 9) == 5 && read(ended_pair[0], buffer, 9) == 0);
+  EXPECT(read(ended_pair[0], buffer, 9) == 5);
+  EXPECT(read(ended_pair[0], buffer, 9) == 0);
   EXPECT(write(datagram_pair[0], "a", 1) == 1 && write(datagram_pair[0], "b", 1) == 1);
   EXPECT(read(datagram_pair[1], buffer, 9) == 1);
 }
