@@ -1,0 +1,61 @@
+# Following a clone's address space
+
+## Problem
+
+Unfetched pages must follow `mremap`, and must not come back after `munmap` or `MADV_DONTNEED`. The
+obvious design applies each userfaultfd event to one interval map, under a lock that also covers
+"look up the address, then `UFFDIO_COPY`". That is right for one thread.
+
+It is wrong for several. The kernel queues an event after it has dropped the address space's lock, and
+a move is two events (REMAP, then UNMAP of the source) with a round trip to the daemon between them.
+Thread 2's `mremap` usually lands in the hole that thread 1 has just left, so the daemon can read
+REMAP(B to A) and then thread 1's UNMAP(A). Applied in that order, B's pages are dropped and read as
+zeros. Events carry no thread ID or sequence number.
+
+The test is `ConcurrentMovesNeverYieldWrongPages`: 8 threads grow 256 unfetched mappings 8 times each,
+run in 6 parallel loops on 5 to 20 cores of a loaded machine. The single map was never run; it was
+rejected on reading.
+
+## Steps
+
+| Design | Runs with a wrong page |
+|---|---|
+| Each move starts a layer; an event applies to the oldest layer that it overlaps; merge when no event is outstanding | 1 of 60 |
+| Also fail the clone if the newer occupant leaves before the merge | 7 of 600 |
+| Also fail if an event finds its start already taken (growth in place raises no event) | 11 of 600 |
+| After `ENOENT`, ask the kernel again whether an event is outstanding | 2 of 1,200 |
+| Compare each event with all earlier ones since the merge, not only those of its own layer | 0 of 1,800 |
+
+Wrong guesses:
+
+- I took the first design to be exact. It is not: with REMAP(B to A), REMAP(A to C) and REMAP(A to D),
+  nothing says which of C and D holds B. No algorithm over these events can be exact, so the remainder
+  has to fail instead of guessing.
+- I blamed the attribution for the failures in rows 2 and 3. Most had another cause: the kernel looks
+  up the mapping before its last check for an outstanding event, so a probe can return `ENOENT` for a
+  mapping that moved a microsecond ago. The merge then dropped a live region.
+
+In the last design 126 of the 1,800 runs ended with the explicit failure, which restarts the clone. It
+needs threads that remap inherited, still unfetched memory at the same instant; none of the five
+aligners does that in the pool tests.
+
+## Not built
+
+- Map inherited memory from `/dev/zero`, so that `/proc/PID/maps` shows a file offset that survives
+  `mremap`. That would be exact, but only for processes whose PID the daemon knows, and a fork event
+  names none.
+- Ordering a fork event against another thread's move. A child may not read memory that was being
+  reallocated during the fork in any case: without Flockfork it could be unmapped there.
+
+## Smaller decisions
+
+- **Zeros outside every region.** Stack growth and `mremap` growth in place raise no event. Since every
+  move is reported, a registered address outside all regions can only be growth.
+- **Zeros are filled to the end of the 2 MiB block.** At one trapped fault for each page, 1 GiB of
+  scratch would take 26 s (calculated from 100 us a fault). Unregistering the range would be faster
+  still, but splits the mapping, and `mremap` over several mappings fails.
+- **A pending fault is woken every 50 ms** and stays pending only if it is raised again. This replaces
+  separate handling of signals, exits, moved addresses and lost requests.
+- **`MADV_DONTNEED` on a restored file mapping** brings the image's page back. Zeros, which anonymous
+  memory gives, would be wrong data for a program that drops its mapped index from memory.
+- **`MADV_WIPEONFORK`** raises no event, so the daemon reads the clone's `smaps` at each fork event.
