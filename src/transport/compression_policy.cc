@@ -9,7 +9,7 @@ namespace {
 constexpr double kMaxUsefulRatio = 0.95;
 constexpr uint32_t kMaxSkipCount = 32;
 // The effort settles where the link waits for a CPU for this share of the time.
-constexpr double kToleratedCpuWait = 0.05;
+constexpr double kToleratedCpuWait = 0.15;
 constexpr double kEffortGain = 0.5;
 
 }  // namespace

@@ -9,7 +9,7 @@
 namespace flockfork {
 
 // Selects the encoding of each block of a stream. It compresses harder while the link is the
-// bottleneck and less while a CPU is, and only samples data that does not compress. See
+// bottleneck and less while the sender's CPU is, and only samples data that does not compress. See
 // journal/page-compression.md.
 class CompressionPolicy {
  public:
@@ -21,7 +21,7 @@ class CompressionPolicy {
   void RecordBlock(Encoding encoding, size_t page_count, size_t encoded_bytes);
 
   // Reports the share of the last control interval, from 0 to 1, in which the link was idle because
-  // the sender or a receiver had not finished processing.
+  // the next block was still being prepared.
   void RecordCpuWait(double time_share);
 
   // The expected encoded size of a page in the next block of `encoding`.

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -13,6 +14,8 @@
 
 namespace flockfork {
 namespace {
+
+constexpr int kNiceValue = -10;
 
 timespec GetTimeout(TimePoint deadline) {
   const TimePoint now = Clock::now();
@@ -75,6 +78,9 @@ void EventLoop::UnwatchDescriptor(int fd) {
 }
 
 void EventLoop::Run(const std::stop_token& stop_token) {
+  // Other hosts wait for what this thread forwards, and it does little work for each wake-up.
+  // Without the privilege, the call fails and the thread is merely later.
+  setpriority(PRIO_PROCESS, gettid(), kNiceValue);
   TimePoint deadline = TimePoint::max();
   while (!stop_token.stop_requested()) {
     {

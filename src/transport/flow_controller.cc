@@ -10,11 +10,12 @@ namespace flockfork {
 namespace {
 
 // Bounds a receiver's socket buffer and its queue of pages to install.
-constexpr uint64_t kBacklogWindowBytes = 16 << 20;
+constexpr uint64_t kBacklogWindowBytes = 28 << 20;
 // Bounds the sender's log.
-constexpr uint64_t kUnacknowledgedWindowBytes = 24 << 20;
+constexpr uint64_t kUnacknowledgedWindowBytes = 40 << 20;
 // A minority cannot lower the rate below this share of what the majority has sustained.
 constexpr double kMinMajorityRateShare = 0.7;
+constexpr double kStalledRateShare = 0.25;
 constexpr Duration kMaxLaggingDuration = 600ms;
 constexpr Duration kSilenceTimeout = 400ms;
 // If no member answers, the cause is probably at the sender, and removing them all gains nothing.
@@ -81,6 +82,8 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   if (feedback.has_queue_delay_us()) {
     member.queue_delay = std::chrono::microseconds(feedback.queue_delay_us());
     member.queue_delay_time = now;
+    rate_controller_.AddRoundTripTime(
+        std::chrono::microseconds(ToWireTime(now) - feedback.echo_time_us()));
     member.min_queue_delay =
         std::min(member.queue_delay, member.min_queue_delay.value_or(Duration::max()));
     const SentBlock* newest_block = log_.FindBlock(feedback.end_sequence() - 1);
@@ -93,7 +96,7 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   member.end_sequence = feedback.end_sequence();
   member.backlog_bytes = feedback.backlog_bytes();
   member.feedback_time = now;
-  member.competing_rate = feedback.competing_rate();
+  member.competition = {feedback.competitor_count(), feedback.competitor_rate()};
   UpdateReceivedRate(member, feedback, GetControlInterval() * 2 / 3);
   UpdateMemberLimit(member);
   UpdateGroupLimit();
@@ -111,7 +114,7 @@ void FlowController::CheckStartOvershoot(TimePoint now) {
 }
 
 void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
-  UpdateWindowLag(local.interval);
+  UpdateWindowLag(local);
   const double expected_rate = std::min(local.received_rate, previous_sent_rate_);
   previous_sent_rate_ = local.received_rate;
   std::vector<MemberSample> samples;
@@ -140,7 +143,9 @@ RateSample FlowController::TakeSample(MemberProgress& member, const RateSample& 
           .is_overflowing = member.shortfall_count >= kMinShortfallCount,
           .sent_rate = local.sent_rate,
           .received_rate = member.received_rate,
-          .competing_rate = std::max(local.competing_rate, member.competing_rate)};
+          .is_window_limited = local.is_window_limited,
+          .competition = std::ranges::max(local.competition, member.competition, {},
+                                          &Competition::stream_count)};
 }
 
 RateSample FlowController::FindSlowestMember(std::span<const MemberSample> samples,
@@ -167,8 +172,9 @@ RateSample FlowController::FindSlowestMember(std::span<const MemberSample> sampl
 void FlowController::UpdateMajorityRate(const RateSample& majority, const RateSample& slowest) {
   const Duration target = rate_controller_.GetDelayTarget();
   const double sustained_rate = std::min({majority.sent_rate, majority.received_rate, GetRate()});
-  if (majority.queue_delay > target / 2 || majority.is_overflowing) {
-    majority_rate_ = sustained_rate;
+  if (majority.queue_delay > target / 2 || majority.is_overflowing ||
+      majority.competition.stream_count > 0) {
+    majority_rate_ = std::min(majority_rate_, GetRate());
     minority_limit_duration_ = {};
     return;
   }
@@ -182,7 +188,13 @@ void FlowController::UpdateMajorityRate(const RateSample& majority, const RateSa
   }
 }
 
-void FlowController::UpdateWindowLag(Duration interval) {
+void FlowController::UpdateWindowLag(const RateSample& local) {
+  const Duration interval = local.interval;
+  // A member that is short of CPU finishes no sooner outside the group, so it is removed only if it
+  // costs the others most of their rate.
+  const bool is_stalled =
+      local.sent_rate < kStalledRateShare * std::min(majority_rate_, GetRate()) ||
+      local.sent_rate == 0;
   const StreamOffset end = log_.GetEndOffset();
   const auto has_room = [&](const MemberProgress& member, uint64_t room_bytes) {
     return member.limit.wire_bytes > end.wire_bytes + room_bytes &&
@@ -191,7 +203,8 @@ void FlowController::UpdateWindowLag(Duration interval) {
   const size_t roomy_count = std::ranges::count_if(
       members_, [&](const auto& entry) { return has_room(entry.second, kBacklogWindowBytes / 2); });
   for (auto& [endpoint, member] : members_) {
-    if (2 * roomy_count >= members_.size() && !has_room(member, kBacklogWindowBytes / 8)) {
+    if (is_stalled && 2 * roomy_count >= members_.size() &&
+        !has_room(member, kBacklogWindowBytes / 8)) {
       member.lagging_duration += interval;
     } else {
       member.lagging_duration -= std::min(member.lagging_duration, interval);

@@ -33,7 +33,7 @@ struct MemberProgress {
   TimePoint queue_delay_time;
   // The lowest in the current control interval.
   std::optional<Duration> min_queue_delay;
-  double competing_rate = 0;
+  Competition competition;
   double received_rate = 0;  // 0 if unknown.
   // The feedback's values when `received_rate` was computed.
   uint64_t received_bytes = 0;
@@ -87,7 +87,7 @@ class FlowController {
 
   void UpdateMemberLimit(MemberProgress& member) const;
   void UpdateGroupLimit();
-  void UpdateWindowLag(Duration interval);
+  void UpdateWindowLag(const RateSample& local);
   RateSample TakeSample(MemberProgress& member, const RateSample& local, double expected_rate);
   // Returns the most congested member that is not too slow to follow, and counts the others' lag.
   RateSample FindSlowestMember(std::span<const MemberSample> samples, const RateSample& majority);

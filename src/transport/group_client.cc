@@ -112,8 +112,10 @@ void GroupClient::Poll(const proto::ReceiverStatus& status, uint64_t backlog_byt
   report = status;
   if (stream_) {
     stream_->WriteFeedback(backlog_bytes, *report.mutable_feedback());
-    report.mutable_feedback()->set_competing_rate(static_cast<float>(
-        context_.io.GetLinkUsage().downlink.GetCompetingRate(stream_id_, context_.now)));
+    const Competition competition =
+        context_.io.GetLinkUsage().downlink.GetCompetition(stream_id_, context_.now);
+    report.mutable_feedback()->set_competitor_count(competition.stream_count);
+    report.mutable_feedback()->set_competitor_rate(static_cast<float>(competition.max_rate));
   }
   report.set_roster_version(roster_version_);
   report.set_multicast_datagram_count(multicast_datagram_count_);

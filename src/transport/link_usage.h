@@ -11,6 +11,12 @@
 
 namespace flockfork {
 
+// The other streams on a link.
+struct Competition {
+  size_t stream_count = 0;
+  double max_rate = 0;  // In bytes per second.
+};
+
 // The rates of the group streams that share one direction of a host's link. Delay alone divides a
 // link unevenly, because a stream that starts later mistakes the standing queue for path delay.
 class LinkUsage {
@@ -25,17 +31,19 @@ class LinkUsage {
     absl::erase_if(streams_, [&](const auto& entry) { return IsExpired(entry.second, now); });
   }
 
-  // The highest rate of any other stream in bytes per second, or 0.
-  double GetCompetingRate(const SenderId& stream_id, TimePoint now) const {
-    double rate = 0;
+  Competition GetCompetition(const SenderId& stream_id, TimePoint now) const {
+    Competition competition;
     for (const auto& [other_id, stream] : streams_) {
-      if (other_id != stream_id && !IsExpired(stream, now)) rate = std::max(rate, stream.rate);
+      if (other_id == stream_id || IsExpired(stream, now) || stream.rate < kMinRate) continue;
+      ++competition.stream_count;
+      competition.max_rate = std::max(competition.max_rate, stream.rate);
     }
-    return rate;
+    return competition;
   }
 
  private:
   static constexpr Duration kPeriod = 40ms;
+  static constexpr double kMinRate = 2e6;
 
   struct Stream {
     double rate = 0;

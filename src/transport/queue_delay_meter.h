@@ -17,6 +17,7 @@ class QueueDelayMeter {
  public:
   void AddSample(uint32_t send_time_us, TimePoint arrival_time) {
     const uint32_t offset_us = ToWireTime(arrival_time) - send_time_us;
+    last_offset_us_ = offset_us;
     if (!first_offset_us_) first_offset_us_ = offset_us;
     const auto delay_us = static_cast<int32_t>(offset_us - *first_offset_us_);
     if (arrival_time - period_start_time_ > kBasePeriod) {
@@ -35,12 +36,16 @@ class QueueDelayMeter {
     return std::max<int64_t>(0, delay_us - std::min(base_us_, previous_base_us_));
   }
 
+  // The send time of the last sample, advanced by the time since its arrival.
+  uint32_t GetEchoTimeUs(TimePoint now) const { return ToWireTime(now) - last_offset_us_; }
+
  private:
   static constexpr int32_t kUnknown = std::numeric_limits<int32_t>::max();
   // The base expires after one to two periods, which bounds the error from clock drift.
   static constexpr Duration kBasePeriod = 3s;
 
   std::optional<uint32_t> first_offset_us_;
+  uint32_t last_offset_us_ = 0;
   TimePoint period_start_time_;
   int32_t base_us_ = kUnknown;
   int32_t previous_base_us_ = kUnknown;

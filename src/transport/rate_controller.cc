@@ -13,13 +13,16 @@ constexpr double kMinRate = 500e3;
 constexpr double kMaxRate = 8e9;
 constexpr double kReferenceRate = 125e6;
 
+constexpr Duration kMaxJitterAllowance = 3ms;
+constexpr double kBackgroundTargetShare = 0.6;
 constexpr double kStartGrowth = 0.4;
 constexpr double kMaxGrowth = 0.2;
 constexpr double kProbeAcceleration = 0.003;
 constexpr double kCapacityGain = 0.3;
-constexpr double kFairnessGain = 0.12;
+constexpr double kFairnessGain = 0.08;
 // Feedback lags by about one control interval, so an excess queue is drained over several.
 constexpr double kDrainIntervalCount = 3;
+constexpr uint32_t kJoinDrainIntervalCount = 3;
 constexpr double kMaxDrainShare = 0.4;
 
 }  // namespace
@@ -30,6 +33,18 @@ void RateController::Update(const RateSample& sample) {
   const double correction = ToSeconds(GetDelayTarget() - sample.queue_delay) /
                             (kDrainIntervalCount * ToSeconds(sample.interval));
   rate_ = capacity_ * (1 + std::clamp(correction, -kMaxDrainShare, kMaxGrowth));
+
+  // When a stream joins a link, all of them empty its queue once, so that the new one learns the
+  // path delay.
+  const auto competitor_count = static_cast<double>(sample.competition.stream_count);
+  if (competitor_count > competitor_count_ + 0.5) drain_interval_count_ = kJoinDrainIntervalCount;
+  competitor_count_ = std::max(competitor_count, competitor_count_ * 0.98);
+  if (drain_interval_count_ > 0) {
+    --drain_interval_count_;
+    rate_ = capacity_ / 2;
+    probe_count_ = 0;
+    is_starting_ = false;
+  }
 }
 
 void RateController::UpdateCapacity(const RateSample& sample) {
@@ -44,6 +59,12 @@ void RateController::UpdateCapacity(const RateSample& sample) {
     const double received_rate = std::clamp(sample.received_rate, capacity_ / 2, capacity_ * 1.2);
     if (had_queue || is_starting_) capacity_ += gain * (received_rate - capacity_);
     is_starting_ = false;
+  } else if (sample.is_window_limited) {
+    // Bursts whenever the window opens would only overload the relays.
+    const double needed_rate = std::max(1.25 * sample.sent_rate, 0.7 * capacity_);
+    capacity_ += kCapacityGain * std::min(0.0, needed_rate - capacity_);
+    is_starting_ = false;
+    probe_count_ /= 2;
   } else if (!has_queue && is_rate_limited) {
     // An empty queue does not show how much capacity is free, so the probe accelerates.
     const double count = ++probe_count_;
@@ -53,8 +74,9 @@ void RateController::UpdateCapacity(const RateSample& sample) {
     probe_count_ /= 2;
   }
   // A stream with less than its share raises the queue, to which the others then yield.
-  if (is_rate_limited && sample.competing_rate > capacity_ && sample.queue_delay < 4 * target) {
-    capacity_ *= 1 + kFairnessGain * (1 - capacity_ / sample.competing_rate);
+  if (is_rate_limited && sample.competition.max_rate > capacity_ &&
+      sample.queue_delay < 4 * target) {
+    capacity_ *= 1 + kFairnessGain * (1 - capacity_ / sample.competition.max_rate);
   }
 }
 
@@ -71,7 +93,10 @@ void RateController::RaiseRate(double min_rate) {
 
 Duration RateController::GetDelayTarget() const {
   const double scale = std::clamp(std::sqrt(kReferenceRate / rate_), 0.5, 6.0);
-  return FromSeconds(ToSeconds(delay_target_) * scale * (is_background_ ? 0.4 : 1.0));
+  // A long path has more jitter, which must not pass for a queue.
+  const double target =
+      ToSeconds(delay_target_) * scale + ToSeconds(std::min(round_trip_time_, kMaxJitterAllowance));
+  return FromSeconds(is_background_ ? kBackgroundTargetShare * target : target);
 }
 
 }  // namespace flockfork

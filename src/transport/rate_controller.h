@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
+#include "transport/link_usage.h"
 
 namespace flockfork {
 
@@ -14,8 +16,9 @@ struct RateSample {
   bool is_overflowing = false;
   double sent_rate = 0;
   double received_rate = 0;  // 0 if unknown.
-  // Of the fastest other stream on the sender's or the receiver's link.
-  double competing_rate = 0;
+  bool is_window_limited = false;
+  // On the sender's or the receiver's link, whichever has more.
+  Competition competition;
 };
 
 // Congestion control by queueing delay. Random loss therefore costs no throughput, and the queue
@@ -28,6 +31,8 @@ class RateController {
   explicit RateController(Duration delay_target) : delay_target_(delay_target) {}
 
   void Update(const RateSample& sample);
+
+  void AddRoundTripTime(Duration time) { round_trip_time_ = std::min(round_trip_time_, time); }
 
   // A background stream has a lower delay target, so it yields most of a shared link.
   void SetBackground(bool is_background) { is_background_ = is_background; }
@@ -45,6 +50,7 @@ class RateController {
   void UpdateCapacity(const RateSample& sample);
 
   Duration delay_target_;
+  Duration round_trip_time_ = Duration::max();  // The lowest.
   bool is_background_ = false;
   // The estimate of the stream's share of the bottleneck.
   double capacity_ = 25e6;
@@ -52,6 +58,9 @@ class RateController {
   bool is_starting_ = true;
   bool had_queue_ = false;
   uint32_t probe_count_ = 0;
+  // The highest recent number of competitors, and the intervals for which to leave them room.
+  double competitor_count_ = 0;
+  uint32_t drain_interval_count_ = 0;
 };
 
 }  // namespace flockfork

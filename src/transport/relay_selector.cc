@@ -11,7 +11,10 @@ constexpr double kFailureWeight = 0.3;
 constexpr double kFailureDecay = 0.85;
 constexpr double kMaxFailureRate = 0.7;
 constexpr Duration kSuspensionDuration = 1s;
+constexpr Duration kOverloadPenalty = 100ms;
 constexpr Duration kMinSilenceTimeout = 20ms;
+// A member whose store falls behind is short of CPU, which forwarding would take from it.
+constexpr size_t kMaxStoreBacklogBytes = 6 << 20;
 constexpr size_t kMaxForwardBacklogBlockCount = 3;
 
 }  // namespace
@@ -60,15 +63,20 @@ void RelaySelector::RecordFailure(Endpoint relay, Sequence first_sequence) {
 Endpoint RelaySelector::FindLeastLoadedMember() {
   const size_t max_backlog_bytes =
       kMaxForwardBacklogBlockCount * kMaxBatchBytes * membership_.GetRoster().size();
-  std::optional<std::tuple<bool, bool, TimePoint, Endpoint>> best;
+  std::optional<std::tuple<bool, TimePoint, Endpoint>> best;
   for (const auto& [endpoint, progress] : flow_controller_.GetMembers()) {
     const Relay& relay = relays_[endpoint];
     const HostState& host = membership_.GetHost(endpoint);
     const bool is_failing =
         IsUnresponsive(endpoint, progress) || context_.now < relay.suspension_end_time;
     const bool is_overloaded = host.helped_count > 0 || progress.lagging_duration > 100ms ||
+                               progress.backlog_bytes > kMaxStoreBacklogBytes ||
                                host.status.forward_backlog_bytes() > max_backlog_bytes;
-    const std::tuple rank(is_failing, is_overloaded, relay.idle_time, endpoint);
+    // A penalty, and not an exclusion, because the remaining members cannot take any load.
+    const std::tuple rank(is_failing,
+                          is_overloaded ? std::max(relay.idle_time, context_.now) + kOverloadPenalty
+                                        : relay.idle_time,
+                          endpoint);
     if (!best || rank < *best) best = rank;
   }
   return std::get<Endpoint>(best.value());

@@ -221,7 +221,10 @@ bool StreamReceiver::IsFeedbackDue(uint64_t backlog_bytes, Duration interval,
 
 void StreamReceiver::WriteFeedback(uint64_t backlog_bytes, proto::StreamFeedback& feedback) {
   WritePosition(feedback);
-  if (const auto delay_us = delay_meter_.TakeMinDelayUs()) feedback.set_queue_delay_us(*delay_us);
+  if (const auto delay_us = delay_meter_.TakeMinDelayUs()) {
+    feedback.set_queue_delay_us(*delay_us);
+    feedback.set_echo_time_us(delay_meter_.GetEchoTimeUs(context_.now));
+  }
   feedback.set_received_bytes(received_bytes_);
   feedback.set_arrival_time_us(arrival_time_us_);
   feedback.set_backlog_bytes(backlog_bytes);

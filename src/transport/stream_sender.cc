@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kBlockDuration = 1500us;
 constexpr size_t kMinBlockBytes = 17 << 10;
 // Prepared blocks cover a scheduling delay of the workers of up to this long.
-constexpr Duration kPipelineDuration = 8ms;
+constexpr Duration kPipelineDuration = 16ms;
 constexpr size_t kMinPipelineBlockCount = 6;
 constexpr size_t kMaxPipelineBlockCount = 48;
 constexpr Duration kBusyDuration = 50ms;
@@ -66,7 +66,9 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   }
   const bool has_block = priority && flow_controller_.IsWindowOpen(/*is_urgent=*/false);
   if (!has_block && repair_queue_.IsEmpty()) {
-    if (pipeline_.GetBlockCount(Priority::kBulk) > 0 && wakeup.IsDue(pacer_.GetSendTime())) {
+    if (!flow_controller_.IsWindowOpen(/*is_urgent=*/false)) {
+      interval_.is_window_limited = true;
+    } else if (pipeline_.GetBlockCount(Priority::kBulk) > 0 && wakeup.IsDue(pacer_.GetSendTime())) {
       cpu_wait_start_time_ = context_.now;
     }
     return false;
@@ -110,16 +112,17 @@ void StreamSender::EndControlInterval() {
   // Urgent blocks are not paced, so a queue that they cause says nothing about the rate.
   if (interval_.paced_bytes >= interval_.urgent_bytes) {
     const auto sent_bytes = static_cast<double>(interval_.paced_bytes + interval_.urgent_bytes);
-    const double competing_rate =
+    const Competition competition =
         kind_ == DatagramKind::kGroupStream
-            ? context_.io.GetLinkUsage().uplink.GetCompetingRate(log_.GetStreamId(), context_.now)
-            : 0;
+            ? context_.io.GetLinkUsage().uplink.GetCompetition(log_.GetStreamId(), context_.now)
+            : Competition{};
     flow_controller_.UpdateRate(
         {.interval = duration,
          .sent_rate = sent_bytes / ToSeconds(duration),
          .received_rate =
              (sent_bytes - static_cast<double>(interval_.repair_bytes)) / ToSeconds(duration),
-         .competing_rate = competing_rate},
+         .is_window_limited = interval_.is_window_limited,
+         .competition = competition},
         context_.now);
     pipeline_.GetCompressionPolicy().RecordCpuWait(ToSeconds(interval_.cpu_wait) /
                                                    ToSeconds(duration));

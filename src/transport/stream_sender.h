@@ -59,6 +59,7 @@ class StreamSender {
     uint64_t repair_bytes = 0;  // Part of `paced_bytes`.
     uint64_t urgent_bytes = 0;
     Duration cpu_wait{};
+    bool is_window_limited = false;
   };
 
   void FillPipeline();

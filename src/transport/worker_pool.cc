@@ -1,6 +1,8 @@
 #include "transport/worker_pool.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -41,6 +43,8 @@ void WorkerPool::Submit(absl::AnyInvocable<void()> function, bool is_urgent) {
 
 void WorkerPool::RunWorker(ThreadList::iterator self) {
   pthread_setname_np(pthread_self(), thread_name_);
+  // A thread inherits the priority of the thread that submitted work, which may be raised.
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()));
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_count_;
