@@ -23,6 +23,7 @@ constexpr Duration kPoolDutyInterval = 2s;
 // add a missing replica shortly after the first audit.
 constexpr Duration kMinAuditInterval = 4s;
 constexpr Duration kMaxAuditInterval = 5min;
+constexpr Duration kMaxAuditRetryInterval = 16s;
 // Keeps audits away from an etcd whose overload has made leases expire.
 constexpr Duration kReconnectionAuditDelay = 30s;
 // A duty pauses for this multiple of its last pass, up to a limit, which bounds its load on etcd.
@@ -72,6 +73,7 @@ void Janitor::RunHostDuties(const std::stop_token& stop_token) {
       const absl::Status status = audit.RunPass(stop_token);
       if (!status.ok()) spdlog::warn("disk audit: {}", status.ToString());
       host_count = HostCatalog(context_.etcd).CountLiveHosts(GetEtcdDeadline()).value_or(1);
+      if (!status.ok()) audit_interval = std::min(audit_interval, kMaxAuditRetryInterval);
       next_audit_time = Clock::now() + audit_interval;
       audit_interval = std::min(2 * audit_interval, kMaxAuditInterval);
     }

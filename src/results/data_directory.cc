@@ -4,9 +4,12 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "base/file_io.h"
 #include "base/random.h"
 #include "base/text_file.h"
+#include "base/time.h"
 #include "store/schema.h"
 
 namespace flockfork {
@@ -17,9 +20,11 @@ namespace fs = std::filesystem;
 constexpr char kFormatVersion[] = "1";
 constexpr char kFormatFileName[] = "format-version";
 constexpr char kPoolIdFileName[] = "pool-id";
+constexpr char kLockFileName[] = "lock";
 constexpr char kForksName[] = "forks";
 constexpr char kTemporaryName[] = "temporary";
 constexpr char kQuarantineName[] = "quarantine";
+constexpr Duration kLockTimeout = 10s;
 constexpr size_t kMaxDamageReports = 1024;
 
 // Only the daemon's user can enter the directories, so the modes of files do not matter.
@@ -58,6 +63,19 @@ std::vector<DataDirectory::Entry> ListEntries(const fs::path& path) {
   return entries;
 }
 
+// A record lock, because child processes do not inherit it. It waits because the processes of the
+// previous run can take some time to exit.
+absl::StatusOr<UniqueFd> LockDirectory(const fs::path& path) {
+  UniqueFd file(open((path / kLockFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.IsValid()) return MakeErrnoError("cannot write to data directory %s", path.string());
+  const struct flock lock = {.l_type = F_WRLCK};
+  for (const TimePoint deadline = Clock::now() + kLockTimeout; Clock::now() < deadline;) {
+    if (fcntl(file.Get(), F_SETLK, &lock) == 0) return file;
+    std::this_thread::sleep_for(10ms);
+  }
+  return absl::AlreadyExistsError("another flockforkd uses data directory " + path.string());
+}
+
 std::string ReadMetadataFile(const fs::path& path) {
   return std::string(absl::StripAsciiWhitespace(ReadTextFile(path).value_or("")));
 }
@@ -79,6 +97,7 @@ absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::Open(const fs::pat
   std::error_code error;
   fs::create_directories(path, error);
   if (error) return absl::ErrnoToStatus(error.value(), "cannot create " + path.string());
+  FF_ASSIGN_OR_RETURN(UniqueFd lock, LockDirectory(path));
   const std::string version = ReadMetadataFile(path / kFormatFileName);
   if (!version.empty() && version != kFormatVersion) {
     return absl::FailedPreconditionError(absl::StrFormat(
@@ -89,9 +108,11 @@ absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::Open(const fs::pat
   FF_RETURN_IF_ERROR(DeleteTree(path / kTemporaryName));
   FF_RETURN_IF_ERROR(CreateDirectory(path / kTemporaryName));
   FF_RETURN_IF_ERROR(CreateDirectory(path / kForksName));
-  std::unique_ptr<DataDirectory> directory(new DataDirectory(path, min_free_bytes));
+  std::unique_ptr<DataDirectory> directory(
+      new DataDirectory(path, std::move(lock), min_free_bytes));
   if (version.empty()) {
     FF_RETURN_IF_ERROR(directory->WriteMetadataFile(kFormatFileName, kFormatVersion));
+    FF_RETURN_IF_ERROR(SyncDirectory(path / ".."));
   }
   return directory;
 }

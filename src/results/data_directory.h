@@ -33,7 +33,7 @@ class TemporaryFile {
 // One host's results and logs, in one directory for each fork. Thread-safe.
 class DataDirectory {
  public:
-  // Creates `path` if necessary. Fails if it has another format version.
+  // Creates `path` if necessary. Fails if it has another format version or another process uses it.
   static absl::StatusOr<std::unique_ptr<DataDirectory>> Open(const std::filesystem::path& path,
                                                              uint64_t min_free_bytes);
 
@@ -74,13 +74,14 @@ class DataDirectory {
   std::set<FileKey> TakeDamageReports() const;
 
  private:
-  DataDirectory(std::filesystem::path path, uint64_t min_free_bytes)
-      : path_(std::move(path)), min_free_bytes_(min_free_bytes) {}
+  DataDirectory(std::filesystem::path path, UniqueFd lock, uint64_t min_free_bytes)
+      : path_(std::move(path)), lock_(std::move(lock)), min_free_bytes_(min_free_bytes) {}
   absl::Status RequireFreeBytes(uint64_t size_bytes) const;
   absl::Status WriteMetadataFile(const std::string& file_name, const std::string& text) const;
   absl::StatusOr<std::filesystem::path> GetForkPath(const std::string& fork_id) const;
 
   std::filesystem::path path_;
+  UniqueFd lock_;
   uint64_t min_free_bytes_;
   mutable std::mutex mutex_;
   mutable std::set<FileKey> damaged_files_;

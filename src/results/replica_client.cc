@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/sleep.h"
 #include "metrics/metrics.h"
 #include "results/replica_file.h"
 #include "rpc/timed_stream.h"
@@ -13,6 +14,8 @@ namespace {
 using Stub = proto::ReplicaServiceV1::Stub;
 
 constexpr Duration kHostLookupTimeout = 5s;
+// Long enough for a healthy host to replace an expired lease, and for a channel's back-off.
+constexpr Duration kReconnectionDelay = 1s;
 // For a host that is the last resort.
 constexpr Duration kExtendedResponseTimeout = 5 * kReplicaResponseTimeout;
 
@@ -73,6 +76,9 @@ absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64
   // Gives up after two rounds over the replicas without progress.
   for (size_t try_count = 0, failure_count = 0; failure_count < 2 * sources.size(); ++try_count) {
     const std::string& source = sources[try_count % sources.size()];
+    if (failure_count == sources.size() && !absl::IsDataLoss(MakeReadError(result.key(), errors))) {
+      SleepUnlessStopped(kReconnectionDelay, stop_token);
+    }
     const uint64_t start_offset = request.offset();
     const Duration timeout =
         failure_count < sources.size() ? kReplicaResponseTimeout : kExtendedResponseTimeout;
