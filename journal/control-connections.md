@@ -1,0 +1,62 @@
+# The cost of gRPC connections
+
+A coordinator calls 64 hosts at the start of a fork. In a large pool most of them are new to it.
+`experiments/control_connections/connection_cost.cc` times 64 concurrent first calls against servers in
+another process. The figures below are from a 32-core machine at a load average near 28; each cell is
+the range of three runs.
+
+## Handshakes
+
+The guess was 1 ms per connection: two ECDSA operations and an ECDH. It was 3.5 to 4.7 ms, and 64
+calls took 220 to 410 ms, against 4 to 16 ms on open connections. That alone exceeds the 150 ms target
+for start latency.
+
+`perf` showed that cryptography was a small part:
+
+- gRPC 1.51 builds an `SSL_CTX` for each channel from PEM text: a third of the time.
+- OpenSSL 3.0 sets up a decoder chain for every key and certificate that it parses, about 0.4 ms each.
+  A client parsed five: its key, its certificate, the authority, and the two that the server sent.
+- The server sent two because OpenSSL completes its own chain in each handshake, verifying it as well.
+
+| Variant | 32 cores: wall, CPU (ms) | 2 cores: wall, CPU (ms) |
+|---|---|---|
+| One thread | 221–406, 222–287 | 227–236, 177–237 |
+| Up to 8 threads (`ChannelPool::StartConnecting`) | 144–145, 1,038–1,085 | 128–153, 243–292 |
+| One thread, with `openssl_overrides.cc` | 140–200, 143–199 | 143–206, 140–203 |
+| Both (chosen) | 59–65, 269–280 | 99–141, 176–182 |
+
+Threads alone were a wrong guess: eight gave a third less time for four times the processor time,
+because the decoders hold global locks. In an earlier run they gave almost nothing (211–264 ms against
+222–281 ms). They pay off only once most decoding is gone.
+
+The overrides redefine three public OpenSSL functions inside the executable. Two return the object
+that was decoded from the same text before, and the third turns off chain completion. If a later gRPC
+stops calling them, the only effect is the old speed.
+
+Not built:
+
+- **Session resumption.** gRPC has no way to share a ticket key between servers, and the first
+  connection to a host is the one that matters.
+- **Sharing gRPC's handshaker factory.** Its reference count is private to the library.
+- **Connecting to every host in advance.** An open connection holds 200 KiB on the client, so 1,000
+  would be four times the memory limit of an idle daemon.
+
+For the same reason the idle timeout went from 10 minutes to 60 s. A host that forks every 12 s keeps
+its connections, and one that forked once returns to its idle size.
+
+## Threads
+
+A daemon had 50 threads after one fork, 32 of them named `event_engine`. gRPC sizes that pool from
+`sysconf(_SC_NPROCESSORS_CONF)` (`thread_pool.h`, `cpu_linux.cc` in v1.51.1), so neither an option nor
+an affinity mask reduces it, and 1,000 daemons exceed the default `pid_max`. Redefining
+`gpr_cpu_num_cores` leaves two. The callback API would add up to 16 more threads, so servers use the
+synchronous API.
+
+## A client that never connected
+
+The first tests against etcd failed for 60 s with "Handshake read failed", although etcd was up after
+0.3 s and `openssl s_client` worked. The certificates were the first suspect. The trace showed a TCP
+connection that started and never completed. gRPC has no I/O thread: a reconnection advances only while
+some thread waits inside it. After one refused connection every call fails at once, without waiting, so
+a retry loop that sleeps never drives the handshake. The loop now waits in `WaitForConnected`. A daemon
+that started before etcd would have hit this.
