@@ -1,16 +1,16 @@
 """Only a fork's owner and root can read, message or end it."""
 
+import errno
 import json
 import shutil
 import subprocess
-import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, LocalPool, get_guest_path, wait_until
+from local_pool import LocalPool, wait_until
 
-from promises.client import Client, compute_digest, format_user_switch, stage_workload
+from promises.client import compute_digest, format_user_switch
 from promises.history import History, read_events
 
 OWNER_UID = 61001
@@ -22,6 +22,10 @@ PLAN = {
     "parent_ending": "close",
     "attempts": [[{}], [{"sleep_ms": 600_000}]],
 }
+
+
+def find_event(client, kind, **fields):
+    return History(read_events(client.history_directory)).find_event(kind, **fields)
 
 
 @dataclass
@@ -49,22 +53,14 @@ class OwnedFork:
 
 
 @pytest.fixture
-def fork(shared_pool):
-    with tempfile.TemporaryDirectory() as name:
-        directory = Path(name)
-        workload = get_guest_path("promise_workload")
-        workload = stage_workload(workload, BUILD_DIRECTORY / "lib", directory)
-        shutil.copy(FLOCKFORK_PATH, directory)
-        client = Client(FLOCKFORK_PATH, workload, directory / "history", shared_pool.environment)
-        client.run_job("job", {"forks": [PLAN]}, uid=OWNER_UID)
-
-        def find_event(kind, **fields):
-            return History(read_events(client.history_directory)).find_event(kind, **fields)
-
-        digest = wait_until(lambda: find_event("commit", result=0))["digest"]
-        fork_id = find_event("member_start")["fork_id"]
-        yield OwnedFork(shared_pool, directory, fork_id, digest)
-        shared_pool.run_command("remove", fork_id, check=False)
+def fork(shared_pool, create_client):
+    client = create_client(shared_pool)
+    client.run_job("job", {"forks": [PLAN]}, uid=OWNER_UID)
+    digest = wait_until(lambda: find_event(client, "commit", result=0))["digest"]
+    fork_id = find_event(client, "member_start")["fork_id"]
+    shutil.copy(client.flockfork, client.workload.parent)  # The build may be private to root.
+    yield OwnedFork(shared_pool, client.workload.parent, fork_id, digest)
+    shared_pool.run_command("remove", fork_id, check=False)
 
 
 def test_other_user_can_neither_see_nor_change_the_fork(fork):
@@ -104,3 +100,38 @@ def test_only_root_can_change_a_host(fork, command):
     result = fork.run_command(OWNER_UID, command, "host4")
     assert result.returncode != 0 and "root" in result.stderr
     assert {row["state"] for row in fork.pool.read_json("hosts")} == {"ready"}
+
+
+def test_cached_pages_are_reused_only_for_their_owner(create_pool, create_client):
+    pool = create_pool(2)
+    client = create_client(pool)
+    scan = {"read_count": 2048}
+    plan = {"timeout_ms": 60_000, "attempts": [[{"second_scan": scan}]]}
+
+    def measure_reused_bytes(job, uid):
+        client.run_job(job, {"image": {"page_count": 2048}, "forks": [plan]}, uid=uid)
+        fork_id = pool.read_json("forks")[-1]["fork_id"]
+        wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "finished")
+        return pool.read_json("inspect", fork_id)["members"][0]["paging"]["reused_bytes"]
+
+    assert measure_reused_bytes("cold", OWNER_UID) == 0
+    assert measure_reused_bytes("warm", OWNER_UID) > 0
+    assert measure_reused_bytes("other", OTHER_UID) == 0
+
+
+def test_host_with_foreign_certificate_cannot_join(create_pool, create_client, tmp_path):
+    pool = create_pool(2)
+    address = next(row["address"] for row in pool.read_json("hosts") if row["host"] == "host1")
+    pool.inject_fault("host1", "kill")
+    wait_until(lambda: pool.read_json("hosts")[1]["state"] == "down")
+    pool.run_command("certificates", "--output-directory", tmp_path, f"host1={address}")
+    for name in ("host.crt", "host.key"):
+        shutil.copy(tmp_path / "host1" / name, pool.directory / "host1")
+    log_size = len(pool.read_daemon_log("host1"))
+    pool.start_command("local", "fault", "host1", "restart")
+    wait_until(lambda: "level=warning" in pool.read_daemon_log("host1")[log_size:])
+
+    client = create_client(pool)
+    client.run_job("job", {"forks": [{"timeout_ms": 2000}]})
+    assert find_event(client, "fork")["result"] == -errno.EAGAIN
+    assert pool.read_json("hosts")[1]["state"] == "down"

@@ -2,13 +2,9 @@
 
 import copy
 import errno
-import tempfile
-from pathlib import Path
 
 import pytest
-from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path
 
-from promises.client import Client, stage_workload
 from promises.history import History, read_events
 from promises.rules import find_violations
 
@@ -28,17 +24,16 @@ SCENARIO = {
 }
 
 
-def record_run(pool, defect="", scenario=SCENARIO):
-    with tempfile.TemporaryDirectory() as name:
-        directory = Path(name)
-        workload = get_guest_path("promise_workload_with_defect")
-        workload = stage_workload(workload, BUILD_DIRECTORY / "lib", directory)
-        environment = {**pool.environment, "PROMISE_DEFECT": defect}
-        client = Client(FLOCKFORK_PATH, workload, directory / "history", environment)
-        client.run_job("job", scenario)
-        fork_id = pool.read_json("forks")[-1]["fork_id"]
+@pytest.fixture(scope="module")
+def record_run(shared_pool, create_client):
+    def record(defect):
+        client = create_client(shared_pool, "promise_workload_with_defect", PROMISE_DEFECT=defect)
+        client.run_job("job", SCENARIO)
+        fork_id = shared_pool.read_json("forks")[-1]["fork_id"]
         client.observe_fork(fork_id, wait_seconds=60, is_audit=True)
         return read_events(client.history_directory)
+
+    return record
 
 
 def get_violated_rules(events):
@@ -46,8 +41,8 @@ def get_violated_rules(events):
 
 
 @pytest.fixture(scope="module")
-def correct_events(shared_pool):
-    return record_run(shared_pool)
+def correct_events(record_run):
+    return record_run("none")
 
 
 def test_correct_run_has_no_violation(correct_events):
@@ -68,8 +63,8 @@ def test_correct_run_has_no_violation(correct_events):
         ("false-failure", "check_failed_fork"),
     ],
 )
-def test_defective_library_is_caught(shared_pool, defect, expected_rule):
-    assert expected_rule in get_violated_rules(record_run(shared_pool, defect))
+def test_defective_library_is_caught(record_run, defect, expected_rule):
+    assert expected_rule in get_violated_rules(record_run(defect))
 
 
 # Each case changes the first event of a correct run that has the kind and the selector's fields.
@@ -113,7 +108,7 @@ def test_repeated_message_is_caught(correct_events):
     assert "check_no_duplicate_message" in get_violated_rules([*correct_events, receipt])
 
 
-def test_fault_does_not_excuse_a_wrong_page(shared_pool):
+def test_fault_does_not_excuse_a_wrong_page(record_run):
     fault = {"kind": "fault", "time": 0, "host": "all", "start_time": 0, "end_time": float("inf")}
-    events = record_run(shared_pool, "wrong-page")
+    events = record_run("wrong-page")
     assert "check_page_contents" in get_violated_rules([fault, *events])
