@@ -36,8 +36,7 @@ Wrong guesses:
   mapping that moved a microsecond ago. The merge then dropped a live region.
 
 In the last design 126 of the 1,800 runs ended with the explicit failure, which restarts the clone. It
-needs threads that remap inherited, still unfetched memory at the same instant; none of the five
-aligners does that in the pool tests.
+needs threads that remap inherited, still unfetched memory at the same instant.
 
 ## Not built
 

@@ -155,10 +155,11 @@ void AddressSpace::Wipe(AddressRange range) {
   tracker_.Wipe(range);
 }
 
-std::optional<uint64_t> AddressSpace::FindAddress(PageIndex page) const {
+std::optional<uint64_t> AddressSpace::FindAddress(PageRange pages) const {
   const absl::ReaderMutexLock lock(&mutex_);
-  const std::vector<Region> regions = tracker_.GetRegions().FindByPage({page, 1});
-  return regions.empty() ? std::nullopt : std::optional(regions[0].range.address);
+  const std::vector<Region> regions = tracker_.GetRegions().FindByPage(pages);
+  if (regions.empty() || regions[0].GetPages() != pages) return std::nullopt;
+  return regions[0].range.address;
 }
 
 std::vector<Region> AddressSpace::FindImageRegions(AddressRange range) const {

@@ -61,7 +61,8 @@ class AddressSpace {
 
   void Wipe(AddressRange range);
 
-  std::optional<uint64_t> FindAddress(PageIndex page) const;
+  // Returns the address of `pages` if they are mapped contiguously.
+  std::optional<uint64_t> FindAddress(PageRange pages) const;
 
   // Returns the regions with image pages in `range`, in no particular order.
   std::vector<Region> FindImageRegions(AddressRange range) const;

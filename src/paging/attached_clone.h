@@ -41,7 +41,7 @@ class AttachedClone final : public CloneMemory {
   uint32_t sample_interval_ms_ = 50;
   AddressSpace* clone_space_ = nullptr;  // Stays valid while `handler_` stops its thread.
   std::unique_ptr<FaultHandler> handler_;
-  std::jthread earlier_page_thread_;
+  std::jthread copy_thread_;
 };
 
 }  // namespace flockfork

@@ -42,13 +42,17 @@ class CacheIndex {
     shards_[key.first % kShardCount].insert(slot);
   }
 
-  // Removes the digest that maps to `slot`, if any.
+  // Makes an assigned `slot` unused.
   void Erase(Slot slot) {
-    if (slot / kPagesPerHugePage >= keys_.size() || keys_[slot / kPagesPerHugePage].empty()) return;
     Shard& shard = shards_[GetKey(slot).first % kShardCount];
     if (const auto entry = shard.find(slot); entry != shard.end() && *entry == slot) {
       shard.erase(entry);
     }
+  }
+
+  void Clear() {
+    for (Shard& shard : shards_) shard.clear();
+    keys_.clear();
   }
 
  private:

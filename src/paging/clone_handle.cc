@@ -38,9 +38,9 @@ void CloneHandle::Kill() const { KillProcess(kill_pidfd_.Get()); }
 
 bool CloneHandle::HasNamespaceExited() const { return HasProcessExited(kill_pidfd_.Get()); }
 
-bool CloneHandle::ReadPage(uint64_t address, std::span<std::byte> destination) const {
-  return pread(memory_fd_.Get(), destination.data(), kPageSize, static_cast<off_t>(address)) ==
-         kPageSize;
+bool CloneHandle::ReadMemory(uint64_t address, std::span<std::byte> destination) const {
+  return pread(memory_fd_.Get(), destination.data(), destination.size(),
+               static_cast<off_t>(address)) == std::ssize(destination);
 }
 
 int CloneHandle::CollapseBlock(uint64_t address) const {

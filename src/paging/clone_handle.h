@@ -23,8 +23,8 @@ class CloneHandle {
   void Kill() const;
   bool HasNamespaceExited() const;
 
-  // Returns false, without raising a fault, if the page is not resident.
-  bool ReadPage(uint64_t address, std::span<std::byte> destination) const;
+  // Returns false, without raising a fault, if a page is not resident.
+  bool ReadMemory(uint64_t address, std::span<std::byte> destination) const;
 
   // Applies MADV_COLLAPSE to the 2 MiB at `address`. Returns 0 or an errno value.
   int CollapseBlock(uint64_t address) const;

@@ -23,6 +23,7 @@ namespace flockfork {
   X(cache_hits, "Offered pages filled from the reuse cache")                            \
   X(cache_misses, "Offered pages that the reuse cache could not fill")                  \
   X(cache_mismatches, "Cached pages that were reclaimed or did not match their digest") \
+  X(late_cached_pages, "Pages copied to the cache from a clone, after delivery")        \
   X(evicted_pages, "Pages evicted from the cache")
 
 // Time from reading a fault until its page is resident.

@@ -84,10 +84,11 @@ void FaultHandler::DeliverPages(ConstPageSpan pages) {
   }
 }
 
-bool FaultHandler::ReadInstalledPage(PageIndex page, std::span<std::byte> destination) const {
-  if (!clone_space_->GetInstalledPages().Contains(page)) return false;
-  const std::optional<uint64_t> address = clone_space_->FindAddress(page);
-  return address.has_value() && clone_.ReadPage(*address, destination);
+bool FaultHandler::ReadInstalledPages(MutablePageSpan destination) const {
+  const PageRange range = destination.GetRange();
+  if (clone_space_->GetInstalledPages().Count(range) < range.page_count) return false;
+  const std::optional<uint64_t> address = clone_space_->FindAddress(range);
+  return address.has_value() && clone_.ReadMemory(*address, destination.bytes);
 }
 
 FaultHandler::AddressSpaces FaultHandler::GetAddressSpaces() const {

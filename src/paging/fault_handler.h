@@ -48,8 +48,8 @@ class FaultHandler {
   // Installs `pages`. If the clone keeps changing its mappings they are left to later faults.
   void DeliverPages(ConstPageSpan pages);
 
-  // Copies the clone's current, possibly modified, bytes of `page` if it is resident.
-  bool ReadInstalledPage(PageIndex page, std::span<std::byte> destination) const;
+  // Copies the clone's current, possibly modified, bytes if all are resident and contiguous.
+  bool ReadInstalledPages(MutablePageSpan destination) const;
 
   AddressSpace& GetCloneSpace() const { return *clone_space_; }
 

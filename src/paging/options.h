@@ -17,6 +17,11 @@ struct PagerOptions {
   // memory_limit_bytes. A standby's copy counts as reserved memory, not as cache.
   uint64_t cache_limit_bytes = uint64_t{1} << 30;
   uint64_t memory_limit_bytes = UINT64_MAX;
+  // Beyond a generation's first eager_cache_bytes, arriving pages are copied to the cache only
+  // while this many cores are idle. The others are copied from the clone after delivery, because
+  // new memory costs up to 7 CPU seconds per GB on a VM. See journal/page-reuse.md.
+  uint64_t eager_cache_bytes = uint64_t{32} << 20;
+  double min_idle_core_count = 1;
   // Turn each complete 2 MiB block of a clone into a huge page.
   bool is_huge_page_collapse_enabled = true;
 };

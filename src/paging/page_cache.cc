@@ -6,6 +6,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/status.h"
 #include "paging/cache_index.h"
 #include "paging/huge_page.h"
 
@@ -21,8 +22,7 @@ struct PageCache::Chunk {
   Partition* partition = nullptr;
   CacheIndex::Slot first_slot = 0;
   uint32_t page_count = 0;
-  uint32_t pin_count = 1;
-  std::list<Chunk*>::iterator lru_position;  // Valid if pin_count is 0.
+  std::optional<std::list<Chunk*>::iterator> lru_position;  // Set if the chunk is evictable.
 };
 
 struct PageCache::Partition {
@@ -41,13 +41,9 @@ PageCache::Handle::Handle(PageCache& cache, std::shared_ptr<Partition> partition
     : cache_(cache), partition_(std::move(partition)) {}
 
 PageCache::Handle::~Handle() {
-  Unpin();
+  if (partition_->is_private) Clear();
   const std::lock_guard lock(cache_.mutex_);
-  for (const auto& chunk : open_chunks_) cache_.RemovePin(*chunk);
-  if (!partition_->is_private) return;
-  for (const auto& chunk : partition_->chunks) {
-    if (chunk != nullptr) cache_.Evict(*chunk);
-  }
+  for (const auto& chunk : open_chunks_) cache_.MakeEvictable(*chunk);
 }
 
 bool PageCache::Handle::Insert(std::span<const std::byte> pages,
@@ -55,7 +51,7 @@ bool PageCache::Handle::Insert(std::span<const std::byte> pages,
   std::unique_lock lock(cache_.mutex_);
   std::vector<size_t> new_indexes;
   for (size_t index = 0; index < digests.size(); ++index) {
-    if (!FindIntact(digests[index], &pages[index * kPageSize], retention)) {
+    if (!FindIntact(digests[index], &pages[index * kPageSize])) {
       new_indexes.push_back(index);
     }
   }
@@ -72,18 +68,13 @@ bool PageCache::Handle::Insert(std::span<const std::byte> pages,
     }
     lock.lock();
 
-    if (retention == Retention::kPinned) Pin(*chunk);
     for (const size_t index : part) {
-      const CacheIndex::Slot slot = chunk->first_slot + chunk->page_count++;
-      // Another writer may have stored, and pinned, the same page meanwhile.
-      if (!FindIntact(digests[index], &pages[index * kPageSize], retention)) {
-        partition_->index.Assign(digests[index], slot);
-      }
+      partition_->index.Assign(digests[index], chunk->first_slot + chunk->page_count++);
     }
     if (chunk->page_count < kPagesPerHugePage) {
       open_chunks_.push_back(chunk);
-    } else {
-      cache_.RemovePin(*chunk);
+    } else if (retention != Retention::kPinned) {
+      cache_.MakeEvictable(*chunk);
     }
   }
   return true;
@@ -111,9 +102,20 @@ void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std:
   }
 }
 
-void PageCache::Handle::Unpin() {
+void PageCache::Handle::Clear() {
+  FF_CHECK(partition_->is_private);
+  // Destroyed after the lock is released, because unmapping gigabytes takes milliseconds.
+  std::vector<std::shared_ptr<Chunk>> chunks;
   const std::lock_guard lock(cache_.mutex_);
-  for (Chunk* chunk : std::exchange(pinned_chunks_, {})) cache_.RemovePin(*chunk);
+  open_chunks_.clear();
+  chunks = std::exchange(partition_->chunks, {});
+  for (const auto& chunk : chunks) {
+    if (chunk == nullptr) continue;
+    if (chunk->lru_position.has_value()) cache_.evictable_chunks_.erase(*chunk->lru_position);
+    --cache_.chunk_count_;
+  }
+  partition_->free_indexes.clear();
+  partition_->index.Clear();
 }
 
 bool PageCache::Handle::IsEmpty() const {
@@ -121,14 +123,10 @@ bool PageCache::Handle::IsEmpty() const {
   return partition_->GetSizeBytes() == 0;
 }
 
-// Returns whether the partition holds the bytes of `page`, now with the given retention.
-bool PageCache::Handle::FindIntact(const PageDigest& digest, const std::byte* page,
-                                   Retention retention) {
+bool PageCache::Handle::FindIntact(const PageDigest& digest, const std::byte* page) {
   const std::optional<CacheIndex::Slot> slot = partition_->index.Find(digest);
   if (!slot.has_value()) return false;
   Chunk& chunk = *partition_->GetChunk(*slot);
-  // Pinning comes first, because the kernel could reclaim the page after the comparison.
-  if (retention == Retention::kPinned) Pin(chunk);
   cache_.MarkUsed(chunk);
   return std::memcmp(chunk.GetPage(*slot), page, kPageSize) == 0;
 }
@@ -140,8 +138,8 @@ std::shared_ptr<PageCache::Chunk> PageCache::Handle::TakeOpenChunk(Retention ret
     return chunk;
   }
   const uint64_t evictable_bytes =
-      retention == Retention::kIfSpace ? 0 : cache_.unpinned_chunks_.size() * kHugePageSize;
-  const uint64_t needed_bytes = (cache_.unpinned_chunks_.size() + 1) * kHugePageSize;
+      retention == Retention::kIfSpace ? 0 : cache_.evictable_chunks_.size() * kHugePageSize;
+  const uint64_t needed_bytes = (cache_.evictable_chunks_.size() + 1) * kHugePageSize;
   if (retention != Retention::kPinned && needed_bytes - evictable_bytes > cache_.limit_bytes_) {
     return nullptr;
   }
@@ -156,10 +154,6 @@ std::shared_ptr<PageCache::Chunk> PageCache::Handle::TakeOpenChunk(Retention ret
   chunk->first_slot = chunk_index * kPagesPerHugePage;
   ++cache_.chunk_count_;
   return partition_->chunks[chunk_index] = chunk;
-}
-
-void PageCache::Handle::Pin(Chunk& chunk) {
-  if (pinned_chunks_.insert(&chunk).second) cache_.AddPin(chunk);
 }
 
 PageCache::PageCache(uint64_t limit_bytes, PagingCounters& counters)
@@ -202,37 +196,25 @@ uint64_t PageCache::GetTotalBytes() const {
 }
 
 void PageCache::MarkUsed(Chunk& chunk) {
-  if (chunk.pin_count == 0) {
-    unpinned_chunks_.splice(unpinned_chunks_.end(), unpinned_chunks_, chunk.lru_position);
+  if (chunk.lru_position.has_value()) {
+    evictable_chunks_.splice(evictable_chunks_.end(), evictable_chunks_, *chunk.lru_position);
   }
 }
 
-void PageCache::AddPin(Chunk& chunk) {
-  if (chunk.pin_count++ > 0) return;
-  unpinned_chunks_.erase(chunk.lru_position);
-  // Only a write cancels MADV_FREE.
-  for (uint64_t slot = 0; slot < chunk.page_count; ++slot) {
-    volatile std::byte* page = chunk.GetPage(slot);
-    *page = *page;
-  }
-}
-
-void PageCache::RemovePin(Chunk& chunk) {
-  if (--chunk.pin_count > 0) return;
+void PageCache::MakeEvictable(Chunk& chunk) {
   madvise(chunk.memory.get(), kHugePageSize, MADV_FREE);
-  chunk.lru_position = unpinned_chunks_.insert(unpinned_chunks_.end(), &chunk);
+  chunk.lru_position = evictable_chunks_.insert(evictable_chunks_.end(), &chunk);
   EnforceLimit();
 }
 
 void PageCache::EnforceLimit() {
-  while (unpinned_chunks_.size() * kHugePageSize > limit_bytes_) {
-    counters_.evicted_pages += unpinned_chunks_.front()->page_count;
-    Evict(*unpinned_chunks_.front());
-  }
+  while (evictable_chunks_.size() * kHugePageSize > limit_bytes_) EvictOldest();
 }
 
-void PageCache::Evict(Chunk& chunk) {
-  unpinned_chunks_.erase(chunk.lru_position);
+void PageCache::EvictOldest() {
+  const Chunk& chunk = *evictable_chunks_.front();
+  evictable_chunks_.pop_front();
+  counters_.evicted_pages += chunk.page_count;
   Partition& partition = *chunk.partition;
   for (uint32_t offset = 0; offset < chunk.page_count; ++offset) {
     partition.index.Erase(chunk.first_slot + offset);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -20,8 +19,8 @@ namespace flockfork {
 // One host's unmodified pages, addressed by digest: the reuse caches and the standby copies.
 // Thread-safe.
 //
-// Pages are appended to 2 MiB chunks, which are the unit of pinning and of LRU eviction. The kernel
-// may also reclaim an unpinned chunk at any time (MADV_FREE), after which it reads as zeros. What
+// Pages are appended to 2 MiB chunks, which are the unit of LRU eviction. The kernel may
+// also reclaim an evictable chunk at any time (MADV_FREE), after which it reads as zeros. What
 // Read returns is therefore only a candidate, which the caller must verify in its own buffer.
 class PageCache {
  private:
@@ -30,7 +29,9 @@ class PageCache {
 
  public:
   enum class Retention {
-    kPinned,       // Kept until Handle::Unpin, whatever the limit.
+    // Kept until Handle::Clear, whatever the limit. Only for a private partition that holds no
+    // other pages: one pinned page would keep a whole shared chunk from giving way.
+    kPinned,
     kEvictOthers,  // Cached, at the cost of the least recently used pages.
     kIfSpace,      // Cached only if nothing has to be evicted.
   };
@@ -51,20 +52,20 @@ class PageCache {
     void Read(std::span<const PageDigest> digests, std::span<std::byte> pages,
               std::span<bool> is_found);
 
-    void Unpin();
+    // Frees all pages of a private partition. Must not run concurrently with Insert.
+    void Clear();
+
     bool IsEmpty() const;
 
    private:
-    bool FindIntact(const PageDigest& digest, const std::byte* page, Retention retention);
+    bool FindIntact(const PageDigest& digest, const std::byte* page);
     std::shared_ptr<Chunk> TakeOpenChunk(Retention retention);
-    void Pin(Chunk& chunk);
 
     PageCache& cache_;
     std::shared_ptr<Partition> partition_;
-    // Both are guarded by the cache's mutex, and each element holds one pin. A writer takes an open
-    // chunk out of the list, so that page faults on new chunks run in parallel.
+    // Guarded by the cache's mutex. A writer takes a chunk out of the list, so that page faults on
+    // new chunks run in parallel.
     std::vector<std::shared_ptr<Chunk>> open_chunks_;
-    absl::flat_hash_set<Chunk*> pinned_chunks_;
   };
 
   PageCache(uint64_t limit_bytes, PagingCounters& counters);
@@ -74,7 +75,7 @@ class PageCache {
   // only this handle sees. Partitions never share pages.
   std::unique_ptr<Handle> OpenHandle(std::optional<uid_t> owner_uid);
 
-  // Limits the unpinned chunks, and evicts at once.
+  // Limits the evictable chunks, and evicts at once.
   void SetLimit(uint64_t limit_bytes);
   uint64_t GetLimit() const;
 
@@ -84,16 +85,15 @@ class PageCache {
  private:
   // These require `mutex_`.
   void MarkUsed(Chunk& chunk);
-  void AddPin(Chunk& chunk);
-  void RemovePin(Chunk& chunk);
+  void MakeEvictable(Chunk& chunk);
   void EnforceLimit();
-  void Evict(Chunk& chunk);
+  void EvictOldest();
 
   PagingCounters& counters_;
   mutable std::mutex mutex_;
   uint64_t limit_bytes_;
   uint64_t chunk_count_ = 0;
-  std::list<Chunk*> unpinned_chunks_;  // Least recently used first.
+  std::list<Chunk*> evictable_chunks_;  // Least recently used first.
   absl::flat_hash_map<uid_t, std::shared_ptr<Partition>> user_partitions_;
 };
 

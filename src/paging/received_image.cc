@@ -5,13 +5,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/sleep.h"
 #include "base/status.h"
-#include "paging/verified_batch.h"
 
 namespace flockfork {
 namespace {
 
 constexpr Duration kReadRetryInterval = 50ms;
+constexpr Duration kDeliveryPauseInterval = 250ms;
 
 }  // namespace
 
@@ -22,10 +23,12 @@ ReceivedImage::ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, bool is
       cache_(cache),
       cache_handle_(
           cache.OpenHandle(options.is_reuse_enabled ? std::optional(owner_uid) : std::nullopt)),
+      pinned_pages_(cache.OpenHandle(std::nullopt)),
       options_(options),
       counters_(counters),
       data_bytes_(image_.CountDataPages(image_.GetAllPages()) * kPageSize),
       received_pages_(image_.GetAllPages().page_count),
+      skipped_pages_(image_.GetAllPages().page_count),
       is_standby_(is_standby) {}
 
 void ReceivedImage::StorePages(PageIndex first_page, std::span<const std::byte> pages,
@@ -39,8 +42,9 @@ bool ReceivedImage::ReadStoredPage(PageIndex page, std::span<std::byte> destinat
   const std::optional<PageDigest> digest = session->GetPageDigest(page);
   if (!digest.has_value()) return false;
   bool is_found = false;
-  cache_handle_->Read({&*digest, 1}, destination, {&is_found, 1});
-  return is_found || ReadFromClone(page, destination);
+  pinned_pages_->Read({&*digest, 1}, destination, {&is_found, 1});
+  if (!is_found) cache_handle_->Read({&*digest, 1}, destination, {&is_found, 1});
+  return is_found || ReadFromClone({page, destination});
 }
 
 void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDigest> digests,
@@ -49,8 +53,7 @@ void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDige
     const auto batch_digests =
         digests.subspan(offset, std::min<size_t>(kBatchPageCount, digests.size() - offset));
     VerifiedBatch batch(first_page + offset, batch_digests);
-    cache_handle_->Read(batch_digests, batch.GetPages().bytes, batch.GetCandidateFlags());
-    counters_.cache_mismatches += batch.VerifyCandidates();
+    counters_.cache_mismatches += batch.FillFromCache(*cache_handle_);
     batch.VisitVerifiedRuns([&](ConstPageSpan pages, std::span<const PageDigest> run_digests) {
       reused_page_count_ += AcceptPages(pages, run_digests, /*is_cached=*/true);
       std::ranges::fill(is_filled.subspan(pages.first_page - first_page, run_digests.size()), true);
@@ -88,6 +91,39 @@ void ReceivedImage::DeliverEarlierPages(FaultHandler& handler, const std::stop_t
   UnpinIfUnneeded();
 }
 
+void ReceivedImage::CacheSkippedPages(const std::stop_token& stop_token) {
+  const auto count_arrivals = [&] { return fetched_page_count_ + reused_page_count_; };
+  const auto cache_run = [&](PageRange run) {
+    skipped_pages_.Erase(run);
+    const std::vector<PageDigest> digests = GetDigests(run);
+    VerifiedBatch batch(run.first_page, digests);
+    FillFromClones(batch);
+    batch.VisitVerifiedRuns([&](ConstPageSpan pages, std::span<const PageDigest> run_digests) {
+      CachePages(pages, run_digests);
+      counters_.late_cached_pages += run_digests.size();
+    });
+  };
+  // A trickle of faults or of file pages does not count as delivery.
+  uint64_t arrival_limit = 0;
+  uint64_t completed_arrival_count = 0;
+  while (SleepUnlessStopped(kDeliveryPauseInterval, stop_token)) {
+    const uint64_t arrival_count = count_arrivals();
+    if (arrival_count >= std::exchange(arrival_limit, arrival_count + kPagesPerHugePage) ||
+        arrival_count == completed_arrival_count) {
+      continue;
+    }
+    VisitBatches(image_.GetAllPages(), [&](PageRange batch) {
+      if (skipped_pages_.Count(batch) == 0 || stop_token.stop_requested() ||
+          count_arrivals() >= arrival_limit) {
+        return;
+      }
+      VisitRuns(
+          batch, [&](PageIndex page) { return skipped_pages_.Contains(page); }, cache_run);
+    });
+    if (count_arrivals() == arrival_count) completed_arrival_count = arrival_count;
+  }
+}
+
 bool ReceivedImage::SetStandby(bool is_standby) {
   const absl::MutexLock lock(&mutex_);
   if (std::exchange(is_standby_, is_standby) == is_standby) return false;
@@ -105,7 +141,7 @@ void ReceivedImage::PinEarlierPages(const std::stop_token& stop_token) {
       stop_token, [&](PageIndex page) { return !image_.IsExcludedFromStandby(page); },
       [&](ConstPageSpan pages, std::span<const PageDigest> digests) {
         const absl::ReaderMutexLock lock(&mutex_);
-        CachePages(pages, digests, /*is_cached=*/false);
+        PinPages(pages, digests);
       });
 }
 
@@ -144,36 +180,41 @@ uint64_t ReceivedImage::AcceptPages(ConstPageSpan pages, std::span<const PageDig
   const absl::ReaderMutexLock lock(&mutex_);
   for (FaultHandler* handler : handlers_) handler->DeliverPages(pages);
   for (BlockingRead* read : reads_) read->DeliverPages(pages);
-  CachePages(pages, digests, is_cached);
+  PinPages(pages, digests);
+  if (!is_cached && (image_.IsFilePage(pages.first_page) || ShouldCacheNow())) {
+    CachePages(pages, digests);
+  } else if (!is_cached && options_.is_reuse_enabled) {
+    skipped_pages_.Insert(pages.GetRange());
+  }
   return received_pages_.Insert(pages.GetRange());
 }
 
-void ReceivedImage::CachePages(ConstPageSpan pages, std::span<const PageDigest> digests,
-                               bool is_cached) {
-  const auto insert = [&](PageRange run, PageCache::Retention retention) {
-    return cache_handle_->Insert(pages.Slice(run).bytes,
-                                 digests.subspan(run.first_page - pages.first_page, run.page_count),
-                                 retention);
-  };
+void ReceivedImage::PinPages(ConstPageSpan pages, std::span<const PageDigest> digests) {
   VisitRuns(
       pages.GetRange(), [&](PageIndex page) { return ShouldPin(page); },
-      // Without its copy, a standby would claim pages that it cannot serve.
-      [&](PageRange run) { FF_CHECK(insert(run, PageCache::Retention::kPinned)); });
-  if (is_cached) return;
+      [&](PageRange run) {
+        // Without its copy, a standby would claim pages that it cannot serve.
+        FF_CHECK(pinned_pages_->Insert(
+            pages.Slice(run).bytes,
+            digests.subspan(run.first_page - pages.first_page, run.page_count),
+            PageCache::Retention::kPinned));
+      });
+}
 
+bool ReceivedImage::ShouldCacheNow() {
+  if (!options_.is_reuse_enabled) return false;
+  const bool has_idle_cpu = idle_cpu_meter_.GetIdleCoreCount() >= options_.min_idle_core_count;
+  return has_idle_cpu || GetFetchedBytes() < options_.eager_cache_bytes;
+}
+
+void ReceivedImage::CachePages(ConstPageSpan pages, std::span<const PageDigest> digests) {
   // When a mostly cached image exceeds the limit, each page added would evict one that this
   // generation is about to use.
   const bool may_evict =
       reused_page_count_ <= fetched_page_count_ || data_bytes_ <= cache_.GetLimit();
-  VisitRuns(
-      pages.GetRange(),
-      [&](PageIndex page) {
-        return !ShouldPin(page) && (options_.is_reuse_enabled || image_.IsFilePage(page));
-      },
-      [&](PageRange run) {
-        insert(run,
-               may_evict ? PageCache::Retention::kEvictOthers : PageCache::Retention::kIfSpace);
-      });
+  cache_handle_->Insert(
+      pages.bytes, digests,
+      may_evict ? PageCache::Retention::kEvictOthers : PageCache::Retention::kIfSpace);
 }
 
 bool ReceivedImage::ShouldPin(PageIndex page) const {
@@ -182,37 +223,47 @@ bool ReceivedImage::ShouldPin(PageIndex page) const {
 }
 
 void ReceivedImage::UnpinIfUnneeded() {
-  if (!is_standby_ && !is_first_clone_expected_) cache_handle_->Unpin();
+  if (!is_standby_ && !is_first_clone_expected_) pinned_pages_->Clear();
 }
 
 void ReceivedImage::LoadVerifiedPages(PageRange range, VerifiedPageConsumer consume) {
-  Session& session = *session_;
-  std::vector<PageDigest> digests;
-  for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
-    // No page matches the all-zero digest, so a page without one is fetched again.
-    digests.push_back(session.GetPageDigest(page).value_or(PageDigest{}));
-  }
+  const std::vector<PageDigest> digests = GetDigests(range);
   VerifiedBatch batch(range.first_page, digests);
-  cache_handle_->Read(digests, batch.GetPages().bytes, batch.GetCandidateFlags());
-  counters_.cache_mismatches += batch.VerifyCandidates();
-  for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
-    batch.GetCandidateFlags()[page - range.first_page] =
-        !batch.IsVerified(page) && ReadFromClone(page, batch.GetPages().Slice({page, 1}).bytes);
+  for (PageCache::Handle* handle : {pinned_pages_.get(), cache_handle_.get()}) {
+    counters_.cache_mismatches += batch.FillFromCache(*handle);
   }
-  batch.VerifyCandidates();
+  FillFromClones(batch);
   batch.VisitVerifiedRuns(consume);
   VisitRuns(
       range, [&](PageIndex page) { return !batch.IsVerified(page); },
       [&](PageRange run) {
         counters_.refetched_pages += run.page_count;
-        session.ForgetPages(run);
+        session_.load()->ForgetPages(run);
       });
 }
 
-bool ReceivedImage::ReadFromClone(PageIndex page, std::span<std::byte> destination) const {
+std::vector<PageDigest> ReceivedImage::GetDigests(PageRange range) const {
+  std::vector<PageDigest> digests;
+  for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
+    // No page matches the all-zero digest.
+    digests.push_back(session_.load()->GetPageDigest(page).value_or(PageDigest{}));
+  }
+  return digests;
+}
+
+void ReceivedImage::FillFromClones(VerifiedBatch& batch) const {
+  batch.Fill([&](MutablePageSpan pages, std::span<const PageDigest>, std::span<bool> is_found) {
+    const bool has_all_pages = ReadFromClone(pages);
+    for (size_t index = 0; index < is_found.size(); ++index) {
+      is_found[index] = has_all_pages || ReadFromClone(pages.Slice({pages.first_page + index, 1}));
+    }
+  });
+}
+
+bool ReceivedImage::ReadFromClone(MutablePageSpan destination) const {
   const absl::ReaderMutexLock lock(&mutex_);
   return std::ranges::any_of(handlers_, [&](const FaultHandler* handler) {
-    return handler->ReadInstalledPage(page, destination);
+    return handler->ReadInstalledPages(destination);
   });
 }
 

@@ -10,19 +10,21 @@
 
 #include "paging/blocking_read.h"
 #include "paging/fault_handler.h"
+#include "paging/idle_cpu_meter.h"
 #include "paging/image_index.h"
 #include "paging/options.h"
 #include "paging/page_cache.h"
 #include "paging/page_provider.h"
+#include "paging/verified_batch.h"
 #include "transport/transport.h"
 
 namespace flockfork {
 
 // The pages of one generation on a host without the snapshot. Thread-safe.
 //
-// An arriving page goes straight into the attached clones. An unmodified copy goes to the cache:
-// pinned on a standby and until the first clone has it, otherwise only if reuse is on. A page that
-// is needed again comes from the cache or from a clone's memory, in both cases only if it matches
+// An arriving page goes straight into the attached clones. A standby pins an unmodified copy, as
+// does any host until its first clone has the page, and the reuse cache gets one. A page that is
+// needed again comes from one of those or from a clone's memory, in each case only if it matches
 // the server's digest, and otherwise from the network. See journal/page-landing.md.
 class ReceivedImage final : public PageStore, public PageProvider {
  public:
@@ -53,6 +55,10 @@ class ReceivedImage final : public PageStore, public PageProvider {
   // Gives `handler` the pages that arrived before AddHandler.
   void DeliverEarlierPages(FaultHandler& handler, const std::stop_token& stop_token);
 
+  // Runs until stopped. Whenever delivery pauses, copies the pages that the cache skipped from the
+  // clones' memory.
+  void CacheSkippedPages(const std::stop_token& stop_token);
+
   // Returns whether the role changed. A new standby must then call PinEarlierPages.
   bool SetStandby(bool is_standby);
   bool IsStandby() const;
@@ -73,12 +79,16 @@ class ReceivedImage final : public PageStore, public PageProvider {
   uint64_t AcceptPages(ConstPageSpan pages, std::span<const PageDigest> digests, bool is_cached);
 
   // These require `mutex_`.
-  void CachePages(ConstPageSpan pages, std::span<const PageDigest> digests, bool is_cached);
+  void PinPages(ConstPageSpan pages, std::span<const PageDigest> digests);
   bool ShouldPin(PageIndex page) const;
   void UnpinIfUnneeded();
 
+  bool ShouldCacheNow();
+  void CachePages(ConstPageSpan pages, std::span<const PageDigest> digests);
   void LoadVerifiedPages(PageRange range, VerifiedPageConsumer consume);
-  bool ReadFromClone(PageIndex page, std::span<std::byte> destination) const;
+  std::vector<PageDigest> GetDigests(PageRange range) const;
+  void FillFromClones(VerifiedBatch& batch) const;
+  bool ReadFromClone(MutablePageSpan destination) const;
   void VisitReceivedBatches(const std::stop_token& stop_token,
                             absl::FunctionRef<bool(PageIndex)> is_needed,
                             VerifiedPageConsumer consume);
@@ -89,6 +99,7 @@ class ReceivedImage final : public PageStore, public PageProvider {
   const ImageIndex image_;
   PageCache& cache_;
   const std::unique_ptr<PageCache::Handle> cache_handle_;
+  const std::unique_ptr<PageCache::Handle> pinned_pages_;
   const PagerOptions& options_;
   PagingCounters& counters_;
   const uint64_t data_bytes_;
@@ -96,6 +107,8 @@ class ReceivedImage final : public PageStore, public PageProvider {
 
   // Never cleared: a page can be forgotten while the transport still passes it to StorePages.
   PageSet received_pages_;
+  PageSet skipped_pages_;
+  IdleCpuMeter idle_cpu_meter_;
   std::atomic<uint64_t> fetched_page_count_ = 0;
   std::atomic<uint64_t> reused_page_count_ = 0;
   std::atomic<uint64_t> removed_handler_count_ = 0;

@@ -127,6 +127,24 @@ TEST_F(ReceivedImageTest, SurvivesEvictionDuringAFork) {
   EXPECT_GE(host_.GetCounters().evicted_pages, kPageCount - kPagesPerHugePage);
 }
 
+TEST_F(ReceivedImageTest, CachesUnmodifiedPagesFromTheCloneWhenNoCoreWasIdle) {
+  TestHost host({.eager_cache_bytes = 0, .min_idle_core_count = 1e9});
+  std::atomic<uint64_t>& step = CreateSharedCounter();
+  {
+    TestFork fork(host, image_);
+    fork.AttachClone([&] {
+      std::memset(GetTestPage(7), 1, kPageSize);
+      step = 1;
+      pause();
+    });
+    fork.GetClone().Release();
+    ASSERT_TRUE(WaitUntil([&] { return step == 1; }));
+    fork.GetSession().SendPages(image_->GetAllPages());
+    ASSERT_TRUE(WaitUntil([&] { return host.GetCounters().late_cached_pages >= kPageCount - 1; }));
+  }
+  EXPECT_LE(RunFork(host, image_), 1);
+}
+
 TEST_F(ReceivedImageTest, SharesNoPageBetweenUsers) {
   RunFork(host_, image_, 1000);
   RunFork(host_, std::make_shared<TestImage>(kPageCount, /*seed=*/2), 1001);
@@ -171,6 +189,7 @@ TEST_F(ReceivedImageTest, StandbyKeepsItsCopyDespiteWritesEvictionAndReclaim) {
     EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
     host_.GetPager().ReserveMemory(UINT64_MAX);
     ReclaimCacheMemory();
+    EXPECT_EQ(host_.GetPager().GetCachedBytes(0), 0);
     EXPECT_TRUE(fork.GetGeneration().IsComplete());
     ExpectCompleteCopy(fork);
   }

@@ -18,22 +18,25 @@ std::span<std::byte> GetThreadBuffer(size_t page_count) {
 VerifiedBatch::VerifiedBatch(PageIndex first_page, std::span<const PageDigest> digests)
     : digests_(digests), pages_{first_page, GetThreadBuffer(digests.size())} {}
 
-uint64_t VerifiedBatch::VerifyCandidates() {
+uint64_t VerifiedBatch::Fill(CandidateReader read_candidates) {
+  std::array<bool, kBatchPageCount> is_found{};
+  VisitRuns(
+      GetRange(), [&](PageIndex page) { return !IsVerified(page); },
+      [&](PageRange run) {
+        read_candidates(
+            pages_.Slice(run), GetDigests(run),
+            std::span(is_found).subspan(run.first_page - pages_.first_page, run.page_count));
+      });
   uint64_t mismatch_count = 0;
   VisitRuns(
-      GetRange(), [&](PageIndex page) { return is_candidate_[page - pages_.first_page]; },
-      [&](PageRange run) {
-        std::array<PageDigest, kBatchPageCount> actual_digests{};
-        ComputePageDigests(pages_.Slice(run).bytes,
-                           std::span(actual_digests).first(run.page_count));
-        for (size_t offset = 0; offset < run.page_count; ++offset) {
-          const size_t index = run.first_page - pages_.first_page + offset;
-          is_verified_[index] = actual_digests[offset] == digests_[index];
-          if (!is_verified_[index]) ++mismatch_count;
-        }
-      });
-  is_candidate_.fill(false);
+      GetRange(), [&](PageIndex page) { return is_found[page - pages_.first_page]; },
+      [&](PageRange run) { mismatch_count += VerifyRun(run); });
   return mismatch_count;
+}
+
+uint64_t VerifiedBatch::FillFromCache(PageCache::Handle& cache) {
+  return Fill([&](MutablePageSpan pages, std::span<const PageDigest> digests,
+                  std::span<bool> is_found) { cache.Read(digests, pages.bytes, is_found); });
 }
 
 void VerifiedBatch::VisitVerifiedRuns(
@@ -41,9 +44,24 @@ void VerifiedBatch::VisitVerifiedRuns(
   VisitRuns(
       GetRange(), [&](PageIndex page) { return IsVerified(page); },
       [&](PageRange run) {
-        visit({run.first_page, pages_.Slice(run).bytes},
-              digests_.subspan(run.first_page - pages_.first_page, run.page_count));
+        visit({run.first_page, pages_.Slice(run).bytes}, GetDigests(run));
       });
+}
+
+std::span<const PageDigest> VerifiedBatch::GetDigests(PageRange run) const {
+  return digests_.subspan(run.first_page - pages_.first_page, run.page_count);
+}
+
+uint64_t VerifiedBatch::VerifyRun(PageRange run) {
+  std::array<PageDigest, kBatchPageCount> actual_digests{};
+  ComputePageDigests(pages_.Slice(run).bytes, std::span(actual_digests).first(run.page_count));
+  uint64_t mismatch_count = 0;
+  for (size_t offset = 0; offset < run.page_count; ++offset) {
+    const size_t index = run.first_page - pages_.first_page + offset;
+    is_verified_[index] = actual_digests[offset] == digests_[index];
+    if (!is_verified_[index]) ++mismatch_count;
+  }
+  return mismatch_count;
 }
 
 }  // namespace flockfork

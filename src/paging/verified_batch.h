@@ -5,6 +5,7 @@
 #include <array>
 #include <span>
 
+#include "paging/page_cache.h"
 #include "paging/page_runs.h"
 #include "transport/page_digest.h"
 
@@ -20,12 +21,14 @@ class VerifiedBatch {
 
   PageRange GetRange() const { return pages_.GetRange(); }
 
-  // The caller copies candidates to GetPages() and marks them in GetCandidateFlags().
-  MutablePageSpan GetPages() const { return pages_; }
-  std::span<bool> GetCandidateFlags() { return std::span(is_candidate_).first(digests_.size()); }
+  // Copies candidates to `pages` and sets their elements of `is_found`.
+  using CandidateReader = absl::FunctionRef<void(
+      MutablePageSpan pages, std::span<const PageDigest> digests, std::span<bool> is_found)>;
 
-  // Checks and unmarks the candidates. Returns the number that did not match.
-  uint64_t VerifyCandidates();
+  // Each reads and checks the pages that are not verified yet, and returns the number of candidates
+  // that did not match.
+  uint64_t Fill(CandidateReader read_candidates);
+  uint64_t FillFromCache(PageCache::Handle& cache);
 
   bool IsVerified(PageIndex page) const { return is_verified_[page - pages_.first_page]; }
 
@@ -33,9 +36,11 @@ class VerifiedBatch {
       absl::FunctionRef<void(ConstPageSpan, std::span<const PageDigest>)> visit) const;
 
  private:
+  std::span<const PageDigest> GetDigests(PageRange run) const;
+  uint64_t VerifyRun(PageRange run);
+
   std::span<const PageDigest> digests_;
   MutablePageSpan pages_;
-  std::array<bool, kBatchPageCount> is_candidate_{};
   std::array<bool, kBatchPageCount> is_verified_{};
 };
 
