@@ -112,7 +112,8 @@ absl::Status CaptureAttempt::CaptureFilesAndMappings(bool reads_flags) {
 }
 
 absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
-  FF_RETURN_IF_ERROR(snapshot_->Open(request_.guest, request_.deadline));
+  const bool is_clone = request_.get_unfetched_ranges != nullptr;
+  FF_RETURN_IF_ERROR(snapshot_->Open(request_.guest, is_clone, request_.deadline));
   if (CallerHasNoNewPrivs()) {  // Without it, only an administrator can enter a Landlock domain.
     FF_RETURN_IF_ERROR(
         CheckLandlock(snapshot_->GetPid(), hello_.trampoline_address, request_.deadline));

@@ -15,8 +15,10 @@ namespace {
 
 using agent_protocol::Opcode;
 
-// Longer than a clone blocks on a page whose source is lost.
-constexpr Duration kPopulateTimeout = 10min;
+// The snapshot of a clone can wait for a page as long as the clone itself. Any other answers at
+// once, and must not hold up a thread of the daemon.
+constexpr Duration kClonePopulateTimeout = 10min;
+constexpr Duration kPopulateTimeout = 5s;
 
 }  // namespace
 
@@ -39,7 +41,8 @@ SnapshotProcess::~SnapshotProcess() {
   if (pidfd_.IsValid()) KillProcess(pidfd_.Get());
 }
 
-absl::Status SnapshotProcess::Open(const PeerIdentity& guest, TimePoint deadline) {
+absl::Status SnapshotProcess::Open(const PeerIdentity& guest, bool is_clone, TimePoint deadline) {
+  populate_timeout_ = is_clone ? kClonePopulateTimeout : kPopulateTimeout;
   FF_ASSIGN_OR_RETURN(pid_, IdentifyAgent(socket_.Get(), deadline));
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(pid_));
   FF_ASSIGN_OR_RETURN(memory_, OpenProcFile(pid_, "mem", O_RDONLY));
@@ -78,7 +81,7 @@ absl::Status SnapshotProcess::Populate(AddressRange range) {
   const std::lock_guard lock(socket_mutex_);
   const absl::StatusOr<int64_t> error =
       CallAgent<int64_t>(socket_.Get(), {Opcode::kPopulate, range.address, range.size_bytes},
-                         Clock::now() + kPopulateTimeout);
+                         Clock::now() + populate_timeout_);
   if (!error.ok()) {
     shutdown(socket_.Get(), SHUT_RDWR);  // A late answer must not pass for that of the next call.
     return absl::DataLossError(absl::StrFormat("the snapshot process %d has ended", pid_));

@@ -21,7 +21,7 @@ class SnapshotProcess : public ByteSource {
   ~SnapshotProcess() override;
 
   // Identifies the process and opens its memory. The guest need not be paused for this.
-  absl::Status Open(const PeerIdentity& guest, TimePoint deadline);
+  absl::Status Open(const PeerIdentity& guest, bool is_clone, TimePoint deadline);
 
   // Succeeds if the process still runs the agent. What was read from /proc/PID before this call
   // then describes the snapshot, and not a dying process, whose pages look untouched, or another.
@@ -46,6 +46,7 @@ class SnapshotProcess : public ByteSource {
   pid_t pid_ = 0;
   UniqueFd pidfd_;
   UniqueFd memory_;
+  Duration populate_timeout_{};
 };
 
 }  // namespace flockfork

@@ -102,7 +102,7 @@ uint64_t StoppedThread::GetFrameAddress() const {
   return RoundDown(registers_.rsp - kRedZoneBytes - sizeof(RecoveryFrame), 16);
 }
 
-absl::Status StoppedThread::WriteRecoveryFrame() const {
+absl::StatusOr<std::string> StoppedThread::WriteRecoveryFrame() const {
   user_regs_struct target = registers_;
   const auto result = static_cast<int64_t>(target.rax);
   if (target.orig_rax != kNoSyscall &&
@@ -116,7 +116,10 @@ absl::Status StoppedThread::WriteRecoveryFrame() const {
   // Unlike WriteMemory, this request grows the main thread's stack if necessary.
   uint64_t word = 0;
   tracee_.CallPtrace(PTRACE_PEEKDATA, GetFrameAddress(), &word).IgnoreError();
-  return tracee_.WriteMemory(GetFrameAddress(), &frame, sizeof frame);
+  std::string old_bytes(sizeof frame, '\0');
+  FF_RETURN_IF_ERROR(tracee_.ReadMemory(GetFrameAddress(), old_bytes.data(), old_bytes.size()));
+  FF_RETURN_IF_ERROR(tracee_.WriteMemory(GetFrameAddress(), &frame, sizeof frame));
+  return old_bytes;
 }
 
 uint64_t StoppedThread::GetResultsAddress() const {
@@ -162,7 +165,10 @@ absl::StatusOr<std::vector<int64_t>> StoppedThread::RunQuery(std::span<const Sto
 
 absl::StatusOr<std::vector<StoppedThread::PrivateState>> StoppedThread::QueryPrivateState(
     std::span<const StoppedThread> threads, uint64_t trampoline_address, TimePoint deadline) {
-  for (const StoppedThread& thread : threads) FF_RETURN_IF_ERROR(thread.WriteRecoveryFrame());
+  std::vector<std::string> old_bytes;
+  for (const StoppedThread& thread : threads) {
+    FF_ASSIGN_OR_RETURN(old_bytes.emplace_back(), thread.WriteRecoveryFrame());
+  }
   for (const Query query : {Query::kSignalStack, Query::kClearTidAddress}) {
     FF_RETURN_IF_ERROR(RunQuery(threads, query, trampoline_address, deadline).status());
   }
@@ -173,9 +179,12 @@ absl::StatusOr<std::vector<StoppedThread::PrivateState>> StoppedThread::QueryPri
   for (size_t index = 0; const StoppedThread& thread : threads) {
     PrivateState& state = states[index];
     FF_RETURN_IF_ERROR(thread.tracee_.ReadMemory(thread.GetResultsAddress(), &state, sizeof state));
-    state.securebits = securebits[index++];
+    state.securebits = securebits[index];
     FF_RETURN_IF_ERROR(thread.tracee_.SetSignalMask(thread.signal_mask_));
     FF_RETURN_IF_ERROR(thread.tracee_.SetRegisters(thread.registers_));
+    // Below a nearly full coroutine stack, the bytes can belong to another object.
+    FF_RETURN_IF_ERROR(thread.tracee_.WriteMemory(
+        thread.GetFrameAddress(), old_bytes[index++].data(), sizeof(RecoveryFrame)));
   }
   return states;
 }

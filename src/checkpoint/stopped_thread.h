@@ -42,7 +42,8 @@ class StoppedThread {
   absl::Status AbortRestartableSequence();
   uint64_t GetFrameAddress() const;
   uint64_t GetResultsAddress() const;
-  absl::Status WriteRecoveryFrame() const;
+  // Returns the bytes that the frame has replaced.
+  absl::StatusOr<std::string> WriteRecoveryFrame() const;
   Syscall MakeSyscall(Query query) const;
   // Returns the result of each thread's system call.
   static absl::StatusOr<std::vector<int64_t>> RunQuery(std::span<const StoppedThread> threads,
