@@ -165,14 +165,15 @@ absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& add
       for (const auto& child : messages.children) child->Wipe(range);
     }
   }
-  if (GetAddressSpaces().size() + messages.children.size() > kMaxDescendantCount + 1) {
+  const size_t max_count = dependencies_.options.max_descendant_count;
+  if (GetAddressSpaces().size() + messages.children.size() > max_count + 1) {
     RemoveExitedDescendants();
   }
   const std::lock_guard lock(mutex_);
   address_spaces_.insert(address_spaces_.end(), messages.children.begin(), messages.children.end());
-  if (address_spaces_.size() <= kMaxDescendantCount + 1) return messages.tracking_status;
+  if (address_spaces_.size() <= max_count + 1) return messages.tracking_status;
   return absl::ResourceExhaustedError(absl::StrFormat(
-      "the clone has more than %d fork(2) descendants that share its image", kMaxDescendantCount));
+      "the clone has more than %d fork(2) descendants that share its image", max_count));
 }
 
 FaultHandler::Outcome FaultHandler::HandleFault(AddressSpace& address_space, uint64_t address) {

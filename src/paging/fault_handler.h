@@ -23,9 +23,6 @@ namespace flockfork {
 // soon, so it gets only the 2 MiB blocks in which it has faulted.
 class FaultHandler {
  public:
-  // Each fork(2) descendant that has not called execve occupies a descriptor in the daemon.
-  static constexpr size_t kMaxDescendantCount = 512;
-
   struct Dependencies {
     const ImageIndex& image;
     PageProvider& provider;

@@ -19,6 +19,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 constexpr uint64_t kPageCount = 4 * kPagesPerHugePage;
+constexpr size_t kMaxDescendantCount = 8;
 
 bool IsZero(const void* memory, uint64_t page_count) {
   const std::span words(static_cast<const uint64_t*>(memory), page_count * kPageSize / 8);
@@ -44,7 +45,7 @@ class FaultHandlerTest : public testing::Test {
   }
 
   // Without reuse there is no second copy that could hide a tracking error.
-  TestHost host_{{.is_reuse_enabled = false}};
+  TestHost host_{{.max_descendant_count = kMaxDescendantCount, .is_reuse_enabled = false}};
   std::shared_ptr<TestImage> image_ = std::make_shared<TestImage>(kPageCount);
 };
 
@@ -314,7 +315,7 @@ TEST_F(FaultHandlerTest, ChildSeesZerosInAWipeOnForkRange) {
 TEST_F(FaultHandlerTest, ExitedChildrenDoNotCountAgainstTheLimit) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
-    for (size_t index = 0; index <= FaultHandler::kMaxDescendantCount; ++index) {
+    for (size_t index = 0; index <= kMaxDescendantCount; ++index) {
       RunInChild([&] { CheckPages({index, 1}); });
     }
   });
@@ -324,13 +325,13 @@ TEST_F(FaultHandlerTest, ExitedChildrenDoNotCountAgainstTheLimit) {
 TEST_F(FaultHandlerTest, FailsACloneWithTooManyChildren) {
   TestFork test_fork(host_, image_);
   test_fork.StartClone([&] {
-    for (size_t index = 0; index <= FaultHandler::kMaxDescendantCount && fork() > 0; ++index) {
+    for (size_t index = 0; index <= kMaxDescendantCount && fork() > 0; ++index) {
     }
     pause();
   });
   const absl::Status status = test_fork.WaitForFailure();
   EXPECT_EQ(status.code(), absl::StatusCode::kResourceExhausted);
-  EXPECT_THAT(std::string(status.message()), HasSubstr("more than 512 fork(2) descendants"));
+  EXPECT_THAT(std::string(status.message()), HasSubstr("more than 8 fork(2) descendants"));
   EXPECT_EQ(test_fork.GetClone().WaitForExit(), SIGKILL);
 }
 

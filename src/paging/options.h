@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "base/time.h"
@@ -11,6 +12,8 @@ struct PagerOptions {
   TransportOptions transport;
   // A clone fails after one fault has waited this long.
   Duration source_timeout = 60s;
+  // Each fork(2) descendant of a clone that has not called execve occupies a descriptor.
+  size_t max_descendant_count = 512;
   // Keep received pages for later forks of the same user.
   bool is_reuse_enabled = true;
   // The cache holds at most cache_limit_bytes, and at most what Pager::ReserveMemory leaves of
