@@ -46,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, help="default: random, so that no image is in a cache")
     add("--records", type=Path, help="write one JSON line per fork to this file")
     add("--summarize", type=Path, nargs="+", help="only print the statistics of these records")
-    add("--sockets", nargs="+", help="guest sockets, if this machine runs several daemons")
+    add("--parents", nargs="+", help="hosts of a local pool, or guest sockets on this machine")
     add("--binary-directory", type=Path, default=Path(__file__).parent.parent / "build" / "bin")
     return parser.parse_args()
 
@@ -95,12 +95,13 @@ def run_job(pool: BenchmarkPool, job: JsonObject, parent: str) -> JsonObject:
 def run_load(arguments: argparse.Namespace) -> list[JsonObject]:
     pool = attach_pool(arguments.binary_directory.resolve())
     hosts = sorted(pool.get_ready_addresses())
-    parents = hosts if pool.is_local() else arguments.sockets or [""]
+    # A parent on a failed host reports nothing, so with faults a tenth of the hosts runs them.
+    local_parents = hosts[::10] if arguments.faults else hosts
+    parents = arguments.parents or (local_parents if pool.is_local() else [""])
     generator = random.Random(arguments.seed)
     with contextlib.ExitStack() as stack:
         if arguments.faults:
-            # A parent on a failed host reports nothing, so a tenth of the hosts runs the parents.
-            parents, victims = hosts[::10], sorted(set(hosts) - set(hosts[::10]))
+            victims = sorted(set(hosts) - set(parents))
             load_seconds = arguments.forks * 3600 / max(arguments.forks_per_hour, 1)
             stack.enter_context(inject_faults(pool, victims, load_seconds))
         executor = stack.enter_context(

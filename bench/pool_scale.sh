@@ -4,7 +4,7 @@
 # Usage: bench/pool_scale.sh CASE...
 #
 #   idle       the resources of idle daemons
-#   sizes      lone forks of 64 and of 256 clones, alternately
+#   sizes      lone forks of 64 and of 256 clones, alternately, from one host
 #   rate       FORK_COUNT (500) forks of 64 clones at 3,000 per hour
 #   lone       forks of 64 clones, one at a time
 #   overlap    FORK_COUNT (40) forks of 64 clones at 300 per hour that run for 180 s, so 15 at once;
@@ -13,11 +13,12 @@
 #   endurance  FORK_COUNT (2,000) skewed forks, with the resources after each quarter
 #
 # HOST_COUNT (1000) and IMAGE_MIB (32) set the scale. All hosts share this machine's CPUs and
-# memory, so reuse caches and the collapse into huge pages are off; UP_FLAGS can override that.
+# memory, so reuse caches and the collapse into huge pages are off; UP_FLAGS can override that. They
+# would also share one disk with etcd, so the pool's files are on a tmpfs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-FLOCKFORK_POOL=$(mktemp --directory)
+FLOCKFORK_POOL=$(mktemp --directory --tmpdir=/dev/shm)
 export FLOCKFORK_POOL PATH=$PWD/build/bin:$PATH
 trap 'flockfork local down && rmdir "$FLOCKFORK_POOL"' EXIT
 
@@ -43,7 +44,8 @@ run_case() {
     idle) sleep 15 && run_step idle bench/pool_resources.py --seconds 15 ;;
     sizes)
       for clone_count in 64 256 64 256 64 256; do
-        run_load "clones_$clone_count" --clones "$clone_count" --forks 3 --forks-per-hour 0
+        run_load "clones_$clone_count" --clones "$clone_count" --forks 3 --forks-per-hour 0 \
+          --parents host0
       done
       ;;
     rate) run_load rate --forks "${FORK_COUNT:-500}" --forks-per-hour 3000 ;;
@@ -53,7 +55,7 @@ run_case() {
     endurance)
       for quarter in 1 2 3 4; do
         run_load "quarter_$quarter" --forks $((${FORK_COUNT:-2000} / 4)) --forks-per-hour 18000 \
-          --skewed --clones 3 --duration-seconds 0.2
+          --skewed --clones 2 --duration-seconds 0.2
         run_step "resources_$quarter" bench/pool_resources.py --seconds 10
       done
       ;;
