@@ -8,8 +8,8 @@ flockfork_add_library(map_common
   LIBRARIES ff_base nlohmann_json::nlohmann_json PkgConfig::isal)
 
 flockfork_add_library(map
-  SOURCES command_template.cc control_server.cc job_report.cc map_job.cc output_file.cc
-          output_merger.cc program_process.cc result_collector.cc slice_planner.cc
+  SOURCES clone_watcher.cc command_template.cc control_server.cc job_report.cc map_job.cc
+          output_file.cc output_merger.cc program_process.cc result_collector.cc slice_planner.cc
   LIBRARIES ff_admin_client ff_map_common)
 
 add_library(flockfork_map MODULE

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/text_file.h"
+#include "map/clone_watcher.h"
 #include "map/command_template.h"
 #include "map/control_server.h"
 #include "map/job_report.h"

@@ -1,4 +1,3 @@
-// Follows the clones of a map job and merges their results.
 #pragma once
 
 #include <string>
@@ -9,16 +8,9 @@
 
 namespace flockfork {
 
-// Records each commit in `state`, and returns once all clones have committed. Fails as soon as a
-// clone has failed for good or the parent is lost.
-absl::Status WatchClones(const AdminClient& client, const std::string& fork_id, JobState& state);
-
-// Passes the results to `merger` in the order of their slices, each as soon as it and all earlier
-// ones are committed.
+// Passes the results to `merger` in the order of their slices, each as soon as `state` shows that
+// it and all earlier ones are committed. Its memory does not depend on their size.
 absl::Status MergeResults(const AdminClient& client, const std::string& fork_id, JobState& state,
                           OutputMerger& merger);
-
-// The error for the loss of the process or host that runs the parent.
-absl::Status MakeParentLostError();
 
 }  // namespace flockfork

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+
+#include "admin/admin_client.h"
+#include "map/job_state.h"
+
+namespace flockfork {
+
+// Records each commit in `state`, and returns once all clones have committed. Fails as soon as a
+// clone has failed for good or the parent is lost.
+absl::Status WatchClones(const AdminClient& client, const std::string& fork_id, JobState& state);
+
+// The error for the loss of the process or host that runs the parent.
+absl::Status MakeParentLostError();
+
+}  // namespace flockfork
