@@ -4,7 +4,7 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 # The code that the command and the shim share.
 flockfork_add_library(map_common
   SOURCES control_protocol.cc input_decoder.cc input_file.cc line_reader.cc record_reader.cc
-          shim_config.cc slice.cc
+          request_scheduler.cc shim_config.cc slice.cc
   LIBRARIES ff_base nlohmann_json::nlohmann_json PkgConfig::isal)
 
 flockfork_add_library(map
@@ -23,5 +23,5 @@ install(TARGETS flockfork_map LIBRARY DESTINATION lib)
 find_package(ZLIB REQUIRED)
 flockfork_add_test(map
   SOURCES command_template_test.cc input_decoder_test.cc output_merger_test.cc
-          record_reader_test.cc slice_planner_test.cc
+          record_reader_test.cc request_scheduler_test.cc slice_planner_test.cc
   LIBRARIES ff_map ZLIB::ZLIB)

@@ -1,11 +1,10 @@
 #include "map/shim/parent_relay.h"
 
-#include <array>
-#include <atomic>
 #include <csignal>
+#include <mutex>
 
-#include "base/guest_protocol.h"
 #include "map/control_protocol.h"
+#include "map/request_scheduler.h"
 #include "map/shim/shim_thread.h"
 
 namespace flockfork {
@@ -14,39 +13,62 @@ namespace {
 using map_protocol::Operation;
 using map_protocol::Request;
 
-// A clone has one request outstanding. The limit drops its repetitions while replies are stuck.
-constexpr int kMaxRequestsPerClone = 4;
+// Bounds the time for which a stuck reply can hold up the others unnoticed.
+constexpr int kReceiveTimeoutMs = 250;
 
-// One thread for each request, so that a dead or slow clone delays no other.
-[[noreturn]] void RelayRequests(ff_cluster* cluster, const std::string& socket_path) {
-  std::array<std::atomic<int>, guest_protocol::kMaxCloneCount + 1> request_counts{};
-  while (true) {
-    Request request;
-    uint32_t source_id = 0;
-    if (ff_receive_message(cluster, &source_id, &request, sizeof request, -1) < 0) {
-      map_protocol::ReportFailureAndExit(
-          socket_path, absl::UnavailableError(absl::StrCat(
-                           "the parent can no longer serve the input: ", ff_get_last_error())));
+class RequestRelay {
+ public:
+  RequestRelay(ff_cluster* cluster, std::string socket_path)
+      : cluster_(cluster), socket_path_(std::move(socket_path)) {}
+
+  [[noreturn]] void ReceiveRequests() {
+    while (true) {
+      Request request;
+      uint32_t source_id = 0;
+      const ssize_t result =
+          ff_receive_message(cluster_, &source_id, &request, sizeof request, kReceiveTimeoutMs);
+      if (result < 0 && result != -ETIMEDOUT) {
+        map_protocol::ReportFailureAndExit(
+            socket_path_, absl::UnavailableError(absl::StrCat(
+                              "the parent can no longer serve the input: ", ff_get_last_error())));
+      }
+      request.clone_id = source_id;
+      const std::scoped_lock lock(mutex_);
+      if (result >= 0) scheduler_.AddRequest(request);
+      StartRequests();
     }
-    request.clone_id = source_id;
-    std::atomic<int>& request_count = request_counts.at(source_id);
-    if (request_count >= kMaxRequestsPerClone) continue;
-    ++request_count;
-    StartShimThread([cluster, request, &socket_path, &request_count] {
-      // Errors are ignored: the clone repeats its request, or is restarted.
-      const absl::StatusOr<std::string> reply = map_protocol::CallCommand(socket_path, request);
-      if (reply.ok()) ff_send_message(cluster, request.clone_id, reply->data(), reply->size());
-      --request_count;
-    });
   }
-}
+
+ private:
+  // Needs mutex_. Each request gets a thread, because a send to a dead clone blocks.
+  void StartRequests() {
+    for (const Request& request : scheduler_.StartRequests(Clock::now())) {
+      StartShimThread([this, request] { AnswerRequest(request); });
+    }
+  }
+
+  // Errors are ignored: the clone repeats its request, or is restarted.
+  void AnswerRequest(const Request& request) {
+    const absl::StatusOr<std::string> reply = map_protocol::CallCommand(socket_path_, request);
+    if (reply.ok()) ff_send_message(cluster_, request.clone_id, reply->data(), reply->size());
+    const std::scoped_lock lock(mutex_);
+    scheduler_.FinishRequest(request.clone_id);
+    StartRequests();
+  }
+
+  ff_cluster* cluster_;
+  const std::string socket_path_;
+  std::mutex mutex_;
+  RequestScheduler scheduler_;
+};
 
 }  // namespace
 
 void RunParentRelay(ff_cluster* cluster, const std::string& socket_path) {
   // If the command dies, so does the reader of the pipe on which program threads are blocked.
   std::signal(SIGPIPE, SIG_IGN);
-  StartShimThread([cluster, &socket_path] { RelayRequests(cluster, socket_path); });
+  RequestRelay relay(cluster, socket_path);
+  StartShimThread([&relay] { relay.ReceiveRequests(); });
 
   Request request{.operation = Operation::kReportFork};
   request.SetText(ff_get_fork_id(cluster));
