@@ -9,7 +9,7 @@
 #   lone       forks of 64 clones, one at a time
 #   overlap    FORK_COUNT (40) forks of 64 clones at 300 per hour that run for 180 s, so 15 at once;
 #              SPEEDUP (1) multiplies the rate and divides the duration
-#   faults     overlap, while hosts and the etcd leader fail
+#   faults     overlap, while hosts and the etcd leader fail, with the promise checker beside it
 #   endurance  FORK_COUNT (2,000) skewed forks, with the resources after each quarter
 #
 # HOST_COUNT (1000) and IMAGE_MIB (32) set the scale. All hosts share this machine's CPUs and
@@ -20,7 +20,7 @@ cd "$(dirname "$0")/.."
 
 FLOCKFORK_POOL=$(mktemp --directory --tmpdir=/dev/shm)
 export FLOCKFORK_POOL PATH=$PWD/build/bin:$PATH
-trap 'flockfork local down && rmdir "$FLOCKFORK_POOL"' EXIT
+trap 'flockfork local down && rm -r "$FLOCKFORK_POOL"' EXIT
 
 # Prints the JSON output of the command after $1 on one line, labelled with $1.
 run_step() {
@@ -35,6 +35,8 @@ run_load() {
   shift
   run_step "$label" bench/load_generator.py --image-mib "${IMAGE_MIB:-32}" "$@"
 }
+
+run_checker() { PYTHONPATH=tests python3 -m promises "$@"; }
 
 run_case() {
   local speedup=${SPEEDUP:-1}
@@ -51,7 +53,15 @@ run_case() {
     rate) run_load rate --forks "${FORK_COUNT:-500}" --forks-per-hour 3000 ;;
     lone) run_load lone --forks 10 --forks-per-hour 0 ;;
     overlap) run_load overlap "${overlap_flags[@]}" ;;
-    faults) run_load faults "${overlap_flags[@]}" --faults ;;
+    faults)
+      local history=$FLOCKFORK_POOL/history
+      run_checker load "$history" --parent-hosts host0 --jobs 2 \
+        --seconds $((${FORK_COUNT:-40} * 12 / speedup)) &
+      run_load faults "${overlap_flags[@]}" --faults
+      wait $!
+      run_checker audit "$history"
+      run_checker check "$history" --external-faults || exit_status=1
+      ;;
     endurance)
       for quarter in 1 2 3 4; do
         run_load "quarter_$quarter" --forks $((${FORK_COUNT:-2000} / 4)) --forks-per-hour 18000 \
