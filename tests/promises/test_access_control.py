@@ -125,11 +125,11 @@ def test_host_with_foreign_certificate_cannot_join(create_pool, create_client, t
     pool.inject_fault("host1", "kill")
     wait_until(lambda: pool.read_json("hosts")[1]["state"] == "down")
     pool.run_command("certificates", "--output-directory", tmp_path, f"host1={address}")
-    for name in ("host.crt", "host.key"):
+    for name in ("ca.crt", "host.crt", "host.key"):
         shutil.copy(tmp_path / "host1" / name, pool.directory / "host1")
     log_size = len(pool.read_daemon_log("host1"))
     pool.start_command("local", "fault", "host1", "restart")
-    wait_until(lambda: "level=warning" in pool.read_daemon_log("host1")[log_size:])
+    wait_until(lambda: "etcd" in pool.read_daemon_log("host1")[log_size:])
 
     client = create_client(pool)
     client.run_job("job", {"forks": [{"timeout_ms": 2000}]})
