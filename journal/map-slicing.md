@@ -40,3 +40,29 @@ depends on boundaries. Files of up to 32 MiB are therefore counted first, which 
 The first guess was that parsing cost as much as decompression. `perf` showed about 20%. The two
 changes were not timed apart. The first slice is ready after 0.2 s, and the 64 slices have between
 156,218 and 156,503 pairs.
+
+## The full-size job
+
+70 separate 2-core machines, 64 clones, minimap2 with the 3 GB index, 10 million pairs: 1.5 GB of gzip
+streamed, 9.4 GB of SAM into `cksum`. Every run gave the checksum of one standalone run. One run of
+each version, in this order; seconds from the fork:
+
+| Merge | Page caches | First commit | Last commit | End | Peak memory of `map` |
+|---|---|---|---|---|---|
+| 8 ranges of 8 MiB in flight | Cold | 72.0 | 89.5 | 125.2 | 172 MiB |
+| One stream per slice | Warm | 44.2 | 70.3 | 108.9 | 32 MiB |
+| 8 ranges of 32 MiB | Warm | 37.6 | 53.7 | 77.9 | 405 MiB |
+| 8 ranges of 8 MiB | Warm | 41.0 | 61.1 | 87.6 | 191 MiB |
+
+The time after the last commit was 38 s with one stream and 24 to 26 s with ranges. 8 MiB was kept for
+its memory.
+
+Two wrong guesses showed in the interface counters and in `top`:
+
+- Sharing the link equally among the clones was expected to keep all of them busy. But minimap2
+  reads a batch of 50 million bases before it aligns, which is this whole slice, so all clones
+  waited 14 s for their input, then all aligned, and only then did the merge start. The parent now
+  serves the lowest clone IDs first (`RequestScheduler`).
+- The merge was expected to be limited by the link. With results compressed to 2.0 GB it is limited
+  by the parent's two cores. Half of the daemon's share was page faults on two temporary copies of
+  each chunk: without them, 610 MB cost it 1.5 to 1.9 CPU seconds instead of 3.0 to 3.3.
