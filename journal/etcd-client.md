@@ -41,7 +41,8 @@ to the leader. Percent of a core, 150 idle daemons, alternating runs on a loaded
 | One stream to the leader | 25.7, 22.3, 27.6 | 4.9–6.5 | 0.21, 0.19, 0.21 |
 
 The total fell by a third, but the leader's share did not fall, which was the hope. Renewals at the
-leader remain the load that grows with the pool.
+leader remain the load that grows with the pool: 90–110% of a core with 1,000 daemons. The interval
+then went from 0.75 s, as in the table, to 1 s.
 
 Other calls stay spread over the members, because watch fan-out would otherwise land on the leader
 too. Renewals had been the way to notice a paused member, so a watch that is quiet for 1 s now probes
@@ -52,7 +53,7 @@ its member with a read.
 Each of three members was paused for 5 s in turn, twice, with six daemons running. One of those six
 resumptions cost five daemons their leases, although they had been renewing at the new leader all
 along. The likely cause is that the old leader's timers expire before it learns of the new term. So an
-expired lease does not prove that a host is down. Daemons register again within 0.75 s, the coordinator
+expired lease does not prove that a host is down. Daemons register again within 1 s, the coordinator
 probes a host before it gives up its clone, and the janitor waits 10 s.
 
 ## The host list

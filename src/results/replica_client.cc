@@ -14,7 +14,7 @@ namespace {
 using Stub = proto::ReplicaServiceV1::Stub;
 
 constexpr Duration kHostLookupTimeout = 5s;
-// Long enough for a healthy host to replace an expired lease, and for a channel's back-off.
+// The longest back-off of a channel.
 constexpr Duration kReconnectionDelay = 1s;
 // For a host that is the last resort.
 constexpr Duration kExtendedResponseTimeout = 5 * kReplicaResponseTimeout;
@@ -80,9 +80,8 @@ absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64
       SleepUnlessStopped(kReconnectionDelay, stop_token);
     }
     const uint64_t start_offset = request.offset();
-    const Duration timeout =
-        failure_count < sources.size() ? kReplicaResponseTimeout : kExtendedResponseTimeout;
-    errors[source] = ReadReplica(source, request, timeout, advance, stop_token);
+    const bool is_last_resort = failure_count >= sources.size();
+    errors[source] = ReadReplica(source, request, is_last_resort, advance, stop_token);
     FF_RETURN_IF_ERROR(consumer_status);
     if (request.size() == 0) return absl::OkStatus();
     failure_count = request.offset() == start_offset ? failure_count + 1 : 0;
@@ -92,14 +91,25 @@ absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64
 
 absl::Status ReplicaClient::ReadReplica(const std::string& host_name,
                                         const proto::ReadReplicaRequest& request,
-                                        Duration response_timeout, const ByteConsumer& consume,
+                                        bool is_last_resort, const ByteConsumer& consume,
                                         const std::stop_token& stop_token) {
   if (host_name == host_name_) {
     return ReadReplicaFile(directory_, request.result(), request.offset(), request.size(), consume);
   }
-  FF_ASSIGN_OR_RETURN(Stub stub, FindStub(host_name));
-  TimedStream stream(stub, &Stub::PrepareAsyncReadReplica, stop_token);
-  return ReceiveChunks(stream, request, response_timeout, consume);
+  const auto read_from = [&](const Stub& stub, Duration response_timeout) {
+    TimedStream stream(stub, &Stub::PrepareAsyncReadReplica, stop_token);
+    return ReceiveChunks(stream, request, response_timeout, consume);
+  };
+  const absl::StatusOr<Stub> stub = FindStub(host_name);
+  if (stub.ok()) {
+    return read_from(*stub, is_last_resort ? kExtendedResponseTimeout : kReplicaResponseTimeout);
+  }
+  if (!is_last_resort) return stub.status();
+  // An overloaded etcd lets the leases of healthy hosts expire.
+  const auto host = hosts_.FindKnownHost(host_name, Clock::now() + kHostLookupTimeout);
+  if (host.ok() && read_from(MakeStub(*host), kReplicaResponseTimeout).ok())
+    return absl::OkStatus();
+  return stub.status();
 }
 
 absl::Status ReplicaClient::RestoreLocalReplica(const proto::StoredResult& result,

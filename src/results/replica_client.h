@@ -61,7 +61,7 @@ class ReplicaClient {
  private:
   absl::StatusOr<proto::ReplicaServiceV1::Stub> FindStub(const std::string& host_name);
   absl::Status ReadReplica(const std::string& host_name, const proto::ReadReplicaRequest& request,
-                           Duration response_timeout, const ByteConsumer& consume,
+                           bool is_last_resort, const ByteConsumer& consume,
                            const std::stop_token& stop_token);
 
   std::string host_name_;

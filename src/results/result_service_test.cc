@@ -68,6 +68,15 @@ TEST_F(ResultServiceTest, ReadsFromEitherReplicaAndNamesBothWhenBothAreDown) {
   EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
 }
 
+TEST_F(ResultServiceTest, ReadsFromAHostWhoseLeaseHasEnded) {
+  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  StopHost(1);
+  GetHost(2).registry->Withdraw();
+  ASSERT_TRUE(
+      WaitUntil([&] { return !GetHost(0).hosts.FindLiveHost("host2", GetTestDeadline()).ok(); }));
+  EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
+}
+
 TEST_F(ResultServiceTest, CombinesReplicasThatAreCorruptInDifferentChunks) {
   const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
   FlipFileByte(GetReplicaPath(1, record), kChunkBytes * 3 / 2);

@@ -165,6 +165,14 @@ absl::Status HostCatalog::ForgetHost(const std::string& host_name, TimePoint dea
       absl::StrCat("host ", host_name, " is up; drain it and stop its daemon first"));
 }
 
+absl::StatusOr<proto::HostReference> HostCatalog::FindHost(const std::string& host_name,
+                                                           TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
+  if (entries.known.mod_revision() == 0) return MakeHostNotFoundError(host_name);
+  FF_ASSIGN_OR_RETURN(const auto record, DecodeRecord<proto::HostRecord>(entries.known));
+  return record.host();
+}
+
 absl::StatusOr<int64_t> HostCatalog::CountLiveHosts(TimePoint deadline) {
   etcd::RangeRequest request = MakePrefixRead(kLiveHostPrefix);
   request.set_count_only(true);

@@ -30,6 +30,8 @@ class HostCatalog {
 
   // Sorted by name.
   absl::StatusOr<std::vector<KnownHost>> ListHosts(TimePoint deadline);
+  // Returns the host's last run, whether or not it holds a lease.
+  absl::StatusOr<proto::HostReference> FindHost(const std::string& host_name, TimePoint deadline);
   absl::StatusOr<int64_t> CountLiveHosts(TimePoint deadline);
   // Works whether the host is up or down.
   absl::Status SetDraining(const std::string& host_name, bool is_draining, TimePoint deadline);

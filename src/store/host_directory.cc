@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "store/etcd_watcher.h"
+#include "store/host_catalog.h"
 #include "store/schema.h"
 
 namespace flockfork {
@@ -159,7 +160,7 @@ class HostDirectory::View {
   std::unique_ptr<EtcdWatch> watch_;
 };
 
-HostDirectory::HostDirectory(EtcdClient& etcd) : view_(std::make_unique<View>(etcd)) {}
+HostDirectory::HostDirectory(EtcdClient& etcd) : etcd_(etcd), view_(std::make_unique<View>(etcd)) {}
 
 HostDirectory::~HostDirectory() = default;
 
@@ -170,6 +171,11 @@ absl::StatusOr<std::vector<proto::HostRecord>> HostDirectory::GetLiveHosts(TimeP
 absl::StatusOr<proto::HostReference> HostDirectory::FindLiveHost(const std::string& name,
                                                                  TimePoint deadline) {
   return view_->FindLiveHost(name, deadline);
+}
+
+absl::StatusOr<proto::HostReference> HostDirectory::FindKnownHost(const std::string& name,
+                                                                  TimePoint deadline) {
+  return HostCatalog(etcd_).FindHost(name, deadline);
 }
 
 bool HostDirectory::IsKnownDown(const proto::HostReference& host, int64_t min_revision) {

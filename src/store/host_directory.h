@@ -30,6 +30,9 @@ class HostDirectory {
   // Returns Unavailable if the host `name` is down.
   absl::StatusOr<proto::HostReference> FindLiveHost(const std::string& name, TimePoint deadline);
 
+  // Reads the address of a host that may be down from etcd.
+  absl::StatusOr<proto::HostReference> FindKnownHost(const std::string& name, TimePoint deadline);
+
   // True if `host` has no lease or has restarted, in a view at least as new as `min_revision`: the
   // revision of the record that names `host`. Never blocks. If the view is too old to tell, returns
   // false, refreshes the view and then notifies the subscribers.
@@ -40,6 +43,7 @@ class HostDirectory {
 
  private:
   class View;
+  EtcdClient& etcd_;
   std::unique_ptr<View> view_;
 };
 

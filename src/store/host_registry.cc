@@ -12,10 +12,8 @@
 namespace flockfork {
 namespace {
 
-// A renewal that goes to an unresponsive member times out after 1 s, which leaves more than 1 s
-// for the next member.
 constexpr std::chrono::seconds kLeaseTtl = 3s;
-constexpr Duration kRenewalInterval = 750ms;
+constexpr Duration kRenewalInterval = 1s;
 constexpr int kRenewalNiceness = -15;
 constexpr Duration kRevokeTimeout = 500ms;
 

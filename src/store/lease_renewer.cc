@@ -3,7 +3,9 @@
 namespace flockfork {
 namespace {
 
-constexpr Duration kRenewalTimeout = 1s;
+// Leaving a leader that is merely slow adds handshakes to its load. If it is dead, its successor
+// restarts every lease with the election timeout added, which leaves time for this.
+constexpr Duration kRenewalTimeout = 1500ms;
 // A search must end well before the next renewal is due.
 constexpr Duration kStatusTimeout = 200ms;
 constexpr Duration kSearchInterval = 5s;

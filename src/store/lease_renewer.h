@@ -17,7 +17,7 @@ class LeaseRenewer {
   explicit LeaseRenewer(EtcdClient& client)
       : client_(client), member_index_(client.GetSelection()) {}
 
-  // Tries each member at most once, for 1 s. Returns NotFound if the lease has expired.
+  // Tries each member at most once, for 1.5 s. Returns NotFound if the lease has expired.
   absl::Status RenewLease(int64_t lease_id);
 
  private:
