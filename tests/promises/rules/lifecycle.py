@@ -121,9 +121,8 @@ def check_commands(fork: Fork) -> Iterator[object]:
     if fork.audit["state"] != ("succeeded" if has_succeeded else "failed"):
         yield fork.audit
     for wait in fork.find_events("wait"):
-        if (wait["status"] == 0 and not has_succeeded) or (
-            wait["is_audit"] and wait["status"] != int(not has_succeeded)
-        ):
+        is_verdict = wait["is_audit"] or wait["status"] in (0, 1)
+        if is_verdict and wait["status"] != int(not has_succeeded):
             yield wait, fork.audit
 
 
