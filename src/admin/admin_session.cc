@@ -186,9 +186,7 @@ absl::Status AdminSession::SendFork(const ForkState& state) const {
 }
 
 absl::Status AdminSession::SendData(std::span<const std::byte> bytes) const {
-  proto::AdminResponse response;
-  response.set_data(bytes.data(), bytes.size());
-  return SendFrame(connection_fd_, response);
+  return SendDataFrame(connection_fd_, bytes);
 }
 
 absl::Status AdminSession::SendResult() {

@@ -1,9 +1,13 @@
 #include "admin/framing.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
+#include <array>
 
 #include "base/socket_io.h"
 #include "base/status.h"
+#include "proto/admin.pb.h"
 
 namespace flockfork {
 namespace {
@@ -21,6 +25,19 @@ absl::Status SendFrame(int socket_fd, const google::protobuf::MessageLite& messa
   std::string frame(reinterpret_cast<const char*>(&size), sizeof size);
   message.AppendToString(&frame);
   return ToTransferStatus(SendAll(socket_fd, frame.data(), frame.size()));
+}
+
+absl::Status SendDataFrame(int socket_fd, std::span<const std::byte> data) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr uint32_t kLengthDelimitedWireType = 2;
+  std::array<uint8_t, 16> header{};
+  uint8_t* const field = &header[sizeof(uint32_t)];
+  uint8_t* end = CodedOutputStream::WriteTagToArray(
+      proto::AdminResponse::kDataFieldNumber << 3 | kLengthDelimitedWireType, field);
+  end = CodedOutputStream::WriteVarint32ToArray(data.size(), end);
+  CodedOutputStream::WriteLittleEndian32ToArray(end - field + data.size(), header.data());
+  FF_RETURN_IF_ERROR(ToTransferStatus(SendAll(socket_fd, header.data(), end - header.data())));
+  return ToTransferStatus(SendAll(socket_fd, data.data(), data.size()));
 }
 
 absl::Status ReceiveFrame(int socket_fd, google::protobuf::MessageLite& message, size_t max_bytes,

@@ -4,6 +4,8 @@
 #include <absl/status/status.h>
 #include <google/protobuf/message_lite.h>
 
+#include <span>
+
 #include "base/time.h"
 
 namespace flockfork {
@@ -14,5 +16,8 @@ inline constexpr uint32_t kAdminProtocolVersion = 1;
 absl::Status SendFrame(int socket_fd, const google::protobuf::MessageLite& message);
 absl::Status ReceiveFrame(int socket_fd, google::protobuf::MessageLite& message, size_t max_bytes,
                           Duration timeout);
+
+// Equals SendFrame for an AdminResponse that has only `data`, but does not copy it.
+absl::Status SendDataFrame(int socket_fd, std::span<const std::byte> data);
 
 }  // namespace flockfork

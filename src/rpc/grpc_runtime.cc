@@ -3,12 +3,14 @@
 #include <absl/synchronization/mutex.h>
 #include <grpc/support/cpu.h>
 #include <grpc/support/log.h>
+#include <malloc.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
 namespace {
 
 constexpr unsigned kReportedCoreCount = 2;
+constexpr int kMaxMallocArenas = 4;
 
 }  // namespace
 
@@ -23,6 +25,9 @@ unsigned gpr_cpu_current_cpu() {
 namespace flockfork {
 
 void ConfigureGrpcRuntime() {
+  // A burst of server threads creates up to eight arenas for each core, and malloc_trim does not
+  // release their tops.
+  mallopt(M_ARENA_MAX, kMaxMallocArenas);
   // Debian builds Abseil with this debugging aid, which takes a global lock for each of gRPC's.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   gpr_set_log_function([](gpr_log_func_args* entry) {

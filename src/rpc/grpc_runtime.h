@@ -2,8 +2,8 @@
 
 namespace flockfork {
 
-// Sends gRPC's log messages to spdlog. A program that calls this also gets the reduced thread
-// pools of grpc_runtime.cc.
+// Sends gRPC's log messages to spdlog, and limits its idle threads and the memory that they keep.
+// Call it before starting threads.
 void ConfigureGrpcRuntime();
 
 }  // namespace flockfork
