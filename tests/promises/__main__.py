@@ -4,6 +4,7 @@ import argparse
 import itertools
 import json
 import os
+import random
 import shutil
 import signal
 import socket
@@ -85,20 +86,21 @@ def run_jobs(arguments: argparse.Namespace, client: Client) -> None:
 def run_single_job(arguments: argparse.Namespace, client: Client) -> None:
     """Run one job whose clones read slowly, then read the whole image and commit."""
     page_count = arguments.image_mib * 256
-    attempt = {
-        # All clones read the same few pages, so they depend on the page source throughout.
-        "first_scan": {
-            "pattern": "uniform",
-            "read_count": round(arguments.slow_seconds * 20),
-            "interval_us": 50_000,
-        },
-        "second_scan": {"pattern": "shuffled", "read_count": page_count},
-        "result_size": 1 << 20,
-    }
-    plan = {"clone_count": arguments.clones, "attempts": [[attempt]]}
+    # All clones read the same few pages, so they depend on the page source throughout.
+    slow_scan = {"pattern": "uniform", "read_count": round(arguments.slow_seconds * 20)}
+    attempts = [
+        {
+            "first_scan": slow_scan | {"interval_us": 50_000},
+            "second_scan": {"pattern": "shuffled", "read_count": page_count, "seed": seed},
+            "result_size": 1 << 20,
+        }
+        for seed in random.sample(range(page_count), min(arguments.clones, 64))
+    ]
+    plan = {"clone_count": arguments.clones, "attempts": [[attempt] for attempt in attempts]}
     image = {"page_count": page_count, "family": time.time_ns()}
-    scenario = {"image": image, "forks": [plan] * arguments.forks}
-    client.run_job(f"{socket.gethostname()}-{image['family']}", scenario)
+    scenario = {"image": image, "forks": [plan]}
+    for index in range(arguments.forks):
+        client.run_job(f"{socket.gethostname()}-{image['family']}-{index}", scenario)
 
 
 def run_audit(_: argparse.Namespace, client: Client) -> None:
