@@ -64,16 +64,19 @@ absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_t
       FindField(status_text, "Pid"), peer.uid, peer.gid);
 }
 
-absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text) {
-  // A clone inherits the daemon's confinement, such as that of a container around both.
-  static const auto* const daemon_filter_count =
-      new std::string(FindField(ReadProcFile(getpid(), "status").value_or(""), "Seccomp_filters"));
-  static const auto* const daemon_label = new std::string(ReadSecurityLabel(getpid()));
-  if (FindField(status_text, "Seccomp_filters") != *daemon_filter_count) {
+absl::StatusOr<DaemonConfinement> ReadDaemonConfinement() {
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(getpid(), "status"));
+  return DaemonConfinement{std::string(FindField(status_text, "Seccomp_filters")),
+                           ReadSecurityLabel(getpid())};
+}
+
+absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text,
+                                    const DaemonConfinement& daemon) {
+  if (FindField(status_text, "Seccomp_filters") != daemon.seccomp_filter_count) {
     return MakeRefusal("thread %d has a seccomp filter, which its clone would lack", tid);
   }
   if (const std::string label = ReadSecurityLabel(tid);
-      label != *daemon_label && !absl::StrContains(label, "unconfined")) {
+      label != daemon.security_label && !absl::StrContains(label, "unconfined")) {
     return MakeRefusal("thread %d has the security label %s, which its clone would lack", tid,
                        label);
   }

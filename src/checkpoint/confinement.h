@@ -14,8 +14,16 @@ proto::Credentials ParseCredentials(absl::string_view status_text);
 // Fails unless `peer` may control the thread with `status_text`, which has that identity only.
 absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_text);
 
-// Refuses a thread that is restricted in a way that its clone would not be.
-absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text);
+// The restrictions that a clone inherits from its daemon, such as those of a container.
+struct DaemonConfinement {
+  std::string seccomp_filter_count;
+  std::string security_label;
+};
+absl::StatusOr<DaemonConfinement> ReadDaemonConfinement();
+
+// These refuse a guest that is restricted in a way that its clone would not be.
+absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text,
+                                    const DaemonConfinement& daemon);
 absl::Status CheckProcessConfinement(pid_t pid);
 
 // Refuses a guest whose snapshot process has inherited a Landlock domain. The snapshot has

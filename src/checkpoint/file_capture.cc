@@ -143,9 +143,9 @@ absl::Status FileCapture::DescribeEpollSet(const GuestFile& file, OpenFile::Epol
     if (!absl::StartsWith(line, "tfd:")) continue;
     const std::vector<absl::string_view> words = SplitWords(line.substr(4));
     OpenFile::EpollSet::Target& target = *set.add_targets();
-    target.set_fd(ParseNumber(words.at(0)));
-    target.set_events(ParseNumber(words.at(2), 16));
-    target.set_data(ParseNumber(words.at(4), 16));
+    target.set_fd(ParseNumber(GetWord(words, 0)));
+    target.set_events(ParseNumber(GetWord(words, 2), 16));
+    target.set_data(ParseNumber(GetWord(words, 4), 16));
     const kcmp_epoll_slot slot{file.numbers.front().fd(), target.fd(),
                                target_counts[target.fd()]++};
     if (syscall(SYS_kcmp, pid_, pid_, KCMP_EPOLL_TFD, target.fd(), &slot) != 0) {

@@ -9,7 +9,6 @@
 
 #include <algorithm>
 
-#include "checkpoint/confinement.h"
 #include "checkpoint/limits.h"
 #include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
@@ -79,7 +78,9 @@ absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
   FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
   FF_ASSIGN_OR_RETURN(const Tracee caller, SeizeThread(guest.pid, tid));
-  return std::unique_ptr<GuestThreads>(new GuestThreads(guest, hello, caller, deadline));
+  std::unique_ptr<GuestThreads> threads(new GuestThreads(guest, hello, caller, deadline));
+  FF_ASSIGN_OR_RETURN(threads->daemon_confinement_, ReadDaemonConfinement());
+  return threads;
 }
 
 GuestThreads::~GuestThreads() {
@@ -137,7 +138,7 @@ absl::Status GuestThreads::CheckThread(pid_t tid, absl::string_view status_text)
     return MakeRefusal("thread %d has its own descriptor table or working directory", tid);
   }
   FF_RETURN_IF_ERROR(CheckOwnership(guest_, status_text));
-  return CheckThreadConfinement(tid, status_text);
+  return CheckThreadConfinement(tid, status_text, daemon_confinement_);
 }
 
 absl::Status GuestThreads::DescribeThread(const StoppedThread& thread,

@@ -5,6 +5,7 @@
 
 #include "base/peer_identity.h"
 #include "checkpoint/agent_protocol.h"
+#include "checkpoint/confinement.h"
 #include "checkpoint/stopped_thread.h"
 #include "proto/descriptor.pb.h"
 
@@ -40,6 +41,7 @@ class GuestThreads {
   agent_protocol::Hello hello_;
   Tracee caller_;
   TimePoint deadline_;
+  DaemonConfinement daemon_confinement_;
   std::vector<StoppedThread> stopped_threads_;
 };
 

@@ -96,11 +96,11 @@ absl::Status DescribeResourceLimits(pid_t pid, proto::Descriptor& descriptor) {
   };
   FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(pid, "limits"));
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
-    if (!absl::StartsWith(line, "Max ")) continue;
+    if (!absl::StartsWith(line, "Max ") || line.size() < kNameColumnWidth) continue;
     const std::vector<absl::string_view> words = SplitWords(line.substr(kNameColumnWidth));
     proto::ResourceLimit& limit = *descriptor.add_resource_limits();
-    limit.set_soft(parse_limit(words.at(0)));
-    limit.set_hard(parse_limit(words.at(1)));
+    limit.set_soft(parse_limit(GetWord(words, 0)));
+    limit.set_hard(parse_limit(GetWord(words, 1)));
   }
   return absl::OkStatus();
 }
@@ -109,7 +109,7 @@ absl::Status DescribeAddressSpace(pid_t pid, proto::AddressSpace& space) {
   FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(pid, "stat"));
   // Fields are numbered as in proc_pid_stat(5). The second, the name, can contain spaces.
   const auto words = SplitWords(absl::string_view(text).substr(text.rfind(')') + 1));
-  const auto get_field = [&](size_t number) { return ParseNumber(words.at(number - 3)); };
+  const auto get_field = [&](size_t number) { return ParseNumber(GetWord(words, number - 3)); };
   space.set_start_code(get_field(26));
   space.set_end_code(get_field(27));
   space.set_start_stack(get_field(28));

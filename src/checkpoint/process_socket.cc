@@ -67,7 +67,9 @@ absl::StatusOr<pid_t> ReceiveFromProcess(int socket_fd, void* data, size_t size,
     if (received_bytes < 0 && errno == EAGAIN && Clock::now() < deadline) continue;
     if (received_bytes <= 0) return absl::UnavailableError("the process closed its connection");
     const cmsghdr* header = CMSG_FIRSTHDR(&message);
-    FF_CHECK(header != nullptr && header->cmsg_type == SCM_CREDENTIALS);
+    if (header == nullptr || header->cmsg_type != SCM_CREDENTIALS) {
+      return absl::InternalError("the kernel did not report the sender of a message");
+    }
     std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
     remainder = {static_cast<char*>(remainder.iov_base) + received_bytes,
                  remainder.iov_len - received_bytes};

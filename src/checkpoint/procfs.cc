@@ -85,6 +85,10 @@ std::vector<absl::string_view> SplitWords(absl::string_view text) {
   return absl::StrSplit(text, absl::ByAnyChar(" \t\n"), absl::SkipEmpty());
 }
 
+absl::string_view GetWord(const std::vector<absl::string_view>& words, size_t index) {
+  return index < words.size() ? words[index] : absl::string_view();
+}
+
 absl::string_view FindField(absl::string_view text, absl::string_view key) {
   while (!text.empty()) {
     absl::string_view line = ConsumeToken(text, '\n');

@@ -20,6 +20,9 @@ absl::StatusOr<std::vector<int>> ListProcDirectory(pid_t pid, absl::string_view 
 
 std::vector<absl::string_view> SplitWords(absl::string_view text);
 
+// Returns words[index], or an empty string. The files of an exiting process can be empty.
+absl::string_view GetWord(const std::vector<absl::string_view>& words, size_t index);
+
 // Returns the value of the first line "KEY: VALUE" of `text`, or an empty string.
 absl::string_view FindField(absl::string_view text, absl::string_view key);
 

@@ -112,8 +112,8 @@ absl::Status CloneNamespace::SetClocks(const proto::Descriptor& descriptor) cons
     clock_gettime(clock, &now);
     const int64_t offset_ns =
         target_ns - ToNanoseconds(now) +
-        ToNanoseconds(timespec{static_cast<time_t>(ParseNumber(words.at(word_index))),
-                               static_cast<int64_t>(ParseNumber(words.at(word_index + 1)))});
+        ToNanoseconds(timespec{static_cast<time_t>(ParseNumber(GetWord(words, word_index))),
+                               static_cast<int64_t>(ParseNumber(GetWord(words, word_index + 1)))});
     const int64_t fraction_ns =
         (offset_ns % kNanosecondsPerSecond + kNanosecondsPerSecond) % kNanosecondsPerSecond;
     return absl::StrCat(clock, " ", (offset_ns - fraction_ns) / kNanosecondsPerSecond, " ",

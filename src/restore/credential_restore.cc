@@ -5,21 +5,19 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
-#include "checkpoint/confinement.h"
-
 namespace flockfork {
 namespace {
 
-const proto::Credentials& GetDaemonCredentials() {
-  static const auto* const credentials =
-      new proto::Credentials(ParseCredentials(ReadProcFile(getpid(), "status").value_or("")));
-  return *credentials;
-}
-
-// The capabilities that the init process has after its exec.
+// The daemon runs as root, so after its exec the init process has every capability of this set.
 uint64_t GetAvailableCapabilities() {
-  return GetDaemonCredentials().permitted_capabilities() &
-         GetDaemonCredentials().bounding_capabilities();
+  static const uint64_t capabilities = [] {
+    uint64_t bounding_set = 0;
+    for (int capability = 0; capability < 64; ++capability) {
+      if (prctl(PR_CAPBSET_READ, capability) == 1) bounding_set |= uint64_t{1} << capability;
+    }
+    return bounding_set;
+  }();
+  return capabilities;
 }
 
 void SetCapabilities(uint64_t effective, uint64_t permitted, uint64_t inheritable,
@@ -66,8 +64,7 @@ void DropPrivileges(const proto::Credentials& credentials, Restorer& restorer,
   RaiseCapabilities(credentials, restorer, program);
   program.AddCall("PR_CAP_AMBIENT", SYS_prctl, PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL);
   const uint64_t raised = credentials.ambient_capabilities() & GetAvailableCapabilities();
-  const uint64_t dropped =
-      GetDaemonCredentials().bounding_capabilities() & ~credentials.bounding_capabilities();
+  const uint64_t dropped = GetAvailableCapabilities() & ~credentials.bounding_capabilities();
   for (int capability = 0; capability < 64; ++capability) {
     if ((raised >> capability & 1) != 0) {
       program.AddCall("PR_CAP_AMBIENT", SYS_prctl, PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE,
