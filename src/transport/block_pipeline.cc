@@ -6,6 +6,11 @@
 #include <utility>
 
 namespace flockfork {
+namespace {
+
+constexpr size_t kMaxSinglePageCount = 2;
+
+}  // namespace
 
 // The part of an order's processing that runs on a worker thread.
 struct BlockPipeline::Preparation {
@@ -132,16 +137,22 @@ void BlockPipeline::Promote(PageIndex page, Endpoint blocked_receiver) {
 }
 
 std::optional<Priority> BlockPipeline::GetNextPriority() const {
-  for (const Lane& lane : lanes_) {
-    if (!lane.blocks.empty()) return lane.blocks.front().order.priority;
-  }
-  return std::nullopt;
+  const auto& [urgent, fault, bulk] = lanes_;
+  if (!urgent.blocks.empty()) return Priority::kUrgent;
+  // An endless series of single pages must not starve the bulk data that would end it.
+  if (!bulk.blocks.empty() && (fault.blocks.empty() || single_page_count_ >= kMaxSinglePageCount))
+    return Priority::kBulk;
+  return fault.blocks.empty() ? std::nullopt : std::optional(Priority::kFault);
 }
 
 PreparedBlock BlockPipeline::Pop() {
   std::deque<PreparedBlock>& blocks = GetLane(GetNextPriority().value_or(Priority::kBulk)).blocks;
   PreparedBlock block = std::move(blocks.front());
   blocks.pop_front();
+  if (block.order.priority != Priority::kUrgent)
+    single_page_count_ = block.order.priority == Priority::kFault && block.order.pages.size() == 1
+                             ? single_page_count_ + 1
+                             : 0;
   return block;
 }
 

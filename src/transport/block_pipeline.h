@@ -14,7 +14,7 @@ namespace flockfork {
 
 enum class Priority : uint8_t {
   kUrgent,  // One faulted page. Not paced.
-  kFault,   // A faulted page with neighbours that were due anyway.
+  kFault,   // A faulted page, usually with neighbours that were due anyway.
   kBulk,
 };
 
@@ -71,6 +71,8 @@ class BlockPipeline {
   PreparedCallback on_prepared_;
   CompressionPolicy compression_policy_;
   std::array<Lane, 3> lanes_;
+  // Consecutive single pages from the fault lane.
+  size_t single_page_count_ = 0;
   // Tasks can finish after the pipeline has been destroyed.
   std::shared_ptr<BlockPipeline*> self_ = std::make_shared<BlockPipeline*>(this);
 };

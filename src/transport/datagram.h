@@ -38,7 +38,7 @@ enum class DatagramKind : uint8_t { kControl, kGroupStream, kUnicastStream };
 enum class Route : uint8_t {
   kDeliver,
   kEarly,    // A relay has sent it ahead of earlier datagrams, which are therefore not overdue.
-  kRepair,   // A retransmission, so its delay says nothing about the path.
+  kRepair,   // A retransmission.
   kForward,  // The receiver is the relay, and forwards it to the other members.
   kForwardUrgent,  // The same, ahead of the relay's queue.
   kForwardRepair,  // The same for a retransmission.

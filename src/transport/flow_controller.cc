@@ -24,6 +24,8 @@ constexpr Duration kGroupSilenceTimeout = 3s;
 // show in the delay.
 constexpr double kShortfallRateShare = 0.7;
 constexpr uint32_t kMinShortfallCount = 4;
+constexpr uint64_t kRateSampleBytes = 128 << 10;
+constexpr Duration kMaxRateSampleDuration = 25ms;
 
 bool IsLessCongested(const RateSample& left, const RateSample& right) {
   return std::pair(left.is_overflowing, left.queue_delay) <
@@ -33,13 +35,15 @@ bool IsLessCongested(const RateSample& left, const RateSample& right) {
 void UpdateReceivedRate(MemberProgress& member, const proto::StreamFeedback& feedback,
                         Duration min_duration) {
   const std::chrono::microseconds duration(feedback.arrival_time_us() - member.arrival_time_us);
-  if (member.received_bytes > 0 && duration < min_duration) return;
+  const uint64_t size_bytes = feedback.received_bytes() - member.received_bytes;
+  const bool is_enough = duration >= min_duration &&
+                         (size_bytes >= kRateSampleBytes || duration >= kMaxRateSampleDuration);
+  if (member.received_bytes > 0 && !is_enough) return;
   // A sample that spans an idle period says nothing about the link.
-  const bool is_valid = member.received_bytes > 0 && duration < 4 * min_duration;
-  member.received_rate =
-      is_valid ? static_cast<double>(feedback.received_bytes() - member.received_bytes) /
-                     ToSeconds(duration)
-               : 0;
+  const bool is_valid =
+      member.received_bytes > 0 && duration < 3 * std::max(min_duration, kMaxRateSampleDuration);
+  member.received_rate = is_valid ? static_cast<double>(size_bytes) / ToSeconds(duration) : 0;
+  if (is_valid) member.mean_received_rate += (member.received_rate - member.mean_received_rate) / 2;
   member.received_bytes = feedback.received_bytes();
   member.arrival_time_us = feedback.arrival_time_us();
 }
@@ -76,12 +80,11 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
       feedback.cumulative_sequence() > feedback.end_sequence() ||
       feedback.end_sequence() < member.end_sequence ||
       feedback.end_sequence() > log_.GetEndSequence() ||
-      feedback.received_bytes() < member.received_bytes) {
+      feedback.received_bytes() < member.reported_bytes) {
     return;
   }
   if (feedback.has_queue_delay_us()) {
     member.queue_delay = std::chrono::microseconds(feedback.queue_delay_us());
-    member.queue_delay_time = now;
     rate_controller_.AddRoundTripTime(
         std::chrono::microseconds(ToWireTime(now) - feedback.echo_time_us()));
     member.min_queue_delay =
@@ -92,6 +95,8 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
       feedback_delay_ += (sample - feedback_delay_) / static_cast<int64_t>(4 + members_.size());
     }
   }
+  if (std::exchange(member.reported_bytes, feedback.received_bytes()) != feedback.received_bytes())
+    member.arrival_report_time = now;
   member.cumulative_sequence = feedback.cumulative_sequence();
   member.end_sequence = feedback.end_sequence();
   member.backlog_bytes = feedback.backlog_bytes();
@@ -108,25 +113,33 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
 void FlowController::CheckStartOvershoot(TimePoint now) {
   const Duration max_delay = 2 * rate_controller_.GetDelayTarget();
   const size_t congested_count = std::ranges::count_if(members_, [&](const auto& entry) {
-    return HasRecentDelay(entry.second, now) && entry.second.queue_delay > max_delay;
+    return HasRecentArrival(entry.second, now) && entry.second.queue_delay > max_delay;
   });
   if (congested_count > std::max<size_t>(1, members_.size() / 4)) rate_controller_.AbortStart();
 }
 
 void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
   UpdateWindowLag(local);
-  const double expected_rate = std::min(local.received_rate, previous_sent_rate_);
-  previous_sent_rate_ = local.received_rate;
+  // Repairs are part of what a member should receive only if it is the only one.
+  const double group_rate = members_.size() == 1 ? local.sent_rate : local.received_rate;
+  const double expected_rate = std::min(group_rate, previous_sent_rate_);
+  previous_sent_rate_ = group_rate;
   std::vector<MemberSample> samples;
   for (auto& [endpoint, member] : members_) {
-    if (HasRecentDelay(member, now))
+    member.is_too_slow = false;
+    if (HasRecentArrival(member, now))
       samples.emplace_back(TakeSample(member, local, expected_rate), &member);
   }
-  // Without feedback, as when multicast has stopped, the rate has no basis on which to change.
-  if (samples.empty()) return;
+  // Without the majority's feedback, as when multicast has stopped, the rate has no basis on which
+  // to change.
+  if (samples.empty() || 2 * samples.size() < members_.size()) return;
   std::ranges::sort(samples, IsLessCongested, &MemberSample::first);
   // The lower median, so that one of two members can be found slow.
-  const RateSample& majority = samples[(samples.size() - 1) / 2].first;
+  const size_t median_index = (samples.size() - 1) / 2;
+  RateSample majority = samples[median_index].first;
+  std::ranges::sort(samples, std::greater(),
+                    [](const MemberSample& sample) { return sample.first.received_rate; });
+  majority.received_rate = samples[median_index].first.received_rate;
   const RateSample slowest = FindSlowestMember(samples, majority);
   // The start ignores the minority, to learn what the majority can take.
   rate_controller_.Update(rate_controller_.IsStarting() ? majority : slowest);
@@ -138,6 +151,8 @@ RateSample FlowController::TakeSample(MemberProgress& member, const RateSample& 
   const bool is_short =
       member.received_rate > 0 && member.received_rate < kShortfallRateShare * expected_rate;
   member.shortfall_count = is_short ? member.shortfall_count + 1 : 0;
+  // Without a new measurement, the last one fades.
+  if (!member.min_queue_delay) member.queue_delay /= 2;
   return {.interval = local.interval,
           .queue_delay = member.queue_delay,
           .is_overflowing = member.shortfall_count >= kMinShortfallCount,
@@ -155,15 +170,19 @@ RateSample FlowController::FindSlowestMember(std::span<const MemberSample> sampl
   RateSample slowest = majority;
   for (auto [sample, member] : samples) {
     // Among many members one always has a passing queue, so the slowest is judged for longer.
-    sample.queue_delay =
-        std::exchange(member->min_queue_delay, std::nullopt).value_or(sample.queue_delay);
+    auto& delays = member->earlier_queue_delays;
+    std::shift_right(delays.begin(), delays.end(), 1);
+    delays[0] = std::exchange(member->min_queue_delay, std::nullopt).value_or(sample.queue_delay);
+    sample.queue_delay = std::ranges::min(delays);
+    sample.received_rate = member->mean_received_rate;
     const bool is_congested =
         sample.queue_delay > max_delay || (sample.is_overflowing && !majority.is_overflowing);
     if (!is_congested || sample.received_rate >= min_rate) {
       slowest = std::max(slowest, sample, IsLessCongested);
     } else if (sample.received_rate > 0) {
       // A much slower link leaves no doubt, and every repair for the member is wasted.
-      member->lagging_duration += (sample.received_rate < min_rate / 2 ? 6 : 2) * sample.interval;
+      member->is_too_slow = true;
+      member->lagging_duration += (sample.received_rate < min_rate / 2 ? 6 : 3) * sample.interval;
     }
   }
   return slowest;
@@ -226,6 +245,13 @@ std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
   return endpoints;
 }
 
+bool FlowController::ShouldRepair(Endpoint endpoint, TimePoint now) const {
+  const auto member = members_.find(endpoint);
+  return member != members_.end() &&
+         (!member->second.is_too_slow ||
+          now - member->second.arrival_report_time > 2 * GetControlInterval());
+}
+
 Duration FlowController::GetSilence(const MemberProgress& member, TimePoint now) const {
   if (IsSettled(member)) return {};
   const SentBlock* oldest_block = log_.FindBlock(member.cumulative_sequence);
@@ -245,7 +271,9 @@ bool FlowController::IsSettled(const MemberProgress& member) const {
 }
 
 Duration FlowController::GetControlInterval() const {
-  return std::clamp<Duration>(feedback_delay_ + GetFeedbackInterval(members_.size()), 8ms, 100ms);
+  const Duration interval = std::max(feedback_delay_ + GetFeedbackInterval(members_.size()),
+                                     GetTransmissionTime(kRateSampleBytes, GetRate()));
+  return std::clamp<Duration>(interval, 8ms, 200ms);
 }
 
 void FlowController::UpdateMemberLimit(MemberProgress& member) const {
@@ -267,8 +295,8 @@ void FlowController::UpdateGroupLimit() {
   }
 }
 
-bool FlowController::HasRecentDelay(const MemberProgress& member, TimePoint now) const {
-  return now - member.queue_delay_time < 2 * GetControlInterval();
+bool FlowController::HasRecentArrival(const MemberProgress& member, TimePoint now) const {
+  return now - member.arrival_report_time < 10ms + 2 * GetControlInterval();
 }
 
 }  // namespace flockfork

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <optional>
 #include <span>
 #include <utility>
@@ -25,22 +26,27 @@ struct MemberProgress {
   Sequence cumulative_sequence = 0;
   Sequence end_sequence = 0;
   uint64_t backlog_bytes = 0;
+  uint64_t reported_bytes = 0;  // Received in total.
   TimePoint feedback_time;
+  TimePoint arrival_report_time;  // Of the last feedback that reported new datagrams.
   // The member can take the stream up to this offset.
   StreamOffset limit;
 
   Duration queue_delay{};
-  TimePoint queue_delay_time;
-  // The lowest in the current control interval.
+  // The lowest in the current control interval, and in the ones before it.
   std::optional<Duration> min_queue_delay;
+  std::array<Duration, 3> earlier_queue_delays{};
   Competition competition;
   double received_rate = 0;  // 0 if unknown.
+  double mean_received_rate = 0;
   // The feedback's values when `received_rate` was computed.
   uint64_t received_bytes = 0;
   uint32_t arrival_time_us = 0;
 
   // Consecutive control intervals in which it received much less than was sent.
   uint32_t shortfall_count = 0;
+  // Whether its link was congested, and too slow to follow, in the last control interval.
+  bool is_too_slow = false;
   // For how long it has been congested, or has closed the window, while most members have not.
   Duration lagging_duration{};
 };
@@ -65,6 +71,9 @@ class FlowController {
 
   // Members that are too slow, or that do not answer.
   std::vector<Endpoint> FindFailedMembers(TimePoint now) const;
+
+  // Whether `endpoint` is a member whose link has room for retransmissions.
+  bool ShouldRepair(Endpoint endpoint, TimePoint now) const;
 
   // For how long `member` has owed feedback.
   Duration GetSilence(const MemberProgress& member, TimePoint now) const;
@@ -93,7 +102,7 @@ class FlowController {
   RateSample FindSlowestMember(std::span<const MemberSample> samples, const RateSample& majority);
   void UpdateMajorityRate(const RateSample& majority, const RateSample& slowest);
   void CheckStartOvershoot(TimePoint now);
-  bool HasRecentDelay(const MemberProgress& member, TimePoint now) const;
+  bool HasRecentArrival(const MemberProgress& member, TimePoint now) const;
 
   const StreamLog& log_;
   RateController rate_controller_;

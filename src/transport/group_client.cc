@@ -9,6 +9,8 @@ namespace flockfork {
 namespace {
 
 constexpr uint32_t kSiblingAttemptCount = 3;
+// Heavier loss is congestion, which siblings would worsen, or is common to all members.
+constexpr double kSiblingRequestsPerDatagram = 0.4;
 
 }  // namespace
 
@@ -66,6 +68,8 @@ std::optional<Bytes> GroupClient::HandleDatagram(const InboundDatagram& datagram
   if (!stream_) return std::nullopt;
   StreamReceiver::Result result = stream_->HandleDatagram(datagram);
   if (!result.new_fragment) return std::nullopt;
+  sibling_request_budget_ =
+      std::min(sibling_request_budget_ + kSiblingRequestsPerDatagram, kMaxSiblingRequestBudget);
   if (datagram.is_multicast) ++multicast_datagram_count_;
   if (IsSiblingRepairEnabled()) history_.Add(datagram.header.sequence, datagram.stored);
   if (datagram.header.hop.IsForwarded()) {
@@ -129,13 +133,15 @@ TimePoint GroupClient::GetContactTime() const {
 
 Endpoint GroupClient::SelectRepairSource(std::optional<Endpoint> block_source,
                                          uint32_t attempt_count) {
-  if (!IsSiblingRepairEnabled() || block_source == server_) return server_;
+  if (!IsSiblingRepairEnabled() || block_source == server_ || sibling_request_budget_ < 1)
+    return server_;
   const uint32_t sibling_attempt_count =
       std::min<uint32_t>(kSiblingAttemptCount, roster_->size() - 1);
   // After the first attempts the server and the siblings alternate, as either may be unreachable.
   if (attempt_count >= sibling_attempt_count && (attempt_count - sibling_attempt_count) % 2 == 0) {
     return server_;
   }
+  --sibling_request_budget_;
   if (attempt_count == 0 && block_source) return *block_source;
   const size_t index = context_.random() % roster_->size();
   const Endpoint sibling = (*roster_)[index];

@@ -39,6 +39,8 @@ class GroupClient {
   const StreamReceiver* GetStream() const { return stream_ ? &*stream_ : nullptr; }
 
  private:
+  static constexpr double kMaxSiblingRequestBudget = 128;
+
   void UpdateRoster(const proto::Announcement& announcement);
   Endpoint SelectRepairSource(std::optional<Endpoint> block_source, uint32_t attempt_count);
   bool IsSiblingRepairEnabled() const;
@@ -60,6 +62,8 @@ class GroupClient {
   std::optional<StreamReceiver> stream_;
   DatagramHistory history_;
   RelayForwarder forwarder_;
+  // How many more datagrams may be requested from siblings, which answer without pacing.
+  double sibling_request_budget_ = kMaxSiblingRequestBudget;
   uint32_t multicast_datagram_count_ = 0;
   bool is_status_due_ = true;
 };

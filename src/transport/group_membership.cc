@@ -17,7 +17,7 @@ constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kHostTimeout = 5s;
 constexpr Duration kMinRejoinDelay = 100ms;
 constexpr size_t kMaxRosterEntriesPerMessage = 180;
-constexpr uint32_t kMinOfferSampleSize = 256;
+constexpr uint32_t kMinOfferSampleSize = 2048;
 
 enum class Warmth { kUnknown, kWarm, kCold };
 

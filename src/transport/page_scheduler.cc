@@ -10,12 +10,13 @@ namespace {
 
 // Single pages cost a datagram at every receiver. When a dense scan makes all receivers fault all
 // the time, only this share of the stream goes to them; the other replies are whole blocks.
-constexpr double kUrgentRateShare = 0.02;
-constexpr int kUrgentBurstPageCount = 32;
+constexpr double kSinglePageRateShare = 0.02;
+// A blocked receiver gets its page before the others do, so its next fault does not wait for them.
+// Beyond this share replies are paced, or many faulting threads would overload the relays.
+constexpr double kUrgentRateShare = 0.3;
 constexpr size_t kFaultOfferPageCount = 128;
 // Further requests are dropped, and their receivers repeat them.
-constexpr size_t kMaxFaultBlockCount = 192;
-constexpr size_t kMaxUrgentBlockCount = 2048;
+constexpr size_t kMaxReplyCount = 384;
 // Offers run ahead of the data that they cause, without taking the workers from it.
 constexpr uint32_t kBulkBlocksPerOffer = 8;
 
@@ -73,25 +74,25 @@ void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
                    .blocked_receiver = fault.receiver};
   PageQueue& queue = is_offer ? offer_queue_ : data_queue_;
   const BlockPipeline& pipeline = stream_.GetPipeline();
-  if (queue.Contains(fault.page) && (is_offer || !TakeUrgentToken())) {
-    if (pipeline.GetBlockCount(Priority::kFault) >= kMaxFaultBlockCount) return;
+  if (pipeline.GetBlockCount(Priority::kUrgent) + pipeline.GetBlockCount(Priority::kFault) >=
+      kMaxReplyCount)
+    return;
+  if (queue.Contains(fault.page) &&
+      (is_offer || !TakeToken(single_page_bucket_, kSinglePageRateShare))) {
     size_t page_count = kFaultOfferPageCount;
     if (!is_offer) std::tie(order.encoding, page_count) = stream_.PlanDataBlock();
     order.pages = queue.Pop(page_count, fault.page);
     order.priority = Priority::kFault;
-  } else if (pipeline.GetBlockCount(Priority::kUrgent) >= kMaxUrgentBlockCount) {
-    return;
+  } else if (!TakeToken(urgent_bucket_, kUrgentRateShare)) {
+    order.priority = Priority::kFault;
   }
   Submit(std::move(order));
 }
 
-bool PageScheduler::TakeUrgentToken() {
-  const Duration cost =
-      GetTransmissionTime(kPageSize, kUrgentRateShare * stream_.GetFlowController().GetRate());
-  urgent_budget_time_ = std::max(urgent_budget_time_, context_.now);
-  if (urgent_budget_time_ > context_.now + kUrgentBurstPageCount * cost) return false;
-  urgent_budget_time_ += cost;
-  return true;
+bool PageScheduler::TakeToken(TokenBucket& bucket, double rate_share) const {
+  return bucket.TakeToken(
+      GetTransmissionTime(kPageSize, rate_share * stream_.GetFlowController().GetRate()),
+      context_.now);
 }
 
 void PageScheduler::HandlePullRequest(const proto::PullRequest& request) {

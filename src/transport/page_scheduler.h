@@ -8,6 +8,7 @@
 #include "transport/page_queue.h"
 #include "transport/prefetch_policy.h"
 #include "transport/stream_sender.h"
+#include "transport/token_bucket.h"
 
 namespace flockfork {
 
@@ -51,7 +52,7 @@ class PageScheduler {
 
   FaultResult HandleFaultOnScheduledPage(const Fault& fault);
   void SubmitFaultReply(const Fault& fault, bool is_offer);
-  bool TakeUrgentToken();
+  bool TakeToken(TokenBucket& bucket, double rate_share) const;
   void QueuePage(PageIndex page);
   void Submit(BlockOrder order);
 
@@ -69,8 +70,9 @@ class PageScheduler {
   // For each such page, the end of its newest block in the stream, or kInPipeline.
   std::vector<Sequence> end_sequences_;
 
-  // The earliest time at which the budget for single-page replies has a full burst again.
-  TimePoint urgent_budget_time_;
+  // For single-page replies in prefetched chunks, and for all unpaced replies.
+  TokenBucket single_page_bucket_{32};
+  TokenBucket urgent_bucket_{128};
 };
 
 }  // namespace flockfork

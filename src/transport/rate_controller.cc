@@ -21,51 +21,70 @@ constexpr double kProbeAcceleration = 0.003;
 constexpr double kCapacityGain = 0.3;
 constexpr double kFairnessGain = 0.08;
 // Feedback lags by about one control interval, so an excess queue is drained over several.
-constexpr double kDrainIntervalCount = 3;
-constexpr uint32_t kJoinDrainIntervalCount = 3;
-constexpr double kMaxDrainShare = 0.4;
+constexpr double kCorrectionIntervalCount = 3;
+constexpr uint32_t kDrainIntervalCount = 3;
+constexpr double kMaxCorrection = 0.4;
+constexpr double kPeakHalfLifeSeconds = 1;
+constexpr double kCompetitorCountDecay = 0.98;
 
 }  // namespace
 
 void RateController::Update(const RateSample& sample) {
-  UpdateCapacity(sample);
+  peak_received_rate_ =
+      std::max(sample.received_rate,
+               peak_received_rate_ * std::exp2(-ToSeconds(sample.interval) / kPeakHalfLifeSeconds));
+  if (sample.is_overflowing) {
+    // The recent peak, because nothing at all arrives while the fan-out changes.
+    capacity_ = std::min(capacity_, peak_received_rate_);
+    StartDrain();
+  } else if (drain_interval_count_ == 0) {
+    UpdateCapacity(sample);
+  }
   capacity_ = std::clamp(capacity_, kMinRate, kMaxRate);
-  const double correction = ToSeconds(GetDelayTarget() - sample.queue_delay) /
-                            (kDrainIntervalCount * ToSeconds(sample.interval));
-  rate_ = capacity_ * (1 + std::clamp(correction, -kMaxDrainShare, kMaxGrowth));
 
-  // When a stream joins a link, all of them empty its queue once, so that the new one learns the
-  // path delay.
   const auto competitor_count = static_cast<double>(sample.competition.stream_count);
-  if (competitor_count > competitor_count_ + 0.5) drain_interval_count_ = kJoinDrainIntervalCount;
-  competitor_count_ = std::max(competitor_count, competitor_count_ * 0.98);
+  if (competitor_count > competitor_count_ + 0.5) StartDrain();
+  competitor_count_ = std::max(competitor_count, competitor_count_ * kCompetitorCountDecay);
+
+  const double correction = ToSeconds(GetDelayTarget() - sample.queue_delay) /
+                            (kCorrectionIntervalCount * ToSeconds(sample.interval));
+  rate_ = capacity_ * (1 + std::clamp(correction, -kMaxCorrection, is_starting_ ? 0 : kMaxGrowth));
   if (drain_interval_count_ > 0) {
     --drain_interval_count_;
     rate_ = capacity_ / 2;
-    probe_count_ = 0;
-    is_starting_ = false;
   }
+}
+
+// A stream that has only seen a standing queue takes it for path delay, until it has been empty
+// once.
+void RateController::StartDrain() {
+  drain_interval_count_ = kDrainIntervalCount;
+  probe_count_ = 0;
+  is_starting_ = false;
 }
 
 void RateController::UpdateCapacity(const RateSample& sample) {
   const Duration target = GetDelayTarget();
-  const bool has_queue = sample.queue_delay > target / 2 || sample.is_overflowing;
-  const bool is_rate_limited = sample.sent_rate > 0.85 * rate_;
+  const bool has_queue = sample.queue_delay > target / 2;
   const bool had_queue = std::exchange(had_queue_, has_queue);
+  const bool is_rate_limited = sample.sent_rate > 0.85 * rate_;
+  const bool is_delivered =
+      sample.received_rate == 0 || sample.received_rate > 0.5 * sample.sent_rate;
   if (has_queue) probe_count_ = 0;
-  if (has_queue && (had_queue || sample.queue_delay > 2 * target) && sample.received_rate > 0) {
-    const double gain = is_starting_ || sample.is_overflowing ? 1 : kCapacityGain;
+
+  if (has_queue && (had_queue || (is_starting_ && sample.queue_delay > 2 * target)) &&
+      sample.received_rate > 0) {
     // A receiver that is draining a backlog gets more than the sender could sustain.
-    const double received_rate = std::clamp(sample.received_rate, capacity_ / 2, capacity_ * 1.2);
-    if (had_queue || is_starting_) capacity_ += gain * (received_rate - capacity_);
+    const double received_rate = std::clamp(sample.received_rate, capacity_ / 4, capacity_ * 1.2);
+    capacity_ += (is_starting_ ? 1 : kCapacityGain) * (received_rate - capacity_);
     is_starting_ = false;
-  } else if (sample.is_window_limited) {
+  } else if (sample.is_window_limited && !is_rate_limited) {
     // Bursts whenever the window opens would only overload the relays.
-    const double needed_rate = std::max(1.25 * sample.sent_rate, 0.7 * capacity_);
-    capacity_ += kCapacityGain * std::min(0.0, needed_rate - capacity_);
+    capacity_ += kCapacityGain *
+                 (std::clamp(1.25 * sample.sent_rate, 0.7 * capacity_, capacity_) - capacity_);
     is_starting_ = false;
     probe_count_ /= 2;
-  } else if (!has_queue && is_rate_limited) {
+  } else if (!has_queue && is_rate_limited && is_delivered) {
     // An empty queue does not show how much capacity is free, so the probe accelerates.
     const double count = ++probe_count_;
     capacity_ *= 1 + (is_starting_ ? kStartGrowth
@@ -82,7 +101,7 @@ void RateController::UpdateCapacity(const RateSample& sample) {
 
 void RateController::AbortStart() {
   is_starting_ = false;
-  capacity_ /= 1 + kStartGrowth;
+  capacity_ = std::clamp(peak_received_rate_, capacity_ / 2, capacity_ / (1 + kStartGrowth));
   rate_ = capacity_;
 }
 

@@ -48,6 +48,7 @@ class RateController {
 
  private:
   void UpdateCapacity(const RateSample& sample);
+  void StartDrain();
 
   Duration delay_target_;
   Duration round_trip_time_ = Duration::max();  // The lowest.
@@ -55,11 +56,11 @@ class RateController {
   // The estimate of the stream's share of the bottleneck.
   double capacity_ = 25e6;
   double rate_ = capacity_;
+  double peak_received_rate_ = 0;  // Decays.
   bool is_starting_ = true;
   bool had_queue_ = false;
   uint32_t probe_count_ = 0;
-  // The highest recent number of competitors, and the intervals for which to leave them room.
-  double competitor_count_ = 0;
+  double competitor_count_ = 0;  // The recent maximum.
   uint32_t drain_interval_count_ = 0;
 };
 

@@ -10,6 +10,7 @@ namespace {
 constexpr Sequence kMaxWindowDatagramCount = 1 << 17;
 constexpr Duration kMinScanInterval = 1ms;
 constexpr Duration kMaxReordering = 200ms;
+constexpr Duration kMaxEarlyArrival = 600ms;
 constexpr double kReorderingDecaySeconds = 0.5;
 // The fragments of a block travel back to back.
 constexpr Duration kFragmentTimeout = 2ms;
@@ -90,13 +91,14 @@ bool StreamReceiver::RecordArrival(const InboundDatagram& datagram,
     gaps_.erase(gap);
   }
   if (hop.route == Route::kDeliver) AdvanceOrderedEnd(sequence + 1);
-  // A datagram for this host as a relay has crossed one link less than the others.
-  if (hop.route <= Route::kEarly) delay_meter_.AddSample(hop.send_time_us, datagram.arrival_time);
+  // In the group stream, repairs and datagrams for this host as a relay have taken other paths.
+  if (hop.route <= Route::kEarly || datagram.header.kind == DatagramKind::kUnicastStream)
+    delay_meter_.AddSample(hop.send_time_us, datagram.arrival_time);
   return true;
 }
 
 void StreamReceiver::AddGaps(Sequence sequence) {
-  const TimePoint due_time = context_.now + kMaxReordering;
+  const TimePoint due_time = context_.now + kMaxEarlyArrival;
   for (; end_sequence_ < sequence; ++end_sequence_) {
     gaps_.emplace_hint(gaps_.end(), end_sequence_, Gap{.due_time = due_time});
     next_scan_time_ = std::min(next_scan_time_, due_time);

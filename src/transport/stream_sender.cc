@@ -7,7 +7,9 @@ namespace {
 
 // A block holds this much of the stream, which is what an urgent reply can wait behind.
 constexpr Duration kBlockDuration = 1500us;
-constexpr size_t kMinBlockBytes = 17 << 10;
+// A relay takes that time for each member, so large groups have smaller blocks.
+constexpr Duration kMaxRelayDuration = 96ms;
+constexpr size_t kMinBlockBytes = 9 << 10;
 // Prepared blocks cover a scheduling delay of the workers of up to this long.
 constexpr Duration kPipelineDuration = 16ms;
 constexpr size_t kMinPipelineBlockCount = 6;
@@ -57,10 +59,7 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   const std::optional<Priority> priority = pipeline_.GetNextPriority();
   if (priority == Priority::kUrgent && flow_controller_.IsWindowOpen(/*is_urgent=*/true)) {
     const size_t sent_bytes = SendNextBlock();
-    // The initial rate is a guess, and a burst of faults must not keep paced blocks from testing
-    // it.
-    if (!flow_controller_.GetRateController().IsStarting())
-      pacer_.Charge(sent_bytes, rate, context_.now);
+    pacer_.Charge(sent_bytes, rate, context_.now);
     interval_.urgent_bytes += sent_bytes;
     return true;
   }
@@ -76,7 +75,10 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   if (!wakeup.IsDue(pacer_.GetSendTime())) return false;
 
   size_t sent_bytes = 0;
-  if (const std::optional<Repair> repair = repair_queue_.Pop(context_.now)) {
+  // Repairs for one member must not starve the others of blocks.
+  const bool is_repair_due = !has_block || 2 * interval_.repair_bytes <= interval_.paced_bytes;
+  if (const std::optional<Repair> repair =
+          is_repair_due ? repair_queue_.Pop(context_.now) : std::nullopt) {
     delegate_.SendRepair(*repair);
     sent_bytes = GetTotalBytes(repair->datagrams);
     context_.counters.repair_bytes += sent_bytes;
@@ -165,7 +167,7 @@ void StreamSender::HandleFeedback(Endpoint receiver, const proto::StreamFeedback
 
 void StreamSender::HandleRepairRequest(Endpoint receiver, const proto::RepairRequest& request) {
   if (DecodeSenderId(request.stream_id()) != log_.GetStreamId() ||
-      !flow_controller_.GetMembers().contains(receiver)) {
+      !flow_controller_.ShouldRepair(receiver, context_.now)) {
     return;
   }
   // Receivers that ask their siblings first rarely ask the sender for a datagram that others have.
@@ -183,7 +185,9 @@ void StreamSender::HandleRepairRequest(Endpoint receiver, const proto::RepairReq
 
 void StreamSender::RepairOverdueBlock(Endpoint receiver, Sequence sequence) {
   const SentBlock* block = log_.FindBlock(sequence);
-  if (block == nullptr || context_.now - block->send_time < GetFlightTime()) return;
+  if (block == nullptr || !flow_controller_.ShouldRepair(receiver, context_.now) ||
+      context_.now - block->send_time < GetFlightTime())
+    return;
   for (sequence = block->first_sequence; sequence < block->GetEndSequence(); ++sequence) {
     repair_queue_.Request(sequence, receiver, GetFlightTime(), context_.now);
   }
@@ -203,7 +207,10 @@ bool StreamSender::IsBusy() const {
 size_t StreamSender::GetBlockBytes() const {
   const size_t batch_bytes = kMaxBatchBytes / max_datagram_bytes_ *
                              (max_datagram_bytes_ - kDatagramOverheadBytes - FragmentHeader::kSize);
-  return std::clamp(static_cast<size_t>(flow_controller_.GetRate() * ToSeconds(kBlockDuration)),
+  const auto member_count = static_cast<int64_t>(flow_controller_.GetMembers().size());
+  const Duration duration =
+      std::min(kBlockDuration, kMaxRelayDuration / std::max<int64_t>(member_count, 1));
+  return std::clamp(static_cast<size_t>(flow_controller_.GetRate() * ToSeconds(duration)),
                     kMinBlockBytes, batch_bytes);
 }
 

@@ -2,6 +2,7 @@
 #include "transport/transport.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -18,12 +19,21 @@
 namespace flockfork {
 namespace {
 
-constexpr uint32_t kMaxWorkerCount = 4;
+constexpr uint32_t kMaxWorkerCount = 8;
 // After this many system calls for one socket, timers and posted functions get their turn.
 constexpr int kMaxReceiveRoundCount = 4;
 
 // 239.0.0.0/8 is reserved for private use. Switches flood groups whose low 23 bits are below 256.
 uint32_t GetMulticastAddress(GenerationTag tag) { return 0xef400000 | (tag & 0x3fffff); }
+
+// By default glibc returns free memory to the kernel in units of 128 KiB, so the buffers of
+// successive blocks would be unmapped and faulted in again all the time.
+void ConfigureAllocator() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): glibc's mallopt locks the main arena.
+  mallopt(M_TRIM_THRESHOLD, 4 << 20);
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  // NOLINTEND(concurrency-mt-unsafe)
+}
 
 absl::Status ValidateConfig(const SessionConfig& config) {
   if ((config.snapshot == nullptr) == (config.store == nullptr)) {
@@ -204,7 +214,9 @@ class UdpSession final : public Session, private PeerIo {
 
   HostLinkUsage& GetLinkUsage() override { return transport_.link_usage_; }
 
-  static size_t GetWorkerCount() { return std::clamp(GetUsableCoreCount(), 2U, kMaxWorkerCount); }
+  static size_t GetWorkerCount() {
+    return std::clamp(GetUsableCoreCount() / 2, 2U, kMaxWorkerCount);
+  }
 
   UdpTransport& transport_;
   const GenerationTag tag_;
@@ -286,6 +298,7 @@ TimePoint UdpTransport::PollSessions() {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Transport>> Transport::Create(const TransportOptions& options) {
+  ConfigureAllocator();
   FF_ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::Bind(options.endpoint));
   TransportOptions actual_options = options;
   FF_ASSIGN_OR_RETURN(actual_options.endpoint, socket.GetLocalEndpoint());

@@ -129,7 +129,8 @@ void UnicastSender::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
 }
 
 void UnicastSender::SendRepair(const Repair& repair) {
-  context_.SendDatagrams(receiver_, repair.datagrams, {.route = Route::kRepair});
+  context_.SendDatagrams(receiver_, repair.datagrams,
+                         {.route = Route::kRepair, .send_time_us = ToWireTime(context_.now)});
 }
 
 UnicastSender::Pull* UnicastSender::FindPull(uint64_t request_id) {

@@ -123,7 +123,8 @@ void Participant::SendBatch(Endpoint destination, std::span<const std::byte> dat
   const bool is_multicast = destination == kMulticastDestination;
   std::vector<size_t> hosts;
   if (!is_multicast) {
-    hosts.push_back(Simulation::GetHost(destination));
+    const size_t host = Simulation::GetHost(destination);
+    if (host < simulation_.hosts_.size()) hosts.push_back(host);
   } else if (simulation_.config_.has_multicast) {
     for (const Participant& other : simulation_.participants_) {
       if (other.tag_ == tag_ && other.is_open_ && other.is_in_multicast_group_) {

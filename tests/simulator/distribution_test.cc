@@ -1,0 +1,189 @@
+// The targets of page distribution in simulated time, which is exact, on both fan-outs. The
+// simulated stores verify every byte.
+#include <gtest/gtest.h>
+
+#include "scenario.h"
+
+namespace flockfork::simulator {
+namespace {
+
+class DistributionTest : public testing::TestWithParam<bool> {
+ protected:
+  DistributionTest() {
+    scenario_.simulation.has_multicast = GetParam();
+    scenario_.simulation.link.bytes_per_second = 25e6;
+    scenario_.clone_count = 8;
+    scenario_.image_mib = 48;
+  }
+
+  Figures RunToCompletion() {
+    const Figures figures = RunScenario(scenario_);
+    EXPECT_TRUE(figures.is_finished);
+    return figures;
+  }
+
+  LinkConfig& GetLink() { return scenario_.simulation.link; }
+
+  Scenario scenario_;
+};
+
+INSTANTIATE_TEST_SUITE_P(FanOut, DistributionTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Multicast" : "Relay"; });
+
+TEST_P(DistributionTest, RandomScanTakesAboutTheWireTimeAndOneCopy) {
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.finish_time, 1.15 * figures.wire_time);
+  EXPECT_LE(figures.server_copies, 1.05);
+  // The fan-out is detected: siblings forward the image only without multicast.
+  EXPECT_EQ(figures.clone_counters.forwarded_bytes < scenario_.image_mib << 20, GetParam());
+}
+
+TEST_P(DistributionTest, SequentialScanFillsTheLink) {
+  scenario_.workload = Workload::kSequential;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.finish_time, 1.15 * figures.wire_time);
+}
+
+TEST_P(DistributionTest, SimultaneousFaultsOf64ClonesGetOneReply) {
+  scenario_.clone_count = 64;
+  scenario_.image_mib = 4;
+  scenario_.workload = Workload::kSameOrder;
+  scenario_.simulation.options.is_prefetch_enabled = false;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.sends_per_page, 1.05);
+  EXPECT_GT(figures.server_counters.merged_requests, figures.server_counters.sent_pages);
+}
+
+TEST_P(DistributionTest, Serves256Clones) {
+  scenario_.clone_count = 256;
+  scenario_.image_mib = 4;
+  scenario_.simulation.options.mtu = kMinMtu;
+  EXPECT_LE(RunToCompletion().server_copies, 1.15);
+}
+
+TEST_P(DistributionTest, SiblingsRepairOnePercentLoss) {
+  GetLink().loss_fraction = 0.01;
+  scenario_.simulation.options.mtu = 1500;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.finish_time, 1.25 * figures.wire_time);
+  EXPECT_LE(figures.server_copies, 1.05);
+}
+
+TEST_P(DistributionTest, EndGameIsShortAtFivePercentLoss) {
+  GetLink().loss_fraction = 0.05;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.end_game_fraction, 0.15);
+  EXPECT_LE(figures.duplicate_fraction, 0.05);
+}
+
+TEST_P(DistributionTest, SlowReceiverCatchesUpWithoutSlowingTheOthers) {
+  const Figures undisturbed = RunToCompletion();
+  scenario_.slow_rate_fraction = 0.1;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.finish_time, 1.1 * undisturbed.finish_time);
+  EXPECT_LE(figures.disturbed_finish_time, 1.25 * 10 * figures.wire_time);
+  EXPECT_LE(figures.server_copies, 1.15);
+}
+
+TEST_P(DistributionTest, PausedReceiverCostsTheOthersUnderOneSecond) {
+  scenario_.pause_duration = 10s;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.finish_time, figures.wire_time + 1);
+}
+
+TEST_P(DistributionTest, SiblingsWithholdPagesThatTheirClonesHaveModified) {
+  scenario_.image_mib = 16;
+  scenario_.event_time = 100ms;
+  scenario_.pause_duration = 2s;
+  scenario_.modified_fraction = 0.3;
+  EXPECT_GT(RunToCompletion().clone_counters.digest_mismatches, 0);
+}
+
+TEST_P(DistributionTest, SparseAccessIsNotPrefetchedButCompletesTheStandby) {
+  scenario_.workload = Workload::kSparse;
+  scenario_.image_mib = 128;
+  scenario_.has_standby = true;
+  scenario_.linger_duration = 8s;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.median_received_bytes, 0.05);
+  EXPECT_TRUE(figures.is_standby_complete);
+}
+
+TEST_P(DistributionTest, UntouchedHalfIsNotSent) {
+  scenario_.clone_count = 2;
+  scenario_.image_mib = 128;
+  scenario_.linger_duration = 2s;
+  for (const Workload workload : {Workload::kRandomHalf, Workload::kSequentialHalf}) {
+    scenario_.workload = workload;
+    EXPECT_LE(RunToCompletion().upper_half_fraction, 0.05);
+  }
+}
+
+TEST_P(DistributionTest, FourForksShareTheLinks) {
+  scenario_.clone_count = 4;
+  scenario_.image_mib = 64;
+  GetLink().bytes_per_second = 125e6;
+  scenario_.fork_count = 4;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.finish_time, 4 * figures.wire_time / 0.85);
+  EXPECT_GE(figures.first_finish_time, 0.8 * figures.finish_time);
+}
+
+TEST_P(DistributionTest, CompressionBeatsTheWireTime) {
+  scenario_.random_fraction = 0.4;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.finish_time, 0.7 * figures.wire_time);
+}
+
+TEST_P(DistributionTest, WarmHostsReceiveOnlyDigestsAndMisses) {
+  scenario_.warm_count = scenario_.clone_count;
+  EXPECT_LE(RunToCompletion().median_received_bytes, 0.03);
+}
+
+TEST_P(DistributionTest, ColdMinorityCopiesFromWarmSiblings) {
+  scenario_.warm_count = 6;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.server_copies, 0.3);
+  EXPECT_LE(figures.finish_time, 1.25 * figures.wire_time);
+}
+
+TEST_P(DistributionTest, UselessCachesCostLittle) {
+  const Figures cold = RunToCompletion();
+  scenario_.warm_count = scenario_.clone_count;
+  scenario_.cached_fraction = 0;
+  EXPECT_LE(RunToCompletion().finish_time, 1.05 * cold.finish_time);
+}
+
+TEST_P(DistributionTest, CompletesOnAHostileNetworkWithEverySeed) {
+  scenario_.image_mib = 8;
+  scenario_.simulation.options.mtu = 1500;
+  scenario_.simulation.scheduling_delay = 500us;
+  GetLink().loss_fraction = 0.1;
+  GetLink().mean_loss_burst_length = 8;
+  GetLink().duplicate_fraction = 0.05;
+  GetLink().reorder_fraction = 0.1;
+  GetLink().delay = 2ms;
+  for (scenario_.simulation.seed = 1; scenario_.simulation.seed <= 8; ++scenario_.simulation.seed) {
+    EXPECT_TRUE(RunScenario(scenario_).is_finished) << "seed=" << scenario_.simulation.seed;
+  }
+}
+
+TEST_P(DistributionTest, SameSeedGivesTheSameRun) {
+  scenario_.image_mib = 8;
+  GetLink().loss_fraction = 0.05;
+  const Figures first = RunToCompletion();
+  const Figures second = RunToCompletion();
+  EXPECT_EQ(first.finish_time, second.finish_time);
+  EXPECT_EQ(first.clone_counters.sent_bytes, second.clone_counters.sent_bytes);
+}
+
+TEST(MulticastFailureTest, ChangesToTheRelayWithinOneSecond) {
+  Scenario scenario{.clone_count = 8, .image_mib = 48, .is_multicast_dropped = true};
+  scenario.simulation.link.bytes_per_second = 25e6;
+  const Figures figures = RunScenario(scenario);
+  EXPECT_LE(figures.finish_time, figures.wire_time + 1);
+  EXPECT_EQ(figures.server_counters.fan_out_changes, 2);
+}
+
+}  // namespace
+}  // namespace flockfork::simulator
