@@ -17,7 +17,7 @@ from typing import IO, NoReturn
 from ._buffers import Buffer, borrow_buffer
 from ._library import ForkOptions, MemberRecord, check_result, convert_to_uint32, library
 from .errors import CloneFailedError
-from .hints import release_scratch_buffers
+from .hints import prefetch_interpreter, release_scratch_buffers
 
 MAX_MESSAGE_BYTES = 16 << 20
 _SMALL_BUFFER_BYTES = 64 << 10
@@ -191,6 +191,7 @@ def fork(
         convert_to_uint32("timeout in ms", math.ceil(timeout * 1000) or 1),
     )
     _flush_standard_streams()  # Each clone would write the buffered text again.
+    prefetch_interpreter()
     handle = ctypes.c_void_p()
     result = library.ff_fork(options, handle)
     if result != -errno.EINVAL:

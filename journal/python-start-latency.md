@@ -1,0 +1,35 @@
+# The start latency of Python
+
+## Problem
+
+The target is twice C's start latency at most. On a quiet 32-core machine with 16 clones and 1 Gbit/s
+links, the medians of 10 forks in three runs were at that limit:
+
+| Parent | C | Python |
+|---|---|---|
+| 10 MiB | 42–45 ms | 82–87 ms |
+| 4 GB | 53–58 ms | 107–112 ms |
+
+The daemon's log showed the same time to the commit for both. The gap came afterwards: a clone
+returns through `ctypes` and the interpreter, whose pages the prediction of start-up pages does not
+reach, and it fetches them one round trip at a time.
+
+## Options
+
+**Do less after the call.** Timers in a clone showed that constructing `Cluster` took as long as the
+return from `ff_fork` itself, about 40 ms each under load. Constructing it before the call, with lazy
+properties, changed nothing: 151, 183 and 161 ms against 150, 165 and 120 ms, alternately. The guess
+was wrong. The cost belongs to the first Python code that runs, whichever that is. The change was
+dropped.
+
+**Prefetch the interpreter.** `fork()` passes the mappings of the file that holds the interpreter,
+about 7 MB, to `ff_prefetch_memory`. They travel while the hosts restore and the member list is
+committed. Medians of 15 forks, alternately, on a machine with a load of 60 to 80:
+
+| | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| Without | 136 ms | 130 ms | 145 ms | 175 ms |
+| With | 94 ms | 107 ms | 137 ms | 152 ms |
+
+This was kept. It also serves the clone's own code, and a warm host takes those pages from its cache.
+The remaining faults are on heap objects.
