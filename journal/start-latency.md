@@ -26,7 +26,7 @@ The restore itself takes 2 ms before its first fault.
 |---|---|
 | TLS handshakes in parallel instead of on the coordinator's thread | First fork of a host, 64 connections on one machine: 230 ms to 62 ms. Kept |
 | One platform check per distinct platform instead of per host | Removes about 20 ms of parsing at 1,000 hosts. Kept |
-| Cut the startup pages into one block per relay (`experiments/startup_striping`) | Restore step 61 to 149 ms, median 92 in 11 forks, against 70 to 118 ms, median 83 in 7 forks. No gain, so not kept |
+| Cut the startup pages into one block per relay (`experiments/startup_striping`) | Restore step 59 to 149 ms, median 88 in 11 forks, against 70 to 118 ms, median 85 in 7 forks. No gain, so not kept |
 
 The last option rested on a wrong guess: that the slowest block was slow because it was large. With 54
 blocks there are three times as many chances that one is delayed on some host, and the step ends with
