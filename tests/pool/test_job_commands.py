@@ -1,9 +1,17 @@
 """The commands that list, follow and end forks, and those that operate hosts."""
 
 import re
+import sys
 
 from local_pool import wait_until
 from scripted_fork import ScriptedFork
+
+SCRAPE_SCRIPT = """
+from http.client import HTTPConnection
+connection = HTTPConnection("127.0.0.1", 9420)
+connection.request("GET", "/metrics")
+print(connection.getresponse().read().decode())
+"""
 
 
 def get_host(pool, name):
@@ -62,10 +70,12 @@ def test_report_shows_each_attempt_and_refers_to_nothing_outside(shared_pool):
 
 
 def test_metrics_count_forks_and_faults(create_pool):
-    pool = create_pool(2)
+    pool = create_pool(2, settings={"metrics_port": 9420})
     pool.run_command("wait", pool.run_guest("stream_result", 1, 1).stdout.strip())
     assert "\nflockfork_forks_committed_total 1\n" in pool.run_command("metrics").stdout
-    clone_metrics = pool.run_command("metrics", "--host", "host1").stdout
+    clone_metrics = pool.run_command(
+        "local", "exec", "host1", "--", sys.executable, "-c", SCRAPE_SCRIPT
+    ).stdout
     assert "\nflockfork_stored_result_bytes_total 1048576\n" in clone_metrics
     assert re.search(r"fault_latency_seconds_count [1-9]", clone_metrics)
 
