@@ -125,7 +125,7 @@ def run_check(arguments: argparse.Namespace) -> int:
     if not history.forks:
         sys.exit(f"{arguments.history} holds no fork")
     print_coverage(count_coverage(history))
-    for fork in history.forks if arguments.each_fork else ():
+    for fork in (fork for fork in history.forks if arguments.each_fork and fork.fork_id):
         states = Counter(attempt.state for attempt in fork.final_attempts.values())
         print(fork.fork_id, json.dumps(states), *format_times([fork]), sep="\n    ")
     print(*format_times(history.forks), sep="\n")
