@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <future>
+#include <thread>
 
 #include "base/pidfd.h"
 #include "base/random.h"
@@ -85,8 +86,7 @@ absl::Status ForkLaunch::PrepareClones(int connection_fd,
   affinity_key_ = ComputeAffinityKey(guest_.uid, *summary);
 
   auto creation = std::async(std::launch::async, [this, record = record_] {
-    return context_.forks.WriteRecord(record, /*expected_revision=*/0,
-                                      context_.registry.GetLeaseId(), deadline_);
+    return WriteRecord(record, /*expected_revision=*/0, deadline_);
   });
   absl::Status status =
       ReserveHosts([this, is_abandoned] { return has_capture_failed_ || is_abandoned(); });
@@ -175,8 +175,7 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot) {
 absl::StatusOr<MemberIdentity> ForkLaunch::Commit() {
   record_.set_phase(proto::ForkRecord::COMMITTED);
   const absl::StatusOr<int64_t> revision =
-      context_.forks.WriteRecord(record_, record_revision_, context_.registry.GetLeaseId(),
-                                 std::max(deadline_, Clock::now() + 1s));
+      WriteRecord(record_, record_revision_, std::max(deadline_, Clock::now() + 1s));
   absl::StatusOr<ForkState> state;
   if (revision.ok()) {
     state = MakeInitialState(record_, *revision);
@@ -205,6 +204,18 @@ absl::StatusOr<MemberIdentity> ForkLaunch::Commit() {
                GetForkId(), record_.clone_hosts_size(), guest_.uid, record_.image_bytes(),
                record_.pause_us(), timeline_);
   return identity;
+}
+
+// A lease can expire while its host is healthy. The registry then obtains another within a second.
+absl::StatusOr<int64_t> ForkLaunch::WriteRecord(const proto::ForkRecord& record,
+                                                int64_t expected_revision,
+                                                TimePoint deadline) const {
+  while (true) {
+    auto revision = context_.forks.WriteRecord(record, expected_revision,
+                                               context_.registry.GetLeaseId(), deadline);
+    if (!absl::IsFailedPrecondition(revision.status()) || Clock::now() >= deadline) return revision;
+    std::this_thread::sleep_for(50ms);
+  }
 }
 
 void ForkLaunch::NoteStep(const char* name) {

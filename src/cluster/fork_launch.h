@@ -40,6 +40,8 @@ class ForkLaunch {
   absl::Status ReserveHosts(const std::function<bool()>& is_cancelled);
   absl::Status OpenImage(std::unique_ptr<Snapshot> snapshot);
   absl::Status PrepareClones(int connection_fd, const std::function<bool()>& is_abandoned);
+  absl::StatusOr<int64_t> WriteRecord(const proto::ForkRecord& record, int64_t expected_revision,
+                                      TimePoint deadline) const;
   void NoteStep(const char* name);
   absl::Status ReportFailure(absl::Status status) const;
 
