@@ -51,7 +51,12 @@ def run_local(arguments: argparse.Namespace) -> int:
     """Start local pools and check them under random faults. Stops after a failed episode."""
     for transport in arguments.transport:
         options = LocalOptions(
-            transport, arguments.hosts, arguments.jobs, arguments.image_mib, arguments.seconds
+            transport=transport,
+            host_count=arguments.hosts,
+            job_count=arguments.jobs,
+            max_image_mib=arguments.image_mib,
+            episode_seconds=arguments.seconds,
+            mtu=arguments.mtu,
         )
         with start_local_check(options) as check:
             for profile in arguments.profile:
@@ -150,6 +155,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--forks", type=int, default=500, help="per transport and profile")
     local.add_argument("--transport", nargs="+", default=["multicast", "relay"], help="fan-outs")
     local.add_argument("--hosts", type=int, default=LocalOptions.host_count, help="pool size")
+    local.add_argument("--mtu", type=int, default=LocalOptions.mtu, help="of every link")
     local.add_argument("--profile", nargs="+", choices=PROFILES, default=PROFILES, help="faults")
     load = add_command("load", run_jobs)
     load.add_argument("--parent-hosts", nargs="+", help="for a local pool; default: this host")

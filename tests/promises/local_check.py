@@ -35,6 +35,7 @@ class LocalOptions:
     job_count: int = 8
     max_image_mib: int = 32
     episode_seconds: float = 30.0
+    mtu: int = 1500  # A page then spans several datagrams.
 
 
 class LocalCheck:
@@ -139,6 +140,7 @@ def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
                 transport=options.transport,
                 link_mbit=faults.LINK_MBIT,
                 disk_mib=DISK_MIB,
+                mtu=options.mtu,
             )
             yield LocalCheck(pool, workload, options)
         finally:
