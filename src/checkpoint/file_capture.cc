@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <linux/kcmp.h>
 #include <linux/magic.h>
+#include <sys/eventfd.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/timerfd.h>
@@ -47,6 +48,30 @@ bool IsHostPath(const GuestFile& file) {
   return IsStatelessDevice(file) ||
          (file.path.starts_with('/') && !file.IsWritable() &&
           (S_ISDIR(file.status.st_mode) || (file.flags & O_PATH) != 0 || IsKernelFile(file)));
+}
+
+// From a count of 2 or more, a read takes 1 in semaphore mode and everything otherwise.
+bool ProbeSemaphoreMode(int fd, uint64_t count) {
+  const bool is_raised = count < 2;
+  if (is_raised) eventfd_write(fd, 2);
+  eventfd_t value = 0;
+  eventfd_read(fd, &value);
+  const bool is_semaphore = value == 1;
+  if (is_semaphore && is_raised) {
+    eventfd_read(fd, &value);
+  } else {
+    eventfd_write(fd, is_semaphore ? 1 : count);
+  }
+  return is_semaphore;
+}
+
+OpenFile::EventCounter DescribeEventCounter(const GuestFile& file) {
+  OpenFile::EventCounter counter;
+  counter.set_count(ParseNumber(FindField(file.info, "eventfd-count"), 16));
+  const absl::string_view mode = FindField(file.info, "eventfd-semaphore");  // Since Linux 6.5.
+  counter.set_is_semaphore(mode.empty() ? ProbeSemaphoreMode(file.fd.Get(), counter.count())
+                                        : mode == "1");
+  return counter;
 }
 
 absl::Status DescribeTimer(const GuestFile& file, OpenFile::Timer& timer) {
@@ -175,9 +200,7 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
   } else if (IsHostPath(file)) {
     description.set_host_path(file.path);
   } else if (file.path == "anon_inode:[eventfd]") {
-    OpenFile::EventCounter& counter = *description.mutable_event_counter();
-    counter.set_count(ParseNumber(FindField(file.info, "eventfd-count"), 16));
-    counter.set_is_semaphore(FindField(file.info, "eventfd-semaphore") == "1");
+    *description.mutable_event_counter() = DescribeEventCounter(file);
   } else if (file.path == "anon_inode:[signalfd]") {
     description.set_signalfd_mask(ParseNumber(FindField(file.info, "sigmask"), 16));
   } else if (file.HasNumber(STDIN_FILENO)) {

@@ -7,7 +7,7 @@
 
 #include "state.h"
 
-static int epoll_fd, counter_fd, semaphore_fd, expired_fd, armed_fd, signal_fd;
+static int epoll_fd, counter_fd, semaphore_fd, empty_fd, expired_fd, armed_fd, signal_fd;
 
 static void expect_ready(int fd) {
   struct epoll_event events[2];
@@ -20,6 +20,9 @@ static void verify(bool is_clone) {
   expect_ready(counter_fd);
   EXPECT(eventfd_read(counter_fd, &value) == 0 && value == (uint64_t)1 << 40);
   EXPECT(eventfd_read(semaphore_fd, &value) == 0 && value == 1);
+  EXPECT(eventfd_write(empty_fd, 3) == 0);
+  for (int index = 0; index < 4; ++index)
+    EXPECT(eventfd_read(empty_fd, &value) == (index < 3 ? 0 : -1));
   EXPECT(read(expired_fd, &value, sizeof value) == sizeof value && value == 1);
   struct itimerspec setting;
   EXPECT(timerfd_gettime(armed_fd, &setting) == 0 && setting.it_value.tv_sec > 3000);
@@ -45,6 +48,7 @@ int main(void) {
   counter_fd = eventfd(0, 0);
   EXPECT(eventfd_write(counter_fd, (uint64_t)1 << 40) == 0);
   semaphore_fd = eventfd(5, EFD_SEMAPHORE);
+  empty_fd = eventfd(0, EFD_SEMAPHORE | EFD_NONBLOCK);
   expired_fd = start_timer((struct timespec){.tv_nsec = 1});
   EXPECT(poll(&(struct pollfd){.fd = expired_fd, .events = POLLIN}, 1, -1) == 1);
   armed_fd = start_timer((struct timespec){.tv_sec = 3600});
