@@ -1,0 +1,43 @@
+# The promise checker
+
+The problem: the fault tests of each component are written by its author and share its blind spots.
+The checker was written from the brief, `flockfork.h` and `docs/`, without reading `src/` or `proto/`.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where guests record | Their standard output, through `flockfork logs`; messages to the parent; a file that each event opens and closes | The file. The other two pass through the system under test and vanish with a wiped host, which is when the record matters. An open descriptor would make the process unforkable |
+| What a page should be | Digests taken by the parent; a model that the clone inherits | The model: a seed and a list of edits. It also covers the clone's own writes and nested forks, and names the wrong byte. Its digest is compared with the parent's, in case the model's own page is stale |
+| How to see an unlisted clone | Code after `ff_fork`; a second thread | A second thread that records when its network namespace changes. A spare that ran other threads without returning from `ff_fork` would be invisible otherwise. The same thread writes a counter round 64 pages, which tests that the fork instant is a single instant |
+| What a fault excuses | Everything during a fault; only errors and delays, per fork and per host | The second. The rule "an attempt fails only for a cause" would say nothing otherwise, because some fault is active nearly all the time |
+| Durability with many wipes | Guess the re-replication time; one wipe per episode | Episodes of 30 s, each audited and emptied. The promise is "any one host", so every lost result is a violation |
+| Leaked reservations | A metric; forks that need every slot | The forks: H hosts each fork onto the H-1 others with `max_clone_count` = H-1. It trusts no counter |
+| Testing the checker | Edited histories; a defective library | Both. Linker wrappers corrupt a real clone, which tests the guest's detection. Edited events cover the other rules in milliseconds |
+
+## What it found
+
+| Finding | How | Cause |
+|---|---|---|
+| The parent never returned from `ff_fork`, and spun | No fault. A `timeout_ms` of 3, in the first 63 forks | The deadline expired in mid-capture, and the call returned 1 in the parent. Fixed |
+| `flockforkd` aborted with `std::out_of_range`, three times in about 6,000 forks | Mixed faults | A clone shell was killed while its `/proc` file was being parsed. Fixed |
+| The standby filled at a constant 100 Mbit/s | 70 machines, with clones that fault rarely | 151,380 of 787,979 pages after 49 s. A local pool with three clones had filled 512 MiB in 5 s, so only the separate machines showed it |
+
+No wrong page, zeroed page, duplicate ID, lost result or doubly counted result appeared in any run.
+
+## Wrong guesses
+
+- The abort looked like a member lookup after an isolation, because both first cases followed one
+  and the index was 4. It was in the restorer, and unrelated to the fault. The backtrace took one
+  preloaded signal handler, and should have come before the guess.
+- Faults of up to 12 s almost never hit the commit of a fork: 6 of 741 calls lost their daemon. The
+  `rapid` profile raised that to 88 of 3,625. Only about 3% of those had committed, so that window was
+  also hit by hand, by pausing etcd and a clone's host around the commit. The library asks the
+  restarted daemon for the outcome, and both outcomes were reported correctly.
+- A parent keeps its handle after `setuid`. A test called that a hole, but the daemon authorizes the
+  member's process, like an open file. The test was dropped and the behavior documented.
+- Forks that seemed stuck after the faults had ended were waiting out `restart_timeout_seconds`.
+- A scan in which all clones read the same shuffled order is one fault at a time, not 64. It moved
+  26 MiB in 5 s, so the first attempt to cut the power at 30% delivery did so at 3%.
+- On separate machines a second, redundant audit was ended by SIGTERM, and the checker reported its
+  seven interrupted commands as violations. The complete audit of the same forks had none.
