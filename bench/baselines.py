@@ -32,12 +32,13 @@ class Transfer:
 
 
 def run_tcp_transfer(
-    pool: BenchmarkPool, topology: str, clone_count: int, size_bytes: int
+    pool: BenchmarkPool, topology: str, clone_count: int, size_bytes: int, min_clone_count: int = 0
 ) -> JsonObject:
     """Returns the report of bench/guests/transfer_guest.cc."""
     options = {
         "topology": topology,
         "clones": clone_count,
+        "min_clones": min_clone_count,
         "size_bytes": size_bytes,
         "port": TRANSFER_PORT,
         "addresses": pool.get_ready_addresses(),
@@ -48,9 +49,10 @@ def run_tcp_transfer(
 
 def measure_link_mbit(pool: BenchmarkPool, host_names: Collection[str], size_bytes: int) -> float:
     """Returns the all-to-all receive rate of the slowest among the parent and `host_names`."""
-    # Placement cannot be steered, so the transfer covers every host.
+    # Placement cannot be steered, so the transfer covers every host that accepts a clone.
     clone_count = len(pool.get_ready_addresses()) - 1
-    report = run_tcp_transfer(pool, "all-to-all", clone_count, min(size_bytes, MAX_PROBE_BYTES))
+    size_bytes = min(size_bytes, MAX_PROBE_BYTES)
+    report = run_tcp_transfer(pool, "all-to-all", clone_count, size_bytes, len(host_names))
     members = [clone for clone in report["clones"] if clone["host"] in host_names]
     members.append(report["parent"])
     return float(min(member["received_bytes"] * 8e-6 / member["seconds"] for member in members))

@@ -1,7 +1,8 @@
 // Times plain TCP transfers between the hosts of a pool: the baselines, and the probe for W.
 //
 // A fork only starts the program on every host; the data is generated afterwards. The argument is a
-// JSON object with "topology", "clones", "size_bytes", "port", and "addresses" by host name.
+// JSON object with "topology", "clones", "min_clones", "size_bytes", "port", and the hosts'
+// "addresses".
 //   parallel-tcp  the parent sends size_bytes to each clone
 //   tcp-chain     size_bytes flow through the members in ID order, pipelined
 //   all-to-all    each member receives size_bytes, in equal parts from all others
@@ -135,8 +136,10 @@ class TransferMember {
 };
 
 void RunTransfer(const Json& options) {
-  const ff_fork_options fork_options{
-      .clone_count = options["clones"], .max_attempts = 1, .timeout_ms = 30'000};
+  const ff_fork_options fork_options{.clone_count = options["clones"],
+                                     .min_clone_count = options["min_clones"],
+                                     .max_attempts = 1,
+                                     .timeout_ms = 30'000};
   ff_cluster* cluster = nullptr;
   const int member_id = CheckCall(ff_fork(&fork_options, &cluster));
   const Json report = TransferMember(options, cluster).RunTransfer();
