@@ -8,6 +8,7 @@
 namespace flockfork {
 namespace {
 
+constexpr Duration kReorderingPerMember = 750us;
 constexpr uint32_t kSiblingAttemptCount = 3;
 // Heavier loss is congestion, which siblings would worsen, or is common to all members.
 constexpr double kSiblingRequestsPerDatagram = 0.4;
@@ -39,6 +40,8 @@ bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement) {
   UpdateRoster(announcement);
   if (stream_ && stream_->GetStartSequence() == announcement.start_sequence()) return false;
   stream_.emplace(context_, DatagramKind::kGroupStream, stream_id_, announcement.start_sequence());
+  // Relays let blocks of different sizes overtake each other, the more so in a large group.
+  stream_->RecordReordering(announcement.roster_size() * kReorderingPerMember);
   history_ = {};
   multicast_datagram_count_ = 0;
   return announcement.has_missed_pages();

@@ -22,6 +22,7 @@ constexpr uint32_t kMinOfferSampleSize = 2048;
 enum class Warmth { kUnknown, kWarm, kCold };
 
 Warmth GetWarmth(const proto::ReceiverStatus& status) {
+  if (!status.has_cached_pages()) return Warmth::kCold;
   if (status.offered_page_count() < kMinOfferSampleSize) return Warmth::kUnknown;
   return status.reused_page_count() >= status.offered_page_count() / 2 ? Warmth::kWarm
                                                                        : Warmth::kCold;
@@ -217,24 +218,22 @@ bool GroupMembership::HasMissedPages(Endpoint endpoint) const {
 }
 
 GroupMembership::CacheRole GroupMembership::GetCacheRole(Endpoint endpoint) const {
-  const auto host = hosts_.find(endpoint);
-  if (host == hosts_.end() || !IsMember(endpoint) ||
-      GetWarmth(host->second.status) != Warmth::kCold) {
-    return CacheRole::kMajority;
-  }
+  if (!IsMember(endpoint)) return CacheRole::kUnknown;
+  if (GetWarmth(hosts_.at(endpoint).status) != Warmth::kCold) return CacheRole::kMajority;
   size_t warm_count = 0;
   size_t unknown_count = 0;
   for (const Endpoint member : roster_) {
     const proto::ReceiverStatus& status = hosts_.at(member).status;
     if (GetWarmth(status) == Warmth::kWarm) ++warm_count;
-    if (GetWarmth(status) == Warmth::kUnknown && status.has_cached_pages() &&
-        !HasMissedPages(member)) {
+    if (GetWarmth(status) == Warmth::kUnknown && !HasMissedPages(member)) {
       ++unknown_count;
     }
   }
   if (2 * warm_count >= roster_.size()) return CacheRole::kMinority;
-  return 2 * (warm_count + unknown_count) >= roster_.size() ? CacheRole::kUnknown
-                                                            : CacheRole::kMajority;
+  // An idle stream makes no further offers that could decide it.
+  return stream_.IsBusy() && 2 * (warm_count + unknown_count) >= roster_.size()
+             ? CacheRole::kUnknown
+             : CacheRole::kMajority;
 }
 
 void GroupMembership::Announce(Endpoint endpoint, HostState& host) {

@@ -34,7 +34,7 @@ class GroupMembership {
   enum class CacheRole {
     kMajority,  // The group should be sent what the host misses.
     kMinority,  // Most members have cached what it misses, so it should copy from one of them.
-    kUnknown,   // Too few members have reported on the offers.
+    kUnknown,   // It is not a member, or too few members have reported on the offers.
   };
 
   GroupMembership(PeerContext& context, StreamSender& stream);

@@ -8,6 +8,8 @@ namespace {
 // The log is not trimmed below this size, so that a host that joins soon after the others can still
 // get the startup pages as repairs.
 constexpr uint64_t kRetainedStartBytes = 4 << 20;
+// The largest burst that a relay may be asked to send at once.
+constexpr size_t kMaxUnpacedBytes = 640 << 10;
 
 }  // namespace
 
@@ -133,11 +135,14 @@ void GroupServer::SendDirectly(std::span<const StoredDatagram> datagrams, Route 
 
 void GroupServer::SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams,
                               Route route, std::optional<Endpoint> blocked_receiver) {
-  const bool is_paced = route != Route::kForwardUrgent || stream_.IsBusy();
+  const std::vector<Endpoint>& roster = membership_.GetRoster();
+  const bool is_latency_bound =
+      stream_.IsInStartupPhase() || (route == Route::kForwardUrgent && !stream_.IsBusy());
+  const bool is_paced =
+      !is_latency_bound || GetTotalBytes(datagrams) * roster.size() > kMaxUnpacedBytes;
   HopHeader hop{.route = route,
                 .rate = is_paced ? stream_.GetFlowController().GetRate() : 0,
                 .send_time_us = ToWireTime(context_.now)};
-  const std::vector<Endpoint>& roster = membership_.GetRoster();
   if (blocked_receiver) {
     const auto entry = std::ranges::lower_bound(roster, *blocked_receiver);
     if (entry != roster.end() && *entry == *blocked_receiver) {

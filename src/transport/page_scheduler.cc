@@ -43,7 +43,12 @@ PageScheduler::FaultResult PageScheduler::HandleFault(const Fault& fault) {
       }
     }
   }
-  const bool is_offer = fault.is_cacheable && is_offer_enabled_ && fault.position != nullptr;
+  if (is_offer_enabled_ && fault.position == nullptr) {
+    // The members may not need the data, so they are only offered the page.
+    if (!offered_pages_.Contains(page)) QueuePage(page);
+    return FaultResult::kMissed;
+  }
+  const bool is_offer = fault.is_cacheable && is_offer_enabled_;
   if (sent_pages_.Contains(page) || (is_offer && offered_pages_.Contains(page))) {
     return HandleFaultOnScheduledPage(fault);
   }

@@ -9,7 +9,7 @@ namespace {
 // Above the datagram count of the sender's window.
 constexpr Sequence kMaxWindowDatagramCount = 1 << 17;
 constexpr Duration kMinScanInterval = 1ms;
-constexpr Duration kMaxReordering = 200ms;
+constexpr Duration kMaxReordering = 250ms;
 constexpr Duration kMaxEarlyArrival = 600ms;
 constexpr double kReorderingDecaySeconds = 0.5;
 // The fragments of a block travel back to back.

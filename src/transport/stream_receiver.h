@@ -42,6 +42,8 @@ class StreamReceiver {
 
   Result HandleDatagram(const InboundDatagram& datagram);
   void HandleProbe(Sequence end_sequence);
+  // Reports that an original can be overtaken by `lateness`. The allowance decays.
+  void RecordReordering(Duration lateness);
   void RequestRepairs(RepairSourceSelector select_source, Wakeup& wakeup);
 
   // Whether there is news for the sender, and `interval` has passed since the last feedback.
@@ -77,7 +79,6 @@ class StreamReceiver {
   Sequence GetCumulativeSequence() const;
   // Returns false if the datagram had been received before.
   bool RecordArrival(const InboundDatagram& datagram, const FragmentHeader& fragment);
-  void RecordReordering(Duration lateness);
   std::optional<Bytes> AddFragment(const InboundDatagram& datagram, const FragmentHeader& fragment);
   const PartialBlock* FindPartialBlock(Sequence sequence) const;
   TimePoint GetRequestTime(const Gap& gap, const PartialBlock* block) const;

@@ -14,6 +14,7 @@ constexpr size_t kMinBlockBytes = 9 << 10;
 constexpr Duration kPipelineDuration = 16ms;
 constexpr size_t kMinPipelineBlockCount = 6;
 constexpr size_t kMaxPipelineBlockCount = 48;
+constexpr uint64_t kStartupBytes = 512 << 10;
 constexpr Duration kBusyDuration = 50ms;
 constexpr uint32_t kMaxRepairCountPerRequest = 4096;
 
@@ -59,7 +60,9 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   const std::optional<Priority> priority = pipeline_.GetNextPriority();
   if (priority == Priority::kUrgent && flow_controller_.IsWindowOpen(/*is_urgent=*/true)) {
     const size_t sent_bytes = SendNextBlock();
-    pacer_.Charge(sent_bytes, rate, context_.now);
+    // The group's scheduler limits urgent blocks. A single receiver's faults have no such limit,
+    // and would starve the bulk data that ends them.
+    if (kind_ == DatagramKind::kGroupStream) pacer_.Charge(sent_bytes, rate, context_.now);
     interval_.urgent_bytes += sent_bytes;
     return true;
   }
@@ -186,8 +189,9 @@ void StreamSender::HandleRepairRequest(Endpoint receiver, const proto::RepairReq
 void StreamSender::RepairOverdueBlock(Endpoint receiver, Sequence sequence) {
   const SentBlock* block = log_.FindBlock(sequence);
   if (block == nullptr || !flow_controller_.ShouldRepair(receiver, context_.now) ||
-      context_.now - block->send_time < GetFlightTime())
+      context_.now - block->send_time < GetFlightTime()) {
     return;
+  }
   for (sequence = block->first_sequence; sequence < block->GetEndSequence(); ++sequence) {
     repair_queue_.Request(sequence, receiver, GetFlightTime(), context_.now);
   }
@@ -196,6 +200,10 @@ void StreamSender::RepairOverdueBlock(Endpoint receiver, Sequence sequence) {
 void StreamSender::TrimLog() {
   log_.Trim(flow_controller_.GetStableSequence());
   repair_queue_.Trim();
+}
+
+bool StreamSender::IsInStartupPhase() const {
+  return kind_ == DatagramKind::kGroupStream && log_.GetEndOffset().wire_bytes < kStartupBytes;
 }
 
 bool StreamSender::IsBusy() const {
@@ -207,6 +215,7 @@ bool StreamSender::IsBusy() const {
 size_t StreamSender::GetBlockBytes() const {
   const size_t batch_bytes = kMaxBatchBytes / max_datagram_bytes_ *
                              (max_datagram_bytes_ - kDatagramOverheadBytes - FragmentHeader::kSize);
+  if (IsInStartupPhase()) return kMinBlockBytes;
   const auto member_count = static_cast<int64_t>(flow_controller_.GetMembers().size());
   const Duration duration =
       std::min(kBlockDuration, kMaxRelayDuration / std::max<int64_t>(member_count, 1));
@@ -215,9 +224,10 @@ size_t StreamSender::GetBlockBytes() const {
 }
 
 Duration StreamSender::GetFlightTime() const {
-  // A relay takes one block's time for each member.
+  // A relay takes one block's time for each member, and may have an earlier block to finish.
+  const bool is_recently_busy = IsBusy() || context_.now - last_paced_time_ < 2 * kMaxRelayDuration;
   const size_t relayed_bytes =
-      IsBusy() ? GetBlockBytes() * flow_controller_.GetMembers().size() : 0;
+      is_recently_busy ? 2 * GetBlockBytes() * flow_controller_.GetMembers().size() : 0;
   return std::max(2 * flow_controller_.GetFeedbackDelay(),
                   GetTransmissionTime(relayed_bytes, flow_controller_.GetRate())) +
          10ms;

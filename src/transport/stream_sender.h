@@ -45,6 +45,9 @@ class StreamSender {
   void SetMaxDatagramBytes(size_t size_bytes) { max_datagram_bytes_ = size_bytes; }
   // Whether paced blocks are queued or have just been sent.
   bool IsBusy() const;
+  // Whether the stream is still at the pages for which ff_fork waits. Their blocks are small, so
+  // that many relays forward them at once.
+  bool IsInStartupPhase() const;
 
   BlockPipeline& GetPipeline() { return pipeline_; }
   FlowController& GetFlowController() { return flow_controller_; }
