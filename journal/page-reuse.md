@@ -1,0 +1,56 @@
+# Verified reuse
+
+## Design
+
+One table for each user maps SHA-256 digests to pages in 2 MiB chunks. The transport already sends the
+server's digest with every page, so filling the cache hashes nothing, and a page is hashed when it is
+used. The bytes are copied to a private 256 KiB buffer first: checking them in place would let an entry
+change between the check and `UFFDIO_COPY`. Because every use is checked, evictable chunks can be
+`MADV_FREE`, and the kernel reclaims them before any clone runs out of memory.
+
+| Hash, one core, 4 KiB pages | s/GiB |
+|---|---|
+| OpenSSL SHA-256 | 0.76 |
+| IPsec-MB multi-buffer SHA-256 (chosen) | 0.41 |
+
+A keyed GHASH would be faster, but a lookup across forks needs a pool-wide key, and one tag has only
+128 bits. It was not built.
+
+## When the cache is filled
+
+1. **While pages arrive.** Simple, and a host is warm as soon as it has the image. On 2-core VMs it
+   capped cold delivery to 64 clones at about 75 MB/s: new memory costs 4 to 7 CPU seconds per GB there,
+   and the cache doubled the amount.
+2. **While a core is idle, and otherwise after delivery, from the clone's memory.** Chosen. In the
+   64-clone minimap2 run one sampled host copied 96% of its pages late, and every host was fully warm
+   for the next fork.
+
+The late copy is not free. It runs at nice value 5 beside the aligner, as does the collapse at normal
+priority, and in one run with both the first slice took 15 s instead of 7. `SCHED_IDLE` would hide that,
+but a job that keeps both cores busy would then never warm its host. A clone that exits at once leaves
+its host partly warm.
+
+## A standby's copy
+
+At first a standby pinned the cache's chunks, so that a warm standby needed no second copy. One matching
+page then pinned a whole chunk: an index that shares a few scattered pages with an older one would have
+pinned the entire cache, beyond what admission had reserved. I found this by reading, not by a failure.
+Pinned pages now have a private partition, which also removed the code that had to undo `MADV_FREE`.
+
+## Why a warm fork is still slow on VMs
+
+With minimap2's 3 GB index and 64 clones on 2-core VMs, a warm host received 1.1% of the image, but
+delivery took 13 s. The work itself is about 1.2 s/GB. On a typical host the two store workers used 30%
+of a core, while the collapse thread used a whole one, and the group moved at the pace of its slowest
+host. Delivery began at 550 MB/s and fell to 100 MB/s once the hosts had used up the memory that the
+hypervisor still backed. The same effect shows in minimap2's own load time: 18.7 s into new memory, and
+2.9 s right after another process had freed 3 GB.
+
+Not built, in the order that I would try them:
+
+- Free each cache chunk just before the clone needs memory for its pages, so that the clone gets backed
+  memory, and refill the cache later. It needs no more memory, but a short-lived clone would cool its
+  host.
+- Let a warm host acknowledge an offer at once and fill at its own pace, so that one slow host does not
+  hold back the digests for all. That would improve the median, not the slowest clone.
+- Keep an exited clone's memory as a lazily freed reserve. It doubles what an idle host holds.
