@@ -49,7 +49,7 @@ int CloneHandle::CollapseBlock(uint64_t address) const {
   return syscall(SYS_process_madvise, pidfd_.Get(), &block, 1, kAdviceCollapse, 0) < 0 ? errno : 0;
 }
 
-std::vector<AddressRange> CloneHandle::ReadWipeOnForkRanges() const {
+std::vector<AddressRange> CloneHandle::ReadUninheritedRanges() const {
   const auto smaps = ReadTextFile(absl::StrFormat("/proc/%d/smaps", pid_));
   // After the exit, pid_ may belong to another process.
   if (!smaps.ok() || HasProcessExited(pidfd_.Get())) return {};
@@ -61,7 +61,8 @@ std::vector<AddressRange> CloneHandle::ReadWipeOnForkRanges() const {
     if (uint64_t start = 0, end = 0;
         absl::SimpleHexAtoi(bounds.first, &start) && absl::SimpleHexAtoi(bounds.second, &end)) {
       mapping = {start, end - start};
-    } else if (absl::StartsWith(line, "VmFlags:") && absl::StrContains(line, " wf")) {
+    } else if (absl::StartsWith(line, "VmFlags:") &&
+               (absl::StrContains(line, " wf") || absl::StrContains(line, " dc"))) {
       ranges.push_back(mapping);
     }
   }

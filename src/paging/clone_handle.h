@@ -29,8 +29,8 @@ class CloneHandle {
   // Applies MADV_COLLAPSE to the 2 MiB at `address`. Returns 0 or an errno value.
   int CollapseBlock(uint64_t address) const;
 
-  // Returns the mappings with MADV_WIPEONFORK, which userfaultfd does not report.
-  std::vector<AddressRange> ReadWipeOnForkRanges() const;
+  // Returns the mappings with MADV_WIPEONFORK or MADV_DONTFORK, which userfaultfd does not report.
+  std::vector<AddressRange> ReadUninheritedRanges() const;
 
  private:
   CloneHandle() = default;

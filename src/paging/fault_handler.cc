@@ -161,7 +161,7 @@ absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& add
   if (messages.children.empty()) return messages.tracking_status;
 
   if (address_space == clone_space_) {
-    for (const AddressRange range : clone_.ReadWipeOnForkRanges()) {
+    for (const AddressRange range : clone_.ReadUninheritedRanges()) {
       for (const auto& child : messages.children) child->Wipe(range);
     }
   }

@@ -296,7 +296,7 @@ TEST_F(FaultHandlerTest, ChildDoesNotSeeLaterWritesOfTheClone) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, ChildSeesZerosInAWipeOnForkRange) {
+TEST_F(FaultHandlerTest, ChildSeesZerosInRangesThatItDoesNotInherit) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
     CheckPages({10, 2});
@@ -306,6 +306,8 @@ TEST_F(FaultHandlerTest, ChildSeesZerosInAWipeOnForkRange) {
       FF_CHECK(IsZero(GetTestPage(10), 4));
       CheckPages({14, 6});
       CheckPages({24, 6});
+      RemapPages(GetTestPage(14), 6, 10, 0);
+      FF_CHECK(IsZero(GetTestPage(20), 4));
     });
     CheckPages({0, 30});
   });
