@@ -10,6 +10,10 @@ namespace flockfork {
 // etcd's default for --max-txn-ops.
 inline constexpr int kMaxTransactionOperations = 128;
 
+// A transaction of this size takes no further operation. The rest of the 1.5 MiB that is etcd's
+// default for --max-request-bytes is for the operation that crosses it.
+inline constexpr size_t kFullTransactionBytes = size_t{1} << 20;
+
 // Returns the first key after all those that start with `prefix`, whose last byte is ASCII.
 std::string GetPrefixEnd(std::string prefix);
 

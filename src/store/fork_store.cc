@@ -63,7 +63,10 @@ etcd::TxnRequest MakeCloneUpdate(const ForkState& state, const ForkStore::CloneM
     const std::string key = GetMemberKey(fork_id, clone_id);
     *request.add_comparisons() = RequireRevision(key, state.member_revisions[clone_id]);
     *request.add_on_success() = MakePut(key, EncodeRecord(member));
-    if (request.on_success_size() == kMembersPerTransaction) break;
+    if (request.on_success_size() == kMembersPerTransaction ||
+        request.ByteSizeLong() >= kFullTransactionBytes) {
+      break;
+    }
   }
   return request;
 }

@@ -106,6 +106,20 @@ TEST_F(ForkStoreTest, KillFailsTheRunningClonesOfTheLargestFork) {
   EXPECT_EQ(state.members[256].failure_reason(), "killed");
 }
 
+TEST_F(ForkStoreTest, KillSplitsRecordsThatExceedTheRequestSizeLimit) {
+  constexpr uint32_t kCloneCount = 100;
+  CreateFork(MakeTestRecord("f", kCloneCount));
+  MemberRecord member = ReadFork().members[1];
+  for (int attempt = 1; attempt < 100; ++attempt) {
+    member.add_earlier_attempts()->set_failure_reason(std::string(200, 'x'));
+  }
+  for (uint32_t clone_id = 1; clone_id <= kCloneCount; ++clone_id) {
+    ASSERT_OK(store_.WriteMember("f", clone_id, member, 0, 0, deadline_).status());
+  }
+  ASSERT_OK(store_.KillFork("f", deadline_));
+  EXPECT_EQ(ReadFork().CountClones(MemberRecord::FAILED), kCloneCount);
+}
+
 TEST_F(ForkStoreTest, KillPreventsTheCommitOfAPreparingFork) {
   ForkRecord record = MakeTestRecord("f", 0);
   record.set_phase(ForkRecord::PREPARING);
