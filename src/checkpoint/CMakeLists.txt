@@ -10,9 +10,10 @@ flockfork_add_library(platform
 
 flockfork_add_library(checkpoint
   SOURCES byte_source.cc channel_capture.cc confinement.cc file_capture.cc frozen_image.cc
-          guest_file.cc guest_threads.cc mapping_capture.cc memory_files.cc memory_layout.cc
-          page_map.cc process_capture.cc process_socket.cc range_set.cc snapshot.cc
-          snapshot_process.cc source_file.cc startup_pages.cc stopped_thread.cc tracee.cc
+          futex_pages.cc guest_file.cc guest_threads.cc mapping_capture.cc memory_files.cc
+          memory_layout.cc page_map.cc process_capture.cc process_socket.cc range_set.cc
+          snapshot.cc snapshot_process.cc source_file.cc startup_pages.cc stopped_thread.cc
+          tracee.cc
   LIBRARIES ff_platform)
 
 flockfork_add_test(checkpoint

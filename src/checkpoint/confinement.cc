@@ -108,10 +108,18 @@ absl::Status CheckProcessConfinement(pid_t pid) {
 
 // No interface shows a domain, but the kernel limits the depth of one. So the snapshot, which needs
 // no rights, is made to add the maximal number of layers, and any inherited layer makes that fail.
-absl::Status CheckLandlock(pid_t snapshot_pid, uint64_t syscall_address, TimePoint deadline) {
+absl::Status CheckLandlock(const PeerIdentity& guest, pid_t snapshot_pid, uint64_t syscall_address,
+                           TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const Tracee snapshot, Tracee::Seize(snapshot_pid, PTRACE_O_EXITKILL));
   FF_RETURN_IF_ERROR(snapshot.Interrupt());
   FF_RETURN_IF_ERROR(snapshot.WaitForInterrupt(deadline));
+  // The guest chose `syscall_address` and this process, which may since have executed a
+  // set-user-ID program.
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(snapshot_pid, "status"));
+  FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
+  if (!ParseCredentials(status_text).no_new_privs()) {
+    return absl::InvalidArgumentError("the snapshot process lacks the guest's no_new_privs");
+  }
   FF_ASSIGN_OR_RETURN(const user_regs_struct original_registers, snapshot.GetRegisters());
   user_regs_struct registers = original_registers;
   registers.rip = syscall_address;

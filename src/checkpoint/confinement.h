@@ -29,6 +29,7 @@ absl::Status CheckProcessConfinement(pid_t pid);
 // Refuses a guest whose snapshot process has inherited a Landlock domain. The snapshot has
 // no_new_privs, and a `syscall` instruction at `syscall_address`. Call it on a thread that exits
 // afterwards.
-absl::Status CheckLandlock(pid_t snapshot_pid, uint64_t syscall_address, TimePoint deadline);
+absl::Status CheckLandlock(const PeerIdentity& guest, pid_t snapshot_pid, uint64_t syscall_address,
+                           TimePoint deadline);
 
 }  // namespace flockfork

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/futex_pages.h"
 #include "checkpoint/limits.h"
 #include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
@@ -177,6 +178,9 @@ absl::Status GuestThreads::DescribeThread(const StoppedThread& thread,
     return MakeErrnoError("get_robust_list(tid=%d) failed", tid);
   }
   description.set_robust_list_address(robust_list_address);
+  for (const uint64_t address : FindFutexPages(tracee, registers, robust_list_address)) {
+    description.add_futex_page_addresses(address);
+  }
   return ReadPendingSignals(tracee, 0, *description.mutable_pending_signals());
 }
 
@@ -209,6 +213,10 @@ absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
     description.mutable_credentials()->set_securebits(state.securebits);
   }
 
+  return absl::OkStatus();
+}
+
+absl::Status GuestThreads::ResumeCaller() {
   std::erase_if(stopped_threads_, [&](const StoppedThread& thread) {
     return thread.GetTracee().GetTid() == caller_.GetTid();
   });

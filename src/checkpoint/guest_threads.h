@@ -24,9 +24,10 @@ class GuestThreads {
 
   // Call these in order.
   absl::Status StopOtherThreads();
-  // Stops the calling thread too, adds the threads and pending signals to `descriptor`, and resumes
-  // the calling thread.
+  // Stops the calling thread too, and adds the threads and pending signals to `descriptor`.
   absl::Status DescribeThreads(proto::Descriptor& descriptor);
+  // The guest can then execute a set-user-ID program, so read its files and memory before this.
+  absl::Status ResumeCaller();
 
  private:
   GuestThreads(const PeerIdentity& guest, const agent_protocol::Hello& hello, Tracee caller,

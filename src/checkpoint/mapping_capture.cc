@@ -131,6 +131,15 @@ absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_fi
   return absl::OkStatus();
 }
 
+absl::Status MappingCapture::CheckNoUserfaultfd() const {
+  for (const GuestMapping& mapping : mappings_) {
+    if (!mapping.HasFlag("um")) continue;
+    return MakeRefusal("%s is registered with a userfaultfd; unregister it before ff_fork",
+                       GetMappingName(mapping));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<bool> MappingCapture::AdoptSnapshotFlags(SnapshotProcess& snapshot,
                                                         TimePoint deadline) {
   std::vector<AddressRange> large_ranges;

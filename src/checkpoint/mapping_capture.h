@@ -39,6 +39,10 @@ class MappingCapture {
   // that was not copied, in which case the capture must be repeated with `reads_flags`.
   absl::StatusOr<bool> AdoptSnapshotFlags(SnapshotProcess& snapshot, TimePoint deadline);
 
+  // Refuses a mapping whose missing pages another process supplies, because they look untouched.
+  // Needs the mappings' flags.
+  absl::Status CheckNoUserfaultfd() const;
+
   const std::vector<GuestMapping>& GetMappings() const { return mappings_; }
 
  private:

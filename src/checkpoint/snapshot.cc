@@ -90,6 +90,7 @@ absl::Status CaptureAttempt::PauseAndFork(bool reads_flags) {
   FF_RETURN_IF_ERROR(DescribeProcess(request_.guest.pid, connection_fd, deadline, descriptor));
   FF_RETURN_IF_ERROR(threads->DescribeThreads(descriptor));
   FF_RETURN_IF_ERROR(CaptureFilesAndMappings(reads_flags));
+  FF_RETURN_IF_ERROR(threads->ResumeCaller());
   FF_ASSIGN_OR_RETURN(snapshot_, SnapshotProcess::Fork(connection_fd, deadline));
   threads.reset();
   pause_duration = Clock::now() - pause_start;
@@ -115,8 +116,8 @@ absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
   const bool is_clone = request_.get_unfetched_ranges != nullptr;
   FF_RETURN_IF_ERROR(snapshot_->Open(request_.guest, is_clone, request_.deadline));
   if (CallerHasNoNewPrivs()) {  // Without it, only an administrator can enter a Landlock domain.
-    FF_RETURN_IF_ERROR(
-        CheckLandlock(snapshot_->GetPid(), hello_.trampoline_address, request_.deadline));
+    FF_RETURN_IF_ERROR(CheckLandlock(request_.guest, snapshot_->GetPid(), hello_.trampoline_address,
+                                     request_.deadline));
   }
   // The two steps use different fields of the mappings.
   auto flags_result = std::async(std::launch::async, [this] {
@@ -129,6 +130,7 @@ absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
   FF_RETURN_IF_ERROR(snapshot_->CheckAlive(request_.deadline));
   if (!is_complete) return false;
   FF_RETURN_IF_ERROR(untouched_ranges.status());
+  if (!is_clone) FF_RETURN_IF_ERROR(mappings_.CheckNoUserfaultfd());
 
   const RangeSet zero_ranges = untouched_ranges->Unite(scratch_ranges_);
   DescribeMemory(mappings, snapshot_, zero_ranges, *image, descriptor);

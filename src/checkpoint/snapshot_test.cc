@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/socket_io.h"
+#include "checkpoint/confinement.h"
 #include "checkpoint/process_socket.h"
 #include "checkpoint/procfs.h"
 #include "checkpoint/test_guest.h"
@@ -131,6 +132,27 @@ TEST_F(SnapshotTest, RefusesAProcessOfAnotherUser) {
   request_.guest.uid = 54321;
   EXPECT_THAT(std::string(CaptureGuest().status().message()),
               testing::HasSubstr("has a user or group ID other than uid=54321"));
+}
+
+TEST_F(SnapshotTest, LandlockCheckInjectsNoCallIntoAProcessOfAnotherUser) {
+  ASSERT_EQ(CaptureGuest().status(), absl::OkStatus());  // Waits for the guest's start.
+  absl::Status status;
+  std::thread([&] {
+    status = CheckLandlock({.uid = 54321}, guest_pid_, /*syscall_address=*/0, Clock::now() + 1min);
+  }).join();
+  EXPECT_THAT(std::string(status.message()),
+              testing::HasSubstr("has a user or group ID other than uid=54321"));
+}
+
+// A running guest could execute a set-user-ID program, whose files and memory would be captured.
+TEST_F(SnapshotTest, GuestStaysStoppedWhileItsFilesAndMappingsAreRead) {
+  std::string status_text;
+  request_.get_unfetched_ranges = [&] {
+    status_text = ReadProcFile(guest_pid_, "status").value();
+    return std::vector<AddressRange>();
+  };
+  ASSERT_EQ(CaptureGuest().status(), absl::OkStatus());
+  EXPECT_EQ(FindField(status_text, "State"), "t (tracing stop)");
 }
 
 TEST_F(SnapshotTest, GuestContinuesWheneverTheDeadlineExpires) {

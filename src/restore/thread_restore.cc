@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 #include <linux/sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -21,6 +22,9 @@ void AddStateCalls(const proto::Thread& thread, pid_t pid, Restorer& restorer,
   program.AddCall("set_tid_address", SYS_set_tid_address, thread.clear_tid_address());
   program.AddCall("set_robust_list", SYS_set_robust_list, thread.robust_list_address(),
                   sizeof(robust_list_head));
+  for (const uint64_t address : thread.futex_page_addresses()) {
+    program.AddOptionalCall(SYS_madvise, address, kPageSize, MADV_POPULATE_READ);
+  }
   if (thread.signal_stack_bytes() != 0) {
     const stack_t stack{.ss_sp = reinterpret_cast<void*>(thread.signal_stack_address()),
                         .ss_flags = static_cast<int>(thread.signal_stack_flags()),

@@ -2,10 +2,12 @@
 #include <linux/filter.h>
 #include <linux/landlock.h>
 #include <linux/seccomp.h>
+#include <linux/userfaultfd.h>
 #include <netinet/in.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -45,6 +47,24 @@ static void watch_closed_descriptor(void) {
   const int fd = eventfd(0, 0);
   EXPECT(epoll_ctl(epoll_fd, EPOLL_CTL_ADD, fd, &(struct epoll_event){EPOLLIN, {0}}) == 0);
   EXPECT(dup(fd) >= 0 && close(fd) == 0);
+}
+
+static void register_with_external_pager(void) {
+  const int fd = (int)syscall(SYS_userfaultfd, 0);
+  struct uffdio_api api = {.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK};
+  EXPECT(ioctl(fd, UFFDIO_API, &api) == 0);
+  if (fork() == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    struct uffd_msg event;
+    for (int newest_fd = fd; read(newest_fd, &event, sizeof event) > 0;) {
+      newest_fd = (int)event.arg.fork.ufd; /* The snapshot forks too. */
+    }
+    _exit(1);
+  }
+  struct uffdio_register request = {
+      .range = {(uintptr_t)map_memory(kPageSize, MAP_PRIVATE, -1), kPageSize},
+      .mode = UFFDIO_REGISTER_MODE_MISSING};
+  EXPECT(ioctl(fd, UFFDIO_REGISTER, &request) == 0 && close(fd) == 0);
 }
 
 static void open_many_descriptors(void) {
@@ -100,6 +120,7 @@ static const struct {
     {"inotify", open_inotify},
     {"terminal", open_terminal},
     {"stale_epoll_target", watch_closed_descriptor},
+    {"external_pager", register_with_external_pager},
     {"many_descriptors", open_many_descriptors},
     {"many_mappings", create_many_mappings},
     {"many_threads", start_many_threads},
