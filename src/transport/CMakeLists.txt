@@ -10,4 +10,6 @@ flockfork_add_library(transport
   SOURCES ${sources}
   LIBRARIES ff_base ff_transport_proto absl::any_invocable absl::btree absl::node_hash_map
             OpenSSL::Crypto PkgConfig::codecs ${IPSEC_MB_LIBRARY})
+# IPsec-MB declares the alignment of its structures only if this is defined.
+target_compile_definitions(ff_transport PRIVATE LINUX)
 flockfork_add_test(transport SOURCES ${test_sources} LIBRARIES ff_transport)

@@ -43,6 +43,8 @@ constexpr Field kSequence{28, 4};
 constexpr Field kAuthenticatedFields{10, 22};
 
 constexpr uint64_t kIncompleteFlag = 0x80;  // In kRoute.
+static_assert(alignof(gcm_key_data) == 64);
+
 constexpr double kRateUnit = 128 << 10;
 
 // The GCM functions only read the manager's function table, so all threads can share one.

@@ -153,8 +153,12 @@ RateSample FlowController::TakeSample(MemberProgress& member, const RateSample& 
   member.shortfall_count = is_short ? member.shortfall_count + 1 : 0;
   // Without a new measurement, the last one fades.
   if (!member.min_queue_delay) member.queue_delay /= 2;
+  // A single member reports too often for one report to filter the path's jitter.
+  const Duration queue_delay = members_.size() == 1
+                                   ? member.min_queue_delay.value_or(member.queue_delay)
+                                   : member.queue_delay;
   return {.interval = local.interval,
-          .queue_delay = member.queue_delay,
+          .queue_delay = queue_delay,
           .is_overflowing = member.shortfall_count >= kMinShortfallCount,
           .sent_rate = local.sent_rate,
           .received_rate = member.received_rate,

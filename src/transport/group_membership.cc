@@ -17,15 +17,13 @@ constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kHostTimeout = 5s;
 constexpr Duration kMinRejoinDelay = 100ms;
 constexpr size_t kMaxRosterEntriesPerMessage = 180;
-constexpr uint32_t kMinOfferSampleSize = 2048;
+// Larger than the libraries, which every host has cached whatever the rest of the image is.
+constexpr uint32_t kMinOfferSampleSize = 4096;
 
-enum class Warmth { kUnknown, kWarm, kCold };
-
-Warmth GetWarmth(const proto::ReceiverStatus& status) {
-  if (!status.has_cached_pages()) return Warmth::kCold;
-  if (status.offered_page_count() < kMinOfferSampleSize) return Warmth::kUnknown;
-  return status.reused_page_count() >= status.offered_page_count() / 2 ? Warmth::kWarm
-                                                                       : Warmth::kCold;
+bool IsCold(const proto::ReceiverStatus& status) {
+  return !status.has_cached_pages() ||
+         (status.offered_page_count() >= kMinOfferSampleSize &&
+          status.reused_page_count() < status.offered_page_count() / 4);
 }
 
 }  // namespace
@@ -198,8 +196,7 @@ std::optional<Endpoint> GroupMembership::SelectHelper(Endpoint endpoint) const {
     const HostState& host = hosts_.at(candidate);
     const auto assigned_count = std::ranges::count_if(
         hosts_, [&](const auto& entry) { return entry.second.helper == candidate; });
-    return std::tuple(host.status.is_catching_up(), GetWarmth(host.status) == Warmth::kCold,
-                      assigned_count,
+    return std::tuple(host.status.is_catching_up(), IsCold(host.status), assigned_count,
                       !absl::c_linear_search(context_.config.group.servers, candidate));
   };
   std::optional<std::pair<decltype(get_rank(endpoint)), Endpoint>> best;
@@ -219,13 +216,21 @@ bool GroupMembership::HasMissedPages(Endpoint endpoint) const {
 
 GroupMembership::CacheRole GroupMembership::GetCacheRole(Endpoint endpoint) const {
   if (!IsMember(endpoint)) return CacheRole::kUnknown;
-  if (GetWarmth(hosts_.at(endpoint).status) != Warmth::kCold) return CacheRole::kMajority;
+  const proto::ReceiverStatus& own_status = hosts_.at(endpoint).status;
+  if (!IsCold(own_status)) return CacheRole::kMajority;
+  // A member that is further behind may yet miss the same pages.
+  const uint32_t min_offered_count =
+      std::max(kMinOfferSampleSize, own_status.offered_page_count() / 2);
   size_t warm_count = 0;
   size_t unknown_count = 0;
   for (const Endpoint member : roster_) {
     const proto::ReceiverStatus& status = hosts_.at(member).status;
-    if (GetWarmth(status) == Warmth::kWarm) ++warm_count;
-    if (GetWarmth(status) == Warmth::kUnknown && !HasMissedPages(member)) {
+    if (!status.has_cached_pages() ||
+        status.reused_page_count() < status.offered_page_count() / 4 * 3)
+      continue;
+    if (status.offered_page_count() >= min_offered_count) {
+      ++warm_count;
+    } else if (!HasMissedPages(member)) {
       ++unknown_count;
     }
   }

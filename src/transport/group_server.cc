@@ -79,6 +79,7 @@ void GroupServer::Poll(Wakeup& wakeup) {
     scheduler_.QueueInitialPages();
   }
   if (stream_.GetLog().GetEndOffset().wire_bytes > kRetainedStartBytes) stream_.TrimLog();
+  stream_.SetRelayed(IsRelayed());
   // Pages that were sent to nobody would have to be unicast to each host that joins later.
   if (!membership_.GetRoster().empty()) stream_.Poll(wakeup);
 }

@@ -14,7 +14,7 @@ constexpr double kMaxRate = 8e9;
 constexpr double kReferenceRate = 125e6;
 
 constexpr Duration kMaxJitterAllowance = 3ms;
-constexpr double kBackgroundTargetShare = 0.6;
+constexpr double kBackgroundTargetShare = 0.75;
 constexpr double kStartGrowth = 0.4;
 constexpr double kMaxGrowth = 0.2;
 constexpr double kProbeAcceleration = 0.003;
@@ -33,7 +33,7 @@ void RateController::Update(const RateSample& sample) {
   peak_received_rate_ =
       std::max(sample.received_rate,
                peak_received_rate_ * std::exp2(-ToSeconds(sample.interval) / kPeakHalfLifeSeconds));
-  if (sample.is_overflowing) {
+  if (sample.is_overflowing && sample.sent_rate > rate_ / 2) {
     // The recent peak, because nothing at all arrives while the fan-out changes.
     capacity_ = std::min(capacity_, peak_received_rate_);
     StartDrain();
@@ -72,8 +72,10 @@ void RateController::UpdateCapacity(const RateSample& sample) {
       sample.received_rate == 0 || sample.received_rate > 0.5 * sample.sent_rate;
   if (has_queue) probe_count_ = 0;
 
-  if (has_queue && (had_queue || (is_starting_ && sample.queue_delay > 2 * target)) &&
-      sample.received_rate > 0) {
+  const bool is_queue_standing =
+      has_queue && (had_queue || (is_starting_ && sample.queue_delay > 2 * target));
+  // What arrives of a stream that has little to send says nothing about the capacity.
+  if (is_queue_standing && sample.received_rate > 0 && sample.sent_rate > rate_ / 2) {
     // A receiver that is draining a backlog gets more than the sender could sustain.
     const double received_rate = std::clamp(sample.received_rate, capacity_ / 4, capacity_ * 1.2);
     capacity_ += (is_starting_ ? 1 : kCapacityGain) * (received_rate - capacity_);

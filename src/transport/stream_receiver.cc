@@ -77,6 +77,8 @@ bool StreamReceiver::RecordArrival(const InboundDatagram& datagram,
     AddGaps(sequence);
     end_sequence_ = sequence + 1;
   } else if (const auto gap = gaps_.find(sequence); gap == gaps_.end()) {
+    // A second repair shows that the timeout expired before the first could arrive.
+    if (hop.IsRepair()) repair_timeout_.AddSample(GetRepairTimeout());
     // The original has arrived after its repair, so the request was premature.
     if (!hop.IsRepair() && fragment.index == 0 && sequence >= start_sequence_) {
       RecordReordering(reordering_ * 5 / 4 + 1ms);

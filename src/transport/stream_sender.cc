@@ -226,8 +226,9 @@ size_t StreamSender::GetBlockBytes() const {
 Duration StreamSender::GetFlightTime() const {
   // A relay takes one block's time for each member, and may have an earlier block to finish.
   const bool is_recently_busy = IsBusy() || context_.now - last_paced_time_ < 2 * kMaxRelayDuration;
-  const size_t relayed_bytes =
-      is_recently_busy ? 2 * GetBlockBytes() * flow_controller_.GetMembers().size() : 0;
+  const size_t relayed_bytes = is_relayed_ && is_recently_busy
+                                   ? 2 * GetBlockBytes() * flow_controller_.GetMembers().size()
+                                   : 0;
   return std::max(2 * flow_controller_.GetFeedbackDelay(),
                   GetTransmissionTime(relayed_bytes, flow_controller_.GetRate())) +
          10ms;

@@ -39,7 +39,8 @@ void UnicastSender::ServeFault(PageIndex page) {
     return;
   }
   for (Pull& pull : pulls_) {
-    const auto [begin, end] = std::ranges::equal_range(pull.waiting_pages, page);
+    const auto [begin, end] =
+        std::equal_range(pull.waiting_pages.begin(), pull.waiting_pages.end(), page);
     pull.waiting_pages.erase(begin, end);
   }
   pipeline.Submit({.pages = {page},

@@ -154,6 +154,15 @@ TEST_P(DistributionTest, UselessCachesCostLittle) {
   EXPECT_LE(RunToCompletion().finish_time, 1.05 * cold.finish_time);
 }
 
+TEST_P(DistributionTest, HostsWithOnlyTheFirstPagesCachedStayInTheGroup) {
+  scenario_.workload = Workload::kSequential;
+  scenario_.simulation.scheduling_delay = 500us;
+  scenario_.warm_count = scenario_.clone_count;
+  scenario_.cached_fraction = 0;
+  scenario_.common_page_count = 1500;
+  EXPECT_LE(RunToCompletion().clone_counters.unicast_payload_bytes, 1 << 20);
+}
+
 TEST_P(DistributionTest, CompletesOnAHostileNetworkWithEverySeed) {
   scenario_.image_mib = 8;
   scenario_.simulation.options.mtu = 1500;

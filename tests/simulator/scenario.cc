@@ -83,7 +83,8 @@ class ScenarioRun {
     run.server = &simulation_.OpenSession(servers[0], fork, {.has_snapshot = true});
     if (scenario_.has_standby) run.standby = &simulation_.OpenSession(servers[1], fork);
     for (const size_t host : receivers) {
-      Participant::Config config{.modified_fraction = scenario_.modified_fraction};
+      Participant::Config config{.common_page_count = scenario_.common_page_count,
+                                 .modified_fraction = scenario_.modified_fraction};
       if (host < scenario_.warm_count) config.cached_fraction = scenario_.cached_fraction;
       Participant& clone = simulation_.OpenSession(host, fork, config);
       const bool is_probe = scenario_.workload == Workload::kProbe && host == 0;

@@ -35,6 +35,7 @@ struct Scenario {
   // This many clones' hosts have `cached_fraction` of the pages in their caches.
   size_t warm_count = 0;
   double cached_fraction = 0.995;
+  PageIndex common_page_count = 0;
   double modified_fraction = 0;
 
   // The last clone is the disturbed one.
