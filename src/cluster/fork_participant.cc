@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "base/pidfd.h"
 #include "base/status.h"
 #include "metrics/metrics.h"
 #include "paging/pager.h"
@@ -221,9 +222,12 @@ std::shared_ptr<const ForkImage> ForkParticipant::GetImage() const {
 
 std::shared_ptr<LocalMember> ForkParticipant::FindMemberByPid(pid_t pid) const {
   const std::lock_guard lock(mutex_);
-  if (parent_ && parent_->pid == pid) return parent_->member;
+  // A member is listed until its exit is recorded, and by then any process can have its PID.
+  if (parent_ && parent_->pid == pid && !HasProcessExited(parent_->pidfd.Get())) {
+    return parent_->member;
+  }
   for (const auto& attempt : attempts_) {
-    if (attempt->GetPid() == pid) return attempt->GetMember();
+    if (attempt->GetPid() == pid && attempt->ContainsProcess(pid)) return attempt->GetMember();
   }
   return nullptr;
 }

@@ -58,6 +58,16 @@ def test_call_of_the_parent_waits_for_its_daemon_to_restart(create_pool):
     assert guest.wait(timeout=120) == 0, guest.stderr.read()
 
 
+def test_process_with_the_pid_of_an_exited_member_is_not_that_member(create_pool):
+    pool = create_pool(2)
+    guest = pool.start_guest("reused_pid")
+    assert guest.stdout.readline() == "sent\n"
+    pool.inject_fault("store0,store1,store2", "kill")
+    print(file=guest.stdin, flush=True)
+    assert guest.wait(timeout=120) == 0, guest.stderr.read()
+    assert guest.stdout.readline() == "refused\n"
+
+
 def test_too_few_hosts_gives_eagain(create_pool):
     pool = create_pool(3)
     guest = pool.start_guest("refused_fork", 3)
