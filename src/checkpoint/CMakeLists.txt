@@ -9,15 +9,16 @@ flockfork_add_library(platform
   LIBRARIES ff_base ff_descriptor_proto OpenSSL::Crypto)
 
 flockfork_add_library(checkpoint
-  SOURCES byte_source.cc channel_capture.cc confinement.cc file_capture.cc frozen_image.cc
-          futex_pages.cc guest_file.cc guest_threads.cc mapping_capture.cc memory_files.cc
-          memory_layout.cc page_map.cc process_capture.cc process_socket.cc range_set.cc
-          snapshot.cc snapshot_process.cc source_file.cc startup_pages.cc stopped_thread.cc
-          tracee.cc
+  SOURCES byte_source.cc channel_capture.cc confinement.cc file_capture.cc file_writers.cc
+          frozen_image.cc futex_pages.cc guest_file.cc guest_threads.cc mapping_capture.cc
+          memory_files.cc memory_layout.cc mount_table.cc page_map.cc process_capture.cc
+          process_socket.cc range_set.cc snapshot.cc snapshot_process.cc source_file.cc
+          startup_pages.cc stopped_thread.cc tracee.cc
   LIBRARIES ff_platform)
 
 flockfork_add_test(checkpoint
   SOURCES page_map_test.cc platform_test.cc range_set_test.cc snapshot_test.cc
+          source_file_test.cc
   LIBRARIES ff_checkpoint)
 if(FLOCKFORK_BUILD_TESTS)
   # A sanitizer's shadow memory would exceed the limits of a forkable process.

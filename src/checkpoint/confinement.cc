@@ -3,11 +3,13 @@
 #include <absl/strings/match.h>
 #include <linux/capability.h>
 #include <linux/landlock.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
 
+#include "checkpoint/mount_table.h"
 #include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/tracee.h"
@@ -26,6 +28,18 @@ bool IsShared(pid_t pid, pid_t other_pid, absl::string_view link_name) {
 
 // The file is unreadable if no security module labels processes.
 std::string ReadSecurityLabel(pid_t tid) { return ReadProcFile(tid, "attr/current").value_or(""); }
+
+absl::Status CheckMounts(pid_t pid) {
+  FF_ASSIGN_OR_RETURN(const std::string guest_text, ReadProcFile(pid, "mountinfo"));
+  FF_ASSIGN_OR_RETURN(const std::string daemon_text, ReadProcFile(getpid(), "mountinfo"));
+  const MountTable machine(ReadProcFile(1, "mountinfo").value_or(daemon_text));
+  const auto mount_point = MountTable(guest_text).FindRestriction(MountTable(daemon_text), machine);
+  if (!mount_point.has_value()) return absl::OkStatus();
+  return MakeRefusal(
+      "the process is confined to a mount namespace that differs at %s, which its clone would "
+      "leave; start it outside the sandbox",
+      *mount_point);
+}
 
 }  // namespace
 
@@ -64,6 +78,18 @@ absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_t
       FindField(status_text, "Pid"), peer.uid, peer.gid);
 }
 
+bool CanInspectProcess(const proto::Credentials& reader, const proto::Credentials& target,
+                       bool is_target_dumpable) {
+  if ((reader.effective_capabilities() >> CAP_SYS_PTRACE & 1) != 0) return true;
+  const auto has_same_ids = [](const auto& reader_ids, const auto& target_ids) {
+    return !reader_ids.empty() &&
+           std::ranges::count(target_ids, reader_ids[0]) == target_ids.size();
+  };
+  return is_target_dumpable && has_same_ids(reader.user_ids(), target.user_ids()) &&
+         has_same_ids(reader.group_ids(), target.group_ids()) &&
+         (target.permitted_capabilities() & ~reader.permitted_capabilities()) == 0;
+}
+
 absl::StatusOr<DaemonConfinement> ReadDaemonConfinement() {
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(getpid(), "status"));
   return DaemonConfinement{std::string(FindField(status_text, "Seccomp_filters")),
@@ -95,15 +121,22 @@ absl::Status CheckProcessConfinement(pid_t pid) {
     return MakeRefusal(
         "the process has a root directory other than that of flockforkd (chroot or a container)");
   }
-  // An ordinary user's parent on a local pool stays in the machine's network namespace.
-  if (!IsShared(pid, getpid(), "ns/net") && !IsShared(pid, 1, "ns/net")) {
-    FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
-    if ((ParseCredentials(status_text).permitted_capabilities() >> CAP_SYS_ADMIN & 1) == 0) {
-      return MakeRefusal(
-          "the process is confined to a network namespace, which its clone would leave");
-    }
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
+  if ((ParseCredentials(status_text).permitted_capabilities() >> CAP_SYS_ADMIN & 1) != 0) {
+    return absl::OkStatus();  // The process can leave the other namespaces by itself.
   }
-  return absl::OkStatus();
+  // An ordinary user's parent on a local pool stays in the machine's namespaces.
+  const auto is_confined = [&](absl::string_view link_name) {
+    return !IsShared(pid, getpid(), link_name) && !IsShared(pid, 1, link_name);
+  };
+  if (is_confined("ns/net")) {
+    return MakeRefusal(
+        "the process is confined to a network namespace, which its clone would leave");
+  }
+  if (is_confined("ns/ipc")) {
+    return MakeRefusal("the process is confined to an IPC namespace, which its clone would leave");
+  }
+  return is_confined("ns/mnt") ? CheckMounts(pid) : absl::OkStatus();
 }
 
 // No interface shows a domain, but the kernel limits the depth of one. So the snapshot, which needs
@@ -117,12 +150,11 @@ absl::Status CheckLandlock(const PeerIdentity& guest, pid_t snapshot_pid, uint64
   // set-user-ID program.
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(snapshot_pid, "status"));
   FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
-  if (!ParseCredentials(status_text).no_new_privs()) {
-    return absl::InvalidArgumentError("the snapshot process lacks the guest's no_new_privs");
-  }
   FF_ASSIGN_OR_RETURN(const user_regs_struct original_registers, snapshot.GetRegisters());
   user_regs_struct registers = original_registers;
   registers.rip = syscall_address;
+  const Syscall set_no_new_privs{SYS_prctl, {PR_SET_NO_NEW_PRIVS, 1}};
+  FF_RETURN_IF_ERROR(snapshot.InjectSyscall(registers, set_no_new_privs, deadline).status());
   const uint64_t handled_rights = LANDLOCK_ACCESS_FS_EXECUTE;
   const uint64_t rights_address = registers.rsp - kPageSize;
   FF_RETURN_IF_ERROR(snapshot.WriteMemory(rights_address, &handled_rights, sizeof handled_rights));
@@ -131,7 +163,9 @@ absl::Status CheckLandlock(const PeerIdentity& guest, pid_t snapshot_pid, uint64
       snapshot.InjectSyscall(registers,
                              {SYS_landlock_create_ruleset, {rights_address, sizeof handled_rights}},
                              deadline));
-  const bool has_landlock = ruleset_fd != -ENOSYS && ruleset_fd != -EOPNOTSUPP;
+  // EPERM comes from a container's seccomp filter.
+  const bool has_landlock =
+      ruleset_fd != -ENOSYS && ruleset_fd != -EOPNOTSUPP && ruleset_fd != -EPERM;
   for (int layer = 0; has_landlock && layer < kMaxLandlockLayerCount; ++layer) {
     const Syscall call{SYS_landlock_restrict_self, {static_cast<uint64_t>(ruleset_fd)}};
     FF_ASSIGN_OR_RETURN(const int64_t result, snapshot.InjectSyscall(registers, call, deadline));

@@ -14,6 +14,10 @@ proto::Credentials ParseCredentials(absl::string_view status_text);
 // Fails unless `peer` may control the thread with `status_text`, which has that identity only.
 absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_text);
 
+// Whether the credential checks of ptrace(2) let `reader` inspect a process with `target`.
+bool CanInspectProcess(const proto::Credentials& reader, const proto::Credentials& target,
+                       bool is_target_dumpable);
+
 // The restrictions that a clone inherits from its daemon, such as those of a container.
 struct DaemonConfinement {
   std::string seccomp_filter_count;
@@ -27,7 +31,7 @@ absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text,
 absl::Status CheckProcessConfinement(pid_t pid);
 
 // Refuses a guest whose snapshot process has inherited a Landlock domain. The snapshot has
-// no_new_privs, and a `syscall` instruction at `syscall_address`. Call it on a thread that exits
+// a `syscall` instruction at `syscall_address`. Call it on a thread that exits
 // afterwards.
 absl::Status CheckLandlock(const PeerIdentity& guest, pid_t snapshot_pid, uint64_t syscall_address,
                            TimePoint deadline);

@@ -20,9 +20,6 @@ namespace {
 
 using proto::OpenFile;
 
-// A larger file that someone has open for writing is only checked for changes.
-constexpr uint64_t kMaxVolatileCopyBytes = uint64_t{64} << 20;
-
 // /dev/null, /dev/zero, /dev/full, /dev/random and /dev/urandom.
 bool IsStatelessDevice(const GuestFile& file) {
   constexpr unsigned kMinorNumbers[] = {3, 5, 7, 8, 9};
@@ -146,7 +143,7 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
   }
   const uint64_t size_bytes = source_file->GetSize();
   ImageSource source{.bytes = source_file, .backing_file = source_file};
-  if (source_file->IsVolatile() && size_bytes > 0 && size_bytes <= kMaxVolatileCopyBytes) {
+  if (source_file->IsVolatile() && size_bytes > 0) {
     FF_RETURN_IF_ERROR(budget_.Charge(size_bytes, file.GetName()));
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(size_bytes));
     FF_RETURN_IF_ERROR(source_file->ReadBytes(0, copy->GetBytes()));

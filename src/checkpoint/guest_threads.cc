@@ -213,6 +213,7 @@ absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
     description.mutable_credentials()->set_securebits(state.securebits);
   }
 
+  SelectLandlockCandidates(descriptor);
   return absl::OkStatus();
 }
 
@@ -221,6 +222,37 @@ absl::Status GuestThreads::ResumeCaller() {
     return thread.GetTracee().GetTid() == caller_.GetTid();
   });
   return caller_.Detach();
+}
+
+// An ordinary thread needs no_new_privs to enter a Landlock domain. The check is conclusive only
+// for a thread whose credentials let it inspect the snapshot process.
+void GuestThreads::SelectLandlockCandidates(const proto::Descriptor& descriptor) {
+  const auto& threads = descriptor.threads();
+  const proto::Credentials& caller =
+      std::find_if(threads.begin(), threads.end(), [&](const proto::Thread& thread) {
+        return thread.tid() == hello_.tid;
+      })->credentials();
+  for (int index = 0; index < threads.size(); ++index) {
+    const proto::Credentials& credentials = threads[index].credentials();
+    if (threads[index].tid() != hello_.tid && credentials.no_new_privs() &&
+        CanInspectProcess(credentials, caller, descriptor.is_dumpable())) {
+      landlock_candidates_.push_back(stopped_threads_[index]);
+    }
+  }
+}
+
+// Landlock denies a thread ptrace access, which kcmp(2) needs, to a process outside its domain.
+absl::Status GuestThreads::CheckLandlock(pid_t snapshot_pid) const {
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(snapshot_pid, "status"));
+  const auto inner_pid = static_cast<uint64_t>(ParseInnerTid(status_text));
+  FF_ASSIGN_OR_RETURN(const std::vector<int64_t> results,
+                      StoppedThread::InjectSyscall(
+                          landlock_candidates_, {SYS_kcmp, {inner_pid, inner_pid, KCMP_VM}},
+                          hello_.trampoline_address, deadline_ + kStepGrace));
+  const auto denial = std::ranges::find(results, -EPERM);
+  if (denial == results.end()) return absl::OkStatus();
+  return MakeRefusal("thread %d has Landlock rules, which its clone would lack",
+                     landlock_candidates_[denial - results.begin()].GetTracee().GetTid());
 }
 
 }  // namespace flockfork

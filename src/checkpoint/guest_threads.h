@@ -29,12 +29,18 @@ class GuestThreads {
   // The guest can then execute a set-user-ID program, so read its files and memory before this.
   absl::Status ResumeCaller();
 
+  // Refuses Landlock rules that only some threads have. The snapshot process is a fork(2) of the
+  // calling thread, and is checked separately.
+  bool NeedsLandlockCheck() const { return !landlock_candidates_.empty(); }
+  absl::Status CheckLandlock(pid_t snapshot_pid) const;
+
  private:
   GuestThreads(const PeerIdentity& guest, const agent_protocol::Hello& hello, Tracee caller,
                TimePoint deadline)
       : guest_(guest), hello_(hello), caller_(caller), deadline_(deadline) {}
 
   absl::Status StopNewThreads();
+  void SelectLandlockCandidates(const proto::Descriptor& descriptor);
   absl::Status CheckThread(pid_t tid, absl::string_view status_text) const;
   absl::Status DescribeThread(const StoppedThread& thread, proto::Thread& description) const;
 
@@ -44,6 +50,7 @@ class GuestThreads {
   TimePoint deadline_;
   DaemonConfinement daemon_confinement_;
   std::vector<StoppedThread> stopped_threads_;
+  std::vector<StoppedThread> landlock_candidates_;
 };
 
 }  // namespace flockfork

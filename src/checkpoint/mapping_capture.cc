@@ -40,7 +40,7 @@ absl::StatusOr<std::shared_ptr<SourceFile>> MappingCapture::OpenMappedFile(
   if (!mapping.IsFileBacked()) return nullptr;
   std::shared_ptr<SourceFile>& file =
       files_[absl::StrCat(mapping.device, " ", mapping.inode, " ", mapping.name)];
-  if (file != nullptr && file->CheckUnchanged().ok()) return file;
+  if (file != nullptr && file->CheckUnchanged(SourceFile::AttributeCache::kUse).ok()) return file;
 
   const std::string link_name =
       absl::StrFormat("map_files/%x-%x", mapping.range.address, mapping.range.GetEnd());

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 
 #include "checkpoint/kernel_time.h"
 #include "checkpoint/limits.h"
@@ -20,6 +21,38 @@ namespace {
 
 using agent_protocol::Opcode;
 
+// Indexed by ITIMER_REAL, ITIMER_VIRTUAL and ITIMER_PROF.
+constexpr int kIntervalTimerSignals[] = {SIGALRM, SIGVTALRM, SIGPROF};
+
+proto::TimerSetting DescribeIntervalTimer(const agent_protocol::ProcessReport& report, int which) {
+  proto::TimerSetting setting = DescribeTimerSetting(report.interval_timers[which]);
+  // While its signal is pending, a periodic ITIMER_REAL looks disarmed.
+  if (which == ITIMER_REAL && setting.remaining_ns() == 0) {
+    setting.set_remaining_ns(setting.interval_ns());
+  }
+  return setting;
+}
+
+absl::Status ReadTimerSetting(int connection_fd, TimePoint deadline, proto::PosixTimer& timer) {
+  FF_ASSIGN_OR_RETURN(
+      const auto setting,
+      CallAgent<itimerspec>(connection_fd, {Opcode::kReportTimer, timer.timer_id()}, deadline));
+  *timer.mutable_setting() = DescribeTimerSetting(setting);
+  return absl::OkStatus();
+}
+
+std::vector<siginfo_t> ListPendingSignals(const proto::Descriptor& descriptor) {
+  std::vector<siginfo_t> signals;
+  const auto add_signals = [&](const auto& queue) {
+    for (const std::string& signal : queue) {
+      std::memcpy(&signals.emplace_back(), signal.data(), sizeof(siginfo_t));
+    }
+  };
+  add_signals(descriptor.pending_signals());
+  for (const proto::Thread& thread : descriptor.threads()) add_signals(thread.pending_signals());
+  return signals;
+}
+
 void DescribeReport(const agent_protocol::ProcessReport& report, proto::Descriptor& descriptor) {
   for (uint32_t signal_number = 0; const auto& action : report.signal_actions) {
     ++signal_number;
@@ -31,13 +64,9 @@ void DescribeReport(const agent_protocol::ProcessReport& report, proto::Descript
     description.set_restorer(action.restorer);
     description.set_mask(action.mask);
   }
-  for (const itimerval& timer : report.interval_timers) {
-    *descriptor.add_interval_timers() = DescribeTimerSetting(timer);
+  for (int which = 0; which < agent_protocol::kIntervalTimerCount; ++which) {
+    *descriptor.add_interval_timers() = DescribeIntervalTimer(report, which);
   }
-  // While its signal is pending, a periodic ITIMER_REAL looks disarmed.
-  proto::TimerSetting& real_timer = *descriptor.mutable_interval_timers(ITIMER_REAL);
-  if (real_timer.remaining_ns() == 0) real_timer.set_remaining_ns(real_timer.interval_ns());
-
   descriptor.set_monotonic_clock_ns(ToNanoseconds(report.monotonic_clock));
   descriptor.set_boot_clock_ns(ToNanoseconds(report.boot_clock));
   descriptor.mutable_address_space()->set_brk(report.brk);
@@ -76,10 +105,7 @@ absl::Status DescribePosixTimers(pid_t pid, int connection_fd, TimePoint deadlin
   const std::vector<absl::string_view> words = SplitWords(text);
   for (std::span rest(words); rest.size() >= 8; rest = rest.subspan(8)) {
     FF_ASSIGN_OR_RETURN(proto::PosixTimer timer, ParsePosixTimer(rest.first<8>()));
-    FF_ASSIGN_OR_RETURN(
-        const auto setting,
-        CallAgent<itimerspec>(connection_fd, {Opcode::kReportTimer, timer.timer_id()}, deadline));
-    *timer.mutable_setting() = DescribeTimerSetting(setting);
+    FF_RETURN_IF_ERROR(ReadTimerSetting(connection_fd, deadline, timer));
     *descriptor.add_posix_timers() = std::move(timer);
   }
   auto& timers = *descriptor.mutable_posix_timers();
@@ -150,6 +176,25 @@ absl::Status DescribeProcess(pid_t pid, int connection_fd, TimePoint deadline,
                       ReceiveMessage<agent_protocol::ProcessReport>(connection_fd, deadline));
   DescribeReport(report, descriptor);
   return DescribePosixTimers(pid, connection_fd, deadline, descriptor);
+}
+
+absl::Status UpdateExpiredTimers(int connection_fd, TimePoint deadline,
+                                 proto::Descriptor& descriptor) {
+  const std::vector<siginfo_t> signals = ListPendingSignals(descriptor);
+  for (proto::PosixTimer& timer : *descriptor.mutable_posix_timers()) {
+    const bool is_pending = std::ranges::any_of(signals, [&](const siginfo_t& signal) {
+      return signal.si_code == SI_TIMER && std::cmp_equal(signal.si_timerid, timer.timer_id());
+    });
+    if (is_pending) FF_RETURN_IF_ERROR(ReadTimerSetting(connection_fd, deadline, timer));
+  }
+  for (int which = 0; which < agent_protocol::kIntervalTimerCount; ++which) {
+    if (std::ranges::count(signals, kIntervalTimerSignals[which], &siginfo_t::si_signo) == 0)
+      continue;
+    FF_ASSIGN_OR_RETURN(const auto report, CallAgent<agent_protocol::ProcessReport>(
+                                               connection_fd, {Opcode::kReportState}, deadline));
+    *descriptor.mutable_interval_timers(which) = DescribeIntervalTimer(report, which);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

@@ -14,4 +14,9 @@ namespace flockfork {
 absl::Status DescribeProcess(pid_t pid, int connection_fd, TimePoint deadline,
                              proto::Descriptor& descriptor);
 
+// Reads again each timer whose signal is pending in `descriptor`. It may have expired after
+// DescribeProcess, and would then fire a second time in a clone.
+absl::Status UpdateExpiredTimers(int connection_fd, TimePoint deadline,
+                                 proto::Descriptor& descriptor);
+
 }  // namespace flockfork

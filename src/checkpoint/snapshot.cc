@@ -62,8 +62,9 @@ class CaptureAttempt {
  private:
   absl::Status PauseAndFork(bool reads_flags);
   absl::Status CaptureFilesAndMappings(bool reads_flags);
+  bool IsClone() const { return request_.get_unfetched_ranges != nullptr; }
+  absl::Status OpenSnapshot();
   absl::StatusOr<bool> DescribeImage();
-  bool CallerHasNoNewPrivs() const;
   absl::Status CheckSize() const;
 
   const CaptureRequest& request_;
@@ -91,10 +92,20 @@ absl::Status CaptureAttempt::PauseAndFork(bool reads_flags) {
   FF_RETURN_IF_ERROR(threads->DescribeThreads(descriptor));
   FF_RETURN_IF_ERROR(CaptureFilesAndMappings(reads_flags));
   FF_RETURN_IF_ERROR(threads->ResumeCaller());
+  FF_RETURN_IF_ERROR(UpdateExpiredTimers(connection_fd, deadline, descriptor));
   FF_ASSIGN_OR_RETURN(snapshot_, SnapshotProcess::Fork(connection_fd, deadline));
+  if (threads->NeedsLandlockCheck()) {
+    FF_RETURN_IF_ERROR(OpenSnapshot());
+    FF_RETURN_IF_ERROR(threads->CheckLandlock(snapshot_->GetPid()));
+  }
   threads.reset();
   pause_duration = Clock::now() - pause_start;
   return absl::OkStatus();
+}
+
+absl::Status CaptureAttempt::OpenSnapshot() {
+  if (snapshot_->GetPid() != 0) return absl::OkStatus();
+  return snapshot_->Open(request_.guest, IsClone(), request_.deadline);
 }
 
 absl::Status CaptureAttempt::CaptureFilesAndMappings(bool reads_flags) {
@@ -113,12 +124,9 @@ absl::Status CaptureAttempt::CaptureFilesAndMappings(bool reads_flags) {
 }
 
 absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
-  const bool is_clone = request_.get_unfetched_ranges != nullptr;
-  FF_RETURN_IF_ERROR(snapshot_->Open(request_.guest, is_clone, request_.deadline));
-  if (CallerHasNoNewPrivs()) {  // Without it, only an administrator can enter a Landlock domain.
-    FF_RETURN_IF_ERROR(CheckLandlock(request_.guest, snapshot_->GetPid(), hello_.trampoline_address,
-                                     request_.deadline));
-  }
+  FF_RETURN_IF_ERROR(OpenSnapshot());
+  FF_RETURN_IF_ERROR(CheckLandlock(request_.guest, snapshot_->GetPid(), hello_.trampoline_address,
+                                   request_.deadline));
   // The two steps use different fields of the mappings.
   auto flags_result = std::async(std::launch::async, [this] {
     return mappings_.AdoptSnapshotFlags(*snapshot_, request_.deadline);
@@ -130,7 +138,7 @@ absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
   FF_RETURN_IF_ERROR(snapshot_->CheckAlive(request_.deadline));
   if (!is_complete) return false;
   FF_RETURN_IF_ERROR(untouched_ranges.status());
-  if (!is_clone) FF_RETURN_IF_ERROR(mappings_.CheckNoUserfaultfd());
+  if (!IsClone()) FF_RETURN_IF_ERROR(mappings_.CheckNoUserfaultfd());
 
   const RangeSet zero_ranges = untouched_ranges->Unite(scratch_ranges_);
   DescribeMemory(mappings, snapshot_, zero_ranges, *image, descriptor);
@@ -149,13 +157,6 @@ absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
   FF_ASSIGN_OR_RETURN(*descriptor.mutable_platform(), GetGuestPlatform(request_.guest.pid));
   FF_RETURN_IF_ERROR(CheckSize());
   return true;
-}
-
-bool CaptureAttempt::CallerHasNoNewPrivs() const {
-  const auto& threads = descriptor.threads();
-  return std::any_of(threads.begin(), threads.end(), [&](const proto::Thread& thread) {
-    return thread.tid() == hello_.tid && thread.credentials().no_new_privs();
-  });
 }
 
 absl::Status CaptureAttempt::CheckSize() const {

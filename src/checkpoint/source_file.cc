@@ -1,11 +1,9 @@
 #include "checkpoint/source_file.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstring>
 
 #include "base/time.h"
@@ -14,21 +12,31 @@
 namespace flockfork {
 namespace {
 
-constexpr int64_t kTimestampResolutionUs = 20'000;  // Two ticks of the slowest kernel clock.
+constexpr int64_t kFineTimestampResolutionUs = 20'000;  // Two ticks of the slowest kernel clock.
+constexpr int64_t kCoarseTimestampResolutionUs = 2'000'000;
 
-// The kernel grants a read lease only if no process has the file open for writing.
-bool HasWriters(int fd) {
-  struct statfs file_system {};
-  if (fstatfs(fd, &file_system) != 0) return true;
-  if (file_system.f_type == NFS_SUPER_MAGIC) return false;  // It refuses leases for other reasons.
-  // Memory objects are created open for writing without being counted as such.
-  if (struct stat status{}; fstat(fd, &status) != 0 || status.st_nlink == 0) {
-    if (file_system.f_type == TMPFS_MAGIC || file_system.f_type == HUGETLBFS_MAGIC) return true;
+// A smaller file in memory is copied, because a user has only 128 inotify instances by default.
+constexpr uint64_t kMinWatchedBytes = uint64_t{4} << 20;
+
+// `sync_flag` is a flag of statx(2). With AT_STATX_FORCE_SYNC, a network file system bypasses its
+// attribute cache.
+absl::StatusOr<struct statx> ReadAttributes(const SourceFile& file, int sync_flag) {
+  struct statx attributes {};
+  if (statx(file.GetFd(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &attributes) != 0) {
+    return MakeErrnoError("statx of %s failed", file.GetPath());
   }
-  fcntl(fd, F_SETSIG, SIGURG);  // A lease break would raise SIGIO, which ends a process.
-  if (fcntl(fd, F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN;
-  fcntl(fd, F_SETLEASE, F_UNLCK);
-  return false;
+  return attributes;
+}
+
+bool IsSameTime(const statx_timestamp& left, const timespec& right) {
+  return left.tv_sec == right.tv_sec && left.tv_nsec == right.tv_nsec;
+}
+
+// Whether another write could leave the change time as it is.
+bool IsRecent(const timespec& change_time) {
+  const int64_t age_us = GetUnixMicroseconds() - ToNanoseconds(change_time) / 1000;
+  return std::abs(age_us) <
+         (change_time.tv_nsec == 0 ? kCoarseTimestampResolutionUs : kFineTimestampResolutionUs);
 }
 
 }  // namespace
@@ -62,12 +70,17 @@ absl::StatusOr<std::shared_ptr<SourceFile>> SourceFile::Open(int fd, std::string
   file->fd_ = ReopenFile(fd, O_RDONLY | O_NONBLOCK);
   const bool is_reopened = file->fd_.IsValid();
   if (!is_reopened) file->fd_.Reset(fcntl(fd, F_DUPFD_CLOEXEC, 0));
+  FF_RETURN_IF_ERROR(ReadAttributes(*file, AT_STATX_FORCE_SYNC).status());  // Refreshes the cache.
   if (fstat(file->GetFd(), &file->status_) != 0) {
     return MakeErrnoError("fstat of %s failed", file->path_);
   }
-  const int64_t age_us = GetUnixMicroseconds() - ToNanoseconds(file->status_.st_ctim) / 1000;
-  file->is_volatile_ =
-      std::abs(age_us) < kTimestampResolutionUs || (is_reopened && HasWriters(file->GetFd()));
+  const auto may_have_writers = [&] { return MayHaveHiddenWriters(file->GetFd(), is_reopened); };
+  file->is_volatile_ = IsRecent(file->status_.st_ctim) || may_have_writers();
+  if (!file->is_volatile_ && IsInMemoryFileSystem(file->GetFd())) {
+    if (file->GetSize() >= kMinWatchedBytes) file->watch_ = WriterWatch::Create(file->GetFd());
+    // A writer may have opened the file just before the watch began.
+    file->is_volatile_ = file->watch_ == nullptr || may_have_writers();
+  }
   return file;
 }
 
@@ -75,15 +88,16 @@ bool SourceFile::IsMemoryObject() const {
   return status_.st_nlink == 0 || path_.starts_with("/dev/shm/");
 }
 
-absl::Status SourceFile::CheckUnchanged() const {
-  struct stat current {};
-  if (fstat(GetFd(), &current) != 0) return MakeErrnoError("fstat of %s failed", path_);
+absl::Status SourceFile::CheckUnchanged(AttributeCache cache) const {
+  if (watch_ != nullptr && watch_->HasSeenWriter()) {
+    return absl::DataLossError(absl::StrFormat(
+        "%s, which the parent had mapped or open, was opened for writing after the fork", path_));
+  }
+  const int sync_flag = cache == AttributeCache::kUse ? AT_STATX_DONT_SYNC : AT_STATX_FORCE_SYNC;
+  FF_ASSIGN_OR_RETURN(const struct statx current, ReadAttributes(*this, sync_flag));
   // Unlinking, as by a package upgrade, sets the change time and leaves the contents alone.
-  const bool has_same_change_time =
-      ToNanoseconds(current.st_ctim) == ToNanoseconds(status_.st_ctim);
-  if (current.st_size == status_.st_size &&
-      ToNanoseconds(current.st_mtim) == ToNanoseconds(status_.st_mtim) &&
-      (has_same_change_time || current.st_nlink != status_.st_nlink)) {
+  if (current.stx_size == GetSize() && IsSameTime(current.stx_mtime, status_.st_mtim) &&
+      (IsSameTime(current.stx_ctime, status_.st_ctim) || current.stx_nlink != status_.st_nlink)) {
     return absl::OkStatus();
   }
   return absl::DataLossError(

@@ -7,6 +7,7 @@
 
 #include "base/unique_fd.h"
 #include "checkpoint/byte_source.h"
+#include "checkpoint/file_writers.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
@@ -28,13 +29,15 @@ class SourceFile : public ByteSource {
   const struct stat& GetStatus() const { return status_; }
   uint64_t GetSize() const { return status_.st_size; }
 
-  // Whether a change could escape CheckUnchanged: someone has the file open for writing, and so
-  // may have a shared mapping of it, or it changed within the resolution of its timestamps.
+  // Whether a change could escape CheckUnchanged, so that the file must be copied during the pause:
+  // it may have a writer, or it changed within the resolution of its timestamps.
   bool IsVolatile() const { return is_volatile_; }
   // Whether the file is shared memory or a temporary file, whose contents nobody looks for later.
   bool IsMemoryObject() const;
 
-  absl::Status CheckUnchanged() const;
+  // Only kBypass, which costs a round trip on a network file system, makes a read valid.
+  enum class AttributeCache { kBypass, kUse };
+  absl::Status CheckUnchanged(AttributeCache cache = AttributeCache::kBypass) const;
 
   // Bytes past the end of the file read as zeros.
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
@@ -46,6 +49,7 @@ class SourceFile : public ByteSource {
   std::string path_;
   struct stat status_ {};
   bool is_volatile_ = false;
+  std::unique_ptr<WriterWatch> watch_;  // Set if writes need not set the timestamps.
 };
 
 }  // namespace flockfork

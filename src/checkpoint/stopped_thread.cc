@@ -42,6 +42,21 @@ struct RecoveryFrame {
   StoppedThread::PrivateState results;
 };
 
+enum class Query { kSignalStack, kClearTidAddress, kSecurebits };
+
+// `address` is that of the thread's PrivateState.
+Syscall MakeSyscall(Query query, uint64_t address) {
+  using PrivateState = StoppedThread::PrivateState;
+  switch (query) {
+    case Query::kSignalStack:
+      return {SYS_sigaltstack, {0, address + offsetof(PrivateState, signal_stack)}};
+    case Query::kClearTidAddress:
+      return {SYS_prctl, {PR_GET_TID_ADDRESS, address + offsetof(PrivateState, clear_tid_address)}};
+    default:
+      return {SYS_prctl, {PR_GET_SECUREBITS}};
+  }
+}
+
 // Does what the kernel does to restart a call, with `number` in place of the original call.
 void RewindSyscall(user_regs_struct& registers, uint64_t number) {
   registers.rax = number;
@@ -126,39 +141,46 @@ uint64_t StoppedThread::GetResultsAddress() const {
   return GetFrameAddress() + offsetof(RecoveryFrame, results);
 }
 
-Syscall StoppedThread::MakeSyscall(Query query) const {
-  const uint64_t address = GetResultsAddress();
-  switch (query) {
-    case Query::kSignalStack:
-      return {SYS_sigaltstack, {0, address + offsetof(PrivateState, signal_stack)}};
-    case Query::kClearTidAddress:
-      return {SYS_prctl, {PR_GET_TID_ADDRESS, address + offsetof(PrivateState, clear_tid_address)}};
-    default:
-      return {SYS_prctl, {PR_GET_SECUREBITS}};
-  }
+absl::Status StoppedThread::RemoveRecoveryFrame(const std::string& old_bytes) const {
+  FF_RETURN_IF_ERROR(tracee_.SetSignalMask(signal_mask_));
+  FF_RETURN_IF_ERROR(tracee_.SetRegisters(registers_));
+  // Below a nearly full coroutine stack, the bytes can belong to another object.
+  return tracee_.WriteMemory(GetFrameAddress(), old_bytes.data(), old_bytes.size());
 }
 
-absl::StatusOr<std::vector<int64_t>> StoppedThread::RunQuery(std::span<const StoppedThread> threads,
-                                                             Query query,
-                                                             uint64_t trampoline_address,
-                                                             TimePoint deadline) {
+absl::StatusOr<std::vector<int64_t>> StoppedThread::RunSyscalls(
+    std::span<const StoppedThread> threads,
+    absl::FunctionRef<Syscall(const StoppedThread&)> make_call, uint64_t trampoline_address,
+    TimePoint deadline) {
   for (const StoppedThread& thread : threads) {
     user_regs_struct registers = thread.registers_;
     registers.rip = trampoline_address;
     registers.rsp = thread.GetFrameAddress();
-    FF_RETURN_IF_ERROR(thread.tracee_.PrepareSyscall(registers, thread.MakeSyscall(query)));
+    FF_RETURN_IF_ERROR(thread.tracee_.PrepareSyscall(registers, make_call(thread)));
     FF_RETURN_IF_ERROR(thread.tracee_.SetSignalMask(UINT64_MAX));
     FF_RETURN_IF_ERROR(thread.tracee_.EnterSyscall());
   }
   for (const StoppedThread& thread : threads) {
-    FF_RETURN_IF_ERROR(thread.tracee_.ExecuteSyscall(thread.MakeSyscall(query), deadline));
+    FF_RETURN_IF_ERROR(thread.tracee_.ExecuteSyscall(make_call(thread), deadline));
   }
   std::vector<int64_t> results;
   for (const StoppedThread& thread : threads) {
-    FF_ASSIGN_OR_RETURN(const int64_t result, thread.tracee_.FinishSyscall(deadline));
-    if (result < 0)
-      return absl::ErrnoToStatus(static_cast<int>(-result), "a thread's query failed");
-    results.push_back(result);
+    FF_ASSIGN_OR_RETURN(results.emplace_back(), thread.tracee_.FinishSyscall(deadline));
+  }
+  return results;
+}
+
+absl::StatusOr<std::vector<int64_t>> StoppedThread::InjectSyscall(
+    std::span<const StoppedThread> threads, const Syscall& call, uint64_t trampoline_address,
+    TimePoint deadline) {
+  std::vector<std::string> old_bytes;
+  for (const StoppedThread& thread : threads) {
+    FF_ASSIGN_OR_RETURN(old_bytes.emplace_back(), thread.WriteRecoveryFrame());
+  }
+  const auto get_call = [&](const StoppedThread& /*thread*/) { return call; };
+  FF_ASSIGN_OR_RETURN(auto results, RunSyscalls(threads, get_call, trampoline_address, deadline));
+  for (size_t index = 0; index < threads.size(); ++index) {
+    FF_RETURN_IF_ERROR(threads[index].RemoveRecoveryFrame(old_bytes[index]));
   }
   return results;
 }
@@ -169,22 +191,23 @@ absl::StatusOr<std::vector<StoppedThread::PrivateState>> StoppedThread::QueryPri
   for (const StoppedThread& thread : threads) {
     FF_ASSIGN_OR_RETURN(old_bytes.emplace_back(), thread.WriteRecoveryFrame());
   }
-  for (const Query query : {Query::kSignalStack, Query::kClearTidAddress}) {
-    FF_RETURN_IF_ERROR(RunQuery(threads, query, trampoline_address, deadline).status());
+  std::vector<int64_t> results;
+  for (const Query query : {Query::kSignalStack, Query::kClearTidAddress, Query::kSecurebits}) {
+    const auto make_call = [&](const StoppedThread& thread) {
+      return MakeSyscall(query, thread.GetResultsAddress());
+    };
+    FF_ASSIGN_OR_RETURN(results, RunSyscalls(threads, make_call, trampoline_address, deadline));
+    if (const int64_t result = std::ranges::min(results); result < 0) {
+      return absl::ErrnoToStatus(static_cast<int>(-result), "a thread's query failed");
+    }
   }
-  FF_ASSIGN_OR_RETURN(const std::vector<int64_t> securebits,
-                      RunQuery(threads, Query::kSecurebits, trampoline_address, deadline));
 
   std::vector<PrivateState> states(threads.size());
   for (size_t index = 0; const StoppedThread& thread : threads) {
     PrivateState& state = states[index];
     FF_RETURN_IF_ERROR(thread.tracee_.ReadMemory(thread.GetResultsAddress(), &state, sizeof state));
-    state.securebits = securebits[index];
-    FF_RETURN_IF_ERROR(thread.tracee_.SetSignalMask(thread.signal_mask_));
-    FF_RETURN_IF_ERROR(thread.tracee_.SetRegisters(thread.registers_));
-    // Below a nearly full coroutine stack, the bytes can belong to another object.
-    FF_RETURN_IF_ERROR(thread.tracee_.WriteMemory(
-        thread.GetFrameAddress(), old_bytes[index++].data(), sizeof(RecoveryFrame)));
+    state.securebits = results[index];
+    FF_RETURN_IF_ERROR(thread.RemoveRecoveryFrame(old_bytes[index++]));
   }
   return states;
 }

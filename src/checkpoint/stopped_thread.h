@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <csignal>
 #include <span>
 #include <vector>
@@ -34,9 +36,13 @@ class StoppedThread {
   static absl::StatusOr<std::vector<PrivateState>> QueryPrivateState(
       std::span<const StoppedThread> threads, uint64_t trampoline_address, TimePoint deadline);
 
- private:
-  enum class Query { kSignalStack, kClearTidAddress, kSecurebits };
+  // Makes `threads` execute `call` in the same way. Returns each thread's result.
+  static absl::StatusOr<std::vector<int64_t>> InjectSyscall(std::span<const StoppedThread> threads,
+                                                            const Syscall& call,
+                                                            uint64_t trampoline_address,
+                                                            TimePoint deadline);
 
+ private:
   explicit StoppedThread(Tracee tracee) : tracee_(tracee) {}
 
   absl::Status AbortRestartableSequence();
@@ -44,11 +50,13 @@ class StoppedThread {
   uint64_t GetResultsAddress() const;
   // Returns the bytes that the frame has replaced.
   absl::StatusOr<std::string> WriteRecoveryFrame() const;
-  Syscall MakeSyscall(Query query) const;
-  // Returns the result of each thread's system call.
-  static absl::StatusOr<std::vector<int64_t>> RunQuery(std::span<const StoppedThread> threads,
-                                                       Query query, uint64_t trampoline_address,
-                                                       TimePoint deadline);
+  // Ends the injection that WriteRecoveryFrame began.
+  absl::Status RemoveRecoveryFrame(const std::string& old_bytes) const;
+  // Returns the result of each thread's system call, which is `make_call(thread)`.
+  static absl::StatusOr<std::vector<int64_t>> RunSyscalls(
+      std::span<const StoppedThread> threads,
+      absl::FunctionRef<Syscall(const StoppedThread&)> make_call, uint64_t trampoline_address,
+      TimePoint deadline);
 
   Tracee tracee_;
   user_regs_struct registers_{};

@@ -8,6 +8,7 @@
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -96,9 +97,48 @@ static void install_seccomp_filter(void) {
 static void enter_landlock_domain(void) {
   const uint64_t handled_rights = LANDLOCK_ACCESS_FS_WRITE_FILE;
   const long fd = syscall(SYS_landlock_create_ruleset, &handled_rights, sizeof handled_rights, 0);
-  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
   EXPECT(syscall(SYS_landlock_restrict_self, fd, 0) == 0 && close((int)fd) == 0);
 }
+
+static void enter_landlock_domain_with_no_new_privs(void) {
+  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  enter_landlock_domain();
+}
+
+static void* wait_in_landlock_domain(void* tid) {
+  enter_landlock_domain_with_no_new_privs();
+  *(atomic_int*)tid = gettid();
+  return wait_forever(NULL);
+}
+
+static void start_landlock_thread(void) {
+  static atomic_int tid;
+  start_thread(wait_in_landlock_domain, &tid);
+  wait_until_thread_sleeps(&tid);
+}
+
+static void enter_mount_namespace(void) {
+  EXPECT(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0);
+}
+
+static void hide_directory(void) {
+  enter_mount_namespace();
+  EXPECT(mkdir("hidden", 0755) == 0 && mount("tmpfs", "hidden", "tmpfs", 0, NULL) == 0);
+  EXPECT(setuid(54321) == 0);
+}
+
+static void make_mount_read_only(void) {
+  enter_mount_namespace();
+  EXPECT(mount(NULL, "/dev", NULL, MS_REMOUNT | MS_BIND | MS_RDONLY, NULL) == 0);
+  EXPECT(setuid(54321) == 0);
+}
+
+static void remove_mount(void) {
+  enter_mount_namespace();
+  EXPECT(umount2("/sys", MNT_DETACH) == 0 && setuid(54321) == 0);
+}
+
+static void enter_ipc_namespace(void) { EXPECT(unshare(CLONE_NEWIPC) == 0 && setuid(54321) == 0); }
 
 static void enter_network_namespace(void) {
   EXPECT(unshare(CLONE_NEWNET) == 0 && setuid(54321) == 0);
@@ -125,7 +165,13 @@ static const struct {
     {"many_mappings", create_many_mappings},
     {"many_threads", start_many_threads},
     {"seccomp", install_seccomp_filter},
-    {"landlock", enter_landlock_domain},
+    {"landlock", enter_landlock_domain_with_no_new_privs},
+    {"privileged_landlock", enter_landlock_domain},
+    {"landlock_thread", start_landlock_thread},
+    {"hidden_directory", hide_directory},
+    {"read_only_mount", make_mount_read_only},
+    {"removed_mount", remove_mount},
+    {"ipc_namespace", enter_ipc_namespace},
     {"network_namespace", enter_network_namespace},
     {"user_namespace", enter_user_namespace},
     {"saved_user_id", keep_saved_user_id},

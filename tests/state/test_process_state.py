@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from local_pool import BUILD_DIRECTORY
 
-PROGRAMS_WITH_OWN_TEST = {"changed_files", "refused_state", "standard_streams"}
+PROGRAMS_WITH_OWN_TEST = {"changed_files", "mapped_writers", "refused_state", "standard_streams"}
 PROGRAM_NAMES = sorted({path.stem for path in Path(__file__).parent.glob("*.c")})
 
 EXPECTED_REFUSALS = {
@@ -24,6 +24,12 @@ EXPECTED_REFUSALS = {
     "many_threads": r"the process has 4098 threads, and the limit is 4096",
     "seccomp": r"thread \d+ has a seccomp filter",
     "landlock": r"the process has Landlock rules",
+    "privileged_landlock": r"the process has Landlock rules",
+    "landlock_thread": r"thread \d+ has Landlock rules",
+    "hidden_directory": r"a mount namespace that differs at /.*/hidden,",
+    "read_only_mount": r"a mount namespace that differs at /dev,",
+    "removed_mount": r"a mount namespace that differs at /sys,",
+    "ipc_namespace": r"the process is confined to an IPC namespace",
     "network_namespace": r"the process is confined to a network namespace",
     "user_namespace": r"the process is in a user namespace other than that of flockforkd",
     "saved_user_id": r"thread \d+ has a user or group ID other than uid=54321",
@@ -57,6 +63,24 @@ def test_standard_streams_and_their_duplicates_go_to_the_log(shared_pool, tmp_pa
 def test_file_that_changes_after_the_fork_is_never_read(create_pool, tmp_path, access):
     pool = create_pool(3, settings={"source_timeout_seconds": 2})
     run_program(pool, tmp_path, "changed_files", access)
+
+
+@pytest.mark.parametrize(
+    "file_system, writer_start, access, expected_outcomes",
+    [
+        ("disk", "before", "served", {"old"}),
+        ("tmpfs", "never", "served", {"old"}),
+        ("tmpfs", "after", "served", {"failed"}),
+        ("tmpfs", "after", "mapped", {"old", "failed"}),
+        ("overlay", "before", "served", {"old", "failed"}),
+    ],
+)
+def test_write_through_a_shared_mapping_is_never_read(
+    create_pool, tmp_path, file_system, writer_start, access, expected_outcomes
+):
+    pool = create_pool(2, settings={"source_timeout_seconds": 2, "standby": False})
+    output = run_program(pool, tmp_path, "mapped_writers", file_system, writer_start, access)
+    assert output.split()[-1] in expected_outcomes
 
 
 @pytest.mark.parametrize("case", EXPECTED_REFUSALS)

@@ -1,0 +1,42 @@
+// Finds the writes that a file's timestamps do not show. journal/file-changes.md has the argument.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "base/unique_fd.h"
+
+namespace flockfork {
+
+// Whether the file is on a file system in memory, where a write through a mapping sets no
+// timestamp.
+bool IsInMemoryFileSystem(int fd);
+
+// Whether a process may be able to write the file without opening it and without setting its
+// timestamps. True if that is unknown. `is_private_description` says that `fd` is open for reading
+// and shared with no other process.
+bool MayHaveHiddenWriters(int fd, bool is_private_description);
+
+// Detects that a process opens a file for writing. Thread-safe.
+class WriterWatch {
+ public:
+  // Returns null at the limits of inotify(7). `fd` is a private description that outlives the
+  // watch.
+  static std::unique_ptr<WriterWatch> Create(int fd);
+
+  // Whether the file has been opened for writing since Create.
+  bool HasSeenWriter();
+
+ private:
+  WriterWatch(int fd, UniqueFd events) : fd_(fd), events_(std::move(events)) {}
+
+  // Returns the union of the masks of the queued events.
+  uint32_t ReadEvents() const;
+
+  const int fd_;
+  const UniqueFd events_;
+  std::mutex mutex_;
+  bool has_seen_writer_ = false;
+};
+
+}  // namespace flockfork
