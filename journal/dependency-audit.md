@@ -1,0 +1,60 @@
+# Audit against the dependencies
+
+A model that had not written the code read it against what it relies on. The tests ran on Linux 7.3,
+etcd 3.4.23, gRPC 1.51.1 and OpenSSL 3.0. No source of that kernel was available, so kernel findings
+were confirmed by a test where the table says so.
+
+## Fixed
+
+| Rule of the dependency | Effect | Fix | Evidence |
+|---|---|---|---|
+| A detached thread can execute a set-user-ID program | The calling thread ran while the daemon read its descriptors and mappings as root, so those of such a program could enter a clone | It stays stopped until they are read | `GuestStaysStoppedWhileItsFilesAndMappingsAreRead` failed before. No exploit was written |
+| Root can trace any process | The Landlock check set a guest-chosen instruction pointer in a process whose owner it had checked only earlier | Owner and `no_new_privs` are checked on the stopped process | From reading. `LandlockCheckInjectsNoCallIntoAProcessOfAnotherUser` tests the guard |
+| A PID is reused once its process is reaped | Until a member's exit was recorded, another user's process with its PID acted as that member | The parent's pidfd, or the clone's PID namespace, must match too | `reused_pid` received the parent's message before. The clone's case has no test |
+| `FUTEX_LOCK_PI` faults without `FAULT_FLAG_ALLOW_RETRY`, which userfaultfd fails | A thread that waited for a priority-inheriting mutex got `EFAULT` in the clone, and glibc aborted | The futex's page is fetched before the thread runs | `unfetched_mutexes` failed before |
+| userfaultfd ignores an exiting task | A robust mutex on an unfetched page stayed locked after its owner's exit | The robust list's pages are fetched likewise | The same program without priority inheritance failed before |
+| Another pager's missing pages look untouched in the page map | They were recorded as zeros | A registered mapping is refused, except in a clone | `refused_state external_pager` forked before |
+| etcd refuses a request above 1.5 MiB | A fork of 100 clones with 99 earlier attempts each could not be killed | Batches end at 1 MiB | `KillSplitsRecordsThatExceedTheRequestSizeLimit` failed before |
+| `MADV_DONTFORK` raises no event | A child that grew a mapping into such a hole would read the image's bytes | The child forgets those ranges | From reading |
+| IPsec-MB aligns `gcm_key_data` only if `LINUX` is defined | The key schedule was 16-byte aligned only by the layout of `make_shared` | The macro is defined | From reading |
+
+`held_mutexes` had missed both futex bugs, because its mutexes lie in pages that every clone prefetches.
+
+## Open
+
+All are from reading, and none was reproduced.
+
+- A thread that is stopped between its failed compare-and-swap and `FUTEX_LOCK_PI` still gets `EFAULT`
+  if the page is unfetched. The attempt aborts, and it reads no wrong data.
+- An external pager without `UFFD_FEATURE_EVENT_FORK` leaves no flag in the snapshot, so its missing
+  pages are zeros, as in a `fork(2)` child. Only the guest's own `smaps` shows it, which would add
+  40 ms per GiB to every pause.
+- Shared memory that is paged as private memory returns to the fork instant on `MADV_DONTNEED`. In the
+  parent the bytes stay.
+- Ownership is decided by user and group IDs. A program of the same user with file capabilities, or
+  one that is not dumpable, passes for a guest or a snapshot if it can be made to echo the daemon's
+  random challenge.
+- The capture's `process_vm_readv` has no deadline, so a guest whose memory lies on its own FUSE
+  file system can block one thread of the daemon.
+
+## Checked without a finding
+
+| Area | Source | What agrees |
+|---|---|---|
+| userfaultfd events | `fs/userfaultfd.c` of Linux 5.x | The order of reading and completing events, `mmap_changing`, the last close, a killed forking thread |
+| UDP segmentation | `udp_send_skb` in several kernel versions | 64 segments; the fallback covers `EINVAL`, `EIO` and the newer `EMSGSIZE` |
+| etcd wire format | `rpc.proto` and `kv.proto` of v3.4.23 | Every field number and enumerator in `proto/etcd.proto` |
+| etcd transactions | `v3rpc/key.go`, `rpctypes/error.go` | At most 128 comparisons and 128 operations; the codes that `IsPermanent` tests |
+| etcd leases | `v3_server.go`, `server.go` | 3 s is above the minimum of 2 s; the renewal of an expired lease |
+| etcd watches | `watchable_store.go` | A compacted watch is removed, and the client then reads a new snapshot |
+| gRPC deadlines | `doc/statuscodes.md` | Every unary call has a deadline, and every stream a timeout or a probe; a message is taken as undelivered only on codes that imply it |
+| Interposed symbols | `ssl_transport_security.cc` and the users of `gpr_cpu_*` in v1.51.1 | gRPC frees each decoded key and certificate once; the CPU index stays below the count |
+
+These were read against the model's knowledge of the interfaces, without opening their source:
+`clone3`, ptrace, rseq, capabilities and securebits, `UFFDIO_COPY` and `UFFDIO_CONTINUE`, `UDP_GRO`, the
+multicast options, and AES-GCM's nonce rule. For the last: each key is derived by HKDF from a random
+96-bit sender ID, the nonce is a counter, control messages change the key before it wraps, a stream
+aborts before it wraps, and page digests are whole SHA-256 values.
+
+Not read: the transport's state machines, the coordinator's takeover, XSAVE and vDSO handling, libfuse,
+`src/map` and the guest library. Nothing ran on the minimum kernel.
