@@ -59,6 +59,8 @@ def draw_jobs(arguments: argparse.Namespace, host_count: int) -> Iterator[JsonOb
     weights = [rank**-INDEX_POPULARITY_EXPONENT for rank in range(1, len(index_seeds) + 1)]
     arrival_seconds = 0.0
     for _ in range(arguments.forks):
+        if arguments.forks_per_hour > 0:
+            arrival_seconds += generator.expovariate(arguments.forks_per_hour / 3600)
         seed = generator.choices(index_seeds, weights)[0] if weights else generator.getrandbits(48)
         clone_count, size_factor, duration_factor = arguments.clones, 1.0, 1.0
         if arguments.skewed:
@@ -73,8 +75,6 @@ def draw_jobs(arguments: argparse.Namespace, host_count: int) -> Iterator[JsonOb
             "image_mib": int(arguments.image_mib * min(size_factor, MAX_SIZE_FACTOR)),
             "duration_seconds": arguments.duration_seconds * duration_factor,
         }
-        if arguments.forks_per_hour > 0:
-            arrival_seconds += generator.expovariate(arguments.forks_per_hour / 3600)
 
 
 def run_job(pool: BenchmarkPool, job: JsonObject, parent: str) -> JsonObject:

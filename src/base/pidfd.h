@@ -21,7 +21,8 @@ inline absl::StatusOr<UniqueFd> OpenPidfd(pid_t pid) {
 // Sends SIGKILL. Has no effect if the process has exited.
 inline void KillProcess(int pidfd) { syscall(SYS_pidfd_send_signal, pidfd, SIGKILL, nullptr, 0); }
 
-// Returns a descriptor for the open file description behind the descriptor `remote_fd` of a process.
+// Returns a descriptor for the open file description behind the descriptor `remote_fd` of a
+// process.
 inline absl::StatusOr<UniqueFd> DuplicateRemoteFd(int pidfd, int remote_fd) {
   UniqueFd fd(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd, remote_fd, 0)));
   if (!fd.IsValid()) return MakeErrnoError("pidfd_getfd(fd=%d) failed", remote_fd);
