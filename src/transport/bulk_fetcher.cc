@@ -5,7 +5,9 @@
 namespace flockfork {
 namespace {
 
-constexpr Duration kGroupSweepInterval = 20ms;
+constexpr Duration kGroupSweepInterval = 10ms;
+// Bounds the rate of requests at the server, whatever the size of the group.
+constexpr Duration kGroupSweepIntervalPerHost = 1ms;
 constexpr Duration kRetryInterval = 100ms;
 // A removed host has caught up when a whole sweep of its helper brings fewer pages.
 constexpr uint64_t kMinCatchUpPageCount = 64;
@@ -50,7 +52,9 @@ void BulkFetcher::PollGroupSweep(const SourceView& sources, Wakeup& wakeup) {
   }
   if (!group_sweep_->Poll(wakeup)) return;
   group_sweep_.reset();
-  next_group_sweep_time_ = context_.now + kGroupSweepInterval;
+  next_group_sweep_time_ =
+      context_.now + kGroupSweepInterval +
+      static_cast<int64_t>(sources.siblings.size()) * kGroupSweepIntervalPerHost;
   wakeup.Request(next_group_sweep_time_);
 }
 

@@ -16,6 +16,8 @@ constexpr Duration kAnnouncementRetryInterval = 20ms;
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kHostTimeout = 5s;
 constexpr Duration kMinRejoinDelay = 100ms;
+constexpr Duration kEarlyRejoinPeriod = 2s;
+constexpr uint32_t kMaxEarlyRejoinCount = 3;
 constexpr size_t kMaxRosterEntriesPerMessage = 180;
 // Larger than the libraries, which every host has cached whatever the rest of the image is.
 constexpr uint32_t kMinOfferSampleSize = 4096;
@@ -55,8 +57,7 @@ void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatu
   if (IsMember(endpoint)) {
     stream_.HandleFeedback(endpoint, status.feedback());
     multicast_detector_.HandleReport(endpoint, status.multicast_datagram_count());
-  } else if (!host.earliest_rejoin_time || (context_.now >= *host.earliest_rejoin_time &&
-                                            !status.has_feedback() && !status.is_catching_up())) {
+  } else if (MayJoin(host)) {
     AddMember(endpoint, host);
     return;
   }
@@ -89,6 +90,13 @@ void GroupMembership::RemoveMember(Endpoint endpoint) {
 
 bool GroupMembership::IsMember(Endpoint endpoint) const {
   return stream_.GetFlowController().GetMembers().contains(endpoint);
+}
+
+bool GroupMembership::MayJoin(const HostState& host) const {
+  if (!host.earliest_rejoin_time) return true;
+  // A status with feedback was sent before the host learned of its removal.
+  return context_.now >= *host.earliest_rejoin_time && !host.status.has_feedback() &&
+         (!host.status.is_catching_up() || context_.now < host.early_rejoin_deadline);
 }
 
 void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
@@ -163,6 +171,12 @@ void GroupMembership::CheckHosts() {
     spdlog::info("receiver {} is slow or unresponsive, and leaves the group until it has caught up",
                  FormatEndpoint(endpoint));
     ++context_.counters.slow_receivers;
+    // After a passing stall, the group serves a host faster than one helper can.
+    HostState& host = hosts_.at(endpoint);
+    if (!stream_.GetFlowController().GetMembers().at(endpoint).has_slow_link &&
+        host.removal_count < kMaxEarlyRejoinCount) {
+      host.early_rejoin_deadline = context_.now + kEarlyRejoinPeriod;
+    }
     RemoveMember(endpoint);
   }
   for (auto entry = hosts_.begin(); entry != hosts_.end();) {

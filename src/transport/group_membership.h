@@ -22,6 +22,8 @@ struct HostState {
 
   // Set from a removal until the host has caught up and joins again.
   std::optional<TimePoint> earliest_rejoin_time;
+  // Until then it may join again without having caught up.
+  TimePoint early_rejoin_deadline;
   uint32_t removal_count = 0;
   std::optional<Endpoint> helper;
   uint32_t helped_count = 0;  // Hosts that are catching up from this one.
@@ -58,6 +60,7 @@ class GroupMembership {
 
  private:
   bool IsMember(Endpoint endpoint) const;
+  bool MayJoin(const HostState& host) const;
   void AddMember(Endpoint endpoint, HostState& host);
   void EraseMember(Endpoint endpoint);
   void UpdateRoster();

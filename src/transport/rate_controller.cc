@@ -67,7 +67,7 @@ void RateController::UpdateCapacity(const RateSample& sample) {
   const Duration target = GetDelayTarget();
   const bool has_queue = sample.queue_delay > target / 2;
   const bool had_queue = std::exchange(had_queue_, has_queue);
-  const bool is_rate_limited = sample.sent_rate > 0.85 * rate_;
+  const bool is_rate_limited = sample.sent_rate > 0.8 * rate_;
   const bool is_delivered =
       sample.received_rate == 0 || sample.received_rate > 0.5 * sample.sent_rate;
   if (has_queue) probe_count_ = 0;
@@ -102,6 +102,8 @@ void RateController::UpdateCapacity(const RateSample& sample) {
 }
 
 void RateController::AbortStart() {
+  // There is no step to undo yet, and hosts that are restoring a clone report delays of their own.
+  if (capacity_ <= kInitialRate) return;
   is_starting_ = false;
   capacity_ = std::clamp(peak_received_rate_, capacity_ / 2, capacity_ / (1 + kStartGrowth));
   rate_ = capacity_;

@@ -47,6 +47,7 @@ class RateController {
   Duration GetDelayTarget() const;
 
  private:
+  static constexpr double kInitialRate = 25e6;
   void UpdateCapacity(const RateSample& sample);
   void StartDrain();
 
@@ -54,7 +55,7 @@ class RateController {
   Duration round_trip_time_ = Duration::max();  // The lowest.
   bool is_background_ = false;
   // The estimate of the stream's share of the bottleneck.
-  double capacity_ = 25e6;
+  double capacity_ = kInitialRate;
   double rate_ = capacity_;
   double peak_received_rate_ = 0;  // Decays.
   bool is_starting_ = true;
