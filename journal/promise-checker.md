@@ -41,3 +41,6 @@ No wrong page, zeroed page, duplicate ID, lost result or doubly counted result a
   26 MiB in 5 s, so the first attempt to cut the power at 30% delivery did so at 3%.
 - On separate machines a second, redundant audit was ended by SIGTERM, and the checker reported its
   seven interrupted commands as violations. The complete audit of the same forks had none.
+- The audit listed the forks once, after the last parent had exited. A clone that outlived its parent
+  then made a nested fork, which the checker reported as missing from the listing. The audit now
+  repeats until the listing stops growing; the rule is unchanged.

@@ -152,13 +152,16 @@ class Client:
     def audit_forks(self) -> list[str]:
         """Waits for every fork of the pool, records its final state, and returns the fork IDs."""
         deadline = time.monotonic() + LIVENESS_SECONDS
-        fork_ids = [row["fork_id"] for row in self.read_listing("forks") or []]
+        fork_ids: list[str] = []
 
         def audit_fork(fork_id: str) -> None:
             self.observe_fork(fork_id, max(1, deadline - time.monotonic()), is_audit=True)
 
-        with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
-            list(executor.map(audit_fork, fork_ids))
+        # A clone that outlives its parent can still fork, so the listing may grow meanwhile.
+        while new_ids := {row["fork_id"] for row in self.read_listing("forks") or []} - {*fork_ids}:
+            with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
+                list(executor.map(audit_fork, new_ids))
+            fork_ids += new_ids
         return fork_ids
 
     def remove_forks(self, fork_ids: Sequence[str]) -> None:

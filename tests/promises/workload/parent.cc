@@ -108,7 +108,6 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
   // A failed call yields no fork ID, so the history identifies forks by a label of its own.
   const Recorder recorder =
       job_recorder.ExtendContext({{"fork", std::to_string(GetRandomValue())}});
-  const Image::Range scratch_range = GiveHints(plan, state.image, recorder);
   const ff_fork_options options = {plan.clone_count, plan.min_clone_count, plan.max_attempts,
                                    plan.timeout_ms};
   recorder.RecordEvent("fork_call", {{"clone_count", plan.clone_count},
@@ -118,6 +117,7 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
                                      {"model_digest", state.image.ComputeModelDigest()},
                                      {"machine", GetMachineId()},
                                      {"uid", geteuid()}});
+  const Image::Range scratch_range = GiveHints(plan, state.image, recorder);
   WriterThread writer(recorder);
   ff_cluster* cluster = nullptr;
   const double call_time = GetTime();
