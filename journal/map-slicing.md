@@ -61,8 +61,27 @@ Two wrong guesses showed in the interface counters and in `top`:
 
 - Sharing the link equally among the clones was expected to keep all of them busy. But minimap2
   reads a batch of 50 million bases before it aligns, which is this whole slice, so all clones
-  waited 14 s for their input, then all aligned, and only then did the merge start. The parent now
-  serves the lowest clone IDs first (`RequestScheduler`).
+  waited 14 s for their input, then all aligned, and only then did the merge start. The next
+  section tries a remedy.
 - The merge was expected to be limited by the link. With results compressed to 2.0 GB it is limited
   by the parent's two cores. Half of the daemon's share was page faults on two temporary copies of
   each chunk: without them, 610 MB cost it 1.5 to 1.9 CPU seconds instead of 3.0 to 3.3.
+
+## Streaming the first slices first
+
+`--max-streams 8` limits the blocks in flight and serves the lowest clone IDs first, so that the
+merge could start while later slices are still being streamed. It did not help, and is off.
+
+Local pool, 24 clones, relay at 200 Mbit/s, warm caches, a 291 MiB index, 1 million pairs, on 32 cores
+with a load average of 60 to 160; alternating runs:
+
+| | First commit | Total |
+|---|---|---|
+| All clones at once | 21.1, 17.3, 20.1 s | 30.4, 26.7, 31.3 s |
+| `--max-streams 8` | 22.0, 30.1, 22.7 s | 32.6, 41.6, 33.0 s |
+
+On the separate machines, with a later build of paging and more load on the machines, it took
+156 s cold and 194 s warm, against 141 s and 98 s before. That is not a controlled comparison. In the
+warm run the parent sent most of the index again, and whether the staggered start caused that is
+unknown. The first slices did not commit early in any of these runs. A likely reason, not verified,
+is that the first clones still need their pages, which share the parent's link with the input.

@@ -66,6 +66,10 @@ void AddShimOptions(CLI::App& command, ShimOptions& options) {
       ->allow_extra_args(false);
   command.add_flag("--stream-input", options.always_stream_input,
                    "Stream the input from the parent's host, also to hosts that see the file");
+  command
+      .add_option("--max-streams", options.max_stream_count,
+                  "Stream input to this many clones at a time, the first slices first")
+      ->check(CLI::PositiveNumber);
   command.add_option("--max-attempts", options.max_attempts, "Attempts per slice")
       ->capture_default_str()
       ->check(CLI::Range(1U, guest_protocol::kMaxAttempts));

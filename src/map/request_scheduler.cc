@@ -16,7 +16,8 @@ std::vector<Request> RequestScheduler::StartRequests(TimePoint now) {
   std::vector<Request> requests;
   for (const auto& [clone_id, request] : waiting_requests_) {
     const bool is_read = request.operation == map_protocol::Operation::kReadInput;
-    if (active_deadlines_.contains(clone_id) || (is_read && active_count >= kMaxActiveReads)) {
+    if (active_deadlines_.contains(clone_id) ||
+        (is_read && active_count >= max_active_read_count_)) {
       continue;
     }
     active_deadlines_[clone_id] = is_read ? now + kActiveTimeout : now;

@@ -12,16 +12,18 @@ using testing::Field;
 using testing::IsEmpty;
 using testing::SizeIs;
 
+constexpr size_t kMaxActiveReadCount = 8;
+
 auto HasCloneId(uint32_t clone_id) { return Field(&Request::clone_id, clone_id); }
 
 class RequestSchedulerTest : public testing::Test {
  protected:
   // Clones from ID 100 on hold all active reads.
   void SetUp() override {
-    for (uint32_t index = 0; index < RequestScheduler::kMaxActiveReads; ++index) {
+    for (uint32_t index = 0; index < kMaxActiveReadCount; ++index) {
       AddRead(100 + index);
     }
-    ASSERT_THAT(StartRequests(), SizeIs(RequestScheduler::kMaxActiveReads));
+    ASSERT_THAT(StartRequests(), SizeIs(kMaxActiveReadCount));
   }
 
   void AddRead(uint32_t clone_id) {
@@ -31,7 +33,7 @@ class RequestSchedulerTest : public testing::Test {
     return scheduler_.StartRequests(TimePoint{} + elapsed);
   }
 
-  RequestScheduler scheduler_;
+  RequestScheduler scheduler_{kMaxActiveReadCount};
 };
 
 TEST_F(RequestSchedulerTest, StartsReadOfLowestCloneIdWhenAnotherFinishes) {

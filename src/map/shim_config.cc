@@ -11,7 +11,7 @@ constexpr char kConfigVariable[] = "FLOCKFORK_MAP_CONFIG_V1";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimOptions, clone_count, max_attempts, fork_timeout_ms,
                                    fork_point, process_pattern, log_file_patterns,
-                                   always_stream_input)
+                                   always_stream_input, max_stream_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimInput, argument, absolute_path, is_matched_by_spelling,
                                    device, inode)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimConfig, options, inputs, socket_path, stdout_device,

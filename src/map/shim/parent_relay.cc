@@ -18,8 +18,10 @@ constexpr int kReceiveTimeoutMs = 250;
 
 class RequestRelay {
  public:
-  RequestRelay(ff_cluster* cluster, std::string socket_path)
-      : cluster_(cluster), socket_path_(std::move(socket_path)) {}
+  RequestRelay(ff_cluster* cluster, const ShimConfig& config)
+      : cluster_(cluster),
+        socket_path_(config.socket_path),
+        scheduler_(config.options.max_stream_count) {}
 
   [[noreturn]] void ReceiveRequests() {
     while (true) {
@@ -64,15 +66,15 @@ class RequestRelay {
 
 }  // namespace
 
-void RunParentRelay(ff_cluster* cluster, const std::string& socket_path) {
+void RunParentRelay(ff_cluster* cluster, const ShimConfig& config) {
   // If the command dies, so does the reader of the pipe on which program threads are blocked.
   std::signal(SIGPIPE, SIG_IGN);
-  RequestRelay relay(cluster, socket_path);
+  RequestRelay relay(cluster, config);
   StartShimThread([&relay] { relay.ReceiveRequests(); });
 
   Request request{.operation = Operation::kReportFork};
   request.SetText(ff_get_fork_id(cluster));
-  const bool is_complete = map_protocol::CallCommand(socket_path, request).ok();
+  const bool is_complete = map_protocol::CallCommand(config.socket_path, request).ok();
   if (!is_complete) ff_kill_clones(cluster);
   // Not exit(3): the program's buffers and exit handlers belong to the clones.
   _exit(is_complete ? EXIT_SUCCESS : EXIT_FAILURE);

@@ -179,7 +179,7 @@ absl::Status Shim::ForkProgram() {
   ff_cluster* cluster = nullptr;
   const int member_id = ff_fork_with_flags(&options, FF_FORK_STDOUT_IS_RESULT, &cluster);
   if (member_id < 0) return absl::UnknownError(absl::StrCat("cannot fork: ", ff_get_last_error()));
-  if (member_id == 0) RunParentRelay(cluster, config_.socket_path);
+  if (member_id == 0) RunParentRelay(cluster, config_);
 
   clone_pid_ = getpid();
   feeder_ = new SliceFeeder(config_, cluster, member_id);
