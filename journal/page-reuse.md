@@ -30,6 +30,22 @@ priority, and in one run with both the first slice took 15 s instead of 7. `SCHE
 but a job that keeps both cores busy would then never warm its host. A clone that exits at once leaves
 its host partly warm.
 
+## What the separate machines showed
+
+- **A host that held another index was slower than an empty one.** A new 3 GB image crawled at
+  14 MB/s, against 64 MB/s into empty caches. The C library and the guest's code are offered first and
+  always hit, so hosts were judged warm and then, one by one, a cold minority. Four hosts on a local
+  pool had not shown it. After the transport began to compare only hosts that had seen the same offers,
+  the median clone took 3.9 s for a new 256 MiB image, against 4.4 s with empty caches.
+- **`MADV_FREE` gives way to more than clones.** With a full cache and a 3 GB clone on 8 GiB, the kernel
+  reclaimed up to 140,000 cached pages on a host, where dropping page cache would have been better. The
+  alternative, to protect the cache during a fork and watch available memory, risks the OOM killer when
+  a clone grows fast, and was not built.
+- **One cold host sets the overhead.** After a 1% rewrite, 62 hosts received 2% of the image and the
+  median clone took 20 s. One host had not run a clone of the first fork, fetched everything from
+  siblings, and took 86 s; another had been the slowest in the first fork, and had copied only half of
+  its pages when its clone exited.
+
 ## A standby's copy
 
 At first a standby pinned the cache's chunks, so that a warm standby needed no second copy. One matching
