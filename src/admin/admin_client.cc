@@ -86,12 +86,13 @@ absl::Status AdminClient::Call(const Request& request, const ResponseHandler& ha
   return status.ok() ? absl::UnavailableError("the pool has no hosts") : status;
 }
 
-absl::StatusOr<std::vector<proto::HostStatus>> AdminClient::ListHosts() const {
+absl::StatusOr<std::vector<proto::HostStatus>> AdminClient::ListHosts(TimePoint deadline) const {
   std::vector<proto::HostStatus> hosts;
-  FF_RETURN_IF_ERROR(Call(MakeRequest(Request::LIST_HOSTS), [&](proto::AdminResponse& response) {
+  const auto keep_hosts = [&](proto::AdminResponse& response) {
     hosts.assign(response.hosts().begin(), response.hosts().end());
     return absl::OkStatus();
-  }));
+  };
+  FF_RETURN_IF_ERROR(Call(MakeRequest(Request::LIST_HOSTS), keep_hosts, deadline));
   return hosts;
 }
 

@@ -27,7 +27,8 @@ class AdminClient {
   // a daemon is dead, paused or cut off, and resumes streams where they stopped.
   explicit AdminClient(std::vector<std::string> socket_paths);
 
-  absl::StatusOr<std::vector<proto::HostStatus>> ListHosts() const;
+  absl::StatusOr<std::vector<proto::HostStatus>> ListHosts(
+      TimePoint deadline = TimePoint::max()) const;
   absl::StatusOr<std::vector<proto::ForkSummary>> ListForks() const;
   // A clone's paging summary is recorded when it exits. The daemon asks the hosts of up to
   // `live_paging_count` running clones for theirs, which adds up to 1 s.

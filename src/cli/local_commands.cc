@@ -1,6 +1,9 @@
 // `flockfork local`: a pool in network namespaces on this machine.
+#include <algorithm>
 #include <cmath>
+#include <thread>
 
+#include "admin/admin_client.h"
 #include "base/guest_protocol.h"
 #include "base/subprocess.h"
 #include "cli/command.h"
@@ -15,6 +18,8 @@ namespace {
 
 constexpr double kMinLinkMbit = 0.01;
 constexpr double kMaxLinkMbit = 200'000;
+constexpr Duration kRejoinTimeout = 5s;
+constexpr Duration kRejoinPollInterval = 20ms;
 
 absl::StatusOr<std::filesystem::path> RequirePoolDirectory() {
   std::filesystem::path directory = GetPoolDirectory();
@@ -115,11 +120,33 @@ void AddDownCommand(CLI::App& local) {
   });
 }
 
+// A host whose lease has expired registers again a moment after its fault ends, and a fork before
+// that would not find it. A timeout is no error, because other faults may still be in effect.
+absl::Status WaitForHostToRejoin(const RunningPool& pool, const Node& node) {
+  FF_ASSIGN_OR_RETURN(const pid_t daemon_pid, pool.GetDaemonPid(node));
+  FF_ASSIGN_OR_RETURN(const NodeState state, ReadNodeState(node));
+  if (node.is_store || daemon_pid == 0 || state.is_paused || state.IsIsolated()) {
+    return absl::OkStatus();
+  }
+  const auto is_rejoined = [&](const proto::HostStatus& host) {
+    return host.is_up() && host.record().host().name() == node.name;
+  };
+  const AdminClient client({node.directory / kAdminSocketName});
+  for (const TimePoint deadline = Clock::now() + kRejoinTimeout; Clock::now() < deadline;) {
+    const auto hosts = client.ListHosts(deadline);
+    if (hosts.ok() && std::ranges::any_of(*hosts, is_rejoined)) break;
+    std::this_thread::sleep_for(kRejoinPollInterval);
+  }
+  return absl::OkStatus();
+}
+
 void AddFaultCommand(CLI::App& local) {
   CLI::App& command = *local.add_subcommand("fault", "Inject a fault into a host or etcd member");
   const auto action_name = std::make_shared<std::string>();
   SetNodeHandler(command, [action_name](const RunningPool& pool, const Node& node) {
-    return InjectFault(pool, node, *action_name);
+    FF_RETURN_IF_ERROR(InjectFault(pool, node, *action_name));
+    const bool is_recovery = *action_name == "heal" || *action_name == "resume";
+    return is_recovery ? WaitForHostToRejoin(pool, node) : absl::OkStatus();
   });
   command.add_option("ACTION", *action_name, "One of the actions below")->required();
   std::string footer = "Actions:";

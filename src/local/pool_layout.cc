@@ -18,6 +18,7 @@ constexpr int kFormatVersion = 1;  // Covers every file of the pool and the supe
 constexpr char kPoolFileName[] = "pool.json";
 constexpr char kStateFileName[] = "state.json";
 constexpr int kHostsPerSubnet = 250;
+constexpr size_t kMaxDirectoryBytes = 85;  // Leaves room for "/host1019/guest.sock" in sun_path.
 
 absl::Status ReplaceJsonFile(const std::filesystem::path& path, const nlohmann::json& value) {
   const std::filesystem::path temporary_path = path.string() + ".new";
@@ -43,8 +44,20 @@ std::filesystem::path GetPoolDirectory() {
   return std::filesystem::absolute(directory).lexically_normal();
 }
 
-PoolLayout::PoolLayout(std::filesystem::path directory, int host_count)
-    : directory_(std::move(directory)) {
+std::filesystem::path GetPoolAlias(const std::filesystem::path& directory) {
+  // Every spelling of the directory must select the same alias.
+  const std::string path =
+      std::filesystem::weakly_canonical(directory / kPoolFileName).parent_path();
+  if (path.size() <= kMaxDirectoryBytes) return {};
+  return absl::StrFormat("/run/flockfork-pool-%016x", std::hash<std::string>()(path));
+}
+
+PoolLayout::PoolLayout(const std::filesystem::path& directory, int host_count)
+    : directory_(GetPoolAlias(directory)) {
+  if (directory_.empty()) {
+    const bool is_short = directory.native().size() <= kMaxDirectoryBytes;
+    directory_ = is_short ? directory : std::filesystem::weakly_canonical(directory);
+  }
   const auto add_node = [&](bool is_store, int number, int third_octet, int fourth_octet) {
     const std::string name = absl::StrCat(is_store ? "store" : "host", number);
     nodes_.push_back(

@@ -48,9 +48,14 @@ absl::Status WriteNodeState(const Node& node, const NodeState& state);  // Atomi
 // Returns the absolute path in FLOCKFORK_POOL, or an empty path if that is unset or empty.
 std::filesystem::path GetPoolDirectory();
 
+// A socket address holds 107 bytes, so a pool whose `directory` has a long path is accessed through
+// a symbolic link in /run. Returns the path of that link, or an empty path if none is needed.
+std::filesystem::path GetPoolAlias(const std::filesystem::path& directory);
+
 class PoolLayout {
  public:
-  PoolLayout(std::filesystem::path directory, int host_count);
+  // All paths of the layout use the alias of `directory`, if it needs one.
+  PoolLayout(const std::filesystem::path& directory, int host_count);
 
   // Returns NotFound if `directory` holds no pool.
   static absl::StatusOr<PoolLayout> Load(const std::filesystem::path& directory);

@@ -24,7 +24,16 @@ absl::Status RemovePool(const PoolLayout& layout) {
   const absl::Status status = RunningPool(layout).ShutDown();
   if (!status.ok() && !absl::IsUnavailable(status)) return status;
   layout.RemoveFiles();
+  if (const auto alias = GetPoolAlias(layout.GetDirectory()); !alias.empty()) {
+    std::filesystem::remove(alias);
+  }
   return absl::OkStatus();
+}
+
+void CreatePoolAlias(const std::filesystem::path& directory) {
+  const std::filesystem::path alias = GetPoolAlias(directory);
+  if (alias.empty() || std::filesystem::is_symlink(alias)) return;
+  std::filesystem::create_directory_symlink(std::filesystem::canonical(directory), alias);
 }
 
 // Checks that starting `layout` will overwrite nothing but the files of a pool that has ended.
@@ -46,11 +55,6 @@ absl::Status PrepareDirectory(const PoolLayout& layout) {
       return absl::AlreadyExistsError(
           absl::StrFormat("%s exists and belongs to no pool; set %s to an empty directory",
                           node.directory.string(), kPoolVariable));
-    }
-    if ((node.directory / kGuestSocketName).native().size() >= sizeof(sockaddr_un::sun_path)) {
-      return absl::InvalidArgumentError(
-          absl::StrFormat("%s=%s is too long for a socket address; use at most 85 characters",
-                          kPoolVariable, layout.GetDirectory().string()));
     }
   }
   return absl::OkStatus();
@@ -117,6 +121,7 @@ absl::Status StartLocalPool(const std::filesystem::path& directory,
   umask(022);  // Every user's commands read the layout and connect to the daemons.
   std::filesystem::create_directories(directory);
   FF_ASSIGN_OR_RETURN(const UniqueFd lock, LockDirectory(directory));
+  CreatePoolAlias(directory);
   const PoolLayout layout(directory, options.host_count);
   FF_RETURN_IF_ERROR(PrepareDirectory(layout));
 
@@ -139,6 +144,7 @@ absl::Status StopLocalPool(const std::filesystem::path& directory) {
   const absl::StatusOr<PoolLayout> layout = PoolLayout::Load(directory);
   if (absl::IsNotFound(layout.status())) return absl::OkStatus();
   FF_RETURN_IF_ERROR(layout.status());
+  CreatePoolAlias(directory);  // A reboot empties /run.
   return RemovePool(*layout);
 }
 

@@ -7,7 +7,7 @@ import signal
 from pathlib import Path
 
 import pytest
-from local_pool import LocalPool, wait_until
+from local_pool import BUILD_DIRECTORY, LocalPool, wait_until
 
 
 def read_process_state(pid):
@@ -184,3 +184,28 @@ def test_etcd_members_without_data_never_found_a_new_cluster(create_pool):
     for store in stores:
         wait_until(lambda: "waiting for a healthy quorum" in pool.read_daemon_log(store))
         assert not (pool.get_data_directory(store) / "etcd").exists()
+
+
+def test_directory_may_exceed_the_length_of_a_socket_address(tmp_path):
+    pool = LocalPool(tmp_path / ("d" * 150))
+    try:
+        pool.start_pool(5)
+        pool.inject_fault("host1", "wipe")
+        pool.environment["FLOCKFORK_POOL"] += "/"
+        assert pool.run_command("run", "--", BUILD_DIRECTORY / "bin" / "hello").stdout.startswith("sum")
+        socket_path = Path(pool.run_command("run", "--", "printenv", "FLOCKFORK_SOCKET").stdout)
+        alias = socket_path.parent.parent
+        assert alias.resolve() == pool.directory
+    finally:
+        pool.stop_pool()
+    assert not alias.is_symlink()
+    assert list(pool.directory.iterdir()) == []
+
+
+@pytest.mark.parametrize("fault, recovery", [("isolate", "heal"), ("pause", "resume")])
+def test_recovery_returns_once_the_host_is_ready(create_pool, fault, recovery):
+    pool = create_pool(2)
+    pool.inject_fault("host1", fault)
+    wait_until(lambda: get_host_states(pool)["host1"] == "down")
+    pool.inject_fault("host1", recovery)
+    assert get_host_states(pool)["host1"] == "ready"
