@@ -25,7 +25,7 @@ typedef struct ff_cluster ff_cluster;
 
 /* A field that is 0 takes its default. */
 typedef struct {
-  uint32_t clone_count;     /* 1 to 256. Each clone gets a host of its own, never the parent's. */
+  uint32_t clone_count;     /* At most 256 start, each on its own host, never the parent's. */
   uint32_t min_clone_count; /* The fork succeeds with this many clones. Default: clone_count. */
   uint32_t max_attempts;    /* Starts per clone ID, counting the first. Default: 3. */
   uint32_t timeout_ms;      /* Time allowed for ff_fork. Default: 5000. */

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 
@@ -80,13 +81,20 @@ class SignalBlock {
 };
 
 int ValidateOptions(const ff_fork_options& options, uint32_t flags) {
-  if (options.clone_count == 0 || options.clone_count > guest_protocol::kMaxCloneCount) {
-    return SetLastError(-EINVAL, "ff_fork: clone_count=%u is outside the range 1 to %u",
-                        options.clone_count, guest_protocol::kMaxCloneCount);
+  if (options.clone_count == 0) {
+    return SetLastError(-EINVAL, "ff_fork: clone_count must be at least 1");
   }
   if (options.min_clone_count > options.clone_count) {
     return SetLastError(-EINVAL, "ff_fork: min_clone_count=%u exceeds clone_count=%u",
                         options.min_clone_count, options.clone_count);
+  }
+  // As in fork(2), a limit on the number of processes gives EAGAIN.
+  const uint32_t required_count =
+      options.min_clone_count != 0 ? options.min_clone_count : options.clone_count;
+  if (required_count > guest_protocol::kMaxCloneCount) {
+    return SetLastError(-EAGAIN,
+                        "ff_fork: %u clones are required, but a fork uses at most %u hosts",
+                        required_count, guest_protocol::kMaxCloneCount);
   }
   if (options.max_attempts > guest_protocol::kMaxAttempts) {
     return SetLastError(-EINVAL, "ff_fork: max_attempts=%u exceeds the limit of %u",
@@ -102,7 +110,7 @@ int ValidateOptions(const ff_fork_options& options, uint32_t flags) {
 class ForkExchange {
  public:
   ForkExchange(const ff_fork_options& options, uint32_t flags)
-      : arguments_{.clone_count = options.clone_count,
+      : arguments_{.clone_count = std::min(options.clone_count, guest_protocol::kMaxCloneCount),
                    .min_clone_count = options.min_clone_count,
                    .max_attempts = options.max_attempts,
                    .flags = flags},

@@ -71,8 +71,10 @@ class ForkTest : public testing::Test {
 
 TEST_F(ForkTest, NamesTheInvalidOption) {
   EXPECT_EQ(CallFork({}), -EINVAL);
-  EXPECT_STREQ(ff_get_last_error(), "ff_fork: clone_count=0 is outside the range 1 to 256");
-  EXPECT_EQ(CallFork({.clone_count = 257}), -EINVAL);
+  EXPECT_STREQ(ff_get_last_error(), "ff_fork: clone_count must be at least 1");
+  EXPECT_EQ(CallFork({.clone_count = 257}), -EAGAIN);
+  EXPECT_STREQ(ff_get_last_error(),
+               "ff_fork: 257 clones are required, but a fork uses at most 256 hosts");
   EXPECT_EQ(CallFork({.clone_count = 2, .min_clone_count = 3}), -EINVAL);
   EXPECT_STREQ(ff_get_last_error(), "ff_fork: min_clone_count=3 exceeds clone_count=2");
   EXPECT_EQ(ff_fork(nullptr, nullptr), -EINVAL);
