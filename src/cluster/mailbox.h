@@ -22,7 +22,7 @@ class Mailbox {
  public:
   // Beyond this total, only sources with less than kSourceAllowanceBytes queued are accepted. The
   // allowance lets every member send one message of the largest size before any is received.
-  static constexpr size_t kSharedCapacityBytes = size_t{64} << 20;
+  static constexpr size_t kSharedCapacityBytes = size_t{256} << 20;
   static constexpr size_t kSourceAllowanceBytes = size_t{1} << 20;
 
   bool HasSpace(uint32_t source_id) const;

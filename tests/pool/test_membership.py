@@ -73,10 +73,10 @@ def test_barrier_survives_timeouts_and_restarts_and_breaks_on_a_final_member(sha
 
 def test_large_messages_stay_in_order_past_the_mailbox_capacity(shared_pool):
     fork = ScriptedFork(shared_pool, 1)
-    fork.post_command(1, "send_large 8")
+    fork.post_command(1, "send_large 20")
     assert fork.call_parent(f"receive {LONG_TIMEOUT_MS}")[0] == -errno.EMSGSIZE
-    assert [fork.call_parent("receive_large 0")[0] for _ in range(8)] == list(range(8))
-    assert fork.receive_answer() == (8, "")
+    assert [fork.call_parent("receive_large 0")[0] for _ in range(20)] == list(range(20))
+    assert fork.receive_answer() == (20, "")
     assert fork.call_parent("kill 0") == (0, "")
 
 
