@@ -192,7 +192,8 @@ def test_directory_may_exceed_the_length_of_a_socket_address(tmp_path):
         pool.start_pool(5)
         pool.inject_fault("host1", "wipe")
         pool.environment["FLOCKFORK_POOL"] += "/"
-        assert pool.run_command("run", "--", BUILD_DIRECTORY / "bin" / "hello").stdout.startswith("sum")
+        result = pool.run_command("run", "--", BUILD_DIRECTORY / "bin" / "hello")
+        assert result.stdout.startswith("sum = ")
         socket_path = Path(pool.run_command("run", "--", "printenv", "FLOCKFORK_SOCKET").stdout)
         alias = socket_path.parent.parent
         assert alias.resolve() == pool.directory
