@@ -42,9 +42,9 @@ its host partly warm.
   alternative, to protect the cache during a fork and watch available memory, risks the OOM killer when
   a clone grows fast, and was not built.
 - **One cold host sets the overhead.** After a 1% rewrite, 62 hosts received 2% of the image and the
-  median clone took 20 s. One host had not run a clone of the first fork, fetched everything from
-  siblings, and took 86 s; another had been the slowest in the first fork, and had copied only half of
-  its pages when its clone exited.
+  median clone took 20 s. One host had none of the image cached, fetched everything from
+  siblings, and took 86 s; another had only half of it, probably because its first clone exited before
+  the late copy was done.
 
 ## A standby's copy
 
