@@ -43,6 +43,21 @@ makes all three calls would halve that, but the securebits would then be the gue
 threads answer after they resume would need two wake-ups, but a signal that arrived during the pause
 would no longer interrupt a blocking call. Neither was built.
 
+## Parallel tracers
+
+The wake-ups are serial in one tracer, so the guest's threads are now divided among up to eight
+tracers: at least four threads each, and at most one tracer for two cores. Pause of a 4 MiB parent as
+the median (worst) of five forks, old and new interleaved, under a load average of 51 on 32 cores:
+
+| Threads | One tracer, ms | Parallel tracers, ms |
+|---|---|---|
+| 8 | 3.8 (4.1), 7.6 (16), 3.4 (20) | 3.5 (3.9), 6.5 (6.6), 3.0 (6.1) |
+| 64 | 20.9 (63), 20.2 (25), 19.3 (22) | 16.1 (44), 16.2 (17), 15.0 (17) |
+
+The guess was a gain of four times or more with 64 threads; it is about 20%. No core was idle, and an
+idle machine was not measured. Under loads of 83 and 134 there was no consistent difference: the
+medians with 64 threads were 21 to 54 ms with one tracer and 18 to 91 ms with eight.
+
 ## Mapping flags
 
 `MADV_DONTFORK` and `MADV_WIPEONFORK` are visible only in smaps, which inspects every resident page.
@@ -73,6 +88,13 @@ the daemon, so it was not built. The snapshot process only faults in pages that 
   returned 1 in the parent. The agent now ignores send errors.
 - A clone that was killed during its restore had empty files in `/proc`, and an unchecked index into
   one aborted the daemon.
+- A timer that expired between the reading of its setting and that of the pending signals fired twice.
+  The opposite order would lose it, so a timer whose signal is pending is now read again.
+- A guest that was killed during the pause stalled the capture, because `waitid` reports a main
+  thread only after the tracer has reaped the others. The wait now also checks the thread's state.
+- `GuestContinuesWheneverTheDeadlineExpires` failed once, without a recorded message, and not again in
+  over 70 runs. The suspected cause is that `join` returns before an exiting tracer has detached, so
+  the next capture sees a debugger. `TracerThread` now waits for the exit.
 - By reading: the recovery frame can lie below a full coroutine stack, so its bytes are put back.
   `PAGEMAP_SCAN` on a dying snapshot can report no pages, which would record everything as zero, so
   the snapshot must answer a challenge after the scan.

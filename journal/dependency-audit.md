@@ -26,14 +26,16 @@ All are from reading, and none was reproduced.
 
 - A thread that is stopped between its failed compare-and-swap and `FUTEX_LOCK_PI` still gets `EFAULT`
   if the page is unfetched. The attempt aborts, and it reads no wrong data.
-- An external pager without `UFFD_FEATURE_EVENT_FORK` leaves no flag in the snapshot, so its missing
-  pages are zeros, as in a `fork(2)` child. Only the guest's own `smaps` shows it, which would add
-  40 ms per GiB to every pause.
-- Shared memory that is paged as private memory returns to the fork instant on `MADV_DONTNEED`. In the
-  parent the bytes stay.
-- Ownership is decided by user and group IDs. A program of the same user with file capabilities, or
-  one that is not dumpable, passes for a guest or a snapshot if it can be made to echo the daemon's
-  random challenge.
+- An external pager without `UFFD_FEATURE_EVENT_FORK` leaves no flag in the snapshot, and the guest's
+  own `smaps` would add 40 ms per GiB to every pause. After the pause, the capture reads the last
+  untouched page of each mapping through the guest's `/proc/PID/mem`, which fails on a registered one,
+  and then repeats with `smaps`. Another thread can fill that page first, and clones are not checked.
+- Shared memory that is paged as private memory is locked with `MLOCK_ONFAULT`, because
+  `MADV_DONTNEED` would return it to the fork instant. Fetching it eagerly would have limited it to
+  1 GiB. A clone's children and nested clones lack the lock.
+- A snapshot must have the guest's IDs and program, and no more capabilities. The guest itself is
+  identified by its IDs, so a program of the same user with file capabilities, or one that is not
+  dumpable, passes for a guest if it can be made to speak the agent's protocol.
 - The capture's `process_vm_readv` has no deadline, so a guest whose memory lies on its own FUSE
   file system can block one thread of the daemon.
 

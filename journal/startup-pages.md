@@ -12,4 +12,4 @@ calls `_exit` as soon as `ff_fork` returns. `start-latency.md` has the effect on
 The first guess missed the dynamic linker: a program's first call of any function binds it lazily,
 which cost 10 pages of ld.so and 7 of libc's symbol tables. Sending libc's whole text (1.4 MB, 11 ms
 at 1 Gbit/s) would save the one remaining miss, and was not built. Python's misses are in the
-interpreter's text and objects.
+interpreter's text and objects; `python-start-latency.md` describes the prefetch of the former.

@@ -13,7 +13,7 @@ flockfork_add_library(checkpoint
           frozen_image.cc futex_pages.cc guest_file.cc guest_threads.cc mapping_capture.cc
           memory_files.cc memory_layout.cc mount_table.cc page_map.cc process_capture.cc
           process_socket.cc range_set.cc snapshot.cc snapshot_process.cc source_file.cc
-          startup_pages.cc stopped_thread.cc tracee.cc
+          startup_pages.cc stopped_thread.cc tracee.cc tracer_threads.cc
   LIBRARIES ff_platform)
 
 flockfork_add_test(checkpoint

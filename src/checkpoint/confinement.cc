@@ -1,6 +1,7 @@
 #include "checkpoint/confinement.h"
 
 #include <absl/strings/match.h>
+#include <fcntl.h>
 #include <linux/capability.h>
 #include <linux/landlock.h>
 #include <sys/prctl.h>
@@ -12,6 +13,7 @@
 #include "checkpoint/mount_table.h"
 #include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
+#include "checkpoint/source_file.h"
 #include "checkpoint/tracee.h"
 
 namespace flockfork {
@@ -78,6 +80,27 @@ absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_t
       FindField(status_text, "Pid"), peer.uid, peer.gid);
 }
 
+absl::Status CheckSnapshotIdentity(const PeerIdentity& guest, const proto::Descriptor& descriptor,
+                                   pid_t pid) {
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
+  FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
+  FF_ASSIGN_OR_RETURN(const UniqueFd executable, OpenProcFile(pid, "exe", O_PATH));
+  FF_ASSIGN_OR_RETURN(const proto::FileIdentity identity, GetFileIdentity(executable.Get()));
+  uint64_t extra_capabilities = ParseCredentials(status_text).permitted_capabilities();
+  for (const proto::Thread& thread : descriptor.threads()) {
+    if (thread.tid() != descriptor.calling_tid()) continue;
+    extra_capabilities &= ~thread.credentials().permitted_capabilities();
+  }
+  const proto::FileIdentity& expected = descriptor.executable_identity();
+  if (extra_capabilities == 0 && identity.inode() == expected.inode() &&
+      identity.file_system_id() == expected.file_system_id()) {
+    return absl::OkStatus();
+  }
+  return absl::PermissionDeniedError(absl::StrFormat(
+      "snapshot process %d has another program or more capabilities than process %d", pid,
+      guest.pid));
+}
+
 bool CanInspectProcess(const proto::Credentials& reader, const proto::Credentials& target,
                        bool is_target_dumpable) {
   if ((reader.effective_capabilities() >> CAP_SYS_PTRACE & 1) != 0) return true;
@@ -141,15 +164,13 @@ absl::Status CheckProcessConfinement(pid_t pid) {
 
 // No interface shows a domain, but the kernel limits the depth of one. So the snapshot, which needs
 // no rights, is made to add the maximal number of layers, and any inherited layer makes that fail.
-absl::Status CheckLandlock(const PeerIdentity& guest, pid_t snapshot_pid, uint64_t syscall_address,
-                           TimePoint deadline) {
+absl::Status CheckLandlock(const PeerIdentity& guest, const proto::Descriptor& descriptor,
+                           pid_t snapshot_pid, uint64_t syscall_address, TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const Tracee snapshot, Tracee::Seize(snapshot_pid, PTRACE_O_EXITKILL));
   FF_RETURN_IF_ERROR(snapshot.Interrupt());
   FF_RETURN_IF_ERROR(snapshot.WaitForInterrupt(deadline));
-  // The guest chose `syscall_address` and this process, which may since have executed a
-  // set-user-ID program.
-  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(snapshot_pid, "status"));
-  FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
+  // The guest chose `syscall_address`, so this is repeated now that the process cannot exec.
+  FF_RETURN_IF_ERROR(CheckSnapshotIdentity(guest, descriptor, snapshot_pid));
   FF_ASSIGN_OR_RETURN(const user_regs_struct original_registers, snapshot.GetRegisters());
   user_regs_struct registers = original_registers;
   registers.rip = syscall_address;

@@ -14,6 +14,12 @@ proto::Credentials ParseCredentials(absl::string_view status_text);
 // Fails unless `peer` may control the thread with `status_text`, which has that identity only.
 absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_text);
 
+// Fails unless process `pid`, which `guest` presents as its snapshot, has the owner and the program
+// of `descriptor`, and no more capabilities than its calling thread. The process could have
+// executed a privileged program.
+absl::Status CheckSnapshotIdentity(const PeerIdentity& guest, const proto::Descriptor& descriptor,
+                                   pid_t pid);
+
 // Whether the credential checks of ptrace(2) let `reader` inspect a process with `target`.
 bool CanInspectProcess(const proto::Credentials& reader, const proto::Credentials& target,
                        bool is_target_dumpable);
@@ -33,7 +39,7 @@ absl::Status CheckProcessConfinement(pid_t pid);
 // Refuses a guest whose snapshot process has inherited a Landlock domain. The snapshot has
 // a `syscall` instruction at `syscall_address`. Call it on a thread that exits
 // afterwards.
-absl::Status CheckLandlock(const PeerIdentity& guest, pid_t snapshot_pid, uint64_t syscall_address,
-                           TimePoint deadline);
+absl::Status CheckLandlock(const PeerIdentity& guest, const proto::Descriptor& descriptor,
+                           pid_t snapshot_pid, uint64_t syscall_address, TimePoint deadline);
 
 }  // namespace flockfork

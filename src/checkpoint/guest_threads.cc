@@ -1,6 +1,5 @@
 #include "checkpoint/guest_threads.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_replace.h>
 #include <linux/kcmp.h>
 #include <sys/resource.h>
@@ -9,6 +8,7 @@
 
 #include <algorithm>
 
+#include "base/machine.h"
 #include "checkpoint/futex_pages.h"
 #include "checkpoint/limits.h"
 #include "checkpoint/procfs.h"
@@ -56,6 +56,15 @@ absl::StatusOr<size_t> CountThreads(pid_t pid) {
   return directory.st_nlink - 2;
 }
 
+// A tracer spends most of its time waking tracees, each of which then needs a core too. The figures
+// are in journal/capture-pause.md.
+size_t ChooseTracerCount(size_t thread_count) {
+  constexpr size_t kMinThreadsPerTracer = 4;
+  constexpr size_t kMaxTracerCount = 8;
+  const size_t limit = std::min<size_t>(kMaxTracerCount, GetUsableCoreCount() / 2);
+  return std::max<size_t>(1, std::min(thread_count / kMinThreadsPerTracer, limit));
+}
+
 absl::Status ReadPendingSignals(const Tracee& tracee, uint32_t flags,
                                 google::protobuf::RepeatedPtrField<std::string>& signals) {
   for (uint64_t index = 0; index <= kMaxPendingSignalCount; ++index) {
@@ -79,34 +88,52 @@ absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
   FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
   FF_ASSIGN_OR_RETURN(const Tracee caller, SeizeThread(guest.pid, tid));
-  std::unique_ptr<GuestThreads> threads(new GuestThreads(guest, hello, caller, deadline));
+  FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest.pid));
+  std::unique_ptr<GuestThreads> threads(
+      new GuestThreads(guest, hello, caller, deadline, ChooseTracerCount(thread_count)));
   FF_ASSIGN_OR_RETURN(threads->daemon_confinement_, ReadDaemonConfinement());
   return threads;
 }
 
-GuestThreads::~GuestThreads() {
-  for (const StoppedThread& thread : stopped_threads_) thread.GetTracee().Detach().IgnoreError();
+void GuestThreads::ResumeThreads() {
+  const auto detach_shard = [this](size_t index) {
+    for (const StoppedThread& thread : std::exchange(shards_[index].threads, {})) {
+      thread.GetTracee().Detach().IgnoreError();
+    }
+    return absl::OkStatus();
+  };
+  tracers_.RunTask(detach_shard).IgnoreError();
 }
 
 absl::Status GuestThreads::StopOtherThreads() {
   // A listing can miss threads while others start and exit, so the kernel's count decides.
   while (Clock::now() < deadline_) {
     FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest_.pid));
-    if (thread_count == stopped_threads_.size() + 1) return absl::OkStatus();
+    absl::flat_hash_set<pid_t> known_tids = {caller_.GetTid()};
+    for (const Shard& shard : shards_) {
+      for (const auto& thread : shard.threads) known_tids.insert(thread.GetTracee().GetTid());
+    }
+    if (thread_count == known_tids.size()) return absl::OkStatus();
     if (thread_count > kMaxThreadCount) {
       return MakeRefusal("the process has %d threads, and the limit is %d", thread_count,
                          kMaxThreadCount);
     }
-    FF_RETURN_IF_ERROR(StopNewThreads());
+    FF_RETURN_IF_ERROR(StopNewThreads(known_tids));
   }
   return absl::DeadlineExceededError("the guest's threads did not stop before the deadline");
 }
 
-absl::Status GuestThreads::StopNewThreads() {
-  absl::flat_hash_set<pid_t> known_tids = {caller_.GetTid()};
-  for (const auto& thread : stopped_threads_) known_tids.insert(thread.GetTracee().GetTid());
-  FF_ASSIGN_OR_RETURN(const std::vector<int> tids, ListProcDirectory(guest_.pid, "task"));
+absl::Status GuestThreads::StopNewThreads(const absl::flat_hash_set<pid_t>& known_tids) {
+  FF_ASSIGN_OR_RETURN(std::vector<int> tids, ListProcDirectory(guest_.pid, "task"));
+  std::erase_if(tids, [&](pid_t tid) { return known_tids.contains(tid); });
+  return tracers_.RunTask([&](size_t index) {
+    const size_t start = tids.size() * index / shards_.size();
+    const size_t end = tids.size() * (index + 1) / shards_.size();
+    return StopThreads(std::span(tids).subspan(start, end - start), shards_[index]);
+  });
+}
 
+absl::Status GuestThreads::StopThreads(std::span<const pid_t> tids, Shard& shard) const {
   // After an error, threads that were interrupted still need their system calls restarted.
   absl::Status status;
   const auto record_error = [&](const absl::Status& error) {
@@ -114,14 +141,14 @@ absl::Status GuestThreads::StopNewThreads() {
   };
   std::vector<Tracee> tracees;
   for (const pid_t tid : tids) {
-    if (known_tids.contains(tid) || !status.ok()) continue;
+    if (!status.ok()) break;
     const absl::StatusOr<Tracee> tracee = SeizeThread(guest_.pid, tid);
     record_error(tracee.ok() ? tracees.emplace_back(*tracee).Interrupt() : tracee.status());
   }
   for (const Tracee& tracee : tracees) {
     const absl::StatusOr<StoppedThread> thread =
         StoppedThread::WaitForInterrupt(tracee, deadline_ + kStepGrace);
-    if (thread.ok()) stopped_threads_.push_back(*thread);
+    if (thread.ok()) shard.threads.push_back(*thread);
     record_error(thread.status());
   }
   return status;
@@ -184,75 +211,88 @@ absl::Status GuestThreads::DescribeThread(const StoppedThread& thread,
   return ReadPendingSignals(tracee, 0, *description.mutable_pending_signals());
 }
 
-absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
-  FF_RETURN_IF_ERROR(caller_.Interrupt());
-  FF_ASSIGN_OR_RETURN(const auto caller,
-                      StoppedThread::WaitForInterrupt(caller_, deadline_ + kStepGrace));
-  stopped_threads_.push_back(caller);
-  std::partition(
-      stopped_threads_.begin(), stopped_threads_.end(),
-      [&](const StoppedThread& thread) { return thread.GetTracee().GetTid() == guest_.pid; });
-
-  FF_RETURN_IF_ERROR(CheckProcessConfinement(guest_.pid));
-  FF_RETURN_IF_ERROR(ReadPendingSignals(caller_, PTRACE_PEEKSIGINFO_SHARED,
-                                        *descriptor.mutable_pending_signals()));
-  for (const StoppedThread& thread : stopped_threads_) {
-    FF_RETURN_IF_ERROR(DescribeThread(thread, *descriptor.add_threads()));
+absl::Status GuestThreads::DescribeShard(Shard& shard) const {
+  if (shard.threads.empty()) return absl::OkStatus();
+  for (const StoppedThread& thread : shard.threads) {
+    FF_RETURN_IF_ERROR(DescribeThread(thread, shard.descriptions.emplace_back()));
   }
-  descriptor.set_calling_tid(hello_.tid);
-
   FF_ASSIGN_OR_RETURN(const auto states,
-                      StoppedThread::QueryPrivateState(stopped_threads_, hello_.trampoline_address,
+                      StoppedThread::QueryPrivateState(shard.threads, hello_.trampoline_address,
                                                        deadline_ + kStepGrace));
-  for (int index = 0; const StoppedThread::PrivateState& state : states) {
-    proto::Thread& description = *descriptor.mutable_threads(index++);
+  for (size_t index = 0; const StoppedThread::PrivateState& state : states) {
+    proto::Thread& description = shard.descriptions[index++];
     description.set_signal_stack_address(reinterpret_cast<uint64_t>(state.signal_stack.ss_sp));
     description.set_signal_stack_bytes(state.signal_stack.ss_size);
     description.set_signal_stack_flags(state.signal_stack.ss_flags & ~SS_ONSTACK);
     description.set_clear_tid_address(state.clear_tid_address);
     description.mutable_credentials()->set_securebits(state.securebits);
   }
+  return absl::OkStatus();
+}
 
-  SelectLandlockCandidates(descriptor);
+absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
+  FF_RETURN_IF_ERROR(caller_.Interrupt());
+  FF_ASSIGN_OR_RETURN(const auto caller,
+                      StoppedThread::WaitForInterrupt(caller_, deadline_ + kStepGrace));
+  shards_.front().threads.push_back(caller);
+  FF_RETURN_IF_ERROR(CheckProcessConfinement(guest_.pid));
+  FF_RETURN_IF_ERROR(ReadPendingSignals(caller_, PTRACE_PEEKSIGINFO_SHARED,
+                                        *descriptor.mutable_pending_signals()));
+  FF_RETURN_IF_ERROR(
+      tracers_.RunTask([this](size_t index) { return DescribeShard(shards_[index]); }));
+  SelectLandlockCandidates(descriptor.is_dumpable());
+
+  descriptor.set_calling_tid(hello_.tid);
+  for (Shard& shard : shards_) {
+    for (size_t index = 0; const StoppedThread& thread : shard.threads) {
+      *descriptor.add_threads() = std::move(shard.descriptions[index++]);
+      if (thread.GetTracee().GetTid() != guest_.pid) continue;
+      descriptor.mutable_threads()->SwapElements(0, descriptor.threads_size() - 1);
+    }
+  }
   return absl::OkStatus();
 }
 
 absl::Status GuestThreads::ResumeCaller() {
-  std::erase_if(stopped_threads_, [&](const StoppedThread& thread) {
-    return thread.GetTracee().GetTid() == caller_.GetTid();
-  });
+  shards_.front().threads.pop_back();
   return caller_.Detach();
 }
 
 // An ordinary thread needs no_new_privs to enter a Landlock domain. The check is conclusive only
 // for a thread whose credentials let it inspect the snapshot process.
-void GuestThreads::SelectLandlockCandidates(const proto::Descriptor& descriptor) {
-  const auto& threads = descriptor.threads();
-  const proto::Credentials& caller =
-      std::find_if(threads.begin(), threads.end(), [&](const proto::Thread& thread) {
-        return thread.tid() == hello_.tid;
-      })->credentials();
-  for (int index = 0; index < threads.size(); ++index) {
-    const proto::Credentials& credentials = threads[index].credentials();
-    if (threads[index].tid() != hello_.tid && credentials.no_new_privs() &&
-        CanInspectProcess(credentials, caller, descriptor.is_dumpable())) {
-      landlock_candidates_.push_back(stopped_threads_[index]);
+void GuestThreads::SelectLandlockCandidates(bool is_dumpable) {
+  const proto::Credentials& caller = shards_.front().descriptions.back().credentials();
+  for (Shard& shard : shards_) {
+    for (size_t index = 0; const StoppedThread& thread : shard.threads) {
+      const proto::Credentials& credentials = shard.descriptions[index++].credentials();
+      if (thread.GetTracee().GetTid() != caller_.GetTid() && credentials.no_new_privs() &&
+          CanInspectProcess(credentials, caller, is_dumpable)) {
+        shard.landlock_candidates.push_back(thread);
+      }
     }
   }
 }
 
+bool GuestThreads::NeedsLandlockCheck() const {
+  return std::ranges::any_of(shards_,
+                             [](const Shard& shard) { return !shard.landlock_candidates.empty(); });
+}
+
 // Landlock denies a thread ptrace access, which kcmp(2) needs, to a process outside its domain.
-absl::Status GuestThreads::CheckLandlock(pid_t snapshot_pid) const {
+absl::Status GuestThreads::CheckLandlock(pid_t snapshot_pid) {
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(snapshot_pid, "status"));
   const auto inner_pid = static_cast<uint64_t>(ParseInnerTid(status_text));
-  FF_ASSIGN_OR_RETURN(const std::vector<int64_t> results,
-                      StoppedThread::InjectSyscall(
-                          landlock_candidates_, {SYS_kcmp, {inner_pid, inner_pid, KCMP_VM}},
-                          hello_.trampoline_address, deadline_ + kStepGrace));
-  const auto denial = std::ranges::find(results, -EPERM);
-  if (denial == results.end()) return absl::OkStatus();
-  return MakeRefusal("thread %d has Landlock rules, which its clone would lack",
-                     landlock_candidates_[denial - results.begin()].GetTracee().GetTid());
+  const Syscall call{SYS_kcmp, {inner_pid, inner_pid, KCMP_VM}};
+  return tracers_.RunTask([&](size_t index) -> absl::Status {
+    const std::vector<StoppedThread>& threads = shards_[index].landlock_candidates;
+    FF_ASSIGN_OR_RETURN(const std::vector<int64_t> results,
+                        StoppedThread::InjectSyscall(threads, call, hello_.trampoline_address,
+                                                     deadline_ + kStepGrace));
+    const auto denial = std::ranges::find(results, -EPERM);
+    if (denial == results.end()) return absl::OkStatus();
+    return MakeRefusal("thread %d has Landlock rules, which its clone would lack",
+                       threads[denial - results.begin()].GetTracee().GetTid());
+  });
 }
 
 }  // namespace flockfork

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <memory>
 #include <vector>
 
@@ -7,6 +9,7 @@
 #include "checkpoint/agent_protocol.h"
 #include "checkpoint/confinement.h"
 #include "checkpoint/stopped_thread.h"
+#include "checkpoint/tracer_threads.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
@@ -19,8 +22,7 @@ class GuestThreads {
   static absl::StatusOr<std::unique_ptr<GuestThreads>> Attach(const PeerIdentity& guest,
                                                               const agent_protocol::Hello& hello,
                                                               TimePoint deadline);
-  // Resumes every thread.
-  ~GuestThreads();
+  ~GuestThreads() { ResumeThreads(); }
 
   // Call these in order.
   absl::Status StopOtherThreads();
@@ -31,26 +33,43 @@ class GuestThreads {
 
   // Refuses Landlock rules that only some threads have. The snapshot process is a fork(2) of the
   // calling thread, and is checked separately.
-  bool NeedsLandlockCheck() const { return !landlock_candidates_.empty(); }
-  absl::Status CheckLandlock(pid_t snapshot_pid) const;
+  bool NeedsLandlockCheck() const;
+  absl::Status CheckLandlock(pid_t snapshot_pid);
+
+  // Resumes every thread that is still stopped.
+  void ResumeThreads();
 
  private:
-  GuestThreads(const PeerIdentity& guest, const agent_protocol::Hello& hello, Tracee caller,
-               TimePoint deadline)
-      : guest_(guest), hello_(hello), caller_(caller), deadline_(deadline) {}
+  // The threads of one tracer. The calling thread is the last of shard 0.
+  struct Shard {
+    std::vector<StoppedThread> threads;
+    std::vector<proto::Thread> descriptions;
+    std::vector<StoppedThread> landlock_candidates;
+  };
 
-  absl::Status StopNewThreads();
-  void SelectLandlockCandidates(const proto::Descriptor& descriptor);
+  GuestThreads(const PeerIdentity& guest, const agent_protocol::Hello& hello, Tracee caller,
+               TimePoint deadline, size_t tracer_count)
+      : guest_(guest),
+        hello_(hello),
+        caller_(caller),
+        deadline_(deadline),
+        shards_(tracer_count),
+        tracers_(tracer_count) {}
+
+  absl::Status StopNewThreads(const absl::flat_hash_set<pid_t>& known_tids);
+  absl::Status StopThreads(std::span<const pid_t> tids, Shard& shard) const;
   absl::Status CheckThread(pid_t tid, absl::string_view status_text) const;
   absl::Status DescribeThread(const StoppedThread& thread, proto::Thread& description) const;
+  absl::Status DescribeShard(Shard& shard) const;
+  void SelectLandlockCandidates(bool is_dumpable);
 
   PeerIdentity guest_;
   agent_protocol::Hello hello_;
   Tracee caller_;
   TimePoint deadline_;
   DaemonConfinement daemon_confinement_;
-  std::vector<StoppedThread> stopped_threads_;
-  std::vector<StoppedThread> landlock_candidates_;
+  std::vector<Shard> shards_;
+  TracerGroup tracers_;
 };
 
 }  // namespace flockfork

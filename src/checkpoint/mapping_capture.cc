@@ -1,5 +1,6 @@
 #include "checkpoint/mapping_capture.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -138,6 +139,29 @@ absl::Status MappingCapture::CheckNoUserfaultfd() const {
                        GetMappingName(mapping));
   }
   return absl::OkStatus();
+}
+
+// A read of /proc/PID/mem fails on a missing page of a registered mapping. It also fails if a
+// running thread has unmapped the page since the pause.
+bool MappingCapture::MayHaveUserfaultfd(const RangeSet& untouched_ranges) const {
+  const absl::StatusOr<UniqueFd> memory = OpenProcFile(pid_, "mem", O_RDONLY);
+  std::vector<AddressRange> unreadable_pages;
+  for (const GuestMapping& mapping : mappings_) {
+    if (!memory.ok() || (mapping.protection & PROT_READ) == 0) continue;
+    const std::vector<AddressRange> ranges = untouched_ranges.FindOverlaps(mapping.range);
+    if (ranges.empty()) continue;
+    const uint64_t address = ranges.back().GetEnd() - kPageSize;
+    if (std::byte byte{}; ReadAvailableBytes(memory->Get(), address, {&byte, 1}) == 0) {
+      unreadable_pages.push_back({address, kPageSize});
+    }
+  }
+  if (unreadable_pages.empty()) return false;
+  const RangeSet pages(std::move(unreadable_pages));
+  const auto current_mappings = ReadMappings(pid_, "maps");
+  return current_mappings.ok() &&
+         std::ranges::any_of(*current_mappings, [&](const ProcMapping& mapping) {
+           return !pages.FindOverlaps(mapping.range).empty();
+         });
 }
 
 absl::StatusOr<bool> MappingCapture::AdoptSnapshotFlags(SnapshotProcess& snapshot,

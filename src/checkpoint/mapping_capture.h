@@ -43,6 +43,10 @@ class MappingCapture {
   // Needs the mappings' flags.
   absl::Status CheckNoUserfaultfd() const;
 
+  // Whether the guest may have a userfaultfd that fork(2) did not pass on, so that the snapshot's
+  // flags lack it. The capture must then be repeated with `reads_flags`.
+  bool MayHaveUserfaultfd(const RangeSet& untouched_ranges) const;
+
   const std::vector<GuestMapping>& GetMappings() const { return mappings_; }
 
  private:

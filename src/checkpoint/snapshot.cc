@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <future>
-#include <thread>
 
 #include "checkpoint/confinement.h"
 #include "checkpoint/file_capture.h"
@@ -15,6 +14,7 @@
 #include "checkpoint/process_socket.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/startup_pages.h"
+#include "checkpoint/tracer_threads.h"
 
 namespace flockfork {
 namespace {
@@ -47,10 +47,12 @@ class CaptureAttempt {
   absl::StatusOr<bool> Run(bool reads_flags) {
     const auto capture = [&]() -> absl::StatusOr<bool> {
       FF_RETURN_IF_ERROR(PauseAndFork(reads_flags));
-      return DescribeImage();
+      return DescribeImage(reads_flags);
     };
     absl::StatusOr<bool> is_complete;
-    std::thread([&] { is_complete = capture(); }).join();
+    {
+      const TracerThread thread([&] { is_complete = capture(); });
+    }
     return is_complete;
   }
 
@@ -64,7 +66,7 @@ class CaptureAttempt {
   absl::Status CaptureFilesAndMappings(bool reads_flags);
   bool IsClone() const { return request_.get_unfetched_ranges != nullptr; }
   absl::Status OpenSnapshot();
-  absl::StatusOr<bool> DescribeImage();
+  absl::StatusOr<bool> DescribeImage(bool reads_flags);
   absl::Status CheckSize() const;
 
   const CaptureRequest& request_;
@@ -98,14 +100,14 @@ absl::Status CaptureAttempt::PauseAndFork(bool reads_flags) {
     FF_RETURN_IF_ERROR(OpenSnapshot());
     FF_RETURN_IF_ERROR(threads->CheckLandlock(snapshot_->GetPid()));
   }
-  threads.reset();
+  threads->ResumeThreads();
   pause_duration = Clock::now() - pause_start;
   return absl::OkStatus();
 }
 
 absl::Status CaptureAttempt::OpenSnapshot() {
   if (snapshot_->GetPid() != 0) return absl::OkStatus();
-  return snapshot_->Open(request_.guest, IsClone(), request_.deadline);
+  return snapshot_->Open(request_.guest, descriptor, IsClone(), request_.deadline);
 }
 
 absl::Status CaptureAttempt::CaptureFilesAndMappings(bool reads_flags) {
@@ -115,6 +117,7 @@ absl::Status CaptureAttempt::CaptureFilesAndMappings(bool reads_flags) {
   FileCapture files(request_.guest.pid, hello_.connection_fd, memory_files, budget, *image);
   FF_RETURN_IF_ERROR(files.ListFiles());
   FF_RETURN_IF_ERROR(mappings_.ListMappings(reads_flags, scratch_ranges_, memory_files));
+  if (reads_flags && !IsClone()) FF_RETURN_IF_ERROR(mappings_.CheckNoUserfaultfd());
 
   const TimePoint copy_start = Clock::now();
   FF_RETURN_IF_ERROR(memory_files.CopyFiles(budget, *image, descriptor));
@@ -123,10 +126,10 @@ absl::Status CaptureAttempt::CaptureFilesAndMappings(bool reads_flags) {
   return files.DescribeFiles(descriptor);
 }
 
-absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
+absl::StatusOr<bool> CaptureAttempt::DescribeImage(bool reads_flags) {
   FF_RETURN_IF_ERROR(OpenSnapshot());
-  FF_RETURN_IF_ERROR(CheckLandlock(request_.guest, snapshot_->GetPid(), hello_.trampoline_address,
-                                   request_.deadline));
+  FF_RETURN_IF_ERROR(CheckLandlock(request_.guest, descriptor, snapshot_->GetPid(),
+                                   hello_.trampoline_address, request_.deadline));
   // The two steps use different fields of the mappings.
   auto flags_result = std::async(std::launch::async, [this] {
     return mappings_.AdoptSnapshotFlags(*snapshot_, request_.deadline);
@@ -138,7 +141,10 @@ absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
   FF_RETURN_IF_ERROR(snapshot_->CheckAlive(request_.deadline));
   if (!is_complete) return false;
   FF_RETURN_IF_ERROR(untouched_ranges.status());
-  if (!IsClone()) FF_RETURN_IF_ERROR(mappings_.CheckNoUserfaultfd());
+  if (!IsClone() && !reads_flags) {
+    FF_RETURN_IF_ERROR(mappings_.CheckNoUserfaultfd());
+    if (mappings_.MayHaveUserfaultfd(*untouched_ranges)) return false;
+  }
 
   const RangeSet zero_ranges = untouched_ranges->Unite(scratch_ranges_);
   DescribeMemory(mappings, snapshot_, zero_ranges, *image, descriptor);

@@ -41,13 +41,13 @@ SnapshotProcess::~SnapshotProcess() {
   if (pidfd_.IsValid()) KillProcess(pidfd_.Get());
 }
 
-absl::Status SnapshotProcess::Open(const PeerIdentity& guest, bool is_clone, TimePoint deadline) {
+absl::Status SnapshotProcess::Open(const PeerIdentity& guest, const proto::Descriptor& descriptor,
+                                   bool is_clone, TimePoint deadline) {
   populate_timeout_ = is_clone ? kClonePopulateTimeout : kPopulateTimeout;
   FF_ASSIGN_OR_RETURN(pid_, IdentifyAgent(socket_.Get(), deadline));
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(pid_));
   FF_ASSIGN_OR_RETURN(memory_, OpenProcFile(pid_, "mem", O_RDONLY));
-  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid_, "status"));
-  FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
+  FF_RETURN_IF_ERROR(CheckSnapshotIdentity(guest, descriptor, pid_));
   FF_RETURN_IF_ERROR(CheckAlive(deadline));
   pidfd_ = std::move(pidfd);
   return absl::OkStatus();

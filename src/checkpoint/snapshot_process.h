@@ -8,6 +8,7 @@
 #include "base/unique_fd.h"
 #include "checkpoint/byte_source.h"
 #include "checkpoint/procfs.h"
+#include "proto/descriptor.pb.h"
 
 namespace flockfork {
 
@@ -21,7 +22,8 @@ class SnapshotProcess : public ByteSource {
   ~SnapshotProcess() override;
 
   // Identifies the process and opens its memory. The guest need not be paused for this.
-  absl::Status Open(const PeerIdentity& guest, bool is_clone, TimePoint deadline);
+  absl::Status Open(const PeerIdentity& guest, const proto::Descriptor& descriptor, bool is_clone,
+                    TimePoint deadline);
 
   // Succeeds if the process still runs the agent. What was read from /proc/PID before this call
   // then describes the snapshot, and not a dying process, whose pages look untouched, or another.

@@ -138,10 +138,41 @@ TEST_F(SnapshotTest, LandlockCheckInjectsNoCallIntoAProcessOfAnotherUser) {
   ASSERT_EQ(CaptureGuest().status(), absl::OkStatus());  // Waits for the guest's start.
   absl::Status status;
   std::thread([&] {
-    status = CheckLandlock({.uid = 54321}, guest_pid_, /*syscall_address=*/0, Clock::now() + 1min);
+    status = CheckLandlock({.uid = 54321}, proto::Descriptor(), guest_pid_, /*syscall_address=*/0,
+                           Clock::now() + 1min);
   }).join();
   EXPECT_THAT(std::string(status.message()),
               testing::HasSubstr("has a user or group ID other than uid=54321"));
+}
+
+TEST_F(SnapshotTest, SnapshotMustHaveTheProgramAndCapabilitiesOfTheGuest) {
+  proto::Descriptor descriptor = CaptureGuest().value()->GetDescriptor();
+  EXPECT_EQ(CheckSnapshotIdentity(request_.guest, descriptor, guest_pid_), absl::OkStatus());
+  EXPECT_TRUE(
+      absl::IsPermissionDenied(CheckSnapshotIdentity(request_.guest, descriptor, getpid())));
+  for (proto::Thread& thread : *descriptor.mutable_threads()) thread.clear_credentials();
+  EXPECT_TRUE(
+      absl::IsPermissionDenied(CheckSnapshotIdentity(request_.guest, descriptor, guest_pid_)));
+}
+
+TEST_F(SnapshotTest, CaptureEndsBeforeTheDeadlineWheneverTheGuestIsKilled) {
+  const Duration capture_duration = MeasureCapture();
+  constexpr int kKillCount = 30;
+  for (int index = 0; index < kKillCount; ++index) {
+    const UniqueFd connection = ConnectGuest(control_.Get());
+    request_.connection_fd = connection.Get();
+    request_.deadline = Clock::now() + 30s;
+    std::thread killer([&] {
+      std::this_thread::sleep_for(capture_duration * index / kKillCount);
+      kill(guest_pid_, SIGKILL);
+    });
+    const absl::Status status = Snapshot::Capture(request_).status();
+    killer.join();
+    ASSERT_FALSE(absl::IsDeadlineExceeded(status)) << status;
+    EndGuest();
+    SetUp();
+    ASSERT_EQ(CaptureGuest().status(), absl::OkStatus());  // Waits for the guest's start.
+  }
 }
 
 // A running guest could execute a set-user-ID program, whose files and memory would be captured.

@@ -17,7 +17,7 @@
 
 namespace {
 
-constexpr int kThreadCount = 6;
+constexpr int kThreadCount = 8;  // Enough for two tracers.
 std::atomic<uint64_t> current_round = 0;
 std::atomic<int> finished_count = 0;
 int wake_pipe[2];

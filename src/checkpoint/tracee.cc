@@ -11,14 +11,21 @@
 #include <thread>
 #include <utility>
 
+#include "checkpoint/procfs.h"
 #include "checkpoint/xsave_area.h"
 
 namespace flockfork {
 namespace {
 
 constexpr int kSyscallStopSignal = SIGTRAP | 0x80;
+constexpr Duration kZombieCheckDelay = 10ms;
 
 bool IsEventStop(int wait_status) { return wait_status >> 16 == PTRACE_EVENT_STOP; }
+
+// waitid(2) reports a main thread's exit only after the tracers have reaped all other threads.
+bool IsZombie(pid_t tid) {
+  return FindField(ReadProcFile(tid, "status").value_or(""), "State").find('Z') == 0;
+}
 
 // waitpid(2) has no timeout, so it is polled. Most stops take microseconds, less than a timer.
 void BackOff(Duration elapsed) {
@@ -60,11 +67,11 @@ absl::StatusOr<int> Tracee::WaitForStop(TimePoint deadline) const {
     siginfo_t change{};
     const int result = waitid(P_PID, tid_, &change, WEXITED | __WALL | WNOHANG | WNOWAIT);
     if (result == 0 && change.si_code == CLD_TRAPPED) return W_STOPCODE(change.si_status);
-    if (result != 0 || change.si_pid != 0) {
+    const TimePoint now = Clock::now();
+    if (result != 0 || change.si_pid != 0 || (now - start > kZombieCheckDelay && IsZombie(tid_))) {
       waitpid(tid_, nullptr, __WALL | WNOHANG);
       return absl::NotFoundError(absl::StrFormat("thread %d has exited", tid_));
     }
-    const TimePoint now = Clock::now();
     if (now >= deadline) {
       return absl::DeadlineExceededError(
           absl::StrFormat("thread %d did not stop before the deadline", tid_));

@@ -76,6 +76,10 @@ void AddMappingCalls(const proto::Mapping& mapping, int fd, SyscallProgram& prog
                     MAP_FIXED_NOREPLACE | (mapping.grows_down() ? MAP_GROWSDOWN : 0);
   program.AddCall("mmap", SYS_mmap, mapping.address(), size_bytes, mapping.protection(), flags, fd,
                   mapping.file_offset());
+  if (mapping.is_locked()) {
+    program.AddCall("mlock2 (needs CAP_IPC_LOCK)", SYS_mlock2, mapping.address(), size_bytes,
+                    MLOCK_ONFAULT);
+  }
   for (const uint32_t advice : mapping.advice()) {
     // The huge page advice fails on a kernel without transparent huge pages.
     program.AddOptionalCall(SYS_madvise, mapping.address(), size_bytes, advice);

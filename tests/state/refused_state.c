@@ -50,9 +50,9 @@ static void watch_closed_descriptor(void) {
   EXPECT(dup(fd) >= 0 && close(fd) == 0);
 }
 
-static void register_with_external_pager(void) {
+static void register_with_pager(uint64_t features) {
   const int fd = (int)syscall(SYS_userfaultfd, 0);
-  struct uffdio_api api = {.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK};
+  struct uffdio_api api = {.api = UFFD_API, .features = features};
   EXPECT(ioctl(fd, UFFDIO_API, &api) == 0);
   if (fork() == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -67,6 +67,10 @@ static void register_with_external_pager(void) {
       .mode = UFFDIO_REGISTER_MODE_MISSING};
   EXPECT(ioctl(fd, UFFDIO_REGISTER, &request) == 0 && close(fd) == 0);
 }
+
+static void register_with_fork_events(void) { register_with_pager(UFFD_FEATURE_EVENT_FORK); }
+
+static void register_without_fork_events(void) { register_with_pager(0); }
 
 static void open_many_descriptors(void) {
   struct rlimit limit;
@@ -160,7 +164,8 @@ static const struct {
     {"inotify", open_inotify},
     {"terminal", open_terminal},
     {"stale_epoll_target", watch_closed_descriptor},
-    {"external_pager", register_with_external_pager},
+    {"external_pager", register_with_fork_events},
+    {"external_pager_without_fork_events", register_without_fork_events},
     {"many_descriptors", open_many_descriptors},
     {"many_mappings", create_many_mappings},
     {"many_threads", start_many_threads},

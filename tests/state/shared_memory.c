@@ -20,6 +20,10 @@ static void overwrite_memory(void) {
 static void verify(void) {
   EXPECT(has_pattern(anonymous_memory, kSize, 1) && has_pattern(large_memory, kLargeSize, 2));
   EXPECT(has_pattern(segment, kSize, 3) && has_pattern(aliases[1], kSize, 4));
+  large_memory[0] = 0;
+  EXPECT(madvise(large_memory, kPageSize, MADV_DONTNEED) == 0 || errno == EINVAL);
+  EXPECT(large_memory[0] == 0);
+  EXPECT(ff_discard_memory(large_memory, kLargeSize) == 0 && is_zero(large_memory, kLargeSize));
   char text[8] = "";
   EXPECT(write(fileno(temporary_file), "c", 1) == 1);
   EXPECT(pread(fileno(temporary_file), text, sizeof text, 0) == 3 && strcmp(text, "abc") == 0);

@@ -19,6 +19,7 @@ EXPECTED_REFUSALS = {
     "terminal": r"descriptor 3 \(/dev/.*ptmx\) is a device",
     "stale_epoll_target": r"\(anon_inode:\[eventpoll\]\) watches a file that is no longer desc",
     "external_pager": r"the mapping at 0x\w+ \(anonymous\) is registered with a userfaultfd",
+    "external_pager_without_fork_events": r"is registered with a userfaultfd",
     "many_descriptors": r"the process has \d+ descriptors up to number \d+; the limits are 4096",
     "many_mappings": r"the process has \d+ mappings, and the limit is 60000",
     "many_threads": r"the process has 4098 threads, and the limit is 4096",

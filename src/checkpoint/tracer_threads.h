@@ -1,0 +1,52 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/status.h"
+
+namespace flockfork {
+
+// A thread whose exit detaches its tracees. The destructor waits for that, which happens later than
+// the return of std::thread::join.
+class TracerThread {
+ public:
+  explicit TracerThread(std::function<void()> run);
+  TracerThread(const TracerThread&) = delete;
+  ~TracerThread();
+
+ private:
+  pid_t tid_ = 0;
+  std::thread thread_;
+};
+
+// Threads that trace in parallel. A tracee belongs to the thread that attached to it, so each index
+// always runs on the same thread. Index 0 runs on the owner's.
+class TracerGroup {
+ public:
+  using Task = std::function<absl::Status(size_t tracer_index)>;
+
+  explicit TracerGroup(size_t tracer_count);
+  ~TracerGroup();
+
+  // Runs `task` once for each index, waits for all of them, and returns the first error.
+  absl::Status RunTask(const Task& task);
+
+ private:
+  void ServeTasks(size_t tracer_index);
+
+  std::mutex mutex_;
+  std::condition_variable task_started_;
+  std::condition_variable task_finished_;
+  const Task* task_ = nullptr;  // Null ends the workers.
+  uint64_t task_sequence_ = 0;
+  size_t running_count_ = 0;
+  absl::Status status_;
+  std::vector<std::unique_ptr<TracerThread>> workers_;
+};
+
+}  // namespace flockfork
