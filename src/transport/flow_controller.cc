@@ -186,8 +186,7 @@ RateSample FlowController::FindSlowestMember(std::span<const MemberSample> sampl
     } else if (sample.received_rate > 0) {
       // A much slower link leaves no doubt, and every repair for the member is wasted.
       member->is_too_slow = true;
-      member->has_slow_link = sample.received_rate < min_rate / 2;
-      member->lagging_duration += (member->has_slow_link ? 6 : 3) * sample.interval;
+      member->lagging_duration += (sample.received_rate < min_rate / 2 ? 6 : 3) * sample.interval;
     }
   }
   return slowest;

@@ -47,8 +47,6 @@ struct MemberProgress {
   uint32_t shortfall_count = 0;
   // Whether its link was congested, and too slow to follow, in the last control interval.
   bool is_too_slow = false;
-  // Whether, the last time that it was, it delivered under a third of the majority's rate.
-  bool has_slow_link = false;
   // For how long it has been congested, or has closed the window, while most members have not.
   Duration lagging_duration{};
 };

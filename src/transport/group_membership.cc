@@ -17,7 +17,7 @@ constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kHostTimeout = 5s;
 constexpr Duration kMinRejoinDelay = 100ms;
 constexpr Duration kEarlyRejoinPeriod = 2s;
-constexpr uint32_t kMaxEarlyRejoinCount = 3;
+constexpr Duration kStableMembershipDuration = 1s;
 constexpr size_t kMaxRosterEntriesPerMessage = 180;
 // Larger than the libraries, which every host has cached whatever the rest of the image is.
 constexpr uint32_t kMinOfferSampleSize = 4096;
@@ -94,9 +94,12 @@ bool GroupMembership::IsMember(Endpoint endpoint) const {
 
 bool GroupMembership::MayJoin(const HostState& host) const {
   if (!host.earliest_rejoin_time) return true;
+  const bool is_early_rejoin_due = host.early_rejoin_time &&
+                                   context_.now >= *host.early_rejoin_time &&
+                                   context_.now < *host.early_rejoin_time + kEarlyRejoinPeriod;
   // A status with feedback was sent before the host learned of its removal.
   return context_.now >= *host.earliest_rejoin_time && !host.status.has_feedback() &&
-         (!host.status.is_catching_up() || context_.now < host.early_rejoin_deadline);
+         (!host.status.is_catching_up() || is_early_rejoin_due);
 }
 
 void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
@@ -106,6 +109,8 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   stream_.GetFlowController().AddMember(endpoint, is_from_start ? 0 : log.GetEndSequence(),
                                         context_.now);
   host.earliest_rejoin_time.reset();
+  host.early_rejoin_time.reset();
+  host.join_time = context_.now;
   multicast_detector_.AddMember(endpoint);
   if (!first_join_time_) first_join_time_ = context_.now;
   UpdateRoster();
@@ -171,12 +176,7 @@ void GroupMembership::CheckHosts() {
     spdlog::info("receiver {} is slow or unresponsive, and leaves the group until it has caught up",
                  FormatEndpoint(endpoint));
     ++context_.counters.slow_receivers;
-    // After a passing stall, the group serves a host faster than one helper can.
-    HostState& host = hosts_.at(endpoint);
-    if (!stream_.GetFlowController().GetMembers().at(endpoint).has_slow_link &&
-        host.removal_count < kMaxEarlyRejoinCount) {
-      host.early_rejoin_deadline = context_.now + kEarlyRejoinPeriod;
-    }
+    ScheduleEarlyRejoin(hosts_.at(endpoint));
     RemoveMember(endpoint);
   }
   for (auto entry = hosts_.begin(); entry != hosts_.end();) {
@@ -186,6 +186,17 @@ void GroupMembership::CheckHosts() {
     entry = is_silent && !host.is_listed ? hosts_.erase(entry) : std::next(entry);
   }
   AssignHelpers();
+}
+
+// After a passing stall, the group serves a host faster than one helper can. A host that has never
+// kept up gets one more attempt, later, because each failed one delays the others.
+void GroupMembership::ScheduleEarlyRejoin(HostState& host) const {
+  if (context_.now - host.join_time > kStableMembershipDuration) {
+    host.removal_count = 0;
+    host.early_rejoin_time = context_.now;
+  } else if (host.removal_count == 0) {
+    host.early_rejoin_time = context_.now + kEarlyRejoinPeriod;
+  }
 }
 
 void GroupMembership::AssignHelpers() {

@@ -20,10 +20,11 @@ struct HostState {
   bool is_announcement_due = true;
   TimePoint announcement_time;
 
+  TimePoint join_time;
   // Set from a removal until the host has caught up and joins again.
   std::optional<TimePoint> earliest_rejoin_time;
-  // Until then it may join again without having caught up.
-  TimePoint early_rejoin_deadline;
+  // The start of a period in which it may join again without having caught up.
+  std::optional<TimePoint> early_rejoin_time;
   uint32_t removal_count = 0;
   std::optional<Endpoint> helper;
   uint32_t helped_count = 0;  // Hosts that are catching up from this one.
@@ -65,6 +66,7 @@ class GroupMembership {
   void EraseMember(Endpoint endpoint);
   void UpdateRoster();
   void CheckHosts();
+  void ScheduleEarlyRejoin(HostState& host) const;
   void AssignHelpers();
   std::optional<Endpoint> SelectHelper(Endpoint endpoint) const;
   bool HasMissedPages(Endpoint endpoint) const;

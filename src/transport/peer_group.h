@@ -17,7 +17,13 @@ struct Endpoint {
   uint32_t ipv4_address = 0;
   uint16_t port = 0;
 
-  auto operator<=>(const Endpoint&) const = default;
+  bool operator==(const Endpoint&) const = default;
+  // Not defaulted: in the fuzzers' Clang 14 build, maps ordered by the defaulted operator lost
+  // keys.
+  std::strong_ordering operator<=>(const Endpoint& other) const {
+    return (uint64_t{ipv4_address} << 16 | port) <=>
+           (uint64_t{other.ipv4_address} << 16 | other.port);
+  }
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const Endpoint& endpoint) {

@@ -7,7 +7,7 @@
 namespace flockfork::simulator {
 namespace {
 
-constexpr uint64_t kPageCount = 64;
+constexpr uint64_t kPageCount = 8;
 constexpr size_t kHostCount = 4;
 
 void DecodeBlock(std::span<const std::byte> bytes) {

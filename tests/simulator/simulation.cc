@@ -211,7 +211,7 @@ Simulation::Simulation(const SimulationConfig& config)
 Fork Simulation::CreateFork(uint64_t page_count, const std::vector<size_t>& servers,
                             const std::vector<size_t>& receivers, double random_fraction) {
   Fork fork{.shape = {.page_count = page_count, .data_ranges = {{0, page_count}}},
-            .image = std::make_shared<SyntheticImage>(random_(), random_fraction)};
+            .image = std::make_shared<SyntheticImage>(page_count, random_(), random_fraction)};
   std::ranges::generate(fork.secret.id, [&] { return random_(); });
   std::ranges::generate(fork.secret.key, [&] { return random_(); });
   for (const size_t host : servers) fork.group.servers.push_back(GetEndpoint(host));

@@ -15,7 +15,8 @@ namespace flockfork::simulator {
 class SyntheticImage final : public PageSource {
  public:
   // Only `random_fraction` of the words are random, and the rest are zero.
-  explicit SyntheticImage(uint64_t seed, double random_fraction = 1) : words_(kWordCount) {
+  SyntheticImage(uint64_t page_count, uint64_t seed, double random_fraction)
+      : words_(std::min(page_count, kBodyCount) * kBodyBytes / sizeof(uint64_t)) {
     std::mt19937_64 random(seed);
     std::bernoulli_distribution is_random(random_fraction);
     std::ranges::generate(words_, [&] { return is_random(random) ? random() : 0; });
@@ -39,7 +40,6 @@ class SyntheticImage final : public PageSource {
   // Pages repeat their bodies only at a distance that no block spans.
   static constexpr size_t kBodyCount = 521;
   static constexpr size_t kBodyBytes = kPageSize - sizeof(PageIndex);
-  static constexpr size_t kWordCount = kBodyCount * kBodyBytes / sizeof(uint64_t);
 
   const uint64_t* GetBody(PageIndex page) const {
     return &words_[page % kBodyCount * kBodyBytes / sizeof(uint64_t)];
