@@ -38,7 +38,8 @@ absl::StatusOr<proto::MemberRecord> LocalMember::ReadMember(uint32_t member_id) 
   return (state->IsCommitted() ? state : known)->members[member_id];
 }
 
-absl::Status LocalMember::WaitBarrier(const WaitLimit& limit) {
+absl::Status LocalMember::WaitBarrier(const WaitLimit& limit,
+                                      const std::function<absl::Status()>& send_reply) {
   std::unique_lock lock(barrier_mutex_, std::try_to_lock);
   while (!lock.owns_lock() && !lock.try_lock_for(10ms)) FF_RETURN_IF_ERROR(limit.CheckLimit());
 
@@ -58,6 +59,7 @@ absl::Status LocalMember::WaitBarrier(const WaitLimit& limit) {
                           absl::StrFormat("member %d reached a final state before barrier %d",
                                           barrier.absent_member_id, number));
   }
+  FF_RETURN_IF_ERROR(send_reply());
   ++next_barrier_number_;
   return absl::OkStatus();
 }

@@ -26,7 +26,9 @@ class LocalMember {
   // Linearizable while etcd is reachable; otherwise this host's newest knowledge.
   absl::StatusOr<proto::MemberRecord> ReadMember(uint32_t member_id);
 
-  absl::Status WaitBarrier(const WaitLimit& limit);
+  // The barrier counts as passed only if `send_reply` succeeds, since a guest that has stopped
+  // waiting repeats its call.
+  absl::Status WaitBarrier(const WaitLimit& limit, const std::function<absl::Status()>& send_reply);
 
   // Stores the bytes of `read` on two hosts and records them in the ledger. Waits while etcd has no
   // quorum. Ends early only through CancelCommit.

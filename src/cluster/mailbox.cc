@@ -47,4 +47,12 @@ Message Mailbox::TakeMessage() {
   return message;
 }
 
+void Mailbox::ReturnMessage(Message message) {
+  Source& source = sources_[message.source_id];
+  if (message.source_attempt < source.attempt) return;
+  source.queued_bytes += GetFootprint(message);
+  queued_bytes_ += GetFootprint(message);
+  messages_.push_front(std::move(message));
+}
+
 }  // namespace flockfork

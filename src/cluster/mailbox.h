@@ -36,6 +36,8 @@ class Mailbox {
   // Returns the oldest message, or null. Valid until the next change.
   const Message* PeekMessage() const { return messages_.empty() ? nullptr : &messages_.front(); }
   Message TakeMessage();
+  // Undoes the last TakeMessage, unless the message has been superseded since.
+  void ReturnMessage(Message message);
 
  private:
   struct Source {

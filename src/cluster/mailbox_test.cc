@@ -32,6 +32,18 @@ TEST(MailboxTest, DropsQueuedAndLateMessagesOfASupersededAttempt) {
   EXPECT_THAT(TakeAll(mailbox), ElementsAre("sibling", "restarted"));
 }
 
+TEST(MailboxTest, ReturnedMessageIsFirstAgainUnlessSuperseded) {
+  Mailbox mailbox;
+  ASSERT_TRUE(mailbox.AddMessage({1, 1, 1, "a"}));
+  ASSERT_TRUE(mailbox.AddMessage({1, 1, 2, "b"}));
+  mailbox.ReturnMessage(mailbox.TakeMessage());
+  Message first = mailbox.TakeMessage();
+  EXPECT_EQ(first.data, "a");
+  mailbox.SupersedeAttempts(1, 2);
+  mailbox.ReturnMessage(std::move(first));
+  EXPECT_EQ(mailbox.PeekMessage(), nullptr);
+}
+
 TEST(MailboxTest, FullMailboxRefusesOnlySourcesPastTheirAllowance) {
   Mailbox mailbox;
   ASSERT_TRUE(mailbox.AddMessage({1, 1, 1, std::string(Mailbox::kSharedCapacityBytes, 'x')}));

@@ -102,22 +102,29 @@ absl::Status Messenger::CallDestination(const proto::HostReference& host,
       proto::Control::Stub(channels_.GetChannel(host)).DeliverMessage(&context, request, &reply));
 }
 
-absl::StatusOr<Messenger::Receipt> Messenger::ReceiveMessage(size_t capacity,
-                                                             const WaitLimit& limit) {
+absl::Status Messenger::ReceiveMessage(const WaitLimit& limit,
+                                       const std::function<absl::Status(const Message&)>& deliver) {
+  const auto has_message = [this] {
+    DropSupersededMessages();
+    return !is_delivering_ && mailbox_.PeekMessage() != nullptr;
+  };
   std::unique_lock lock(mailbox_mutex_);
-  FF_RETURN_IF_ERROR(AddContext(limit.WaitUntil(mailbox_changed_, lock,
-                                                [this] {
-                                                  DropSupersededMessages();
-                                                  return mailbox_.PeekMessage() != nullptr;
-                                                }),
-                                "no message has arrived"));
-  const Message& message = *mailbox_.PeekMessage();
-  Receipt receipt{.source_id = message.source_id, .size_bytes = message.data.size()};
-  if (receipt.size_bytes <= capacity) {
-    receipt.data = mailbox_.TakeMessage().data;
-    mailbox_changed_.notify_all();
+  absl::Status arrival = limit.WaitUntil(mailbox_changed_, lock, has_message);
+  // Another thread's delivery is no reason to time out while messages are queued.
+  if (absl::IsDeadlineExceeded(arrival) && is_delivering_) {
+    mailbox_changed_.wait_for(lock, 1s, [this] { return !is_delivering_; });
+    if (has_message()) arrival = absl::OkStatus();
   }
-  return receipt;
+  FF_RETURN_IF_ERROR(AddContext(arrival, "no message has arrived"));
+  Message message = mailbox_.TakeMessage();
+  is_delivering_ = true;
+  lock.unlock();
+  absl::Status status = deliver(message);
+  lock.lock();
+  is_delivering_ = false;
+  if (!status.ok()) mailbox_.ReturnMessage(std::move(message));
+  mailbox_changed_.notify_all();
+  return status;
 }
 
 absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& request) {

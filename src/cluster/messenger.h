@@ -35,12 +35,9 @@ class Messenger {
   // destination has failed or exited.
   absl::Status SendMessage(uint32_t destination_id, std::string data, const WaitLimit& limit);
 
-  struct Receipt {
-    uint32_t source_id = 0;
-    size_t size_bytes = 0;
-    std::optional<std::string> data;  // Absent, and still queued, if it exceeds the capacity.
-  };
-  absl::StatusOr<Receipt> ReceiveMessage(size_t capacity, const WaitLimit& limit);
+  // Passes the oldest message to `deliver`. The message stays queued if that fails.
+  absl::Status ReceiveMessage(const WaitLimit& limit,
+                              const std::function<absl::Status(const Message&)>& deliver);
 
   // Serves Control.DeliverMessage.
   absl::Status AcceptMessage(const proto::DeliverMessageRequest& request);
@@ -63,6 +60,7 @@ class Messenger {
   std::mutex mailbox_mutex_;
   std::condition_variable mailbox_changed_;
   Mailbox mailbox_;
+  bool is_delivering_ = false;  // One delivery at a time keeps the order if one fails.
 };
 
 }  // namespace flockfork

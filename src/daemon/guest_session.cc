@@ -32,8 +32,14 @@ class GuestSession {
       limit_.deadline = Clock::now() + std::chrono::milliseconds(request.timeout_ms);
   }
 
+  void ServeCall() {
+    if (const absl::Status status = Dispatch(); !status.ok())
+      connection_.SendError(status, error_value_);
+  }
+
+ private:
   // Sends the reply, except for the error that it returns.
-  absl::Status ServeCall() {
+  absl::Status Dispatch() {
     if (request_.operation == Operation::kFork) return ServeFork();
     if (request_.operation == Operation::kResolveFork) return ServeResolveFork();
     if (request_.operation == Operation::kPrefetchMemory) return ServePrefetch();
@@ -47,7 +53,7 @@ class GuestSession {
         return ServeReceiveMessage(*member);
       case Operation::kWaitBarrier:
         FF_RETURN_IF_ERROR(CheckCanCommunicate(*member));
-        return ReplyIfOk(member->WaitBarrier(limit_));
+        return member->WaitBarrier(limit_, [this] { return connection_.SendReply(); });
       case Operation::kCommitResult:
         return ReplyIfOk(member->CommitResult(
             std::bind_front(&GuestConnection::ReceiveResultBytes, &connection_)));
@@ -64,7 +70,6 @@ class GuestSession {
     }
   }
 
- private:
   absl::Status ReplyIfOk(const absl::Status& status) {
     return status.ok() ? connection_.SendReply() : status;
   }
@@ -165,16 +170,16 @@ class GuestSession {
 
   absl::Status ServeReceiveMessage(LocalMember& member) {
     FF_RETURN_IF_ERROR(CheckCanCommunicate(member));
-    FF_ASSIGN_OR_RETURN(const Messenger::Receipt receipt,
-                        member.GetMessenger().ReceiveMessage(request_.capacity, limit_));
-    if (receipt.data)
-      return connection_.SendReply(receipt.source_id, std::as_bytes(std::span(*receipt.data)));
-    connection_.SendError(
-        MakeGuestError(EMSGSIZE,
-                       absl::StrFormat("the next message has %d bytes, and capacity is %d",
-                                       receipt.size_bytes, request_.capacity)),
-        static_cast<int64_t>(receipt.size_bytes));
-    return absl::OkStatus();
+    return member.GetMessenger().ReceiveMessage(limit_, [this](const Message& message) {
+      const size_t size_bytes = message.data.size();
+      if (size_bytes <= request_.capacity) {
+        return connection_.SendReply(message.source_id, std::as_bytes(std::span(message.data)));
+      }
+      error_value_ = static_cast<int64_t>(size_bytes);
+      return MakeGuestError(
+          EMSGSIZE, absl::StrFormat("the next message has %d bytes, and capacity is %d", size_bytes,
+                                    request_.capacity));
+    });
   }
 
   absl::Status ServeJoinClones(LocalMember& member) {
@@ -204,6 +209,7 @@ class GuestSession {
   GuestConnection& connection_;
   const guest_protocol::Request& request_;
   WaitLimit limit_;
+  int64_t error_value_ = 0;
 };
 
 }  // namespace
@@ -211,10 +217,11 @@ class GuestSession {
 void ServeGuestCall(const ClusterContext& context, ForkTable& table, const PeerIdentity& guest,
                     GuestConnection& connection) {
   const absl::StatusOr<guest_protocol::Request> request = connection.ReceiveRequest();
-  const absl::Status status =
-      request.ok() ? GuestSession(context, table, guest, connection, *request).ServeCall()
-                   : request.status();
-  if (!status.ok()) connection.SendError(status);
+  if (request.ok()) {
+    GuestSession(context, table, guest, connection, *request).ServeCall();
+  } else {
+    connection.SendError(request.status());
+  }
 }
 
 }  // namespace flockfork
