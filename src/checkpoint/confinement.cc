@@ -148,9 +148,11 @@ absl::Status CheckProcessConfinement(pid_t pid) {
   if ((ParseCredentials(status_text).permitted_capabilities() >> CAP_SYS_ADMIN & 1) != 0) {
     return absl::OkStatus();  // The process can leave the other namespaces by itself.
   }
-  // An ordinary user's parent on a local pool stays in the machine's namespaces.
+  // An ordinary user's parent on a local pool stays in the machine's namespaces. The daemon's
+  // parent process has them too, and some containers hide those of PID 1.
   const auto is_confined = [&](absl::string_view link_name) {
-    return !IsShared(pid, getpid(), link_name) && !IsShared(pid, 1, link_name);
+    return !IsShared(pid, getpid(), link_name) && !IsShared(pid, 1, link_name) &&
+           !IsShared(pid, getppid(), link_name);
   };
   if (is_confined("ns/net")) {
     return MakeRefusal(

@@ -1,10 +1,12 @@
 """`flockfork run`."""
 
+import shutil
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
-from local_pool import BUILD_DIRECTORY
+from local_pool import BUILD_DIRECTORY, LocalPool
 
 HUGE_PAGE_SCRIPT = """
 import re
@@ -61,3 +63,20 @@ def test_only_descriptors_that_an_argument_names_are_inherited(shared_pool):
         script = f'cat "$0" && cd /dev/fd && test ! -e {fds[1]}'
         command = ["run", "--", "sh", "-c", script, f"/dev/fd/{fds[0]}"]
         assert shared_pool.run_command(*command, pass_fds=fds, check=False).returncode == 0
+
+
+def test_parent_of_an_ordinary_user_forks(shared_pool):
+    # The user may have no access to the build directory.
+    with tempfile.TemporaryDirectory() as directory:
+        prefix = Path(directory)
+        prefix.chmod(0o755)
+        for name in ("bin/flockfork", "bin/hello", "lib/libflockfork.so.0"):
+            shutil.copy(BUILD_DIRECTORY / name, prefix)
+        result = LocalPool(shared_pool.directory, prefix / "flockfork").run_command(
+            *("run", "--no-huge-pages", "--", prefix / "hello"),
+            env=shared_pool.environment | {"LD_LIBRARY_PATH": directory},
+            cwd=prefix,
+            user=54321,
+            group=54321,
+        )
+    assert result.stdout.startswith("sum = ")
