@@ -29,9 +29,7 @@ def plot_overhead(axes: Any, results: list[JsonObject]) -> None:
         lows, highs = ([select(runs[count]) for count in counts] for select in (min, max))
         axes.vlines(counts, lows, highs, color=line.get_color())
     axes.set_xscale("log", base=2)
-    axes.set_yscale("log", base=2)
-    for axis in (axes.xaxis, axes.yaxis):
-        axis.set_major_formatter("{x:g}")
+    axes.xaxis.set_major_formatter("{x:g}")
     axes.set(xlabel="Clones", ylabel="Overhead or transfer time / W")
 
 

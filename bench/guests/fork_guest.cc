@@ -148,7 +148,8 @@ class ForkBenchmark {
         [&timeline, blocks = workload_->GetIndexBlocks()](const std::stop_token& stop_token) {
           for (bool is_last = false; !is_last; std::this_thread::sleep_for(kTimelineInterval)) {
             is_last = stop_token.stop_requested();
-            timeline.push_back({GetUnixSeconds(), CountResidentBytes(blocks)});
+            const uint64_t resident_bytes = CountResidentBytes(blocks);
+        timeline.push_back({GetUnixSeconds(), resident_bytes});
           }
         });
   }
