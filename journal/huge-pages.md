@@ -26,7 +26,13 @@ to 151 ns on huge pages, and an aligner's slice runs for minutes.
    collapse also holds the lock that `UFFDIO_COPY` needs. The first comparison, three alternating runs
    of one clone with 2 GiB, showed nothing: 4.2 to 4.5 s without the pause and 4.3 to 4.5 s with it,
    warm. That fork was bound by 3,300 serial fault round trips and not by CPU time, which led to the
-   regional rule in the prefetch policy.
+   regional rule in the prefetch policy. The comparison has not been repeated since, so the pause has
+   no measured gain. With 64 clones on 2-core VMs delivery stays below that rate most of the time.
+
+## Result
+
+With minimap2's 3 GB index and 64 clones on 2-core VMs, 99% of the index was on huge pages, and the
+median clone aligned at 99.1%, 97.6% and 97.4% of its best rate on huge pages in three forks.
 
 ## Details
 

@@ -45,6 +45,9 @@ its host partly warm.
   median clone took 20 s. One host had none of the image cached, fetched everything from
   siblings, and took 86 s; another had only half of it, probably because its first clone exited before
   the late copy was done.
+- **Warm forks can still send data.** In a Zipf stream over five 256 MiB images, 11 of 18 warm forks
+  finished in about a second, yet every host received 14 to 76% of the image. My guess is a partly cold
+  standby that is served through the group stream; I did not isolate it.
 
 ## A standby's copy
 
