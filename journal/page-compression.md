@@ -16,7 +16,18 @@ the first version sent 0.89 copies of an index that compresses to 0.43. A busy r
 compression: its tunnel costs 8 core-seconds per GB of wire, and zstd about 1 per GB of pages. Now only the
 sender's own wait counts, and the same job sends 0.43 copies.
 
-COMPRESSION_RESULT
+minimap2's 3 GB index, 64 clones on 65 machines with 2 cores, one run each, on builds up to 20 minutes apart:
+
+| Settings | Copies | Fork overhead |
+|---|---|---|
+| No compression, no cache | 1.02 | 46.8 s |
+| Compression, no cache | 0.43 | 36.6 s |
+| Compression, and caches that hold another image | 0.58 | 50.2 s |
+
+The bytes fall by 57% and the time by only 22%, because the receivers' CPU is the limit
+(`page-flow-control.md`). The last row is a cost of offers that is not yet removed: the 2-core server reads
+every page twice and handles 64 hosts' requests, and compresses less. On incompressible data the same case
+took 39.7 and 45.8 s, against 36.5 s with both techniques off.
 
 ## Offers
 

@@ -46,4 +46,5 @@ first 512 KiB now go in 9 KiB blocks, which relays forward unpaced.
 On 65 machines one pair of hosts carries about 50 MB/s, and the all-to-all pattern about 100. One host was
 removed 12 s into a 3 GB transfer. The group finished after 36 s, and that host, which stayed with its helper
 until it had caught up, after 86 s. A host that is removed for a passing stall now rejoins at once, and
-pulls only what it missed.
+pulls only what it missed. Giving every removed host such an attempt was tried too: a link at a tenth of the
+rate then cost the others 10% of a 2 s transfer, and finished a quarter later itself.

@@ -20,6 +20,7 @@ Figures are overhead in W for a random scan. "Simulator" is 16 clones, 256 MiB, 
 | Delay alone for fairness | One of four forks took half of the link | A later stream takes the standing queue for path delay; its error was 12 ms | Hosts report competing rates, and all streams drain once when one joins: the four finish within 1% of each other if they start together |
 | A floor at 70% of the majority's rate | A slow receiver sometimes slowed everyone 10× | Repairs for it filled the server's uplink, so the majority looked congested too | Leave such a member out of the estimate, send it no repairs, and give blocks half of the turns: the others lose 1 to 2% on multicast |
 | A receiver at 20 Mbit/s | 24 to 32 copies sent, never finished | Siblings answered repair requests unpaced, and intervals with only repairs had no delay samples | A budget for sibling requests, and timestamps on unicast repairs: 1.03 copies |
+| A start of 1.4× every 8 ms | A fault during the start waited 8 ms at the 99th percentile, and 17 to 22 ms in real forks | The overshoot's queue | 1.15× where intervals are short: 4.5 ms, at a cost of 0.6% of W |
 
 ## Separate machines
 
@@ -32,6 +33,8 @@ each, random scan, 64 clones.
 | Capacity estimate | 256 MiB | 3.7 | The tunnels' jitter of 0.5 to 1 ms was half of the delay target, so the rate never probed. One removed receiver then took as long again to catch up |
 | Target of 5 ms | 1 GiB | 1.97 | Receivers' CPU. Eight were removed as slow and finished last |
 | Target plus the round trip, busy members relay less and stay, 28 MiB window | 1 GiB | 1.38 | Receivers' CPU |
+| The same | 3 GB | 3.09 | One removed host, which stayed with its helper (`page-fan-out.md`) |
+| Early rejoin | 3 GB | 1.21 to 1.57 | Receivers' CPU. The time was 36 to 46 s, and W itself varied from 25 to 30 s |
 
 **Wrong guess:** that removing a slow receiver always helps. It helps the others, but the fork ends with
 its slowest clone, and a host that is short of CPU is no faster outside the group.

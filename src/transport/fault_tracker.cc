@@ -62,9 +62,9 @@ void FaultTracker::RequestPage(PageIndex page, Fault& fault, const SourceView& s
   fault.next_request_time = context_.now + timeout_.GetTimeout(fault.request_count);
   fault.is_cacheable = sources.stream != nullptr && intake_.IsCacheable(page);
   if (!sources.server && !sources.is_server_lost) return;
-  // A removed host would otherwise take a good part of its pages from the server one by one.
-  fault.is_waiting_for_helper =
-      fault.request_count == 0 && sources.stream == nullptr && sources.helper;
+  // A host that is behind would otherwise take a good part of its pages from the server one by one.
+  fault.is_waiting_for_helper = fault.request_count == 0 && sources.helper &&
+                                (sources.stream == nullptr || sources.is_catching_up);
   ++(fault.request_count++ == 0 ? context_.counters.requested_pages
                                 : context_.counters.request_retries);
   if (fault.is_waiting_for_helper) {

@@ -94,12 +94,9 @@ bool GroupMembership::IsMember(Endpoint endpoint) const {
 
 bool GroupMembership::MayJoin(const HostState& host) const {
   if (!host.earliest_rejoin_time) return true;
-  const bool is_early_rejoin_due = host.early_rejoin_time &&
-                                   context_.now >= *host.early_rejoin_time &&
-                                   context_.now < *host.early_rejoin_time + kEarlyRejoinPeriod;
   // A status with feedback was sent before the host learned of its removal.
   return context_.now >= *host.earliest_rejoin_time && !host.status.has_feedback() &&
-         (!host.status.is_catching_up() || is_early_rejoin_due);
+         (!host.status.is_catching_up() || context_.now < host.early_rejoin_deadline);
 }
 
 void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
@@ -109,7 +106,7 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   stream_.GetFlowController().AddMember(endpoint, is_from_start ? 0 : log.GetEndSequence(),
                                         context_.now);
   host.earliest_rejoin_time.reset();
-  host.early_rejoin_time.reset();
+  host.early_rejoin_deadline = {};
   host.join_time = context_.now;
   multicast_detector_.AddMember(endpoint);
   if (!first_join_time_) first_join_time_ = context_.now;
@@ -176,7 +173,7 @@ void GroupMembership::CheckHosts() {
     spdlog::info("receiver {} is slow or unresponsive, and leaves the group until it has caught up",
                  FormatEndpoint(endpoint));
     ++context_.counters.slow_receivers;
-    ScheduleEarlyRejoin(hosts_.at(endpoint));
+    ScheduleEarlyRejoin(endpoint);
     RemoveMember(endpoint);
   }
   for (auto entry = hosts_.begin(); entry != hosts_.end();) {
@@ -188,14 +185,15 @@ void GroupMembership::CheckHosts() {
   AssignHelpers();
 }
 
-// After a passing stall, the group serves a host faster than one helper can. A host that has never
-// kept up gets one more attempt, later, because each failed one delays the others.
-void GroupMembership::ScheduleEarlyRejoin(HostState& host) const {
-  if (context_.now - host.join_time > kStableMembershipDuration) {
-    host.removal_count = 0;
-    host.early_rejoin_time = context_.now;
-  } else if (host.removal_count == 0) {
-    host.early_rejoin_time = context_.now + kEarlyRejoinPeriod;
+// After a passing stall, the group serves a host faster than one helper can. A link that has never
+// kept up gets no such attempt, which would delay both its host and the others.
+void GroupMembership::ScheduleEarlyRejoin(Endpoint endpoint) {
+  HostState& host = hosts_.at(endpoint);
+  const bool has_kept_up = context_.now - host.join_time > kStableMembershipDuration;
+  if (has_kept_up) host.removal_count = 0;
+  const bool is_link_slow = stream_.GetFlowController().GetMembers().at(endpoint).is_too_slow;
+  if (has_kept_up || (host.removal_count == 0 && !is_link_slow)) {
+    host.early_rejoin_deadline = context_.now + kEarlyRejoinPeriod;
   }
 }
 

@@ -23,8 +23,8 @@ struct HostState {
   TimePoint join_time;
   // Set from a removal until the host has caught up and joins again.
   std::optional<TimePoint> earliest_rejoin_time;
-  // The start of a period in which it may join again without having caught up.
-  std::optional<TimePoint> early_rejoin_time;
+  // Until then it may join again without having caught up.
+  TimePoint early_rejoin_deadline;
   uint32_t removal_count = 0;
   std::optional<Endpoint> helper;
   uint32_t helped_count = 0;  // Hosts that are catching up from this one.
@@ -66,7 +66,7 @@ class GroupMembership {
   void EraseMember(Endpoint endpoint);
   void UpdateRoster();
   void CheckHosts();
-  void ScheduleEarlyRejoin(HostState& host) const;
+  void ScheduleEarlyRejoin(Endpoint endpoint);
   void AssignHelpers();
   std::optional<Endpoint> SelectHelper(Endpoint endpoint) const;
   bool HasMissedPages(Endpoint endpoint) const;

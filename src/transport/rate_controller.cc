@@ -15,7 +15,11 @@ constexpr double kReferenceRate = 125e6;
 
 constexpr Duration kMaxJitterAllowance = 3ms;
 constexpr double kBackgroundTargetShare = 0.75;
-constexpr double kStartGrowth = 0.4;
+// The start overshoots by a few steps, so they are small where intervals are short enough to afford
+// it.
+constexpr double kStartGrowthPerSecond = 12;
+constexpr double kMinStartGrowth = 0.15;
+constexpr double kMaxStartGrowth = 0.4;
 constexpr double kMaxGrowth = 0.2;
 constexpr double kProbeAcceleration = 0.003;
 constexpr double kCapacityGain = 0.3;
@@ -89,7 +93,9 @@ void RateController::UpdateCapacity(const RateSample& sample) {
   } else if (!has_queue && is_rate_limited && is_delivered) {
     // An empty queue does not show how much capacity is free, so the probe accelerates.
     const double count = ++probe_count_;
-    capacity_ *= 1 + (is_starting_ ? kStartGrowth
+    const double start_growth = std::clamp(kStartGrowthPerSecond * ToSeconds(sample.interval),
+                                           kMinStartGrowth, kMaxStartGrowth);
+    capacity_ *= 1 + (is_starting_ ? start_growth
                                    : std::min(kProbeAcceleration * count * count, kMaxGrowth));
   } else {
     probe_count_ /= 2;
@@ -105,7 +111,7 @@ void RateController::AbortStart() {
   // There is no step to undo yet, and hosts that are restoring a clone report delays of their own.
   if (capacity_ <= kInitialRate) return;
   is_starting_ = false;
-  capacity_ = std::clamp(peak_received_rate_, capacity_ / 2, capacity_ / (1 + kStartGrowth));
+  capacity_ = std::clamp(peak_received_rate_, capacity_ / 2, capacity_ / (1 + kMinStartGrowth));
   rate_ = capacity_;
 }
 

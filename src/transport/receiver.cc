@@ -166,7 +166,9 @@ void Receiver::SendLeaveNotice() {
 }
 
 SourceView Receiver::GetSources(Wakeup& wakeup) const {
-  SourceView sources{.siblings = siblings_, .is_standby = is_standby_};
+  SourceView sources{.is_catching_up = bulk_fetcher_.IsCatchingUp(),
+                     .siblings = siblings_,
+                     .is_standby = is_standby_};
   const TimePoint contact_time = group_client_ ? group_client_->GetContactTime() : open_time_;
   sources.is_server_lost = is_serving_ || wakeup.IsDue(contact_time + kServerTimeout);
   if (group_client_ && !sources.is_server_lost) {

@@ -18,6 +18,7 @@ struct SourceView {
   // The group stream. Null unless this host is a member.
   const StreamReceiver* stream = nullptr;
   std::optional<Endpoint> helper;
+  bool is_catching_up = false;
   // All other hosts of the group.
   std::span<const Endpoint> siblings;
   bool is_standby = false;
