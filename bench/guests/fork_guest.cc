@@ -149,7 +149,7 @@ class ForkBenchmark {
           for (bool is_last = false; !is_last; std::this_thread::sleep_for(kTimelineInterval)) {
             is_last = stop_token.stop_requested();
             const uint64_t resident_bytes = CountResidentBytes(blocks);
-        timeline.push_back({GetUnixSeconds(), resident_bytes});
+            timeline.push_back({GetUnixSeconds(), resident_bytes});
           }
         });
   }
