@@ -26,8 +26,11 @@ to 151 ns on huge pages, and an aligner's slice runs for minutes.
    collapse also holds the lock that `UFFDIO_COPY` needs. The first comparison, three alternating runs
    of one clone with 2 GiB, showed nothing: 4.2 to 4.5 s without the pause and 4.3 to 4.5 s with it,
    warm. That fork was bound by 3,300 serial fault round trips and not by CPU time, which led to the
-   regional rule in the prefetch policy. The comparison has not been repeated since, so the pause has
-   no measured gain. With 64 clones on 2-core VMs delivery stays below that rate most of the time.
+   regional rule in the prefetch policy. Repeated after that with 3 GB on an idle 32-core VM, the
+   delay and the pause together took a warm fork's overhead from 2.64, 2.67 and 2.86 s to 2.26, 2.34 and
+   2.42 s. Cold forks did not differ: 5.0, 5.4 and 17.0 s (the machine's first touch of its memory)
+   against 4.8, 5.1 and 5.6 s. The two were not measured apart.
+   With 64 clones on 2-core VMs delivery stays below that rate most of the time.
 
 ## Result
 
