@@ -18,7 +18,7 @@ constexpr double kMinMajorityRateShare = 0.7;
 constexpr double kStalledRateShare = 0.25;
 constexpr Duration kMaxLaggingDuration = 600ms;
 constexpr Duration kSilenceTimeout = 400ms;
-// If no member answers, the cause is probably at the sender, and removing them all gains nothing.
+// If many members are silent, the cause is probably common to all, and removing them adds load.
 constexpr Duration kGroupSilenceTimeout = 3s;
 // Repairs make up for random loss, so a lasting shortfall means a full queue that is too short to
 // show in the delay.
@@ -236,10 +236,15 @@ void FlowController::UpdateWindowLag(const RateSample& local) {
 }
 
 std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
-  const bool has_responsive_member = std::ranges::any_of(members_, [&](const auto& entry) {
-    return GetSilence(entry.second, now) < kSilenceTimeout / 2;
+  // A larger group reports less often.
+  const Duration member_timeout =
+      std::max(kSilenceTimeout, 24 * GetFeedbackInterval(members_.size()));
+  const size_t silent_count = std::ranges::count_if(members_, [&](const auto& entry) {
+    return GetSilence(entry.second, now) >= member_timeout / 2;
   });
-  const Duration timeout = has_responsive_member ? kSilenceTimeout : kGroupSilenceTimeout;
+  const bool is_minority_silent =
+      silent_count < members_.size() && silent_count <= std::max<size_t>(1, members_.size() / 4);
+  const Duration timeout = is_minority_silent ? member_timeout : kGroupSilenceTimeout;
   std::vector<Endpoint> endpoints;
   for (const auto& [endpoint, member] : members_) {
     if (member.lagging_duration >= kMaxLaggingDuration || GetSilence(member, now) > timeout) {

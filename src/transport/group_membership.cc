@@ -12,6 +12,7 @@ namespace {
 // Receivers open a generation at slightly different times, and all need its first pages.
 constexpr Duration kAssemblyTimeout = 30ms;
 constexpr Duration kMinAnnouncementInterval = 4ms;
+constexpr double kMaxAnnouncementRate = 5e6;
 constexpr Duration kAnnouncementRetryInterval = 20ms;
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kHostTimeout = 5s;
@@ -153,7 +154,11 @@ void GroupMembership::Poll(Wakeup& wakeup) {
       if (host.is_announcement_due) Announce(endpoint, host);
     }
     has_due_announcement_ = false;
-    next_announcement_time_ = context_.now + kMinAnnouncementInterval;
+    // A round of announcements has one roster entry for each pair of members.
+    const size_t roster_bytes = roster_.size() * roster_.size() * kRosterEntryBytes;
+    next_announcement_time_ =
+        context_.now +
+        std::max(kMinAnnouncementInterval, GetTransmissionTime(roster_bytes, kMaxAnnouncementRate));
   }
 }
 
