@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <filesystem>
 #include <string>
 #include <utility>
 
@@ -19,11 +20,35 @@ namespace {
 
 constexpr int kAdviceCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does not define.
 
+std::string ReadPidNamespace(pid_t pid) {
+  std::error_code error;
+  return std::filesystem::read_symlink(absl::StrFormat("/proc/%d/ns/pid", pid), error);
+}
+
+// Only mappings that are registered with a userfaultfd can have unfetched pages.
+void AppendUninheritedRanges(pid_t pid, std::vector<AddressRange>& ranges) {
+  const auto smaps = ReadTextFile(absl::StrFormat("/proc/%d/smaps", pid));
+  if (!smaps.ok()) return;
+  AddressRange mapping;
+  for (const absl::string_view line : absl::StrSplit(*smaps, '\n')) {
+    const std::pair<absl::string_view, absl::string_view> bounds =
+        absl::StrSplit(line.substr(0, line.find(' ')), '-');
+    if (uint64_t start = 0, end = 0;
+        absl::SimpleHexAtoi(bounds.first, &start) && absl::SimpleHexAtoi(bounds.second, &end)) {
+      mapping = {start, end - start};
+    } else if (absl::StartsWith(line, "VmFlags:") && absl::StrContains(line, " um") &&
+               (absl::StrContains(line, " wf") || absl::StrContains(line, " dc"))) {
+      ranges.push_back(mapping);
+    }
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd) {
   CloneHandle handle;
   handle.pid_ = pid;
+  handle.pid_namespace_ = ReadPidNamespace(pid);
   FF_ASSIGN_OR_RETURN(handle.pidfd_, OpenPidfd(pid));
   const std::string memory_path = absl::StrFormat("/proc/%d/mem", pid);
   handle.memory_fd_.Reset(open(memory_path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -50,20 +75,21 @@ int CloneHandle::CollapseBlock(uint64_t address) const {
 }
 
 std::vector<AddressRange> CloneHandle::ReadUninheritedRanges() const {
-  const auto smaps = ReadTextFile(absl::StrFormat("/proc/%d/smaps", pid_));
-  // After the exit, pid_ may belong to another process.
-  if (!smaps.ok() || HasProcessExited(pidfd_.Get())) return {};
   std::vector<AddressRange> ranges;
-  AddressRange mapping;
-  for (const absl::string_view line : absl::StrSplit(*smaps, '\n')) {
-    const std::pair<absl::string_view, absl::string_view> bounds =
-        absl::StrSplit(line.substr(0, line.find(' ')), '-');
-    if (uint64_t start = 0, end = 0;
-        absl::SimpleHexAtoi(bounds.first, &start) && absl::SimpleHexAtoi(bounds.second, &end)) {
-      mapping = {start, end - start};
-    } else if (absl::StartsWith(line, "VmFlags:") &&
-               (absl::StrContains(line, " wf") || absl::StrContains(line, " dc"))) {
-      ranges.push_back(mapping);
+  AppendUninheritedRanges(pid_, ranges);
+  // After the exit, pid_ may belong to another process.
+  if (HasProcessExited(pidfd_.Get())) return {};
+  return ranges;
+}
+
+std::vector<AddressRange> CloneHandle::ReadUninheritedRangesOfDescendants() const {
+  std::vector<AddressRange> ranges;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    if (pid_t pid = 0; absl::SimpleAtoi(entry->path().filename().native(), &pid) && pid != pid_ &&
+                       ReadPidNamespace(pid) == pid_namespace_) {
+      AppendUninheritedRanges(pid, ranges);
     }
   }
   return ranges;

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/page.h"
@@ -31,11 +32,14 @@ class CloneHandle {
 
   // Returns the mappings with MADV_WIPEONFORK or MADV_DONTFORK, which userfaultfd does not report.
   std::vector<AddressRange> ReadUninheritedRanges() const;
+  // Returns those of all other processes in the clone's PID namespace.
+  std::vector<AddressRange> ReadUninheritedRangesOfDescendants() const;
 
  private:
   CloneHandle() = default;
 
   pid_t pid_ = 0;
+  std::string pid_namespace_;
   UniqueFd pidfd_;
   UniqueFd memory_fd_;
   UniqueFd kill_pidfd_;

@@ -160,9 +160,20 @@ absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& add
   }
   if (messages.children.empty()) return messages.tracking_status;
 
+  absl::Status advice_status;
   if (address_space == clone_space_) {
     for (const AddressRange range : clone_.ReadUninheritedRanges()) {
       for (const auto& child : messages.children) child->Wipe(range);
+    }
+  } else {
+    // The event does not name the process that forked, so the advice cannot be applied safely.
+    const auto holds_image_pages = [&](AddressRange range) {
+      return !address_space->FindImageRegions(range).empty();
+    };
+    if (std::ranges::any_of(clone_.ReadUninheritedRangesOfDescendants(), holds_image_pages)) {
+      advice_status = absl::UnimplementedError(
+          "a child of the clone forked after MADV_WIPEONFORK or MADV_DONTFORK on inherited memory; "
+          "give that advice in the clone itself");
     }
   }
   const size_t max_count = dependencies_.options.max_descendant_count;
@@ -171,6 +182,7 @@ absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& add
   }
   const std::lock_guard lock(mutex_);
   address_spaces_.insert(address_spaces_.end(), messages.children.begin(), messages.children.end());
+  FF_RETURN_IF_ERROR(advice_status);  // Only now: a dropped userfaultfd would give the child zeros.
   if (address_spaces_.size() <= max_count + 1) return messages.tracking_status;
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the clone has more than %d fork(2) descendants that share its image", max_count));

@@ -314,6 +314,17 @@ TEST_F(FaultHandlerTest, ChildSeesZerosInRangesThatItDoesNotInherit) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
+TEST_F(FaultHandlerTest, FailsACloneWhoseChildForksAfterGivingForkAdvice) {
+  TestFork fork(host_, image_);
+  fork.StartClone([&] {
+    RunInChild([&] {
+      AdvisePages({10, 4}, MADV_WIPEONFORK);
+      RunInChild([] { pause(); });
+    });
+  });
+  EXPECT_EQ(fork.WaitForFailure().code(), absl::StatusCode::kUnimplemented);
+}
+
 TEST_F(FaultHandlerTest, ExitedChildrenDoNotCountAgainstTheLimit) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
