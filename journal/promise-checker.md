@@ -21,8 +21,8 @@ The checker was written from the brief, `flockfork.h` and `docs/`, without readi
 |---|---|---|
 | The parent never returned from `ff_fork`, and spun | No fault. A `timeout_ms` of 3, in the first 63 forks | The deadline expired in mid-capture, and the call returned 1 in the parent. Fixed |
 | `flockforkd` aborted with `std::out_of_range`, three times in about 6,000 forks | Mixed faults | A clone shell was killed while its `/proc` file was being parsed. Fixed |
-| The standby filled at a constant 100 Mbit/s | 70 machines, with clones that fault rarely | 151,380 of 787,979 pages after 49 s. A local pool with three clones had filled 512 MiB in 5 s, so only the separate machines showed it. A bug in the rate estimate. Fixed; the 3 GiB power loss was not repeated afterwards |
-| A barrier call that timed out was counted, and a receive that timed out consumed a message | The short seeded episode, once, after over 10,000 forks of longer runs had missed it. A host was paused within 20 ms of a barrier call | The library gives up 2 s after the timeout, and the daemon then still serves the request. `test_late_replies.py` reproduces both |
+| The standby filled at a constant 100 Mbit/s | 70 machines, with clones that fault rarely | 151,380 of 787,979 pages after 49 s. A local pool with three clones had filled 512 MiB in 5 s, so only the separate machines showed it. A bug in the rate estimate. Fixed: 3 GiB now fills in 54 s there |
+| A barrier call that timed out was counted, and a receive that timed out consumed a message | The short seeded episode, once, after over 10,000 forks of longer runs had missed it. A host was paused within 20 ms of a barrier call | The library gives up 2 s after the timeout, and the daemon then still serves the request. `test_late_replies.py` reproduces both. Fixed |
 
 No wrong page, zeroed page, duplicate ID, lost result or doubly counted result appeared in any run.
 
