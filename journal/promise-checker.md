@@ -23,6 +23,7 @@ The checker was written from the brief, `flockfork.h` and `docs/`, without readi
 | `flockforkd` aborted with `std::out_of_range`, three times in about 6,000 forks | Mixed faults | A clone shell was killed while its `/proc` file was being parsed. Fixed |
 | The standby filled at a constant 100 Mbit/s | 70 machines, with clones that fault rarely | 151,380 of 787,979 pages after 49 s. A local pool with three clones had filled 512 MiB in 5 s, so only the separate machines showed it. A bug in the rate estimate. Fixed: 3 GiB now fills in 54 s there |
 | A barrier call that timed out was counted, and a receive that timed out consumed a message | The short seeded episode, once, after over 10,000 forks of longer runs had missed it. A host was paused within 20 ms of a barrier call | The library gives up 2 s after the timeout, and the daemon then still serves the request. `test_late_replies.py` reproduces both. Fixed |
+| Every nested fork of the workload killed its clone | One violation in about 2,000 forks with faults, which excused the other cases; the coverage line had almost no nested fork | A new check for fork advice in descendants fired although the workload gives none. The suite now has a nested fork without faults |
 
 No wrong page, zeroed page, duplicate ID, lost result or doubly counted result appeared in any run.
 
@@ -45,3 +46,6 @@ No wrong page, zeroed page, duplicate ID, lost result or doubly counted result a
 - The audit listed the forks once, after the last parent had exited. A clone that outlived its parent
   then made a nested fork, which the checker reported as missing from the listing. The audit now
   repeats until the listing stops growing; the rule is unchanged.
+- A clock error of 0.1 s was assumed for separate machines, and one barrier then appeared to open
+  107 ms early. The same history had messages that arrived up to 203 ms before they were sent, and
+  176 ms for that host, so the bound was wrong. With 0.25 s there was no violation.

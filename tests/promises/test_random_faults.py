@@ -2,6 +2,7 @@
 
 import pytest
 
+from promises.history import History, read_events
 from promises.local_check import LocalOptions, start_local_check
 from promises.rules import find_violations
 from promises.summary import count_coverage
@@ -17,3 +18,15 @@ def test_promises_hold_under_random_faults(transport, tmp_path):
     violations = [str(violation) for violation in find_violations(history)]
     assert not violations, "\n".join([f"history and logs: {tmp_path}", *violations])
     assert count_coverage(history)["commit ok"] > 0
+
+
+def test_nested_fork_keeps_the_promises_without_a_fault(create_pool, create_client):
+    """In an episode, faults would excuse a nested fork that always fails."""
+    client = create_client(create_pool(3))
+    attempt = {"edits_image": True, "second_scan": {"read_count": 256}}
+    plan = {"clone_count": 2, "timeout_ms": 60_000, "attempts": [[attempt]]}
+    client.run_job("job", {"forks": [plan | {"nested_forks": [plan]}]})
+    client.audit_forks()
+    history = History(read_events(client.history_directory))
+    assert [str(violation) for violation in find_violations(history)] == []
+    assert [fork.audit["state"] for fork in history.forks] == ["succeeded"] * 2
