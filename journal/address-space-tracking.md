@@ -59,4 +59,5 @@ needs threads that remap inherited, still unfetched memory at the same instant.
   memory gives, would be wrong data for a program that drops its mapped index from memory.
 - **`MADV_WIPEONFORK`** raises no event, so the daemon reads the clone's `smaps` at each fork event.
   The event of a descendant does not say which process forked, and at first its advice was ignored, which
-  gave its child image bytes in place of zeros. Such advice in any descendant now fails the attempt.
+  gave its child image bytes in place of zeros. That advice in any descendant now fails the attempt.
+  Failing on `MADV_DONTFORK` too broke forks from clones, whose snapshot process gives that advice itself.

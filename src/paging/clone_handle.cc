@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
 #include <utility>
@@ -26,7 +27,8 @@ std::string ReadPidNamespace(pid_t pid) {
 }
 
 // Only mappings that are registered with a userfaultfd can have unfetched pages.
-void AppendUninheritedRanges(pid_t pid, std::vector<AddressRange>& ranges) {
+void AppendFlaggedRanges(pid_t pid, std::initializer_list<absl::string_view> flags,
+                         std::vector<AddressRange>& ranges) {
   const auto smaps = ReadTextFile(absl::StrFormat("/proc/%d/smaps", pid));
   if (!smaps.ok()) return;
   AddressRange mapping;
@@ -37,7 +39,8 @@ void AppendUninheritedRanges(pid_t pid, std::vector<AddressRange>& ranges) {
         absl::SimpleHexAtoi(bounds.first, &start) && absl::SimpleHexAtoi(bounds.second, &end)) {
       mapping = {start, end - start};
     } else if (absl::StartsWith(line, "VmFlags:") && absl::StrContains(line, " um") &&
-               (absl::StrContains(line, " wf") || absl::StrContains(line, " dc"))) {
+               std::ranges::any_of(flags,
+                                   [line](auto flag) { return absl::StrContains(line, flag); })) {
       ranges.push_back(mapping);
     }
   }
@@ -76,20 +79,20 @@ int CloneHandle::CollapseBlock(uint64_t address) const {
 
 std::vector<AddressRange> CloneHandle::ReadUninheritedRanges() const {
   std::vector<AddressRange> ranges;
-  AppendUninheritedRanges(pid_, ranges);
+  AppendFlaggedRanges(pid_, {" wf", " dc"}, ranges);
   // After the exit, pid_ may belong to another process.
   if (HasProcessExited(pidfd_.Get())) return {};
   return ranges;
 }
 
-std::vector<AddressRange> CloneHandle::ReadUninheritedRangesOfDescendants() const {
+std::vector<AddressRange> CloneHandle::ReadWipedRangesOfDescendants() const {
   std::vector<AddressRange> ranges;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
        entry.increment(error)) {
     if (pid_t pid = 0; absl::SimpleAtoi(entry->path().filename().native(), &pid) && pid != pid_ &&
                        ReadPidNamespace(pid) == pid_namespace_) {
-      AppendUninheritedRanges(pid, ranges);
+      AppendFlaggedRanges(pid, {" wf"}, ranges);
     }
   }
   return ranges;

@@ -32,8 +32,8 @@ class CloneHandle {
 
   // Returns the mappings with MADV_WIPEONFORK or MADV_DONTFORK, which userfaultfd does not report.
   std::vector<AddressRange> ReadUninheritedRanges() const;
-  // Returns those of all other processes in the clone's PID namespace.
-  std::vector<AddressRange> ReadUninheritedRangesOfDescendants() const;
+  // Returns the mappings with MADV_WIPEONFORK of all other processes in the clone's PID namespace.
+  std::vector<AddressRange> ReadWipedRangesOfDescendants() const;
 
  private:
   CloneHandle() = default;

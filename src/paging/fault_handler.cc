@@ -170,9 +170,9 @@ absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& add
     const auto holds_image_pages = [&](AddressRange range) {
       return !address_space->FindImageRegions(range).empty();
     };
-    if (std::ranges::any_of(clone_.ReadUninheritedRangesOfDescendants(), holds_image_pages)) {
+    if (std::ranges::any_of(clone_.ReadWipedRangesOfDescendants(), holds_image_pages)) {
       advice_status = absl::UnimplementedError(
-          "a child of the clone forked after MADV_WIPEONFORK or MADV_DONTFORK on inherited memory; "
+          "a child of the clone forked after MADV_WIPEONFORK on inherited memory; "
           "give that advice in the clone itself");
     }
   }
