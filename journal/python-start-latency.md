@@ -33,3 +33,11 @@ committed. Medians of 15 forks, alternately, on a machine with a load of 60 to 8
 
 This was kept. It also serves the clone's own code, and a warm host takes those pages from its cache.
 The remaining faults are on heap objects.
+
+## A later measurement
+
+With the prefetch in place, on an otherwise idle machine and one pool of 17 hosts, the medians of 10 forks
+in two alternating runs were 174 and 162 ms against C's 52 and 86 ms for a 10 MiB parent, and 213 and 207 ms
+against 77 and 84 ms for 4 GB. An idle machine had given 82 to 112 ms against 42 to 58 ms before the
+prefetch. The transport changed in between too, so whether the prefetch costs more than it gains on an idle
+machine is open.
