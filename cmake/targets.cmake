@@ -1,3 +1,13 @@
+# flockfork_list_sources(LIBRARY_VARIABLE TEST_VARIABLE) lists the .cc files of the current directory
+# except main.cc: those named NAME_test.cc in TEST_VARIABLE, and the others in LIBRARY_VARIABLE.
+function(flockfork_list_sources library_variable test_variable)
+  file(GLOB library_sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  list(FILTER library_sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+  set(${library_variable} ${library_sources} PARENT_SCOPE)
+  set(${test_variable} ${test_sources} PARENT_SCOPE)
+endfunction()
+
 # flockfork_add_library(NAME SOURCES ... [LIBRARIES ...]) defines the static library ff_NAME.
 function(flockfork_add_library name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SOURCES;LIBRARIES")

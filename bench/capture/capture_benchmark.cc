@@ -13,9 +13,9 @@
 
 #include "base/guest_protocol.h"
 #include "base/pidfd.h"
+#include "base/procfs.h"
 #include "base/socket_io.h"
 #include "base/unix_server.h"
-#include "checkpoint/procfs.h"
 #include "direct_pager.h"
 #include "restore/clone_process.h"
 

@@ -1,7 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
-set(test_sources ${sources})
-list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
-list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+flockfork_list_sources(sources test_sources)
 
 flockfork_add_library(base
   SOURCES ${sources}

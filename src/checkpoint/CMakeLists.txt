@@ -5,7 +5,7 @@ target_compile_options(ff_guest_agent PRIVATE
   $<$<COMPILE_LANGUAGE:CXX>:-fno-exceptions -fno-sanitize=all -fvisibility=hidden>)
 
 flockfork_add_library(platform
-  SOURCES platform.cc procfs.cc xsave_area.cc
+  SOURCES platform.cc xsave_area.cc
   LIBRARIES ff_base ff_descriptor_proto OpenSSL::Crypto)
 
 flockfork_add_library(checkpoint

@@ -10,8 +10,8 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/procfs.h"
 #include "checkpoint/mount_table.h"
-#include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/source_file.h"
 #include "checkpoint/tracee.h"

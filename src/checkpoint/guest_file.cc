@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/pidfd.h"
+#include "base/procfs.h"
 #include "checkpoint/limits.h"
-#include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
 
 namespace flockfork {

@@ -9,9 +9,9 @@
 #include <algorithm>
 
 #include "base/machine.h"
+#include "base/procfs.h"
 #include "checkpoint/futex_pages.h"
 #include "checkpoint/limits.h"
-#include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/xsave_area.h"
 

@@ -5,9 +5,9 @@
 #include <optional>
 #include <tuple>
 
+#include "base/procfs.h"
 #include "checkpoint/frozen_image.h"
 #include "checkpoint/guest_file.h"
-#include "checkpoint/procfs.h"
 #include "checkpoint/range_set.h"
 
 namespace flockfork {

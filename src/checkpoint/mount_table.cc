@@ -4,7 +4,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 
-#include "checkpoint/procfs.h"
+#include "base/procfs.h"
 
 namespace flockfork {
 

@@ -5,8 +5,8 @@
 
 #include <array>
 
+#include "base/procfs.h"
 #include "checkpoint/byte_source.h"
-#include "checkpoint/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -10,7 +10,7 @@
 #include <fstream>
 #include <set>
 
-#include "checkpoint/procfs.h"
+#include "base/procfs.h"
 #include "checkpoint/xsave_area.h"
 
 namespace flockfork {

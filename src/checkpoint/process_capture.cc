@@ -9,10 +9,10 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/procfs.h"
 #include "checkpoint/kernel_time.h"
 #include "checkpoint/limits.h"
 #include "checkpoint/process_socket.h"
-#include "checkpoint/procfs.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/source_file.h"
 

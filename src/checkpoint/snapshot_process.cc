@@ -6,9 +6,9 @@
 #include <cstring>
 
 #include "base/pidfd.h"
+#include "base/procfs.h"
 #include "checkpoint/confinement.h"
 #include "checkpoint/process_socket.h"
-#include "checkpoint/procfs.h"
 
 namespace flockfork {
 namespace {

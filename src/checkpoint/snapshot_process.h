@@ -4,10 +4,10 @@
 #include <mutex>
 
 #include "base/peer_identity.h"
+#include "base/procfs.h"
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "checkpoint/byte_source.h"
-#include "checkpoint/procfs.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {

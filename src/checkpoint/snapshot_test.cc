@@ -7,10 +7,10 @@
 
 #include <thread>
 
+#include "base/procfs.h"
 #include "base/socket_io.h"
 #include "checkpoint/confinement.h"
 #include "checkpoint/process_socket.h"
-#include "checkpoint/procfs.h"
 #include "checkpoint/test_guest.h"
 
 namespace flockfork {

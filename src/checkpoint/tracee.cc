@@ -11,7 +11,7 @@
 #include <thread>
 #include <utility>
 
-#include "checkpoint/procfs.h"
+#include "base/procfs.h"
 #include "checkpoint/xsave_area.h"
 
 namespace flockfork {

@@ -1,10 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
-set(test_sources ${sources})
-list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
-list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+flockfork_list_sources(sources test_sources)
 
 flockfork_add_library(cli
   SOURCES ${sources}
@@ -17,9 +14,7 @@ flockfork_add_library(cli
     ff_map
     ff_platform
     nlohmann_json::nlohmann_json)
-if(test_sources)
-  flockfork_add_test(cli SOURCES ${test_sources} LIBRARIES ff_cli)
-endif()
+flockfork_add_test(cli SOURCES ${test_sources} LIBRARIES ff_cli)
 
 # The target name flockfork belongs to the library.
 add_executable(flockfork_cli main.cc)

@@ -5,9 +5,9 @@
 
 #include <future>
 
+#include "base/procfs.h"
 #include "base/status.h"
 #include "cluster/fork_grant.h"
-#include "cluster/guest_process.h"
 #include "metrics/metrics.h"
 #include "store/fork_store.h"
 

@@ -3,17 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <linux/nsfs.h>
 #include <sys/ioctl.h>
-#include <sys/stat.h>
 
 #include <array>
 #include <fstream>
 
 #include "base/status.h"
 #include "base/text_file.h"
-#include "base/unique_fd.h"
 
 namespace flockfork {
 namespace {
@@ -56,19 +52,6 @@ absl::StatusOr<GuestSummary> SummarizeGuest(pid_t pid) {
     }
   }
   return summary;
-}
-
-absl::StatusOr<std::vector<ino_t>> ListPidNamespaces(pid_t pid) {
-  const std::string path = absl::StrFormat("/proc/%d/ns/pid", pid);
-  std::vector<ino_t> inodes;
-  struct stat attributes {};
-  for (UniqueFd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-       fd.IsValid() && fstat(fd.Get(), &attributes) == 0;
-       fd.Reset(ioctl(fd.Get(), NS_GET_PARENT))) {
-    inodes.push_back(attributes.st_ino);
-  }
-  if (inodes.empty()) return MakeErrnoError("opening %s failed", path);
-  return inodes;
 }
 
 std::optional<int> ReadExitStatus(pid_t pid, int pidfd) {

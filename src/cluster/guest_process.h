@@ -6,7 +6,6 @@
 
 #include <optional>
 #include <string>
-#include <vector>
 
 namespace flockfork {
 
@@ -17,10 +16,6 @@ struct GuestSummary {
 };
 
 absl::StatusOr<GuestSummary> SummarizeGuest(pid_t pid);
-
-// Returns the inode numbers of the PID namespace of `pid` and of its visible ancestors, in this
-// order.
-absl::StatusOr<std::vector<ino_t>> ListPidNamespaces(pid_t pid);
 
 // Returns the wait(2) status of another process's child that has exited. It is unknown once the
 // process is reaped, on kernels before 6.15.

@@ -8,10 +8,10 @@
 #include <array>
 
 #include "base/pidfd.h"
+#include "base/procfs.h"
 #include "base/text_file.h"
 #include "checkpoint/kernel_time.h"
 #include "checkpoint/process_socket.h"
-#include "checkpoint/procfs.h"
 #include "checkpoint/raw_syscall.h"
 #include "restore/init_protocol.h"
 

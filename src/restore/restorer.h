@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/page.h"
-#include "checkpoint/procfs.h"
+#include "base/procfs.h"
 #include "checkpoint/tracee.h"
 #include "proto/descriptor.pb.h"
 

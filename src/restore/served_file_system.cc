@@ -13,8 +13,8 @@
 #include <map>
 #include <thread>
 
+#include "base/procfs.h"
 #include "checkpoint/kernel_time.h"
-#include "checkpoint/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -1,10 +1,7 @@
 pkg_check_modules(codecs REQUIRED IMPORTED_TARGET GLOBAL liblz4 libzstd)
 find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
-set(test_sources ${sources})
-list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
-list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+flockfork_list_sources(sources test_sources)
 
 flockfork_add_library(transport
   SOURCES ${sources}

@@ -18,6 +18,10 @@ absl::StatusOr<std::string> ReadProcLink(pid_t pid, absl::string_view name);
 // Returns the sorted entries of "task" or "fd".
 absl::StatusOr<std::vector<int>> ListProcDirectory(pid_t pid, absl::string_view name);
 
+// Returns the inode numbers of the PID namespace of `pid` and of its visible ancestors, in this
+// order.
+absl::StatusOr<std::vector<ino_t>> ListPidNamespaces(pid_t pid);
+
 std::vector<absl::string_view> SplitWords(absl::string_view text);
 
 // Returns words[index], or an empty string. The files of an exiting process can be empty.

@@ -1,11 +1,14 @@
-#include "checkpoint/procfs.h"
+#include "base/procfs.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fcntl.h>
+#include <linux/nsfs.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <charconv>
@@ -79,6 +82,19 @@ absl::StatusOr<std::vector<int>> ListProcDirectory(pid_t pid, absl::string_view 
   if (error) return absl::ErrnoToStatus(error.value(), absl::StrCat("listing ", path, " failed"));
   std::ranges::sort(numbers);
   return numbers;
+}
+
+absl::StatusOr<std::vector<ino_t>> ListPidNamespaces(pid_t pid) {
+  const std::string path = GetProcPath(pid, "ns/pid");
+  std::vector<ino_t> inodes;
+  struct stat attributes {};
+  for (UniqueFd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+       fd.IsValid() && fstat(fd.Get(), &attributes) == 0;
+       fd.Reset(ioctl(fd.Get(), NS_GET_PARENT))) {
+    inodes.push_back(attributes.st_ino);
+  }
+  if (inodes.empty()) return MakeErrnoError("opening %s failed", path);
+  return inodes;
 }
 
 std::vector<absl::string_view> SplitWords(absl::string_view text) {
