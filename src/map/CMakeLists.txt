@@ -13,8 +13,9 @@ flockfork_add_library(map
   LIBRARIES ff_admin_client ff_map_common)
 
 add_library(flockfork_map MODULE
-  shim/descriptors.cc shim/interposers.cc shim/output_guard.cc shim/parent_channel.cc
-  shim/parent_relay.cc shim/program_profile.cc shim/shim.cc shim/slice_feeder.cc)
+  shim/argument_guard.cc shim/descriptors.cc shim/interposers.cc shim/output_guard.cc
+  shim/parent_channel.cc shim/parent_relay.cc shim/program_profile.cc shim/shim.cc
+  shim/slice_feeder.cc)
 target_link_libraries(flockfork_map PRIVATE ff_map_common flockfork)
 target_link_options(flockfork_map PRIVATE
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/shim/exports.map LINKER:--no-undefined)

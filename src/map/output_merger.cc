@@ -9,7 +9,8 @@ namespace {
 constexpr size_t kSamTagBytes = 4;
 constexpr std::array<std::string_view, 5> kSamHeaderTags = {"@HD\t", "@SQ\t", "@RG\t", "@PG\t",
                                                             "@CO\t"};
-constexpr std::array<std::string_view, 4> kBinaryMagics = {"\x1f\x8b", "BAM\1", "CRAM\2", "CRAM\3"};
+constexpr std::array<std::string_view, 5> kBinaryMagics = {"\x1f\x8b", "BAM\1", "CRAM\2", "CRAM\3",
+                                                           "SAI\1"};
 
 template <size_t kSize>
 bool StartsWithAny(std::string_view text, const std::array<std::string_view, kSize>& prefixes) {
@@ -20,8 +21,9 @@ bool StartsWithAny(std::string_view text, const std::array<std::string_view, kSi
 
 absl::Status OutputMerger::AppendParentOutput(std::string_view text) {
   FF_RETURN_IF_ERROR(CheckFormat(text));
-  const size_t complete_bytes = text.rfind('\n') + 1;  // 0 if there is no line end.
-  parent_line_count_ = std::ranges::count(text, '\n');
+  // Binary output has no lines, so every slice continues all of it.
+  const size_t complete_bytes = StartsWithAny(text, kBinaryMagics) ? 0 : text.rfind('\n') + 1;
+  parent_line_count_ = std::ranges::count(text.substr(0, complete_bytes), '\n');
   parent_partial_line_ = text.substr(complete_bytes);
   return write_(text.substr(0, complete_bytes));
 }
@@ -62,8 +64,9 @@ absl::Status OutputMerger::CheckFormat(std::string_view output_start) const {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(
-      "the program writes BAM, CRAM or gzip, whose headers cannot be merged; make it write SAM and "
-      "pipe --output - into samtools, or pass --header-lines 0 to concatenate the outputs");
+      "the program writes BAM, CRAM, SAI or gzip, whose headers cannot be merged; make it write "
+      "SAM and "
+      "pipe --output - into samtools, or pass --header-lines 0 to concatenate gzip streams");
 }
 
 bool OutputMerger::IsHeaderLine(std::string_view line_start) const {

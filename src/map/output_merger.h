@@ -16,7 +16,7 @@ class OutputMerger {
   using Writer = std::function<absl::Status(std::string_view)>;
 
   // The header is the first `header_line_count` lines. By default it is the leading SAM header
-  // lines, if there are any, and BAM, CRAM and gzip output is refused.
+  // lines, if there are any, and BAM, CRAM, SAI and gzip output is refused.
   OutputMerger(Writer write, std::optional<uint64_t> header_line_count)
       : write_(std::move(write)), header_line_count_(header_line_count) {}
 

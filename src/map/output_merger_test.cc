@@ -57,5 +57,14 @@ TEST(OutputMergerTest, RefusesCompressedOutputUnlessHeaderLineCountIsGiven) {
   EXPECT_EQ(MergeOutputs("", {gzip_bytes, gzip_bytes}, 0).value(), gzip_bytes + gzip_bytes);
 }
 
+TEST(OutputMergerTest, RefusesOutputOfBwaAln) {
+  EXPECT_THAT(MergeOutputs("", {"SAI\1..."}).status().ToString(), testing::HasSubstr("SAI"));
+}
+
+TEST(OutputMergerTest, RepeatsWholeGzipPrefixThatPrecedesTheFork) {
+  const std::string prefix = "\x1f\x8b\x08\n..";
+  EXPECT_EQ(MergeOutputs(prefix, {"a", "b"}, 0).value(), prefix + "a" + prefix + "b");
+}
+
 }  // namespace
 }  // namespace flockfork

@@ -1,5 +1,6 @@
 #include "map/record_reader.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
 namespace flockfork {
@@ -60,7 +61,9 @@ std::string_view RecordReader::GetTemplateName() const {
   std::string_view name = header_.substr(1);
   name = name.substr(0, name.find(' '));
   name = name.substr(0, name.find('\t'));
-  if (name.ends_with("/1") || name.ends_with("/2")) name.remove_suffix(2);
+  const bool has_mate_suffix =
+      name.size() >= 2 && name[name.size() - 2] == '/' && absl::ascii_isdigit(name.back());
+  if (has_mate_suffix) name.remove_suffix(2);
   return name;
 }
 

@@ -23,7 +23,7 @@ class RecordReader {
   // form that every aligner accepts: LF line ends, no blank lines, and four lines for FASTQ.
   absl::Status ReadRecord(std::string* text);
 
-  // Returns the name of the record that FindRecord found, without a "/1" or "/2" suffix.
+  // Returns the name of the record that FindRecord found, without a suffix such as "/1".
   std::string_view GetTemplateName() const;
 
   // After FindRecord, the lines' position is that of the record found, or the end of the file.

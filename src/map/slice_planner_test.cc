@@ -82,6 +82,9 @@ TEST(SlicePlannerTest, KeepsInterleavedMatesTogether) {
               ElementsAre(2, 0, 2, 0, 2, 0));
   EXPECT_THAT(SliceFiles({">single\n>a/1\n>a/2\n>b/1\n>b/2\n"}, 3)->record_counts,
               ElementsAre(3, 2, 0));
+  // Runs with an index read number their mates 1 and 3.
+  EXPECT_THAT(SliceFiles({">single\n>a/1\n>a/3\n>b/1\n>b/3\n"}, 3)->record_counts,
+              ElementsAre(3, 2, 0));
 }
 
 TEST(SlicePlannerTest, NamesFirstRecordWithoutMate) {

@@ -123,6 +123,18 @@ def test_input_of_several_blocks_reaches_program_normalized(shared_pool, tmp_pat
     assert all((row["streamed_bytes"] > 0) == is_streamed for row in job.read_report()["slices"])
 
 
+def test_program_need_not_wait_for_end_of_second_mate_file(shared_pool, tmp_path):
+    script = """
+import os, sys
+mates = [open(path) for path in sys.argv[1:]]
+print(sum(1 for _ in zip(*mates)), flush=True)
+os._exit(0)
+"""
+    job = MapJob(tmp_path, [sys.executable, "-c", script, "{1}", "{2}"], MATES)
+    job.run_map(shared_pool, "--stream-input")
+    assert job.read_output_lines() == ["1600"] * CLONE_COUNT
+
+
 def test_success_frees_results_and_keeps_record(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["cat", "{}"], READS)
     arguments = [word.replace("--output=output", "--output=-") for word in job.format_arguments()]
@@ -186,6 +198,37 @@ def test_aligner_option_that_loses_output_is_refused(
     job.command += extra_arguments.split()
     result = job.run_map(shared_pool, check=False)
     assert result.returncode == 1 and expected_text in result.stderr
+    job.assert_no_output_remains()
+
+
+@pytest.mark.parametrize("literal_placeholder", ["{1}", "{2}"])
+@pytest.mark.parametrize("name", ALIGNERS)
+def test_mate_file_that_is_not_an_input_is_refused(
+    shared_pool, tmp_path, index_directory, name, literal_placeholder
+):
+    command = get_aligner_command(name, index_directory, is_paired=True)
+    command = ["mates.fq" if word == literal_placeholder else word for word in command]
+    job = MapJob(tmp_path, [word.replace("{2}", "{1}") for word in command], READS)
+    (tmp_path / "mates.fq").write_text("".join(MATES[1]))
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "also names the reads mates.fq" in result.stderr
+    job.assert_no_output_remains()
+
+
+@pytest.mark.parametrize("function_name", ["rename", "link"])
+def test_temporary_file_that_becomes_output_is_refused(shared_pool, tmp_path, function_name):
+    script = f"""
+import os, sys, tempfile
+text = open(sys.argv[1]).read()
+with tempfile.NamedTemporaryFile("w", delete=False) as file:
+    file.write(text)
+os.{function_name}(file.name, "lost.txt")
+"""
+    (tmp_path / "temporary").mkdir()
+    command = ["env", "TMPDIR=temporary", sys.executable, "-c", script, "{}"]
+    job = MapJob(tmp_path, command, READS)
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "lost.txt, where the clones' output" in result.stderr
     job.assert_no_output_remains()
 
 

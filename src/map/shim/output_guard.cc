@@ -37,14 +37,20 @@ absl::StatusOr<Pipe> CreateFullPipe() {
   return pipe;
 }
 
-// Temporary files and Python's bytecode cache are created exclusively, in known directories.
-bool IsTemporaryFile(const std::string& path, int flags) {
-  if ((flags & O_TMPFILE) == O_TMPFILE) return true;
-  if ((flags & O_EXCL) == 0) return false;
+bool IsInTemporaryDirectory(int directory_fd, std::filesystem::path path) {
+  if (path.is_relative()) {
+    path = (directory_fd == AT_FDCWD ? "." : GetDescriptorTarget(directory_fd)) / path;
+  }
   std::error_code error;
-  const std::filesystem::path directory = std::filesystem::path(path).parent_path();
+  const std::filesystem::path directory = path.parent_path();
   return directory.filename() == "__pycache__" ||
          std::filesystem::equivalent(directory, std::filesystem::temp_directory_path(error), error);
+}
+
+// Temporary files and Python's bytecode cache are created exclusively, in known directories.
+bool IsTemporaryFile(int directory_fd, const std::string& path, int flags) {
+  return (flags & O_TMPFILE) == O_TMPFILE ||
+         ((flags & O_EXCL) != 0 && IsInTemporaryDirectory(directory_fd, path));
 }
 
 }  // namespace
@@ -81,8 +87,18 @@ absl::StatusOr<std::optional<int>> CheckWriteInClone(const ProgramProfile& profi
   struct stat status {};
   const bool is_device =
       fstatat(directory_fd, path.c_str(), &status, 0) == 0 && S_ISCHR(status.st_mode);
-  if (is_device || path.starts_with("/proc/") || IsTemporaryFile(path, flags)) return std::nullopt;
+  if (is_device || path.starts_with("/proc/") || IsTemporaryFile(directory_fd, path, flags)) {
+    return std::nullopt;
+  }
   return MakeLostOutputError(profile, path);
+}
+
+absl::Status CheckRenameInClone(const ProgramProfile& profile, int directory_fd,
+                                const std::string& new_path) {
+  if (IsLogFile(profile, new_path) || IsInTemporaryDirectory(directory_fd, new_path)) {
+    return absl::OkStatus();
+  }
+  return MakeLostOutputError(profile, new_path);
 }
 
 bool IsStdoutPath(std::string_view path) {

@@ -26,6 +26,11 @@ absl::StatusOr<std::optional<int>> CheckWriteInClone(const ProgramProfile& profi
                                                      int directory_fd, const std::string& path,
                                                      int flags);
 
+// Called when a clone renames or links a file to `new_path`. Fails if that would turn a temporary
+// file into output.
+absl::Status CheckRenameInClone(const ProgramProfile& profile, int directory_fd,
+                                const std::string& new_path);
+
 // Returns whether `path` is one of the names of standard output.
 bool IsStdoutPath(std::string_view path);
 

@@ -19,19 +19,25 @@ bool MatchesProcess(const std::string& pattern, const ProcessNames& names) {
 
 // journal/map-fork-points.md has the system call traces behind these choices.
 ProgramProfile GetBuiltInProfile(const ProcessNames& names) {
-  if (MatchesProcess("@(minimap2|bwa)", names)) return {.stdout_advice = "remove -o"};
+  if (MatchesProcess("@(minimap2|bwa)", names)) {
+    return {.reference_arguments = ReferenceArguments::kFirstSequenceFile,
+            .stdout_advice = "remove -o and --split-prefix"};
+  }
   if (MatchesProcess("kraken2", names)) return {.input_policy = InputPolicy::kProvideEmptyFile};
   if (MatchesProcess("classify", names)) {
-    return {.stdout_advice = "remove --output, --report, --classified-out and --unclassified-out"};
+    return {.reference_arguments = ReferenceArguments::kNone,
+            .stdout_advice = "remove --output, --report, --classified-out and --unclassified-out"};
   }
   if (MatchesProcess("bowtie2-align-*", names)) {
     return {.input_policy = InputPolicy::kForkAtRead,
+            .reference_arguments = ReferenceArguments::kNone,
             .stdout_advice =
                 "remove -S, --met-file, --un*, --al* and --bam; for --no-unal, run "
                 "bowtie2-align-s --wrapper basic-0 in place of bowtie2"};
   }
   if (MatchesProcess("STAR*", names)) {
     return {.input_policy = InputPolicy::kForkAtRead,
+            .reference_arguments = ReferenceArguments::kFastaFiles,
             .log_file_patterns = {"*Log.out", "*Log.*.out", "*SJ.out.tab", "SJ.start_gap.tsv"},
             .stdout_advice = "use --outStd SAM, without options that write further files"};
   }
@@ -58,6 +64,7 @@ ProgramProfile SelectProgramProfile(const ProcessNames& names, const ShimOptions
   if (profile.input_policy == InputPolicy::kProvideEmptyFile) return profile;
   if (!options.process_pattern.empty() && !MatchesProcess(options.process_pattern, names)) {
     profile.input_policy = InputPolicy::kProvideRealFile;
+    profile.reference_arguments = ReferenceArguments::kUnknown;
   } else if (profile.input_policy != InputPolicy::kRefuse &&
              options.fork_point != ForkPoint::kAuto) {
     profile.input_policy = options.fork_point == ForkPoint::kOpen ? InputPolicy::kForkAtOpen

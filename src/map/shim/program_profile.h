@@ -16,9 +16,13 @@ enum class InputPolicy {
   kRefuse,
 };
 
+// Which sequence files on a program's command line are references. The others are reads.
+enum class ReferenceArguments { kUnknown, kNone, kFirstSequenceFile, kFastaFiles };
+
 struct ProgramProfile {
   InputPolicy input_policy = InputPolicy::kForkAtOpen;
   std::string refusal_reason;  // Set for kRefuse.
+  ReferenceArguments reference_arguments = ReferenceArguments::kUnknown;
   // Files with a matching base name are logs. What a clone writes to them goes to its own log.
   std::vector<std::string> log_file_patterns;
   std::string stdout_advice;  // How to make the program write its output to standard output.

@@ -1,5 +1,6 @@
 #include "map/shim/shim.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/stat.h>
@@ -10,6 +11,7 @@
 
 #include "base/text_file.h"
 #include "map/control_protocol.h"
+#include "map/shim/argument_guard.h"
 #include "map/shim/output_guard.h"
 #include "map/shim/parent_relay.h"
 
@@ -18,8 +20,8 @@ namespace {
 
 ProcessNames GetProcessNames() {
   std::error_code error;
-  const std::string command_line = ReadTextFile("/proc/self/comm").value_or("");
-  return {.command_name = command_line.substr(0, command_line.find('\n')),
+  const std::string comm_text = ReadTextFile("/proc/self/comm").value_or("");
+  return {.command_name = comm_text.substr(0, comm_text.find('\n')),
           .executable_name = std::filesystem::read_symlink("/proc/self/exe", error).filename()};
 }
 
@@ -38,7 +40,13 @@ absl::StatusOr<UniqueFd> DuplicateDescriptor(int source_fd) {
 }  // namespace
 
 Shim::Shim(ShimConfig config, const ProcessNames& names)
-    : config_(std::move(config)), profile_(SelectProgramProfile(names, config_.options)) {}
+    : config_(std::move(config)), profile_(SelectProgramProfile(names, config_.options)) {
+  const std::vector<std::string> arguments =
+      absl::StrSplit(ReadTextFile("/proc/self/cmdline").value_or(""), '\0');
+  const absl::Status status =
+      CheckReadArguments(profile_.reference_arguments, arguments, config_.inputs);
+  if (!status.ok()) ReportFailureAndExit(status);
+}
 
 Shim* Shim::GetInstance() {
   // Created on first use, which can precede this library's constructors. Never destroyed, because
@@ -56,6 +64,12 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
   if (!fd->IsValid()) return std::nullopt;
   if ((flags & O_CLOEXEC) == 0) fcntl(fd->Get(), F_SETFD, 0);
   return fd->Release();
+}
+
+void Shim::InterceptRename(int directory_fd, const char* new_path) {
+  if (feeder_ == nullptr) return;
+  const absl::Status status = CheckRenameInClone(profile_, directory_fd, new_path);
+  if (!status.ok()) ReportFailureAndExit(status);
 }
 
 void Shim::InterceptRead(int fd) {

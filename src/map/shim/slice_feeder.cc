@@ -18,6 +18,12 @@ constexpr int kPipeBytes = 1 << 20;  // The default of fs.pipe-max-size.
 constexpr Duration kSlicePollInterval = 200ms;
 constexpr Duration kProgressInterval = 1s;
 
+// Returns Cancelled if the program has closed the pipe, as it may after detecting the format.
+absl::Status WriteToProgram(int write_fd, std::string_view text) {
+  const bool is_written = WriteFully(write_fd, std::as_bytes(std::span(text))).ok();
+  return is_written ? absl::OkStatus() : absl::CancelledError();
+}
+
 }  // namespace
 
 absl::StatusOr<UniqueFd> SliceFeeder::OpenSlice(uint32_t input_index) {
@@ -79,22 +85,25 @@ RawReader SliceFeeder::CreateRawReader(uint32_t input_index, const Slice& slice)
   };
 }
 
-// Returns Cancelled if the program closes the pipe early, as it may after detecting the format.
 absl::Status SliceFeeder::FeedSlice(uint32_t input_index, int write_fd) {
   FF_ASSIGN_OR_RETURN(const Slice slice, FetchSlice(input_index));
   if (slice.record_count == 0 && clone_id_ != 1) _exit(EXIT_SUCCESS);
 
   TimePoint report_time = Clock::now() + kProgressInterval;
   const auto write_text = [&](std::string_view text, uint64_t record_count) -> absl::Status {
-    if (!WriteFully(write_fd, std::as_bytes(std::span(text))).ok()) return absl::CancelledError();
-    // The last report precedes the end of file, so it reaches the command before the clone exits.
-    if (record_count < slice.record_count && Clock::now() < report_time) return absl::OkStatus();
+    const bool is_last = record_count == slice.record_count;
+    if (!is_last && Clock::now() < report_time) return WriteToProgram(write_fd, text);
+    // The report precedes the last line end, so it reaches the command before the clone exits. A
+    // program need not wait for the end of its second mate file.
+    const size_t split_index = std::max<size_t>(text.size(), 1) - 1;
+    FF_RETURN_IF_ERROR(WriteToProgram(write_fd, text.substr(0, split_index)));
+    FF_RETURN_IF_ERROR(channel_
+                           .CallCommand({.operation = Operation::kReportProgress,
+                                         .input_index = input_index,
+                                         .value = record_count})
+                           .status());
     report_time = Clock::now() + kProgressInterval;
-    return channel_
-        .CallCommand({.operation = Operation::kReportProgress,
-                      .input_index = input_index,
-                      .value = record_count})
-        .status();
+    return WriteToProgram(write_fd, text.substr(split_index));
   };
   return ReadSlice(config_.inputs[input_index].argument, CreateRawReader(input_index, slice), slice,
                    write_text);
