@@ -32,10 +32,14 @@ host, and permanent entries do not count against the limit.
 ## Loss
 
 A veth pair passes a GSO packet whole, so a filter would drop up to 64 datagrams at once. With loss
-on, the switch port gets `gso_max_segs 1`, which segments after its queue, and the host's ingress
-hook draws once per datagram. `tests/local/test_network.py` checks independence across datagrams and
-receivers. Segmenting costs most of the network's speed, as the table below shows, so it is off on
-links without loss.
+on, a host therefore passes what it receives through an `ifb` device with `gso_max_segs 1`, and then
+draws once per datagram. `tests/local/test_network.py` checks independence across datagrams and
+receivers. Segmenting costs most of the network's speed, so it is off on links without loss.
+
+The first version segmented at the switch port, which runs on the sender's thread. At MTU 1500 with 16
+multicast receivers that charged the server 28 to 31 s of CPU time per GB, and limited it to a quarter of a
+1 Gbit/s link. The `ifb` device comes after packet steering, and the same run then cost the server 10 s
+per GB, against 9 s without loss. The loss column of the table below is from the first version.
 
 ## Packet steering
 

@@ -26,7 +26,6 @@ constexpr double kBurstSeconds = 0.004;
 constexpr double kMinBurstBytes = 128 << 10;
 
 constexpr int kLossResolution = 1'000'000;
-constexpr int kDefaultGsoSegmentCount = 65535;
 
 // Runs the commands in `script` with one process of `program`: ip, bridge, tc or nft.
 absl::Status RunScript(const NetworkNamespace& network_namespace, const std::string& program,
@@ -127,16 +126,28 @@ absl::Status SetFilter(const NetworkNamespace& network_namespace, const std::str
   return RunScript(network_namespace, "nft", script);
 }
 
-// A veth pair passes a GSO packet whole, and a drop would take all of its datagrams. The port
-// therefore segments first, and the node's end of the link draws once for each datagram.
-absl::Status SetLoss(const Link& link, double loss_percent) {
-  const int64_t threshold = std::llround(loss_percent / 100 * kLossResolution);
-  FF_RETURN_IF_ERROR(RunScript(link.switch_namespace, "ip",
-                               absl::Substitute("link set $0 gso_max_segs $1\n", link.node.name,
-                                                threshold > 0 ? 1 : kDefaultGsoSegmentCount)));
-  const std::string rule =
-      absl::Substitute("numgen random mod $0 <= $1 drop\n", kLossResolution, threshold - 1);
-  return SetFilter(link.node_namespace, "eth0", threshold > 0 ? rule : "", "");
+// A veth pair passes a GSO packet whole, and a drop would take all of its datagrams. The node
+// therefore passes what it receives through an ifb device, which segments, and then draws once for
+// each datagram. Segmenting at the switch port would run on the sender's CPU, for every receiver.
+absl::Status SetLoss(const NetworkNamespace& node_namespace, double old_percent,
+                     double new_percent) {
+  const int64_t threshold = std::llround(new_percent / 100 * kLossResolution);
+  if (old_percent == 0) {
+    FF_RETURN_IF_ERROR(
+        RunScript(node_namespace, "ip", "link add segmenter up gso_max_segs 1 type ifb\n"));
+  }
+  std::string script = "add table ip loss\ndelete table ip loss\n";
+  if (threshold > 0) {
+    absl::SubstituteAndAppend(&script,
+                              "table ip loss {\nchain draw {\ntype filter hook prerouting priority "
+                              "raw\niif eth0 numgen random mod $0 <= $1 drop\n}\n}\n",
+                              kLossResolution, threshold - 1);
+  }
+  FF_RETURN_IF_ERROR(
+      SetFilter(node_namespace, "eth0", new_percent > 0 ? "fwd to segmenter\n" : "", ""));
+  FF_RETURN_IF_ERROR(RunScript(node_namespace, "nft", script));
+  return new_percent > 0 ? absl::OkStatus()
+                         : RunScript(node_namespace, "ip", "link delete segmenter\n");
 }
 
 // Blocked packets are dropped at the switch port, so that the sender gets no error.
@@ -179,7 +190,8 @@ absl::Status UpdateLink(const Link& link, const NodeState& old_state, const Node
         SetRate(link.switch_namespace, link.node.name, link_mbit, kPortQueueSeconds));
   }
   if (new_state.loss_percent != old_state.loss_percent) {
-    FF_RETURN_IF_ERROR(SetLoss(link, new_state.loss_percent));
+    FF_RETURN_IF_ERROR(
+        SetLoss(link.node_namespace, old_state.loss_percent, new_state.loss_percent));
   }
   if (const auto rules = GetPortRules(new_state); rules != GetPortRules(old_state)) {
     return SetFilter(link.switch_namespace, link.node.name, rules.first, rules.second);
