@@ -20,8 +20,10 @@ namespace flockfork {
 namespace {
 
 constexpr uint32_t kMaxWorkerCount = 8;
-// After this many system calls for one socket, timers and posted functions get their turn.
-constexpr int kMaxReceiveRoundCount = 4;
+// After this much input from one socket, timers and posted functions get their turn. The limit is
+// in bytes so that a server reads all of its members' reports, which are small, in each turn.
+constexpr size_t kMaxBytesPerTurn = 2 << 20;
+constexpr size_t kMinChargedBytes = 1 << 10;
 
 // 239.0.0.0/8 is reserved for private use. Switches flood groups whose low 23 bits are below 256.
 uint32_t GetMulticastAddress(GenerationTag tag) { return 0xef400000 | (tag & 0x3fffff); }
@@ -254,12 +256,12 @@ TransportCounters UdpTransport::GetCounters() const {
 }
 
 void UdpTransport::ReadSocket(UdpSocket& socket) {
+  size_t charged_bytes = 0;
   const auto handle_batch = [&](const ReceivedBatch& batch) {
+    charged_bytes += std::max(batch.bytes.size(), kMinChargedBytes);
     HandleBatch(batch, /*is_multicast=*/&socket != &socket_);
   };
-  for (int round = 0;
-       round < kMaxReceiveRoundCount && socket.ReceiveBatches(receive_buffer_, handle_batch);
-       ++round) {
+  while (socket.ReceiveBatches(receive_buffer_, handle_batch) && charged_bytes < kMaxBytesPerTurn) {
   }
 }
 
