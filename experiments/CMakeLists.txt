@@ -3,3 +3,6 @@ add_executable(page_landing page_landing/page_landing.cc)
 target_link_libraries(page_landing PRIVATE ff_base)
 add_executable(connection_cost control_connections/connection_cost.cc)
 target_link_libraries(connection_cost PRIVATE ff_results_proto ff_rpc)
+add_executable(fan_out_experiment
+  fan_out/datagram_transfer.cc fan_out/main.cc fan_out/tcp_transfer.cc)
+target_link_libraries(fan_out_experiment PRIVATE ff_transport PkgConfig::result_codecs)
