@@ -20,13 +20,9 @@ constexpr Duration kMinRejoinDelay = 100ms;
 constexpr Duration kEarlyRejoinPeriod = 2s;
 constexpr Duration kStableMembershipDuration = 1s;
 constexpr size_t kMaxRosterEntriesPerMessage = 180;
-// Larger than the libraries, which every host has cached whatever the rest of the image is.
-constexpr uint32_t kMinOfferSampleSize = 4096;
 
 bool IsCold(const proto::ReceiverStatus& status) {
-  return !status.has_cached_pages() ||
-         (status.offered_page_count() >= kMinOfferSampleSize &&
-          status.reused_page_count() < status.offered_page_count() / 4);
+  return !status.has_cached_pages() || status.reused_page_count() < status.offered_page_count() / 2;
 }
 
 }  // namespace
@@ -35,6 +31,7 @@ GroupMembership::GroupMembership(PeerContext& context, StreamSender& stream)
     : context_(context),
       stream_(stream),
       multicast_detector_(context),
+      offer_policy_(context.data_pages.GetSize()),
       has_predecessor_(context.shared_pages.GetSize() > 0) {
   HandleGroupUpdate();
 }
@@ -58,6 +55,7 @@ void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatu
   if (IsMember(endpoint)) {
     stream_.HandleFeedback(endpoint, status.feedback());
     multicast_detector_.HandleReport(endpoint, status.multicast_datagram_count());
+    offer_policy_.UpdateMember(endpoint, status);
   } else if (MayJoin(host)) {
     AddMember(endpoint, host);
     return;
@@ -110,6 +108,7 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   host.early_rejoin_deadline = {};
   host.join_time = context_.now;
   multicast_detector_.AddMember(endpoint);
+  offer_policy_.UpdateMember(endpoint, host.status);
   if (!first_join_time_) first_join_time_ = context_.now;
   UpdateRoster();
   if (HasMissedPages(endpoint)) AssignHelpers();
@@ -121,19 +120,18 @@ void GroupMembership::EraseMember(Endpoint endpoint) {
   if (!IsMember(endpoint)) return;
   stream_.GetFlowController().RemoveMember(endpoint);
   multicast_detector_.RemoveMember(endpoint);
+  offer_policy_.RemoveMember(endpoint);
   UpdateRoster();
 }
 
 void GroupMembership::UpdateRoster() {
   roster_.clear();
   ++roster_version_;
-  has_warm_member_ = false;
   size_t max_datagram_bytes = kMaxBatchBytes;
   for (const auto& [endpoint, progress] : stream_.GetFlowController().GetMembers()) {
     HostState& host = hosts_.at(endpoint);
     roster_.push_back(endpoint);
     host.is_announcement_due = true;
-    has_warm_member_ |= host.status.has_cached_pages();
     max_datagram_bytes = std::min<size_t>(max_datagram_bytes, host.status.max_datagram_bytes());
   }
   if (!roster_.empty()) stream_.SetMaxDatagramBytes(context_.GetDatagramBytes(max_datagram_bytes));
@@ -240,33 +238,6 @@ bool GroupMembership::HasMissedPages(Endpoint endpoint) const {
   const auto& members = stream_.GetFlowController().GetMembers();
   const auto member = members.find(endpoint);
   return has_predecessor_ || member == members.end() || member->second.start_sequence > 0;
-}
-
-GroupMembership::CacheRole GroupMembership::GetCacheRole(Endpoint endpoint) const {
-  if (!IsMember(endpoint)) return CacheRole::kUnknown;
-  const proto::ReceiverStatus& own_status = hosts_.at(endpoint).status;
-  if (!IsCold(own_status)) return CacheRole::kMajority;
-  // A member that is further behind may yet miss the same pages.
-  const uint32_t min_offered_count =
-      std::max(kMinOfferSampleSize, own_status.offered_page_count() / 2);
-  size_t warm_count = 0;
-  size_t unknown_count = 0;
-  for (const Endpoint member : roster_) {
-    const proto::ReceiverStatus& status = hosts_.at(member).status;
-    if (!status.has_cached_pages() ||
-        status.reused_page_count() < status.offered_page_count() / 4 * 3)
-      continue;
-    if (status.offered_page_count() >= min_offered_count) {
-      ++warm_count;
-    } else if (!HasMissedPages(member)) {
-      ++unknown_count;
-    }
-  }
-  if (2 * warm_count >= roster_.size()) return CacheRole::kMinority;
-  // An idle stream makes no further offers that could decide it.
-  return stream_.IsBusy() && 2 * (warm_count + unknown_count) >= roster_.size()
-             ? CacheRole::kUnknown
-             : CacheRole::kMajority;
 }
 
 void GroupMembership::Announce(Endpoint endpoint, HostState& host) {

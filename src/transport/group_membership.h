@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "transport/multicast_detector.h"
+#include "transport/offer_policy.h"
 #include "transport/stream_sender.h"
 
 namespace flockfork {
@@ -34,12 +35,6 @@ struct HostState {
 // unresponsive ones, gives each host that has missed pages a helper, and announces the result.
 class GroupMembership {
  public:
-  enum class CacheRole {
-    kMajority,  // The group should be sent what the host misses.
-    kMinority,  // Most members have cached what it misses, so it should copy from one of them.
-    kUnknown,   // It is not a member, or too few members have reported on the offers.
-  };
-
   GroupMembership(PeerContext& context, StreamSender& stream);
 
   void HandleGroupUpdate();
@@ -53,8 +48,7 @@ class GroupMembership {
   // Whether the listed receivers have joined, or have had time to.
   bool IsAssembled() const { return is_assembled_; }
   bool IsMulticast() const { return multicast_detector_.IsMulticast(); }
-  bool HasWarmMember() const { return has_warm_member_; }
-  CacheRole GetCacheRole(Endpoint endpoint) const;
+  OfferPolicy& GetOfferPolicy() { return offer_policy_; }
   // The members in ascending order.
   const std::vector<Endpoint>& GetRoster() const { return roster_; }
   const HostState& GetHost(Endpoint member) const { return hosts_.at(member); }
@@ -76,11 +70,11 @@ class GroupMembership {
   PeerContext& context_;
   StreamSender& stream_;
   MulticastDetector multicast_detector_;
+  OfferPolicy offer_policy_;
   const bool has_predecessor_;
   absl::btree_map<Endpoint, HostState> hosts_;
   std::vector<Endpoint> roster_;
   uint32_t roster_version_ = 0;
-  bool has_warm_member_ = false;
 
   bool is_assembled_ = false;
   std::optional<TimePoint> first_join_time_;

@@ -17,7 +17,7 @@ GroupServer::GroupServer(PeerContext& context)
     : context_(context),
       stream_(context, DatagramKind::kGroupStream, *this),
       membership_(context, stream_),
-      scheduler_(context, stream_),
+      scheduler_(context, stream_, membership_.GetOfferPolicy()),
       relay_selector_(context, membership_, stream_.GetFlowController()) {}
 
 PageList GroupServer::HandleFaultRequest(Endpoint receiver, const proto::FaultRequest& request) {
@@ -33,7 +33,6 @@ PageList GroupServer::HandleFaultRequest(Endpoint receiver, const proto::FaultRe
     }
     fault.position = &position;
   }
-  scheduler_.SetOffersEnabled(membership_.HasWarmMember());
 
   PageList missed_pages;
   for (const auto* pages : {&request.pages(), &request.cacheable_pages()}) {
@@ -56,15 +55,20 @@ void GroupServer::HandlePullRequest(Endpoint receiver, const proto::PullRequest&
   proto::PullReply& reply = *message.mutable_pull_reply();
   reply.set_request_id(request.request_id());
   reply.set_state(proto::PullReply::DONE);
-  switch (membership_.GetCacheRole(receiver)) {
-    case GroupMembership::CacheRole::kMajority:
-      scheduler_.SetOffersEnabled(membership_.HasWarmMember());
-      scheduler_.HandlePullRequest(request);
+  const FlowController& flow_controller = stream_.GetFlowController();
+  const auto is_settled = [&](Endpoint member) {
+    return flow_controller.IsSettled(flow_controller.GetMembers().at(member));
+  };
+  const PageList pages = scheduler_.ListUnscheduledPages(request);
+  switch (membership_.GetOfferPolicy().HandleMisses(receiver, scheduler_.CountOfferedPages(pages),
+                                                    is_settled)) {
+    case OfferPolicy::MissAction::kSendToGroup:
+      for (const PageIndex page : pages) scheduler_.QueuePage(page);
       break;
-    case GroupMembership::CacheRole::kMinority:
+    case OfferPolicy::MissAction::kRemoveMember:
       membership_.RemoveMember(receiver);
       break;
-    case GroupMembership::CacheRole::kUnknown:
+    case OfferPolicy::MissAction::kDefer:
       reply.set_state(proto::PullReply::DEFERRED);
       break;
   }
@@ -74,10 +78,7 @@ void GroupServer::HandlePullRequest(Endpoint receiver, const proto::PullRequest&
 void GroupServer::Poll(Wakeup& wakeup) {
   membership_.Poll(wakeup);
   if (!membership_.IsAssembled()) return;
-  if (!std::exchange(is_started_, true)) {
-    scheduler_.SetOffersEnabled(membership_.HasWarmMember());
-    scheduler_.QueueInitialPages();
-  }
+  if (!std::exchange(is_started_, true)) scheduler_.QueueInitialPages();
   if (stream_.GetLog().GetEndOffset().wire_bytes > kRetainedStartBytes) stream_.TrimLog();
   stream_.SetRelayed(IsRelayed());
   // Pages that were sent to nobody would have to be unicast to each host that joins later.

@@ -22,9 +22,10 @@ constexpr uint32_t kBulkBlocksPerOffer = 8;
 
 }  // namespace
 
-PageScheduler::PageScheduler(PeerContext& context, StreamSender& stream)
+PageScheduler::PageScheduler(PeerContext& context, StreamSender& stream, OfferPolicy& offer_policy)
     : context_(context),
       stream_(stream),
+      offer_policy_(offer_policy),
       prefetch_policy_(context.config.image.page_count),
       data_queue_(context.config.image.page_count),
       offer_queue_(context.config.image.page_count),
@@ -43,12 +44,12 @@ PageScheduler::FaultResult PageScheduler::HandleFault(const Fault& fault) {
       }
     }
   }
-  if (is_offer_enabled_ && fault.position == nullptr) {
+  if (offer_policy_.AreOffersUseful() && fault.position == nullptr) {
     // The members may not need the data, so they are only offered the page.
     if (!offered_pages_.Contains(page)) QueuePage(page);
     return FaultResult::kMissed;
   }
-  const bool is_offer = fault.is_cacheable && is_offer_enabled_;
+  const bool is_offer = fault.is_cacheable && offer_policy_.AreOffersUseful();
   if (sent_pages_.Contains(page) || (is_offer && offered_pages_.Contains(page))) {
     return HandleFaultOnScheduledPage(fault);
   }
@@ -77,7 +78,8 @@ void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
                    .encoding = is_offer ? Encoding::kOffer : Encoding::kRaw,
                    .priority = Priority::kUrgent,
                    .blocked_receiver = fault.receiver};
-  PageQueue& queue = is_offer ? offer_queue_ : data_queue_;
+  const bool skips_offer = !offer_policy_.AreOffersUseful() && offer_queue_.Contains(fault.page);
+  PageQueue& queue = is_offer || skips_offer ? offer_queue_ : data_queue_;
   const BlockPipeline& pipeline = stream_.GetPipeline();
   if (pipeline.GetBlockCount(Priority::kUrgent) + pipeline.GetBlockCount(Priority::kFault) >=
       kMaxReplyCount)
@@ -100,11 +102,15 @@ bool PageScheduler::TakeToken(TokenBucket& bucket, double rate_share) const {
       context_.now);
 }
 
-void PageScheduler::HandlePullRequest(const proto::PullRequest& request) {
-  const auto get_unsent_word = [&](uint64_t word_index) {
+PageList PageScheduler::ListUnscheduledPages(const proto::PullRequest& request) const {
+  return ListPulledPages(request, [&](uint64_t word_index) {
     return ~sent_pages_.GetWord(word_index) & ~data_queue_.GetPages().GetWord(word_index);
-  };
-  for (const PageIndex page : ListPulledPages(request, get_unsent_word)) QueuePage(page);
+  });
+}
+
+uint64_t PageScheduler::CountOfferedPages(const PageList& pages) const {
+  return std::ranges::count_if(pages,
+                               [&](PageIndex page) { return offered_pages_.Contains(page); });
 }
 
 void PageScheduler::QueueInitialPages() {
@@ -123,23 +129,30 @@ void PageScheduler::QueueInitialPages() {
 
 void PageScheduler::QueuePage(PageIndex page) {
   if (!context_.HasPage(page) || sent_pages_.Contains(page) || data_queue_.Contains(page)) return;
-  (is_offer_enabled_ && !offered_pages_.Contains(page) ? offer_queue_ : data_queue_).Push(page);
+  const bool may_be_cached = offer_policy_.HasCachingMember() && !offered_pages_.Contains(page);
+  (may_be_cached ? offer_queue_ : data_queue_).Push(page);
 }
 
 bool PageScheduler::SubmitBulkBlock() {
   const bool is_offer_due = data_queue_.IsEmpty() || ++bulk_block_count_ % kBulkBlocksPerOffer == 0;
-  if (is_offer_due && !offer_queue_.IsEmpty()) {
+  if (is_offer_due && !offer_queue_.IsEmpty() && offer_policy_.ShouldOfferNext()) {
     Submit({.pages = offer_queue_.Pop(kMaxOfferPageCount), .encoding = Encoding::kOffer});
     return true;
   }
-  if (data_queue_.IsEmpty()) return false;
+  PageQueue& queue = data_queue_.IsEmpty() ? offer_queue_ : data_queue_;
+  if (queue.IsEmpty()) return false;
   const auto [encoding, page_count] = stream_.PlanDataBlock();
-  Submit({.pages = data_queue_.Pop(page_count), .encoding = encoding});
+  Submit({.pages = queue.Pop(page_count), .encoding = encoding});
   return true;
 }
 
 void PageScheduler::Submit(BlockOrder order) {
   const bool is_offer = order.encoding == Encoding::kOffer;
+  if (is_offer) {
+    offer_policy_.RecordOffer(order.pages.size());
+  } else {
+    offer_policy_.RecordUnofferedPages(order.pages.size() - CountOfferedPages(order.pages));
+  }
   for (const PageIndex page : order.pages) {
     offer_queue_.Erase(page);
     if (!is_offer) data_queue_.Erase(page);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "transport/offer_policy.h"
 #include "transport/page_queue.h"
 #include "transport/prefetch_policy.h"
 #include "transport/stream_sender.h"
@@ -32,13 +33,14 @@ class PageScheduler {
   };
 
   // Pages that are in `context.shared_pages` count as sent by an earlier server.
-  PageScheduler(PeerContext& context, StreamSender& stream);
-
-  // While enabled, prefetched pages are offered, and sent only if a receiver then asks for them.
-  void SetOffersEnabled(bool is_enabled) { is_offer_enabled_ = is_enabled; }
+  PageScheduler(PeerContext& context, StreamSender& stream, OfferPolicy& offer_policy);
 
   FaultResult HandleFault(const Fault& fault);
-  void HandlePullRequest(const proto::PullRequest& request);
+  // Returns the pages of `request` that have not been sent or queued as data.
+  PageList ListUnscheduledPages(const proto::PullRequest& request) const;
+  uint64_t CountOfferedPages(const PageList& pages) const;
+  // Queues `page` as an offer if a member may have cached it, and otherwise as data.
+  void QueuePage(PageIndex page);
   // Schedules the image's startup and prefetch ranges.
   void QueueInitialPages();
 
@@ -53,16 +55,15 @@ class PageScheduler {
   FaultResult HandleFaultOnScheduledPage(const Fault& fault);
   void SubmitFaultReply(const Fault& fault, bool is_offer);
   bool TakeToken(TokenBucket& bucket, double rate_share) const;
-  void QueuePage(PageIndex page);
   void Submit(BlockOrder order);
 
   PeerContext& context_;
   StreamSender& stream_;
+  OfferPolicy& offer_policy_;
   PrefetchPolicy prefetch_policy_;
-  bool is_offer_enabled_ = false;
 
   PageQueue data_queue_;
-  PageQueue offer_queue_;
+  PageQueue offer_queue_;  // Its pages are sent as data while offers are not useful.
   uint32_t bulk_block_count_ = 0;
   // Submitted to the pipeline in that form.
   PageBitmap sent_pages_;

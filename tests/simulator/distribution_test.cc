@@ -147,6 +147,13 @@ TEST_P(DistributionTest, ColdMinorityCopiesFromWarmSiblings) {
   EXPECT_LE(figures.finish_time, 1.25 * figures.wire_time);
 }
 
+TEST_P(DistributionTest, MissesOfAPartlyWarmHostDoNotReachTheGroup) {
+  scenario_.image_mib = 128;
+  scenario_.warm_count = scenario_.clone_count - 1;
+  scenario_.other_cached_fraction = 0.4;
+  EXPECT_LE(RunToCompletion().median_received_bytes, 0.12);
+}
+
 TEST_P(DistributionTest, UselessCachesCostLittle) {
   const Figures cold = RunToCompletion();
   scenario_.warm_count = scenario_.clone_count;

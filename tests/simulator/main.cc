@@ -65,6 +65,7 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
   AddMilliseconds(app, "--linger-ms", scenario.linger_duration);
   app.add_option("--warm-hosts", scenario.warm_count);
   app.add_option("--cached-fraction", scenario.cached_fraction);
+  app.add_option("--other-cached-fraction", scenario.other_cached_fraction);
   app.add_option("--modified-fraction", scenario.modified_fraction);
   app.add_option("--slow-rate-fraction", scenario.slow_rate_fraction);
   AddMilliseconds(app, "--event-ms", scenario.event_time);

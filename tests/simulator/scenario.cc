@@ -85,7 +85,8 @@ class ScenarioRun {
     for (const size_t host : receivers) {
       Participant::Config config{.common_page_count = scenario_.common_page_count,
                                  .modified_fraction = scenario_.modified_fraction};
-      if (host < scenario_.warm_count) config.cached_fraction = scenario_.cached_fraction;
+      config.cached_fraction =
+          host < scenario_.warm_count ? scenario_.cached_fraction : scenario_.other_cached_fraction;
       Participant& clone = simulation_.OpenSession(host, fork, config);
       const bool is_probe = scenario_.workload == Workload::kProbe && host == 0;
       clone.StartClone(ListAccesses(host), is_probe ? Duration(5ms) : 300ns);

@@ -35,6 +35,8 @@ struct Scenario {
   // This many clones' hosts have `cached_fraction` of the pages in their caches.
   size_t warm_count = 0;
   double cached_fraction = 0.995;
+  // The same for the hosts of the other clones, which by default have no cache.
+  std::optional<double> other_cached_fraction;
   PageIndex common_page_count = 0;
   double modified_fraction = 0;
 

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+
+#include "proto/transport.pb.h"
+#include "transport/peer_group.h"
+
+namespace flockfork {
+
+// The server's view of the members' reuse caches. Decides whether pages are offered before they are
+// sent, and whether the group is sent what one member misses. See journal/page-compression.md.
+class OfferPolicy {
+ public:
+  enum class MissAction {
+    kSendToGroup,
+    kDefer,         // Too few members have reported on the same offers.
+    kRemoveMember,  // Most members have the pages, so the host should copy them from one.
+  };
+
+  explicit OfferPolicy(uint64_t data_page_count);
+
+  // Adds the member if it is new.
+  void UpdateMember(Endpoint member, const proto::ReceiverStatus& status);
+  void RemoveMember(Endpoint member);
+  void RecordOffer(uint64_t page_count);
+  void RecordUnofferedPages(uint64_t page_count) { unoffered_count_ += page_count; }
+
+  bool HasCachingMember() const { return caching_member_count_ > 0; }
+
+  // Whether recent offers have saved enough data to be worth a second read and a request.
+  bool AreOffersUseful() const;
+
+  // Returns whether the next bulk block should be an offer. While offers are not useful, a few are
+  // still made, to detect a cached part of the image.
+  bool ShouldOfferNext() const;
+
+  // `member` asks for `page_count` offered pages that are not scheduled as data. `is_settled` tells
+  // whether a member has processed the whole stream.
+  MissAction HandleMisses(Endpoint member, uint64_t page_count,
+                          absl::FunctionRef<bool(Endpoint)> is_settled);
+
+ private:
+  struct OfferCounts {
+    uint64_t offered_count = 0;
+    uint64_t reused_count = 0;
+
+    uint64_t GetMissCount() const;
+  };
+  struct Member {
+    OfferCounts counts;
+    bool has_cached_pages = false;
+  };
+
+  void AddSample(OfferCounts sample);
+
+  // The group is sent this many pages that only a minority may lack, before any host is removed.
+  const uint64_t allowance_page_count_;
+  uint64_t used_allowance_count_ = 0;
+
+  absl::flat_hash_map<Endpoint, Member> members_;
+  size_t caching_member_count_ = 0;
+  uint64_t offered_count_ = 0;
+  uint64_t unoffered_count_ = 0;  // Sent as data since the last offer.
+  OfferCounts sample_;            // Summed over the members.
+  uint64_t useless_sample_count_ = 0;
+};
+
+}  // namespace flockfork
