@@ -130,6 +130,11 @@ pid_t ParseInnerTid(absl::string_view status_text) {
 // Flags have two letters and are separated by spaces, so a substring is a whole flag.
 bool ProcMapping::HasFlag(absl::string_view flag) const { return absl::StrContains(flags, flag); }
 
+std::string ProcMapping::Describe() const {
+  return absl::StrFormat("the mapping at %#x (%s)", range.address,
+                         name.empty() ? "anonymous" : name);
+}
+
 absl::StatusOr<std::vector<ProcMapping>> ReadMappings(pid_t pid, absl::string_view name) {
   FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(pid, name));
   std::vector<ProcMapping> mappings;

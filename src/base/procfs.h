@@ -52,6 +52,8 @@ struct ProcMapping {
   // The vDSO and its data pages.
   bool IsKernelMapping() const { return name == "[vdso]" || name.starts_with("[vvar"); }
   bool HasFlag(absl::string_view flag) const;
+  // Returns "the mapping at 0x1000 (/path)", for messages.
+  std::string Describe() const;
 };
 
 // Parses "maps" or "smaps", without [vsyscall]. Reading smaps walks the page tables.

@@ -9,11 +9,11 @@ flockfork_add_library(platform
   LIBRARIES ff_base ff_descriptor_proto OpenSSL::Crypto)
 
 flockfork_add_library(checkpoint
-  SOURCES byte_source.cc channel_capture.cc confinement.cc file_capture.cc file_writers.cc
-          frozen_image.cc futex_pages.cc guest_file.cc guest_threads.cc mapping_capture.cc
-          memory_files.cc memory_layout.cc mount_table.cc page_map.cc process_capture.cc
-          process_socket.cc range_set.cc snapshot.cc snapshot_process.cc source_file.cc
-          startup_pages.cc stopped_thread.cc tracee.cc tracer_threads.cc
+  SOURCES byte_source.cc channel_capture.cc confinement.cc external_pager.cc file_capture.cc
+          file_writers.cc frozen_image.cc futex_pages.cc guest_file.cc guest_threads.cc
+          mapping_capture.cc memory_files.cc memory_layout.cc mount_table.cc page_map.cc
+          process_capture.cc process_socket.cc range_set.cc snapshot.cc snapshot_process.cc
+          source_file.cc startup_pages.cc stopped_thread.cc tracee.cc tracer_threads.cc
   LIBRARIES ff_platform)
 
 flockfork_add_test(checkpoint

@@ -9,14 +9,15 @@
 
 namespace flockfork::agent_protocol {
 
-inline constexpr uint32_t kVersion = 1;
+inline constexpr uint32_t kVersion = 2;
 inline constexpr int kSignalCount = 64;
 inline constexpr int kIntervalTimerCount = 3;
 
 struct Hello {
   uint32_t version = kVersion;
   int32_t tid = 0;
-  int64_t connection_fd = -1;
+  int32_t connection_fd = -1;
+  int32_t userfaultfd = -1;         // For RegistrationProbe. Open until the first command, or -1.
   uint64_t trampoline_address = 0;  // See syscall_trampoline.S.
   // A clone's calling thread starts with a call of resume_address(resume_argument) on this stack.
   uint64_t resume_address = 0;

@@ -116,7 +116,7 @@ absl::Status RefuseFile(const GuestFile& file) {
 
 bool FileCapture::IsStandardOutput(const GuestFile& file) const {
   return file.IsWritable() && (file.HasNumber(STDOUT_FILENO) || file.HasNumber(STDERR_FILENO)) &&
-         !channel_ends_.contains(&file) && !file.HasNumber(static_cast<int>(connection_fd_));
+         !channel_ends_.contains(&file) && !file.HasNumber(connection_fd_);
 }
 
 absl::Status FileCapture::ListFiles() {
@@ -188,7 +188,7 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
   if (file.path == "anon_inode:[eventpoll]") {
     return DescribeEpollSet(file, *description.mutable_epoll_set());
   }
-  if (file.HasNumber(static_cast<int>(connection_fd_))) {
+  if (file.HasNumber(connection_fd_)) {
     description.set_endpoint(OpenFile::FORK_CONNECTION);
   } else if (channel_ends_.contains(&file)) {
     *description.mutable_channel_end() = channel_ends_.at(&file);

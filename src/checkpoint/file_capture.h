@@ -12,7 +12,7 @@ namespace flockfork {
 class FileCapture {
  public:
   // `connection_fd` is the guest's descriptor for its connection to the daemon.
-  FileCapture(pid_t pid, int64_t connection_fd, MemoryFileTable& memory_files, CopyBudget& budget,
+  FileCapture(pid_t pid, int connection_fd, MemoryFileTable& memory_files, CopyBudget& budget,
               FrozenImage& image)
       : pid_(pid),
         connection_fd_(connection_fd),
@@ -32,7 +32,7 @@ class FileCapture {
   bool IsStandardOutput(const GuestFile& file) const;
 
   pid_t pid_;
-  int64_t connection_fd_;
+  int connection_fd_;
   MemoryFileTable& memory_files_;
   CopyBudget& budget_;
   FrozenImage& image_;

@@ -1,5 +1,7 @@
 #include "checkpoint/guest_agent.h"
 
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/mman.h>
@@ -149,9 +151,12 @@ void AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
 
 // Not inlined: a clone overwrites this frame, and needs that of the caller intact.
 [[gnu::noinline]] int ServeCapture(int connection_fd, void** jump_buffer) {
+  // This kind needs no privilege.
+  UniqueFd userfaultfd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
   const agent_protocol::Hello hello{
       .tid = static_cast<int32_t>(InvokeSyscall(SYS_gettid)),
       .connection_fd = connection_fd,
+      .userfaultfd = userfaultfd.Get(),
       .trampoline_address = reinterpret_cast<uint64_t>(&flockfork_syscall_trampoline),
       .resume_address = reinterpret_cast<uint64_t>(&ResumeInClone),
       .resume_argument = reinterpret_cast<uint64_t>(jump_buffer),
@@ -161,6 +166,7 @@ void AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
     Command command;
     UniqueFd attached_fd;
     const int error = ReceiveAll(connection_fd, &command, sizeof command, &attached_fd);
+    userfaultfd.Reset();
     if (error != 0 || command.opcode == Opcode::kFinish) return error;
     AnswerCommand(connection_fd, command, attached_fd.Get());
   }

@@ -15,9 +15,16 @@ namespace {
 
 constexpr uint64_t kLargeMappingBytes = uint64_t{16} << 20;
 
-std::string GetMappingName(const ProcMapping& mapping) {
-  return absl::StrFormat("the mapping at %#x (%s)", mapping.range.address,
-                         mapping.name.empty() ? "anonymous" : mapping.name);
+std::string GetMapFilesName(const ProcMapping& mapping) {
+  return absl::StrFormat("map_files/%x-%x", mapping.range.address, mapping.range.GetEnd());
+}
+
+// Whether mprotect(2) could make the shared `mapping` writable. The link has the file's access
+// mode.
+bool IsOpenForWriting(pid_t pid, const ProcMapping& mapping) {
+  const std::string path = absl::StrCat("/proc/", pid, "/", GetMapFilesName(mapping));
+  struct stat link {};
+  return lstat(path.c_str(), &link) != 0 || (link.st_mode & S_IWUSR) != 0;
 }
 
 // MAP_DROPPABLE memory is wiped too, but the kernel may zero it at any time anyway.
@@ -36,6 +43,12 @@ AddressRange GuestMapping::GetBackedRange() const {
   return {range.address, std::min(range.size_bytes, file_end - std::min(file_end, file_offset))};
 }
 
+const GuestMapping* FindMapping(std::span<const GuestMapping> mappings, uint64_t address) {
+  const auto mapping = std::ranges::upper_bound(
+      mappings, address, {}, [](const GuestMapping& other) { return other.range.GetEnd(); });
+  return mapping != mappings.end() && mapping->range.address <= address ? &*mapping : nullptr;
+}
+
 absl::StatusOr<std::shared_ptr<SourceFile>> MappingCapture::OpenMappedFile(
     const ProcMapping& mapping) {
   if (!mapping.IsFileBacked()) return nullptr;
@@ -43,16 +56,14 @@ absl::StatusOr<std::shared_ptr<SourceFile>> MappingCapture::OpenMappedFile(
       files_[absl::StrCat(mapping.device, " ", mapping.inode, " ", mapping.name)];
   if (file != nullptr && file->CheckUnchanged(SourceFile::AttributeCache::kUse).ok()) return file;
 
-  const std::string link_name =
-      absl::StrFormat("map_files/%x-%x", mapping.range.address, mapping.range.GetEnd());
-  FF_ASSIGN_OR_RETURN(const UniqueFd path_fd, OpenProcFile(pid_, link_name, O_PATH));
+  FF_ASSIGN_OR_RETURN(const UniqueFd path_fd, OpenProcFile(pid_, GetMapFilesName(mapping), O_PATH));
   struct stat status {};
   if (fstat(path_fd.Get(), &status) != 0) return MakeErrnoError("fstat of %s failed", mapping.name);
   if (mapping.name == "/dev/zero" && !mapping.is_shared) return nullptr;
   if (!S_ISREG(status.st_mode) || mapping.name.starts_with("anon_inode:") ||
       mapping.name.starts_with("/[aio]")) {
     return MakeRefusal("%s belongs to a device or to the kernel; unmap it before ff_fork",
-                       GetMappingName(mapping));
+                       mapping.Describe());
   }
   FF_ASSIGN_OR_RETURN(auto opened_file, SourceFile::Open(path_fd.Get(), mapping.name));
   // While the guest runs, the address may have been reused for another file.
@@ -66,8 +77,7 @@ void MappingCapture::OpenMappedFiles() {
   for (const ProcMapping& mapping : *mappings) OpenMappedFile(mapping).IgnoreError();
 }
 
-absl::Status MappingCapture::ListMappings(bool reads_flags, const RangeSet& scratch_ranges,
-                                          MemoryFileTable& memory_files) {
+absl::Status MappingCapture::ListMappings(bool reads_flags) {
   FF_ASSIGN_OR_RETURN(auto listed_mappings, ReadMappings(pid_, reads_flags ? "smaps" : "maps"));
   if (listed_mappings.size() > kMaxMappingCount) {
     return MakeRefusal("the process has %d mappings, and the limit is %d", listed_mappings.size(),
@@ -77,19 +87,41 @@ absl::Status MappingCapture::ListMappings(bool reads_flags, const RangeSet& scra
   for (ProcMapping& listed_mapping : listed_mappings) {
     GuestMapping& mapping = mappings_.emplace_back(GuestMapping{std::move(listed_mapping)});
     if (mapping.range.GetEnd() > kUserAddressLimit) {
-      return MakeRefusal("%s lies above the 47-bit address space", GetMappingName(mapping));
+      return MakeRefusal("%s lies above the 47-bit address space", mapping.Describe());
     }
     FF_ASSIGN_OR_RETURN(mapping.file, OpenMappedFile(mapping));
     if (!mapping.is_shared) continue;
-    if ((mapping.protection & PROT_WRITE) != 0 && !mapping.file->IsMemoryObject()) {
+    if (mapping.file->IsMemoryObject()) {
+      mapping.is_writable_object = IsOpenForWriting(pid_, mapping);
+    } else if ((mapping.protection & PROT_WRITE) != 0) {
       return MakeRefusal(
           "%s is shared and writable, so clones would lose their output or overwrite each "
           "other's; use MAP_PRIVATE or unmap it before ff_fork",
-          GetMappingName(mapping));
+          mapping.Describe());
     }
-    memory_files.AddSharedMapping(mapping.file, mapping, scratch_ranges);
   }
   return absl::OkStatus();
+}
+
+absl::Status MappingCapture::CheckPagers(const RegistrationProbe& probe,
+                                         std::span<const UniqueFd> clone_userfaultfds) {
+  std::vector<AddressRange> candidates;
+  for (GuestMapping& mapping : mappings_) {
+    if (!probe.MayBeRegistered(mapping.range)) continue;
+    mapping.is_paged_by_flockfork = IsPagedByFlockfork(mapping.range, clone_userfaultfds);
+    if (!mapping.is_paged_by_flockfork) candidates.push_back(mapping.range);
+  }
+  return CheckNoExternalPager(pid_, candidates);
+}
+
+void MappingCapture::AddSharedMappings(const RangeSet& scratch_ranges,
+                                       MemoryFileTable& memory_files) const {
+  for (const GuestMapping& mapping : mappings_) {
+    // The file of a clone's paged mapping has holes for unfetched pages, so it cannot be read.
+    if (!mapping.is_shared || mapping.is_paged_by_flockfork) continue;
+    memory_files.AddSharedMapping(mapping.file, mapping, mapping.is_writable_object,
+                                  scratch_ranges);
+  }
 }
 
 absl::Status MappingCapture::CopyMapping(GuestMapping& mapping, const RangeSet& unfetched_ranges,
@@ -106,7 +138,7 @@ absl::Status MappingCapture::CopyMapping(GuestMapping& mapping, const RangeSet& 
   FF_ASSIGN_OR_RETURN(const UniqueFd memory, OpenProcFile(pid_, "mem", O_RDONLY));
   FF_ASSIGN_OR_RETURN(mapping.copy, CopiedBytes::Allocate(range.size_bytes));
   for (const AddressRange& part : mapping.copied_ranges) {
-    FF_RETURN_IF_ERROR(budget.Charge(part.size_bytes, GetMappingName(mapping)));
+    FF_RETURN_IF_ERROR(budget.Charge(part.size_bytes, mapping.Describe()));
     const auto bytes =
         mapping.copy->GetBytes().subspan(part.address - range.address, part.size_bytes);
     // The first read passes PROT_NONE, and the second waits for pages that a clone lacks.
@@ -123,45 +155,12 @@ absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_fi
     if (mapping.is_shared) mapping.memory_file_index = memory_files.FindIndex(*mapping.file);
     if (mapping.memory_file_index.has_value() || mapping.IsKernelMapping()) continue;
     const bool can_change =
-        mapping.file != nullptr && (mapping.file->IsVolatile() ||
-                                    (mapping.is_shared && (mapping.protection & PROT_WRITE) != 0));
+        mapping.is_writable_object || (mapping.file != nullptr && mapping.file->IsVolatile());
     if (can_change || IsExcludedFromFork(mapping)) {
       FF_RETURN_IF_ERROR(CopyMapping(mapping, unfetched_ranges, budget));
     }
   }
   return absl::OkStatus();
-}
-
-absl::Status MappingCapture::CheckNoUserfaultfd() const {
-  for (const GuestMapping& mapping : mappings_) {
-    if (!mapping.HasFlag("um")) continue;
-    return MakeRefusal("%s is registered with a userfaultfd; unregister it before ff_fork",
-                       GetMappingName(mapping));
-  }
-  return absl::OkStatus();
-}
-
-// A read of /proc/PID/mem fails on a missing page of a registered mapping. It also fails if a
-// running thread has unmapped the page since the pause.
-bool MappingCapture::MayHaveUserfaultfd(const RangeSet& untouched_ranges) const {
-  const absl::StatusOr<UniqueFd> memory = OpenProcFile(pid_, "mem", O_RDONLY);
-  std::vector<AddressRange> unreadable_pages;
-  for (const GuestMapping& mapping : mappings_) {
-    if (!memory.ok() || (mapping.protection & PROT_READ) == 0) continue;
-    const std::vector<AddressRange> ranges = untouched_ranges.FindOverlaps(mapping.range);
-    if (ranges.empty()) continue;
-    const uint64_t address = ranges.back().GetEnd() - kPageSize;
-    if (std::byte byte{}; ReadAvailableBytes(memory->Get(), address, {&byte, 1}) == 0) {
-      unreadable_pages.push_back({address, kPageSize});
-    }
-  }
-  if (unreadable_pages.empty()) return false;
-  const RangeSet pages(std::move(unreadable_pages));
-  const auto current_mappings = ReadMappings(pid_, "maps");
-  return current_mappings.ok() &&
-         std::ranges::any_of(*current_mappings, [&](const ProcMapping& mapping) {
-           return !pages.FindOverlaps(mapping.range).empty();
-         });
 }
 
 absl::StatusOr<bool> MappingCapture::AdoptSnapshotFlags(SnapshotProcess& snapshot,
@@ -188,7 +187,7 @@ absl::StatusOr<bool> MappingCapture::AdoptSnapshotFlags(SnapshotProcess& snapsho
       mapping.has_protection_key = match->has_protection_key;
     }
     if (mapping.has_protection_key && mapping.protection != PROT_EXEC) {
-      return MakeRefusal("%s has a protection key", GetMappingName(mapping));
+      return MakeRefusal("%s has a protection key", mapping.Describe());
     }
   }
   return true;

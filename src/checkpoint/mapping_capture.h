@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "checkpoint/external_pager.h"
 #include "checkpoint/memory_files.h"
 #include "checkpoint/range_set.h"
 #include "checkpoint/snapshot_process.h"
@@ -15,10 +16,15 @@ struct GuestMapping : ProcMapping {
   std::optional<uint32_t> memory_file_index;  // Set if the bytes are those of a memory file.
   std::shared_ptr<CopiedBytes> copy;          // Set if the snapshot process lacks the bytes.
   std::vector<AddressRange> copied_ranges;    // The rest of `copy` is untouched memory.
+  bool is_writable_object = false;            // Shared memory that is writable or can be made so.
+  bool is_paged_by_flockfork = false;         // Memory that the guest has inherited as a clone.
 
   // Returns the part of the mapping that can be accessed, which ends with its file.
   AddressRange GetBackedRange() const;
 };
+
+// Returns the one of the sorted `mappings` that contains `address`, or null.
+const GuestMapping* FindMapping(std::span<const GuestMapping> mappings, uint64_t address);
 
 // Lists a guest's mappings, and copies those that fork(2) does not freeze.
 class MappingCapture {
@@ -28,24 +34,23 @@ class MappingCapture {
   // Opens the mapped files ahead of the pause. Affects speed only.
   void OpenMappedFiles();
 
-  // During the pause, in this order, with MemoryFileTable::CopyFiles in between. Without
-  // `reads_flags`, which walks the page tables, MADV_DONTFORK and MADV_WIPEONFORK go unnoticed.
-  absl::Status ListMappings(bool reads_flags, const RangeSet& scratch_ranges,
-                            MemoryFileTable& memory_files);
+  // Call the next four functions during the pause, in this order.
+
+  // Without `reads_flags`, which walks the page tables, MADV_DONTFORK and MADV_WIPEONFORK go
+  // unnoticed.
+  absl::Status ListMappings(bool reads_flags);
+  // Refuses a mapping whose missing pages another process supplies. `clone_userfaultfds` is empty
+  // unless the guest has the address space of a clone or a fork(2) copy of it.
+  absl::Status CheckPagers(const RegistrationProbe& probe,
+                           std::span<const UniqueFd> clone_userfaultfds);
+  void AddSharedMappings(const RangeSet& scratch_ranges, MemoryFileTable& memory_files) const;
+  // Follows MemoryFileTable::CopyFiles.
   absl::Status CopyUnfrozenMemory(const MemoryFileTable& memory_files,
                                   const RangeSet& unfetched_ranges, CopyBudget& budget);
 
   // After the pause, takes the flags from the snapshot process. Returns false if that lacks memory
   // that was not copied, in which case the capture must be repeated with `reads_flags`.
   absl::StatusOr<bool> AdoptSnapshotFlags(SnapshotProcess& snapshot, TimePoint deadline);
-
-  // Refuses a mapping whose missing pages another process supplies, because they look untouched.
-  // Needs the mappings' flags.
-  absl::Status CheckNoUserfaultfd() const;
-
-  // Whether the guest may have a userfaultfd that fork(2) did not pass on, so that the snapshot's
-  // flags lack it. The capture must then be repeated with `reads_flags`.
-  bool MayHaveUserfaultfd(const RangeSet& untouched_ranges) const;
 
   const std::vector<GuestMapping>& GetMappings() const { return mappings_; }
 

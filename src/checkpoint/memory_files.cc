@@ -1,6 +1,6 @@
 #include "checkpoint/memory_files.h"
 
-#include <sys/mman.h>
+#include <algorithm>
 
 #include "checkpoint/limits.h"
 #include "checkpoint/refusal.h"
@@ -10,6 +10,13 @@ namespace {
 
 // A clone fetches memory files before it starts: this much takes 130 ms at 1 Gbit/s.
 constexpr uint64_t kMaxOptionalBytes = uint64_t{16} << 20;
+
+bool HasOverlap(std::vector<AddressRange> ranges) {
+  std::ranges::sort(ranges, {}, &AddressRange::address);
+  return std::ranges::adjacent_find(ranges, [](AddressRange left, AddressRange right) {
+           return left.GetEnd() > right.address;
+         }) != ranges.end();
+}
 
 }  // namespace
 
@@ -31,11 +38,11 @@ void MemoryFileTable::AddDescriptor(const std::shared_ptr<SourceFile>& file,
 }
 
 void MemoryFileTable::AddSharedMapping(const std::shared_ptr<SourceFile>& file,
-                                       const ProcMapping& mapping, const RangeSet& scratch_ranges) {
+                                       const ProcMapping& mapping, bool is_writable,
+                                       const RangeSet& scratch_ranges) {
   if (!file->IsMemoryObject()) return;
   Entry& entry = GetEntry(file);
-  ++entry.mapping_count;
-  entry.is_writable |= (mapping.protection & PROT_WRITE) != 0;
+  entry.is_writable |= is_writable;
   entry.readable_ranges.push_back({mapping.file_offset, mapping.range.size_bytes});
   for (const AddressRange& range : scratch_ranges.FindOverlaps(mapping.range)) {
     entry.scratch_ranges.push_back(
@@ -48,7 +55,7 @@ absl::Status MemoryFileTable::CopyFiles(CopyBudget& budget, FrozenImage& image,
   uint64_t total_bytes = 0;
   for (auto& [key, entry] : entries_) {
     const uint64_t size_bytes = entry.file->GetSize();
-    const bool is_required = entry.has_descriptor || entry.mapping_count > 1;
+    const bool is_required = entry.has_descriptor || HasOverlap(entry.readable_ranges);
     if (!entry.is_writable || (!is_required && total_bytes + size_bytes > kMaxOptionalBytes)) {
       continue;
     }

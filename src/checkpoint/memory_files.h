@@ -19,10 +19,10 @@ class MemoryFileTable {
   // These ignore files that are not memory objects.
   void AddDescriptor(const std::shared_ptr<SourceFile>& file, const GuestFile& description);
   void AddSharedMapping(const std::shared_ptr<SourceFile>& file, const ProcMapping& mapping,
-                        const RangeSet& scratch_ranges);
+                        bool is_writable, const RangeSet& scratch_ranges);
 
-  // Copies the objects into `image` and lists them in `descriptor`. A large object with just one
-  // mapping is left out, so that it can be paged like private memory.
+  // Copies the objects into `image` and lists them in `descriptor`. A large object without a
+  // descriptor, no byte of which is mapped twice, is left out, so that it can be paged.
   absl::Status CopyFiles(CopyBudget& budget, FrozenImage& image, proto::Descriptor& descriptor);
 
   // After CopyFiles, returns the object's index in Descriptor.memory_files.
@@ -33,7 +33,6 @@ class MemoryFileTable {
     std::shared_ptr<SourceFile> file;
     bool is_writable = false;
     bool has_descriptor = false;
-    int mapping_count = 0;
     std::vector<AddressRange> readable_ranges;  // File offsets. No other byte may reach a clone.
     std::vector<AddressRange> scratch_ranges;   // File offsets.
     std::optional<uint32_t> index;

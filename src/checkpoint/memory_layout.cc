@@ -49,7 +49,7 @@ void DescribeMapping(const GuestMapping& mapping, bool is_paged, proto::Descript
       description.set_memory_file_index(*mapping.memory_file_index);
       description.set_file_offset(mapping.file_offset);
     } else {
-      description.set_is_locked(mapping.is_shared && (mapping.protection & PROT_WRITE) != 0);
+      description.set_is_shared(mapping.is_writable_object);
     }
   }
   // An access past the end of the file must fault, as in the parent, and not read zeros.

@@ -36,9 +36,11 @@ RangeSet AlignHints(const std::vector<AddressRange>& hints, Rounding rounding) {
 // One pause of the guest, and the description of what it froze.
 class CaptureAttempt {
  public:
-  CaptureAttempt(const CaptureRequest& request, const agent_protocol::Hello& hello)
+  CaptureAttempt(const CaptureRequest& request, const agent_protocol::Hello& hello,
+                 const RegistrationProbe& probe)
       : request_(request),
         hello_(hello),
+        probe_(probe),
         scratch_ranges_(AlignHints(request.scratch_ranges, Rounding::kInward)),
         mappings_(request.guest.pid) {}
 
@@ -47,7 +49,7 @@ class CaptureAttempt {
   absl::StatusOr<bool> Run(bool reads_flags) {
     const auto capture = [&]() -> absl::StatusOr<bool> {
       FF_RETURN_IF_ERROR(PauseAndFork(reads_flags));
-      return DescribeImage(reads_flags);
+      return DescribeImage();
     };
     absl::StatusOr<bool> is_complete;
     {
@@ -64,13 +66,14 @@ class CaptureAttempt {
  private:
   absl::Status PauseAndFork(bool reads_flags);
   absl::Status CaptureFilesAndMappings(bool reads_flags);
-  bool IsClone() const { return request_.get_unfetched_ranges != nullptr; }
+  CloneMemoryState GetCloneMemoryState() const;
   absl::Status OpenSnapshot();
-  absl::StatusOr<bool> DescribeImage(bool reads_flags);
+  absl::StatusOr<bool> DescribeImage();
   absl::Status CheckSize() const;
 
   const CaptureRequest& request_;
   agent_protocol::Hello hello_;
+  const RegistrationProbe& probe_;
   RangeSet scratch_ranges_;
   MappingCapture mappings_;
   RangeSet unfetched_ranges_;
@@ -107,17 +110,29 @@ absl::Status CaptureAttempt::PauseAndFork(bool reads_flags) {
 
 absl::Status CaptureAttempt::OpenSnapshot() {
   if (snapshot_->GetPid() != 0) return absl::OkStatus();
-  return snapshot_->Open(request_.guest, descriptor, IsClone(), request_.deadline);
+  return snapshot_->Open(request_.guest, descriptor,
+                         /*is_clone=*/request_.get_clone_memory != nullptr, request_.deadline);
+}
+
+CloneMemoryState CaptureAttempt::GetCloneMemoryState() const {
+  if (request_.get_clone_memory == nullptr) return {};
+  CloneMemoryState state = request_.get_clone_memory();
+  // A clone's code is anonymous memory. After execve(2), no userfaultfd is that of the process.
+  const GuestMapping* code = FindMapping(mappings_.GetMappings(), hello_.resume_address);
+  if (code == nullptr || code->file != nullptr) state.userfaultfds.clear();
+  return state;
 }
 
 absl::Status CaptureAttempt::CaptureFilesAndMappings(bool reads_flags) {
-  if (request_.get_unfetched_ranges) unfetched_ranges_ = RangeSet(request_.get_unfetched_ranges());
   MemoryFileTable memory_files;
   CopyBudget budget;
   FileCapture files(request_.guest.pid, hello_.connection_fd, memory_files, budget, *image);
   FF_RETURN_IF_ERROR(files.ListFiles());
-  FF_RETURN_IF_ERROR(mappings_.ListMappings(reads_flags, scratch_ranges_, memory_files));
-  if (reads_flags && !IsClone()) FF_RETURN_IF_ERROR(mappings_.CheckNoUserfaultfd());
+  FF_RETURN_IF_ERROR(mappings_.ListMappings(reads_flags));
+  CloneMemoryState clone_memory = GetCloneMemoryState();
+  unfetched_ranges_ = RangeSet(std::move(clone_memory.unfetched_ranges));
+  FF_RETURN_IF_ERROR(mappings_.CheckPagers(probe_, clone_memory.userfaultfds));
+  mappings_.AddSharedMappings(scratch_ranges_, memory_files);
 
   const TimePoint copy_start = Clock::now();
   FF_RETURN_IF_ERROR(memory_files.CopyFiles(budget, *image, descriptor));
@@ -126,7 +141,7 @@ absl::Status CaptureAttempt::CaptureFilesAndMappings(bool reads_flags) {
   return files.DescribeFiles(descriptor);
 }
 
-absl::StatusOr<bool> CaptureAttempt::DescribeImage(bool reads_flags) {
+absl::StatusOr<bool> CaptureAttempt::DescribeImage() {
   FF_RETURN_IF_ERROR(OpenSnapshot());
   FF_RETURN_IF_ERROR(CheckLandlock(request_.guest, descriptor, snapshot_->GetPid(),
                                    hello_.trampoline_address, request_.deadline));
@@ -141,10 +156,6 @@ absl::StatusOr<bool> CaptureAttempt::DescribeImage(bool reads_flags) {
   FF_RETURN_IF_ERROR(snapshot_->CheckAlive(request_.deadline));
   if (!is_complete) return false;
   FF_RETURN_IF_ERROR(untouched_ranges.status());
-  if (!IsClone() && !reads_flags) {
-    FF_RETURN_IF_ERROR(mappings_.CheckNoUserfaultfd());
-    if (mappings_.MayHaveUserfaultfd(*untouched_ranges)) return false;
-  }
 
   const RangeSet zero_ranges = untouched_ranges->Unite(scratch_ranges_);
   DescribeMemory(mappings, snapshot_, zero_ranges, *image, descriptor);
@@ -203,12 +214,13 @@ absl::StatusOr<std::unique_ptr<Snapshot>> Snapshot::Capture(const CaptureRequest
   };
   FF_RETURN_IF_ERROR(SetSenderReporting(request.connection_fd, true));
   FF_ASSIGN_OR_RETURN(const agent_protocol::Hello hello, ReceiveHello(request));
+  const RegistrationProbe probe(request.guest.pid, hello.userfaultfd);
 
   // Reading the mappings' flags would lengthen every pause for the sake of few guests, so those
   // that need it are paused twice. See journal/capture-pause.md.
   std::unique_ptr<Snapshot> snapshot(new Snapshot);
   for (const bool reads_flags : {false, true}) {
-    CaptureAttempt attempt(request, hello);
+    CaptureAttempt attempt(request, hello, probe);
     FF_ASSIGN_OR_RETURN(const bool is_complete, attempt.Run(reads_flags));
     snapshot->pause_duration_ += attempt.pause_duration;
     snapshot->copy_duration_ += attempt.copy_duration;

@@ -121,8 +121,8 @@ TEST_F(SnapshotTest, RecordsUntouchedAndWholeScratchPagesAsZero) {
 }
 
 TEST_F(SnapshotTest, DoesNotRecordUnfetchedPagesAsZero) {
-  request_.get_unfetched_ranges = [] {
-    return std::vector<AddressRange>{{kTestGuestAddress + kTestGuestMemoryBytes / 2, kPageSize}};
+  request_.get_clone_memory = [] {
+    return CloneMemoryState{{{kTestGuestAddress + kTestGuestMemoryBytes / 2, kPageSize}}};
   };
   EXPECT_THAT(FindZeroRuns(*CaptureGuest().value()),
               testing::ElementsAre(PageRange{kHalfPageCount + 1, kHalfPageCount - 1}));
@@ -178,9 +178,9 @@ TEST_F(SnapshotTest, CaptureEndsBeforeTheDeadlineWheneverTheGuestIsKilled) {
 // A running guest could execute a set-user-ID program, whose files and memory would be captured.
 TEST_F(SnapshotTest, GuestStaysStoppedWhileItsFilesAndMappingsAreRead) {
   std::string status_text;
-  request_.get_unfetched_ranges = [&] {
+  request_.get_clone_memory = [&] {
     status_text = ReadProcFile(guest_pid_, "status").value();
-    return std::vector<AddressRange>();
+    return CloneMemoryState();
   };
   ASSERT_EQ(CaptureGuest().status(), absl::OkStatus());
   EXPECT_EQ(FindField(status_text, "State"), "t (tracing stop)");

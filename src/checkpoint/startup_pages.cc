@@ -22,7 +22,7 @@ class StartupPredictor {
       : mappings_(mappings), memory_(memory) {}
 
   void AddPages(uint64_t address, uint64_t size_bytes) {
-    if (FindMapping(address) == nullptr) return;
+    if (FindMapping(mappings_, address) == nullptr) return;
     const uint64_t start = RoundDown(address, kPageSize);
     ranges_.push_back({start, RoundUp(address + size_bytes, kPageSize) - start});
   }
@@ -30,12 +30,12 @@ class StartupPredictor {
   // Adds the pages to which the words at `address` point: return addresses and live objects in a
   // stack, and imported functions in a global offset table.
   void AddPointerTargets(uint64_t address) {
-    const GuestMapping* mapping = FindMapping(address);
+    const GuestMapping* mapping = FindMapping(mappings_, address);
     if (mapping == nullptr) return;
     std::vector<uint64_t> words(std::min(kScannedBytes, mapping->range.GetEnd() - address) / 8);
     if (!memory_.ReadBytes(address, std::as_writable_bytes(std::span(words))).ok()) return;
     for (const uint64_t word : words) {
-      if (pointer_pages_.size() < kMaxPointerPageCount && FindMapping(word) != nullptr &&
+      if (pointer_pages_.size() < kMaxPointerPageCount && FindMapping(mappings_, word) != nullptr &&
           pointer_pages_.insert(word / kPageSize).second) {
         AddPages(word, 64);
       }
@@ -57,12 +57,6 @@ class StartupPredictor {
         AddPointerTargets(mapping.range.address);
       }
     }
-  }
-
-  const GuestMapping* FindMapping(uint64_t address) const {
-    const auto mapping = std::ranges::upper_bound(
-        mappings_, address, {}, [](const GuestMapping& other) { return other.range.GetEnd(); });
-    return mapping != mappings_.end() && mapping->range.address <= address ? &*mapping : nullptr;
   }
 
   RangeSet GetRanges() const { return RangeSet(ranges_); }
@@ -91,7 +85,7 @@ RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
     predictor.AddPages(thread.rseq_address(), 1);
     if (thread.tid() != descriptor.calling_tid()) continue;
 
-    const GuestMapping* agent = predictor.FindMapping(registers.rip);
+    const GuestMapping* agent = FindMapping(mappings, registers.rip);
     predictor.AddProgramFiles(
         [&](const GuestMapping& mapping) {
           return agent != nullptr && mapping.file == agent->file;

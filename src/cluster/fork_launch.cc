@@ -123,9 +123,12 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   if (const auto attempt = table_.FindEnclosingAttempt(guest_.pid)) {
     namespace_hold_ = attempt->HoldNamespace();
     // For a clone's fork(2) child, any page that is not resident may be unfetched.
-    request.get_unfetched_ranges = [attempt, pid = guest_.pid] {
-      return attempt->GetPid() == pid ? attempt->GetMemory().GetUnfetchedRanges()
-                                      : std::vector{AddressRange{0, kUserAddressLimit}};
+    request.get_clone_memory = [attempt, pid = guest_.pid] {
+      const CloneMemory& memory = attempt->GetMemory();
+      return CloneMemoryState{attempt->GetPid() == pid
+                                  ? memory.GetUnfetchedRanges()
+                                  : std::vector{AddressRange{0, kUserAddressLimit}},
+                              memory.DuplicateUserfaultfds()};
     };
   }
   auto snapshot = Snapshot::Capture(request);

@@ -100,7 +100,8 @@ void ZeroPages(AddressRange pages) {  // NOLINT(misc-no-recursion): the depth is
   };
   // Only private anonymous memory accepts MADV_FREE, and only shared memory MADV_REMOVE.
   if ((advise(MADV_FREE) && DropAnonymousPages(pages)) || advise(MADV_REMOVE)) return;
-  if (pages.size_bytes == kPageSize) return ZeroBytes(pages);
+  // EPERM comes from a clone's paged shared memory, every part of which would fail alike.
+  if (pages.size_bytes == kPageSize || errno == EPERM) return ZeroBytes(pages);
   // The range may span mappings of several kinds.
   const uint64_t half_bytes = RoundDown(pages.size_bytes / 2, kPageSize);
   ZeroPages({pages.address, half_bytes});

@@ -184,11 +184,11 @@ AddressSpace::Outcome AddressSpace::FillZeroRecords(const Region& region) {
   return outcome;
 }
 
-// Fills the start of `range`, which is outside every region, up to the end of its mapping.
+// Fills the start of `range`, which is outside every region.
 AddressSpace::Outcome AddressSpace::FillGrowth(AddressRange range) {
-  const auto [outcome, done_bytes] = userfaultfd_.Fill(range, nullptr);
+  const auto [outcome, done_bytes] = userfaultfd_.FillAnonymousZeros(range);
   pending_faults_.Complete({range.address, done_bytes}, Clock::now());
-  return done_bytes > 0 ? Outcome::kDone : outcome;
+  return outcome;
 }
 
 // Skips unregistered pages, which MADV_DONTFORK leaves in a child without an event.

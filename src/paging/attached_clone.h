@@ -26,6 +26,9 @@ class AttachedClone final : public CloneMemory {
 
   void Prefetch(AddressRange range) override;
   std::vector<AddressRange> GetUnfetchedRanges() const override;
+  std::vector<UniqueFd> DuplicateUserfaultfds() const override {
+    return handler_->DuplicateUserfaultfds();
+  }
   proto::PagingSummary GetSummary() const override;
 
  private:

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/page.h"
+#include "base/unique_fd.h"
 #include "proto/records.pb.h"
 
 namespace flockfork {
@@ -21,6 +22,9 @@ class CloneMemory {
   // The ranges may include resident pages, so arriving pages never invalidate the result; only
   // the clone's own munmap, mremap and madvise calls do.
   virtual std::vector<AddressRange> GetUnfetchedRanges() const = 0;
+
+  // Returns the userfaultfds of the clone and of its descendants. The caller must not read them.
+  virtual std::vector<UniqueFd> DuplicateUserfaultfds() const = 0;
 
   virtual proto::PagingSummary GetSummary() const = 0;
 };

@@ -1,5 +1,6 @@
 #include "paging/fault_handler.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
@@ -91,6 +92,16 @@ bool FaultHandler::ReadInstalledPages(MutablePageSpan destination) const {
   return address.has_value() && clone_.ReadMemory(*address, destination.bytes);
 }
 
+std::vector<UniqueFd> FaultHandler::DuplicateUserfaultfds() const {
+  std::vector<UniqueFd> userfaultfds;
+  for (const auto& address_space : GetAddressSpaces()) {
+    UniqueFd copy(fcntl(address_space->GetUserfaultfd().GetFd(), F_DUPFD_CLOEXEC, 0));
+    if (!copy.IsValid()) return {};  // A partial list could hide an external pager.
+    userfaultfds.push_back(std::move(copy));
+  }
+  return userfaultfds;
+}
+
 FaultHandler::AddressSpaces FaultHandler::GetAddressSpaces() const {
   const std::lock_guard lock(mutex_);
   return address_spaces_;
@@ -122,6 +133,12 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
     }
     for (Fault& fault : std::exchange(unhandled_faults_, {})) {
       const Outcome outcome = HandleFault(*fault.address_space, fault.address);
+      if (outcome == Outcome::kFailed && errno == EFAULT) {
+        return absl::UnimplementedError(absl::StrFormat(
+            "mremap(2) exposed unfetched shared memory at address %#x; keep a descriptor of the "
+            "memory open across ff_fork",
+            fault.address));
+      }
       if (outcome == Outcome::kFailed) {
         return absl::InternalError(
             MakeErrnoError("cannot fill address %#x", fault.address).message());

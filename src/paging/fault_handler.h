@@ -48,6 +48,9 @@ class FaultHandler {
   // Copies the clone's current, possibly modified, bytes if all are resident and contiguous.
   bool ReadInstalledPages(MutablePageSpan destination) const;
 
+  // See CloneMemory.
+  std::vector<UniqueFd> DuplicateUserfaultfds() const;
+
   AddressSpace& GetCloneSpace() const { return *clone_space_; }
 
  private:

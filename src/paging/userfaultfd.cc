@@ -1,5 +1,6 @@
 #include "paging/userfaultfd.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/ioctl.h>
 
@@ -25,7 +26,8 @@ int64_t FillWithinMapping(int fd, AddressRange range, const std::byte* source) {
 }
 
 // UFFDIO_CONTINUE checks, in this order, for an outstanding event, a live address space and a
-// registered mapping, and then rejects anonymous memory with EINVAL. Returns that errno value.
+// registered mapping, and then rejects anonymous memory with EINVAL. In shared memory it maps
+// the page, or fails with EFAULT at a hole or with EEXIST. Returns the errno value, or 0.
 int ProbeWithContinue(int fd, uint64_t address) {
   uffdio_continue request{.range = {address, kPageSize}};
   return ioctl(fd, UFFDIO_CONTINUE, &request) == 0 ? 0 : errno;
@@ -70,6 +72,11 @@ absl::StatusOr<std::span<uffd_msg>> Userfaultfd::ReadMessages(std::span<uffd_msg
 Userfaultfd::FillResult Userfaultfd::Fill(AddressRange range, const std::byte* source) const {
   uint64_t done_bytes = 0;
   uint64_t step_bytes = range.size_bytes;
+  // Another process that fills a page of shared memory wakes only its own faults.
+  bool has_skipped_page = false;
+  const absl::Cleanup wake_skipped_pages = [&] {
+    if (has_skipped_page) Wake({range.address, done_bytes});
+  };
   while (done_bytes < range.size_bytes) {
     step_bytes = std::min(step_bytes, range.size_bytes - done_bytes);
     const int64_t result = FillWithinMapping(fd_.Get(), {range.address + done_bytes, step_bytes},
@@ -78,7 +85,7 @@ Userfaultfd::FillResult Userfaultfd::Fill(AddressRange range, const std::byte* s
       done_bytes += result;
       step_bytes *= 2;
     } else if (result == -EEXIST) {
-      // Whoever made the page resident woke its faults.
+      has_skipped_page = true;
       done_bytes += kPageSize;
     } else if (result == -ENOENT && step_bytes > kPageSize) {
       // One request cannot span mappings, and mprotect splits them without an event.
@@ -90,6 +97,25 @@ Userfaultfd::FillResult Userfaultfd::Fill(AddressRange range, const std::byte* s
   return {Outcome::kDone, done_bytes};
 }
 
+Userfaultfd::FillResult Userfaultfd::FillAnonymousZeros(AddressRange range) const {
+  if (const int error_number = ProbeWithContinue(fd_.Get(), range.address);
+      error_number != EINVAL) {
+    const bool is_resident = error_number == 0 || error_number == EEXIST;
+    if (!is_resident) return {ConvertError(fd_.Get(), error_number), 0};
+    Wake({range.address, kPageSize});
+    return {Outcome::kDone, kPageSize};
+  }
+  // A request fails with ENOENT if it extends beyond its mapping.
+  int64_t result = 0;
+  while ((result = FillWithinMapping(fd_.Get(), range, nullptr)) == -ENOENT &&
+         range.size_bytes > kPageSize) {
+    range.size_bytes = RoundUp(range.size_bytes / 2, kPageSize);
+  }
+  if (result == -EEXIST) return {Outcome::kDone, kPageSize};
+  if (result < 0) return {ConvertError(fd_.Get(), -result), 0};
+  return {Outcome::kDone, static_cast<uint64_t>(result)};
+}
+
 void Userfaultfd::Wake(AddressRange range) const {
   uffdio_range request{range.address, range.size_bytes};
   ioctl(fd_.Get(), UFFDIO_WAKE, &request);
@@ -97,7 +123,9 @@ void Userfaultfd::Wake(AddressRange range) const {
 
 Userfaultfd::Outcome Userfaultfd::ProbePage(uint64_t address) const {
   const int error_number = ProbeWithContinue(fd_.Get(), address);
-  return error_number == EINVAL ? Outcome::kDone : ConvertError(fd_.Get(), error_number);
+  const bool is_registered = error_number == EINVAL || error_number == EFAULT ||
+                             error_number == EEXIST || error_number == 0;
+  return is_registered ? Outcome::kDone : ConvertError(fd_.Get(), error_number);
 }
 
 }  // namespace flockfork

@@ -45,6 +45,10 @@ class Userfaultfd {
   // wakes its faults. Resident pages keep their contents. The range may span mappings.
   FillResult Fill(AddressRange range, const std::byte* source) const;
 
+  // Makes a prefix of `range`, within one mapping, resident with zeros. Fails with EFAULT at a hole
+  // of shared memory: that is an unfetched page, which mremap(2) has exposed at an unknown address.
+  FillResult FillAnonymousZeros(AddressRange range) const;
+
   // Makes the threads that wait in `range` repeat their access.
   void Wake(AddressRange range) const;
 

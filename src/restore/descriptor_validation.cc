@@ -92,7 +92,7 @@ absl::Status ValidateMappings(const proto::Descriptor& descriptor) {
   FF_REQUIRE(descriptor.kernel_mappings_size() <= 8);
   std::vector<AddressRange> ranges;
   FF_RETURN_IF_ERROR(CollectRanges(descriptor.mappings(), ranges));
-  std::vector<AddressRange> private_ranges;
+  std::vector<AddressRange> paged_ranges;
   for (size_t index = 0; const proto::Mapping& mapping : descriptor.mappings()) {
     FF_REQUIRE((mapping.protection() & ~(PROT_READ | PROT_WRITE | PROT_EXEC)) == 0);
     FF_REQUIRE(std::cmp_less_equal(mapping.advice_size(), std::size(kAllowedAdvice)));
@@ -102,7 +102,7 @@ absl::Status ValidateMappings(const proto::Descriptor& descriptor) {
     if (mapping.has_memory_file_index()) {
       FF_REQUIRE(std::cmp_less(mapping.memory_file_index(), descriptor.memory_files_size()));
     } else {
-      private_ranges.push_back(ranges[index]);
+      paged_ranges.push_back(ranges[index]);
     }
     ++index;
   }
@@ -112,10 +112,10 @@ absl::Status ValidateMappings(const proto::Descriptor& descriptor) {
   FF_RETURN_IF_ERROR(CollectRanges(descriptor.kernel_mappings(), kernel_ranges));
   for (const AddressRange& range : kernel_ranges) FF_REQUIRE(mapped.FindOverlaps(range).empty());
 
-  const RangeSet private_memory(std::move(private_ranges));
+  const RangeSet paged_memory(std::move(paged_ranges));
   std::vector<AddressRange> extents;
   FF_RETURN_IF_ERROR(CollectRanges(descriptor.layout().memory_extents(), extents));
-  for (const AddressRange& extent : extents) FF_REQUIRE(IsCovered(private_memory, extent));
+  for (const AddressRange& extent : extents) FF_REQUIRE(IsCovered(paged_memory, extent));
   return absl::OkStatus();
 }
 

@@ -20,7 +20,7 @@ TEST(DescriptorValidationTest, AcceptsAConsistentDescriptor) {
 TEST(DescriptorValidationTest, NamesTheViolatedCondition) {
   // Text to merge into the valid descriptor, and a part of the expected message.
   const std::pair<const char*, const char*> cases[] = {
-      {"format_version: 2", "format version 2 and this host reads version 1"},
+      {"format_version: 1", "format version 1 and this host reads version 2"},
       {"uid: 1001", "uid == owner_uid"},
       {"calling_tid: 51", "calling_tid"},
       {"threads { tid: 50 }", "tids.insert"},
@@ -32,7 +32,7 @@ TEST(DescriptorValidationTest, NamesTheViolatedCondition) {
       {"layout { file_extents { first_page: 512 page_count: 1 } }", "file_pages.Subtract"},
       {"layout { page_count: 1025 memory_extents { address: 0x600000 first_page: 1024 "
        "page_count: 1 } }",
-       "private_memory"},
+       "paged_memory"},
       {"mappings { address: 0x500000 page_count: 0x10000000000001 }", "kUserAddressLimit"},
       {"mappings { address: 0x400000 page_count: 1 }", "FindOverlaps"},
       {"mappings { address: 0x500000 page_count: 1 advice: 100 }", "kAllowedAdvice"},

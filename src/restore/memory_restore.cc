@@ -45,6 +45,22 @@ absl::Status ClearAddressSpace(const proto::Descriptor& descriptor, Restorer& re
   return absl::OkStatus();
 }
 
+// A hole in the file is an unfetched page, so nothing else may create or fill one. The seal makes
+// MADV_REMOVE fail, which userfaultfd reports like MADV_DONTNEED, and the advice keeps khugepaged
+// out. See journal/shared-memory.md.
+void AddPagedSharedMapping(const proto::Mapping& mapping, Restorer& restorer, FdTable& fd_table) {
+  const uint64_t size_bytes = mapping.page_count() * kPageSize;
+  SyscallProgram& program = restorer.GetProgram();
+  program.AddCall("memfd_create", SYS_memfd_create, restorer.StoreString("flockfork"),
+                  MFD_ALLOW_SEALING);
+  const int fd = fd_table.AllocateNumber();
+  program.AddCall("ftruncate", SYS_ftruncate, fd, size_bytes);
+  AddMappingCalls(mapping, fd, program);
+  program.AddOptionalCall(SYS_madvise, mapping.address(), size_bytes, MADV_NOHUGEPAGE);
+  program.AddCall("F_ADD_SEALS", SYS_fcntl, fd, F_ADD_SEALS, F_SEAL_FUTURE_WRITE);
+  fd_table.CloseNumber(fd);
+}
+
 absl::Status RegisterExtents(int userfaultfd, const proto::ImageLayout& layout) {
   uffdio_api api{.api = UFFD_API,
                  .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
@@ -76,10 +92,6 @@ void AddMappingCalls(const proto::Mapping& mapping, int fd, SyscallProgram& prog
                     MAP_FIXED_NOREPLACE | (mapping.grows_down() ? MAP_GROWSDOWN : 0);
   program.AddCall("mmap", SYS_mmap, mapping.address(), size_bytes, mapping.protection(), flags, fd,
                   mapping.file_offset());
-  if (mapping.is_locked()) {
-    program.AddCall("mlock2 (needs CAP_IPC_LOCK)", SYS_mlock2, mapping.address(), size_bytes,
-                    MLOCK_ONFAULT);
-  }
   for (const uint32_t advice : mapping.advice()) {
     // The huge page advice fails on a kernel without transparent huge pages.
     program.AddOptionalCall(SYS_madvise, mapping.address(), size_bytes, advice);
@@ -91,7 +103,12 @@ absl::StatusOr<UniqueFd> RestoreMemory(const proto::Descriptor& descriptor, Rest
   FF_RETURN_IF_ERROR(ClearAddressSpace(descriptor, restorer));
   SyscallProgram& program = restorer.GetProgram();
   for (const proto::Mapping& mapping : descriptor.mappings()) {
-    if (!mapping.has_memory_file_index()) AddMappingCalls(mapping, -1, program);
+    if (mapping.has_memory_file_index()) continue;
+    if (mapping.is_shared()) {
+      AddPagedSharedMapping(mapping, restorer, fd_table);
+    } else {
+      AddMappingCalls(mapping, -1, program);
+    }
   }
   // Without UFFD_USER_MODE_ONLY, so that system calls wait for missing pages too. The clone's
   // descriptor is closed before it runs, or it would bypass vm.unprivileged_userfaultfd.

@@ -19,6 +19,16 @@ static void verify(bool is_clone) {
   EXPECT(write(sockets[0], "x", 1) == 1 && read(sockets[1], changed_memory, 1) == 1);
 }
 
+static void verify_descendant(bool is_clone) {
+  (void)is_clone;
+  EXPECT(has_pattern(changed_memory, kPageSize, 9) && has_pattern(unfetched_memory, kPageSize, 1));
+}
+
+static void fork_from_descendant(void) {
+  EXPECT(close(sockets[0]) == 0 && close(sockets[1]) == 0);
+  fork_and_verify(verify_descendant);
+}
+
 static char* map_pattern(size_t size, unsigned seed) {
   char* memory = map_memory(size, MAP_PRIVATE, -1);
   fill_pattern(memory, size, seed);
@@ -46,5 +56,6 @@ int main(void) {
   }
   EXPECT(madvise(changed_memory, kSmallSize, MADV_DONTNEED) == 0);
   fill_pattern(changed_memory, kPageSize, 9);
+  EXPECT(run_in_child(fork_from_descendant) == 0);
   fork_and_verify(verify);
 }

@@ -1,4 +1,5 @@
-/* Creates the state that the argument names, expects -ENOTSUP, and prints the message. */
+/* Creates the state that the first argument names, expects -ENOTSUP, and prints the message. The
+ * second argument, "clone" or "descendant", moves that into a clone or its fork(2) child. */
 #include <linux/filter.h>
 #include <linux/landlock.h>
 #include <linux/seccomp.h>
@@ -14,6 +15,8 @@
 #include <sys/syscall.h>
 
 #include "state.h"
+
+static atomic_int waiting_tid;
 
 static void open_output_file(void) { EXPECT(open("output", O_WRONLY | O_CREAT, 0644) >= 0); }
 
@@ -50,7 +53,7 @@ static void watch_closed_descriptor(void) {
   EXPECT(dup(fd) >= 0 && close(fd) == 0);
 }
 
-static void register_with_pager(uint64_t features) {
+static void* register_with_pager(uint64_t features, int mapping_flags) {
   const int fd = (int)syscall(SYS_userfaultfd, 0);
   struct uffdio_api api = {.api = UFFD_API, .features = features};
   EXPECT(ioctl(fd, UFFDIO_API, &api) == 0);
@@ -62,15 +65,39 @@ static void register_with_pager(uint64_t features) {
     }
     _exit(1);
   }
-  struct uffdio_register request = {
-      .range = {(uintptr_t)map_memory(kPageSize, MAP_PRIVATE, -1), kPageSize},
-      .mode = UFFDIO_REGISTER_MODE_MISSING};
+  void* page = map_memory(kPageSize, mapping_flags, -1);
+  struct uffdio_register request = {.range = {(uintptr_t)page, kPageSize},
+                                    .mode = UFFDIO_REGISTER_MODE_MISSING};
   EXPECT(ioctl(fd, UFFDIO_REGISTER, &request) == 0 && close(fd) == 0);
+  return page;
 }
 
-static void register_with_fork_events(void) { register_with_pager(UFFD_FEATURE_EVENT_FORK); }
+static void register_with_fork_events(void) {
+  register_with_pager(UFFD_FEATURE_EVENT_FORK, MAP_PRIVATE);
+}
 
-static void register_without_fork_events(void) { register_with_pager(0); }
+static void register_without_fork_events(void) { register_with_pager(0, MAP_PRIVATE); }
+
+static void register_shared_memory(void) { register_with_pager(0, MAP_SHARED); }
+
+static void register_inaccessible_memory(void) {
+  EXPECT(mprotect(register_with_pager(0, MAP_PRIVATE), kPageSize, PROT_NONE) == 0);
+}
+
+/* Unmaps `page` as soon as the pause ends, which the interrupted write's partial count shows. */
+static void* unmap_after_pause(void* page) {
+  int fds[2];
+  EXPECT(pipe(fds) == 0);
+  void* buffer = map_memory(kMebibyte, MAP_PRIVATE, -1);
+  waiting_tid = gettid();
+  EXPECT(write(fds[1], buffer, kMebibyte) < kMebibyte && munmap(page, kPageSize) == 0);
+  return NULL;
+}
+
+static void register_memory_that_is_unmapped_after_pause(void) {
+  start_thread(unmap_after_pause, register_with_pager(0, MAP_PRIVATE));
+  wait_until_thread_sleeps(&waiting_tid);
+}
 
 static void open_many_descriptors(void) {
   struct rlimit limit;
@@ -166,6 +193,9 @@ static const struct {
     {"stale_epoll_target", watch_closed_descriptor},
     {"external_pager", register_with_fork_events},
     {"external_pager_without_fork_events", register_without_fork_events},
+    {"external_pager_of_shared_memory", register_shared_memory},
+    {"external_pager_of_inaccessible_memory", register_inaccessible_memory},
+    {"external_pager_with_racing_thread", register_memory_that_is_unmapped_after_pause},
     {"many_descriptors", open_many_descriptors},
     {"many_mappings", create_many_mappings},
     {"many_threads", start_many_threads},
@@ -187,17 +217,31 @@ static void* wait_at_barrier(void* barrier) {
   return NULL;
 }
 
-int main(int argument_count, char** arguments) {
-  EXPECT(argument_count == 2);
+static const char* case_name;
+
+static void expect_refusal(void) {
   for (size_t index = 0; index < sizeof kCases / sizeof kCases[0]; ++index) {
-    if (strcmp(arguments[1], kCases[index].name) == 0) kCases[index].create();
+    if (strcmp(case_name, kCases[index].name) == 0) kCases[index].create();
   }
   pthread_barrier_t barrier;
   pthread_barrier_init(&barrier, NULL, 2);
   const pthread_t thread = start_thread(wait_at_barrier, &barrier);
   ff_cluster* cluster = NULL;
   EXPECT(ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 60000}, &cluster) == -ENOTSUP);
-  puts(ff_get_last_error());
+  EXPECT(puts(ff_get_last_error()) >= 0 && fflush(stdout) == 0);
   pthread_barrier_wait(&barrier);
   EXPECT(pthread_join(thread, NULL) == 0);
+}
+
+int main(int argument_count, char** arguments) {
+  EXPECT(argument_count >= 2);
+  case_name = arguments[1];
+  ff_cluster* cluster = NULL;
+  if (argument_count > 2 && fork_clones(1, &cluster) == 0) {
+    expect_clones_succeed(cluster);
+  } else if (argument_count > 2 && strcmp(arguments[2], "descendant") == 0) {
+    EXPECT(run_in_child(expect_refusal) == 0);
+  } else {
+    expect_refusal();
+  }
 }

@@ -21,7 +21,7 @@ static void verify(void) {
   EXPECT(has_pattern(anonymous_memory, kSize, 1) && has_pattern(large_memory, kLargeSize, 2));
   EXPECT(has_pattern(segment, kSize, 3) && has_pattern(aliases[1], kSize, 4));
   large_memory[0] = 0;
-  EXPECT(madvise(large_memory, kPageSize, MADV_DONTNEED) == 0 || errno == EINVAL);
+  EXPECT(madvise(large_memory, kPageSize, MADV_DONTNEED) == 0);
   EXPECT(large_memory[0] == 0);
   EXPECT(ff_discard_memory(large_memory, kLargeSize) == 0 && is_zero(large_memory, kLargeSize));
   char text[8] = "";
@@ -29,6 +29,7 @@ static void verify(void) {
   EXPECT(pread(fileno(temporary_file), text, sizeof text, 0) == 3 && strcmp(text, "abc") == 0);
   EXPECT(run_in_child(overwrite_memory) == 0);
   EXPECT(has_pattern(anonymous_memory, kSize, 9) && has_pattern(aliases[1], kSize, 9));
+  EXPECT(has_pattern(large_memory, kLargeSize, 9));
   EXPECT(read(memory_fd, text, sizeof text) == sizeof text && has_pattern(text, sizeof text, 9));
 }
 

@@ -6,7 +6,13 @@ from pathlib import Path
 import pytest
 from local_pool import BUILD_DIRECTORY
 
-PROGRAMS_WITH_OWN_TEST = {"changed_files", "mapped_writers", "refused_state", "standard_streams"}
+PROGRAMS_WITH_OWN_TEST = {
+    "changed_files",
+    "mapped_writers",
+    "paged_shared_memory",
+    "refused_state",
+    "standard_streams",
+}
 PROGRAM_NAMES = sorted({path.stem for path in Path(__file__).parent.glob("*.c")})
 
 EXPECTED_REFUSALS = {
@@ -20,6 +26,9 @@ EXPECTED_REFUSALS = {
     "stale_epoll_target": r"\(anon_inode:\[eventpoll\]\) watches a file that is no longer desc",
     "external_pager": r"the mapping at 0x\w+ \(anonymous\) is registered with a userfaultfd",
     "external_pager_without_fork_events": r"is registered with a userfaultfd",
+    "external_pager_of_shared_memory": r"is registered with a userfaultfd",
+    "external_pager_of_inaccessible_memory": r"is registered with a userfaultfd",
+    "external_pager_with_racing_thread": r"is registered with a userfaultfd",
     "many_descriptors": r"the process has \d+ descriptors up to number \d+; the limits are 4096",
     "many_mappings": r"the process has \d+ mappings, and the limit is 60000",
     "many_threads": r"the process has 4098 threads, and the limit is 4096",
@@ -88,3 +97,15 @@ def test_write_through_a_shared_mapping_is_never_read(
 def test_unsupported_state_is_refused_by_name(shared_pool, tmp_path, case):
     message = run_program(shared_pool, tmp_path, "refused_state", case)
     assert re.search(EXPECTED_REFUSALS[case], message), message
+
+
+@pytest.mark.parametrize("caller", ["clone", "descendant"])
+@pytest.mark.parametrize("case", ["external_pager", "external_pager_without_fork_events"])
+def test_external_pager_is_refused_in_a_nested_fork(shared_pool, tmp_path, case, caller):
+    fork_ids = run_program(shared_pool, tmp_path, "refused_state", case, caller).split()
+    assert re.search(EXPECTED_REFUSALS[case], read_logs(shared_pool, fork_ids))
+
+
+def test_paged_shared_memory_stays_shared(shared_pool, tmp_path):
+    alias_fork_id = run_program(shared_pool, tmp_path, "paged_shared_memory").split()[-1]
+    assert "corrupt" not in read_logs(shared_pool, [alias_fork_id])
