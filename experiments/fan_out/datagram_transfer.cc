@@ -31,7 +31,8 @@ struct RowHeader {
 
 struct RepairRequest {
   uint32_t block;
-  uint32_t parity_count;  // How many parity rows the server should have sent in total.
+  uint32_t missing_count;     // Parity rows that the requester holds are subtracted.
+  uint32_t parity_row_count;  // The requester has received or lost that many.
   RowSet missing_rows;
 };
 
@@ -58,15 +59,18 @@ class DatagramTransfer final : public Transfer {
   void RunStep() override {
     Wakeup wakeup(Clock::now());
     if (wakeup.IsPeriodDue(scan_time_, 2ms) && options_.host_index > 0) RequestRepairs();
-    while (wakeup.IsDue(pacer_.GetSendTime()) && (!queue_.empty() || QueueNextBlock())) {
-      pacer_.Charge(SendRows(queue_.front()), options_.GetSendRate(), Clock::now());
-      queue_.pop_front();
+    while (wakeup.IsDue(pacer_.GetSendTime()) &&
+           (!repairs_.empty() || !queue_.empty() || QueueNextBlock())) {
+      std::deque<Transmission>& queue = repairs_.empty() ? queue_ : repairs_;
+      pacer_.Charge(SendRows(queue.front()), options_.GetSendRate(), Clock::now());
+      queue.pop_front();
     }
     std::vector<pollfd> descriptors;
     for (const UdpSocket& socket : sockets_) descriptors.push_back({socket.GetFd(), POLLIN});
     const timespec timeout{0, std::max(wakeup.GetTime() - Clock::now(), Duration{}).count()};
     ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
-    if (queue_.empty() && options_.host_index > 0) pacer_.ResumeAfterIdle(Clock::now());
+    if (queue_.empty() && repairs_.empty() && options_.host_index > 0)
+      pacer_.ResumeAfterIdle(Clock::now());
     for (size_t index = 0; index < sockets_.size(); ++index) {
       if (descriptors[index].revents == 0) continue;
       sockets_[index].ReceiveBatches(buffer_, [&](const auto& batch) { HandleBatch(batch); });
@@ -77,7 +81,8 @@ class DatagramTransfer final : public Transfer {
   struct BlockState {
     RowSet rows;  // Data rows that are here.
     std::map<size_t, Bytes> parity_rows;
-    uint32_t parity_count = 0;  // Sent, or known to have been sent or requested.
+    uint32_t parity_count = 0;  // Known to have been sent.
+    TimePoint parity_time;      // When the last of those leaves the server.
     uint32_t attempt_count = 0;
     TimePoint request_time = kNever;
   };
@@ -219,8 +224,8 @@ class DatagramTransfer final : public Transfer {
          ++index) {
       BlockState& block = blocks_[index];
       if (block.request_time > now || block.rows.count() == row_count_) continue;
-      block.parity_count += row_count_ - block.rows.count() - block.parity_rows.size();
-      const RepairRequest request{index, block.parity_count, ~block.rows};
+      const uint32_t missing_count = row_count_ - block.rows.count() - block.parity_rows.size();
+      const RepairRequest request{index, missing_count, block.parity_count, ~block.rows};
       const bool asks_sibling =
           options_.repair == Repair::kSiblings && block.attempt_count < kSiblingAttemptCount;
       const size_t count = options_.GetReceiverCount();
@@ -235,14 +240,18 @@ class DatagramTransfer final : public Transfer {
 
   void HandleRequest(const RepairRequest& request, Endpoint requester) {
     BlockState& block = blocks_.at(request.block);
+    // Parity that is queued or in flight also serves this requester.
+    const bool is_in_flight = Clock::now() < block.parity_time + kRetryTimeout / 2;
+    const size_t parity_count =
+        request.missing_count + (is_in_flight ? request.parity_row_count : block.parity_count);
     if (options_.repair == Repair::kParity && block.rows.any() &&
-        row_count_ + request.parity_count <= ParityCode::kMaxRowCount) {
-      while (block.parity_count < request.parity_count) QueueParityRow(request.block);
+        row_count_ + parity_count <= ParityCode::kMaxRowCount) {
+      while (block.parity_count < parity_count) QueueParityRow(request.block);
       return;
     }
     for (size_t row = 0; row < row_count_; ++row) {
       if (!request.missing_rows[row] || !block.rows[row]) continue;
-      queue_.push_front({requester, GetRows(request.block, row)});
+      repairs_.push_back({requester, GetRows(request.block, row)});
     }
   }
 
@@ -253,7 +262,10 @@ class DatagramTransfer final : public Transfer {
     Bytes& bytes = blocks_[block].parity_rows[header.row] = Bytes(row_bytes_);
     std::memcpy(bytes.data(), &header, sizeof header);
     code_.EncodeRow(ListDataRows(block, /*is_present=*/true), GetCodeRow(header.row, bytes));
-    queue_.push_front({kGroup, bytes});
+    repairs_.push_back({kGroup, bytes});
+    blocks_[block].parity_time =
+        Clock::now() +
+        GetTransmissionTime(repairs_.size() * row_bytes_ + kMaxBatchBytes, options_.GetSendRate());
   }
 
   const size_t row_count_;
@@ -268,6 +280,7 @@ class DatagramTransfer final : public Transfer {
   std::vector<UdpSocket> sockets_;
   Bytes buffer_;
   std::deque<Transmission> queue_;
+  std::deque<Transmission> repairs_;  // Sent first.
   Pacer pacer_;
   TimePoint scan_time_;
   TimePoint last_arrival_time_;
