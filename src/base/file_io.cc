@@ -14,6 +14,17 @@ absl::Status WriteFully(int fd, std::span<const std::byte> bytes) {
   return absl::OkStatus();
 }
 
+absl::Status WriteFullyAt(int fd, uint64_t offset, std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written_bytes =
+        TEMP_FAILURE_RETRY(pwrite(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    if (written_bytes < 0) return MakeErrnoError("cannot write at offset %d", offset);
+    bytes = bytes.subspan(written_bytes);
+    offset += written_bytes;
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<size_t> ReadFullyAt(int fd, uint64_t offset, std::span<std::byte> destination) {
   size_t total_bytes = 0;
   while (total_bytes < destination.size()) {

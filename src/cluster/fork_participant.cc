@@ -7,6 +7,7 @@
 
 #include "base/pidfd.h"
 #include "base/status.h"
+#include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "paging/pager.h"
 
@@ -160,7 +161,15 @@ absl::Status ForkParticipant::PrepareStandby(const proto::PrepareStandbyRequest&
   const std::lock_guard lock(mutex_);
   const auto previous_expiry_time =
       std::exchange(standby_expiry_time_, Clock::now() + kStandbyListingTimeout);
-  if (absl::Status status = OpenImage(request.generation(), request.group()); !status.ok()) {
+  if (!previous_expiry_time) is_standby_copy_on_disk_ = false;
+  absl::Status status = OpenImage(request.generation(), request.group());
+  if (absl::IsResourceExhausted(status) && !attempts_.empty()) {
+    status = image_->generation->StartStandbyCopyOnDisk(context_.config.data_directory,
+                                                        context_.config.min_free_disk_bytes);
+    is_standby_copy_on_disk_ = status.ok();
+    if (status.ok()) status = OpenImage(request.generation(), request.group());
+  }
+  if (!status.ok()) {
     standby_expiry_time_ = previous_expiry_time;
     return status;
   }
@@ -186,7 +195,9 @@ Resources ForkParticipant::GetDemand() const {
   // The snapshot shares the parent's memory, which no clone may be promised.
   if (call_time_ && image_ != nullptr) return {image_memory_bytes_, 0, 1};
   if (clone_count == 0 && !is_standby) return {};
-  return {Pager::EstimateMemory(image_memory_bytes_, clone_count > 0, is_standby), clone_count, 1};
+  const uint32_t copy_count =
+      (clone_count > 0 ? 1 : 0) + (is_standby && !is_standby_copy_on_disk_ ? 1 : 0);
+  return {Pager::EstimateMemory(image_memory_bytes_, copy_count), clone_count, 1};
 }
 
 void ForkParticipant::AdoptFork(CommittedFork fork) {

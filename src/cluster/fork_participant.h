@@ -107,6 +107,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   std::optional<TimePoint> call_time_;  // Set on the parent's host.
   std::optional<TimePoint> watch_start_time_;
   std::optional<TimePoint> standby_expiry_time_;  // Extended while the record lists this host.
+  bool is_standby_copy_on_disk_ = false;          // For lack of memory beside this host's clone.
   std::optional<Reservation> reservation_;
   std::list<std::shared_ptr<CloneAttempt>> attempts_;  // Released, and not yet recorded as exited.
   std::optional<Parent> parent_;

@@ -1,8 +1,9 @@
 flockfork_add_library(paging
-  SOURCES address_space.cc attached_clone.cc blocking_read.cc clone_handle.cc fault_handler.cc
-          huge_page_collapser.cc idle_cpu_meter.cc image_index.cc keeper.cc mapping_tracker.cc
-          page_cache.cc pager.cc pending_faults.cc received_image.cc region_table.cc
-          userfaultfd.cc verified_batch.cc
+  SOURCES address_space.cc anonymous_mapping.cc attached_clone.cc blocking_read.cc cache_filler.cc
+          clone_handle.cc fault_handler.cc huge_page_collapser.cc idle_cpu_meter.cc image_index.cc
+          keeper.cc mapping_tracker.cc page_cache.cc pager.cc pending_faults.cc pinned_pages.cc
+          received_image.cc receiving_generation.cc region_table.cc userfaultfd.cc
+          verified_batch.cc
   LIBRARIES ff_base ff_image_proto ff_records_proto ff_transport absl::synchronization)
 
 if(FLOCKFORK_BUILD_TESTS)

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <utility>
@@ -15,9 +14,6 @@ namespace {
 
 // Each member record in etcd holds the samples.
 constexpr size_t kMaxSampleCount = 48;
-
-// A quarter of a core beside a busy clone. At idle priority the cache would never fill.
-constexpr int kCachingNiceValue = 5;
 
 // Above every user address, and low enough that sums do not overflow.
 constexpr uint64_t kAddressLimit = uint64_t{1} << 62;
@@ -43,12 +39,9 @@ absl::StatusOr<std::unique_ptr<CloneMemory>> AttachedClone::Create(
   self->clone_space_ = &self->handler_->GetCloneSpace();
   self->image_->AddHandler(*self->handler_);
   self->handler_->Start();
-  self->copy_thread_ = std::jthread([self, &options](const std::stop_token& stop_token) {
+  self->copy_thread_ = std::jthread([self](const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), "ff-page-copy");
     self->image_->DeliverEarlierPages(*self->handler_, stop_token);
-    if (!options.is_reuse_enabled) return;
-    setpriority(PRIO_PROCESS, gettid(), kCachingNiceValue);
-    self->image_->CacheSkippedPages(stop_token);
   });
   return clone;
 }

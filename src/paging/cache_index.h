@@ -50,11 +50,6 @@ class CacheIndex {
     }
   }
 
-  void Clear() {
-    for (Shard& shard : shards_) shard.clear();
-    keys_.clear();
-  }
-
  private:
   // Many small tables, so that no rehash stalls page delivery for long.
   static constexpr size_t kShardCount = 64;

@@ -3,15 +3,26 @@
 #include <absl/status/statusor.h>
 #include <sys/types.h>
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 
 #include "base/page_source.h"
 #include "base/unique_fd.h"
 #include "paging/clone_memory.h"
+#include "proto/image.pb.h"
 #include "transport/peer_group.h"
 
 namespace flockfork {
+
+struct GenerationConfig {
+  GenerationSecret secret;
+  proto::ImageLayout layout;  // Has passed ValidateDescriptor.
+  uid_t owner_uid = 0;        // Selects the reuse cache.
+  PeerGroup group;
+  // Set only on the parent's host, where no clone can be attached.
+  std::shared_ptr<PageSource> snapshot;
+};
 
 // One host's part in the distribution of one frozen image. Thread-safe. The host leaves the peer
 // group when the last reference is dropped; each CloneMemory holds one.
@@ -22,6 +33,11 @@ class Generation : public PageSource {
  public:
   // A host that finds itself in `group.servers` becomes a standby and completes its copy.
   virtual void UpdateGroup(PeerGroup group) = 0;
+
+  // Makes a host that is about to become a standby keep its copy in an unnamed file in `directory`
+  // instead of in memory. Returns ResourceExhausted unless that leaves `min_free_bytes` free.
+  virtual absl::Status StartStandbyCopyOnDisk(const std::filesystem::path& directory,
+                                              uint64_t min_free_bytes) = 0;
 
   // Returns whether this host has the snapshot, or is a standby that holds the whole image.
   virtual bool IsComplete() const = 0;

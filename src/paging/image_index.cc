@@ -34,6 +34,7 @@ ImageIndex::ImageIndex(proto::ImageLayout layout)
   for (const PageRange range : ConvertRuns(layout_.standby_excluded_runs())) {
     excluded_pages_.Insert(range);
   }
+  data_bytes_ = CountDataPages(GetAllPages()) * kPageSize;
 }
 
 bool ImageIndex::IsInDenseBlock(PageIndex page) const {

@@ -19,6 +19,7 @@ class ImageIndex {
   // A page that is not data is padding, or zero by an explicit record.
   bool IsData(PageIndex page) const { return data_pages_.Contains(page); }
   uint64_t CountDataPages(PageRange range) const { return data_pages_.Count(range); }
+  uint64_t GetDataBytes() const { return data_bytes_; }
   bool IsFilePage(PageIndex page) const { return file_pages_.Contains(page); }
   bool IsExcludedFromStandby(PageIndex page) const { return excluded_pages_.Contains(page); }
 
@@ -32,6 +33,7 @@ class ImageIndex {
   PageSet data_pages_;
   PageSet file_pages_;
   PageSet excluded_pages_;
+  uint64_t data_bytes_ = 0;
 };
 
 }  // namespace flockfork

@@ -1,24 +1,21 @@
 #include "paging/page_cache.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <cstring>
 #include <utility>
 
-#include "base/status.h"
+#include "paging/anonymous_mapping.h"
 #include "paging/cache_index.h"
-#include "paging/huge_page.h"
 
 namespace flockfork {
 
 // Shared, so that a reader can copy from a chunk while it is evicted.
 struct PageCache::Chunk {
   std::byte* GetPage(uint64_t slot) const {
-    return memory.get() + slot % kPagesPerHugePage * kPageSize;
+    return &memory.GetBytes()[slot % kPagesPerHugePage * kPageSize];
   }
 
-  HugePage memory;
+  AnonymousMapping memory;
   Partition* partition = nullptr;
   CacheIndex::Slot first_slot = 0;
   uint32_t page_count = 0;
@@ -41,12 +38,12 @@ PageCache::Handle::Handle(PageCache& cache, std::shared_ptr<Partition> partition
     : cache_(cache), partition_(std::move(partition)) {}
 
 PageCache::Handle::~Handle() {
-  if (partition_->is_private) Clear();
+  if (partition_->is_private) ClearPartition();
   const std::lock_guard lock(cache_.mutex_);
   for (const auto& chunk : open_chunks_) cache_.MakeEvictable(*chunk);
 }
 
-bool PageCache::Handle::Insert(std::span<const std::byte> pages,
+void PageCache::Handle::Insert(std::span<const std::byte> pages,
                                std::span<const PageDigest> digests, Retention retention) {
   std::unique_lock lock(cache_.mutex_);
   std::vector<size_t> new_indexes;
@@ -57,7 +54,7 @@ bool PageCache::Handle::Insert(std::span<const std::byte> pages,
   }
   for (std::span<size_t> remainder = new_indexes; !remainder.empty();) {
     const std::shared_ptr<Chunk> chunk = TakeOpenChunk(retention);
-    if (chunk == nullptr) return false;
+    if (chunk == nullptr) return;
     const auto part =
         remainder.first(std::min<size_t>(remainder.size(), kPagesPerHugePage - chunk->page_count));
     remainder = remainder.subspan(part.size());
@@ -73,11 +70,10 @@ bool PageCache::Handle::Insert(std::span<const std::byte> pages,
     }
     if (chunk->page_count < kPagesPerHugePage) {
       open_chunks_.push_back(chunk);
-    } else if (retention != Retention::kPinned) {
+    } else {
       cache_.MakeEvictable(*chunk);
     }
   }
-  return true;
 }
 
 void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std::byte> pages,
@@ -102,8 +98,7 @@ void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std:
   }
 }
 
-void PageCache::Handle::Clear() {
-  FF_CHECK(partition_->is_private);
+void PageCache::Handle::ClearPartition() {
   // Destroyed after the lock is released, because unmapping gigabytes takes milliseconds.
   std::vector<std::shared_ptr<Chunk>> chunks;
   const std::lock_guard lock(cache_.mutex_);
@@ -114,8 +109,6 @@ void PageCache::Handle::Clear() {
     if (chunk->lru_position.has_value()) cache_.evictable_chunks_.erase(*chunk->lru_position);
     --cache_.chunk_count_;
   }
-  partition_->free_indexes.clear();
-  partition_->index.Clear();
 }
 
 bool PageCache::Handle::IsEmpty() const {
@@ -140,11 +133,10 @@ std::shared_ptr<PageCache::Chunk> PageCache::Handle::TakeOpenChunk(Retention ret
   const uint64_t evictable_bytes =
       retention == Retention::kIfSpace ? 0 : cache_.evictable_chunks_.size() * kHugePageSize;
   const uint64_t needed_bytes = (cache_.evictable_chunks_.size() + 1) * kHugePageSize;
-  if (retention != Retention::kPinned && needed_bytes - evictable_bytes > cache_.limit_bytes_) {
-    return nullptr;
-  }
-  auto chunk = std::make_shared<Chunk>(Chunk{MapHugePage(), partition_.get()});
-  if (chunk->memory == nullptr) return nullptr;
+  if (needed_bytes - evictable_bytes > cache_.limit_bytes_) return nullptr;
+  auto memory = AnonymousMapping::Create(kHugePageSize, PageSize::kHuge);
+  if (!memory.ok()) return nullptr;
+  auto chunk = std::make_shared<Chunk>(Chunk{*std::move(memory), partition_.get()});
   if (partition_->free_indexes.empty()) {
     partition_->free_indexes.push_back(partition_->chunks.size());
     partition_->chunks.emplace_back();
@@ -184,12 +176,6 @@ uint64_t PageCache::GetLimit() const {
   return limit_bytes_;
 }
 
-uint64_t PageCache::GetUserBytes(uid_t owner_uid) const {
-  const std::lock_guard lock(mutex_);
-  const auto entry = user_partitions_.find(owner_uid);
-  return entry == user_partitions_.end() ? 0 : entry->second->GetSizeBytes();
-}
-
 uint64_t PageCache::GetTotalBytes() const {
   const std::lock_guard lock(mutex_);
   return chunk_count_ * kHugePageSize;
@@ -202,7 +188,7 @@ void PageCache::MarkUsed(Chunk& chunk) {
 }
 
 void PageCache::MakeEvictable(Chunk& chunk) {
-  madvise(chunk.memory.get(), kHugePageSize, MADV_FREE);
+  chunk.memory.MarkReclaimable();
   chunk.lru_position = evictable_chunks_.insert(evictable_chunks_.end(), &chunk);
   EnforceLimit();
 }

@@ -16,8 +16,7 @@
 
 namespace flockfork {
 
-// One host's unmodified pages, addressed by digest: the reuse caches and the standby copies.
-// Thread-safe.
+// One host's unmodified pages, addressed by digest. Thread-safe.
 //
 // Pages are appended to 2 MiB chunks, which are the unit of LRU eviction. The kernel may
 // also reclaim an evictable chunk at any time (MADV_FREE), after which it reads as zeros. What
@@ -29,9 +28,6 @@ class PageCache {
 
  public:
   enum class Retention {
-    // Kept until Handle::Clear, whatever the limit. Only for a private partition that holds no
-    // other pages: one pinned page would keep a whole shared chunk from giving way.
-    kPinned,
     kEvictOthers,  // Cached, at the cost of the least recently used pages.
     kIfSpace,      // Cached only if nothing has to be evicted.
   };
@@ -44,20 +40,17 @@ class PageCache {
     ~Handle();
 
     // Stores `pages`, which must match `digests`. A damaged entry with the same digest is replaced.
-    // Returns false if not every page was stored.
-    bool Insert(std::span<const std::byte> pages, std::span<const PageDigest> digests,
+    void Insert(std::span<const std::byte> pages, std::span<const PageDigest> digests,
                 Retention retention);
 
     // Copies the candidate for each digest to its page of `pages`, and sets all of `is_found`.
     void Read(std::span<const PageDigest> digests, std::span<std::byte> pages,
               std::span<bool> is_found);
 
-    // Frees all pages of a private partition. Must not run concurrently with Insert.
-    void Clear();
-
     bool IsEmpty() const;
 
    private:
+    void ClearPartition();
     bool FindIntact(const PageDigest& digest, const std::byte* page);
     std::shared_ptr<Chunk> TakeOpenChunk(Retention retention);
 
@@ -79,7 +72,6 @@ class PageCache {
   void SetLimit(uint64_t limit_bytes);
   uint64_t GetLimit() const;
 
-  uint64_t GetUserBytes(uid_t owner_uid) const;
   uint64_t GetTotalBytes() const;
 
  private:

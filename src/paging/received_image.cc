@@ -1,39 +1,45 @@
 #include "paging/received_image.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
-#include "base/sleep.h"
 #include "base/status.h"
 
 namespace flockfork {
 namespace {
 
 constexpr Duration kReadRetryInterval = 50ms;
-constexpr Duration kDeliveryPauseInterval = 250ms;
 
 }  // namespace
 
-ReceivedImage::ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, bool is_standby,
-                             PageCache& cache, const PagerOptions& options,
-                             PagingCounters& counters)
+absl::StatusOr<std::unique_ptr<ReceivedImage>> ReceivedImage::Create(proto::ImageLayout layout,
+                                                                     uid_t owner_uid,
+                                                                     PagerContext& context) {
+  std::unique_ptr<ReceivedImage> image(new ReceivedImage(std::move(layout), owner_uid, context));
+  // These are usually a few pages, which the clone should not wait for a huge page to be cleared
+  // for.
+  FF_ASSIGN_OR_RETURN(
+      image->early_pages_,
+      PinnedPages::CreateInMemory(image->image_, PageSize::kSmall, context.pinned_bytes));
+  return image;
+}
+
+ReceivedImage::ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, PagerContext& context)
     : image_(std::move(layout)),
-      cache_(cache),
-      cache_handle_(
-          cache.OpenHandle(options.is_reuse_enabled ? std::optional(owner_uid) : std::nullopt)),
-      pinned_pages_(cache.OpenHandle(std::nullopt)),
-      options_(options),
-      counters_(counters),
-      data_bytes_(image_.CountDataPages(image_.GetAllPages()) * kPageSize),
-      received_pages_(image_.GetAllPages().page_count),
-      skipped_pages_(image_.GetAllPages().page_count),
-      is_standby_(is_standby) {}
+      context_(context),
+      cache_handle_(context.cache.OpenHandle(
+          context.options.is_reuse_enabled ? std::optional(owner_uid) : std::nullopt)),
+      cache_filler_(image_, *cache_handle_, context),
+      received_pages_(image_.GetAllPages().page_count) {}
 
 void ReceivedImage::StorePages(PageIndex first_page, std::span<const std::byte> pages,
                                std::span<const PageDigest> digests) {
-  fetched_page_count_ += AcceptPages({first_page, pages}, digests, /*is_cached=*/false);
+  fetched_page_count_ += AcceptPages({first_page, pages});
+  cache_filler_.HandleFetchedPages({first_page, pages}, digests);
 }
 
 bool ReceivedImage::ReadStoredPage(PageIndex page, std::span<std::byte> destination) {
@@ -41,8 +47,8 @@ bool ReceivedImage::ReadStoredPage(PageIndex page, std::span<std::byte> destinat
   if (session == nullptr) return false;
   const std::optional<PageDigest> digest = session->GetPageDigest(page);
   if (!digest.has_value()) return false;
-  bool is_found = false;
-  pinned_pages_->Read({&*digest, 1}, destination, {&is_found, 1});
+  const absl::ReaderMutexLock lock(&mutex_);
+  bool is_found = ReadPinnedPage({page, destination});
   if (!is_found) cache_handle_->Read({&*digest, 1}, destination, {&is_found, 1});
   return is_found || ReadFromClone({page, destination});
 }
@@ -53,15 +59,16 @@ void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDige
     const auto batch_digests =
         digests.subspan(offset, std::min<size_t>(kBatchPageCount, digests.size() - offset));
     VerifiedBatch batch(first_page + offset, batch_digests);
-    counters_.cache_mismatches += batch.FillFromCache(*cache_handle_);
+    context_.counters.cache_mismatches += batch.FillFromCache(*cache_handle_);
     batch.VisitVerifiedRuns([&](ConstPageSpan pages, std::span<const PageDigest> run_digests) {
-      reused_page_count_ += AcceptPages(pages, run_digests, /*is_cached=*/true);
+      reused_page_count_ += AcceptPages(pages);
       std::ranges::fill(is_filled.subspan(pages.first_page - first_page, run_digests.size()), true);
     });
   }
   const auto hit_count = static_cast<uint64_t>(std::ranges::count(is_filled, true));
-  counters_.cache_hits += hit_count;
-  counters_.cache_misses += digests.size() - hit_count;
+  cache_filler_.RecordReusedPages(hit_count);
+  context_.counters.cache_hits += hit_count;
+  context_.counters.cache_misses += digests.size() - hit_count;
 }
 
 void ReceivedImage::LoadPages(PageRange batch, absl::FunctionRef<void(ConstPageSpan)> consume) {
@@ -88,60 +95,31 @@ void ReceivedImage::DeliverEarlierPages(FaultHandler& handler, const std::stop_t
       [&](PageIndex page) { return !image_.IsFilePage(page) && !installed_pages.Contains(page); },
       [&](ConstPageSpan pages, std::span<const PageDigest>) { handler.DeliverPages(pages); });
   const absl::MutexLock lock(&mutex_);
-  UnpinIfUnneeded();
+  early_pages_.reset();
 }
 
-void ReceivedImage::CacheSkippedPages(const std::stop_token& stop_token) {
-  const auto count_arrivals = [&] { return fetched_page_count_ + reused_page_count_; };
-  const auto cache_run = [&](PageRange run) {
-    skipped_pages_.Erase(run);
-    const std::vector<PageDigest> digests = GetDigests(run);
-    VerifiedBatch batch(run.first_page, digests);
-    FillFromClones(batch);
-    batch.VisitVerifiedRuns([&](ConstPageSpan pages, std::span<const PageDigest> run_digests) {
-      CachePages(pages, run_digests);
-      counters_.late_cached_pages += run_digests.size();
-    });
+void ReceivedImage::CacheDeferredPages(const std::stop_token& stop_token) {
+  const auto read_pages = [&](PageRange range, VerifiedPageConsumer consume) {
+    const std::vector<PageDigest> digests = GetDigests(range);
+    VerifiedBatch batch(range.first_page, digests);
+    FillFromPinnedPagesAndClones(batch);
+    batch.VisitVerifiedRuns(consume);
   };
-  // A trickle of faults or of file pages does not count as delivery.
-  uint64_t arrival_limit = 0;
-  uint64_t completed_arrival_count = 0;
-  while (SleepUnlessStopped(kDeliveryPauseInterval, stop_token)) {
-    const uint64_t arrival_count = count_arrivals();
-    if (arrival_count >= std::exchange(arrival_limit, arrival_count + kPagesPerHugePage) ||
-        arrival_count == completed_arrival_count) {
-      continue;
-    }
-    VisitBatches(image_.GetAllPages(), [&](PageRange batch) {
-      if (skipped_pages_.Count(batch) == 0 || stop_token.stop_requested() ||
-          count_arrivals() >= arrival_limit) {
-        return;
-      }
-      VisitRuns(
-          batch, [&](PageIndex page) { return skipped_pages_.Contains(page); }, cache_run);
-    });
-    if (count_arrivals() == arrival_count) completed_arrival_count = arrival_count;
-  }
+  cache_filler_.CopyDeferredPages(read_pages, stop_token);
 }
 
-bool ReceivedImage::SetStandby(bool is_standby) {
+void ReceivedImage::SetStandbyCopy(std::unique_ptr<PinnedPages> copy) {
   const absl::MutexLock lock(&mutex_);
-  if (std::exchange(is_standby_, is_standby) == is_standby) return false;
-  UnpinIfUnneeded();
-  return true;
-}
-
-bool ReceivedImage::IsStandby() const {
-  const absl::ReaderMutexLock lock(&mutex_);
-  return is_standby_;
+  standby_copy_.swap(copy);  // The old copy is freed after the lock is released.
+  has_pinning_failed_ = false;
 }
 
 void ReceivedImage::PinEarlierPages(const std::stop_token& stop_token) {
   VisitReceivedBatches(
       stop_token, [&](PageIndex page) { return !image_.IsExcludedFromStandby(page); },
-      [&](ConstPageSpan pages, std::span<const PageDigest> digests) {
+      [&](ConstPageSpan pages, std::span<const PageDigest>) {
         const absl::ReaderMutexLock lock(&mutex_);
-        PinPages(pages, digests);
+        PinForStandby(pages);
       });
 }
 
@@ -158,7 +136,8 @@ absl::Status ReceivedImage::ReadPages(MutablePageSpan destination) {
 
   // Intervals are counted instead of elapsed time, so that a pause of this host does not count.
   Duration time_without_progress{};
-  for (uint64_t missing_count = UINT64_MAX; time_without_progress < options_.source_timeout;) {
+  for (uint64_t missing_count = UINT64_MAX;
+       time_without_progress < context_.options.source_timeout;) {
     RequestMissingPages(range, read);
     const uint64_t earlier_count =
         std::exchange(missing_count, read.WaitForPages(kReadRetryInterval));
@@ -169,75 +148,64 @@ absl::Status ReceivedImage::ReadPages(MutablePageSpan destination) {
     time_without_progress =
         missing_count < earlier_count ? Duration{} : time_without_progress + kReadRetryInterval;
   }
-  ++counters_.source_timeouts;
+  ++context_.counters.source_timeouts;
   return absl::UnavailableError(absl::StrFormat(
       "page source lost: file pages [%d, %d) did not arrive within %d ms", range.first_page,
-      range.GetEnd(), ToMicroseconds(options_.source_timeout) / 1000));
+      range.GetEnd(), ToMicroseconds(context_.options.source_timeout) / 1000));
 }
 
-uint64_t ReceivedImage::AcceptPages(ConstPageSpan pages, std::span<const PageDigest> digests,
-                                    bool is_cached) {
+uint64_t ReceivedImage::AcceptPages(ConstPageSpan pages) {
   const absl::ReaderMutexLock lock(&mutex_);
   for (FaultHandler* handler : handlers_) handler->DeliverPages(pages);
   for (BlockingRead* read : reads_) read->DeliverPages(pages);
-  PinPages(pages, digests);
-  if (!is_cached && (image_.IsFilePage(pages.first_page) || ShouldCacheNow())) {
-    CachePages(pages, digests);
-  } else if (!is_cached && options_.is_reuse_enabled) {
-    skipped_pages_.Insert(pages.GetRange());
+  if (standby_copy_ != nullptr) {
+    PinForStandby(pages);
+  } else if (is_first_clone_expected_) {
+    PinForFirstClone(pages);
   }
   return received_pages_.Insert(pages.GetRange());
 }
 
-void ReceivedImage::PinPages(ConstPageSpan pages, std::span<const PageDigest> digests) {
+void ReceivedImage::PinForFirstClone(ConstPageSpan pages) {
   VisitRuns(
-      pages.GetRange(), [&](PageIndex page) { return ShouldPin(page); },
+      pages.GetRange(), [&](PageIndex page) { return !image_.IsFilePage(page); },
+      [&](PageRange run) { early_pages_->Insert(pages.Slice(run)).IgnoreError(); });
+}
+
+void ReceivedImage::PinForStandby(ConstPageSpan pages) {
+  VisitRuns(
+      pages.GetRange(), [&](PageIndex page) { return !image_.IsExcludedFromStandby(page); },
       [&](PageRange run) {
-        // Without its copy, a standby would claim pages that it cannot serve.
-        FF_CHECK(pinned_pages_->Insert(
-            pages.Slice(run).bytes,
-            digests.subspan(run.first_page - pages.first_page, run.page_count),
-            PageCache::Retention::kPinned));
+        const absl::Status status = standby_copy_->Insert(pages.Slice(run));
+        if (!status.ok() && !has_pinning_failed_.exchange(true)) {
+          spdlog::warn("the standby's copy stays incomplete: {}", status.ToString());
+        }
       });
 }
 
-bool ReceivedImage::ShouldCacheNow() {
-  if (!options_.is_reuse_enabled) return false;
-  const bool has_idle_cpu = idle_cpu_meter_.GetIdleCoreCount() >= options_.min_idle_core_count;
-  return has_idle_cpu || GetFetchedBytes() < options_.eager_cache_bytes;
+bool ReceivedImage::ReadPinnedPage(MutablePageSpan destination) const {
+  return std::ranges::any_of(
+      std::array{standby_copy_.get(), early_pages_.get()}, [&](const PinnedPages* pages) {
+        return pages != nullptr && pages->ReadPage(destination.first_page, destination.bytes);
+      });
 }
 
-void ReceivedImage::CachePages(ConstPageSpan pages, std::span<const PageDigest> digests) {
-  // When a mostly cached image exceeds the limit, each page added would evict one that this
-  // generation is about to use.
-  const bool may_evict =
-      reused_page_count_ <= fetched_page_count_ || data_bytes_ <= cache_.GetLimit();
-  cache_handle_->Insert(
-      pages.bytes, digests,
-      may_evict ? PageCache::Retention::kEvictOthers : PageCache::Retention::kIfSpace);
-}
-
-bool ReceivedImage::ShouldPin(PageIndex page) const {
-  if (image_.IsFilePage(page)) return is_standby_ && !image_.IsExcludedFromStandby(page);
-  return is_standby_ || is_first_clone_expected_;
-}
-
-void ReceivedImage::UnpinIfUnneeded() {
-  if (!is_standby_ && !is_first_clone_expected_) pinned_pages_->Clear();
+bool ReceivedImage::ReadFromClone(MutablePageSpan destination) const {
+  return std::ranges::any_of(handlers_, [&](const FaultHandler* handler) {
+    return handler->ReadInstalledPages(destination);
+  });
 }
 
 void ReceivedImage::LoadVerifiedPages(PageRange range, VerifiedPageConsumer consume) {
   const std::vector<PageDigest> digests = GetDigests(range);
   VerifiedBatch batch(range.first_page, digests);
-  for (PageCache::Handle* handle : {pinned_pages_.get(), cache_handle_.get()}) {
-    counters_.cache_mismatches += batch.FillFromCache(*handle);
-  }
-  FillFromClones(batch);
+  context_.counters.cache_mismatches += batch.FillFromCache(*cache_handle_);
+  FillFromPinnedPagesAndClones(batch);
   batch.VisitVerifiedRuns(consume);
   VisitRuns(
       range, [&](PageIndex page) { return !batch.IsVerified(page); },
       [&](PageRange run) {
-        counters_.refetched_pages += run.page_count;
+        context_.counters.refetched_pages += run.page_count;
         session_.load()->ForgetPages(run);
       });
 }
@@ -251,19 +219,16 @@ std::vector<PageDigest> ReceivedImage::GetDigests(PageRange range) const {
   return digests;
 }
 
-void ReceivedImage::FillFromClones(VerifiedBatch& batch) const {
+void ReceivedImage::FillFromPinnedPagesAndClones(VerifiedBatch& batch) const {
   batch.Fill([&](MutablePageSpan pages, std::span<const PageDigest>, std::span<bool> is_found) {
-    const bool has_all_pages = ReadFromClone(pages);
+    const absl::ReaderMutexLock lock(&mutex_);
+    // A pinned page comes first, because the clone may have modified its own.
+    const bool is_read =
+        standby_copy_ == nullptr && early_pages_ == nullptr && ReadFromClone(pages);
     for (size_t index = 0; index < is_found.size(); ++index) {
-      is_found[index] = has_all_pages || ReadFromClone(pages.Slice({pages.first_page + index, 1}));
+      const MutablePageSpan page = pages.Slice({pages.first_page + index, 1});
+      is_found[index] = is_read || ReadPinnedPage(page) || ReadFromClone(page);
     }
-  });
-}
-
-bool ReceivedImage::ReadFromClone(MutablePageSpan destination) const {
-  const absl::ReaderMutexLock lock(&mutex_);
-  return std::ranges::any_of(handlers_, [&](const FaultHandler* handler) {
-    return handler->ReadInstalledPages(destination);
   });
 }
 

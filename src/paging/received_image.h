@@ -4,17 +4,18 @@
 #include <absl/synchronization/mutex.h>
 
 #include <atomic>
+#include <filesystem>
 #include <memory>
 #include <stop_token>
 #include <vector>
 
 #include "paging/blocking_read.h"
+#include "paging/cache_filler.h"
 #include "paging/fault_handler.h"
-#include "paging/idle_cpu_meter.h"
 #include "paging/image_index.h"
-#include "paging/options.h"
-#include "paging/page_cache.h"
 #include "paging/page_provider.h"
+#include "paging/pager_context.h"
+#include "paging/pinned_pages.h"
 #include "paging/verified_batch.h"
 #include "transport/transport.h"
 
@@ -28,8 +29,9 @@ namespace flockfork {
 // the server's digest, and otherwise from the network. See journal/page-landing.md.
 class ReceivedImage final : public PageStore, public PageProvider {
  public:
-  ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, bool is_standby, PageCache& cache,
-                const PagerOptions& options, PagingCounters& counters);
+  static absl::StatusOr<std::unique_ptr<ReceivedImage>> Create(proto::ImageLayout layout,
+                                                               uid_t owner_uid,
+                                                               PagerContext& context);
 
   // `session` must stay valid for as long as any method can run.
   void SetSession(Session* session) { session_ = session; }
@@ -55,40 +57,42 @@ class ReceivedImage final : public PageStore, public PageProvider {
   // Gives `handler` the pages that arrived before AddHandler.
   void DeliverEarlierPages(FaultHandler& handler, const std::stop_token& stop_token);
 
-  // Runs until stopped. Whenever delivery pauses, copies the pages that the cache skipped from the
-  // clones' memory.
-  void CacheSkippedPages(const std::stop_token& stop_token);
+  // See CacheFiller::CopyDeferredPages.
+  void CacheDeferredPages(const std::stop_token& stop_token);
 
-  // Returns whether the role changed. A new standby must then call PinEarlierPages.
-  bool SetStandby(bool is_standby);
-  bool IsStandby() const;
+  // Pins the pages that arrive from now on in `copy`, or none if it is null. PinEarlierPages adds
+  // the others.
+  void SetStandbyCopy(std::unique_ptr<PinnedPages> copy);
   void PinEarlierPages(const std::stop_token& stop_token);
+  // Whether the standby's copy lacks a received page, because it could not be written.
+  bool HasPinningFailed() const { return has_pinning_failed_; }
 
   // See Generation.
   absl::Status ReadPages(MutablePageSpan destination);
 
   const ImageIndex& GetIndex() const { return image_; }
-  bool HasCachedPages() const { return options_.is_reuse_enabled && !cache_handle_->IsEmpty(); }
+  bool HasCachedPages() const {
+    return context_.options.is_reuse_enabled && !cache_handle_->IsEmpty();
+  }
   uint64_t GetFetchedBytes() const { return fetched_page_count_ * kPageSize; }
   uint64_t GetReusedBytes() const { return reused_page_count_ * kPageSize; }
 
  private:
-  using VerifiedPageConsumer = absl::FunctionRef<void(ConstPageSpan, std::span<const PageDigest>)>;
+  ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, PagerContext& context);
 
   // Returns the number of pages that had not been received before.
-  uint64_t AcceptPages(ConstPageSpan pages, std::span<const PageDigest> digests, bool is_cached);
+  uint64_t AcceptPages(ConstPageSpan pages);
 
   // These require `mutex_`.
-  void PinPages(ConstPageSpan pages, std::span<const PageDigest> digests);
-  bool ShouldPin(PageIndex page) const;
-  void UnpinIfUnneeded();
+  void PinForFirstClone(ConstPageSpan pages);
+  void PinForStandby(ConstPageSpan pages);
+  bool ReadPinnedPage(MutablePageSpan destination) const;
+  bool ReadFromClone(MutablePageSpan destination) const;
 
-  bool ShouldCacheNow();
-  void CachePages(ConstPageSpan pages, std::span<const PageDigest> digests);
+  // Forgets the pages of `range` that have no verified copy.
   void LoadVerifiedPages(PageRange range, VerifiedPageConsumer consume);
   std::vector<PageDigest> GetDigests(PageRange range) const;
-  void FillFromClones(VerifiedBatch& batch) const;
-  bool ReadFromClone(MutablePageSpan destination) const;
+  void FillFromPinnedPagesAndClones(VerifiedBatch& batch) const;
   void VisitReceivedBatches(const std::stop_token& stop_token,
                             absl::FunctionRef<bool(PageIndex)> is_needed,
                             VerifiedPageConsumer consume);
@@ -97,28 +101,26 @@ class ReceivedImage final : public PageStore, public PageProvider {
   void RequestMissingPages(PageRange range, BlockingRead& read);
 
   const ImageIndex image_;
-  PageCache& cache_;
+  PagerContext& context_;
   const std::unique_ptr<PageCache::Handle> cache_handle_;
-  const std::unique_ptr<PageCache::Handle> pinned_pages_;
-  const PagerOptions& options_;
-  PagingCounters& counters_;
-  const uint64_t data_bytes_;
+  CacheFiller cache_filler_;
   std::atomic<Session*> session_ = nullptr;
 
   // Never cleared: a page can be forgotten while the transport still passes it to StorePages.
   PageSet received_pages_;
-  PageSet skipped_pages_;
-  IdleCpuMeter idle_cpu_meter_;
   std::atomic<uint64_t> fetched_page_count_ = 0;
   std::atomic<uint64_t> reused_page_count_ = 0;
   std::atomic<uint64_t> removed_handler_count_ = 0;
+  std::atomic<bool> has_pinning_failed_ = false;
 
   // Shared for the whole delivery of a page, so that a new handler or standby finds each page
   // either in `received_pages_` or delivered to it.
   mutable absl::Mutex mutex_;
   std::vector<FaultHandler*> handlers_;
   std::vector<BlockingRead*> reads_;
-  bool is_standby_;
+  std::unique_ptr<PinnedPages> standby_copy_;
+  // The pages that arrived before the first clone was attached, until that clone has them.
+  std::unique_ptr<PinnedPages> early_pages_;
   bool is_first_clone_expected_ = true;
 };
 

@@ -82,7 +82,7 @@ TEST_F(ReceivedImageTest, ReusesEqualPagesAtOtherIndexes) {
   const std::span<std::byte> bytes = rotated->GetPages().bytes;
   std::rotate(bytes.begin(), bytes.begin() + 77 * kPageSize, bytes.end());
   EXPECT_EQ(RunFork(host_, rotated), 0);
-  EXPECT_EQ(host_.GetPager().GetCachedBytes(0), kImageBytes);
+  EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes);
 }
 
 TEST_F(ReceivedImageTest, ReusesNoPageThatDiffersInOneByte) {
@@ -189,7 +189,7 @@ TEST_F(ReceivedImageTest, StandbyKeepsItsCopyDespiteWritesEvictionAndReclaim) {
     EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
     host_.GetPager().ReserveMemory(UINT64_MAX);
     ReclaimCacheMemory();
-    EXPECT_EQ(host_.GetPager().GetCachedBytes(0), 0);
+    EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes);
     EXPECT_TRUE(fork.GetGeneration().IsComplete());
     ExpectCompleteCopy(fork);
   }
@@ -216,6 +216,35 @@ TEST_F(ReceivedImageTest, NewStandbyFetchesOnlyPagesThatItsCloneModified) {
   fork.DetachClone();
   ExpectCompleteCopy(fork);
   EXPECT_EQ(fork.GetSession().GetSentPageCount(), kPageCount + 3);
+}
+
+TEST_F(ReceivedImageTest, StandbyCopyOnDiskTakesNoMemory) {
+  TestHost host({.is_reuse_enabled = false});
+  TestFork fork(host, image_);
+  fork.AttachClone([] { std::memset(GetTestPage(0), 1, kImageBytes); });
+  fork.GetSession().SendPages({0, kPageCount / 2});
+  Generation& generation = fork.GetGeneration();
+  EXPECT_EQ(generation.StartStandbyCopyOnDisk(testing::TempDir(), UINT64_MAX / 2).code(),
+            absl::StatusCode::kResourceExhausted);
+  ASSERT_TRUE(generation.StartStandbyCopyOnDisk(testing::TempDir(), /*min_free_bytes=*/0).ok());
+  generation.UpdateGroup(MakeStandbyGroup());
+  fork.GetSession().SendPages(image_->GetAllPages());
+  ASSERT_TRUE(WaitUntil([&] { return generation.IsComplete(); }));
+  fork.GetClone().Release();
+  EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
+  fork.DetachClone();
+  EXPECT_EQ(host.GetPager().GetStoredBytes(), 0);
+  ExpectCompleteCopy(fork);
+}
+
+TEST_F(ReceivedImageTest, StandbyWithoutACloneCachesDeferredPages) {
+  TestHost host({.eager_cache_bytes = 0, .min_idle_core_count = 1e9});
+  {
+    const TestFork fork(host, image_, 0, MakeStandbyGroup());
+    fork.GetSession().SendPages(image_->GetAllPages());
+    ASSERT_TRUE(WaitUntil([&] { return host.GetCounters().late_cached_pages == kPageCount; }));
+  }
+  EXPECT_EQ(RunFork(host, image_), 0);
 }
 
 TEST_F(ReceivedImageTest, ServesSiblingsFromTheClonesMemory) {

@@ -39,12 +39,11 @@ uint64_t VerifiedBatch::FillFromCache(PageCache::Handle& cache) {
                   std::span<bool> is_found) { cache.Read(digests, pages.bytes, is_found); });
 }
 
-void VerifiedBatch::VisitVerifiedRuns(
-    absl::FunctionRef<void(ConstPageSpan, std::span<const PageDigest>)> visit) const {
+void VerifiedBatch::VisitVerifiedRuns(VerifiedPageConsumer consume) const {
   VisitRuns(
       GetRange(), [&](PageIndex page) { return IsVerified(page); },
       [&](PageRange run) {
-        visit({run.first_page, pages_.Slice(run).bytes}, GetDigests(run));
+        consume({run.first_page, pages_.Slice(run).bytes}, GetDigests(run));
       });
 }
 

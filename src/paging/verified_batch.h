@@ -11,6 +11,8 @@
 
 namespace flockfork {
 
+using VerifiedPageConsumer = absl::FunctionRef<void(ConstPageSpan, std::span<const PageDigest>)>;
+
 // A private buffer in which candidate pages are checked against their digests. The bytes that are
 // checked are the bytes that are used, so a candidate's origin may change at any time. A thread can
 // have only one batch at a time.
@@ -32,8 +34,7 @@ class VerifiedBatch {
 
   bool IsVerified(PageIndex page) const { return is_verified_[page - pages_.first_page]; }
 
-  void VisitVerifiedRuns(
-      absl::FunctionRef<void(ConstPageSpan, std::span<const PageDigest>)> visit) const;
+  void VisitVerifiedRuns(VerifiedPageConsumer consume) const;
 
  private:
   std::span<const PageDigest> GetDigests(PageRange run) const;

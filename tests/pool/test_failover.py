@@ -80,6 +80,18 @@ def test_fork_survives_two_successive_memory_servers(create_pool, tmp_path, tran
     assert read_results(fork, tmp_path) == {1: "intact", 2: "intact", 3: "intact"}
 
 
+def test_standby_copy_goes_to_disk_when_only_the_clone_fits_in_memory(create_pool, tmp_path):
+    pool = create_pool(3, settings={"memory_limit_mib": 128})
+    fork = ScriptedFork(pool, 2, image_mib=64)
+    gate_path = pool.directory / "gate"
+    verify_in_all_clones(fork, gate_path)
+    wait_for_standby(fork)
+    pool.inject_fault("host0", "kill")
+    gate_path.touch()
+    pool.run_command("wait", fork.fork_id, "--timeout", 60)
+    assert read_results(fork, tmp_path) == {1: "intact", 2: "intact"}
+
+
 def test_clones_fail_when_the_only_copy_of_a_page_is_lost(create_pool):
     pool = create_pool(3, settings={"standby": False, "source_timeout_seconds": 2})
     fork = ScriptedFork(pool, 2, image_mib=64)

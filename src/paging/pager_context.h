@@ -1,0 +1,22 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "paging/counters.h"
+#include "paging/options.h"
+#include "paging/page_cache.h"
+
+namespace flockfork {
+
+// What all generations of one host share. Thread-safe.
+struct PagerContext {
+  explicit PagerContext(const PagerOptions& pager_options) : options(pager_options) {}
+
+  const PagerOptions options;
+  PagingCounters counters;
+  PageCache cache{/*limit_bytes=*/0, counters};
+  std::atomic<uint64_t> pinned_bytes = 0;  // The memory of all PinnedPages.
+};
+
+}  // namespace flockfork

@@ -1,0 +1,79 @@
+#include "paging/pinned_pages.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/file_io.h"
+#include "base/status.h"
+
+namespace flockfork {
+
+absl::StatusOr<std::unique_ptr<PinnedPages>> PinnedPages::CreateInMemory(
+    const ImageIndex& image, PageSize page_size, std::atomic<uint64_t>& total_memory_bytes) {
+  std::unique_ptr<PinnedPages> pages(new PinnedPages(image));
+  FF_ASSIGN_OR_RETURN(pages->memory_, AnonymousMapping::Create(image.GetDataBytes(), page_size));
+  pages->total_memory_bytes_ = &total_memory_bytes;
+  return pages;
+}
+
+absl::StatusOr<std::unique_ptr<PinnedPages>> PinnedPages::CreateOnDisk(
+    const ImageIndex& image, const std::filesystem::path& directory, uint64_t min_free_bytes) {
+  const uint64_t size_bytes = image.GetDataBytes();
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(directory, error).available;
+  if (!error && free_bytes < size_bytes + min_free_bytes) {
+    return absl::ResourceExhaustedError(
+        absl::StrFormat("short of disk: %d MiB needed in %s, %d MiB free",
+                        (size_bytes + min_free_bytes) >> 20, directory.string(), free_bytes >> 20));
+  }
+  std::unique_ptr<PinnedPages> pages(new PinnedPages(image));
+  pages->file_.Reset(open(directory.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
+  if (!pages->file_.IsValid() ||
+      fallocate(pages->file_.Get(), 0, 0, static_cast<off_t>(size_bytes)) != 0) {
+    return MakeErrnoError("cannot create a file of %d bytes in %s", size_bytes, directory.string());
+  }
+  return pages;
+}
+
+PinnedPages::~PinnedPages() {
+  if (total_memory_bytes_ != nullptr) *total_memory_bytes_ -= used_slot_count_ * kPageSize;
+}
+
+absl::Status PinnedPages::Insert(ConstPageSpan pages) {
+  absl::Status status;
+  VisitRuns(
+      pages.GetRange(),
+      [&](PageIndex page) {
+        return claimed_pages_.Insert({page, 1}) == 1;
+      },
+      [&](PageRange run) { status.Update(AppendRun(pages.Slice(run))); });
+  return status;
+}
+
+absl::Status PinnedPages::AppendRun(ConstPageSpan run) {
+  const uint64_t page_count = run.GetRange().page_count;
+  const uint64_t first_slot = used_slot_count_.fetch_add(page_count);
+  if (IsOnDisk()) {
+    FF_RETURN_IF_ERROR(WriteFullyAt(file_.Get(), first_slot * kPageSize, run.bytes));
+  } else {
+    FF_CHECK((first_slot + page_count) * kPageSize <= memory_.GetBytes().size());
+    std::ranges::copy(run.bytes, &memory_.GetBytes()[first_slot * kPageSize]);
+    *total_memory_bytes_ += run.bytes.size();
+  }
+  for (uint64_t offset = 0; offset < page_count; ++offset) {
+    slots_[run.first_page + offset].store(first_slot + offset + 1, std::memory_order_release);
+  }
+  return absl::OkStatus();
+}
+
+bool PinnedPages::ReadPage(PageIndex page, std::span<std::byte> destination) const {
+  const uint64_t entry = slots_[page].load(std::memory_order_acquire);
+  if (entry == 0) return false;
+  const uint64_t offset = (entry - 1) * kPageSize;
+  if (IsOnDisk()) return ReadFullyAt(file_.Get(), offset, destination).value_or(0) == kPageSize;
+  std::ranges::copy(memory_.GetBytes().subspan(offset, kPageSize), destination.begin());
+  return true;
+}
+
+}  // namespace flockfork

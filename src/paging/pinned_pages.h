@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "base/unique_fd.h"
+#include "paging/anonymous_mapping.h"
+#include "paging/image_index.h"
+#include "paging/page_runs.h"
+
+namespace flockfork {
+
+// Unmodified pages of one image that are kept until the object is destroyed, in memory or in an
+// unnamed file. They are stored in order of arrival, so a sparse set takes no extra space.
+// Thread-safe.
+class PinnedPages {
+ public:
+  // The stored pages count in `total_memory_bytes`.
+  static absl::StatusOr<std::unique_ptr<PinnedPages>> CreateInMemory(
+      const ImageIndex& image, PageSize page_size, std::atomic<uint64_t>& total_memory_bytes);
+
+  // Allocates space for all data pages of `image` in `directory`. Returns ResourceExhausted if that
+  // would leave less than `min_free_bytes`.
+  static absl::StatusOr<std::unique_ptr<PinnedPages>> CreateOnDisk(
+      const ImageIndex& image, const std::filesystem::path& directory, uint64_t min_free_bytes);
+
+  ~PinnedPages();
+
+  // Stores those of `pages`, which are data pages, that are new.
+  absl::Status Insert(ConstPageSpan pages);
+
+  // Copies `page` to `destination`, or returns false if it is not stored.
+  bool ReadPage(PageIndex page, std::span<std::byte> destination) const;
+
+  bool IsOnDisk() const { return file_.IsValid(); }
+
+ private:
+  explicit PinnedPages(const ImageIndex& image)
+      : claimed_pages_(image.GetAllPages().page_count), slots_(image.GetAllPages().page_count) {}
+
+  absl::Status AppendRun(ConstPageSpan run);
+
+  AnonymousMapping memory_;
+  std::atomic<uint64_t>* total_memory_bytes_ = nullptr;
+  UniqueFd file_;
+  PageSet claimed_pages_;
+  std::atomic<uint64_t> used_slot_count_ = 0;
+  // For each page, its slot plus one once its bytes are there.
+  std::vector<std::atomic<uint32_t>> slots_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "paging/generation.h"
+#include "paging/pager_context.h"
+#include "paging/received_image.h"
+#include "transport/transport.h"
+
+namespace flockfork {
+
+// The generation on the host of a clone or of a standby. It owns the threads that copy received
+// pages to the cache and to a new standby's copy.
+class ReceivingGeneration final : public Generation,
+                                  public std::enable_shared_from_this<ReceivingGeneration> {
+ public:
+  static absl::StatusOr<std::shared_ptr<Generation>> Open(GenerationConfig config,
+                                                          Transport& transport,
+                                                          PagerContext& context);
+
+  absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override;
+  void UpdateGroup(PeerGroup group) override;
+  absl::Status StartStandbyCopyOnDisk(const std::filesystem::path& directory,
+                                      uint64_t min_free_bytes) override;
+  bool IsComplete() const override;
+  absl::StatusOr<std::unique_ptr<CloneMemory>> AttachClone(
+      UniqueFd userfaultfd, pid_t pid, int kill_pidfd,
+      std::function<void(absl::Status)> on_failure) override;
+
+ private:
+  ReceivingGeneration(std::unique_ptr<ReceivedImage> image, Endpoint endpoint,
+                      PagerContext& context)
+      : endpoint_(endpoint), context_(context), image_(std::move(image)) {}
+
+  bool IsServer(const PeerGroup& group) const;
+  absl::StatusOr<std::unique_ptr<PinnedPages>> CreateCopyInMemory() const;
+  void StartCaching();
+
+  // Ends the standby role if `copy` is null. Requires `mutex_`.
+  void ReplaceStandbyCopy(std::unique_ptr<PinnedPages> copy);
+
+  const Endpoint endpoint_;
+  PagerContext& context_;
+  const std::unique_ptr<ReceivedImage> image_;
+  std::unique_ptr<Session> session_;
+  std::atomic<bool> are_earlier_pages_pinned_ = false;
+  std::mutex mutex_;
+  bool is_standby_ = false;
+  std::jthread pinning_thread_;
+  std::jthread caching_thread_;
+};
+
+}  // namespace flockfork
