@@ -6,3 +6,6 @@ target_link_libraries(connection_cost PRIVATE ff_results_proto ff_rpc)
 add_executable(fan_out_experiment
   fan_out/datagram_transfer.cc fan_out/main.cc fan_out/tcp_transfer.cc)
 target_link_libraries(fan_out_experiment PRIVATE ff_transport PkgConfig::result_codecs)
+find_package(ZLIB REQUIRED)
+add_executable(read_parsers read_parsers/read_parsers.cc)
+target_link_libraries(read_parsers PRIVATE ff_map_common ZLIB::ZLIB)

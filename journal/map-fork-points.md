@@ -47,3 +47,19 @@ logs was taken from its output directory, and missed `_STARtmp/SJ.start_gap.tsv`
 Feeding the merged output back into a wrapper's pipe, which bowtie2's `--no-unal` needs, was
 rejected: what the parent had already written into that pipe is unknown, so the header cannot be
 completed exactly once.
+
+## Commands that gave a wrong result with status 0
+
+About 45 command lines that a user might try were compared with standalone runs, and 22 variants of a
+FASTQ and a FASTA file (line ends, byte order marks, encodings, blank lines). The files all gave the
+same output or a message that names the cause. The command lines found three faults:
+
+| Command | Outcome | Now |
+|---|---|---|
+| `--input r1.fq -- minimap2 ... {} r2.fq`, and the same with STAR or kraken2 | Each slice was paired with the first reads of `r2.fq`. bwa and bowtie2 failed by themselves | Refused when the aligner starts |
+| A clone writes a temporary file and renames it | The file stayed on the clone's host | `rename` and `link` are checked like `open` |
+| `bwa aln` | Its binary header was repeated inside the output | Refused |
+
+For the first, recognizing a mate file by its first read name needs no knowledge of the program, but
+two assemblies that both start with `chr1` would be refused. Checking what a clone opens fails where
+its host lacks the file. So the check is on the arguments, and only for the five known aligners.

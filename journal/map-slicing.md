@@ -20,9 +20,7 @@ bytes at its own pace, from the file or from the parent. Nothing is spooled, the
 compressed bytes, a restart costs only its own slice, and the server keeps no state per clone. The
 scan runs while the index loads, and validates the whole input before any output is final.
 
-htslib was not used: Debian's `libhts-dev` conflicts with `prometheus-cpp-dev`, and its readers
-cannot export their position in a plain gzip stream. ISA-L does the decompression; the record reader
-is about 100 lines.
+[map-read-parser.md](map-read-parser.md) compares the record reader with htslib's.
 
 Boundaries by stored bytes differ between the plain and the gzip form of one file, and bwa's output
 depends on boundaries. Files of up to 32 MiB are therefore counted first, which takes under 0.3 s.

@@ -42,11 +42,10 @@ absl::Status CheckMembers(const AdminClient& client, const proto::ForkDetails& f
 void RecordCommits(const proto::ForkDetails& fork, JobProgress& progress) {
   for (int clone_id = 1; clone_id < fork.members_size(); ++clone_id) {
     const proto::MemberRecord& member = fork.members(clone_id);
-    std::optional<uint64_t>& result_bytes = progress.slices.at(clone_id - 1).result_bytes;
-    if (member.state() != proto::MemberRecord::SUCCEEDED || result_bytes.has_value()) continue;
-    result_bytes = member.result().size_bytes();
-    progress.timeline.last_commit = Clock::now();
-    if (!progress.timeline.first_commit) progress.timeline.first_commit = Clock::now();
+    SliceProgress& slice = progress.slices.at(clone_id - 1);
+    if (member.state() != proto::MemberRecord::SUCCEEDED || slice.result_bytes) continue;
+    slice.result_bytes = member.result().size_bytes();
+    slice.commit_time = Clock::now();
   }
 }
 

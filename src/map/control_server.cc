@@ -128,6 +128,7 @@ absl::StatusOr<std::string> ControlServer::HandleCloneRequest(const Request& req
     } else if (request.operation == Operation::kReportProgress) {
       uint64_t& record_count = slice.fed_record_counts.at(request.input_index);
       record_count = std::max(record_count, request.value);
+      progress.timeline.feeding_end = Clock::now();
     }
   });
   return payload;

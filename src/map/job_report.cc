@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -53,21 +54,26 @@ std::string FormatJobReport(const JobProgress& progress) {
   getrusage(RUSAGE_SELF, &usage);
   report["peak_resident_kib"] = usage.ru_maxrss;
   const JobTimeline& timeline = progress.timeline;
+  const auto [first_commit, last_commit] =
+      std::ranges::minmax_element(progress.slices, {}, &SliceProgress::commit_time);
   for (const auto& [name, time] : {std::pair{"fork_point", timeline.fork_point},
                                    {"fork_end", timeline.fork_end},
                                    {"planning_end", timeline.planning_end},
-                                   {"first_commit", timeline.first_commit},
-                                   {"last_commit", timeline.last_commit},
+                                   {"feeding_end", timeline.feeding_end},
+                                   {"first_commit", first_commit->commit_time},
+                                   {"last_commit", last_commit->commit_time},
                                    {"merge_end", timeline.merge_end},
                                    {"end", timeline.end}}) {
     if (time.has_value()) report["elapsed_seconds"][name] = GetElapsedSeconds(timeline, *time);
   }
   for (const SliceProgress& slice : progress.slices) {
-    report["slices"].push_back({{"clone_id", &slice - progress.slices.data() + 1},
-                                {"first_record_index", slice.inputs.at(0).first_record_index},
-                                {"record_count", slice.inputs.at(0).record_count},
-                                {"streamed_bytes", slice.streamed_bytes},
-                                {"output_bytes", slice.merged_bytes}});
+    report["slices"].push_back(
+        {{"clone_id", &slice - progress.slices.data() + 1},
+         {"first_record_index", slice.inputs.at(0).first_record_index},
+         {"record_count", slice.inputs.at(0).record_count},
+         {"streamed_bytes", slice.streamed_bytes},
+         {"output_bytes", slice.merged_bytes},
+         {"commit_seconds", GetElapsedSeconds(timeline, slice.commit_time)}});
   }
   return report.dump(2) + "\n";
 }

@@ -19,6 +19,7 @@ struct SliceProgress {
   std::array<uint64_t, kMaxInputCount> fed_record_counts{};
   uint64_t streamed_bytes = 0;
   std::optional<uint64_t> result_bytes;  // Set once the result is committed.
+  TimePoint commit_time;
   uint64_t merged_bytes = 0;
   bool is_merged = false;
 };
@@ -29,8 +30,7 @@ struct JobTimeline {
   std::optional<TimePoint> fork_point;
   std::optional<TimePoint> fork_end;
   std::optional<TimePoint> planning_end;
-  std::optional<TimePoint> first_commit;
-  std::optional<TimePoint> last_commit;
+  std::optional<TimePoint> feeding_end;  // The last clone has been given all its records.
   std::optional<TimePoint> merge_end;
   std::optional<TimePoint> end;
 };
