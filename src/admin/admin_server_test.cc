@@ -127,9 +127,10 @@ TEST_F(AdminServerTest, ResultStreamResumesAtAnotherDaemon) {
 
 TEST_F(AdminServerTest, FreeingResultsKeepsRecordsAndLogsAndRemovalDeletesThem) {
   const proto::ResultRecord record = CommitResult();
-  const PendingLog log = GetValue(LogStore(*GetHost(2).directory).CreateLog("f"));
-  ASSERT_OK(log.Assign(2, 1));
-  ASSERT_OK(WriteFully(log.GetFd(), std::as_bytes(std::span(text_))));
+  const auto log = GetValue(CloneLog::Create(*GetHost(2).directory, "f", text_.size()));
+  ASSERT_OK(log->Assign(2, 1));
+  ASSERT_OK(WriteFully(log->GetFd(), std::as_bytes(std::span(text_))));
+  log->Finish();
 
   ASSERT_OK(client_.FreeResults("f"));
   EXPECT_TRUE(WaitUntil([&] { return !fs::exists(GetReplicaPath(2, record)); }));

@@ -43,11 +43,12 @@ bool DiskAudit::TakeNewDamage() {
 absl::Status DiskAudit::RunPass(const std::stop_token& stop_token) {
   ++pass_number_;
   TakeNewDamage();
-  // Deletion comes first, because it makes room for the restored replicas.
-  absl::Status status = DeleteOrphanForks();
   FF_ASSIGN_OR_RETURN(
       const auto entries,
       ForkCatalog(context_.etcd).ListReplicas(context_.GetHostName(), GetEtcdDeadline()));
+  FF_RETURN_IF_ERROR(AdoptLedger(entries));
+  // Deletion comes first, because it makes room for the restored replicas.
+  absl::Status status = DeleteOrphanForks();
   status.Update(DeleteOrphanReplicas(entries));
 
   const auto suspects = std::exchange(damaged_files_, {});
@@ -63,45 +64,70 @@ absl::Status DiskAudit::RunPass(const std::stop_token& stop_token) {
   return status;
 }
 
-absl::Status DiskAudit::DeleteOrphanForks() {
+// A ledger that is not the one the files were written under says nothing about them. They may be
+// the only copies, after the loss or rollback of etcd's data or a mistake in the configuration.
+absl::Status DiskAudit::AdoptLedger(const std::vector<ReplicaEntry>& entries) {
   FF_ASSIGN_OR_RETURN(const std::string pool_id,
                       HostCatalog(context_.etcd).GetPoolId(GetEtcdDeadline()));
-  // A ledger that is not the one the files were written under says nothing about them. They may be
-  // the only copies, after the loss of etcd's data or a mistake in the configuration.
-  const bool is_same_pool = directory_.ReadPoolId() == pool_id;
+  const std::string previous_pool_id = directory_.ReadPoolId();
+  if (previous_pool_id == pool_id) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const auto fork_ids,
+                      ListOrphanForks(/*min_age=*/std::chrono::seconds::min()));
+  for (const std::string& fork_id : fork_ids) {
+    spdlog::warn("fork_id={} is not in this pool's ledger; quarantining its files", fork_id);
+    FF_RETURN_IF_ERROR(directory_.QuarantineFork(fork_id));
+  }
+  if (!previous_pool_id.empty()) {
+    for (const UnlistedReplica& replica : ListUnlistedReplicas(entries)) {
+      FF_RETURN_IF_ERROR(directory_.QuarantineFile(replica.fork_id, replica.file.name));
+    }
+  }
+  return directory_.WritePoolId(pool_id);
+}
+
+absl::StatusOr<std::vector<std::string>> DiskAudit::ListOrphanForks(
+    std::chrono::seconds min_age) const {
   std::vector<std::string> fork_ids;
   for (const DataDirectory::Entry& fork : directory_.ListForks()) {
-    if (fork.age >= kMinOrphanAge || !is_same_pool) fork_ids.push_back(fork.name);
+    if (fork.age >= min_age) fork_ids.push_back(fork.name);
   }
   FF_ASSIGN_OR_RETURN(const auto existing_ids,
                       ForkCatalog(context_.etcd).FindExistingForks(fork_ids, GetEtcdDeadline()));
-  absl::Status status;
-  for (const std::string& fork_id : fork_ids) {
-    if (existing_ids.contains(fork_id)) continue;
-    if (!is_same_pool) spdlog::warn("fork_id={} belongs to another pool; quarantining", fork_id);
-    status.Update(is_same_pool ? directory_.DeleteFork(fork_id)
-                               : directory_.QuarantineFork(fork_id));
+  std::erase_if(fork_ids, [&](const std::string& id) { return existing_ids.contains(id); });
+  return fork_ids;
+}
+
+std::vector<DiskAudit::UnlistedReplica> DiskAudit::ListUnlistedReplicas(
+    const std::vector<ReplicaEntry>& entries) const {
+  std::set<DataDirectory::FileKey> listed_files;
+  for (const ReplicaEntry& entry : entries) listed_files.insert(GetFileKey(entry));
+  std::vector<UnlistedReplica> replicas;
+  for (const DataDirectory::Entry& fork : directory_.ListForks()) {
+    for (const DataDirectory::Entry& file : directory_.ListFiles(fork.name)) {
+      const std::optional<uint32_t> clone_id = ParseReplicaFileName(file.name);
+      if (clone_id && !listed_files.contains({fork.name, file.name})) {
+        replicas.push_back({fork.name, *clone_id, file});
+      }
+    }
   }
-  if (status.ok() && !is_same_pool) return directory_.WritePoolId(pool_id);
+  return replicas;
+}
+
+absl::Status DiskAudit::DeleteOrphanForks() {
+  FF_ASSIGN_OR_RETURN(const auto fork_ids, ListOrphanForks(kMinOrphanAge));
+  absl::Status status;
+  for (const std::string& fork_id : fork_ids) status.Update(directory_.DeleteFork(fork_id));
   return status;
 }
 
 absl::Status DiskAudit::DeleteOrphanReplicas(const std::vector<ReplicaEntry>& entries) {
-  std::set<DataDirectory::FileKey> listed_files;
-  for (const ReplicaEntry& entry : entries) listed_files.insert(GetFileKey(entry));
-  for (const DataDirectory::Entry& fork : directory_.ListForks()) {
-    for (const DataDirectory::Entry& file : directory_.ListFiles(fork.name)) {
-      const std::optional<uint32_t> clone_id = ParseReplicaFileName(file.name);
-      if (!clone_id || file.age < kMinOrphanAge || listed_files.contains({fork.name, file.name})) {
-        continue;
-      }
-      const auto state =
-          ForkStore(context_.etcd).ReadMember(fork.name, *clone_id, GetEtcdDeadline());
-      if (absl::IsUnavailable(state.status())) return state.status();
-      if (state.ok() &&
-          !IsNeeded(state->members[*clone_id], *clone_id, context_.GetHostName(), file.name)) {
-        FF_RETURN_IF_ERROR(directory_.DeleteFile(fork.name, file.name));
-      }
+  for (const auto& [fork_id, clone_id, file] : ListUnlistedReplicas(entries)) {
+    if (file.age < kMinOrphanAge) continue;
+    const auto state = ForkStore(context_.etcd).ReadMember(fork_id, clone_id, GetEtcdDeadline());
+    if (absl::IsUnavailable(state.status())) return state.status();
+    if (state.ok() &&
+        !IsNeeded(state->members[clone_id], clone_id, context_.GetHostName(), file.name)) {
+      FF_RETURN_IF_ERROR(directory_.DeleteFile(fork_id, file.name));
     }
   }
   return absl::OkStatus();

@@ -26,6 +26,15 @@ class DiskAudit {
   absl::Status RunPass(const std::stop_token& stop_token);
 
  private:
+  struct UnlistedReplica {
+    std::string fork_id;
+    uint32_t clone_id = 0;
+    DataDirectory::Entry file;
+  };
+
+  absl::Status AdoptLedger(const std::vector<ReplicaEntry>& entries);
+  absl::StatusOr<std::vector<std::string>> ListOrphanForks(std::chrono::seconds min_age) const;
+  std::vector<UnlistedReplica> ListUnlistedReplicas(const std::vector<ReplicaEntry>& entries) const;
   absl::Status DeleteOrphanForks();
   absl::Status DeleteOrphanReplicas(const std::vector<ReplicaEntry>& entries);
   absl::Status CheckReplica(const ReplicaEntry& entry, bool should_verify,

@@ -5,6 +5,7 @@
 
 #include "admin/disk_audit.h"
 #include "admin/fork_reaper.h"
+#include "admin/ledger_rollback.h"
 #include "admin/replica_repair.h"
 #include "admin/retention.h"
 #include "base/random.h"
@@ -17,7 +18,7 @@ namespace {
 constexpr Duration kElectionInterval = 4s;
 // About this many hosts check the janitor key in each interval, whatever the size of the pool.
 constexpr int64_t kCandidatesPerElection = 32;
-constexpr uint64_t kCyclesPerMemoryRelease = 4;
+constexpr uint64_t kCyclesPerHousekeeping = 4;
 constexpr Duration kPoolDutyInterval = 2s;
 // The interval doubles from one to the other. A commit that was under way during a restart can
 // add a missing replica shortly after the first audit.
@@ -81,7 +82,8 @@ void Janitor::RunHostDuties(const std::stop_token& stop_token) {
         GenerateRandom<uint32_t>() % std::max<int64_t>(host_count, 1) < kCandidatesPerElection) {
       UpdateRole();
     }
-    if (++cycle_count % kCyclesPerMemoryRelease == 0) {
+    if (++cycle_count % kCyclesPerHousekeeping == 0) {
+      SaveLedgerRevision(context_.etcd, context_.data_directory).IgnoreError();
       context_.channels.CloseIdleChannels();
       malloc_trim(0);  // free() returns only the top of each heap to the kernel.
     }

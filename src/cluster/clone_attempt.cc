@@ -20,13 +20,14 @@ constexpr int kStdoutPipeBytes = 1 << 20;
 
 absl::StatusOr<std::shared_ptr<CloneAttempt>> CloneAttempt::CreateShell(
     const ClusterContext& context, const std::string& fork_id) {
-  FF_ASSIGN_OR_RETURN(PendingLog log, context.logs.CreateLog(fork_id));
+  FF_ASSIGN_OR_RETURN(
+      auto log, CloneLog::Create(context.data_directory, fork_id, context.config.max_log_bytes));
   FF_ASSIGN_OR_RETURN(auto process, CloneProcess::CreateShell());
   return std::make_shared<CloneAttempt>(context, std::move(process), std::move(log));
 }
 
 CloneAttempt::CloneAttempt(const ClusterContext& context, std::unique_ptr<CloneProcess> process,
-                           PendingLog log)
+                           std::unique_ptr<CloneLog> log)
     : context_(context), log_(std::move(log)), process_(std::move(process)) {}
 
 CloneAttempt::~CloneAttempt() { process_->Kill(); }
@@ -56,8 +57,8 @@ absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimeP
   };
   FF_RETURN_IF_ERROR(process_->Restore({
       .descriptor = image_->descriptor,
-      .stdout_fd = stdout_writer.IsValid() ? stdout_writer.Get() : log_.GetFd(),
-      .stderr_fd = log_.GetFd(),
+      .stdout_fd = stdout_writer.IsValid() ? stdout_writer.Get() : log_->GetFd(),
+      .stderr_fd = log_->GetFd(),
       .deadline = deadline,
       .attach_pager = attach_pager,
       .served_files = image_->generation,
@@ -77,7 +78,7 @@ void CloneAttempt::Release(std::shared_ptr<LocalMember> member) {
   const MemberIdentity& identity = member_->GetIdentity();
   const ForkGrantReply reply = MakeForkGrantReply(identity, context_.config);
   absl::Status status = process_->Release(std::as_bytes(std::span(&reply, 1)));
-  status.Update(log_.Assign(identity.member_id, identity.attempt));
+  status.Update(log_->Assign(identity.member_id, identity.attempt));
   if (!status.ok()) Kill({absl::StrCat("release failed: ", status.message())});
 }
 
@@ -101,6 +102,7 @@ void CloneAttempt::Supervise() {
   }
   lock.unlock();
   process_->Kill();
+  log_->Finish();
   RecordOutcome(outcome, /*has_exited=*/true);
   GetMetrics().running_clones.Decrement();
 }

@@ -22,7 +22,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   static absl::StatusOr<std::shared_ptr<CloneAttempt>> CreateShell(const ClusterContext& context,
                                                                    const std::string& fork_id);
   CloneAttempt(const ClusterContext& context, std::unique_ptr<CloneProcess> process,
-               PendingLog log);
+               std::unique_ptr<CloneLog> log);
   ~CloneAttempt();
 
   absl::Status Restore(std::shared_ptr<const ForkImage> image, TimePoint deadline);
@@ -53,7 +53,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   void RecordOutcome(const AttemptOutcome& outcome, bool has_exited);
 
   const ClusterContext& context_;
-  const PendingLog log_;
+  const std::unique_ptr<CloneLog> log_;
   std::shared_ptr<const ForkImage> image_;
   std::shared_ptr<LocalMember> member_;
   UniqueFd stdout_pipe_;  // The read end, if standard output is the result.

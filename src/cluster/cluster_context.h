@@ -7,10 +7,10 @@ namespace flockfork {
 
 class Admission;
 class ChannelPool;
+class DataDirectory;
 class ForkStore;
 class HostDirectory;
 class HostRegistry;
-class LogStore;
 class Pager;
 class ResultService;
 struct DaemonConfig;
@@ -27,7 +27,7 @@ struct ClusterContext {
   ForkStore& forks;
   HostDirectory& hosts;
   HostRegistry& registry;
-  LogStore& logs;
+  const DataDirectory& data_directory;
   Pager& pager;
   ResultService& results;
 };

@@ -63,6 +63,7 @@ void ReadLimits(TableReader& reader, DaemonConfig& config) {
   reader.ReadSeconds("restart_timeout_seconds", config.restart_timeout);
   reader.ReadBoolean("standby", config.is_standby_enabled);
   reader.ReadMebibytes("min_free_disk_mib", config.min_free_disk_bytes);
+  reader.ReadMebibytes("max_log_mib", config.max_log_bytes);
   reader.ReadSeconds("source_timeout_seconds", config.source_timeout);
   reader.ReadSeconds("retention.max_age_seconds", config.retention);
   reader.ReadInteger("retention.max_fork_count", config.max_retained_fork_count, 1);

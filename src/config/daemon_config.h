@@ -53,6 +53,7 @@ struct DaemonConfig {
   uint32_t max_fork_count = 16;     // Forks that share the host's link, in any role.
   uint64_t min_free_disk_bytes = uint64_t{256} << 20;
 
+  uint64_t max_log_bytes = uint64_t{64} << 20;  // Of each attempt's output.
   Duration source_timeout = 60s;   // A clone fails after waiting this long for a lost page.
   Duration restart_timeout = 60s;  // A clone fails after waiting this long for a new host.
   bool is_standby_enabled = true;  // For the forks that this host coordinates.

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "admin/admin_server.h"
+#include "admin/ledger_rollback.h"
 #include "base/random.h"
 #include "base/service_notification.h"
 #include "base/unix_server.h"
@@ -49,10 +50,17 @@ proto::HostRecord DescribeThisHost(const DaemonConfig& config) {
 }
 
 absl::StatusOr<std::unique_ptr<HostRegistry>> RegisterHost(EtcdClient& etcd,
+                                                           const DataDirectory& data_directory,
                                                            const proto::HostRecord& record,
                                                            const sigset_t& stop_signals) {
+  ExitOnLedgerRollback(etcd, data_directory);
+  const auto try_register =
+      [&](TimePoint deadline) -> absl::StatusOr<std::unique_ptr<HostRegistry>> {
+    FF_RETURN_IF_ERROR(CheckLedgerHistory(etcd, data_directory, deadline));
+    return HostRegistry::Register(etcd, record, deadline);
+  };
   while (true) {
-    auto registry = HostRegistry::Register(etcd, record, Clock::now() + 5s);
+    auto registry = try_register(Clock::now() + 5s);
     if (!absl::IsUnavailable(registry.status())) return registry;
     spdlog::warn(
         "waiting for etcd; check that it runs and that etcd_endpoints and the certificates "
@@ -99,16 +107,15 @@ absl::Status RunDaemon(const DaemonConfig& config) {
 
   // Coordinators that find the host before it listens ask another, or retry.
   FF_ASSIGN_OR_RETURN(const auto registry,
-                      RegisterHost(*etcd, DescribeThisHost(config), stop_signals));
+                      RegisterHost(*etcd, *data_directory, DescribeThisHost(config), stop_signals));
   const proto::HostReference& this_host = registry->GetHost();
   ForkStore forks(*etcd);
   HostDirectory hosts(*etcd);
-  LogStore logs(*data_directory);
   ResultService results(this_host, *data_directory, *channels, hosts);
   Admission admission({config.memory_limit_bytes, config.max_clone_count, config.max_fork_count},
                       [&pager](uint64_t total_bytes) { pager->ReserveMemory(total_bytes); });
-  const ClusterContext context{config, this_host, admission, *channels, forks,
-                               hosts,  *registry, logs,      *pager,    results};
+  const ClusterContext context{config, this_host, admission,       *channels, forks,
+                               hosts,  *registry, *data_directory, *pager,    results};
   ForkTable table(context);
   ControlService control(context, table);
 

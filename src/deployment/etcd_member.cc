@@ -1,9 +1,12 @@
 #include "deployment/etcd_member.h"
 
 #include <absl/strings/str_join.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -14,7 +17,9 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kReplacementRetryInterval = 500ms;
-constexpr int kEtcdNiceValue = -15;
+// No backup is taken and restored in less time, and a restart takes less.
+constexpr Duration kMaxTrustedDataAge = 60s;
+constexpr int kEtcdNiceValue = -20;
 
 // A member's name is its address, and its peer port follows its client port.
 struct Member {
@@ -55,13 +60,50 @@ std::filesystem::path GetFounderMarkerPath(const DaemonConfig& config) {
   return GetEtcdDirectory(config) / "founder";
 }
 
-bool HasWriteAheadLog(const DaemonConfig& config) {
-  return std::filesystem::exists(GetEtcdDirectory(config) / "member" / "wal");
+std::filesystem::path GetIdentityPath(const DaemonConfig& config) {
+  return GetEtcdDirectory(config) / "directory-identity";
 }
 
-// Runs `etcdctl member ARGUMENTS...` against the other members, and returns its member list.
-absl::StatusOr<nlohmann::json> RunMemberCommand(const DaemonConfig& config, const Cluster& cluster,
-                                                const std::vector<std::string>& arguments) {
+std::filesystem::path GetLogDirectory(const DaemonConfig& config) {
+  return GetEtcdDirectory(config) / "member" / "wal";
+}
+
+bool HasWriteAheadLog(const DaemonConfig& config) {
+  return std::filesystem::exists(GetLogDirectory(config));
+}
+
+// A copy of the directory has another inode number or, if that is reused, another creation time.
+std::string GetDirectoryIdentity(const DaemonConfig& config) {
+  struct statx attributes {};
+  statx(AT_FDCWD, GetEtcdDirectory(config).c_str(), 0, STATX_INO | STATX_BTIME, &attributes);
+  return absl::StrFormat("%d %d.%09d\n", attributes.stx_ino, attributes.stx_btime.tv_sec,
+                         attributes.stx_btime.tv_nsec);
+}
+
+absl::Status RecordDirectoryIdentity(const DaemonConfig& config) {
+  std::filesystem::create_directories(GetEtcdDirectory(config));
+  std::filesystem::permissions(GetEtcdDirectory(config), std::filesystem::perms::owner_all);
+  const std::string identity = GetDirectoryIdentity(config);
+  if (ReadTextFile(GetIdentityPath(config)).value_or("") == identity) return absl::OkStatus();
+  return WriteTextFile(GetIdentityPath(config), identity);
+}
+
+bool IsDataCopied(const DaemonConfig& config) {
+  const std::string identity = ReadTextFile(GetIdentityPath(config)).value_or("");
+  return !identity.empty() && identity != GetDirectoryIdentity(config);
+}
+
+// A snapshot of the whole disk keeps the inodes, and also the times of the last writes.
+bool IsDataOld(const DaemonConfig& config) {
+  const auto oldest_time = std::filesystem::file_time_type::clock::now() - kMaxTrustedDataAge;
+  return std::ranges::all_of(
+      std::filesystem::directory_iterator(GetLogDirectory(config)),
+      [&](const auto& file) { return file.last_write_time() < oldest_time; });
+}
+
+// Runs `etcdctl ARGUMENTS...` against the other members, and returns its output.
+absl::StatusOr<nlohmann::json> RunEtcdctl(const DaemonConfig& config, const Cluster& cluster,
+                                          const std::vector<std::string>& arguments) {
   const auto append_url = [](std::string* text, const Member& member) {
     text->append(member.client_url);
   };
@@ -72,11 +114,46 @@ absl::StatusOr<nlohmann::json> RunMemberCommand(const DaemonConfig& config, cons
       "--cert=" + config.tls.certificate_path.string(),
       "--key=" + config.tls.key_path.string(),
       "--command-timeout=3s",
-      "--write-out=json",
-      "member"};
+      "--write-out=json"};
   command.insert(command.end(), arguments.begin(), arguments.end());
   FF_ASSIGN_OR_RETURN(const std::string output, RunProgram(command));
-  return nlohmann::json::parse(output).at("members");
+  return nlohmann::json::parse(output);
+}
+
+// Runs `etcdctl member ARGUMENTS...`, and returns its member list.
+absl::StatusOr<nlohmann::json> RunMemberCommand(const DaemonConfig& config, const Cluster& cluster,
+                                                std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), "member");
+  FF_ASSIGN_OR_RETURN(const nlohmann::json output, RunEtcdctl(config, cluster, arguments));
+  return output.at("members");
+}
+
+// Sets the member's data aside if it may come from a backup and the others have a quorum, and so
+// every committed entry. Without that quorum, data that is merely old is the best there is.
+void DiscardDoubtfulData(const DaemonConfig& config, const Cluster& cluster) {
+  if (cluster.others.empty() || !HasWriteAheadLog(config)) return;
+  if (!IsDataCopied(config) && !IsDataOld(config)) return;
+  const std::filesystem::path directory = GetEtcdDirectory(config);
+  while (!RunEtcdctl(config, cluster, {"get", "/"}).ok()) {
+    if (!IsDataCopied(config)) return;
+    spdlog::warn(
+        "{} is a copy and may lack votes and entries; waiting for a healthy quorum. To restore the "
+        "whole cluster from such copies, run `flockfork store init` on each member's host",
+        directory.string());
+    std::this_thread::sleep_for(kReplacementRetryInterval);
+  }
+  const std::filesystem::path discarded_path = directory / "discarded-member";
+  spdlog::warn("this member's data may be from a backup; moving it to {}", discarded_path.string());
+  std::filesystem::remove_all(discarded_path);
+  std::filesystem::rename(directory / "member", discarded_path);
+}
+
+// A member that waits for a CPU behind clones lets healthy hosts' leases expire. With automatic
+// grouping, a nice value counts only within the session, so the group needs one too. Best effort.
+void RaiseCpuPriority() {
+  setpriority(PRIO_PROCESS, 0, kEtcdNiceValue);
+  if (getsid(0) != getpid()) return;
+  WriteTextFile("/proc/self/autogroup", absl::StrCat(kEtcdNiceValue)).IgnoreError();
 }
 
 // Gives this member a new ID, and returns the value of --initial-cluster with which it joins. Safe
@@ -104,6 +181,7 @@ absl::StatusOr<std::string> ReplaceMember(const DaemonConfig& config, const Clus
 
 absl::StatusOr<std::vector<std::string>> GetJoinArguments(const DaemonConfig& config,
                                                           const Cluster& cluster) {
+  DiscardDoubtfulData(config, cluster);
   if (HasWriteAheadLog(config)) return std::vector<std::string>{"--initial-cluster-state=existing"};
   if (std::filesystem::remove(GetFounderMarkerPath(config))) {
     std::string members = absl::StrCat(cluster.self.name, "=", cluster.self.peer_url);
@@ -132,14 +210,13 @@ absl::StatusOr<std::vector<std::string>> GetJoinArguments(const DaemonConfig& co
 
 absl::Status InitializeEtcdMember(const DaemonConfig& config) {
   FF_RETURN_IF_ERROR(GetCluster(config).status());
-  const std::filesystem::path directory = GetEtcdDirectory(config);
   if (HasWriteAheadLog(config)) {
+    if (IsDataCopied(config)) return RecordDirectoryIdentity(config);
     return absl::FailedPreconditionError(
         absl::StrFormat("%s already holds an etcd member; start it with `flockfork store run`",
-                        directory.string()));
+                        GetEtcdDirectory(config).string()));
   }
-  std::filesystem::create_directories(directory);
-  std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  FF_RETURN_IF_ERROR(RecordDirectoryIdentity(config));
   return WriteTextFile(GetFounderMarkerPath(config), "");
 }
 
@@ -164,8 +241,8 @@ absl::Status ExecuteEtcdMember(const DaemonConfig& config) {
                                    prefix + "cert-file=" + config.tls.certificate_path.string(),
                                    prefix + "key-file=" + config.tls.key_path.string()});
   }
-  // A member that waits for a CPU behind clones lets healthy hosts' leases expire. Best effort.
-  setpriority(PRIO_PROCESS, 0, kEtcdNiceValue);
+  FF_RETURN_IF_ERROR(RecordDirectoryIdentity(config));
+  RaiseCpuPriority();
   return ExecuteProgram(command);
 }
 

@@ -1,6 +1,7 @@
 #include "results/data_directory.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 constexpr char kFormatVersion[] = "1";
 constexpr char kFormatFileName[] = "format-version";
 constexpr char kPoolIdFileName[] = "pool-id";
+constexpr char kLedgerRevisionFileName[] = "ledger-revision";
 constexpr char kLockFileName[] = "lock";
 constexpr char kForksName[] = "forks";
 constexpr char kTemporaryName[] = "temporary";
@@ -184,10 +186,32 @@ absl::Status DataDirectory::WritePoolId(const std::string& pool_id) const {
   return WriteMetadataFile(kPoolIdFileName, pool_id);
 }
 
+int64_t DataDirectory::ReadLedgerRevision() const {
+  int64_t revision = 0;
+  return absl::SimpleAtoi(ReadMetadataFile(path_ / kLedgerRevisionFileName), &revision) ? revision
+                                                                                        : 0;
+}
+
+absl::Status DataDirectory::WriteLedgerRevision(int64_t revision) const {
+  return WriteMetadataFile(kLedgerRevisionFileName, absl::StrCat(revision));
+}
+
 absl::Status DataDirectory::QuarantineFork(const std::string& fork_id) const {
+  for (const Entry& file : ListFiles(fork_id))
+    FF_RETURN_IF_ERROR(QuarantineFile(fork_id, file.name));
+  return DeleteFork(fork_id);
+}
+
+absl::Status DataDirectory::QuarantineFile(const std::string& fork_id,
+                                           const std::string& file_name) const {
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
+  const fs::path link_path = path_ / kQuarantineName / fork_id / file_name;
   FF_RETURN_IF_ERROR(CreateDirectory(path_ / kQuarantineName));
-  return RenamePath(fork_path, path_ / kQuarantineName / fork_id);
+  FF_RETURN_IF_ERROR(CreateDirectory(link_path.parent_path()));
+  if (link((fork_path / file_name).c_str(), link_path.c_str()) == 0 || errno == EEXIST) {
+    return absl::OkStatus();
+  }
+  return MakeErrnoError("cannot create the link %s", link_path.string());
 }
 
 void DataDirectory::ReportDamage(FileKey file) const {

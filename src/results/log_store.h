@@ -2,42 +2,56 @@
 
 #include <absl/status/statusor.h>
 
+#include <memory>
 #include <string>
+#include <thread>
 
 #include "base/unique_fd.h"
 #include "results/data_directory.h"
 
 namespace flockfork {
 
-// The output of a clone that may not have an ID yet. Leaves no file unless Assign succeeds.
-class PendingLog {
+// The output of one clone, which may not have an ID yet. The clone writes to a pipe, and a thread
+// appends the bytes to a file. Of output beyond `limit_bytes`, the file gets the first bytes, a
+// line that counts the omitted ones, and the last bytes. Leaves no file unless Assign succeeds.
+// Not thread-safe.
+class CloneLog {
  public:
-  PendingLog(const DataDirectory& directory, std::string fork_id, TemporaryFile file)
-      : directory_(&directory), fork_id_(std::move(fork_id)), file_(std::move(file)) {}
+  static absl::StatusOr<std::unique_ptr<CloneLog>> Create(const DataDirectory& directory,
+                                                          std::string fork_id,
+                                                          uint64_t limit_bytes);
+  ~CloneLog() { Finish(); }
 
-  // Open for appending.
-  int GetFd() const { return file_.GetFd(); }
-  // Publishes the file as the log of this attempt. Call at most once.
-  absl::Status Assign(uint32_t clone_id, uint32_t attempt) const;
+  // The write end of the pipe.
+  int GetFd() const { return pipe_writer_.Get(); }
+  // Publishes the file as the log of this attempt and starts copying. Call at most once.
+  absl::Status Assign(uint32_t clone_id, uint32_t attempt);
+  // Completes the file with the output so far. Later output is not copied.
+  void Finish();
 
  private:
-  const DataDirectory* directory_;
-  std::string fork_id_;
-  TemporaryFile file_;
-};
+  CloneLog(const DataDirectory& directory, std::string fork_id, TemporaryFile file,
+           uint64_t limit_bytes);
+  void CopyUntilFinished();
+  void CopyPendingOutput();
+  void AppendToFile(std::string_view text);
 
-// The standard output and error of the attempts that ran on this host. Logs are not replicated.
-class LogStore {
- public:
-  explicit LogStore(const DataDirectory& directory) : directory_(directory) {}
-
-  absl::StatusOr<PendingLog> CreateLog(const std::string& fork_id) const;
-  // Returns NotFound if this host has no log of the attempt.
-  absl::StatusOr<UniqueFd> OpenLog(const std::string& fork_id, uint32_t clone_id,
-                                   uint32_t attempt) const;
-
- private:
   const DataDirectory& directory_;
+  const std::string fork_id_;
+  const TemporaryFile file_;
+  const uint64_t tail_limit_bytes_;
+  const uint64_t head_limit_bytes_;
+  UniqueFd pipe_reader_;
+  UniqueFd pipe_writer_;
+  UniqueFd finish_event_;
+  uint64_t output_bytes_ = 0;
+  std::string tail_;  // The last output beyond head_limit_bytes_.
+  bool has_write_failed_ = false;
+  std::thread thread_;
 };
+
+// Returns NotFound if this host has no log of the attempt. Logs are not replicated.
+absl::StatusOr<UniqueFd> OpenLog(const DataDirectory& directory, const std::string& fork_id,
+                                 uint32_t clone_id, uint32_t attempt);
 
 }  // namespace flockfork

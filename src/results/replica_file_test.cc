@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
+#include "base/file_io.h"
 #include "base/text_file.h"
 #include "results/log_store.h"
 #include "results/testing/test_pool.h"
@@ -93,14 +94,26 @@ TEST_F(ReplicaFileTest, DetectsTruncationAndAZeroedBlock) {
   EXPECT_THAT(ReadRange(result, 0, 1).status().ToString(), HasSubstr("wrong checksum at offset 0"));
 }
 
+TEST_F(ReplicaFileTest, LogKeepsTheFirstAndLastBytesOfOutputBeyondItsLimit) {
+  const auto store_output = [this](const std::string& output) {
+    const auto log = GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/8));
+    EXPECT_OK(log->Assign(1, 1));
+    EXPECT_OK(WriteFully(log->GetFd(), std::as_bytes(std::span(output))));
+    log->Finish();
+    return GetValue(ReadTextFile(path_ / "forks/f/log-1-1"));
+  };
+  EXPECT_EQ(store_output("headtail"), "headtail");
+  EXPECT_EQ(store_output("head" + std::string(1'000'000, 'x') + "tail"),
+            "head\n[flockfork: 1000000 bytes omitted; raise max_log_mib to keep them]\ntail");
+}
+
 TEST_F(ReplicaFileTest, LogExistsOnlyOnceItIsAssigned) {
-  const LogStore logs(*directory_);
-  GetValue(logs.CreateLog("f"));
+  GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100));
   EXPECT_TRUE(fs::is_empty(path_ / "temporary"));
   EXPECT_TRUE(directory_->ListForks().empty());
-  ASSERT_OK(GetValue(logs.CreateLog("f")).Assign(3, 2));
-  EXPECT_OK(logs.OpenLog("f", 3, 2).status());
-  EXPECT_EQ(logs.OpenLog("f", 3, 1).status().code(), absl::StatusCode::kNotFound);
+  ASSERT_OK(GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100))->Assign(3, 2));
+  EXPECT_OK(OpenLog(*directory_, "f", 3, 2).status());
+  EXPECT_EQ(OpenLog(*directory_, "f", 3, 1).status().code(), absl::StatusCode::kNotFound);
   EXPECT_EQ(directory_->DeleteFork("..").code(), absl::StatusCode::kNotFound);
 }
 

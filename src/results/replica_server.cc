@@ -82,9 +82,8 @@ absl::Status SendLog(const DataDirectory& directory,
                      Stream<proto::ReadLogRequest, proto::Chunk>& stream) {
   proto::ReadLogRequest request;
   FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
-  FF_ASSIGN_OR_RETURN(const UniqueFd log,
-                      LogStore(directory).OpenLog(request.key().fork_id(), request.key().clone_id(),
-                                                  request.attempt()));
+  FF_ASSIGN_OR_RETURN(const UniqueFd log, OpenLog(directory, request.key().fork_id(),
+                                                  request.key().clone_id(), request.attempt()));
   ChunkSender send(stream);
   ChunkBuffer buffer;
   // A clone that keeps writing must not prolong the call.

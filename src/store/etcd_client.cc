@@ -19,6 +19,7 @@ namespace {
 // Grows with each round over the members, so that a slow cluster is not flooded with retries.
 constexpr Duration kFirstTryTimeout = 1s;
 constexpr Duration kRoundDelay = 50ms;
+constexpr char kRollbackMessage[] = "etcd has returned to an earlier state";
 
 // etcd also reports transient conditions as FailedPrecondition ("not leader") and as
 // ResourceExhausted ("too many requests").
@@ -81,22 +82,28 @@ EtcdClient::~EtcdClient() { watcher_->Stop(); }
 absl::StatusOr<etcd::RangeResponse> EtcdClient::ReadRange(const etcd::RangeRequest& request,
                                                           TimePoint deadline) {
   etcd::RangeResponse response;
+  const int64_t expected_revision = request.serializable() ? 0 : GetKnownRevision();
   FF_RETURN_IF_ERROR(CallWithFailover(deadline, [&](Member& member, TimePoint try_deadline) {
     return CallUnary(member.keys, &etcd::KV::Stub::Range, request, response, try_deadline);
   }));
+  FF_RETURN_IF_ERROR(CheckForRollback(response.header(), expected_revision));
   return response;
 }
 
 absl::StatusOr<EtcdClient::TransactionResult> EtcdClient::RunTransaction(
     const etcd::TxnRequest& request, TimePoint deadline) {
   TransactionResult result;
+  const int64_t expected_revision = GetKnownRevision();
   const absl::Status status = CallWithFailover(deadline, [&](Member& member, TimePoint try_end) {
     absl::Status try_status =
         CallUnary(member.keys, &etcd::KV::Stub::Txn, request, result.response, try_end);
     if (!try_status.ok() && !IsPermanent(try_status)) result.was_retried = true;
     return try_status;
   });
-  if (status.ok()) return result;
+  if (status.ok()) {
+    FF_RETURN_IF_ERROR(CheckForRollback(result.response.header(), expected_revision));
+    return result;
+  }
   // A refusal of the last try says nothing about the earlier ones.
   return result.was_retried ? absl::UnavailableError(status.message()) : status;
 }
@@ -133,6 +140,7 @@ absl::Status EtcdClient::RevokeLease(int64_t lease_id, TimePoint deadline) {
 }
 
 absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) {
+  if (is_rolled_back_) return absl::DataLossError(kRollbackMessage);
   std::string last_error = "the deadline passed before the first try";
   for (size_t try_count = 0; Clock::now() < deadline;) {
     const uint64_t selection = selection_;
@@ -162,6 +170,24 @@ absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) 
   return absl::UnavailableError(
       absl::StrCat("etcd is unavailable (", last_error,
                    "); check that a majority of its members runs with the pool's certificates"));
+}
+
+bool EtcdClient::NoteRevision(const etcd::ResponseHeader& header, int64_t expected_revision) {
+  int64_t known_revision = known_revision_;
+  while (known_revision < header.revision() &&
+         !known_revision_.compare_exchange_weak(known_revision, header.revision())) {
+  }
+  return header.revision() >= expected_revision;
+}
+
+absl::Status EtcdClient::CheckForRollback(const etcd::ResponseHeader& header,
+                                          int64_t expected_revision) {
+  if (!NoteRevision(header, expected_revision) && !is_rolled_back_.exchange(true)) {
+    spdlog::critical("{}: its revision was {} and is now {}", kRollbackMessage, expected_revision,
+                     header.revision());
+    on_rollback_();
+  }
+  return is_rolled_back_ ? absl::DataLossError(kRollbackMessage) : absl::OkStatus();
 }
 
 std::shared_ptr<grpc::Channel> EtcdClient::GetChannel(uint64_t selection) const {

@@ -49,6 +49,15 @@ class EtcdClient {
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds ttl, TimePoint deadline);
   absl::Status RevokeLease(int64_t lease_id, TimePoint deadline);
 
+  // The highest revision in any response so far.
+  int64_t GetKnownRevision() const { return known_revision_; }
+  // A linearizable response below a revision that was known before its request proves that the
+  // cluster has lost writes, as after a restore from a backup. That call and all later ones fail
+  // with DataLoss, and `on_rollback` runs once before that. Set it before the first call.
+  void SetRollbackHandler(std::function<void()> on_rollback) {
+    on_rollback_ = std::move(on_rollback);
+  }
+
   EtcdWatcher& GetWatcher() { return *watcher_; }
 
  private:
@@ -60,6 +69,10 @@ class EtcdClient {
   EtcdClient();
   // Repeats `call` until it succeeds, fails permanently or `deadline` passes.
   absl::Status CallWithFailover(TimePoint deadline, const Call& call);
+  // Returns false if `header` is older than `expected_revision`.
+  bool NoteRevision(const etcd::ResponseHeader& header, int64_t expected_revision);
+  absl::Status CheckForRollback(const etcd::ResponseHeader& header, int64_t expected_revision);
+
   // The member in use is member number GetSelection() modulo the member count.
   uint64_t GetSelection() const { return selection_; }
   size_t GetMemberCount() const { return members_.size(); }
@@ -69,6 +82,9 @@ class EtcdClient {
 
   std::vector<std::unique_ptr<Member>> members_;
   std::atomic<uint64_t> selection_;
+  std::atomic<int64_t> known_revision_ = 0;
+  std::atomic<bool> is_rolled_back_ = false;
+  std::function<void()> on_rollback_ = [] {};
   std::unique_ptr<EtcdWatcher> watcher_;
 };
 

@@ -19,6 +19,12 @@ absl::Status MakeHostNotFoundError(const std::string& host_name) {
       absl::StrCat("the pool has no host \"", host_name, "\"; `flockfork hosts` lists its hosts"));
 }
 
+proto::PoolRecord GeneratePoolRecord() {
+  proto::PoolRecord pool;
+  pool.set_pool_id(absl::StrFormat("%016x", GenerateRandom<uint64_t>()));
+  return pool;
+}
+
 // Returns the name under which `platform` is stored.
 absl::StatusOr<std::string> StorePlatform(EtcdClient& etcd, const std::string& platform,
                                           TimePoint deadline) {
@@ -66,7 +72,7 @@ absl::StatusOr<std::string> HostCatalog::GetPoolId(TimePoint deadline) {
     FF_ASSIGN_OR_RETURN(pool, DecodeRecord<proto::PoolRecord>(range.entries(0)));
     return pool.pool_id();
   }
-  pool.set_pool_id(absl::StrFormat("%016x", GenerateRandom<uint64_t>()));
+  pool = GeneratePoolRecord();
   etcd::TxnRequest request;
   *request.add_comparisons() = RequireRevision(kPoolKey, 0);
   *request.add_on_success() = MakePut(kPoolKey, EncodeRecord(pool));
@@ -76,6 +82,17 @@ absl::StatusOr<std::string> HostCatalog::GetPoolId(TimePoint deadline) {
     FF_ASSIGN_OR_RETURN(pool, DecodeRecord<proto::PoolRecord>(GetFirstEntry(result.response, 0)));
   }
   return pool.pool_id();
+}
+
+absl::Status HostCatalog::RetirePoolId(const std::string& pool_id, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const auto range, etcd_.ReadRange(MakeKeyRead(kPoolKey), deadline));
+  if (range.entries().empty()) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const auto pool, DecodeRecord<proto::PoolRecord>(range.entries(0)));
+  if (pool.pool_id() != pool_id) return absl::OkStatus();
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireRevision(kPoolKey, range.entries(0).mod_revision());
+  *request.add_on_success() = MakePut(kPoolKey, EncodeRecord(GeneratePoolRecord()));
+  return etcd_.RunTransaction(request, deadline).status();
 }
 
 absl::Status HostCatalog::PublishHost(proto::HostRecord record, int64_t lease_id,

@@ -25,6 +25,10 @@ class HostCatalog {
   // pool has another format version.
   absl::StatusOr<std::string> GetPoolId(TimePoint deadline);
 
+  // Gives the pool a new ID if it still has `pool_id`, which makes every host treat its files as
+  // those of another ledger.
+  absl::Status RetirePoolId(const std::string& pool_id, TimePoint deadline);
+
   // Lists the host under `lease_id`, with the is_draining flag of its previous run.
   absl::Status PublishHost(proto::HostRecord record, int64_t lease_id, TimePoint deadline);
 

@@ -1,5 +1,7 @@
 #include "store/lease_renewer.h"
 
+#include "store/etcd_requests.h"
+
 namespace flockfork {
 namespace {
 
@@ -15,11 +17,17 @@ constexpr Duration kSearchInterval = 5s;
 absl::Status LeaseRenewer::RenewLease(int64_t lease_id) {
   absl::Status status;
   for (size_t try_count = 0; try_count < client_.GetMemberCount(); ++try_count) {
+    const int64_t expected_revision = client_.GetKnownRevision();
     const absl::StatusOr<etcd::LeaseResponse> response = SendRenewal(lease_id);
     if (!response.ok()) {
       status = absl::UnavailableError(response.status().message());
       SelectMember(member_index_ + 1);
       continue;
+    }
+    // A backup includes the leases. A renewal is not linearizable, so a read has to decide whether
+    // the member only lags.
+    if (!client_.NoteRevision(response->header(), expected_revision)) {
+      client_.ReadRange(MakeKeyRead("/"), Clock::now() + kStatusTimeout).IgnoreError();
     }
     if (response->ttl_seconds() <= 0) return absl::NotFoundError("the lease has expired");
     const uint64_t term = response->header().raft_term();
