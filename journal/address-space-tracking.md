@@ -61,3 +61,10 @@ needs threads that remap inherited, still unfetched memory at the same instant.
   The event of a descendant does not say which process forked, and at first its advice was ignored, which
   gave its child image bytes in place of zeros. That advice in any descendant now fails the attempt.
   Failing on `MADV_DONTFORK` too broke forks from clones, whose snapshot process gives that advice itself.
+- **`MADV_DONTFORK` in a descendant** leaves a gap in its child that the child's regions still cover, so
+  `mremap` growth into it got image bytes. The child's own userfaultfd says whether a page is mapped, but
+  cannot prove a range empty, and a 3 GiB gap would take 786,432 probes. The advised mappings of all
+  descendants give the candidate bounds instead, and one probe between each two decides. The fork waits at
+  the barrier meanwhile (`keeper.md`), so the child has changed nothing yet. The descendants come from the
+  clone's own `/proc`. Scanning the host's missed nested PID namespaces, and a process whose first thread
+  had exited showed no mappings.

@@ -68,8 +68,8 @@ std::string CountByMapping(const std::vector<uint64_t>& addresses, pid_t pid) {
 // Returns fields of the JSON line.
 absl::StatusOr<std::string> RunClone(const std::shared_ptr<Snapshot>& snapshot, pid_t parent_pid) {
   std::optional<DirectPager> pager;
-  const auto attach_pager = [&](UniqueFd userfaultfd, pid_t /*pid*/, int /*kill_pidfd*/) {
-    pager.emplace(std::move(userfaultfd), *snapshot);
+  const auto attach_pager = [&](CloneUserfaultfds userfaultfds, pid_t /*pid*/, int /*kill_pidfd*/) {
+    pager.emplace(std::move(userfaultfds.memory), *snapshot);
     return absl::OkStatus();
   };
   const TimePoint start = Clock::now();

@@ -1,10 +1,12 @@
 #include "checkpoint/mapping_capture.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 
+#include "base/clone_userfaultfds.h"
 #include "checkpoint/limits.h"
 #include "checkpoint/page_map.h"
 #include "checkpoint/refusal.h"
@@ -32,8 +34,13 @@ bool IsExcludedFromFork(const ProcMapping& mapping) {
   return mapping.HasFlag("dc") || (mapping.HasFlag("wf") && !mapping.HasFlag("dp"));
 }
 
-// The kernel's tracing code, which is meaningless elsewhere.
-bool IsIgnored(const ProcMapping& mapping) { return mapping.name == "[uprobes]"; }
+// The kernel's tracing code is meaningless elsewhere, and each clone gets its own pin ring and fork
+// barrier.
+bool IsIgnored(const ProcMapping& mapping) {
+  return mapping.name == "[uprobes]" || (mapping.protection == PROT_NONE &&
+                                         (mapping.name == "anon_inode:[io_uring]" ||
+                                          absl::StrContains(mapping.name, kForkBarrierFileName)));
+}
 
 }  // namespace
 

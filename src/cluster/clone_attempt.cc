@@ -50,8 +50,9 @@ absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimeP
     Kill({absl::StrCat(is_source_lost ? "page source lost: " : "paging failed: ", status.message()),
           /*is_retriable=*/!is_source_lost});
   };
-  const auto attach_pager = [&](UniqueFd userfaultfd, pid_t pid, int kill_pidfd) -> absl::Status {
-    FF_ASSIGN_OR_RETURN(memory_, image_->generation->AttachClone(std::move(userfaultfd), pid,
+  const auto attach_pager = [&](CloneUserfaultfds userfaultfds, pid_t pid,
+                                int kill_pidfd) -> absl::Status {
+    FF_ASSIGN_OR_RETURN(memory_, image_->generation->AttachClone(std::move(userfaultfds), pid,
                                                                  kill_pidfd, on_paging_failure));
     return absl::OkStatus();
   };

@@ -14,7 +14,6 @@
 #include "cluster/control_service.h"
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
-#include "paging/keeper.h"
 
 namespace flockfork {
 namespace {
@@ -92,7 +91,6 @@ absl::Status RunDaemon(const DaemonConfig& config) {
         "with sudo or through its systemd unit");
   }
   const sigset_t stop_signals = PrepareProcess();
-  FF_RETURN_IF_ERROR(StartKeeper());
   if (std::error_code error; !create_directories(config.runtime_directory, error) && error) {
     return absl::ErrnoToStatus(error.value(), "creating " + config.runtime_directory.string());
   }

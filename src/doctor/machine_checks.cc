@@ -2,6 +2,7 @@
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <linux/io_uring.h>
 #include <linux/sched.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
@@ -12,6 +13,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/clone_userfaultfds.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
 #include "doctor/diagnosis.h"
@@ -57,11 +59,15 @@ absl::Status CheckCapabilities() {
 absl::Status CheckUserfaultfd() {
   const UniqueFd userfaultfd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC)));
   if (!userfaultfd.IsValid()) return MakeErrnoError("userfaultfd failed");
-  uffdio_api request{.api = UFFD_API,
-                     .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
-                                 UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_UNMAP};
+  uffdio_api request{.api = UFFD_API, .features = CloneUserfaultfds::kMemoryFeatures};
   if (ioctl(userfaultfd.Get(), UFFDIO_API, &request) == 0) return absl::OkStatus();
   return MakeErrnoError("UFFDIO_API with fork, remap, remove and unmap events failed");
+}
+
+absl::Status CheckIoUring() {
+  io_uring_params parameters{};
+  const UniqueFd ring(static_cast<int>(syscall(SYS_io_uring_setup, /*entries=*/1, &parameters)));
+  return ring.IsValid() ? absl::OkStatus() : MakeErrnoError("io_uring_setup failed");
 }
 
 absl::Status CheckCloneNamespaces() {
@@ -114,6 +120,8 @@ std::vector<Diagnosis> DiagnoseMachine() {
        "Run flockforkd, `flockfork local` and this check as root; a container must be privileged."},
       {"userfaultfd", CheckUserfaultfd(),
        "Run as root on a kernel with CONFIG_USERFAULTFD, without a seccomp filter that denies it."},
+      {"io_uring", CheckIoUring(),
+       "Run as root on a kernel with CONFIG_IO_URING, and set kernel.io_uring_disabled to 0 or 1."},
       {"namespaces for clones", CheckCloneNamespaces(),
        "Run as root on a kernel with CONFIG_PID_NS and CONFIG_TIME_NS."},
       {"checkpoint support", CheckReadable("/proc/sys/kernel/ns_last_pid"),

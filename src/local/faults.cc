@@ -6,9 +6,7 @@
 #include <array>
 #include <csignal>
 #include <iostream>
-#include <thread>
 
-#include "base/socket_io.h"
 #include "config/daemon_config.h"
 #include "local/daemon_startup.h"
 #include "local/directory_lock.h"
@@ -18,7 +16,6 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kRestartTimeout = 20s;
-constexpr Duration kKeeperPollInterval = 5ms;
 constexpr char kFillerFileName[] = "filler";
 
 absl::Status UpdateState(const RunningPool& pool, const Node& node,
@@ -64,24 +61,9 @@ absl::Status KillNode(const RunningPool& pool, const Node& node) {
   return SetFlags<false, &NodeState::is_paused>(pool, node);
 }
 
-// The keeper shares the daemon's descriptors, so the daemon's sockets stay bound until the keeper
-// has ended the clones and exited.
-absl::Status WaitForKeeperExit(const Node& node) {
-  const std::filesystem::path socket_path = node.directory / kGuestSocketName;
-  const TimePoint deadline = Clock::now() + kRestartTimeout;
-  for (UniqueFd connection; ConnectUnixSocket(socket_path.c_str(), connection) == 0;) {
-    if (Clock::now() > deadline) {
-      return absl::DeadlineExceededError("the keeper of the previous daemon has not exited");
-    }
-    std::this_thread::sleep_for(kKeeperPollInterval);
-  }
-  return absl::OkStatus();
-}
-
 absl::Status RestartNode(const RunningPool& pool, const Node& node) {
   FF_RETURN_IF_ERROR(KillDaemon(pool, node));
   FF_RETURN_IF_ERROR(ResumeNode(pool, node));
-  FF_RETURN_IF_ERROR(WaitForKeeperExit(node));
   FF_ASSIGN_OR_RETURN(const NodeState state, ReadNodeState(node));
   const bool is_isolated = state.IsIsolated();
   absl::Status status = StartDaemons(pool, {node}, is_isolated ? 0s : kRestartTimeout);

@@ -61,10 +61,6 @@ std::set<pid_t> StopProcesses(const NamespaceInodes& namespaces) {
   return pids;
 }
 
-bool IsKeeper(pid_t pid) {
-  return ReadTextFile(absl::StrCat("/proc/", pid, "/comm")).value_or("") == "ff-keeper\n";
-}
-
 }  // namespace
 
 void PauseProcesses(const NamespaceInodes& namespaces) { StopProcesses(namespaces); }
@@ -72,10 +68,7 @@ void PauseProcesses(const NamespaceInodes& namespaces) { StopProcesses(namespace
 void ResumeProcesses(const NamespaceInodes& namespaces) { SignalProcesses(namespaces, SIGCONT); }
 
 absl::Status KillProcesses(const NamespaceInodes& namespaces) {
-  // Keepers go last: they hold the userfaultfds, without which a clone would read zeros.
-  for (const pid_t pid : StopProcesses(namespaces)) {
-    if (!IsKeeper(pid)) kill(pid, SIGKILL);
-  }
+  StopProcesses(namespaces);  // So that none can react to the death of another.
   const TimePoint deadline = Clock::now() + kExitTimeout;
   while (true) {
     const std::set<pid_t> pids = SignalProcesses(namespaces, SIGKILL);

@@ -1,5 +1,5 @@
 // Signals "every process of a host", which means every process in its network namespace: the
-// daemon, its keeper, clones, snapshots, and parents from `flockfork run` with their children.
+// daemon, clones, snapshots, and parents from `flockfork run` with their children.
 #pragma once
 
 #include <sys/types.h>

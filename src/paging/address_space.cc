@@ -1,6 +1,7 @@
 #include "paging/address_space.h"
 
 #include <array>
+#include <set>
 #include <utility>
 
 #include "base/status.h"
@@ -153,6 +154,19 @@ std::pair<AddressSpace::Outcome, uint64_t> AddressSpace::PrepareHugePage(PageInd
 void AddressSpace::Wipe(AddressRange range) {
   const absl::MutexLock lock(&mutex_);
   tracker_.Wipe(range);
+}
+
+void AddressSpace::WipeUnmappedParts(std::span<const AddressRange> mappings) {
+  std::set<uint64_t> bounds;
+  for (const AddressRange mapping : mappings) bounds.insert({mapping.address, mapping.GetEnd()});
+  // Between two adjacent bounds a region is omitted either entirely or not at all.
+  for (uint64_t start = 0; const uint64_t end : bounds) {
+    for (const Region& region : FindImageRegions(MakeRange(std::exchange(start, end), end))) {
+      if (userfaultfd_.ProbePage(region.range.address) == Outcome::kNotRegistered) {
+        Wipe(region.range);
+      }
+    }
+  }
 }
 
 std::optional<uint64_t> AddressSpace::FindAddress(PageRange pages) const {

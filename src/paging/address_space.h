@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -30,7 +31,7 @@ class AddressSpace {
   struct Messages {
     std::vector<uint64_t> fault_addresses;  // Already added to GetPendingFaults().
     std::vector<std::shared_ptr<AddressSpace>> children;
-    // If not OK, the process must be killed, and stay unserved until it is gone.
+    // If not OK, the process must be killed.
     absl::Status tracking_status;
   };
 
@@ -60,6 +61,10 @@ class AddressSpace {
   std::pair<Outcome, uint64_t> PrepareHugePage(PageIndex first_page);
 
   void Wipe(AddressRange range);
+
+  // Forgets the image pages that fork(2) has omitted from this child, which has not run yet.
+  // `mappings` must include the parent's MADV_DONTFORK mappings. Others do no harm.
+  void WipeUnmappedParts(std::span<const AddressRange> mappings);
 
   // Returns the address of `pages` if they are mapped contiguously.
   std::optional<uint64_t> FindAddress(PageRange pages) const;

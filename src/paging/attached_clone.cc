@@ -22,7 +22,8 @@ constexpr uint64_t kAddressLimit = uint64_t{1} << 62;
 
 absl::StatusOr<std::unique_ptr<CloneMemory>> AttachedClone::Create(
     std::shared_ptr<ReceivedImage> image, const PagerOptions& options, PagingCounters& counters,
-    UniqueFd userfaultfd, pid_t pid, int kill_pidfd, std::function<void(absl::Status)> on_failure) {
+    CloneUserfaultfds userfaultfds, pid_t pid, int kill_pidfd,
+    std::function<void(absl::Status)> on_failure) {
   absl::Cleanup kill_clone = [kill_pidfd] { KillProcess(kill_pidfd); };
   FF_ASSIGN_OR_RETURN(CloneHandle handle, CloneHandle::Open(pid, kill_pidfd));
   std::unique_ptr<AttachedClone> clone(new AttachedClone(std::move(image)));
@@ -34,7 +35,7 @@ absl::StatusOr<std::unique_ptr<CloneMemory>> AttachedClone::Create(
                                             .counters = counters,
                                             .on_failure = std::move(on_failure),
                                             .on_timer = [self] { self->RecordSample(); }},
-                                           std::move(userfaultfd), std::move(handle)));
+                                           std::move(userfaultfds), std::move(handle)));
   std::move(kill_clone).Cancel();
   self->clone_space_ = &self->handler_->GetCloneSpace();
   self->image_->AddHandler(*self->handler_);

@@ -19,7 +19,7 @@ class AttachedClone final : public CloneMemory {
   // See Generation::AttachClone. The clone is killed if this fails.
   static absl::StatusOr<std::unique_ptr<CloneMemory>> Create(
       std::shared_ptr<ReceivedImage> image, const PagerOptions& options, PagingCounters& counters,
-      UniqueFd userfaultfd, pid_t pid, int kill_pidfd,
+      CloneUserfaultfds userfaultfds, pid_t pid, int kill_pidfd,
       std::function<void(absl::Status)> on_failure);
 
   ~AttachedClone() override;

@@ -1,70 +1,47 @@
 #include "paging/clone_handle.h"
 
-#include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
+#include <absl/strings/str_cat.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-#include <algorithm>
-#include <filesystem>
-#include <string>
-#include <utility>
-
 #include "base/pidfd.h"
+#include "base/procfs.h"
 #include "base/status.h"
-#include "base/text_file.h"
 
 namespace flockfork {
 namespace {
 
 constexpr int kAdviceCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does not define.
 
-std::string ReadPidNamespace(pid_t pid) {
-  std::error_code error;
-  return std::filesystem::read_symlink(absl::StrFormat("/proc/%d/ns/pid", pid), error);
-}
-
-// Only mappings that are registered with a userfaultfd can have unfetched pages.
-void AppendFlaggedRanges(pid_t pid, std::initializer_list<absl::string_view> flags,
-                         std::vector<AddressRange>& ranges) {
-  const auto smaps = ReadTextFile(absl::StrFormat("/proc/%d/smaps", pid));
-  if (!smaps.ok()) return;
-  AddressRange mapping;
-  for (const absl::string_view line : absl::StrSplit(*smaps, '\n')) {
-    const std::pair<absl::string_view, absl::string_view> bounds =
-        absl::StrSplit(line.substr(0, line.find(' ')), '-');
-    if (uint64_t start = 0, end = 0;
-        absl::SimpleHexAtoi(bounds.first, &start) && absl::SimpleHexAtoi(bounds.second, &end)) {
-      mapping = {start, end - start};
-    } else if (absl::StartsWith(line, "VmFlags:") && absl::StrContains(line, " um") &&
-               std::ranges::any_of(flags,
-                                   [line](auto flag) { return absl::StrContains(line, flag); })) {
-      ranges.push_back(mapping);
-    }
+// `process_path` is relative to /proc/self. Returns no mappings if the process has exited.
+absl::StatusOr<std::vector<ProcMapping>> ReadProcessSmaps(const std::string& process_path) {
+  const auto tids = ListProcDirectory(getpid(), process_path + "/task");
+  if (absl::IsNotFound(tids.status())) return std::vector<ProcMapping>();
+  FF_RETURN_IF_ERROR(tids.status());
+  // A thread that has exited, even the first, lists no mappings.
+  for (const int tid : *tids) {
+    auto mappings = ReadMappings(getpid(), absl::StrCat(process_path, "/task/", tid, "/smaps"));
+    if (mappings.ok() ? !mappings->empty() : !absl::IsNotFound(mappings.status())) return mappings;
   }
+  return std::vector<ProcMapping>();
 }
 
 }  // namespace
 
 absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd) {
   CloneHandle handle;
-  handle.pid_ = pid;
-  handle.pid_namespace_ = ReadPidNamespace(pid);
   FF_ASSIGN_OR_RETURN(handle.pidfd_, OpenPidfd(pid));
-  const std::string memory_path = absl::StrFormat("/proc/%d/mem", pid);
-  handle.memory_fd_.Reset(open(memory_path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!handle.memory_fd_.IsValid()) return MakeErrnoError("open(%s)", memory_path);
+  FF_ASSIGN_OR_RETURN(handle.memory_fd_, OpenProcFile(pid, "mem", O_RDONLY));
+  FF_ASSIGN_OR_RETURN(handle.proc_directory_, OpenProcFile(pid, "root/proc", O_PATH));
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
+  handle.inner_pid_ = ParseInnerTid(status_text);
   handle.kill_pidfd_.Reset(fcntl(kill_pidfd, F_DUPFD_CLOEXEC, 0));
   if (!handle.kill_pidfd_.IsValid()) return MakeErrnoError("dup(kill_pidfd=%d)", kill_pidfd);
-  FF_ASSIGN_OR_RETURN(handle.keeper_registration_, RegisterWithKeeper(handle.kill_pidfd_.Get()));
   return handle;
 }
 
 void CloneHandle::Kill() const { KillProcess(kill_pidfd_.Get()); }
-
-bool CloneHandle::HasNamespaceExited() const { return HasProcessExited(kill_pidfd_.Get()); }
 
 bool CloneHandle::ReadMemory(uint64_t address, std::span<std::byte> destination) const {
   return pread(memory_fd_.Get(), destination.data(), destination.size(),
@@ -77,25 +54,34 @@ int CloneHandle::CollapseBlock(uint64_t address) const {
   return syscall(SYS_process_madvise, pidfd_.Get(), &block, 1, kAdviceCollapse, 0) < 0 ? errno : 0;
 }
 
-std::vector<AddressRange> CloneHandle::ReadUninheritedRanges() const {
-  std::vector<AddressRange> ranges;
-  AppendFlaggedRanges(pid_, {" wf", " dc"}, ranges);
-  // After the exit, pid_ may belong to another process.
-  if (HasProcessExited(pidfd_.Get())) return {};
-  return ranges;
+absl::StatusOr<CloneHandle::ForkAdvice> CloneHandle::ReadCloneAdvice() const {
+  ForkAdvice advice;
+  FF_RETURN_IF_ERROR(AppendAdvice(inner_pid_, advice));
+  return advice;
 }
 
-std::vector<AddressRange> CloneHandle::ReadWipedRangesOfDescendants() const {
-  std::vector<AddressRange> ranges;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
-       entry.increment(error)) {
-    if (pid_t pid = 0; absl::SimpleAtoi(entry->path().filename().native(), &pid) && pid != pid_ &&
-                       ReadPidNamespace(pid) == pid_namespace_) {
-      AppendFlaggedRanges(pid, {" wf"}, ranges);
-    }
+absl::StatusOr<CloneHandle::ForkAdvice> CloneHandle::ReadDescendantAdvice() const {
+  FF_ASSIGN_OR_RETURN(const std::vector<int> pids, ListProcDirectory(getpid(), GetProcPath()));
+  ForkAdvice advice;
+  for (const int pid : pids) {
+    // Entries that are not processes are listed as 0.
+    if (pid != 0 && pid != inner_pid_) FF_RETURN_IF_ERROR(AppendAdvice(pid, advice));
   }
-  return ranges;
+  return advice;
+}
+
+// Relative to /proc/self.
+std::string CloneHandle::GetProcPath() const { return absl::StrCat("fd/", proc_directory_.Get()); }
+
+absl::Status CloneHandle::AppendAdvice(int inner_pid, ForkAdvice& advice) const {
+  FF_ASSIGN_OR_RETURN(const std::vector<ProcMapping> mappings,
+                      ReadProcessSmaps(absl::StrCat(GetProcPath(), "/", inner_pid)));
+  for (const ProcMapping& mapping : mappings) {
+    if (!mapping.HasFlag("um")) continue;
+    if (mapping.HasFlag("wf")) advice.wiped_ranges.push_back(mapping.range);
+    if (mapping.HasFlag("dc")) advice.omitted_ranges.push_back(mapping.range);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

@@ -10,19 +10,23 @@
 
 #include "base/page.h"
 #include "base/unique_fd.h"
-#include "paging/keeper.h"
 
 namespace flockfork {
 
-// Access from outside to a clone's first process, registered with the keeper. Thread-safe.
+// Access from outside to a clone's processes. Thread-safe.
 class CloneHandle {
  public:
-  // Duplicates `kill_pidfd`; see Generation::AttachClone.
+  // The registered mappings that fork(2) does not copy. userfaultfd reports neither advice.
+  struct ForkAdvice {
+    std::vector<AddressRange> wiped_ranges;    // MADV_WIPEONFORK
+    std::vector<AddressRange> omitted_ranges;  // MADV_DONTFORK
+  };
+
+  // Call it before guest code has run. Duplicates `kill_pidfd`; see Generation::AttachClone.
   static absl::StatusOr<CloneHandle> Open(pid_t pid, int kill_pidfd);
 
   // Kills the clone's PID namespace.
   void Kill() const;
-  bool HasNamespaceExited() const;
 
   // Returns false, without raising a fault, if a page is not resident.
   bool ReadMemory(uint64_t address, std::span<std::byte> destination) const;
@@ -30,20 +34,21 @@ class CloneHandle {
   // Applies MADV_COLLAPSE to the 2 MiB at `address`. Returns 0 or an errno value.
   int CollapseBlock(uint64_t address) const;
 
-  // Returns the mappings with MADV_WIPEONFORK or MADV_DONTFORK, which userfaultfd does not report.
-  std::vector<AddressRange> ReadUninheritedRanges() const;
-  // Returns the mappings with MADV_WIPEONFORK of all other processes in the clone's PID namespace.
-  std::vector<AddressRange> ReadWipedRangesOfDescendants() const;
+  // Returns the advice of the clone's first process, or of all its other processes together.
+  absl::StatusOr<ForkAdvice> ReadCloneAdvice() const;
+  absl::StatusOr<ForkAdvice> ReadDescendantAdvice() const;
 
  private:
   CloneHandle() = default;
 
-  pid_t pid_ = 0;
-  std::string pid_namespace_;
+  std::string GetProcPath() const;
+  absl::Status AppendAdvice(int inner_pid, ForkAdvice& advice) const;
+
   UniqueFd pidfd_;
   UniqueFd memory_fd_;
   UniqueFd kill_pidfd_;
-  KeeperRegistration keeper_registration_;
+  UniqueFd proc_directory_;  // The /proc of the clone's PID namespace.
+  int inner_pid_ = 0;
 };
 
 }  // namespace flockfork

@@ -11,8 +11,8 @@ namespace flockfork {
 // Serves the page faults of one clone and of its fork(2) descendants. Thread-safe.
 class CloneMemory {
  public:
-  // Kills the clone's PID namespace and waits until none of its processes can run before any
-  // userfaultfd closes. No callback runs afterwards. Must not be called from the failure callback.
+  // Kills the clone's PID namespace, without waiting. No callback runs afterwards. Must not be
+  // called from the failure callback.
   virtual ~CloneMemory() = default;
 
   // Asks for the image pages behind `range`, which needs no alignment. Affects speed only.

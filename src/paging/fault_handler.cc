@@ -21,24 +21,28 @@ constexpr Duration kMaxDeliveryDelay = 100ms;
 constexpr Duration kFaultRetryInterval = 50ms;
 constexpr Duration kIdleTimerInterval = 250ms;
 
-bool IsAlive(const std::shared_ptr<AddressSpace>& address_space) {
-  return IsAddressSpaceAlive(address_space->GetUserfaultfd().GetFd());
-}
-
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<FaultHandler>> FaultHandler::Create(Dependencies dependencies,
-                                                                   UniqueFd userfaultfd,
+                                                                   CloneUserfaultfds userfaultfds,
                                                                    CloneHandle clone) {
   UniqueFd stop_event(eventfd(0, EFD_CLOEXEC));
   if (!stop_event.IsValid()) return MakeErrnoError("eventfd");
-  return std::unique_ptr<FaultHandler>(new FaultHandler(
-      std::move(dependencies), std::move(userfaultfd), std::move(clone), std::move(stop_event)));
+  FF_ASSIGN_OR_RETURN(UserfaultfdPins pins,
+                      UserfaultfdPins::Create(std::move(userfaultfds.pin_ring),
+                                              std::move(userfaultfds.fork_barrier),
+                                              dependencies.options.max_descendant_count + 1));
+  std::unique_ptr<FaultHandler> handler(
+      new FaultHandler(std::move(dependencies), std::move(userfaultfds.memory), std::move(pins),
+                       std::move(clone), std::move(stop_event)));
+  FF_RETURN_IF_ERROR(handler->pins_.Pin(handler->clone_space_->GetUserfaultfd()));
+  return handler;
 }
 
-FaultHandler::FaultHandler(Dependencies dependencies, UniqueFd userfaultfd, CloneHandle clone,
-                           UniqueFd stop_event)
+FaultHandler::FaultHandler(Dependencies dependencies, UniqueFd userfaultfd, UserfaultfdPins pins,
+                           CloneHandle clone, UniqueFd stop_event)
     : dependencies_(std::move(dependencies)),
+      pins_(std::move(pins)),
       clone_(std::move(clone)),
       stop_event_(std::move(stop_event)),
       clone_space_(std::make_shared<AddressSpace>(std::move(userfaultfd), dependencies_.image,
@@ -53,11 +57,6 @@ FaultHandler::~FaultHandler() {
   clone_.Kill();
   thread_.request_stop();
   eventfd_write(stop_event_.Get(), 1);
-  if (thread_.joinable()) thread_.join();
-  collapser_.reset();
-  while (std::ranges::any_of(address_spaces_, IsAlive) && !clone_.HasNamespaceExited()) {
-    std::this_thread::sleep_for(1ms);
-  }
 }
 
 void FaultHandler::Start() {
@@ -155,10 +154,11 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
 absl::Status FaultHandler::WaitAndReadMessages(Duration timeout) {
   const AddressSpaces address_spaces = GetAddressSpaces();
   std::vector<pollfd> descriptors;
-  descriptors.reserve(address_spaces.size() + 1);
+  descriptors.reserve(address_spaces.size() + 2);
   for (const auto& address_space : address_spaces) {
     descriptors.push_back({.fd = address_space->GetUserfaultfd().GetFd(), .events = POLLIN});
   }
+  descriptors.push_back({.fd = pins_.GetBarrierEventFd(), .events = POLLIN});
   descriptors.push_back({.fd = stop_event_.Get(), .events = POLLIN});
   const timespec interval{.tv_nsec = std::chrono::nanoseconds(timeout).count()};
   if (ppoll(descriptors.data(), descriptors.size(), &interval, nullptr) <= 0) {
@@ -167,7 +167,7 @@ absl::Status FaultHandler::WaitAndReadMessages(Duration timeout) {
   for (size_t index = 0; index < address_spaces.size(); ++index) {
     if (descriptors[index].revents != 0) FF_RETURN_IF_ERROR(ReadMessages(address_spaces[index]));
   }
-  return absl::OkStatus();
+  return descriptors[address_spaces.size()].revents != 0 ? pins_.ReleaseForks() : absl::OkStatus();
 }
 
 absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& address_space) {
@@ -175,34 +175,46 @@ absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& add
   for (const uint64_t address : messages.fault_addresses) {
     unhandled_faults_.push_back({address_space, address});
   }
-  if (messages.children.empty()) return messages.tracking_status;
+  FF_RETURN_IF_ERROR(messages.tracking_status);
+  if (messages.children.empty()) return absl::OkStatus();
+  return AddChildren(*address_space, messages.children);
+}
 
-  absl::Status advice_status;
-  if (address_space == clone_space_) {
-    for (const AddressRange range : clone_.ReadUninheritedRanges()) {
-      for (const auto& child : messages.children) child->Wipe(range);
-    }
-  } else {
-    // The event does not name the process that forked, so the advice cannot be applied safely.
-    const auto holds_image_pages = [&](AddressRange range) {
-      return !address_space->FindImageRegions(range).empty();
-    };
-    if (std::ranges::any_of(clone_.ReadWipedRangesOfDescendants(), holds_image_pages)) {
-      advice_status = absl::UnimplementedError(
+// The children's forks wait at the barrier, and a failure leaves them there.
+absl::Status FaultHandler::AddChildren(const AddressSpace& parent, const AddressSpaces& children) {
+  const size_t max_count = dependencies_.options.max_descendant_count;
+  const auto exceeds_limit = [&] {
+    return GetAddressSpaces().size() - 1 + children.size() > max_count;
+  };
+  if (exceeds_limit()) RemoveExitedDescendants();
+  if (exceeds_limit()) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "the clone has more than %d fork(2) descendants that share its image", max_count));
+  }
+  FF_RETURN_IF_ERROR(ApplyForkAdvice(parent, children));
+  for (const auto& child : children) FF_RETURN_IF_ERROR(pins_.Pin(child->GetUserfaultfd()));
+  const std::lock_guard lock(mutex_);
+  address_spaces_.insert(address_spaces_.end(), children.begin(), children.end());
+  return absl::OkStatus();
+}
+
+// A fork event does not name its process, so for a descendant the advice of all is considered.
+absl::Status FaultHandler::ApplyForkAdvice(const AddressSpace& parent,
+                                           const AddressSpaces& children) const {
+  const bool is_clone = &parent == clone_space_.get();
+  FF_ASSIGN_OR_RETURN(const CloneHandle::ForkAdvice advice,
+                      is_clone ? clone_.ReadCloneAdvice() : clone_.ReadDescendantAdvice());
+  for (const AddressRange range : advice.wiped_ranges) {
+    if (is_clone) {
+      for (const auto& child : children) child->Wipe(range);
+    } else if (!parent.FindImageRegions(range).empty()) {
+      return absl::UnimplementedError(
           "a child of the clone forked after MADV_WIPEONFORK on inherited memory; "
           "give that advice in the clone itself");
     }
   }
-  const size_t max_count = dependencies_.options.max_descendant_count;
-  if (GetAddressSpaces().size() + messages.children.size() > max_count + 1) {
-    RemoveExitedDescendants();
-  }
-  const std::lock_guard lock(mutex_);
-  address_spaces_.insert(address_spaces_.end(), messages.children.begin(), messages.children.end());
-  FF_RETURN_IF_ERROR(advice_status);  // Only now: a dropped userfaultfd would give the child zeros.
-  if (address_spaces_.size() <= max_count + 1) return messages.tracking_status;
-  return absl::ResourceExhaustedError(absl::StrFormat(
-      "the clone has more than %d fork(2) descendants that share its image", max_count));
+  for (const auto& child : children) child->WipeUnmappedParts(advice.omitted_ranges);
+  return absl::OkStatus();
 }
 
 FaultHandler::Outcome FaultHandler::HandleFault(AddressSpace& address_space, uint64_t address) {
@@ -253,8 +265,12 @@ absl::Status FaultHandler::RetryPendingFaults(TimePoint now) {
 void FaultHandler::RemoveExitedDescendants() {
   AddressSpaces address_spaces = GetAddressSpaces();
   std::erase_if(address_spaces, [&](const auto& address_space) {
-    return address_space != clone_space_ && !IsAlive(address_space);
+    const Userfaultfd& userfaultfd = address_space->GetUserfaultfd();
+    if (address_space == clone_space_ || IsAddressSpaceAlive(userfaultfd.GetFd())) return false;
+    pins_.Unpin(userfaultfd);
+    return true;
   });
+  pins_.RemoveExitedBarriers();
   const std::lock_guard lock(mutex_);
   address_spaces_.swap(address_spaces);
 }

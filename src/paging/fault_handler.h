@@ -9,11 +9,13 @@
 #include <thread>
 #include <vector>
 
+#include "base/clone_userfaultfds.h"
 #include "paging/address_space.h"
 #include "paging/clone_handle.h"
 #include "paging/huge_page_collapser.h"
 #include "paging/options.h"
 #include "paging/page_provider.h"
+#include "paging/userfaultfd_pins.h"
 
 namespace flockfork {
 
@@ -33,10 +35,10 @@ class FaultHandler {
   };
 
   static absl::StatusOr<std::unique_ptr<FaultHandler>> Create(Dependencies dependencies,
-                                                              UniqueFd userfaultfd,
+                                                              CloneUserfaultfds userfaultfds,
                                                               CloneHandle clone);
 
-  // Kills the clone, and waits until none of its processes can run.
+  // Kills the clone.
   ~FaultHandler();
 
   // Starts the handler's thread.
@@ -61,8 +63,8 @@ class FaultHandler {
   using AddressSpaces = std::vector<std::shared_ptr<AddressSpace>>;
   using Outcome = AddressSpace::Outcome;
 
-  FaultHandler(Dependencies dependencies, UniqueFd userfaultfd, CloneHandle clone,
-               UniqueFd stop_event);
+  FaultHandler(Dependencies dependencies, UniqueFd userfaultfd, UserfaultfdPins pins,
+               CloneHandle clone, UniqueFd stop_event);
 
   AddressSpaces GetAddressSpaces() const;
   Outcome InstallPages(AddressSpace& address_space, ConstPageSpan pages);
@@ -71,11 +73,14 @@ class FaultHandler {
   absl::Status RunEventLoop(const std::stop_token& stop_token);
   absl::Status WaitAndReadMessages(Duration timeout);
   absl::Status ReadMessages(const std::shared_ptr<AddressSpace>& address_space);
+  absl::Status AddChildren(const AddressSpace& parent, const AddressSpaces& children);
+  absl::Status ApplyForkAdvice(const AddressSpace& parent, const AddressSpaces& children) const;
   Outcome HandleFault(AddressSpace& address_space, uint64_t address);
   absl::Status RetryPendingFaults(TimePoint now);
   void RemoveExitedDescendants();
 
   const Dependencies dependencies_;
+  UserfaultfdPins pins_;
   const CloneHandle clone_;
   const UniqueFd stop_event_;
   const std::shared_ptr<AddressSpace> clone_space_;

@@ -314,6 +314,44 @@ TEST_F(FaultHandlerTest, ChildSeesZerosInRangesThatItDoesNotInherit) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
+TEST_F(FaultHandlerTest, GrowthIntoTheGapOfADescendantsDontForkAdviceIsZero) {
+  TestFork fork(host_, image_);
+  fork.StartClone([&] {
+    RunInChild([&] {
+      AdvisePages({20, 8}, MADV_DONTFORK);
+      RunInChild([&] {
+        RemapPages(GetTestPage(14), 6, 14, 0);
+        FF_CHECK(IsZero(GetTestPage(20), 8));
+        CheckPages({28, 4});
+      });
+      CheckPages({20, 8});
+    });
+  });
+  EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
+}
+
+TEST_F(FaultHandlerTest, DontForkAdviceOfOneDescendantDoesNotAffectAnother) {
+  std::atomic<uint64_t>& step = CreateSharedCounter();
+  TestFork test_fork(host_, image_);
+  test_fork.StartClone([&] {
+    if (fork() == 0) {
+      AdvisePages({20, 8}, MADV_DONTFORK);
+      step = 1;
+      pause();
+    }
+    FF_CHECK(WaitUntil([&] { return step == 1; }));
+    RunInChild([&] {
+      AdvisePages({18, 4}, MADV_DONTFORK);
+      RunInChild([&] {
+        RemapPages(GetTestPage(14), 4, 8, 0);
+        FF_CHECK(IsZero(GetTestPage(18), 4));
+        CheckPages({22, 6});
+      });
+    });
+  });
+  EXPECT_EQ(test_fork.GetClone().WaitForExit(), 0);
+}
+
 TEST_F(FaultHandlerTest, FailsACloneWhoseChildForksAfterGivingForkAdvice) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {

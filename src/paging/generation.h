@@ -7,8 +7,8 @@
 #include <functional>
 #include <memory>
 
+#include "base/clone_userfaultfds.h"
 #include "base/page_source.h"
-#include "base/unique_fd.h"
 #include "paging/clone_memory.h"
 #include "proto/image.pb.h"
 #include "transport/peer_group.h"
@@ -42,15 +42,15 @@ class Generation : public PageSource {
   // Returns whether this host has the snapshot, or is a standby that holds the whole image.
   virtual bool IsComplete() const = 0;
 
-  // Starts serving `userfaultfd`, on which the layout's memory extents are registered in missing
-  // mode, with the FORK, REMAP, REMOVE and UNMAP events enabled. `pid` owns that memory. SIGKILL to
-  // `kill_pidfd`, which is duplicated, must end the clone's whole PID namespace.
+  // Starts serving `userfaultfds`, with which the layout's memory extents are registered. `pid`
+  // owns that memory, has run no guest code, and sees its own PID namespace in /proc. SIGKILL to
+  // `kill_pidfd`, which is duplicated, must end that namespace.
   //
   // `on_failure` runs at most once, on a pager thread, just before the pager kills the clone. Its
   // status is Unavailable if a fault got no page for the source timeout; any other code is a
   // failure of this attempt only. It must not block or destroy the CloneMemory.
   virtual absl::StatusOr<std::unique_ptr<CloneMemory>> AttachClone(
-      UniqueFd userfaultfd, pid_t pid, int kill_pidfd,
+      CloneUserfaultfds userfaultfds, pid_t pid, int kill_pidfd,
       std::function<void(absl::Status)> on_failure) = 0;
 };
 

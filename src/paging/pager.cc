@@ -30,7 +30,7 @@ class SnapshotGeneration final : public Generation {
   bool IsComplete() const override { return true; }
 
   absl::StatusOr<std::unique_ptr<CloneMemory>> AttachClone(
-      UniqueFd /*userfaultfd*/, pid_t /*pid*/, int /*kill_pidfd*/,
+      CloneUserfaultfds /*userfaultfds*/, pid_t /*pid*/, int /*kill_pidfd*/,
       std::function<void(absl::Status)> /*on_failure*/) override {
     return absl::FailedPreconditionError("a clone cannot run on its parent's host");
   }

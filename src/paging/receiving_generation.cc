@@ -78,9 +78,10 @@ bool ReceivingGeneration::IsComplete() const {
 }
 
 absl::StatusOr<std::unique_ptr<CloneMemory>> ReceivingGeneration::AttachClone(
-    UniqueFd userfaultfd, pid_t pid, int kill_pidfd, std::function<void(absl::Status)> on_failure) {
+    CloneUserfaultfds userfaultfds, pid_t pid, int kill_pidfd,
+    std::function<void(absl::Status)> on_failure) {
   return AttachedClone::Create({shared_from_this(), image_.get()}, context_.options,
-                               context_.counters, std::move(userfaultfd), pid, kill_pidfd,
+                               context_.counters, std::move(userfaultfds), pid, kill_pidfd,
                                std::move(on_failure));
 }
 

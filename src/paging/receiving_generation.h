@@ -29,7 +29,7 @@ class ReceivingGeneration final : public Generation,
                                       uint64_t min_free_bytes) override;
   bool IsComplete() const override;
   absl::StatusOr<std::unique_ptr<CloneMemory>> AttachClone(
-      UniqueFd userfaultfd, pid_t pid, int kill_pidfd,
+      CloneUserfaultfds userfaultfds, pid_t pid, int kill_pidfd,
       std::function<void(absl::Status)> on_failure) override;
 
  private:

@@ -81,9 +81,10 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   FF_ASSIGN_OR_RETURN(Restorer restorer, StartRestorer(request));
   FF_ASSIGN_OR_RETURN(FdTable fd_table, FdTable::Create(restorer, clone_namespace->GetSocket(),
                                                         guest_pidfd.Get(), descriptor));
-  FF_ASSIGN_OR_RETURN(UniqueFd userfaultfd, RestoreMemory(descriptor, restorer, fd_table));
+  FF_ASSIGN_OR_RETURN(CloneUserfaultfds userfaultfds,
+                      RestoreMemory(descriptor, restorer, fd_table));
   FF_RETURN_IF_ERROR(
-      request.attach_pager(std::move(userfaultfd), pid, clone_namespace->GetInitPidfd()));
+      request.attach_pager(std::move(userfaultfds), pid, clone_namespace->GetInitPidfd()));
 
   CreateThreads(descriptor, restorer);
   AssumeIdentity(descriptor.threads(0).credentials(), restorer, restorer.GetProgram());

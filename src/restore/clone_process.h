@@ -7,9 +7,9 @@
 #include <memory>
 #include <span>
 
+#include "base/clone_userfaultfds.h"
 #include "base/page_source.h"
 #include "base/time.h"
-#include "base/unique_fd.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
@@ -20,9 +20,10 @@ struct RestoreRequest {
   int stderr_fd = -1;  // Not owned.
   TimePoint deadline;
   // Called once, on another thread, when the layout's memory extents are mapped and registered and
-  // before any access to them. `userfaultfd` is non-blocking and has the FORK, REMAP, REMOVE and
-  // UNMAP events. SIGKILL to `kill_pidfd`, which is not owned, ends the clone's PID namespace.
-  std::function<absl::Status(UniqueFd userfaultfd, pid_t pid, int kill_pidfd)> attach_pager;
+  // before any access to them. SIGKILL to `kill_pidfd`, which is not owned, ends the clone's PID
+  // namespace.
+  std::function<absl::Status(CloneUserfaultfds userfaultfds, pid_t pid, int kill_pidfd)>
+      attach_pager;
   // Blocking reads of the layout's file extents. A failed read kills the clone. The destructor of
   // CloneProcess waits for a read in progress.
   std::shared_ptr<PageSource> served_files;

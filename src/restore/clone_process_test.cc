@@ -19,7 +19,7 @@ absl::Status RestoreUntilPager(CloneProcess& clone) {
   descriptor.clear_kernel_mappings();
   return clone.Restore({.descriptor = descriptor,
                         .deadline = Clock::now() + 1min,
-                        .attach_pager = [](UniqueFd, pid_t, int) {
+                        .attach_pager = [](CloneUserfaultfds, pid_t, int) {
                           return absl::CancelledError("reached the pager");
                         }});
 }

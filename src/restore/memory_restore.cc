@@ -1,6 +1,7 @@
 #include "restore/memory_restore.h"
 
 #include <fcntl.h>
+#include <linux/io_uring.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -61,27 +62,72 @@ void AddPagedSharedMapping(const proto::Mapping& mapping, Restorer& restorer, Fd
   fd_table.CloseNumber(fd);
 }
 
-absl::Status RegisterExtents(int userfaultfd, const proto::ImageLayout& layout) {
-  uffdio_api api{.api = UFFD_API,
-                 .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
-                             UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_UNMAP};
-  if (ioctl(userfaultfd, UFFDIO_API, &api) != 0) {
-    return MakeErrnoError("UFFDIO_API failed; flockforkd needs CAP_SYS_PTRACE");
-  }
+// Without UFFD_USER_MODE_ONLY, so that system calls wait for missing pages too. The clone's
+// descriptor is closed before it runs, or it would bypass vm.unprivileged_userfaultfd.
+absl::StatusOr<UniqueFd> CreateUserfaultfd(uint64_t features, Restorer& restorer,
+                                           FdTable& fd_table) {
+  restorer.GetProgram().AddCall("userfaultfd", SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK);
+  FF_ASSIGN_OR_RETURN(UniqueFd userfaultfd, fd_table.TakeFile(fd_table.AllocateNumber()));
+  uffdio_api api{.api = UFFD_API, .features = features};
+  if (ioctl(userfaultfd.Get(), UFFDIO_API, &api) == 0) return userfaultfd;
+  return MakeErrnoError("UFFDIO_API failed; flockforkd needs CAP_SYS_PTRACE");
+}
+
+absl::Status RegisterRange(const UniqueFd& userfaultfd, AddressRange range) {
+  uffdio_register request{.range = {range.address, range.size_bytes},
+                          .mode = UFFDIO_REGISTER_MODE_MISSING};
+  if (ioctl(userfaultfd.Get(), UFFDIO_REGISTER, &request) == 0) return absl::OkStatus();
+  return MakeErrnoError("UFFDIO_REGISTER(address=%#x, size_bytes=%d) failed", range.address,
+                        range.size_bytes);
+}
+
+absl::Status RegisterExtents(const UniqueFd& userfaultfd, const proto::ImageLayout& layout) {
   std::vector<AddressRange> extents;
   for (const proto::MemoryExtent& extent : layout.memory_extents()) {
     extents.push_back({extent.address(), extent.page_count() * kPageSize});
   }
   const RangeSet joined_extents(std::move(extents));
   for (const AddressRange& range : joined_extents.GetRanges()) {
-    uffdio_register request{.range = {range.address, range.size_bytes},
-                            .mode = UFFDIO_REGISTER_MODE_MISSING};
-    if (ioctl(userfaultfd, UFFDIO_REGISTER, &request) != 0) {
-      return MakeErrnoError("UFFDIO_REGISTER(address=%#x, size_bytes=%d) failed", range.address,
-                            range.size_bytes);
-    }
+    FF_RETURN_IF_ERROR(RegisterRange(userfaultfd, range));
   }
   return absl::OkStatus();
+}
+
+// Returns the address of an inaccessible mapping of the clone's descriptor `number`. From
+// Linux 6.10 on it is sealed, so that the guest cannot remove it by accident.
+absl::StatusOr<uint64_t> MapSealedPages(int number, uint64_t size_bytes, Restorer& restorer) {
+  constexpr int64_t kSyscallMseal = 462;
+  restorer.GetProgram().AddCall("mmap", SYS_mmap, 0, size_bytes, PROT_NONE, MAP_SHARED, number, 0);
+  FF_ASSIGN_OR_RETURN(const int64_t address, restorer.Run());
+  restorer.GetProgram().AddOptionalCall(kSyscallMseal, address, size_bytes, 0);
+  return address;
+}
+
+// The clone creates the ring, because one cannot be sent through a socket.
+absl::StatusOr<UniqueFd> CreatePinRing(Restorer& restorer, FdTable& fd_table) {
+  restorer.GetProgram().AddCall("io_uring_setup (kernel.io_uring_disabled must not be 2)",
+                                SYS_io_uring_setup,
+                                /*entries=*/1, restorer.Store(io_uring_params{}));
+  const int number = fd_table.AllocateNumber();
+  FF_RETURN_IF_ERROR(MapSealedPages(number, kPageSize, restorer).status());
+  return fd_table.TakeFile(number);
+}
+
+absl::StatusOr<CloneUserfaultfds> CreateCloneUserfaultfds(Restorer& restorer, FdTable& fd_table) {
+  CloneUserfaultfds fds;
+  FF_ASSIGN_OR_RETURN(fds.memory,
+                      CreateUserfaultfd(CloneUserfaultfds::kMemoryFeatures, restorer, fd_table));
+  FF_ASSIGN_OR_RETURN(fds.fork_barrier,
+                      CreateUserfaultfd(UFFD_FEATURE_EVENT_FORK, restorer, fd_table));
+  restorer.GetProgram().AddCall("memfd_create", SYS_memfd_create,
+                                restorer.StoreString(kForkBarrierFileName), 0);
+  const int number = fd_table.AllocateNumber();
+  FF_ASSIGN_OR_RETURN(const uint64_t address, MapSealedPages(number, 2 * kPageSize, restorer));
+  fd_table.CloseNumber(number);
+  FF_RETURN_IF_ERROR(RegisterRange(fds.memory, {address, kPageSize}));
+  FF_RETURN_IF_ERROR(RegisterRange(fds.fork_barrier, {address + kPageSize, kPageSize}));
+  FF_ASSIGN_OR_RETURN(fds.pin_ring, CreatePinRing(restorer, fd_table));
+  return fds;
 }
 
 }  // namespace
@@ -98,24 +144,26 @@ void AddMappingCalls(const proto::Mapping& mapping, int fd, SyscallProgram& prog
   }
 }
 
-absl::StatusOr<UniqueFd> RestoreMemory(const proto::Descriptor& descriptor, Restorer& restorer,
-                                       FdTable& fd_table) {
+absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descriptor,
+                                                Restorer& restorer, FdTable& fd_table) {
   FF_RETURN_IF_ERROR(ClearAddressSpace(descriptor, restorer));
   SyscallProgram& program = restorer.GetProgram();
+  // Memory files are mapped later. Anonymous memory keeps their addresses occupied while the kernel
+  // chooses one for the ring, which cannot be mapped at a fixed address.
   for (const proto::Mapping& mapping : descriptor.mappings()) {
-    if (mapping.has_memory_file_index()) continue;
-    if (mapping.is_shared()) {
+    if (mapping.is_shared() && !mapping.has_memory_file_index()) {
       AddPagedSharedMapping(mapping, restorer, fd_table);
     } else {
       AddMappingCalls(mapping, -1, program);
     }
   }
-  // Without UFFD_USER_MODE_ONLY, so that system calls wait for missing pages too. The clone's
-  // descriptor is closed before it runs, or it would bypass vm.unprivileged_userfaultfd.
-  program.AddCall("userfaultfd", SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK);
-  FF_ASSIGN_OR_RETURN(UniqueFd userfaultfd, fd_table.TakeFile(fd_table.AllocateNumber()));
-  FF_RETURN_IF_ERROR(RegisterExtents(userfaultfd.Get(), descriptor.layout()));
-  return userfaultfd;
+  FF_ASSIGN_OR_RETURN(CloneUserfaultfds fds, CreateCloneUserfaultfds(restorer, fd_table));
+  for (const proto::Mapping& mapping : descriptor.mappings()) {
+    if (!mapping.has_memory_file_index()) continue;
+    program.AddCall("munmap", SYS_munmap, mapping.address(), mapping.page_count() * kPageSize);
+  }
+  FF_RETURN_IF_ERROR(RegisterExtents(fds.memory, descriptor.layout()));
+  return fds;
 }
 
 }  // namespace flockfork

@@ -1,13 +1,14 @@
 #pragma once
 
+#include "base/clone_userfaultfds.h"
 #include "restore/fd_table.h"
 
 namespace flockfork {
 
 // Replaces the process's mappings with the descriptor's private ones, which stay empty, and moves
-// the vDSO. Returns a userfaultfd with which the layout's memory extents are registered.
-absl::StatusOr<UniqueFd> RestoreMemory(const proto::Descriptor& descriptor, Restorer& restorer,
-                                       FdTable& fd_table);
+// the vDSO. The layout's memory extents are registered with the result.
+absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descriptor,
+                                                Restorer& restorer, FdTable& fd_table);
 
 // Adds the calls that create `mapping`. `fd` is its memory file in the clone, or -1.
 void AddMappingCalls(const proto::Mapping& mapping, int fd, SyscallProgram& program);

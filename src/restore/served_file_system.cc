@@ -78,9 +78,9 @@ absl::StatusOr<UniqueFd> CreateMount(int device_fd) {
 
 }  // namespace
 
-// A process that waits for a FUSE reply cannot be killed until /dev/fuse is closed, and the keeper
-// holds the daemon's descriptor table open until the clones are dead. So the thread that serves
-// requests keeps /dev/fuse in a table of its own, and leaves reading pages to the executor.
+// A process that waits for a FUSE reply cannot be killed until /dev/fuse is closed, and it may be a
+// thread of the daemon, which then keeps the daemon's descriptor table open. So the thread that
+// serves requests keeps /dev/fuse in a table of its own, and leaves reading pages to the executor.
 class ServedFileSystem::Server {
  public:
   Server(const proto::Descriptor& descriptor, std::shared_ptr<PageSource> pages,

@@ -63,6 +63,28 @@ def test_blocked_reader_never_reads_a_zero(create_pool, reader):
         parent.communicate(timeout=60)
 
 
+@pytest.mark.parametrize("reader", ["clone", "child"])
+def test_reader_that_outlives_its_daemon_stays_blocked(create_pool, reader):
+    pool = create_pool(1 + CLONE_COUNT, settings=SETTINGS)
+    state_path = pool.directory / "state"
+    start_blocked_readers(pool, state_path, reader)
+    daemon_pids = {row["host"]: row["pid"] for row in pool.read_json("local", "status")}
+    for host in CLONE_HOSTS.split(","):
+        # A stopped init process cannot end its clone when the daemon dies.
+        for children_path in Path(f"/proc/{daemon_pids[host]}/task").glob("*/children"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                for child_pid in children_path.read_text().split():
+                    os.kill(int(child_pid), signal.SIGSTOP)
+    pool.inject_fault(CLONE_HOSTS, "kill-daemon")
+    pool.inject_fault("host0", "heal")
+
+    # The hosts' leases expire seconds after the kernel has released all of the daemons' files.
+    log_path = pool.directory / "host0" / "log"
+    wait_until(lambda: log_path.read_text().count("is fenced") >= CLONE_COUNT)
+    assert get_wait_channels(state_path).count("handle_userfault") == CLONE_COUNT
+    assert state_path.read_bytes()[1:] == b"r" * CLONE_COUNT
+
+
 def test_blocked_reader_continues_when_the_source_returns(create_pool):
     pool = create_pool(1 + CLONE_COUNT, settings=SETTINGS)
     state_path = pool.directory / "state"

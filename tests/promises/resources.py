@@ -10,7 +10,7 @@ from promises.client import Client
 
 CLEANUP_SECONDS = 60.0
 POLL_SECONDS = 0.5
-IDLE_RESOURCES = Counter({"process flockforkd": 1, "process ff-keeper": 1})
+IDLE_RESOURCES = Counter({"process flockforkd": 1})
 ALL_HOSTS_GROUP = "010000E0"  # 224.0.0.1, which every interface joins.
 
 

@@ -1,10 +1,12 @@
 #include "paging/testing/test_clone.h"
 
 #include <fcntl.h>
+#include <linux/io_uring.h>
 #include <linux/userfaultfd.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -17,20 +19,42 @@
 namespace flockfork {
 namespace {
 
-UniqueFd MapAndRegister(uint64_t page_count, int mapping_flags) {
-  const size_t size_bytes = page_count * kPageSize;
-  FF_CHECK(mmap(GetTestPage(0), size_bytes, PROT_READ | PROT_WRITE,
-                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE | mapping_flags, -1,
-                0) == GetTestPage(0));
+UniqueFd CreateUserfaultfd(uint64_t features) {
   UniqueFd userfaultfd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK)));
-  uffdio_api handshake{.api = UFFD_API,
-                       .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
-                                   UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_UNMAP};
+  uffdio_api handshake{.api = UFFD_API, .features = features};
   FF_CHECK(ioctl(userfaultfd.Get(), UFFDIO_API, &handshake) == 0);
-  uffdio_register registration{.range = {kTestImageAddress, size_bytes},
+  return userfaultfd;
+}
+
+void RegisterPages(const UniqueFd& userfaultfd, const std::byte* start, uint64_t page_count) {
+  uffdio_register registration{.range = {reinterpret_cast<uint64_t>(start), page_count * kPageSize},
                                .mode = UFFDIO_REGISTER_MODE_MISSING};
   FF_CHECK(ioctl(userfaultfd.Get(), UFFDIO_REGISTER, &registration) == 0);
-  return userfaultfd;
+}
+
+CloneUserfaultfds MapAndRegister(uint64_t page_count, int mapping_flags) {
+  FF_CHECK(mmap(GetTestPage(0), page_count * kPageSize, PROT_READ | PROT_WRITE,
+                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE | mapping_flags, -1,
+                0) == GetTestPage(0));
+  UniqueFd memory = CreateUserfaultfd(CloneUserfaultfds::kMemoryFeatures);
+  RegisterPages(memory, GetTestPage(0), page_count);
+  auto* barrier_pages = static_cast<std::byte*>(
+      mmap(nullptr, 2 * kPageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  UniqueFd fork_barrier = CreateUserfaultfd(UFFD_FEATURE_EVENT_FORK);
+  RegisterPages(memory, barrier_pages, 1);
+  RegisterPages(fork_barrier, barrier_pages + kPageSize, 1);
+  io_uring_params parameters{};
+  UniqueFd ring(static_cast<int>(syscall(SYS_io_uring_setup, /*entries=*/1, &parameters)));
+  FF_CHECK(mmap(nullptr, kPageSize, PROT_NONE, MAP_SHARED, ring.Get(), 0) != MAP_FAILED);
+  return {std::move(memory), std::move(fork_barrier), std::move(ring)};
+}
+
+// Returns once the parent has duplicated `fds`.
+void PassToParent(int connection_fd, const CloneUserfaultfds& fds) {
+  const std::array numbers = {fds.memory.Get(), fds.fork_barrier.Get(), fds.pin_ring.Get()};
+  char token = 0;
+  FF_CHECK(SendAll(connection_fd, numbers.data(), sizeof numbers) == 0);
+  FF_CHECK(ReceiveAll(connection_fd, &token, 1) == 0);
 }
 
 [[noreturn]] void RunClone(int connection_fd, uint64_t page_count, int mapping_flags,
@@ -38,8 +62,11 @@ UniqueFd MapAndRegister(uint64_t page_count, int mapping_flags) {
   constexpr int kConnectionFd = STDERR_FILENO + 1;
   dup2(connection_fd, kConnectionFd);
   close_range(kConnectionFd + 1, ~0U, 0);
+  FF_CHECK(unshare(CLONE_NEWNS) == 0 &&
+           mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) == 0);
+  FF_CHECK(mount("proc", "/proc", "proc", 0, nullptr) == 0);
+  PassToParent(kConnectionFd, MapAndRegister(page_count, mapping_flags));
   char token = 0;
-  FF_CHECK(SendAll(kConnectionFd, &token, 1, MapAndRegister(page_count, mapping_flags).Get()) == 0);
   FF_CHECK(SendAll(kConnectionFd, &token, 1) == 0);
   if (ReceiveAll(kConnectionFd, &token, 1) != 0) _exit(EXIT_FAILURE);
   body();
@@ -69,9 +96,16 @@ TestClone::TestClone(uint64_t page_count, const std::function<void()>& body, int
   child_connection.Reset();
   pidfd_ = OpenPidfd(pid_).value();
 
-  // The second byte follows once the child has closed its copy of the userfaultfd.
-  std::array<char, 2> tokens{};
-  FF_CHECK(ReceiveAll(connection_.Get(), tokens.data(), tokens.size(), &userfaultfd_) == 0);
+  std::array<int, 3> numbers{};
+  FF_CHECK(ReceiveAll(connection_.Get(), numbers.data(), sizeof numbers) == 0);
+  const auto duplicate = [&](int number) {
+    return DuplicateRemoteFd(pidfd_.Get(), number).value();
+  };
+  userfaultfds_ = {duplicate(numbers[0]), duplicate(numbers[1]), duplicate(numbers[2])};
+  // The reply follows once the child has closed its copies.
+  char token = 0;
+  FF_CHECK(SendAll(connection_.Get(), &token, 1) == 0);
+  FF_CHECK(ReceiveAll(connection_.Get(), &token, 1) == 0);
 }
 
 TestClone::~TestClone() {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <thread>
 
+#include "base/clone_userfaultfds.h"
 #include "base/page.h"
 #include "base/time.h"
 #include "base/unique_fd.h"
@@ -40,7 +41,7 @@ class TestClone {
   TestClone(uint64_t page_count, const std::function<void()>& body, int mapping_flags = 0);
   ~TestClone();
 
-  UniqueFd TakeUserfaultfd() { return std::move(userfaultfd_); }
+  CloneUserfaultfds TakeUserfaultfds() { return std::move(userfaultfds_); }
   pid_t GetPid() const { return pid_; }
   int GetPidfd() const { return pidfd_.Get(); }
   void Release() const;
@@ -52,7 +53,7 @@ class TestClone {
   pid_t pid_ = 0;
   UniqueFd pidfd_;
   UniqueFd connection_;
-  UniqueFd userfaultfd_;
+  CloneUserfaultfds userfaultfds_;
   bool is_reaped_ = false;
 };
 

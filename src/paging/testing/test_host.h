@@ -5,7 +5,6 @@
 #include <memory>
 #include <utility>
 
-#include "paging/keeper.h"
 #include "paging/pager.h"
 #include "paging/testing/fake_transport.h"
 #include "paging/testing/test_clone.h"
@@ -13,12 +12,10 @@
 
 namespace flockfork {
 
-// A pager on a FakeTransport. The first one in a process starts the keeper.
+// A pager on a FakeTransport.
 class TestHost {
  public:
   explicit TestHost(const PagerOptions& options = {}) {
-    static const absl::Status keeper_status = StartKeeper();
-    FF_CHECK(keeper_status.ok());
     auto transport = std::make_unique<FakeTransport>();
     transport_ = transport.get();
     pager_ = std::make_unique<Pager>(options, std::move(transport));
@@ -55,7 +52,7 @@ class TestFork {
     clone_ = std::make_unique<TestClone>(image_->GetLayout().memory_extents(0).page_count(), body,
                                          mapping_flags);
     memory_ = generation_
-                  ->AttachClone(clone_->TakeUserfaultfd(), clone_->GetPid(), clone_->GetPidfd(),
+                  ->AttachClone(clone_->TakeUserfaultfds(), clone_->GetPid(), clone_->GetPidfd(),
                                 [this](const absl::Status& status) { failure_.set_value(status); })
                   .value();
   }

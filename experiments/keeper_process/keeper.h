@@ -1,3 +1,5 @@
+// Rejected: both processes can be killed at once. See journal/keeper.md.
+//
 // The keeper process, which prevents clones from reading zeros when the daemon dies.
 //
 // When the last descriptor of a userfaultfd closes, missing pages read as zeros, even for a fault

@@ -1,4 +1,4 @@
-#include "paging/keeper.h"
+#include "keeper.h"
 
 #include <poll.h>
 #include <sched.h>
