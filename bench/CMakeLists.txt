@@ -5,4 +5,4 @@ add_executable(simulate_qualities simulate_qualities.cc)
 
 # What scripts/demo.sh needs, without the tests.
 add_custom_target(demo_programs)
-add_dependencies(demo_programs align flockfork_cli fork_guest generate_genome)
+add_dependencies(demo_programs align fork_guest generate_genome installed_programs)

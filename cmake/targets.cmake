@@ -51,3 +51,11 @@ function(flockfork_add_fuzzer name)
   endif()
   target_link_libraries(${name}_fuzzer PRIVATE ${arg_LIBRARIES})
 endfunction()
+
+# flockfork_install_target(TARGET [INSTALL_OPTION...]) installs TARGET in bin or lib, and adds it to
+# the target installed_programs.
+add_custom_target(installed_programs)
+function(flockfork_install_target target)
+  install(TARGETS ${target} ${ARGN} RUNTIME DESTINATION bin LIBRARY DESTINATION lib)
+  add_dependencies(installed_programs ${target})
+endfunction()

@@ -1,15 +1,23 @@
 #!/usr/bin/env bash
 # Runs the main job on a local pool, at a size that fits this machine: a parent loads a minimap2
 # index, forks, and each clone aligns a slice of the reads.
+#
+# Usage: scripts/demo.sh [--no-build]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-if ((EUID != 0)); then
-  echo "The local pool needs root for its network namespaces; restarting with sudo." >&2
-  exec sudo "$PWD/scripts/demo.sh" "$@"
-fi
-
 print_step() { printf '\n== %s\n' "$*"; }
+
+# The caller builds, so that the files in the checkout do not belong to root.
+if [[ ${1-} != --no-build ]]; then
+  print_step "Installing dependencies and building"
+  scripts/build.sh demo_programs
+fi
+if ((EUID != 0)); then
+  echo "The local pool needs root for its network namespaces; continuing with sudo." >&2
+  exec sudo "$PWD/scripts/demo.sh" --no-build
+fi
+export PATH=$PWD/build/bin:$PATH PYTHONDONTWRITEBYTECODE=1
 
 clamp_value() {
   local value=$1 minimum=$2 maximum=$3
@@ -25,12 +33,6 @@ megabase_count=$(clamp_value $((available_mb / 2 / (2 * clone_count + 2) / 8)) 1
 megabase_count=$(clamp_value "$megabase_count" 1 80)
 link_mbit=$(clamp_value $((core_count * 125)) 250 1000)
 slice_read_count=50000
-
-print_step "Installing dependencies and building"
-scripts/install-dependencies.sh --no-test-tools
-cmake -S . -B build -DCMAKE_BUILD_TYPE=Release >/dev/null
-cmake --build build --parallel "$core_count" --target demo_programs
-PATH=$PWD/build/bin:$PATH
 
 work_directory=$(mktemp -d /tmp/flockfork-demo.XXXXXX)
 export FLOCKFORK_POOL=$work_directory/pool

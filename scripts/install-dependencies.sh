@@ -3,13 +3,13 @@
 #
 # Usage: scripts/install-dependencies.sh [--no-test-tools]
 #
-# --no-test-tools leaves out what only the linters, tests, benchmarks and packaging need.
+# --no-test-tools leaves out what only the linters, tests and benchmarks need.
 set -euo pipefail
 
 build_packages=(
-  cmake g++ make ninja-build pkg-config python3
-  libabsl-dev libcli11-dev libdeflate-dev libfuse3-dev libgmock-dev libgrpc++-dev libgtest-dev
-  libipsec-mb-dev libisal-dev liblz4-dev libminimap2-dev libprotobuf-dev librapidcheck-dev
+  cmake dpkg-dev file g++ make ninja-build pkg-config python3
+  libabsl-dev libcli11-dev libfuse3-dev libgmock-dev libgrpc++-dev libgtest-dev
+  libipsec-mb-dev libisal-dev liblz4-dev libminimap2-dev libprotobuf-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
   protobuf-compiler protobuf-compiler-grpc zlib1g-dev
 )
@@ -18,7 +18,7 @@ test_packages=(
   clang clang-format clang-tidy flake8 libclang-rt-14-dev mypy shellcheck
   python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist
   bowtie2 bwa kraken2 ragout-examples rna-star samtools tabix udpcast uftp
-  dpkg-dev file git patchelf
+  git patchelf
 )
 
 case "${1-}" in

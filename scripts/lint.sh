@@ -7,9 +7,9 @@
 # needs a finished build in FLOCKFORK_BUILD_DIRECTORY (default: build).
 set -euo pipefail
 cd "$(dirname "$0")/.."
+source scripts/job-count.sh
 
 build_directory=${FLOCKFORK_BUILD_DIRECTORY:-build}
-job_count=${FLOCKFORK_JOB_COUNT:-$(nproc)}
 search_paths=("${@:-.}")
 failed_linters=()
 
@@ -34,7 +34,7 @@ run_linter shellcheck shellcheck --external-sources < <(list_files '.*(\.sh|\.ci
 run_linter flake8 /usr/bin/python3 -m flake8 < <(list_files '.*\.py')
 run_linter mypy /usr/bin/python3 -m mypy < <(list_files '.*\.py' | grep -Ev '(^|/)test_[^/]*$')
 # Code under experiments/ is not part of the build, so it has no compilation command.
-run_linter clang-tidy --max-args=1 --max-procs="$job_count" \
+run_linter clang-tidy --max-args=1 --max-procs="$FLOCKFORK_JOB_COUNT" \
   clang-tidy -p "$build_directory" --quiet --extra-arg=-fno-caret-diagnostics \
   < <(list_files '.*\.(c|cc)' | grep -Ev '^(\./)?experiments/')
 

@@ -7,27 +7,14 @@
 # stage runs even if an earlier one fails. The pool stage needs root, and uses sudo otherwise.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+source scripts/job-count.sh
 
 readonly ALL_STAGES=(lint unit sanitize fuzz pool)
 readonly FUZZ_SECONDS=10
 
-# A compiler can take 1.5 GiB on a file that includes gRPC.
-core_count=$(nproc)
-memory_job_count=$(awk '/^MemTotal:/ { print int($2 / 1500000) + 1 }' /proc/meminfo)
-job_count=${FLOCKFORK_JOB_COUNT:-$((core_count < memory_job_count ? core_count : memory_job_count))}
-export FLOCKFORK_JOB_COUNT=$job_count
-
-# Configures directory $1 with the CMake arguments after $2, and builds target $2.
-build_target() {
-  local directory=$1 target=$2
-  shift 2
-  [[ -f $directory/CMakeCache.txt ]] || set -- -G Ninja "$@"
-  cmake -S . -B "$directory" --log-level=WARNING "$@"
-  cmake --build "$directory" --parallel "$job_count" --target "$target"
-}
-
 run_unit_tests() {
-  ctest --test-dir "$1" --parallel "$job_count" --timeout 900 --output-on-failure --no-tests=error
+  ctest --test-dir "$1" --parallel "$FLOCKFORK_JOB_COUNT" --timeout 900 --output-on-failure \
+    --no-tests=error
 }
 
 run_lint_stage() { scripts/lint.sh; }
@@ -35,14 +22,14 @@ run_lint_stage() { scripts/lint.sh; }
 run_unit_stage() { run_unit_tests build; }
 
 run_sanitize_stage() {
-  build_target build-sanitize unit_tests -DFLOCKFORK_SANITIZE=ON -DCMAKE_BUILD_TYPE=Debug \
-    '-DCMAKE_C_FLAGS_DEBUG=-O1 -g1' '-DCMAKE_CXX_FLAGS_DEBUG=-O1 -g1'
+  FLOCKFORK_BUILD_DIRECTORY=build-sanitize scripts/build.sh unit_tests -DFLOCKFORK_SANITIZE=ON \
+    -DCMAKE_BUILD_TYPE=Debug '-DCMAKE_C_FLAGS_DEBUG=-O1 -g1' '-DCMAKE_CXX_FLAGS_DEBUG=-O1 -g1'
   run_unit_tests build-sanitize
 }
 
 run_fuzz_stage() {
-  build_target build-fuzz fuzzers -DFLOCKFORK_FUZZ=ON -DFLOCKFORK_SANITIZE=ON \
-    -DCMAKE_BUILD_TYPE=Debug '-DCMAKE_CXX_FLAGS_DEBUG=-O1 -g1' \
+  FLOCKFORK_BUILD_DIRECTORY=build-fuzz scripts/build.sh fuzzers -DFLOCKFORK_FUZZ=ON \
+    -DFLOCKFORK_SANITIZE=ON -DCMAKE_BUILD_TYPE=Debug '-DCMAKE_CXX_FLAGS_DEBUG=-O1 -g1' \
     -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++
   for fuzzer in build-fuzz/fuzzers/*_fuzzer; do
     echo "--- $fuzzer"
@@ -54,8 +41,9 @@ run_fuzz_stage() {
 
 run_pool_stage() {
   # Debian's modules belong to /usr/bin/python3, which need not be the python3 in PATH. Each worker
-  # runs a pool of several daemons.
-  local command=(/usr/bin/python3 -m pytest --numprocesses $((job_count / 6)) --durations 10)
+  # runs a pool of several daemons. Root must leave no cache files in the user's checkout.
+  local command=(env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -p no:cacheprovider
+    --numprocesses $((FLOCKFORK_JOB_COUNT / 6)) --durations 10)
   if ((EUID == 0)); then "${command[@]}"; else sudo "${command[@]}"; fi
 }
 
@@ -69,7 +57,7 @@ for stage in "${stages[@]}"; do
 done
 
 scripts/install-dependencies.sh
-build_target build all
+scripts/build.sh all
 
 failed_stages=()
 for stage in "${stages[@]}"; do

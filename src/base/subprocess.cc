@@ -15,6 +15,10 @@
 namespace flockfork {
 namespace {
 
+constexpr absl::string_view kExecutionErrorPayload = "flockfork/execution-error";
+constexpr int kNotExecutableExitStatus = 126;
+constexpr int kNotFoundExitStatus = 127;
+
 std::vector<char*> MakeArgumentPointers(const std::vector<std::string>& arguments) {
   std::vector<char*> pointers;
   pointers.reserve(arguments.size() + 1);
@@ -79,7 +83,14 @@ absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments
 
 absl::Status ExecuteProgram(const std::vector<std::string>& arguments) {
   execvp(arguments.at(0).c_str(), MakeArgumentPointers(arguments).data());
-  return MakeErrnoError("cannot execute %s", arguments[0]);
+  absl::Status error = MakeErrnoError("cannot execute %s", arguments[0]);
+  error.SetPayload(kExecutionErrorPayload, absl::Cord());
+  return error;
+}
+
+int GetExitStatus(const absl::Status& error) {
+  if (!error.GetPayload(kExecutionErrorPayload).has_value()) return EXIT_FAILURE;
+  return absl::IsNotFound(error) ? kNotFoundExitStatus : kNotExecutableExitStatus;
 }
 
 }  // namespace flockfork

@@ -22,4 +22,8 @@ absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments
 // Replaces this process with `arguments`, searching PATH. Returns only an error.
 absl::Status ExecuteProgram(const std::vector<std::string>& arguments);
 
+// Returns the status with which a command exits after `error`. As in a shell, that is 127 if
+// ExecuteProgram did not find the program, 126 if it could not execute it, and otherwise 1.
+int GetExitStatus(const absl::Status& error);
+
 }  // namespace flockfork

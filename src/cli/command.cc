@@ -2,6 +2,8 @@
 
 #include <iostream>
 
+#include "base/subprocess.h"
+
 namespace flockfork {
 
 void SetHandler(CLI::App& command, std::function<absl::Status()> handler) {
@@ -16,7 +18,7 @@ void SetExitStatusHandler(CLI::App& command, std::function<absl::StatusOr<int>()
     const absl::StatusOr<int> exit_status = handler();
     if (!exit_status.ok()) std::cerr << "flockfork: " << exit_status.status().message() << '\n';
     // CLI11 carries an exit status out of a callback in this exception, and prints nothing for it.
-    throw CLI::RuntimeError(exit_status.value_or(EXIT_FAILURE));
+    throw CLI::RuntimeError(exit_status.value_or(GetExitStatus(exit_status.status())));
   });
 }
 

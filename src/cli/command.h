@@ -10,8 +10,8 @@
 namespace flockfork {
 
 // Makes `handler` run when `command` is selected. An error is printed to standard error, and
-// `flockfork` exits with status 1. Option values must outlive parsing: keep them in a shared_ptr
-// that `handler` captures.
+// `flockfork` exits with its GetExitStatus. Option values must outlive parsing: keep them in a
+// shared_ptr that `handler` captures.
 void SetHandler(CLI::App& command, std::function<absl::Status()> handler);
 
 // Like SetHandler, for a command that chooses its exit status.

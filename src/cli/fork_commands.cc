@@ -9,9 +9,9 @@
 #include "cli/command.h"
 #include "cli/fork_json.h"
 #include "cli/fork_monitor.h"
-#include "cli/fork_report.h"
 #include "cli/listing.h"
 #include "cli/result_download.h"
+#include "report/fork_report.h"
 
 namespace flockfork {
 namespace {

@@ -8,6 +8,7 @@
 
 #include "admin/admin_client.h"
 #include "base/guest_protocol.h"
+#include "base/subprocess.h"
 #include "base/text_file.h"
 #include "checkpoint/platform.h"
 #include "cli/pool_locator.h"
@@ -87,15 +88,7 @@ absl::Status ExecuteGuest(const GuestLaunchOptions& options,
   if (options.use_common_cpu_features) FF_RETURN_IF_ERROR(RestrictCpuFeatures(host));
   FF_RETURN_IF_ERROR(EnterHost(host));
   CloseUnnamedDescriptorsOnExec(command);
-
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (const std::string& argument : command) {
-    arguments.push_back(const_cast<char*>(argument.c_str()));
-  }
-  arguments.push_back(nullptr);
-  execvp(arguments.front(), arguments.data());
-  return MakeErrnoError("cannot execute %s", command.front());
+  return ExecuteProgram(command);
 }
 
 }  // namespace flockfork

@@ -7,4 +7,4 @@ add_executable(flockforkd
   daemon.cc guest_session.cc main.cc pager_setup.cc)
 target_link_libraries(flockforkd PRIVATE ff_admin ff_cluster ff_guest_connection)
 target_compile_definitions(flockforkd PRIVATE FLOCKFORK_VERSION="${PROJECT_VERSION}")
-install(TARGETS flockforkd DESTINATION bin)
+flockfork_install_target(flockforkd)

@@ -17,7 +17,7 @@ set_target_properties(flockfork PROPERTIES SOVERSION 0)
 
 configure_file(flockfork.pc.in flockfork.pc @ONLY)
 write_basic_package_version_file(flockfork-config-version.cmake COMPATIBILITY SameMajorVersion)
-install(TARGETS flockfork EXPORT flockfork LIBRARY DESTINATION lib)
+flockfork_install_target(flockfork EXPORT flockfork)
 install(EXPORT flockfork NAMESPACE flockfork:: FILE flockfork-config.cmake
   DESTINATION lib/cmake/flockfork)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/flockfork-config-version.cmake
@@ -31,6 +31,6 @@ target_include_directories(flockfork_huge_pages PRIVATE ${PROJECT_SOURCE_DIR}/sr
 target_compile_options(flockfork_huge_pages PRIVATE
   ${guest_compile_options} -fno-builtin -fno-sanitize=all)
 target_link_options(flockfork_huge_pages PRIVATE LINKER:-z,now -fno-sanitize=all)
-install(TARGETS flockfork_huge_pages LIBRARY DESTINATION lib)
+flockfork_install_target(flockfork_huge_pages)
 
 flockfork_add_test(guest SOURCES fork_test.cc hints_test.cc LIBRARIES ff_base flockfork)

@@ -19,7 +19,7 @@ add_library(flockfork_map MODULE
 target_link_libraries(flockfork_map PRIVATE ff_map_common flockfork)
 target_link_options(flockfork_map PRIVATE
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/shim/exports.map LINKER:--no-undefined)
-install(TARGETS flockfork_map LIBRARY DESTINATION lib)
+flockfork_install_target(flockfork_map)
 
 find_package(ZLIB REQUIRED)
 flockfork_add_test(map

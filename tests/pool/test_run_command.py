@@ -29,15 +29,16 @@ def test_program_inherits_arguments_environment_directory_and_streams(shared_poo
 
 
 @pytest.mark.parametrize(
-    "arguments, expected_error",
+    "arguments, expected_status, expected_error",
     [
-        (["--", "no-such-program"], "cannot execute no-such-program: No such file or directory"),
-        (["--host", "host99", "--", "true"], "host99"),
+        (["--", "no-such-program"], 127, "cannot execute no-such-program: No such file"),
+        (["--", "/etc/passwd"], 126, "cannot execute /etc/passwd: Permission denied"),
+        (["--host", "host99", "--", "true"], 1, "host99"),
     ],
 )
-def test_bad_argument_is_named(shared_pool, arguments, expected_error):
+def test_bad_argument_is_named(shared_pool, arguments, expected_status, expected_error):
     result = shared_pool.run_command("run", *arguments, check=False)
-    assert result.returncode != 0
+    assert result.returncode == expected_status
     assert expected_error in result.stderr
 
 

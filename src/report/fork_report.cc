@@ -1,4 +1,4 @@
-#include "cli/fork_report.h"
+#include "report/fork_report.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "cli/svg_chart.h"
+#include "report/svg_chart.h"
 
 namespace flockfork {
 namespace {

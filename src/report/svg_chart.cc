@@ -1,4 +1,4 @@
-#include "cli/svg_chart.h"
+#include "report/svg_chart.h"
 
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_replace.h>

@@ -1,4 +1,4 @@
-#include "cli/fork_report.h"
+#include "report/fork_report.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
