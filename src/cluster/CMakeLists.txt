@@ -4,7 +4,7 @@ flockfork_add_library(cluster_rules
   LIBRARIES absl::cord ff_base ff_platform ff_records_proto)
 
 flockfork_add_library(cluster
-  SOURCES clone_attempt.cc clone_recruiter.cc control_client.cc control_service.cc coordinator.cc
+  SOURCES clone_attempt.cc clone_monitor.cc clone_recruiter.cc control_client.cc control_service.cc coordinator.cc
           fork_image.cc fork_launch.cc fork_participant.cc fork_table.cc fork_view.cc
           guest_process.cc live_placement.cc local_member.cc messenger.cc participant_loop.cc
           server_roster.cc

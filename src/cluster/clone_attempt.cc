@@ -153,10 +153,7 @@ void CloneAttempt::RecordOutcome(const AttemptOutcome& outcome, bool has_exited)
     if (!has_exited) member.set_has_exited(false);
     return true;
   };
-  while (absl::IsUnavailable(
-      context_.forks
-          .UpdateMember(identity.fork_id, identity.member_id, end_attempt, GetStoreDeadline())
-          .status())) {
+  while (absl::IsUnavailable(member_->UpdateRecord(end_attempt, GetStoreDeadline()))) {
   }
 }
 

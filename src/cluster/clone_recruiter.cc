@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "base/status.h"
+#include "store/host_registry.h"
 
 namespace flockfork {
 namespace {
@@ -15,6 +16,8 @@ using Stub = ControlClient::Stub;
 // still release the clones of a committed fork.
 constexpr Duration kReservationGracePeriod = 10s;
 constexpr Duration kCancellationTimeout = 300ms;
+// After leases have expired together, the healthy hosts are listed again within this time.
+constexpr Duration kRegistrationPeriod = 5s;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kMaxRetryDelay = 400ms;
 
@@ -97,21 +100,22 @@ CloneRecruiter::Progress CloneRecruiter::MeasureProgress(Stage goal) const {
       continue;
     }
     ++progress.pending_count;
-    if (reservation.stage != Stage::kReserved &&
-        now - reservation.call_start_time > GetHedgeDelay(reservation.stage)) {
-      ++progress.slow_count;
-    }
+    if (reservation.stage != Stage::kReserved && IsSlow(reservation, now)) ++progress.slow_count;
   }
   return progress;
 }
 
-// Relative to the median call once that is known, so that a busy pool does not attract spares.
-Duration CloneRecruiter::GetHedgeDelay(Stage stage) const {
-  const bool is_reserving = stage == Stage::kReserving;
+// Spares add load, so a busy pool must not attract them. A call is compared with the median one.
+// Until that is known, calls count as slow only while no answer at all arrives.
+bool CloneRecruiter::IsSlow(const Reservation& reservation, TimePoint now) const {
+  const bool is_reserving = reservation.stage == Stage::kReserving;
   const std::vector<Duration>& durations = is_reserving ? reserve_durations_ : restore_durations_;
   const size_t median_index = (request_.clone_count - 1) / 2;
-  if (durations.size() > median_index) return 3 * durations[median_index] + 50ms;
-  return is_reserving ? 400ms + request_.clone_count * 5ms : 2000ms;
+  if (durations.size() > median_index) {
+    return now - reservation.call_start_time > 3 * durations[median_index] + 50ms;
+  }
+  return now - std::max(reservation.call_start_time, last_answer_time_) >
+         (is_reserving ? 400ms + request_.clone_count * 5ms : 2000ms);
 }
 
 absl::Status CloneRecruiter::RefillCandidates() {
@@ -128,6 +132,9 @@ absl::Status CloneRecruiter::RefillCandidates() {
     }
     context_.channels.StartConnecting(first_hosts);
     return absl::OkStatus();
+  }
+  if (Clock::now() - kRegistrationPeriod < context_.registry.GetLastExpiryTime()) {
+    return absl::OkStatus();  // AdvanceTo finds the shortage and tries again.
   }
   return absl::ResourceExhaustedError(absl::StrFormat(
       "min_clone_count=%d needs that many usable hosts besides the parent's, and the pool has "
@@ -211,8 +218,7 @@ void CloneRecruiter::StartRestores() {
   // A spare that arrived together with the host that it replaces stays unused.
   size_t active_count = count_stage(Stage::kRestored);
   for (const Reservation& reservation : reservations_) {
-    active_count += reservation.stage == Stage::kRestoring &&
-                    Clock::now() - reservation.call_start_time <= GetHedgeDelay(Stage::kRestoring);
+    active_count += reservation.stage == Stage::kRestoring && !IsSlow(reservation, Clock::now());
   }
   std::vector<ReservationIterator> selected;
   proto::PageGroup& group = *restore_request_.mutable_group() = base_group_;
@@ -255,6 +261,7 @@ void CloneRecruiter::FinishCall(ReservationIterator reservation, const absl::Sta
   (next_stage == Stage::kReserved ? reserve_durations_ : restore_durations_)
       .push_back(Clock::now() - reservation->call_start_time);
   reservation->stage = next_stage;
+  last_answer_time_ = Clock::now();
 }
 
 // Best effort: a reservation that is not cancelled expires.

@@ -66,7 +66,7 @@ class CloneRecruiter {
 
   absl::Status AdvanceTo(Stage goal);
   Progress MeasureProgress(Stage goal) const;
-  Duration GetHedgeDelay(Stage stage) const;
+  bool IsSlow(const Reservation& reservation, TimePoint now) const;
   absl::Status RefillCandidates();
   absl::Status RetryAfterShortage();
   absl::Status DescribeShortage(size_t available_count) const;
@@ -88,6 +88,7 @@ class CloneRecruiter {
   // Of the successful calls, in order of completion.
   std::vector<Duration> reserve_durations_;
   std::vector<Duration> restore_durations_;
+  TimePoint last_answer_time_;
 
   const ForkImage* image_ = nullptr;
   proto::PageGroup base_group_;

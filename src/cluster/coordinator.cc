@@ -11,15 +11,10 @@
 namespace flockfork {
 namespace {
 
-using Stub = ControlClient::Stub;
-
-constexpr Duration kProbeTimeout = 500ms;
-constexpr Duration kFirstReleaseTimeout = 1s;
-// A host that has a lease or answers probes, but not both, is given up after this time.
-constexpr Duration kSuspicionTimeout = 10s;
 // The parent cannot be restarted, so its host gets longer to regain its lease.
 constexpr Duration kParentGracePeriod = 5s;
 constexpr Duration kRestartRoundTimeout = 3s;
+constexpr Duration kRestartRetryDelay = 250ms;
 
 }  // namespace
 
@@ -33,8 +28,8 @@ Coordinator::Coordinator(const ClusterContext& context, std::shared_ptr<const Fo
       epoch_(record.epoch()),
       call_time_(call_time),
       host_subscription_(context.hosts.Subscribe(std::move(on_host_change))),
-      client_(context.channels, fork_id_, epoch_),
-      servers_(context, *image_, client_) {}
+      monitor_(context, fork_id_, epoch_),
+      servers_(context, *image_, fork_id_, epoch_) {}
 
 void Coordinator::RunStep() {
   for (const auto part : {&Coordinator::CheckClones, &Coordinator::CheckParent,
@@ -50,106 +45,28 @@ bool Coordinator::RefreshState() {
          state_->record.epoch() == epoch_;
 }
 
-Coordinator::Observation& Coordinator::GetObservation(uint32_t member_id) {
-  Observation& observation = observations_[member_id];
-  const uint32_t attempt = state_->members[member_id].attempt();
-  if (observation.attempt != attempt) observation = {.attempt = attempt};
-  return observation;
-}
-
-bool Coordinator::IsHostDown(uint32_t member_id) const {
-  // Barriers rewrite the member key often, but only a restart changes its host.
-  const proto::MemberRecord& member = state_->members[member_id];
-  return context_.hosts.IsKnownDown(member.host(), member.attempt() == 1
-                                                       ? state_->record_revision
-                                                       : state_->member_revisions[member_id]);
-}
-
-// A lease can expire while its host is healthy, for example when etcd's leader stalls. So the
-// release call, which is idempotent, also serves as a probe before an attempt is given up.
 void Coordinator::CheckClones() {
-  for (uint32_t clone_id = 1; clone_id < state_->members.size(); ++clone_id) {
-    const proto::MemberRecord& clone = state_->members[clone_id];
-    if (clone.has_exited()) continue;
-    Observation& observation = GetObservation(clone_id);
-    const bool is_fenced = IsFenced(state_->record, clone, clone.attempt());
-    if (is_fenced && !observation.is_released) {
-      failed_probes_.emplace_back(clone_id, AttemptOutcome{kKilledReason});
-    } else if (clone.has_host() && (!observation.is_released || IsHostDown(clone_id))) {
-      ProbeClone(clone_id);
-    } else {
-      observation.suspect_since.reset();
-    }
-  }
-  client_.Drain();
-  for (const auto& [clone_id, outcome] : std::exchange(failed_probes_, {})) {
+  for (const auto& [clone_id, outcome] : monitor_.CheckClones(*state_)) {
     EndAttemptOf(clone_id, outcome);
   }
 }
 
-void Coordinator::ProbeClone(uint32_t clone_id) {
-  const proto::MemberRecord& clone = state_->members[clone_id];
-  Observation& observation = GetObservation(clone_id);
-  const Duration timeout = observation.is_released ? kProbeTimeout : kFirstReleaseTimeout;
-  if (!observation.suspect_since) observation.suspect_since = Clock::now();
-
-  proto::ReleaseCloneRequest request;
-  request.set_clone_id(clone_id);
-  request.set_attempt(clone.attempt());
-  request.set_clone_count(state_->members.size() - 1);
-  request.set_assignment_revision(
-      std::max(state_->record_revision, state_->member_revisions[clone_id]));
-  client_.StartCall(
-      clone.host(), &Stub::AsyncReleaseClone, request, Clock::now() + timeout,
-      [this, clone_id, &clone, &observation](const absl::Status& status, const proto::EmptyReply&) {
-        if (status.ok() && !std::exchange(observation.is_released, true)) {
-          if (clone.attempt() == 1) last_initial_release_time_ = Clock::now();
-          observation.suspect_since.reset();
-          return;
-        }
-        const bool is_overdue = Clock::now() - *observation.suspect_since > kSuspicionTimeout;
-        if (absl::IsNotFound(status) || is_overdue || (!status.ok() && IsHostDown(clone_id))) {
-          const std::string cause = absl::IsNotFound(status) ? std::string(status.message())
-                                    : IsHostDown(clone_id)   ? "its lease expired"
-                                                             : "it does not answer";
-          failed_probes_.emplace_back(
-              clone_id,
-              AttemptOutcome{absl::StrFormat("host %s lost: %s", clone.host().name(), cause)});
-        }
-      });
-}
-
 void Coordinator::CheckParent() {
   const proto::MemberRecord& parent = state_->members[kParentId];
-  Observation& observation = GetObservation(kParentId);
-  if (IsFinal(parent) || IsSameHost(parent.host(), context_.this_host) || !IsHostDown(kParentId)) {
-    observation.suspect_since.reset();
+  if (IsFinal(parent) || IsSameHost(parent.host(), context_.this_host) ||
+      !IsMemberHostDown(context_.hosts, *state_, kParentId)) {
+    parent_down_since_.reset();
     return;
   }
-  if (!observation.suspect_since) observation.suspect_since = Clock::now();
-  if (Clock::now() - *observation.suspect_since > kParentGracePeriod) {
+  if (!parent_down_since_) parent_down_since_ = Clock::now();
+  if (Clock::now() - *parent_down_since_ > kParentGracePeriod) {
     EndAttemptOf(kParentId,
                  {absl::StrFormat("host %s lost", parent.host().name()), /*is_retriable=*/false});
   }
 }
 
 void Coordinator::RestartClones() {
-  std::vector<uint32_t> clone_ids;
-  PlacementRequest placement = MakePlacementRequest(*image_, state_->record);
-  for (uint32_t clone_id = 1; clone_id < state_->members.size(); ++clone_id) {
-    const proto::MemberRecord& clone = state_->members[clone_id];
-    if (clone.has_host() && !clone.has_exited())
-      placement.excluded_hosts.insert(clone.host().name());
-    if (clone.has_host() || IsFinal(clone) || state_->record.is_killed()) continue;
-    clone_ids.push_back(clone_id);
-    Observation& observation = GetObservation(clone_id);
-    if (!observation.unplaced_since) {
-      observation.unplaced_since = next_restart_time_ = Clock::now();
-    }
-    for (const auto& earlier : clone.earlier_attempts()) {
-      placement.last_resort_hosts.insert(earlier.host_name());
-    }
-  }
+  const std::vector<uint32_t> clone_ids = ListUnplacedClones();
   if (clone_ids.empty() || Clock::now() < next_restart_time_) return;
 
   CloneRecruiter recruiter(context_, {.fork_id = fork_id_,
@@ -157,40 +74,74 @@ void Coordinator::RestartClones() {
                                       .clone_count = static_cast<uint32_t>(clone_ids.size()),
                                       .min_clone_count = 1,
                                       .memory_bytes = image_->spec.memory_bytes(),
-                                      .placement = std::move(placement),
+                                      .placement = MakeRestartPlacement(clone_ids),
                                       .deadline = Clock::now() + kRestartRoundTimeout});
   const int64_t known_revision =
       std::max(state_->revision, std::ranges::max(state_->member_revisions));
   const auto hosts = recruiter.RestoreClones(*image_, GetPageGroup(*state_), known_revision);
   if (!RefreshState()) return;
   if (!hosts.ok()) {
-    next_restart_time_ = Clock::now() + 250ms;
-    for (const uint32_t clone_id : clone_ids) {
-      const std::optional<TimePoint> unplaced_since = GetObservation(clone_id).unplaced_since;
-      if (unplaced_since && Clock::now() - *unplaced_since > context_.config.restart_timeout) {
-        EndAttemptOf(clone_id,
-                     {absl::StrCat("no host could restart the clone: ", hosts.status().message()),
-                      /*is_retriable=*/false});
-      }
-    }
+    next_restart_time_ = Clock::now() + kRestartRetryDelay;
+    FailOverdueClones(clone_ids, hosts.status());
     return;
   }
-
   for (size_t index = 0; index < hosts->size(); ++index) {
-    const uint32_t clone_id = clone_ids[index];
-    const proto::HostReference& host = (*hosts)[index];
-    proto::MemberRecord clone = state_->members[clone_id];
-    if (clone.has_host() || IsFinal(clone)) continue;
-    *clone.mutable_host() = host;
-    clone.set_started_unix_us(GetUnixMicroseconds());
-    const absl::Status status = WriteMember(clone_id, clone);
-    if (status.ok() || absl::IsUnavailable(status)) recruiter.KeepReservation(host);
-    if (!status.ok()) break;
-    GetMetrics().clone_restarts.Increment();
-    spdlog::info("fork_id={} clone_id={} attempt={} restarts on host={}", fork_id_, clone_id,
-                 clone.attempt(), host.name());
+    const absl::Status status = AssignHost(clone_ids[index], (*hosts)[index]);
+    if (status.ok() || absl::IsUnavailable(status)) recruiter.KeepReservation((*hosts)[index]);
+    if (absl::IsUnavailable(status)) break;
   }
   if (RefreshState()) CheckClones();
+}
+
+std::vector<uint32_t> Coordinator::ListUnplacedClones() {
+  std::vector<uint32_t> clone_ids;
+  for (uint32_t clone_id = 1; clone_id < state_->members.size(); ++clone_id) {
+    const proto::MemberRecord& clone = state_->members[clone_id];
+    if (clone.has_host() || IsFinal(clone) || state_->record.is_killed()) continue;
+    clone_ids.push_back(clone_id);
+    if (unplaced_since_.try_emplace({clone_id, clone.attempt()}, Clock::now()).second) {
+      next_restart_time_ = {};
+    }
+  }
+  return clone_ids;
+}
+
+PlacementRequest Coordinator::MakeRestartPlacement(const std::vector<uint32_t>& clone_ids) const {
+  PlacementRequest placement = MakePlacementRequest(*image_, state_->record);
+  for (const proto::MemberRecord& clone : std::span(state_->members).subspan(1)) {
+    if (clone.has_host() && !clone.has_exited())
+      placement.excluded_hosts.insert(clone.host().name());
+  }
+  for (const uint32_t clone_id : clone_ids) {
+    for (const auto& earlier : state_->members[clone_id].earlier_attempts()) {
+      placement.last_resort_hosts.insert(earlier.host_name());
+    }
+  }
+  return placement;
+}
+
+void Coordinator::FailOverdueClones(const std::vector<uint32_t>& clone_ids,
+                                    const absl::Status& cause) {
+  for (const uint32_t clone_id : clone_ids) {
+    const auto entry = unplaced_since_.find({clone_id, state_->members[clone_id].attempt()});
+    if (entry != unplaced_since_.end() &&
+        Clock::now() - entry->second > context_.config.restart_timeout) {
+      EndAttemptOf(clone_id, {absl::StrCat("no host could restart the clone: ", cause.message()),
+                              /*is_retriable=*/false});
+    }
+  }
+}
+
+absl::Status Coordinator::AssignHost(uint32_t clone_id, const proto::HostReference& host) {
+  proto::MemberRecord clone = state_->members[clone_id];
+  if (clone.has_host() || IsFinal(clone)) return absl::AbortedError("the clone needs no host");
+  *clone.mutable_host() = host;
+  clone.set_started_unix_us(GetUnixMicroseconds());
+  FF_RETURN_IF_ERROR(WriteMember(clone_id, clone));
+  GetMetrics().clone_restarts.Increment();
+  spdlog::info("fork_id={} clone_id={} attempt={} restarts on host={}", fork_id_, clone_id,
+               clone.attempt(), host.name());
+  return absl::OkStatus();
 }
 
 void Coordinator::EndAttemptOf(uint32_t member_id, const AttemptOutcome& outcome) {
@@ -217,8 +168,8 @@ absl::Status Coordinator::WriteMember(uint32_t member_id, const proto::MemberRec
 
 void Coordinator::UpdateRecord() {
   proto::ForkRecord record = state_->record;
-  if (call_time_ && last_initial_release_time_ > *call_time_) {
-    record.set_start_us(ToMicroseconds(last_initial_release_time_ - *call_time_));
+  if (call_time_ && monitor_.GetLastInitialReleaseTime() > *call_time_) {
+    record.set_start_us(ToMicroseconds(monitor_.GetLastInitialReleaseTime() - *call_time_));
   }
   const auto clones = std::span(state_->members).subspan(1);
   if (std::ranges::all_of(clones, &proto::MemberRecord::has_exited)) {

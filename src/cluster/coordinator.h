@@ -7,11 +7,12 @@
 #include <string>
 #include <vector>
 
+#include "cluster/clone_monitor.h"
 #include "cluster/cluster_context.h"
-#include "cluster/control_client.h"
 #include "cluster/fork_image.h"
 #include "cluster/fork_view.h"
 #include "cluster/member_rules.h"
+#include "cluster/placement.h"
 #include "cluster/server_roster.h"
 #include "store/host_directory.h"
 
@@ -34,23 +35,16 @@ class Coordinator {
   void RunStep();
 
  private:
-  // What this coordinator has observed about the current attempt of one member.
-  struct Observation {
-    uint32_t attempt = 0;
-    bool is_released = false;
-    std::optional<TimePoint> suspect_since;
-    std::optional<TimePoint> unplaced_since;
-  };
-
   // Returns false if the view no longer names this epoch.
   bool RefreshState();
-  Observation& GetObservation(uint32_t member_id);
-  bool IsHostDown(uint32_t member_id) const;
 
   void CheckClones();
-  void ProbeClone(uint32_t clone_id);
   void CheckParent();
   void RestartClones();
+  std::vector<uint32_t> ListUnplacedClones();
+  PlacementRequest MakeRestartPlacement(const std::vector<uint32_t>& clone_ids) const;
+  void FailOverdueClones(const std::vector<uint32_t>& clone_ids, const absl::Status& cause);
+  absl::Status AssignHost(uint32_t clone_id, const proto::HostReference& host);
   void EndAttemptOf(uint32_t member_id, const AttemptOutcome& outcome);
   absl::Status WriteMember(uint32_t member_id, const proto::MemberRecord& member);
 
@@ -65,11 +59,10 @@ class Coordinator {
   const HostDirectory::Subscription host_subscription_;
 
   SharedForkState state_;
-  std::map<uint32_t, Observation> observations_;  // By member ID.
-  TimePoint last_initial_release_time_;
+  std::optional<TimePoint> parent_down_since_;
+  std::map<std::pair<uint32_t, uint32_t>, TimePoint> unplaced_since_;  // By clone ID and attempt.
   TimePoint next_restart_time_;
-  std::vector<std::pair<uint32_t, AttemptOutcome>> failed_probes_;
-  ControlClient client_;
+  CloneMonitor monitor_;
   ServerRoster servers_;
 };
 

@@ -16,16 +16,31 @@ namespace {
 
 // A clone that has no ID after this time suggests that its coordinator is lost. Until then, the
 // host does not watch the store, which is busy with the commit.
-constexpr Duration kUnreleasedWatchDelay = 1s;
+constexpr Duration kUnreleasedWatchDelay = 2s;
 // A prepared standby that the record does not list within this time leaves.
 constexpr Duration kStandbyListingTimeout = 5s;
+
+absl::StatusOr<ForkState> DecodeMemberChanges(const proto::ReleaseCloneRequest& request) {
+  ForkState state;
+  state.members.resize(request.clone_count() + 1);
+  state.member_revisions.resize(state.members.size());
+  for (const proto::MemberChange& change : request.member_changes()) {
+    if (change.member_id() >= state.members.size()) {
+      return absl::InvalidArgumentError("member_id exceeds clone_count");
+    }
+    state.members[change.member_id()] = change.record();
+    state.member_revisions[change.member_id()] = change.revision();
+  }
+  return state;
+}
 
 }  // namespace
 
 ForkParticipant::ForkParticipant(const ClusterContext& context, std::string fork_id)
     : context_(context),
       fork_id_(std::move(fork_id)),
-      wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      wake_event_(std::make_shared<UniqueFd>(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
+      view_(std::make_shared<ForkView>([event = wake_event_] { eventfd_write(event->Get(), 1); })),
       allocation_(context.admission) {}
 
 ForkParticipant::Pin ForkParticipant::AcquirePin() {
@@ -39,7 +54,7 @@ ForkParticipant::Pin ForkParticipant::AcquirePin() {
           }};
 }
 
-void ForkParticipant::Wake() { eventfd_write(wake_event_.Get(), 1); }
+void ForkParticipant::Wake() { eventfd_write(wake_event_->Get(), 1); }
 
 absl::Status ForkParticipant::CheckEpoch(uint64_t epoch) {
   const std::lock_guard lock(mutex_);
@@ -111,6 +126,11 @@ absl::Status ForkParticipant::RestoreClone(const proto::RestoreCloneRequest& req
 }
 
 absl::Status ForkParticipant::ReleaseClone(const proto::ReleaseCloneRequest& request) {
+  if (!request.member_changes().empty()) {
+    FF_ASSIGN_OR_RETURN(const ForkState changes, DecodeMemberChanges(request));
+    view_->ApplyMembers(changes);
+    FollowState();
+  }
   const std::lock_guard lock(mutex_);
   for (const auto& attempt : attempts_) {
     const MemberIdentity& identity = attempt->GetMember()->GetIdentity();

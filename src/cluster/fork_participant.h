@@ -74,7 +74,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
 
   // The participant's thread.
   void WaitForEvent();
-  void StartWatchIfDue();
+  void UpdateWatch();
   void RecordParentOutcome();
   void RecordCompleteCopy(const ForkState& state);
   void Coordinate(const ForkState& state);
@@ -83,18 +83,19 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
 
   // Any thread.
   void Wake();
-  void ApplyState(const ForkState& update);
+  void FollowState();
   void SuperviseAttempt(std::shared_ptr<CloneAttempt> attempt);
   std::shared_ptr<const ForkImage> GetImage() const;
 
   // These require mutex_.
   absl::Status OpenImage(const proto::GenerationSpec& spec, const proto::PageGroup& group);
   Resources GetDemand() const;
+  std::optional<uint32_t> FindOnlyMemberToWatch() const;
 
   const ClusterContext& context_;
   const std::string fork_id_;
-  const std::shared_ptr<ForkView> view_ = std::make_shared<ForkView>();
-  const UniqueFd wake_event_;
+  const std::shared_ptr<const UniqueFd> wake_event_;  // The view can outlive the participant.
+  const std::shared_ptr<ForkView> view_;
 
   mutable std::mutex mutex_;
   int pin_count_ = 0;
@@ -114,6 +115,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
 
   // Used by the participant's thread only.
   std::unique_ptr<ForkWatch> watch_;
+  std::optional<uint32_t> only_watched_member_id_;
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<TimePoint> vacant_since_;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <memory>
@@ -19,6 +20,14 @@ using SharedForkState = std::shared_ptr<const ForkState>;
 // revision, whether it came from a watch or from a direct read. Thread-safe.
 class ForkView {
  public:
+  // `on_request` is called by the first RequestAllMembers, and must not block.
+  explicit ForkView(std::function<void()> on_request) : on_request_(std::move(on_request)) {}
+
+  // By default, the view may learn of other hosts' members only from the coordinator, about once
+  // per second. After this call it follows all of them in the store.
+  void RequestAllMembers();
+  bool AreAllMembersRequested() const { return are_all_members_requested_; }
+
   // Replaces the state unless `state` is older.
   void ApplyState(ForkState state);
   // Takes only the newer member records of `state`, which may be the result of a partial read.
@@ -36,9 +45,12 @@ class ForkView {
       const std::function<bool(const ForkState&)>& predicate, const WaitLimit& limit) const;
 
  private:
+  const std::function<void()> on_request_;
+  std::atomic<bool> are_all_members_requested_ = false;
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;
   int64_t existence_revision_ = INT64_MAX;
+  ForkState early_members_;  // From ApplyMembers, until state_ has the member list.
   SharedForkState state_ = std::make_shared<ForkState>();
 };
 

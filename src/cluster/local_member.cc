@@ -38,11 +38,21 @@ absl::StatusOr<proto::MemberRecord> LocalMember::ReadMember(uint32_t member_id) 
   return (state->IsCommitted() ? state : known)->members[member_id];
 }
 
+absl::Status LocalMember::UpdateRecord(const ForkStore::MemberMutation& mutate,
+                                       TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const ForkState state,
+                      context_.forks.UpdateKnownMember(identity_.fork_id, *view_->GetState(),
+                                                       identity_.member_id, mutate, deadline));
+  view_->ApplyMembers(state);
+  return absl::OkStatus();
+}
+
 absl::Status LocalMember::WaitBarrier(const WaitLimit& limit,
                                       const std::function<absl::Status()>& send_reply) {
   std::unique_lock lock(barrier_mutex_, std::try_to_lock);
   while (!lock.owns_lock() && !lock.try_lock_for(10ms)) FF_RETURN_IF_ERROR(limit.CheckLimit());
 
+  view_->RequestAllMembers();
   const uint64_t number = next_barrier_number_;
   FF_RETURN_IF_ERROR(RecordArrival(number, limit));
   BarrierState barrier;
@@ -81,11 +91,9 @@ absl::Status LocalMember::RecordArrival(uint64_t barrier_number, const WaitLimit
   };
   while (true) {
     // Even a call with timeout 0 counts as an arrival, so the write gets time of its own.
-    const auto state = context_.forks.UpdateMember(identity_.fork_id, identity_.member_id, arrive,
-                                                   Clock::now() + 1s);
-    if (state.ok()) view_->ApplyMembers(*state);
-    if (!absl::IsUnavailable(state.status())) return state.status();
-    FF_RETURN_IF_ERROR(AddContext(limit.CheckLimit(), state.status().message()));
+    absl::Status status = UpdateRecord(arrive, Clock::now() + 1s);
+    if (!absl::IsUnavailable(status)) return status;
+    FF_RETURN_IF_ERROR(AddContext(limit.CheckLimit(), status.message()));
   }
 }
 
@@ -128,10 +136,8 @@ absl::Status LocalMember::RecordResult(const proto::ResultRecord& result) {
     return true;
   };
   while (!commit_stop_source_.stop_requested()) {
-    const auto state = context_.forks.UpdateMember(identity_.fork_id, identity_.member_id, accept,
-                                                   GetStoreDeadline());
-    if (state.ok()) view_->ApplyMembers(*state);
-    if (!absl::IsUnavailable(state.status())) return state.status();
+    absl::Status status = UpdateRecord(accept, GetStoreDeadline());
+    if (!absl::IsUnavailable(status)) return status;
   }
   return absl::CancelledError("the attempt has ended");
 }

@@ -11,6 +11,7 @@
 #include "cluster/fork_view.h"
 #include "cluster/messenger.h"
 #include "results/result_service.h"
+#include "store/fork_store.h"
 
 namespace flockfork {
 
@@ -25,6 +26,9 @@ class LocalMember {
 
   // Linearizable while etcd is reachable; otherwise this host's newest knowledge.
   absl::StatusOr<proto::MemberRecord> ReadMember(uint32_t member_id);
+
+  // Changes this member's record as ForkStore::UpdateMember does.
+  absl::Status UpdateRecord(const ForkStore::MemberMutation& mutate, TimePoint deadline);
 
   // The barrier counts as passed only if `send_reply` succeeds, since a guest that has stopped
   // waiting repeats its call.

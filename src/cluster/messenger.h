@@ -28,7 +28,7 @@ struct MemberIdentity {
 // Both directions for one member attempt. Errors are guest errors. Thread-safe.
 class Messenger {
  public:
-  Messenger(ChannelPool& channels, MemberIdentity identity, std::shared_ptr<const ForkView> view);
+  Messenger(ChannelPool& channels, MemberIdentity identity, std::shared_ptr<ForkView> view);
 
   // Returns once the message is in the mailbox of the destination's current attempt. Waits while
   // that mailbox is full or the destination is being restarted. Returns -EHOSTDOWN once the
@@ -54,7 +54,7 @@ class Messenger {
 
   ChannelPool& channels_;
   const MemberIdentity identity_;
-  const std::shared_ptr<const ForkView> view_;
+  const std::shared_ptr<ForkView> view_;
   std::vector<Destination> destinations_;  // Indexed by member ID.
 
   std::mutex mailbox_mutex_;

@@ -34,7 +34,7 @@ Duration GetTakeoverDelay(const proto::ForkRecord& record, const proto::HostRefe
 
 void ForkParticipant::Run() {
   while (true) {
-    StartWatchIfDue();
+    UpdateWatch();
     Coordinate(*view_->GetState());
     RecordParentOutcome();
     const SharedForkState state = view_->GetState();
@@ -49,13 +49,13 @@ void ForkParticipant::Run() {
 void ForkParticipant::WaitForEvent() {
   std::unique_lock lock(mutex_);
   std::array<pollfd, 2> events{
-      {{.fd = wake_event_.Get(), .events = POLLIN},
+      {{.fd = wake_event_->Get(), .events = POLLIN},
        {.fd = parent_ && !parent_->outcome ? parent_->pidfd.Get() : -1, .events = POLLIN}}};
   const bool has_timed_duties = image_ != nullptr || reservation_ || (parent_ && parent_->outcome);
   lock.unlock();
   poll(events.data(), events.size(), has_timed_duties ? kStepIntervalMs : -1);
   eventfd_t wake_count = 0;
-  eventfd_read(wake_event_.Get(), &wake_count);
+  eventfd_read(wake_event_->Get(), &wake_count);
 
   lock.lock();
   if (events[1].revents != 0 && parent_ && !parent_->outcome) {
@@ -64,19 +64,36 @@ void ForkParticipant::WaitForEvent() {
   }
 }
 
-void ForkParticipant::StartWatchIfDue() {
-  if (watch_ != nullptr) return;
-  if (const std::lock_guard lock(mutex_); !watch_start_time_ || Clock::now() < *watch_start_time_) {
-    return;
-  }
-  watch_ = context_.forks.WatchFork(fork_id_, std::bind_front(&ForkParticipant::ApplyState, this));
+// A watch of one member is replaced by one of all members when needed, and never the reverse.
+void ForkParticipant::UpdateWatch() {
+  if (watch_ != nullptr && !only_watched_member_id_) return;
+  std::unique_lock lock(mutex_);
+  if (!watch_start_time_ || Clock::now() < *watch_start_time_) return;
+  const std::optional<uint32_t> member_id = FindOnlyMemberToWatch();
+  const bool has_role = !attempts_.empty() || reservation_ || standby_expiry_time_ || parent_;
+  lock.unlock();
+  if (watch_ != nullptr && (member_id == only_watched_member_id_ || !has_role)) return;
+  only_watched_member_id_ = watch_ == nullptr ? member_id : std::nullopt;
+  watch_.reset();
+  const auto apply_state = [this](const ForkState& state) {
+    view_->ApplyState(state);
+    FollowState();
+  };
+  watch_ = context_.forks.WatchFork(fork_id_, apply_state, only_watched_member_id_);
 }
 
-// Runs on the watch thread, so that fencing never waits for a step of the coordinator.
-void ForkParticipant::ApplyState(const ForkState& update) {
-  view_->ApplyState(update);
-  const SharedForkState state = view_->GetState();
+std::optional<uint32_t> ForkParticipant::FindOnlyMemberToWatch() const {
+  if (attempts_.size() != 1 || reservation_ || standby_expiry_time_ || parent_ || call_time_ ||
+      view_->AreAllMembersRequested()) {
+    return std::nullopt;
+  }
+  return attempts_.front()->GetMember()->GetIdentity().member_id;
+}
+
+// Runs on the thread that changed the view, so that fencing never waits for the coordinator's step.
+void ForkParticipant::FollowState() {
   const std::lock_guard lock(mutex_);
+  const SharedForkState state = view_->GetState();
   for (const auto& attempt : attempts_) {
     const MemberIdentity& identity = attempt->GetMember()->GetIdentity();
     if (state->is_removed ||
@@ -154,6 +171,9 @@ void ForkParticipant::Coordinate(const ForkState& state) {
 void ForkParticipant::TakeOver(const ForkState& state) {
   if (!vacant_since_) vacant_since_ = Clock::now();
   if (Clock::now() - *vacant_since_ < GetTakeoverDelay(state.record, context_.this_host)) return;
+  // An outdated member record could make the coordinator release a superseded attempt.
+  view_->RequestAllMembers();
+  if (!state.has_all_members) return;
   proto::ForkRecord record = state.record;
   record.set_epoch(record.epoch() + 1);
   *record.mutable_coordinator() = context_.this_host;

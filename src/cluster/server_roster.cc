@@ -10,9 +10,11 @@
 namespace flockfork {
 namespace {
 
-// A search delays the coordinator's other duties, so it asks few hosts of each kind, briefly.
+// A search asks this many hosts without a clone of the fork, and as many with one.
 constexpr size_t kCandidateLimit = 3;
-constexpr Duration kPrepareTimeout = 500ms;
+constexpr Duration kPrepareTimeout = 2s;
+// A healthy host answers within this time, and is then listed in the same step.
+constexpr Duration kAnswerWait = 50ms;
 constexpr Duration kMaxSearchInterval = 30s;
 
 }  // namespace
@@ -22,68 +24,95 @@ bool HasCompleteCopy(const proto::ForkRecord& record, const proto::HostReference
 }
 
 void ServerRoster::UpdateServers(const ForkState& state, proto::ForkRecord& record) {
-  const auto is_live = [&](const proto::HostReference& server) {
-    return IsSameHost(server, context_.this_host) ||
-           !context_.hosts.IsKnownDown(server, state.record_revision);
-  };
+  RemoveLostServers(state, record);
+  const auto is_live = [&](const proto::HostReference& server) { return IsLive(server, state); };
+  if (!context_.config.is_standby_enabled ||
+      std::ranges::count_if(record.memory_servers(), is_live) >= 2) {
+    client_.CancelCalls();
+    is_call_pending_ = false;
+    candidates_.clear();
+    return;
+  }
+  client_.Poll(Clock::now());
+  const auto can_ask = [this] { return !prepared_standby_ && !is_call_pending_; };
+  if (can_ask() && candidates_.empty() && Clock::now() >= next_search_time_) {
+    StartSearch(state, record);
+  }
+  while (can_ask() && !candidates_.empty()) {
+    AskNextCandidate(state, record);
+    client_.Poll(Clock::now() + kAnswerWait);
+  }
+  if (!prepared_standby_) return;
+  *record.add_memory_servers() = *prepared_standby_;
+  prepared_standby_.reset();
+  candidates_.clear();
+  search_interval_ = {};
+  next_search_time_ = {};
+}
+
+bool ServerRoster::IsLive(const proto::HostReference& server, const ForkState& state) const {
+  return IsSameHost(server, context_.this_host) ||
+         !context_.hosts.IsKnownDown(server, state.record_revision);
+}
+
+void ServerRoster::RemoveLostServers(const ForkState& state, proto::ForkRecord& record) const {
   const auto& servers = state.record.memory_servers();
   const bool has_live_copy = std::ranges::any_of(servers, [&](const proto::HostReference& server) {
-    return HasCompleteCopy(state.record, server) && is_live(server);
+    return HasCompleteCopy(state.record, server) && IsLive(server, state);
   });
-
   record.clear_memory_servers();
   record.clear_complete_server_names();
   for (const proto::HostReference& server : servers) {
     const bool is_complete = HasCompleteCopy(state.record, server);
     // A server that holds the only complete copy stays listed, because it may only be paused.
-    if (!is_live(server) && (has_live_copy || !is_complete)) continue;
+    if (!IsLive(server, state) && (has_live_copy || !is_complete)) continue;
     *record.add_memory_servers() = server;
     if (is_complete) record.add_complete_server_names(server.name());
   }
-
-  if (!context_.config.is_standby_enabled || Clock::now() < next_search_time_ ||
-      std::ranges::count_if(record.memory_servers(), is_live) >= 2) {
-    return;
-  }
-  if (const auto standby = RecruitStandby(state, record)) {
-    *record.add_memory_servers() = *standby;
-    search_interval_ = 0s;
-  } else {
-    search_interval_ = std::clamp<Duration>(2 * search_interval_, 1s, kMaxSearchInterval);
-    next_search_time_ = Clock::now() + search_interval_;
-  }
 }
 
-std::optional<proto::HostReference> ServerRoster::RecruitStandby(const ForkState& state,
-                                                                 const proto::ForkRecord& record) {
-  proto::PrepareStandbyRequest request;
-  *request.mutable_generation() = image_.spec;
-  proto::PageGroup& group = *request.mutable_group() = GetPageGroup(state);
+void ServerRoster::StartSearch(const ForkState& state, const proto::ForkRecord& record) {
+  search_interval_ = std::clamp<Duration>(2 * search_interval_, 1s, kMaxSearchInterval);
+  next_search_time_ = Clock::now() + search_interval_;
 
-  // A clone's host is second best: its loss would take the standby and a clone together.
   PlacementRequest constraints = MakePlacementRequest(image_, record);
   for (const auto& server : record.memory_servers())
     constraints.excluded_hosts.insert(server.name());
+  // A clone's host is second best: its loss would take the standby and a clone together.
+  const proto::PageGroup group = GetPageGroup(state);
   for (const auto& host : group.receivers()) constraints.last_resort_hosts.insert(host.name());
   const auto placement = PlaceOnLiveHosts(context_, constraints, Clock::now() + 1s);
-  if (!placement.ok()) return std::nullopt;
+  if (!placement.ok()) return;
 
-  std::array<size_t, 2> asked_counts{};  // Indexed by is_last_resort.
+  std::array<size_t, 2> listed_counts{};  // Indexed by is_last_resort.
   for (const Candidate& candidate : placement->candidates) {
-    if (asked_counts[candidate.is_last_resort ? 1 : 0]++ >= kCandidateLimit) continue;
-    *group.mutable_servers() = record.memory_servers();
-    *group.add_servers() = candidate.host;
-    absl::Status outcome;
-    client_.StartCall(
-        candidate.host, &ControlClient::Stub::AsyncPrepareStandby, request,
-        Clock::now() + kPrepareTimeout,
-        [&](const absl::Status& status, const proto::EmptyReply&) { outcome = status; });
-    client_.Drain();
-    if (outcome.ok()) return candidate.host;
-    spdlog::info("fork_id={} host={} cannot be the standby: {}", record.fork_id(),
-                 candidate.host.name(), outcome.ToString());
+    if (listed_counts[candidate.is_last_resort ? 1 : 0]++ < kCandidateLimit) {
+      candidates_.push_back(candidate.host);
+    }
   }
-  return std::nullopt;
+}
+
+void ServerRoster::AskNextCandidate(const ForkState& state, const proto::ForkRecord& record) {
+  const proto::HostReference host = std::move(candidates_.front());
+  candidates_.pop_front();
+  proto::PrepareStandbyRequest request;
+  *request.mutable_generation() = image_.spec;
+  proto::PageGroup& group = *request.mutable_group() = GetPageGroup(state);
+  *group.mutable_servers() = record.memory_servers();
+  *group.add_servers() = host;
+  is_call_pending_ = true;
+  client_.StartCall(host, &ControlClient::Stub::AsyncPrepareStandby, request,
+                    Clock::now() + kPrepareTimeout,
+                    [this, host, fork_id = record.fork_id()](const absl::Status& status,
+                                                             const proto::EmptyReply&) {
+                      is_call_pending_ = false;
+                      if (status.ok()) {
+                        prepared_standby_ = host;
+                      } else {
+                        spdlog::info("fork_id={} host={} cannot be the standby: {}", fork_id,
+                                     host.name(), status.ToString());
+                      }
+                    });
 }
 
 }  // namespace flockfork

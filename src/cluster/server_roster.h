@@ -1,6 +1,7 @@
 // The coordinator's care for a fork's memory servers.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "cluster/cluster_context.h"
@@ -14,22 +15,29 @@ bool HasCompleteCopy(const proto::ForkRecord& record, const proto::HostReference
 // Keeps two live servers listed. Not thread-safe.
 class ServerRoster {
  public:
-  ServerRoster(const ClusterContext& context, const ForkImage& image, ControlClient& client)
-      : context_(context), image_(image), client_(client) {}
+  ServerRoster(const ClusterContext& context, const ForkImage& image, const std::string& fork_id,
+               uint64_t epoch)
+      : context_(context), image_(image), client_(context.channels, fork_id, epoch) {}
 
   // Removes lost servers from `record`, the successor of `state.record`, and adds a standby that it
-  // has prepared. The caller writes the record.
+  // has prepared. The caller writes the record. A search for a standby continues over several
+  // calls, so that a host that does not answer delays no other duty of the coordinator.
   void UpdateServers(const ForkState& state, proto::ForkRecord& record);
 
  private:
-  std::optional<proto::HostReference> RecruitStandby(const ForkState& state,
-                                                     const proto::ForkRecord& record);
+  bool IsLive(const proto::HostReference& server, const ForkState& state) const;
+  void RemoveLostServers(const ForkState& state, proto::ForkRecord& record) const;
+  void StartSearch(const ForkState& state, const proto::ForkRecord& record);
+  void AskNextCandidate(const ForkState& state, const proto::ForkRecord& record);
 
   const ClusterContext& context_;
   const ForkImage& image_;
-  ControlClient& client_;
   Duration search_interval_{};
   TimePoint next_search_time_;
+  std::deque<proto::HostReference> candidates_;
+  bool is_call_pending_ = false;
+  std::optional<proto::HostReference> prepared_standby_;
+  ControlClient client_;  // Last, because its callbacks refer to the members above.
 };
 
 }  // namespace flockfork

@@ -40,6 +40,11 @@ proto::ActiveFork DescribeActiveFork(const ForkRecord& record) {
   return fork;
 }
 
+std::vector<etcd::RangeRequest> MakeMemberReads(const std::string& fork_id, uint32_t member_id) {
+  return {MakeKeyRead(GetRecordKey(fork_id)), MakeKeyRead(GetCoordinatorKey(fork_id)),
+          MakeKeyRead(GetMemberKey(fork_id, member_id))};
+}
+
 absl::StatusOr<ForkState> DecodeFork(const std::string& fork_id, const etcd::TxnResponse& reads) {
   ForkDecoder decoder(fork_id, /*keeps_paging_samples=*/true);
   for (const etcd::OperationResponse& read : reads.responses()) {
@@ -85,12 +90,12 @@ absl::StatusOr<ForkState> ForkStore::ReadMember(const std::string& fork_id, uint
                                                 TimePoint deadline) {
   FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
   etcd::TxnRequest request;
-  for (const std::string& key :
-       {GetRecordKey(fork_id), GetCoordinatorKey(fork_id), GetMemberKey(fork_id, member_id)}) {
-    *request.add_on_success() = MakeRead(MakeKeyRead(key));
+  for (const auto& read : MakeMemberReads(fork_id, member_id)) {
+    *request.add_on_success() = MakeRead(read);
   }
   FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
   FF_ASSIGN_OR_RETURN(ForkState state, DecodeFork(fork_id, result.response));
+  state.has_all_members = false;
   if (member_id >= state.members.size()) {
     return absl::OutOfRangeError(absl::StrFormat("fork %s has %d clones and no clone %d", fork_id,
                                                  state.members.size() - 1, member_id));
@@ -203,6 +208,27 @@ absl::StatusOr<ForkState> ForkStore::UpdateMember(const std::string& fork_id, ui
   }
 }
 
+absl::StatusOr<ForkState> ForkStore::UpdateKnownMember(const std::string& fork_id,
+                                                       const ForkState& known, uint32_t member_id,
+                                                       const MemberMutation& mutate,
+                                                       TimePoint deadline) {
+  // A watch omits the paging samples, which a write must keep.
+  if (known.IsCommitted() && known.record_revision != 0 && !known.members[member_id].has_paging()) {
+    ForkState state = known;
+    proto::MemberRecord& member = state.members[member_id];
+    if (mutate(state.record, member).value_or(false)) {
+      const auto revision =
+          WriteMember(fork_id, member_id, member, state.member_revisions[member_id],
+                      state.record_revision, deadline);
+      if (revision.ok()) {
+        state.member_revisions[member_id] = *revision;
+        return state;
+      }
+    }
+  }
+  return UpdateMember(fork_id, member_id, mutate, deadline);
+}
+
 absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline) {
   const auto mark_killed = [](ForkRecord& record) {
     if (record.phase() == ForkRecord::PREPARING) {
@@ -267,8 +293,10 @@ absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> ForkStore::CountClone
 }
 
 std::unique_ptr<ForkWatch> ForkStore::WatchFork(const std::string& fork_id,
-                                                std::function<void(const ForkState&)> on_change) {
-  auto apply_update = [fork_id, decoder = ForkDecoder(fork_id, /*keeps_paging_samples=*/false),
+                                                std::function<void(const ForkState&)> on_change,
+                                                std::optional<uint32_t> only_member_id) {
+  auto apply_update = [fork_id, only_member_id,
+                       decoder = ForkDecoder(fork_id, /*keeps_paging_samples=*/false),
                        on_change = std::move(on_change)](const WatchUpdate& update) mutable {
     if (update.IsHeartbeat()) return;
     if (update.is_snapshot) decoder.DeleteAllKeys();
@@ -279,9 +307,14 @@ std::unique_ptr<ForkWatch> ForkStore::WatchFork(const std::string& fork_id,
         spdlog::error("fork_id={} {}", fork_id, status.ToString());
       }
     }
-    on_change(decoder.GetState(update.revision));
+    ForkState state = decoder.GetState(update.revision);
+    state.has_all_members = !only_member_id;
+    on_change(state);
   };
-  return etcd_.GetWatcher().WatchPrefix(GetForkPrefix(fork_id), std::move(apply_update));
+  return etcd_.GetWatcher().WatchRanges(only_member_id
+                                            ? MakeMemberReads(fork_id, *only_member_id)
+                                            : std::vector{MakePrefixRead(GetForkPrefix(fork_id))},
+                                        std::move(apply_update));
 }
 
 }  // namespace flockfork

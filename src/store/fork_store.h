@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "proto/records.pb.h"
@@ -66,6 +67,11 @@ class ForkStore {
                                          TimePoint deadline);
   absl::StatusOr<ForkState> UpdateMember(const std::string& fork_id, uint32_t member_id,
                                          const MemberMutation& mutate, TimePoint deadline);
+  // Like UpdateMember, but first tries the write on the values of `known`, a state of any age from
+  // WatchFork. That saves the read if they are current.
+  absl::StatusOr<ForkState> UpdateKnownMember(const std::string& fork_id, const ForkState& known,
+                                              uint32_t member_id, const MemberMutation& mutate,
+                                              TimePoint deadline);
 
   // Applies `mutate` to the clones in batches until it changes none, and returns that state.
   // `mutate` must not add replica hosts.
@@ -90,8 +96,10 @@ class ForkStore {
   // Calls `on_change` with the current state and then after each batch of changes, with a revision
   // that never decreases. All watches share one thread, so `on_change` must not block. Never
   // blocks. The members lack their paging samples, which would be most of the cost of each copy.
+  // With `only_member_id`, the other members keep their default values.
   std::unique_ptr<ForkWatch> WatchFork(const std::string& fork_id,
-                                       std::function<void(const ForkState&)> on_change);
+                                       std::function<void(const ForkState&)> on_change,
+                                       std::optional<uint32_t> only_member_id = std::nullopt);
 
  private:
   absl::StatusOr<int64_t> CompareAndSwap(etcd::TxnRequest request, const std::string& fork_id,

@@ -61,10 +61,13 @@ void HostRegistry::KeepRegistered(const std::stop_token& stop_token) {
   while (SleepUnlessStopped(next_renewal_time - Clock::now(), stop_token)) {
     next_renewal_time = Clock::now() + kRenewalInterval;
     absl::Status status;
+    const uint64_t previous_term = renewer.GetTerm();
     if (is_published) status = renewer.RenewLease(lease_id_);
+    if (previous_term != 0 && renewer.GetTerm() > previous_term) last_election_time_ = Clock::now();
     if (absl::IsNotFound(status)) {
       spdlog::warn("this host's etcd lease has expired; registering again");
       GetMetrics().lease_expiries.Increment();
+      last_expiry_time_ = Clock::now();
       is_published = false;
     }
     if (!is_published) {

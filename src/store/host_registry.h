@@ -30,6 +30,11 @@ class HostRegistry {
 
   const proto::HostReference& GetHost() const { return record_.host(); }
   int64_t GetLeaseId() const { return lease_id_; }
+  // When this host last found its lease expired. Other healthy hosts are then likely to be
+  // unlisted too, since the usual cause is a stall of etcd.
+  TimePoint GetLastExpiryTime() const { return last_expiry_time_; }
+  // When this host last found that etcd has a new leader, which restarts every lease.
+  TimePoint GetLastElectionTime() const { return last_election_time_; }
 
  private:
   HostRegistry(EtcdClient& etcd, proto::HostRecord record);
@@ -39,6 +44,8 @@ class HostRegistry {
   EtcdClient& etcd_;
   const proto::HostRecord record_;
   std::atomic<int64_t> lease_id_ = 0;
+  std::atomic<TimePoint> last_expiry_time_ = TimePoint::min();
+  std::atomic<TimePoint> last_election_time_ = TimePoint::min();
   std::jthread renewal_thread_;
 };
 

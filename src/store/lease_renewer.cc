@@ -30,10 +30,10 @@ absl::Status LeaseRenewer::RenewLease(int64_t lease_id) {
       client_.ReadRange(MakeKeyRead("/"), Clock::now() + kStatusTimeout).IgnoreError();
     }
     if (response->ttl_seconds() <= 0) return absl::NotFoundError("the lease has expired");
-    const uint64_t term = response->header().raft_term();
-    if (term != leader_term_ && Clock::now() >= next_search_time_) {
+    term_ = response->header().raft_term();
+    if (term_ != leader_term_ && Clock::now() >= next_search_time_) {
       next_search_time_ = Clock::now() + kSearchInterval;
-      if (SelectLeader()) leader_term_ = term;
+      if (SelectLeader()) leader_term_ = term_;
     }
     return absl::OkStatus();
   }

@@ -19,6 +19,8 @@ class LeaseRenewer {
 
   // Tries each member at most once, for 1.5 s. Returns NotFound if the lease has expired.
   absl::Status RenewLease(int64_t lease_id);
+  // The Raft term of the last renewal; 0 before the first.
+  uint64_t GetTerm() const { return term_; }
 
  private:
   absl::StatusOr<etcd::LeaseResponse> SendRenewal(int64_t lease_id);
@@ -30,6 +32,7 @@ class LeaseRenewer {
   EtcdClient& client_;
   uint64_t member_index_;  // Modulo the member count.
   std::optional<TimedStream<etcd::LeaseRequest, etcd::LeaseResponse>> stream_;
+  uint64_t term_ = 0;
   uint64_t leader_term_ = 0;  // The term in which the selected member is known to be the leader.
   TimePoint next_search_time_;
 };

@@ -33,16 +33,8 @@ def get_host_states(pool):
     return {row["host"]: row["state"] for row in pool.read_json("hosts")}
 
 
-def run_etcdctl(pool, store, *arguments):
-    address = {row["host"]: row["address"] for row in pool.read_json("local", "status")}[store]
-    files = pool.directory / store
-    command = ["etcdctl", f"--endpoints=https://{address}:2379", f"--cacert={files}/ca.crt"]
-    command += [f"--cert={files}/host.crt", f"--key={files}/host.key", "--command-timeout=60s"]
-    return pool.run_command("local", "exec", store, "--", *command, *arguments).stdout
-
-
 def get_member_ids(pool):
-    members = json.loads(run_etcdctl(pool, "store0", "member", "list", "-w", "json"))["members"]
+    members = json.loads(pool.run_etcdctl("store0", "member", "list", "-w", "json"))["members"]
     return {member["peerURLs"][0]: member["ID"] for member in members}
 
 
@@ -162,7 +154,7 @@ def test_fill_disk_refuses_the_machines_own_disk(create_pool):
 
 def test_wiped_etcd_member_rejoins_under_a_new_id_with_all_data(create_pool):
     pool = create_pool(1)
-    run_etcdctl(pool, "store0", "put", "key", "value")
+    pool.run_etcdctl("store0", "put", "key", "value")
     old_ids = get_member_ids(pool)
     pool.inject_fault("store2", "restart")
     assert get_member_ids(pool) == old_ids
@@ -172,7 +164,7 @@ def test_wiped_etcd_member_rejoins_under_a_new_id_with_all_data(create_pool):
     assert new_ids.keys() == old_ids.keys()
     assert sum(new_ids[url] != old_ids[url] for url in old_ids) == 1
     pool.inject_fault("store0", "kill")  # The new member is now part of every quorum.
-    assert run_etcdctl(pool, "store2", "get", "key", "--print-value-only") == "value\n"
+    assert pool.run_etcdctl("store2", "get", "key", "--print-value-only") == "value\n"
 
 
 def test_etcd_members_without_data_never_found_a_new_cluster(create_pool):

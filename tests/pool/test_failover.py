@@ -54,6 +54,16 @@ def test_fenced_attempt_cannot_commit_when_its_host_returns(create_pool):
     assert fork.call_parent("read 1") == (6, "second")
 
 
+def test_clone_survives_the_expiry_of_every_lease(create_pool):
+    pool = create_pool(3)
+    fork = ScriptedFork(pool, 2, max_attempts=1)
+    for lease_id in pool.run_etcdctl("store0", "lease", "list").splitlines()[1:]:
+        pool.run_etcdctl("store0", "lease", "revoke", lease_id)
+    wait_until(lambda: "registering again" in pool.read_daemon_log("host0"))
+    assert ScriptedFork(pool, 2).status == 2
+    assert [fork.call_clone(clone_id, "attempt 0") for clone_id in (1, 2)] == [(1, "")] * 2
+
+
 def test_fork_avoids_a_paused_host_that_is_still_listed(create_pool):
     pool = create_pool(5)
     first = ScriptedFork(pool, 3)

@@ -1,0 +1,179 @@
+#include "cluster/clone_monitor.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "store/host_directory.h"
+#include "store/host_registry.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kCallInterval = 1s;
+constexpr Duration kFirstCallWait = 1s;
+// A host without a lease is lost once it has been silent for this multiple of the median answer
+// latency, so that an overloaded pool does not restart healthy clones.
+constexpr int kSilencePerLatency = 4;
+constexpr Duration kMinSilenceTimeout = 1s;
+// A new etcd leader restarts every lease, so for a time a lease says nothing about its host. This
+// multiple of the silence timeout then decides alone.
+constexpr int kSilenceFactorAfterElection = 3;
+// A host that has a lease or answers, but not both, is given up after this time. The exception is
+// a released clone on a silent host with a lease, which needs no coordinator to finish.
+constexpr Duration kSuspicionTimeout = 10s;
+
+int64_t FindLastRestartRevision(const ForkState& state) {
+  int64_t revision = 0;
+  for (size_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    const proto::MemberRecord& clone = state.members[clone_id];
+    if (clone.attempt() > 1 && !IsFinal(clone)) {
+      revision = std::max(revision, state.member_revisions[clone_id]);
+    }
+  }
+  return revision;
+}
+
+void AddMemberChanges(const ForkState& state, int64_t known_revision,
+                      proto::ReleaseCloneRequest& request) {
+  for (uint32_t member_id = 0; member_id < state.members.size(); ++member_id) {
+    if (state.member_revisions[member_id] <= known_revision) continue;
+    proto::MemberChange& change = *request.add_member_changes();
+    change.set_member_id(member_id);
+    change.set_revision(state.member_revisions[member_id]);
+    *change.mutable_record() = state.members[member_id];
+  }
+}
+
+}  // namespace
+
+std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState& state) {
+  client_.Poll(Clock::now());
+  const std::vector<uint32_t> first_call_ids = StartDueCalls(state);
+  const auto is_pending = [this](uint32_t id) { return observations_[id].is_call_pending; };
+  const TimePoint deadline = Clock::now() + kFirstCallWait;
+  while (std::ranges::any_of(first_call_ids, is_pending) && Clock::now() < deadline) {
+    client_.Poll(deadline);
+  }
+
+  const Duration silence_timeout = GetSilenceTimeout();
+  std::vector<LostAttempt> lost_attempts;
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    const proto::MemberRecord& clone = state.members[clone_id];
+    if (clone.has_exited()) continue;
+    if (IsFenced(state.record, clone, clone.attempt()) &&
+        !GetObservation(state, clone_id).is_released) {
+      lost_attempts.push_back({clone_id, {kKilledReason}});
+    } else if (const auto cause = FindLossCause(state, clone_id, silence_timeout)) {
+      lost_attempts.push_back(
+          {clone_id, {absl::StrFormat("host %s lost: %s", clone.host().name(), *cause)}});
+    }
+  }
+  return lost_attempts;
+}
+
+CloneMonitor::Observation& CloneMonitor::GetObservation(const ForkState& state, uint32_t clone_id) {
+  Observation& observation = observations_[clone_id];
+  const uint32_t attempt = state.members[clone_id].attempt();
+  if (observation.attempt != attempt) observation = {.attempt = attempt};
+  return observation;
+}
+
+std::vector<uint32_t> CloneMonitor::StartDueCalls(const ForkState& state) {
+  // Siblings exchange pages with a restarted clone only once they know its host.
+  const int64_t urgent_revision = std::min(FindLastRestartRevision(state), state.revision);
+  std::vector<uint32_t> first_call_ids;
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    const proto::MemberRecord& clone = state.members[clone_id];
+    if (clone.has_exited() || !clone.has_host()) continue;
+    const Observation& observation = GetObservation(state, clone_id);
+    const bool is_due = observation.is_released
+                            ? Clock::now() >= observation.next_call_time ||
+                                  observation.forwarded_revision < urgent_revision
+                            : !IsFenced(state.record, clone, clone.attempt());
+    if (!is_due || observation.is_call_pending) continue;
+    if (!observation.is_released && !observation.silent_since) first_call_ids.push_back(clone_id);
+    StartCall(state, clone_id);
+  }
+  return first_call_ids;
+}
+
+void CloneMonitor::StartCall(const ForkState& state, uint32_t clone_id) {
+  const TimePoint start_time = Clock::now();
+  Observation& observation = observations_[clone_id];
+  observation.is_call_pending = true;
+  observation.next_call_time = start_time + kCallInterval;
+  if (!observation.silent_since) observation.silent_since = start_time;
+
+  proto::ReleaseCloneRequest request;
+  request.set_clone_id(clone_id);
+  request.set_attempt(observation.attempt);
+  request.set_clone_count(state.members.size() - 1);
+  request.set_assignment_revision(
+      std::max(state.record_revision, state.member_revisions[clone_id]));
+  AddMemberChanges(state, observation.forwarded_revision, request);
+  const auto on_finish = [this, &observation, start_time, attempt = observation.attempt,
+                          revision = state.revision](const absl::Status& status,
+                                                     const proto::EmptyReply&) {
+    if (observation.attempt != attempt) return;
+    observation.is_call_pending = false;
+    if (absl::IsNotFound(status)) observation.refusal = std::string(status.message());
+    if (!status.ok()) return;
+    if (!std::exchange(observation.is_released, true) && attempt == 1) {
+      last_initial_release_time_ = Clock::now();
+    }
+    observation.forwarded_revision = revision;
+    observation.answer_latency = Clock::now() - start_time;
+    observation.silent_since.reset();
+  };
+  client_.StartCall(state.members[clone_id].host(), &ControlClient::Stub::AsyncReleaseClone,
+                    request, start_time + kSuspicionTimeout, on_finish);
+}
+
+Duration CloneMonitor::GetSilenceTimeout() const {
+  std::vector<Duration> latencies{Duration::zero()};
+  for (const auto& [clone_id, observation] : observations_) {
+    // The next call is overdue for a clone that has exited.
+    if (observation.is_released && Clock::now() < observation.next_call_time + kSuspicionTimeout) {
+      latencies.push_back(observation.answer_latency);
+    }
+  }
+  const auto median = latencies.begin() + std::ssize(latencies) / 2;
+  std::ranges::nth_element(latencies, median);
+  return std::clamp(kSilencePerLatency * *median, kMinSilenceTimeout, kSuspicionTimeout);
+}
+
+std::optional<std::string> CloneMonitor::FindLossCause(const ForkState& state, uint32_t clone_id,
+                                                       Duration silence_timeout) {
+  if (!state.members[clone_id].has_host()) return std::nullopt;
+  Observation& observation = GetObservation(state, clone_id);
+  if (observation.refusal) return observation.refusal;
+
+  const TimePoint now = Clock::now();
+  const TimePoint silent_since = observation.silent_since.value_or(now);
+  if (IsMemberHostDown(context_.hosts, state, clone_id)) {
+    if (!observation.unleased_since) observation.unleased_since = now;
+    if (now - silent_since >= silence_timeout ||
+        now - *observation.unleased_since >= kSuspicionTimeout) {
+      return "its lease expired";
+    }
+    return std::nullopt;
+  }
+  observation.unleased_since.reset();
+  const bool is_lease_in_doubt =
+      context_.registry.GetLastElectionTime() > silent_since - kCallInterval;
+  if ((is_lease_in_doubt && now - silent_since >= kSilenceFactorAfterElection * silence_timeout) ||
+      (!observation.is_released && now - silent_since >= kSuspicionTimeout)) {
+    return "it does not answer";
+  }
+  return std::nullopt;
+}
+
+bool IsMemberHostDown(HostDirectory& hosts, const ForkState& state, uint32_t member_id) {
+  // Barriers rewrite the member key often, but only a restart changes its host.
+  const proto::MemberRecord& member = state.members[member_id];
+  return hosts.IsKnownDown(member.host(), member.attempt() == 1
+                                              ? state.record_revision
+                                              : state.member_revisions[member_id]);
+}
+
+}  // namespace flockfork
