@@ -16,6 +16,7 @@ inline constexpr char kDefaultSocketPath[] = "/run/flockfork/guest.sock";
 
 inline constexpr uint32_t kMaxCloneCount = 256;
 inline constexpr uint32_t kMaxAttempts = 100;
+inline constexpr uint32_t kDefaultTimeoutMs = 5000;
 inline constexpr size_t kMaxMessageBytes = size_t{16} << 20;
 inline constexpr size_t kMaxHintCount = 65536;
 inline constexpr size_t kMaxErrorTextBytes = 1023;

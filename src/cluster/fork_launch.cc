@@ -103,10 +103,10 @@ absl::Status ForkLaunch::PrepareClones(int connection_fd,
   }
   FF_RETURN_IF_ERROR(status);
 
-  FF_RETURN_IF_ERROR(OpenImage(*std::move(snapshot)));
-  NoteStep("captured");
   proto::PageGroup group;
   *group.mutable_servers() = record_.memory_servers();
+  FF_RETURN_IF_ERROR(OpenImage(*std::move(snapshot), group));
+  NoteStep("captured");
   FF_ASSIGN_OR_RETURN(const auto hosts,
                       recruiter_->RestoreClones(*image_, group, record_revision_));
   NoteStep("restored");
@@ -152,7 +152,8 @@ absl::Status ForkLaunch::ReserveHosts(const std::function<bool()>& is_cancelled)
   return recruiter_->ReserveHosts();
 }
 
-absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot) {
+absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
+                                   const proto::PageGroup& group) {
   const proto::Descriptor& descriptor = snapshot->GetDescriptor();
   record_.set_pause_us(ToMicroseconds(snapshot->GetPauseDuration()));
   record_.set_image_bytes(CountImageBytes(descriptor.layout()));
@@ -168,8 +169,6 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot) {
   spec.set_affinity_key(affinity_key_);
   record_.set_descriptor_bytes(spec.serialized_descriptor().size());
 
-  proto::PageGroup group;
-  *group.mutable_servers() = record_.memory_servers();
   FF_ASSIGN_OR_RETURN(image_,
                       OpenForkImage(context_.pager, std::move(spec), group, std::move(snapshot)));
   return absl::OkStatus();

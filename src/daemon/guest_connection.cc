@@ -15,7 +15,6 @@ namespace {
 using guest_protocol::ForkArguments;
 
 constexpr uint32_t kDefaultMaxAttempts = 3;
-constexpr uint32_t kDefaultTimeoutMs = 5000;
 
 template <typename Value>
 std::span<std::byte> AsWritableBytes(Value& value) {
@@ -31,7 +30,7 @@ absl::Status CheckLimit(const char* name, uint64_t value, uint64_t minimum, uint
 absl::Status CompleteArguments(ForkArguments& arguments) {
   if (arguments.min_clone_count == 0) arguments.min_clone_count = arguments.clone_count;
   if (arguments.max_attempts == 0) arguments.max_attempts = kDefaultMaxAttempts;
-  if (arguments.timeout_ms == 0) arguments.timeout_ms = kDefaultTimeoutMs;
+  if (arguments.timeout_ms == 0) arguments.timeout_ms = guest_protocol::kDefaultTimeoutMs;
   absl::Status status =
       CheckLimit("clone_count", arguments.clone_count, 1, guest_protocol::kMaxCloneCount);
   status.Update(CheckLimit("min_clone_count", arguments.min_clone_count, 1, arguments.clone_count));

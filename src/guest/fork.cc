@@ -20,11 +20,10 @@ namespace {
 
 using guest_protocol::ForkArguments;
 using guest_protocol::ForkGrant;
+using guest_protocol::kDefaultTimeoutMs;
 using guest_protocol::Operation;
 
 static_assert(FF_FORK_STDOUT_IS_RESULT == guest_protocol::kStdoutIsResult);
-
-constexpr uint32_t kDefaultTimeoutMs = 5000;
 
 struct CloneHook {
   ff_clone_hook function;
