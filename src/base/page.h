@@ -1,6 +1,7 @@
 // Units of guest memory and of the image.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -38,6 +39,18 @@ struct AddressRange {
 constexpr uint64_t RoundDown(uint64_t value, uint64_t unit) { return value - value % unit; }
 constexpr uint64_t RoundUp(uint64_t value, uint64_t unit) {
   return RoundDown(value + unit - 1, unit);
+}
+
+// Calls `function(size_t word_index, uint64_t mask)` for each 64-bit word that `range` overlaps in
+// a bitmap of pages.
+template <typename Function>
+void ForEachWordMask(PageRange range, Function function) {
+  constexpr uint64_t kWordBits = 64;
+  for (PageIndex page = range.first_page; page < range.GetEnd();) {
+    const uint64_t bit_count = std::min(kWordBits - page % kWordBits, range.GetEnd() - page);
+    function(page / kWordBits, ~uint64_t{0} >> (kWordBits - bit_count) << page % kWordBits);
+    page += bit_count;
+  }
 }
 
 }  // namespace flockfork

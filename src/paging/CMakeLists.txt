@@ -11,6 +11,6 @@ if(FLOCKFORK_BUILD_TESTS)
     SOURCES testing/fake_transport.cc testing/test_clone.cc LIBRARIES ff_paging)
 endif()
 flockfork_add_test(paging
-  SOURCES fault_handler_test.cc mapping_tracker_test.cc pending_faults_test.cc
+  SOURCES fault_handler_test.cc mapping_tracker_test.cc page_set_test.cc pending_faults_test.cc
           received_image_test.cc userfaultfd_pins_test.cc
   LIBRARIES ff_paging_testing)

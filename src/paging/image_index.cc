@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "paging/page_runs.h"
-
 namespace flockfork {
 namespace {
 
@@ -42,14 +40,11 @@ bool ImageIndex::IsInDenseBlock(PageIndex page) const {
 }
 
 ImageShape ImageIndex::GetShape() const {
-  ImageShape shape{.page_count = layout_.page_count(),
-                   .startup_ranges = ConvertRuns(layout_.startup_runs()),
-                   .prefetch_ranges = ConvertRuns(layout_.prefetch_runs()),
-                   .standby_excluded_ranges = ConvertRuns(layout_.standby_excluded_runs())};
-  VisitRuns(
-      GetAllPages(), [&](PageIndex page) { return IsData(page); },
-      [&](PageRange run) { shape.data_ranges.push_back(run); });
-  return shape;
+  return {.page_count = layout_.page_count(),
+          .data_ranges = data_pages_.ListRuns(),
+          .startup_ranges = ConvertRuns(layout_.startup_runs()),
+          .prefetch_ranges = ConvertRuns(layout_.prefetch_runs()),
+          .standby_excluded_ranges = ConvertRuns(layout_.standby_excluded_runs())};
 }
 
 }  // namespace flockfork

@@ -41,18 +41,30 @@ class PageSet {
         range, [&](size_t index, uint64_t mask) { return std::popcount(words_[index] & mask); });
   }
 
+  // Returns the maximal runs of members, in ascending order.
+  std::vector<PageRange> ListRuns() const {
+    std::vector<PageRange> runs;
+    for (PageIndex page = 0; page < words_.size() * kWordBits;) {
+      const uint64_t word = words_[page / kWordBits] >> page % kWordBits;
+      const uint64_t count = std::countr_one(word);
+      if (count == 0) {
+        page = word == 0 ? RoundUp(page + 1, kWordBits) : page + std::countr_zero(word);
+        continue;
+      }
+      if (runs.empty() || runs.back().GetEnd() != page) runs.push_back({page, 0});
+      runs.back().page_count += count;
+      page += count;
+    }
+    return runs;
+  }
+
  private:
   static constexpr uint64_t kWordBits = 64;
 
   template <typename Function>
   static uint64_t SumOverWords(PageRange range, Function function) {
     uint64_t sum = 0;
-    for (PageIndex page = range.first_page; page < range.GetEnd();) {
-      const uint64_t bit_count = std::min(kWordBits - page % kWordBits, range.GetEnd() - page);
-      sum +=
-          function(page / kWordBits, ~uint64_t{0} >> (kWordBits - bit_count) << page % kWordBits);
-      page += bit_count;
-    }
+    ForEachWordMask(range, [&](size_t index, uint64_t mask) { sum += function(index, mask); });
     return sum;
   }
 

@@ -62,13 +62,14 @@ absl::Status PinnedPages::AppendRun(ConstPageSpan run) {
     *total_memory_bytes_ += run.bytes.size();
   }
   for (uint64_t offset = 0; offset < page_count; ++offset) {
-    slots_[run.first_page + offset].store(first_slot + offset + 1, std::memory_order_release);
+    std::atomic_ref(slots_[run.first_page + offset])
+        .store(first_slot + offset + 1, std::memory_order_release);
   }
   return absl::OkStatus();
 }
 
 bool PinnedPages::ReadPage(PageIndex page, std::span<std::byte> destination) const {
-  const uint64_t entry = slots_[page].load(std::memory_order_acquire);
+  const uint64_t entry = std::atomic_ref(slots_[page]).load(std::memory_order_acquire);
   if (entry == 0) return false;
   const uint64_t offset = (entry - 1) * kPageSize;
   if (IsOnDisk()) return ReadFullyAt(file_.Get(), offset, destination).value_or(0) == kPageSize;

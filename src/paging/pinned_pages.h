@@ -6,8 +6,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
-#include <vector>
 
+#include "base/sparse_array.h"
 #include "base/unique_fd.h"
 #include "paging/anonymous_mapping.h"
 #include "paging/image_index.h"
@@ -50,8 +50,8 @@ class PinnedPages {
   UniqueFd file_;
   PageSet claimed_pages_;
   std::atomic<uint64_t> used_slot_count_ = 0;
-  // For each page, its slot plus one once its bytes are there.
-  std::vector<std::atomic<uint32_t>> slots_;
+  // For each page, its slot plus one once its bytes are there. Accessed atomically.
+  SparseArray<uint32_t> slots_;
 };
 
 }  // namespace flockfork

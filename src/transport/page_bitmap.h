@@ -30,7 +30,10 @@ class PageBitmap {
   explicit PageBitmap(uint64_t page_count, std::span<const PageRange> ranges = {})
       : words_(RoundUp(page_count, kWordBits) / kWordBits) {
     for (const PageRange& range : ranges) {
-      for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) Insert(page);
+      ForEachWordMask(range, [&](size_t index, uint64_t mask) {
+        size_ += std::popcount(mask & ~words_[index]);
+        words_[index] |= mask;
+      });
     }
   }
 

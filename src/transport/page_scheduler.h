@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/sparse_array.h"
 #include "transport/offer_policy.h"
 #include "transport/page_queue.h"
 #include "transport/prefetch_policy.h"
@@ -69,7 +70,7 @@ class PageScheduler {
   PageBitmap sent_pages_;
   PageBitmap offered_pages_;
   // For each such page, the end of its newest block in the stream, or kInPipeline.
-  std::vector<Sequence> end_sequences_;
+  SparseArray<Sequence> end_sequences_;
 
   // For single-page replies in prefetched chunks, and for all unpaced replies.
   TokenBucket single_page_bucket_{32};
