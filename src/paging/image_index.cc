@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "paging/page_runs.h"
+
 namespace flockfork {
 namespace {
 
