@@ -1,4 +1,5 @@
-flockfork_add_library(simulator SOURCES network.cc scenario.cc simulation.cc LIBRARIES ff_transport)
+flockfork_add_library(simulator SOURCES cpu_scheduler.cc network.cc scenario.cc simulation.cc
+                      LIBRARIES ff_transport)
 
 add_executable(page_simulator main.cc)
 target_link_libraries(page_simulator PRIVATE ff_simulator)

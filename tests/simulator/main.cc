@@ -47,6 +47,24 @@ void AddNetworkOptions(CLI::App& app, SimulationConfig& config) {
             {{"siblings", RepairSource::kSiblings}, {"server", RepairSource::kServer}});
 }
 
+// Any of these options enables the CPU model.
+void AddCpuOptions(CLI::App& app, std::optional<CpuConfig>& cpu) {
+  const auto add_option = [&](const std::string& name, auto set_value) {
+    app.add_option_function<double>(name, [&cpu, set_value](double value) {
+         set_value(cpu ? *cpu : cpu.emplace(), value);
+       })->check(CLI::PositiveNumber);
+  };
+  add_option("--cores", [](CpuConfig& config, double count) { config.core_count = std::ceil(count); });
+  add_option("--hosts-per-machine",
+             [](CpuConfig& config, double count) { config.hosts_per_machine = std::ceil(count); });
+  add_option("--batch-us",
+             [](CpuConfig& config, double time) { config.batch_time = FromSeconds(time / 1e6); });
+  add_option("--io-mb-per-second",
+             [](CpuConfig& config, double rate) { config.io_bytes_per_second = rate * 1e6; });
+  add_option("--worker-mb-per-second",
+             [](CpuConfig& config, double rate) { config.worker_bytes_per_second = rate * 1e6; });
+}
+
 void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
   app.add_option("--clones", scenario.clone_count)->check(CLI::Range(1, 512));
   app.add_option("--image-mib", scenario.image_mib)->check(CLI::Range(4, 65536));
@@ -106,6 +124,7 @@ int RunSimulator(int argc, char** argv) {
   CLI::App app("Simulates page distribution. The options are the fields of scenario.h.");
   Scenario scenario;
   AddNetworkOptions(app, scenario.simulation);
+  AddCpuOptions(app, scenario.simulation.cpu);
   AddScenarioOptions(app, scenario);
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);

@@ -114,7 +114,10 @@ void Participant::ReceiveDatagrams(size_t source, std::span<const StoredDatagram
       };
   simulation_.ScheduleOnHost(
       host_, simulation_.events_.GetTime(),
-      [this, event = std::move(handle_datagrams)]() mutable { RunEvent(std::move(event)); });
+      [this, size_bytes = GetTotalBytes(datagrams), event = std::move(handle_datagrams)]() mutable {
+        simulation_.ChargeBatch(size_bytes);
+        RunEvent(std::move(event));
+      });
 }
 
 void Participant::SendBatch(Endpoint destination, std::span<const std::byte> datagrams,
@@ -132,20 +135,33 @@ void Participant::SendBatch(Endpoint destination, std::span<const std::byte> dat
       }
     }
   }
+  simulation_.ChargeBatch(datagrams.size());
   simulation_.network_.Send(host_, hosts, is_multicast, datagrams, datagram_size);
 }
 
 void Participant::SubmitTask(Task task) {
+  const auto finish_at = [this](TimePoint time, Task task) {
+    simulation_.ScheduleOnHost(host_, time, [this, task = std::move(task)]() mutable {
+      RunEvent([&](Peer& /*peer*/) {
+        task.run();
+        task.finish();
+      });
+    });
+  };
+  if (const std::optional<CpuConfig>& cpu = simulation_.config_.cpu) {
+    const Duration duration = GetTransmissionTime(task.size_bytes, cpu->worker_bytes_per_second);
+    simulation_.GetCpuScheduler(host_).SubmitJob(
+        simulation_.hosts_[host_].worker_thread, [=, this, task = std::move(task)]() mutable {
+          finish_at(simulation_.events_.GetTime() + duration, std::move(task));
+          return duration;
+        });
+    return;
+  }
   const TimePoint now = simulation_.events_.GetTime();
   const Duration duration = GetTransmissionTime(task.size_bytes, kWorkerBytesPerSecond);
   worker_idle_time_ = std::max(worker_idle_time_, now) + duration;
   const TimePoint end_time = (task.is_urgent ? now + duration : worker_idle_time_) + kTaskLatency;
-  simulation_.ScheduleOnHost(host_, end_time, [this, task = std::move(task)]() mutable {
-    RunEvent([&](Peer& /*peer*/) {
-      task.run();
-      task.finish();
-    });
-  });
+  finish_at(end_time, std::move(task));
 }
 
 SenderId Participant::GenerateSenderId() {
@@ -194,6 +210,9 @@ Simulation::Simulation(const SimulationConfig& config)
       network_(events_, config.host_count, config.link, config.seed),
       hosts_(config.host_count) {
   for (size_t index = 0; index < hosts_.size(); ++index) {
+    if (config.cpu && index % config.cpu->hosts_per_machine == 0) {
+      cpu_schedulers_.emplace_back(events_, config.cpu->core_count);
+    }
     hosts_[index].clock_offset = std::chrono::microseconds(random_() % 10'000'000'000);
     network_.GetPort(index).receive = [this, index](size_t source, auto datagrams,
                                                     bool is_multicast) {
@@ -261,9 +280,28 @@ void Simulation::ScheduleOnHost(size_t host, TimePoint time, absl::AnyInvocable<
     if (const TimePoint run_time = std::max(state.resume_time, state.wakeup_time); run_time > now) {
       ScheduleOnHost(host, run_time, std::move(function));
     } else {
-      function();
+      RunOnIoThread(host, std::move(function));
     }
   });
+}
+
+void Simulation::RunOnIoThread(size_t host, absl::AnyInvocable<void()> function) {
+  if (!config_.cpu) return function();
+  GetCpuScheduler(host).SubmitJob(hosts_[host].io_thread,
+                                  [this, function = std::move(function)]() mutable {
+                                    function();
+                                    return std::exchange(charged_time_, {});
+                                  });
+}
+
+void Simulation::ChargeBatch(size_t size_bytes) {
+  if (!config_.cpu) return;
+  charged_time_ +=
+      config_.cpu->batch_time + GetTransmissionTime(size_bytes, config_.cpu->io_bytes_per_second);
+}
+
+CpuScheduler& Simulation::GetCpuScheduler(size_t host) {
+  return cpu_schedulers_[host / config_.cpu.value().hosts_per_machine];
 }
 
 }  // namespace flockfork::simulator

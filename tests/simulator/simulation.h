@@ -8,12 +8,23 @@
 #include <random>
 #include <vector>
 
+#include "cpu_scheduler.h"
 #include "event_queue.h"
 #include "network.h"
 #include "synthetic_image.h"
 #include "transport/peer.h"
 
 namespace flockfork::simulator {
+
+// Each host has an I/O thread and a worker thread, which compete for the cores of its machine.
+struct CpuConfig {
+  size_t core_count = 2;
+  size_t hosts_per_machine = 1;
+  // For a batch of datagrams, in each direction.
+  Duration batch_time = 15us;
+  double io_bytes_per_second = 1e9;
+  double worker_bytes_per_second = 1e9;
+};
 
 struct SimulationConfig {
   uint64_t seed = 1;
@@ -23,6 +34,8 @@ struct SimulationConfig {
   bool has_multicast = true;
   // The mean of an exponentially distributed delay before a host handles a wake-up.
   Duration scheduling_delay{};
+  // If absent, the I/O thread takes no time.
+  std::optional<CpuConfig> cpu;
 };
 
 class Simulation;
@@ -147,17 +160,25 @@ class Simulation {
     TimePoint wakeup_time;
     HostLinkUsage link_usage;
     std::vector<Participant*> participants;
+    CpuScheduler::Thread io_thread;
+    CpuScheduler::Thread worker_thread;
   };
 
   TimePoint GetHostTime(size_t host) const { return events_.GetTime() + hosts_[host].clock_offset; }
   // Runs `function` at `time`, or later if `host` is paused or not scheduled.
   void ScheduleOnHost(size_t host, TimePoint time, absl::AnyInvocable<void()> function);
+  void RunOnIoThread(size_t host, absl::AnyInvocable<void()> function);
+  // Adds the cost of one batch of datagrams to the function that is running on an I/O thread.
+  void ChargeBatch(size_t size_bytes);
+  CpuScheduler& GetCpuScheduler(size_t host);
 
   SimulationConfig config_;
   std::mt19937_64 random_;
   EventQueue events_;
   Network network_;
-  std::vector<Host> hosts_;
+  std::deque<Host> hosts_;
+  std::deque<CpuScheduler> cpu_schedulers_;  // One for each machine.
+  Duration charged_time_{};
   std::deque<Participant> participants_;
 };
 
