@@ -1,5 +1,7 @@
 #include "transport/flow_controller.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 #include <utility>
@@ -13,39 +15,26 @@ namespace {
 constexpr uint64_t kBacklogWindowBytes = 28 << 20;
 // Bounds the sender's log.
 constexpr uint64_t kUnacknowledgedWindowBytes = 40 << 20;
+// Hosts that lack CPU queue datagrams in their sockets and relays, where the queueing delay does
+// not show them. So at most this much of the stream may be in flight to the median member.
+constexpr Duration kMaxFlightDuration = 400ms;
+constexpr uint64_t kMinFlightWindowBytes = 3 << 20;
 // A minority cannot lower the rate below this share of what the majority has sustained.
 constexpr double kMinMajorityRateShare = 0.7;
 constexpr double kStalledRateShare = 0.25;
 constexpr Duration kMaxLaggingDuration = 600ms;
-constexpr Duration kSilenceTimeout = 400ms;
-// If many members are silent, the cause is probably common to all, and removing them adds load.
-constexpr Duration kGroupSilenceTimeout = 3s;
+// The short timeout applies only to a member for which the others are waiting.
+constexpr Duration kBlockingSilenceTimeout = 400ms;
+constexpr Duration kSilenceTimeout = 3s;
 // Repairs make up for random loss, so a lasting shortfall means a full queue that is too short to
 // show in the delay.
 constexpr double kShortfallRateShare = 0.7;
 constexpr uint32_t kMinShortfallCount = 4;
 constexpr uint64_t kRateSampleBytes = 128 << 10;
-constexpr Duration kMaxRateSampleDuration = 25ms;
 
 bool IsLessCongested(const RateSample& left, const RateSample& right) {
   return std::pair(left.is_overflowing, left.queue_delay) <
          std::pair(right.is_overflowing, right.queue_delay);
-}
-
-void UpdateReceivedRate(MemberProgress& member, const proto::StreamFeedback& feedback,
-                        Duration min_duration) {
-  const std::chrono::microseconds duration(feedback.arrival_time_us() - member.arrival_time_us);
-  const uint64_t size_bytes = feedback.received_bytes() - member.received_bytes;
-  const bool is_enough = duration >= min_duration &&
-                         (size_bytes >= kRateSampleBytes || duration >= kMaxRateSampleDuration);
-  if (member.received_bytes > 0 && !is_enough) return;
-  // A sample that spans an idle period says nothing about the link.
-  const bool is_valid =
-      member.received_bytes > 0 && duration < 3 * std::max(min_duration, kMaxRateSampleDuration);
-  member.received_rate = is_valid ? static_cast<double>(size_bytes) / ToSeconds(duration) : 0;
-  if (is_valid) member.mean_received_rate += (member.received_rate - member.mean_received_rate) / 2;
-  member.received_bytes = feedback.received_bytes();
-  member.arrival_time_us = feedback.arrival_time_us();
 }
 
 }  // namespace
@@ -75,14 +64,7 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   const auto entry = members_.find(endpoint);
   if (entry == members_.end()) return;
   MemberProgress& member = entry->second;
-  if (feedback.start_sequence() != member.start_sequence ||
-      feedback.cumulative_sequence() < member.cumulative_sequence ||
-      feedback.cumulative_sequence() > feedback.end_sequence() ||
-      feedback.end_sequence() < member.end_sequence ||
-      feedback.end_sequence() > log_.GetEndSequence() ||
-      feedback.received_bytes() < member.reported_bytes) {
-    return;
-  }
+  if (!member.IsFeedbackCurrent(feedback, log_)) return;
   if (feedback.has_queue_delay_us()) {
     member.queue_delay = std::chrono::microseconds(feedback.queue_delay_us());
     rate_controller_.AddRoundTripTime(
@@ -102,7 +84,7 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   member.backlog_bytes = feedback.backlog_bytes();
   member.feedback_time = now;
   member.competition = {feedback.competitor_count(), feedback.competitor_rate()};
-  UpdateReceivedRate(member, feedback, GetControlInterval() * 2 / 3);
+  member.rate_meter.HandleFeedback(feedback, GetControlInterval() * 2 / 3);
   UpdateMemberLimit(member);
   UpdateGroupLimit();
   if (rate_controller_.IsStarting()) CheckStartOvershoot(now);
@@ -144,12 +126,26 @@ void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
   // The start ignores the minority, to learn what the majority can take.
   rate_controller_.Update(rate_controller_.IsStarting() ? majority : slowest);
   UpdateMajorityRate(majority, slowest);
+  LogInterval(majority, slowest);
+}
+
+void FlowController::LogInterval(const RateSample& majority, const RateSample& slowest) const {
+  if (members_.size() < 2) return;
+  spdlog::debug(
+      "flow members={} interval_us={} sent={:.1f} received={:.1f} rate={:.1f} MB/s delay_us={} "
+      "slowest_delay_us={} target_us={} window_limited={:d} competitors={} starting={:d}",
+      members_.size(), ToMicroseconds(majority.interval), majority.sent_rate / 1e6,
+      majority.received_rate / 1e6, GetRate() / 1e6, ToMicroseconds(majority.queue_delay),
+      ToMicroseconds(slowest.queue_delay), ToMicroseconds(rate_controller_.GetDelayTarget()),
+      majority.is_window_limited, slowest.competition.stream_count, rate_controller_.IsStarting());
 }
 
 RateSample FlowController::TakeSample(MemberProgress& member, const RateSample& local,
                                       double expected_rate) {
-  const bool is_short =
-      member.received_rate > 0 && member.received_rate < kShortfallRateShare * expected_rate;
+  const double received_rate = member.rate_meter.GetRate();
+  // A stream that is far below its rate fills no queue, and arrives too unevenly to compare rates.
+  const bool is_short = local.sent_rate > GetRate() / 4 && received_rate > 0 &&
+                        received_rate < kShortfallRateShare * expected_rate;
   member.shortfall_count = is_short ? member.shortfall_count + 1 : 0;
   // Without a new measurement, the last one fades.
   if (!member.min_queue_delay) member.queue_delay /= 2;
@@ -161,7 +157,7 @@ RateSample FlowController::TakeSample(MemberProgress& member, const RateSample& 
           .queue_delay = queue_delay,
           .is_overflowing = member.shortfall_count >= kMinShortfallCount,
           .sent_rate = local.sent_rate,
-          .received_rate = member.received_rate,
+          .received_rate = received_rate,
           .is_window_limited = local.is_window_limited,
           .competition = std::ranges::max(local.competition, member.competition, {},
                                           &Competition::stream_count)};
@@ -178,7 +174,7 @@ RateSample FlowController::FindSlowestMember(std::span<const MemberSample> sampl
     std::shift_right(delays.begin(), delays.end(), 1);
     delays[0] = std::exchange(member->min_queue_delay, std::nullopt).value_or(sample.queue_delay);
     sample.queue_delay = std::ranges::min(delays);
-    sample.received_rate = member->mean_received_rate;
+    sample.received_rate = member->rate_meter.GetMeanRate();
     const bool is_congested =
         sample.queue_delay > max_delay || (sample.is_overflowing && !majority.is_overflowing);
     if (!is_congested || sample.received_rate >= min_rate) {
@@ -218,16 +214,11 @@ void FlowController::UpdateWindowLag(const RateSample& local) {
   const bool is_stalled =
       local.sent_rate < kStalledRateShare * std::min(majority_rate_, GetRate()) ||
       local.sent_rate == 0;
-  const StreamOffset end = log_.GetEndOffset();
-  const auto has_room = [&](const MemberProgress& member, uint64_t room_bytes) {
-    return member.limit.wire_bytes > end.wire_bytes + room_bytes &&
-           member.limit.backlog_bytes > end.backlog_bytes + room_bytes;
-  };
   const size_t roomy_count = std::ranges::count_if(
-      members_, [&](const auto& entry) { return has_room(entry.second, kBacklogWindowBytes / 2); });
+      members_, [&](const auto& entry) { return HasRoom(entry.second, kBacklogWindowBytes / 2); });
   for (auto& [endpoint, member] : members_) {
     if (is_stalled && 2 * roomy_count >= members_.size() &&
-        !has_room(member, kBacklogWindowBytes / 8)) {
+        !HasRoom(member, kBacklogWindowBytes / 8)) {
       member.lagging_duration += interval;
     } else {
       member.lagging_duration -= std::min(member.lagging_duration, interval);
@@ -236,22 +227,26 @@ void FlowController::UpdateWindowLag(const RateSample& local) {
 }
 
 std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
-  // A larger group reports less often.
-  const Duration member_timeout =
-      std::max(kSilenceTimeout, 24 * GetFeedbackInterval(members_.size()));
-  const size_t silent_count = std::ranges::count_if(members_, [&](const auto& entry) {
-    return GetSilence(entry.second, now) >= member_timeout / 2;
+  const size_t responsive_count = std::ranges::count_if(members_, [&](const auto& entry) {
+    return GetSilence(entry.second, now) < kBlockingSilenceTimeout / 2 &&
+           HasRoom(entry.second, kBacklogWindowBytes / 8);
   });
-  const bool is_minority_silent =
-      silent_count < members_.size() && silent_count <= std::max<size_t>(1, members_.size() / 4);
-  const Duration timeout = is_minority_silent ? member_timeout : kGroupSilenceTimeout;
+  const bool is_majority_waiting = 2 * responsive_count >= members_.size();
   std::vector<Endpoint> endpoints;
   for (const auto& [endpoint, member] : members_) {
-    if (member.lagging_duration >= kMaxLaggingDuration || GetSilence(member, now) > timeout) {
+    const bool is_blocking = is_majority_waiting && !HasRoom(member, 0);
+    if (member.lagging_duration >= kMaxLaggingDuration ||
+        GetSilence(member, now) > (is_blocking ? kBlockingSilenceTimeout : kSilenceTimeout)) {
       endpoints.push_back(endpoint);
     }
   }
   return endpoints;
+}
+
+bool FlowController::HasRoom(const MemberProgress& member, uint64_t room_bytes) const {
+  const StreamOffset end = log_.GetEndOffset();
+  return member.limit.wire_bytes > end.wire_bytes + room_bytes &&
+         member.limit.backlog_bytes > end.backlog_bytes + room_bytes;
 }
 
 bool FlowController::ShouldRepair(Endpoint endpoint, TimePoint now) const {
@@ -297,11 +292,21 @@ void FlowController::UpdateGroupLimit() {
   constexpr uint64_t kUnlimited = std::numeric_limits<int64_t>::max();
   limit_ = {kUnlimited, kUnlimited};
   stable_sequence_ = log_.GetEndSequence();
+  if (members_.empty()) return;
+  std::vector<uint64_t> wire_limits;
+  wire_limits.reserve(members_.size());
   for (const auto& [endpoint, member] : members_) {
-    limit_.wire_bytes = std::min(limit_.wire_bytes, member.limit.wire_bytes);
+    wire_limits.push_back(member.limit.wire_bytes);
     limit_.backlog_bytes = std::min(limit_.backlog_bytes, member.limit.backlog_bytes);
     stable_sequence_ = std::min(stable_sequence_, member.cumulative_sequence);
   }
+  const auto median = wire_limits.begin() + std::ssize(wire_limits) / 2;
+  std::ranges::nth_element(wire_limits, median);
+  const auto flight_bytes =
+      static_cast<uint64_t>(rate_controller_.GetPeakReceivedRate() * ToSeconds(kMaxFlightDuration));
+  limit_.wire_bytes =
+      std::min(std::ranges::min(wire_limits), *median - kUnacknowledgedWindowBytes +
+                                                  std::max(flight_bytes, kMinFlightWindowBytes));
 }
 
 bool FlowController::HasRecentArrival(const MemberProgress& member, TimePoint now) const {

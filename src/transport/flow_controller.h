@@ -2,13 +2,12 @@
 
 #include <absl/container/btree_map.h>
 
-#include <array>
-#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "proto/transport.pb.h"
+#include "transport/member_progress.h"
 #include "transport/peer_group.h"
 #include "transport/rate_controller.h"
 #include "transport/stream_log.h"
@@ -19,37 +18,6 @@ namespace flockfork {
 inline Duration GetFeedbackInterval(size_t member_count) {
   return 2ms + member_count * Duration(250us);
 }
-
-// What the sender knows about one receiver of a stream.
-struct MemberProgress {
-  Sequence start_sequence = 0;
-  Sequence cumulative_sequence = 0;
-  Sequence end_sequence = 0;
-  uint64_t backlog_bytes = 0;
-  uint64_t reported_bytes = 0;  // Received in total.
-  TimePoint feedback_time;
-  TimePoint arrival_report_time;  // Of the last feedback that reported new datagrams.
-  // The member can take the stream up to this offset.
-  StreamOffset limit;
-
-  Duration queue_delay{};
-  // The lowest in the current control interval, and in the ones before it.
-  std::optional<Duration> min_queue_delay;
-  std::array<Duration, 3> earlier_queue_delays{};
-  Competition competition;
-  double received_rate = 0;  // 0 if unknown.
-  double mean_received_rate = 0;
-  // The feedback's values when `received_rate` was computed.
-  uint64_t received_bytes = 0;
-  uint32_t arrival_time_us = 0;
-
-  // Consecutive control intervals in which it received much less than was sent.
-  uint32_t shortfall_count = 0;
-  // Whether its link was congested, and too slow to follow, in the last control interval.
-  bool is_too_slow = false;
-  // For how long it has been congested, or has closed the window, while most members have not.
-  Duration lagging_duration{};
-};
 
 // Derives a stream's rate and window from the feedback of its members. The rate follows the slowest
 // member, unless that would cost the majority too much: such a member is reported for removal.
@@ -69,7 +37,8 @@ class FlowController {
   // received rate the rate of what it has sent to all members.
   void UpdateRate(const RateSample& local, TimePoint now);
 
-  // Members that are too slow, or that do not answer.
+  // Members that hold the others back, because they are too slow or do not answer. One that is
+  // merely late stays, since removing it would add a transfer to hosts that may be overloaded.
   std::vector<Endpoint> FindFailedMembers(TimePoint now) const;
 
   // Whether `endpoint` is a member whose link has room for retransmissions.
@@ -90,17 +59,20 @@ class FlowController {
   const MemberMap& GetMembers() const { return members_; }
   RateController& GetRateController() { return rate_controller_; }
   double GetRate() const { return rate_controller_.GetRate(); }
+  double GetLinkRate() const { return rate_controller_.GetLinkRate(); }
 
  private:
   using MemberSample = std::pair<RateSample, MemberProgress*>;
 
   void UpdateMemberLimit(MemberProgress& member) const;
   void UpdateGroupLimit();
+  bool HasRoom(const MemberProgress& member, uint64_t room_bytes) const;
   void UpdateWindowLag(const RateSample& local);
   RateSample TakeSample(MemberProgress& member, const RateSample& local, double expected_rate);
   // Returns the most congested member that is not too slow to follow, and counts the others' lag.
   RateSample FindSlowestMember(std::span<const MemberSample> samples, const RateSample& majority);
   void UpdateMajorityRate(const RateSample& majority, const RateSample& slowest);
+  void LogInterval(const RateSample& majority, const RateSample& slowest) const;
   void CheckStartOvershoot(TimePoint now);
   bool HasRecentArrival(const MemberProgress& member, TimePoint now) const;
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "transport/flow_controller.h"
-#include "transport/group_membership.h"
 
 namespace flockfork {
 namespace {
@@ -37,34 +36,14 @@ bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement) {
     history_ = {};
     return is_removed_ && !was_removed;
   }
-  UpdateRoster(announcement);
+  roster_replica_.ApplyUpdate(announcement.roster_update());
   if (stream_ && stream_->GetStartSequence() == announcement.start_sequence()) return false;
   stream_.emplace(context_, DatagramKind::kGroupStream, stream_id_, announcement.start_sequence());
   // Relays let blocks of different sizes overtake each other, the more so in a large group.
-  stream_->RecordReordering(announcement.roster_size() * kReorderingPerMember);
+  stream_->RecordReordering(announcement.member_count() * kReorderingPerMember);
   history_ = {};
   multicast_datagram_count_ = 0;
   return announcement.has_missed_pages();
-}
-
-void GroupClient::UpdateRoster(const proto::Announcement& announcement) {
-  if (announcement.roster_offset() == 0) {
-    partial_roster_.clear();
-    partial_roster_version_ = announcement.roster_version();
-  }
-  if (announcement.roster_version() != partial_roster_version_ ||
-      announcement.roster_offset() != partial_roster_.size() ||
-      announcement.roster_size() > kMaxGroupSize ||
-      partial_roster_.size() >= announcement.roster_size()) {
-    return;
-  }
-  for (auto entries = std::as_bytes(std::span(announcement.roster()));
-       entries.size() >= kRosterEntryBytes; entries = entries.subspan(kRosterEntryBytes)) {
-    partial_roster_.push_back(DecodeEndpoint(LoadInteger(entries.first(kRosterEntryBytes))));
-  }
-  if (partial_roster_.size() != announcement.roster_size()) return;
-  roster_ = std::make_shared<std::vector<Endpoint>>(std::exchange(partial_roster_, {}));
-  roster_version_ = partial_roster_version_;
 }
 
 std::optional<Bytes> GroupClient::HandleDatagram(const InboundDatagram& datagram) {
@@ -76,7 +55,7 @@ std::optional<Bytes> GroupClient::HandleDatagram(const InboundDatagram& datagram
   if (datagram.is_multicast) ++multicast_datagram_count_;
   if (IsSiblingRepairEnabled()) history_.Add(datagram.header.sequence, datagram.stored);
   if (datagram.header.hop.IsForwarded()) {
-    forwarder_.AddDatagram(datagram, *result.new_fragment, roster_);
+    forwarder_.AddDatagram(datagram, *result.new_fragment, GetRoster());
   }
   if (result.completed_block)
     context_.io.GetLinkUsage().downlink.RecordBytes(stream_id_, result.completed_block->size(),
@@ -110,7 +89,7 @@ void GroupClient::Poll(const proto::ReceiverStatus& status, uint64_t backlog_byt
         },
         wakeup);
     is_status_due_ |=
-        stream_->IsFeedbackDue(backlog_bytes, GetFeedbackInterval(roster_->size()), wakeup);
+        stream_->IsFeedbackDue(backlog_bytes, GetFeedbackInterval(GetRoster()->size()), wakeup);
   }
   if (!std::exchange(is_status_due_, false)) return;
 
@@ -124,7 +103,7 @@ void GroupClient::Poll(const proto::ReceiverStatus& status, uint64_t backlog_byt
     report.mutable_feedback()->set_competitor_count(competition.stream_count);
     report.mutable_feedback()->set_competitor_rate(static_cast<float>(competition.max_rate));
   }
-  report.set_roster_version(roster_version_);
+  report.set_roster_version(roster_replica_.GetVersion());
   report.set_multicast_datagram_count(multicast_datagram_count_);
   report.set_forward_backlog_bytes(forwarder_.GetBacklogBytes());
   context_.SendMessage(server_, message);
@@ -139,20 +118,21 @@ Endpoint GroupClient::SelectRepairSource(std::optional<Endpoint> block_source,
   if (!IsSiblingRepairEnabled() || block_source == server_ || sibling_request_budget_ < 1)
     return server_;
   const uint32_t sibling_attempt_count =
-      std::min<uint32_t>(kSiblingAttemptCount, roster_->size() - 1);
+      std::min<uint32_t>(kSiblingAttemptCount, GetRoster()->size() - 1);
   // After the first attempts the server and the siblings alternate, as either may be unreachable.
   if (attempt_count >= sibling_attempt_count && (attempt_count - sibling_attempt_count) % 2 == 0) {
     return server_;
   }
   --sibling_request_budget_;
   if (attempt_count == 0 && block_source) return *block_source;
-  const size_t index = context_.random() % roster_->size();
-  const Endpoint sibling = (*roster_)[index];
-  return sibling != context_.GetEndpoint() ? sibling : (*roster_)[(index + 1) % roster_->size()];
+  const size_t index = context_.random() % GetRoster()->size();
+  const Endpoint sibling = (*GetRoster())[index];
+  return sibling != context_.GetEndpoint() ? sibling
+                                           : (*GetRoster())[(index + 1) % GetRoster()->size()];
 }
 
 bool GroupClient::IsSiblingRepairEnabled() const {
-  return context_.options.repair_source == RepairSource::kSiblings && roster_->size() > 1;
+  return context_.options.repair_source == RepairSource::kSiblings && GetRoster()->size() > 1;
 }
 
 }  // namespace flockfork

@@ -41,9 +41,9 @@ class GroupClient {
  private:
   static constexpr double kMaxSiblingRequestBudget = 128;
 
-  void UpdateRoster(const proto::Announcement& announcement);
   Endpoint SelectRepairSource(std::optional<Endpoint> block_source, uint32_t attempt_count);
   bool IsSiblingRepairEnabled() const;
+  const Roster& GetRoster() const { return roster_replica_.GetRoster(); }
 
   PeerContext& context_;
   Endpoint server_;
@@ -53,12 +53,7 @@ class GroupClient {
   std::optional<Endpoint> helper_;
   bool is_removed_ = false;
 
-  Roster roster_ = std::make_shared<std::vector<Endpoint>>();
-  uint32_t roster_version_ = 0;
-  // The parts of a newer roster that have arrived.
-  std::vector<Endpoint> partial_roster_;
-  uint32_t partial_roster_version_ = 0;
-
+  RosterReplica roster_replica_;
   std::optional<StreamReceiver> stream_;
   DatagramHistory history_;
   RelayForwarder forwarder_;

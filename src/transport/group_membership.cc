@@ -9,17 +9,19 @@
 namespace flockfork {
 namespace {
 
-// Receivers open a generation at slightly different times, and all need its first pages.
-constexpr Duration kAssemblyTimeout = 30ms;
+// Receivers open a generation at different times, and all need its first pages. The stream waits
+// for as long as they keep joining, because each late one would need a copy of its own.
+constexpr Duration kAssemblyIdleTimeout = 30ms;
+constexpr Duration kAssemblyTimeout = 1s;
+// Changes within an interval share one round of announcements.
 constexpr Duration kMinAnnouncementInterval = 4ms;
-constexpr double kMaxAnnouncementRate = 5e6;
+constexpr Duration kAnnouncementIntervalPerHost = 100us;
 constexpr Duration kAnnouncementRetryInterval = 20ms;
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kHostTimeout = 5s;
 constexpr Duration kMinRejoinDelay = 100ms;
 constexpr Duration kEarlyRejoinPeriod = 2s;
 constexpr Duration kStableMembershipDuration = 1s;
-constexpr size_t kMaxRosterEntriesPerMessage = 180;
 
 bool IsCold(const proto::ReceiverStatus& status) {
   return !status.has_cached_pages() || status.reused_page_count() < status.offered_page_count() / 2;
@@ -60,9 +62,9 @@ void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatu
     AddMember(endpoint, host);
     return;
   }
-  const bool is_current = IsMember(endpoint)
-                              ? status.has_feedback() && status.roster_version() == roster_version_
-                              : !status.has_feedback();
+  const bool is_current = IsMember(endpoint) ? status.has_feedback() && status.roster_version() ==
+                                                                            roster_log_.GetVersion()
+                                             : !status.has_feedback();
   if (!is_current && context_.now - host.announcement_time > kAnnouncementRetryInterval) {
     host.is_announcement_due = has_due_announcement_ = true;
   }
@@ -82,7 +84,7 @@ void GroupMembership::RemoveMember(Endpoint endpoint) {
   host.earliest_rejoin_time =
       context_.now + kMinRejoinDelay * (1 << std::min(host.removal_count, 5U));
   ++host.removal_count;
-  host.is_announcement_due = true;
+  host.is_announcement_due = has_due_announcement_ = true;
   EraseMember(endpoint);
   AssignHelpers();
 }
@@ -110,7 +112,8 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   multicast_detector_.AddMember(endpoint);
   offer_policy_.UpdateMember(endpoint, host.status);
   if (!first_join_time_) first_join_time_ = context_.now;
-  UpdateRoster();
+  last_join_time_ = context_.now;
+  HandleRosterChange(endpoint);
   if (HasMissedPages(endpoint)) AssignHelpers();
   // Before the first block, every member is announced the complete roster.
   if (is_assembled_) Announce(endpoint, host);
@@ -121,21 +124,19 @@ void GroupMembership::EraseMember(Endpoint endpoint) {
   stream_.GetFlowController().RemoveMember(endpoint);
   multicast_detector_.RemoveMember(endpoint);
   offer_policy_.RemoveMember(endpoint);
-  UpdateRoster();
+  HandleRosterChange(endpoint);
 }
 
-void GroupMembership::UpdateRoster() {
-  roster_.clear();
-  ++roster_version_;
+void GroupMembership::HandleRosterChange(Endpoint endpoint) {
+  roster_log_.ToggleMember(endpoint);
+  if (GetRoster().empty()) return;
   size_t max_datagram_bytes = kMaxBatchBytes;
-  for (const auto& [endpoint, progress] : stream_.GetFlowController().GetMembers()) {
-    HostState& host = hosts_.at(endpoint);
-    roster_.push_back(endpoint);
-    host.is_announcement_due = true;
+  for (const Endpoint member : GetRoster()) {
+    HostState& host = hosts_.at(member);
+    host.is_announcement_due = has_due_announcement_ = true;
     max_datagram_bytes = std::min<size_t>(max_datagram_bytes, host.status.max_datagram_bytes());
   }
-  if (!roster_.empty()) stream_.SetMaxDatagramBytes(context_.GetDatagramBytes(max_datagram_bytes));
-  has_due_announcement_ = true;
+  stream_.SetMaxDatagramBytes(context_.GetDatagramBytes(max_datagram_bytes));
 }
 
 void GroupMembership::Poll(Wakeup& wakeup) {
@@ -148,26 +149,19 @@ void GroupMembership::Poll(Wakeup& wakeup) {
     for (auto& [endpoint, host] : hosts_) Announce(endpoint, host);
   }
   if (is_assembled_ && has_due_announcement_ && wakeup.IsDue(next_announcement_time_)) {
-    for (auto& [endpoint, host] : hosts_) {
-      if (host.is_announcement_due) Announce(endpoint, host);
-    }
-    has_due_announcement_ = false;
-    // A round of announcements has one roster entry for each pair of members.
-    const size_t roster_bytes = roster_.size() * roster_.size() * kRosterEntryBytes;
-    next_announcement_time_ =
-        context_.now +
-        std::max(kMinAnnouncementInterval, GetTransmissionTime(roster_bytes, kMaxAnnouncementRate));
+    SendDueAnnouncements();
   }
 }
 
 void GroupMembership::UpdateAssembly(Wakeup& wakeup) {
   if (is_assembled_ || !first_join_time_) return;
-  is_assembled_ =
-      std::ranges::all_of(context_.config.group.receivers,
-                          [&](Endpoint endpoint) {
-                            return endpoint == context_.GetEndpoint() || IsMember(endpoint);
-                          }) ||
-      wakeup.IsDue(*first_join_time_ + kAssemblyTimeout);
+  const bool have_all_joined = std::ranges::all_of(
+      context_.config.group.receivers,
+      [&](Endpoint endpoint) { return endpoint == context_.GetEndpoint() || IsMember(endpoint); });
+  // Multicast that has reached the first members will probably reach the last within a round trip.
+  is_assembled_ = (have_all_joined && !multicast_detector_.ReachesOnlySomeMembers()) ||
+                  wakeup.IsDue(std::min(last_join_time_ + kAssemblyIdleTimeout,
+                                        *first_join_time_ + kAssemblyTimeout));
 }
 
 void GroupMembership::CheckHosts() {
@@ -181,7 +175,7 @@ void GroupMembership::CheckHosts() {
   }
   for (auto entry = hosts_.begin(); entry != hosts_.end();) {
     const auto& [endpoint, host] = *entry;
-    const bool is_silent = !host.status_time || context_.now - *host.status_time > kHostTimeout;
+    const bool is_silent = !IsAlive(host);
     if (is_silent) RemoveMember(endpoint);
     entry = is_silent && !host.is_listed ? hosts_.erase(entry) : std::next(entry);
   }
@@ -201,17 +195,26 @@ void GroupMembership::ScheduleEarlyRejoin(Endpoint endpoint) {
 }
 
 void GroupMembership::AssignHelpers() {
-  for (auto& [endpoint, host] : hosts_) host.helped_count = 0;
+  for (auto& [endpoint, host] : hosts_) host.assigned_count = host.helped_count = 0;
+  const auto count_assignment = [&](const HostState& host) {
+    HostState& helper = hosts_.at(host.helper.value());
+    ++helper.assigned_count;
+    helper.helped_count += host.status.is_catching_up() ? 1 : 0;
+  };
+  const auto has_helper = [&](const HostState& host) {
+    return host.helper && IsMember(*host.helper);
+  };
+  for (const auto& [endpoint, host] : hosts_) {
+    if (IsAlive(host) && has_helper(host)) count_assignment(host);
+  }
   for (auto& [endpoint, host] : hosts_) {
-    if (!host.status_time || context_.now - *host.status_time > kHostTimeout) continue;
-    if (!host.helper || !IsMember(*host.helper)) {
-      // A host may forget pages at any time, so even one that has missed none needs a helper.
-      const bool is_needed = HasMissedPages(endpoint) || host.status.is_catching_up();
-      const std::optional<Endpoint> helper = is_needed ? SelectHelper(endpoint) : std::nullopt;
-      if (helper != host.helper) host.is_announcement_due = has_due_announcement_ = true;
-      host.helper = helper;
-    }
-    if (host.helper && host.status.is_catching_up()) ++hosts_.at(*host.helper).helped_count;
+    if (!IsAlive(host) || has_helper(host)) continue;
+    // A host may forget pages at any time, so even one that has missed none may need a helper.
+    const bool is_needed = HasMissedPages(endpoint) || host.status.is_catching_up();
+    const std::optional<Endpoint> helper = is_needed ? SelectHelper(endpoint) : std::nullopt;
+    if (helper != host.helper) host.is_announcement_due = has_due_announcement_ = true;
+    host.helper = helper;
+    if (helper) count_assignment(host);
   }
 }
 
@@ -220,13 +223,11 @@ void GroupMembership::AssignHelpers() {
 std::optional<Endpoint> GroupMembership::SelectHelper(Endpoint endpoint) const {
   const auto get_rank = [&](Endpoint candidate) {
     const HostState& host = hosts_.at(candidate);
-    const auto assigned_count = std::ranges::count_if(
-        hosts_, [&](const auto& entry) { return entry.second.helper == candidate; });
-    return std::tuple(host.status.is_catching_up(), IsCold(host.status), assigned_count,
+    return std::tuple(host.status.is_catching_up(), IsCold(host.status), host.assigned_count,
                       !absl::c_linear_search(context_.config.group.servers, candidate));
   };
   std::optional<std::pair<decltype(get_rank(endpoint)), Endpoint>> best;
-  for (const Endpoint candidate : roster_) {
+  for (const Endpoint candidate : GetRoster()) {
     if (candidate == endpoint) continue;
     const std::pair ranked(get_rank(candidate), candidate);
     if (!best || ranked < *best) best = ranked;
@@ -234,10 +235,25 @@ std::optional<Endpoint> GroupMembership::SelectHelper(Endpoint endpoint) const {
   return best ? std::optional(best->second) : std::nullopt;
 }
 
+bool GroupMembership::IsAlive(const HostState& host) const {
+  return host.status_time && context_.now - *host.status_time <= kHostTimeout;
+}
+
 bool GroupMembership::HasMissedPages(Endpoint endpoint) const {
   const auto& members = stream_.GetFlowController().GetMembers();
   const auto member = members.find(endpoint);
   return has_predecessor_ || member == members.end() || member->second.start_sequence > 0;
+}
+
+void GroupMembership::SendDueAnnouncements() {
+  Duration interval{};
+  for (auto& [endpoint, host] : hosts_) {
+    if (!host.is_announcement_due) continue;
+    Announce(endpoint, host);
+    interval += kAnnouncementIntervalPerHost;
+  }
+  has_due_announcement_ = false;
+  next_announcement_time_ = context_.now + std::max(kMinAnnouncementInterval, interval);
 }
 
 void GroupMembership::Announce(Endpoint endpoint, HostState& host) {
@@ -251,27 +267,16 @@ void GroupMembership::Announce(Endpoint endpoint, HostState& host) {
   announcement.set_is_removed(host.earliest_rejoin_time.has_value());
   announcement.set_has_missed_pages(HasMissedPages(endpoint));
   if (host.helper) announcement.set_helper(EncodeEndpoint(*host.helper));
-  std::span<const Endpoint> entries;
-  if (IsMember(endpoint)) {
-    announcement.set_start_sequence(
-        stream_.GetFlowController().GetMembers().at(endpoint).start_sequence);
-    announcement.set_roster_version(roster_version_);
-    announcement.set_roster_size(roster_.size());
-    if (!host.status.has_feedback() || host.status.roster_version() != roster_version_) {
-      entries = roster_;
-    }
-  }
+  if (!IsMember(endpoint)) return context_.SendMessage(endpoint, message);
+
+  announcement.set_start_sequence(
+      stream_.GetFlowController().GetMembers().at(endpoint).start_sequence);
+  announcement.set_member_count(GetRoster().size());
+  uint32_t roster_version = host.status.roster_version();
   do {
-    const auto part = entries.first(std::min(entries.size(), kMaxRosterEntriesPerMessage));
-    Bytes encoded;
-    for (const Endpoint entry : part) {
-      AppendInteger(encoded, EncodeEndpoint(entry), kRosterEntryBytes);
-    }
-    announcement.set_roster(encoded.data(), encoded.size());
+    roster_version = roster_log_.WriteUpdate(roster_version, *announcement.mutable_roster_update());
     context_.SendMessage(endpoint, message);
-    announcement.set_roster_offset(announcement.roster_offset() + part.size());
-    entries = entries.subspan(part.size());
-  } while (!entries.empty());
+  } while (roster_version != roster_log_.GetVersion());
 }
 
 }  // namespace flockfork

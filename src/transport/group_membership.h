@@ -7,11 +7,10 @@
 
 #include "transport/multicast_detector.h"
 #include "transport/offer_policy.h"
+#include "transport/roster.h"
 #include "transport/stream_sender.h"
 
 namespace flockfork {
-
-inline constexpr size_t kRosterEntryBytes = 6;
 
 // The server's record of a host.
 struct HostState {
@@ -28,7 +27,9 @@ struct HostState {
   TimePoint early_rejoin_deadline;
   uint32_t removal_count = 0;
   std::optional<Endpoint> helper;
-  uint32_t helped_count = 0;  // Hosts that are catching up from this one.
+  // The hosts whose helper this one is, and those of them that are catching up.
+  uint32_t assigned_count = 0;
+  uint32_t helped_count = 0;
 };
 
 // The server's side of group membership: admits the hosts that report to it, removes slow and
@@ -50,7 +51,7 @@ class GroupMembership {
   bool IsMulticast() const { return multicast_detector_.IsMulticast(); }
   OfferPolicy& GetOfferPolicy() { return offer_policy_; }
   // The members in ascending order.
-  const std::vector<Endpoint>& GetRoster() const { return roster_; }
+  const std::vector<Endpoint>& GetRoster() const { return roster_log_.GetMembers(); }
   const HostState& GetHost(Endpoint member) const { return hosts_.at(member); }
 
  private:
@@ -58,13 +59,15 @@ class GroupMembership {
   bool MayJoin(const HostState& host) const;
   void AddMember(Endpoint endpoint, HostState& host);
   void EraseMember(Endpoint endpoint);
-  void UpdateRoster();
+  void HandleRosterChange(Endpoint endpoint);
   void CheckHosts();
   void ScheduleEarlyRejoin(Endpoint endpoint);
   void AssignHelpers();
   std::optional<Endpoint> SelectHelper(Endpoint endpoint) const;
+  bool IsAlive(const HostState& host) const;
   bool HasMissedPages(Endpoint endpoint) const;
   void UpdateAssembly(Wakeup& wakeup);
+  void SendDueAnnouncements();
   void Announce(Endpoint endpoint, HostState& host);
 
   PeerContext& context_;
@@ -73,11 +76,11 @@ class GroupMembership {
   OfferPolicy offer_policy_;
   const bool has_predecessor_;
   absl::btree_map<Endpoint, HostState> hosts_;
-  std::vector<Endpoint> roster_;
-  uint32_t roster_version_ = 0;
+  RosterLog roster_log_;
 
   bool is_assembled_ = false;
   std::optional<TimePoint> first_join_time_;
+  TimePoint last_join_time_;
   bool has_due_announcement_ = true;
   uint64_t announcement_count_ = 0;
   TimePoint next_announcement_time_;

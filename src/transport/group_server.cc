@@ -143,7 +143,7 @@ void GroupServer::SendToRelay(Endpoint relay, std::span<const StoredDatagram> da
   const bool is_paced =
       !is_latency_bound || GetTotalBytes(datagrams) * roster.size() > kMaxUnpacedBytes;
   HopHeader hop{.route = route,
-                .rate = is_paced ? stream_.GetFlowController().GetRate() : 0,
+                .rate = is_paced ? stream_.GetFlowController().GetLinkRate() : 0,
                 .send_time_us = ToWireTime(context_.now)};
   if (blocked_receiver) {
     const auto entry = std::ranges::lower_bound(roster, *blocked_receiver);

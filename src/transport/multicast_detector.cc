@@ -49,6 +49,11 @@ void MulticastDetector::Poll(bool is_stream_active, Wakeup& wakeup) {
   }
 }
 
+bool MulticastDetector::ReachesOnlySomeMembers() const {
+  return !is_multicast_ &&
+         std::ranges::any_of(members_, [](const auto& entry) { return entry.second.is_reached; });
+}
+
 void MulticastDetector::SendProbe() {
   proto::ControlMessage message;
   message.mutable_multicast_probe();

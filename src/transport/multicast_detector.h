@@ -24,6 +24,7 @@ class MulticastDetector {
   void Poll(bool is_stream_active, Wakeup& wakeup);
 
   bool IsMulticast() const { return is_multicast_; }
+  bool ReachesOnlySomeMembers() const;
 
  private:
   struct Member {

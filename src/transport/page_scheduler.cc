@@ -10,7 +10,7 @@ namespace {
 
 // Single pages cost a datagram at every receiver. When a dense scan makes all receivers fault all
 // the time, only this share of the stream goes to them; the other replies are whole blocks.
-constexpr double kSinglePageRateShare = 0.02;
+constexpr double kSinglePageShare = 0.02;
 // A blocked receiver gets its page before the others do, so its next fault does not wait for them.
 // Beyond this share replies are paced, or many faulting threads would overload the relays.
 constexpr double kUrgentRateShare = 0.3;
@@ -84,22 +84,20 @@ void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
   if (pipeline.GetBlockCount(Priority::kUrgent) + pipeline.GetBlockCount(Priority::kFault) >=
       kMaxReplyCount)
     return;
-  if (queue.Contains(fault.page) &&
-      (is_offer || !TakeToken(single_page_bucket_, kSinglePageRateShare))) {
+  const bool is_prefetched = queue.Contains(fault.page);
+  if (is_prefetched && (is_offer || single_page_credit_ < 1)) {
     size_t page_count = kFaultOfferPageCount;
     if (!is_offer) std::tie(order.encoding, page_count) = stream_.PlanDataBlock();
     order.pages = queue.Pop(page_count, fault.page);
     order.priority = Priority::kFault;
-  } else if (!TakeToken(urgent_bucket_, kUrgentRateShare)) {
-    order.priority = Priority::kFault;
+  } else {
+    if (is_prefetched) --single_page_credit_;
+    const double urgent_rate = kUrgentRateShare * stream_.GetFlowController().GetRate();
+    if (!urgent_bucket_.TakeToken(GetTransmissionTime(kPageSize, urgent_rate), context_.now)) {
+      order.priority = Priority::kFault;
+    }
   }
   Submit(std::move(order));
-}
-
-bool PageScheduler::TakeToken(TokenBucket& bucket, double rate_share) const {
-  return bucket.TakeToken(
-      GetTransmissionTime(kPageSize, rate_share * stream_.GetFlowController().GetRate()),
-      context_.now);
 }
 
 PageList PageScheduler::ListUnscheduledPages(const proto::PullRequest& request) const {
@@ -152,6 +150,8 @@ void PageScheduler::Submit(BlockOrder order) {
     offer_policy_.RecordOffer(order.pages.size());
   } else {
     offer_policy_.RecordUnofferedPages(order.pages.size() - CountOfferedPages(order.pages));
+    const double credit = kSinglePageShare * static_cast<double>(order.pages.size());
+    single_page_credit_ = std::min(single_page_credit_ + credit, kMaxSinglePageCredit);
   }
   for (const PageIndex page : order.pages) {
     offer_queue_.Erase(page);

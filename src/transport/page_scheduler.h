@@ -52,10 +52,10 @@ class PageScheduler {
 
  private:
   static constexpr Sequence kInPipeline = std::numeric_limits<Sequence>::max();
+  static constexpr double kMaxSinglePageCredit = 32;
 
   FaultResult HandleFaultOnScheduledPage(const Fault& fault);
   void SubmitFaultReply(const Fault& fault, bool is_offer);
-  bool TakeToken(TokenBucket& bucket, double rate_share) const;
   void Submit(BlockOrder order);
 
   PeerContext& context_;
@@ -72,8 +72,9 @@ class PageScheduler {
   // For each such page, the end of its newest block in the stream, or kInPipeline.
   SparseArray<Sequence> end_sequences_;
 
-  // For single-page replies in prefetched chunks, and for all unpaced replies.
-  TokenBucket single_page_bucket_{32};
+  // How many faults in prefetched chunks may be answered with a single page. It grows with the
+  // pages that are sent, and not with time, because a stream that lacks CPU is far below its rate.
+  double single_page_credit_ = kMaxSinglePageCredit;
   TokenBucket urgent_bucket_{128};
 };
 

@@ -39,12 +39,13 @@ void RateController::Update(const RateSample& sample) {
                peak_received_rate_ * std::exp2(-ToSeconds(sample.interval) / kPeakHalfLifeSeconds));
   if (sample.is_overflowing && sample.sent_rate > rate_ / 2) {
     // The recent peak, because nothing at all arrives while the fan-out changes.
-    capacity_ = std::min(capacity_, peak_received_rate_);
+    link_capacity_ = capacity_ = std::min(capacity_, peak_received_rate_);
     StartDrain();
   } else if (drain_interval_count_ == 0) {
     UpdateCapacity(sample);
   }
   capacity_ = std::clamp(capacity_, kMinRate, kMaxRate);
+  link_capacity_ = std::max(link_capacity_, capacity_);
 
   const auto competitor_count = static_cast<double>(sample.competition.stream_count);
   if (competitor_count > competitor_count_ + 0.5) StartDrain();
@@ -83,12 +84,12 @@ void RateController::UpdateCapacity(const RateSample& sample) {
     // A receiver that is draining a backlog gets more than the sender could sustain.
     const double received_rate = std::clamp(sample.received_rate, capacity_ / 4, capacity_ * 1.2);
     capacity_ += (is_starting_ ? 1 : kCapacityGain) * (received_rate - capacity_);
+    link_capacity_ = capacity_;
     is_starting_ = false;
   } else if (sample.is_window_limited && !is_rate_limited) {
     // Bursts whenever the window opens would only overload the relays.
     capacity_ += kCapacityGain *
                  (std::clamp(1.25 * sample.sent_rate, 0.7 * capacity_, capacity_) - capacity_);
-    is_starting_ = false;
     probe_count_ /= 2;
   } else if (!has_queue && is_rate_limited && is_delivered) {
     // An empty queue does not show how much capacity is free, so the probe accelerates.
@@ -112,7 +113,7 @@ void RateController::AbortStart() {
   if (capacity_ <= kInitialRate) return;
   is_starting_ = false;
   capacity_ = std::clamp(peak_received_rate_, capacity_ / 2, capacity_ / (1 + kMinStartGrowth));
-  rate_ = capacity_;
+  link_capacity_ = rate_ = capacity_;
 }
 
 void RateController::RaiseRate(double min_rate) {

@@ -43,6 +43,9 @@ class RateController {
   void AbortStart();
 
   double GetRate() const { return rate_; }
+  // What the links carry. It exceeds the rate while the receivers' window limits the stream.
+  double GetLinkRate() const { return std::max(link_capacity_, rate_); }
+  double GetPeakReceivedRate() const { return peak_received_rate_; }
   bool IsStarting() const { return is_starting_; }
   Duration GetDelayTarget() const;
 
@@ -56,6 +59,8 @@ class RateController {
   bool is_background_ = false;
   // The estimate of the stream's share of the bottleneck.
   double capacity_ = kInitialRate;
+  // The same without the reductions for a closed window.
+  double link_capacity_ = capacity_;
   double rate_ = capacity_;
   double peak_received_rate_ = 0;  // Decays.
   bool is_starting_ = true;

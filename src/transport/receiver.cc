@@ -64,7 +64,10 @@ void Receiver::HandleMessage(Endpoint sender, const proto::ControlMessage& messa
     stream.source = sender;
     stream.receiver.HandleProbe(message.stream_probe().end_sequence());
   } else if (!group_client_) {
-    return;
+    // An early answer lets the server send even the first pages by multicast.
+    if (message.has_multicast_probe() && !std::exchange(has_multicast_probe_, true)) {
+      next_search_time_ = context_.now;
+    }
   } else if (message.has_stream_probe()) {
     group_client_->HandleStreamProbe(message.stream_probe());
   } else if (message.has_multicast_probe() && sender == group_client_->GetServer()) {
@@ -198,6 +201,7 @@ void Receiver::SearchForServer(Wakeup& wakeup) {
   search_interval_ = std::min(2 * search_interval_, kMaxSearchInterval);
   proto::ControlMessage message;
   *message.mutable_status() = GetStatus();
+  message.mutable_status()->set_multicast_datagram_count(has_multicast_probe_ ? 1 : 0);
   for (const Endpoint server : context_.config.group.servers) {
     if (server != context_.GetEndpoint()) context_.SendMessage(server, message);
   }

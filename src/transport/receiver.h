@@ -61,6 +61,7 @@ class Receiver {
   bool is_standby_ = false;
   bool is_serving_ = false;
   bool is_multicast_member_ = false;
+  bool has_multicast_probe_ = false;  // From before the first announcement.
   bool is_catch_up_reported_ = false;
   TimePoint open_time_;
   TimePoint next_search_time_;

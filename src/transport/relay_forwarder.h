@@ -5,11 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "transport/roster.h"
 #include "transport/stream_receiver.h"
 
 namespace flockfork {
-
-using Roster = std::shared_ptr<const std::vector<Endpoint>>;
 
 // Forwards the blocks for which this host is the relay to the other members, with their ciphertext
 // unchanged. All relays serve the members in the same order and at the stream's rate, so each

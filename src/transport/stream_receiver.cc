@@ -9,9 +9,9 @@ namespace {
 // Above the datagram count of the sender's window.
 constexpr Sequence kMaxWindowDatagramCount = 1 << 17;
 constexpr Duration kMinScanInterval = 1ms;
-constexpr Duration kMaxReordering = 250ms;
-constexpr Duration kMaxEarlyArrival = 600ms;
-constexpr double kReorderingDecaySeconds = 0.5;
+constexpr Duration kMaxReordering = 1s;
+constexpr Duration kMaxEarlyArrival = 1s;
+constexpr Duration kMinReorderingDecayTime = 500ms;
 // The fragments of a block travel back to back.
 constexpr Duration kFragmentTimeout = 2ms;
 // A sibling that lacks a datagram does not answer, so the first attempts must be short.
@@ -166,7 +166,9 @@ void StreamReceiver::RequestRepairs(RepairSourceSelector select_source, Wakeup& 
       !wakeup.IsDue(std::max(next_scan_time_, last_scan_time_ + kMinScanInterval))) {
     return;
   }
-  const double decay = std::min(0.1, ToSeconds(now - last_scan_time_) / kReorderingDecaySeconds);
+  const double decay =
+      std::min(0.1, ToSeconds(now - last_scan_time_) /
+                        ToSeconds(std::max(kMinReorderingDecayTime, 8 * reordering_)));
   reordering_ -= FromSeconds(ToSeconds(reordering_) * decay);
   last_scan_time_ = now;
   next_scan_time_ = kNever;
@@ -207,7 +209,10 @@ const StreamReceiver::PartialBlock* StreamReceiver::FindPartialBlock(Sequence se
 
 TimePoint StreamReceiver::GetRequestTime(const Gap& gap, const PartialBlock* block) const {
   if (gap.attempt_count > 0) {
-    return gap.request_time + GetRepairTimeout() * (1 + gap.attempt_count / 4);
+    // A block of which nothing has arrived may be waiting in a relay that lacks CPU.
+    const Duration timeout =
+        std::max(GetRepairTimeout(), block == nullptr ? reordering_ / 2 : Duration{});
+    return gap.request_time + timeout * (1 + gap.attempt_count / 4);
   }
   if (block != nullptr && block->request_time) return *block->request_time;
   return gap.due_time + reordering_ * 5 / 4 + kFragmentTimeout;

@@ -188,7 +188,9 @@ void StreamSender::HandleRepairRequest(Endpoint receiver, const proto::RepairReq
 
 void StreamSender::RepairOverdueBlock(Endpoint receiver, Sequence sequence) {
   const SentBlock* block = log_.FindBlock(sequence);
-  if (block == nullptr || !flow_controller_.ShouldRepair(receiver, context_.now) ||
+  // Larger blocks are left to the probes. Relays and hosts that lack CPU can hold them for long.
+  if (block == nullptr || GetTotalBytes(block->datagrams) >= 2 * kPageSize ||
+      !flow_controller_.ShouldRepair(receiver, context_.now) ||
       context_.now - block->send_time < GetFlightTime()) {
     return;
   }
@@ -216,10 +218,12 @@ size_t StreamSender::GetBlockBytes() const {
   const size_t batch_bytes = kMaxBatchBytes / max_datagram_bytes_ *
                              (max_datagram_bytes_ - kDatagramOverheadBytes - FragmentHeader::kSize);
   if (IsInStartupPhase()) return kMinBlockBytes;
-  const auto member_count = static_cast<int64_t>(flow_controller_.GetMembers().size());
+  const auto copy_count =
+      static_cast<int64_t>(is_relayed_ ? flow_controller_.GetMembers().size() : 0);
   const Duration duration =
-      std::min(kBlockDuration, kMaxRelayDuration / std::max<int64_t>(member_count, 1));
-  return std::clamp(static_cast<size_t>(flow_controller_.GetRate() * ToSeconds(duration)),
+      std::min(kBlockDuration, kMaxRelayDuration / std::max<int64_t>(copy_count, 1));
+  // Smaller blocks would cost receivers that have closed the window still more CPU time.
+  return std::clamp(static_cast<size_t>(flow_controller_.GetLinkRate() * ToSeconds(duration)),
                     kMinBlockBytes, batch_bytes);
 }
 
@@ -230,7 +234,7 @@ Duration StreamSender::GetFlightTime() const {
                                    ? 2 * GetBlockBytes() * flow_controller_.GetMembers().size()
                                    : 0;
   return std::max(2 * flow_controller_.GetFeedbackDelay(),
-                  GetTransmissionTime(relayed_bytes, flow_controller_.GetRate())) +
+                  GetTransmissionTime(relayed_bytes, flow_controller_.GetLinkRate())) +
          10ms;
 }
 

@@ -36,7 +36,8 @@ class StreamSender {
 
   void HandleFeedback(Endpoint receiver, const proto::StreamFeedback& feedback);
   void HandleRepairRequest(Endpoint receiver, const proto::RepairRequest& request);
-  // Retransmits the block that has `sequence`, unless it may still be in flight.
+  // Retransmits the block that has `sequence`, if it is a single page and cannot still be in
+  // flight.
   void RepairOverdueBlock(Endpoint receiver, Sequence sequence);
 
   // Discards the datagrams that every member has.

@@ -61,6 +61,25 @@ TEST_P(DistributionTest, Serves256Clones) {
   EXPECT_LE(RunToCompletion().server_copies, 1.15);
 }
 
+TEST_P(DistributionTest, GroupStaysTogetherWhenItsHostsShareFewCores) {
+  scenario_.clone_count = 96;
+  scenario_.image_mib = 6;
+  scenario_.open_interval = 1ms;
+  scenario_.simulation.cpu = {.core_count = 2, .hosts_per_machine = 16, .batch_time = 300us};
+  GetLink().bytes_per_second = 125e6;
+  const Figures figures = RunToCompletion();
+  EXPECT_EQ(figures.server_counters.slow_receivers, 0);
+  EXPECT_LE(figures.server_copies, 1.15);
+}
+
+TEST_P(DistributionTest, StreamWaitsWhileHostsKeepJoining) {
+  scenario_.image_mib = 16;
+  scenario_.open_interval = 20ms;
+  const Figures figures = RunToCompletion();
+  EXPECT_EQ(figures.server_counters.repair_bytes + figures.clone_counters.repair_bytes, 0);
+  EXPECT_EQ(figures.clone_counters.forwarded_bytes == 0, GetParam());
+}
+
 TEST_P(DistributionTest, SiblingsRepairOnePercentLoss) {
   GetLink().loss_fraction = 0.01;
   scenario_.simulation.options.mtu = 1500;
@@ -89,6 +108,13 @@ TEST_P(DistributionTest, PausedReceiverCostsTheOthersUnderOneSecond) {
   scenario_.pause_duration = 10s;
   const Figures figures = RunToCompletion();
   EXPECT_LE(figures.finish_time, figures.wire_time + 1);
+}
+
+TEST_P(DistributionTest, PausedReceiverThatBlocksNobodyStaysInTheGroup) {
+  scenario_.image_mib = 16;
+  scenario_.event_time = 100ms;
+  scenario_.pause_duration = 2s;
+  EXPECT_EQ(RunToCompletion().server_counters.slow_receivers, 0);
 }
 
 TEST_P(DistributionTest, SiblingsWithholdPagesThatTheirClonesHaveModified) {

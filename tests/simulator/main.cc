@@ -50,11 +50,12 @@ void AddNetworkOptions(CLI::App& app, SimulationConfig& config) {
 // Any of these options enables the CPU model.
 void AddCpuOptions(CLI::App& app, std::optional<CpuConfig>& cpu) {
   const auto add_option = [&](const std::string& name, auto set_value) {
-    app.add_option_function<double>(name, [&cpu, set_value](double value) {
-         set_value(cpu ? *cpu : cpu.emplace(), value);
-       })->check(CLI::PositiveNumber);
+    app.add_option_function<double>(
+           name, [&cpu, set_value](double value) { set_value(cpu ? *cpu : cpu.emplace(), value); })
+        ->check(CLI::PositiveNumber);
   };
-  add_option("--cores", [](CpuConfig& config, double count) { config.core_count = std::ceil(count); });
+  add_option("--cores",
+             [](CpuConfig& config, double count) { config.core_count = std::ceil(count); });
   add_option("--hosts-per-machine",
              [](CpuConfig& config, double count) { config.hosts_per_machine = std::ceil(count); });
   add_option("--batch-us",
@@ -79,6 +80,7 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
              {"probe", Workload::kProbe}});
   app.add_option("--forks", scenario.fork_count)->check(CLI::Range(1, 16));
   AddMilliseconds(app, "--fork-interval-ms", scenario.fork_interval);
+  AddMilliseconds(app, "--open-interval-ms", scenario.open_interval);
   app.add_flag("--standby", scenario.has_standby);
   AddMilliseconds(app, "--linger-ms", scenario.linger_duration);
   app.add_option("--warm-hosts", scenario.warm_count);
@@ -88,6 +90,7 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
   app.add_option("--slow-rate-fraction", scenario.slow_rate_fraction);
   AddMilliseconds(app, "--event-ms", scenario.event_time);
   AddMilliseconds(app, "--pause-ms", scenario.pause_duration);
+  AddMilliseconds(app, "--timeout-ms", scenario.timeout);
   app.add_flag("--drop-multicast", scenario.is_multicast_dropped);
   app.add_flag("--kill-server", scenario.is_server_killed);
 }
@@ -126,8 +129,10 @@ int RunSimulator(int argc, char** argv) {
   AddNetworkOptions(app, scenario.simulation);
   AddCpuOptions(app, scenario.simulation.cpu);
   AddScenarioOptions(app, scenario);
+  bool is_verbose = false;
+  app.add_flag("--verbose", is_verbose, "Log each control interval");
   CLI11_PARSE(app, argc, argv);
-  spdlog::set_level(spdlog::level::warn);
+  spdlog::set_level(is_verbose ? spdlog::level::debug : spdlog::level::warn);
   const Figures figures = RunScenario(scenario);
   std::cout << FormatFigures(figures) << '\n';
   return figures.is_finished ? 0 : 1;

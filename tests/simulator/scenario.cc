@@ -7,7 +7,6 @@
 namespace flockfork::simulator {
 namespace {
 
-constexpr Duration kTimeout = 60s;
 constexpr size_t kSampledPageCount = 2000;
 
 PageList ListPages(PageIndex first_page, PageIndex end_page) {
@@ -46,7 +45,7 @@ class ScenarioRun {
       simulation_.GetPort(GetLastClone()).link.bytes_per_second *= *scenario_.slow_rate_fraction;
     }
     simulation_.ScheduleAt(scenario_.event_time, [this] { Disturb(); });
-    const bool is_finished = simulation_.RunUntil([&] { return IsFinished(); }, kTimeout);
+    const bool is_finished = simulation_.RunUntil([&] { return IsFinished(); }, scenario_.timeout);
     simulation_.RunFor(scenario_.linger_duration);
     Figures figures = ComputeFigures();
     figures.is_finished = is_finished;
@@ -87,6 +86,7 @@ class ScenarioRun {
                                  .modified_fraction = scenario_.modified_fraction};
       config.cached_fraction =
           host < scenario_.warm_count ? scenario_.cached_fraction : scenario_.other_cached_fraction;
+      if (fork_index == 0) simulation_.PauseHost(host, host * scenario_.open_interval);
       Participant& clone = simulation_.OpenSession(host, fork, config);
       const bool is_probe = scenario_.workload == Workload::kProbe && host == 0;
       clone.StartClone(ListAccesses(host), is_probe ? Duration(5ms) : 300ns);
@@ -136,10 +136,10 @@ class ScenarioRun {
     return std::span(run.clones).first(run.clones.size() - (is_disturbed ? 1 : 0));
   }
 
-  static double GetFinishTime(const ForkRun& run, std::span<Participant* const> clones) {
+  double GetFinishTime(const ForkRun& run, std::span<Participant* const> clones) const {
     Duration time{};
     for (const Participant* clone : clones) {
-      time = std::max(time, clone->GetFinishTime().value_or(kTimeout) - run.start_time);
+      time = std::max(time, clone->GetFinishTime().value_or(scenario_.timeout) - run.start_time);
     }
     return ToSeconds(time);
   }

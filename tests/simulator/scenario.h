@@ -27,10 +27,13 @@ struct Scenario {
   Workload workload = Workload::kRandom;
   size_t fork_count = 1;
   Duration fork_interval{};
+  // The clones' hosts join the first fork this far apart.
+  Duration open_interval{};
   // The standby is on a host without a clone.
   bool has_standby = false;
   // How long the simulation continues after the last clone has finished.
   Duration linger_duration{};
+  Duration timeout = 60s;
 
   // This many clones' hosts have `cached_fraction` of the pages in their caches.
   size_t warm_count = 0;

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "proto/transport.pb.h"
+#include "transport/link_usage.h"
+#include "transport/stream_log.h"
+
+namespace flockfork {
+
+// Derives a receiver's rate from the byte counts and arrival times that it reports.
+class ReceivedRateMeter {
+ public:
+  // A measurement spans at least `min_duration`.
+  void HandleFeedback(const proto::StreamFeedback& feedback, Duration min_duration);
+
+  // In bytes per second, or 0 if unknown.
+  double GetRate() const { return rate_; }
+  double GetMeanRate() const { return mean_rate_; }
+
+ private:
+  double rate_ = 0;
+  double mean_rate_ = 0;
+  // The feedback's values at the end of the last measurement.
+  uint64_t received_bytes_ = 0;
+  uint32_t arrival_time_us_ = 0;
+};
+
+// What the sender knows about one receiver of a stream.
+struct MemberProgress {
+  // False if `feedback` is from an earlier membership, has been overtaken, or is impossible.
+  bool IsFeedbackCurrent(const proto::StreamFeedback& feedback, const StreamLog& log) const;
+
+  Sequence start_sequence = 0;
+  Sequence cumulative_sequence = 0;
+  Sequence end_sequence = 0;
+  uint64_t backlog_bytes = 0;
+  uint64_t reported_bytes = 0;  // Received in total.
+  TimePoint feedback_time;
+  TimePoint arrival_report_time;  // Of the last feedback that reported new datagrams.
+  // The member can take the stream up to this offset.
+  StreamOffset limit;
+
+  Duration queue_delay{};
+  // The lowest in the current control interval, and in the ones before it.
+  std::optional<Duration> min_queue_delay;
+  std::array<Duration, 3> earlier_queue_delays{};
+  Competition competition;
+  ReceivedRateMeter rate_meter;
+
+  // Consecutive control intervals in which it received much less than was sent.
+  uint32_t shortfall_count = 0;
+  // Whether its link was congested, and too slow to follow, in the last control interval.
+  bool is_too_slow = false;
+  // For how long it has been congested, or has closed the window, while most members have not.
+  Duration lagging_duration{};
+};
+
+}  // namespace flockfork
