@@ -1,16 +1,22 @@
 """The benchmark matrix: each case's flags for fork_benchmark.py, and its metrics with targets."""
 
+import itertools
+import operator
 import random
 import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from baselines import BASELINE_NAMES
 from benchmark_pool import JsonObject
 from fork_figures import get_percentile
 
 SCRATCH_MIB = 1024
 SLOW_LINK_DIVISOR = 10
+# The cases that send a copy to each clone use this fraction of the index.
+FULL_COPY_DIVISOR = 8
+DELIVERY_PERCENTS = (1, 5, 10, 25, 50, 75, 90, 99, 100)
 
 
 @dataclass(frozen=True)
@@ -19,12 +25,19 @@ class Metric:
     compute: Callable[[JsonObject], Any]  # Returns a number.
     maximum: float | None = None
     minimum: float | None = None
+    # If set, `compute` returns an overhead in W, and the metric is compare(that overhead, the
+    # overhead of the case "random"), with both in seconds.
+    compare: Callable[[float, float], float] | None = None
 
 
 @dataclass(frozen=True)
 class Case:
     flags: str
     metrics: Sequence[Metric]
+
+
+def compute_wire_seconds(index_mib: int, link_mbit: int) -> float:
+    return index_mib * 2**20 * 8e-6 / link_mbit
 
 
 def list_clones(result: JsonObject, fork_index: int = 0) -> list[JsonObject]:
@@ -51,15 +64,22 @@ def get_received_fractions(result: JsonObject, fork_index: int = 0) -> list[floa
     return [clone["received_bytes"] / image_bytes for clone in list_clones(result, fork_index)]
 
 
+def find_delivery_seconds(result: JsonObject, clone: JsonObject, percent: float) -> float:
+    """Returns when `clone` had that share of the index, interpolated between its samples."""
+    size_bytes = percent / 100 * result["index_bytes"]
+    for (start_time, start_bytes), (end_time, end_bytes) in itertools.pairwise(clone["timeline"]):
+        if start_bytes < size_bytes <= end_bytes:
+            fraction = (size_bytes - start_bytes) / (end_bytes - start_bytes)
+            return float(start_time + fraction * (end_time - start_time))
+    return float(clone["timeline"][0][0])
+
+
 def get_tail_fraction(result: JsonObject) -> float:
     """Returns the largest share of its time that a clone spent on the last 10% of its pages."""
-
-    def find_time(clone: JsonObject, fraction: float) -> float:
-        size_bytes = fraction * result["index_bytes"]
-        times = [time for time, size in clone["timeline"] if size >= size_bytes]
-        return float(min([*times, clone["finish_seconds"]]))
-
-    return max(1 - find_time(clone, 0.9) / find_time(clone, 1) for clone in list_clones(result))
+    return max(
+        1 - find_delivery_seconds(result, clone, 90) / find_delivery_seconds(result, clone, 100)
+        for clone in list_clones(result)
+    )
 
 
 def get_duplicate_fraction(result: JsonObject) -> float:
@@ -92,7 +112,7 @@ def select_field(name: str, *path: str | int, **target: float) -> Metric:
             value = value[key]
         return value
 
-    return Metric(name, compute, **target)
+    return Metric(name, compute, target.get("maximum"), target.get("minimum"))
 
 
 def select_overhead(**target: float) -> Metric:
@@ -107,19 +127,20 @@ def select_baseline(name: str) -> Metric:
     return Metric(f"{name} / W", lambda r: r["baselines"][name]["seconds"] / r["wire_time_seconds"])
 
 
-def define_distribution_cases(wire_seconds: float, link_mbit: int) -> dict[str, Case]:
+def select_delivery_time(percent: int) -> Metric:
+    def compute(result: JsonObject) -> Any:
+        seconds = max(find_delivery_seconds(result, c, percent) for c in list_clones(result))
+        return seconds / result["wire_time_seconds"]
+
+    return Metric(f"{percent}% delivered / W", compute)
+
+
+def define_distribution_cases() -> dict[str, Case]:
     end_game = [
         Metric("time share of the last 10%", get_tail_fraction, maximum=0.15),
         Metric("duplicate share, worst host", get_duplicate_fraction, maximum=0.05),
     ]
-    others = Metric("others' overhead / W", lambda r: get_overhead(r, is_host1=False))
-    slow_host = Metric(
-        "slow host's overhead / its W",
-        lambda r: get_overhead(r, is_host1=True) / SLOW_LINK_DIVISOR,
-        maximum=1.25,
-    )
     standby = select_field("standby copies", "standby_copies")
-    fault_time = wire_seconds / 3
     return {
         "random": Case("", [select_overhead(maximum=1.15), select_copies(maximum=1.05), standby]),
         "sequential": Case("--workload sequential", [select_overhead(), select_copies()]),
@@ -129,14 +150,6 @@ def define_distribution_cases(wire_seconds: float, link_mbit: int) -> dict[str, 
             [select_overhead(maximum=1.25), select_copies(maximum=1.15), *end_game],
         ),
         "loss-5": Case("--loss-percent 5 --timeline", [select_overhead(), *end_game]),
-        "slow-receiver": Case(
-            f"--slow-link-mbit {link_mbit // SLOW_LINK_DIVISOR}",
-            [others, select_copies(maximum=1.15), slow_host],
-        ),
-        "stopped-receiver": Case(
-            f"--fault {fault_time}:host1:pause --fault {fault_time + 10}:host1:resume", [others]
-        ),
-        "multicast-dropped": Case(f"--fault {fault_time}:all:drop-multicast", [select_overhead()]),
         "four-forks": Case(
             "--concurrent-forks 4",
             [
@@ -144,11 +157,66 @@ def define_distribution_cases(wire_seconds: float, link_mbit: int) -> dict[str, 
                 Metric("combined link share", lambda r: 4 * min(get_link_shares(r)), minimum=0.85),
             ],
         ),
-        "no-multicast": Case('--set transport.fan_out="unicast"', [select_overhead()]),
+    }
+
+
+def define_disturbance_cases(wire_seconds: float, link_mbit: int) -> dict[str, Case]:
+    def get_others(result: JsonObject) -> float:
+        return get_overhead(result, is_host1=False)
+
+    def get_all(result: JsonObject) -> float:
+        return float(result["overhead_in_wire_times"])
+
+    slow_host = Metric(
+        "slow host's overhead / its W",
+        lambda r: get_overhead(r, is_host1=True) / SLOW_LINK_DIVISOR,
+        maximum=1.25,
+    )
+    fault_time = wire_seconds / 3
+    return {
+        "slow-receiver": Case(
+            f"--slow-link-mbit {link_mbit // SLOW_LINK_DIVISOR}",
+            [
+                Metric("others' overhead / undisturbed", get_others, 1.1, compare=operator.truediv),
+                select_copies(maximum=1.15),
+                slow_host,
+            ],
+        ),
+        "stopped-receiver": Case(
+            f"--fault {fault_time}:host1:pause --fault {fault_time + 10}:host1:resume",
+            [Metric("others' loss, s", get_others, maximum=1, compare=operator.sub)],
+        ),
+        "multicast-dropped": Case(
+            f"--fault {fault_time}:all:drop-multicast",
+            [Metric("loss, s", get_all, maximum=1, compare=operator.sub)],
+        ),
+    }
+
+
+def define_delivery_cases(wire_seconds: float) -> dict[str, Case]:
+    metrics = [select_delivery_time(percent) for percent in DELIVERY_PERCENTS]
+    return {
+        "delivery": Case("--timeline", metrics),
+        "delivery-loss-5": Case("--timeline --loss-percent 5", metrics),
+        "delivery-multicast-dropped": Case(
+            f"--timeline --fault {wire_seconds / 3}:all:drop-multicast", metrics
+        ),
+    }
+
+
+def define_baseline_cases(index_mib: int) -> dict[str, Case]:
+    small_index = f"--index-mib {index_mib // FULL_COPY_DIVISOR}"
+    return {
+        "no-multicast": Case(
+            f'--set transport.fan_out="unicast" {small_index}', [select_overhead()]
+        ),
         "no-prefetch": Case("--set transport.prefetch=false", [select_overhead()]),
         **{
-            name: Case(f"--baseline {name}", [select_overhead(), select_baseline(name)])
-            for name in ("parallel-tcp", "tcp-chain", "udpcast", "uftp")
+            name: Case(
+                f"--baseline {name} {small_index if name == 'parallel-tcp' else ''}",
+                [select_overhead(), select_baseline(name)],
+            )
+            for name in BASELINE_NAMES
         },
     }
 
@@ -227,10 +295,13 @@ def define_reuse_cases() -> dict[str, Case]:
 
 
 def define_cases(index_mib: int, link_mbit: int) -> dict[str, Case]:
-    wire_seconds = index_mib * 2**20 * 8e-6 / link_mbit
+    wire_seconds = compute_wire_seconds(index_mib, link_mbit)
     latency = "start_latency_percentiles_ms"
     return {
-        **define_distribution_cases(wire_seconds, link_mbit),
+        **define_distribution_cases(),
+        **define_disturbance_cases(wire_seconds, link_mbit),
+        **define_delivery_cases(wire_seconds),
+        **define_baseline_cases(index_mib),
         **define_laziness_cases(wire_seconds),
         **define_reuse_cases(),
         "start-latency": Case(
@@ -262,3 +333,15 @@ def define_cases(index_mib: int, link_mbit: int) -> dict[str, Case]:
             ],
         ),
     }
+
+
+CASE_GROUPS = {
+    "all": list(define_cases(index_mib=1, link_mbit=1)),
+    # Their figures are times, so they need an idle machine.
+    "timed": "random loss-1 loss-5 four-forks fault-latency".split()
+    + list(define_disturbance_cases(wire_seconds=1, link_mbit=1)),
+    # Their figures are counts of bytes.
+    "counted": "implosion sibling-prefetch sparse half scratch no-hints".split(),
+    "deliveries": list(define_delivery_cases(wire_seconds=1)),
+    "peers": list(BASELINE_NAMES),
+}

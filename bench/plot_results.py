@@ -2,26 +2,26 @@
 """Draws SVG plots from the JSON lines that `run_matrix.py --output` writes."""
 
 import argparse
-import json
 import statistics
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from benchmark_pool import JsonObject
 from matplotlib import figure, rcParams
+from matrix_cases import CASE_GROUPS, DELIVERY_PERCENTS
+from matrix_report import Record, read_records
 
 
-def plot_overhead(axes: Any, results: list[JsonObject]) -> None:
+def plot_overhead(axes: Any, records: list[Record]) -> None:
     """One line per method through the medians. The bars span the best and the worst run."""
     series: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
-    for result in results:
-        options = result["options"]
-        seconds = {name: baseline["seconds"] for name, baseline in result["baselines"].items()}
-        if result["case"] == "random":
-            seconds[f"Flockfork, {options['transport']}"] = result["fork_overhead_seconds"]
-        for name, value in seconds.items():
-            series[name][options["clones"]].append(value / result["wire_time_seconds"])
+    for record in records:
+        configuration = record.configuration
+        if record.case_name == "random":
+            name = f"Flockfork, {configuration.transport}"
+            series[name][configuration.clones].append(record.values[0])
+        elif record.case_name in CASE_GROUPS["peers"]:
+            series[record.case_name][configuration.clones].append(record.values[-1])
     for name, runs in sorted(series.items()):
         counts = sorted(runs)
         medians = [statistics.median(runs[count]) for count in counts]
@@ -33,14 +33,12 @@ def plot_overhead(axes: Any, results: list[JsonObject]) -> None:
     axes.set(xlabel="Clones", ylabel="Overhead or transfer time / W")
 
 
-def plot_delivery(axes: Any, results: list[JsonObject]) -> None:
-    """The slowest clone of each result that was run with --timeline."""
-    for result in results:
-        clone = max(result["forks"][0]["clones"], key=lambda clone: float(clone["finish_seconds"]))
-        if clone["timeline"]:
-            times = [time / result["wire_time_seconds"] for time, _ in clone["timeline"]]
-            percents = [100 * size / result["index_bytes"] for _, size in clone["timeline"]]
-            axes.plot(times, percents, label=f"{result['case']}, {result['options']['transport']}")
+def plot_delivery(axes: Any, records: list[Record]) -> None:
+    """One line for each run of a delivery case."""
+    for record in records:
+        if record.case_name in CASE_GROUPS["deliveries"]:
+            label = f"{record.case_name}, {record.configuration.transport}"
+            axes.plot(record.values, DELIVERY_PERCENTS, marker=".", label=label)
     axes.plot([0, 1], [0, 100], color="gray", linestyle=":", label="link rate")
     axes.set(xlabel="Time since the call / W", ylabel="Index delivered to the slowest clone, %")
 
@@ -52,12 +50,12 @@ def main() -> None:
     parser.add_argument("results_path", type=Path)
     parser.add_argument("output_path", type=Path)
     options = parser.parse_args()
-    results = [json.loads(line) for line in options.results_path.read_text().splitlines()]
+    records = [record for record in read_records(options.results_path) if record.values]
 
     rcParams["svg.fonttype"] = "none"
     plot = figure.Figure(figsize=(7, 4), layout="constrained")
     axes = plot.subplots()
-    plots[options.plot](axes, results)
+    plots[options.plot](axes, records)
     axes.grid(alpha=0.3)
     axes.legend()
     plot.savefig(options.output_path)
