@@ -36,7 +36,7 @@ absl::Status RemoveFork(const HostContext& context, const ForkState& state) {
 absl::Status FreeResults(const HostContext& context, const std::string& fork_id) {
   ForkStore store(context.etcd);
   FF_ASSIGN_OR_RETURN(const ForkState before, store.ReadFork(fork_id, GetEtcdDeadline()));
-  const auto free_result = [](proto::MemberRecord& clone) {
+  const auto free_result = [](uint32_t /*clone_id*/, proto::MemberRecord& clone) {
     if (clone.result().replica_hosts().empty()) return false;
     clone.mutable_result()->clear_replica_hosts();
     clone.mutable_result()->set_is_collected(true);

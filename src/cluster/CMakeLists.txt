@@ -7,10 +7,11 @@ flockfork_add_library(cluster
   SOURCES clone_attempt.cc clone_monitor.cc clone_recruiter.cc control_client.cc control_service.cc coordinator.cc
           fork_image.cc fork_launch.cc fork_participant.cc fork_table.cc fork_view.cc
           guest_process.cc live_placement.cc local_member.cc messenger.cc participant_loop.cc
-          server_roster.cc
+          server_roster.cc state_change.cc
   LIBRARIES ff_checkpoint ff_cluster_rules ff_config ff_control_proto ff_metrics ff_paging
             ff_restore ff_results ff_rpc ff_store)
 
 flockfork_add_test(cluster
   SOURCES admission_test.cc mailbox_test.cc member_rules_test.cc placement_test.cc
-  LIBRARIES ff_cluster_rules)
+          state_change_test.cc
+  LIBRARIES ff_cluster)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "cluster/state_change.h"
 #include "store/host_directory.h"
 #include "store/host_registry.h"
 
@@ -22,26 +23,17 @@ constexpr int kSilenceFactorAfterElection = 3;
 // a released clone on a silent host with a lease, which needs no coordinator to finish.
 constexpr Duration kSuspicionTimeout = 10s;
 
-int64_t FindLastRestartRevision(const ForkState& state) {
-  int64_t revision = 0;
+// Returns the revision of the last change that hosts need at once: a kill, a new memory server, or
+// a restarted clone, with which its siblings exchange pages.
+int64_t FindUrgentRevision(const ForkState& state) {
+  int64_t revision = state.record_revision;
   for (size_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
     const proto::MemberRecord& clone = state.members[clone_id];
     if (clone.attempt() > 1 && !IsFinal(clone)) {
       revision = std::max(revision, state.member_revisions[clone_id]);
     }
   }
-  return revision;
-}
-
-void AddMemberChanges(const ForkState& state, int64_t known_revision,
-                      proto::ReleaseCloneRequest& request) {
-  for (uint32_t member_id = 0; member_id < state.members.size(); ++member_id) {
-    if (state.member_revisions[member_id] <= known_revision) continue;
-    proto::MemberChange& change = *request.add_member_changes();
-    change.set_member_id(member_id);
-    change.set_revision(state.member_revisions[member_id]);
-    *change.mutable_record() = state.members[member_id];
-  }
+  return std::min(revision, state.revision);
 }
 
 }  // namespace
@@ -79,8 +71,8 @@ CloneMonitor::Observation& CloneMonitor::GetObservation(const ForkState& state, 
 }
 
 std::vector<uint32_t> CloneMonitor::StartDueCalls(const ForkState& state) {
-  // Siblings exchange pages with a restarted clone only once they know its host.
-  const int64_t urgent_revision = std::min(FindLastRestartRevision(state), state.revision);
+  const int64_t urgent_revision = FindUrgentRevision(state);
+  const std::string serialized_record = state.record.SerializeAsString();
   std::vector<uint32_t> first_call_ids;
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
     const proto::MemberRecord& clone = state.members[clone_id];
@@ -92,12 +84,13 @@ std::vector<uint32_t> CloneMonitor::StartDueCalls(const ForkState& state) {
                             : !IsFenced(state.record, clone, clone.attempt());
     if (!is_due || observation.is_call_pending) continue;
     if (!observation.is_released && !observation.silent_since) first_call_ids.push_back(clone_id);
-    StartCall(state, clone_id);
+    StartCall(state, serialized_record, clone_id);
   }
   return first_call_ids;
 }
 
-void CloneMonitor::StartCall(const ForkState& state, uint32_t clone_id) {
+void CloneMonitor::StartCall(const ForkState& state, const std::string& serialized_record,
+                             uint32_t clone_id) {
   const TimePoint start_time = Clock::now();
   Observation& observation = observations_[clone_id];
   observation.is_call_pending = true;
@@ -110,7 +103,9 @@ void CloneMonitor::StartCall(const ForkState& state, uint32_t clone_id) {
   request.set_clone_count(state.members.size() - 1);
   request.set_assignment_revision(
       std::max(state.record_revision, state.member_revisions[clone_id]));
-  AddMemberChanges(state, observation.forwarded_revision, request);
+  *request.mutable_state_change() =
+      EncodeStateChange(state, serialized_record, observation.forwarded_revision);
+  request.set_has_lease(context_.registry.HasLease());
   const auto on_finish = [this, &observation, start_time, attempt = observation.attempt,
                           revision = state.revision](const absl::Status& status,
                                                      const proto::EmptyReply&) {

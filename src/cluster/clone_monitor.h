@@ -13,7 +13,7 @@
 namespace flockfork {
 
 // Repeats ReleaseClone, which is idempotent, to each running attempt once per second. The first
-// call lets the attempt run. Later ones carry the changes of the other members, and show whether
+// call lets the attempt run. Later ones carry the changes of the records, and show whether
 // the host answers: a lease can expire while its host is healthy. Not thread-safe.
 class CloneMonitor {
  public:
@@ -39,7 +39,7 @@ class CloneMonitor {
     bool is_released = false;
     bool is_call_pending = false;
     TimePoint next_call_time;
-    int64_t forwarded_revision = 0;  // The host has every member record up to this revision.
+    int64_t forwarded_revision = 0;  // The host has the state of this revision.
     Duration answer_latency{};
     std::optional<TimePoint> silent_since;  // The start of the oldest unanswered call.
     std::optional<TimePoint> unleased_since;
@@ -49,7 +49,7 @@ class CloneMonitor {
   Observation& GetObservation(const ForkState& state, uint32_t clone_id);
   // Returns the clones that were called for the first time.
   std::vector<uint32_t> StartDueCalls(const ForkState& state);
-  void StartCall(const ForkState& state, uint32_t clone_id);
+  void StartCall(const ForkState& state, const std::string& serialized_record, uint32_t clone_id);
   Duration GetSilenceTimeout() const;
   std::optional<std::string> FindLossCause(const ForkState& state, uint32_t clone_id,
                                            Duration silence_timeout);

@@ -7,6 +7,7 @@
 
 #include "base/pidfd.h"
 #include "base/status.h"
+#include "cluster/state_change.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "paging/pager.h"
@@ -14,25 +15,10 @@
 namespace flockfork {
 namespace {
 
-// A clone that has no ID after this time suggests that its coordinator is lost. Until then, the
-// host does not watch the store, which is busy with the commit.
-constexpr Duration kUnreleasedWatchDelay = 2s;
+// A clone's host starts to watch the store after this time without a call of the coordinator.
+constexpr Duration kCoordinatorSilenceTimeout = 2500ms;
 // A prepared standby that the record does not list within this time leaves.
 constexpr Duration kStandbyListingTimeout = 5s;
-
-absl::StatusOr<ForkState> DecodeMemberChanges(const proto::ReleaseCloneRequest& request) {
-  ForkState state;
-  state.members.resize(request.clone_count() + 1);
-  state.member_revisions.resize(state.members.size());
-  for (const proto::MemberChange& change : request.member_changes()) {
-    if (change.member_id() >= state.members.size()) {
-      return absl::InvalidArgumentError("member_id exceeds clone_count");
-    }
-    state.members[change.member_id()] = change.record();
-    state.member_revisions[change.member_id()] = change.revision();
-  }
-  return state;
-}
 
 }  // namespace
 
@@ -121,16 +107,25 @@ absl::Status ForkParticipant::RestoreClone(const proto::RestoreCloneRequest& req
     return absl::AbortedError("the reservation was cancelled");
   }
   reservation_->restored_revision = request.known_revision();
-  if (!watch_start_time_) watch_start_time_ = Clock::now() + kUnreleasedWatchDelay;
+  if (!watch_start_time_) watch_start_time_ = Clock::now() + kCoordinatorSilenceTimeout;
   return absl::OkStatus();
 }
 
 absl::Status ForkParticipant::ReleaseClone(const proto::ReleaseCloneRequest& request) {
-  if (!request.member_changes().empty()) {
-    FF_ASSIGN_OR_RETURN(const ForkState changes, DecodeMemberChanges(request));
-    view_->ApplyMembers(changes);
-    FollowState();
+  FF_RETURN_IF_ERROR(StartAttempt(request));
+  const SharedForkState known = view_->GetState();
+  if (request.state_change().revision() > known->revision) {
+    FF_ASSIGN_OR_RETURN(ForkState state, DecodeStateChange(request.state_change(), *known));
+    ApplyState(std::move(state));
   }
+  if (request.has_lease()) {
+    const std::lock_guard lock(mutex_);
+    watch_start_time_ = Clock::now() + kCoordinatorSilenceTimeout;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ForkParticipant::StartAttempt(const proto::ReleaseCloneRequest& request) {
   const std::lock_guard lock(mutex_);
   for (const auto& attempt : attempts_) {
     const MemberIdentity& identity = attempt->GetMember()->GetIdentity();
@@ -153,7 +148,6 @@ absl::Status ForkParticipant::ReleaseClone(const proto::ReleaseCloneRequest& req
   attempt->Release(
       std::make_shared<LocalMember>(context_, identity, image_->spec.stdout_is_result(), view_));
   attempts_.push_back(attempt);
-  watch_start_time_ = Clock::now();
   std::thread(&ForkParticipant::SuperviseAttempt, shared_from_this(), std::move(attempt)).detach();
   return absl::OkStatus();
 }
@@ -193,7 +187,7 @@ absl::Status ForkParticipant::PrepareStandby(const proto::PrepareStandbyRequest&
     standby_expiry_time_ = previous_expiry_time;
     return status;
   }
-  watch_start_time_ = Clock::now();
+  view_->RequestWatch();
   return absl::OkStatus();
 }
 
@@ -227,7 +221,7 @@ void ForkParticipant::AdoptFork(CommittedFork fork) {
   image_memory_bytes_ = image_->spec.memory_bytes();
   namespace_hold_ = std::move(fork.namespace_hold);
   call_time_ = fork.call_time;
-  watch_start_time_ = Clock::now();
+  view_->RequestWatch();
   allocation_.ForceResize(GetDemand());
   Wake();
 }
@@ -237,7 +231,7 @@ void ForkParticipant::AttachParent(pid_t pid, UniqueFd pidfd, const MemberIdenti
   if (parent_) return;
   parent_ = {pid, std::move(pidfd),
              std::make_shared<LocalMember>(context_, identity, /*stdout_is_result=*/false, view_)};
-  watch_start_time_ = Clock::now();
+  view_->RequestWatch();
 }
 
 void ForkParticipant::CloseParent() {

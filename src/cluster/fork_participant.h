@@ -75,7 +75,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   // The participant's thread.
   void WaitForEvent();
   void UpdateWatch();
-  void RecordParentOutcome();
+  void RecordParentProgress();
   void RecordCompleteCopy(const ForkState& state);
   void Coordinate(const ForkState& state);
   void TakeOver(const ForkState& state);
@@ -83,14 +83,14 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
 
   // Any thread.
   void Wake();
-  void FollowState();
+  absl::Status StartAttempt(const proto::ReleaseCloneRequest& request);
+  void ApplyState(ForkState update);
   void SuperviseAttempt(std::shared_ptr<CloneAttempt> attempt);
   std::shared_ptr<const ForkImage> GetImage() const;
 
   // These require mutex_.
   absl::Status OpenImage(const proto::GenerationSpec& spec, const proto::PageGroup& group);
   Resources GetDemand() const;
-  std::optional<uint32_t> FindOnlyMemberToWatch() const;
 
   const ClusterContext& context_;
   const std::string fork_id_;
@@ -105,8 +105,8 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   Admission::Allocation allocation_;
   std::shared_ptr<const ForkImage> image_;
   std::shared_ptr<void> namespace_hold_;
-  std::optional<TimePoint> call_time_;  // Set on the parent's host.
-  std::optional<TimePoint> watch_start_time_;
+  std::optional<TimePoint> call_time_;            // Set on the parent's host.
+  std::optional<TimePoint> watch_start_time_;     // Postponed by each heartbeat.
   std::optional<TimePoint> standby_expiry_time_;  // Extended while the record lists this host.
   bool is_standby_copy_on_disk_ = false;          // For lack of memory beside this host's clone.
   std::optional<Reservation> reservation_;
@@ -115,7 +115,6 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
 
   // Used by the participant's thread only.
   std::unique_ptr<ForkWatch> watch_;
-  std::optional<uint32_t> only_watched_member_id_;
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<TimePoint> vacant_since_;
 };

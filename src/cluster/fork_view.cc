@@ -17,8 +17,8 @@ void CopyNewerMembers(const ForkState& source, ForkState& target) {
 
 }  // namespace
 
-void ForkView::RequestAllMembers() {
-  if (!are_all_members_requested_.exchange(true)) on_request_();
+void ForkView::RequestWatch() {
+  if (!is_watch_requested_.exchange(true)) on_watch_request_();
 }
 
 void ForkView::ApplyState(ForkState state) {
@@ -28,19 +28,12 @@ void ForkView::ApplyState(ForkState state) {
     existence_revision_ = std::min(existence_revision_, state.revision);
   state.is_removed = state.record_revision == 0 && state.revision >= existence_revision_;
   CopyNewerMembers(*state_, state);
-  if (state.IsCommitted()) CopyNewerMembers(std::exchange(early_members_, {}), state);
   state_ = std::make_shared<ForkState>(std::move(state));
   changed_.notify_all();
 }
 
 void ForkView::ApplyMembers(const ForkState& state) {
   const std::lock_guard lock(mutex_);
-  if (!state_->IsCommitted()) {
-    early_members_.members.resize(state.members.size());
-    early_members_.member_revisions.resize(state.members.size());
-    CopyNewerMembers(state, early_members_);
-    return;
-  }
   ForkState merged = *state_;
   CopyNewerMembers(state, merged);
   state_ = std::make_shared<ForkState>(std::move(merged));

@@ -20,13 +20,14 @@ using SharedForkState = std::shared_ptr<const ForkState>;
 // revision, whether it came from a watch or from a direct read. Thread-safe.
 class ForkView {
  public:
-  // `on_request` is called by the first RequestAllMembers, and must not block.
-  explicit ForkView(std::function<void()> on_request) : on_request_(std::move(on_request)) {}
+  // `on_watch_request` is called by the first RequestWatch, and must not block.
+  explicit ForkView(std::function<void()> on_watch_request)
+      : on_watch_request_(std::move(on_watch_request)) {}
 
-  // By default, the view may learn of other hosts' members only from the coordinator, about once
-  // per second. After this call it follows all of them in the store.
-  void RequestAllMembers();
-  bool AreAllMembersRequested() const { return are_all_members_requested_; }
+  // On a clone's host, the view follows the coordinator's heartbeats, so that other members'
+  // records can be a second old. After this call it follows the store.
+  void RequestWatch();
+  bool IsWatchRequested() const { return is_watch_requested_; }
 
   // Replaces the state unless `state` is older.
   void ApplyState(ForkState state);
@@ -45,12 +46,11 @@ class ForkView {
       const std::function<bool(const ForkState&)>& predicate, const WaitLimit& limit) const;
 
  private:
-  const std::function<void()> on_request_;
-  std::atomic<bool> are_all_members_requested_ = false;
+  const std::function<void()> on_watch_request_;
+  std::atomic<bool> is_watch_requested_ = false;
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;
   int64_t existence_revision_ = INT64_MAX;
-  ForkState early_members_;  // From ApplyMembers, until state_ has the member list.
   SharedForkState state_ = std::make_shared<ForkState>();
 };
 

@@ -52,7 +52,7 @@ absl::Status LocalMember::WaitBarrier(const WaitLimit& limit,
   std::unique_lock lock(barrier_mutex_, std::try_to_lock);
   while (!lock.owns_lock() && !lock.try_lock_for(10ms)) FF_RETURN_IF_ERROR(limit.CheckLimit());
 
-  view_->RequestAllMembers();
+  view_->RequestWatch();
   const uint64_t number = next_barrier_number_;
   FF_RETURN_IF_ERROR(RecordArrival(number, limit));
   BarrierState barrier;
@@ -185,20 +185,25 @@ absl::Status LocalMember::ReadResult(uint32_t clone_id, uint64_t offset, size_t 
 void LocalMember::TrackCollection(uint32_t clone_id, const proto::ResultRecord& result,
                                   uint64_t offset, size_t size_bytes) {
   if (identity_.member_id != kParentId || result.is_collected()) return;
-  {
-    const std::lock_guard lock(collection_mutex_);
-    const auto [entry, is_first_read] = read_prefix_bytes_.try_emplace(clone_id, 0);
-    uint64_t& prefix_bytes = entry->second;
-    if (offset > prefix_bytes || (!is_first_read && prefix_bytes == result.size_bytes())) return;
-    prefix_bytes = std::max(prefix_bytes, offset + size_bytes);
-    if (prefix_bytes < result.size_bytes()) return;
+  const std::lock_guard lock(collection_mutex_);
+  uint64_t& prefix_bytes = read_prefix_bytes_[clone_id];
+  if (offset > prefix_bytes) return;
+  prefix_bytes = std::max(prefix_bytes, offset + size_bytes);
+  if (prefix_bytes >= result.size_bytes()) collected_clone_ids_.insert(clone_id);
+}
+
+absl::Status LocalMember::RecordCollectedResults() {
+  std::unique_lock lock(collection_mutex_);
+  std::set<uint32_t> clone_ids = std::exchange(collected_clone_ids_, {});
+  lock.unlock();
+  if (clone_ids.empty()) return absl::OkStatus();
+  absl::Status status =
+      context_.forks.MarkResultsCollected(identity_.fork_id, clone_ids, Clock::now() + 1s);
+  if (absl::IsUnavailable(status)) {
+    lock.lock();
+    collected_clone_ids_.merge(clone_ids);
   }
-  const absl::Status status =
-      context_.forks.MarkResultCollected(identity_.fork_id, clone_id, Clock::now() + 1s);
-  if (!status.ok()) {
-    spdlog::warn("fork_id={} clone_id={} the result stays uncollected: {}", identity_.fork_id,
-                 clone_id, status.ToString());
-  }
+  return status;
 }
 
 absl::StatusOr<size_t> LocalMember::JoinClones(const WaitLimit& limit) {

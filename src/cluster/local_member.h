@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -45,6 +46,9 @@ class LocalMember {
   // Fills `buffer` with up to `capacity` bytes.
   absl::Status ReadResult(uint32_t clone_id, uint64_t offset, size_t capacity, std::string& buffer);
 
+  // Marks the results that the parent has read completely, in one write. Call it periodically.
+  absl::Status RecordCollectedResults();
+
   // Returns the number of clones that succeeded.
   absl::StatusOr<size_t> JoinClones(const WaitLimit& limit);
   absl::Status KillClones();
@@ -71,6 +75,7 @@ class LocalMember {
 
   std::mutex collection_mutex_;
   std::map<uint32_t, uint64_t> read_prefix_bytes_;  // By clone ID.
+  std::set<uint32_t> collected_clone_ids_;          // Not yet recorded.
 };
 
 }  // namespace flockfork

@@ -36,7 +36,7 @@ Messenger::Messenger(ChannelPool& channels, MemberIdentity identity, std::shared
 absl::Status Messenger::SendMessage(uint32_t destination_id, std::string data,
                                     const WaitLimit& limit) {
   FF_RETURN_IF_ERROR(identity_.CheckMemberId(destination_id));
-  view_->RequestAllMembers();
+  view_->RequestWatch();
   Destination& destination = destinations_[destination_id];
   const std::lock_guard lock(destination.mutex);
 
@@ -130,7 +130,7 @@ absl::Status Messenger::ReceiveMessage(const WaitLimit& limit,
 absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& request) {
   const uint32_t source_id = request.source().member_id();
   FF_RETURN_IF_ERROR(identity_.CheckMemberId(source_id));
-  view_->RequestAllMembers();  // To drop the message if its attempt is superseded.
+  view_->RequestWatch();  // To drop the message if its attempt is superseded.
   Message message{source_id, request.source().attempt(), request.sequence_number(), request.data()};
   std::unique_lock lock(mailbox_mutex_);
   const bool is_accepted =

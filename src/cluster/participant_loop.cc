@@ -36,7 +36,7 @@ void ForkParticipant::Run() {
   while (true) {
     UpdateWatch();
     Coordinate(*view_->GetState());
-    RecordParentOutcome();
+    RecordParentProgress();
     const SharedForkState state = view_->GetState();
     RecordCompleteCopy(*state);
     if (TryRetire(*state)) break;
@@ -51,7 +51,7 @@ void ForkParticipant::WaitForEvent() {
   std::array<pollfd, 2> events{
       {{.fd = wake_event_->Get(), .events = POLLIN},
        {.fd = parent_ && !parent_->outcome ? parent_->pidfd.Get() : -1, .events = POLLIN}}};
-  const bool has_timed_duties = image_ != nullptr || reservation_ || (parent_ && parent_->outcome);
+  const bool has_timed_duties = image_ != nullptr || reservation_ || parent_;
   lock.unlock();
   poll(events.data(), events.size(), has_timed_duties ? kStepIntervalMs : -1);
   eventfd_t wake_count = 0;
@@ -64,34 +64,22 @@ void ForkParticipant::WaitForEvent() {
   }
 }
 
-// A watch of one member is replaced by one of all members when needed, and never the reverse.
 void ForkParticipant::UpdateWatch() {
-  if (watch_ != nullptr && !only_watched_member_id_) return;
   std::unique_lock lock(mutex_);
-  if (!watch_start_time_ || Clock::now() < *watch_start_time_) return;
-  const std::optional<uint32_t> member_id = FindOnlyMemberToWatch();
-  const bool has_role = !attempts_.empty() || reservation_ || standby_expiry_time_ || parent_;
+  const bool needs_watch =
+      view_->IsWatchRequested() || (watch_start_time_ && Clock::now() >= *watch_start_time_);
   lock.unlock();
-  if (watch_ != nullptr && (member_id == only_watched_member_id_ || !has_role)) return;
-  only_watched_member_id_ = watch_ == nullptr ? member_id : std::nullopt;
-  watch_.reset();
-  const auto apply_state = [this](const ForkState& state) {
-    view_->ApplyState(state);
-    FollowState();
-  };
-  watch_ = context_.forks.WatchFork(fork_id_, apply_state, only_watched_member_id_);
-}
-
-std::optional<uint32_t> ForkParticipant::FindOnlyMemberToWatch() const {
-  if (attempts_.size() != 1 || reservation_ || standby_expiry_time_ || parent_ || call_time_ ||
-      view_->AreAllMembersRequested()) {
-    return std::nullopt;
+  if (!needs_watch) {
+    watch_.reset();
+  } else if (watch_ == nullptr) {
+    watch_ =
+        context_.forks.WatchFork(fork_id_, std::bind_front(&ForkParticipant::ApplyState, this));
   }
-  return attempts_.front()->GetMember()->GetIdentity().member_id;
 }
 
-// Runs on the thread that changed the view, so that fencing never waits for the coordinator's step.
-void ForkParticipant::FollowState() {
+// Runs on the thread that brings `update`, so that fencing never waits for the coordinator's step.
+void ForkParticipant::ApplyState(ForkState update) {
+  view_->ApplyState(std::move(update));
   const std::lock_guard lock(mutex_);
   const SharedForkState state = view_->GetState();
   for (const auto& attempt : attempts_) {
@@ -111,14 +99,16 @@ void ForkParticipant::FollowState() {
   Wake();
 }
 
-void ForkParticipant::RecordParentOutcome() {
+void ForkParticipant::RecordParentProgress() {
   std::unique_lock lock(mutex_);
-  if (!parent_ || !parent_->outcome) return;
-  const AttemptOutcome outcome = *parent_->outcome;
+  if (!parent_) return;
+  const std::shared_ptr<LocalMember> member = parent_->member;
+  const std::optional<AttemptOutcome> outcome = parent_->outcome;
   lock.unlock();
+  if (absl::IsUnavailable(member->RecordCollectedResults()) || !outcome) return;
   const auto end_parent = [&](const proto::ForkRecord& fork, proto::MemberRecord& parent) {
     if (parent.has_exited()) return false;
-    EndAttempt(fork, outcome, GetUnixMicroseconds(), parent);
+    EndAttempt(fork, *outcome, GetUnixMicroseconds(), parent);
     return true;
   };
   if (absl::IsUnavailable(
@@ -171,9 +161,7 @@ void ForkParticipant::Coordinate(const ForkState& state) {
 void ForkParticipant::TakeOver(const ForkState& state) {
   if (!vacant_since_) vacant_since_ = Clock::now();
   if (Clock::now() - *vacant_since_ < GetTakeoverDelay(state.record, context_.this_host)) return;
-  // An outdated member record could make the coordinator release a superseded attempt.
-  view_->RequestAllMembers();
-  if (!state.has_all_members) return;
+  view_->RequestWatch();
   proto::ForkRecord record = state.record;
   record.set_epoch(record.epoch() + 1);
   *record.mutable_coordinator() = context_.this_host;

@@ -74,10 +74,13 @@ EVP_PKEY* PEM_read_bio_PrivateKey(BIO* out, EVP_PKEY** x, pem_password_cb* cb, v
 }
 
 // By default OpenSSL verifies its own certificate in each handshake and appends the authority's,
-// which the peer already has and must decode again.
+// which the peer already has and must decode again. A server also issues two session tickets,
+// which no client uses, and decodes the client's certificate once more for each.
 SSL_CTX* SSL_CTX_new(const SSL_METHOD* meth) {
   static const auto create = FindOriginal<decltype(&SSL_CTX_new)>(__func__);
   SSL_CTX* context = create(meth);
-  if (context != nullptr) SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  if (context == nullptr) return nullptr;
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_num_tickets(context, 0);
   return context;
 }

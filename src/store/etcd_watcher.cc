@@ -13,8 +13,8 @@ constexpr Duration kSnapshotTimeout = 3s;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kReconnectDelay = 100ms;
-// After a callback, further events accumulate for this multiple of its duration. A host can get
-// every member's events, and a callback's cost also grows with the number of members.
+// After a callback, further events accumulate for this multiple of its duration. Every member of a
+// fork gets every member's events, and a callback's cost also grows with the number of members.
 constexpr int kDelayPerCallbackDuration = 100;
 constexpr Duration kMaxDeliveryDelay = 100ms;
 
@@ -33,8 +33,8 @@ struct EtcdWatcher::Registration {
         end_time + std::min(kDelayPerCallbackDuration * (end_time - start_time), kMaxDeliveryDelay);
   }
 
-  int64_t watch_id = 0;  // Of the first range. The others have the following IDs.
-  std::vector<etcd::RangeRequest> ranges;
+  int64_t watch_id = 0;
+  std::string prefix;
   WatchCallback callback;
   std::recursive_mutex callback_mutex;  // A callback may destroy its own watch.
   bool is_canceled = false;
@@ -89,28 +89,23 @@ class EtcdWatcher::Stream {
  private:
   struct Watch {
     std::shared_ptr<Registration> registration;
-    size_t created_count = 0;
-    int64_t snapshot_revision = 0;
+    bool is_created = false;
   };
 
   void UpdateWatches() {
     const Registrations registrations = watcher_.GetRegistrations();
     std::erase_if(watches_, [&](const auto& entry) {
       if (registrations.contains(entry.first)) return false;
-      for (int64_t index = 0; index < std::ssize(entry.second.registration->ranges); ++index) {
-        requests_.emplace_back().mutable_cancel()->set_watch_id(entry.first + index);
-      }
+      requests_.emplace_back().mutable_cancel()->set_watch_id(entry.first);
       return true;
     });
     for (const auto& [watch_id, registration] : registrations) {
       if (!watches_.try_emplace(watch_id, Watch{registration}).second) continue;
       registration->needs_snapshot = true;
-      for (int64_t id = watch_id; const etcd::RangeRequest& range : registration->ranges) {
-        etcd::WatchRequest::Create& create = *requests_.emplace_back().mutable_create();
-        create.set_watch_id(id++);
-        create.set_key(range.key());
-        create.set_range_end(range.range_end());
-      }
+      etcd::WatchRequest::Create& create = *requests_.emplace_back().mutable_create();
+      create.set_watch_id(watch_id);
+      create.set_key(registration->prefix);
+      create.set_range_end(GetPrefixEnd(registration->prefix));
     }
   }
 
@@ -126,24 +121,17 @@ class EtcdWatcher::Stream {
   // Serves one watch that needs a snapshot. Returns false if there is none.
   bool DeliverSnapshot() {
     for (auto& [watch_id, watch] : watches_) {
-      Registration& registration = *watch.registration;
-      if (watch.created_count < registration.ranges.size() ||
-          !registration.needs_snapshot.exchange(false)) {
-        continue;
-      }
-      etcd::TxnRequest request;
-      for (const auto& range : registration.ranges) *request.add_on_success() = MakeRead(range);
-      auto result = client_.RunTransaction(request, Clock::now() + kSnapshotTimeout);
-      is_broken_ = !result.ok();
+      if (!watch.is_created || !watch.registration->needs_snapshot.exchange(false)) continue;
+      auto range = client_.ReadRange(MakePrefixRead(watch.registration->prefix),
+                                     Clock::now() + kSnapshotTimeout);
+      is_broken_ = !range.ok();
       if (is_broken_) return true;
-      watch.snapshot_revision = result->response.header().revision();
-      registration.pending = {.is_snapshot = true, .revision = watch.snapshot_revision};
-      for (etcd::OperationResponse& read : *result->response.mutable_responses()) {
-        for (etcd::KeyValue& entry : *read.mutable_range()->mutable_entries()) {
-          *registration.pending.events.emplace_back().mutable_entry() = std::move(entry);
-        }
+      WatchUpdate& update = watch.registration->pending;
+      update = {.is_snapshot = true, .revision = range->header().revision()};
+      for (etcd::KeyValue& entry : *range->mutable_entries()) {
+        *update.events.emplace_back().mutable_entry() = std::move(entry);
       }
-      registration.DeliverUpdate();
+      watch.registration->DeliverUpdate();
       return true;
     }
     return false;
@@ -192,21 +180,20 @@ class EtcdWatcher::Stream {
 
   void HandleResponse() {
     next_probe_time_ = Clock::now() + kProbeInterval;
-    auto entry = watches_.upper_bound(response_.watch_id());
-    if (entry == watches_.begin()) return;
-    auto& [first_id, watch] = *--entry;
-    Registration& registration = *watch.registration;
-    if (response_.watch_id() >= first_id + std::ssize(registration.ranges)) return;
+    const auto entry = watches_.find(response_.watch_id());
+    if (entry == watches_.end()) return;
     if (response_.canceled()) {  // The watch fell behind a compaction.
       is_broken_ = true;
       return;
     }
-    if (response_.created()) ++watch.created_count;
+    entry->second.is_created = true;
+    Registration& registration = *entry->second.registration;
     if (registration.needs_snapshot) return;  // The snapshot will include these events.
     WatchUpdate& update = registration.pending;
+    const int64_t known_revision = update.revision;
     for (etcd::Event& event : *response_.mutable_events()) {
-      if (event.entry().mod_revision() <= watch.snapshot_revision) continue;
-      update.revision = std::max(update.revision, event.entry().mod_revision());
+      if (event.entry().mod_revision() <= known_revision) continue;
+      update.revision = event.entry().mod_revision();
       update.events.push_back(std::move(event));
     }
   }
@@ -226,20 +213,13 @@ class EtcdWatcher::Stream {
   bool is_broken_ = false;
 };
 
-std::unique_ptr<EtcdWatch> EtcdWatcher::WatchPrefix(const std::string& prefix,
-                                                    WatchCallback callback) {
-  return WatchRanges({MakePrefixRead(prefix)}, std::move(callback));
-}
-
-std::unique_ptr<EtcdWatch> EtcdWatcher::WatchRanges(std::vector<etcd::RangeRequest> ranges,
-                                                    WatchCallback callback) {
+std::unique_ptr<EtcdWatch> EtcdWatcher::WatchPrefix(std::string prefix, WatchCallback callback) {
   auto registration = std::make_shared<Registration>();
-  registration->ranges = std::move(ranges);
+  registration->prefix = std::move(prefix);
   registration->callback = std::move(callback);
   {
     const std::lock_guard lock(mutex_);
-    registration->watch_id = next_watch_id_;
-    next_watch_id_ += std::ssize(registration->ranges);
+    registration->watch_id = next_watch_id_++;
     registrations_.emplace(registration->watch_id, registration);
     if (!thread_.joinable()) thread_ = std::thread(&EtcdWatcher::RunThread, this);
   }

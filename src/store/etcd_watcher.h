@@ -20,7 +20,7 @@ struct WatchUpdate {
   // One follows each second without a change.
   bool IsHeartbeat() const { return !is_snapshot && events.empty(); }
 
-  // If true, `events` has one PUT for every watched key and replaces all earlier updates.
+  // If true, `events` has one PUT for every key under the prefix and replaces all earlier updates.
   bool is_snapshot = false;
   int64_t revision = 0;  // Never decreases.
   std::vector<etcd::Event> events;
@@ -39,18 +39,14 @@ class EtcdWatcher {
 
   // Never blocks. `callback` runs on the watcher's thread and must not block. Events that follow
   // a callback closely are delivered together, up to 100 ms later.
-  std::unique_ptr<EtcdWatch> WatchPrefix(const std::string& prefix, WatchCallback callback);
-  // The same for several keys or ranges. A snapshot has one revision, but events are ordered only
-  // within each of `ranges`.
-  std::unique_ptr<EtcdWatch> WatchRanges(std::vector<etcd::RangeRequest> ranges,
-                                         WatchCallback callback);
+  std::unique_ptr<EtcdWatch> WatchPrefix(std::string prefix, WatchCallback callback);
 
  private:
   friend class EtcdClient;
   friend class EtcdWatch;
   struct Registration;
   class Stream;
-  using Registrations = std::map<int64_t, std::shared_ptr<Registration>>;  // By first watch ID.
+  using Registrations = std::map<int64_t, std::shared_ptr<Registration>>;  // Keyed by watch ID.
 
   void Stop();
   void WakeThread();

@@ -16,8 +16,6 @@ struct ForkState {
   // without a key has its default value and revision 0.
   std::vector<proto::MemberRecord> members;
   std::vector<int64_t> member_revisions;
-  // False if only one member's key was read, so that the others may be older than `revision`.
-  bool has_all_members = true;
   bool has_coordinator = false;
   // The record existed and no longer does. A watch that starts before the record is created, or
   // after it is removed, reports record_revision 0 and is_removed false.

@@ -19,6 +19,12 @@ bool ShouldRetry(const absl::Status& status, TimePoint deadline) {
   return absl::IsAborted(status) || (absl::IsUnavailable(status) && Clock::now() < deadline);
 }
 
+bool MarkCollected(MemberRecord& clone) {
+  if (!clone.has_result() || clone.result().is_collected()) return false;
+  clone.mutable_result()->set_is_collected(true);
+  return true;
+}
+
 proto::ForkSummary SummarizeFork(const ForkState& state) {
   const ForkRecord& record = state.record;
   proto::ForkSummary summary;
@@ -40,11 +46,6 @@ proto::ActiveFork DescribeActiveFork(const ForkRecord& record) {
   return fork;
 }
 
-std::vector<etcd::RangeRequest> MakeMemberReads(const std::string& fork_id, uint32_t member_id) {
-  return {MakeKeyRead(GetRecordKey(fork_id)), MakeKeyRead(GetCoordinatorKey(fork_id)),
-          MakeKeyRead(GetMemberKey(fork_id, member_id))};
-}
-
 absl::StatusOr<ForkState> DecodeFork(const std::string& fork_id, const etcd::TxnResponse& reads) {
   ForkDecoder decoder(fork_id, /*keeps_paging_samples=*/true);
   for (const etcd::OperationResponse& read : reads.responses()) {
@@ -64,7 +65,7 @@ etcd::TxnRequest MakeCloneUpdate(const ForkState& state, const ForkStore::CloneM
   *request.add_comparisons() = RequireKey(GetRecordKey(fork_id));
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
     MemberRecord member = state.members[clone_id];
-    if (!mutate(member)) continue;
+    if (!mutate(clone_id, member)) continue;
     const std::string key = GetMemberKey(fork_id, clone_id);
     *request.add_comparisons() = RequireRevision(key, state.member_revisions[clone_id]);
     *request.add_on_success() = MakePut(key, EncodeRecord(member));
@@ -90,12 +91,12 @@ absl::StatusOr<ForkState> ForkStore::ReadMember(const std::string& fork_id, uint
                                                 TimePoint deadline) {
   FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
   etcd::TxnRequest request;
-  for (const auto& read : MakeMemberReads(fork_id, member_id)) {
-    *request.add_on_success() = MakeRead(read);
+  for (const std::string& key :
+       {GetRecordKey(fork_id), GetCoordinatorKey(fork_id), GetMemberKey(fork_id, member_id)}) {
+    *request.add_on_success() = MakeRead(MakeKeyRead(key));
   }
   FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
   FF_ASSIGN_OR_RETURN(ForkState state, DecodeFork(fork_id, result.response));
-  state.has_all_members = false;
   if (member_id >= state.members.size()) {
     return absl::OutOfRangeError(absl::StrFormat("fork %s has %d clones and no clone %d", fork_id,
                                                  state.members.size() - 1, member_id));
@@ -249,7 +250,7 @@ absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline)
 absl::StatusOr<ForkState> ForkStore::FailRunningClones(const std::string& fork_id,
                                                        const std::string& reason,
                                                        TimePoint deadline) {
-  const auto fail_clone = [&](MemberRecord& clone) {
+  const auto fail_clone = [&](uint32_t /*clone_id*/, MemberRecord& clone) {
     if (clone.state() != MemberRecord::RUNNING) return false;
     clone.set_state(MemberRecord::FAILED);
     clone.set_failure_reason(reason);
@@ -271,12 +272,17 @@ absl::StatusOr<ForkState> ForkStore::UpdateClones(const std::string& fork_id,
 
 absl::Status ForkStore::MarkResultCollected(const std::string& fork_id, uint32_t clone_id,
                                             TimePoint deadline) {
-  const auto mark_collected = [](const ForkRecord&, MemberRecord& member) {
-    if (!member.has_result() || member.result().is_collected()) return false;
-    member.mutable_result()->set_is_collected(true);
-    return true;
+  const auto mark = [](const ForkRecord&, MemberRecord& clone) { return MarkCollected(clone); };
+  return UpdateMember(fork_id, clone_id, mark, deadline).status();
+}
+
+absl::Status ForkStore::MarkResultsCollected(const std::string& fork_id,
+                                             const std::set<uint32_t>& clone_ids,
+                                             TimePoint deadline) {
+  const auto mark = [&](uint32_t clone_id, MemberRecord& clone) {
+    return clone_ids.contains(clone_id) && MarkCollected(clone);
   };
-  return UpdateMember(fork_id, clone_id, mark_collected, deadline).status();
+  return UpdateClones(fork_id, mark, deadline).status();
 }
 
 absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> ForkStore::CountClonesPerHost(
@@ -293,10 +299,8 @@ absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> ForkStore::CountClone
 }
 
 std::unique_ptr<ForkWatch> ForkStore::WatchFork(const std::string& fork_id,
-                                                std::function<void(const ForkState&)> on_change,
-                                                std::optional<uint32_t> only_member_id) {
-  auto apply_update = [fork_id, only_member_id,
-                       decoder = ForkDecoder(fork_id, /*keeps_paging_samples=*/false),
+                                                std::function<void(const ForkState&)> on_change) {
+  auto apply_update = [fork_id, decoder = ForkDecoder(fork_id, /*keeps_paging_samples=*/false),
                        on_change = std::move(on_change)](const WatchUpdate& update) mutable {
     if (update.IsHeartbeat()) return;
     if (update.is_snapshot) decoder.DeleteAllKeys();
@@ -307,14 +311,9 @@ std::unique_ptr<ForkWatch> ForkStore::WatchFork(const std::string& fork_id,
         spdlog::error("fork_id={} {}", fork_id, status.ToString());
       }
     }
-    ForkState state = decoder.GetState(update.revision);
-    state.has_all_members = !only_member_id;
-    on_change(state);
+    on_change(decoder.GetState(update.revision));
   };
-  return etcd_.GetWatcher().WatchRanges(only_member_id
-                                            ? MakeMemberReads(fork_id, *only_member_id)
-                                            : std::vector{MakePrefixRead(GetForkPrefix(fork_id))},
-                                        std::move(apply_update));
+  return etcd_.GetWatcher().WatchPrefix(GetForkPrefix(fork_id), std::move(apply_update));
 }
 
 }  // namespace flockfork

@@ -5,7 +5,7 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
+#include <set>
 #include <string>
 
 #include "proto/records.pb.h"
@@ -35,7 +35,7 @@ class ForkStore {
   using RecordMutation = std::function<absl::StatusOr<bool>(proto::ForkRecord&)>;
   using MemberMutation =
       std::function<absl::StatusOr<bool>(const proto::ForkRecord&, proto::MemberRecord&)>;
-  using CloneMutation = std::function<bool(proto::MemberRecord&)>;
+  using CloneMutation = std::function<bool(uint32_t clone_id, proto::MemberRecord&)>;
 
   explicit ForkStore(EtcdClient& etcd) : etcd_(etcd) {}
 
@@ -90,16 +90,18 @@ class ForkStore {
   absl::Status MarkResultCollected(const std::string& fork_id, uint32_t clone_id,
                                    TimePoint deadline);
 
+  // The same for several clones, in one write. It reads the whole fork.
+  absl::Status MarkResultsCollected(const std::string& fork_id, const std::set<uint32_t>& clone_ids,
+                                    TimePoint deadline);
+
   // For each host name, the clones that unfinished forks started there. One small read.
   absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> CountClonesPerHost(TimePoint deadline);
 
   // Calls `on_change` with the current state and then after each batch of changes, with a revision
   // that never decreases. All watches share one thread, so `on_change` must not block. Never
   // blocks. The members lack their paging samples, which would be most of the cost of each copy.
-  // With `only_member_id`, the other members keep their default values.
   std::unique_ptr<ForkWatch> WatchFork(const std::string& fork_id,
-                                       std::function<void(const ForkState&)> on_change,
-                                       std::optional<uint32_t> only_member_id = std::nullopt);
+                                       std::function<void(const ForkState&)> on_change);
 
  private:
   absl::StatusOr<int64_t> CompareAndSwap(etcd::TxnRequest request, const std::string& fork_id,

@@ -171,26 +171,6 @@ TEST_F(ForkStoreTest, WatchReportsCreationChangeAndRemoval) {
   EXPECT_TRUE(GetValue(ReadAllEntries(etcd_.GetClient(), "/", deadline_)).empty());
 }
 
-TEST_F(ForkStoreTest, WatchOfOneMemberIgnoresTheOthers) {
-  const int64_t lease_id = GetValue(etcd_.GetClient().GrantLease(600s, deadline_));
-  CreateFork(MakeTestRecord("f", 10), lease_id);
-  std::atomic<std::shared_ptr<ForkState>> latest = std::make_shared<ForkState>();
-  const auto watch = store_.WatchFork(
-      "f", [&](const ForkState& state) { latest = std::make_shared<ForkState>(state); },
-      /*only_member_id=*/1);
-  ASSERT_TRUE(WaitUntil([&] { return latest.load()->has_coordinator; }));
-  for (const uint32_t clone_id : {10, 2, 1}) {
-    ASSERT_OK(store_.WriteMember("f", clone_id, MakeSucceededClone(), 0, 0, deadline_).status());
-  }
-  ASSERT_TRUE(WaitUntil([&] { return latest.load()->member_revisions[1] != 0; }));
-  EXPECT_EQ(latest.load()->CountClones(MemberRecord::SUCCEEDED), 1);
-  EXPECT_FALSE(latest.load()->has_all_members);
-  ASSERT_OK(etcd_.GetClient().RevokeLease(lease_id, deadline_));
-  EXPECT_TRUE(WaitUntil([&] { return !latest.load()->has_coordinator; }));
-  ASSERT_OK(catalog_.DeleteFork(ReadFork(), deadline_));
-  EXPECT_TRUE(WaitUntil([&] { return latest.load()->is_removed; }));
-}
-
 TEST_F(ForkStoreTest, UpdateOfAKnownMemberLosesNoLaterWrite) {
   CreateFork(MakeTestRecord("f", 1));
   const ForkState known = ReadFork();

@@ -37,6 +37,8 @@ absl::StatusOr<std::unique_ptr<HostRegistry>> HostRegistry::Register(EtcdClient&
 HostRegistry::HostRegistry(EtcdClient& etcd, proto::HostRecord record)
     : etcd_(etcd), record_(std::move(record)) {}
 
+bool HostRegistry::HasLease() const { return Clock::now() - last_renewal_time_.load() < kLeaseTtl; }
+
 void HostRegistry::Withdraw() {
   if (!renewal_thread_.joinable()) return;
   renewal_thread_.request_stop();
@@ -76,6 +78,7 @@ void HostRegistry::KeepRegistered(const std::stop_token& stop_token) {
     }
     if (was_healthy && !status.ok()) spdlog::warn("lease renewal failed: {}", status.ToString());
     was_healthy = status.ok();
+    if (status.ok()) last_renewal_time_ = Clock::now();
   }
 }
 

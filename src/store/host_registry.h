@@ -30,6 +30,8 @@ class HostRegistry {
 
   const proto::HostReference& GetHost() const { return record_.host(); }
   int64_t GetLeaseId() const { return lease_id_; }
+  // True if the last renewal is recent enough for the lease to be valid.
+  bool HasLease() const;
   // When this host last found its lease expired. Other healthy hosts are then likely to be
   // unlisted too, since the usual cause is a stall of etcd.
   TimePoint GetLastExpiryTime() const { return last_expiry_time_; }
@@ -44,6 +46,7 @@ class HostRegistry {
   EtcdClient& etcd_;
   const proto::HostRecord record_;
   std::atomic<int64_t> lease_id_ = 0;
+  std::atomic<TimePoint> last_renewal_time_ = Clock::now();
   std::atomic<TimePoint> last_expiry_time_ = TimePoint::min();
   std::atomic<TimePoint> last_election_time_ = TimePoint::min();
   std::jthread renewal_thread_;
