@@ -9,3 +9,4 @@ target_link_libraries(fan_out_experiment PRIVATE ff_transport PkgConfig::result_
 find_package(ZLIB REQUIRED)
 add_executable(read_parsers read_parsers/read_parsers.cc)
 target_link_libraries(read_parsers PRIVATE ff_map_common ZLIB::ZLIB)
+add_executable(memory_recycling memory_recycling/memory_recycling.cc)

@@ -72,6 +72,8 @@ void ReadLimits(TableReader& reader, DaemonConfig& config) {
   reader.ReadBoolean("cache.enabled", config.cache.is_enabled);
   config.cache.limit_bytes = config.memory_limit_bytes / 2;
   reader.ReadMebibytes("cache.limit_mib", config.cache.limit_bytes);
+  config.cache.spare_limit_bytes = config.cache.is_enabled ? config.cache.limit_bytes : 0;
+  reader.ReadMebibytes("cache.spare_limit_mib", config.cache.spare_limit_bytes);
 }
 
 void ReadTransport(TableReader& reader, TransportOptions& transport) {

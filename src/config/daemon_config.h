@@ -31,7 +31,8 @@ struct DaemonConfig {
 
   struct Cache {
     bool is_enabled = true;
-    uint64_t limit_bytes = 0;  // Default: half of memory_limit_bytes.
+    uint64_t limit_bytes = 0;        // Default: half of memory_limit_bytes.
+    uint64_t spare_limit_bytes = 0;  // Default: limit_bytes if is_enabled, and otherwise 0.
   };
 
   std::string host_name;  // Default: the kernel's host name.

@@ -16,6 +16,12 @@ MetricFamily MakeCounter(const char* prefix, std::string_view name, std::string_
   return family;
 }
 
+MetricFamily MakeGauge(const char* name, const char* help, uint64_t value) {
+  MetricFamily family{name, help, MetricType::Gauge};
+  family.metric.emplace_back().gauge.value = static_cast<double>(value);
+  return family;
+}
+
 MetricFamily MakeFaultHistogram(const FaultLatencyHistogram& latency) {
   MetricFamily family{"flockfork_fault_latency_seconds",
                       "Time from a page fault until its page is resident", MetricType::Histogram};
@@ -40,6 +46,7 @@ PagerOptions MakePagerOptions(const DaemonConfig& config) {
           .is_reuse_enabled = config.cache.is_enabled,
           .cache_limit_bytes = config.cache.limit_bytes,
           .memory_limit_bytes = config.memory_limit_bytes,
+          .spare_limit_bytes = config.cache.spare_limit_bytes,
           .is_huge_page_collapse_enabled = config.is_huge_page_collapse_enabled};
 }
 
@@ -54,10 +61,10 @@ std::vector<MetricFamily> CollectPagerMetrics(const Pager& pager) {
     families.push_back(MakeCounter("flockfork_transport_", field.name, field.description,
                                    transport.*field.member));
   }
-  MetricFamily stored{"flockfork_paging_stored_bytes", "Memory of caches and standby copies",
-                      MetricType::Gauge};
-  stored.metric.emplace_back().gauge.value = static_cast<double>(pager.GetStoredBytes());
-  families.push_back(std::move(stored));
+  families.push_back(MakeGauge("flockfork_paging_stored_bytes",
+                               "Memory of caches and standby copies", pager.GetStoredBytes()));
+  families.push_back(MakeGauge("flockfork_paging_spare_bytes", "Memory kept for later clones",
+                               pager.GetSpareBytes()));
   return families;
 }
 

@@ -21,9 +21,8 @@ constexpr uint64_t kAddressLimit = uint64_t{1} << 62;
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<CloneMemory>> AttachedClone::Create(
-    std::shared_ptr<ReceivedImage> image, const PagerOptions& options, PagingCounters& counters,
-    CloneUserfaultfds userfaultfds, pid_t pid, int kill_pidfd,
-    std::function<void(absl::Status)> on_failure) {
+    std::shared_ptr<ReceivedImage> image, PagerContext& context, CloneUserfaultfds userfaultfds,
+    pid_t pid, int kill_pidfd, std::function<void(absl::Status)> on_failure) {
   absl::Cleanup kill_clone = [kill_pidfd] { KillProcess(kill_pidfd); };
   FF_ASSIGN_OR_RETURN(CloneHandle handle, CloneHandle::Open(pid, kill_pidfd));
   std::unique_ptr<AttachedClone> clone(new AttachedClone(std::move(image)));
@@ -31,8 +30,7 @@ absl::StatusOr<std::unique_ptr<CloneMemory>> AttachedClone::Create(
   FF_ASSIGN_OR_RETURN(self->handler_,
                       FaultHandler::Create({.image = self->image_->GetIndex(),
                                             .provider = *self->image_,
-                                            .options = options,
-                                            .counters = counters,
+                                            .context = context,
                                             .on_failure = std::move(on_failure),
                                             .on_timer = [self] { self->RecordSample(); }},
                                            std::move(userfaultfds), std::move(handle)));

@@ -18,9 +18,8 @@ class AttachedClone final : public CloneMemory {
  public:
   // See Generation::AttachClone. The clone is killed if this fails.
   static absl::StatusOr<std::unique_ptr<CloneMemory>> Create(
-      std::shared_ptr<ReceivedImage> image, const PagerOptions& options, PagingCounters& counters,
-      CloneUserfaultfds userfaultfds, pid_t pid, int kill_pidfd,
-      std::function<void(absl::Status)> on_failure);
+      std::shared_ptr<ReceivedImage> image, PagerContext& context, CloneUserfaultfds userfaultfds,
+      pid_t pid, int kill_pidfd, std::function<void(absl::Status)> on_failure);
 
   ~AttachedClone() override;
 

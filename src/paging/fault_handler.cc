@@ -29,9 +29,9 @@ absl::StatusOr<std::unique_ptr<FaultHandler>> FaultHandler::Create(Dependencies 
   UniqueFd stop_event(eventfd(0, EFD_CLOEXEC));
   if (!stop_event.IsValid()) return MakeErrnoError("eventfd");
   FF_ASSIGN_OR_RETURN(UserfaultfdPins pins,
-                      UserfaultfdPins::Create(std::move(userfaultfds.pin_ring),
-                                              std::move(userfaultfds.fork_barrier),
-                                              dependencies.options.max_descendant_count + 1));
+                      UserfaultfdPins::Create(
+                          std::move(userfaultfds.pin_ring), std::move(userfaultfds.fork_barrier),
+                          dependencies.context.options.max_descendant_count + 1));
   std::unique_ptr<FaultHandler> handler(
       new FaultHandler(std::move(dependencies), std::move(userfaultfds.memory), std::move(pins),
                        std::move(clone), std::move(stop_event)));
@@ -46,10 +46,10 @@ FaultHandler::FaultHandler(Dependencies dependencies, UniqueFd userfaultfd, User
       clone_(std::move(clone)),
       stop_event_(std::move(stop_event)),
       clone_space_(std::make_shared<AddressSpace>(std::move(userfaultfd), dependencies_.image,
-                                                  dependencies_.counters)),
+                                                  dependencies_.context.counters)),
       address_spaces_{clone_space_} {
-  if (dependencies_.options.is_huge_page_collapse_enabled) {
-    collapser_.emplace(dependencies_.image, *clone_space_, clone_, dependencies_.counters);
+  if (dependencies_.context.options.is_huge_page_collapse_enabled) {
+    collapser_.emplace(dependencies_.image, *clone_space_, clone_, dependencies_.context);
   }
 }
 
@@ -121,6 +121,7 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
       retry_time = now + kFaultRetryInterval;
       RemoveExitedDescendants();
       FF_RETURN_IF_ERROR(RetryPendingFaults(now));
+      if (collapser_.has_value()) collapser_->SubmitDueBlocks();
       dependencies_.on_timer();
     }
     Duration timeout = kIdleTimerInterval;
@@ -182,7 +183,7 @@ absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& add
 
 // The children's forks wait at the barrier, and a failure leaves them there.
 absl::Status FaultHandler::AddChildren(const AddressSpace& parent, const AddressSpaces& children) {
-  const size_t max_count = dependencies_.options.max_descendant_count;
+  const size_t max_count = dependencies_.context.options.max_descendant_count;
   const auto exceeds_limit = [&] {
     return GetAddressSpaces().size() - 1 + children.size() > max_count;
   };
@@ -247,12 +248,12 @@ absl::Status FaultHandler::RetryPendingFaults(TimePoint now) {
   for (const auto& address_space : GetAddressSpaces()) {
     const PendingFaults::Retry retry =
         address_space->GetPendingFaults().PrepareRetry(now, kFaultRetryInterval);
-    if (retry.longest_wait >= dependencies_.options.source_timeout) {
-      ++dependencies_.counters.source_timeouts;
+    if (retry.longest_wait >= dependencies_.context.options.source_timeout) {
+      ++dependencies_.context.counters.source_timeouts;
       return absl::UnavailableError(
           absl::StrFormat("page source lost: the page at %#x did not arrive within %d ms",
                           retry.longest_waiting_address,
-                          ToMicroseconds(dependencies_.options.source_timeout) / 1000));
+                          ToMicroseconds(dependencies_.context.options.source_timeout) / 1000));
     }
     for (const uint64_t address : retry.addresses) {
       address_space->GetUserfaultfd().Wake({address, kPageSize});

@@ -13,8 +13,8 @@
 #include "paging/address_space.h"
 #include "paging/clone_handle.h"
 #include "paging/huge_page_collapser.h"
-#include "paging/options.h"
 #include "paging/page_provider.h"
+#include "paging/pager_context.h"
 #include "paging/userfaultfd_pins.h"
 
 namespace flockfork {
@@ -28,8 +28,7 @@ class FaultHandler {
   struct Dependencies {
     const ImageIndex& image;
     PageProvider& provider;
-    const PagerOptions& options;
-    PagingCounters& counters;
+    PagerContext& context;
     std::function<void(absl::Status)> on_failure;
     std::function<void()> on_timer;  // Runs on the handler's thread at least four times a second.
   };

@@ -1,85 +1,76 @@
 #include "paging/huge_page_collapser.h"
 
-#include <pthread.h>
-
+#include <algorithm>
 #include <cerrno>
+#include <thread>
+#include <utility>
 
-#include "base/sleep.h"
+#include "base/machine.h"
 
 namespace flockfork {
 namespace {
 
-// A clone that ends sooner never earns back the 0.2 to 4 CPU seconds per GB that collapsing costs.
+// A clone that is smaller and ends sooner never earns back the CPU time that collapsing costs.
 constexpr Duration kInitialDelay = 2s;
+constexpr uint64_t kMaxDelayedBlockCount = 64;
+
+// Huge pages are cleared in parallel, but the kernel copies one block of a process at a time.
+constexpr uint32_t kMaxThreadCount = 3;
 
 // MADV_COLLAPSE gives EAGAIN while another task holds a reference to one of the pages.
-constexpr int kMaxAttemptCount = 8;
-constexpr Duration kRetryDelay = 20ms;
-
-constexpr Duration kRateSampleInterval = 25ms;
-constexpr uint64_t kFastBytesPerMicrosecond = 400;
+constexpr Duration kFirstRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = 64ms;
 
 }  // namespace
 
 HugePageCollapser::HugePageCollapser(const ImageIndex& image, AddressSpace& address_space,
-                                     const CloneHandle& clone, PagingCounters& counters)
+                                     const CloneHandle& clone, PagerContext& context)
     : image_(image),
       address_space_(address_space),
       clone_(clone),
-      counters_(counters),
-      first_collapse_time_(Clock::now() + kInitialDelay),
-      queued_blocks_(image.GetAllPages().page_count) {}
+      context_(context),
+      complete_blocks_(image.GetAllPages().page_count),
+      workers_("ff-collapse", std::min(GetUsableCoreCount(), kMaxThreadCount)) {}
+
+HugePageCollapser::~HugePageCollapser() {
+  context_.spare_memory.Retain(collapsed_count_ * kHugePageSize);
+}
 
 void HugePageCollapser::HandleInstalledPages(PageRange range) {
-  recent_page_count_ += range.page_count;
   for (PageIndex page = RoundDown(range.first_page, kPagesPerHugePage); page < range.GetEnd();
        page += kPagesPerHugePage) {
     const PageRange block{page, kPagesPerHugePage};
     if (address_space_.GetInstalledPages().Count(block) < image_.CountDataPages(block) ||
-        !image_.IsInDenseBlock(page) || queued_blocks_.Insert({page, 1}) == 0) {
+        !image_.IsInDenseBlock(page) || complete_blocks_.Insert({page, 1}) == 0) {
       continue;
     }
-    const std::lock_guard lock(mutex_);
-    if (tasks_.empty()) has_tasks_.notify_one();
-    tasks_.push_back({.first_page = page, .start_time = first_collapse_time_});
-    if (!thread_.joinable()) {
-      thread_ = std::jthread([this](const std::stop_token& stop_token) { RunTasks(stop_token); });
+    {
+      const std::lock_guard lock(mutex_);
+      ++complete_count_;
+      queued_blocks_.push_back(page);
     }
+    SubmitDueBlocks();
   }
 }
 
-void HugePageCollapser::RunTasks(const std::stop_token& stop_token) {
-  pthread_setname_np(pthread_self(), "ff-collapse");
-  std::unique_lock lock(mutex_);
-  while (has_tasks_.wait(lock, stop_token, [&] { return !tasks_.empty(); }) &&
-         !stop_token.stop_requested()) {
-    Task task = tasks_.front();
-    if (Clock::now() < task.start_time) {
-      has_tasks_.wait_until(lock, stop_token, task.start_time, [] { return false; });
-      continue;
-    }
-    tasks_.pop_front();
-    lock.unlock();
-    while (IsDeliveryFast() && SleepUnlessStopped(kRateSampleInterval, stop_token)) {
-    }
-    const bool is_final = TryCollapse(task.first_page);
-    lock.lock();
-    if (is_final) continue;
-    if (++task.attempt_count == kMaxAttemptCount) {
-      ++counters_.collapse_failures;
-      continue;
-    }
-    task.start_time = Clock::now() + kRetryDelay;
-    tasks_.push_back(task);
+void HugePageCollapser::SubmitDueBlocks() {
+  const std::lock_guard lock(mutex_);
+  if (complete_count_ <= kMaxDelayedBlockCount && Clock::now() < start_time_ + kInitialDelay)
+    return;
+  for (const PageIndex first_page : std::exchange(queued_blocks_, {})) {
+    workers_.Submit([this, first_page] { CollapseBlock(first_page); }, /*is_urgent=*/false);
   }
 }
 
-bool HugePageCollapser::IsDeliveryFast() {
-  const Duration elapsed_time = Clock::now() - rate_sample_time_;
-  if (elapsed_time < kRateSampleInterval) return false;
-  rate_sample_time_ += elapsed_time;
-  return recent_page_count_.exchange(0) * kPageSize >
-         kFastBytesPerMicrosecond * ToMicroseconds(elapsed_time);
+void HugePageCollapser::CollapseBlock(PageIndex first_page) {
+  context_.spare_memory.Release(kHugePageSize);
+  for (Duration delay = kFirstRetryDelay; !TryCollapse(first_page); delay *= 2) {
+    if (delay > kMaxRetryDelay) {
+      ++context_.counters.collapse_failures;
+      return;
+    }
+    std::this_thread::sleep_for(delay);
+  }
 }
 
 bool HugePageCollapser::TryCollapse(PageIndex first_page) {
@@ -88,7 +79,8 @@ bool HugePageCollapser::TryCollapse(PageIndex first_page) {
   if (outcome != AddressSpace::Outcome::kDone) return true;
   const int error_number = clone_.CollapseBlock(address);
   if (error_number == EAGAIN || error_number == ENOMEM) return false;
-  ++(error_number == 0 ? counters_.collapsed_blocks : counters_.collapse_failures);
+  if (error_number == 0) ++collapsed_count_;
+  ++(error_number == 0 ? context_.counters.collapsed_blocks : context_.counters.collapse_failures);
   return true;
 }
 

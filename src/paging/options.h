@@ -20,6 +20,9 @@ struct PagerOptions {
   // memory_limit_bytes. A standby's copy counts as reserved memory, not as cache.
   uint64_t cache_limit_bytes = uint64_t{1} << 30;
   uint64_t memory_limit_bytes = UINT64_MAX;
+  // Up to this much memory of ended clones stays resident for later ones. See SpareMemory.
+  uint64_t spare_limit_bytes = 0;
+  Duration spare_lifetime = 10min;
   // Beyond a generation's first eager_cache_bytes, arriving pages are copied to the cache only
   // while this many cores are idle. The others are copied from the clone after delivery, because
   // new memory costs up to 7 CPU seconds per GB on a VM. See journal/page-reuse.md.

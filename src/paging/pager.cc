@@ -70,6 +70,8 @@ uint64_t Pager::GetStoredBytes() const {
   return context_->cache.GetTotalBytes() + context_->pinned_bytes;
 }
 
+uint64_t Pager::GetSpareBytes() const { return context_->spare_memory.GetSizeBytes(); }
+
 void Pager::ReserveMemory(uint64_t total_bytes) {
   const PagerOptions& options = context_->options;
   const uint64_t unreserved_bytes =

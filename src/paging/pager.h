@@ -29,6 +29,8 @@ class Pager {
   // Returns the size of all caches, and of the standby copies in memory.
   uint64_t GetStoredBytes() const;
 
+  uint64_t GetSpareBytes() const;
+
   // Sets the total memory that running forks need, and shrinks the cache to leave that much.
   void ReserveMemory(uint64_t total_bytes);
 

@@ -6,6 +6,7 @@
 #include "paging/counters.h"
 #include "paging/options.h"
 #include "paging/page_cache.h"
+#include "paging/spare_memory.h"
 
 namespace flockfork {
 
@@ -16,6 +17,7 @@ struct PagerContext {
   const PagerOptions options;
   PagingCounters counters;
   PageCache cache{/*limit_bytes=*/0, counters};
+  SpareMemory spare_memory{options.spare_limit_bytes, options.spare_lifetime};
   std::atomic<uint64_t> pinned_bytes = 0;  // The memory of all PinnedPages.
 };
 

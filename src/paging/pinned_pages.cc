@@ -9,11 +9,12 @@
 
 namespace flockfork {
 
-absl::StatusOr<std::unique_ptr<PinnedPages>> PinnedPages::CreateInMemory(
-    const ImageIndex& image, PageSize page_size, std::atomic<uint64_t>& total_memory_bytes) {
+absl::StatusOr<std::unique_ptr<PinnedPages>> PinnedPages::CreateInMemory(const ImageIndex& image,
+                                                                         PageSize page_size,
+                                                                         PagerContext& context) {
   std::unique_ptr<PinnedPages> pages(new PinnedPages(image));
   FF_ASSIGN_OR_RETURN(pages->memory_, AnonymousMapping::Create(image.GetDataBytes(), page_size));
-  pages->total_memory_bytes_ = &total_memory_bytes;
+  pages->context_ = &context;
   return pages;
 }
 
@@ -37,7 +38,10 @@ absl::StatusOr<std::unique_ptr<PinnedPages>> PinnedPages::CreateOnDisk(
 }
 
 PinnedPages::~PinnedPages() {
-  if (total_memory_bytes_ != nullptr) *total_memory_bytes_ -= used_slot_count_ * kPageSize;
+  if (context_ == nullptr) return;
+  memory_ = {};
+  context_->pinned_bytes -= used_slot_count_ * kPageSize;
+  context_->spare_memory.Retain(used_slot_count_ * kPageSize);
 }
 
 absl::Status PinnedPages::Insert(ConstPageSpan pages) {
@@ -58,8 +62,9 @@ absl::Status PinnedPages::AppendRun(ConstPageSpan run) {
     FF_RETURN_IF_ERROR(WriteFullyAt(file_.Get(), first_slot * kPageSize, run.bytes));
   } else {
     FF_CHECK((first_slot + page_count) * kPageSize <= memory_.GetBytes().size());
+    context_->spare_memory.Release(run.bytes.size());
     std::ranges::copy(run.bytes, &memory_.GetBytes()[first_slot * kPageSize]);
-    *total_memory_bytes_ += run.bytes.size();
+    context_->pinned_bytes += run.bytes.size();
   }
   for (uint64_t offset = 0; offset < page_count; ++offset) {
     std::atomic_ref(slots_[run.first_page + offset])

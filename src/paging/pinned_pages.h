@@ -12,6 +12,7 @@
 #include "paging/anonymous_mapping.h"
 #include "paging/image_index.h"
 #include "paging/page_runs.h"
+#include "paging/pager_context.h"
 
 namespace flockfork {
 
@@ -20,9 +21,9 @@ namespace flockfork {
 // Thread-safe.
 class PinnedPages {
  public:
-  // The stored pages count in `total_memory_bytes`.
-  static absl::StatusOr<std::unique_ptr<PinnedPages>> CreateInMemory(
-      const ImageIndex& image, PageSize page_size, std::atomic<uint64_t>& total_memory_bytes);
+  static absl::StatusOr<std::unique_ptr<PinnedPages>> CreateInMemory(const ImageIndex& image,
+                                                                     PageSize page_size,
+                                                                     PagerContext& context);
 
   // Allocates space for all data pages of `image` in `directory`. Returns ResourceExhausted if that
   // would leave less than `min_free_bytes`.
@@ -46,7 +47,7 @@ class PinnedPages {
   absl::Status AppendRun(ConstPageSpan run);
 
   AnonymousMapping memory_;
-  std::atomic<uint64_t>* total_memory_bytes_ = nullptr;
+  PagerContext* context_ = nullptr;  // Set if the pages are in memory.
   UniqueFd file_;
   PageSet claimed_pages_;
   std::atomic<uint64_t> used_slot_count_ = 0;

@@ -22,9 +22,8 @@ absl::StatusOr<std::unique_ptr<ReceivedImage>> ReceivedImage::Create(proto::Imag
   std::unique_ptr<ReceivedImage> image(new ReceivedImage(std::move(layout), owner_uid, context));
   // These are usually a few pages, which the clone should not wait for a huge page to be cleared
   // for.
-  FF_ASSIGN_OR_RETURN(
-      image->early_pages_,
-      PinnedPages::CreateInMemory(image->image_, PageSize::kSmall, context.pinned_bytes));
+  FF_ASSIGN_OR_RETURN(image->early_pages_,
+                      PinnedPages::CreateInMemory(image->image_, PageSize::kSmall, context));
   return image;
 }
 

@@ -80,9 +80,8 @@ bool ReceivingGeneration::IsComplete() const {
 absl::StatusOr<std::unique_ptr<CloneMemory>> ReceivingGeneration::AttachClone(
     CloneUserfaultfds userfaultfds, pid_t pid, int kill_pidfd,
     std::function<void(absl::Status)> on_failure) {
-  return AttachedClone::Create({shared_from_this(), image_.get()}, context_.options,
-                               context_.counters, std::move(userfaultfds), pid, kill_pidfd,
-                               std::move(on_failure));
+  return AttachedClone::Create({shared_from_this(), image_.get()}, context_,
+                               std::move(userfaultfds), pid, kill_pidfd, std::move(on_failure));
 }
 
 bool ReceivingGeneration::IsServer(const PeerGroup& group) const {
@@ -90,7 +89,7 @@ bool ReceivingGeneration::IsServer(const PeerGroup& group) const {
 }
 
 absl::StatusOr<std::unique_ptr<PinnedPages>> ReceivingGeneration::CreateCopyInMemory() const {
-  return PinnedPages::CreateInMemory(image_->GetIndex(), PageSize::kHuge, context_.pinned_bytes);
+  return PinnedPages::CreateInMemory(image_->GetIndex(), PageSize::kHuge, context_);
 }
 
 void ReceivingGeneration::StartCaching() {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/status.h"
 #include "paging/pager.h"
 #include "paging/testing/fake_transport.h"
 #include "paging/testing/test_clone.h"

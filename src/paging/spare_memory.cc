@@ -1,0 +1,82 @@
+#include "paging/spare_memory.h"
+
+#include <pthread.h>
+#include <sys/sysinfo.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "base/page.h"
+
+namespace flockfork {
+namespace {
+
+// Below this share of free memory, an allocation could make the kernel reclaim the reuse cache.
+constexpr uint64_t kMinFreeMemoryDivisor = 16;
+
+std::optional<AnonymousMapping> AllocateHugePage() {
+  struct sysinfo memory {};
+  if (sysinfo(&memory) != 0 || memory.freeram < memory.totalram / kMinFreeMemoryDivisor) {
+    return std::nullopt;
+  }
+  auto page = AnonymousMapping::Create(kHugePageSize, PageSize::kHuge);
+  if (!page.ok()) return std::nullopt;
+  page->Populate();
+  page->MarkReclaimable();
+  return *std::move(page);
+}
+
+}  // namespace
+
+SpareMemory::SpareMemory(uint64_t limit_bytes, Duration lifetime)
+    : max_page_count_(limit_bytes / kHugePageSize), lifetime_(lifetime) {}
+
+void SpareMemory::Retain(uint64_t size_bytes) {
+  if (size_bytes < kHugePageSize || max_page_count_ == 0) return;
+  const std::lock_guard lock(mutex_);
+  pending_page_count_ += size_bytes / kHugePageSize;
+  expiry_time_ = Clock::now() + lifetime_;
+  has_changed_.notify_one();
+  if (std::exchange(is_thread_running_, true)) return;
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { MaintainPages(stop_token); });
+}
+
+void SpareMemory::Release(uint64_t size_bytes) {
+  std::vector<AnonymousMapping> freed_pages;  // Unmapped after the lock is released.
+  const std::lock_guard lock(mutex_);
+  for (; released_bytes_ < size_bytes && !huge_pages_.empty(); released_bytes_ += kHugePageSize) {
+    freed_pages.push_back(std::move(huge_pages_.back()));
+    huge_pages_.pop_back();
+  }
+  released_bytes_ -= std::min(released_bytes_, size_bytes);
+}
+
+uint64_t SpareMemory::GetSizeBytes() const {
+  const std::lock_guard lock(mutex_);
+  return huge_pages_.size() * kHugePageSize;
+}
+
+void SpareMemory::MaintainPages(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "ff-spare");
+  std::vector<AnonymousMapping> expired_pages;  // Unmapped after the lock is released.
+  std::unique_lock lock(mutex_);
+  const auto has_pending_pages = [&] { return pending_page_count_ > 0; };
+  while (has_changed_.wait_until(lock, stop_token, TimePoint(expiry_time_), has_pending_pages) &&
+         !stop_token.stop_requested()) {
+    --pending_page_count_;
+    const bool has_room = huge_pages_.size() < max_page_count_;
+    lock.unlock();
+    std::optional<AnonymousMapping> page = has_room ? AllocateHugePage() : std::nullopt;
+    lock.lock();
+    if (page.has_value()) {
+      huge_pages_.push_back(*std::move(page));
+    } else {
+      pending_page_count_ = 0;
+    }
+  }
+  expired_pages.swap(huge_pages_);
+  is_thread_running_ = false;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/time.h"
+#include "paging/anonymous_mapping.h"
+
+namespace flockfork {
+
+// Keeps the memory of ended clones resident for the next clone. Thread-safe.
+//
+// A hypervisor can take a VM's free memory back within seconds, and the first write to it then
+// costs ten times as much as installing a page. So memory that a clone has just freed is allocated
+// again, and each huge page of it is freed just before another clone needs one: the kernel hands
+// out the most recently freed memory first. Spare memory holds only zeros, and the kernel can
+// reclaim it at any time. See journal/page-landing.md.
+class SpareMemory {
+ public:
+  // Spare memory is freed once `lifetime` has passed since the last call of Retain.
+  SpareMemory(uint64_t limit_bytes, Duration lifetime);
+
+  // Allocates `size_bytes` more in the background. Call it right after freeing that much.
+  void Retain(uint64_t size_bytes);
+
+  // Frees `size_bytes` if there are any, in whole huge pages. Call it right before allocating.
+  void Release(uint64_t size_bytes);
+
+  uint64_t GetSizeBytes() const;
+
+ private:
+  void MaintainPages(const std::stop_token& stop_token);
+
+  const uint64_t max_page_count_;
+  const Duration lifetime_;
+  mutable std::mutex mutex_;
+  std::condition_variable_any has_changed_;
+  std::vector<AnonymousMapping> huge_pages_;
+  uint64_t pending_page_count_ = 0;  // Yet to be allocated.
+  uint64_t released_bytes_ = 0;      // Freed, and not yet claimed by a call of Release.
+  TimePoint expiry_time_;
+  bool is_thread_running_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace flockfork
