@@ -133,8 +133,8 @@ absl::Status SetLoss(const NetworkNamespace& node_namespace, double old_percent,
                      double new_percent) {
   const int64_t threshold = std::llround(new_percent / 100 * kLossResolution);
   if (old_percent == 0) {
-    FF_RETURN_IF_ERROR(
-        RunScript(node_namespace, "ip", "link add segmenter up gso_max_segs 1 type ifb\n"));
+    FF_RETURN_IF_ERROR(RunScript(
+        node_namespace, "ip", "link add segmenter up txqueuelen 10000 gso_max_segs 1 type ifb\n"));
   }
   std::string script = "add table ip loss\ndelete table ip loss\n";
   if (threshold > 0) {
