@@ -3,12 +3,13 @@
 #include <lz4.h>
 #include <zstd.h>
 
+#include <algorithm>
 #include <memory>
 
 namespace flockfork {
 namespace {
 
-constexpr size_t kBlockHeaderBytes = 4;
+constexpr size_t kTrailerBytes = 4;
 constexpr size_t kRunBytes = 6;
 constexpr int kZstdLevel = 1;
 
@@ -43,6 +44,7 @@ bool Decompress(Encoding encoding, std::span<const std::byte> input, std::span<s
 bool ParseRuns(std::span<const std::byte> runs, uint64_t image_page_count, Block& block) {
   const size_t max_page_count =
       block.encoding == Encoding::kOffer ? kMaxOfferPageCount : kMaxDataBlockPageCount;
+  block.pages.reserve(max_page_count);
   for (; !runs.empty(); runs = runs.subspan(kRunBytes)) {
     const PageRange run{LoadInteger(runs.first(4)), LoadInteger(runs.subspan(4, 2))};
     if (run.GetEnd() > image_page_count || block.pages.size() + run.page_count > max_page_count ||
@@ -54,48 +56,62 @@ bool ParseRuns(std::span<const std::byte> runs, uint64_t image_page_count, Block
   return !block.pages.empty();
 }
 
+// Removes and returns the last `size` of `bytes`, which has that many.
+std::span<const std::byte> TakeSuffix(std::span<const std::byte>& bytes, size_t size) {
+  const auto suffix = bytes.last(size);
+  bytes = bytes.first(bytes.size() - size);
+  return suffix;
+}
+
 }  // namespace
 
-Bytes EncodeBlock(const Block& block) {
-  Bytes encoded(kBlockHeaderBytes);
-  encoded.reserve(kBlockHeaderBytes + block.pages.size() * (kRunBytes + sizeof(PageDigest)) +
-                  block.payload.size());
-  ForEachRun(block.pages, [&](PageRange run, size_t /*list_index*/) {
-    AppendInteger(encoded, run.first_page, 4);
-    AppendInteger(encoded, run.page_count, 2);
-  });
-  StoreInteger(std::span(encoded).subspan(2, 2), (encoded.size() - kBlockHeaderBytes) / kRunBytes);
-  AppendBytes(encoded, std::as_bytes(std::span(block.digests)));
+ByteBuffer AllocateBlockBuffer(Encoding encoding, size_t page_count) {
+  const size_t payload_bytes = encoding == Encoding::kOffer ? 0 : kPageSize;
+  return ByteBuffer(page_count * (payload_bytes + sizeof(PageDigest) + kRunBytes) + kTrailerBytes);
+}
 
+ByteBuffer EncodeBlock(const Block& block, ByteBuffer buffer) {
   Encoding encoding = block.encoding;
+  const std::span<std::byte> payload = buffer.Extend(block.payload.size());
   if (encoding == Encoding::kLz4 || encoding == Encoding::kZstd) {
-    const size_t prefix_size = encoded.size();
-    encoded.resize(prefix_size + block.payload.size());
-    const size_t size = Compress(encoding, block.payload, std::span(encoded).subspan(prefix_size));
-    encoded.resize(prefix_size + size);
-    if (size == 0) encoding = Encoding::kRaw;
+    const size_t size = Compress(encoding, block.payload, payload);
+    if (size == 0) {
+      encoding = Encoding::kRaw;
+    } else {
+      buffer.Resize(size);
+    }
   }
-  if (encoding == Encoding::kRaw) AppendBytes(encoded, block.payload);
-  encoded[0] = static_cast<std::byte>(encoding);
-  encoded[1] = static_cast<std::byte>(block.is_shared);
-  return encoded;
+  if (encoding == Encoding::kRaw && block.payload.data() != payload.data()) {
+    std::ranges::copy(block.payload, payload.begin());
+  }
+  buffer.Append(std::as_bytes(std::span(block.digests)));
+  size_t run_count = 0;
+  ForEachRun(block.pages, [&](PageRange run, size_t /*list_index*/) {
+    StoreInteger(buffer.Extend(4), run.first_page);
+    StoreInteger(buffer.Extend(2), run.page_count);
+    ++run_count;
+  });
+  StoreInteger(buffer.Extend(2), run_count);
+  StoreInteger(buffer.Extend(1), block.is_shared ? 1 : 0);
+  StoreInteger(buffer.Extend(1), static_cast<uint8_t>(encoding));
+  return buffer;
 }
 
 std::optional<Block> ParseBlock(std::span<const std::byte> encoded, uint64_t image_page_count) {
-  if (encoded.size() < kBlockHeaderBytes) return std::nullopt;
-  Block block{.encoding = static_cast<Encoding>(encoded[0]),
-              .is_shared = encoded[1] != std::byte{0}};
-  const size_t runs_size = LoadInteger(encoded.subspan(2, 2)) * kRunBytes;
-  encoded = encoded.subspan(kBlockHeaderBytes);
+  if (encoded.size() < kTrailerBytes) return std::nullopt;
+  const auto trailer = TakeSuffix(encoded, kTrailerBytes);
+  Block block{.encoding = static_cast<Encoding>(trailer[3]),
+              .is_shared = trailer[2] != std::byte{0}};
+  const size_t runs_size = LoadInteger(trailer.first(2)) * kRunBytes;
   if (block.encoding > Encoding::kOffer || encoded.size() < runs_size ||
-      !ParseRuns(encoded.first(runs_size), image_page_count, block)) {
+      !ParseRuns(TakeSuffix(encoded, runs_size), image_page_count, block)) {
     return std::nullopt;
   }
   const size_t digests_size = block.pages.size() * sizeof(PageDigest);
-  if (encoded.size() < runs_size + digests_size) return std::nullopt;
+  if (encoded.size() < digests_size) return std::nullopt;
   block.digests.resize(block.pages.size());
-  std::memcpy(block.digests.data(), &encoded[runs_size], digests_size);
-  block.payload = encoded.subspan(runs_size + digests_size);
+  std::memcpy(block.digests.data(), TakeSuffix(encoded, digests_size).data(), digests_size);
+  block.payload = encoded;
   if (block.encoding == Encoding::kRaw && block.payload.size() != block.pages.size() * kPageSize) {
     return std::nullopt;
   }
@@ -108,25 +124,6 @@ std::optional<std::span<const std::byte>> DecodePages(const Block& block, Bytes&
   const auto pages = std::span(buffer).first(block.pages.size() * kPageSize);
   if (!Decompress(block.encoding, block.payload, pages)) return std::nullopt;
   return pages;
-}
-
-std::optional<FragmentHeader> FragmentHeader::Parse(std::span<const std::byte> plaintext) {
-  if (plaintext.size() < kSize) return std::nullopt;
-  const FragmentHeader header{
-      .index = static_cast<uint32_t>(plaintext[0]),
-      .count = static_cast<uint32_t>(plaintext[1]),
-      .block_bytes = static_cast<uint32_t>(LoadInteger(plaintext.subspan(2, 3)))};
-  if (header.index >= header.count || header.block_bytes > kMaxBlockBytes ||
-      header.GetOffset() >= header.block_bytes || header.GetLength() != plaintext.size() - kSize) {
-    return std::nullopt;
-  }
-  return header;
-}
-
-void FragmentHeader::Write(std::span<std::byte> plaintext) const {
-  plaintext[0] = static_cast<std::byte>(index);
-  plaintext[1] = static_cast<std::byte>(count);
-  StoreInteger(plaintext.subspan(2, 3), block_bytes);
 }
 
 }  // namespace flockfork

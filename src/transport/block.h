@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "transport/byte_buffer.h"
 #include "transport/bytes.h"
 #include "transport/page_bitmap.h"
 #include "transport/page_digest.h"
@@ -34,9 +35,13 @@ struct Block {
   std::span<const std::byte> payload;
 };
 
-// Serializes `block`, whose payload is the uncompressed pages. Falls back to Encoding::kRaw if
-// compression does not reduce the size.
-Bytes EncodeBlock(const Block& block);
+// Returns an empty buffer with room for any encoding of `page_count` pages.
+ByteBuffer AllocateBlockBuffer(Encoding encoding, size_t page_count);
+
+// Serializes `block`, whose payload is the uncompressed pages, to an empty `buffer`. Raw pages that
+// are in its spare bytes already are not copied. Falls back to Encoding::kRaw if compression does
+// not reduce the size.
+ByteBuffer EncodeBlock(const Block& block, ByteBuffer buffer);
 
 // Returns std::nullopt unless `encoded` is well-formed and its pages are below `image_page_count`.
 // The result's payload points into `encoded`.
@@ -45,24 +50,5 @@ std::optional<Block> ParseBlock(std::span<const std::byte> encoded, uint64_t ima
 // Returns the pages of a parsed data block, which are in its payload or in `buffer`, or
 // std::nullopt if the payload does not decompress to exactly their size.
 std::optional<std::span<const std::byte>> DecodePages(const Block& block, Bytes& buffer);
-
-// The start of a stream datagram's plaintext. All fragments of a block but the last have the same
-// size, and consecutive sequence numbers.
-struct FragmentHeader {
-  static constexpr size_t kSize = 5;
-
-  uint32_t index = 0;
-  uint32_t count = 0;
-  uint32_t block_bytes = 0;
-
-  // Returns std::nullopt unless the header is consistent with the size of `plaintext`.
-  static std::optional<FragmentHeader> Parse(std::span<const std::byte> plaintext);
-  void Write(std::span<std::byte> plaintext) const;
-
-  size_t GetOffset() const { return index * DivideRoundingUp(block_bytes, count); }
-  size_t GetLength() const {
-    return std::min(DivideRoundingUp(block_bytes, count), block_bytes - GetOffset());
-  }
-};
 
 }  // namespace flockfork

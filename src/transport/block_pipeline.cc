@@ -20,9 +20,13 @@ struct BlockPipeline::Preparation {
   absl::Status read_status;
 
   void Run(PeerContext& context) {
-    // An offer is hashed in slices, which stay in the CPU's cache.
-    thread_local Bytes buffer(kMaxDataBlockPageCount * kPageSize);
-    Block content{.encoding = block.order.encoding, .is_shared = block.order.is_shared};
+    const BlockOrder& order = block.order;
+    ByteBuffer encoded = AllocateBlockBuffer(order.encoding, order.pages.size());
+    // Raw pages are read into their block. An offer is hashed in slices, which stay in the cache.
+    thread_local ByteBuffer scratch(kMaxDataBlockPageCount * kPageSize);
+    const std::span<std::byte> buffer =
+        (order.encoding == Encoding::kRaw ? encoded : scratch).GetSpareBytes();
+    Block content{.encoding = order.encoding, .is_shared = order.is_shared};
     for (std::span<const PageIndex> pages = block.order.pages; !pages.empty();) {
       const auto slice = pages.first(std::min(pages.size(), kMaxDataBlockPageCount));
       if (context.config.snapshot != nullptr) {
@@ -33,9 +37,9 @@ struct BlockPipeline::Preparation {
       pages = pages.subspan(slice.size());
     }
     if (content.encoding != Encoding::kOffer) {
-      content.payload = std::span(buffer).first(content.pages.size() * kPageSize);
+      content.payload = buffer.first(content.pages.size() * kPageSize);
     }
-    if (!content.pages.empty()) block.encoded = EncodeBlock(content);
+    if (!content.pages.empty()) block.encoded = EncodeBlock(content, std::move(encoded));
     block.order.pages = std::move(content.pages);
   }
 

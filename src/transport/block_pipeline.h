@@ -29,7 +29,7 @@ struct BlockOrder {
 
 struct PreparedBlock {
   BlockOrder order;
-  Bytes encoded;
+  ByteBuffer encoded;
 };
 
 // Reads, hashes and compresses the blocks of one stream on worker threads, and queues the results

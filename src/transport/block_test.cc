@@ -26,11 +26,15 @@ Block CreateBlock(Encoding encoding, const Bytes& pages) {
   return block;
 }
 
+ByteBuffer EncodeToNewBuffer(const Block& block) {
+  return EncodeBlock(block, AllocateBlockBuffer(block.encoding, block.pages.size()));
+}
+
 TEST(BlockTest, DecodesToTheOriginalInEveryEncoding) {
   const Bytes pages = GeneratePages(3, 2);
   for (const Encoding encoding : {Encoding::kRaw, Encoding::kLz4, Encoding::kZstd}) {
     const Block original = CreateBlock(encoding, pages);
-    const Bytes encoded = EncodeBlock(original);
+    const ByteBuffer encoded = EncodeToNewBuffer(original);
     const Block block = ParseBlock(encoded, kImagePageCount).value();
     EXPECT_EQ(block.encoding, encoding);
     EXPECT_EQ(block.pages, original.pages);
@@ -41,17 +45,17 @@ TEST(BlockTest, DecodesToTheOriginalInEveryEncoding) {
 }
 
 TEST(BlockTest, IncompressiblePagesAreSentRaw) {
-  const Bytes encoded = EncodeBlock(CreateBlock(Encoding::kZstd, GeneratePages(3, 256)));
+  const ByteBuffer encoded = EncodeToNewBuffer(CreateBlock(Encoding::kZstd, GeneratePages(3, 256)));
   EXPECT_EQ(ParseBlock(encoded, kImagePageCount).value().encoding, Encoding::kRaw);
 }
 
 TEST(BlockTest, RejectsAPageOutsideTheImage) {
-  EXPECT_FALSE(ParseBlock(EncodeBlock(CreateBlock(Encoding::kRaw, GeneratePages(3, 2))), 99));
+  EXPECT_FALSE(ParseBlock(EncodeToNewBuffer(CreateBlock(Encoding::kRaw, GeneratePages(3, 2))), 99));
 }
 
 TEST(BlockTest, RejectsEveryTruncation) {
   for (const Encoding encoding : {Encoding::kRaw, Encoding::kLz4, Encoding::kZstd}) {
-    const Bytes encoded = EncodeBlock(CreateBlock(encoding, GeneratePages(3, 1)));
+    const ByteBuffer encoded = EncodeToNewBuffer(CreateBlock(encoding, GeneratePages(3, 1)));
     Bytes buffer;
     for (size_t size = 0; size < encoded.size(); ++size) {
       const auto block = ParseBlock(std::span(encoded).first(size), kImagePageCount);

@@ -20,4 +20,15 @@ inline CryptoManager CreateCryptoManager() {
   return manager;
 }
 
+// On an unsupported CPU the library leaves a manager without its functions.
+inline absl::Status CheckCryptoSupport() {
+  const CryptoManager manager = CreateCryptoManager();
+  const int error_number = imb_get_errno(manager.get());
+  if (error_number == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "IPsec-MB cannot encrypt pages on this CPU (%s), which needs AES-NI and PCLMULQDQ; give a "
+      "virtual machine the CPU model of its host",
+      imb_get_strerror(error_number)));
+}
+
 }  // namespace flockfork

@@ -40,7 +40,7 @@ constexpr Field kKind{10, 1};
 constexpr Field kGenerationTag{11, 5};
 constexpr Field kSenderId{16, 12};
 constexpr Field kSequence{28, 4};
-constexpr Field kAuthenticatedFields{10, 22};
+constexpr size_t kAuthenticatedOffset = kKind.offset;
 
 constexpr uint64_t kIncompleteFlag = 0x80;  // In kRoute.
 static_assert(alignof(gcm_key_data) == 64);
@@ -77,16 +77,21 @@ std::array<uint8_t, 32> DeriveKey(GenerationSecret secret, DatagramKind kind,
   return key;
 }
 
-// Runs AES-GCM over the payload of `datagram`, writing to `output` and `tag`.
+// Runs AES-GCM from `input` to `output`, one of which is the end of the payload of `datagram`.
 void RunGcm(aes_gcm_enc_dec_t function, const gcm_key_data& key,
-            std::span<const std::byte> datagram, std::byte* output, std::byte* tag) {
+            std::span<const std::byte> datagram, std::span<const std::byte> input,
+            std::byte* output, std::byte* tag) {
+  FF_CHECK(kDatagramOverheadBytes + input.size() <= datagram.size());
   std::array<std::byte, 12> nonce{};
   std::ranges::copy(kSequence.GetBytes(datagram), nonce.begin());
-  const auto* input = reinterpret_cast<const uint8_t*>(datagram.data());
+  const auto associated_data =
+      datagram.first(datagram.size() - kAuthenticationTagBytes - input.size())
+          .subspan(kAuthenticatedOffset);
   gcm_context_data context;
-  function(&key, &context, reinterpret_cast<uint8_t*>(output), input + kDatagramHeaderBytes,
-           datagram.size() - kDatagramOverheadBytes, reinterpret_cast<uint8_t*>(nonce.data()),
-           input + kAuthenticatedFields.offset, kAuthenticatedFields.size,
+  function(&key, &context, reinterpret_cast<uint8_t*>(output),
+           reinterpret_cast<const uint8_t*>(input.data()), input.size(),
+           reinterpret_cast<uint8_t*>(nonce.data()),
+           reinterpret_cast<const uint8_t*>(associated_data.data()), associated_data.size(),
            reinterpret_cast<uint8_t*>(tag), kAuthenticationTagBytes);
 }
 
@@ -135,21 +140,24 @@ DatagramCipher::DatagramCipher(const GenerationSecret& secret, DatagramKind kind
   IMB_AES256_GCM_PRE(GetGcmManager(), DeriveKey(secret, kind, sender_id).data(), key_.get());
 }
 
-void DatagramCipher::Seal(Sequence sequence, std::span<std::byte> datagram) const {
+void DatagramCipher::Seal(Sequence sequence, std::span<const std::byte> plaintext,
+                          std::span<std::byte> datagram) const {
   kVersion.Store(datagram, kProtocolVersion);
   WriteHopHeader({}, datagram);
   kKind.Store(datagram, static_cast<uint8_t>(kind_));
   kGenerationTag.Store(datagram, generation_tag_);
   std::ranges::copy(sender_id_, kSenderId.GetBytes(datagram).begin());
   kSequence.Store(datagram, sequence);
-  RunGcm(GetGcmManager()->gcm256_enc, *key_, datagram, GetPayload(datagram).data(),
+  RunGcm(GetGcmManager()->gcm256_enc, *key_, datagram, plaintext,
+         GetPayload(datagram).last(plaintext.size()).data(),
          datagram.last(kAuthenticationTagBytes).data());
 }
 
-bool DatagramCipher::Open(std::span<const std::byte> datagram, Bytes& plaintext) const {
-  plaintext.resize(datagram.size() - kDatagramOverheadBytes);
+bool DatagramCipher::Open(std::span<const std::byte> datagram,
+                          std::span<std::byte> plaintext) const {
   std::array<std::byte, kAuthenticationTagBytes> expected_tag{};
-  RunGcm(GetGcmManager()->gcm256_dec, *key_, datagram, plaintext.data(), expected_tag.data());
+  RunGcm(GetGcmManager()->gcm256_dec, *key_, datagram, GetPayload(datagram).last(plaintext.size()),
+         plaintext.data(), expected_tag.data());
   return CRYPTO_memcmp(expected_tag.data(), datagram.last(kAuthenticationTagBytes).data(),
                        kAuthenticationTagBytes) == 0;
 }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 
+#include "transport/byte_buffer.h"
 #include "transport/bytes.h"
 #include "transport/peer_group.h"
 
@@ -15,7 +16,7 @@ struct gcm_key_data;
 
 namespace flockfork {
 
-inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr uint8_t kProtocolVersion = 2;
 inline constexpr size_t kDatagramHeaderBytes = 32;
 inline constexpr size_t kAuthenticationTagBytes = 16;
 inline constexpr size_t kDatagramOverheadBytes = kDatagramHeaderBytes + kAuthenticationTagBytes;
@@ -30,6 +31,8 @@ inline constexpr size_t kMaxBatchDatagramCount = 64;
 // Random, and used for one key: a host's control messages in one session, or one stream.
 using SenderId = std::array<std::byte, 12>;
 using Sequence = uint32_t;
+// Above the datagram count of a sender's window.
+inline constexpr Sequence kMaxWindowDatagramCount = 1 << 17;
 // The first 40 bits of a hash of the generation ID. It only selects the key to try.
 using GenerationTag = uint64_t;
 
@@ -84,18 +87,33 @@ class DatagramCipher {
  public:
   DatagramCipher(const GenerationSecret& secret, DatagramKind kind, const SenderId& sender_id);
 
-  // Completes `datagram`, whose plaintext is already in GetPayload(datagram), in place. No
-  // `sequence` may be sealed twice.
-  void Seal(Sequence sequence, std::span<std::byte> datagram) const;
+  // Encrypts `plaintext` to the end of the payload of `datagram`, and writes the header and the
+  // tag. The payload before it is only authenticated. `plaintext` may be in that position already.
+  // No `sequence` may be sealed twice.
+  void Seal(Sequence sequence, std::span<const std::byte> plaintext,
+            std::span<std::byte> datagram) const;
+  // The same for a plaintext that is the whole payload.
+  void Seal(Sequence sequence, std::span<std::byte> datagram) const {
+    Seal(sequence, GetPayload(datagram), datagram);
+  }
 
-  // Decrypts `datagram` to `plaintext`. Returns false, and leaves `plaintext` unspecified, if
-  // authentication fails. ParseDatagramHeader must have accepted `datagram`.
-  [[nodiscard]] bool Open(std::span<const std::byte> datagram, Bytes& plaintext) const;
+  // Decrypts the end of the payload to `plaintext`, which has the size that was sealed. Returns
+  // false, and leaves `plaintext` unspecified, if authentication fails. ParseDatagramHeader must
+  // have accepted `datagram`.
+  [[nodiscard]] bool Open(std::span<const std::byte> datagram,
+                          std::span<std::byte> plaintext) const;
+  // The same for a plaintext that is the whole payload, to whose size `plaintext` is set.
+  [[nodiscard]] bool Open(std::span<const std::byte> datagram, Bytes& plaintext) const {
+    plaintext.resize(GetPayload(datagram).size());
+    return Open(datagram, std::span(plaintext));
+  }
 
   const SenderId& GetSenderId() const { return sender_id_; }
 
-  static std::span<std::byte> GetPayload(std::span<std::byte> datagram) {
-    return datagram.subspan(kDatagramHeaderBytes, datagram.size() - kDatagramOverheadBytes);
+  template <typename Datagram>
+  static auto GetPayload(Datagram&& datagram) -> decltype(std::span(datagram)) {
+    return std::span(datagram).subspan(kDatagramHeaderBytes,
+                                       datagram.size() - kDatagramOverheadBytes);
   }
 
  private:
@@ -105,10 +123,7 @@ class DatagramCipher {
   std::shared_ptr<gcm_key_data> key_;
 };
 
-// A sealed datagram inside a buffer that it shares with its neighbours.
-struct StoredDatagram {
-  std::shared_ptr<Bytes> buffer;
-  std::span<std::byte> bytes;
-};
+// A sealed datagram that a host keeps to send it, each time with a new hop header.
+using StoredDatagram = std::span<std::byte>;
 
 }  // namespace flockfork

@@ -1,7 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "proto/transport.pb.h"
@@ -9,45 +11,43 @@
 
 namespace flockfork {
 
-// The most recent datagrams of the group stream, from which a member repairs its siblings' losses.
+// The datagrams of the group stream that some member may still lack, from which a member repairs
+// its siblings' losses. They are stored in order of arrival, and the oldest make room.
 class DatagramHistory {
  public:
-  void Add(Sequence sequence, const StoredDatagram& datagram) {
-    size_bytes_ += datagram.bytes.size();
-    datagrams_.emplace_hint(datagrams_.end(), sequence, datagram);
-    while (size_bytes_ > kMaxBytes) EraseOldest();
-  }
+  static constexpr size_t kMaxBytes = 16 << 20;
+
+  // Copies `datagram`, unless `sequence` has been trimmed.
+  void Add(Sequence sequence, std::span<const std::byte> datagram);
 
   // Discards the datagrams below `sequence`.
-  void Trim(Sequence sequence) {
-    while (!datagrams_.empty() && datagrams_.begin()->first < sequence) EraseOldest();
-  }
+  void Trim(Sequence sequence);
 
-  // Returns those of the requested datagrams that are present.
-  std::vector<StoredDatagram> FindDatagrams(const proto::RepairRequest& request) const {
-    std::vector<StoredDatagram> datagrams;
-    for (const proto::SequenceRange& range : request.ranges()) {
-      for (auto entry = datagrams_.lower_bound(range.first());
-           entry != datagrams_.end() && entry->first - range.first() < range.count() &&
-           datagrams.size() < kMaxRepairCount;
-           ++entry) {
-        datagrams.push_back(entry->second);
-      }
-    }
-    return datagrams;
-  }
+  // Returns those of the requested datagrams that are present. Valid until the next change.
+  std::vector<StoredDatagram> FindDatagrams(const proto::RepairRequest& request);
 
  private:
-  static constexpr size_t kMaxBytes = 16 << 20;
-  static constexpr size_t kMaxRepairCount = 128;
+  static constexpr size_t kChunkBytes = 256 << 10;
 
-  void EraseOldest() {
-    size_bytes_ -= datagrams_.begin()->second.bytes.size();
-    datagrams_.erase(datagrams_.begin());
-  }
+  struct Chunk {
+    ByteBuffer bytes;
+    Sequence max_sequence = 0;
+  };
+  struct Location {
+    uint32_t chunk_number = 0;
+    uint32_t offset = 0;
+    uint32_t size = 0;  // 0 if the datagram has not arrived.
+  };
 
-  absl::btree_map<Sequence, StoredDatagram> datagrams_;
-  size_t size_bytes_ = 0;
+  void AddChunk();
+  void DiscardOldestChunk();
+
+  std::deque<Chunk> chunks_;
+  uint32_t first_chunk_number_ = 0;
+  // The last one that was discarded, which is still in the CPU's cache.
+  std::optional<ByteBuffer> spare_buffer_;
+  std::deque<Location> locations_;
+  Sequence first_sequence_ = 0;  // Of `locations_`.
 };
 
 }  // namespace flockfork

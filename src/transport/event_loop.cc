@@ -48,15 +48,20 @@ EventLoop::EventLoop(UniqueFd epoll_fd, UniqueFd event_fd, PollFunction poll)
 
 EventLoop::~EventLoop() {
   thread_.request_stop();
-  eventfd_write(event_fd_.Get(), 1);
+  Post([] {});
 }
 
-void EventLoop::Post(Function function) {
+void EventLoop::Post(Function function, bool is_urgent) {
   std::unique_lock lock(mutex_);
   posted_functions_.push_back(std::move(function));
-  if (!std::exchange(needs_signal_, false)) return;
+  has_urgent_function_ |= is_urgent;
+  const bool needs_signal = std::exchange(needs_signal_, false);
   lock.unlock();
-  eventfd_write(event_fd_.Get(), 1);
+  if (needs_signal) {
+    eventfd_write(event_fd_.Get(), 1);
+  } else if (is_urgent) {
+    pause_end_.notify_one();
+  }
 }
 
 void EventLoop::RunAndWait(Function function) {
@@ -81,13 +86,9 @@ void EventLoop::Run(const std::stop_token& stop_token) {
   // Other hosts wait for what this thread forwards, and it does little work for each wake-up.
   // Without the privilege, the call fails and the thread is merely later.
   setpriority(PRIO_PROCESS, gettid(), kNiceValue);
-  TimePoint deadline = TimePoint::max();
+  Schedule schedule;
   while (!stop_token.stop_requested()) {
-    {
-      const std::scoped_lock lock(mutex_);
-      needs_signal_ = posted_functions_.empty();
-      if (!needs_signal_) deadline = {};
-    }
+    const TimePoint deadline = Pause(schedule);
     std::array<epoll_event, 32> events{};
     const timespec timeout = GetTimeout(deadline);
     const int event_count =
@@ -98,20 +99,31 @@ void EventLoop::Run(const std::stop_token& stop_token) {
       FF_CHECK(errno == EINTR);
       continue;
     }
+    const TimePoint start_time = Clock::now();
     for (int index = 0; index < event_count; ++index) readers_.at(int{events[index].data.fd})();
     RunPostedFunctions();
-    deadline = poll_();
+    schedule = poll_(start_time);
   }
 }
 
+TimePoint EventLoop::Pause(const Schedule& schedule) {
+  std::unique_lock lock(mutex_);
+  if (Clock::now() < schedule.earliest_time) {
+    pause_end_.wait_until(lock, schedule.earliest_time, [this] { return has_urgent_function_; });
+  }
+  needs_signal_ = posted_functions_.empty();
+  return needs_signal_ ? schedule.deadline : TimePoint{};
+}
+
 void EventLoop::RunPostedFunctions() {
-  std::vector<Function> functions;
   {
     const std::scoped_lock lock(mutex_);
-    functions.swap(posted_functions_);
+    running_functions_.swap(posted_functions_);
+    has_urgent_function_ = false;
     needs_signal_ = false;
   }
-  for (Function& function : functions) function();
+  for (Function& function : running_functions_) function();
+  running_functions_.clear();
 }
 
 }  // namespace flockfork

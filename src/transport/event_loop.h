@@ -4,6 +4,7 @@
 #include <absl/functional/any_invocable.h>
 #include <absl/status/statusor.h>
 
+#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -18,15 +19,21 @@ namespace flockfork {
 class EventLoop {
  public:
   using Function = absl::AnyInvocable<void()>;
-  // Runs after each round of events, and returns when it is to run again at the latest.
-  using PollFunction = absl::AnyInvocable<TimePoint()>;
+  struct Schedule {
+    // Until then, only an urgent function starts the next turn.
+    TimePoint earliest_time;
+    // The next turn starts then, or at `earliest_time`, even without an event.
+    TimePoint deadline = TimePoint::max();
+  };
+  // Ends each turn. Every descriptor that was readable at `start_time` has had its function run.
+  using PollFunction = absl::AnyInvocable<Schedule(TimePoint start_time)>;
 
   static absl::StatusOr<std::unique_ptr<EventLoop>> Create(const char* thread_name,
                                                            PollFunction poll);
   ~EventLoop();
 
   // Thread-safe. Functions run on the loop's thread, in the order of the calls.
-  void Post(Function function);
+  void Post(Function function, bool is_urgent = true);
   // The same, and waits until `function` has run. Not for the loop's own thread.
   void RunAndWait(Function function);
 
@@ -37,15 +44,20 @@ class EventLoop {
  private:
   EventLoop(UniqueFd epoll_fd, UniqueFd event_fd, PollFunction poll);
   void Run(const std::stop_token& stop_token);
+  // Waits until `schedule` allows the next turn, and returns the deadline of that turn.
+  TimePoint Pause(const Schedule& schedule);
   void RunPostedFunctions();
 
   UniqueFd epoll_fd_;
   UniqueFd event_fd_;
   PollFunction poll_;
   absl::flat_hash_map<int, Function> readers_;
+  std::vector<Function> running_functions_;
 
   std::mutex mutex_;
   std::vector<Function> posted_functions_;
+  bool has_urgent_function_ = false;
+  std::condition_variable pause_end_;
   // While the thread is awake it will find new functions by itself, so posting needs no system
   // call.
   bool needs_signal_ = false;

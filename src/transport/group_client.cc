@@ -11,6 +11,9 @@ constexpr Duration kReorderingPerMember = 750us;
 constexpr uint32_t kSiblingAttemptCount = 3;
 // Heavier loss is congestion, which siblings would worsen, or is common to all members.
 constexpr double kSiblingRequestsPerDatagram = 0.4;
+// A burst of losses may have this many datagrams or bytes, whichever is more.
+constexpr size_t kSiblingBurstCount = 128;
+constexpr size_t kSiblingBurstBytes = 1 << 20;
 
 }  // namespace
 
@@ -19,7 +22,10 @@ GroupClient::GroupClient(PeerContext& context, Endpoint server, const SenderId& 
       server_(server),
       stream_id_(stream_id),
       announcement_time_(context.now),
-      forwarder_(context) {}
+      forwarder_(context),
+      max_sibling_request_budget_(static_cast<double>(
+          std::max(kSiblingBurstCount, kSiblingBurstBytes / context.GetMaxDatagramBytes()))),
+      sibling_request_budget_(max_sibling_request_budget_) {}
 
 bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement) {
   if (announcement.number() < announcement_number_) return false;
@@ -46,14 +52,15 @@ bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement) {
   return announcement.has_missed_pages();
 }
 
-std::optional<Bytes> GroupClient::HandleDatagram(const InboundDatagram& datagram) {
+std::optional<ByteBuffer> GroupClient::HandleDatagram(const InboundDatagram& datagram) {
   if (!stream_) return std::nullopt;
   StreamReceiver::Result result = stream_->HandleDatagram(datagram);
   if (!result.new_fragment) return std::nullopt;
   sibling_request_budget_ =
-      std::min(sibling_request_budget_ + kSiblingRequestsPerDatagram, kMaxSiblingRequestBudget);
+      std::min(sibling_request_budget_ + kSiblingRequestsPerDatagram, max_sibling_request_budget_);
   if (datagram.is_multicast) ++multicast_datagram_count_;
-  if (IsSiblingRepairEnabled()) history_.Add(datagram.header.sequence, datagram.stored);
+  history_.Trim(result.new_fragment->GetStableSequence(datagram.header.sequence));
+  if (IsSiblingRepairEnabled()) history_.Add(datagram.header.sequence, datagram.bytes);
   if (datagram.header.hop.IsForwarded()) {
     forwarder_.AddDatagram(datagram, *result.new_fragment, GetRoster());
   }
@@ -84,8 +91,8 @@ void GroupClient::Poll(const proto::ReceiverStatus& status, uint64_t backlog_byt
   forwarder_.Poll(wakeup);
   if (stream_) {
     stream_->RequestRepairs(
-        [&](std::optional<Endpoint> block_source, uint32_t attempt_count) {
-          return SelectRepairSource(block_source, attempt_count);
+        [&](std::optional<Endpoint> block_source, uint32_t attempt_count, uint32_t datagram_count) {
+          return SelectRepairSource(block_source, attempt_count, datagram_count);
         },
         wakeup);
     is_status_due_ |=
@@ -114,8 +121,9 @@ TimePoint GroupClient::GetContactTime() const {
 }
 
 Endpoint GroupClient::SelectRepairSource(std::optional<Endpoint> block_source,
-                                         uint32_t attempt_count) {
-  if (!IsSiblingRepairEnabled() || block_source == server_ || sibling_request_budget_ < 1)
+                                         uint32_t attempt_count, uint32_t datagram_count) {
+  if (!IsSiblingRepairEnabled() || block_source == server_ ||
+      sibling_request_budget_ < datagram_count)
     return server_;
   const uint32_t sibling_attempt_count =
       std::min<uint32_t>(kSiblingAttemptCount, GetRoster()->size() - 1);
@@ -123,7 +131,7 @@ Endpoint GroupClient::SelectRepairSource(std::optional<Endpoint> block_source,
   if (attempt_count >= sibling_attempt_count && (attempt_count - sibling_attempt_count) % 2 == 0) {
     return server_;
   }
-  --sibling_request_budget_;
+  sibling_request_budget_ -= datagram_count;
   if (attempt_count == 0 && block_source) return *block_source;
   const size_t index = context_.random() % GetRoster()->size();
   const Endpoint sibling = (*GetRoster())[index];

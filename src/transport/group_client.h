@@ -18,7 +18,7 @@ class GroupClient {
   // Returns true if the host has just learned that the group has pages that it was not sent.
   bool HandleAnnouncement(const proto::Announcement& announcement);
   // Returns the block that `datagram` completes, if any.
-  std::optional<Bytes> HandleDatagram(const InboundDatagram& datagram);
+  std::optional<ByteBuffer> HandleDatagram(const InboundDatagram& datagram);
   void HandleStreamProbe(const proto::StreamProbe& probe);
   void HandleMulticastProbe();
   void HandleRepairRequest(Endpoint sibling, const proto::RepairRequest& request);
@@ -39,9 +39,8 @@ class GroupClient {
   const StreamReceiver* GetStream() const { return stream_ ? &*stream_ : nullptr; }
 
  private:
-  static constexpr double kMaxSiblingRequestBudget = 128;
-
-  Endpoint SelectRepairSource(std::optional<Endpoint> block_source, uint32_t attempt_count);
+  Endpoint SelectRepairSource(std::optional<Endpoint> block_source, uint32_t attempt_count,
+                              uint32_t datagram_count);
   bool IsSiblingRepairEnabled() const;
   const Roster& GetRoster() const { return roster_replica_.GetRoster(); }
 
@@ -57,8 +56,9 @@ class GroupClient {
   std::optional<StreamReceiver> stream_;
   DatagramHistory history_;
   RelayForwarder forwarder_;
+  const double max_sibling_request_budget_;
   // How many more datagrams may be requested from siblings, which answer without pacing.
-  double sibling_request_budget_ = kMaxSiblingRequestBudget;
+  double sibling_request_budget_;
   uint32_t multicast_datagram_count_ = 0;
   bool is_status_due_ = true;
 };

@@ -18,7 +18,7 @@ constexpr uint32_t kMinOfferSampleSize = 1024;
 // One block on its way to the store.
 struct PageIntake::Delivery {
   DatagramKind stream_kind;
-  Bytes encoded;
+  ByteBuffer encoded;
   Block block;  // Points into `encoded`.
   // The pages that the host did not have, and for each whether the store has it afterwards.
   PageList new_pages;
@@ -60,7 +60,7 @@ PageIntake::PageIntake(PeerContext& context)
   }
 }
 
-bool PageIntake::HandleBlock(Bytes encoded, DatagramKind stream_kind,
+bool PageIntake::HandleBlock(ByteBuffer encoded, DatagramKind stream_kind,
                              absl::FunctionRef<bool(PageIndex)> is_blocking) {
   std::optional<Block> block = ParseBlock(encoded, context_.config.image.page_count);
   if (!block) {
@@ -69,6 +69,7 @@ bool PageIntake::HandleBlock(Bytes encoded, DatagramKind stream_kind,
   }
   const bool is_offer = block->encoding == Encoding::kOffer;
   PageList new_pages;
+  new_pages.reserve(block->pages.size());
   for (const PageIndex page : block->pages) {
     if (block->is_shared) context_.shared_pages.Insert(page);
     if (!IsMissing(page)) {

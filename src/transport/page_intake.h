@@ -16,7 +16,7 @@ class PageIntake {
   explicit PageIntake(PeerContext& context);
 
   // `is_blocking` tells whether a clone waits for a page. Returns whether one did.
-  bool HandleBlock(Bytes encoded, DatagramKind stream_kind,
+  bool HandleBlock(ByteBuffer encoded, DatagramKind stream_kind,
                    absl::FunctionRef<bool(PageIndex)> is_blocking);
   void ForgetPages(PageRange range);
 

@@ -47,7 +47,7 @@ void Peer::UpdateGroup(PeerGroup group) {
 }
 
 void Peer::HandleDatagram(const InboundDatagram& datagram) {
-  context_.counters.received_bytes += datagram.stored.bytes.size();
+  context_.counters.received_bytes += datagram.bytes.size();
   if (datagram.header.kind != DatagramKind::kControl) {
     if (receiver_) {
       receiver_->HandleStreamDatagram(datagram);
@@ -56,7 +56,7 @@ void Peer::HandleDatagram(const InboundDatagram& datagram) {
     }
     return;
   }
-  const auto message = inbox_.Open(datagram.header, datagram.stored.bytes);
+  const auto message = inbox_.Open(datagram.header, datagram.bytes);
   if (!message) return;
   const Endpoint sender = DecodeEndpoint(message->sender());
   if (sender == context_.GetEndpoint() || sender == kMulticastDestination) return;

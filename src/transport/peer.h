@@ -20,8 +20,12 @@ class Peer {
  public:
   Peer(const TransportOptions& options, SessionConfig config, PeerIo& io, TimePoint now);
 
-  // `now` must never decrease.
-  void SetTime(TimePoint now) { context_.now = now; }
+  // `now` must never decrease. Datagrams that arrived within `input_delay` before it may not have
+  // been passed yet.
+  void SetTime(TimePoint now, Duration input_delay = {}) {
+    context_.now = now;
+    context_.input_time = now - input_delay;
+  }
 
   // See Session.
   void RequestPage(PageIndex page);

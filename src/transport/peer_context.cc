@@ -11,14 +11,13 @@ namespace {
 
 // The number of leading `datagrams` that one segmented send can carry.
 size_t CountBatch(std::span<const StoredDatagram> datagrams) {
-  const size_t datagram_size = datagrams[0].bytes.size();
+  const size_t datagram_size = datagrams[0].size();
   const size_t max_count =
       std::min({datagrams.size(), kMaxBatchDatagramCount, kMaxBatchBytes / datagram_size});
   size_t count = 1;
-  while (count < max_count && datagrams[count].buffer == datagrams[0].buffer &&
-         datagrams[count - 1].bytes.size() == datagram_size &&
-         datagrams[count].bytes.size() <= datagram_size &&
-         datagrams[count].bytes.data() == datagrams[count - 1].bytes.data() + datagram_size) {
+  while (count < max_count && datagrams[count - 1].size() == datagram_size &&
+         datagrams[count].size() <= datagram_size &&
+         datagrams[count].data() == datagrams[count - 1].data() + datagram_size) {
     ++count;
   }
   return count;
@@ -32,6 +31,7 @@ PeerContext::PeerContext(const TransportOptions& options, SessionConfig config, 
       config(std::move(config)),
       io(io),
       now(now),
+      input_time(now),
       random(EncodeEndpoint(options.endpoint)),
       data_pages(this->config.image.page_count, this->config.image.data_ranges),
       stored_pages(this->config.image.page_count),
@@ -58,10 +58,10 @@ void PeerContext::SendDatagrams(Endpoint destination, std::span<const StoredData
                                 const HopHeader& hop) {
   while (!datagrams.empty()) {
     const auto batch = datagrams.first(CountBatch(datagrams));
-    for (const StoredDatagram& datagram : batch) WriteHopHeader(hop, datagram.bytes);
+    for (const StoredDatagram& datagram : batch) WriteHopHeader(hop, datagram);
     const size_t batch_bytes = GetTotalBytes(batch);
     counters.sent_bytes += batch_bytes;
-    io.SendBatch(destination, {batch[0].bytes.data(), batch_bytes}, batch[0].bytes.size());
+    io.SendBatch(destination, {batch[0].data(), batch_bytes}, batch[0].size());
     datagrams = datagrams.subspan(batch.size());
   }
 }
@@ -80,7 +80,7 @@ bool PeerContext::HasPage(PageIndex page) const {
 
 size_t GetTotalBytes(std::span<const StoredDatagram> datagrams) {
   size_t total_bytes = 0;
-  for (const StoredDatagram& datagram : datagrams) total_bytes += datagram.bytes.size();
+  for (const StoredDatagram& datagram : datagrams) total_bytes += datagram.size();
   return total_bytes;
 }
 

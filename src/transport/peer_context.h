@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <random>
@@ -53,6 +54,11 @@ class PeerContext {
   void SendDatagrams(Endpoint destination, std::span<const StoredDatagram> datagrams,
                      const HopHeader& hop);
 
+  // The time at which a datagram that has not arrived by `deadline` is known to be overdue.
+  TimePoint GetInputDeadline(TimePoint deadline) const {
+    return deadline <= input_time ? deadline : std::max(deadline, now + Duration(1));
+  }
+
   Endpoint GetEndpoint() const { return options.endpoint; }
   size_t GetMaxDatagramBytes() const;
   // The size of the datagrams for a host that reported `peer_max_bytes`.
@@ -64,6 +70,9 @@ class PeerContext {
   SessionConfig config;
   PeerIo& io;
   TimePoint now;
+  // Every datagram that reached the host before this time has been handled. A timeout for a
+  // datagram is compared with it, because a host that is short of CPU has not lost anything.
+  TimePoint input_time;
   TransportCounters counters;
   std::minstd_rand random;
 

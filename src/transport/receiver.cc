@@ -105,7 +105,7 @@ void Receiver::HandleStreamDatagram(const InboundDatagram& datagram) {
     HandleUnicastDatagram(datagram);
   } else if (!group_client_ || group_client_->GetStreamId() != datagram.header.sender_id) {
     ++context_.counters.foreign_datagrams;
-  } else if (std::optional<Bytes> block = group_client_->HandleDatagram(datagram)) {
+  } else if (std::optional<ByteBuffer> block = group_client_->HandleDatagram(datagram)) {
     HandleBlock(*std::move(block), DatagramKind::kGroupStream);
   }
 }
@@ -140,7 +140,7 @@ Receiver::UnicastStream& Receiver::AddUnicastStream(UnicastStream stream) {
   return unicast_streams_.emplace(stream_id, std::move(stream)).first->second;
 }
 
-bool Receiver::HandleBlock(Bytes block, DatagramKind stream_kind) {
+bool Receiver::HandleBlock(ByteBuffer block, DatagramKind stream_kind) {
   return intake_.HandleBlock(std::move(block), stream_kind,
                              [&](PageIndex page) { return fault_tracker_.HasFault(page); });
 }
@@ -210,8 +210,7 @@ void Receiver::SearchForServer(Wakeup& wakeup) {
 void Receiver::PollUnicastStreams(Wakeup& wakeup) {
   for (auto& [stream_id, stream] : unicast_streams_) {
     const Endpoint source = stream.source;
-    stream.receiver.RequestRepairs([&](auto /*block_source*/, auto /*attempts*/) { return source; },
-                                   wakeup);
+    stream.receiver.RequestRepairs([&](auto&&... /*unused*/) { return source; }, wakeup);
     // A backlog that the group stream causes is no news for a source that has stopped sending.
     const bool is_recent = context_.now - stream.receiver.GetLastArrivalTime() < kHeartbeatInterval;
     if (is_recent &&

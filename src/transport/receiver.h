@@ -42,7 +42,7 @@ class Receiver {
   void HandleUnicastDatagram(const InboundDatagram& datagram);
   UnicastStream& AddUnicastStream(UnicastStream stream);
   // Returns whether a clone was blocked on a page of `block`.
-  bool HandleBlock(Bytes block, DatagramKind stream_kind);
+  bool HandleBlock(ByteBuffer block, DatagramKind stream_kind);
 
   SourceView GetSources(Wakeup& wakeup) const;
   proto::ReceiverStatus GetStatus() const;

@@ -27,9 +27,9 @@ Route GetRoute(const HopHeader& received_hop, size_t roster_index) {
 void RelayForwarder::AddDatagram(const InboundDatagram& datagram, const FragmentHeader& fragment,
                                  const Roster& roster) {
   const Sequence block_sequence = datagram.header.sequence - fragment.index;
-  const std::span<const std::byte> bytes = datagram.stored.bytes;
+  const std::span<const std::byte> bytes = datagram.bytes;
   if (open_job_ && (open_job_->block_sequence != block_sequence ||
-                    open_job_->buffer->size() + bytes.size() > open_job_->buffer->capacity())) {
+                    open_job_->buffer.GetSpareBytes().size() < bytes.size())) {
     QueueOpenJob();
   }
   if (!open_job_) {
@@ -38,12 +38,9 @@ void RelayForwarder::AddDatagram(const InboundDatagram& datagram, const Fragment
                  .hop = datagram.header.hop,
                  .arrival_time = datagram.arrival_time,
                  .roster = roster,
-                 .buffer = std::make_shared<Bytes>()};
-    open_job_->buffer->reserve(bytes.size() * (fragment.count - fragment.index));
+                 .buffer = ByteBuffer(bytes.size() * (fragment.count - fragment.index))};
   }
-  AppendBytes(*open_job_->buffer, bytes);
-  open_job_->datagrams.push_back(
-      {open_job_->buffer, std::span(*open_job_->buffer).last(bytes.size())});
+  open_job_->datagrams.push_back(open_job_->buffer.Append(bytes));
   open_job_deadline_ = context_.now + kFragmentTimeout;
   if (fragment.index + 1 == fragment.count) QueueOpenJob();
 }
@@ -56,14 +53,14 @@ void RelayForwarder::QueueOpenJob() {
   if (job.hop.first_receiver < job.roster->size()) {
     pacer_.Charge(SendCopy(job, job.hop.first_receiver), GetForwardRate(job), context_.now);
   }
-  backlog_bytes_ += job.buffer->size() * job.roster->size();
+  backlog_bytes_ += job.buffer.size() * job.roster->size();
   const bool is_urgent = job.hop.route == Route::kForwardUrgent ||
-                         (job.hop.IsRepair() && job.buffer->size() <= kMaxUrgentRepairBytes);
+                         (job.hop.IsRepair() && job.buffer.size() <= kMaxUrgentRepairBytes);
   (is_urgent ? urgent_jobs_ : bulk_jobs_).push_back(std::move(job));
 }
 
 void RelayForwarder::Poll(Wakeup& wakeup) {
-  if (open_job_ && wakeup.IsDue(open_job_deadline_)) QueueOpenJob();
+  if (open_job_ && wakeup.IsDue(context_.GetInputDeadline(open_job_deadline_))) QueueOpenJob();
   while (!urgent_jobs_.empty() || !bulk_jobs_.empty()) {
     std::deque<Job>& jobs = urgent_jobs_.empty() ? bulk_jobs_ : urgent_jobs_;
     Job& job = jobs.front();
@@ -74,7 +71,7 @@ void RelayForwarder::Poll(Wakeup& wakeup) {
     const bool is_paced = job.hop.rate > 0;
     if (is_paced && !wakeup.IsDue(pacer_.GetSendTime())) return;
     const size_t index = job.next_index++;
-    backlog_bytes_ -= job.buffer->size();
+    backlog_bytes_ -= job.buffer.size();
     const size_t sent_bytes = index == job.hop.first_receiver ? 0 : SendCopy(job, index);
     if (is_paced) pacer_.Charge(sent_bytes, GetForwardRate(job), context_.now);
   }
@@ -89,8 +86,8 @@ size_t RelayForwarder::SendCopy(const Job& job, size_t roster_index) {
                          {.route = GetRoute(job.hop, roster_index),
                           .is_block_incomplete = job.datagrams.size() < job.fragment_count,
                           .send_time_us = job.hop.send_time_us + residence_us});
-  context_.counters.forwarded_bytes += job.buffer->size();
-  return job.buffer->size();
+  context_.counters.forwarded_bytes += job.buffer.size();
+  return job.buffer.size();
 }
 
 // A relay's share of the stream takes its uplink all the time at the stream's rate. One that has

@@ -34,7 +34,7 @@ class RelayForwarder {
     TimePoint arrival_time;
     Roster roster;
     size_t next_index = 0;
-    std::shared_ptr<Bytes> buffer;
+    ByteBuffer buffer;
     std::vector<StoredDatagram> datagrams;
   };
 

@@ -9,27 +9,25 @@ namespace flockfork {
 
 SentBlock& StreamLog::Append(std::span<const std::byte> block, uint64_t backlog_bytes,
                              size_t max_datagram_bytes, TimePoint now) {
-  constexpr size_t kOverheadBytes = kDatagramOverheadBytes + FragmentHeader::kSize;
-  FragmentHeader fragment{.count = static_cast<uint32_t>(
-                              DivideRoundingUp(block.size(), max_datagram_bytes - kOverheadBytes)),
-                          .block_bytes = static_cast<uint32_t>(block.size())};
-  FF_CHECK(fragment.count <= std::numeric_limits<Sequence>::max() - end_sequence_);
+  const size_t count = DivideRoundingUp(block.size(), max_datagram_bytes - kFragmentOverheadBytes);
+  FF_CHECK(count <= std::numeric_limits<Sequence>::max() - end_sequence_);
+  FragmentHeader fragment{.count = static_cast<uint32_t>(count),
+                          .block_bytes = static_cast<uint32_t>(block.size()),
+                          .unacknowledged_count = end_sequence_ - GetBeginSequence()};
   SentBlock& sent = blocks_.emplace_back(
-      SentBlock{.first_sequence = end_sequence_, .offset = end_offset_, .send_time = now});
-  sent.datagrams.reserve(fragment.count);
-
-  const auto buffer = std::make_shared<Bytes>(block.size() + fragment.count * kOverheadBytes);
-  for (std::span<std::byte> space = *buffer; fragment.index < fragment.count; ++fragment.index) {
-    const auto datagram = space.first(kOverheadBytes + fragment.GetLength());
-    const auto payload = DatagramCipher::GetPayload(datagram);
-    fragment.Write(payload);
-    std::memcpy(&payload[FragmentHeader::kSize], &block[fragment.GetOffset()],
-                fragment.GetLength());
-    cipher_.Seal(end_sequence_++, datagram);
-    sent.datagrams.push_back({buffer, datagram});
-    space = space.subspan(datagram.size());
+      SentBlock{.first_sequence = end_sequence_,
+                .buffer = ByteBuffer(block.size() + count * kFragmentOverheadBytes),
+                .offset = end_offset_,
+                .send_time = now});
+  sent.datagrams.reserve(count);
+  for (; fragment.index < count; ++fragment.index) {
+    const auto plaintext = block.subspan(fragment.GetOffset(), fragment.GetLength());
+    const StoredDatagram datagram = sent.buffer.Extend(kFragmentOverheadBytes + plaintext.size());
+    fragment.Write(DatagramCipher::GetPayload(datagram));
+    cipher_.Seal(end_sequence_++, plaintext, datagram);
+    sent.datagrams.push_back(datagram);
   }
-  end_offset_.wire_bytes += buffer->size();
+  end_offset_.wire_bytes += sent.buffer.size();
   end_offset_.backlog_bytes += backlog_bytes;
   return sent;
 }

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "transport/block.h"
 #include "transport/datagram.h"
+#include "transport/fragment.h"
 
 namespace flockfork {
 
@@ -26,7 +27,8 @@ struct StreamOffset {
 
 struct SentBlock {
   Sequence first_sequence = 0;
-  std::vector<StoredDatagram> datagrams;
+  ByteBuffer buffer;
+  std::vector<StoredDatagram> datagrams;  // In `buffer`.
   StreamOffset offset;
   TimePoint send_time;
   std::optional<Endpoint> relay;

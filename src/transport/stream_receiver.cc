@@ -1,13 +1,12 @@
 #include "transport/stream_receiver.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace flockfork {
 namespace {
 
-// Above the datagram count of the sender's window.
-constexpr Sequence kMaxWindowDatagramCount = 1 << 17;
 constexpr Duration kMinScanInterval = 1ms;
 constexpr Duration kMaxReordering = 1s;
 constexpr Duration kMaxEarlyArrival = 1s;
@@ -21,14 +20,6 @@ constexpr int kMaxRangesPerRequest = 80;
 constexpr size_t kMaxRequestedBytesPerScan = 128 << 10;
 constexpr Duration kAbandonTimeout = 3s;
 
-void AddSequence(Sequence sequence, proto::RepairRequest& request) {
-  auto& ranges = *request.mutable_ranges();
-  if (ranges.empty() || ranges.rbegin()->first() + ranges.rbegin()->count() != sequence) {
-    ranges.Add()->set_first(sequence);
-  }
-  ranges.rbegin()->set_count(ranges.rbegin()->count() + 1);
-}
-
 }  // namespace
 
 StreamReceiver::StreamReceiver(PeerContext& context, DatagramKind kind, const SenderId& stream_id,
@@ -36,125 +27,143 @@ StreamReceiver::StreamReceiver(PeerContext& context, DatagramKind kind, const Se
     : context_(context),
       cipher_(context.config.secret, kind, stream_id),
       start_sequence_(start_sequence),
-      end_sequence_(start_sequence),
       ordered_end_sequence_(start_sequence),
+      gaps_(start_sequence),
       reordering_(kind == DatagramKind::kGroupStream ? 10ms : 1ms),
       last_scan_time_(context.now),
       last_arrival_time_(context.now) {}
 
 StreamReceiver::Result StreamReceiver::HandleDatagram(const InboundDatagram& datagram) {
-  TransportCounters& counters = context_.counters;
-  if (!cipher_.Open(datagram.stored.bytes, plaintext_)) {
-    ++counters.forged_datagrams;
-    return {};
-  }
-  const auto fragment = FragmentHeader::Parse(plaintext_);
+  const auto fragment = FragmentHeader::Parse(DatagramCipher::GetPayload(datagram.bytes));
   const Sequence sequence = datagram.header.sequence;
   if (!fragment || fragment->index > sequence ||
-      sequence >= uint64_t{GetCumulativeSequence()} + kMaxWindowDatagramCount) {
-    ++counters.malformed_datagrams;
+      !IsInWindow(uint64_t{sequence} + fragment->count)) {
+    ++context_.counters.malformed_datagrams;
     return {};
   }
-  received_bytes_ += datagram.stored.bytes.size();
-  arrival_time_us_ = ToWireTime(datagram.arrival_time);
-  if (!RecordArrival(datagram, *fragment)) {
-    ++counters.replayed_datagrams;
-    counters.duplicate_bytes += datagram.stored.bytes.size();
-    return {.is_authentic = true};
-  }
+  if (!gaps_.IsMissing(sequence)) return {.is_authentic = HandleDuplicate(datagram, *fragment)};
+  const auto entry = OpenFragment(datagram, *fragment);
+  if (entry == partial_blocks_.end()) return {};
+  CountArrival(datagram);
+  CloseGap(datagram);
   has_news_ = true;
   last_arrival_time_ = context_.now;
-  return {.is_authentic = true,
-          .new_fragment = fragment,
-          .completed_block = AddFragment(datagram, *fragment)};
+
+  Result result{.is_authentic = true, .new_fragment = fragment};
+  if (--entry->second.missing_count > 0) {
+    AwaitFragments(datagram, entry->second);
+  } else {
+    result.completed_block = std::move(entry->second.bytes);
+    partial_blocks_.erase(entry);
+  }
+  return result;
 }
 
-bool StreamReceiver::RecordArrival(const InboundDatagram& datagram,
-                                   const FragmentHeader& fragment) {
-  const HopHeader& hop = datagram.header.hop;
-  const Sequence sequence = datagram.header.sequence;
-  if (sequence >= end_sequence_) {
-    AddGaps(sequence);
-    end_sequence_ = sequence + 1;
-  } else if (const auto gap = gaps_.find(sequence); gap == gaps_.end()) {
-    // A second repair shows that the timeout expired before the first could arrive.
-    if (hop.IsRepair()) repair_timeout_.AddSample(GetRepairTimeout());
-    // The original has arrived after its repair, so the request was premature.
-    if (!hop.IsRepair() && fragment.index == 0 && sequence >= start_sequence_) {
-      RecordReordering(reordering_ * 5 / 4 + 1ms);
-    }
-    return false;
-  } else {
-    if (!hop.IsRepair()) {
-      RecordReordering(datagram.arrival_time - gap->second.due_time);
-    } else if (gap->second.attempt_count == 1) {
-      repair_timeout_.AddSample(datagram.arrival_time - gap->second.request_time);
-    }
-    gaps_.erase(gap);
+// A forged datagram writes only to the position of a missing fragment, and changes no other state.
+StreamReceiver::BlockMap::iterator StreamReceiver::OpenFragment(const InboundDatagram& datagram,
+                                                                const FragmentHeader& fragment) {
+  const Sequence first_sequence = datagram.header.sequence - fragment.index;
+  const auto [entry, is_new] = partial_blocks_.try_emplace(first_sequence);
+  PartialBlock& block = entry->second;
+  if (is_new) {
+    block = {.bytes = ByteBuffer(fragment.block_bytes),
+             .fragment_count = fragment.count,
+             .missing_count = fragment.count};
+    block.bytes.Resize(fragment.block_bytes);
+  } else if (block.bytes.size() != fragment.block_bytes || block.fragment_count != fragment.count) {
+    ++context_.counters.malformed_datagrams;
+    return partial_blocks_.end();
   }
-  if (hop.route == Route::kDeliver) AdvanceOrderedEnd(sequence + 1);
-  // In the group stream, repairs and datagrams for this host as a relay have taken other paths.
-  if (hop.route <= Route::kEarly || datagram.header.kind == DatagramKind::kUnicastStream)
-    delay_meter_.AddSample(hop.send_time_us, datagram.arrival_time);
+  if (!cipher_.Open(datagram.bytes,
+                    std::span(block.bytes).subspan(fragment.GetOffset(), fragment.GetLength()))) {
+    ++context_.counters.forged_datagrams;
+    if (is_new) partial_blocks_.erase(entry);
+    return partial_blocks_.end();
+  }
+  if (is_new) {
+    const TimePoint due_time = context_.now + kMaxEarlyArrival;
+    gaps_.AddBoundary(first_sequence, due_time);
+    gaps_.AddBoundary(first_sequence + fragment.count, due_time);
+    next_scan_time_ = std::min(next_scan_time_, due_time);
+  }
+  return entry;
+}
+
+bool StreamReceiver::HandleDuplicate(const InboundDatagram& datagram,
+                                     const FragmentHeader& fragment) {
+  if (!cipher_.Open(datagram.bytes, ByteBuffer(fragment.GetLength()).GetSpareBytes())) {
+    ++context_.counters.forged_datagrams;
+    return false;
+  }
+  CountArrival(datagram);
+  ++context_.counters.replayed_datagrams;
+  context_.counters.duplicate_bytes += datagram.bytes.size();
+  if (datagram.header.hop.IsRepair()) {
+    // A second repair shows that the timeout expired before the first could arrive.
+    repair_timeout_.AddSample(GetRepairTimeout());
+  } else if (fragment.index == 0 && datagram.header.sequence >= start_sequence_) {
+    // The original has arrived after its repair, so the request was premature.
+    RecordReordering(reordering_ * 5 / 4 + 1ms);
+  }
   return true;
 }
 
-void StreamReceiver::AddGaps(Sequence sequence) {
-  const TimePoint due_time = context_.now + kMaxEarlyArrival;
-  for (; end_sequence_ < sequence; ++end_sequence_) {
-    gaps_.emplace_hint(gaps_.end(), end_sequence_, Gap{.due_time = due_time});
-    next_scan_time_ = std::min(next_scan_time_, due_time);
+void StreamReceiver::CountArrival(const InboundDatagram& datagram) {
+  received_bytes_ += datagram.bytes.size();
+  arrival_time_us_ = ToWireTime(datagram.arrival_time);
+}
+
+void StreamReceiver::CloseGap(const InboundDatagram& datagram) {
+  const HopHeader& hop = datagram.header.hop;
+  const Gap gap = gaps_.Remove(datagram.header.sequence);
+  if (!hop.IsRepair()) {
+    RecordReordering(datagram.arrival_time - gap.due_time);
+  } else if (gap.attempt_count == 1) {
+    repair_timeout_.AddSample(datagram.arrival_time - gap.request_time);
   }
+  if (hop.route == Route::kDeliver) {
+    AdvanceOrderedEnd(datagram.header.sequence + 1);
+  }
+  // In the group stream, repairs and datagrams for this host as a relay have taken other paths.
+  if (hop.route <= Route::kEarly || datagram.header.kind == DatagramKind::kUnicastStream) {
+    delay_meter_.AddSample(hop.send_time_us, datagram.arrival_time);
+  }
+}
+
+void StreamReceiver::AwaitFragments(const InboundDatagram& datagram, PartialBlock& block) {
+  // A relay's repair can overtake its block, so only an original shows that the rest is overdue.
+  if (datagram.header.hop.IsRepair()) return;
+  block.request_time =
+      context_.now + kFragmentTimeout +
+      (datagram.header.hop.is_block_incomplete ? 3 * GetRepairTimeout() : Duration{});
+  if (!datagram.is_multicast) block.source = datagram.source;
+  next_scan_time_ = std::min(next_scan_time_, *block.request_time);
 }
 
 void StreamReceiver::AdvanceOrderedEnd(Sequence sequence) {
   if (sequence <= ordered_end_sequence_) return;
-  for (auto gap = gaps_.lower_bound(ordered_end_sequence_);
-       gap != gaps_.end() && gap->first < sequence; ++gap) {
-    gap->second.due_time = std::min(gap->second.due_time, context_.now);
-    next_scan_time_ = std::min(next_scan_time_, GetRequestTime(gap->second, nullptr));
+  SequenceGaps::GapMap& gaps = gaps_.GetGaps();
+  for (auto entry = gaps.upper_bound(ordered_end_sequence_);
+       entry != gaps.end() && entry->first <= sequence; ++entry) {
+    Gap& gap = entry->second;
+    gap.due_time = std::min(gap.due_time, context_.now);
+    next_scan_time_ = std::min(next_scan_time_, GetRequestTime(gap, nullptr));
   }
   ordered_end_sequence_ = sequence;
 }
 
-Sequence StreamReceiver::GetCumulativeSequence() const {
-  return gaps_.empty() ? end_sequence_ : gaps_.begin()->first;
+bool StreamReceiver::IsInWindow(uint64_t sequence) const {
+  return sequence <= std::min<uint64_t>(uint64_t{gaps_.GetFirstMissing()} + kMaxWindowDatagramCount,
+                                        std::numeric_limits<Sequence>::max());
 }
 
 void StreamReceiver::RecordReordering(Duration lateness) {
   reordering_ = std::clamp(lateness, reordering_, kMaxReordering);
 }
 
-std::optional<Bytes> StreamReceiver::AddFragment(const InboundDatagram& datagram,
-                                                 const FragmentHeader& fragment) {
-  const auto [entry, is_first] =
-      partial_blocks_.try_emplace(datagram.header.sequence - fragment.index);
-  PartialBlock& block = entry->second;
-  if (is_first) {
-    block = {.bytes = Bytes(fragment.block_bytes),
-             .fragment_count = fragment.count,
-             .missing_count = fragment.count};
-  } else if (block.bytes.size() != fragment.block_bytes || block.fragment_count != fragment.count) {
-    ++context_.counters.malformed_datagrams;
-    return std::nullopt;
-  }
-  std::memcpy(&block.bytes[fragment.GetOffset()], &plaintext_[FragmentHeader::kSize],
-              fragment.GetLength());
-  if (--block.missing_count == 0) return std::move(partial_blocks_.extract(entry).mapped().bytes);
-
-  // A relay's repair can overtake its block, so only an original shows that the rest is overdue.
-  if (datagram.header.hop.IsRepair()) return std::nullopt;
-  block.request_time =
-      context_.now + kFragmentTimeout +
-      (datagram.header.hop.is_block_incomplete ? 3 * GetRepairTimeout() : Duration{});
-  if (!datagram.is_multicast) block.source = datagram.source;
-  next_scan_time_ = std::min(next_scan_time_, context_.now + kFragmentTimeout);
-  return std::nullopt;
-}
-
 void StreamReceiver::HandleProbe(Sequence end_sequence) {
-  if (end_sequence > uint64_t{GetCumulativeSequence()} + kMaxWindowDatagramCount) return;
-  AddGaps(end_sequence);
+  if (!IsInWindow(end_sequence)) return;
+  gaps_.AddBoundary(end_sequence, context_.now);
   AdvanceOrderedEnd(end_sequence);
   has_news_ = true;
   last_arrival_time_ = context_.now;
@@ -162,7 +171,8 @@ void StreamReceiver::HandleProbe(Sequence end_sequence) {
 
 void StreamReceiver::RequestRepairs(RepairSourceSelector select_source, Wakeup& wakeup) {
   const TimePoint now = context_.now;
-  if ((gaps_.empty() && partial_blocks_.empty()) || now - last_arrival_time_ > kAbandonTimeout ||
+  SequenceGaps::GapMap& gaps = gaps_.GetGaps();
+  if (gaps.empty() || now - last_arrival_time_ > kAbandonTimeout ||
       !wakeup.IsDue(std::max(next_scan_time_, last_scan_time_ + kMinScanInterval))) {
     return;
   }
@@ -172,26 +182,28 @@ void StreamReceiver::RequestRepairs(RepairSourceSelector select_source, Wakeup& 
   reordering_ -= FromSeconds(ToSeconds(reordering_) * decay);
   last_scan_time_ = now;
   next_scan_time_ = kNever;
-  if (!partial_blocks_.empty()) {
-    const auto& [first_sequence, last_block] = *partial_blocks_.rbegin();
-    AddGaps(first_sequence + last_block.fragment_count);
-  }
 
   absl::btree_map<Endpoint, proto::ControlMessage> messages;
-  size_t remaining_count =
+  Sequence remaining_count =
       std::min<size_t>(DivideRoundingUp(kMaxRequestedBytesPerScan, context_.GetMaxDatagramBytes()),
                        kMaxRangesPerRequest);
-  for (auto& [sequence, gap] : gaps_) {
-    const PartialBlock* block = FindPartialBlock(sequence);
-    if (remaining_count > 0 && GetRequestTime(gap, block) <= now) {
-      const Endpoint source =
-          select_source(block != nullptr ? block->source : std::nullopt, gap.attempt_count++);
-      AddSequence(sequence, *messages[source].mutable_repair_request());
-      gap.request_time = now;
-      --remaining_count;
-      ++context_.counters.repair_requests;
+  for (auto entry = gaps.begin(); entry != gaps.end(); ++entry) {
+    const Sequence first = entry->second.first;
+    const PartialBlock* block = FindPartialBlock(first);
+    if (remaining_count > 0 && GetRequestTime(entry->second, block) <= context_.input_time) {
+      const Sequence count = std::min(entry->first - first, remaining_count);
+      gaps_.SplitGap(first + count);
+      entry = gaps.find(first + count);
+      const Endpoint source = select_source(block != nullptr ? block->source : std::nullopt,
+                                            entry->second.attempt_count++, count);
+      proto::SequenceRange& range = *messages[source].mutable_repair_request()->add_ranges();
+      range.set_first(first);
+      range.set_count(count);
+      entry->second.request_time = now;
+      remaining_count -= count;
+      context_.counters.repair_requests += count;
     }
-    next_scan_time_ = std::min(next_scan_time_, GetRequestTime(gap, block));
+    next_scan_time_ = std::min(next_scan_time_, GetRequestTime(entry->second, block));
   }
   for (auto& [source, message] : messages) {
     message.mutable_repair_request()->set_stream_id(EncodeSenderId(GetStreamId()));
@@ -245,8 +257,8 @@ void StreamReceiver::WriteFeedback(uint64_t backlog_bytes, proto::StreamFeedback
 void StreamReceiver::WritePosition(proto::StreamFeedback& feedback) const {
   feedback.set_stream_id(EncodeSenderId(GetStreamId()));
   feedback.set_start_sequence(start_sequence_);
-  feedback.set_cumulative_sequence(GetCumulativeSequence());
-  feedback.set_end_sequence(std::max(ordered_end_sequence_, GetCumulativeSequence()));
+  feedback.set_cumulative_sequence(gaps_.GetFirstMissing());
+  feedback.set_end_sequence(std::max(ordered_end_sequence_, gaps_.GetFirstMissing()));
 }
 
 }  // namespace flockfork

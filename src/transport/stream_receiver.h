@@ -6,9 +6,10 @@
 #include <optional>
 #include <span>
 
-#include "transport/block.h"
+#include "transport/fragment.h"
 #include "transport/peer_context.h"
 #include "transport/queue_delay_meter.h"
+#include "transport/sequence_gaps.h"
 #include "transport/timing.h"
 
 namespace flockfork {
@@ -16,7 +17,7 @@ namespace flockfork {
 // A datagram as it came from the network. Nothing in it has been authenticated.
 struct InboundDatagram {
   DatagramHeader header;
-  StoredDatagram stored;
+  std::span<const std::byte> bytes;  // Valid during the call that is given the datagram.
   Endpoint source;
   TimePoint arrival_time;
   bool is_multicast = false;
@@ -29,13 +30,13 @@ class StreamReceiver {
   struct Result {
     bool is_authentic = false;
     std::optional<FragmentHeader> new_fragment;  // Absent for a duplicate.
-    std::optional<Bytes> completed_block;
+    std::optional<ByteBuffer> completed_block;
   };
 
-  // Given the host from which the rest of the datagram's block came, if any did, and the number of
-  // earlier requests, returns the host to ask for the datagram.
-  using RepairSourceSelector =
-      absl::FunctionRef<Endpoint(std::optional<Endpoint> block_source, uint32_t attempt_count)>;
+  // Given the host from which the rest of their block came, if any did, and the number of earlier
+  // requests, returns the host to ask for `datagram_count` consecutive datagrams.
+  using RepairSourceSelector = absl::FunctionRef<Endpoint(
+      std::optional<Endpoint> block_source, uint32_t attempt_count, uint32_t datagram_count)>;
 
   StreamReceiver(PeerContext& context, DatagramKind kind, const SenderId& stream_id,
                  Sequence start_sequence);
@@ -57,14 +58,8 @@ class StreamReceiver {
   TimePoint GetLastArrivalTime() const { return last_arrival_time_; }
 
  private:
-  struct Gap {
-    // When the datagram was, or is, expected.
-    TimePoint due_time;
-    TimePoint request_time;
-    uint32_t attempt_count = 0;
-  };
   struct PartialBlock {
-    Bytes bytes;
+    ByteBuffer bytes;
     uint32_t fragment_count = 0;
     uint32_t missing_count = 0;
     std::optional<Endpoint> source;
@@ -72,14 +67,18 @@ class StreamReceiver {
     std::optional<TimePoint> request_time;
   };
 
-  // Marks the sequence numbers from `end_sequence_` up to `sequence` as missing.
-  void AddGaps(Sequence sequence);
+  using BlockMap = absl::btree_map<Sequence, PartialBlock>;  // By first sequence number.
+
+  // Decrypts a missing fragment into its block. Returns the end of the map if it is invalid.
+  BlockMap::iterator OpenFragment(const InboundDatagram& datagram, const FragmentHeader& fragment);
+  // Returns whether `datagram` is authentic.
+  bool HandleDuplicate(const InboundDatagram& datagram, const FragmentHeader& fragment);
+  void CountArrival(const InboundDatagram& datagram);
+  void CloseGap(const InboundDatagram& datagram);
+  void AwaitFragments(const InboundDatagram& datagram, PartialBlock& block);
   // Marks the missing datagrams below `sequence` as due now.
   void AdvanceOrderedEnd(Sequence sequence);
-  Sequence GetCumulativeSequence() const;
-  // Returns false if the datagram had been received before.
-  bool RecordArrival(const InboundDatagram& datagram, const FragmentHeader& fragment);
-  std::optional<Bytes> AddFragment(const InboundDatagram& datagram, const FragmentHeader& fragment);
+  bool IsInWindow(uint64_t sequence) const;
   const PartialBlock* FindPartialBlock(Sequence sequence) const;
   TimePoint GetRequestTime(const Gap& gap, const PartialBlock* block) const;
 
@@ -88,11 +87,10 @@ class StreamReceiver {
   PeerContext& context_;
   DatagramCipher cipher_;
   Sequence start_sequence_;
-  Sequence end_sequence_;
-  Sequence ordered_end_sequence_;  // The same without datagrams that came early.
-  absl::btree_map<Sequence, Gap> gaps_;
-  absl::btree_map<Sequence, PartialBlock> partial_blocks_;  // By first sequence number.
-  Bytes plaintext_;
+  Sequence ordered_end_sequence_;  // The end of the datagrams that did not come early.
+  // No range crosses the boundary of a partial block.
+  SequenceGaps gaps_;
+  BlockMap partial_blocks_;
 
   QueueDelayMeter delay_meter_;
   // By how much an original has recently been overtaken. Relays reorder whole blocks.

@@ -215,8 +215,8 @@ bool StreamSender::IsBusy() const {
 
 // At most what one segmented send carries, which has the lowest cost per byte.
 size_t StreamSender::GetBlockBytes() const {
-  const size_t batch_bytes = kMaxBatchBytes / max_datagram_bytes_ *
-                             (max_datagram_bytes_ - kDatagramOverheadBytes - FragmentHeader::kSize);
+  const size_t batch_bytes =
+      kMaxBatchBytes / max_datagram_bytes_ * (max_datagram_bytes_ - kFragmentOverheadBytes);
   if (IsInStartupPhase()) return kMinBlockBytes;
   const auto copy_count =
       static_cast<int64_t>(is_relayed_ ? flow_controller_.GetMembers().size() : 0);

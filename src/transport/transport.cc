@@ -11,9 +11,11 @@
 #include "base/machine.h"
 #include "base/random.h"
 #include "base/status.h"
+#include "transport/crypto_manager.h"
 #include "transport/event_loop.h"
 #include "transport/peer.h"
 #include "transport/udp_socket.h"
+#include "transport/wakeup_moderator.h"
 #include "transport/worker_pool.h"
 
 namespace flockfork {
@@ -78,11 +80,14 @@ class UdpTransport final : public Transport {
 
   void ReadSocket(UdpSocket& socket);
   void HandleBatch(const ReceivedBatch& batch, bool is_multicast);
-  TimePoint PollSessions();
+  EventLoop::Schedule PollSessions(TimePoint start_time);
 
   const TransportOptions options_;
   UdpSocket socket_;
   Bytes receive_buffer_;
+  // If this turn has left datagrams in a socket, the arrival time of the last one that it read.
+  TimePoint unread_time_ = kNever;
+  WakeupModerator moderator_;
   HostLinkUsage link_usage_;
   absl::flat_hash_map<GenerationTag, UdpSession*> sessions_;
   // Of closed sessions, and of datagrams that belong to none.
@@ -142,16 +147,16 @@ class UdpSession final : public Session, private PeerIo {
   }
 
   // Returns the peer with its time set, and schedules a poll.
-  Peer& BeginEvent(TimePoint now) {
-    peer_.SetTime(now);
+  Peer& BeginEvent(TimePoint now, Duration input_delay = {}) {
+    peer_.SetTime(now, input_delay);
     poll_time_ = {};
     return peer_;
   }
 
-  TimePoint Poll() {
+  TimePoint Poll(TimePoint input_time) {
     const TimePoint now = Clock::now();
     if (poll_time_ > now) return poll_time_;
-    poll_time_ = BeginEvent(now).Poll();
+    poll_time_ = BeginEvent(now, now - input_time).Poll();
     return poll_time_;
   }
 
@@ -161,10 +166,12 @@ class UdpSession final : public Session, private PeerIo {
   EventLoop& GetLoop() const { return *transport_.loop_; }
 
   template <typename Event>
-  void PostEvent(Event event) {
-    GetLoop().Post([this, event = std::move(event)]() mutable {
-      if (is_registered_) event(BeginEvent(Clock::now()));
-    });
+  void PostEvent(Event event, bool is_urgent = true) {
+    GetLoop().Post(
+        [this, event = std::move(event)]() mutable {
+          if (is_registered_) event(BeginEvent(Clock::now()));
+        },
+        is_urgent);
   }
 
   void Unregister() {
@@ -181,6 +188,7 @@ class UdpSession final : public Session, private PeerIo {
 
   void SendBatch(Endpoint destination, std::span<const std::byte> datagrams,
                  size_t datagram_size) override {
+    transport_.moderator_.RecordBytes(datagrams.size());
     transport_.socket_.SendBatch(
         destination == kMulticastDestination ? GetMulticastGroup() : destination, datagrams,
         datagram_size);
@@ -207,7 +215,10 @@ class UdpSession final : public Session, private PeerIo {
     workers.Submit(
         [this, task = std::move(task)]() mutable {
           task.run();
-          PostEvent([task = std::move(task)](Peer& /*peer*/) mutable { task.finish(); });
+          // A stored page has woken its clone already, whereas one that was read has yet to be
+          // sent.
+          const bool is_reply = task.is_urgent && task.kind == Task::Kind::kRead;
+          PostEvent([task = std::move(task)](Peer& /*peer*/) mutable { task.finish(); }, is_reply);
         },
         is_urgent);
   }
@@ -217,7 +228,7 @@ class UdpSession final : public Session, private PeerIo {
   HostLinkUsage& GetLinkUsage() override { return transport_.link_usage_; }
 
   static size_t GetWorkerCount() {
-    return std::clamp(GetUsableCoreCount() / 2, 2U, kMaxWorkerCount);
+    return std::clamp(GetUsableCoreCount(), 2U, kMaxWorkerCount);
   }
 
   UdpTransport& transport_;
@@ -231,7 +242,9 @@ class UdpSession final : public Session, private PeerIo {
 };
 
 absl::Status UdpTransport::Start() {
-  FF_ASSIGN_OR_RETURN(loop_, EventLoop::Create("ff-transport", [this] { return PollSessions(); }));
+  FF_ASSIGN_OR_RETURN(loop_, EventLoop::Create("ff-transport", [this](TimePoint start_time) {
+                        return PollSessions(start_time);
+                      }));
   loop_->RunAndWait(
       [this] { loop_->WatchDescriptor(socket_.GetFd(), [this] { ReadSocket(socket_); }); });
   return absl::OkStatus();
@@ -257,28 +270,30 @@ TransportCounters UdpTransport::GetCounters() const {
 
 void UdpTransport::ReadSocket(UdpSocket& socket) {
   size_t charged_bytes = 0;
+  TimePoint arrival_time;
   const auto handle_batch = [&](const ReceivedBatch& batch) {
     charged_bytes += std::max(batch.bytes.size(), kMinChargedBytes);
+    arrival_time = batch.arrival_time;
     HandleBatch(batch, /*is_multicast=*/&socket != &socket_);
   };
-  while (socket.ReceiveBatches(receive_buffer_, handle_batch) && charged_bytes < kMaxBytesPerTurn) {
+  while (socket.ReceiveBatches(receive_buffer_, handle_batch)) {
+    if (charged_bytes >= kMaxBytesPerTurn) {
+      unread_time_ = std::min(unread_time_, arrival_time);
+      return;
+    }
   }
 }
 
 void UdpTransport::HandleBatch(const ReceivedBatch& batch, bool is_multicast) {
   const TimePoint now = Clock::now();
-  // A copy of the exact size, because the peer may keep the datagrams for repairs.
+  moderator_.RecordBytes(batch.bytes.size());
   InboundDatagram datagram{
-      .stored = {.buffer = std::make_shared<Bytes>(batch.bytes.begin(), batch.bytes.end())},
-      .source = batch.source,
-      .arrival_time = batch.arrival_time,
-      .is_multicast = is_multicast};
-  std::span<std::byte> remaining_bytes = *datagram.stored.buffer;
+      .source = batch.source, .arrival_time = batch.arrival_time, .is_multicast = is_multicast};
+  std::span<const std::byte> remaining_bytes = batch.bytes;
   do {
-    datagram.stored.bytes =
-        remaining_bytes.first(std::min(batch.datagram_size, remaining_bytes.size()));
-    remaining_bytes = remaining_bytes.subspan(datagram.stored.bytes.size());
-    const std::optional<DatagramHeader> header = ParseDatagramHeader(datagram.stored.bytes);
+    datagram.bytes = remaining_bytes.first(std::min(batch.datagram_size, remaining_bytes.size()));
+    remaining_bytes = remaining_bytes.subspan(datagram.bytes.size());
+    const std::optional<DatagramHeader> header = ParseDatagramHeader(datagram.bytes);
     if (!header) {
       ++counters_.malformed_datagrams;
     } else if (const auto entry = sessions_.find(header->generation_tag);
@@ -291,15 +306,20 @@ void UdpTransport::HandleBatch(const ReceivedBatch& batch, bool is_multicast) {
   } while (!remaining_bytes.empty());
 }
 
-TimePoint UdpTransport::PollSessions() {
-  TimePoint poll_time = kNever;
-  for (const auto& [tag, session] : sessions_) poll_time = std::min(poll_time, session->Poll());
-  return poll_time;
+EventLoop::Schedule UdpTransport::PollSessions(TimePoint start_time) {
+  const TimePoint input_time = std::min(start_time, unread_time_);
+  EventLoop::Schedule schedule{.earliest_time = moderator_.EndTurn(start_time)};
+  if (std::exchange(unread_time_, kNever) != kNever) schedule.earliest_time = {};
+  for (const auto& [tag, session] : sessions_) {
+    schedule.deadline = std::min(schedule.deadline, session->Poll(input_time));
+  }
+  return schedule;
 }
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Transport>> Transport::Create(const TransportOptions& options) {
+  FF_RETURN_IF_ERROR(CheckCryptoSupport());
   ConfigureAllocator();
   FF_ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::Bind(options.endpoint));
   TransportOptions actual_options = options;

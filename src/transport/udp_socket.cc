@@ -44,7 +44,9 @@ absl::Status SetBufferSize(int fd, int privileged_option, int option, int size_b
   return SetOption(fd, SOL_SOCKET, option, size_bytes);
 }
 
-void ReadControlMessages(msghdr& message, ReceivedBatch& batch) {
+// `batch.arrival_time` starts as the present, which is `wall_time` on the wall clock.
+void ReadControlMessages(msghdr& message, std::chrono::system_clock::time_point wall_time,
+                         ReceivedBatch& batch) {
   for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr;
        header = CMSG_NXTHDR(&message, header)) {
     if (header->cmsg_level == SOL_UDP && header->cmsg_type == UDP_GRO) {
@@ -55,10 +57,9 @@ void ReadControlMessages(msghdr& message, ReceivedBatch& batch) {
       timespec time{};
       std::memcpy(&time, CMSG_DATA(header), sizeof time);
       // The timestamp is on the wall clock, so a step of that clock must not move it far.
-      const Duration age = std::chrono::system_clock::now().time_since_epoch() -
-                           std::chrono::seconds(time.tv_sec) -
+      const Duration age = wall_time.time_since_epoch() - std::chrono::seconds(time.tv_sec) -
                            std::chrono::nanoseconds(time.tv_nsec);
-      batch.arrival_time = Clock::now() - (age >= 0s && age < 1s ? age : Duration{});
+      if (age >= 0s && age < 1s) batch.arrival_time -= age;
     }
   }
 }
@@ -154,13 +155,15 @@ bool UdpSocket::ReceiveBatches(Bytes& buffer,
                                .msg_controllen = slot.control.size()};
   }
   const int count = recvmmsg(fd_.Get(), messages.data(), messages.size(), 0, nullptr);
+  const auto wall_time = std::chrono::system_clock::now();
+  const TimePoint now = Clock::now();
   for (int index = 0; index < count; ++index) {
     ReceivedBatch batch{
         .bytes = std::span(buffer).subspan(index * kReceiveMessageBytes, messages[index].msg_len),
         .datagram_size = messages[index].msg_len,
         .source = FromSocketAddress(slots[index].address),
-        .arrival_time = Clock::now()};
-    ReadControlMessages(messages[index].msg_hdr, batch);
+        .arrival_time = now};
+    ReadControlMessages(messages[index].msg_hdr, wall_time, batch);
     handle_batch(batch);
   }
   return count == kReceiveMessageCount;

@@ -6,14 +6,12 @@
 
 #include <utility>
 
-#include "base/time.h"
-
 namespace flockfork {
 namespace {
 
 constexpr Duration kIdleTimeout = 2s;
-// Another thread starts only if the running ones fall this far behind, or work is urgent.
-constexpr size_t kQueuedFunctionsPerThread = 2;
+constexpr size_t kQueuedFunctionsPerThread = 5;
+constexpr Duration kMaxQueueDelay = 2ms;
 
 }  // namespace
 
@@ -22,47 +20,57 @@ WorkerPool::~WorkerPool() {
     const std::scoped_lock lock(mutex_);
     is_stopping_ = true;
   }
-  has_work_.notify_all();
-  threads_.clear();
+  // No thread changes the lists from here on.
+  for (Worker& worker : idle_workers_) worker.wakeup->notify_one();
+  idle_workers_.clear();
+  running_workers_.clear();
 }
 
 void WorkerPool::Submit(absl::AnyInvocable<void()> function, bool is_urgent) {
+  const TimePoint now = Clock::now();
   std::unique_lock lock(mutex_);
-  (is_urgent ? urgent_functions_ : functions_).push_back(std::move(function));
-  const size_t queued_count = urgent_functions_.size() + functions_.size();
-  const bool is_behind = threads_.empty() || (is_urgent && idle_count_ == 0) ||
-                         queued_count > idle_count_ + kQueuedFunctionsPerThread;
-  if (is_behind && threads_.size() < max_thread_count_) {
-    ended_threads_.clear();
-    const auto thread = threads_.emplace(threads_.end());
-    *thread = std::jthread([this, thread] { RunWorker(thread); });
+  (is_urgent ? urgent_functions_ : functions_).push_back({std::move(function), now});
+  if (running_workers_.size() == max_thread_count_ || !(is_urgent || IsBehind(now))) return;
+  if (idle_workers_.empty()) {
+    ended_workers_.clear();
+    const auto worker = running_workers_.emplace(running_workers_.end());
+    worker->thread = std::jthread([this, worker] { RunWorker(worker); });
+    return;
   }
-  lock.unlock();
-  has_work_.notify_one();
+  running_workers_.splice(running_workers_.end(), idle_workers_, std::prev(idle_workers_.end()));
+  running_workers_.back().is_idle = false;
+  const std::shared_ptr<std::condition_variable> wakeup = running_workers_.back().wakeup;
+  lock.unlock();  // The thread would otherwise wake only to wait for the lock.
+  wakeup->notify_one();
 }
 
-void WorkerPool::RunWorker(ThreadList::iterator self) {
+bool WorkerPool::IsBehind(TimePoint now) const {
+  return functions_.size() > running_workers_.size() * kQueuedFunctionsPerThread ||
+         now - functions_.front().submit_time > kMaxQueueDelay;
+}
+
+void WorkerPool::RunWorker(std::list<Worker>::iterator self) {
   pthread_setname_np(pthread_self(), thread_name_);
   // A thread inherits the priority of the thread that submitted work, which may be raised.
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()));
   std::unique_lock lock(mutex_);
-  while (true) {
-    ++idle_count_;
-    const bool has_work = has_work_.wait_for(lock, kIdleTimeout, [&] {
-      return is_stopping_ || !urgent_functions_.empty() || !functions_.empty();
-    });
-    --idle_count_;
-    if (is_stopping_) return;
-    if (!has_work) {
-      ended_threads_.splice(ended_threads_.end(), threads_, self);
+  while (!is_stopping_) {
+    auto& functions = urgent_functions_.empty() ? functions_ : urgent_functions_;
+    if (!functions.empty()) {
+      absl::AnyInvocable<void()> function = std::move(functions.front().function);
+      functions.pop_front();
+      lock.unlock();
+      std::exchange(function, nullptr)();
+      lock.lock();
+      continue;
+    }
+    self->is_idle = true;
+    idle_workers_.splice(idle_workers_.end(), running_workers_, self);
+    if (!self->wakeup->wait_for(lock, kIdleTimeout,
+                                [&] { return is_stopping_ || !self->is_idle; })) {
+      ended_workers_.splice(ended_workers_.end(), idle_workers_, self);
       return;
     }
-    auto& functions = urgent_functions_.empty() ? functions_ : urgent_functions_;
-    absl::AnyInvocable<void()> function = std::move(functions.front());
-    functions.pop_front();
-    lock.unlock();
-    std::exchange(function, nullptr)();
-    lock.lock();
   }
 }
 

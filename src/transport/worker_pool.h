@@ -6,12 +6,17 @@
 #include <cstddef>
 #include <deque>
 #include <list>
+#include <memory>
 #include <mutex>
 #include <thread>
 
+#include "base/time.h"
+
 namespace flockfork {
 
-// Runs functions on threads that start on demand and end when they have been idle. Thread-safe.
+// Runs functions on threads that start on demand and end when they have been idle. A wake-up costs
+// as much as a function, so a thread is woken only if the running ones fall behind, or for urgent
+// work. Thread-safe.
 class WorkerPool {
  public:
   WorkerPool(const char* thread_name, size_t max_thread_count)
@@ -23,20 +28,30 @@ class WorkerPool {
   void Submit(absl::AnyInvocable<void()> function, bool is_urgent);
 
  private:
-  using ThreadList = std::list<std::jthread>;
+  struct Worker {
+    // Shared, because it is notified without the lock.
+    std::shared_ptr<std::condition_variable> wakeup = std::make_shared<std::condition_variable>();
+    bool is_idle = false;
+    std::jthread thread;
+  };
+  struct QueuedFunction {
+    absl::AnyInvocable<void()> function;
+    TimePoint submit_time;
+  };
 
-  void RunWorker(ThreadList::iterator self);
+  bool IsBehind(TimePoint now) const;
+  void RunWorker(std::list<Worker>::iterator self);
 
   const char* thread_name_;
   const size_t max_thread_count_;
   std::mutex mutex_;
-  std::condition_variable has_work_;
-  std::deque<absl::AnyInvocable<void()>> urgent_functions_;
-  std::deque<absl::AnyInvocable<void()>> functions_;
-  size_t idle_count_ = 0;
+  std::deque<QueuedFunction> urgent_functions_;
+  std::deque<QueuedFunction> functions_;
   bool is_stopping_ = false;
-  ThreadList threads_;
-  ThreadList ended_threads_;
+  std::list<Worker> running_workers_;
+  // The last one is woken first: its data is in the CPU's cache, and the others can time out.
+  std::list<Worker> idle_workers_;
+  std::list<Worker> ended_workers_;
 };
 
 }  // namespace flockfork

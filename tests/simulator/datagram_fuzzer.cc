@@ -60,7 +60,7 @@ void RunInput(std::span<const std::byte> input) {
         std::make_shared<Bytes>(is_sealed ? SealMessage(fork, bytes, source, target, sequence)
                                           : Bytes(bytes.begin(), bytes.end()));
     if (!ParseDatagramHeader(*datagram)) continue;
-    const StoredDatagram stored{datagram, *datagram};
+    const SharedDatagram stored{datagram, *datagram};
     hosts[target]->ReceiveDatagrams(source, {&stored, 1}, /*is_multicast=*/false);
   }
   simulation.RunFor(100ms);

@@ -40,20 +40,21 @@ void Network::EnterDownlink(size_t destination, const std::shared_ptr<const Batc
   if (!time || !port.is_connected) return;
   port.received_bytes += batch->GetFrameBytes();
   if (Draw(port.link.reorder_fraction)) *time += std::chrono::microseconds(random_() % 10000);
-  events_.Schedule(*time, [this, destination, batch] { Deliver(destination, *batch); });
+  events_.Schedule(*time, [this, destination, batch] { Deliver(destination, batch); });
 }
 
-void Network::Deliver(size_t destination, const Batch& batch) {
+void Network::Deliver(size_t destination, const std::shared_ptr<const Batch>& batch) {
   Port& port = ports_[destination];
-  const auto buffer = std::make_shared<Bytes>(batch.bytes);
-  std::vector<StoredDatagram> datagrams;
-  for (std::span<std::byte> bytes = *buffer; !bytes.empty();) {
-    const StoredDatagram datagram{buffer, bytes.first(std::min(bytes.size(), batch.datagram_size))};
+  const std::shared_ptr<const Bytes> buffer(batch, &batch->bytes);
+  std::vector<SharedDatagram> datagrams;
+  for (std::span<const std::byte> bytes = *buffer; !bytes.empty();) {
+    const SharedDatagram datagram{buffer,
+                                  bytes.first(std::min(bytes.size(), batch->datagram_size))};
     bytes = bytes.subspan(datagram.bytes.size());
     if (DrawLoss(port)) continue;
     datagrams.insert(datagrams.end(), Draw(port.link.duplicate_fraction) ? 2 : 1, datagram);
   }
-  port.receive(batch.source, datagrams, batch.is_multicast);
+  port.receive(batch->source, datagrams, batch->is_multicast);
 }
 
 // A two-state Markov chain with the configured loss fraction and mean burst length.

@@ -23,10 +23,16 @@ struct LinkConfig {
   double reorder_fraction = 0;  // Of batches, which are held for up to 10 ms.
 };
 
+// A datagram inside a buffer that it shares with the rest of its batch.
+struct SharedDatagram {
+  std::shared_ptr<const Bytes> buffer;
+  std::span<const std::byte> bytes;
+};
+
 // A switch with a full-duplex link and a drop-tail queue in each direction for each host.
 class Network {
  public:
-  using Receiver = std::function<void(size_t source, std::span<const StoredDatagram> datagrams,
+  using Receiver = std::function<void(size_t source, std::span<const SharedDatagram> datagrams,
                                       bool is_multicast)>;
 
   struct Port {
@@ -63,7 +69,7 @@ class Network {
   std::optional<TimePoint> Enqueue(const Batch& batch, const LinkConfig& link,
                                    TimePoint& idle_time);
   void EnterDownlink(size_t destination, const std::shared_ptr<const Batch>& batch);
-  void Deliver(size_t destination, const Batch& batch);
+  void Deliver(size_t destination, const std::shared_ptr<const Batch>& batch);
   bool DrawLoss(Port& port);
   bool Draw(double probability);
 

@@ -99,25 +99,26 @@ void Participant::SchedulePoll(TimePoint time) {
   });
 }
 
-void Participant::ReceiveDatagrams(size_t source, std::span<const StoredDatagram> datagrams,
+void Participant::ReceiveDatagrams(size_t source, std::span<const SharedDatagram> datagrams,
                                    bool is_multicast) {
   InboundDatagram inbound{.source = Simulation::GetEndpoint(source),
                           .arrival_time = simulation_.GetHostTime(host_),
                           .is_multicast = is_multicast};
+  size_t size_bytes = 0;
+  for (const SharedDatagram& datagram : datagrams) size_bytes += datagram.bytes.size();
   auto handle_datagrams =
       [inbound, copies = std::vector(datagrams.begin(), datagrams.end())](Peer& peer) mutable {
-        for (StoredDatagram& datagram : copies) {
+        for (SharedDatagram& datagram : copies) {
           inbound.header = ParseDatagramHeader(datagram.bytes).value();
-          inbound.stored = std::move(datagram);
+          inbound.bytes = datagram.bytes;
           peer.HandleDatagram(inbound);
         }
       };
-  simulation_.ScheduleOnHost(
-      host_, simulation_.events_.GetTime(),
-      [this, size_bytes = GetTotalBytes(datagrams), event = std::move(handle_datagrams)]() mutable {
-        simulation_.ChargeBatch(size_bytes);
-        RunEvent(std::move(event));
-      });
+  simulation_.ScheduleOnHost(host_, simulation_.events_.GetTime(),
+                             [this, size_bytes, event = std::move(handle_datagrams)]() mutable {
+                               simulation_.ChargeBatch(size_bytes);
+                               RunEvent(std::move(event));
+                             });
 }
 
 void Participant::SendBatch(Endpoint destination, std::span<const std::byte> datagrams,

@@ -71,7 +71,7 @@ class Participant final : private PeerIo, private PageStore {
 
   // Passes an event to the peer, and polls it afterwards.
   void RunEvent(absl::AnyInvocable<void(Peer&)> event);
-  void ReceiveDatagrams(size_t source, std::span<const StoredDatagram> datagrams,
+  void ReceiveDatagrams(size_t source, std::span<const SharedDatagram> datagrams,
                         bool is_multicast);
 
   const Peer& GetPeer() const { return peer_; }

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <utility>
+
+#include "base/time.h"
+#include "transport/timing.h"
+
+namespace flockfork {
+
+// Spaces the turns of the I/O thread during a transfer, as a network card moderates interrupts. In
+// a virtual machine a wake-up costs as much as decrypting a block, and without moderation each
+// block causes four. See journal/page-cpu-cost.md.
+class WakeupModerator {
+ public:
+  // Counts bytes that were sent or received.
+  void RecordBytes(size_t size_bytes) { period_bytes_ += size_bytes; }
+
+  // Ends a turn, and returns the earliest start of the next.
+  TimePoint EndTurn(TimePoint start_time) {
+    if (const Duration duration = start_time - period_start_time_; duration >= kPeriod) {
+      const double rate =
+          static_cast<double>(std::exchange(period_bytes_, 0)) / ToSeconds(duration);
+      // Two periods in succession exclude the burst of startup pages, for which ff_fork waits.
+      const bool is_transferring = std::min(rate, std::exchange(previous_rate_, rate)) >= kMinRate;
+      interval_ = is_transferring ? std::min(kMaxInterval, GetTransmissionTime(kMaxTurnBytes, rate))
+                                  : Duration{};
+      period_start_time_ = start_time;
+    }
+    return start_time + interval_;
+  }
+
+ private:
+  static constexpr Duration kPeriod = 25ms;
+  static constexpr double kMinRate = 30e6;
+  // What a fault can lose at each hop.
+  static constexpr Duration kMaxInterval = 1ms;
+  // Bounds a sender's bursts on a fast link.
+  static constexpr size_t kMaxTurnBytes = 512 << 10;
+
+  TimePoint period_start_time_;
+  size_t period_bytes_ = 0;
+  double previous_rate_ = 0;
+  Duration interval_{};
+};
+
+}  // namespace flockfork
