@@ -17,9 +17,15 @@ No interface shows a thread's domain. For the calling thread, the snapshot proce
 the kernel's limit, which fails if it inherited one. That test first ran only with `no_new_privs`,
 and missed a domain that a privileged launcher had entered. It now always runs, after the pause.
 
-It cannot run on another thread, because it is irreversible. Instead such a thread calls `kcmp` on
+It cannot run on another thread, because it is irreversible. At first such a thread called `kcmp` on
 the snapshot process, which Landlock denies across domains. The credential checks of ptrace give the
-same `EPERM`, so the test is skipped where they would fail, as in a process that is not dumpable.
-It is also skipped without `no_new_privs`, to spare ordinary processes two more wake-ups per thread.
-Forking a probe from each thread would close both gaps, and was not built. A thread in that gap shares
-its memory with an unrestricted caller, so its rules were no boundary in the parent either.
+same `EPERM`, so that test was skipped for a process that is not dumpable, and also without
+`no_new_privs`, to save two wake-ups per thread. Both gaps let a confined thread's clone run unconfined.
+
+Now every thread makes the test in its one pass through the query trampoline. It calls `kcmp` on an
+exited child of the calling thread, and success proves that it has no further domain. After any
+failure it starts a `vfork` child that adds the 16 layers, which is exact whatever the credentials.
+
+The guest's code reports that result, as it does the securebits. A thread that lies gains only what the
+calling thread has, whose memory it shares anyway. So the kernel's own answer is obtained for the
+calling thread, and for the securebits of each thread whose credentials differ from the caller's.

@@ -23,3 +23,26 @@ the size and the timestamps, and documented three exceptions. Those were violati
 | **inotify, and a probe after each `IN_OPEN`** | Chosen. `IN_OPEN` precedes any write, and `IN_CLOSE_WRITE` is queued before the writer stops counting, so the probe or the next events show every writer. A check without events costs one `read`. |
 
 The price is a false alarm when a process opens the file for writing and writes nothing.
+
+## Remote file systems
+
+The first rule trusted a list of network file systems to leave the timestamps to their server. The
+sources of Linux 6.1 do not support that:
+
+| File system | What the source shows |
+|---|---|
+| NFS | `nfs_getattr` writes back dirty pages and obeys `AT_STATX_FORCE_SYNC`, so this host's writers are seen. A writer with a mapping on the server is not, and the test for a recent change compares two machines' clocks. |
+| SMB | `cifs_getattr` waits for writeback but starts none, and asks nobody while it holds an oplock. |
+| FUSE | `fuse_getattr` writes nothing back, and the server may return any timestamps. |
+| 9p | With `cache=loose`, `v9fs_vfs_getattr_dotl` ignores the flag. It grants no leases. |
+| Ceph | It grants no leases, so a writer that already has a dirty page is invisible. |
+
+`tests/state/remote_files.c` reproduces the FUSE case: the clone failed its check of the mapped bytes.
+The list now names the local file systems, and a mapping of any other is copied during the pause.
+`trust_file_timestamps` restores the check, because the copy of a 3 GB index costs a pause of seconds
+and 3 GB in the daemon. Open files keep the check: a 100 GB input cannot be copied, and a descriptor
+sees later writes after `fork(2)` too. NFS itself has not been run; the test kernel lacks it.
+
+A server that stops answering blocked the capture with the parent paused, or a thread that serves
+pages. Once the server has read a request, not even `SIGKILL` ends the wait. Aborting the connection
+would destroy the user's mount, so each such access runs on a thread that can be abandoned.

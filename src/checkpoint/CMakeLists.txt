@@ -1,6 +1,6 @@
 # The agent is linked into libflockfork. Its snapshot process and clones run on stacks that no
 # sanitizer knows, and must not write to the guest's memory.
-flockfork_add_library(guest_agent SOURCES guest_agent.cc syscall_trampoline.S)
+flockfork_add_library(guest_agent SOURCES guest_agent.cc trampolines.S)
 target_compile_options(ff_guest_agent PRIVATE
   $<$<COMPILE_LANGUAGE:CXX>:-fno-exceptions -fno-sanitize=all -fvisibility=hidden>)
 
@@ -9,16 +9,17 @@ flockfork_add_library(platform
   LIBRARIES ff_base ff_descriptor_proto OpenSSL::Crypto)
 
 flockfork_add_library(checkpoint
-  SOURCES byte_source.cc channel_capture.cc confinement.cc external_pager.cc file_capture.cc
-          file_writers.cc frozen_image.cc futex_pages.cc guest_file.cc guest_threads.cc
-          mapping_capture.cc memory_files.cc memory_layout.cc mount_table.cc page_map.cc
-          process_capture.cc process_socket.cc range_set.cc snapshot.cc snapshot_process.cc
-          source_file.cc startup_pages.cc stopped_thread.cc tracee.cc tracer_threads.cc
+  SOURCES blocking_call.cc byte_source.cc channel_capture.cc checked_source.cc confinement.cc
+          external_pager.cc file_capture.cc file_writers.cc frozen_image.cc futex_pages.cc
+          guest_file.cc guest_threads.cc image_capture.cc landlock.cc mapping_capture.cc
+          memory_files.cc memory_layout.cc mount_table.cc page_map.cc process_capture.cc
+          process_socket.cc range_set.cc snapshot.cc snapshot_process.cc source_file.cc
+          startup_pages.cc stopped_thread.cc thread_query.cc tracee.cc tracer_threads.cc
   LIBRARIES ff_platform)
 
 flockfork_add_test(checkpoint
-  SOURCES page_map_test.cc platform_test.cc range_set_test.cc snapshot_test.cc
-          source_file_test.cc
+  SOURCES blocking_call_test.cc page_map_test.cc platform_test.cc range_set_test.cc
+          snapshot_test.cc source_file_test.cc
   LIBRARIES ff_checkpoint)
 if(FLOCKFORK_BUILD_TESTS)
   # A sanitizer's shadow memory would exceed the limits of a forkable process.

@@ -1,5 +1,5 @@
-// Messages between the daemon and the agent in the guest. The agent sends Hello and then answers
-// commands. The daemon treats every value as the guest's claim about its own state.
+// Messages between the daemon and the agent in the guest. The agent sends kVersion and Hello, and
+// then answers commands. The daemon treats every value as the guest's claim about its own state.
 #pragma once
 
 #include <sys/time.h>
@@ -13,12 +13,19 @@ inline constexpr uint32_t kVersion = 2;
 inline constexpr int kSignalCount = 64;
 inline constexpr int kIntervalTimerCount = 3;
 
+// See trampolines.S.
+struct Trampolines {
+  uint64_t syscall_address = 0;
+  uint64_t query_address = 0;
+  uint64_t query_end_address = 0;
+};
+
 struct Hello {
-  uint32_t version = kVersion;
   int32_t tid = 0;
   int32_t connection_fd = -1;
-  int32_t userfaultfd = -1;         // For RegistrationProbe. Open until the first command, or -1.
-  uint64_t trampoline_address = 0;  // See syscall_trampoline.S.
+  int32_t userfaultfd = -1;  // For RegistrationProbe. Open until the first command, or -1.
+  int32_t peer_pid = 0;      // For ThreadQuery. Exists until kFinish, or 0.
+  Trampolines trampolines;
   // A clone's calling thread starts with a call of resume_address(resume_argument) on this stack.
   uint64_t resume_address = 0;
   uint64_t resume_argument = 0;

@@ -33,8 +33,8 @@ absl::Status CopyBudget::Charge(uint64_t size_bytes, absl::string_view subject) 
   if (size_bytes > limit_bytes - used_bytes_) {
     return MakeRefusal(
         "%s (%d bytes) must be copied because fork(2) does not freeze it, and this host copies at "
-        "most %d bytes per fork; use private memory, or close the file in every process that "
-        "writes it",
+        "most %d bytes per fork; use private memory, close the file in every process that "
+        "writes it, or for a network file system set trust_file_timestamps",
         subject, size_bytes, limit_bytes);
   }
   used_bytes_ += size_bytes;

@@ -3,9 +3,6 @@
 #include <absl/strings/match.h>
 #include <fcntl.h>
 #include <linux/capability.h>
-#include <linux/landlock.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -14,12 +11,9 @@
 #include "checkpoint/mount_table.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/source_file.h"
-#include "checkpoint/tracee.h"
 
 namespace flockfork {
 namespace {
-
-constexpr int kMaxLandlockLayerCount = 16;
 
 // Whether a link in /proc, such as a namespace, leads to the same file for both processes.
 bool IsShared(pid_t pid, pid_t other_pid, absl::string_view link_name) {
@@ -101,18 +95,6 @@ absl::Status CheckSnapshotIdentity(const PeerIdentity& guest, const proto::Descr
       guest.pid));
 }
 
-bool CanInspectProcess(const proto::Credentials& reader, const proto::Credentials& target,
-                       bool is_target_dumpable) {
-  if ((reader.effective_capabilities() >> CAP_SYS_PTRACE & 1) != 0) return true;
-  const auto has_same_ids = [](const auto& reader_ids, const auto& target_ids) {
-    return !reader_ids.empty() &&
-           std::ranges::count(target_ids, reader_ids[0]) == target_ids.size();
-  };
-  return is_target_dumpable && has_same_ids(reader.user_ids(), target.user_ids()) &&
-         has_same_ids(reader.group_ids(), target.group_ids()) &&
-         (target.permitted_capabilities() & ~reader.permitted_capabilities()) == 0;
-}
-
 absl::StatusOr<DaemonConfinement> ReadDaemonConfinement() {
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(getpid(), "status"));
   return DaemonConfinement{std::string(FindField(status_text, "Seccomp_filters")),
@@ -162,41 +144,6 @@ absl::Status CheckProcessConfinement(pid_t pid) {
     return MakeRefusal("the process is confined to an IPC namespace, which its clone would leave");
   }
   return is_confined("ns/mnt") ? CheckMounts(pid) : absl::OkStatus();
-}
-
-// No interface shows a domain, but the kernel limits the depth of one. So the snapshot, which needs
-// no rights, is made to add the maximal number of layers, and any inherited layer makes that fail.
-absl::Status CheckLandlock(const PeerIdentity& guest, const proto::Descriptor& descriptor,
-                           pid_t snapshot_pid, uint64_t syscall_address, TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const Tracee snapshot, Tracee::Seize(snapshot_pid, PTRACE_O_EXITKILL));
-  FF_RETURN_IF_ERROR(snapshot.Interrupt());
-  FF_RETURN_IF_ERROR(snapshot.WaitForInterrupt(deadline));
-  // The guest chose `syscall_address`, so this is repeated now that the process cannot exec.
-  FF_RETURN_IF_ERROR(CheckSnapshotIdentity(guest, descriptor, snapshot_pid));
-  FF_ASSIGN_OR_RETURN(const user_regs_struct original_registers, snapshot.GetRegisters());
-  user_regs_struct registers = original_registers;
-  registers.rip = syscall_address;
-  const Syscall set_no_new_privs{SYS_prctl, {PR_SET_NO_NEW_PRIVS, 1}};
-  FF_RETURN_IF_ERROR(snapshot.InjectSyscall(registers, set_no_new_privs, deadline).status());
-  const uint64_t handled_rights = LANDLOCK_ACCESS_FS_EXECUTE;
-  const uint64_t rights_address = registers.rsp - kPageSize;
-  FF_RETURN_IF_ERROR(snapshot.WriteMemory(rights_address, &handled_rights, sizeof handled_rights));
-  FF_ASSIGN_OR_RETURN(
-      const int64_t ruleset_fd,
-      snapshot.InjectSyscall(registers,
-                             {SYS_landlock_create_ruleset, {rights_address, sizeof handled_rights}},
-                             deadline));
-  // EPERM comes from a container's seccomp filter.
-  const bool has_landlock =
-      ruleset_fd != -ENOSYS && ruleset_fd != -EOPNOTSUPP && ruleset_fd != -EPERM;
-  for (int layer = 0; has_landlock && layer < kMaxLandlockLayerCount; ++layer) {
-    const Syscall call{SYS_landlock_restrict_self, {static_cast<uint64_t>(ruleset_fd)}};
-    FF_ASSIGN_OR_RETURN(const int64_t result, snapshot.InjectSyscall(registers, call, deadline));
-    if (result != 0)
-      return MakeRefusal("the process has Landlock rules, which its clone would lack");
-  }
-  FF_RETURN_IF_ERROR(snapshot.SetRegisters(original_registers));
-  return snapshot.Detach();
 }
 
 }  // namespace flockfork

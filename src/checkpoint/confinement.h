@@ -3,7 +3,6 @@
 
 #include "base/peer_identity.h"
 #include "base/status.h"
-#include "base/time.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
@@ -20,10 +19,6 @@ absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_t
 absl::Status CheckSnapshotIdentity(const PeerIdentity& guest, const proto::Descriptor& descriptor,
                                    pid_t pid);
 
-// Whether the credential checks of ptrace(2) let `reader` inspect a process with `target`.
-bool CanInspectProcess(const proto::Credentials& reader, const proto::Credentials& target,
-                       bool is_target_dumpable);
-
 // The restrictions that a clone inherits from its daemon, such as those of a container.
 struct DaemonConfinement {
   std::string seccomp_filter_count;
@@ -35,11 +30,5 @@ absl::StatusOr<DaemonConfinement> ReadDaemonConfinement();
 absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text,
                                     const DaemonConfinement& daemon);
 absl::Status CheckProcessConfinement(pid_t pid);
-
-// Refuses a guest whose snapshot process has inherited a Landlock domain. The snapshot has
-// a `syscall` instruction at `syscall_address`. Call it on a thread that exits
-// afterwards.
-absl::Status CheckLandlock(const PeerIdentity& guest, const proto::Descriptor& descriptor,
-                           pid_t snapshot_pid, uint64_t syscall_address, TimePoint deadline);
 
 }  // namespace flockfork

@@ -12,6 +12,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/checked_source.h"
 #include "checkpoint/kernel_time.h"
 #include "checkpoint/refusal.h"
 
@@ -120,7 +121,7 @@ bool FileCapture::IsStandardOutput(const GuestFile& file) const {
 }
 
 absl::Status FileCapture::ListFiles() {
-  FF_ASSIGN_OR_RETURN(files_, ListGuestFiles(pid_));
+  FF_ASSIGN_OR_RETURN(files_, ListGuestFiles(guest_.pid));
   for (const GuestFile& file : files_) {
     if (!HasContents(file) || IsStandardOutput(file)) continue;
     FF_ASSIGN_OR_RETURN(source_files_[&file], SourceFile::Open(file.fd.Get(), file.path));
@@ -142,7 +143,8 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
         file.GetName());
   }
   const uint64_t size_bytes = source_file->GetSize();
-  ImageSource source{.bytes = source_file, .backing_file = source_file};
+  ImageSource source{.bytes = MakeCheckedSource(source_file, source_file, guest_.uid),
+                     .is_data_file = true};
   if (source_file->IsVolatile() && size_bytes > 0) {
     FF_RETURN_IF_ERROR(budget_.Charge(size_bytes, file.GetName()));
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(size_bytes));
@@ -170,7 +172,7 @@ absl::Status FileCapture::DescribeEpollSet(const GuestFile& file, OpenFile::Epol
     target.set_data(ParseNumber(GetWord(words, 4), 16));
     const kcmp_epoll_slot slot{file.numbers.front().fd(), target.fd(),
                                target_counts[target.fd()]++};
-    if (syscall(SYS_kcmp, pid_, pid_, KCMP_EPOLL_TFD, target.fd(), &slot) != 0) {
+    if (syscall(SYS_kcmp, guest_.pid, guest_.pid, KCMP_EPOLL_TFD, target.fd(), &slot) != 0) {
       return MakeRefusal("%s watches a file that is no longer descriptor %d", file.GetName(),
                          target.fd());
     }

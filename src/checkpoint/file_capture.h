@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "base/peer_identity.h"
 #include "checkpoint/channel_capture.h"
 #include "checkpoint/memory_files.h"
 
@@ -12,9 +13,9 @@ namespace flockfork {
 class FileCapture {
  public:
   // `connection_fd` is the guest's descriptor for its connection to the daemon.
-  FileCapture(pid_t pid, int connection_fd, MemoryFileTable& memory_files, CopyBudget& budget,
-              FrozenImage& image)
-      : pid_(pid),
+  FileCapture(const PeerIdentity& guest, int connection_fd, MemoryFileTable& memory_files,
+              CopyBudget& budget, FrozenImage& image)
+      : guest_(guest),
         connection_fd_(connection_fd),
         memory_files_(memory_files),
         budget_(budget),
@@ -31,7 +32,7 @@ class FileCapture {
   absl::Status DescribeEpollSet(const GuestFile& file, proto::OpenFile::EpollSet& set) const;
   bool IsStandardOutput(const GuestFile& file) const;
 
-  pid_t pid_;
+  PeerIdentity guest_;
   int connection_fd_;
   MemoryFileTable& memory_files_;
   CopyBudget& budget_;

@@ -16,13 +16,12 @@
 namespace flockfork {
 namespace {
 
-constexpr int64_t kLustreMagic = 0x0bd00bd0;
-constexpr int64_t kGpfsMagic = 0x47504653;
-
-// These are immutable, or leave the timestamps to a server that AT_STATX_FORCE_SYNC consults.
-constexpr int64_t kTypesWithOptionalLeases[] = {
-    SQUASHFS_MAGIC,   EROFS_SUPER_MAGIC_V1, ISOFS_SUPER_MAGIC, CEPH_SUPER_MAGIC, CIFS_SUPER_MAGIC,
-    SMB2_SUPER_MAGIC, FUSE_SUPER_MAGIC,     V9FS_MAGIC,        kLustreMagic,     kGpfsMagic};
+// On these, no write can reach the page cache before it has set the timestamps, unless a lease or
+// a WriterWatch shows the writer. Every other type is presumed to lack that property.
+constexpr int64_t kLocalTypes[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                   F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC};
+constexpr int64_t kImmutableTypes[] = {SQUASHFS_MAGIC, EROFS_SUPER_MAGIC_V1, ISOFS_SUPER_MAGIC};
+constexpr int64_t kInMemoryTypes[] = {TMPFS_MAGIC, HUGETLBFS_MAGIC, RAMFS_MAGIC};
 
 int64_t GetFileSystemType(int fd) {
   struct statfs file_system {};
@@ -47,21 +46,26 @@ bool WriteBackDirtyPages(int fd) {
 
 }  // namespace
 
-bool IsInMemoryFileSystem(int fd) {
+FileSystemKind GetFileSystemKind(int fd) {
   const int64_t type = GetFileSystemType(fd);
-  return type == TMPFS_MAGIC || type == HUGETLBFS_MAGIC || type == RAMFS_MAGIC;
+  if (std::ranges::count(kLocalTypes, type) > 0) return FileSystemKind::kLocal;
+  if (std::ranges::count(kImmutableTypes, type) > 0) return FileSystemKind::kImmutable;
+  if (std::ranges::count(kInMemoryTypes, type) > 0) return FileSystemKind::kInMemory;
+  return FileSystemKind::kOther;
 }
 
-bool MayHaveHiddenWriters(int fd, bool is_private_description) {
+bool MayHaveHiddenWriters(int fd, FileSystemKind kind, bool is_private_description) {
+  if (kind == FileSystemKind::kImmutable) return false;
   const int64_t type = GetFileSystemType(fd);
-  // NFS grants a lease only with a delegation, but statx(2) writes back this host's dirty pages.
+  // NFS denies a lease without a delegation, but statx(2) writes back this host's dirty pages.
   if (type == NFS_SUPER_MAGIC) return false;
   // Memory objects are created open for writing without being counted as such.
-  if (struct stat status{}; fstat(fd, &status) != 0 || status.st_nlink == 0) {
-    if (IsInMemoryFileSystem(fd)) return true;
+  if (struct stat status{};
+      kind == FileSystemKind::kInMemory && (fstat(fd, &status) != 0 || status.st_nlink == 0)) {
+    return true;
   }
   const int error = is_private_description ? ProbeReadLease(fd) : EACCES;
-  if (error != 0) return error == EAGAIN || std::ranges::count(kTypesWithOptionalLeases, type) == 0;
+  if (error != 0) return error == EAGAIN || kind != FileSystemKind::kOther;
   // A mapping on overlayfs refers to the underlying file, so the lease ignores it.
   return type == OVERLAYFS_SUPER_MAGIC && !WriteBackDirtyPages(fd);
 }

@@ -8,14 +8,19 @@
 
 namespace flockfork {
 
-// Whether the file is on a file system in memory, where a write through a mapping sets no
-// timestamp.
-bool IsInMemoryFileSystem(int fd);
+enum class FileSystemKind {
+  kLocal,  // A write sets the timestamps first, once the writer has a clean page.
+  kImmutable,
+  kInMemory,  // A write through a mapping sets no timestamp.
+  kOther,     // Such as NFS or FUSE. Timestamps can miss a write, and an access can block for ever.
+};
 
-// Whether a process may be able to write the file without opening it and without setting its
-// timestamps. True if that is unknown. `is_private_description` says that `fd` is open for reading
-// and shared with no other process.
-bool MayHaveHiddenWriters(int fd, bool is_private_description);
+FileSystemKind GetFileSystemKind(int fd);
+
+// Whether a process of this host may be able to write the file without opening it and without
+// setting its timestamps. `is_private_description` says that `fd` is open for reading and shared
+// with no other process.
+bool MayHaveHiddenWriters(int fd, FileSystemKind kind, bool is_private_description);
 
 // Detects that a process opens a file for writing. Thread-safe.
 class WriterWatch {

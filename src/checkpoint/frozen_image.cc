@@ -107,9 +107,7 @@ void FrozenImage::SetZeroRanges(std::span<const AddressRange> ranges) {
 absl::Status FrozenImage::CopySmallFiles() {
   std::vector<Segment*> candidates;
   for (Segment& segment : segments_) {
-    if (segment.source.backing_file && !segment.source.is_program_file) {
-      candidates.push_back(&segment);
-    }
+    if (segment.source.is_data_file) candidates.push_back(&segment);
   }
   std::ranges::sort(candidates, {}, [](const Segment* entry) { return entry->pages.page_count; });
   uint64_t copied_count = 0;
@@ -117,18 +115,10 @@ absl::Status FrozenImage::CopySmallFiles() {
     copied_count += segment->pages.page_count;
     if (copied_count > kSmallFileBudgetPages) break;
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(segment->pages.page_count * kPageSize));
-    FF_RETURN_IF_ERROR(ReadSource(segment->source, 0, copy->GetBytes()));
+    FF_RETURN_IF_ERROR(segment->source.bytes->ReadBytes(segment->source.offset, copy->GetBytes()));
     segment->source = {.bytes = std::move(copy)};
   }
   return absl::OkStatus();
-}
-
-absl::Status FrozenImage::ReadSource(const ImageSource& source, uint64_t offset,
-                                     std::span<std::byte> destination) {
-  absl::Status status = source.bytes->ReadBytes(source.offset + offset, destination);
-  // The order matters: a write sets the file's timestamps before it changes any byte.
-  if (source.backing_file) FF_RETURN_IF_ERROR(source.backing_file->CheckUnchanged());
-  return status;
 }
 
 absl::Status FrozenImage::ReadSegments(PageIndex first_page,
@@ -136,7 +126,8 @@ absl::Status FrozenImage::ReadSegments(PageIndex first_page,
   return ReadByRange(
       first_page, destination, segments_, [](const Segment& segment) { return segment.pages; },
       [](const Segment& segment, PageIndex page, std::span<std::byte> part) {
-        return ReadSource(segment.source, (page - segment.pages.first_page) * kPageSize, part);
+        const uint64_t offset = (page - segment.pages.first_page) * kPageSize;
+        return segment.source.bytes->ReadBytes(segment.source.offset + offset, part);
       },
       [](PageIndex /*page*/, std::span<std::byte> part) { return FillZeros(part); });
 }

@@ -5,7 +5,6 @@
 
 #include "base/page_source.h"
 #include "checkpoint/byte_source.h"
-#include "checkpoint/source_file.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
@@ -14,9 +13,7 @@ namespace flockfork {
 struct ImageSource {
   std::shared_ptr<ByteSource> bytes;
   uint64_t offset = 0;
-  // Set if the bytes are valid only while this file is unchanged.
-  std::shared_ptr<SourceFile> backing_file;
-  bool is_program_file = false;  // An executable or library, which nobody rewrites in place.
+  bool is_data_file = false;  // The bytes depend on a file that the parent may want to rewrite.
 };
 
 // Assigns page indexes to a guest's files and memory, and reads pages. Once it is built, ReadPages
@@ -53,8 +50,6 @@ class FrozenImage : public PageSource {
   };
 
   proto::FileContents AddFile(ImageSource source, uint64_t size_bytes);
-  static absl::Status ReadSource(const ImageSource& source, uint64_t offset,
-                                 std::span<std::byte> destination);
   absl::Status ReadSegments(PageIndex first_page, std::span<std::byte> destination) const;
 
   std::vector<Segment> segments_;

@@ -6,15 +6,18 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/single_threaded.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "base/socket_io.h"
 #include "checkpoint/agent_protocol.h"
 #include "checkpoint/raw_syscall.h"
 
-extern "C" void flockfork_syscall_trampoline();  // NOLINT(readability-identifier-naming)
+extern "C" const char flockfork_syscall_trampoline[], flockfork_query_trampoline[],
+    flockfork_query_trampoline_end[];
 
 namespace flockfork {
 namespace {
@@ -111,6 +114,27 @@ int64_t CreateSnapshot(int socket_fd) {
   return result;
 }
 
+// An exited child, which has the credentials and the Landlock domain of the calling thread. It has
+// no exit signal, so the guest's wait(2) does not see it. Affects speed only.
+class PeerProcess {
+ public:
+  PeerProcess() {
+    if (__libc_single_threaded != 0) return;
+    alignas(16) char stack[256];
+    pid_ = std::max(0, clone([](void* /*argument*/) { return 0; }, stack + sizeof stack,
+                             CLONE_VM | CLONE_FILES | CLONE_VFORK, nullptr));
+  }
+  PeerProcess(const PeerProcess&) = delete;
+  ~PeerProcess() {
+    if (pid_ != 0) InvokeSyscall(SYS_wait4, pid_, 0, __WCLONE);
+  }
+
+  pid_t GetPid() const { return pid_; }
+
+ private:
+  pid_t pid_ = 0;
+};
+
 agent_protocol::ProcessReport ReportState() {
   agent_protocol::ProcessReport report;
   for (int index = 0; index < agent_protocol::kSignalCount; ++index) {
@@ -153,14 +177,19 @@ void AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
 [[gnu::noinline]] int ServeCapture(int connection_fd, void** jump_buffer) {
   // This kind needs no privilege.
   UniqueFd userfaultfd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
+  const PeerProcess peer;
   const agent_protocol::Hello hello{
       .tid = static_cast<int32_t>(InvokeSyscall(SYS_gettid)),
       .connection_fd = connection_fd,
       .userfaultfd = userfaultfd.Get(),
-      .trampoline_address = reinterpret_cast<uint64_t>(&flockfork_syscall_trampoline),
+      .peer_pid = peer.GetPid(),
+      .trampolines = {reinterpret_cast<uint64_t>(flockfork_syscall_trampoline),
+                      reinterpret_cast<uint64_t>(flockfork_query_trampoline),
+                      reinterpret_cast<uint64_t>(flockfork_query_trampoline_end)},
       .resume_address = reinterpret_cast<uint64_t>(&ResumeInClone),
       .resume_argument = reinterpret_cast<uint64_t>(jump_buffer),
       .resume_stack_pointer = reinterpret_cast<uint64_t>(__builtin_frame_address(0)) - 8};
+  SendMessage(connection_fd, agent_protocol::kVersion);
   SendMessage(connection_fd, hello);
   while (true) {
     Command command;

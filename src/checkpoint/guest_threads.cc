@@ -10,19 +10,18 @@
 
 #include "base/machine.h"
 #include "base/procfs.h"
+#include "checkpoint/capture_request.h"
 #include "checkpoint/futex_pages.h"
+#include "checkpoint/landlock.h"
 #include "checkpoint/limits.h"
 #include "checkpoint/refusal.h"
+#include "checkpoint/thread_query.h"
 #include "checkpoint/xsave_area.h"
 
 namespace flockfork {
 namespace {
 
 constexpr uint32_t kAmxTileComponent = 18;
-
-// A step that has begun may outlast the deadline by this much. Abandoning it is safe, but can make
-// a blocking call of the guest fail with EINTR.
-constexpr Duration kStepGrace = 1s;
 
 absl::StatusOr<pid_t> FindThread(pid_t pid, pid_t inner_tid) {
   const auto is_match = [&](pid_t tid) {
@@ -78,6 +77,15 @@ absl::Status ReadPendingSignals(const Tracee& tracee, uint32_t flags,
     signals.Add()->assign(reinterpret_cast<const char*>(&signal), sizeof signal);
   }
   return MakeRefusal("more than %d signals are pending", kMaxPendingSignalCount);
+}
+
+absl::Status AddPrivateState(const PrivateThreadState& state, proto::Thread& description) {
+  description.set_signal_stack_address(reinterpret_cast<uint64_t>(state.signal_stack.ss_sp));
+  description.set_signal_stack_bytes(state.signal_stack.ss_size);
+  description.set_signal_stack_flags(state.signal_stack.ss_flags & ~SS_ONSTACK);
+  description.set_clear_tid_address(state.clear_tid_address);
+  description.mutable_credentials()->set_securebits(state.securebits);
+  return InterpretLandlockResult(state.landlock_result, absl::StrCat("thread ", description.tid()));
 }
 
 }  // namespace
@@ -147,7 +155,7 @@ absl::Status GuestThreads::StopThreads(std::span<const pid_t> tids, Shard& shard
   }
   for (const Tracee& tracee : tracees) {
     const absl::StatusOr<StoppedThread> thread =
-        StoppedThread::WaitForInterrupt(tracee, deadline_ + kStepGrace);
+        StoppedThread::WaitForInterrupt(tracee, deadline_ + kCaptureStepGrace);
     if (thread.ok()) shard.threads.push_back(*thread);
     record_error(thread.status());
   }
@@ -182,7 +190,7 @@ absl::Status GuestThreads::DescribeThread(const StoppedThread& thread,
   description.set_nice(getpriority(PRIO_PROCESS, tid));
 
   user_regs_struct registers = thread.GetCloneRegisters();
-  if (tid == caller_.GetTid()) {
+  if (IsCaller(thread)) {
     registers.orig_rax = kNoSyscall;
     registers.rip = hello_.resume_address;
     registers.rdi = hello_.resume_argument;
@@ -205,27 +213,52 @@ absl::Status GuestThreads::DescribeThread(const StoppedThread& thread,
     return MakeErrnoError("get_robust_list(tid=%d) failed", tid);
   }
   description.set_robust_list_address(robust_list_address);
-  for (const uint64_t address : FindFutexPages(tracee, registers, robust_list_address)) {
+  const user_regs_struct* futex_registers = IsCaller(thread) ? nullptr : &registers;
+  for (const uint64_t address : FindFutexPages(tracee, futex_registers, robust_list_address)) {
     description.add_futex_page_addresses(address);
   }
   return ReadPendingSignals(tracee, 0, *description.mutable_pending_signals());
 }
 
 absl::Status GuestThreads::DescribeShard(Shard& shard) const {
-  if (shard.threads.empty()) return absl::OkStatus();
   for (const StoppedThread& thread : shard.threads) {
     FF_RETURN_IF_ERROR(DescribeThread(thread, shard.descriptions.emplace_back()));
   }
-  FF_ASSIGN_OR_RETURN(const auto states,
-                      StoppedThread::QueryPrivateState(shard.threads, hello_.trampoline_address,
-                                                       deadline_ + kStepGrace));
-  for (size_t index = 0; const StoppedThread::PrivateState& state : states) {
-    proto::Thread& description = shard.descriptions[index++];
-    description.set_signal_stack_address(reinterpret_cast<uint64_t>(state.signal_stack.ss_sp));
-    description.set_signal_stack_bytes(state.signal_stack.ss_size);
-    description.set_signal_stack_flags(state.signal_stack.ss_flags & ~SS_ONSTACK);
-    description.set_clear_tid_address(state.clear_tid_address);
-    description.mutable_credentials()->set_securebits(state.securebits);
+  return absl::OkStatus();
+}
+
+absl::Status GuestThreads::QueryShard(Shard& shard) const {
+  // A query that has started must finish, or its thread would run on in the trampoline.
+  absl::Status status;
+  std::vector<ThreadQuery> queries;
+  for (const StoppedThread& thread : shard.threads) {
+    // The calling thread passes the Landlock test on itself, and CheckLandlock repeats it.
+    const pid_t peer_pid = IsCaller(thread) ? hello_.tid : hello_.peer_pid;
+    absl::StatusOr<ThreadQuery> query = ThreadQuery::Start(thread, hello_.trampolines, peer_pid);
+    status = query.status();
+    if (!status.ok()) break;
+    queries.push_back(*std::move(query));
+  }
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const auto state = queries[index].Finish(deadline_ + kCaptureStepGrace);
+    status.Update(state.ok() ? AddPrivateState(*state, shard.descriptions[index]) : state.status());
+  }
+  return status;
+}
+
+// A thread could take over the calling thread, whose memory it shares. So a false claim to that
+// thread's credentials gains nothing, and only other claims are verified.
+absl::Status GuestThreads::VerifySecurebits(Shard& shard,
+                                            const std::string& caller_credentials) const {
+  for (size_t index = 0; const StoppedThread& thread : shard.threads) {
+    proto::Credentials& credentials = *shard.descriptions[index++].mutable_credentials();
+    if (!IsCaller(thread) && credentials.SerializeAsString() == caller_credentials) continue;
+    FF_ASSIGN_OR_RETURN(const uint32_t securebits,
+                        ReadSecurebits(thread, hello_.trampolines, deadline_ + kCaptureStepGrace));
+    if (securebits != credentials.securebits()) {
+      return absl::PermissionDeniedError(
+          absl::StrFormat("thread %d reported false securebits", thread.GetTracee().GetTid()));
+    }
   }
   return absl::OkStatus();
 }
@@ -233,14 +266,18 @@ absl::Status GuestThreads::DescribeShard(Shard& shard) const {
 absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
   FF_RETURN_IF_ERROR(caller_.Interrupt());
   FF_ASSIGN_OR_RETURN(const auto caller,
-                      StoppedThread::WaitForInterrupt(caller_, deadline_ + kStepGrace));
+                      StoppedThread::WaitForInterrupt(caller_, deadline_ + kCaptureStepGrace));
   shards_.front().threads.push_back(caller);
-  FF_RETURN_IF_ERROR(CheckProcessConfinement(guest_.pid));
   FF_RETURN_IF_ERROR(ReadPendingSignals(caller_, PTRACE_PEEKSIGINFO_SHARED,
                                         *descriptor.mutable_pending_signals()));
+  // A query can move a pending signal and overwrites stack bytes, so all descriptions come first.
   FF_RETURN_IF_ERROR(
       tracers_.RunTask([this](size_t index) { return DescribeShard(shards_[index]); }));
-  SelectLandlockCandidates(descriptor.is_dumpable());
+  FF_RETURN_IF_ERROR(tracers_.RunTask([this](size_t index) { return QueryShard(shards_[index]); }));
+  const std::string caller_credentials =
+      shards_.front().descriptions.back().credentials().SerializeAsString();
+  FF_RETURN_IF_ERROR(tracers_.RunTask(
+      [&](size_t index) { return VerifySecurebits(shards_[index], caller_credentials); }));
 
   descriptor.set_calling_tid(hello_.tid);
   for (Shard& shard : shards_) {
@@ -256,43 +293,6 @@ absl::Status GuestThreads::DescribeThreads(proto::Descriptor& descriptor) {
 absl::Status GuestThreads::ResumeCaller() {
   shards_.front().threads.pop_back();
   return caller_.Detach();
-}
-
-// An ordinary thread needs no_new_privs to enter a Landlock domain. The check is conclusive only
-// for a thread whose credentials let it inspect the snapshot process.
-void GuestThreads::SelectLandlockCandidates(bool is_dumpable) {
-  const proto::Credentials& caller = shards_.front().descriptions.back().credentials();
-  for (Shard& shard : shards_) {
-    for (size_t index = 0; const StoppedThread& thread : shard.threads) {
-      const proto::Credentials& credentials = shard.descriptions[index++].credentials();
-      if (thread.GetTracee().GetTid() != caller_.GetTid() && credentials.no_new_privs() &&
-          CanInspectProcess(credentials, caller, is_dumpable)) {
-        shard.landlock_candidates.push_back(thread);
-      }
-    }
-  }
-}
-
-bool GuestThreads::NeedsLandlockCheck() const {
-  return std::ranges::any_of(shards_,
-                             [](const Shard& shard) { return !shard.landlock_candidates.empty(); });
-}
-
-// Landlock denies a thread ptrace access, which kcmp(2) needs, to a process outside its domain.
-absl::Status GuestThreads::CheckLandlock(pid_t snapshot_pid) {
-  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(snapshot_pid, "status"));
-  const auto inner_pid = static_cast<uint64_t>(ParseInnerTid(status_text));
-  const Syscall call{SYS_kcmp, {inner_pid, inner_pid, KCMP_VM}};
-  return tracers_.RunTask([&](size_t index) -> absl::Status {
-    const std::vector<StoppedThread>& threads = shards_[index].landlock_candidates;
-    FF_ASSIGN_OR_RETURN(const std::vector<int64_t> results,
-                        StoppedThread::InjectSyscall(threads, call, hello_.trampoline_address,
-                                                     deadline_ + kStepGrace));
-    const auto denial = std::ranges::find(results, -EPERM);
-    if (denial == results.end()) return absl::OkStatus();
-    return MakeRefusal("thread %d has Landlock rules, which its clone would lack",
-                       threads[denial - results.begin()].GetTracee().GetTid());
-  });
 }
 
 }  // namespace flockfork

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/peer_identity.h"
@@ -31,11 +32,6 @@ class GuestThreads {
   // The guest can then execute a set-user-ID program, so read its files and memory before this.
   absl::Status ResumeCaller();
 
-  // Refuses Landlock rules that only some threads have. The snapshot process is a fork(2) of the
-  // calling thread, and is checked separately.
-  bool NeedsLandlockCheck() const;
-  absl::Status CheckLandlock(pid_t snapshot_pid);
-
   // Resumes every thread that is still stopped.
   void ResumeThreads();
 
@@ -44,7 +40,6 @@ class GuestThreads {
   struct Shard {
     std::vector<StoppedThread> threads;
     std::vector<proto::Thread> descriptions;
-    std::vector<StoppedThread> landlock_candidates;
   };
 
   GuestThreads(const PeerIdentity& guest, const agent_protocol::Hello& hello, Tracee caller,
@@ -61,7 +56,11 @@ class GuestThreads {
   absl::Status CheckThread(pid_t tid, absl::string_view status_text) const;
   absl::Status DescribeThread(const StoppedThread& thread, proto::Thread& description) const;
   absl::Status DescribeShard(Shard& shard) const;
-  void SelectLandlockCandidates(bool is_dumpable);
+  absl::Status QueryShard(Shard& shard) const;
+  absl::Status VerifySecurebits(Shard& shard, const std::string& caller_credentials) const;
+  bool IsCaller(const StoppedThread& thread) const {
+    return thread.GetTracee().GetTid() == caller_.GetTid();
+  }
 
   PeerIdentity guest_;
   agent_protocol::Hello hello_;

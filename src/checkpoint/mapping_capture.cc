@@ -131,6 +131,11 @@ void MappingCapture::AddSharedMappings(const RangeSet& scratch_ranges,
   }
 }
 
+bool MappingCapture::CanChangeUnnoticed(const GuestMapping& mapping) const {
+  return mapping.file != nullptr && (mapping.is_writable_object || mapping.file->IsVolatile() ||
+                                     (mapping.file->IsRemote() && !trusts_file_timestamps_));
+}
+
 absl::Status MappingCapture::CopyMapping(GuestMapping& mapping, const RangeSet& unfetched_ranges,
                                          CopyBudget& budget) const {
   const AddressRange range = mapping.GetBackedRange();
@@ -161,9 +166,7 @@ absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_fi
   for (GuestMapping& mapping : mappings_) {
     if (mapping.is_shared) mapping.memory_file_index = memory_files.FindIndex(*mapping.file);
     if (mapping.memory_file_index.has_value() || mapping.IsKernelMapping()) continue;
-    const bool can_change =
-        mapping.is_writable_object || (mapping.file != nullptr && mapping.file->IsVolatile());
-    if (can_change || IsExcludedFromFork(mapping)) {
+    if (CanChangeUnnoticed(mapping) || IsExcludedFromFork(mapping)) {
       FF_RETURN_IF_ERROR(CopyMapping(mapping, unfetched_ranges, budget));
     }
   }

@@ -29,7 +29,9 @@ const GuestMapping* FindMapping(std::span<const GuestMapping> mappings, uint64_t
 // Lists a guest's mappings, and copies those that fork(2) does not freeze.
 class MappingCapture {
  public:
-  explicit MappingCapture(pid_t pid) : pid_(pid) {}
+  // See CaptureRequest for `trusts_file_timestamps`.
+  MappingCapture(pid_t pid, bool trusts_file_timestamps)
+      : pid_(pid), trusts_file_timestamps_(trusts_file_timestamps) {}
 
   // Opens the mapped files ahead of the pause. Affects speed only.
   void OpenMappedFiles();
@@ -56,10 +58,12 @@ class MappingCapture {
 
  private:
   absl::StatusOr<std::shared_ptr<SourceFile>> OpenMappedFile(const ProcMapping& mapping);
+  bool CanChangeUnnoticed(const GuestMapping& mapping) const;
   absl::Status CopyMapping(GuestMapping& mapping, const RangeSet& unfetched_ranges,
                            CopyBudget& budget) const;
 
   pid_t pid_;
+  bool trusts_file_timestamps_;
   std::map<std::string, std::shared_ptr<SourceFile>> files_;  // By device, inode and name.
   std::vector<GuestMapping> mappings_;
 };

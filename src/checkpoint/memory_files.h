@@ -9,6 +9,7 @@
 #include "checkpoint/frozen_image.h"
 #include "checkpoint/guest_file.h"
 #include "checkpoint/range_set.h"
+#include "checkpoint/source_file.h"
 
 namespace flockfork {
 

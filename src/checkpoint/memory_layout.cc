@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/checked_source.h"
 #include "checkpoint/page_map.h"
 
 namespace flockfork {
@@ -101,9 +102,14 @@ void DescribeMemory(std::span<const GuestMapping> mappings,
     std::vector<AddressRange> extents;
     if (!mapping.memory_file_index) extents = FindExtents(mapping.GetBackedRange(), zero_ranges);
     DescribeMapping(mapping, /*is_paged=*/!extents.empty(), descriptor);
+    std::shared_ptr<ByteSource> bytes = snapshot;
+    if (mapping.file != nullptr)
+      bytes = MakeCheckedSource(snapshot, mapping.file, descriptor.uid());
+    // Nobody rewrites an executable or a library in place.
+    const bool is_data_file =
+        mapping.file != nullptr && !program_files.contains(mapping.file.get());
     for (const AddressRange& range : extents) {
-      ImageSource source{snapshot, range.address, mapping.file,
-                         program_files.contains(mapping.file.get())};
+      ImageSource source{bytes, range.address, is_data_file};
       if (mapping.copy != nullptr) source = {mapping.copy, range.address - mapping.range.address};
       proto::MemoryExtent extent;
       extent.set_address(range.address);

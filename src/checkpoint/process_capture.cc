@@ -162,18 +162,18 @@ absl::Status DescribeFileSystemState(pid_t pid, proto::Descriptor& descriptor) {
 
 }  // namespace
 
-absl::Status DescribeProcess(pid_t pid, int connection_fd, TimePoint deadline,
-                             proto::Descriptor& descriptor) {
-  // The agent works on its report while the files are read.
-  const agent_protocol::Command command{Opcode::kReportState};
-  FF_RETURN_IF_ERROR(SendToProcess(connection_fd, &command, sizeof command));
+absl::Status DescribeProcessAttributes(pid_t pid, proto::Descriptor& descriptor) {
   FF_RETURN_IF_ERROR(DescribeResourceLimits(pid, descriptor));
   FF_RETURN_IF_ERROR(DescribeAddressSpace(pid, *descriptor.mutable_address_space()));
-  FF_RETURN_IF_ERROR(DescribeFileSystemState(pid, descriptor));
   FF_ASSIGN_OR_RETURN(const std::string personality, ReadProcFile(pid, "personality"));
   descriptor.set_personality(ParseNumber(personality, 16));
-  FF_ASSIGN_OR_RETURN(const auto report,
-                      ReceiveMessage<agent_protocol::ProcessReport>(connection_fd, deadline));
+  return DescribeFileSystemState(pid, descriptor);
+}
+
+absl::Status DescribeAgentState(pid_t pid, int connection_fd, TimePoint deadline,
+                                proto::Descriptor& descriptor) {
+  FF_ASSIGN_OR_RETURN(const auto report, CallAgent<agent_protocol::ProcessReport>(
+                                             connection_fd, {Opcode::kReportState}, deadline));
   DescribeReport(report, descriptor);
   return DescribePosixTimers(pid, connection_fd, deadline, descriptor);
 }

@@ -9,13 +9,16 @@
 
 namespace flockfork {
 
-// Adds signal actions, timers, clocks, limits, directories and the address space's boundaries to
-// `descriptor`. The agent on `connection_fd` must be the only thread of `pid` that runs.
-absl::Status DescribeProcess(pid_t pid, int connection_fd, TimePoint deadline,
-                             proto::Descriptor& descriptor);
+// Adds limits, directories and the address space's boundaries to `descriptor`.
+absl::Status DescribeProcessAttributes(pid_t pid, proto::Descriptor& descriptor);
+
+// Adds signal actions, timers and clocks to `descriptor`. The agent on `connection_fd` must be the
+// only thread of `pid` that runs.
+absl::Status DescribeAgentState(pid_t pid, int connection_fd, TimePoint deadline,
+                                proto::Descriptor& descriptor);
 
 // Reads again each timer whose signal is pending in `descriptor`. It may have expired after
-// DescribeProcess, and would then fire a second time in a clone.
+// DescribeAgentState, and would then fire a second time in a clone.
 absl::Status UpdateExpiredTimers(int connection_fd, TimePoint deadline,
                                  proto::Descriptor& descriptor);
 

@@ -2,35 +2,16 @@
 
 #include <absl/status/statusor.h>
 
-#include <functional>
 #include <memory>
-#include <vector>
 
 #include "base/page_source.h"
-#include "base/peer_identity.h"
 #include "base/time.h"
-#include "base/unique_fd.h"
+#include "checkpoint/capture_request.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
 
 class FrozenImage;
-
-// What the pager knows about a guest that is a clone or a descendant of one.
-struct CloneMemoryState {
-  std::vector<AddressRange> unfetched_ranges;  // These look untouched to the kernel.
-  std::vector<UniqueFd> userfaultfds;          // Of the clone and of all its descendants.
-};
-
-struct CaptureRequest {
-  int connection_fd = -1;  // A blocking socket whose peer runs RunCheckpointAgent. Not owned.
-  PeerIdentity guest;
-  std::vector<AddressRange> scratch_ranges;  // As the guest sent them: unsorted and unaligned.
-  std::vector<AddressRange> prefetch_ranges;
-  TimePoint deadline;
-  // Set if the guest is a clone or a descendant of one. Called on another thread during the pause.
-  std::function<CloneMemoryState()> get_clone_memory;
-};
 
 // The frozen state of a guest. It outlives the guest, and ends with this object or the daemon.
 // Thread-safe.

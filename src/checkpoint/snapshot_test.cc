@@ -10,6 +10,7 @@
 #include "base/procfs.h"
 #include "base/socket_io.h"
 #include "checkpoint/confinement.h"
+#include "checkpoint/landlock.h"
 #include "checkpoint/process_socket.h"
 #include "checkpoint/test_guest.h"
 

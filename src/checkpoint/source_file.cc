@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <thread>
 
 #include "base/time.h"
 #include "checkpoint/kernel_time.h"
@@ -74,14 +75,22 @@ absl::StatusOr<std::shared_ptr<SourceFile>> SourceFile::Open(int fd, std::string
   if (fstat(file->GetFd(), &file->status_) != 0) {
     return MakeErrnoError("fstat of %s failed", file->path_);
   }
-  const auto may_have_writers = [&] { return MayHaveHiddenWriters(file->GetFd(), is_reopened); };
+  file->file_system_kind_ = GetFileSystemKind(file->GetFd());
+  const auto may_have_writers = [&] {
+    return MayHaveHiddenWriters(file->GetFd(), file->file_system_kind_, is_reopened);
+  };
   file->is_volatile_ = IsRecent(file->status_.st_ctim) || may_have_writers();
-  if (!file->is_volatile_ && IsInMemoryFileSystem(file->GetFd())) {
+  if (!file->is_volatile_ && file->file_system_kind_ == FileSystemKind::kInMemory) {
     if (file->GetSize() >= kMinWatchedBytes) file->watch_ = WriterWatch::Create(file->GetFd());
     // A writer may have opened the file just before the watch began.
     file->is_volatile_ = file->watch_ == nullptr || may_have_writers();
   }
   return file;
+}
+
+// close(2) waits for the server too.
+SourceFile::~SourceFile() {
+  if (IsRemote()) std::thread([fd = std::move(fd_)] {}).detach();
 }
 
 bool SourceFile::IsMemoryObject() const {

@@ -23,6 +23,7 @@ class SourceFile : public ByteSource {
  public:
   // `fd` may be an O_PATH descriptor. `path` is for messages.
   static absl::StatusOr<std::shared_ptr<SourceFile>> Open(int fd, std::string path);
+  ~SourceFile() override;
 
   int GetFd() const { return fd_.Get(); }
   const std::string& GetPath() const { return path_; }
@@ -32,6 +33,8 @@ class SourceFile : public ByteSource {
   // Whether a change could escape CheckUnchanged, so that the file must be copied during the pause:
   // it may have a writer, or it changed within the resolution of its timestamps.
   bool IsVolatile() const { return is_volatile_; }
+  // Whether the file may have a server, which can hide a change or never respond.
+  bool IsRemote() const { return file_system_kind_ == FileSystemKind::kOther; }
   // Whether the file is shared memory or a temporary file, whose contents nobody looks for later.
   bool IsMemoryObject() const;
 
@@ -48,6 +51,7 @@ class SourceFile : public ByteSource {
   UniqueFd fd_;
   std::string path_;
   struct stat status_ {};
+  FileSystemKind file_system_kind_ = FileSystemKind::kOther;
   bool is_volatile_ = false;
   std::unique_ptr<WriterWatch> watch_;  // Set if writes need not set the timestamps.
 };

@@ -83,6 +83,7 @@ RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
     predictor.AddPages(registers.rsp, 1);
     predictor.AddPages(registers.fs_base - kPageSize / 2, kPageSize);
     predictor.AddPages(thread.rseq_address(), 1);
+    for (const uint64_t address : thread.futex_page_addresses()) predictor.AddPages(address, 1);
     if (thread.tid() != descriptor.calling_tid()) continue;
 
     const GuestMapping* agent = FindMapping(mappings, registers.rip);

@@ -58,46 +58,56 @@ absl::Status Tracee::Interrupt() const { return SendRequest(PTRACE_INTERRUPT); }
 absl::Status Tracee::Continue(int signal_number) const {
   return SendRequest(PTRACE_CONT, signal_number);
 }
+absl::Status Tracee::ContinueToSyscall(int signal_number) const {
+  return SendRequest(PTRACE_SYSCALL, signal_number);
+}
 absl::Status Tracee::Detach() const { return SendRequest(PTRACE_DETACH); }
 
 absl::StatusOr<int> Tracee::WaitForStop(TimePoint deadline) const {
   const TimePoint start = Clock::now();
-  while (true) {
+  for (TimePoint now = start; now < deadline; now = Clock::now()) {
     // Consuming a stop would discard its signal if the daemon died before it resumes the thread.
     siginfo_t change{};
     const int result = waitid(P_PID, tid_, &change, WEXITED | __WALL | WNOHANG | WNOWAIT);
-    if (result == 0 && change.si_code == CLD_TRAPPED) return W_STOPCODE(change.si_status);
-    const TimePoint now = Clock::now();
+    if (result == 0 && change.si_code == CLD_TRAPPED) {
+      if (change.si_status >> 8 != PTRACE_EVENT_EXEC) return W_STOPCODE(change.si_status);
+      return absl::AbortedError(absl::StrFormat("thread %d has executed another program", tid_));
+    }
     if (result != 0 || change.si_pid != 0 || (now - start > kZombieCheckDelay && IsZombie(tid_))) {
       waitpid(tid_, nullptr, __WALL | WNOHANG);
       return absl::NotFoundError(absl::StrFormat("thread %d has exited", tid_));
     }
-    if (now >= deadline) {
-      return absl::DeadlineExceededError(
-          absl::StrFormat("thread %d did not stop before the deadline", tid_));
-    }
     BackOff(now - start);
   }
+  return absl::DeadlineExceededError(
+      absl::StrFormat("thread %d did not stop before the deadline", tid_));
 }
 
 absl::Status Tracee::WaitForInterrupt(TimePoint deadline) const {
   while (true) {
     FF_ASSIGN_OR_RETURN(const int status, WaitForStop(deadline));
     if (IsEventStop(status)) return absl::OkStatus();
-    if (status >> 16 == PTRACE_EVENT_EXEC) {
-      return absl::AbortedError(absl::StrFormat("thread %d has executed another program", tid_));
-    }
     FF_RETURN_IF_ERROR(Interrupt());  // Any stop cancels the earlier request.
     FF_RETURN_IF_ERROR(Continue(WSTOPSIG(status)));
   }
 }
+
+absl::StatusOr<int> Tracee::WaitForSignal(TimePoint deadline) const {
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const int status, WaitForStop(deadline));
+    if (!IsEventStop(status)) return WSTOPSIG(status);
+    FF_RETURN_IF_ERROR(Continue());  // A group stop takes effect when the thread is detached.
+  }
+}
+
+void Tracee::DiscardSignal() const { waitpid(tid_, nullptr, __WALL | WNOHANG); }
 
 absl::Status Tracee::WaitForSyscallStop(TimePoint deadline) const {
   while (true) {
     FF_ASSIGN_OR_RETURN(const int status, WaitForStop(deadline));
     if (WSTOPSIG(status) == kSyscallStopSignal) return absl::OkStatus();
     // SIGSTOP cannot be blocked. It is delivered, and takes effect when the thread is detached.
-    FF_RETURN_IF_ERROR(SendRequest(PTRACE_SYSCALL, IsEventStop(status) ? 0 : WSTOPSIG(status)));
+    FF_RETURN_IF_ERROR(ContinueToSyscall(IsEventStop(status) ? 0 : WSTOPSIG(status)));
   }
 }
 
@@ -113,9 +123,8 @@ absl::Status Tracee::PrepareSyscall(user_regs_struct registers, const Syscall& c
   return SetRegisters(registers);
 }
 
-absl::Status Tracee::EnterSyscall() const { return SendRequest(PTRACE_SYSCALL); }
-
-absl::Status Tracee::ExecuteSyscall(const Syscall& call, TimePoint deadline) const {
+absl::StatusOr<int64_t> Tracee::ExecuteSyscall(const Syscall& call, TimePoint deadline) const {
+  FF_RETURN_IF_ERROR(ContinueToSyscall());
   FF_RETURN_IF_ERROR(WaitForSyscallStop(deadline));
   // A guest chooses the instruction's address, and must not substitute another call.
   __ptrace_syscall_info entered{};
@@ -126,10 +135,7 @@ absl::Status Tracee::ExecuteSyscall(const Syscall& call, TimePoint deadline) con
     return absl::InvalidArgumentError(
         absl::StrFormat("thread %d did not enter system call %d", tid_, call.number));
   }
-  return SendRequest(PTRACE_SYSCALL);
-}
-
-absl::StatusOr<int64_t> Tracee::FinishSyscall(TimePoint deadline) const {
+  FF_RETURN_IF_ERROR(ContinueToSyscall());
   FF_RETURN_IF_ERROR(WaitForSyscallStop(deadline));
   FF_ASSIGN_OR_RETURN(const user_regs_struct registers, GetRegisters());
   return static_cast<int64_t>(registers.rax);
@@ -138,9 +144,7 @@ absl::StatusOr<int64_t> Tracee::FinishSyscall(TimePoint deadline) const {
 absl::StatusOr<int64_t> Tracee::InjectSyscall(const user_regs_struct& registers,
                                               const Syscall& call, TimePoint deadline) const {
   FF_RETURN_IF_ERROR(PrepareSyscall(registers, call));
-  FF_RETURN_IF_ERROR(EnterSyscall());
-  FF_RETURN_IF_ERROR(ExecuteSyscall(call, deadline));
-  return FinishSyscall(deadline);
+  return ExecuteSyscall(call, deadline);
 }
 
 absl::StatusOr<user_regs_struct> Tracee::GetRegisters() const {

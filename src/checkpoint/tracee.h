@@ -34,6 +34,7 @@ class Tracee {
 
   absl::Status Interrupt() const;
   absl::Status Continue(int signal_number = 0) const;
+  absl::Status ContinueToSyscall(int signal_number = 0) const;
   absl::Status Detach() const;
 
   // Returns the wait(2) status of the next stop. NotFound: the thread has exited.
@@ -41,15 +42,19 @@ class Tracee {
   // Waits for the stop that Interrupt requested. Signals that arrive first are delivered.
   absl::Status WaitForInterrupt(TimePoint deadline) const;
 
-  // A system call by the stopped thread has four steps, so that many threads can take each step
-  // together. `registers` has the address of a `syscall` instruction in rip. The thread must have
-  // all signals blocked before EnterSyscall.
+  // Waits for a stop in which a signal is about to be delivered, and returns its number.
+  absl::StatusOr<int> WaitForSignal(TimePoint deadline) const;
+  // Keeps the signal of such a stop from being delivered even if the tracer dies.
+  void DiscardSignal() const;
+  // Waits for the entry or exit stop that ContinueToSyscall requested.
+  absl::Status WaitForSyscallStop(TimePoint deadline) const;
+
+  // Sets `registers`, which have the address of a `syscall` instruction in rip, and the arguments.
   absl::Status PrepareSyscall(user_regs_struct registers, const Syscall& call) const;
-  absl::Status EnterSyscall() const;
-  absl::Status ExecuteSyscall(const Syscall& call, TimePoint deadline) const;
-  // Returns the result, a negative errno value on failure. The thread stops at the call's exit.
-  absl::StatusOr<int64_t> FinishSyscall(TimePoint deadline) const;
-  // All four steps.
+  // Runs the prepared `call` to its exit stop. The thread must have all signals blocked. Returns
+  // the result, a negative errno value on failure.
+  absl::StatusOr<int64_t> ExecuteSyscall(const Syscall& call, TimePoint deadline) const;
+  // Both steps.
   absl::StatusOr<int64_t> InjectSyscall(const user_regs_struct& registers, const Syscall& call,
                                         TimePoint deadline) const;
 
@@ -70,7 +75,6 @@ class Tracee {
 
  private:
   absl::Status SendRequest(int request, uint64_t data = 0) const;
-  absl::Status WaitForSyscallStop(TimePoint deadline) const;
 
   pid_t tid_;
 };

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "checkpoint/platform.h"
 #include "cluster/guest_error.h"
+#include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "store/host_registry.h"
 
@@ -119,7 +120,8 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
                          .guest = guest_,
                          .scratch_ranges = request_.scratch_ranges,
                          .prefetch_ranges = request_.prefetch_ranges,
-                         .deadline = deadline_};
+                         .deadline = deadline_,
+                         .trusts_file_timestamps = context_.config.trusts_file_timestamps};
   if (const auto attempt = table_.FindEnclosingAttempt(guest_.pid)) {
     namespace_hold_ = attempt->HoldNamespace();
     // For a clone's fork(2) child, any page that is not resident may be unfetched.

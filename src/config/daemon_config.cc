@@ -62,6 +62,7 @@ void ReadLimits(TableReader& reader, DaemonConfig& config) {
   reader.ReadInteger("max_fork_count", config.max_fork_count, 0);
   reader.ReadSeconds("restart_timeout_seconds", config.restart_timeout);
   reader.ReadBoolean("standby", config.is_standby_enabled);
+  reader.ReadBoolean("trust_file_timestamps", config.trusts_file_timestamps);
   reader.ReadMebibytes("min_free_disk_mib", config.min_free_disk_bytes);
   reader.ReadMebibytes("max_log_mib", config.max_log_bytes);
   reader.ReadSeconds("source_timeout_seconds", config.source_timeout);

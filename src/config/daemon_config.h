@@ -55,10 +55,11 @@ struct DaemonConfig {
   uint64_t min_free_disk_bytes = uint64_t{256} << 20;
 
   uint64_t max_log_bytes = uint64_t{64} << 20;  // Of each attempt's output.
-  Duration source_timeout = 60s;   // A clone fails after waiting this long for a lost page.
-  Duration restart_timeout = 60s;  // A clone fails after waiting this long for a new host.
-  bool is_standby_enabled = true;  // For the forks that this host coordinates.
-  Duration retention = 24h;        // Lifetime of a finished fork without uncollected results.
+  Duration source_timeout = 60s;        // A clone fails after waiting this long for a lost page.
+  Duration restart_timeout = 60s;       // A clone fails after waiting this long for a new host.
+  bool is_standby_enabled = true;       // For the forks that this host coordinates.
+  bool trusts_file_timestamps = false;  // See CaptureRequest.
+  Duration retention = 24h;             // Lifetime of a finished fork without uncollected results.
   uint32_t max_retained_fork_count = 1000;  // Beyond this, the oldest such forks expire early.
 
   TransportOptions transport;  // Its endpoint is address and page_port.

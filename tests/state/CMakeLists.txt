@@ -11,3 +11,6 @@ foreach(state_source IN LISTS state_sources)
   target_link_libraries(${name}_state PRIVATE flockfork Threads::Threads m)
   add_dependencies(state_programs ${name}_state)
 endforeach()
+
+pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3)
+target_link_libraries(remote_files_state PRIVATE PkgConfig::fuse3)

@@ -1,12 +1,7 @@
 /* Mutexes that record their owner's ID stay owned, and a robust one reports its owner's death. */
-#include <semaphore.h>
-
-#include "state.h"
+#include "mutex_threads.h"
 
 static pthread_mutex_t checked_mutex, robust_mutex, inheriting_mutex;
-static sem_t is_locked, may_exit;
-static atomic_int waiter_tid;
-static pthread_t owner, waiter;
 
 static void* hold_mutexes(void* argument) {
   EXPECT(pthread_mutex_lock(&checked_mutex) == 0 && pthread_mutex_lock(&robust_mutex) == 0);
@@ -14,12 +9,6 @@ static void* hold_mutexes(void* argument) {
   sem_post(&is_locked);
   EXPECT(sem_wait(&may_exit) == 0);
   EXPECT(pthread_mutex_unlock(&checked_mutex) == 0 && pthread_mutex_unlock(&inheriting_mutex) == 0);
-  return argument;
-}
-
-static void* wait_for_mutex(void* argument) {
-  waiter_tid = gettid();
-  EXPECT(pthread_mutex_lock(&inheriting_mutex) == 0);
   return argument;
 }
 
@@ -41,11 +30,6 @@ int main(void) {
   pthread_mutex_init(&robust_mutex, &attributes);
   pthread_mutexattr_setprotocol(&attributes, PTHREAD_PRIO_INHERIT);
   pthread_mutex_init(&inheriting_mutex, &attributes);
-  sem_init(&is_locked, 0, 0);
-  sem_init(&may_exit, 0, 0);
-  owner = start_thread(hold_mutexes, NULL);
-  sem_wait(&is_locked);
-  waiter = start_thread(wait_for_mutex, NULL);
-  wait_until_thread_sleeps(&waiter_tid);
+  start_owner_and_waiter(hold_mutexes, &inheriting_mutex);
   fork_and_verify(verify);
 }

@@ -136,16 +136,26 @@ static void enter_landlock_domain_with_no_new_privs(void) {
   enter_landlock_domain();
 }
 
-static void* wait_in_landlock_domain(void* tid) {
-  enter_landlock_domain_with_no_new_privs();
-  *(atomic_int*)tid = gettid();
+static void* wait_in_landlock_domain(void* has_no_new_privs) {
+  if (*(bool*)has_no_new_privs) EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  enter_landlock_domain();
+  waiting_tid = gettid();
   return wait_forever(NULL);
 }
 
-static void start_landlock_thread(void) {
-  static atomic_int tid;
-  start_thread(wait_in_landlock_domain, &tid);
-  wait_until_thread_sleeps(&tid);
+static void start_landlock_thread_with(bool has_no_new_privs) {
+  start_thread(wait_in_landlock_domain, &has_no_new_privs);
+  wait_until_thread_sleeps(&waiting_tid);
+}
+
+static void start_landlock_thread(void) { start_landlock_thread_with(true); }
+
+static void start_privileged_landlock_thread(void) { start_landlock_thread_with(false); }
+
+/* The change of user makes the process not dumpable. */
+static void start_landlock_thread_as_other_user(void) {
+  EXPECT(setuid(54321) == 0);
+  start_landlock_thread();
 }
 
 static void enter_mount_namespace(void) {
@@ -203,6 +213,8 @@ static const struct {
     {"landlock", enter_landlock_domain_with_no_new_privs},
     {"privileged_landlock", enter_landlock_domain},
     {"landlock_thread", start_landlock_thread},
+    {"privileged_landlock_thread", start_privileged_landlock_thread},
+    {"landlock_thread_not_dumpable", start_landlock_thread_as_other_user},
     {"hidden_directory", hide_directory},
     {"read_only_mount", make_mount_read_only},
     {"removed_mount", remove_mount},

@@ -11,7 +11,9 @@ PROGRAMS_WITH_OWN_TEST = {
     "mapped_writers",
     "paged_shared_memory",
     "refused_state",
+    "remote_files",
     "standard_streams",
+    "swapped_memory",
 }
 PROGRAM_NAMES = sorted({path.stem for path in Path(__file__).parent.glob("*.c")})
 
@@ -36,6 +38,8 @@ EXPECTED_REFUSALS = {
     "landlock": r"the process has Landlock rules",
     "privileged_landlock": r"the process has Landlock rules",
     "landlock_thread": r"thread \d+ has Landlock rules",
+    "privileged_landlock_thread": r"thread \d+ has Landlock rules",
+    "landlock_thread_not_dumpable": r"thread \d+ has Landlock rules",
     "hidden_directory": r"a mount namespace that differs at /.*/hidden,",
     "read_only_mount": r"a mount namespace that differs at /dev,",
     "removed_mount": r"a mount namespace that differs at /sys,",
@@ -109,3 +113,20 @@ def test_external_pager_is_refused_in_a_nested_fork(shared_pool, tmp_path, case,
 def test_paged_shared_memory_stays_shared(shared_pool, tmp_path):
     alias_fork_id = run_program(shared_pool, tmp_path, "paged_shared_memory").split()[-1]
     assert "corrupt" not in read_logs(shared_pool, [alias_fork_id])
+
+
+def test_write_that_a_remote_file_system_hides_is_never_read(create_pool, tmp_path):
+    pool = create_pool(3, settings={"standby": False})
+    run_program(pool, tmp_path, "remote_files", "hidden_write")
+
+
+def test_stalled_file_server_fails_the_fork(shared_pool, tmp_path):
+    run_program(shared_pool, tmp_path, "remote_files", "stalled_server")
+    run_program(shared_pool, tmp_path, "second_fork")
+
+
+def test_swapped_pages_are_not_zero_pages(shared_pool, tmp_path):
+    if len(Path("/proc/swaps").read_text().splitlines()) < 2:
+        pytest.skip("this machine has no swap space")
+    output = run_program(shared_pool, tmp_path, "swapped_memory")
+    assert re.search(r"swapped pages: [1-9]\d* [1-9]", output), output

@@ -1,17 +1,12 @@
 /* The kernel does not wait for a missing page when it locks a priority-inheriting mutex, or when it
  * releases the robust mutexes of an exiting thread. */
-#include <semaphore.h>
-
-#include "state.h"
+#include "mutex_threads.h"
 
 /* Far enough apart that no other fault prefetches a mutex. */
 enum { kSpacingBytes = 8 * kMebibyte, kSize = 3 * kSpacingBytes };
 enum { kRobustIndex = 1, kInheritingIndex = 2 };
 
 static char* memory;
-static sem_t is_locked, may_exit;
-static atomic_int waiter_tid;
-static pthread_t owner, waiter;
 
 static pthread_mutex_t* get_mutex(size_t index) {
   return (pthread_mutex_t*)(memory + index * kSpacingBytes);
@@ -22,12 +17,6 @@ static void* hold_mutexes(void* argument) {
   EXPECT(pthread_mutex_lock(get_mutex(kInheritingIndex)) == 0);
   sem_post(&is_locked);
   EXPECT(sem_wait(&may_exit) == 0 && pthread_mutex_unlock(get_mutex(kInheritingIndex)) == 0);
-  return argument;
-}
-
-static void* wait_for_mutex(void* argument) {
-  waiter_tid = gettid();
-  EXPECT(pthread_mutex_lock(get_mutex(kInheritingIndex)) == 0);
   return argument;
 }
 
@@ -54,11 +43,6 @@ static void* initialize_mutexes(void* argument) {
 int main(void) {
   memory = map_memory(kSize, MAP_PRIVATE, -1);
   EXPECT(pthread_join(start_thread(initialize_mutexes, NULL), NULL) == 0);
-  sem_init(&is_locked, 0, 0);
-  sem_init(&may_exit, 0, 0);
-  owner = start_thread(hold_mutexes, NULL);
-  sem_wait(&is_locked);
-  waiter = start_thread(wait_for_mutex, NULL);
-  wait_until_thread_sleeps(&waiter_tid);
+  start_owner_and_waiter(hold_mutexes, get_mutex(kInheritingIndex));
   fork_and_verify(verify);
 }

@@ -1,0 +1,128 @@
+#include "checkpoint/image_capture.h"
+
+#include <future>
+
+#include "checkpoint/confinement.h"
+#include "checkpoint/file_capture.h"
+#include "checkpoint/futex_pages.h"
+#include "checkpoint/landlock.h"
+#include "checkpoint/limits.h"
+#include "checkpoint/memory_layout.h"
+#include "checkpoint/platform.h"
+#include "checkpoint/process_capture.h"
+#include "checkpoint/refusal.h"
+#include "checkpoint/startup_pages.h"
+
+namespace flockfork {
+namespace {
+
+enum class Rounding { kInward, kOutward };
+
+RangeSet AlignHints(const std::vector<AddressRange>& hints, Rounding rounding) {
+  const bool is_inward = rounding == Rounding::kInward;
+  std::vector<AddressRange> ranges;
+  for (const AddressRange& hint : hints) {
+    if (hint.address > kUserAddressLimit || hint.size_bytes > kUserAddressLimit) continue;
+    const uint64_t start = (is_inward ? RoundUp : RoundDown)(hint.address, kPageSize);
+    const uint64_t end = (is_inward ? RoundDown : RoundUp)(hint.GetEnd(), kPageSize);
+    if (start < end) ranges.push_back({start, end - start});
+  }
+  return RangeSet(std::move(ranges));
+}
+
+absl::Status CheckSize(const proto::Descriptor& descriptor) {
+  if (descriptor.layout().page_count() > kMaxImagePageCount) {
+    return MakeRefusal("memory and open files span %d bytes, and the limit is %d",
+                       descriptor.layout().page_count() * kPageSize,
+                       kMaxImagePageCount * kPageSize);
+  }
+  if (descriptor.ByteSizeLong() > kMaxDescriptorBytes) {
+    return MakeRefusal("the descriptor has %d bytes, and the limit is %d",
+                       descriptor.ByteSizeLong(), kMaxDescriptorBytes);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+ImageCapture::ImageCapture(CaptureRequest request, const agent_protocol::Hello& hello,
+                           bool reads_flags)
+    : request_(std::move(request)),
+      hello_(hello),
+      reads_flags_(reads_flags),
+      scratch_ranges_(AlignHints(request_.scratch_ranges, Rounding::kInward)),
+      mappings_(request_.guest.pid, request_.trusts_file_timestamps) {
+  descriptor_.set_uid(request_.guest.uid);
+}
+
+CloneMemoryState ImageCapture::GetCloneMemoryState() const {
+  if (request_.get_clone_memory == nullptr) return {};
+  CloneMemoryState state = request_.get_clone_memory();
+  // A clone's code is anonymous memory. After execve(2), no userfaultfd is that of the process.
+  const GuestMapping* code = FindMapping(mappings_.GetMappings(), hello_.resume_address);
+  if (code == nullptr || code->file != nullptr) state.userfaultfds.clear();
+  return state;
+}
+
+absl::Status ImageCapture::CaptureUnfrozenState(const RegistrationProbe& probe) {
+  FF_RETURN_IF_ERROR(CheckProcessConfinement(request_.guest.pid));
+  FF_RETURN_IF_ERROR(DescribeProcessAttributes(request_.guest.pid, descriptor_));
+  MemoryFileTable memory_files;
+  CopyBudget budget;
+  FileCapture files(request_.guest, hello_.connection_fd, memory_files, budget, *image_);
+  FF_RETURN_IF_ERROR(files.ListFiles());
+  FF_RETURN_IF_ERROR(mappings_.ListMappings(reads_flags_));
+  CloneMemoryState clone_memory = GetCloneMemoryState();
+  unfetched_ranges_ = RangeSet(std::move(clone_memory.unfetched_ranges));
+  FF_RETURN_IF_ERROR(mappings_.CheckPagers(probe, clone_memory.userfaultfds));
+  mappings_.AddSharedMappings(scratch_ranges_, memory_files);
+
+  const TimePoint copy_start = Clock::now();
+  FF_RETURN_IF_ERROR(memory_files.CopyFiles(budget, *image_, descriptor_));
+  FF_RETURN_IF_ERROR(mappings_.CopyUnfrozenMemory(memory_files, unfetched_ranges_, budget));
+  copy_duration_ = Clock::now() - copy_start;
+  return files.DescribeFiles(descriptor_);
+}
+
+absl::Status ImageCapture::DescribeImage(const std::shared_ptr<SnapshotProcess>& snapshot) {
+  const TimePoint deadline = request_.deadline;
+  const bool is_clone = request_.get_clone_memory != nullptr;
+  FF_RETURN_IF_ERROR(snapshot->Open(request_.guest, descriptor_, is_clone, deadline));
+  FF_RETURN_IF_ERROR(CheckLandlock(request_.guest, descriptor_, snapshot->GetPid(),
+                                   hello_.trampolines.syscall_address, deadline));
+  // The two steps use different fields of the mappings.
+  auto flags_result = std::async(std::launch::async,
+                                 [&] { return mappings_.AdoptSnapshotFlags(*snapshot, deadline); });
+  const absl::StatusOr<RangeSet> untouched_ranges =
+      FindUntouchedRanges(mappings_.GetMappings(), snapshot->GetPid(), unfetched_ranges_);
+  FF_ASSIGN_OR_RETURN(const bool has_all_memory, flags_result.get());
+  FF_RETURN_IF_ERROR(snapshot->CheckAlive(deadline));
+  if (!has_all_memory) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(untouched_ranges.status());
+
+  FF_RETURN_IF_ERROR(DescribeLayout(snapshot, untouched_ranges->Unite(scratch_ranges_)));
+  descriptor_.set_format_version(kDescriptorFormatVersion);
+  FF_ASSIGN_OR_RETURN(*descriptor_.mutable_platform(), GetGuestPlatform(request_.guest.pid));
+  is_complete_ = true;
+  return CheckSize(descriptor_);
+}
+
+absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>& snapshot,
+                                          const RangeSet& zero_ranges) {
+  const std::vector<GuestMapping>& mappings = mappings_.GetMappings();
+  DescribeMemory(mappings, snapshot, zero_ranges, *image_, descriptor_);
+  FF_RETURN_IF_ERROR(image_->CopySmallFiles());
+  RemoveUnwritableFutexPages(mappings, descriptor_);
+
+  const auto translate = [&](const RangeSet& ranges) {
+    return image_->TranslateRanges(ranges.Subtract(zero_ranges).GetRanges());
+  };
+  proto::ImageLayout& layout = *descriptor_.mutable_layout() = image_->GetLayout();
+  *layout.mutable_prefetch_runs() =
+      translate(AlignHints(request_.prefetch_ranges, Rounding::kOutward));
+  *layout.mutable_startup_runs() =
+      translate(PredictStartupRanges(mappings, descriptor_, *snapshot));
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+
+#include "checkpoint/agent_protocol.h"
+#include "checkpoint/capture_request.h"
+#include "checkpoint/frozen_image.h"
+#include "checkpoint/mapping_capture.h"
+
+namespace flockfork {
+
+// The steps of one capture that read the guest's files and memory. Each can block on a file system,
+// so this object owns all that they use. Call them in order.
+class ImageCapture {
+ public:
+  // With `reads_flags` the pause is longer, and covers memory that fork(2) omits.
+  ImageCapture(CaptureRequest request, const agent_protocol::Hello& hello, bool reads_flags);
+
+  // Before the pause. Affects speed only.
+  void OpenMappedFiles() { mappings_.OpenMappedFiles(); }
+
+  // While all threads are stopped: describes the open files, and copies what fork(2) does not
+  // freeze.
+  absl::Status CaptureUnfrozenState(const RegistrationProbe& probe);
+
+  // After the pause: completes the descriptor and the image. Does neither if `snapshot` lacks
+  // memory, in which case the capture must be repeated with `reads_flags`.
+  absl::Status DescribeImage(const std::shared_ptr<SnapshotProcess>& snapshot);
+
+  proto::Descriptor& GetDescriptor() { return descriptor_; }
+  Duration GetCopyDuration() const { return copy_duration_; }
+  // Returns null unless DescribeImage has completed the image.
+  std::unique_ptr<FrozenImage> TakeImage() { return is_complete_ ? std::move(image_) : nullptr; }
+
+ private:
+  CloneMemoryState GetCloneMemoryState() const;
+  absl::Status DescribeLayout(const std::shared_ptr<SnapshotProcess>& snapshot,
+                              const RangeSet& zero_ranges);
+
+  const CaptureRequest request_;
+  const agent_protocol::Hello hello_;
+  const bool reads_flags_;
+  const RangeSet scratch_ranges_;
+  MappingCapture mappings_;
+  RangeSet unfetched_ranges_;
+  proto::Descriptor descriptor_;
+  std::unique_ptr<FrozenImage> image_ = std::make_unique<FrozenImage>();
+  Duration copy_duration_{};
+  bool is_complete_ = false;
+};
+
+}  // namespace flockfork

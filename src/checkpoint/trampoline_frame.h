@@ -1,0 +1,17 @@
+// Constants that trampolines.S and thread_query.cc share. The assembler can use only macros.
+#pragma once
+
+// The queries' results, as offsets into the RecoveryFrame at %rsp.
+#define FF_FRAME_SIGNAL_STACK 120
+#define FF_FRAME_CLEAR_TID_ADDRESS 144
+#define FF_FRAME_SECUREBITS 152
+#define FF_FRAME_LANDLOCK_RESULT 160
+// Its inputs.
+#define FF_FRAME_PEER_PID 168
+#define FF_FRAME_LANDLOCK_RIGHTS 176
+
+// SIGURG: it is ignored by default, and its handlers expect spurious deliveries.
+#define FF_QUERY_STOP_SIGNAL 23
+
+// The kernel's limit of Landlock layers in one domain.
+#define FF_MAX_LANDLOCK_LAYER_COUNT 16

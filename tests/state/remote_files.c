@@ -1,0 +1,73 @@
+/* Maps or opens a file of a FUSE file system, which stands in for any that has a server.
+ * "hidden_write": a write after the fork that sets no timestamp never reaches the clone.
+ * "stalled_server": ff_fork fails, and does not hang, while the server is stopped. */
+#define FUSE_USE_VERSION 35
+#include <fuse.h>
+#include <fuse_lowlevel.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+
+#include "state.h"
+
+/* Above the size that the capture copies in any case. */
+enum { kSize = 24 * kMebibyte };
+static char* contents;
+static char* mapping;
+
+static int get_attributes(const char* path, struct stat* status, struct fuse_file_info* file) {
+  (void)file;
+  status->st_mode = strcmp(path, "/") == 0 ? S_IFDIR | 0755 : S_IFREG | 0644;
+  status->st_nlink = 1;
+  status->st_size = kSize;
+  return 0;
+}
+
+static int read_contents(const char* path, char* buffer, size_t size, off_t offset,
+                         struct fuse_file_info* file) {
+  (void)path, (void)file;
+  memcpy(buffer, contents + offset, size);
+  return (int)size;
+}
+
+static pid_t start_server(void) {
+  static const struct fuse_operations kOperations = {.getattr = get_attributes,
+                                                     .read = read_contents};
+  EXPECT(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0);
+  char* arguments[] = {"remote_files", NULL};
+  struct fuse_args options = FUSE_ARGS_INIT(1, arguments);
+  struct fuse* server = fuse_new(&options, &kOperations, sizeof kOperations, NULL);
+  EXPECT(server != NULL && mkdir("mount", 0755) == 0 && fuse_mount(server, "mount") == 0);
+  const pid_t pid = fork();
+  if (pid == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    contents = map_memory(kSize, MAP_PRIVATE, -1);
+    fill_pattern(contents, kSize, 1);
+    _exit(fuse_loop(server));
+  }
+  EXPECT(close(fuse_session_fd(fuse_get_session(server))) == 0);
+  return pid;
+}
+
+static void write_through_mapping(void) {
+  fill_pattern(map_memory(kSize, MAP_SHARED, open("mount/data", O_RDWR)), kSize, 2);
+}
+
+static void verify_mapping(void) { EXPECT(has_pattern(mapping, kSize, 1)); }
+
+int main(int argument_count, char** arguments) {
+  EXPECT(argument_count == 2);
+  const pid_t server_pid = start_server();
+  const int fd = open("mount/data", O_RDONLY);
+  if (strcmp(arguments[1], "hidden_write") == 0) {
+    mapping = map_memory(kSize, MAP_PRIVATE, fd);
+    EXPECT(close(fd) == 0);
+    fork_change_and_verify(write_through_mapping, verify_mapping);
+  } else {
+    EXPECT(kill(server_pid, SIGSTOP) == 0 && waitpid(server_pid, NULL, WUNTRACED) == server_pid);
+    ff_cluster* cluster = NULL;
+    EXPECT(ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 2000}, &cluster) ==
+           -ETIMEDOUT);
+    puts(ff_get_last_error());
+  }
+  EXPECT(kill(server_pid, SIGKILL) == 0);
+}

@@ -1,0 +1,43 @@
+/* Pages that are swapped out in the parent are not zero pages. Prints whether they were swapped. */
+#include <stdint.h>
+
+#include "state.h"
+
+enum { kPrivate, kOmittedFromFork, kShared, kMappingCount };
+enum { kSize = 20 * kMebibyte };
+static char* mappings[kMappingCount];
+
+static size_t count_swapped_pages(const char* memory) {
+  static uint64_t entries[kSize / kPageSize];
+  const int fd = open("/proc/self/pagemap", O_RDONLY);
+  const off_t offset = (off_t)((uintptr_t)memory / kPageSize * sizeof entries[0]);
+  EXPECT(pread(fd, entries, sizeof entries, offset) == sizeof entries && close(fd) == 0);
+  size_t page_count = 0;
+  for (size_t index = 0; index < kSize / kPageSize; ++index) page_count += entries[index] >> 62 & 1;
+  return page_count;
+}
+
+static void overwrite_memory(void) {
+  for (int index = 0; index < kMappingCount; ++index) fill_pattern(mappings[index], kSize, 9);
+}
+
+static void verify(void) {
+  for (int index = 0; index < kMappingCount; ++index) {
+    EXPECT(has_pattern(mappings[index], kSize, index));
+  }
+}
+
+int main(void) {
+  for (int index = 0; index < kMappingCount; ++index) {
+    mappings[index] = map_memory(kSize, index == kShared ? MAP_SHARED : MAP_PRIVATE, -1);
+    fill_pattern(mappings[index], kSize, index);
+  }
+  EXPECT(madvise(mappings[kOmittedFromFork], kSize, MADV_DONTFORK) == 0);
+  for (int index = 0; index < kMappingCount; ++index) {
+    EXPECT(madvise(mappings[index], kSize, MADV_PAGEOUT) == 0);
+  }
+  const size_t private_count = count_swapped_pages(mappings[kPrivate]);
+  const size_t omitted_count = count_swapped_pages(mappings[kOmittedFromFork]);
+  fork_change_and_verify(overwrite_memory, verify);
+  printf("swapped pages: %zu %zu\n", private_count, omitted_count);
+}
