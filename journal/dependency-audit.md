@@ -52,11 +52,32 @@ All are from reading, and none was reproduced.
 | gRPC deadlines | `doc/statuscodes.md` | Every unary call has a deadline, and every stream a timeout or a probe; a message is taken as undelivered only on codes that imply it |
 | Interposed symbols | `ssl_transport_security.cc` and the users of `gpr_cpu_*` in v1.51.1 | gRPC frees each decoded key and certificate once; the CPU index stays below the count |
 
-These were read against the model's knowledge of the interfaces, without opening their source:
-`clone3`, ptrace, rseq, capabilities and securebits, `UFFDIO_COPY` and `UFFDIO_CONTINUE`, `UDP_GRO`, the
-multicast options, and AES-GCM's nonce rule. For the last: each key is derived by HKDF from a random
-96-bit sender ID, the nonce is a counter, control messages change the key before it wraps, a stream
-aborts before it wraps, and page digests are whole SHA-256 values.
+## Second reading
+
+The first reading checked the rows below from memory. A second model, which had not written the code
+either, repeated them with the sources open: Debian's Linux 6.12.124, `include/linux/rseq_entry.h` of
+the rewritten rseq code (commit 05b44aef709c), signal(7) of man-pages 6.03, and IPsec-MB 1.3.
+
+| Area | Source | What agrees |
+|---|---|---|
+| `clone3` | `copy_clone_args_from_user`, `clone3_args_valid`, `alloc_pid` | One `set_tid` entry names the innermost namespace; init exists first; threads have no exit signal and are created before privileges are dropped |
+| ptrace | `kernel/ptrace.c`, `syscall_get_nr` | Any stop cancels an interrupt; a detach wakes the thread through the signal path, which restarts its call; `PTRACE_GETSIGMASK` gives the saved mask inside `ppoll` and `sigsuspend`; a call's number is the low half of `orig_rax` |
+| Restarted calls | `fs/select.c`, `fs/eventpoll.c`, `hrtimer_nanosleep`, signal(7) | Which calls use a restart block, and which fail with `EINTR` after a stop |
+| rseq | `kernel/rseq.c`, `rseq_update_user_cs` | The test for "inside the sequence"; registration with the recorded length and signature. The rewritten code looks at a sequence only after an interrupt from user mode, so the daemon's own abort is necessary there too |
+| `UFFDIO_COPY`, `UFFDIO_CONTINUE` | `fs/userfaultfd.c` | `EAGAIN` precedes `ESRCH`; a partial copy fails with `EAGAIN` and reports its length |
+| UDP segmentation | `udp_send_skb` | 64 segments are within the limit of 128; the three errors that the fallback covers |
+| Multicast | `net/ipv4/igmp.c` | The membership limit is per socket, and each group has its own |
+| AES-GCM | `intel-ipsec-mb.h`, `gcm_vaes_avx512.inc` | The entry point takes a 12-byte nonce. Each key is derived from a random 96-bit sender ID and has one counter; control messages change the key before it wraps, and a stream aborts |
+
+| Mismatch, all from reading | Effect | Outcome |
+|---|---|---|
+| `init_mb_mgr_auto` reports a CPU without AES-NI only through `imb_get_errno` | The first fork would call a null pointer | The daemon refuses to start |
+| `io_getevents` fails with `EINTR` after a stop, which signal(7) omits | A parent's thread saw the error | It is restarted |
+| Sending a stop signal discards every pending `SIGCONT`, and the restorer stops itself with `SIGSTOP` | A blocked, pending `SIGCONT` does not reach a clone | Documented |
+| The multicast TTL is 1 by default | Multicast crosses no router | Documented |
+
+None gives wrong data. The etcd and gRPC rows of the first reading were checked only against the
+code's constants and call sites. Capabilities and securebits remain checked from memory.
 
 Not read: the transport's state machines, the coordinator's takeover, XSAVE and vDSO handling, libfuse,
 `src/map` and the guest library. Nothing ran on the minimum kernel.
