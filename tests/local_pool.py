@@ -108,13 +108,14 @@ class LocalPool:
     def inject_fault(self, host: str, action: str) -> None:
         self.run_command("local", "fault", host, action)
 
-    def run_etcdctl(self, store: str, *arguments: Argument) -> str:
+    def run_etcdctl(self, store: str, *arguments: Argument, **options: Any) -> str:
         """Returns the output of `etcdctl arguments...` against the etcd member `store`."""
         address = {row["host"]: row["address"] for row in self.read_json("local", "status")}[store]
         files = self.directory / store
         command = ["etcdctl", f"--endpoints=https://{address}:2379", f"--cacert={files}/ca.crt"]
         command += [f"--cert={files}/host.crt", f"--key={files}/host.key", "--command-timeout=60s"]
-        return str(self.run_command("local", "exec", store, "--", *command, *arguments).stdout)
+        result = self.run_command("local", "exec", store, "--", *command, *arguments, **options)
+        return str(result.stdout)
 
     def set_link(self, host: str, **options: Argument) -> None:
         self.run_command("local", "link", host, *_format_flags(options))
