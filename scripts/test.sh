@@ -4,7 +4,7 @@
 # Usage: scripts/test.sh [STAGE...]
 #
 # The stages are lint, unit, sanitize, fuzz and pool; the default is all of them. Every selected
-# stage runs even if an earlier one fails. The pool stage needs root, and uses sudo otherwise.
+# stage runs even if an earlier one fails. The tests need root, and use sudo otherwise.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/job-count.sh
@@ -12,9 +12,22 @@ source scripts/job-count.sh
 readonly ALL_STAGES=(lint unit sanitize fuzz pool)
 readonly FUZZ_SECONDS=10
 
+# Runs a command as root, and gives the files that it leaves in build directory $1 to the caller.
+run_as_root() {
+  local directory=$1 exit_status=0
+  shift
+  if ((EUID == 0)); then
+    "$@"
+    return
+  fi
+  sudo "$@" || exit_status=$?
+  sudo chown --recursive "$(id --user):$(id --group)" "$directory"
+  return "$exit_status"
+}
+
 run_unit_tests() {
-  ctest --test-dir "$1" --parallel "$FLOCKFORK_JOB_COUNT" --timeout 900 --output-on-failure \
-    --no-tests=error
+  run_as_root "$1" ctest --test-dir "$1" --parallel "$FLOCKFORK_JOB_COUNT" --timeout 900 \
+    --output-on-failure --no-tests=error
 }
 
 run_lint_stage() { scripts/lint.sh; }
@@ -47,9 +60,8 @@ run_fuzz_stage() {
 run_pool_stage() {
   # Debian's modules belong to /usr/bin/python3, which need not be the python3 in PATH. Each worker
   # runs a pool of several daemons. Root must leave no cache files in the user's checkout.
-  local command=(env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -p no:cacheprovider
-    --numprocesses $((FLOCKFORK_JOB_COUNT / 6)) --durations 10)
-  if ((EUID == 0)); then "${command[@]}"; else sudo "${command[@]}"; fi
+  run_as_root build env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -p no:cacheprovider \
+    --numprocesses $((FLOCKFORK_JOB_COUNT / 6)) --durations 10
 }
 
 stages=("$@")
