@@ -27,7 +27,7 @@ dt, p, th { color: gray; font-size: 0.9em; }
 dd { margin: 0; font-size: 1.2em; }
 table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums; }
 th, td { padding: 0.15em 1em 0.15em 0; text-align: left; border-bottom: 1px solid #8883; }
-td:not(:last-child) { white-space: nowrap; }
+th, td:not(:last-child) { white-space: nowrap; }
 svg text { font-size: 11px; fill: currentColor; }
 polyline { fill: none; }
 rect { shape-rendering: crispEdges; }
