@@ -1,6 +1,7 @@
 # `cmake --build BUILD --target package` writes BUILD/flockfork_VERSION_amd64.deb.
 install(FILES flockfork-store.service flockforkd.service DESTINATION lib/systemd/system)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/flockfork)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/flockfork)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME flockfork)
