@@ -69,7 +69,7 @@ def describe_fork(report: JsonObject, inspection: JsonObject) -> JsonObject:
         )
     for name in ("idle_fault_ms", "loaded_fault_ms"):
         if clones[0].get(name):
-            figures[name] = summarize_values(clones[0].pop(name))
+            figures[name] = summarize_values(clones[0][name])
     return figures
 
 

@@ -37,6 +37,8 @@ class PeerIo {
   // Sends `datagrams`, cut every `datagram_size` bytes. They may be lost.
   virtual void SendBatch(Endpoint destination, std::span<const std::byte> datagrams,
                          size_t datagram_size) = 0;
+  // What this host has sent, in all sessions, and its network interface has yet to transmit.
+  virtual size_t GetSendQueueBytes() const = 0;
   virtual void SetMulticastMembership(bool is_member) = 0;
   virtual void SubmitTask(Task task) = 0;
   // Unique among all senders of a generation: a repeated ID would repeat nonces.

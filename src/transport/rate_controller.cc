@@ -15,11 +15,7 @@ constexpr double kReferenceRate = 125e6;
 
 constexpr Duration kMaxJitterAllowance = 3ms;
 constexpr double kBackgroundTargetShare = 0.75;
-// The start overshoots by a few steps, so they are small where intervals are short enough to afford
-// it.
-constexpr double kStartGrowthPerSecond = 12;
-constexpr double kMinStartGrowth = 0.15;
-constexpr double kMaxStartGrowth = 0.4;
+constexpr double kStartGrowth = 0.4;
 constexpr double kMaxGrowth = 0.2;
 constexpr double kProbeAcceleration = 0.003;
 constexpr double kCapacityGain = 0.3;
@@ -94,10 +90,10 @@ void RateController::UpdateCapacity(const RateSample& sample) {
   } else if (!has_queue && is_rate_limited && is_delivered) {
     // An empty queue does not show how much capacity is free, so the probe accelerates.
     const double count = ++probe_count_;
-    const double start_growth = std::clamp(kStartGrowthPerSecond * ToSeconds(sample.interval),
-                                           kMinStartGrowth, kMaxStartGrowth);
-    capacity_ *= 1 + (is_starting_ ? start_growth
-                                   : std::min(kProbeAcceleration * count * count, kMaxGrowth));
+    const double probe_growth = capacity_ * (1 + kMaxGrowth) < link_capacity_
+                                    ? kMaxGrowth
+                                    : std::min(kProbeAcceleration * count * count, kMaxGrowth);
+    capacity_ *= 1 + (is_starting_ ? kStartGrowth : probe_growth);
   } else {
     probe_count_ /= 2;
   }
@@ -109,10 +105,9 @@ void RateController::UpdateCapacity(const RateSample& sample) {
 }
 
 void RateController::AbortStart() {
-  // There is no step to undo yet, and hosts that are restoring a clone report delays of their own.
-  if (capacity_ <= kInitialRate) return;
+  if (!is_starting_ || capacity_ <= kInitialRate) return;  // There is no step to undo.
   is_starting_ = false;
-  capacity_ = std::clamp(peak_received_rate_, capacity_ / 2, capacity_ / (1 + kMinStartGrowth));
+  capacity_ = std::clamp(peak_received_rate_, capacity_ / (1 + kStartGrowth), capacity_ * 0.9);
   link_capacity_ = rate_ = capacity_;
 }
 

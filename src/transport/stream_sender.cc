@@ -77,6 +77,11 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   }
   if (!wakeup.IsDue(pacer_.GetSendTime())) return false;
 
+  const bool is_uplink_full = IsUplinkFull();
+  if (is_uplink_full) {
+    flow_controller_.GetRateController().AbortStart();
+    pacer_.ResumeAfterIdle(context_.now);
+  }
   size_t sent_bytes = 0;
   // Repairs for one member must not starve the others of blocks.
   const bool is_repair_due = !has_block || 2 * interval_.repair_bytes <= interval_.paced_bytes;
@@ -90,9 +95,21 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
     sent_bytes = SendNextBlock();
     last_paced_time_ = context_.now;
   }
-  pacer_.Charge(sent_bytes, rate, context_.now);
+  pacer_.Charge(sent_bytes, is_uplink_full ? rate / 2 : rate, context_.now);
   interval_.paced_bytes += sent_bytes;
   return true;
+}
+
+// The sender's own queue is visible without waiting for feedback, so it never grows much beyond the
+// delay target. A full one only halves the rate, or other streams could block this one entirely.
+bool StreamSender::IsUplinkFull() const {
+  if (kind_ != DatagramKind::kGroupStream) return false;
+  const Competition competition =
+      context_.io.GetLinkUsage().uplink.GetCompetition(log_.GetStreamId(), context_.now);
+  const double total_rate = flow_controller_.GetRate() +
+                            static_cast<double>(competition.stream_count) * competition.max_rate;
+  return GetTransmissionTime(context_.io.GetSendQueueBytes(), total_rate) >
+         flow_controller_.GetDelayTarget() * 3 / 2;
 }
 
 size_t StreamSender::SendNextBlock() {

@@ -70,6 +70,7 @@ class StreamSender {
   void FillPipeline();
   // Sends one block or repair, or returns false.
   bool SendNext(Wakeup& wakeup);
+  bool IsUplinkFull() const;
   size_t SendNextBlock();
   void EndControlInterval();
   void ProbeLaggingMembers(Wakeup& wakeup);

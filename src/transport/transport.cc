@@ -194,6 +194,8 @@ class UdpSession final : public Session, private PeerIo {
         datagram_size);
   }
 
+  size_t GetSendQueueBytes() const override { return transport_.socket_.GetSendQueueBytes(); }
+
   void SetMulticastMembership(bool is_member) override {
     if (multicast_socket_) GetLoop().UnwatchDescriptor(multicast_socket_->GetFd());
     multicast_socket_.reset();
@@ -227,9 +229,7 @@ class UdpSession final : public Session, private PeerIo {
 
   HostLinkUsage& GetLinkUsage() override { return transport_.link_usage_; }
 
-  static size_t GetWorkerCount() {
-    return std::clamp(GetUsableCoreCount(), 2U, kMaxWorkerCount);
-  }
+  static size_t GetWorkerCount() { return std::clamp(GetUsableCoreCount(), 2U, kMaxWorkerCount); }
 
   UdpTransport& transport_;
   const GenerationTag tag_;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <ifaddrs.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
@@ -167,6 +168,12 @@ bool UdpSocket::ReceiveBatches(Bytes& buffer,
     handle_batch(batch);
   }
   return count == kReceiveMessageCount;
+}
+
+size_t UdpSocket::GetSendQueueBytes() const {
+  int size_bytes = 0;
+  FF_CHECK(ioctl(fd_.Get(), SIOCOUTQ, &size_bytes) == 0);
+  return size_bytes;
 }
 
 absl::StatusOr<Endpoint> UdpSocket::GetLocalEndpoint() const {

@@ -37,6 +37,9 @@ class UdpSocket {
   // scratch space.
   bool ReceiveBatches(Bytes& buffer, absl::FunctionRef<void(const ReceivedBatch&)> handle_batch);
 
+  // The memory of the datagrams that wait in the interface's queue.
+  size_t GetSendQueueBytes() const;
+
   int GetFd() const { return fd_.Get(); }
   absl::StatusOr<Endpoint> GetLocalEndpoint() const;
 

@@ -76,8 +76,18 @@ TEST_P(DistributionTest, StreamWaitsWhileHostsKeepJoining) {
   scenario_.image_mib = 16;
   scenario_.open_interval = 20ms;
   const Figures figures = RunToCompletion();
-  EXPECT_EQ(figures.server_counters.repair_bytes + figures.clone_counters.repair_bytes, 0);
+  // The server repairs, or a helper sends, whatever a late host has missed.
+  EXPECT_EQ(figures.server_counters.repair_bytes, 0);
+  EXPECT_EQ(figures.clone_counters.unicast_payload_bytes, 0);
   EXPECT_EQ(figures.clone_counters.forwarded_bytes == 0, GetParam());
+}
+
+TEST_P(DistributionTest, FaultsDoNotQueueBehindPrefetch) {
+  GetLink().bytes_per_second = 125e6;
+  scenario_.image_mib = 128;
+  scenario_.workload = Workload::kProbe;
+  scenario_.simulation.options.is_prefetch_enabled = false;
+  EXPECT_LE(RunToCompletion().p99_fault_latency, 0.005);
 }
 
 TEST_P(DistributionTest, SiblingsRepairOnePercentLoss) {

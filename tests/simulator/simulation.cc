@@ -140,6 +140,13 @@ void Participant::SendBatch(Endpoint destination, std::span<const std::byte> dat
   simulation_.network_.Send(host_, hosts, is_multicast, datagrams, datagram_size);
 }
 
+size_t Participant::GetSendQueueBytes() const {
+  const Network::Port& port = simulation_.GetPort(host_);
+  const Duration delay =
+      std::max(Duration{}, port.uplink_idle_time - simulation_.events_.GetTime());
+  return static_cast<size_t>(ToSeconds(delay) * port.link.bytes_per_second);
+}
+
 void Participant::SubmitTask(Task task) {
   const auto finish_at = [this](TimePoint time, Task task) {
     simulation_.ScheduleOnHost(host_, time, [this, task = std::move(task)]() mutable {

@@ -88,6 +88,7 @@ class Participant final : private PeerIo, private PageStore {
  private:
   void SendBatch(Endpoint destination, std::span<const std::byte> datagrams,
                  size_t datagram_size) override;
+  size_t GetSendQueueBytes() const override;
   void SetMulticastMembership(bool is_member) override { is_in_multicast_group_ = is_member; }
   void SubmitTask(Task task) override;
   SenderId GenerateSenderId() override;
