@@ -22,12 +22,17 @@ FLOCKFORK_POOL=$(mktemp --directory --tmpdir=/dev/shm)
 export FLOCKFORK_POOL PATH=$PWD/build/bin:$PATH
 trap 'flockfork local down && rm -r "$FLOCKFORK_POOL"' EXIT
 
+# Prints the time, in hundredths of a second, that this machine's CPUs have not been idle.
+read_busy_time() { awk '$1 == "cpu" { print $2 + $3 + $4 + $7 + $8 }' /proc/stat; }
+
 # Prints the JSON output of the command after $1 on one line, labelled with $1.
 run_step() {
-  local label=$1 output
+  local label=$1 output initial_busy_time
   shift
+  initial_busy_time=$(read_busy_time)
   output=$("$@") || exit_status=1
-  echo "{\"$label\": $(tr --delete '\n' <<<"$output" | tr --squeeze-repeats ' ')}"
+  echo "{\"$label\": $(tr --delete '\n' <<<"$output" | tr --squeeze-repeats ' ')," \
+    "\"machine_cpu_seconds\": $((($(read_busy_time) - initial_busy_time) / 100))}"
 }
 
 run_load() {

@@ -53,13 +53,14 @@ write_host_files() {
     --set data_directory=data "$@" "${settings[@]}" "$host_name=$address"
 }
 
-# Starts the command after $1 in the background, unless its previous run still holds the lock.
+# Starts the command after $1 in the background, unless its previous run still holds the lock. The
+# command leads a session, whose CPU weight an etcd member raises.
 start_service() {
   local service_name=$1
   shift
   # shellcheck disable=SC2016  # The inner shell expands these.
   setsid --fork flock --nonblock --close "$data_directory/$service_name.lock" \
-    sh -c 'echo $$ >"$0" && exec "$@"' "$data_directory/$service_name.pid" "$@" \
+    setsid sh -c 'echo $$ >"$0" && exec "$@"' "$data_directory/$service_name.pid" "$@" \
     </dev/null >>"$log_directory/$service_name.log" 2>&1
 }
 

@@ -85,6 +85,7 @@ absl::Status CloneRecruiter::AdvanceTo(Stage goal) {
       FF_RETURN_IF_ERROR(RetryAfterShortage());
       continue;
     }
+    if (candidates_.empty()) ReconnectSlowHosts();  // Otherwise a spare has been asked.
     if (goal == Stage::kRestored) StartRestores();
     client_.Poll(std::min(request_.deadline, Clock::now() + kPollInterval));
   }
@@ -181,6 +182,24 @@ void CloneRecruiter::StartReservation() {
                                                  .id = GenerateRandom<uint64_t>(),
                                                  .call_start_time = Clock::now()});
   candidates_.pop_front();
+  SendReservation(reservation);
+}
+
+// Once for each host, because a host that is merely slow would otherwise never finish a handshake.
+void CloneRecruiter::ReconnectSlowHosts() {
+  for (auto reservation = reservations_.begin(); reservation != reservations_.end();
+       ++reservation) {
+    if (reservation->stage != Stage::kReserving || !IsSlow(*reservation, Clock::now()) ||
+        std::exchange(reservation->is_connection_checked, true) ||
+        !context_.channels.DropConnectingChannel(reservation->candidate.host)) {
+      continue;
+    }
+    client_.CancelCall(reservation->call_id);
+    SendReservation(reservation);
+  }
+}
+
+void CloneRecruiter::SendReservation(ReservationIterator reservation) {
   proto::ReserveCloneRequest request;
   request.set_reservation_id(reservation->id);
   request.set_memory_bytes(request_.memory_bytes);
@@ -189,7 +208,7 @@ void CloneRecruiter::StartReservation() {
                                                        : reservation->candidate.clone_count);
   request.set_lifetime_ms(
       ToMicroseconds(request_.deadline - Clock::now() + kReservationGracePeriod) / 1000);
-  client_.StartCall(
+  reservation->call_id = client_.StartCall(
       reservation->candidate.host, &Stub::AsyncReserveClone, request, request_.deadline + 1s,
       [this, reservation](const absl::Status& status, const proto::ReserveCloneReply& reply) {
         if (!status.ok() || reply.is_reserved()) {

@@ -55,6 +55,8 @@ class CloneRecruiter {
     uint64_t id = 0;
     Stage stage = Stage::kReserving;
     TimePoint call_start_time;
+    ControlClient::CallId call_id = 0;  // Of ReserveClone.
+    bool is_connection_checked = false;
   };
   using ReservationIterator = std::list<Reservation>::iterator;
 
@@ -72,6 +74,8 @@ class CloneRecruiter {
   absl::Status DescribeShortage(size_t available_count) const;
 
   void StartReservation();
+  void ReconnectSlowHosts();
+  void SendReservation(ReservationIterator reservation);
   void StartRestores();
   void FinishCall(ReservationIterator reservation, const absl::Status& status, Stage next_stage);
   void StartCancellation(const Reservation& reservation);

@@ -20,11 +20,14 @@ void ControlClient::Drain() {
 }
 
 void ControlClient::CancelCalls() {
-  for (const auto& call : calls_) {
-    call->is_cancelled = true;
-    call->context.TryCancel();
-  }
+  for (const auto& call : calls_) call->Cancel();
   Drain();
+}
+
+void ControlClient::CancelCall(CallId id) {
+  for (const auto& call : calls_) {
+    if (call->id == id) call->Cancel();
+  }
 }
 
 proto::CallHeader ControlClient::MakeHeader(const proto::HostReference& host) const {

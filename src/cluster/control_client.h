@@ -32,10 +32,13 @@ class ControlClient {
   ControlClient& operator=(const ControlClient&) = delete;
   ~ControlClient();
 
+  using CallId = uint64_t;
+
   // Sets the header of `request` and starts the call. `request` can be reused at once.
   template <typename Request, typename Reply>
-  void StartCall(const proto::HostReference& host, Method<Request, Reply> method, Request& request,
-                 TimePoint deadline, std::type_identity_t<Callback<Reply>> on_finish) {
+  CallId StartCall(const proto::HostReference& host, Method<Request, Reply> method,
+                   Request& request, TimePoint deadline,
+                   std::type_identity_t<Callback<Reply>> on_finish) {
     *request.mutable_header() = MakeHeader(host);
     auto call = std::make_unique<TypedCall<Reply>>();
     call->on_finish = std::move(on_finish);
@@ -43,7 +46,9 @@ class ControlClient {
     Stub stub(channels_.GetChannel(host));
     call->reader = (stub.*method)(&call->context, request, &queue_);
     call->reader->Finish(&call->reply, &call->status, static_cast<Call*>(call.get()));
+    call->id = ++last_call_id_;
     calls_.insert(std::move(call));
+    return last_call_id_;
   }
 
   // Waits until a call has finished or `deadline` passes, and runs the callbacks that are due.
@@ -52,14 +57,21 @@ class ControlClient {
   void Drain();
   // Ends the calls in progress without running their callbacks.
   void CancelCalls();
+  // The same for one call. Does not wait.
+  void CancelCall(CallId id);
 
  private:
   struct Call {
     virtual ~Call() = default;
     virtual void RunCallback() = 0;
+    void Cancel() {
+      is_cancelled = true;
+      context.TryCancel();
+    }
 
     grpc::ClientContext context;
     grpc::Status status;
+    CallId id = 0;
     bool is_cancelled = false;
   };
 
@@ -77,6 +89,7 @@ class ControlClient {
   ChannelPool& channels_;
   const std::string fork_id_;
   const uint64_t epoch_;
+  CallId last_call_id_ = 0;
   grpc::CompletionQueue queue_;
   absl::flat_hash_set<std::unique_ptr<Call>> calls_;
 };

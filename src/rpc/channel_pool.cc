@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
+#include <array>
 #include <thread>
 
 #include "base/machine.h"
@@ -24,6 +25,15 @@ constexpr int kKeepaliveTimeoutMs = 7000;
 // etcd closes a connection that pings more often than every 5 s.
 constexpr int kEtcdKeepaliveIntervalMs = 10000;
 
+// For both ends. A fixed window replaces gRPC's estimate of the bandwidth-delay product, whose
+// pings triple the packets and wake-ups of a small call. It allows 10 Gbit/s at a round trip of 3
+// ms.
+constexpr auto kFlowControlArguments = std::to_array<std::pair<const char*, int>>({
+    {GRPC_ARG_HTTP2_BDP_PROBE, 0},
+    {GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 4 << 20},
+    {GRPC_ARG_HTTP2_MAX_FRAME_SIZE, 1 << 20},
+});
+
 grpc::ChannelArguments MakeChannelArguments(int keepalive_interval_ms) {
   grpc::ChannelArguments arguments;
   arguments.SetSslTargetNameOverride(kPoolServerName);
@@ -41,7 +51,12 @@ grpc::ChannelArguments MakeChannelArguments(int keepalive_interval_ms) {
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   arguments.SetInt(GRPC_ARG_CLIENT_IDLE_TIMEOUT_MS, static_cast<int>(kIdleTimeout.count()));
+  for (const auto& [name, value] : kFlowControlArguments) arguments.SetInt(name, value);
   return arguments;
+}
+
+std::string GetControlEndpoint(const proto::HostReference& host) {
+  return absl::StrCat(host.address(), ":", host.control_port());
 }
 
 // The scheme ipv4: bypasses the resolver.
@@ -78,7 +93,7 @@ ChannelPool::ChannelPool(const grpc::SslCredentialsOptions& pem)
 }
 
 std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const proto::HostReference& host) {
-  const std::string endpoint = absl::StrCat(host.address(), ":", host.control_port());
+  const std::string endpoint = GetControlEndpoint(host);
   const std::lock_guard lock(mutex_);
   if (channels_.size() == kMaxCachedChannels && !channels_.contains(endpoint)) {
     channels_.erase(std::ranges::min_element(
@@ -108,6 +123,13 @@ void ChannelPool::StartConnecting(std::span<const proto::HostReference> hosts) {
   }
 }
 
+bool ChannelPool::DropConnectingChannel(const proto::HostReference& host) {
+  if (GetChannel(host)->GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_CONNECTING) return false;
+  const std::lock_guard lock(mutex_);
+  channels_.erase(GetControlEndpoint(host));
+  return true;
+}
+
 void ChannelPool::CloseIdleChannels() {
   const TimePoint idle_time = Clock::now() - kIdleTimeout;
   const std::lock_guard lock(mutex_);
@@ -135,6 +157,7 @@ absl::StatusOr<std::unique_ptr<grpc::Server>> ChannelPool::StartServer(
   // Frees the connections of clients that died between calls, when no keepalive runs.
   builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_IDLE_MS,
                              static_cast<int>(3 * kIdleTimeout.count()));
+  for (const auto& [name, value] : kFlowControlArguments) builder.AddChannelArgument(name, value);
   for (grpc::Service* service : services) builder.RegisterService(service);
   std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
   if (server == nullptr) {

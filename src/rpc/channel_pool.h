@@ -37,6 +37,10 @@ class ChannelPool {
   // calls many new hosts would otherwise spend one after another.
   void StartConnecting(std::span<const proto::HostReference> hosts);
 
+  // Drops the channel to `host` and returns true if it is still connecting. TCP repeats a lost SYN
+  // only after 1 s, and a new channel sends one at once.
+  bool DropConnectingChannel(const proto::HostReference& host);
+
   // Drops the channels that nobody has asked for in 60 s. Calls in progress continue.
   void CloseIdleChannels();
 

@@ -4,13 +4,20 @@
 #include <grpc/support/cpu.h>
 #include <grpc/support/log.h>
 #include <malloc.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
+
+#include "base/status.h"
 
 namespace {
 
 constexpr unsigned kReportedCoreCount = 2;
 constexpr int kMaxMallocArenas = 4;
+constexpr int kTcpRtoMinOption = 45;  // TCP_RTO_MIN_US of Linux 6.15.
+// Above the 40 ms for which a peer may delay an acknowledgement.
+constexpr int kMinRetransmissionTimeoutUs = 50'000;
 
 }  // namespace
 
@@ -20,6 +27,16 @@ constexpr int kMaxMallocArenas = 4;
 unsigned gpr_cpu_num_cores() { return kReportedCoreCount; }
 unsigned gpr_cpu_current_cpu() {
   return static_cast<unsigned>(sched_getcpu()) % kReportedCoreCount;
+}
+
+// gRPC calls this for each TCP socket, and has no public way to set further options. With the
+// kernel's default, one lost segment delays the start of a fork by 200 ms.
+absl::Status grpc_set_socket_low_latency(int fd, int low_latency) {  // NOLINT(*-identifier-naming)
+  setsockopt(fd, IPPROTO_TCP, kTcpRtoMinOption, &kMinRetransmissionTimeoutUs, sizeof(int));
+  if (setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &low_latency, sizeof low_latency) != 0) {
+    return flockfork::MakeErrnoError("setsockopt(fd=%d, TCP_NODELAY) failed", fd);
+  }
+  return absl::OkStatus();
 }
 
 namespace flockfork {

@@ -14,8 +14,17 @@ namespace {
 
 constexpr std::chrono::seconds kLeaseTtl = 3s;
 constexpr Duration kRenewalInterval = 1s;
+// Hosts renew at multiples of this on the wall clock. Most of the cost of a lone renewal at etcd's
+// leader is waking its threads, which a batch pays once.
+constexpr Duration kRenewalBatchInterval = 200ms;
 constexpr int kRenewalNiceness = -15;
 constexpr Duration kRevokeTimeout = 500ms;
+
+TimePoint GetNextRenewalTime() {
+  constexpr Duration kLongestDelay = kRenewalInterval + kRenewalBatchInterval / 2;
+  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+  return Clock::now() + kLongestDelay - (wall_time + kLongestDelay) % kRenewalBatchInterval;
+}
 
 }  // namespace
 
@@ -61,7 +70,7 @@ void HostRegistry::KeepRegistered(const std::stop_token& stop_token) {
   bool was_healthy = true;
   TimePoint next_renewal_time = Clock::now() + kRenewalInterval / 2;
   while (SleepUnlessStopped(next_renewal_time - Clock::now(), stop_token)) {
-    next_renewal_time = Clock::now() + kRenewalInterval;
+    next_renewal_time = GetNextRenewalTime();
     absl::Status status;
     const uint64_t previous_term = renewer.GetTerm();
     if (is_published) status = renewer.RenewLease(lease_id_);
