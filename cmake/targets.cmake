@@ -17,20 +17,29 @@ function(flockfork_add_library name)
   target_link_libraries(ff_${name} PUBLIC ${arg_LIBRARIES})
 endfunction()
 
-# flockfork_add_test(NAME SOURCES ... [LIBRARIES ...]) defines the GoogleTest program NAME_test and
-# adds it to CTest and to the target unit_tests.
+# flockfork_add_test(NAME SOURCES ... [LIBRARIES ...] [SHARD_COUNT N]) defines the GoogleTest program
+# NAME_test and adds it to the target unit_tests and to CTest, as N tests that can run in parallel.
 add_custom_target(unit_tests)
 function(flockfork_add_test name)
   if(NOT FLOCKFORK_BUILD_TESTS)
     return()
   endif()
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SOURCES;LIBRARIES")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "SHARD_COUNT" "SOURCES;LIBRARIES")
   add_executable(${name}_test ${arg_SOURCES})
   target_link_libraries(${name}_test PRIVATE ${arg_LIBRARIES} GTest::gmock GTest::gtest_main)
   set_target_properties(${name}_test PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  add_test(NAME ${name} COMMAND ${name}_test)
   add_dependencies(unit_tests ${name}_test)
+  if(NOT arg_SHARD_COUNT)
+    add_test(NAME ${name} COMMAND ${name}_test)
+    return()
+  endif()
+  math(EXPR last_index "${arg_SHARD_COUNT} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}_${index} COMMAND ${name}_test)
+    set_tests_properties(${name}_${index} PROPERTIES
+      ENVIRONMENT "GTEST_TOTAL_SHARDS=${arg_SHARD_COUNT};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
 
 # flockfork_add_fuzzer(NAME SOURCES ... [LIBRARIES ...]) defines the libFuzzer program NAME_fuzzer
@@ -58,4 +67,21 @@ add_custom_target(installed_programs)
 function(flockfork_install_target target)
   install(TARGETS ${target} ${ARGN} RUNTIME DESTINATION bin LIBRARY DESTINATION lib)
   add_dependencies(installed_programs ${target})
+endfunction()
+
+# flockfork_add_test_guests(SUFFIX) builds each NAME.c of the current directory as the program NAME,
+# linked to libflockfork, in the corresponding build directory. Its target is NAME_SUFFIX,
+# and SUFFIX_programs builds them all.
+function(flockfork_add_test_guests suffix)
+  file(GLOB sources CONFIGURE_DEPENDS *.c)
+  add_custom_target(${suffix}_programs)
+  foreach(source IN LISTS sources)
+    cmake_path(GET source STEM name)
+    add_executable(${name}_${suffix} ${source})
+    set_target_properties(${name}_${suffix} PROPERTIES
+      OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+    target_compile_definitions(${name}_${suffix} PRIVATE _GNU_SOURCE)
+    target_link_libraries(${name}_${suffix} PRIVATE flockfork Threads::Threads m)
+    add_dependencies(${suffix}_programs ${name}_${suffix})
+  endforeach()
 endfunction()

@@ -4,5 +4,6 @@ flockfork_add_library(simulator SOURCES cpu_scheduler.cc network.cc scenario.cc 
 add_executable(page_simulator main.cc)
 target_link_libraries(page_simulator PRIVATE ff_simulator)
 
-flockfork_add_test(simulator SOURCES distribution_test.cc failover_test.cc LIBRARIES ff_simulator)
+flockfork_add_test(simulator
+  SOURCES distribution_test.cc failover_test.cc LIBRARIES ff_simulator SHARD_COUNT 6)
 flockfork_add_fuzzer(datagram SOURCES datagram_fuzzer.cc LIBRARIES ff_simulator)
