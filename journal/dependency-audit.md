@@ -75,9 +75,10 @@ the rewritten rseq code (commit 05b44aef709c), signal(7) of man-pages 6.03, and 
 | `io_getevents` fails with `EINTR` after a stop, which signal(7) omits | A parent's thread saw the error | It is restarted |
 | Sending a stop signal discards every pending `SIGCONT`, and the restorer stops itself with `SIGSTOP` | A blocked, pending `SIGCONT` does not reach a clone | Documented |
 | The multicast TTL is 1 by default | Multicast crosses no router | Documented |
+| etcd refuses writes and new leases above 2 GiB (`etcdserver/quota.go`) | Uncollected forks accumulate without a limit | Documented |
 
-None gives wrong data. The etcd and gRPC rows of the first reading were checked only against the
-code's constants and call sites. Capabilities and securebits remain checked from memory.
+None gives wrong data. etcd's limits of 128 operations and 1.5 MiB agree with `etcd --help`, and
+every unary gRPC call still has a deadline. Capabilities and securebits remain checked from memory.
 
 Not read: the transport's state machines, the coordinator's takeover, XSAVE and vDSO handling, libfuse,
 `src/map` and the guest library. Nothing ran on the minimum kernel.

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/file_io.h"
 #include "base/unique_fd.h"
 
 namespace flockfork {
@@ -26,12 +27,7 @@ absl::StatusOr<std::string> ReadTextFile(const std::filesystem::path& path, size
 absl::Status WriteTextFile(const std::filesystem::path& path, std::string_view text, mode_t mode) {
   const UniqueFd file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
   if (!file.IsValid()) return MakeErrnoError("cannot create %s", path.string());
-  while (!text.empty()) {
-    const ssize_t written_bytes = TEMP_FAILURE_RETRY(write(file.Get(), text.data(), text.size()));
-    if (written_bytes < 0) return MakeErrnoError("cannot write %s", path.string());
-    text.remove_prefix(written_bytes);
-  }
-  return absl::OkStatus();
+  return AddContext(WriteFully(file.Get(), std::as_bytes(std::span(text))), path.string());
 }
 
 }  // namespace flockfork
