@@ -1,6 +1,6 @@
 flockfork_add_library(admin_client
   SOURCES admin_client.cc framing.cc
-  LIBRARIES ff_admin_proto ff_base)
+  LIBRARIES ff_admin_proto ff_base ff_chunk_codec)
 
 flockfork_add_library(admin
   SOURCES

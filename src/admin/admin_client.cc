@@ -146,6 +146,12 @@ absl::StatusOr<proto::ForkDetails> AdminClient::WaitForFork(const std::string& f
 absl::Status AdminClient::ReadResult(const std::string& fork_id, uint32_t clone_id,
                                      const DataConsumer& consume, uint64_t offset,
                                      uint64_t size) const {
+  return ReadEncodedResult(fork_id, clone_id, CreateDecodingConsumer(consume), offset, size);
+}
+
+absl::Status AdminClient::ReadEncodedResult(const std::string& fork_id, uint32_t clone_id,
+                                            const ChunkConsumer& consume, uint64_t offset,
+                                            uint64_t size) const {
   Request request = MakeRequest(Request::READ_RESULT, fork_id, clone_id);
   request.set_offset(offset);
   request.set_size(size);
@@ -160,7 +166,7 @@ absl::Status AdminClient::ReadLog(const std::string& fork_id, uint32_t clone_id,
                                   const DataConsumer& consume) const {
   Request request = MakeRequest(Request::READ_LOG, fork_id, clone_id);
   request.set_attempt(attempt);
-  return ReadData(std::move(request), consume);
+  return ReadData(std::move(request), CreateDecodingConsumer(consume));
 }
 
 absl::Status AdminClient::KillFork(const std::string& fork_id) const {
@@ -183,16 +189,19 @@ absl::Status AdminClient::ChangeHost(Request::Operation operation,
 }
 
 absl::Status AdminClient::ReadMetrics(const DataConsumer& consume) const {
-  return ReadData(MakeRequest(Request::READ_METRICS), consume);
+  return ReadData(MakeRequest(Request::READ_METRICS), CreateDecodingConsumer(consume));
 }
 
-absl::Status AdminClient::ReadData(Request request, const DataConsumer& consume) const {
-  return Call(request, [&](proto::AdminResponse& response) {
-    const std::string& data = response.data();
+absl::Status AdminClient::ReadData(Request request, const ChunkConsumer& consume) const {
+  return Call(request, [&](proto::AdminResponse& response) -> absl::Status {
+    const bool is_compressed = !response.compressed_data().empty();
+    const std::string& data = is_compressed ? response.compressed_data() : response.data();
     if (data.empty()) return absl::OkStatus();
-    request.set_offset(request.offset() + data.size());
-    request.set_size(request.size() - std::min<uint64_t>(request.size(), data.size()));
-    return consume(std::as_bytes(std::span(data)));
+    const EncodedChunk chunk{std::as_bytes(std::span(data)), is_compressed};
+    FF_ASSIGN_OR_RETURN(const uint64_t byte_count, GetDecodedSize(chunk));
+    request.set_offset(request.offset() + byte_count);
+    request.set_size(request.size() - std::min(request.size(), byte_count));
+    return consume(chunk);
   });
 }
 

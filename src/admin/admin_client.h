@@ -12,6 +12,7 @@
 
 #include "base/time.h"
 #include "proto/admin.pb.h"
+#include "results/chunk_codec.h"
 
 namespace flockfork {
 
@@ -45,6 +46,10 @@ class AdminClient {
   absl::Status ReadResult(const std::string& fork_id, uint32_t clone_id,
                           const DataConsumer& consume, uint64_t offset = 0,
                           uint64_t size = UINT64_MAX) const;
+  // Like ReadResult, but leaves the decoding to the caller.
+  absl::Status ReadEncodedResult(const std::string& fork_id, uint32_t clone_id,
+                                 const ChunkConsumer& consume, uint64_t offset,
+                                 uint64_t size) const;
   // Allows the result to expire. Call it once the bytes are safe elsewhere.
   absl::Status MarkCollected(const std::string& fork_id, uint32_t clone_id) const;
   absl::Status ReadLog(const std::string& fork_id, uint32_t clone_id, uint32_t attempt,
@@ -66,7 +71,7 @@ class AdminClient {
   // `handle` may advance `request`, which the next daemon receives after a failure.
   absl::Status Call(const proto::AdminRequest& request, const ResponseHandler& handle = {},
                     TimePoint deadline = TimePoint::max()) const;
-  absl::Status ReadData(proto::AdminRequest request, const DataConsumer& consume) const;
+  absl::Status ReadData(proto::AdminRequest request, const ChunkConsumer& consume) const;
 
   std::vector<std::string> socket_paths_;
   // The daemon that answered last. Shared, so that the client can be copied.

@@ -186,7 +186,7 @@ absl::Status AdminSession::SendFork(const ForkState& state) const {
 }
 
 absl::Status AdminSession::SendData(std::span<const std::byte> bytes) const {
-  return SendDataFrame(connection_fd_, bytes);
+  return SendDataFrame(connection_fd_, {bytes});
 }
 
 absl::Status AdminSession::SendResult() {
@@ -197,7 +197,7 @@ absl::Status AdminSession::SendResult() {
   }
   return context_.MakeReplicaClient().ReadResult(
       MakeStoredResult(request_.fork_id(), request_.clone_id(), clone.result()), request_.offset(),
-      request_.size(), std::bind_front(&AdminSession::SendData, this), stop_token_);
+      request_.size(), std::bind_front(SendDataFrame, connection_fd_), stop_token_);
 }
 
 absl::Status AdminSession::SendLog() {

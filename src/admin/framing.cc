@@ -27,13 +27,17 @@ absl::Status SendFrame(int socket_fd, const google::protobuf::MessageLite& messa
   return ToTransferStatus(SendAll(socket_fd, frame.data(), frame.size()));
 }
 
-absl::Status SendDataFrame(int socket_fd, std::span<const std::byte> data) {
+absl::Status SendDataFrame(int socket_fd, EncodedChunk chunk) {
   using google::protobuf::io::CodedOutputStream;
   constexpr uint32_t kLengthDelimitedWireType = 2;
+  const std::span<const std::byte> data = chunk.data;
+  const uint32_t field_number = chunk.is_compressed
+                                    ? proto::AdminResponse::kCompressedDataFieldNumber
+                                    : proto::AdminResponse::kDataFieldNumber;
   std::array<uint8_t, 16> header{};
   uint8_t* const field = &header[sizeof(uint32_t)];
-  uint8_t* end = CodedOutputStream::WriteTagToArray(
-      proto::AdminResponse::kDataFieldNumber << 3 | kLengthDelimitedWireType, field);
+  uint8_t* end =
+      CodedOutputStream::WriteTagToArray(field_number << 3 | kLengthDelimitedWireType, field);
   end = CodedOutputStream::WriteVarint32ToArray(data.size(), end);
   CodedOutputStream::WriteLittleEndian32ToArray(end - field + data.size(), header.data());
   FF_RETURN_IF_ERROR(ToTransferStatus(SendAll(socket_fd, header.data(), end - header.data())));

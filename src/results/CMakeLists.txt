@@ -1,10 +1,15 @@
 pkg_check_modules(result_codecs REQUIRED IMPORTED_TARGET GLOBAL libisal libzstd)
 
+# Apart, because the `flockfork` command decodes results and links no gRPC.
+flockfork_add_library(chunk_codec
+  SOURCES chunk_codec.cc
+  LIBRARIES ff_base PkgConfig::result_codecs)
+
 flockfork_add_library(results
   SOURCES
-    chunk_codec.cc data_directory.cc log_store.cc replica_client.cc replica_file.cc
+    data_directory.cc log_store.cc replica_client.cc replica_file.cc replica_format.cc
     replica_server.cc result_service.cc result_upload.cc
-  LIBRARIES ff_results_proto ff_store PkgConfig::result_codecs)
+  LIBRARIES ff_chunk_codec ff_results_proto ff_store)
 
 if(FLOCKFORK_BUILD_TESTS)
   flockfork_add_library(results_testing

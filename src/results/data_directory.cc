@@ -18,7 +18,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr char kFormatVersion[] = "1";
+// Version 2 can hold compressed replicas, which earlier releases would take for corrupt ones.
+constexpr char kFormatVersion[] = "2";
+constexpr char kPreviousFormatVersion[] = "1";
 constexpr char kFormatFileName[] = "format-version";
 constexpr char kPoolIdFileName[] = "pool-id";
 constexpr char kLedgerRevisionFileName[] = "ledger-revision";
@@ -101,7 +103,7 @@ absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::Open(const fs::pat
   if (error) return absl::ErrnoToStatus(error.value(), "cannot create " + path.string());
   FF_ASSIGN_OR_RETURN(UniqueFd lock, LockDirectory(path));
   const std::string version = ReadMetadataFile(path / kFormatFileName);
-  if (!version.empty() && version != kFormatVersion) {
+  if (!version.empty() && version != kFormatVersion && version != kPreviousFormatVersion) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "data directory %s has format version %s, but this flockforkd reads version %s; run the "
         "release that wrote it, or choose another data_directory",
@@ -112,7 +114,7 @@ absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::Open(const fs::pat
   FF_RETURN_IF_ERROR(CreateDirectory(path / kForksName));
   std::unique_ptr<DataDirectory> directory(
       new DataDirectory(path, std::move(lock), min_free_bytes));
-  if (version.empty()) {
+  if (version != kFormatVersion) {
     FF_RETURN_IF_ERROR(directory->WriteMetadataFile(kFormatFileName, kFormatVersion));
     FF_RETURN_IF_ERROR(SyncDirectory(path / ".."));
   }

@@ -3,8 +3,10 @@
 #include <deque>
 #include <map>
 
+#include "base/random.h"
 #include "base/sleep.h"
 #include "metrics/metrics.h"
+#include "results/chunk_message.h"
 #include "results/replica_file.h"
 #include "rpc/timed_stream.h"
 
@@ -21,15 +23,13 @@ constexpr Duration kExtendedResponseTimeout = 5 * kReplicaResponseTimeout;
 
 template <typename Request>
 absl::Status ReceiveChunks(TimedStream<Request, proto::Chunk>& stream, const Request& request,
-                           Duration response_timeout, const ByteConsumer& consume) {
+                           Duration response_timeout, const ChunkConsumer& consume) {
   FF_RETURN_IF_ERROR(stream.Write(request, response_timeout));
-  ChunkDecoder decoder;
   proto::Chunk chunk;
   for (Duration timeout = response_timeout;; timeout = kExtendedResponseTimeout) {
     FF_ASSIGN_OR_RETURN(const bool has_chunk, stream.Read(chunk, timeout));
     if (!has_chunk) return absl::OkStatus();
-    FF_ASSIGN_OR_RETURN(const auto bytes, decoder.Decode(chunk));
-    if (!bytes.empty()) FF_RETURN_IF_ERROR(consume(bytes));
+    if (!chunk.data().empty()) FF_RETURN_IF_ERROR(consume(ViewChunk(chunk)));
   }
 }
 
@@ -48,7 +48,7 @@ absl::Status MakeReadError(const proto::CloneKey& key,
 }  // namespace
 
 absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64_t offset,
-                                       uint64_t size, const ByteConsumer& consume,
+                                       uint64_t size, const ChunkConsumer& consume,
                                        const std::stop_token& stop_token) {
   const proto::ResultRecord& record = result.record();
   if (record.replica_hosts().empty()) {
@@ -62,14 +62,17 @@ absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64
   request.set_size(std::min(size, record.size_bytes() - offset));
 
   absl::Status consumer_status;
-  const ByteConsumer advance = [&](std::span<const std::byte> bytes) {
-    if (bytes.size() > request.size()) return absl::DataLossError("the host sent too many bytes");
-    request.set_offset(request.offset() + bytes.size());
-    request.set_size(request.size() - bytes.size());
-    return consumer_status = consume(bytes);
+  const ChunkConsumer advance = [&](EncodedChunk chunk) -> absl::Status {
+    FF_ASSIGN_OR_RETURN(const size_t byte_count, GetDecodedSize(chunk));
+    if (byte_count > request.size()) return absl::DataLossError("the host sent too many bytes");
+    request.set_offset(request.offset() + byte_count);
+    request.set_size(request.size() - byte_count);
+    return consumer_status = consume(chunk);
   };
 
   std::vector<std::string> sources(record.replica_hosts().begin(), record.replica_hosts().end());
+  // Concurrent reads of one result's ranges use both hosts.
+  if (offset > 0 && GenerateRandom<uint8_t>() % 2 == 1) std::ranges::reverse(sources);
   std::stable_partition(sources.begin(), sources.end(),
                         [&](const auto& name) { return name == host_name_; });
   std::map<std::string, absl::Status> errors;
@@ -91,7 +94,7 @@ absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64
 
 absl::Status ReplicaClient::ReadReplica(const std::string& host_name,
                                         const proto::ReadReplicaRequest& request,
-                                        bool is_last_resort, const ByteConsumer& consume,
+                                        bool is_last_resort, const ChunkConsumer& consume,
                                         const std::stop_token& stop_token) {
   if (host_name == host_name_) {
     return ReadReplicaFile(directory_, request.result(), request.offset(), request.size(), consume);
@@ -117,9 +120,9 @@ absl::Status ReplicaClient::RestoreLocalReplica(const proto::StoredResult& resul
                                                 const std::stop_token& stop_token) {
   const uint64_t size_bytes = result.record().size_bytes();
   FF_ASSIGN_OR_RETURN(auto writer, ReplicaWriter::Create(directory_, result.key(), size_bytes));
-  // A read from offset 0 yields whole blocks, also across a change of replica.
-  const auto append = [&](std::span<const std::byte> bytes) {
-    FF_RETURN_IF_ERROR(writer.Append(bytes));
+  // A read from offset 0 yields whole chunks, also across a change of replica.
+  const auto append = [&](EncodedChunk chunk) {
+    FF_RETURN_IF_ERROR(writer.Append(chunk));
     return on_progress();
   };
   FF_RETURN_IF_ERROR(ReadResult(result, 0, size_bytes, append, stop_token));
@@ -148,7 +151,7 @@ absl::Status ReplicaClient::ReadLog(const std::string& host_name,
                                     const ByteConsumer& consume) {
   FF_ASSIGN_OR_RETURN(Stub stub, FindStub(host_name));
   TimedStream stream(stub, &Stub::PrepareAsyncReadLog);
-  return ReceiveChunks(stream, request, kExtendedResponseTimeout, consume);
+  return ReceiveChunks(stream, request, kExtendedResponseTimeout, CreateDecodingConsumer(consume));
 }
 
 void ReplicaClient::DeleteFiles(const std::set<std::string>& host_names,

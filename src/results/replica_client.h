@@ -34,10 +34,10 @@ class ReplicaClient {
   // replica if one fails. Errors are those of ResultService::ReadResult, and of `consume`
   // unchanged.
   absl::Status ReadResult(const proto::StoredResult& result, uint64_t offset, uint64_t size,
-                          const ByteConsumer& consume, const std::stop_token& stop_token = {});
+                          const ChunkConsumer& consume, const std::stop_token& stop_token = {});
 
   // Writes this host's replica from those that `result` lists, and calls `on_progress` after each
-  // chunk. An existing replica is replaced, and its intact blocks are used.
+  // chunk. An existing replica is replaced, and its intact chunks are used.
   absl::Status RestoreLocalReplica(const proto::StoredResult& result,
                                    const std::function<absl::Status()>& on_progress,
                                    const std::stop_token& stop_token = {});
@@ -61,7 +61,7 @@ class ReplicaClient {
  private:
   absl::StatusOr<proto::ReplicaServiceV1::Stub> FindStub(const std::string& host_name);
   absl::Status ReadReplica(const std::string& host_name, const proto::ReadReplicaRequest& request,
-                           bool is_last_resort, const ByteConsumer& consume,
+                           bool is_last_resort, const ChunkConsumer& consume,
                            const std::stop_token& stop_token);
 
   std::string host_name_;

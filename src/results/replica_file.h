@@ -1,4 +1,4 @@
-// One replica of a result on disk. docs/stored-formats.md specifies the file.
+// One replica of a result in the data directory.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -8,14 +8,14 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "proto/results.pb.h"
 #include "results/chunk_codec.h"
 #include "results/data_directory.h"
+#include "results/replica_format.h"
 
 namespace flockfork {
-
-inline constexpr size_t kReplicaBlockBytes = 64 << 10;
 
 // The digest in the name keeps a superseded attempt from overwriting the committed result.
 std::string GetReplicaFileName(uint32_t clone_id, const std::string& digest);
@@ -32,8 +32,10 @@ class ReplicaWriter {
   static absl::StatusOr<ReplicaWriter> Create(const DataDirectory& directory, proto::CloneKey key,
                                               uint64_t min_size_bytes);
 
-  // `bytes` is at most kChunkBytes, and a multiple of kReplicaBlockBytes unless it is the last.
-  absl::Status Append(std::span<const std::byte> bytes);
+  // `chunk` must decode to kChunkBytes, or to at least one byte if it is the last.
+  absl::Status Append(EncodedChunk chunk);
+  // For a caller that has the decoded `bytes` of `chunk` already.
+  absl::Status Append(EncodedChunk chunk, std::span<const std::byte> bytes);
   // Returns the size and the digest once the file and its name are durable.
   absl::StatusOr<proto::ResultRecord> Commit();
 
@@ -44,13 +46,18 @@ class ReplicaWriter {
   proto::CloneKey key_;
   TemporaryFile file_;
   std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> digest_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+  ChunkDecoder decoder_;
   uint64_t size_bytes_ = 0;
+  uint64_t file_bytes_ = sizeof(ReplicaHeader);
+  uint32_t format_version_ = ReplicaHeader::kPlainVersion;
+  std::vector<uint64_t> chunk_end_offsets_;
 };
 
 // Passes bytes [offset, offset + size) of this host's replica of `result` to `consume`, in verified
-// pieces of at most kChunkBytes. The range must lie within the result; an empty one checks only the
-// header and the file size. A missing or corrupt replica gives DataLoss and a damage report.
+// chunks. Those that the range covers whole keep their stored encoding. The range must lie within
+// the result; an empty one checks only the header and the file size. A missing or corrupt replica
+// gives DataLoss and a damage report.
 absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::StoredResult& result,
-                             uint64_t offset, uint64_t size, const ByteConsumer& consume);
+                             uint64_t offset, uint64_t size, const ChunkConsumer& consume);
 
 }  // namespace flockfork

@@ -14,14 +14,22 @@ namespace {
 namespace fs = std::filesystem;
 using ::testing::HasSubstr;
 
+std::string MakeRandomBases(size_t size) {
+  std::string text = MakeRandomBytes(size);
+  for (char& byte : text) byte = "ACGT"[byte & 3];
+  return text;
+}
+
 class ReplicaFileTest : public ::testing::Test {
  protected:
-  proto::StoredResult WriteReplica(const std::string& text) {
+  proto::StoredResult WriteReplica(const std::string& text, bool should_compress = true) {
     auto writer =
         GetValue(ReplicaWriter::Create(*directory_, MakeStoredResult("f", 1, {}).key(), 0));
     for (size_t offset = 0; offset < text.size(); offset += kChunkBytes) {
       const std::string chunk = text.substr(offset, kChunkBytes);
-      EXPECT_OK(writer.Append(std::as_bytes(std::span(chunk))));
+      const auto bytes = std::as_bytes(std::span(chunk));
+      EXPECT_OK(
+          writer.Append(should_compress ? ChunkEncoder().Encode(bytes) : EncodedChunk{bytes}));
     }
     return MakeStoredResult("f", 1, GetValue(writer.Commit()));
   }
@@ -29,10 +37,12 @@ class ReplicaFileTest : public ::testing::Test {
   absl::StatusOr<std::string> ReadRange(const proto::StoredResult& result, size_t offset,
                                         size_t size) {
     std::string text;
-    FF_RETURN_IF_ERROR(ReadReplicaFile(*directory_, result, offset, size, [&](auto bytes) {
+    const auto append = [&](std::span<const std::byte> bytes) {
       text.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
       return absl::OkStatus();
-    }));
+    };
+    FF_RETURN_IF_ERROR(
+        ReadReplicaFile(*directory_, result, offset, size, CreateDecodingConsumer(append)));
     return text;
   }
 
@@ -59,6 +69,56 @@ TEST_F(ReplicaFileTest, ReadsEveryRangeBetweenBlockAndChunkBoundaries) {
     }
   }
   EXPECT_EQ(ReadRange(result, 1, text.size()).status().code(), absl::StatusCode::kOutOfRange);
+}
+
+TEST_F(ReplicaFileTest, ReadsRangesOfCompressedAndRawChunks) {
+  const std::string text =
+      MakeRandomBases(kChunkBytes) + MakeRandomBytes(kChunkBytes) + MakeRandomBases(100'000);
+  const proto::StoredResult result = WriteReplica(text);
+  EXPECT_LT(fs::file_size(GetPath(result)), kChunkBytes * 3 / 2);
+  const std::vector<size_t> offsets = {0, 1, kChunkBytes, 2 * kChunkBytes + 1, text.size()};
+  for (const size_t start : offsets) {
+    for (const size_t end : offsets) {
+      if (end < start) continue;
+      EXPECT_TRUE(GetValue(ReadRange(result, start, end - start)) ==
+                  text.substr(start, end - start))
+          << "start=" << start << " end=" << end;
+    }
+  }
+}
+
+TEST_F(ReplicaFileTest, DigestDoesNotDependOnCompression) {
+  const std::string text = MakeRandomBases(kChunkBytes + 100'000);
+  EXPECT_EQ(WriteReplica(text).record().digest(),
+            WriteReplica(text, /*should_compress=*/false).record().digest());
+}
+
+TEST_F(ReplicaFileTest, DetectsDamageToCompressedFile) {
+  const std::string text = MakeRandomBases(kChunkBytes + 100'000);
+  const proto::StoredResult result = WriteReplica(text);
+  const std::string intact_bytes = GetValue(ReadTextFile(GetPath(result)));
+  const size_t table_offset = intact_bytes.size() - 2 * sizeof(uint64_t);
+  const auto overwrite = [&](size_t offset, const std::string& bytes) {
+    return std::string(intact_bytes).replace(offset, bytes.size(), bytes);
+  };
+  const uint64_t first_block_end = 56 + kReplicaBlockBytes + 8;
+  std::vector<std::string> damaged_files = {
+      intact_bytes.substr(0, 60),
+      intact_bytes.substr(0, intact_bytes.size() - 8),
+      intact_bytes + "x",
+      overwrite(8, "\1"),
+      overwrite(1000, "damage"),
+      overwrite(table_offset, {reinterpret_cast<const char*>(&first_block_end), 8})};
+  for (size_t offset = table_offset; offset < intact_bytes.size(); ++offset) {
+    damaged_files.push_back(overwrite(offset, {static_cast<char>(intact_bytes[offset] ^ 1)}));
+  }
+  for (const std::string& bytes : damaged_files) {
+    ASSERT_OK(WriteTextFile(GetPath(result), bytes));
+    // Without decoding, as a host serves it.
+    const absl::Status status = ReadReplicaFile(*directory_, result, 0, kChunkBytes,
+                                                [](EncodedChunk) { return absl::OkStatus(); });
+    EXPECT_EQ(status.code(), absl::StatusCode::kDataLoss) << &bytes - damaged_files.data();
+  }
 }
 
 // The example in docs/stored-formats.md.
@@ -120,17 +180,27 @@ TEST_F(ReplicaFileTest, LogExistsOnlyOnceItIsAssigned) {
 TEST_F(ReplicaFileTest, DataDirectoryNamesAFullDiskAndAnotherFormatVersion) {
   EXPECT_EQ(GetValue(DataDirectory::Open(path_, UINT64_MAX))->CheckDiskSpace().code(),
             absl::StatusCode::kResourceExhausted);
-  ASSERT_OK(WriteTextFile(path_ / "format-version", "2\n"));
+  ASSERT_OK(WriteTextFile(path_ / "format-version", "3\n"));
   EXPECT_THAT(DataDirectory::Open(path_, 0).status().ToString(),
-              HasSubstr("has format version 2, but this flockforkd reads version 1"));
+              HasSubstr("has format version 3, but this flockforkd reads version 2"));
+}
+
+TEST_F(ReplicaFileTest, DataDirectoryOfVersion1IsUpgradedWithItsReplicas) {
+  const std::string text = MakeRandomBases(kChunkBytes + 1);
+  const proto::StoredResult result = WriteReplica(text, /*should_compress=*/false);
+  ASSERT_OK(WriteTextFile(path_ / "format-version", "1\n"));
+  directory_ = GetValue(DataDirectory::Open(path_, 0));
+  EXPECT_EQ(GetValue(ReadTextFile(path_ / "format-version")), "2\n");
+  EXPECT_TRUE(GetValue(ReadRange(result, 0, text.size())) == text);
 }
 
 TEST(ChunkCodecTest, CompressesOnlyDataThatShrinks) {
   for (const bool is_text : {true, false}) {
     const std::string data = is_text ? std::string(kChunkBytes, 'A') : MakeRandomBytes(kChunkBytes);
-    proto::Chunk chunk;
-    ChunkEncoder().Encode(std::as_bytes(std::span(data)), chunk);
-    EXPECT_EQ(chunk.is_compressed(), is_text);
+    ChunkEncoder encoder;
+    const EncodedChunk chunk = encoder.Encode(std::as_bytes(std::span(data)));
+    EXPECT_EQ(chunk.is_compressed, is_text);
+    EXPECT_EQ(GetValue(GetDecodedSize(chunk)), data.size());
     ChunkDecoder decoder;
     EXPECT_TRUE(
         std::ranges::equal(GetValue(decoder.Decode(chunk)), std::as_bytes(std::span(data))));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/file_io.h"
+#include "results/chunk_message.h"
 #include "results/log_store.h"
 #include "results/replica_file.h"
 #include "rpc/status.h"
@@ -24,23 +25,12 @@ absl::Status SendResponse(Stream<Request, Response>& stream, const Response& res
 }
 
 template <typename Request>
-class ChunkSender {
- public:
-  explicit ChunkSender(Stream<Request, proto::Chunk>& stream) : stream_(stream) {}
-
-  absl::Status operator()(std::span<const std::byte> bytes) {
-    encoder_.Encode(bytes, chunk_);
-    const TimePoint start_time = Clock::now();
-    FF_RETURN_IF_ERROR(SendResponse(stream_, chunk_));
-    encoder_.RecordSend(chunk_, Clock::now() - start_time);
-    return absl::OkStatus();
-  }
-
- private:
-  Stream<Request, proto::Chunk>& stream_;
-  ChunkEncoder encoder_;
-  proto::Chunk chunk_;
-};
+ChunkConsumer CreateChunkSender(Stream<Request, proto::Chunk>& stream) {
+  return [&stream, message = proto::Chunk()](EncodedChunk chunk) mutable {
+    CopyChunk(chunk, message);
+    return SendResponse(stream, message);
+  };
+}
 
 absl::Status ReceiveReplica(const DataDirectory& directory,
                             Stream<proto::WriteReplicaRequest, proto::ResultRecord>& stream) {
@@ -48,12 +38,10 @@ absl::Status ReceiveReplica(const DataDirectory& directory,
   FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
   FF_ASSIGN_OR_RETURN(auto writer, ReplicaWriter::Create(directory, request.key(), kChunkBytes));
   FF_RETURN_IF_ERROR(SendResponse(stream));
-  ChunkDecoder decoder;
   while (true) {
     FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
     if (!request.has_chunk()) break;
-    FF_ASSIGN_OR_RETURN(const auto bytes, decoder.Decode(request.chunk()));
-    FF_RETURN_IF_ERROR(writer.Append(bytes));
+    FF_RETURN_IF_ERROR(writer.Append(ViewChunk(request.chunk())));
   }
   FF_ASSIGN_OR_RETURN(const proto::ResultRecord record, writer.Commit());
   return SendResponse(stream, record);
@@ -73,9 +61,8 @@ absl::Status SendReplica(const DataDirectory& directory,
   FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
   // An empty chunk shows that this host is alive, however slow its disk or link.
   FF_RETURN_IF_ERROR(SendResponse(stream));
-  ChunkSender send(stream);
   return ReadReplicaFile(directory, request.result(), request.offset(), request.size(),
-                         std::ref(send));
+                         CreateChunkSender(stream));
 }
 
 absl::Status SendLog(const DataDirectory& directory,
@@ -84,13 +71,14 @@ absl::Status SendLog(const DataDirectory& directory,
   FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
   FF_ASSIGN_OR_RETURN(const UniqueFd log, OpenLog(directory, request.key().fork_id(),
                                                   request.key().clone_id(), request.attempt()));
-  ChunkSender send(stream);
+  const ChunkConsumer send = CreateChunkSender(stream);
+  ChunkEncoder encoder;
   ChunkBuffer buffer;
   // A clone that keeps writing must not prolong the call.
   const off_t end = lseek(log.Get(), 0, SEEK_END);
   for (uint64_t offset = request.offset(); std::cmp_less(offset, end); offset += kChunkBytes) {
     FF_ASSIGN_OR_RETURN(const size_t size, ReadFullyAt(log.Get(), offset, buffer.GetBytes()));
-    FF_RETURN_IF_ERROR(send(buffer.GetBytes().first(size)));
+    FF_RETURN_IF_ERROR(send(encoder.Encode(buffer.GetBytes().first(size))));
   }
   return absl::OkStatus();
 }

@@ -80,7 +80,7 @@ absl::StatusOr<size_t> ResultService::ReadResult(const std::string& fork_id, uin
     return absl::OkStatus();
   };
   FF_RETURN_IF_ERROR(parts_->client.ReadResult(MakeStoredResult(fork_id, clone_id, result), offset,
-                                               destination.size(), append));
+                                               destination.size(), CreateDecodingConsumer(append)));
   return total_bytes;
 }
 

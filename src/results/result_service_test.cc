@@ -86,6 +86,19 @@ TEST_F(ResultServiceTest, CombinesReplicasThatAreCorruptInDifferentChunks) {
   EXPECT_EQ(ReadResult(0, record).status().code(), StatusCode::kDataLoss);
 }
 
+TEST_F(ResultServiceTest, CopiesCompressedResultWhenTheReplicaHostIsLost) {
+  const std::string text(3 * kChunkBytes + 17, 'A');
+  const proto::ResultRecord record = GetValue(StoreResult(
+      [&, read = MakeTextReader(text), call_count = 0](std::span<std::byte> buffer) mutable {
+        if (++call_count == 25) StopHost(2);
+        return read(buffer);
+      }));
+  EXPECT_THAT(record.replica_hosts(), ElementsAre("host1", "host3"));
+  EXPECT_LT(fs::file_size(GetReplicaPath(3, record)), kChunkBytes);
+  StopHost(1);
+  EXPECT_TRUE(GetValue(ReadResult(0, record)) == text);
+}
+
 TEST_F(ResultServiceTest, UsesAnotherHostWhenTheReplicaHostDiesInMidStream) {
   const proto::ResultRecord record = GetValue(StoreResult(MakeFaultyReader([&] {
     StopHost(2);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/sleep.h"
+#include "results/chunk_message.h"
 #include "results/replica_file.h"
 #include "rpc/timed_stream.h"
 
@@ -15,7 +16,8 @@ class ResultUpload::Destination {
   virtual ~Destination() = default;
 
   const std::string& GetHostName() const { return host_name_; }
-  virtual absl::Status Append(std::span<const std::byte> bytes) = 0;
+  // `bytes` is the decoded form of `chunk`.
+  virtual absl::Status Append(EncodedChunk chunk, std::span<const std::byte> bytes) = 0;
   // Two steps, so that both hosts fsync at the same time.
   virtual absl::Status StartCommit() = 0;
   virtual absl::StatusOr<proto::ResultRecord> FinishCommit() = 0;
@@ -36,7 +38,9 @@ class LocalDestination : public ResultUpload::Destination {
   LocalDestination(std::string host_name, ReplicaWriter writer)
       : Destination(std::move(host_name)), writer_(std::move(writer)) {}
 
-  absl::Status Append(std::span<const std::byte> bytes) override { return writer_.Append(bytes); }
+  absl::Status Append(EncodedChunk chunk, std::span<const std::byte> bytes) override {
+    return writer_.Append(chunk, bytes);
+  }
   absl::Status StartCommit() override { return absl::OkStatus(); }
   absl::StatusOr<proto::ResultRecord> FinishCommit() override { return writer_.Commit(); }
 
@@ -59,12 +63,9 @@ class RemoteDestination : public ResultUpload::Destination {
     return ReadResponse(kReplicaResponseTimeout).status();
   }
 
-  absl::Status Append(std::span<const std::byte> bytes) override {
-    encoder_.Encode(bytes, *request_.mutable_chunk());
-    const TimePoint start_time = Clock::now();
-    FF_RETURN_IF_ERROR(stream_.Write(request_, kReplicaProgressTimeout));
-    encoder_.RecordSend(request_.chunk(), Clock::now() - start_time);
-    return absl::OkStatus();
+  absl::Status Append(EncodedChunk chunk, std::span<const std::byte> /*bytes*/) override {
+    CopyChunk(chunk, *request_.mutable_chunk());
+    return stream_.Write(request_, kReplicaProgressTimeout);
   }
 
   absl::Status StartCommit() override { return stream_.Write({}, kReplicaProgressTimeout); }
@@ -82,7 +83,6 @@ class RemoteDestination : public ResultUpload::Destination {
   }
 
   TimedStream<proto::WriteReplicaRequest, proto::ResultRecord> stream_;
-  ChunkEncoder encoder_;
   proto::WriteReplicaRequest request_;
 };
 
@@ -124,12 +124,14 @@ absl::StatusOr<proto::ResultRecord> ResultUpload::Run(const ResultReader& read) 
 
 absl::Status ResultUpload::StreamInput(const ResultReader& read) {
   ChunkBuffer buffer;
+  ChunkEncoder encoder;
   while (true) {
     FF_ASSIGN_OR_RETURN(const auto bytes, FillBuffer(read, buffer.GetBytes()));
     // Hosts are chosen late, because the first chunk can take as long as the clone runs.
     if (destinations_.empty()) OpenDestinations();
+    const EncodedChunk chunk = encoder.Encode(bytes);
     FF_RETURN_IF_ERROR(ApplyToDestinations([&](Destination& destination) {
-      return bytes.empty() ? absl::OkStatus() : destination.Append(bytes);
+      return bytes.empty() ? absl::OkStatus() : destination.Append(chunk, bytes);
     }));
     if (bytes.size() < kChunkBytes) return absl::OkStatus();
   }
