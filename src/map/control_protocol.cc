@@ -21,9 +21,9 @@ absl::StatusOr<UniqueFd> SendRequest(const std::string& socket_path, const Reque
   return connection;
 }
 
-absl::StatusOr<std::string> ReceiveReply(int connection_fd) {
+absl::StatusOr<std::string> ReceiveReply(int connection_fd, UniqueFd* attached_fd) {
   Reply reply;
-  FF_RETURN_IF_ERROR(CheckTransfer(ReceiveAll(connection_fd, &reply, sizeof reply)));
+  FF_RETURN_IF_ERROR(CheckTransfer(ReceiveAll(connection_fd, &reply, sizeof reply, attached_fd)));
   std::string bytes(sizeof reply + reply.payload_bytes, '\0');
   std::memcpy(bytes.data(), &reply, sizeof reply);
   FF_RETURN_IF_ERROR(

@@ -1,8 +1,9 @@
 // The protocol between `flockfork map` and the preload shim.
 //
 // Each call is one connection to the command's Unix socket, with one Request and one Reply. A clone
-// sends the same bytes as messages, and the parent relays them. Every request is idempotent, so a
-// clone repeats it until a reply arrives. Integers are little-endian.
+// sends the same bytes as messages. The parent answers kReadInput itself and relays the others.
+// Every request is idempotent, so a clone repeats it until a reply arrives. Integers are
+// little-endian.
 #pragma once
 
 #include <array>
@@ -16,7 +17,7 @@
 
 namespace flockfork::map_protocol {
 
-inline constexpr uint32_t kVersion = 1;
+inline constexpr uint32_t kVersion = 2;
 
 enum class Operation : uint32_t {
   // The program is at its fork point. Carries a descriptor that the command keeps open.
@@ -28,10 +29,14 @@ enum class Operation : uint32_t {
   kReportFailure = 3,
   // Reply payload: the Slice of clone_id in input_index, or nothing if it is not yet planned.
   kGetSlice = 4,
-  // Reply payload: up to kRawBlockBytes of input_index from offset `value`.
+  // Reply payload: byte_count bytes of input_index from offset `value`, or fewer at its end.
+  // byte_count is at most kRawBlockBytes.
   kReadInput = 5,
-  // clone_id has passed `value` records of input_index to the program.
+  // clone_id has passed `value` records of input_index to the program, and received
+  // byte_count bytes of it from the parent.
   kReportProgress = 6,
+  // Reply payload: the FileVersion of input_index. Carries a descriptor of that file.
+  kOpenInput = 7,
 };
 
 struct Request {
@@ -41,6 +46,7 @@ struct Request {
   uint32_t clone_id = 0;
   uint32_t input_index = 0;
   uint64_t value = 0;
+  uint64_t byte_count = 0;
   std::array<char, 1024> text{};
 
   void SetText(std::string_view new_text) { new_text.copy(text.data(), text.size() - 1); }
@@ -56,8 +62,9 @@ struct Reply {
 absl::StatusOr<UniqueFd> SendRequest(const std::string& socket_path, const Request& request,
                                      int attached_fd = -1);
 
-// Returns the bytes of a Reply followed by its payload.
-absl::StatusOr<std::string> ReceiveReply(int connection_fd);
+// Returns the bytes of a Reply followed by its payload. Stores an attached descriptor in
+// `attached_fd` unless that is null.
+absl::StatusOr<std::string> ReceiveReply(int connection_fd, UniqueFd* attached_fd = nullptr);
 
 // SendRequest, then ReceiveReply.
 absl::StatusOr<std::string> CallCommand(const std::string& socket_path, const Request& request,

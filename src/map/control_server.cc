@@ -11,10 +11,16 @@ using map_protocol::Operation;
 using map_protocol::Reply;
 using map_protocol::Request;
 
+template <typename Value>
+std::string CopyToPayload(const Value& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
 // A failure is ignored: the peer has ended, which other threads detect and explain.
-void SendReply(int connection_fd, uint64_t request_id, const std::string& payload) {
+void SendReply(int connection_fd, uint64_t request_id, const std::string& payload,
+               int attached_fd = -1) {
   const Reply reply{request_id, payload.size()};
-  if (SendAll(connection_fd, &reply, sizeof reply) == 0) {
+  if (SendAll(connection_fd, &reply, sizeof reply, attached_fd) == 0) {
     SendAll(connection_fd, payload.data(), payload.size());
   }
 }
@@ -70,25 +76,43 @@ absl::Status ControlServer::ServeConnection(UniqueFd connection) {
         absl::StrFormat("libflockfork_map.so has protocol version %d, but flockfork has %d",
                         request.version, map_protocol::kVersion));
   }
-  std::string payload;
-  if (request.operation == Operation::kAnnounceFork) {
-    FF_RETURN_IF_ERROR(HandleAnnounceFork(std::move(attached_fd)));
-  } else if (request.operation == Operation::kReportFork) {
-    parent_connection_ = std::move(connection);
-    state_.UpdateProgress([&request](JobProgress& progress) {
-      progress.fork_id = request.GetText();
-      progress.timeline.fork_end = Clock::now();
-    });
-    return absl::OkStatus();
-  } else if (request.operation == Operation::kReportFailure) {
-    state_.UpdateProgress([&request](JobProgress& progress) {
-      progress.error.Update(absl::UnknownError(request.GetText()));
-      progress.has_fork_failed |= request.clone_id == 0;
-    });
-  } else {
-    FF_ASSIGN_OR_RETURN(payload, HandleCloneRequest(request));
+  if (request.input_index >= inputs_.size() || request.clone_id > state_.GetSliceCount()) {
+    return absl::InternalError(absl::StrFormat("invalid request: clone_id=%d, input_index=%d",
+                                               request.clone_id, request.input_index));
   }
-  SendReply(connection.Get(), request.request_id, payload);
+  std::string payload;
+  int reply_fd = -1;
+  switch (request.operation) {
+    case Operation::kAnnounceFork:
+      FF_RETURN_IF_ERROR(HandleAnnounceFork(std::move(attached_fd)));
+      break;
+    case Operation::kReportFork:
+      parent_connection_ = std::move(connection);
+      state_.UpdateProgress([&request](JobProgress& progress) {
+        progress.fork_id = request.GetText();
+        progress.timeline.fork_end = Clock::now();
+      });
+      return absl::OkStatus();
+    case Operation::kReportFailure:
+      state_.UpdateProgress([&request](JobProgress& progress) {
+        progress.error.Update(absl::UnknownError(request.GetText()));
+        progress.has_fork_failed |= request.clone_id == 0;
+      });
+      break;
+    case Operation::kOpenInput:
+      payload = CopyToPayload(inputs_[request.input_index].GetVersion());
+      reply_fd = inputs_[request.input_index].GetFd();
+      break;
+    case Operation::kGetSlice:
+      payload = HandleGetSlice(request);
+      break;
+    case Operation::kReportProgress:
+      HandleReportProgress(request);
+      break;
+    default:
+      return absl::InternalError(absl::StrCat("invalid operation ", request.operation));
+  }
+  SendReply(connection.Get(), request.request_id, payload, reply_fd);
   return absl::OkStatus();
 }
 
@@ -103,35 +127,20 @@ absl::Status ControlServer::HandleAnnounceFork(UniqueFd attached_fd) {
   return state_.ReadProgress([](const JobProgress& progress) { return progress.error; });
 }
 
-absl::StatusOr<std::string> ControlServer::HandleCloneRequest(const Request& request) {
-  const size_t slice_index = size_t{request.clone_id} - 1;
-  const size_t slice_count =
-      state_.ReadProgress([](const JobProgress& progress) { return progress.slices.size(); });
-  if (slice_index >= slice_count || request.input_index >= inputs_.size()) {
-    return absl::InternalError(absl::StrFormat("invalid request: clone_id=%d, input_index=%d",
-                                               request.clone_id, request.input_index));
-  }
-  std::string payload;
-  if (request.operation == Operation::kReadInput) {
-    const InputFile& input = inputs_[request.input_index];
-    payload.resize(kRawBlockBytes);
-    const absl::StatusOr<size_t> byte_count = input.ReadAt(request.value, payload);
-    FF_RETURN_IF_ERROR(AddContext(byte_count.status(), input.GetPath()));
-    payload.resize(*byte_count);
-  }
-  state_.UpdateProgress([&](JobProgress& progress) {
-    SliceProgress& slice = progress.slices[slice_index];
-    slice.streamed_bytes += payload.size();
-    if (request.operation == Operation::kGetSlice && !slice.inputs.empty()) {
-      payload.assign(reinterpret_cast<const char*>(&slice.inputs[request.input_index]),
-                     sizeof(Slice));
-    } else if (request.operation == Operation::kReportProgress) {
-      uint64_t& record_count = slice.fed_record_counts.at(request.input_index);
-      record_count = std::max(record_count, request.value);
-      progress.timeline.feeding_end = Clock::now();
-    }
+std::string ControlServer::HandleGetSlice(const Request& request) const {
+  return state_.ReadProgress([&request](const JobProgress& progress) {
+    const SliceProgress& slice = progress.slices.at(request.clone_id - 1);
+    return slice.inputs.empty() ? "" : CopyToPayload(slice.inputs[request.input_index]);
   });
-  return payload;
+}
+
+void ControlServer::HandleReportProgress(const Request& request) {
+  state_.UpdateProgress([&request](JobProgress& progress) {
+    FeedProgress& feed = progress.slices.at(request.clone_id - 1).feeds.at(request.input_index);
+    feed.record_count = std::max(feed.record_count, request.value);
+    feed.streamed_bytes = std::max(feed.streamed_bytes, request.byte_count);
+    progress.timeline.feeding_end = Clock::now();
+  });
 }
 
 }  // namespace flockfork

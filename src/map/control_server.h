@@ -33,7 +33,8 @@ class ControlServer {
  private:
   absl::Status ServeConnection(UniqueFd connection);
   absl::Status HandleAnnounceFork(UniqueFd attached_fd);
-  absl::StatusOr<std::string> HandleCloneRequest(const map_protocol::Request& request);
+  std::string HandleGetSlice(const map_protocol::Request& request) const;
+  void HandleReportProgress(const map_protocol::Request& request);
 
   std::span<const InputFile> inputs_;
   JobState& state_;

@@ -13,7 +13,7 @@
 
 namespace flockfork {
 
-// Reads the stored bytes of a file at `offset`. Returns a short count only at the end of the file.
+// Reads the stored bytes of a file at `offset`. Returns 0 only at the end of the file.
 using RawReader = std::function<absl::StatusOr<size_t>(uint64_t offset, std::span<char> buffer)>;
 
 inline constexpr size_t kRawBlockBytes = size_t{1} << 20;

@@ -25,17 +25,19 @@ class InputFile {
  public:
   static absl::StatusOr<InputFile> Open(const std::string& path);
 
+  // Adopts `fd`, a duplicate of the descriptor of a file that was opened at `version`.
+  InputFile(std::string path, UniqueFd fd, FileVersion version)
+      : path_(std::move(path)), fd_(std::move(fd)), version_(version) {}
+
   // Fills `buffer` from `offset` and returns the byte count, which is short only at the end of the
   // file. Fails if the file has changed since Open, since slice positions are then meaningless.
   absl::StatusOr<size_t> ReadAt(uint64_t offset, std::span<char> buffer) const;
 
   const std::string& GetPath() const { return path_; }
+  int GetFd() const { return fd_.Get(); }
   const FileVersion& GetVersion() const { return version_; }
 
  private:
-  InputFile(std::string path, UniqueFd fd, FileVersion version)
-      : path_(std::move(path)), fd_(std::move(fd)), version_(version) {}
-
   std::string path_;
   UniqueFd fd_;
   FileVersion version_;

@@ -18,7 +18,7 @@ double GetRatio(uint64_t part, uint64_t whole) {
 
 double GetFedFraction(const SliceProgress& slice) {
   if (slice.inputs.empty()) return 0;
-  return GetRatio(slice.fed_record_counts[0], slice.inputs[0].record_count);
+  return GetRatio(slice.feeds[0].record_count, slice.inputs[0].record_count);
 }
 
 double GetMergedFraction(const SliceProgress& slice) {
@@ -71,7 +71,7 @@ std::string FormatJobReport(const JobProgress& progress) {
         {{"clone_id", &slice - progress.slices.data() + 1},
          {"first_record_index", slice.inputs.at(0).first_record_index},
          {"record_count", slice.inputs.at(0).record_count},
-         {"streamed_bytes", slice.streamed_bytes},
+         {"streamed_bytes", slice.feeds[0].streamed_bytes + slice.feeds[1].streamed_bytes},
          {"output_bytes", slice.merged_bytes},
          {"commit_seconds", GetElapsedSeconds(timeline, slice.commit_time)}});
   }

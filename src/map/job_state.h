@@ -14,10 +14,15 @@
 
 namespace flockfork {
 
+// How much of one input a clone has been given, in its furthest attempt.
+struct FeedProgress {
+  uint64_t record_count = 0;
+  uint64_t streamed_bytes = 0;
+};
+
 struct SliceProgress {
   std::vector<Slice> inputs;  // One for each input file, or none until the slice is planned.
-  std::array<uint64_t, kMaxInputCount> fed_record_counts{};
-  uint64_t streamed_bytes = 0;
+  std::array<FeedProgress, kMaxInputCount> feeds{};
   std::optional<uint64_t> result_bytes;  // Set once the result is committed.
   TimePoint commit_time;
   uint64_t merged_bytes = 0;
@@ -48,6 +53,10 @@ struct JobProgress {
 class JobState {
  public:
   explicit JobState(uint32_t slice_count) { progress_.slices.resize(slice_count); }
+
+  size_t GetSliceCount() const {
+    return progress_.slices.size();
+  }  // Constant, so it needs no lock.
 
   template <typename Function>
   auto ReadProgress(Function function) const {

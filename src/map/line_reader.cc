@@ -7,15 +7,23 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
-std::string_view StripTrailingSpace(std::string_view line) {
-  while (line.ends_with('\r') || line.ends_with(' ') || line.ends_with('\t')) line.remove_suffix(1);
-  return line;
-}
-
 }  // namespace
 
 LineReader::LineReader(RawReader read_raw, const InputPosition& start)
     : decoder_(std::move(read_raw), start.checkpoint), start_offset_(start.decoded_offset) {}
+
+InputPosition LineReader::GetPosition() const {
+  InputPosition position{*line_block_.start, GetDecodedOffset()};
+  // Plain text can be resumed at any byte, not only at a block's start.
+  if (!position.checkpoint.is_gzip) {
+    position.checkpoint.raw_offset = position.checkpoint.decoded_offset = position.decoded_offset;
+  }
+  return position;
+}
+
+uint64_t LineReader::GetRawEndOffset() const {
+  return block_.raw_end_offset - (block_.start->is_gzip ? 0 : unread_text_.size());
+}
 
 uint64_t LineReader::EstimateRawOffset() const {
   const uint64_t raw_offset = line_block_.start->raw_offset;

@@ -25,18 +25,37 @@ class LineReader {
   // Returns the current line without trailing white space, or std::nullopt at the end of the file
   // and after an error. The view is valid until the first PeekLine after ConsumeLine.
   std::optional<std::string_view> PeekLine() {
-    if (!line_.has_value() && status_.ok()) status_ = ReadLine();
+    if (!line_.has_value() && !ReadLineInsideBlock() && status_.ok()) status_ = ReadLine();
     return line_;
   }
   void ConsumeLine() { line_.reset(); }
   const absl::Status& GetStatus() const { return status_; }
 
   // These describe the start of the line that PeekLine returned last, or the end of the file.
-  InputPosition GetPosition() const { return {*line_block_.start, GetDecodedOffset()}; }
+  InputPosition GetPosition() const;
   uint64_t GetDecodedOffset() const { return line_block_.start->decoded_offset + line_index_; }
   uint64_t EstimateRawOffset() const;
 
+  // Returns the end of the stored bytes that were needed for the lines so far.
+  uint64_t GetRawEndOffset() const;
+
  private:
+  static std::string_view StripTrailingSpace(std::string_view line) {
+    while (line.ends_with('\r') || line.ends_with(' ') || line.ends_with('\t'))
+      line.remove_suffix(1);
+    return line;
+  }
+
+  // The common case of ReadLine, inline. Returns false if it does not apply.
+  bool ReadLineInsideBlock() {
+    const size_t line_end = unread_text_.find('\n');
+    if (line_end == std::string_view::npos || line_block_.start != block_.start) return false;
+    line_index_ = block_.text.size() - unread_text_.size();
+    line_ = StripTrailingSpace({unread_text_.data(), line_end});
+    unread_text_.remove_prefix(line_end + 1);
+    return true;
+  }
+
   absl::Status ReadLine();
   absl::Status ReadBlock();
 

@@ -20,7 +20,7 @@ constexpr uint64_t kMaxRangeBytes = 32 * kChunkBytes;
 // it called exec, has produced incomplete output.
 absl::Status CheckSliceWasRead(const SliceProgress& slice, uint32_t clone_id) {
   for (size_t input_index = 0; input_index < slice.inputs.size(); ++input_index) {
-    if (slice.fed_record_counts.at(input_index) != slice.inputs[input_index].record_count) {
+    if (slice.feeds.at(input_index).record_count != slice.inputs[input_index].record_count) {
       return absl::DataLossError(absl::StrFormat(
           "clone %d exited before it had read all %d records of its slice of input %d, so its "
           "output is incomplete",
@@ -37,8 +37,7 @@ class ResultCollector {
       : client_(client), fork_id_(fork_id), state_(state), merger_(merger) {}
 
   absl::Status MergeResults() {
-    const size_t clone_count =
-        state_.ReadProgress([](const JobProgress& progress) { return progress.slices.size(); });
+    const size_t clone_count = state_.GetSliceCount();
     const auto is_committed = [this](const JobProgress& progress) {
       const SliceProgress& slice = progress.slices[next_clone_id_ - 1];
       return slice.result_bytes.has_value() && !slice.inputs.empty();

@@ -4,10 +4,15 @@
 
 namespace flockfork {
 
-absl::Status ReadSlice(const std::string& path, RawReader read_raw, const Slice& slice,
+absl::Status ReadSlice(const std::string& path, const RawReader& read_raw, const Slice& slice,
                        const SliceTextConsumer& consume) {
   constexpr size_t kBatchBytes = size_t{256} << 10;
-  RecordReader reader(path, std::move(read_raw), slice.start, slice.first_record_index);
+  // Slices of a small file are much shorter than a block.
+  const auto read_slice_bytes = [&](uint64_t offset, std::span<char> buffer) {
+    if (offset >= slice.end_raw_offset) return read_raw(offset, buffer);
+    return read_raw(offset, buffer.first(std::min(buffer.size(), slice.end_raw_offset - offset)));
+  };
+  RecordReader reader(path, read_slice_bytes, slice.start, slice.first_record_index);
   std::string text;
   uint64_t record_count = 0;
   while (true) {

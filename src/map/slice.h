@@ -19,6 +19,7 @@ struct Slice {
   uint64_t first_record_index = 0;
   uint64_t record_count = 0;
   uint64_t end_decoded_offset = 0;
+  uint64_t end_raw_offset = 0;  // Reading the slice needs the stored bytes up to here.
 };
 
 // Receives whole records, and the number of records in all calls so far.
@@ -26,7 +27,7 @@ using SliceTextConsumer = std::function<absl::Status(std::string_view text, uint
 
 // Passes the normalized text of `slice` to `consume`. The last call follows a check that the
 // records ended where the planner saw them end. `path` is used in errors.
-absl::Status ReadSlice(const std::string& path, RawReader read_raw, const Slice& slice,
+absl::Status ReadSlice(const std::string& path, const RawReader& read_raw, const Slice& slice,
                        const SliceTextConsumer& consume);
 
 }  // namespace flockfork

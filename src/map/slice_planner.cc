@@ -30,6 +30,7 @@ class FileScanner {
     }
     slice.record_count = reader_.GetRecordIndex() - slice.first_record_index;
     slice.end_decoded_offset = reader_.GetLines().GetDecodedOffset();
+    slice.end_raw_offset = reader_.GetLines().GetRawEndOffset();
     return slice;
   }
 

@@ -72,6 +72,26 @@ TEST(SlicePlannerTest, CutsSmallFilesIndependentlyOfTheirForm) {
   }
 }
 
+TEST(SlicePlannerTest, SlicesTogetherReadLittleMoreThanTheFile) {
+  const std::string text = GenerateFastq(40'000);
+  for (const std::string& bytes : {text, CompressMember(text)}) {
+    const InputFile input = CreateInputFile(bytes);
+    uint64_t total_bytes = 0;
+    const auto read_raw = [&](uint64_t offset, std::span<char> buffer) {
+      const size_t byte_count = input.ReadAt(offset, buffer).value();
+      total_bytes += byte_count;
+      return byte_count;
+    };
+    const auto read_slice = [&](const std::vector<Slice>& slices) {
+      EXPECT_EQ(ReadSlice("reads", read_raw, slices[0],
+                          [](std::string_view, uint64_t) { return absl::OkStatus(); }),
+                absl::OkStatus());
+    };
+    ASSERT_EQ(PlanSlices({&input, 1}, 4, read_slice), absl::OkStatus());
+    EXPECT_THAT(total_bytes, AllOf(Gt(bytes.size()), Lt(bytes.size() * 9 / 8)));
+  }
+}
+
 TEST(SlicePlannerTest, LeavesSlicesEmptyIfRecordsAreFew) {
   EXPECT_THAT(SliceFiles({GenerateFastq(3)}, 4)->record_counts, ElementsAre(2, 0, 1, 0));
   EXPECT_THAT(SliceFiles({"", ""}, 2)->record_counts, ElementsAre(0, 0));

@@ -1,6 +1,5 @@
 #include "map/shim/parent_channel.h"
 
-#include <optional>
 #include <thread>
 
 #include "base/random.h"
@@ -18,31 +17,30 @@ constexpr size_t kMaxReplyBytes = sizeof(Reply) + std::max(kRawBlockBytes, sizeo
 constexpr int kReplyTimeoutMs = 10'000;
 constexpr Duration kRetryInterval = 200ms;
 
-// Skips replies to repeated requests and to earlier attempts. Returns std::nullopt on a timeout.
-std::optional<std::string> ReceivePayload(ff_cluster* cluster, uint64_t request_id) {
-  std::string message(kMaxReplyBytes, '\0');
-  while (true) {
-    uint32_t source_id = 0;
-    if (ff_receive_message(cluster, &source_id, message.data(), message.size(), kReplyTimeoutMs) <
-        0) {
-      return std::nullopt;
-    }
-    Reply reply;
-    std::memcpy(&reply, message.data(), sizeof reply);
-    if (reply.request_id == request_id) return message.substr(sizeof reply, reply.payload_bytes);
-  }
-}
-
 }  // namespace
 
-absl::StatusOr<std::string> ParentChannel::CallCommand(map_protocol::Request request) {
+ParentChannel::ParentChannel(ff_cluster* cluster) : cluster_(cluster), message_(kMaxReplyBytes) {}
+
+// Skips replies to repeated requests and to earlier attempts. Returns std::nullopt on a timeout.
+std::optional<size_t> ParentChannel::ReceivePayload(uint64_t request_id, std::span<char> payload) {
+  while (ff_receive_message(cluster_, /*source_id=*/nullptr, message_.data(), message_.size(),
+                            kReplyTimeoutMs) >= 0) {
+    Reply reply;
+    std::memcpy(&reply, message_.data(), sizeof reply);
+    if (reply.request_id != request_id) continue;
+    return std::string_view(message_.data() + sizeof reply, reply.payload_bytes)
+        .copy(payload.data(), payload.size());
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<size_t> ParentChannel::CallCommand(map_protocol::Request request,
+                                                  std::span<char> payload) {
   const std::scoped_lock lock(mutex_);
   request.request_id = GenerateRandom<uint64_t>();
   while (true) {
     if (ff_send_message(cluster_, kParentId, &request, sizeof request) >= 0) {
-      if (std::optional<std::string> payload = ReceivePayload(cluster_, request.request_id)) {
-        return *std::move(payload);
-      }
+      if (const auto byte_count = ReceivePayload(request.request_id, payload)) return *byte_count;
     }
     ff_member parent{};
     if (ff_get_member(cluster_, kParentId, &parent) >= 0 && parent.state != FF_MEMBER_RUNNING) {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <mutex>
-#include <string>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "flockfork.h"
 #include "map/control_protocol.h"
@@ -11,15 +13,18 @@ namespace flockfork {
 // A clone's calls to the command, through the parent. Thread-safe.
 class ParentChannel {
  public:
-  explicit ParentChannel(ff_cluster* cluster) : cluster_(cluster) {}
+  explicit ParentChannel(ff_cluster* cluster);
 
-  // Returns the payload of the reply. Repeats `request` until a reply arrives or the parent is in a
-  // final state.
-  absl::StatusOr<std::string> CallCommand(map_protocol::Request request);
+  // Stores the payload of the reply in `payload` and returns its size. Repeats `request` until a
+  // reply arrives or the parent is in a final state.
+  absl::StatusOr<size_t> CallCommand(map_protocol::Request request, std::span<char> payload = {});
 
  private:
+  std::optional<size_t> ReceivePayload(uint64_t request_id, std::span<char> payload);
+
   ff_cluster* cluster_;
   std::mutex mutex_;  // Held for a whole call, because a member has only one message queue.
+  std::vector<char> message_;
 };
 
 }  // namespace flockfork

@@ -2,8 +2,11 @@
 
 #include <csignal>
 #include <mutex>
+#include <vector>
 
 #include "map/control_protocol.h"
+#include "map/input_decoder.h"
+#include "map/input_file.h"
 #include "map/request_scheduler.h"
 #include "map/shim/shim_thread.h"
 
@@ -11,28 +14,44 @@ namespace flockfork {
 namespace {
 
 using map_protocol::Operation;
+using map_protocol::Reply;
 using map_protocol::Request;
 
 // Bounds the time for which a stuck reply can hold up the others unnoticed.
 constexpr int kReceiveTimeoutMs = 250;
 
+// Takes the command's descriptor, because the path may name another file by now.
+absl::StatusOr<InputFile> OpenInput(const ShimConfig& config, uint32_t input_index) {
+  FF_ASSIGN_OR_RETURN(
+      const UniqueFd connection,
+      map_protocol::SendRequest(config.socket_path,
+                                {.operation = Operation::kOpenInput, .input_index = input_index}));
+  UniqueFd fd;
+  FF_ASSIGN_OR_RETURN(const std::string reply, map_protocol::ReceiveReply(connection.Get(), &fd));
+  FileVersion version;
+  reply.copy(reinterpret_cast<char*>(&version), sizeof version, sizeof(Reply));
+  return InputFile(config.inputs[input_index].argument, std::move(fd), version);
+}
+
 class RequestRelay {
  public:
   RequestRelay(ff_cluster* cluster, const ShimConfig& config)
-      : cluster_(cluster),
-        socket_path_(config.socket_path),
-        scheduler_(config.options.max_stream_count) {}
+      : cluster_(cluster), config_(config), scheduler_(config.options.max_stream_count) {}
 
   [[noreturn]] void ReceiveRequests() {
+    for (uint32_t input_index = 0; input_index < config_.inputs.size(); ++input_index) {
+      absl::StatusOr<InputFile> input = OpenInput(config_, input_index);
+      if (!input.ok()) ReportFailureAndExit(input.status());
+      inputs_.push_back(*std::move(input));
+    }
     while (true) {
       Request request;
       uint32_t source_id = 0;
       const ssize_t result =
           ff_receive_message(cluster_, &source_id, &request, sizeof request, kReceiveTimeoutMs);
       if (result < 0 && result != -ETIMEDOUT) {
-        map_protocol::ReportFailureAndExit(
-            socket_path_, absl::UnavailableError(absl::StrCat(
-                              "the parent can no longer serve the input: ", ff_get_last_error())));
+        ReportFailureAndExit(absl::UnavailableError(
+            absl::StrCat("the parent can no longer serve the input: ", ff_get_last_error())));
       }
       request.clone_id = source_id;
       const std::scoped_lock lock(mutex_);
@@ -49,19 +68,57 @@ class RequestRelay {
     }
   }
 
-  // Errors are ignored: the clone repeats its request, or is restarted.
+  // Errors of a transfer are ignored: the clone repeats its request, or is restarted.
   void AnswerRequest(const Request& request) {
-    const absl::StatusOr<std::string> reply = map_protocol::CallCommand(socket_path_, request);
-    if (reply.ok()) ff_send_message(cluster_, request.clone_id, reply->data(), reply->size());
+    if (request.operation == Operation::kReadInput) {
+      SendInputBlock(request);
+    } else if (const auto reply = map_protocol::CallCommand(config_.socket_path, request);
+               reply.ok()) {
+      ff_send_message(cluster_, request.clone_id, reply->data(), reply->size());
+    }
     const std::scoped_lock lock(mutex_);
     scheduler_.FinishRequest(request.clone_id);
     StartRequests();
   }
 
+  void SendInputBlock(const Request& request) {
+    std::vector<char> message = TakeBuffer();
+    const InputFile& input = inputs_.at(request.input_index);
+    const absl::StatusOr<size_t> byte_count = input.ReadAt(
+        request.value,
+        std::span(message).subspan(sizeof(Reply), std::min(request.byte_count, kRawBlockBytes)));
+    if (!byte_count.ok()) ReportFailureAndExit(AddContext(byte_count.status(), input.GetPath()));
+    const Reply reply{request.request_id, *byte_count};
+    std::memcpy(message.data(), &reply, sizeof reply);
+    ff_send_message(cluster_, request.clone_id, message.data(), sizeof reply + *byte_count);
+    const std::scoped_lock lock(mutex_);
+    free_buffers_.push_back(std::move(message));
+  }
+
+  // Buffers are reused, because the page faults of a new one cost more than filling it.
+  std::vector<char> TakeBuffer() {
+    const std::scoped_lock lock(mutex_);
+    if (free_buffers_.empty()) return std::vector<char>(sizeof(Reply) + kRawBlockBytes);
+    std::vector<char> buffer = std::move(free_buffers_.back());
+    free_buffers_.pop_back();
+    return buffer;
+  }
+
+  // A command that has ended cannot end the clones any more.
+  [[noreturn]] void ReportFailureAndExit(const absl::Status& error) {
+    Request request{.operation = Operation::kReportFailure};
+    request.SetText(std::string(error.message()));
+    if (map_protocol::CallCommand(config_.socket_path, request).ok()) _exit(EXIT_FAILURE);
+    ff_kill_clones(cluster_);
+    map_protocol::PrintErrorAndExit(error);
+  }
+
   ff_cluster* cluster_;
-  const std::string socket_path_;
+  const ShimConfig& config_;
+  std::vector<InputFile> inputs_;
   std::mutex mutex_;
   RequestScheduler scheduler_;
+  std::vector<std::vector<char>> free_buffers_;
 };
 
 }  // namespace

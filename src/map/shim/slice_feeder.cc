@@ -54,34 +54,35 @@ void SliceFeeder::CloseWriteEndsInChild() {
 }
 
 absl::StatusOr<Slice> SliceFeeder::FetchSlice(uint32_t input_index) {
+  Slice slice;
   while (true) {
     FF_ASSIGN_OR_RETURN(
-        const std::string payload,
-        channel_.CallCommand({.operation = Operation::kGetSlice, .input_index = input_index}));
-    if (payload.size() == sizeof(Slice)) {
-      Slice slice;
-      std::memcpy(&slice, payload.data(), sizeof slice);
-      return slice;
-    }
+        const size_t byte_count,
+        channel_.CallCommand({.operation = Operation::kGetSlice, .input_index = input_index},
+                             {reinterpret_cast<char*>(&slice), sizeof slice}));
+    if (byte_count == sizeof slice) return slice;
     std::this_thread::sleep_for(kSlicePollInterval);
   }
 }
 
 // Reads the file directly if this host sees the very file that was sliced, else from the parent.
-RawReader SliceFeeder::CreateRawReader(uint32_t input_index, const Slice& slice) {
+RawReader SliceFeeder::CreateRawReader(uint32_t input_index, const Slice& slice,
+                                       uint64_t& streamed_bytes) {
   if (!config_.options.always_stream_input) {
     absl::StatusOr<InputFile> file = InputFile::Open(config_.inputs[input_index].absolute_path);
     if (file.ok() && file->GetVersion() == slice.file_version) {
       return std::bind_front(&InputFile::ReadAt, std::make_shared<InputFile>(*std::move(file)));
     }
   }
-  return [this, input_index](uint64_t offset, std::span<char> buffer) -> absl::StatusOr<size_t> {
-    FF_CHECK(buffer.size() == kRawBlockBytes);
-    FF_ASSIGN_OR_RETURN(
-        const std::string payload,
-        channel_.CallCommand(
-            {.operation = Operation::kReadInput, .input_index = input_index, .value = offset}));
-    return payload.copy(buffer.data(), buffer.size());
+  return [this, input_index, &streamed_bytes](uint64_t offset, std::span<char> buffer) {
+    const absl::StatusOr<size_t> byte_count =
+        channel_.CallCommand({.operation = Operation::kReadInput,
+                              .input_index = input_index,
+                              .value = offset,
+                              .byte_count = buffer.size()},
+                             buffer);
+    streamed_bytes += byte_count.value_or(0);
+    return byte_count;
   };
 }
 
@@ -89,6 +90,7 @@ absl::Status SliceFeeder::FeedSlice(uint32_t input_index, int write_fd) {
   FF_ASSIGN_OR_RETURN(const Slice slice, FetchSlice(input_index));
   if (slice.record_count == 0 && clone_id_ != 1) _exit(EXIT_SUCCESS);
 
+  uint64_t streamed_bytes = 0;
   TimePoint report_time = Clock::now() + kProgressInterval;
   const auto write_text = [&](std::string_view text, uint64_t record_count) -> absl::Status {
     const bool is_last = record_count == slice.record_count;
@@ -100,13 +102,14 @@ absl::Status SliceFeeder::FeedSlice(uint32_t input_index, int write_fd) {
     FF_RETURN_IF_ERROR(channel_
                            .CallCommand({.operation = Operation::kReportProgress,
                                          .input_index = input_index,
-                                         .value = record_count})
+                                         .value = record_count,
+                                         .byte_count = streamed_bytes})
                            .status());
     report_time = Clock::now() + kProgressInterval;
     return WriteToProgram(write_fd, text.substr(split_index));
   };
-  return ReadSlice(config_.inputs[input_index].argument, CreateRawReader(input_index, slice), slice,
-                   write_text);
+  return ReadSlice(config_.inputs[input_index].argument,
+                   CreateRawReader(input_index, slice, streamed_bytes), slice, write_text);
 }
 
 }  // namespace flockfork

@@ -34,7 +34,7 @@ class SliceFeeder {
 
  private:
   absl::StatusOr<Slice> FetchSlice(uint32_t input_index);
-  RawReader CreateRawReader(uint32_t input_index, const Slice& slice);
+  RawReader CreateRawReader(uint32_t input_index, const Slice& slice, uint64_t& streamed_bytes);
   absl::Status FeedSlice(uint32_t input_index, int write_fd);
 
   const ShimConfig& config_;
