@@ -63,6 +63,9 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
 
 /* A clone's standard output is its result, and is committed when it exits with status 0. */
 #define FF_FORK_STDOUT_IS_RESULT 1U
+/* No second host copies the image, so clones that lack pages fail if the parent's host is lost.
+ * Saves that transfer for a job that cannot outlive its parent. */
+#define FF_FORK_NO_STANDBY 2U
 
 /* ff_fork with a bitwise OR of FF_FORK_* flags. */
 int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags, ff_cluster** cluster);

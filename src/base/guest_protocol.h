@@ -80,6 +80,8 @@ struct Reply {
 
 // Each clone's standard output is its result, committed when the clone exits with status 0.
 inline constexpr uint32_t kStdoutIsResult = 1;
+inline constexpr uint32_t kNoStandby = 2;
+inline constexpr uint32_t kAllForkFlags = kStdoutIsResult | kNoStandby;
 
 // Zero fields select the defaults of ff_fork_options.
 struct ForkArguments {

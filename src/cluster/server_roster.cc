@@ -26,7 +26,7 @@ bool HasCompleteCopy(const proto::ForkRecord& record, const proto::HostReference
 void ServerRoster::UpdateServers(const ForkState& state, proto::ForkRecord& record) {
   RemoveLostServers(state, record);
   const auto is_live = [&](const proto::HostReference& server) { return IsLive(server, state); };
-  if (!context_.config.is_standby_enabled ||
+  if (!context_.config.is_standby_enabled || record.is_standby_disabled() ||
       std::ranges::count_if(record.memory_servers(), is_live) >= 2) {
     client_.CancelCalls();
     is_call_pending_ = false;

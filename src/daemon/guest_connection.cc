@@ -36,7 +36,7 @@ absl::Status CompleteArguments(ForkArguments& arguments) {
   status.Update(CheckLimit("min_clone_count", arguments.min_clone_count, 1, arguments.clone_count));
   status.Update(
       CheckLimit("max_attempts", arguments.max_attempts, 1, guest_protocol::kMaxAttempts));
-  status.Update(CheckLimit("flags", arguments.flags, 0, guest_protocol::kStdoutIsResult));
+  status.Update(CheckLimit("flags", arguments.flags, 0, guest_protocol::kAllForkFlags));
   status.Update(CheckLimit("scratch_range_count", arguments.scratch_range_count, 0,
                            guest_protocol::kMaxHintCount));
   status.Update(CheckLimit("prefetch_range_count", arguments.prefetch_range_count, 0,

@@ -24,6 +24,7 @@ using guest_protocol::kDefaultTimeoutMs;
 using guest_protocol::Operation;
 
 static_assert(FF_FORK_STDOUT_IS_RESULT == guest_protocol::kStdoutIsResult);
+static_assert(FF_FORK_NO_STANDBY == guest_protocol::kNoStandby);
 
 struct CloneHook {
   ff_clone_hook function;
@@ -99,7 +100,7 @@ int ValidateOptions(const ff_fork_options& options, uint32_t flags) {
     return SetLastError(-EINVAL, "ff_fork: max_attempts=%u exceeds the limit of %u",
                         options.max_attempts, guest_protocol::kMaxAttempts);
   }
-  if ((flags & ~FF_FORK_STDOUT_IS_RESULT) != 0) {
+  if ((flags & ~guest_protocol::kAllForkFlags) != 0) {
     return SetLastError(-EINVAL, "ff_fork: flags=%#x has an unknown bit", flags);
   }
   return 0;

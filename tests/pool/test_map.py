@@ -13,6 +13,7 @@ import map_jobs
 import pytest
 from local_pool import FLOCKFORK_PATH, wait_until
 from map_jobs import ALIGNERS, CLONE_COUNT, MapJob, get_aligner_command
+from scripted_fork import ScriptedFork
 
 MATES = map_jobs.generate_reads()
 READS = MATES[:1]
@@ -146,6 +147,20 @@ def test_success_frees_results_and_keeps_record(shared_pool, tmp_path):
         "results", fork_id, "--output-directory", results_directory, check=False
     )
     assert not list(results_directory.glob("*"))
+
+
+def test_job_recruits_no_standby(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    process = job.start_gated_map(shared_pool)
+    job.wait_for_clones_at_gate(process)
+    fork_id = shared_pool.read_json("forks")[-1]["fork_id"]
+    # A later fork's standby is complete, so this one's would have been too.
+    later_fork = ScriptedFork(shared_pool, 1)
+    wait_until(lambda: len(later_fork.inspect_fork()["memory_servers"]) == 2)
+    shared_pool.run_command("kill", later_fork.fork_id)
+    assert shared_pool.read_json("inspect", fork_id)["memory_servers"] == ["host0"]
+    job.open_gate()
+    assert finish_process(process)[0] == 0
 
 
 def test_input_that_is_also_the_reference_stays_whole_as_reference(shared_pool, tmp_path):

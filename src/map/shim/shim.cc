@@ -191,7 +191,9 @@ absl::Status Shim::ForkProgram() {
                                 .max_attempts = config_.options.max_attempts,
                                 .timeout_ms = config_.options.fork_timeout_ms};
   ff_cluster* cluster = nullptr;
-  const int member_id = ff_fork_with_flags(&options, FF_FORK_STDOUT_IS_RESULT, &cluster);
+  // A standby could not save the job, which loses its input with the parent.
+  const int member_id =
+      ff_fork_with_flags(&options, FF_FORK_STDOUT_IS_RESULT | FF_FORK_NO_STANDBY, &cluster);
   if (member_id < 0) return absl::UnknownError(absl::StrCat("cannot fork: ", ff_get_last_error()));
   if (member_id == 0) RunParentRelay(cluster, config_);
 
