@@ -59,7 +59,6 @@ class FlowController {
   const MemberMap& GetMembers() const { return members_; }
   RateController& GetRateController() { return rate_controller_; }
   double GetRate() const { return rate_controller_.GetRate(); }
-  Duration GetDelayTarget() const { return rate_controller_.GetDelayTarget(); }
   double GetLinkRate() const { return rate_controller_.GetLinkRate(); }
 
  private:

@@ -15,7 +15,11 @@ constexpr double kReferenceRate = 125e6;
 
 constexpr Duration kMaxJitterAllowance = 3ms;
 constexpr double kBackgroundTargetShare = 0.75;
-constexpr double kStartGrowth = 0.4;
+// The start doubles the rate in two control intervals, and stays within a factor of what arrives.
+constexpr int kDoublingIntervalCount = 2;
+constexpr double kMaxStartLead = 2;
+constexpr double kStartOvershoot = 1.4;
+constexpr double kFullUplinkDecrease = 0.97;
 constexpr double kMaxGrowth = 0.2;
 constexpr double kProbeAcceleration = 0.003;
 constexpr double kCapacityGain = 0.3;
@@ -30,6 +34,7 @@ constexpr double kCompetitorCountDecay = 0.98;
 }  // namespace
 
 void RateController::Update(const RateSample& sample) {
+  sent_rate_ = sample.sent_rate;
   peak_received_rate_ =
       std::max(sample.received_rate,
                peak_received_rate_ * std::exp2(-ToSeconds(sample.interval) / kPeakHalfLifeSeconds));
@@ -54,6 +59,28 @@ void RateController::Update(const RateSample& sample) {
     --drain_interval_count_;
     rate_ = capacity_ / 2;
   }
+}
+
+void RateController::HandleTransmission(size_t size_bytes, bool is_uplink_full,
+                                        Duration control_interval) {
+  if (is_uplink_full) {
+    // The uplink has carried `sent_rate_`, so the rate need not fall below it.
+    ScaleCapacity(std::clamp(sent_rate_ / rate_, kFullUplinkDecrease, 1.0));
+    is_starting_ = false;
+    probe_count_ = 0;
+  } else if (is_starting_ && !had_queue_ &&
+             capacity_ < kMaxStartLead * std::max(peak_received_rate_, kInitialRate)) {
+    const Duration doubling_time = kDoublingIntervalCount * control_interval;
+    ScaleCapacity(
+        std::exp2(ToSeconds(GetTransmissionTime(size_bytes, rate_)) / ToSeconds(doubling_time)));
+  }
+}
+
+void RateController::ScaleCapacity(double factor) {
+  const double capacity = std::clamp(capacity_ * factor, kMinRate, kMaxRate);
+  rate_ *= capacity / capacity_;
+  capacity_ = capacity;
+  link_capacity_ = factor < 1 ? capacity : std::max(link_capacity_, capacity);
 }
 
 // A stream that has only seen a standing queue takes it for path delay, until it has been empty
@@ -87,13 +114,12 @@ void RateController::UpdateCapacity(const RateSample& sample) {
     capacity_ += kCapacityGain *
                  (std::clamp(1.25 * sample.sent_rate, 0.7 * capacity_, capacity_) - capacity_);
     probe_count_ /= 2;
-  } else if (!has_queue && is_rate_limited && is_delivered) {
+  } else if (!is_starting_ && !has_queue && is_rate_limited && is_delivered) {
     // An empty queue does not show how much capacity is free, so the probe accelerates.
     const double count = ++probe_count_;
-    const double probe_growth = capacity_ * (1 + kMaxGrowth) < link_capacity_
-                                    ? kMaxGrowth
-                                    : std::min(kProbeAcceleration * count * count, kMaxGrowth);
-    capacity_ *= 1 + (is_starting_ ? kStartGrowth : probe_growth);
+    const bool is_far_below_link = capacity_ * (1 + kMaxGrowth) < link_capacity_;
+    const double growth = is_far_below_link ? kMaxGrowth : kProbeAcceleration * count * count;
+    capacity_ *= 1 + std::min(growth, kMaxGrowth);
   } else {
     probe_count_ /= 2;
   }
@@ -107,7 +133,7 @@ void RateController::UpdateCapacity(const RateSample& sample) {
 void RateController::AbortStart() {
   if (!is_starting_ || capacity_ <= kInitialRate) return;  // There is no step to undo.
   is_starting_ = false;
-  capacity_ = std::clamp(peak_received_rate_, capacity_ / (1 + kStartGrowth), capacity_ * 0.9);
+  capacity_ = std::clamp(peak_received_rate_, capacity_ / kStartOvershoot, capacity_ * 0.9);
   link_capacity_ = rate_ = capacity_;
 }
 

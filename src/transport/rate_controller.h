@@ -30,15 +30,19 @@ class RateController {
   // `delay_target` applies at 1 Gbit/s.
   explicit RateController(Duration delay_target) : delay_target_(delay_target) {}
 
+  // Ends a control interval.
   void Update(const RateSample& sample);
+  // Accounts for a paced transmission. `is_uplink_full` if it had to join a long queue in this
+  // host.
+  void HandleTransmission(size_t size_bytes, bool is_uplink_full, Duration control_interval);
 
   void AddRoundTripTime(Duration time) { round_trip_time_ = std::min(round_trip_time_, time); }
 
   // A background stream has a lower delay target, so it yields most of a shared link.
   void SetBackground(bool is_background) { is_background_ = is_background; }
   void RaiseRate(double min_rate);
-  // The start raises the rate exponentially until a queue appears. Aborting it undoes the last
-  // step.
+  // The start raises the rate exponentially until a queue appears. Aborting it undoes the growth
+  // since then.
   void Restart() { is_starting_ = true; }
   void AbortStart();
 
@@ -53,6 +57,7 @@ class RateController {
   static constexpr double kInitialRate = 25e6;
   void UpdateCapacity(const RateSample& sample);
   void StartDrain();
+  void ScaleCapacity(double factor);
 
   Duration delay_target_;
   Duration round_trip_time_ = Duration::max();  // The lowest.
@@ -63,6 +68,7 @@ class RateController {
   double link_capacity_ = capacity_;
   double rate_ = capacity_;
   double peak_received_rate_ = 0;  // Decays.
+  double sent_rate_ = 0;           // In the last control interval.
   bool is_starting_ = true;
   bool had_queue_ = false;
   uint32_t probe_count_ = 0;

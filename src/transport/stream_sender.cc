@@ -78,10 +78,7 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   if (!wakeup.IsDue(pacer_.GetSendTime())) return false;
 
   const bool is_uplink_full = IsUplinkFull();
-  if (is_uplink_full) {
-    flow_controller_.GetRateController().AbortStart();
-    pacer_.ResumeAfterIdle(context_.now);
-  }
+  if (is_uplink_full) pacer_.ResumeAfterIdle(context_.now);
   size_t sent_bytes = 0;
   // Repairs for one member must not starve the others of blocks.
   const bool is_repair_due = !has_block || 2 * interval_.repair_bytes <= interval_.paced_bytes;
@@ -96,6 +93,8 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
     last_paced_time_ = context_.now;
   }
   pacer_.Charge(sent_bytes, is_uplink_full ? rate / 2 : rate, context_.now);
+  flow_controller_.GetRateController().HandleTransmission(sent_bytes, is_uplink_full,
+                                                          flow_controller_.GetControlInterval());
   interval_.paced_bytes += sent_bytes;
   return true;
 }
@@ -108,8 +107,9 @@ bool StreamSender::IsUplinkFull() const {
       context_.io.GetLinkUsage().uplink.GetCompetition(log_.GetStreamId(), context_.now);
   const double total_rate = flow_controller_.GetRate() +
                             static_cast<double>(competition.stream_count) * competition.max_rate;
-  return GetTransmissionTime(context_.io.GetSendQueueBytes(), total_rate) >
-         flow_controller_.GetDelayTarget() * 3 / 2;
+  const size_t queue_bytes = context_.io.GetSendQueueBytes();
+  return queue_bytes > kMaxBatchBytes &&
+         GetTransmissionTime(queue_bytes, total_rate) > context_.options.queue_delay_target * 3 / 2;
 }
 
 size_t StreamSender::SendNextBlock() {

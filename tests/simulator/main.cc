@@ -78,6 +78,7 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
              {"random-half", Workload::kRandomHalf},
              {"sequential-half", Workload::kSequentialHalf},
              {"probe", Workload::kProbe}});
+  app.add_option("--server-link-factor", scenario.server_link_factor);
   app.add_option("--forks", scenario.fork_count)->check(CLI::Range(1, 16));
   AddMilliseconds(app, "--fork-interval-ms", scenario.fork_interval);
   AddMilliseconds(app, "--open-interval-ms", scenario.open_interval);

@@ -71,6 +71,7 @@ class ScenarioRun {
   void StartFork(size_t fork_index) {
     std::vector<size_t> servers = {scenario_.clone_count + 1 + fork_index};
     if (scenario_.has_standby) servers.push_back(scenario_.clone_count);
+    simulation_.GetPort(servers[0]).link.bytes_per_second *= scenario_.server_link_factor;
     std::vector<size_t> receivers(scenario_.clone_count);
     std::iota(receivers.begin(), receivers.end(), 0);
     Fork fork = simulation_.CreateFork(page_count_, servers, receivers, scenario_.random_fraction);

@@ -25,6 +25,8 @@ struct Scenario {
   uint64_t image_mib = 64;
   double random_fraction = 1;
   Workload workload = Workload::kRandom;
+  // The capacity of the servers' links, as a multiple of the others'.
+  double server_link_factor = 1;
   size_t fork_count = 1;
   Duration fork_interval{};
   // The clones' hosts join the first fork this far apart.
