@@ -31,13 +31,4 @@ AnonymousMapping::~AnonymousMapping() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }
 
-// MADV_POPULATE_WRITE would hold the lock that every mmap and munmap of this process needs.
-void AnonymousMapping::Populate() const {
-  for (size_t offset = 0; offset < bytes_.size(); offset += kPageSize) {
-    *static_cast<volatile std::byte*>(&bytes_[offset]) = std::byte{0};
-  }
-}
-
-void AnonymousMapping::MarkReclaimable() const { madvise(bytes_.data(), bytes_.size(), MADV_FREE); }
-
 }  // namespace flockfork

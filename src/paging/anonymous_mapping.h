@@ -28,12 +28,6 @@ class AnonymousMapping {
 
   std::span<std::byte> GetBytes() const { return bytes_; }
 
-  // Allocates all pages now.
-  void Populate() const;
-
-  // Lets the kernel replace any page with zeros, if it needs memory before the page's next write.
-  void MarkReclaimable() const;
-
  private:
   std::span<std::byte> bytes_;
 };

@@ -7,9 +7,9 @@
 namespace flockfork {
 namespace {
 
+constexpr Duration kPollInterval = 100ms;
 // Delivery has paused if fewer pages arrive in one interval, such as a few faults or file pages.
-constexpr Duration kPauseInterval = 250ms;
-constexpr uint64_t kMaxPauseArrivalCount = 512;
+constexpr uint64_t kMaxPauseArrivalCount = 256;
 
 }  // namespace
 
@@ -20,32 +20,43 @@ CacheFiller::CacheFiller(const ImageIndex& image, PageCache::Handle& cache, Page
       deferred_pages_(image.GetAllPages().page_count) {}
 
 void CacheFiller::HandleFetchedPages(ConstPageSpan pages, std::span<const PageDigest> digests) {
+  const PagerOptions& options = context_.options;
+  const bool is_early =
+      fetched_page_count_.fetch_add(digests.size()) * kPageSize < options.eager_cache_bytes;
   // No clone's memory holds the pages of a served file.
-  if (image_.IsFilePage(pages.first_page) || ShouldCopyNow()) {
+  if (image_.IsFilePage(pages.first_page) || (options.is_reuse_enabled && is_early)) {
     CopyPages(pages, digests);
-  } else if (context_.options.is_reuse_enabled) {
+  } else if (options.is_reuse_enabled) {
     deferred_page_count_ += deferred_pages_.Insert(pages.GetRange());
   }
-  fetched_page_count_ += digests.size();
 }
 
 void CacheFiller::CopyDeferredPages(PageReader read_pages, const std::stop_token& stop_token) {
-  uint64_t arrival_limit = 0;
-  while (SleepUnlessStopped(kPauseInterval, stop_token)) {
-    const uint64_t arrival_count = GetArrivalCount();
-    const bool has_paused =
-        arrival_count < std::exchange(arrival_limit, arrival_count + kMaxPauseArrivalCount);
-    if (!has_paused || deferred_page_count_ == 0) continue;
+  while (SleepUnlessStopped(kPollInterval, stop_token)) {
+    if (deferred_page_count_ == 0) continue;
     VisitBatches(image_.GetAllPages(), [&](PageRange batch) {
-      if (!stop_token.stop_requested() && GetArrivalCount() < arrival_limit) {
-        CopyDeferredBatch(batch, read_pages);
+      if (stop_token.stop_requested() || deferred_pages_.Count(batch) == 0) return;
+      while (WouldSlowDelivery()) {
+        if (!SleepUnlessStopped(kPollInterval, stop_token)) return;
       }
+      CopyDeferredBatch(batch, read_pages);
     });
   }
 }
 
+bool CacheFiller::WouldSlowDelivery() {
+  const TimePoint now = Clock::now();
+  if (now - sample_time_ < kPollInterval) return would_slow_delivery_;
+  sample_time_ = now;
+  const uint64_t arrival_count = fetched_page_count_ + reused_page_count_;
+  const bool has_paused =
+      arrival_count - std::exchange(sampled_arrival_count_, arrival_count) < kMaxPauseArrivalCount;
+  const bool has_idle_cpu =
+      idle_cpu_meter_.MeasureIdleCores() >= context_.options.min_idle_core_count;
+  return would_slow_delivery_ = !has_paused && !has_idle_cpu;
+}
+
 void CacheFiller::CopyDeferredBatch(PageRange batch, PageReader read_pages) {
-  if (deferred_pages_.Count(batch) == 0) return;
   VisitRuns(
       batch, [&](PageIndex page) { return deferred_pages_.Contains(page); },
       [&](PageRange run) {
@@ -55,13 +66,6 @@ void CacheFiller::CopyDeferredBatch(PageRange batch, PageReader read_pages) {
           context_.counters.late_cached_pages += digests.size();
         });
       });
-}
-
-bool CacheFiller::ShouldCopyNow() {
-  const PagerOptions& options = context_.options;
-  if (!options.is_reuse_enabled) return false;
-  const bool has_idle_cpu = idle_cpu_meter_.GetIdleCoreCount() >= options.min_idle_core_count;
-  return has_idle_cpu || fetched_page_count_ * kPageSize < options.eager_cache_bytes;
 }
 
 void CacheFiller::CopyPages(ConstPageSpan pages, std::span<const PageDigest> digests) {

@@ -15,9 +15,9 @@
 
 namespace flockfork {
 
-// Copies the pages that one generation fetches to the cache, without slowing their delivery: at
-// once while a core is idle, and otherwise when delivery pauses. See journal/page-reuse.md.
-// Thread-safe.
+// Copies the pages that one generation fetches to the cache, without slowing their delivery. All
+// but the first are deferred to one thread, which runs while a core is idle or delivery has paused.
+// See journal/page-reuse.md. Thread-safe.
 class CacheFiller {
  public:
   // Passes the verified local copies of a range of at most kBatchPageCount pages to the consumer.
@@ -28,23 +28,27 @@ class CacheFiller {
   void HandleFetchedPages(ConstPageSpan pages, std::span<const PageDigest> digests);
   void RecordReusedPages(uint64_t page_count) { reused_page_count_ += page_count; }
 
-  // Copies the deferred pages whenever delivery pauses. Runs until it is stopped.
+  // Runs until it is stopped. Only one thread may call it.
   void CopyDeferredPages(PageReader read_pages, const std::stop_token& stop_token);
 
  private:
-  bool ShouldCopyNow();
+  bool WouldSlowDelivery();
   void CopyPages(ConstPageSpan pages, std::span<const PageDigest> digests);
   void CopyDeferredBatch(PageRange batch, PageReader read_pages);
-  uint64_t GetArrivalCount() const { return fetched_page_count_ + reused_page_count_; }
 
   const ImageIndex& image_;
   PageCache::Handle& cache_;
   PagerContext& context_;
   PageSet deferred_pages_;
   std::atomic<uint64_t> deferred_page_count_ = 0;
-  IdleCpuMeter idle_cpu_meter_;
   std::atomic<uint64_t> fetched_page_count_ = 0;
   std::atomic<uint64_t> reused_page_count_ = 0;
+
+  // Used by CopyDeferredPages only.
+  IdleCpuMeter idle_cpu_meter_;
+  TimePoint sample_time_;
+  uint64_t sampled_arrival_count_ = 0;
+  bool would_slow_delivery_ = false;
 };
 
 }  // namespace flockfork

@@ -1,11 +1,8 @@
 #include "paging/huge_page_collapser.h"
 
-#include <algorithm>
 #include <cerrno>
 #include <thread>
 #include <utility>
-
-#include "base/machine.h"
 
 namespace flockfork {
 namespace {
@@ -13,9 +10,6 @@ namespace {
 // A clone that is smaller and ends sooner never earns back the CPU time that collapsing costs.
 constexpr Duration kInitialDelay = 2s;
 constexpr uint64_t kMaxDelayedBlockCount = 64;
-
-// Huge pages are cleared in parallel, but the kernel copies one block of a process at a time.
-constexpr uint32_t kMaxThreadCount = 3;
 
 // MADV_COLLAPSE gives EAGAIN while another task holds a reference to one of the pages.
 constexpr Duration kFirstRetryDelay = 1ms;
@@ -29,8 +23,7 @@ HugePageCollapser::HugePageCollapser(const ImageIndex& image, AddressSpace& addr
       address_space_(address_space),
       clone_(clone),
       context_(context),
-      complete_blocks_(image.GetAllPages().page_count),
-      workers_("ff-collapse", std::min(GetUsableCoreCount(), kMaxThreadCount)) {}
+      complete_blocks_(image.GetAllPages().page_count) {}
 
 HugePageCollapser::~HugePageCollapser() {
   context_.spare_memory.Retain(collapsed_count_ * kHugePageSize);
@@ -58,7 +51,7 @@ void HugePageCollapser::SubmitDueBlocks() {
   if (complete_count_ <= kMaxDelayedBlockCount && Clock::now() < start_time_ + kInitialDelay)
     return;
   for (const PageIndex first_page : std::exchange(queued_blocks_, {})) {
-    workers_.Submit([this, first_page] { CollapseBlock(first_page); }, /*is_urgent=*/false);
+    worker_.Submit([this, first_page] { CollapseBlock(first_page); }, /*is_urgent=*/false);
   }
 }
 

@@ -13,7 +13,7 @@
 
 namespace flockfork {
 
-// Turns the complete 2 MiB blocks of a clone into huge pages, on threads of its own. It follows
+// Turns the complete 2 MiB blocks of a clone into huge pages, on a thread of its own. It follows
 // delivery closely, so that arriving pages reuse the small pages that it frees. See
 // journal/huge-pages.md. Thread-safe.
 class HugePageCollapser {
@@ -46,7 +46,8 @@ class HugePageCollapser {
   std::mutex mutex_;
   uint64_t complete_count_ = 0;
   std::vector<PageIndex> queued_blocks_;
-  WorkerPool workers_;
+  // More threads would only queue for the clone's mmap lock, and keep UFFDIO_COPY from it.
+  WorkerPool worker_{"ff-collapse", /*max_thread_count=*/1};
 };
 
 }  // namespace flockfork

@@ -4,12 +4,10 @@
 
 #include <fstream>
 #include <string>
+#include <utility>
 
 namespace flockfork {
 namespace {
-
-// /proc/stat counts in ticks of 10 ms.
-constexpr Duration kMinSampleInterval = 100ms;
 
 uint64_t ReadIdleTicks() {
   std::ifstream stream("/proc/stat");
@@ -23,19 +21,13 @@ uint64_t ReadIdleTicks() {
 
 }  // namespace
 
-double IdleCpuMeter::GetIdleCoreCount() {
-  const std::lock_guard lock(mutex_);
-  const TimePoint now = Clock::now();
-  if (now - sample_time_ < kMinSampleInterval) return idle_core_count_;
-  const uint64_t idle_ticks = ReadIdleTicks();
-  if (idle_ticks_ != 0 && idle_ticks >= idle_ticks_) {
-    idle_core_count_ = static_cast<double>(idle_ticks - idle_ticks_) /
-                       static_cast<double>(sysconf(_SC_CLK_TCK)) /
-                       std::chrono::duration<double>(now - sample_time_).count();
-  }
-  sample_time_ = now;
-  idle_ticks_ = idle_ticks;
-  return idle_core_count_;
+double IdleCpuMeter::MeasureIdleCores() {
+  const TimePoint earlier_time = std::exchange(sample_time_, Clock::now());
+  const uint64_t earlier_ticks = std::exchange(idle_ticks_, ReadIdleTicks());
+  if (earlier_ticks == 0 || idle_ticks_ < earlier_ticks) return 0;
+  return static_cast<double>(idle_ticks_ - earlier_ticks) /
+         static_cast<double>(sysconf(_SC_CLK_TCK)) /
+         std::chrono::duration<double>(sample_time_ - earlier_time).count();
 }
 
 }  // namespace flockfork

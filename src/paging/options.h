@@ -23,11 +23,10 @@ struct PagerOptions {
   // Up to this much memory of ended clones stays resident for later ones. See SpareMemory.
   uint64_t spare_limit_bytes = 0;
   Duration spare_lifetime = 10min;
-  // Beyond a generation's first eager_cache_bytes, arriving pages are copied to the cache only
-  // while this many cores are idle. The others are copied from the clone after delivery, because
-  // new memory costs up to 7 CPU seconds per GB on a VM. See journal/page-reuse.md.
+  // A generation's first eager_cache_bytes are copied to the cache as they arrive. During delivery,
+  // the others are copied only while this many cores are idle. See CacheFiller.
   uint64_t eager_cache_bytes = uint64_t{32} << 20;
-  double min_idle_core_count = 1;
+  double min_idle_core_count = 0.75;
   // Turn each complete 2 MiB block of a clone into a huge page.
   bool is_huge_page_collapse_enabled = true;
 };

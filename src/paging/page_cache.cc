@@ -4,7 +4,6 @@
 #include <cstring>
 #include <utility>
 
-#include "paging/anonymous_mapping.h"
 #include "paging/cache_index.h"
 
 namespace flockfork {
@@ -12,10 +11,10 @@ namespace flockfork {
 // Shared, so that a reader can copy from a chunk while it is evicted.
 struct PageCache::Chunk {
   std::byte* GetPage(uint64_t slot) const {
-    return &memory.GetBytes()[slot % kPagesPerHugePage * kPageSize];
+    return memory.get() + slot % kPagesPerHugePage * kPageSize;
   }
 
-  AnonymousMapping memory;
+  HugePage memory;
   Partition* partition = nullptr;
   CacheIndex::Slot first_slot = 0;
   uint32_t page_count = 0;
@@ -99,7 +98,7 @@ void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std:
 }
 
 void PageCache::Handle::ClearPartition() {
-  // Destroyed after the lock is released, because unmapping gigabytes takes milliseconds.
+  // Destroyed after the lock is released, because freeing gigabytes takes milliseconds.
   std::vector<std::shared_ptr<Chunk>> chunks;
   const std::lock_guard lock(cache_.mutex_);
   open_chunks_.clear();
@@ -134,9 +133,8 @@ std::shared_ptr<PageCache::Chunk> PageCache::Handle::TakeOpenChunk(Retention ret
       retention == Retention::kIfSpace ? 0 : cache_.evictable_chunks_.size() * kHugePageSize;
   const uint64_t needed_bytes = (cache_.evictable_chunks_.size() + 1) * kHugePageSize;
   if (needed_bytes - evictable_bytes > cache_.limit_bytes_) return nullptr;
-  auto memory = AnonymousMapping::Create(kHugePageSize, PageSize::kHuge);
-  if (!memory.ok()) return nullptr;
-  auto chunk = std::make_shared<Chunk>(Chunk{*std::move(memory), partition_.get()});
+  auto chunk = std::make_shared<Chunk>(Chunk{cache_.allocator_.Allocate(), partition_.get()});
+  if (chunk->memory == nullptr) return nullptr;
   if (partition_->free_indexes.empty()) {
     partition_->free_indexes.push_back(partition_->chunks.size());
     partition_->chunks.emplace_back();
@@ -188,7 +186,7 @@ void PageCache::MarkUsed(Chunk& chunk) {
 }
 
 void PageCache::MakeEvictable(Chunk& chunk) {
-  chunk.memory.MarkReclaimable();
+  MarkReclaimable(chunk.memory);
   chunk.lru_position = evictable_chunks_.insert(evictable_chunks_.end(), &chunk);
   EnforceLimit();
 }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "paging/counters.h"
+#include "paging/huge_page_allocator.h"
 #include "transport/page_digest.h"
 
 namespace flockfork {
@@ -82,6 +83,7 @@ class PageCache {
   void EvictOldest();
 
   PagingCounters& counters_;
+  HugePageAllocator allocator_;
   mutable std::mutex mutex_;
   uint64_t limit_bytes_;
   uint64_t chunk_count_ = 0;

@@ -39,8 +39,10 @@ std::vector<std::span<std::byte>> FindCacheMemory() {
 
 void CorruptEveryCachedPage() {
   for (const std::span<std::byte> memory : FindCacheMemory()) {
-    for (size_t offset = 100; offset < memory.size(); offset += kPageSize) {
-      memory[offset] ^= std::byte{1};
+    std::vector<unsigned char> is_resident(memory.size() / kPageSize);
+    ASSERT_EQ(mincore(memory.data(), memory.size(), is_resident.data()), 0);
+    for (size_t index = 0; index < is_resident.size(); ++index) {
+      if (is_resident[index] != 0) memory[index * kPageSize + 100] ^= std::byte{1};
     }
   }
 }

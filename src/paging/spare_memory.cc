@@ -4,7 +4,6 @@
 #include <sys/sysinfo.h>
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 #include "base/page.h"
@@ -15,16 +14,19 @@ namespace {
 // Below this share of free memory, an allocation could make the kernel reclaim the reuse cache.
 constexpr uint64_t kMinFreeMemoryDivisor = 16;
 
-std::optional<AnonymousMapping> AllocateHugePage() {
+// Returns null if memory is short.
+HugePage AllocateResidentPage(HugePageAllocator& allocator) {
   struct sysinfo memory {};
-  if (sysinfo(&memory) != 0 || memory.freeram < memory.totalram / kMinFreeMemoryDivisor) {
-    return std::nullopt;
+  if (sysinfo(&memory) != 0 || memory.freeram < memory.totalram / kMinFreeMemoryDivisor)
+    return nullptr;
+  HugePage page = allocator.Allocate();
+  if (page == nullptr) return nullptr;
+  // MADV_POPULATE_WRITE would hold the lock that every mmap of this process needs.
+  for (size_t offset = 0; offset < kHugePageSize; offset += kPageSize) {
+    *static_cast<volatile std::byte*>(page.get() + offset) = std::byte{0};
   }
-  auto page = AnonymousMapping::Create(kHugePageSize, PageSize::kHuge);
-  if (!page.ok()) return std::nullopt;
-  page->Populate();
-  page->MarkReclaimable();
-  return *std::move(page);
+  MarkReclaimable(page);
+  return page;
 }
 
 }  // namespace
@@ -43,7 +45,7 @@ void SpareMemory::Retain(uint64_t size_bytes) {
 }
 
 void SpareMemory::Release(uint64_t size_bytes) {
-  std::vector<AnonymousMapping> freed_pages;  // Unmapped after the lock is released.
+  std::vector<HugePage> freed_pages;  // Freed after the lock is released.
   const std::lock_guard lock(mutex_);
   for (; released_bytes_ < size_bytes && !huge_pages_.empty(); released_bytes_ += kHugePageSize) {
     freed_pages.push_back(std::move(huge_pages_.back()));
@@ -59,7 +61,7 @@ uint64_t SpareMemory::GetSizeBytes() const {
 
 void SpareMemory::MaintainPages(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "ff-spare");
-  std::vector<AnonymousMapping> expired_pages;  // Unmapped after the lock is released.
+  std::vector<HugePage> expired_pages;  // Freed after the lock is released.
   std::unique_lock lock(mutex_);
   const auto has_pending_pages = [&] { return pending_page_count_ > 0; };
   while (has_changed_.wait_until(lock, stop_token, TimePoint(expiry_time_), has_pending_pages) &&
@@ -67,10 +69,10 @@ void SpareMemory::MaintainPages(const std::stop_token& stop_token) {
     --pending_page_count_;
     const bool has_room = huge_pages_.size() < max_page_count_;
     lock.unlock();
-    std::optional<AnonymousMapping> page = has_room ? AllocateHugePage() : std::nullopt;
+    HugePage page = has_room ? AllocateResidentPage(allocator_) : nullptr;
     lock.lock();
-    if (page.has_value()) {
-      huge_pages_.push_back(*std::move(page));
+    if (page != nullptr) {
+      huge_pages_.push_back(std::move(page));
     } else {
       pending_page_count_ = 0;
     }

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "paging/anonymous_mapping.h"
+#include "paging/huge_page_allocator.h"
 
 namespace flockfork {
 
@@ -38,7 +38,8 @@ class SpareMemory {
   const Duration lifetime_;
   mutable std::mutex mutex_;
   std::condition_variable_any has_changed_;
-  std::vector<AnonymousMapping> huge_pages_;
+  HugePageAllocator allocator_;
+  std::vector<HugePage> huge_pages_;
   uint64_t pending_page_count_ = 0;  // Yet to be allocated.
   uint64_t released_bytes_ = 0;      // Freed, and not yet claimed by a call of Release.
   TimePoint expiry_time_;

@@ -14,7 +14,6 @@ constexpr double kSinglePageShare = 0.02;
 // A blocked receiver gets its page before the others do, so its next fault does not wait for them.
 // Beyond this share replies are paced, or many faulting threads would overload the relays.
 constexpr double kUrgentRateShare = 0.3;
-constexpr size_t kFaultOfferPageCount = 128;
 // Further requests are dropped, and their receivers repeat them.
 constexpr size_t kMaxReplyCount = 384;
 // Offers run ahead of the data that they cause, without taking the workers from it.
@@ -85,9 +84,13 @@ void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
       kMaxReplyCount)
     return;
   const bool is_prefetched = queue.Contains(fault.page);
-  if (is_prefetched && (is_offer || single_page_credit_ < 1)) {
-    size_t page_count = kFaultOfferPageCount;
-    if (!is_offer) std::tie(order.encoding, page_count) = stream_.PlanDataBlock();
+  if (is_prefetched && is_offer) {
+    // A whole chunk, which its receivers can then turn into a huge page at once.
+    order.pages = queue.Pop(kChunkPageCount, RoundDown(fault.page, kChunkPageCount));
+    order.priority = Priority::kFault;
+  } else if (is_prefetched && single_page_credit_ < 1) {
+    size_t page_count = 0;
+    std::tie(order.encoding, page_count) = stream_.PlanDataBlock();
     order.pages = queue.Pop(page_count, fault.page);
     order.priority = Priority::kFault;
   } else {

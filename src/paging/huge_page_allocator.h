@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "paging/anonymous_mapping.h"
+
+namespace flockfork {
+
+class HugePageAllocator;
+
+struct HugePageDeleter {
+  void operator()(std::byte* bytes) const;
+  HugePageAllocator* allocator = nullptr;
+};
+
+// 2 MiB of an AnonymousMapping. The kernel allocates them at the first write, and gets them back
+// when the pointer is destroyed.
+using HugePage = std::unique_ptr<std::byte, HugePageDeleter>;
+
+// Lets the kernel replace `page` with zeros, if it needs memory before the page's next write.
+void MarkReclaimable(const HugePage& page);
+
+// Hands out huge pages from large mappings. A mapping for each page would make every thread of the
+// process wait whenever mmap or munmap waits for a neighbouring page to be cleared. Thread-safe.
+// Must outlive its pages.
+class HugePageAllocator {
+ public:
+  // Returns null if the process is out of address space.
+  HugePage Allocate();
+
+ private:
+  friend HugePageDeleter;
+
+  std::mutex mutex_;
+  std::vector<AnonymousMapping> mappings_;
+  std::vector<std::byte*> free_pages_;
+};
+
+}  // namespace flockfork
