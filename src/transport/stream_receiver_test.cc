@@ -21,6 +21,7 @@ class DiscardingIo final : public PeerIo {
  public:
   void SendBatch(Endpoint /*destination*/, std::span<const std::byte> /*datagrams*/,
                  size_t /*datagram_size*/) override {}
+  size_t GetSendQueueBytes() const override { return 0; }
   void SetMulticastMembership(bool /*is_member*/) override {}
   void SubmitTask(Task /*task*/) override {}
   SenderId GenerateSenderId() override { return {}; }
