@@ -203,9 +203,10 @@ void CloneRecruiter::SendReservation(ReservationIterator reservation) {
   proto::ReserveCloneRequest request;
   request.set_reservation_id(reservation->id);
   request.set_memory_bytes(request_.memory_bytes);
-  // A host may decline only if a less loaded one remains to be asked.
-  request.set_expected_clone_count(candidates_.empty() ? UINT32_MAX
-                                                       : reservation->candidate.clone_count);
+  // A host may decline only if another can take its place.
+  const bool has_spare = reservations_.size() + candidates_.size() > request_.clone_count;
+  request.set_expected_clone_count(
+      has_spare && !candidates_.empty() ? reservation->candidate.clone_count : UINT32_MAX);
   request.set_lifetime_ms(
       ToMicroseconds(request_.deadline - Clock::now() + kReservationGracePeriod) / 1000);
   reservation->call_id = client_.StartCall(
