@@ -63,19 +63,26 @@ void RelaySelector::RecordFailure(Endpoint relay, Sequence first_sequence) {
 Endpoint RelaySelector::FindLeastLoadedMember() {
   const size_t max_backlog_bytes =
       kMaxForwardBacklogBlockCount * kMaxBatchBytes * membership_.GetRoster().size();
+  const auto is_suspended = [&](Endpoint member) {
+    return context_.now < relays_[member].suspension_end_time;
+  };
+  // Many relays lose blocks at once only to congestion, and the others could not carry their share.
+  const std::vector<Endpoint>& roster = membership_.GetRoster();
+  const bool do_suspensions_apply =
+      std::ranges::count_if(roster, is_suspended) <= std::max<int64_t>(1, std::ssize(roster) / 4);
   std::optional<std::tuple<bool, TimePoint, Endpoint>> best;
   for (const auto& [endpoint, progress] : flow_controller_.GetMembers()) {
-    const Relay& relay = relays_[endpoint];
+    const TimePoint idle_time = relays_[endpoint].idle_time;
     const HostState& host = membership_.GetHost(endpoint);
     const bool is_failing =
-        IsUnresponsive(endpoint, progress) || context_.now < relay.suspension_end_time;
+        IsUnresponsive(endpoint, progress) || (do_suspensions_apply && is_suspended(endpoint));
     const bool is_overloaded = host.helped_count > 0 || progress.lagging_duration > 100ms ||
                                progress.backlog_bytes > kMaxStoreBacklogBytes ||
                                host.status.forward_backlog_bytes() > max_backlog_bytes;
     // A penalty, and not an exclusion, because the remaining members cannot take any load.
     const std::tuple rank(is_failing,
-                          is_overloaded ? std::max(relay.idle_time, context_.now) + kOverloadPenalty
-                                        : relay.idle_time,
+                          is_overloaded ? std::max(idle_time, context_.now) + kOverloadPenalty
+                                        : idle_time,
                           endpoint);
     if (!best || rank < *best) best = rank;
   }
