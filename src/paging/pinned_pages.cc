@@ -1,6 +1,7 @@
 #include "paging/pinned_pages.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 
@@ -10,10 +11,12 @@
 namespace flockfork {
 
 absl::StatusOr<std::unique_ptr<PinnedPages>> PinnedPages::CreateInMemory(const ImageIndex& image,
-                                                                         PageSize page_size,
                                                                          PagerContext& context) {
   std::unique_ptr<PinnedPages> pages(new PinnedPages(image));
-  FF_ASSIGN_OR_RETURN(pages->memory_, AnonymousMapping::Create(image.GetDataBytes(), page_size));
+  // Every worker would wait for the same huge page to be cleared, and so would a clone's first
+  // pages.
+  FF_ASSIGN_OR_RETURN(pages->memory_,
+                      AnonymousMapping::Create(image.GetDataBytes(), PageSize::kSmall));
   pages->context_ = &context;
   return pages;
 }
@@ -63,7 +66,9 @@ absl::Status PinnedPages::AppendRun(ConstPageSpan run) {
   } else {
     FF_CHECK((first_slot + page_count) * kPageSize <= memory_.GetBytes().size());
     context_->spare_memory.Release(run.bytes.size());
-    std::ranges::copy(run.bytes, &memory_.GetBytes()[first_slot * kPageSize]);
+    std::byte* destination = &memory_.GetBytes()[first_slot * kPageSize];
+    madvise(destination, run.bytes.size(), MADV_POPULATE_WRITE);  // Saves a fault for each page.
+    std::ranges::copy(run.bytes, destination);
     context_->pinned_bytes += run.bytes.size();
   }
   for (uint64_t offset = 0; offset < page_count; ++offset) {

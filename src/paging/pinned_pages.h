@@ -22,7 +22,6 @@ namespace flockfork {
 class PinnedPages {
  public:
   static absl::StatusOr<std::unique_ptr<PinnedPages>> CreateInMemory(const ImageIndex& image,
-                                                                     PageSize page_size,
                                                                      PagerContext& context);
 
   // Allocates space for all data pages of `image` in `directory`. Returns ResourceExhausted if that

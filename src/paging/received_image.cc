@@ -20,10 +20,7 @@ absl::StatusOr<std::unique_ptr<ReceivedImage>> ReceivedImage::Create(proto::Imag
                                                                      uid_t owner_uid,
                                                                      PagerContext& context) {
   std::unique_ptr<ReceivedImage> image(new ReceivedImage(std::move(layout), owner_uid, context));
-  // These are usually a few pages, which the clone should not wait for a huge page to be cleared
-  // for.
-  FF_ASSIGN_OR_RETURN(image->early_pages_,
-                      PinnedPages::CreateInMemory(image->image_, PageSize::kSmall, context));
+  FF_ASSIGN_OR_RETURN(image->early_pages_, PinnedPages::CreateInMemory(image->image_, context));
   return image;
 }
 

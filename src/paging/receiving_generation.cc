@@ -27,7 +27,7 @@ absl::StatusOr<std::shared_ptr<Generation>> ReceivingGeneration::Open(Generation
   const std::shared_ptr<ReceivingGeneration> generation(
       new ReceivingGeneration(std::move(new_image), transport.GetEndpoint(), context));
   if (generation->IsServer(config.group)) {
-    FF_ASSIGN_OR_RETURN(auto copy, generation->CreateCopyInMemory());
+    FF_ASSIGN_OR_RETURN(auto copy, PinnedPages::CreateInMemory(image.GetIndex(), context));
     image.SetStandbyCopy(std::move(copy));
     generation->is_standby_ = true;
     generation->are_earlier_pages_pinned_ = true;
@@ -53,7 +53,7 @@ void ReceivingGeneration::UpdateGroup(PeerGroup group) {
   if (is_standby_ && !IsServer(group)) {
     ReplaceStandbyCopy(nullptr);
   } else if (!is_standby_ && IsServer(group)) {
-    auto copy = CreateCopyInMemory();
+    auto copy = PinnedPages::CreateInMemory(image_->GetIndex(), context_);
     if (copy.ok()) {
       ReplaceStandbyCopy(*std::move(copy));
     } else {
@@ -86,10 +86,6 @@ absl::StatusOr<std::unique_ptr<CloneMemory>> ReceivingGeneration::AttachClone(
 
 bool ReceivingGeneration::IsServer(const PeerGroup& group) const {
   return absl::c_linear_search(group.servers, endpoint_);
-}
-
-absl::StatusOr<std::unique_ptr<PinnedPages>> ReceivingGeneration::CreateCopyInMemory() const {
-  return PinnedPages::CreateInMemory(image_->GetIndex(), PageSize::kHuge, context_);
 }
 
 void ReceivingGeneration::StartCaching() {

@@ -38,7 +38,6 @@ class ReceivingGeneration final : public Generation,
       : endpoint_(endpoint), context_(context), image_(std::move(image)) {}
 
   bool IsServer(const PeerGroup& group) const;
-  absl::StatusOr<std::unique_ptr<PinnedPages>> CreateCopyInMemory() const;
   void StartCaching();
 
   // Ends the standby role if `copy` is null. Requires `mutex_`.

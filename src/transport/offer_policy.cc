@@ -21,7 +21,7 @@ uint64_t SubtractSaturating(uint64_t minuend, uint64_t subtrahend) {
 
 }  // namespace
 
-uint64_t OfferPolicy::OfferCounts::GetMissCount() const {
+uint64_t OfferCounts::GetMissCount() const {
   return SubtractSaturating(offered_count, reused_count);
 }
 

@@ -10,6 +10,17 @@
 
 namespace flockfork {
 
+struct OfferCounts {
+  uint64_t offered_count = 0;
+  uint64_t reused_count = 0;
+
+  void AddOffer(bool is_reused) {
+    ++offered_count;
+    reused_count += is_reused ? 1 : 0;
+  }
+  uint64_t GetMissCount() const;
+};
+
 // The server's view of the members' reuse caches. Decides whether pages are offered before they are
 // sent, and whether the group is sent what one member misses. See journal/page-compression.md.
 class OfferPolicy {
@@ -43,12 +54,6 @@ class OfferPolicy {
                           absl::FunctionRef<bool(Endpoint)> is_settled);
 
  private:
-  struct OfferCounts {
-    uint64_t offered_count = 0;
-    uint64_t reused_count = 0;
-
-    uint64_t GetMissCount() const;
-  };
   struct Member {
     OfferCounts counts;
     bool has_cached_pages = false;

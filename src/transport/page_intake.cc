@@ -123,9 +123,9 @@ void PageIntake::FinishDelivery(const Delivery& delivery) {
 void PageIntake::FinishOffer(PageIndex page, DatagramKind stream_kind, bool is_filled) {
   if (!filling_pages_.Erase(page)) return;  // It has been forgotten since.
   offered_pages_.Insert(page);
-  ++offered_count_;
+  offer_counts_.AddOffer(is_filled);
+  if (stream_kind == DatagramKind::kGroupStream) group_offer_counts_.AddOffer(is_filled);
   if (is_filled) {
-    ++reused_count_;
     ++context_.counters.reused_pages;
     arrived_pages_.Insert(page);
     needed_pages_.Erase(page);
@@ -164,7 +164,8 @@ bool PageIntake::IsMissing(PageIndex page) const {
 
 bool PageIntake::IsCacheUseful() const {
   return context_.config.has_cached_pages &&
-         (offered_count_ < kMinOfferSampleSize || reused_count_ >= offered_count_ / 2);
+         (offer_counts_.offered_count < kMinOfferSampleSize ||
+          offer_counts_.reused_count >= offer_counts_.offered_count / 2);
 }
 
 uint64_t PageIntake::GetMissingWord(uint64_t word_index) const {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "transport/block.h"
+#include "transport/offer_policy.h"
 #include "transport/peer_context.h"
 
 namespace flockfork {
@@ -43,8 +44,8 @@ class PageIntake {
 
   bool IsComplete() const { return unstored_required_count_ == 0; }
   uint64_t GetBacklogBytes() const { return backlog_bytes_; }
-  uint32_t GetOfferedCount() const { return offered_count_; }
-  uint32_t GetReusedCount() const { return reused_count_; }
+  // Of the group stream alone, whose offers are the same for all members.
+  const OfferCounts& GetGroupOfferCounts() const { return group_offer_counts_; }
 
  private:
   struct Delivery;
@@ -62,8 +63,8 @@ class PageIntake {
   PageBitmap needed_pages_;
   uint64_t unstored_required_count_ = 0;
   uint64_t backlog_bytes_ = 0;
-  uint32_t offered_count_ = 0;
-  uint32_t reused_count_ = 0;
+  OfferCounts offer_counts_;
+  OfferCounts group_offer_counts_;
 };
 
 }  // namespace flockfork

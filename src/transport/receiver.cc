@@ -189,8 +189,8 @@ proto::ReceiverStatus Receiver::GetStatus() const {
   proto::ReceiverStatus status;
   status.set_max_datagram_bytes(context_.GetMaxDatagramBytes());
   status.set_has_cached_pages(context_.config.has_cached_pages);
-  status.set_offered_page_count(intake_.GetOfferedCount());
-  status.set_reused_page_count(intake_.GetReusedCount());
+  status.set_offered_page_count(intake_.GetGroupOfferCounts().offered_count);
+  status.set_reused_page_count(intake_.GetGroupOfferCounts().reused_count);
   status.set_is_catching_up(bulk_fetcher_.IsCatchingUp());
   return status;
 }
