@@ -1,4 +1,4 @@
-/* A parent for capture_benchmark. Usage: capture_guest MIB huge|small THREAD_COUNT
+/* A parent for capture_benchmark. Usage: capture_guest MIB huge|small THREAD_COUNT [SHARED_MIB]
  *
  * Alternates between a bare fork(2), whose duration it prints, and ff_fork. */
 #include <errno.h>
@@ -12,7 +12,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kRepeatCount = 5 };
+enum { kRepeatCount = 9 };
 
 static double get_milliseconds(void) {
   struct timespec now;
@@ -34,16 +34,25 @@ static void time_bare_fork(void) {
   waitpid(pid, NULL, 0);
 }
 
+static void fill_memory(const char* size_mib, int flags, int advice) {
+  const size_t size = strtoul(size_mib, NULL, 10) << 20;
+  char* memory = mmap(NULL, size, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) {
+    perror("capture_guest: mmap");
+    _exit(1);
+  }
+  madvise(memory, size, advice);
+  memset(memory, 1, size);
+}
+
 int main(int argument_count, char** arguments) {
-  if (argument_count != 4) {
-    fputs("usage: capture_guest MIB huge|small THREAD_COUNT\n", stderr);
+  if (argument_count != 4 && argument_count != 5) {
+    fputs("usage: capture_guest MIB huge|small THREAD_COUNT [SHARED_MIB]\n", stderr);
     return 2;
   }
-  const size_t size = strtoul(arguments[1], NULL, 10) << 20;
-  char* memory = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) return 1;
-  madvise(memory, size, strcmp(arguments[2], "huge") == 0 ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
-  memset(memory, 1, size);
+  fill_memory(arguments[1], MAP_PRIVATE,
+              strcmp(arguments[2], "huge") == 0 ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+  if (argument_count == 5) fill_memory(arguments[4], MAP_SHARED, MADV_NORMAL);
   for (long index = 1; index < strtol(arguments[3], NULL, 10); ++index) {
     pthread_t thread;
     pthread_create(&thread, NULL, wait_forever, NULL);

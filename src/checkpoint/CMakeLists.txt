@@ -9,16 +9,17 @@ flockfork_add_library(platform
   LIBRARIES ff_base ff_descriptor_proto OpenSSL::Crypto)
 
 flockfork_add_library(checkpoint
-  SOURCES blocking_call.cc byte_source.cc channel_capture.cc checked_source.cc confinement.cc
+  SOURCES blocking_worker.cc byte_source.cc channel_capture.cc checked_source.cc confinement.cc
           external_pager.cc file_capture.cc file_writers.cc frozen_image.cc futex_pages.cc
           guest_file.cc guest_threads.cc image_capture.cc landlock.cc mapping_capture.cc
           memory_files.cc memory_layout.cc mount_table.cc page_map.cc process_capture.cc
           process_socket.cc range_set.cc snapshot.cc snapshot_process.cc source_file.cc
-          startup_pages.cc stopped_thread.cc thread_query.cc tracee.cc tracer_threads.cc
+          startup_pages.cc stopped_thread.cc thread_description.cc thread_query.cc tracee.cc
+          tracer_threads.cc
   LIBRARIES ff_platform)
 
 flockfork_add_test(checkpoint
-  SOURCES blocking_call_test.cc page_map_test.cc platform_test.cc range_set_test.cc
+  SOURCES blocking_worker_test.cc page_map_test.cc platform_test.cc range_set_test.cc
           snapshot_test.cc source_file_test.cc
   LIBRARIES ff_checkpoint)
 if(FLOCKFORK_BUILD_TESTS)

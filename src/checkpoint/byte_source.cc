@@ -3,13 +3,22 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
+#include <vector>
 
 #include "base/machine.h"
+#include "base/parallel.h"
 #include "checkpoint/limits.h"
 #include "checkpoint/refusal.h"
 
 namespace flockfork {
+namespace {
+
+constexpr uint64_t kCopyChunkBytes = 4 * kHugePageSize;
+constexpr size_t kMaxCopyThreadCount = 16;
+
+}  // namespace
 
 absl::StatusOr<std::shared_ptr<CopiedBytes>> CopiedBytes::Allocate(uint64_t size_bytes) {
   size_bytes = RoundUp(size_bytes, kPageSize);
@@ -21,6 +30,25 @@ absl::StatusOr<std::shared_ptr<CopiedBytes>> CopiedBytes::Allocate(uint64_t size
 }
 
 CopiedBytes::~CopiedBytes() { munmap(bytes_.data(), bytes_.size()); }
+
+absl::Status CopiedBytes::CopyRange(AddressRange range, ByteSource& source,
+                                    uint64_t source_offset) {
+  FF_CHECK(range.GetEnd() <= bytes_.size());
+  if (range.size_bytes >= kCopyChunkBytes) {
+    const uint64_t start = RoundDown(range.address, kPageSize);
+    madvise(&bytes_[start], range.GetEnd() - start, MADV_HUGEPAGE);
+  }
+  std::vector<absl::Status> results(RoundUp(range.size_bytes, kCopyChunkBytes) / kCopyChunkBytes);
+  RunInParallel(results.size(), std::min<size_t>(kMaxCopyThreadCount, GetUsableCoreCount()),
+                [&](size_t index) {
+                  const uint64_t offset = index * kCopyChunkBytes;
+                  const uint64_t size_bytes = std::min(kCopyChunkBytes, range.size_bytes - offset);
+                  results[index] = source.ReadBytes(
+                      source_offset + offset, bytes_.subspan(range.address + offset, size_bytes));
+                });
+  const auto failure = std::ranges::find_if_not(results, &absl::Status::ok);
+  return failure == results.end() ? absl::OkStatus() : *failure;
+}
 
 absl::Status CopiedBytes::ReadBytes(uint64_t offset, std::span<std::byte> destination) {
   FF_CHECK(offset + destination.size() <= bytes_.size());

@@ -23,7 +23,10 @@ class CopiedBytes : public ByteSource {
   CopiedBytes(const CopiedBytes&) = delete;
   ~CopiedBytes() override;
 
-  std::span<std::byte> GetBytes() const { return bytes_; }
+  // Copies `range`, which is in offsets of this object, from `source_offset` of `source`. A large
+  // range is copied by several threads, onto huge pages.
+  absl::Status CopyRange(AddressRange range, ByteSource& source, uint64_t source_offset);
+
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
 
  private:

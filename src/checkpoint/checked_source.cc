@@ -4,7 +4,7 @@
 #include <mutex>
 #include <vector>
 
-#include "checkpoint/blocking_call.h"
+#include "checkpoint/blocking_worker.h"
 
 namespace flockfork {
 namespace {
@@ -37,9 +37,10 @@ class TimedSource : public ByteSource {
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override {
     if (IsStalled()) return MakeStallError();
     const auto buffer = std::make_shared<std::vector<std::byte>>(destination.size());
-    absl::Status status = RunBlockingCall(
-        uid_, Clock::now() + timeout_,
+    FF_ASSIGN_OR_RETURN(const auto worker, BlockingWorker::Start(uid_));
+    worker->PostCall(
         [bytes = bytes_, offset, buffer] { return bytes->ReadBytes(offset, *buffer); });
+    absl::Status status = worker->WaitForCalls(Clock::now() + timeout_);
     if (status.ok()) std::ranges::copy(*buffer, destination.begin());
     if (!absl::IsDeadlineExceeded(status)) return status;
     const std::lock_guard lock(mutex_);

@@ -15,8 +15,8 @@ namespace flockfork {
 std::shared_ptr<ByteSource> MakeCheckedSource(std::shared_ptr<ByteSource> bytes,
                                               std::shared_ptr<SourceFile> file, uid_t uid);
 
-// Returns `bytes` with reads that are blocking calls of user `uid`. After a timeout, reads fail
-// with Unavailable until the abandoned one has returned. `path` is for messages.
+// Returns `bytes` with reads that run on a BlockingWorker of user `uid`. After a timeout, reads
+// fail with Unavailable until the abandoned one has returned. `path` is for messages.
 std::shared_ptr<ByteSource> MakeTimedSource(std::shared_ptr<ByteSource> bytes, std::string path,
                                             uid_t uid, Duration timeout);
 

@@ -148,7 +148,7 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
   if (source_file->IsVolatile() && size_bytes > 0) {
     FF_RETURN_IF_ERROR(budget_.Charge(size_bytes, file.GetName()));
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(size_bytes));
-    FF_RETURN_IF_ERROR(source_file->ReadBytes(0, copy->GetBytes()));
+    FF_RETURN_IF_ERROR(copy->CopyRange({0, size_bytes}, *source_file, 0));
     source = {.bytes = std::move(copy)};
   }
   OpenFile::RegularFile& regular_file = *description.mutable_regular_file();

@@ -114,8 +114,10 @@ absl::Status FrozenImage::CopySmallFiles() {
   for (Segment* segment : candidates) {
     copied_count += segment->pages.page_count;
     if (copied_count > kSmallFileBudgetPages) break;
-    FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(segment->pages.page_count * kPageSize));
-    FF_RETURN_IF_ERROR(segment->source.bytes->ReadBytes(segment->source.offset, copy->GetBytes()));
+    const uint64_t size_bytes = segment->pages.page_count * kPageSize;
+    FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(size_bytes));
+    FF_RETURN_IF_ERROR(
+        copy->CopyRange({0, size_bytes}, *segment->source.bytes, segment->source.offset));
     segment->source = {.bytes = std::move(copy)};
   }
   return absl::OkStatus();

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "base/peer_identity.h"
 #include "checkpoint/agent_protocol.h"
 #include "checkpoint/confinement.h"
-#include "checkpoint/stopped_thread.h"
+#include "checkpoint/thread_query.h"
 #include "checkpoint/tracer_threads.h"
 #include "proto/descriptor.pb.h"
 
@@ -26,21 +23,33 @@ class GuestThreads {
   ~GuestThreads() { ResumeThreads(); }
 
   // Call these in order.
+
+  // Attaches without stopping, which shortens the pause. A signal stops its thread from then on.
+  absl::Status AttachOtherThreads();
   absl::Status StopOtherThreads();
-  // Stops the calling thread too, and adds the threads and pending signals to `descriptor`.
-  absl::Status DescribeThreads(proto::Descriptor& descriptor);
+  absl::Status StopCaller();
+  // Reads all that needs the guest's memory, and describes the calling thread.
+  absl::Status QueryThreads();
+  std::vector<siginfo_t> ListPendingSignals() const;
   // The guest can then execute a set-user-ID program, so read its files and memory before this.
   absl::Status ResumeCaller();
-
+  // May overlap the guest's fork(2).
+  absl::Status DescribeOtherThreads();
+  // Must follow the fork(2), because it writes to the threads' stacks.
+  absl::Status VerifyOtherSecurebits();
   // Resumes every thread that is still stopped.
   void ResumeThreads();
+  // Adds the threads and the pending signals to `descriptor`.
+  void MoveDescriptions(proto::Descriptor& descriptor);
 
  private:
   // The threads of one tracer. The calling thread is the last of shard 0.
   struct Shard {
+    std::vector<Tracee> running_threads;
     std::vector<StoppedThread> threads;
     std::vector<proto::Thread> descriptions;
   };
+  using Visitor = std::function<absl::Status(const StoppedThread&, proto::Thread&)>;
 
   GuestThreads(const PeerIdentity& guest, const agent_protocol::Hello& hello, Tracee caller,
                TimePoint deadline, size_t tracer_count)
@@ -51,13 +60,15 @@ class GuestThreads {
         shards_(tracer_count),
         tracers_(tracer_count) {}
 
-  absl::Status StopNewThreads(const absl::flat_hash_set<pid_t>& known_tids);
-  absl::Status StopThreads(std::span<const pid_t> tids, Shard& shard) const;
-  absl::Status CheckThread(pid_t tid, absl::string_view status_text) const;
-  absl::Status DescribeThread(const StoppedThread& thread, proto::Thread& description) const;
-  absl::Status DescribeShard(Shard& shard) const;
+  size_t CountStoppedThreads() const;
+  absl::Status StopShard(Shard& shard) const;
   absl::Status QueryShard(Shard& shard) const;
-  absl::Status VerifySecurebits(Shard& shard, const std::string& caller_credentials) const;
+  absl::Status DescribeCaller();
+  absl::Status VisitStoppedThreads(const Visitor& visit);
+  absl::StatusOr<ThreadQuery> StartQuery(const StoppedThread& thread,
+                                         proto::Thread& description) const;
+  absl::Status VerifySecurebits(const StoppedThread& thread,
+                                const proto::Thread& description) const;
   bool IsCaller(const StoppedThread& thread) const {
     return thread.GetTracee().GetTid() == caller_.GetTid();
   }
@@ -65,8 +76,10 @@ class GuestThreads {
   PeerIdentity guest_;
   agent_protocol::Hello hello_;
   Tracee caller_;
+  pid_t leader_inner_tid_ = 0;
   TimePoint deadline_;
   DaemonConfinement daemon_confinement_;
+  google::protobuf::RepeatedPtrField<std::string> shared_pending_signals_;
   std::vector<Shard> shards_;
   TracerGroup tracers_;
 };

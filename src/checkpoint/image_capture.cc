@@ -3,7 +3,6 @@
 #include <future>
 
 #include "checkpoint/confinement.h"
-#include "checkpoint/file_capture.h"
 #include "checkpoint/futex_pages.h"
 #include "checkpoint/landlock.h"
 #include "checkpoint/limits.h"
@@ -46,9 +45,10 @@ absl::Status CheckSize(const proto::Descriptor& descriptor) {
 }  // namespace
 
 ImageCapture::ImageCapture(CaptureRequest request, const agent_protocol::Hello& hello,
-                           bool reads_flags)
+                           std::shared_ptr<const RegistrationProbe> probe, bool reads_flags)
     : request_(std::move(request)),
       hello_(hello),
+      probe_(std::move(probe)),
       reads_flags_(reads_flags),
       scratch_ranges_(AlignHints(request_.scratch_ranges, Rounding::kInward)),
       mappings_(request_.guest.pid, request_.trusts_file_timestamps) {
@@ -64,27 +64,36 @@ CloneMemoryState ImageCapture::GetCloneMemoryState() const {
   return state;
 }
 
-absl::Status ImageCapture::CaptureUnfrozenState(const RegistrationProbe& probe) {
+absl::Status ImageCapture::OpenMappedFiles() {
+  mappings_.OpenMappedFiles();
+  return absl::OkStatus();
+}
+
+absl::Status ImageCapture::ListFilesAndMappings() {
   FF_RETURN_IF_ERROR(CheckProcessConfinement(request_.guest.pid));
   FF_RETURN_IF_ERROR(DescribeProcessAttributes(request_.guest.pid, descriptor_));
-  MemoryFileTable memory_files;
-  CopyBudget budget;
-  FileCapture files(request_.guest, hello_.connection_fd, memory_files, budget, *image_);
-  FF_RETURN_IF_ERROR(files.ListFiles());
+  files_.emplace(request_.guest, hello_.connection_fd, memory_files_, budget_, *image_);
+  FF_RETURN_IF_ERROR(files_->ListFiles());
   FF_RETURN_IF_ERROR(mappings_.ListMappings(reads_flags_));
   CloneMemoryState clone_memory = GetCloneMemoryState();
   unfetched_ranges_ = RangeSet(std::move(clone_memory.unfetched_ranges));
-  FF_RETURN_IF_ERROR(mappings_.CheckPagers(probe, clone_memory.userfaultfds));
-  mappings_.AddSharedMappings(scratch_ranges_, memory_files);
-
-  const TimePoint copy_start = Clock::now();
-  FF_RETURN_IF_ERROR(memory_files.CopyFiles(budget, *image_, descriptor_));
-  FF_RETURN_IF_ERROR(mappings_.CopyUnfrozenMemory(memory_files, unfetched_ranges_, budget));
-  copy_duration_ = Clock::now() - copy_start;
-  return files.DescribeFiles(descriptor_);
+  FF_RETURN_IF_ERROR(mappings_.CheckPagers(*probe_, clone_memory.userfaultfds));
+  mappings_.AddSharedMappings(scratch_ranges_, memory_files_);
+  return absl::OkStatus();
 }
 
-absl::Status ImageCapture::DescribeImage(const std::shared_ptr<SnapshotProcess>& snapshot) {
+absl::Status ImageCapture::CaptureUnfrozenState() {
+  const TimePoint copy_start = Clock::now();
+  FF_RETURN_IF_ERROR(memory_files_.CopyFiles(budget_, *image_, descriptor_));
+  FF_RETURN_IF_ERROR(mappings_.CopyUnfrozenMemory(memory_files_, unfetched_ranges_, budget_));
+  copy_duration_ = Clock::now() - copy_start;
+  FF_RETURN_IF_ERROR(files_->DescribeFiles(descriptor_));
+  files_.reset();
+  return absl::OkStatus();
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): a posted step owns its arguments.
+absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapshot) {
   const TimePoint deadline = request_.deadline;
   const bool is_clone = request_.get_clone_memory != nullptr;
   FF_RETURN_IF_ERROR(snapshot->Open(request_.guest, descriptor_, is_clone, deadline));

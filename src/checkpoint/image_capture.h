@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "checkpoint/agent_protocol.h"
 #include "checkpoint/capture_request.h"
+#include "checkpoint/file_capture.h"
 #include "checkpoint/frozen_image.h"
 #include "checkpoint/mapping_capture.h"
 
@@ -14,18 +16,22 @@ namespace flockfork {
 class ImageCapture {
  public:
   // With `reads_flags` the pause is longer, and covers memory that fork(2) omits.
-  ImageCapture(CaptureRequest request, const agent_protocol::Hello& hello, bool reads_flags);
+  ImageCapture(CaptureRequest request, const agent_protocol::Hello& hello,
+               std::shared_ptr<const RegistrationProbe> probe, bool reads_flags);
 
   // Before the pause. Affects speed only.
-  void OpenMappedFiles() { mappings_.OpenMappedFiles(); }
+  absl::Status OpenMappedFiles();
 
-  // While all threads are stopped: describes the open files, and copies what fork(2) does not
-  // freeze.
-  absl::Status CaptureUnfrozenState(const RegistrationProbe& probe);
+  // While no thread runs the guest's program. Threads may be in a ThreadQuery.
+  absl::Status ListFilesAndMappings();
+
+  // While all threads are stopped: copies what fork(2) does not freeze, and describes the open
+  // files.
+  absl::Status CaptureUnfrozenState();
 
   // After the pause: completes the descriptor and the image. Does neither if `snapshot` lacks
   // memory, in which case the capture must be repeated with `reads_flags`.
-  absl::Status DescribeImage(const std::shared_ptr<SnapshotProcess>& snapshot);
+  absl::Status DescribeImage(std::shared_ptr<SnapshotProcess> snapshot);
 
   proto::Descriptor& GetDescriptor() { return descriptor_; }
   Duration GetCopyDuration() const { return copy_duration_; }
@@ -39,12 +45,16 @@ class ImageCapture {
 
   const CaptureRequest request_;
   const agent_protocol::Hello hello_;
+  const std::shared_ptr<const RegistrationProbe> probe_;
   const bool reads_flags_;
   const RangeSet scratch_ranges_;
   MappingCapture mappings_;
   RangeSet unfetched_ranges_;
   proto::Descriptor descriptor_;
   std::unique_ptr<FrozenImage> image_ = std::make_unique<FrozenImage>();
+  MemoryFileTable memory_files_;
+  CopyBudget budget_;
+  std::optional<FileCapture> files_;  // Holds the guest's files open, so only during the pause.
   Duration copy_duration_{};
   bool is_complete_ = false;
 };

@@ -42,6 +42,29 @@ bool IsIgnored(const ProcMapping& mapping) {
                                           absl::StrContains(mapping.name, kForkBarrierFileName)));
 }
 
+// Reading shared memory from its file is faster, and allocates no page for a hole.
+bool IsReadFromFile(const GuestMapping& mapping) {
+  return mapping.is_shared && mapping.file->IsMemoryObject() && !mapping.is_paged_by_flockfork;
+}
+
+// The memory of a paused guest. Offsets are addresses.
+class GuestMemory : public ByteSource {
+ public:
+  GuestMemory(pid_t pid, UniqueFd memory_file) : pid_(pid), memory_file_(std::move(memory_file)) {}
+
+  // The first read passes PROT_NONE, and the second waits for pages that a clone lacks.
+  absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override {
+    if (ReadAvailableBytes(memory_file_.Get(), offset, destination) == destination.size()) {
+      return absl::OkStatus();
+    }
+    return Tracee(pid_).ReadMemory(offset, destination.data(), destination.size());
+  }
+
+ private:
+  pid_t pid_;
+  UniqueFd memory_file_;
+};
+
 }  // namespace
 
 AddressRange GuestMapping::GetBackedRange() const {
@@ -136,26 +159,36 @@ bool MappingCapture::CanChangeUnnoticed(const GuestMapping& mapping) const {
                                      (mapping.file->IsRemote() && !trusts_file_timestamps_));
 }
 
+absl::StatusOr<std::vector<AddressRange>> MappingCapture::FindRangesToCopy(
+    const GuestMapping& mapping, const RangeSet& unfetched_ranges) const {
+  const AddressRange range = mapping.GetBackedRange();
+  if (mapping.file == nullptr) {
+    FF_ASSIGN_OR_RETURN(const PageMap page_map, PageMap::Open(pid_));
+    FF_ASSIGN_OR_RETURN(auto populated_ranges, page_map.FindPopulatedRanges(range));
+    return RangeSet(std::move(populated_ranges)).Unite(unfetched_ranges).FindOverlaps(range);
+  }
+  if (!IsReadFromFile(mapping)) return std::vector{range};
+  std::vector<AddressRange> ranges =
+      mapping.file->FindDataRanges({mapping.file_offset, range.size_bytes});
+  for (AddressRange& part : ranges) part.address += range.address - mapping.file_offset;
+  return ranges;
+}
+
 absl::Status MappingCapture::CopyMapping(GuestMapping& mapping, const RangeSet& unfetched_ranges,
                                          CopyBudget& budget) const {
   const AddressRange range = mapping.GetBackedRange();
   if (range.size_bytes == 0) return absl::OkStatus();
-  mapping.copied_ranges = {range};
-  if (mapping.file == nullptr) {
-    FF_ASSIGN_OR_RETURN(const PageMap page_map, PageMap::Open(pid_));
-    FF_ASSIGN_OR_RETURN(auto populated_ranges, page_map.FindPopulatedRanges(range));
-    mapping.copied_ranges =
-        RangeSet(std::move(populated_ranges)).Unite(unfetched_ranges).FindOverlaps(range);
-  }
-  FF_ASSIGN_OR_RETURN(const UniqueFd memory, OpenProcFile(pid_, "mem", O_RDONLY));
+  FF_ASSIGN_OR_RETURN(mapping.copied_ranges, FindRangesToCopy(mapping, unfetched_ranges));
+  FF_ASSIGN_OR_RETURN(UniqueFd memory_file, OpenProcFile(pid_, "mem", O_RDONLY));
+  GuestMemory memory(pid_, std::move(memory_file));
   FF_ASSIGN_OR_RETURN(mapping.copy, CopiedBytes::Allocate(range.size_bytes));
   for (const AddressRange& part : mapping.copied_ranges) {
     FF_RETURN_IF_ERROR(budget.Charge(part.size_bytes, mapping.Describe()));
-    const auto bytes =
-        mapping.copy->GetBytes().subspan(part.address - range.address, part.size_bytes);
-    // The first read passes PROT_NONE, and the second waits for pages that a clone lacks.
-    if (ReadAvailableBytes(memory.Get(), part.address, bytes) == bytes.size()) continue;
-    FF_RETURN_IF_ERROR(Tracee(pid_).ReadMemory(part.address, bytes.data(), bytes.size()));
+    const AddressRange offsets{part.address - range.address, part.size_bytes};
+    FF_RETURN_IF_ERROR(
+        IsReadFromFile(mapping)
+            ? mapping.copy->CopyRange(offsets, *mapping.file, mapping.file_offset + offsets.address)
+            : mapping.copy->CopyRange(offsets, memory, part.address));
   }
   return absl::OkStatus();
 }

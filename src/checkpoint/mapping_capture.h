@@ -59,6 +59,8 @@ class MappingCapture {
  private:
   absl::StatusOr<std::shared_ptr<SourceFile>> OpenMappedFile(const ProcMapping& mapping);
   bool CanChangeUnnoticed(const GuestMapping& mapping) const;
+  absl::StatusOr<std::vector<AddressRange>> FindRangesToCopy(
+      const GuestMapping& mapping, const RangeSet& unfetched_ranges) const;
   absl::Status CopyMapping(GuestMapping& mapping, const RangeSet& unfetched_ranges,
                            CopyBudget& budget) const;
 

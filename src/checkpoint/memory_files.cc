@@ -71,8 +71,7 @@ absl::Status MemoryFileTable::CopyFiles(CopyBudget& budget, FrozenImage& image,
     const RangeSet copied_ranges =
         RangeSet(entry.readable_ranges).Subtract(RangeSet(entry.scratch_ranges));
     for (const AddressRange& range : copied_ranges.FindOverlaps({0, size_bytes})) {
-      FF_RETURN_IF_ERROR(entry.file->ReadBytes(
-          range.address, copy->GetBytes().subspan(range.address, range.size_bytes)));
+      FF_RETURN_IF_ERROR(copy->CopyRange(range, *entry.file, range.address));
     }
     entry.index = descriptor.memory_files_size();
     *descriptor.add_memory_files() = image.AddMemoryFile(std::move(copy), size_bytes);

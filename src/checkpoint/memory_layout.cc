@@ -66,14 +66,14 @@ absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappi
   FF_ASSIGN_OR_RETURN(const PageMap page_map, PageMap::Open(snapshot_pid));
   std::vector<AddressRange> untouched_ranges;
   for (const GuestMapping& mapping : mappings) {
-    if (mapping.file != nullptr || mapping.IsKernelMapping()) continue;
+    if (mapping.copy == nullptr && (mapping.file != nullptr || mapping.IsKernelMapping())) continue;
     std::vector<AddressRange> used_ranges = mapping.copied_ranges;
     if (mapping.copy == nullptr) {
       FF_ASSIGN_OR_RETURN(used_ranges, page_map.FindPopulatedRanges(mapping.range));
     }
     std::ranges::copy(unfetched_ranges.FindOverlaps(mapping.range),
                       std::back_inserter(used_ranges));
-    std::ranges::copy(RangeSet(std::move(used_ranges)).FindGaps(mapping.range),
+    std::ranges::copy(RangeSet(std::move(used_ranges)).FindGaps(mapping.GetBackedRange()),
                       std::back_inserter(untouched_ranges));
   }
   if (untouched_ranges.size() > kMaxUntouchedRangeCount) {

@@ -8,9 +8,9 @@
 
 namespace flockfork {
 
-// Returns the addresses that are zero by record: private anonymous pages that the snapshot has
-// neither present nor swapped out and that are not in `unfetched_ranges`. To keep the descriptor
-// small, only the longest ranges are returned; the others are read like any page.
+// Returns the addresses that are zero by record: holes of copied shared memory, and private
+// anonymous pages that are neither present nor swapped out nor in `unfetched_ranges`. To keep the
+// descriptor small, only the longest ranges are returned; the others are read like any page.
 absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappings,
                                              pid_t snapshot_pid, const RangeSet& unfetched_ranges);
 

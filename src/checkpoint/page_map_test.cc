@@ -3,15 +3,16 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
-#include "checkpoint/byte_source.h"
+#include <span>
 
 namespace flockfork {
 namespace {
 
 TEST(PageMapTest, BothMethodsFindExactlyTheTouchedPages) {
   constexpr size_t kPageCount = 6000;  // More ranges and entries than one call returns.
-  const auto memory = CopiedBytes::Allocate(kPageCount * kPageSize).value();
-  const std::span<std::byte> bytes = memory->GetBytes();
+  void* memory = mmap(nullptr, kPageCount * kPageSize, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const std::span bytes(static_cast<std::byte*>(memory), kPageCount * kPageSize);
   madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);
   const AddressRange range{reinterpret_cast<uint64_t>(bytes.data()), bytes.size()};
   std::vector<AddressRange> expected;
@@ -24,6 +25,7 @@ TEST(PageMapTest, BothMethodsFindExactlyTheTouchedPages) {
   const PageMap page_map = PageMap::Open(getpid()).value();
   EXPECT_EQ(page_map.FindPopulatedRanges(range).value(), expected);
   EXPECT_EQ(page_map.ReadPopulatedRanges(range).value(), expected);
+  munmap(memory, bytes.size());
 }
 
 }  // namespace

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <cstring>
 
 #include "base/procfs.h"
 #include "checkpoint/kernel_time.h"
@@ -39,18 +38,6 @@ absl::Status ReadTimerSetting(int connection_fd, TimePoint deadline, proto::Posi
       CallAgent<itimerspec>(connection_fd, {Opcode::kReportTimer, timer.timer_id()}, deadline));
   *timer.mutable_setting() = DescribeTimerSetting(setting);
   return absl::OkStatus();
-}
-
-std::vector<siginfo_t> ListPendingSignals(const proto::Descriptor& descriptor) {
-  std::vector<siginfo_t> signals;
-  const auto add_signals = [&](const auto& queue) {
-    for (const std::string& signal : queue) {
-      std::memcpy(&signals.emplace_back(), signal.data(), sizeof(siginfo_t));
-    }
-  };
-  add_signals(descriptor.pending_signals());
-  for (const proto::Thread& thread : descriptor.threads()) add_signals(thread.pending_signals());
-  return signals;
 }
 
 void DescribeReport(const agent_protocol::ProcessReport& report, proto::Descriptor& descriptor) {
@@ -178,9 +165,8 @@ absl::Status DescribeAgentState(pid_t pid, int connection_fd, TimePoint deadline
   return DescribePosixTimers(pid, connection_fd, deadline, descriptor);
 }
 
-absl::Status UpdateExpiredTimers(int connection_fd, TimePoint deadline,
-                                 proto::Descriptor& descriptor) {
-  const std::vector<siginfo_t> signals = ListPendingSignals(descriptor);
+absl::Status UpdateExpiredTimers(std::span<const siginfo_t> signals, int connection_fd,
+                                 TimePoint deadline, proto::Descriptor& descriptor) {
   for (proto::PosixTimer& timer : *descriptor.mutable_posix_timers()) {
     const bool is_pending = std::ranges::any_of(signals, [&](const siginfo_t& signal) {
       return signal.si_code == SI_TIMER && std::cmp_equal(signal.si_timerid, timer.timer_id());

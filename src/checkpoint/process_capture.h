@@ -3,6 +3,9 @@
 
 #include <sys/types.h>
 
+#include <csignal>
+#include <span>
+
 #include "base/status.h"
 #include "base/time.h"
 #include "proto/descriptor.pb.h"
@@ -17,9 +20,9 @@ absl::Status DescribeProcessAttributes(pid_t pid, proto::Descriptor& descriptor)
 absl::Status DescribeAgentState(pid_t pid, int connection_fd, TimePoint deadline,
                                 proto::Descriptor& descriptor);
 
-// Reads again each timer whose signal is pending in `descriptor`. It may have expired after
+// Reads again each timer whose signal is among the pending `signals`. It may have expired after
 // DescribeAgentState, and would then fire a second time in a clone.
-absl::Status UpdateExpiredTimers(int connection_fd, TimePoint deadline,
-                                 proto::Descriptor& descriptor);
+absl::Status UpdateExpiredTimers(std::span<const siginfo_t> signals, int connection_fd,
+                                 TimePoint deadline, proto::Descriptor& descriptor);
 
 }  // namespace flockfork

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "checkpoint/blocking_call.h"
+#include "checkpoint/blocking_worker.h"
 #include "checkpoint/guest_threads.h"
 #include "checkpoint/image_capture.h"
 #include "checkpoint/process_capture.h"
@@ -12,15 +12,22 @@
 namespace flockfork {
 namespace {
 
-// One pause of the guest, and the description of what it froze.
+// One pause of the guest, and the description of what it froze. A tracer thread handles the guest's
+// threads, while `worker` reads its files and memory.
 class CaptureAttempt {
  public:
   CaptureAttempt(const CaptureRequest& request, const agent_protocol::Hello& hello,
-                 std::shared_ptr<const RegistrationProbe> probe, bool reads_flags)
+                 std::shared_ptr<const RegistrationProbe> probe, BlockingWorker& worker,
+                 bool reads_flags)
       : request_(request),
         hello_(hello),
-        probe_(std::move(probe)),
-        capture_(std::make_shared<ImageCapture>(request, hello, reads_flags)) {}
+        worker_(worker),
+        capture_(std::make_shared<ImageCapture>(request, hello, std::move(probe), reads_flags)) {}
+  CaptureAttempt(const CaptureAttempt&) = delete;
+  // After a failure the capture still has files open, and closing those can block.
+  ~CaptureAttempt() {
+    worker_.PostCall([capture = std::move(capture_)] { return absl::OkStatus(); });
+  }
 
   absl::Status Run();
 
@@ -29,32 +36,33 @@ class CaptureAttempt {
   Duration GetPauseDuration() const { return pause_duration_; }
 
  private:
-  absl::Status RunStep(std::function<absl::Status(ImageCapture&)> step) const;
+  template <typename... Arguments>
+  void PostStep(absl::Status (ImageCapture::*step)(Arguments...), Arguments... arguments) {
+    worker_.PostCall(std::bind_front(step, capture_, std::move(arguments)...));
+  }
+  absl::Status WaitForSteps() {
+    return worker_.WaitForCalls(request_.deadline + kCaptureStepGrace);
+  }
   absl::Status CheckAgent() const;
-  absl::Status PauseAndFork();
+  absl::Status TraceGuest();
+  absl::Status StopAndCapture(GuestThreads& threads);
+  absl::StatusOr<std::shared_ptr<SnapshotProcess>> ForkAndResume(GuestThreads& threads);
 
   const CaptureRequest& request_;
   const agent_protocol::Hello& hello_;
-  std::shared_ptr<const RegistrationProbe> probe_;
+  BlockingWorker& worker_;
   std::shared_ptr<ImageCapture> capture_;
-  std::shared_ptr<SnapshotProcess> snapshot_;
   Duration pause_duration_{};
 };
 
 absl::Status CaptureAttempt::Run() {
+  PostStep(&ImageCapture::OpenMappedFiles);
   absl::Status status;
   {
     // Only the thread that attached may trace, and its exit detaches the tracees in any state.
-    const TracerThread thread([&] { status = PauseAndFork(); });
+    const TracerThread thread([&] { status = TraceGuest(); });
   }
-  FF_RETURN_IF_ERROR(status);
-  return RunStep(
-      [snapshot = snapshot_](ImageCapture& capture) { return capture.DescribeImage(snapshot); });
-}
-
-absl::Status CaptureAttempt::RunStep(std::function<absl::Status(ImageCapture&)> step) const {
-  return RunBlockingCall(request_.guest.uid, request_.deadline + kCaptureStepGrace,
-                         [capture = capture_, step = std::move(step)] { return step(*capture); });
+  return status.ok() ? WaitForSteps() : status;
 }
 
 absl::Status CaptureAttempt::CheckAgent() const {
@@ -64,29 +72,48 @@ absl::Status CaptureAttempt::CheckAgent() const {
       absl::StrFormat("process %d uses the connection of process %d", pid, request_.guest.pid));
 }
 
-absl::Status CaptureAttempt::PauseAndFork() {
-  const int connection_fd = request_.connection_fd;
-  const TimePoint deadline = request_.deadline;
-  proto::Descriptor& descriptor = capture_->GetDescriptor();
-  FF_ASSIGN_OR_RETURN(auto threads, GuestThreads::Attach(request_.guest, hello_, deadline));
+absl::Status CaptureAttempt::TraceGuest() {
+  FF_ASSIGN_OR_RETURN(auto threads,
+                      GuestThreads::Attach(request_.guest, hello_, request_.deadline));
   FF_RETURN_IF_ERROR(CheckAgent());
-  FF_RETURN_IF_ERROR(RunStep([](ImageCapture& capture) {
-    capture.OpenMappedFiles();
-    return absl::OkStatus();
-  }));
+  FF_RETURN_IF_ERROR(WaitForSteps());
+  FF_RETURN_IF_ERROR(threads->AttachOtherThreads());
 
   const TimePoint pause_start = Clock::now();
-  FF_RETURN_IF_ERROR(threads->StopOtherThreads());
-  FF_RETURN_IF_ERROR(DescribeAgentState(request_.guest.pid, connection_fd, deadline, descriptor));
-  FF_RETURN_IF_ERROR(threads->DescribeThreads(descriptor));
-  FF_RETURN_IF_ERROR(RunStep(
-      [probe = probe_](ImageCapture& capture) { return capture.CaptureUnfrozenState(*probe); }));
-  FF_RETURN_IF_ERROR(threads->ResumeCaller());
-  FF_RETURN_IF_ERROR(UpdateExpiredTimers(connection_fd, deadline, descriptor));
-  FF_ASSIGN_OR_RETURN(snapshot_, SnapshotProcess::Fork(connection_fd, deadline));
-  threads->ResumeThreads();
+  FF_RETURN_IF_ERROR(StopAndCapture(*threads));
+  FF_ASSIGN_OR_RETURN(auto snapshot, ForkAndResume(*threads));
   pause_duration_ = Clock::now() - pause_start;
+
+  threads->MoveDescriptions(capture_->GetDescriptor());
+  PostStep(&ImageCapture::DescribeImage, std::move(snapshot));
   return absl::OkStatus();
+}
+
+absl::Status CaptureAttempt::StopAndCapture(GuestThreads& threads) {
+  FF_RETURN_IF_ERROR(threads.StopOtherThreads());
+  FF_RETURN_IF_ERROR(DescribeAgentState(request_.guest.pid, request_.connection_fd,
+                                        request_.deadline, capture_->GetDescriptor()));
+  FF_RETURN_IF_ERROR(threads.StopCaller());
+  PostStep(&ImageCapture::ListFilesAndMappings);
+  FF_RETURN_IF_ERROR(threads.QueryThreads());
+  PostStep(&ImageCapture::CaptureUnfrozenState);
+  return WaitForSteps();
+}
+
+absl::StatusOr<std::shared_ptr<SnapshotProcess>> CaptureAttempt::ForkAndResume(
+    GuestThreads& threads) {
+  const int connection_fd = request_.connection_fd;
+  FF_RETURN_IF_ERROR(threads.ResumeCaller());
+  FF_RETURN_IF_ERROR(UpdateExpiredTimers(threads.ListPendingSignals(), connection_fd,
+                                         request_.deadline, capture_->GetDescriptor()));
+  FF_ASSIGN_OR_RETURN(auto snapshot, SnapshotProcess::StartFork(connection_fd));
+  // Closing a connection with an unread answer would reset it, so the fork is always awaited.
+  absl::Status status = threads.DescribeOtherThreads();
+  status.Update(SnapshotProcess::WaitForFork(connection_fd, request_.deadline));
+  FF_RETURN_IF_ERROR(status);
+  FF_RETURN_IF_ERROR(threads.VerifyOtherSecurebits());
+  threads.ResumeThreads();
+  return snapshot;
 }
 
 absl::StatusOr<agent_protocol::Hello> ReceiveHello(const CaptureRequest& request) {
@@ -114,6 +141,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> Snapshot::Capture(const CaptureRequest
     SendToProcess(request.connection_fd, &command, sizeof command).IgnoreError();
   };
   FF_RETURN_IF_ERROR(SetSenderReporting(request.connection_fd, true));
+  FF_ASSIGN_OR_RETURN(const auto worker, BlockingWorker::Start(request.guest.uid));
   FF_ASSIGN_OR_RETURN(const agent_protocol::Hello hello, ReceiveHello(request));
   const auto probe = std::make_shared<RegistrationProbe>(request.guest.pid, hello.userfaultfd);
 
@@ -121,7 +149,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> Snapshot::Capture(const CaptureRequest
   // that need it are paused twice. See journal/capture-pause.md.
   std::unique_ptr<Snapshot> snapshot(new Snapshot);
   for (const bool reads_flags : {false, true}) {
-    CaptureAttempt attempt(request, hello, probe, reads_flags);
+    CaptureAttempt attempt(request, hello, probe, *worker, reads_flags);
     FF_RETURN_IF_ERROR(attempt.Run());
     ImageCapture& capture = attempt.GetCapture();
     snapshot->pause_duration_ += attempt.GetPauseDuration();

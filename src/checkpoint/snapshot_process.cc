@@ -22,18 +22,20 @@ constexpr Duration kPopulateTimeout = 5s;
 
 }  // namespace
 
-absl::StatusOr<std::shared_ptr<SnapshotProcess>> SnapshotProcess::Fork(int connection_fd,
-                                                                       TimePoint deadline) {
+absl::StatusOr<std::shared_ptr<SnapshotProcess>> SnapshotProcess::StartFork(int connection_fd) {
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
   const agent_protocol::Command command{Opcode::kCreateSnapshot};
   FF_RETURN_IF_ERROR(SendToProcess(connection_fd, &command, sizeof command, sockets.remote.Get()));
-  sockets.remote.Reset();
+  return std::shared_ptr<SnapshotProcess>(new SnapshotProcess(std::move(sockets.local)));
+}
+
+absl::Status SnapshotProcess::WaitForFork(int connection_fd, TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const auto error, ReceiveMessage<uint64_t>(connection_fd, deadline));
   if (error != 0) {
     return absl::ResourceExhaustedError(absl::StrCat("the guest could not fork(2) its snapshot: ",
                                                      std::strerror(static_cast<int>(-error))));
   }
-  return std::shared_ptr<SnapshotProcess>(new SnapshotProcess(std::move(sockets.local)));
+  return absl::OkStatus();
 }
 
 // Closing the socket is enough unless the process is stopped or waits for a page.

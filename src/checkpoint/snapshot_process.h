@@ -16,9 +16,9 @@ namespace flockfork {
 // this object. Offsets are guest addresses.
 class SnapshotProcess : public ByteSource {
  public:
-  // Makes the agent on `connection_fd` fork, and returns once the memory is frozen.
-  static absl::StatusOr<std::shared_ptr<SnapshotProcess>> Fork(int connection_fd,
-                                                               TimePoint deadline);
+  // Makes the agent on `connection_fd` fork. The memory is frozen once WaitForFork has succeeded.
+  static absl::StatusOr<std::shared_ptr<SnapshotProcess>> StartFork(int connection_fd);
+  static absl::Status WaitForFork(int connection_fd, TimePoint deadline);
   ~SnapshotProcess() override;
 
   // Identifies the process and opens its memory. The guest need not be paused for this.

@@ -113,6 +113,22 @@ absl::Status SourceFile::CheckUnchanged(AttributeCache cache) const {
       absl::StrFormat("%s, which the parent had mapped or open, changed after the fork", path_));
 }
 
+std::vector<AddressRange> SourceFile::FindDataRanges(AddressRange range) const {
+  // lseek(2) must not move the offset of a description that the guest shares.
+  const UniqueFd file = ReopenFile(GetFd(), O_RDONLY | O_NONBLOCK);
+  std::vector<AddressRange> ranges;
+  for (uint64_t offset = range.address; offset < range.GetEnd(); offset = ranges.back().GetEnd()) {
+    const off_t data_offset = lseek(file.Get(), static_cast<off_t>(offset), SEEK_DATA);
+    if (data_offset < 0 && errno == ENXIO) break;
+    const off_t hole_offset = lseek(file.Get(), data_offset, SEEK_HOLE);
+    if (data_offset < 0 || hole_offset <= data_offset) return {range};
+    const uint64_t start = RoundDown(data_offset, kPageSize);
+    if (start >= range.GetEnd()) break;
+    ranges.push_back({start, std::min(RoundUp(hole_offset, kPageSize), range.GetEnd()) - start});
+  }
+  return ranges;
+}
+
 absl::Status SourceFile::ReadBytes(uint64_t offset, std::span<std::byte> destination) {
   const size_t size_bytes = std::min(destination.size(), GetSize() - std::min(offset, GetSize()));
   if (ReadAvailableBytes(GetFd(), offset, destination.first(size_bytes)) != size_bytes) {

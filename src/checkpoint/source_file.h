@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/unique_fd.h"
 #include "checkpoint/byte_source.h"
@@ -41,6 +42,10 @@ class SourceFile : public ByteSource {
   // Only kBypass, which costs a round trip on a network file system, makes a read valid.
   enum class AttributeCache { kBypass, kUse };
   absl::Status CheckUnchanged(AttributeCache cache = AttributeCache::kBypass) const;
+
+  // Returns the page-aligned parts of `range`, which is in file offsets, that may hold data. The
+  // rest are holes.
+  std::vector<AddressRange> FindDataRanges(AddressRange range) const;
 
   // Bytes past the end of the file read as zeros.
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;

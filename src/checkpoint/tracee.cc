@@ -181,18 +181,13 @@ absl::Status Tracee::SetSignalMask(uint64_t mask) const {
 }
 
 absl::Status Tracee::ReadMemory(uint64_t address, void* data, size_t size) const {
-  // One call transfers less than 2 GiB.
-  for (size_t offset = 0; offset < size;) {
-    const iovec local{static_cast<char*>(data) + offset, size - offset};
-    const iovec remote{reinterpret_cast<void*>(address + offset), size - offset};
-    const ssize_t read_bytes = process_vm_readv(tid_, &local, 1, &remote, 1, 0);
-    if (read_bytes <= 0) {
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "%d bytes at address %#x of thread %d are unreadable", size, address, tid_));
-    }
-    offset += read_bytes;
+  const iovec local{data, size};
+  const iovec remote{reinterpret_cast<void*>(address), size};
+  if (process_vm_readv(tid_, &local, 1, &remote, 1, 0) == static_cast<ssize_t>(size)) {
+    return absl::OkStatus();
   }
-  return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("%d bytes at address %#x of thread %d are unreadable", size, address, tid_));
 }
 
 absl::Status Tracee::WriteMemory(uint64_t address, const void* data, size_t size) const {
