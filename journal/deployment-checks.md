@@ -11,6 +11,11 @@ below used minimal Debian 12 roots from debootstrap, on Linux 7.3.
 | The demo built as root, so the user's next build could not write `build/` | It builds first, and then uses sudo |
 | The unit tests of capture, restore and paging need root, and ran without it | They use sudo, and the caller gets their files back |
 | The README's `cmake --build build -j` had no job limit with Make, at up to 1.5 GB per compiler | `scripts/build.sh` |
+| The local pool's example named `build/bin/hello`, which an installation lacks, and omitted sudo | It compiles the example |
+
+Afterwards the demo, and the unit and pool stages of `scripts/test.sh`, passed there. After
+`cmake --install`, with the clone moved away, both builds of `examples/hello` and the aligner example
+(6 clones, 20 Mbp) ran on a local pool.
 
 ## The package under systemd
 
