@@ -13,7 +13,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmark_pool import BenchmarkError, BenchmarkPool, JsonObject
-from fork_figures import SENT, describe_fork, describe_traffic, subtract_interface_bytes
+from fork_figures import (
+    SENT,
+    add_start_latencies,
+    describe_fork,
+    describe_traffic,
+    subtract_interface_bytes,
+)
 
 
 class ParentProcess:
@@ -123,6 +129,7 @@ def run_forks(pool: BenchmarkPool, options: argparse.Namespace, seed: int) -> li
             stack.callback(parent.process.kill)
             parents.append(parent)
         forks = [fork for _ in range(options.forks) for fork in run_round(pool, parents, options)]
+    add_start_latencies(forks)
     return forks
 
 
