@@ -15,9 +15,10 @@ from types import TracebackType
 from typing import IO, NoReturn
 
 from ._buffers import Buffer, borrow_buffer
+from ._interpreter import prefetch_interpreter
 from ._library import ForkOptions, MemberRecord, check_result, convert_to_uint32, library
 from .errors import CloneFailedError
-from .hints import prefetch_interpreter, release_scratch_buffers
+from .hints import release_scratch_buffers
 
 MAX_MESSAGE_BYTES = 16 << 20
 _SMALL_BUFFER_BYTES = 64 << 10

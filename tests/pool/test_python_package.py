@@ -189,6 +189,17 @@ def test_hints_take_numpy_arrays(run_script):
     """)
 
 
+def test_interpreter_prefetch_covers_base_objects_and_no_large_data(run_script):
+    run_script("""
+        import importlib
+        data = bytes(range(256)) * (1 << 18)
+        ranges = importlib.reload(flockfork._interpreter)._BASE_RANGES
+        for value in (None, sys, flockfork.fork):
+            assert any(id(value) in addresses for addresses in ranges), value
+        assert not any(id(data) + len(data) // 2 in addresses for addresses in ranges)
+    """)
+
+
 def test_mappy_example_equals_one_process(run_python, tmp_path):
     reads_path = tmp_path / "reads.fq"
     command = f"wgsim -S 1 -N 5000 -1 150 -2 150 {GENOME_PATH} {reads_path} /dev/null"

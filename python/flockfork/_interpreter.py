@@ -1,0 +1,59 @@
+"""Sends the memory that every Python clone needs with the fork.
+
+A clone touches about 300 scattered pages of the interpreter before fork() has returned, and would
+otherwise fetch them at one round trip each. See journal/python-start-latency.md.
+"""
+
+import ctypes
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from ._library import library
+
+# Modules, types and their code are allocated first. The program's data follows.
+_MAX_HEAP_BYTES = 4 << 20
+_MAX_ARENA_BYTES = 8 << 20
+
+
+class _Mapping(NamedTuple):
+    addresses: range
+    permissions: bytes
+    name: bytes
+
+
+def _read_mappings() -> Iterator[_Mapping]:
+    for line in Path("/proc/self/maps").read_bytes().splitlines():
+        bounds, permissions, _, _, _, *name = line.split(maxsplit=5)
+        start, end = (int(bound, 16) for bound in bounds.split(b"-"))
+        yield _Mapping(range(start, end), permissions, b"".join(name))
+
+
+def _find_base_ranges() -> list[range]:
+    """Returns the addresses of the interpreter's code and static data, and of its first objects."""
+    code_address = ctypes.cast(ctypes.pythonapi.Py_Initialize, ctypes.c_void_p).value or 0
+    mappings = list(_read_mappings())
+    interpreter_name = next(entry.name for entry in mappings if code_address in entry.addresses)
+    ranges = []
+    remaining_arena_bytes = _MAX_ARENA_BYTES
+    # The kernel assigns addresses downwards, so this is the order of allocation.
+    for addresses, permissions, name in reversed(mappings):
+        if name == b"[heap]":
+            ranges.append(addresses[:_MAX_HEAP_BYTES])
+        elif not name:
+            if permissions == b"rw-p" and len(addresses) <= remaining_arena_bytes:
+                remaining_arena_bytes -= len(addresses)
+                ranges.append(addresses)
+        elif name == interpreter_name or b"/_ctypes." in name or b"/libffi" in name:
+            if permissions != b"r--p":  # Large, and rarely read.
+                ranges.append(addresses)
+    return ranges
+
+
+# At import, before the program has built its own objects.
+_BASE_RANGES = _find_base_ranges()
+
+
+def prefetch_interpreter() -> None:
+    for addresses in _BASE_RANGES:
+        library.ff_prefetch_memory(addresses.start, len(addresses))
