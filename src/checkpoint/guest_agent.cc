@@ -211,8 +211,8 @@ int RunCheckpointAgent(int connection_fd, AgentRole* role) {
     return ServeCapture(connection_fd, jump_buffer);
   }
   *role = AgentRole::kClone;
-  const int64_t result =
-      InvokeSyscall(SYS_sendto, connection_fd, &agent_protocol::kCloneStarted, 1, MSG_NOSIGNAL);
+  const char report = agent_protocol::kCloneStarted;  // On the stack, which saves a page.
+  const int64_t result = InvokeSyscall(SYS_sendto, connection_fd, &report, 1, MSG_NOSIGNAL);
   return result < 0 ? static_cast<int>(result) : 0;
 }
 

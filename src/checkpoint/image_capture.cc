@@ -129,6 +129,7 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
   proto::ImageLayout& layout = *descriptor_.mutable_layout() = image_->GetLayout();
   *layout.mutable_prefetch_runs() =
       translate(AlignHints(request_.prefetch_ranges, Rounding::kOutward));
+  *layout.mutable_resume_runs() = translate(PredictResumeRanges(descriptor_));
   *layout.mutable_startup_runs() =
       translate(PredictStartupRanges(mappings, descriptor_, *snapshot));
   return absl::OkStatus();

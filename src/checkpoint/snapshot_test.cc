@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <spawn.h>
+#include <sys/user.h>
 #include <sys/wait.h>
 
 #include <thread>
@@ -12,6 +13,7 @@
 #include "checkpoint/confinement.h"
 #include "checkpoint/landlock.h"
 #include "checkpoint/process_socket.h"
+#include "checkpoint/startup_pages.h"
 #include "checkpoint/test_guest.h"
 
 namespace flockfork {
@@ -119,6 +121,20 @@ TEST_F(SnapshotTest, RecordsUntouchedAndWholeScratchPagesAsZero) {
   request_.scratch_ranges = {{kTestGuestAddress + 1, 3 * kPageSize}, {UINT64_MAX - 5, 100}};
   EXPECT_THAT(FindZeroRuns(*CaptureGuest().value()),
               testing::ElementsAre(PageRange{1, 2}, PageRange{kHalfPageCount, kHalfPageCount}));
+}
+
+TEST_F(SnapshotTest, ResumePagesAreFewAndIncludeTheCallersCodeAndStack) {
+  const proto::Descriptor descriptor = CaptureGuest().value()->GetDescriptor();
+  user_regs_struct registers{};
+  std::memcpy(&registers, descriptor.threads(0).registers().data(), sizeof registers);
+  const RangeSet ranges = PredictResumeRanges(descriptor);
+  for (const uint64_t address : {registers.rip, registers.rsp, registers.rdi}) {
+    EXPECT_FALSE(ranges.FindOverlaps({address, 1}).empty()) << std::hex << address;
+  }
+  uint64_t page_count = 0;
+  for (const auto& run : descriptor.layout().resume_runs()) page_count += run.page_count();
+  EXPECT_GE(page_count, 3);
+  EXPECT_LE(page_count, 6 + 2 * descriptor.threads_size());
 }
 
 TEST_F(SnapshotTest, DoesNotRecordUnfetchedPagesAsZero) {

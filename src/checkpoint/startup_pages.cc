@@ -68,7 +68,36 @@ class StartupPredictor {
   absl::flat_hash_set<uint64_t> pointer_pages_;
 };
 
+user_regs_struct GetRegisters(const proto::Thread& thread) {
+  user_regs_struct registers{};
+  std::memcpy(&registers, thread.registers().data(), sizeof registers);
+  return registers;
+}
+
+AddressRange GetPagesAround(uint64_t address, uint64_t distance_bytes) {
+  const uint64_t start = RoundDown(address - std::min(address, distance_bytes), kPageSize);
+  return {start, RoundDown(address + distance_bytes, kPageSize) + kPageSize - start};
+}
+
 }  // namespace
+
+RangeSet PredictResumeRanges(const proto::Descriptor& descriptor) {
+  constexpr uint64_t kAgentDistanceBytes = 2048;
+  std::vector<AddressRange> ranges;
+  for (const proto::Thread& thread : descriptor.threads()) {
+    // The kernel writes there when the restorer registers the area.
+    ranges.push_back(GetPagesAround(thread.rseq_address(), 0));
+    for (const uint64_t address : thread.futex_page_addresses()) {
+      ranges.push_back(GetPagesAround(address, 0));
+    }
+    if (thread.tid() != descriptor.calling_tid()) continue;
+    const user_regs_struct registers = GetRegisters(thread);
+    ranges.push_back(GetPagesAround(registers.rip, kAgentDistanceBytes));
+    ranges.push_back(GetPagesAround(registers.rsp + kPageSize, kPageSize));  // The callers' frames.
+    ranges.push_back(GetPagesAround(registers.fs_base, 0));  // Has the stack protector's value.
+  }
+  return RangeSet(std::move(ranges));
+}
 
 RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
                               const proto::Descriptor& descriptor, ByteSource& memory) {
@@ -77,8 +106,7 @@ RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
   predictor.AddPages(space.arg_start(),
                      std::min(space.env_end() - space.arg_start(), kMaxWholeMappingBytes));
   for (const proto::Thread& thread : descriptor.threads()) {
-    user_regs_struct registers{};
-    std::memcpy(&registers, thread.registers().data(), sizeof registers);
+    const user_regs_struct registers = GetRegisters(thread);
     predictor.AddPages(registers.rip, 1);
     predictor.AddPages(registers.rsp, 1);
     predictor.AddPages(registers.fs_base - kPageSize / 2, kPageSize);

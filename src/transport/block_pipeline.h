@@ -13,7 +13,7 @@
 namespace flockfork {
 
 enum class Priority : uint8_t {
-  kUrgent,  // One faulted page. Not paced.
+  kUrgent,  // One faulted page, or the resume block. Not paced.
   kFault,   // A faulted page, usually with neighbours that were due anyway.
   kBulk,
 };
@@ -23,6 +23,8 @@ struct BlockOrder {
   Encoding encoding = Encoding::kRaw;
   Priority priority = Priority::kBulk;
   bool is_shared = false;
+  // For a block that all members wait for. Its relay would need as long as the server does.
+  bool bypasses_relay = false;
   std::optional<Endpoint> blocked_receiver;
   uint64_t request_id = 0;  // Of the pull request that it answers.
 };

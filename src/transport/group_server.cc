@@ -89,7 +89,8 @@ void GroupServer::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
   const BlockOrder& order = prepared.order;
   scheduler_.HandleSentBlock(order, block.GetEndSequence());
   const size_t size_bytes = GetTotalBytes(block.datagrams);
-  if (IsRelayed()) {
+  const bool is_relayed = IsRelayed() && !order.bypasses_relay;
+  if (is_relayed) {
     const bool is_urgent = order.priority == Priority::kUrgent;
     block.relay =
         relay_selector_.SelectRelay(size_bytes, is_urgent ? order.blocked_receiver : std::nullopt);
@@ -99,7 +100,7 @@ void GroupServer::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
     SendDirectly(block.datagrams, Route::kDeliver);
   }
   const size_t copy_count =
-      context_.options.fan_out == FanOut::kUnicast ? membership_.GetRoster().size() : 1;
+      is_relayed || membership_.IsMulticast() ? 1 : membership_.GetRoster().size();
   context_.counters.group_payload_bytes += copy_count * prepared.encoded.size();
 }
 

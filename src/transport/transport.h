@@ -22,8 +22,9 @@ struct ImageShape {
   uint64_t page_count = 0;
   // The only pages that are ever transferred: the extents without their zero runs.
   std::vector<PageRange> data_ranges;
-  // Sent to all receivers without a request, `startup_ranges` first. They may include pages outside
-  // `data_ranges`, which are skipped.
+  // Sent to all receivers without a request, in this order. They may overlap, and may include pages
+  // outside `data_ranges`, which are skipped.
+  std::vector<PageRange> resume_ranges;
   std::vector<PageRange> startup_ranges;
   std::vector<PageRange> prefetch_ranges;
   std::vector<PageRange> standby_excluded_ranges;
