@@ -42,7 +42,6 @@ constexpr Field kSenderId{16, 12};
 constexpr Field kSequence{28, 4};
 constexpr size_t kAuthenticatedOffset = kKind.offset;
 
-constexpr uint64_t kIncompleteFlag = 0x80;  // In kRoute.
 static_assert(alignof(gcm_key_data) == 64);
 
 constexpr double kRateUnit = 128 << 10;
@@ -108,8 +107,7 @@ std::optional<DatagramHeader> ParseDatagramHeader(std::span<const std::byte> dat
     return std::nullopt;
   }
   DatagramHeader header{
-      .hop = {.route = static_cast<Route>(kRoute.Load(datagram) & ~kIncompleteFlag),
-              .is_block_incomplete = (kRoute.Load(datagram) & kIncompleteFlag) != 0,
+      .hop = {.route = static_cast<Route>(kRoute.Load(datagram)),
               .first_receiver = static_cast<uint16_t>(kFirstReceiver.Load(datagram)),
               .rate = static_cast<double>(kRate.Load(datagram)) * kRateUnit,
               .send_time_us = static_cast<uint32_t>(kSendTime.Load(datagram))},
@@ -124,8 +122,7 @@ std::optional<DatagramHeader> ParseDatagramHeader(std::span<const std::byte> dat
 }
 
 void WriteHopHeader(const HopHeader& hop, std::span<std::byte> datagram) {
-  kRoute.Store(datagram,
-               static_cast<uint8_t>(hop.route) | (hop.is_block_incomplete ? kIncompleteFlag : 0));
+  kRoute.Store(datagram, static_cast<uint8_t>(hop.route));
   kFirstReceiver.Store(datagram, hop.first_receiver);
   kRate.Store(datagram, std::min<uint64_t>(static_cast<uint64_t>(hop.rate / kRateUnit), 0xffff));
   kSendTime.Store(datagram, hop.send_time_us);

@@ -53,8 +53,6 @@ struct HopHeader {
   static constexpr uint16_t kNoReceiver = 0xffff;
 
   Route route = Route::kDeliver;
-  // From a relay: it has lost fragments of this block itself, and will forward their repairs.
-  bool is_block_incomplete = false;
   // For a relay: the roster index of a member that is blocked on this datagram.
   uint16_t first_receiver = kNoReceiver;
   // For a relay: the stream's rate in bytes per second, or 0 to forward without pacing.

@@ -21,12 +21,11 @@ Bytes SealDatagram(const DatagramCipher& cipher, Sequence sequence) {
 TEST(DatagramTest, SurvivesAChangeOfTheHopHeader) {
   const DatagramCipher cipher(kSecret, DatagramKind::kGroupStream, kSenderId);
   Bytes datagram = SealDatagram(cipher, 77);
-  WriteHopHeader({.route = Route::kForward, .is_block_incomplete = true, .send_time_us = 5},
-                 datagram);
+  WriteHopHeader({.route = Route::kForward, .first_receiver = 9, .send_time_us = 5}, datagram);
 
   const DatagramHeader header = ParseDatagramHeader(datagram).value();
   EXPECT_EQ(header.hop.route, Route::kForward);
-  EXPECT_TRUE(header.hop.is_block_incomplete);
+  EXPECT_EQ(header.hop.first_receiver, 9);
   EXPECT_EQ(header.hop.send_time_us, 5);
   EXPECT_EQ(header.generation_tag, ComputeGenerationTag(kSecret));
   EXPECT_EQ(header.sender_id, kSenderId);

@@ -61,9 +61,8 @@ std::optional<ByteBuffer> GroupClient::HandleDatagram(const InboundDatagram& dat
   if (datagram.is_multicast) ++multicast_datagram_count_;
   history_.Trim(result.new_fragment->GetStableSequence(datagram.header.sequence));
   if (IsSiblingRepairEnabled()) history_.Add(datagram.header.sequence, datagram.bytes);
-  if (datagram.header.hop.IsForwarded()) {
-    forwarder_.AddDatagram(datagram, *result.new_fragment, GetRoster());
-  }
+  forwarder_.AddDatagram(datagram, *result.new_fragment, result.completed_block.has_value(),
+                         GetRoster());
   if (result.completed_block)
     context_.io.GetLinkUsage().downlink.RecordBytes(stream_id_, result.completed_block->size(),
                                                     context_.now);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <random>
@@ -53,11 +52,6 @@ class PeerContext {
   // Writes `hop` to each of `datagrams` and sends them in as few batches as possible.
   void SendDatagrams(Endpoint destination, std::span<const StoredDatagram> datagrams,
                      const HopHeader& hop);
-
-  // The time at which a datagram that has not arrived by `deadline` is known to be overdue.
-  TimePoint GetInputDeadline(TimePoint deadline) const {
-    return deadline <= input_time ? deadline : std::max(deadline, now + Duration(1));
-  }
 
   Endpoint GetEndpoint() const { return options.endpoint; }
   size_t GetMaxDatagramBytes() const;

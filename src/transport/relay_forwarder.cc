@@ -5,8 +5,8 @@
 namespace flockfork {
 namespace {
 
-// How long a job waits for the next fragment of its block.
-constexpr Duration kFragmentTimeout = 1ms;
+// After this long a block is forwarded without the fragments that have not been repaired.
+constexpr Duration kRepairTimeout = 100ms;
 // Beyond this many blocks are dropped, and repaired like any other loss.
 constexpr size_t kMaxJobCount = 256;
 constexpr size_t kMaxUrgentRepairBytes = 16 << 10;
@@ -25,42 +25,54 @@ Route GetRoute(const HopHeader& received_hop, size_t roster_index) {
 }  // namespace
 
 void RelayForwarder::AddDatagram(const InboundDatagram& datagram, const FragmentHeader& fragment,
-                                 const Roster& roster) {
+                                 bool is_block_complete, const Roster& roster) {
+  const HopHeader& hop = datagram.header.hop;
   const Sequence block_sequence = datagram.header.sequence - fragment.index;
-  const std::span<const std::byte> bytes = datagram.bytes;
-  if (open_job_ && (open_job_->block_sequence != block_sequence ||
-                    open_job_->buffer.GetSpareBytes().size() < bytes.size())) {
-    QueueOpenJob();
+  const size_t datagram_bytes =
+      DivideRoundingUp(fragment.block_bytes, fragment.count) + kFragmentOverheadBytes;
+  auto entry = open_jobs_.find(block_sequence);
+  if (entry == open_jobs_.end()) {
+    if (!hop.IsForwarded() || open_jobs_.size() >= kMaxJobCount) return;
+    Job job{.hop = hop,
+            .arrival_time = datagram.arrival_time,
+            .deadline = context_.now + (hop.IsRepair() ? Duration{} : kRepairTimeout),
+            .roster = roster,
+            .buffer = ByteBuffer(fragment.count * datagram_bytes)};
+    job.datagrams.reserve(fragment.count);
+    entry = open_jobs_.emplace(block_sequence, std::move(job)).first;
   }
-  if (!open_job_) {
-    open_job_ = {.block_sequence = block_sequence,
-                 .fragment_count = fragment.count,
-                 .hop = datagram.header.hop,
-                 .arrival_time = datagram.arrival_time,
-                 .roster = roster,
-                 .buffer = ByteBuffer(bytes.size() * (fragment.count - fragment.index))};
-  }
-  open_job_->datagrams.push_back(open_job_->buffer.Append(bytes));
-  open_job_deadline_ = context_.now + kFragmentTimeout;
-  if (fragment.index + 1 == fragment.count) QueueOpenJob();
+  Job& job = entry->second;
+  const StoredDatagram copy =
+      job.buffer.GetSpareBytes().subspan(fragment.index * datagram_bytes, datagram.bytes.size());
+  std::ranges::copy(datagram.bytes, copy.begin());
+  job.datagrams.push_back(copy);
+  job.size_bytes += copy.size();
+  if (is_block_complete) QueueJob(std::move(open_jobs_.extract(entry).mapped()));
 }
 
-void RelayForwarder::QueueOpenJob() {
-  Job job = *std::exchange(open_job_, std::nullopt);
+void RelayForwarder::QueueJob(Job job) {
+  std::ranges::sort(job.datagrams, {}, &StoredDatagram::data);
   if (urgent_jobs_.size() + bulk_jobs_.size() >= kMaxJobCount) return;
   if (backlog_bytes_ == 0) pacer_.ResumeAfterIdle(context_.now);
   if (job.hop.rate > 0) stream_rate_ = job.hop.rate;
   if (job.hop.first_receiver < job.roster->size()) {
     pacer_.Charge(SendCopy(job, job.hop.first_receiver), GetForwardRate(job), context_.now);
   }
-  backlog_bytes_ += job.buffer.size() * job.roster->size();
+  backlog_bytes_ += job.size_bytes * job.roster->size();
   const bool is_urgent = job.hop.route == Route::kForwardUrgent ||
-                         (job.hop.IsRepair() && job.buffer.size() <= kMaxUrgentRepairBytes);
+                         (job.hop.IsRepair() && job.size_bytes <= kMaxUrgentRepairBytes);
   (is_urgent ? urgent_jobs_ : bulk_jobs_).push_back(std::move(job));
 }
 
 void RelayForwarder::Poll(Wakeup& wakeup) {
-  if (open_job_ && wakeup.IsDue(context_.GetInputDeadline(open_job_deadline_))) QueueOpenJob();
+  for (auto entry = open_jobs_.begin(); entry != open_jobs_.end();) {
+    if (!wakeup.IsDue(entry->second.deadline)) {
+      ++entry;
+      continue;
+    }
+    QueueJob(std::move(entry->second));
+    entry = open_jobs_.erase(entry);
+  }
   while (!urgent_jobs_.empty() || !bulk_jobs_.empty()) {
     std::deque<Job>& jobs = urgent_jobs_.empty() ? bulk_jobs_ : urgent_jobs_;
     Job& job = jobs.front();
@@ -71,7 +83,7 @@ void RelayForwarder::Poll(Wakeup& wakeup) {
     const bool is_paced = job.hop.rate > 0;
     if (is_paced && !wakeup.IsDue(pacer_.GetSendTime())) return;
     const size_t index = job.next_index++;
-    backlog_bytes_ -= job.buffer.size();
+    backlog_bytes_ -= job.size_bytes;
     const size_t sent_bytes = index == job.hop.first_receiver ? 0 : SendCopy(job, index);
     if (is_paced) pacer_.Charge(sent_bytes, GetForwardRate(job), context_.now);
   }
@@ -84,10 +96,9 @@ size_t RelayForwarder::SendCopy(const Job& job, size_t roster_index) {
   const auto residence_us = static_cast<uint32_t>(ToMicroseconds(context_.now - job.arrival_time));
   context_.SendDatagrams(member, job.datagrams,
                          {.route = GetRoute(job.hop, roster_index),
-                          .is_block_incomplete = job.datagrams.size() < job.fragment_count,
                           .send_time_us = job.hop.send_time_us + residence_us});
-  context_.counters.forwarded_bytes += job.buffer.size();
-  return job.buffer.size();
+  context_.counters.forwarded_bytes += job.size_bytes;
+  return job.size_bytes;
 }
 
 // A relay's share of the stream takes its uplink all the time at the stream's rate. One that has

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
-#include <memory>
-#include <optional>
 #include <vector>
 
 #include "transport/roster.h"
@@ -17,9 +17,10 @@ class RelayForwarder {
  public:
   explicit RelayForwarder(PeerContext& context) : context_(context) {}
 
-  // Takes an authentic datagram that has not been received before.
+  // Takes every authentic datagram that has not been received before. `is_block_complete` tells
+  // whether the host now has all fragments of its block.
   void AddDatagram(const InboundDatagram& datagram, const FragmentHeader& fragment,
-                   const Roster& roster);
+                   bool is_block_complete, const Roster& roster);
   void Poll(Wakeup& wakeup);
 
   // The bytes that remain to be sent, counting each destination.
@@ -28,24 +29,25 @@ class RelayForwarder {
  private:
   // Datagrams of one block, copied to one buffer so that one call sends them to a member.
   struct Job {
-    Sequence block_sequence = 0;
-    size_t fragment_count = 0;
     HopHeader hop;
     TimePoint arrival_time;
+    TimePoint deadline;  // For the block's other fragments.
     Roster roster;
     size_t next_index = 0;
-    ByteBuffer buffer;
+    ByteBuffer buffer;  // Each fragment is at the position for its index.
+    size_t size_bytes = 0;
     std::vector<StoredDatagram> datagrams;
   };
 
-  void QueueOpenJob();
+  void QueueJob(Job job);
   // Returns the number of bytes sent.
   size_t SendCopy(const Job& job, size_t roster_index);
   double GetForwardRate(const Job& job) const;
 
   PeerContext& context_;
-  std::optional<Job> open_job_;
-  TimePoint open_job_deadline_;
+  // By the first sequence number of the block. They wait until the host's own losses have been
+  // repaired, which would otherwise be losses of every member.
+  absl::btree_map<Sequence, Job> open_jobs_;
   std::deque<Job> urgent_jobs_;
   std::deque<Job> bulk_jobs_;
   size_t backlog_bytes_ = 0;

@@ -15,6 +15,7 @@ constexpr Duration kMinReorderingDecayTime = 500ms;
 constexpr Duration kFragmentTimeout = 2ms;
 // A sibling that lacks a datagram does not answer, so the first attempts must be short.
 constexpr Duration kMaxRepairTimeout = 25ms;
+constexpr Duration kMaxRetryInterval = 100ms;
 constexpr int kMaxRangesPerRequest = 80;
 // Bounds the burst with which siblings answer one scan.
 constexpr size_t kMaxRequestedBytesPerScan = 128 << 10;
@@ -51,7 +52,7 @@ StreamReceiver::Result StreamReceiver::HandleDatagram(const InboundDatagram& dat
 
   Result result{.is_authentic = true, .new_fragment = fragment};
   if (--entry->second.missing_count > 0) {
-    AwaitFragments(datagram, entry->second);
+    AwaitFragments(datagram, fragment->index + 1 == fragment->count, entry->second);
   } else {
     result.completed_block = std::move(entry->second.bytes);
     partial_blocks_.erase(entry);
@@ -130,12 +131,11 @@ void StreamReceiver::CloseGap(const InboundDatagram& datagram) {
   }
 }
 
-void StreamReceiver::AwaitFragments(const InboundDatagram& datagram, PartialBlock& block) {
-  // A relay's repair can overtake its block, so only an original shows that the rest is overdue.
+void StreamReceiver::AwaitFragments(const InboundDatagram& datagram, bool is_last_fragment,
+                                    PartialBlock& block) {
+  // A repair can overtake its block, so only an original shows that the rest is overdue.
   if (datagram.header.hop.IsRepair()) return;
-  block.request_time =
-      context_.now + kFragmentTimeout +
-      (datagram.header.hop.is_block_incomplete ? 3 * GetRepairTimeout() : Duration{});
+  block.request_time = context_.now + (is_last_fragment ? Duration{} : kFragmentTimeout);
   if (!datagram.is_multicast) block.source = datagram.source;
   next_scan_time_ = std::min(next_scan_time_, *block.request_time);
 }
@@ -220,14 +220,16 @@ const StreamReceiver::PartialBlock* StreamReceiver::FindPartialBlock(Sequence se
 }
 
 TimePoint StreamReceiver::GetRequestTime(const Gap& gap, const PartialBlock* block) const {
-  if (gap.attempt_count > 0) {
-    // A block of which nothing has arrived may be waiting in a relay that lacks CPU.
-    const Duration timeout =
-        std::max(GetRepairTimeout(), block == nullptr ? reordering_ / 2 : Duration{});
-    return gap.request_time + timeout * (1 + gap.attempt_count / 4);
+  const std::optional<TimePoint> fragment_time =
+      block != nullptr ? block->request_time : std::nullopt;
+  if (gap.attempt_count == 0) {
+    return fragment_time.value_or(gap.due_time + reordering_ * 5 / 4 + kFragmentTimeout);
   }
-  if (block != nullptr && block->request_time) return *block->request_time;
-  return gap.due_time + reordering_ * 5 / 4 + kFragmentTimeout;
+  // A block of which no original has arrived may be waiting in a relay that lacks CPU.
+  const Duration timeout =
+      std::max(GetRepairTimeout(), fragment_time ? Duration{} : reordering_ / 2);
+  const Duration backoff = GetRepairTimeout() * (1 << std::min(gap.attempt_count / 2, 8U));
+  return gap.request_time + std::max(timeout, std::min(backoff, kMaxRetryInterval));
 }
 
 Duration StreamReceiver::GetRepairTimeout() const {

@@ -75,7 +75,7 @@ class StreamReceiver {
   bool HandleDuplicate(const InboundDatagram& datagram, const FragmentHeader& fragment);
   void CountArrival(const InboundDatagram& datagram);
   void CloseGap(const InboundDatagram& datagram);
-  void AwaitFragments(const InboundDatagram& datagram, PartialBlock& block);
+  void AwaitFragments(const InboundDatagram& datagram, bool is_last_fragment, PartialBlock& block);
   // Marks the missing datagrams below `sequence` as due now.
   void AdvanceOrderedEnd(Sequence sequence);
   bool IsInWindow(uint64_t sequence) const;
