@@ -16,8 +16,9 @@ constexpr uint64_t kBacklogWindowBytes = 28 << 20;
 // Bounds the sender's log.
 constexpr uint64_t kUnacknowledgedWindowBytes = 40 << 20;
 // Hosts that lack CPU queue datagrams in their sockets and relays, where the queueing delay does
-// not show them. So at most this much of the stream may be in flight to the median member.
-constexpr Duration kMaxFlightDuration = 400ms;
+// not show them. So the data in flight to the median member is limited to what arrives in twice the
+// time of an undelayed block and its feedback, plus this.
+constexpr Duration kFlightAllowance = 20ms;
 constexpr uint64_t kMinFlightWindowBytes = 3 << 20;
 // A minority cannot lower the rate below this share of what the majority has sustained.
 constexpr double kMinMajorityRateShare = 0.7;
@@ -44,6 +45,7 @@ void FlowController::AddMember(Endpoint endpoint, Sequence start_sequence, TimeP
   member = {.start_sequence = start_sequence,
             .cumulative_sequence = start_sequence,
             .end_sequence = start_sequence,
+            .start_bytes = log_.GetOffset(start_sequence).wire_bytes,
             .feedback_time = now};
   UpdateMemberLimit(member);
   UpdateGroupLimit();
@@ -82,6 +84,7 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   member.cumulative_sequence = feedback.cumulative_sequence();
   member.end_sequence = feedback.end_sequence();
   member.backlog_bytes = feedback.backlog_bytes();
+  member.unique_bytes = feedback.received_bytes() - feedback.duplicate_bytes();
   member.feedback_time = now;
   member.competition = {feedback.competitor_count(), feedback.competitor_rate()};
   member.rate_meter.HandleFeedback(feedback, GetControlInterval() * 2 / 3);
@@ -131,13 +134,20 @@ void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
 
 void FlowController::LogInterval(const RateSample& majority, const RateSample& slowest) const {
   if (members_.size() < 2) return;
+  const StreamOffset end = log_.GetEndOffset();
+  const auto get_room = [](uint64_t limit, uint64_t used) {
+    return (limit - std::min(limit, used)) >> 10;
+  };
   spdlog::debug(
       "flow members={} interval_us={} sent={:.1f} received={:.1f} rate={:.1f} MB/s delay_us={} "
-      "slowest_delay_us={} target_us={} window_limited={:d} competitors={} starting={:d}",
+      "slowest_delay_us={} target_us={} window_limited={:d} competitors={} starting={:d} "
+      "flight_room_kib={} log_room_kib={} backlog_room_kib={}",
       members_.size(), ToMicroseconds(majority.interval), majority.sent_rate / 1e6,
       majority.received_rate / 1e6, GetRate() / 1e6, ToMicroseconds(majority.queue_delay),
       ToMicroseconds(slowest.queue_delay), ToMicroseconds(rate_controller_.GetDelayTarget()),
-      majority.is_window_limited, slowest.competition.stream_count, rate_controller_.IsStarting());
+      majority.is_window_limited, slowest.competition.stream_count, rate_controller_.IsStarting(),
+      get_room(flight_limit_bytes_, end.wire_bytes), get_room(limit_.wire_bytes, end.wire_bytes),
+      get_room(limit_.backlog_bytes, end.backlog_bytes));
 }
 
 RateSample FlowController::TakeSample(MemberProgress& member, const RateSample& local,
@@ -266,7 +276,7 @@ Duration FlowController::GetSilence(const MemberProgress& member, TimePoint now)
 bool FlowController::IsWindowOpen(bool is_urgent) const {
   const StreamOffset end = log_.GetEndOffset();
   const uint64_t slack_bytes = is_urgent ? kBacklogWindowBytes / 4 : 0;
-  return end.wire_bytes < limit_.wire_bytes + slack_bytes &&
+  return end.wire_bytes < std::min(limit_.wire_bytes, flight_limit_bytes_) + slack_bytes &&
          end.backlog_bytes < limit_.backlog_bytes + slack_bytes;
 }
 
@@ -291,22 +301,28 @@ void FlowController::UpdateMemberLimit(MemberProgress& member) const {
 void FlowController::UpdateGroupLimit() {
   constexpr uint64_t kUnlimited = std::numeric_limits<int64_t>::max();
   limit_ = {kUnlimited, kUnlimited};
+  flight_limit_bytes_ = kUnlimited;
   stable_sequence_ = log_.GetEndSequence();
   if (members_.empty()) return;
-  std::vector<uint64_t> wire_limits;
-  wire_limits.reserve(members_.size());
+  std::vector<uint64_t> delivered_bytes;
+  delivered_bytes.reserve(members_.size());
   for (const auto& [endpoint, member] : members_) {
-    wire_limits.push_back(member.limit.wire_bytes);
+    delivered_bytes.push_back(member.start_bytes + member.unique_bytes);
+    limit_.wire_bytes = std::min(limit_.wire_bytes, member.limit.wire_bytes);
     limit_.backlog_bytes = std::min(limit_.backlog_bytes, member.limit.backlog_bytes);
     stable_sequence_ = std::min(stable_sequence_, member.cumulative_sequence);
   }
-  const auto median = wire_limits.begin() + std::ssize(wire_limits) / 2;
-  std::ranges::nth_element(wire_limits, median);
-  const auto flight_bytes =
-      static_cast<uint64_t>(rate_controller_.GetPeakReceivedRate() * ToSeconds(kMaxFlightDuration));
-  limit_.wire_bytes =
-      std::min(std::ranges::min(wire_limits), *median - kUnacknowledgedWindowBytes +
-                                                  std::max(flight_bytes, kMinFlightWindowBytes));
+  const auto median = delivered_bytes.begin() + std::ssize(delivered_bytes) / 2;
+  std::ranges::nth_element(delivered_bytes, median);
+  flight_limit_bytes_ = *median + GetFlightWindowBytes();
+}
+
+uint64_t FlowController::GetFlightWindowBytes() const {
+  const Duration loop_time = rate_controller_.GetRoundTripTime() + relay_duration_ / 2 +
+                             GetFeedbackInterval(members_.size());
+  const double size_bytes =
+      rate_controller_.GetPeakReceivedRate() * ToSeconds(2 * loop_time + kFlightAllowance);
+  return std::max(static_cast<uint64_t>(size_bytes), kMinFlightWindowBytes);
 }
 
 bool FlowController::HasRecentArrival(const MemberProgress& member, TimePoint now) const {

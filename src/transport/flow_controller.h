@@ -33,6 +33,9 @@ class FlowController {
   // Ignores feedback from other hosts and from an earlier membership.
   void HandleFeedback(Endpoint endpoint, const proto::StreamFeedback& feedback, TimePoint now);
 
+  // The time that a relay takes to forward one block, or zero.
+  void SetRelayDuration(Duration duration) { relay_duration_ = duration; }
+
   // Ends a control interval. `local` has what the sender has observed itself, and as its
   // received rate the rate of what it has sent to all members.
   void UpdateRate(const RateSample& local, TimePoint now);
@@ -66,6 +69,7 @@ class FlowController {
 
   void UpdateMemberLimit(MemberProgress& member) const;
   void UpdateGroupLimit();
+  uint64_t GetFlightWindowBytes() const;
   bool HasRoom(const MemberProgress& member, uint64_t room_bytes) const;
   void UpdateWindowLag(const RateSample& local);
   RateSample TakeSample(MemberProgress& member, const RateSample& local, double expected_rate);
@@ -79,7 +83,9 @@ class FlowController {
   const StreamLog& log_;
   RateController rate_controller_;
   MemberMap members_;
-  StreamOffset limit_;
+  StreamOffset limit_;  // The lowest of the members'.
+  uint64_t flight_limit_bytes_ = 0;
+  Duration relay_duration_{};
   Sequence stable_sequence_ = 0;
   Duration feedback_delay_ = 2ms;
   // The highest rate that the majority has sustained since it was last congested.

@@ -35,7 +35,7 @@ bool MemberProgress::IsFeedbackCurrent(const proto::StreamFeedback& feedback,
          feedback.cumulative_sequence() <= feedback.end_sequence() &&
          feedback.end_sequence() >= end_sequence &&
          feedback.end_sequence() <= log.GetEndSequence() &&
-         feedback.received_bytes() >= reported_bytes;
+         feedback.received_bytes() >= std::max(reported_bytes, feedback.duplicate_bytes());
 }
 
 }  // namespace flockfork

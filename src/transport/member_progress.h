@@ -38,6 +38,9 @@ struct MemberProgress {
   Sequence end_sequence = 0;
   uint64_t backlog_bytes = 0;
   uint64_t reported_bytes = 0;  // Received in total.
+  // The stream's bytes before `start_sequence`, and those that it has received since.
+  uint64_t start_bytes = 0;
+  uint64_t unique_bytes = 0;
   TimePoint feedback_time;
   TimePoint arrival_report_time;  // Of the last feedback that reported new datagrams.
   // The member can take the stream up to this offset.

@@ -13,7 +13,8 @@ constexpr double kMinRate = 500e3;
 constexpr double kMaxRate = 8e9;
 constexpr double kReferenceRate = 125e6;
 
-constexpr Duration kMaxJitterAllowance = 3ms;
+constexpr int kJitterRoundTripCount = 3;
+constexpr Duration kMaxJitterAllowance = 8ms;
 constexpr double kBackgroundTargetShare = 0.75;
 // The start doubles the rate in two control intervals, and stays within a factor of what arrives.
 constexpr int kDoublingIntervalCount = 2;
@@ -21,6 +22,8 @@ constexpr double kMaxStartLead = 2;
 constexpr double kStartOvershoot = 1.4;
 constexpr double kFullUplinkDecrease = 0.97;
 constexpr double kMaxGrowth = 0.2;
+// Queues in single relays do not show in the delay, so the rate stays close to what arrives.
+constexpr double kMaxLead = 1.15;
 constexpr double kProbeAcceleration = 0.003;
 constexpr double kCapacityGain = 0.3;
 constexpr double kFairnessGain = 0.08;
@@ -28,16 +31,13 @@ constexpr double kFairnessGain = 0.08;
 constexpr double kCorrectionIntervalCount = 3;
 constexpr uint32_t kDrainIntervalCount = 3;
 constexpr double kMaxCorrection = 0.4;
-constexpr double kPeakHalfLifeSeconds = 1;
 constexpr double kCompetitorCountDecay = 0.98;
 
 }  // namespace
 
 void RateController::Update(const RateSample& sample) {
   sent_rate_ = sample.sent_rate;
-  peak_received_rate_ =
-      std::max(sample.received_rate,
-               peak_received_rate_ * std::exp2(-ToSeconds(sample.interval) / kPeakHalfLifeSeconds));
+  peak_received_rate_ = UpdatePeak(peak_received_rate_, sample.received_rate, sample.interval);
   if (sample.is_overflowing && sample.sent_rate > rate_ / 2) {
     // The recent peak, because nothing at all arrives while the fan-out changes.
     link_capacity_ = capacity_ = std::min(capacity_, peak_received_rate_);
@@ -46,7 +46,7 @@ void RateController::Update(const RateSample& sample) {
     UpdateCapacity(sample);
   }
   capacity_ = std::clamp(capacity_, kMinRate, kMaxRate);
-  link_capacity_ = std::max(link_capacity_, capacity_);
+  link_capacity_ = std::max(capacity_, std::min(link_capacity_, GetCapacityLimit()));
 
   const auto competitor_count = static_cast<double>(sample.competition.stream_count);
   if (competitor_count > competitor_count_ + 0.5) StartDrain();
@@ -81,6 +81,10 @@ void RateController::ScaleCapacity(double factor) {
   rate_ *= capacity / capacity_;
   capacity_ = capacity;
   link_capacity_ = factor < 1 ? capacity : std::max(link_capacity_, capacity);
+}
+
+double RateController::GetCapacityLimit() const {
+  return std::max(kMaxLead * peak_received_rate_, kInitialRate);
 }
 
 // A stream that has only seen a standing queue takes it for path delay, until it has been empty
@@ -119,7 +123,8 @@ void RateController::UpdateCapacity(const RateSample& sample) {
     const double count = ++probe_count_;
     const bool is_far_below_link = capacity_ * (1 + kMaxGrowth) < link_capacity_;
     const double growth = is_far_below_link ? kMaxGrowth : kProbeAcceleration * count * count;
-    capacity_ *= 1 + std::min(growth, kMaxGrowth);
+    capacity_ = std::max(
+        capacity_, std::min(capacity_ * (1 + std::min(growth, kMaxGrowth)), GetCapacityLimit()));
   } else {
     probe_count_ /= 2;
   }
@@ -145,8 +150,9 @@ void RateController::RaiseRate(double min_rate) {
 Duration RateController::GetDelayTarget() const {
   const double scale = std::clamp(std::sqrt(kReferenceRate / rate_), 0.5, 6.0);
   // A long path has more jitter, which must not pass for a queue.
-  const double target =
-      ToSeconds(delay_target_) * scale + ToSeconds(std::min(round_trip_time_, kMaxJitterAllowance));
+  const Duration allowance =
+      std::min(kJitterRoundTripCount * GetRoundTripTime(), kMaxJitterAllowance);
+  const double target = ToSeconds(delay_target_) * scale + ToSeconds(allowance);
   return FromSeconds(is_background_ ? kBackgroundTargetShare * target : target);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 #include "transport/link_usage.h"
@@ -36,7 +37,10 @@ class RateController {
   // host.
   void HandleTransmission(size_t size_bytes, bool is_uplink_full, Duration control_interval);
 
-  void AddRoundTripTime(Duration time) { round_trip_time_ = std::min(round_trip_time_, time); }
+  void AddRoundTripTime(Duration time) {
+    round_trip_time_ = std::min(round_trip_time_.value_or(time), time);
+  }
+  Duration GetRoundTripTime() const { return round_trip_time_.value_or(Duration{}); }
 
   // A background stream has a lower delay target, so it yields most of a shared link.
   void SetBackground(bool is_background) { is_background_ = is_background; }
@@ -56,11 +60,12 @@ class RateController {
  private:
   static constexpr double kInitialRate = 25e6;
   void UpdateCapacity(const RateSample& sample);
+  double GetCapacityLimit() const;
   void StartDrain();
   void ScaleCapacity(double factor);
 
   Duration delay_target_;
-  Duration round_trip_time_ = Duration::max();  // The lowest.
+  std::optional<Duration> round_trip_time_;  // The lowest.
   bool is_background_ = false;
   // The estimate of the stream's share of the bottleneck.
   double capacity_ = kInitialRate;

@@ -8,6 +8,9 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kMinScanInterval = 1ms;
+// A block that this much of the stream has overtaken counts as lost, however late others have been.
+// The sender's window would close before a later repair arrives.
+constexpr size_t kMaxReorderingBytes = 16 << 20;
 constexpr Duration kMaxReordering = 1s;
 constexpr Duration kMaxEarlyArrival = 1s;
 constexpr Duration kMinReorderingDecayTime = 500ms;
@@ -99,6 +102,7 @@ bool StreamReceiver::HandleDuplicate(const InboundDatagram& datagram,
   CountArrival(datagram);
   ++context_.counters.replayed_datagrams;
   context_.counters.duplicate_bytes += datagram.bytes.size();
+  duplicate_bytes_ += datagram.bytes.size();
   if (datagram.header.hop.IsRepair()) {
     // A second repair shows that the timeout expired before the first could arrive.
     repair_timeout_.AddSample(GetRepairTimeout());
@@ -112,6 +116,7 @@ bool StreamReceiver::HandleDuplicate(const InboundDatagram& datagram,
 void StreamReceiver::CountArrival(const InboundDatagram& datagram) {
   received_bytes_ += datagram.bytes.size();
   arrival_time_us_ = ToWireTime(datagram.arrival_time);
+  peak_rate_meter_.RecordBytes(datagram.bytes.size(), context_.now);
 }
 
 void StreamReceiver::CloseGap(const InboundDatagram& datagram) {
@@ -158,7 +163,9 @@ bool StreamReceiver::IsInWindow(uint64_t sequence) const {
 }
 
 void StreamReceiver::RecordReordering(Duration lateness) {
-  reordering_ = std::clamp(lateness, reordering_, kMaxReordering);
+  const Duration limit =
+      GetTransmissionTime(kMaxReorderingBytes, std::max(1.0, peak_rate_meter_.GetRate()));
+  reordering_ = std::min({std::max(lateness, reordering_), limit, kMaxReordering});
 }
 
 void StreamReceiver::HandleProbe(Sequence end_sequence) {
@@ -249,6 +256,7 @@ void StreamReceiver::WriteFeedback(uint64_t backlog_bytes, proto::StreamFeedback
     feedback.set_echo_time_us(delay_meter_.GetEchoTimeUs(context_.now));
   }
   feedback.set_received_bytes(received_bytes_);
+  feedback.set_duplicate_bytes(duplicate_bytes_);
   feedback.set_arrival_time_us(arrival_time_us_);
   feedback.set_backlog_bytes(backlog_bytes);
   has_news_ = false;

@@ -100,7 +100,9 @@ class StreamReceiver {
   TimePoint last_scan_time_;
   TimePoint last_arrival_time_;
 
+  PeakRateMeter peak_rate_meter_;
   uint64_t received_bytes_ = 0;
+  uint64_t duplicate_bytes_ = 0;
   uint32_t arrival_time_us_ = 0;
   bool has_news_ = false;
   uint64_t reported_backlog_bytes_ = 0;

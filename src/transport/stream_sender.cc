@@ -131,6 +131,7 @@ size_t StreamSender::SendNextBlock() {
 
 void StreamSender::EndControlInterval() {
   const Duration duration = context_.now - interval_.start_time;
+  flow_controller_.SetRelayDuration(GetRelayDuration());
   // Urgent blocks are not paced, so a queue that they cause says nothing about the rate.
   if (interval_.paced_bytes >= interval_.urgent_bytes) {
     const auto sent_bytes = static_cast<double>(interval_.paced_bytes + interval_.urgent_bytes);
@@ -244,15 +245,17 @@ size_t StreamSender::GetBlockBytes() const {
                     kMinBlockBytes, batch_bytes);
 }
 
+Duration StreamSender::GetRelayDuration() const {
+  if (!is_relayed_) return {};
+  return GetTransmissionTime(GetBlockBytes() * flow_controller_.GetMembers().size(),
+                             flow_controller_.GetLinkRate());
+}
+
 Duration StreamSender::GetFlightTime() const {
-  // A relay takes one block's time for each member, and may have an earlier block to finish.
+  // A relay may have an earlier block to finish.
   const bool is_recently_busy = IsBusy() || context_.now - last_paced_time_ < 2 * kMaxRelayDuration;
-  const size_t relayed_bytes = is_relayed_ && is_recently_busy
-                                   ? 2 * GetBlockBytes() * flow_controller_.GetMembers().size()
-                                   : 0;
-  return std::max(2 * flow_controller_.GetFeedbackDelay(),
-                  GetTransmissionTime(relayed_bytes, flow_controller_.GetLinkRate())) +
-         10ms;
+  const Duration relay_duration = is_recently_busy ? GetRelayDuration() : Duration{};
+  return 2 * std::max(flow_controller_.GetFeedbackDelay(), relay_duration) + 10ms;
 }
 
 }  // namespace flockfork

@@ -75,6 +75,7 @@ class StreamSender {
   void EndControlInterval();
   void ProbeLaggingMembers(Wakeup& wakeup);
   size_t GetBlockBytes() const;
+  Duration GetRelayDuration() const;
   Duration GetFlightTime() const;
 
   PeerContext& context_;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <cstdint>
 
 #include "base/time.h"
@@ -77,6 +78,34 @@ class TimeoutEstimator {
   Duration mean_;
   Duration deviation_;
   Duration min_timeout_;
+};
+
+// Returns `peak` after it has decayed for `duration`, or `value` if that is higher.
+inline double UpdatePeak(double peak, double value, Duration duration) {
+  constexpr Duration kHalfLife = 1s;
+  return std::max(value, peak * std::exp2(-ToSeconds(duration) / ToSeconds(kHalfLife)));
+}
+
+// The highest recent rate, in bytes per second.
+class PeakRateMeter {
+ public:
+  void RecordBytes(size_t size_bytes, TimePoint now) {
+    period_bytes_ += size_bytes;
+    const Duration duration = now - period_start_time_;
+    if (duration < kPeriod) return;
+    rate_ = UpdatePeak(rate_, static_cast<double>(period_bytes_) / ToSeconds(duration), duration);
+    period_bytes_ = 0;
+    period_start_time_ = now;
+  }
+
+  double GetRate() const { return rate_; }
+
+ private:
+  static constexpr Duration kPeriod = 100ms;
+
+  double rate_ = 0;
+  size_t period_bytes_ = 0;
+  TimePoint period_start_time_;
 };
 
 // Spaces transmissions at a rate.
