@@ -1,6 +1,7 @@
 // The kernel objects that the restore creates for a clone and hands to the pager.
 #pragma once
 
+#include <absl/status/status.h>
 #include <linux/userfaultfd.h>
 
 #include <cstdint>
@@ -26,5 +27,8 @@ struct CloneUserfaultfds {
 
 // The empty memfd behind the two pages of the fork barrier. A nested fork omits them by this name.
 inline constexpr char kForkBarrierFileName[] = "flockfork-fork-barrier";
+
+// Fails if this process cannot create an io_uring. The message names the fix.
+absl::Status CheckPinRingSupport();
 
 }  // namespace flockfork

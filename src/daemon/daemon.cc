@@ -7,6 +7,7 @@
 
 #include "admin/admin_server.h"
 #include "admin/ledger_rollback.h"
+#include "base/clone_userfaultfds.h"
 #include "base/random.h"
 #include "base/service_notification.h"
 #include "base/unix_server.h"
@@ -90,6 +91,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
         "flockforkd needs root to trace guests, create namespaces and use userfaultfd; start it "
         "with sudo or through its systemd unit");
   }
+  FF_RETURN_IF_ERROR(CheckPinRingSupport());
   const sigset_t stop_signals = PrepareProcess();
   if (std::error_code error; !create_directories(config.runtime_directory, error) && error) {
     return absl::ErrnoToStatus(error.value(), "creating " + config.runtime_directory.string());

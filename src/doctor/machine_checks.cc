@@ -2,7 +2,6 @@
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <linux/capability.h>
-#include <linux/io_uring.h>
 #include <linux/sched.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
@@ -64,12 +63,6 @@ absl::Status CheckUserfaultfd() {
   return MakeErrnoError("UFFDIO_API with fork, remap, remove and unmap events failed");
 }
 
-absl::Status CheckIoUring() {
-  io_uring_params parameters{};
-  const UniqueFd ring(static_cast<int>(syscall(SYS_io_uring_setup, /*entries=*/1, &parameters)));
-  return ring.IsValid() ? absl::OkStatus() : MakeErrnoError("io_uring_setup failed");
-}
-
 absl::Status CheckCloneNamespaces() {
   pid_t requested_pid = 1;
   clone_args arguments{.flags = CLONE_NEWPID | CLONE_NEWTIME | CLONE_NEWNS,
@@ -120,7 +113,7 @@ std::vector<Diagnosis> DiagnoseMachine() {
        "Run flockforkd, `flockfork local` and this check as root; a container must be privileged."},
       {"userfaultfd", CheckUserfaultfd(),
        "Run as root on a kernel with CONFIG_USERFAULTFD, without a seccomp filter that denies it."},
-      {"io_uring", CheckIoUring(),
+      {"io_uring", CheckPinRingSupport(),
        "Run as root on a kernel with CONFIG_IO_URING, and set kernel.io_uring_disabled to 0 or 1."},
       {"namespaces for clones", CheckCloneNamespaces(),
        "Run as root on a kernel with CONFIG_PID_NS and CONFIG_TIME_NS."},
