@@ -35,7 +35,8 @@ absl::Status CloneRecruiter::ReserveHosts() { return AdvanceTo(Stage::kReserved)
 absl::StatusOr<std::vector<proto::HostReference>> CloneRecruiter::RestoreClones(
     const ForkImage& image, proto::PageGroup group, int64_t known_revision) {
   image_ = &image;
-  base_group_ = std::move(group);
+  // Without the new hosts: they hold no pages yet, and learn of each other from the store.
+  *restore_request_.mutable_group() = std::move(group);
   *restore_request_.mutable_generation() = image.spec;
   restore_request_.set_known_revision(known_revision);
   FF_RETURN_IF_ERROR(AdvanceTo(Stage::kRestored));
@@ -241,7 +242,7 @@ void CloneRecruiter::StartRestores() {
     active_count += reservation.stage == Stage::kRestoring && !IsSlow(reservation, Clock::now());
   }
   std::vector<ReservationIterator> selected;
-  proto::PageGroup& group = *restore_request_.mutable_group() = base_group_;
+  proto::PageGroup group = restore_request_.group();
   for (auto reservation = reservations_.begin(); reservation != reservations_.end();
        ++reservation) {
     if (reservation->stage == Stage::kReserved &&

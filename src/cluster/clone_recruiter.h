@@ -95,7 +95,6 @@ class CloneRecruiter {
   TimePoint last_answer_time_;
 
   const ForkImage* image_ = nullptr;
-  proto::PageGroup base_group_;
   proto::RestoreCloneRequest restore_request_;
 
   ControlClient client_;  // Last, because its callbacks refer to the members above.
