@@ -17,9 +17,9 @@ from pathlib import Path
 
 from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path
 
-from promises import resources
+from promises import clocks, resources
 from promises.client import Client, stage_workload
-from promises.history import ANY_HOST, History, read_events
+from promises.history import ANY_HOST, History
 from promises.load import run_load
 from promises.local_check import PROFILES, LocalOptions, start_local_check
 from promises.rules import find_violations
@@ -57,6 +57,7 @@ def run_local(arguments: argparse.Namespace) -> int:
             max_image_mib=arguments.image_mib,
             episode_seconds=arguments.seconds,
             mtu=arguments.mtu,
+            settings=arguments.settings,
         )
         with start_local_check(options) as check:
             for profile in arguments.profile:
@@ -120,13 +121,25 @@ def run_leak_check(_: argparse.Namespace, client: Client) -> None:
     resources.record_leaks(client, {socket.gethostname(): pid}, resources.IDLE_RESOURCES)
 
 
+def run_clock_server(arguments: argparse.Namespace) -> int:
+    """Answer the probes of the `clock` command with this host's time."""
+    clocks.serve_time(arguments.port, arguments.seconds)
+    return 0
+
+
+def run_clock_probe(arguments: argparse.Namespace, client: Client) -> None:
+    """Record this host's clock offset. Run it on every host, before and after the load."""
+    client.record_event("clock_offset", **clocks.measure_offset(arguments.server, arguments.port))
+
+
 def run_check(arguments: argparse.Namespace) -> int:
     """Check the histories below one directory."""
-    events = read_events(arguments.history)
+    events, clock_error_seconds = clocks.read_synchronized_events(arguments.history)
+    print(f"clock error: {clock_error_seconds:.4f} s")
     if arguments.external_faults:
         fault = {"host": ANY_HOST, "action": "external", "start_time": 0, "end_time": time.time()}
         events.append({"kind": "fault", "time": time.time(), **fault})
-    history = History(events, arguments.clock_error)
+    history = History(events, max(clock_error_seconds, arguments.clock_error))
     if not history.forks:
         sys.exit(f"{arguments.history} holds no fork")
     print_coverage(count_coverage(history))
@@ -157,6 +170,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--hosts", type=int, default=LocalOptions.host_count, help="pool size")
     local.add_argument("--mtu", type=int, default=LocalOptions.mtu, help="of every link")
     local.add_argument("--profile", nargs="+", choices=PROFILES, default=PROFILES, help="faults")
+    local.add_argument("--settings", type=json.loads, default={}, help="of the daemons, as JSON")
     load = add_command("load", run_jobs)
     load.add_argument("--parent-hosts", nargs="+", help="for a local pool; default: this host")
     for command in (local, load):
@@ -170,11 +184,17 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--clones", type=int, default=64, help="clones per fork, at most")
     for command in (local, load, job):
         command.add_argument("--image-mib", type=int, default=32, help="image size, at most")
+    clock_server = add_command("clock-server", run_clock_server)
+    clock_server.add_argument("--seconds", type=float, default=600, help="until it exits")
+    clock = add_command("clock", run_clock_probe)
+    clock.add_argument("--server", required=True, help="the host that runs clock-server")
+    for command in (clock_server, clock):
+        command.add_argument("--port", type=int, default=clocks.DEFAULT_PORT, help="UDP")
     add_command("audit", run_audit)
     add_command("leaks", run_leak_check)
     check = add_command("check", run_check)
     check.add_argument("--external-faults", action="store_true", help="faults are not recorded")
-    check.add_argument("--clock-error", type=float, default=0, help="between hosts, in seconds")
+    check.add_argument("--clock-error", type=float, default=0, help="lower bound, in seconds")
     check.add_argument("--each-fork", action="store_true", help="print the times of each fork")
     return parser.parse_args()
 
@@ -183,7 +203,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Takes the pool down, too.
     arguments = parse_arguments()
     arguments.history = arguments.history.resolve()
-    if arguments.command in ("local", "check"):
+    if arguments.command in ("local", "check", "clock-server"):
         return 1 if arguments.handler(arguments) else 0
     with tempfile.TemporaryDirectory(prefix="promises-") as directory:
         arguments.handler(arguments, create_client(arguments, Path(directory)))

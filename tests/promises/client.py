@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from promises.history import record_event
+from promises.map_scenarios import MapScenario
 from promises.scenarios import Plan
 
 COMMAND_TIMEOUT_SECONDS = 30.0
@@ -20,6 +21,7 @@ COMMAND_TIMEOUT_SECONDS = 30.0
 # after which a clone without a page source fails.
 LIVENESS_SECONDS = 100.0
 AUDIT_THREAD_COUNT = 8
+PREVIOUS_MAP_OUTPUT = b"previous output\n"
 
 
 def compute_digest(data: bytes) -> str:
@@ -83,21 +85,26 @@ class Client:
         program = [*format_user_switch(uid), str(self.workload), json.dumps(scenario)]
         self._run_parent(job, "run", host, "--", *program)
 
-    def run_map_job(self, job: str, data: bytes, options: list[str], host: str | None) -> None:
-        """Maps a program that copies its input over `data`, and records what the output was."""
+    def run_map_job(self, job: str, scenario: MapScenario, host: str | None) -> None:
+        """Runs `flockfork map` onto an existing output file, and records what that then holds."""
         with tempfile.TemporaryDirectory() as directory:
-            input_path, output_path = Path(directory, "input"), Path(directory, "output")
-            input_path.write_bytes(data)
-            options = [*options, f"--input={input_path}", f"--output={output_path}"]
+            output_path = Path(directory, "output")
+            output_path.write_bytes(PREVIOUS_MAP_OUTPUT)
+            options = [*scenario.options, f"--output={output_path}"]
+            for index, data in enumerate(scenario.inputs):
+                input_path = Path(directory, f"input{index}")
+                input_path.write_bytes(data)
+                options.append(f"--input={input_path}")
             call_time = time.time()
-            status = self._run_parent(job, "map", host, *options, "--", "sed", "-n", "p", "{}")
+            status = self._run_parent(job, "map", host, *options, "--", *scenario.command)
             self.record_event(
                 "map",
                 job=job,
                 call_time=call_time,
                 status=status,
                 digest=compute_digest(output_path.read_bytes()) if output_path.exists() else None,
-                expected_digest=compute_digest(data),
+                expected_digest=compute_digest(scenario.expected_output),
+                previous_digest=compute_digest(PREVIOUS_MAP_OUTPUT),
             )
 
     def _run_parent(self, job: str, name: str, host: str | None, *arguments: str) -> int:

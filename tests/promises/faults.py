@@ -1,11 +1,14 @@
 """Draws a schedule of overlapping faults from a seed, and applies it to a local pool."""
 
 import bisect
+import contextlib
 import random
+import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from pathlib import Path
 
 from promises.client import Client
 from promises.history import STORE_HOSTS
@@ -31,6 +34,8 @@ FAULT_COMMANDS = {
     "slow-link": ("link --link-mbit=10", f"link --link-mbit={LINK_MBIT}"),
 }
 HOST_FAULT_KINDS = tuple(kind for kind in FAULT_COMMANDS if kind != "wipe")
+# The host runs on during this fault, and then restarts with its disk of the fault's start.
+OLD_DISK_KIND = "old-disk"
 PROCESS_FAULT_KINDS = ("kill", "kill-daemon", "kill-daemon", "pause")
 STORE_FAULT_KINDS = ("kill", "pause", "isolate", "isolate-inbound", "isolate-outbound")
 
@@ -58,7 +63,8 @@ class FaultSchedule:
     def add_mixed_faults(self) -> None:
         """Adds about one fault per second, of every kind.
 
-        Results survive the loss of any one host, so one host is wiped, and at most one etcd member.
+        Results survive the loss of any one host, so one host loses its disk, and at most one etcd
+        member. That disk comes back empty, or with old contents.
         Some schedules spare the store or the first hosts, which run most parents, because the
         rules demand more of a fork that such faults did not disturb.
         """
@@ -74,6 +80,11 @@ class FaultSchedule:
             host = hosts[draw_skewed_index(self._random, len(hosts))]
             kind = choose((*PROCESS_FAULT_KINDS, *HOST_FAULT_KINDS))
             self._add_fault(host, kind, MAX_FAULT_SECONDS)
+        # Drawn last, so that the choice leaves the rest of a seed's schedule unchanged.
+        self.faults = [
+            replace(fault, kind=choose(["wipe", OLD_DISK_KIND])) if fault.kind == "wipe" else fault
+            for fault in self.faults
+        ]
 
     def add_rapid_faults(self) -> None:
         """Adds many short faults, mostly on parents' hosts, to hit windows of a few ms."""
@@ -95,21 +106,17 @@ def apply_schedule(client: Client, schedule: Sequence[Fault]) -> None:
     """Returns once every fault has been injected, ended and recorded."""
     origin = time.monotonic()
 
-    def run_step(host: str, arguments: str, offset_seconds: float) -> None:
+    def sleep_until(offset_seconds: float) -> None:
         time.sleep(max(0, origin + offset_seconds - time.monotonic()))
-        command, option = arguments.split()
-        result = client.run_command("local", command, host, option, timeout_seconds=120)
-        if result.returncode != 0:
-            client.record_event("recovery_failure", command=result.args, error=result.stderr)
 
     def apply_host_faults(host: str) -> None:
         for fault in (fault for fault in schedule if fault.host == host):
-            time.sleep(max(0, origin + fault.start_seconds - time.monotonic()))
+            sleep_until(fault.start_seconds)
             _restart_crashed_daemons(client, [host])
             start_time = time.time()
-            injection, removal = FAULT_COMMANDS[fault.kind]
-            run_step(host, injection, fault.start_seconds)
-            run_step(host, removal, fault.end_seconds)
+            inject = _roll_back_disk if fault.kind == OLD_DISK_KIND else _inject_fault
+            with inject(client, fault):
+                sleep_until(fault.end_seconds)
             client.record_event(
                 "fault", host=host, action=fault.kind, start_time=start_time, end_time=time.time()
             )
@@ -118,6 +125,38 @@ def apply_schedule(client: Client, schedule: Sequence[Fault]) -> None:
     with ThreadPoolExecutor(len(hosts) or 1) as executor:
         list(executor.map(apply_host_faults, hosts))
     _restart_crashed_daemons(client, hosts=None)
+
+
+def _run_local_command(client: Client, host: str, command: str, *arguments: object) -> None:
+    result = client.run_command("local", command, host, *arguments, timeout_seconds=120)
+    if result.returncode != 0:
+        client.record_event("recovery_failure", command=result.args, error=result.stderr)
+
+
+@contextlib.contextmanager
+def _inject_fault(client: Client, fault: Fault) -> Iterator[None]:
+    injection, removal = FAULT_COMMANDS[fault.kind]
+    _run_local_command(client, fault.host, *injection.split())
+    yield
+    _run_local_command(client, fault.host, *removal.split())
+
+
+@contextlib.contextmanager
+def _roll_back_disk(client: Client, fault: Fault) -> Iterator[None]:
+    data_directory = Path(client.environment["FLOCKFORK_POOL"], fault.host, "data")
+
+    def replace_contents(source: Path, destination: Path) -> None:
+        script = 'find "$2" -mindepth 1 -delete && cp --archive "$1/." "$2"'
+        _run_local_command(client, fault.host, "fault", "kill")
+        _run_local_command(
+            client, fault.host, "exec", "--", "sh", "-c", script, "sh", source, destination
+        )
+        _run_local_command(client, fault.host, "fault", "restart")
+
+    with tempfile.TemporaryDirectory() as backup_directory:
+        replace_contents(data_directory, Path(backup_directory))
+        yield
+        replace_contents(Path(backup_directory), data_directory)
 
 
 def _restart_crashed_daemons(client: Client, hosts: Sequence[str] | None) -> None:

@@ -15,6 +15,8 @@ Event = dict[str, Any]
 
 ANY_HOST = "all"
 STORE_HOSTS = ("store0", "store1", "store2")
+# Each of these users runs one job, so no host has a cached page of theirs before it.
+SINGLE_JOB_USER_IDS = range(1 << 20, 1 << 30)
 # How long after its end a fault may still explain an error: leases, elections and reconnects.
 RECOVERY_SECONDS = 10.0
 

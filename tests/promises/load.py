@@ -9,10 +9,12 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from promises.client import LIVENESS_SECONDS, Client
-from promises.history import read_file_events
+from promises.history import SINGLE_JOB_USER_IDS, read_file_events
+from promises.map_scenarios import draw_map_scenario
 from promises.scenarios import ScenarioGenerator, ScenarioLimits, draw_skewed_index
 
 USER_IDS = (0, 61001, 61002)
+SINGLE_JOB_USER_PROBABILITY = 0.1
 MAP_JOB_PROBABILITY = 0.1
 MIN_JOB_INTERVAL_SECONDS = 0.25  # Keeps a worker from spinning while its host is down.
 
@@ -35,9 +37,9 @@ def run_load(
             next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS
             host = hosts[draw_skewed_index(generator, len(hosts))]
             if generator.random() < MAP_JOB_PROBABILITY:
-                client.run_map_job(job, scenarios.draw_reads(), scenarios.draw_map_options(), host)
+                client.run_map_job(job, draw_map_scenario(generator, limits.max_clone_count), host)
             else:
-                client.run_job(job, scenarios.draw_scenario(), host, generator.choice(USER_IDS))
+                client.run_job(job, scenarios.draw_scenario(), host, _draw_user_id(generator))
             if generator.random() < 0.3:
                 for fork_id in _get_fork_ids(client, job)[:1]:
                     client.observe_fork(fork_id, 1, is_audit=False)
@@ -54,6 +56,13 @@ def run_load(
             client.kill_jobs()
         for worker in workers:
             worker.result()
+
+
+def _draw_user_id(generator: random.Random) -> int:
+    if generator.random() < SINGLE_JOB_USER_PROBABILITY:
+        # Not from the seed, because the pool's caches can outlive a run with the same seed.
+        return random.SystemRandom().choice(SINGLE_JOB_USER_IDS)
+    return generator.choice(USER_IDS)
 
 
 def _get_fork_ids(client: Client, job: str) -> list[str]:

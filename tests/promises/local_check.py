@@ -9,8 +9,8 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, LocalPool, get_guest_path, wait_until
@@ -23,7 +23,7 @@ from promises.scenarios import ScenarioLimits
 
 # Episodes without faults, with long faults of every kind, and with short faults and short forks.
 PROFILES = ("faultless", "mixed", "rapid")
-DISK_MIB = 256
+MIN_DISK_MIB = 256
 SOURCE_TIMEOUT_SECONDS = 8  # Below MAX_FAULT_SECONDS, so that clones do lose their page source.
 RESTART_TIMEOUT_SECONDS = 20  # Above MAX_FAULT_SECONDS, so that a restart can outwait a fault.
 
@@ -36,6 +36,7 @@ class LocalOptions:
     max_image_mib: int = 32
     episode_seconds: float = 30.0
     mtu: int = 1500  # A page then spans several datagrams.
+    settings: Mapping[str, object] = field(default_factory=dict)  # Override those of the check.
 
 
 class LocalCheck:
@@ -89,8 +90,15 @@ class LocalCheck:
     def _audit_pool(self, client: Client) -> None:
         fork_ids = client.audit_forks()
         self._record_leaks(client)
+        # A host's disk is mounted only in the pool's mount namespace.
+        pids = self._get_daemon_pids()
+        directories = [
+            Path(f"/proc/{pids[host]}/root{self._pool.get_data_directory(host)}")
+            for host in self._hosts
+        ]
+        if fork_ids and not resources.find_fork_files(directories, fork_ids):
+            raise FileNotFoundError(f"{directories} hold no file of {len(fork_ids)} forks")
         client.remove_forks(fork_ids)
-        directories = [self._pool.get_data_directory(host) for host in self._hosts]
         resources.record_leaked_files(client, directories, fork_ids)
         self._probe_capacity(client)
 
@@ -119,13 +127,14 @@ class LocalCheck:
 
 @contextlib.contextmanager
 def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
-    settings = {
+    settings: dict[str, object] = {
         "max_clone_count": options.host_count - 1,
         "max_fork_count": 4 * options.host_count,
         "source_timeout_seconds": SOURCE_TIMEOUT_SECONDS,
         "retention.max_fork_count": 100_000,  # The audit needs every fork.
         "restart_timeout_seconds": RESTART_TIMEOUT_SECONDS,
         "cache.limit_mib": 4 * options.max_image_mib,
+        **options.settings,
     }
     with tempfile.TemporaryDirectory(prefix="promises-") as name:
         directory = Path(name)
@@ -139,7 +148,7 @@ def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
                 settings,
                 transport=options.transport,
                 link_mbit=faults.LINK_MBIT,
-                disk_mib=DISK_MIB,
+                disk_mib=max(MIN_DISK_MIB, 4 * options.max_image_mib),
                 mtu=options.mtu,
             )
             yield LocalCheck(pool, workload, options)

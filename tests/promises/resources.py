@@ -57,20 +57,21 @@ def record_leaks(client: Client, daemon_pids: dict[str, int], baseline: Counter[
             client.record_event("leak", **row)
 
 
+def find_fork_files(data_directories: list[Path], fork_ids: list[str]) -> list[str]:
+    """Returns the files and directories that are named after one of `fork_ids`."""
+    return [
+        os.path.join(parent, name)
+        for directory in data_directories
+        for parent, subdirectories, files in os.walk(directory)
+        for name in subdirectories + files
+        if any(fork_id in name for fork_id in fork_ids)
+    ]
+
+
 def record_leaked_files(client: Client, data_directories: list[Path], fork_ids: list[str]) -> None:
     """Records the files that are still named after a removed fork after CLEANUP_SECONDS."""
     deadline = time.monotonic() + CLEANUP_SECONDS
-
-    def find_paths() -> list[str]:
-        return [
-            os.path.join(parent, name)
-            for directory in data_directories
-            for parent, subdirectories, files in os.walk(directory)
-            for name in subdirectories + files
-            if any(fork_id in name for fork_id in fork_ids)
-        ]
-
-    while (paths := find_paths()) and time.monotonic() < deadline:
+    while (paths := find_fork_files(data_directories, fork_ids)) and time.monotonic() < deadline:
         time.sleep(POLL_SECONDS)
     if paths:
         client.record_event("leak", paths=paths)

@@ -55,21 +55,16 @@ class ScenarioGenerator:
             "forks": [self._draw_fork(is_nested=False) for _ in range(1 + self._draw_flag(0.2))],
         }
 
-    def draw_reads(self) -> bytes:
-        """Returns a FASTA file of distinct records, as the input of `flockfork map`."""
-        sequence = "".join(self._random.choices("ACGT", k=150))
-        record_count = self._draw_size(100_000)
-        return "".join(f">read{index}\n{sequence}\n" for index in range(record_count)).encode()
-
-    def draw_map_options(self) -> list[str]:
-        options = [f"--clones={self._random.randint(1, self._limits.max_clone_count)}"]
-        return options + ["--stream-input"] * self._draw_flag(0.5)
-
     def _draw_flag(self, probability: float) -> bool:
         return self._random.random() < probability
 
     def _draw_size(self, max_size: int) -> int:
         return round(draw_log_uniform(self._random, 16, max_size))
+
+    def _draw_result_size(self) -> int:
+        if self._draw_flag(0.1):  # At and beside the bounds of the stored 1 MiB chunks.
+            return (self._random.randint(1, 4) << 20) + self._random.choice([-1, 0, 1, 70_000])
+        return 0 if self._draw_flag(0.03) else self._draw_size(3 << 20)
 
     def _draw_burst(self) -> list[Plan]:
         """Short forks back to back, so that faults often strike during ff_fork or a commit."""
@@ -94,6 +89,7 @@ class ScenarioGenerator:
             # A short timeout expires at some step of the fork, perhaps during its commit.
             "timeout_ms": self._random.randint(1, 200) if self._draw_flag(0.1) else 0,
             "stdout_is_result": not is_nested and not has_nested_fork and self._draw_flag(0.15),
+            "has_standby": self._draw_flag(0.85),
             "marks_scratch": self._draw_flag(0.3),
             "prefetches": self._draw_flag(0.2),
             "message_count": 1 if has_large_message else self._random.choice([0, 0, 1, 5]),
@@ -110,9 +106,10 @@ class ScenarioGenerator:
             "remaps_image": self._draw_flag(0.15),
             "scans_in_child": self._draw_flag(0.15),
             "first_scan": self._draw_sparse_scan(),
+            "rewrite_page_step": self._random.choice([0, 0, 0, 1, 7, 1000]),
             "sleep_ms": round(draw_log_uniform(self._random, 1, 1500)),
             "second_scan": self._draw_full_scan() if self._draw_flag(0.6) else {},
-            "result_size": 0 if self._draw_flag(0.03) else self._draw_size(3 << 20),
+            "result_size": self._draw_result_size(),
             "commits_file": self._draw_flag(0.3),
             "scan_after_commit": self._draw_full_scan() if self._draw_flag(0.2) else {},
         }

@@ -22,6 +22,7 @@ def count_coverage(history: History) -> Counter[str]:
             counts["pages reused"] += sum(
                 member["paging"]["reused_bytes"] // PAGE_SIZE for member in fork.audit["members"]
             )
+        counts["forks without standby"] += bool(fork.fork_id and not fork.call["has_standby"])
         counts["restarts"] += len(fork.attempts) - len(fork.final_attempts)
         counts.update(f"clones {attempt.state}" for attempt in fork.final_attempts.values())
     counts["pages verified"] = sum(scan["page_count"] for scan in history.find_events("scan"))

@@ -2,13 +2,16 @@
 
 import copy
 import errno
+import math
 
 import pytest
 
-from promises.history import History, read_events
+from promises.clocks import read_synchronized_events
+from promises.history import SINGLE_JOB_USER_IDS, History, read_events, record_event
 from promises.rules import find_violations
 
 PAGE_COUNT = 512
+PERMANENT_FAULT = {"kind": "fault", "time": 0, "host": "all", "start_time": 0, "end_time": math.inf}
 SCENARIO = {
     "image": {"page_count": PAGE_COUNT, "family": 1},
     "file_size": 10_000,
@@ -108,7 +111,46 @@ def test_repeated_message_is_caught(correct_events):
     assert "check_no_duplicate_message" in get_violated_rules([*correct_events, receipt])
 
 
+def test_reuse_by_a_new_user_is_caught(correct_events):
+    events = copy.deepcopy(correct_events)
+    (fork,) = History(events).forks
+    fork.audit["members"][0]["paging"]["reused_bytes"] = 4096
+    assert "check_reuse_isolation" not in get_violated_rules(events)
+    fork.call["uid"] = SINGLE_JOB_USER_IDS[0]
+    assert "check_reuse_isolation" in get_violated_rules(events)
+
+
+def test_unrequested_standby_is_caught(correct_events):
+    events = copy.deepcopy(correct_events)
+    (fork,) = History(events).forks
+    fork.audit.update(memory_servers=["host0"], filling_standbys=["host1"])
+    fork.call["has_standby"] = False
+    assert "check_no_standby" in get_violated_rules(events)
+
+
+@pytest.mark.parametrize(
+    "status, digest, is_violation",
+    [(0, "new", False), (0, "old", True), (1, "old", False), (1, "part", True), (1, None, True)],
+)
+def test_map_output_is_complete_or_unchanged(status, digest, is_violation):
+    job = {"kind": "map", "call_time": 1, "time": 2, "status": status, "digest": digest}
+    job |= {"expected_digest": "new", "previous_digest": "old"}
+    assert ("check_map_output" in get_violated_rules([PERMANENT_FAULT, job])) == is_violation
+
+
+def test_measured_clock_offset_is_removed(tmp_path):
+    for host, offset in (("early", 100), ("late", -100)):
+        (tmp_path / host).mkdir()
+        path = tmp_path / host / "history.jsonl"
+        record_event(path, "clock_offset", min_offset=offset - 1, max_offset=offset)
+        record_event(path, "clock_offset", min_offset=offset, max_offset=offset + 1)
+        record_event(path, "send", call_time=1000 + offset, time=1001 + offset)
+    events, error_seconds = read_synchronized_events(tmp_path)
+    sends = History(events).find_events("send")
+    assert [(send["call_time"], send["time"]) for send in sends] == [(1000, 1001)] * 2
+    assert error_seconds == 2
+
+
 def test_fault_does_not_excuse_a_wrong_page(record_run):
-    fault = {"kind": "fault", "time": 0, "host": "all", "start_time": 0, "end_time": float("inf")}
     events = record_run("wrong-page")
-    assert "check_page_contents" in get_violated_rules([fault, *events])
+    assert "check_page_contents" in get_violated_rules([PERMANENT_FAULT, *events])

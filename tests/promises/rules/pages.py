@@ -4,7 +4,7 @@ import re
 import signal
 from collections.abc import Iterator
 
-from promises.history import Fork
+from promises.history import SINGLE_JOB_USER_IDS, Fork
 
 CRASH_PATTERN = re.compile(r"SIG(SEGV|ILL|ABRT|BUS|FPE|TRAP)|signal (4|5|6|7|8|11)\b")
 
@@ -55,10 +55,30 @@ def check_no_crash(fork: Fork) -> Iterator[object]:
             yield child_exit
 
 
+def check_reuse_isolation(fork: Fork) -> Iterator[object]:
+    """A user's first fork reuses no page, although hosts hold equal pages of other users."""
+    if not fork.audit or fork.call["uid"] not in SINGLE_JOB_USER_IDS:
+        return
+    if fork.history.find_event("fork_call", uid=fork.call["uid"]) is fork.call:
+        for member in fork.audit["members"]:
+            if member["attempt"] == 1 and member["paging"]["reused_bytes"] > 0:
+                yield member
+
+
+def check_no_standby(fork: Fork) -> Iterator[object]:
+    """With FF_FORK_NO_STANDBY, no second host becomes a memory server."""
+    for inspection in fork.find_events("inspect", status=0):
+        servers = inspection["report"]["memory_servers"] + inspection["report"]["filling_standbys"]
+        if not fork.call["has_standby"] and len(servers) > 1:
+            yield inspection
+
+
 RULES = (
     check_page_contents,
     check_no_zeroed_page,
     check_fork_instant,
     check_file_contents,
     check_no_crash,
+    check_reuse_isolation,
+    check_no_standby,
 )

@@ -12,6 +12,10 @@
 namespace flockfork::promises {
 namespace {
 
+constexpr uint64_t kChildWritePageStep = 37;
+constexpr uint64_t kUniqueResultPrefixSize = 16;
+constexpr uint64_t kResultRunSize = 1'300'000;
+
 [[noreturn]] void ExitAsPlanned(const Recorder& recorder, int status) {
   recorder.RecordEvent("planned_exit", {{"status", status}});
   if (status < 0) {
@@ -22,8 +26,9 @@ namespace {
   _exit(status);
 }
 
-void ScanInChild(const Image& image, const Member& member) {
+void ScanAndWriteInChild(Image& image, const Member& member) {
   const Recorder& recorder = member.GetRecorder();
+  const uint64_t write_seed = GetRandomValue();
   const pid_t pid = fork();
   RequireSuccess(pid >= 0, "fork");
   if (pid == 0) {
@@ -31,16 +36,30 @@ void ScanInChild(const Image& image, const Member& member) {
     child_recorder.RecordContract("ff_commit_result in a fork(2) child", -EPERM,
                                   ff_commit_result(member.GetCluster(), "x", 1));
     image.ScanPages({"shuffled", image.GetPageCount() / 2, 0, GetRandomValue()}, child_recorder);
+    image.FlipBytes(write_seed, kChildWritePageStep);
     _exit(0);
   }
   int status = 0;
   RequireSuccess(waitpid(pid, &status, 0) == pid, "waitpid");
   recorder.RecordEvent("child_exit", {{"wait_status", status}});
+  if (status != 0) raise(SIGKILL);  // Which of the child's writes took place is unknown.
+  if (image.IsShared()) image.ExpectFlippedBytes(write_seed, kChildWritePageStep);
+}
+
+// Mixes incompressible runs with runs of bases, so that a stored result has both kinds of chunk.
+std::vector<uint8_t> GenerateResult(uint64_t size) {
+  const uint64_t seed = GetRandomValue();
+  std::vector<uint8_t> bytes = GenerateBytes(seed, size);
+  for (uint64_t offset = kUniqueResultPrefixSize; offset < size; ++offset) {
+    if (HashPair(~seed, offset / kResultRunSize) % 2 == 0)
+      bytes[offset] = "ACGT"[bytes[offset] % 4];
+  }
+  return bytes;
 }
 
 // Every call commits different bytes, so the history shows which call a stored result came from.
 int CommitResult(const AttemptPlan& attempt, const Member& member, uint64_t size) {
-  const std::vector<uint8_t> bytes = GenerateBytes(GetRandomValue(), size);
+  const std::vector<uint8_t> bytes = GenerateResult(size);
   const int fd = attempt.commits_file ? CreateUnlinkedFile(bytes) : -1;
   const Json fields = {{"digest", ComputeDigest(bytes)}};
   member.GetRecorder().RecordEvent("commit_call", fields);
@@ -53,7 +72,7 @@ int CommitResult(const AttemptPlan& attempt, const Member& member, uint64_t size
 }
 
 void PrintResult(const AttemptPlan& attempt, const Recorder& recorder) {
-  const std::vector<uint8_t> bytes = GenerateBytes(GetRandomValue(), attempt.result_size);
+  const std::vector<uint8_t> bytes = GenerateResult(attempt.result_size);
   if (write(STDOUT_FILENO, bytes.data(), bytes.size()) != std::ssize(bytes)) {
     ExitAsPlanned(recorder, EXIT_FAILURE);  // The host is out of disk space.
   }
@@ -78,8 +97,9 @@ void RunClone(const ForkPlan& plan, ProcessState& state, const Member& member,
   member.ObserveMember(member.GetId());
   if (attempt.remaps_image) state.image.MoveMapping();
   if (attempt.edits_image) state.image.EditRandomRanges(recorder);
-  if (attempt.scans_in_child) ScanInChild(state.image, member);
+  if (attempt.scans_in_child) ScanAndWriteInChild(state.image, member);
   state.image.ScanPages(attempt.first_scan, recorder);
+  if (attempt.rewrite_page_step > 0) state.image.FlipBytes(/*seed=*/1, attempt.rewrite_page_step);
   if (member.GetId() == 1) {
     const Recorder nested_recorder = job_recorder.ExtendContext({{"is_nested", true}});
     for (const ForkPlan& nested_plan : plan.nested_forks) {
@@ -99,6 +119,7 @@ void RunClone(const ForkPlan& plan, ProcessState& state, const Member& member,
   }
   exit_if_planned("after_commit");
   CommitResult(attempt, member, attempt.result_size / 2 + 16);  // Must give -EALREADY.
+  member.ReadResult(1 + GetRandomValue() % member.GetCloneCount());
   state.image.ScanPages(attempt.scan_after_commit, recorder);
   ExitAsPlanned(recorder, EXIT_SUCCESS);
 }

@@ -58,7 +58,7 @@ uint64_t Image::ComputeModelDigest() const {
 }
 
 void Image::FlipBytes(uint64_t seed, uint64_t page_step) {
-  edits_.push_back({.page_step = page_step, .seed = seed});
+  ExpectFlippedBytes(seed, page_step);
   for (uint64_t index = 0; index < plan_.page_count; index += page_step) {
     ApplyEdit(edits_.back(), index, GetPage(index));
   }
@@ -86,6 +86,10 @@ void Image::EditRandomRanges(const Recorder& recorder) {
 void Image::ExpectZeros(Range range) {
   edits_.push_back({.range = range});
   has_discarded_range_ |= range.size > 0;
+}
+
+void Image::ExpectFlippedBytes(uint64_t seed, uint64_t page_step) {
+  edits_.push_back({.page_step = page_step, .seed = seed});
 }
 
 void Image::MoveMapping() {

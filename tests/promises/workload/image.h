@@ -23,6 +23,7 @@ class Image {
   explicit Image(const ImagePlan& plan);
 
   uint64_t GetPageCount() const { return plan_.page_count; }
+  bool IsShared() const { return plan_.is_shared; }
   uint8_t* GetAddress(Range range) const { return bytes_ + range.offset; }
   Range ChooseRange(uint64_t max_size) const;  // Random and unaligned.
 
@@ -35,8 +36,9 @@ class Image {
   // Applies random writes, ff_discard_memory and MADV_DONTNEED.
   void EditRandomRanges(const Recorder& recorder);
 
-  // Updates the model alone, for a write that Flockfork or the kernel makes.
+  // Update the model alone, for a write that Flockfork, the kernel or another process makes.
   void ExpectZeros(Range range);
+  void ExpectFlippedBytes(uint64_t seed, uint64_t page_step);
 
   // Calls mremap(2), unless a discard may have split the mapping, as docs/api.md allows.
   void MoveMapping();

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cerrno>
+#include <utility>
 
 #include "content.h"
 
@@ -11,6 +12,9 @@ namespace flockfork::promises {
 namespace {
 
 constexpr uint32_t kMinMessageSize = 16;  // Enough random bytes to make the digest unique.
+// Reads of unaligned sizes cover some stored chunks in part and others whole.
+constexpr size_t kMinResultReadSize = 100'000;
+constexpr size_t kMaxResultReadSize = 2'500'000;
 constexpr int kReceiveTimeoutMs = 2000;
 constexpr int kRestartedReceiveTimeoutMs = 100;  // An earlier attempt may have consumed them all.
 constexpr std::array kStateNames = {"running", "succeeded", "failed"};
@@ -46,6 +50,21 @@ void Member::ObserveMember(uint32_t member_id) const {
                           {"subject_attempt", member.attempt},
                           {"host", member.host_name},
                           {"failure_reason", member.failure_reason}});
+}
+
+void Member::ReadResult(uint32_t clone_id) const {
+  const size_t capacity = std::max(kMinResultReadSize, GetRandomValue() % kMaxResultReadSize);
+  const double call_time = GetTime();
+  std::vector<uint8_t> bytes;
+  ssize_t count = 0;
+  do {
+    const size_t offset = bytes.size();
+    bytes.resize(offset + capacity);
+    count = ff_read_result(cluster_, clone_id, offset, &bytes[offset], capacity);
+    bytes.resize(offset + std::max<ssize_t>(count, 0));
+  } while (std::cmp_equal(count, capacity));
+  recorder_.RecordReturn("read_result", call_time, std::min<ssize_t>(count, 0),
+                         {{"subject", clone_id}, {"digest", ComputeDigest(bytes)}});
 }
 
 void Member::ExchangeMessages() const {

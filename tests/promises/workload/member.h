@@ -23,6 +23,7 @@ class Member {
   const Recorder& GetRecorder() const { return recorder_; }
 
   void ObserveMember(uint32_t member_id) const;
+  void ReadResult(uint32_t clone_id) const;
 
   // Sends, passes the barriers, and receives. The parent exchanges messages with every clone, and
   // each clone also sends to its successor in a ring.

@@ -10,7 +10,6 @@
 namespace flockfork::promises {
 namespace {
 
-constexpr size_t kResultChunkSize = 300000;  // Unaligned, so that reads span stored blocks.
 constexpr int kJoinIntervalMs = 500;
 constexpr size_t kMaxMessageSize = 16 << 20;
 
@@ -22,20 +21,6 @@ void ObserveClones(const Member& member) {
   for (uint32_t id = 1; id <= member.GetCloneCount(); ++id) member.ObserveMember(id);
 }
 
-void ReadResult(const Member& member, uint32_t clone_id) {
-  const double call_time = GetTime();
-  std::vector<uint8_t> bytes;
-  ssize_t count = 0;
-  do {
-    const size_t offset = bytes.size();
-    bytes.resize(offset + kResultChunkSize);
-    count = ff_read_result(member.GetCluster(), clone_id, offset, &bytes[offset], kResultChunkSize);
-    bytes.resize(offset + std::max<ssize_t>(count, 0));
-  } while (count == kResultChunkSize);
-  member.GetRecorder().RecordReturn("read_result", call_time, std::min<ssize_t>(count, 0),
-                                    {{"subject", clone_id}, {"digest", ComputeDigest(bytes)}});
-}
-
 void JoinClones(const Member& member) {
   const double call_time = GetTime();
   int result = 0;
@@ -44,7 +29,7 @@ void JoinClones(const Member& member) {
   }
   member.GetRecorder().RecordReturn("join", call_time, result);
   ObserveClones(member);
-  for (uint32_t id = 1; id <= member.GetCloneCount(); ++id) ReadResult(member, id);
+  for (uint32_t id = 1; id <= member.GetCloneCount(); ++id) member.ReadResult(id);
 }
 
 void MakeInvalidCalls(const Member& member) {
@@ -110,10 +95,13 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
       job_recorder.ExtendContext({{"fork", std::to_string(GetRandomValue())}});
   const ff_fork_options options = {plan.clone_count, plan.min_clone_count, plan.max_attempts,
                                    plan.timeout_ms};
+  const uint32_t flags = (plan.stdout_is_result ? FF_FORK_STDOUT_IS_RESULT : 0) |
+                         (plan.has_standby ? 0 : FF_FORK_NO_STANDBY);
   recorder.RecordEvent("fork_call", {{"clone_count", plan.clone_count},
                                      {"min_clone_count", plan.min_clone_count},
                                      {"max_attempts", plan.max_attempts},
                                      {"timeout_ms", plan.timeout_ms},
+                                     {"has_standby", plan.has_standby},
                                      {"model_digest", state.image.ComputeModelDigest()},
                                      {"machine", GetMachineId()},
                                      {"uid", geteuid()}});
@@ -121,8 +109,7 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
   WriterThread writer(recorder);
   ff_cluster* cluster = nullptr;
   const double call_time = GetTime();
-  const int result =
-      ff_fork_with_flags(&options, plan.stdout_is_result ? FF_FORK_STDOUT_IS_RESULT : 0, &cluster);
+  const int result = ff_fork_with_flags(&options, flags, &cluster);
   if (result <= 0) {
     recorder.RecordReturn("fork", call_time, result);
     writer.StopInParent();

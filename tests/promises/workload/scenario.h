@@ -20,8 +20,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanPlan, pattern, read_count, i
 struct AttemptPlan {
   bool remaps_image = false;
   bool edits_image = false;     // Writes and discards, mostly in pages that have not arrived.
-  bool scans_in_child = false;  // In a fork(2) child.
+  bool scans_in_child = false;  // In a fork(2) child, which then writes to the image.
   ScanPlan first_scan;
+  // If not 0, the clone rewrites every such page into that of ImagePlan's variant 1. Caches,
+  // siblings and standbys that copy pages from its memory must not pass those on.
+  uint64_t rewrite_page_step = 0;
   uint32_t sleep_ms = 0;
   ScanPlan second_scan;
   uint64_t result_size = 64;
@@ -32,9 +35,9 @@ struct AttemptPlan {
   int exit_status = 0;     // At exit_point. A negative value is a signal number.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AttemptPlan, edits_image, remaps_image,
-                                                scans_in_child, first_scan, sleep_ms, second_scan,
-                                                result_size, commits_file, scan_after_commit,
-                                                exit_point, exit_status)
+                                                scans_in_child, first_scan, rewrite_page_step,
+                                                sleep_ms, second_scan, result_size, commits_file,
+                                                scan_after_commit, exit_point, exit_status)
 
 struct ForkPlan {
   uint32_t clone_count = 1;
@@ -42,6 +45,7 @@ struct ForkPlan {
   uint32_t max_attempts = 0;
   uint32_t timeout_ms = 0;
   bool stdout_is_result = false;
+  bool has_standby = true;
   bool marks_scratch = false;
   bool prefetches = false;
   uint32_t message_count = 0;     // From each member to each of its destinations.
@@ -55,9 +59,9 @@ struct ForkPlan {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ForkPlan, clone_count, min_clone_count,
                                                 max_attempts, timeout_ms, stdout_is_result,
-                                                marks_scratch, prefetches, message_count,
-                                                max_message_size, barrier_count, parent_ending,
-                                                attempts, nested_forks)
+                                                has_standby, marks_scratch, prefetches,
+                                                message_count, max_message_size, barrier_count,
+                                                parent_ending, attempts, nested_forks)
 
 struct ImagePlan {
   uint64_t page_count = 256;

@@ -1,0 +1,56 @@
+"""Draws jobs for `flockfork map` whose output is known in advance."""
+
+import gzip
+import random
+from dataclasses import dataclass
+
+from promises.scenarios import draw_log_uniform
+
+READ_LENGTH = 150
+GENOME_LENGTH = 100_000
+MAX_SMALL_RECORD_COUNT = 100_000
+LARGE_RECORD_COUNT = 220_000  # Above 32 MiB, where slices are cut by bytes instead of by records.
+
+
+@dataclass(frozen=True)
+class MapScenario:
+    inputs: list[bytes]  # The stored bytes of one file, or of two mate files.
+    options: list[str]
+    command: list[str]
+    expected_output: bytes
+
+
+def draw_map_scenario(generator: random.Random, max_clone_count: int) -> MapScenario:
+    """The program copies one FASTA file, or joins the lines of two."""
+    record_count = round(draw_log_uniform(generator, 1, MAX_SMALL_RECORD_COUNT))
+    if generator.random() < 0.1:
+        record_count = LARGE_RECORD_COUNT
+    files = [_draw_lines(generator, record_count) for _ in range(generator.choice([1, 1, 2]))]
+    options = [f"--clones={generator.randint(1, max_clone_count)}"]
+    options += generator.choice([[], ["--stream-input"], ["--stream-input", "--max-streams=2"]])
+    return MapScenario(
+        inputs=[_encode_lines(generator, lines) for lines in files],
+        options=options,
+        command=["sed", "-n", "p", "{}"] if len(files) == 1 else ["paste", "{1}", "{2}"],
+        expected_output=b"".join(b"\t".join(row) + b"\n" for row in zip(*files, strict=True)),
+    )
+
+
+def _draw_lines(generator: random.Random, record_count: int) -> list[bytes]:
+    genome = bytes(generator.choices(b"ACGT", k=GENOME_LENGTH + READ_LENGTH))
+    lines = []
+    for index, offset in enumerate(generator.choices(range(GENOME_LENGTH), k=record_count)):
+        lines += [b">read%d" % index, genome[offset : offset + READ_LENGTH]]
+    return lines
+
+
+def _encode_lines(generator: random.Random, lines: list[bytes]) -> bytes:
+    """Chooses among forms that docs/map.md declares equivalent."""
+    line_end = generator.choice([b"\n", b"\n", b"\r\n"])
+    text = line_end.join(lines) + line_end * generator.choice([0, 1, 1, 3])
+    member_count = generator.choice([0, 0, 1, 5])
+    if member_count == 0:
+        return text
+    member_size = len(text) // member_count + 1
+    members = [text[offset : offset + member_size] for offset in range(0, len(text), member_size)]
+    return b"".join(gzip.compress(member, compresslevel=1) for member in members)
