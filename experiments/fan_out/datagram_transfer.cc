@@ -58,7 +58,8 @@ class DatagramTransfer final : public Transfer {
 
   void RunStep() override {
     Wakeup wakeup(Clock::now());
-    if (wakeup.IsPeriodDue(scan_time_, 2ms) && options_.host_index > 0) RequestRepairs();
+    if (wakeup.IsPeriodDue(scan_time_, options_.scan_interval_ms * 1ms) && options_.host_index > 0)
+      RequestRepairs();
     while (wakeup.IsDue(pacer_.GetSendTime()) &&
            (!repairs_.empty() || !queue_.empty() || QueueNextBlock())) {
       std::deque<Transmission>& queue = repairs_.empty() ? queue_ : repairs_;

@@ -27,6 +27,7 @@ struct Options {
   size_t block_bytes = 62 << 10;  // A block is also the group that parity covers.
   double link_mbit = 1000;        // Datagrams are paced at this rate. 0 leaves TCP unpaced.
   double load = 0.95;             // The server's share of that rate.
+  int scan_interval_ms = 2;       // Between checks for lost datagrams.
 
   size_t GetReceiverCount() const { return addresses.size() - 1; }
   size_t GetBlockCount() const { return DivideRoundingUp(size_mib << 20, block_bytes); }
