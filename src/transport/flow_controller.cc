@@ -14,7 +14,10 @@ namespace {
 // Bounds a receiver's socket buffer and its queue of pages to install.
 constexpr uint64_t kBacklogWindowBytes = 28 << 20;
 // Bounds the sender's log.
-constexpr uint64_t kUnacknowledgedWindowBytes = 40 << 20;
+constexpr uint64_t kLogWindowBytes = 40 << 20;
+// Both grow with the image, whose memory dwarfs them, and so bridge longer stalls of one member.
+constexpr uint64_t kImageBytesPerWindowByte = 200;
+constexpr uint64_t kMaxWindowGrowthBytes = 64 << 20;
 // Hosts that lack CPU queue datagrams in their sockets and relays, where the queueing delay does
 // not show them. So the data in flight to the median member is limited to what arrives in twice the
 // time of an undelayed block and its feedback, plus this.
@@ -38,7 +41,17 @@ bool IsLessCongested(const RateSample& left, const RateSample& right) {
          std::pair(right.is_overflowing, right.queue_delay);
 }
 
+uint64_t GetWindowGrowthBytes(uint64_t image_bytes) {
+  return std::min(image_bytes / kImageBytesPerWindowByte, kMaxWindowGrowthBytes);
+}
+
 }  // namespace
+
+FlowController::FlowController(const StreamLog& log, Duration delay_target, uint64_t image_bytes)
+    : log_(log),
+      backlog_window_bytes_(kBacklogWindowBytes + GetWindowGrowthBytes(image_bytes)),
+      log_window_bytes_(kLogWindowBytes + GetWindowGrowthBytes(image_bytes)),
+      rate_controller_(delay_target) {}
 
 void FlowController::AddMember(Endpoint endpoint, Sequence start_sequence, TimePoint now) {
   MemberProgress& member = members_[endpoint];
@@ -224,11 +237,12 @@ void FlowController::UpdateWindowLag(const RateSample& local) {
   const bool is_stalled =
       local.sent_rate < kStalledRateShare * std::min(majority_rate_, GetRate()) ||
       local.sent_rate == 0;
-  const size_t roomy_count = std::ranges::count_if(
-      members_, [&](const auto& entry) { return HasRoom(entry.second, kBacklogWindowBytes / 2); });
+  const size_t roomy_count = std::ranges::count_if(members_, [&](const auto& entry) {
+    return HasRoom(entry.second, backlog_window_bytes_ / 2);
+  });
   for (auto& [endpoint, member] : members_) {
     if (is_stalled && 2 * roomy_count >= members_.size() &&
-        !HasRoom(member, kBacklogWindowBytes / 8)) {
+        !HasRoom(member, backlog_window_bytes_ / 8)) {
       member.lagging_duration += interval;
     } else {
       member.lagging_duration -= std::min(member.lagging_duration, interval);
@@ -239,7 +253,7 @@ void FlowController::UpdateWindowLag(const RateSample& local) {
 std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
   const size_t responsive_count = std::ranges::count_if(members_, [&](const auto& entry) {
     return GetSilence(entry.second, now) < kBlockingSilenceTimeout / 2 &&
-           HasRoom(entry.second, kBacklogWindowBytes / 8);
+           HasRoom(entry.second, backlog_window_bytes_ / 8);
   });
   const bool is_majority_waiting = 2 * responsive_count >= members_.size();
   std::vector<Endpoint> endpoints;
@@ -275,7 +289,7 @@ Duration FlowController::GetSilence(const MemberProgress& member, TimePoint now)
 
 bool FlowController::IsWindowOpen(bool is_urgent) const {
   const StreamOffset end = log_.GetEndOffset();
-  const uint64_t slack_bytes = is_urgent ? kBacklogWindowBytes / 4 : 0;
+  const uint64_t slack_bytes = is_urgent ? backlog_window_bytes_ / 4 : 0;
   return end.wire_bytes < std::min(limit_.wire_bytes, flight_limit_bytes_) + slack_bytes &&
          end.backlog_bytes < limit_.backlog_bytes + slack_bytes;
 }
@@ -292,10 +306,9 @@ Duration FlowController::GetControlInterval() const {
 
 void FlowController::UpdateMemberLimit(MemberProgress& member) const {
   member.limit = {
-      .wire_bytes =
-          log_.GetOffset(member.cumulative_sequence).wire_bytes + kUnacknowledgedWindowBytes,
-      .backlog_bytes = log_.GetOffset(member.end_sequence).backlog_bytes + kBacklogWindowBytes -
-                       std::min(member.backlog_bytes, kBacklogWindowBytes)};
+      .wire_bytes = log_.GetOffset(member.cumulative_sequence).wire_bytes + log_window_bytes_,
+      .backlog_bytes = log_.GetOffset(member.end_sequence).backlog_bytes + backlog_window_bytes_ -
+                       std::min(member.backlog_bytes, backlog_window_bytes_)};
 }
 
 void FlowController::UpdateGroupLimit() {

@@ -25,8 +25,7 @@ class FlowController {
  public:
   using MemberMap = absl::btree_map<Endpoint, MemberProgress>;
 
-  FlowController(const StreamLog& log, Duration delay_target)
-      : log_(log), rate_controller_(delay_target) {}
+  FlowController(const StreamLog& log, Duration delay_target, uint64_t image_bytes);
 
   void AddMember(Endpoint endpoint, Sequence start_sequence, TimePoint now);
   void RemoveMember(Endpoint endpoint);
@@ -81,6 +80,8 @@ class FlowController {
   bool HasRecentArrival(const MemberProgress& member, TimePoint now) const;
 
   const StreamLog& log_;
+  const uint64_t backlog_window_bytes_;
+  const uint64_t log_window_bytes_;
   RateController rate_controller_;
   MemberMap members_;
   StreamOffset limit_;  // The lowest of the members'.

@@ -25,7 +25,8 @@ StreamSender::StreamSender(PeerContext& context, DatagramKind kind, Delegate& de
       kind_(kind),
       delegate_(delegate),
       log_(DatagramCipher(context.config.secret, kind, context.io.GenerateSenderId())),
-      flow_controller_(log_, context.options.queue_delay_target),
+      flow_controller_(log_, context.options.queue_delay_target,
+                       context.data_pages.GetSize() * kPageSize),
       repair_queue_(log_),
       pipeline_(context, [&delegate](const BlockOrder& order, const PageList& failed_pages) {
         delegate.HandlePreparedBlock(order, failed_pages);
