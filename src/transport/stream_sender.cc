@@ -78,7 +78,7 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   }
   if (!wakeup.IsDue(pacer_.GetSendTime())) return false;
 
-  const bool is_uplink_full = IsUplinkFull();
+  const bool is_uplink_full = SampleUplink();
   if (is_uplink_full) pacer_.ResumeAfterIdle(context_.now);
   size_t sent_bytes = 0;
   // Repairs for one member must not starve the others of blocks.
@@ -102,7 +102,15 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
 
 // The sender's own queue is visible without waiting for feedback, so it never grows much beyond the
 // delay target. A full one only halves the rate, or other streams could block this one entirely.
-bool StreamSender::IsUplinkFull() const {
+bool StreamSender::SampleUplink() {
+  // A queue counts only if it is there before two successive bursts.
+  if (std::exchange(uplink_sample_time_, context_.now) != context_.now) {
+    long_queue_count_ = IsUplinkQueueLong() ? long_queue_count_ + 1 : 0;
+  }
+  return long_queue_count_ >= 2;
+}
+
+bool StreamSender::IsUplinkQueueLong() const {
   if (kind_ != DatagramKind::kGroupStream) return false;
   const Competition competition =
       context_.io.GetLinkUsage().uplink.GetCompetition(log_.GetStreamId(), context_.now);

@@ -70,7 +70,9 @@ class StreamSender {
   void FillPipeline();
   // Sends one block or repair, or returns false.
   bool SendNext(Wakeup& wakeup);
-  bool IsUplinkFull() const;
+  // Returns whether this host's uplink has a standing queue.
+  bool SampleUplink();
+  bool IsUplinkQueueLong() const;
   size_t SendNextBlock();
   void EndControlInterval();
   void ProbeLaggingMembers(Wakeup& wakeup);
@@ -92,6 +94,8 @@ class StreamSender {
   bool is_idle_ = true;
   bool was_busy_ = false;
   std::optional<TimePoint> cpu_wait_start_time_;
+  TimePoint uplink_sample_time_;
+  uint32_t long_queue_count_ = 0;  // Of successive samples.
   IntervalStatistics interval_;
   TimePoint last_block_time_;
   TimePoint last_paced_time_;

@@ -119,9 +119,11 @@ class Pacer {
   // Accounts for a transmission, which may be early if it is urgent.
   void Charge(size_t size_bytes, double bytes_per_second, TimePoint now) {
     // The credit lets a thread that was woken late keep the average rate.
-    constexpr Duration kMaxCredit = 3ms;
+    constexpr size_t kBurstBytes = 512 << 10;
     constexpr Duration kMaxDebt = 5ms;
-    send_time_ = std::clamp(send_time_, now - kMaxCredit, now + kMaxDebt) +
+    const Duration max_credit =
+        std::clamp<Duration>(GetTransmissionTime(kBurstBytes, bytes_per_second), 3ms, 12ms);
+    send_time_ = std::clamp(send_time_, now - max_credit, now + kMaxDebt) +
                  GetTransmissionTime(size_bytes, bytes_per_second);
   }
 

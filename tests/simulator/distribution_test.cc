@@ -38,6 +38,15 @@ TEST_P(DistributionTest, RandomScanTakesAboutTheWireTimeAndOneCopy) {
   EXPECT_EQ(figures.clone_counters.forwarded_bytes < scenario_.image_mib << 20, GetParam());
 }
 
+TEST_P(DistributionTest, ThreadsThatWakeLateStillUseMostOfTheLink) {
+  GetLink().bytes_per_second = 125e6;
+  scenario_.image_mib = 128;
+  scenario_.clone_count = 4;
+  scenario_.simulation.scheduling_delay = 1ms;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.finish_time, 1.6 * figures.wire_time);
+}
+
 TEST_P(DistributionTest, SequentialScanFillsTheLink) {
   scenario_.workload = Workload::kSequential;
   const Figures figures = RunToCompletion();
