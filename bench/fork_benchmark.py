@@ -113,6 +113,9 @@ def run_benchmark(options: argparse.Namespace) -> JsonObject:
     for fork in forks:
         overhead = fork["fork_overhead_seconds"]
         fork["overhead_in_wire_times"] = None if overhead is None else overhead / wire_seconds
+        fork["received_fraction_percentiles"] = summarize_values(
+            [clone["received_bytes"] / fork["index_bytes"] for clone in fork["clones"]]
+        )
     return {
         **{name: value for name, value in forks[0].items() if name != "clones"},
         "wire_time_seconds": wire_seconds,

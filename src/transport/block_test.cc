@@ -71,8 +71,10 @@ TEST(PageDigestTest, BatchesOfEverySizeAgreeWithSinglePages) {
     std::vector<PageDigest> digests(count);
     ComputePageDigests(std::span(pages).first(count * kPageSize), digests);
     for (size_t index = 0; index < count; ++index) {
-      ASSERT_EQ(digests[index],
-                ComputePageDigest(std::span(pages).subspan(index * kPageSize, kPageSize)));
+      PageDigest expected_digest;
+      ComputePageDigests(std::span(pages).subspan(index * kPageSize, kPageSize),
+                         {&expected_digest, 1});
+      ASSERT_EQ(digests[index], expected_digest);
     }
   }
 }

@@ -14,10 +14,4 @@ using PageDigest = std::array<uint8_t, 32>;
 // Thread-safe.
 void ComputePageDigests(std::span<const std::byte> pages, std::span<PageDigest> digests);
 
-inline PageDigest ComputePageDigest(std::span<const std::byte> page) {
-  PageDigest digest;
-  ComputePageDigests(page, {&digest, 1});
-  return digest;
-}
-
 }  // namespace flockfork

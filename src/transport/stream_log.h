@@ -13,10 +13,10 @@
 
 namespace flockfork {
 
-// A receiver's memory and time for a block, in the unit of StreamFeedback.backlog_bytes. An offer
-// occupies no memory for its pages, so more of them may be outstanding.
+// A receiver's memory for a block, in the unit of StreamFeedback.backlog_bytes. An offer takes
+// little, so a warm host that is briefly slow does not hold back the others' offers.
 inline uint64_t ComputeBacklogBytes(Encoding encoding, size_t page_count) {
-  return page_count * (encoding == Encoding::kOffer ? kPageSize / 8 : kPageSize);
+  return page_count * (encoding == Encoding::kOffer ? 4 * sizeof(PageDigest) : kPageSize);
 }
 
 // The totals of all blocks before a point in a stream.

@@ -18,6 +18,12 @@
 namespace flockfork {
 namespace {
 
+PageDigest ComputePageDigest(std::span<const std::byte> page) {
+  PageDigest digest;
+  ComputePageDigests(page, {&digest, 1});
+  return digest;
+}
+
 constexpr uint32_t kLoopbackAddress = 0x7f000001;
 constexpr uint64_t kPageCount = 2048;
 constexpr Duration kTimeout = 60s;
