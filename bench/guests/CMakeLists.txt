@@ -11,3 +11,6 @@ target_link_libraries(transfer_guest PRIVATE ff_bench_guest)
 
 add_executable(load_guest load_guest.cc)
 target_link_libraries(load_guest PRIVATE ff_bench_guest)
+
+add_executable(latency_guest latency_guest.cc)
+target_link_libraries(latency_guest PRIVATE ff_bench_guest)

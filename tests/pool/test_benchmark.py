@@ -40,3 +40,12 @@ def test_workload_on_an_existing_pool_measures_the_link(shared_pool, flags):
     result = run_benchmark(f"--existing-pool {flags}", shared_pool.environment)
     assert result["is_verified"]
     assert result["link_mbit"] > 0
+
+
+def test_interface_latency_times_every_interface():
+    command = [BENCHMARK_PATH.with_name("interface_latency.py"), "--clones=2", "--forks=1"]
+    command += ["--size-mib=4", f"--build-directory={BUILD_DIRECTORY}"]
+    rows = map(json.loads, subprocess.check_output(command, timeout=300).splitlines())
+    medians_ms = {row["case"]: row["median_ms"] for row in rows}
+    assert list(medians_ms) == ["c 4 MiB", "python 4 MiB", "map 4 MiB"]
+    assert min(medians_ms.values()) > 0

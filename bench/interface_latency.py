@@ -1,0 +1,76 @@
+#!/usr/bin/python3
+"""Prints the start latency of the C API, the Python package and `flockfork map` as JSON.
+
+Every fork has a new parent process, and the interfaces take turns on one new local pool.
+"""
+
+import argparse
+import json
+import statistics
+import sys
+import tempfile
+from collections import defaultdict
+from pathlib import Path
+
+from benchmark_pool import BenchmarkPool, create_local_pool
+
+BENCH_DIRECTORY = Path(__file__).resolve().parent
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add_flag = parser.add_argument
+    add_flag("--clones", type=int, default=16, help="clones per fork")
+    add_flag("--size-mib", type=int, nargs="+", default=[10, 3815], help="the parent's data")
+    add_flag("--forks", type=int, default=9, help="for each interface and size")
+    add_flag("--set", action="append", default=[], metavar="KEY=VALUE", help="daemon setting")
+    build_directory = BENCH_DIRECTORY.parent / "build"
+    add_flag("--build-directory", type=Path, default=build_directory, help="CMake build tree")
+    return parser.parse_args()
+
+
+def list_commands(
+    pool: BenchmarkPool, size_mib: int, clone_count: int, reads_path: str
+) -> dict[str, list[object]]:
+    guest = [pool.binary_directory / "latency_guest", size_mib]
+    python_guest = [sys.executable, BENCH_DIRECTORY / "guests" / "latency_guest.py", size_mib]
+    map_flags = [f"--clones={clone_count}", f"--input={reads_path}", "--output=-"]
+    return {
+        "c": ["run", "--", *guest, "fork", clone_count],
+        "python": ["run", "--", *python_guest, clone_count],
+        "map": ["map", *map_flags, "--", *guest, "open", "{}"],
+    }
+
+
+def measure_latencies(
+    pool: BenchmarkPool, options: argparse.Namespace, reads_path: str
+) -> dict[str, list[float]]:
+    """Returns the slowest member's milliseconds in each fork, by interface and size."""
+    pool.environment["PYTHONPATH"] = str(pool.binary_directory.parent / "lib/python3/dist-packages")
+    latencies_ms = defaultdict(list)
+    for _ in range(options.forks):
+        for size_mib in options.size_mib:
+            for name, command in list_commands(pool, size_mib, options.clones, reads_path).items():
+                slowest_ms = max(map(float, pool.run_command(*command).split()))
+                latencies_ms[f"{name} {size_mib} MiB"].append(round(slowest_ms, 1))
+    return latencies_ms
+
+
+def main() -> None:
+    options = parse_arguments()
+    flags = [f"--hosts={options.clones + 1}", "--link-mbit=1000"]
+    flags += [f"--set={setting}" for setting in options.set]
+    with (
+        tempfile.NamedTemporaryFile("w", suffix=".fq") as reads,
+        create_local_pool(options.build_directory.resolve() / "bin", flags) as pool,
+    ):
+        print("@read\nACGT\n+\nIIII\n" * 100 * options.clones, end="", file=reads, flush=True)
+        latencies_ms = measure_latencies(pool, options, reads.name)
+    for name, values in latencies_ms.items():
+        print(json.dumps({"case": name, "median_ms": statistics.median(values), "forks": values}))
+
+
+if __name__ == "__main__":
+    main()
