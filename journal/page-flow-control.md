@@ -39,6 +39,58 @@ each, random scan, 64 clones.
 **Wrong guess:** that removing a slow receiver always helps. It helps the others, but the fork ends with
 its slowest clone, and a host that is short of CPU is no faster outside the group.
 
+## The sender's own queue
+
+Feedback shows a queue one or two intervals late, so the start had been slowed to 1.15× per interval and
+still built a queue of 9 ms. Where the server's uplink is the bottleneck, `SIOCOUTQ` shows that queue at
+once. Simulator, 16 clones, 128 MiB, multicast and relay:
+
+| Step | Overhead in W | Fault p99, ms |
+|---|---|---|
+| Before | 1.079, 1.116 | 8.5, 7.5 |
+| Halve the rate while the local queue is long; start at 1.4× | 1.054, 1.083 | 2.0, 5.1 |
+| Grow and shrink at each block instead of each interval | 1.055, 1.075 | 3.5, 5.0 |
+| Double in every interval (rejected) | 1.051, 1.068. Four forks took 5.7 W instead of 4.2, and a server with a faster link 1.59 instead of 1.07 | |
+| Start at 50 MB/s (rejected) | 1.041, 1.057. Four forks took 7.9 W | |
+
+The last row showed another fault. Congestion made most relays lose blocks, they were all suspended, and
+the few others could not forward the stream. Suspensions now apply only to a minority.
+
+With real daemons the network's share of a fault fell from 17 to 22 ms to 4.3 ms. Stalls of 35 to 80 ms
+remained, and went away with the cache off: they were in the pager, not in the transport.
+
+**Wrong guess:** that any long local queue means a full link. A thread that wakes late sends a burst, and
+with wake-ups 2 ms late the stream never left 25 MB/s (7.1 W). The queue must now be there before two
+successive bursts, and the pacer's credit is 512 KiB: 1.5 W.
+
+## Overshoot on separate machines
+
+16 clones on machines with 2 cores, 1 GiB, all-to-all rate 1.1 to 1.3 Gbit/s. Overheads are in seconds, and
+leave out each pool's first fork, which pays for the first touch of its memory.
+
+**Wrong guess:** that the delay target was too short for the tunnels' jitter. On links capped at 1 Gbit/s
+the stream did sit at 100 of 124 MB/s with a target of 3.5 ms, and reached 124 with 17 ms. But whole forks
+were no faster with any larger target, and a second, shorter target for times with sparse faults only made
+the rate jump.
+
+The trace showed the rate at 434 MB/s while 190 arrived. The delay is the *lowest* over all relays, so it
+stays small until every relay has a queue. Blocks were then lost, and their repair waited for the reordering
+allowance, which the late blocks had raised to 1 s. Meanwhile the window was closed, and members were removed
+for closing it.
+
+| Version | Overhead | Copies |
+|---|---|---|
+| Target of 1 round trip | 9.6, 11.9 | 1.01, 1.02 |
+| Target of 4 to 16 round trips | 11.3 to 14.7 in six runs | 1.02 to 1.04 |
+| Flight window, probing up to 1.15× what arrives, lost after 8 MiB | 8.4, 10.1 | 1.08, 1.11 |
+| **The same, lost after 16 MiB** | 7.9, 8.6 | 1.04, 1.05 |
+| That with a target of 1 round trip instead of 3 | 9.5, 9.0 | 1.06, 1.03 |
+| That with 5 ms instead of 20 ms in the flight window | 9.7, 9.7 | 1.04, 1.03 |
+| That with windows of 64 and 80 MiB instead of 37 and 49 | 8.8, 8.8 | 1.09, 1.07 |
+
+The three changes of the third row were made together. A window over the slower quintile instead of the median
+(9.5 s) and 60 ms instead of 20 ms (8.9 s, 1.15 copies) were each run once on that row.
+
 **The roofline there is CPU, not the link.** Per GB, a receiver spends about 8 core-seconds in the
 tunnel, 4 to 7 on the first touch of fresh virtual-machine memory (0.25 GB/s, with or without huge pages),
 and 2.5 in the transport, mostly in the kernel's UDP path. The all-to-all probe that defines W pays only the
