@@ -25,15 +25,18 @@ minimap2's 3 GB index, 64 clones on 65 machines with 2 cores, one run each, on b
 | Compression, and caches that hold another image | 0.58 | 50.2 s |
 
 The bytes fall by 57% and the time by only 22%, because the receivers' CPU is the limit
-(`page-flow-control.md`). The last row is a cost of offers that is not yet removed: the 2-core server reads
+(`page-flow-control.md`). The last row was a cost of offers: the 2-core server reads
 every page twice and handles 64 hosts' requests, and compresses less. On incompressible data the same case
 took 39.7 and 45.8 s, against 36.5 s with both techniques off.
 
 ## Offers
 
-Prefetched pages are offered whenever a member has a cache, without first guessing whether it will hit. A miss
-costs the digest twice, 0.8% of the link, and the server hashes each page once. An adaptive switch was
-rejected: once offers stop, no evidence would ever turn them on again.
+At first, prefetched pages were offered whenever a member had a cache. A miss costs only 0.8% of the link,
+but the server reads the page twice and handles every host's request. Worse, a host that had given up on
+offers got a single page for each fault, because the page's chunk was still waiting to be offered. Now offers
+stop after 2,048 pages of misses, and one chunk in 17 stays a probe, so that evidence can turn them on again.
+In the simulator, with 16 hosts whose caches hold another 512 MiB image, offered pages fell from 118,782 to
+7,845 and requests from 23,061 to 12,558, against 11,651 with empty caches.
 
 A warm fork of the 3 GB index on 65 machines sent each host 37 MB, or 1.2%.
 
@@ -43,5 +46,19 @@ If most members have a page, a host that misses it should copy from a sibling, a
 it. The first rule compared each member's hit rate with one half after 256 pages. **It failed on real images**,
 whose first 1,500 pages are libraries that every cache has. With a new index, the hosts that reported misses
 first were removed one by one, while those that were further behind still looked warm, and the fork crawled
-at 14 MB/s. Now a member counts as warm only with a hit rate of 75% over at least 4,096 pages and half as many
-offers as the cold host has seen.
+at 14 MB/s. The second rule counted a member as warm with a hit rate of 75% over 4,096 pages, and as cold under 25%.
+**It failed in between**: a host with 40% of the image was not cold, so the group was sent all that it missed.
+That explains the warm forks in which every host received 14 to 76% of the image.
+
+Hit rates were the wrong measure. All members see the same offers, so the rule now compares counts of misses,
+and takes every offer on which a member has yet to report as a possible miss. A small allowance goes to the
+group in any case, so that a host is not removed for lacking only the libraries.
+
+| Simulator: 16 hosts, 512 MiB, relay | Median host receives: before | After |
+|---|---|---|
+| One host has 40% of the image, the others 99.5% | 62% | 3.5% |
+| Two hosts have no cache | 1.3% | 3.4% |
+| All have 99.5% | 1.3% | 1.3% |
+
+The allowance is the 2% in the second row; for 3 GB it is 1%. The partly warm host now finishes later, after
+0.95 W instead of 0.66 W, because one sibling serves it.

@@ -21,9 +21,12 @@ A keyed GHASH would be faster, but a lookup across forks needs a pool-wide key, 
 1. **While pages arrive.** Simple, and a host is warm as soon as it has the image. On 2-core VMs it
    capped cold delivery to 64 clones at about 75 MB/s: new memory costs 4 to 7 CPU seconds per GB there,
    and the cache doubled the amount.
-2. **While a core is idle, and otherwise after delivery, from the clone's memory.** Chosen. In the
-   64-clone minimap2 run one sampled host copied 96% of its pages late, and every host was fully warm
-   for the next fork.
+2. **By the workers while a core is idle, and otherwise after delivery, from the clone's memory.** With one
+   `mmap` for each chunk, this stalled faults for 35 to 80 ms about every 130 ms: a new mapping waits for
+   its neighbour's huge page to be cleared, and holds the process's mmap lock meanwhile.
+3. **By one thread, from the clone's memory, into large mappings.** Chosen. It runs while a core is idle or
+   delivery has paused. A fault under prefetch now has a p99 of 5.0 to 5.7 ms on a local pool, against 5.0 ms
+   without the cache. It reads and hashes each page again, 0.7 s/GB, on cores that would be idle.
 
 The late copy is not free. It runs at nice value 5 beside the aligner, as does the collapse at normal
 priority, and in one run with both the first slice took 15 s instead of 7. `SCHED_IDLE` would hide that,
@@ -46,17 +49,19 @@ its host partly warm.
   siblings, and took 86 s; another had only half of it, probably because its first clone exited before
   the late copy was done.
 - **Warm forks can still send data.** In a Zipf stream over five 256 MiB images, 11 of 18 warm forks
-  finished in about a second, yet every host received 14 to 76% of the image. My guess is a partly cold
-  standby that is served through the group stream; I did not isolate it.
+  finished in about a second, yet every host received 14 to 76% of the image. The cause was one partly warm host, often a
+  former standby: without a clone it had nothing to copy skipped pages from. [page-compression.md](page-compression.md)
+  has the rule that let its misses reach everyone. The cache is now also filled from a standby's copy.
 
 ## A standby's copy
 
 At first a standby pinned the cache's chunks, so that a warm standby needed no second copy. One matching
 page then pinned a whole chunk: an index that shares a few scattered pages with an older one would have
 pinned the entire cache, beyond what admission had reserved. I found this by reading, not by a failure.
-Pinned pages now have a private partition, which also removed the code that had to undo `MADV_FREE`.
+Pinned pages now have a store of their own, indexed by page. It appends to small pages: with huge ones, all
+workers waited for the same page to be cleared.
 
-## Why a warm fork is still slow on VMs
+## Why a warm fork was slow on VMs
 
 With minimap2's 3 GB index and 64 clones on 2-core VMs, a warm host received 1.1% of the image, but
 delivery took 13 s. The work itself is about 1.2 s/GB. On a typical host the two store workers used 30%
@@ -65,11 +70,9 @@ host. Delivery began at 550 MB/s and fell to 100 MB/s once the hosts had used up
 hypervisor still backed. The same effect shows in minimap2's own load time: 18.7 s into new memory, and
 2.9 s right after another process had freed 3 GB.
 
-Not built, in the order that I would try them:
+Spare memory ([page-landing.md](page-landing.md)) and an earlier collapse ([huge-pages.md](huge-pages.md))
+brought this case from 18 to 37 s down to 9.4 and 10.6 s on the same machines. The group was then still
+window-limited after its first two seconds, so offers may now run 900 MiB ahead of a host instead of 224 MiB.
 
-- Free each cache chunk just before the clone needs memory for its pages, so that the clone gets backed
-  memory, and refill the cache later. It needs no more memory, but a short-lived clone would cool its
-  host.
-- Let a warm host acknowledge an offer at once and fill at its own pace, so that one slow host does not
-  hold back the digests for all. That would improve the median, not the slowest clone.
-- Keep an exited clone's memory as a lazily freed reserve. It doubles what an idle host holds.
+I also timed other digests in IPsec-MB on one core: SHA-256 0.31 s/GB, HMAC-SHA-256 0.32, SHA-512 0.37, and
+SHA-256 with the SHA extensions instead of AVX-512 0.52. The digest stays.
