@@ -94,12 +94,7 @@ class DatagramTransfer final : public Transfer {
 
   bool IsMulticast() const { return options_.carrier == Carrier::kMulticast; }
 
-  // Relays reorder whole blocks, by up to the time for which one block occupies a relay.
-  Duration GetReordering() const {
-    const size_t relayed_bytes = options_.GetReceiverCount() * options_.block_bytes;
-    return IsMulticast() ? 0ms
-                         : 200ms + GetTransmissionTime(2 * relayed_bytes, options_.GetSendRate());
-  }
+  Duration GetReordering() const { return IsMulticast() ? 0ms : options_.reordering_ms * 1ms; }
 
   Endpoint GetEndpoint(size_t host) const { return {options_.addresses[host], kDataPort}; }
 

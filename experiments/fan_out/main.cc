@@ -117,6 +117,7 @@ int RunExperiment(int argc, char** argv) {
   app.add_option("--link-mbit", options.link_mbit);
   app.add_option("--load", options.load);
   app.add_option("--scan-interval-ms", options.scan_interval_ms);
+  app.add_option("--reordering-ms", options.reordering_ms);
   CLI11_PARSE(app, argc, argv);
   for (const std::string& address : addresses) {
     options.addresses.push_back(ntohl(inet_addr(address.c_str())));

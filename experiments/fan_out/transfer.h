@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -28,6 +29,7 @@ struct Options {
   double link_mbit = 1000;        // Datagrams are paced at this rate. 0 leaves TCP unpaced.
   double load = 0.95;             // The server's share of that rate.
   int scan_interval_ms = 2;       // Between checks for lost datagrams.
+  int reordering_ms = 300;  // By how much a relayed block may be overtaken before it is requested.
 
   size_t GetReceiverCount() const { return addresses.size() - 1; }
   size_t GetBlockCount() const { return DivideRoundingUp(size_mib << 20, block_bytes); }
@@ -37,7 +39,10 @@ struct Options {
   // receivers forward the same number of bytes.
   std::vector<size_t> ListChildren(size_t block) const {
     const size_t count = GetReceiverCount();
-    const size_t root = block % count;
+    // With a stride of 1, a host would be an inner node for many blocks in succession.
+    size_t stride = count * 5 / 8;
+    while (std::gcd(stride, count) != 1) ++stride;
+    const size_t root = block * stride % count;
     if (host_index == 0) return {1 + root};
     std::vector<size_t> children;
     if (degree + 1 >= count) {
