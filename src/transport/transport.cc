@@ -35,7 +35,7 @@ uint32_t GetMulticastAddress(GenerationTag tag) { return 0xef400000 | (tag & 0x3
 void ConfigureAllocator() {
   // NOLINTBEGIN(concurrency-mt-unsafe): glibc's mallopt locks the main arena.
   mallopt(M_TRIM_THRESHOLD, 4 << 20);
-  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  mallopt(M_MMAP_THRESHOLD, 2 << 20);  // Above a message of 1 MiB and its header.
   // NOLINTEND(concurrency-mt-unsafe)
 }
 
