@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "base/status.h"
@@ -20,7 +21,7 @@ inline TimePoint GetEtcdDeadline() { return Clock::now() + 5s; }
 struct HostContext {
   const std::string& GetHostName() const { return registry.GetHost().name(); }
   ReplicaClient MakeReplicaClient() const {
-    return {GetHostName(), data_directory, channels, hosts};
+    return {GetHostName(), data_directory, channels, hosts, read_balancer};
   }
 
   EtcdClient& etcd;
@@ -28,6 +29,7 @@ struct HostContext {
   HostRegistry& registry;
   HostDirectory& hosts;
   DataDirectory& data_directory;
+  std::shared_ptr<ReadBalancer> read_balancer = std::make_shared<ReadBalancer>();
 };
 
 // A finished fork expires once its results are all collected and it is either older than

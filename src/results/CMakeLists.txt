@@ -17,5 +17,5 @@ if(FLOCKFORK_BUILD_TESTS)
     LIBRARIES ff_results ff_store_testing)
 endif()
 flockfork_add_test(results
-  SOURCES replica_file_test.cc result_service_test.cc
+  SOURCES read_balancer_test.cc replica_file_test.cc result_service_test.cc
   LIBRARIES ff_results_testing)

@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 
-#include "base/random.h"
 #include "base/sleep.h"
 #include "metrics/metrics.h"
 #include "results/chunk_message.h"
@@ -71,8 +70,7 @@ absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64
   };
 
   std::vector<std::string> sources(record.replica_hosts().begin(), record.replica_hosts().end());
-  // Concurrent reads of one result's ranges use both hosts.
-  if (offset > 0 && GenerateRandom<uint8_t>() % 2 == 1) std::ranges::reverse(sources);
+  const auto active_read = balancer_->StartRead(sources);
   std::stable_partition(sources.begin(), sources.end(),
                         [&](const auto& name) { return name == host_name_; });
   std::map<std::string, absl::Status> errors;

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <memory>
 #include <set>
 #include <stop_token>
 #include <string>
@@ -9,6 +10,7 @@
 #include "proto/results.grpc.pb.h"
 #include "results/chunk_codec.h"
 #include "results/data_directory.h"
+#include "results/read_balancer.h"
 #include "rpc/channel_pool.h"
 #include "store/host_directory.h"
 
@@ -24,11 +26,13 @@ inline constexpr Duration kReplicaProgressTimeout = 60s;
 class ReplicaClient {
  public:
   ReplicaClient(std::string host_name, const DataDirectory& directory, ChannelPool& channels,
-                HostDirectory& hosts)
+                HostDirectory& hosts,
+                std::shared_ptr<ReadBalancer> balancer = std::make_shared<ReadBalancer>())
       : host_name_(std::move(host_name)),
         directory_(directory),
         channels_(channels),
-        hosts_(hosts) {}
+        hosts_(hosts),
+        balancer_(std::move(balancer)) {}
 
   // Passes up to `size` verified bytes from `offset` on to `consume`, and moves to the other
   // replica if one fails. Errors are those of ResultService::ReadResult, and of `consume`
@@ -68,6 +72,7 @@ class ReplicaClient {
   const DataDirectory& directory_;
   ChannelPool& channels_;
   HostDirectory& hosts_;
+  std::shared_ptr<ReadBalancer> balancer_;
 };
 
 }  // namespace flockfork
