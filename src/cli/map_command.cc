@@ -69,6 +69,7 @@ void AddShimOptions(CLI::App& command, ShimOptions& options) {
   command
       .add_option("--max-streams", options.max_stream_count,
                   "Stream input to this many clones at a time, the first slices first")
+      ->capture_default_str()
       ->check(CLI::PositiveNumber);
   command.add_option("--max-attempts", options.max_attempts, "Attempts per slice")
       ->capture_default_str()

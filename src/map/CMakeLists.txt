@@ -9,7 +9,8 @@ flockfork_add_library(map_common
 
 flockfork_add_library(map
   SOURCES clone_watcher.cc command_template.cc control_server.cc job_report.cc map_job.cc
-          output_file.cc output_merger.cc program_process.cc result_collector.cc slice_planner.cc
+          output_file.cc output_merger.cc program_process.cc result_collector.cc
+          result_prefetcher.cc slice_planner.cc splice_buffer.cc
   LIBRARIES ff_admin_client ff_map_common)
 
 add_library(flockfork_map MODULE
@@ -23,6 +24,7 @@ flockfork_install_target(flockfork_map)
 
 find_package(ZLIB REQUIRED)
 flockfork_add_test(map
-  SOURCES command_template_test.cc input_decoder_test.cc output_merger_test.cc
-          record_reader_test.cc request_scheduler_test.cc slice_planner_test.cc
+  SOURCES command_template_test.cc input_decoder_test.cc output_file_test.cc
+          output_merger_test.cc record_reader_test.cc request_scheduler_test.cc
+          slice_planner_test.cc
   LIBRARIES ff_map ZLIB::ZLIB)

@@ -22,8 +22,8 @@ double GetFedFraction(const SliceProgress& slice) {
 }
 
 double GetMergedFraction(const SliceProgress& slice) {
-  if (slice.is_merged) return 1;
-  return slice.result_bytes.has_value() ? GetRatio(slice.merged_bytes, *slice.result_bytes) : 0;
+  if (!slice.result_bytes.has_value() || slice.inputs.empty()) return 0;
+  return slice.inputs[0].record_count == 0 ? 1 : GetRatio(slice.merged_bytes, *slice.result_bytes);
 }
 
 double GetElapsedSeconds(const JobTimeline& timeline, TimePoint time) {

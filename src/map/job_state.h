@@ -26,7 +26,6 @@ struct SliceProgress {
   std::optional<uint64_t> result_bytes;  // Set once the result is committed.
   TimePoint commit_time;
   uint64_t merged_bytes = 0;
-  bool is_merged = false;
 };
 
 // The times at which the job passed each step.
@@ -69,6 +68,12 @@ class JobState {
     const std::scoped_lock lock(mutex_);
     function(progress_);
     changed_.notify_all();
+  }
+
+  // Wakes no waiting thread, since only the progress bar and the report read this count.
+  void RecordMergedBytes(uint32_t clone_id, uint64_t byte_count) {
+    const std::scoped_lock lock(mutex_);
+    progress_.slices.at(clone_id - 1).merged_bytes += byte_count;
   }
 
   // Does nothing if `status` is OK.

@@ -1,5 +1,7 @@
 #include "map/map_job.h"
 
+#include <sys/resource.h>
+
 #include <atomic>
 #include <csignal>
 #include <filesystem>
@@ -21,6 +23,7 @@ namespace {
 
 constexpr Duration kProgressInterval = 200ms;
 constexpr Duration kForkOutcomeTimeout = 10s;
+constexpr int kScanNiceIncrement = 3;
 constexpr int kSignalExitStatusBase = 128;
 
 sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers) {
@@ -85,6 +88,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   }
 
   absl::Status PlanInput() {
+    // Applies to this thread and the one that it starts. The index load is a single thread that
+    // delays every clone, so on a host with two cores it must not wait for the scan.
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kScanNiceIncrement);
     size_t slice_index = 0;
     return PlanSlices(inputs_, options_.shim_options.clone_count, [&](std::vector<Slice> slices) {
       state_.UpdateProgress([&](JobProgress& progress) {
@@ -159,7 +165,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     OutputMerger merger(std::bind_front(&OutputFile::Write, &output_), options_.header_line_count);
     FF_ASSIGN_OR_RETURN(const std::string parent_output, program_.ReadOutput(0));
     FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
-    FF_RETURN_IF_ERROR(MergeResults(client_, GetForkId(), state_, merger));
+    FF_RETURN_IF_ERROR(MergeResults(client_, GetForkId(), state_, merger, output_));
 
     // A wrapper script continues after the parent exits, and can still write or fail.
     is_parent_released_ = true;

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "base/file_io.h"
 #include "base/random.h"
 
@@ -35,9 +37,24 @@ absl::StatusOr<OutputFile> OutputFile::Create(const std::string& path) {
   return OutputFile(real_path, temporary_path, std::move(fd));
 }
 
+BufferAllocator OutputFile::CreateBufferAllocator() {
+  const bool is_pipe = fcntl(fd_.Get(), F_GETPIPE_SZ) > 0;
+  if (std::unique_ptr<SpliceBuffer> buffer = is_pipe ? SpliceBuffer::Create() : nullptr) {
+    return std::bind_front(&SpliceBuffer::Allocate,
+                           splice_buffers_.emplace_back(std::move(buffer)).get());
+  }
+  return [buffer = std::make_shared<ChunkBuffer>()](size_t size_bytes) {
+    return buffer->GetBytes().first(size_bytes);
+  };
+}
+
 absl::Status OutputFile::Write(std::string_view text) {
-  FF_RETURN_IF_ERROR(
-      AddContext(WriteFully(fd_.Get(), std::as_bytes(std::span(text))), path_.native()));
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(text));
+  const bool can_splice = std::ranges::any_of(
+      splice_buffers_, [bytes](const auto& buffer) { return buffer->Contains(bytes); });
+  FF_RETURN_IF_ERROR(AddContext(
+      can_splice ? SpliceBuffer::SpliceFully(fd_.Get(), bytes) : WriteFully(fd_.Get(), bytes),
+      path_.native()));
   // Starting the writeback early overlaps it with the merge, so that Commit has little to wait for.
   unflushed_bytes_ += text.size();
   if (!temporary_path_.empty() && unflushed_bytes_ >= kWritebackIntervalBytes) {

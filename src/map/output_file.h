@@ -4,9 +4,12 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "base/unique_fd.h"
+#include "map/splice_buffer.h"
+#include "results/chunk_codec.h"
 
 namespace flockfork {
 
@@ -16,6 +19,10 @@ class OutputFile {
  public:
   // The path "-" selects standard output.
   static absl::StatusOr<OutputFile> Create(const std::string& path);
+
+  // Returns an allocator, for one thread, of memory from which Write may avoid a copy. An
+  // allocation holds up to kChunkBytes, is valid until the next, and must not change after Write.
+  BufferAllocator CreateBufferAllocator();
 
   absl::Status Write(std::string_view text);
 
@@ -32,6 +39,7 @@ class OutputFile {
   std::filesystem::path path_;
   std::filesystem::path temporary_path_;  // Empty if fd_ is the destination itself.
   UniqueFd fd_;
+  std::vector<std::unique_ptr<SpliceBuffer>> splice_buffers_;
   uint64_t unflushed_bytes_ = 0;
 };
 

@@ -1,12 +1,10 @@
 #include "map/program_process.h"
 
-#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
-#include <algorithm>
 #include <csignal>
 
 #include "base/text_file.h"
@@ -25,12 +23,6 @@ absl::Status ExecuteInChild(const std::vector<std::string>& command, const ShimC
   if (setpgid(0, 0) != 0 || sigprocmask(SIG_SETMASK, &no_signals, nullptr) != 0 ||
       dup2(null_fd.Get(), STDIN_FILENO) < 0 || dup2(stdout_fd, STDOUT_FILENO) < 0) {
     return MakeErrnoError("cannot set up the process of %s", command[0]);
-  }
-  // Descriptors inherited by accident, such as a job scheduler's sockets, would prevent the fork.
-  if (std::ranges::none_of(command, [](const std::string& argument) {
-        return absl::StrContains(argument, "/dev/fd/");
-      })) {
-    close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   }
   ExportShimConfig(config);
   return execute(command);

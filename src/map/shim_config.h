@@ -5,8 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "base/guest_protocol.h"
-
 namespace flockfork {
 
 enum class ForkPoint {
@@ -24,10 +22,9 @@ struct ShimOptions {
   std::string process_pattern;  // If not empty, only a process with a matching name can fork.
   std::vector<std::string> log_file_patterns;
   bool always_stream_input = false;
-  // Off by default: a limit such as 8 streams the first slices first, so that their merge can
-  // overlap with the streaming of the others. It was slower while clones also waited for pages. Try
-  // it with a small index and a slow link. See journal/map-slicing.md.
-  uint32_t max_stream_count = guest_protocol::kMaxCloneCount;
+  // With few streams, the first clones have their input early, and their faults fetch the index for
+  // all clones while the others still wait for theirs. See journal/map-streaming.md.
+  uint32_t max_stream_count = 8;
 };
 
 struct ShimInput {

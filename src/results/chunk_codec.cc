@@ -46,10 +46,15 @@ EncodedChunk ChunkEncoder::Encode(std::span<const std::byte> bytes) {
 }
 
 absl::StatusOr<std::span<const std::byte>> ChunkDecoder::Decode(EncodedChunk chunk) {
+  return Decode(chunk, [this](size_t size_bytes) { return buffer_.GetBytes().first(size_bytes); });
+}
+
+absl::StatusOr<std::span<const std::byte>> ChunkDecoder::Decode(EncodedChunk chunk,
+                                                                const BufferAllocator& allocate) {
   if (!chunk.is_compressed) return chunk.data;
   FF_ASSIGN_OR_RETURN(const size_t size, GetDecodedSize(chunk));
   if (context_ == nullptr) context_.reset(ZSTD_createDCtx());
-  const std::span<std::byte> bytes = buffer_.GetBytes().first(size);
+  const std::span<std::byte> bytes = allocate(size);
   const size_t result = ZSTD_decompressDCtx(context_.get(), bytes.data(), bytes.size(),
                                             chunk.data.data(), chunk.data.size());
   if (ZSTD_isError(result) == 0) return bytes;

@@ -21,6 +21,7 @@ struct EncodedChunk {
 };
 
 using ByteConsumer = std::function<absl::Status(std::span<const std::byte>)>;
+using BufferAllocator = std::function<std::span<std::byte>(size_t size_bytes)>;
 using ChunkConsumer = std::function<absl::Status(EncodedChunk)>;
 
 // Returns DataLoss if a frame states no size, or more than kChunkBytes.
@@ -55,6 +56,9 @@ class ChunkDecoder {
  public:
   // The result is valid until the next call, and while the data of `chunk` is unchanged.
   absl::StatusOr<std::span<const std::byte>> Decode(EncodedChunk chunk);
+  // Like Decode, but decompresses into the memory that `allocate` returns for the decoded size.
+  absl::StatusOr<std::span<const std::byte>> Decode(EncodedChunk chunk,
+                                                    const BufferAllocator& allocate);
 
  private:
   std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context_{nullptr, ZSTD_freeDCtx};

@@ -149,6 +149,22 @@ def test_success_frees_results_and_keeps_record(shared_pool, tmp_path):
     assert not list(results_directory.glob("*"))
 
 
+@pytest.mark.parametrize("output_path", ["output", "-"])
+def test_output_of_many_ranges_is_merged_in_order(shared_pool, tmp_path, output_path):
+    # Each slice gives about 20 MB, in which no line repeats.
+    script = """
+import sys
+for name in list(open(sys.argv[1]))[::4]:
+    sys.stdout.write("".join(f"{index:031} {name}" for index in range(1200)))
+"""
+    job = MapJob(tmp_path, [sys.executable, "-c", script, "{}"], READS)
+    arguments = [word.replace("=output", f"={output_path}") for word in job.format_arguments()]
+    stdout = shared_pool.run_command(*arguments, cwd=tmp_path).stdout
+    lines = stdout.splitlines() if output_path == "-" else job.read_output_lines()
+    is_equal = lines == job.run_standalone()  # pytest would take minutes to show a difference.
+    assert is_equal
+
+
 def test_job_recruits_no_standby(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["cat", "{}"], READS)
     process = job.start_gated_map(shared_pool)

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "base/file_io.h"
@@ -15,7 +16,8 @@ namespace {
 using map_protocol::Operation;
 
 constexpr int kPipeBytes = 1 << 20;  // The default of fs.pipe-max-size.
-constexpr Duration kSlicePollInterval = 200ms;
+constexpr Duration kMinSlicePollInterval = 10ms;
+constexpr Duration kMaxSlicePollInterval = 200ms;
 constexpr Duration kProgressInterval = 1s;
 
 // Returns Cancelled if the program has closed the pipe, as it may after detecting the format.
@@ -55,13 +57,15 @@ void SliceFeeder::CloseWriteEndsInChild() {
 
 absl::StatusOr<Slice> SliceFeeder::FetchSlice(uint32_t input_index) {
   Slice slice;
+  const TimePoint start_time = Clock::now();
   while (true) {
     FF_ASSIGN_OR_RETURN(
         const size_t byte_count,
         channel_.CallCommand({.operation = Operation::kGetSlice, .input_index = input_index},
                              {reinterpret_cast<char*>(&slice), sizeof slice}));
     if (byte_count == sizeof slice) return slice;
-    std::this_thread::sleep_for(kSlicePollInterval);
+    std::this_thread::sleep_for(
+        std::clamp((Clock::now() - start_time) / 4, kMinSlicePollInterval, kMaxSlicePollInterval));
   }
 }
 

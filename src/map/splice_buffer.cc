@@ -1,0 +1,50 @@
+#include "map/splice_buffer.h"
+
+#include <absl/strings/match.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
+
+#include "base/text_file.h"
+
+namespace flockfork {
+
+std::unique_ptr<SpliceBuffer> SpliceBuffer::Create() {
+  const absl::StatusOr<std::string> mode =
+      ReadTextFile("/sys/kernel/mm/transparent_hugepage/enabled");
+  if (!mode.ok() || absl::StrContains(*mode, "[never]")) return nullptr;
+  std::unique_ptr<SpliceBuffer> buffer(new SpliceBuffer());
+  if (madvise(buffer->page_.get(), kCapacityBytes, MADV_HUGEPAGE) != 0) return nullptr;
+  return buffer;
+}
+
+SpliceBuffer::~SpliceBuffer() { ReplacePage(); }
+
+std::span<std::byte> SpliceBuffer::Allocate(size_t size_bytes) {
+  if (used_bytes_ + size_bytes > kCapacityBytes) ReplacePage();
+  return std::span(page_->bytes)
+      .subspan(std::exchange(used_bytes_, used_bytes_ + size_bytes), size_bytes);
+}
+
+bool SpliceBuffer::Contains(std::span<const std::byte> bytes) const {
+  return std::less_equal()(page_->bytes.cbegin(), bytes.data()) &&
+         std::less()(bytes.data(), page_->bytes.cend());
+}
+
+absl::Status SpliceBuffer::SpliceFully(int pipe_fd, std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    const iovec part{const_cast<std::byte*>(bytes.data()), bytes.size()};
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(vmsplice(pipe_fd, &part, 1, /*flags=*/0));
+    if (byte_count < 0) return MakeErrnoError("cannot write %d bytes", bytes.size());
+    bytes = bytes.subspan(byte_count);
+  }
+  return absl::OkStatus();
+}
+
+// The pipe keeps the old page, and the next access faults in a new one.
+void SpliceBuffer::ReplacePage() {
+  FF_CHECK(madvise(page_.get(), kCapacityBytes, MADV_DONTNEED) == 0);
+  used_bytes_ = 0;
+}
+
+}  // namespace flockfork
