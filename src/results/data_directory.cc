@@ -182,6 +182,10 @@ absl::Status DataDirectory::DeleteFork(const std::string& fork_id) const {
   return DeleteTree(fork_path);
 }
 
+void DataDirectory::DeleteForkIfEmpty(const std::string& fork_id) const {
+  if (const auto fork_path = GetForkPath(fork_id); fork_path.ok()) rmdir(fork_path->c_str());
+}
+
 std::string DataDirectory::ReadPoolId() const { return ReadMetadataFile(path_ / kPoolIdFileName); }
 
 absl::Status DataDirectory::WritePoolId(const std::string& pool_id) const {

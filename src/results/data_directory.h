@@ -60,6 +60,7 @@ class DataDirectory {
   std::vector<Entry> ListFiles(const std::string& fork_id) const;
   absl::Status DeleteFile(const std::string& fork_id, const std::string& file_name) const;
   absl::Status DeleteFork(const std::string& fork_id) const;
+  void DeleteForkIfEmpty(const std::string& fork_id) const;
 
   // The ID of the pool that the files belong to; empty in a new directory.
   std::string ReadPoolId() const;

@@ -92,6 +92,8 @@ absl::Status DeleteForkFiles(const DataDirectory& directory,
       FF_RETURN_IF_ERROR(directory.DeleteFile(request.fork_id(), file.name));
     }
   }
+  // The ledger no longer names this host, so the fork's removal will not reach it.
+  directory.DeleteForkIfEmpty(request.fork_id());
   return absl::OkStatus();
 }
 

@@ -149,6 +149,17 @@ def test_success_frees_results_and_keeps_record(shared_pool, tmp_path):
     assert not list(results_directory.glob("*"))
 
 
+def test_success_leaves_no_directory_on_a_host_that_held_only_a_replica(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    command, _, *arguments = job.format_arguments()
+    shared_pool.run_command(command, "--clones=1", *arguments, cwd=tmp_path)
+    fork_id = job.read_report()["fork_id"]
+    (clone,) = shared_pool.read_json("inspect", fork_id)["members"]
+    hosts = [row["host"] for row in shared_pool.read_json("hosts")]
+    paths = {host: shared_pool.get_data_directory(host) / "forks" / fork_id for host in hosts}
+    assert [host for host in hosts if paths[host].exists()] == [clone["host"]]
+
+
 @pytest.mark.parametrize("output_path", ["output", "-"])
 def test_output_of_many_ranges_is_merged_in_order(shared_pool, tmp_path, output_path):
     # Each slice gives about 20 MB, in which no line repeats.
