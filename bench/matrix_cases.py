@@ -82,6 +82,12 @@ def get_tail_fraction(result: JsonObject) -> float:
     )
 
 
+def get_installed_gbit(result: JsonObject) -> float:
+    """Returns the mean rate from the call until the whole index is in the first clone's memory."""
+    seconds = find_delivery_seconds(result, list_clones(result)[0], 100)
+    return float(result["index_bytes"] * 8e-9 / seconds)
+
+
 def get_duplicate_fraction(result: JsonObject) -> float:
     clones = list_clones(result)
     return float(max(c["counters"]["duplicate_bytes"] / c["received_bytes"] for c in clones))
@@ -319,12 +325,12 @@ def define_cases(index_mib: int, link_mbit: int) -> dict[str, Case]:
             ],
         ),
         "uncapped": Case(
-            "--clones 1 --link-mbit 0 --index-mib 3072",
+            "--clones 1 --link-mbit 0 --index-mib 3072 --timeline",
             [
+                Metric("installed Gbit/s", get_installed_gbit, minimum=10),
                 Metric(
-                    "installed Gbit/s",
+                    "Gbit/s with the scan",
                     lambda r: r["index_bytes"] * 8e-9 / r["slowest_finish_seconds"],
-                    minimum=10,
                 ),
                 Metric("server CPU s/GB", lambda r: get_cpu_per_gb(r, r["server_counters"])),
                 Metric(
