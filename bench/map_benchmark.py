@@ -2,17 +2,18 @@
 """Times `flockfork map` with minimap2 on a running pool, and the limits that apply to it.
 
 Prints one JSON object for each CASE:
-  limits  bare decompression, the checksum's rate, and TCP to and from the parent's host
+  limits  bare decompression of the input and the output, cksum, and TCP to and from this host
   stream  the scan of the input on an idle host, then its transfer to clones that count its lines
   merge   the whole job, but the output is read only after the last commit
   job     the whole job, with the output piped into cksum
 
 Without a CASE it only generates the inputs. flockfork and the other programs of the build,
-minimap2, wgsim and bgzip must be in PATH.
+minimap2, wgsim, bgzip and zstd must be in PATH.
 """
 
 import argparse
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -24,7 +25,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmark_pool import BenchmarkError, BenchmarkPool, JsonObject, attach_pool
-from map_inputs import READ_KINDS, generate_index, generate_reads
+from map_inputs import READ_KINDS, generate_index, generate_output_sample, generate_reads
 
 PROBE_CLONE_COUNT = 8
 CHECKSUM_PROBE_BYTES = 2 << 30
@@ -78,12 +79,19 @@ def measure_checksum_rate() -> int:
     return round(CHECKSUM_PROBE_BYTES / (time.monotonic() - start_time))
 
 
+def measure_zstd_rate(path: Path) -> int:
+    """Returns the bytes per second that one thread decodes, in the chunks of stored results."""
+    output = subprocess.check_output(["zstd", "-q", "-b3", "-i1", "-B1M", path], text=True)
+    return round(float(re.findall(r"([\d.]+) MB/s", output)[-1]) * 1e6)
+
+
 @dataclass
 class MapBenchmark:
     pool: BenchmarkPool
     options: argparse.Namespace
     index_path: Path
     read_paths: list[Path]
+    sample_path: Path
     report_path: Path
 
     def measure_limits(self) -> JsonObject:
@@ -98,6 +106,7 @@ class MapBenchmark:
         return {
             "input_bytes": sum(path.stat().st_size for path in self.read_paths),
             "decompression_seconds": measure_seconds(decompressions),
+            "zstd_bytes_per_second": measure_zstd_rate(self.sample_path),
             "checksum_bytes_per_second": measure_checksum_rate(),
             "link_bytes_per_second": json.loads(link_rates),
         }
@@ -196,10 +205,12 @@ def main() -> None:
     directory.mkdir(parents=True, exist_ok=True)
     index_path = generate_index(directory, options.megabases, READ_KINDS[options.reads])
     read_paths = generate_reads(directory, options.megabases, options.reads, options.records)
+    sample_path = generate_output_sample(index_path, read_paths, READ_KINDS[options.reads])
     flockfork_path = shutil.which("flockfork") or sys.exit("flockfork is not in PATH")
     pool = attach_pool(Path(flockfork_path).parent)
     with tempfile.NamedTemporaryFile() as report_file:
-        benchmark = MapBenchmark(pool, options, index_path, read_paths, Path(report_file.name))
+        report_path = Path(report_file.name)
+        benchmark = MapBenchmark(pool, options, index_path, read_paths, sample_path, report_path)
         for case in options.cases:
             print(json.dumps({"case": case} | benchmark.run_case(case)), flush=True)
 

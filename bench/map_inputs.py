@@ -60,3 +60,14 @@ def generate_reads(
     lines += [f"mv partial{index + 1} {path.name}" for index, path in enumerate(paths)]
     _run_script("\n".join(lines), directory)
     return paths
+
+
+def generate_output_sample(index_path: Path, read_paths: list[Path], kind: ReadKind) -> Path:
+    """Returns the SAM of the first 20 million bases or so."""
+    sample_path = read_paths[0].with_suffix(".sam")
+    if not sample_path.exists():
+        line_count = 4 * (20_000_000 // kind.read_length // kind.file_count)
+        inputs = " ".join(f"<(gzip -dc {path.name} | head -{line_count})" for path in read_paths)
+        script = f"minimap2 -v 1 -ax {kind.minimap2_preset} {index_path.name} {inputs} >partial"
+        _run_script(f"{script}; mv partial {sample_path.name}", index_path.parent)
+    return sample_path

@@ -21,8 +21,8 @@ struct OutputChunk {
   std::vector<std::byte> data;
 };
 
-// Reads the committed results in the order of their slices, ahead of its caller. Its memory does not
-// depend on their size. Not thread-safe.
+// Reads the committed results in the order of their slices, ahead of its caller. Its memory does
+// not depend on their size. Not thread-safe.
 class ResultPrefetcher {
  public:
   // `client` and `state` must outlive the object.
