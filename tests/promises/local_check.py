@@ -90,17 +90,38 @@ class LocalCheck:
     def _audit_pool(self, client: Client) -> None:
         fork_ids = client.audit_forks()
         self._record_leaks(client)
+        if fork_ids and not any(self._find_fork_files(fork_ids).values()):
+            raise FileNotFoundError(f"no data directory has a file of {len(fork_ids)} forks")
+        client.remove_forks(fork_ids)
+        self._record_leaked_files(client, fork_ids)
+        self._probe_capacity(client)
+
+    def _find_fork_files(self, fork_ids: list[str]) -> dict[str, list[str]]:
         # A host's disk is mounted only in the pool's mount namespace.
         pids = self._get_daemon_pids()
-        directories = [
-            Path(f"/proc/{pids[host]}/root{self._pool.get_data_directory(host)}")
+        return {
+            host: resources.find_fork_files(
+                Path(f"/proc/{pids[host]}/root{self._pool.get_data_directory(host)}"), fork_ids
+            )
             for host in self._hosts
-        ]
-        if fork_ids and not resources.find_fork_files(directories, fork_ids):
-            raise FileNotFoundError(f"{directories} hold no file of {len(fork_ids)} forks")
-        client.remove_forks(fork_ids)
-        resources.record_leaked_files(client, directories, fork_ids)
-        self._probe_capacity(client)
+        }
+
+    def _record_leaked_files(self, client: Client, fork_ids: list[str]) -> None:
+        """A file that no record named is left to the disk audit, which this brings forward."""
+        for host, paths in self._find_fork_files(fork_ids).items():
+            if not paths:
+                continue
+            client.record_event("orphan_files", paths=paths)
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError):
+                    os.utime(path, (0, 0))
+            self._pool.inject_fault(host, "restart")
+        try:
+            wait_until(
+                lambda: not any(self._find_fork_files(fork_ids).values()), resources.CLEANUP_SECONDS
+            )
+        except TimeoutError:
+            client.record_event("leak", paths=self._find_fork_files(fork_ids))
 
     def _record_leaks(self, client: Client) -> None:
         pids = self._get_daemon_pids()

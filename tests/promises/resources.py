@@ -57,21 +57,11 @@ def record_leaks(client: Client, daemon_pids: dict[str, int], baseline: Counter[
             client.record_event("leak", **row)
 
 
-def find_fork_files(data_directories: list[Path], fork_ids: list[str]) -> list[str]:
+def find_fork_files(data_directory: Path, fork_ids: list[str]) -> list[str]:
     """Returns the files and directories that are named after one of `fork_ids`."""
     return [
         os.path.join(parent, name)
-        for directory in data_directories
-        for parent, subdirectories, files in os.walk(directory)
+        for parent, subdirectories, files in os.walk(data_directory)
         for name in subdirectories + files
         if any(fork_id in name for fork_id in fork_ids)
     ]
-
-
-def record_leaked_files(client: Client, data_directories: list[Path], fork_ids: list[str]) -> None:
-    """Records the files that are still named after a removed fork after CLEANUP_SECONDS."""
-    deadline = time.monotonic() + CLEANUP_SECONDS
-    while (paths := find_fork_files(data_directories, fork_ids)) and time.monotonic() < deadline:
-        time.sleep(POLL_SECONDS)
-    if paths:
-        client.record_event("leak", paths=paths)
