@@ -1,15 +1,12 @@
 #include "paging/cache_filler.h"
 
-#include <utility>
-
 #include "base/sleep.h"
+#include "paging/background_pacer.h"
 
 namespace flockfork {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-// Delivery has paused if fewer pages arrive in one interval, such as a few faults or file pages.
-constexpr uint64_t kMaxPauseArrivalCount = 256;
 
 }  // namespace
 
@@ -32,40 +29,37 @@ void CacheFiller::HandleFetchedPages(ConstPageSpan pages, std::span<const PageDi
 }
 
 void CacheFiller::CopyDeferredPages(PageReader read_pages, const std::stop_token& stop_token) {
+  BackgroundPacer pacer(context_.options.min_idle_core_count,
+                        [this] { return fetched_page_count_ + reused_page_count_; });
+  const uint64_t block_count =
+      RoundUp(image_.GetAllPages().page_count, kPagesPerHugePage) / kPagesPerHugePage;
   while (SleepUnlessStopped(kPollInterval, stop_token)) {
-    if (deferred_page_count_ == 0) continue;
-    VisitBatches(image_.GetAllPages(), [&](PageRange batch) {
-      if (stop_token.stop_requested() || deferred_pages_.Count(batch) == 0) return;
-      while (WouldSlowDelivery()) {
-        if (!SleepUnlessStopped(kPollInterval, stop_token)) return;
-      }
-      CopyDeferredBatch(batch, read_pages);
-    });
+    for (uint64_t step = 0;
+         step < block_count && deferred_page_count_ != 0 && !stop_token.stop_requested(); ++step) {
+      const PageRange block{next_block_index_++ % block_count * kPagesPerHugePage,
+                            kPagesPerHugePage};
+      if (deferred_pages_.Count(block) == 0) continue;
+      pacer.RunTask([&] { CopyDeferredBlock(block, read_pages); }, stop_token);
+    }
   }
 }
 
-bool CacheFiller::WouldSlowDelivery() {
-  const TimePoint now = Clock::now();
-  if (now - sample_time_ < kPollInterval) return would_slow_delivery_;
-  sample_time_ = now;
-  const uint64_t arrival_count = fetched_page_count_ + reused_page_count_;
-  const bool has_paused =
-      arrival_count - std::exchange(sampled_arrival_count_, arrival_count) < kMaxPauseArrivalCount;
-  const bool has_idle_cpu =
-      idle_cpu_meter_.MeasureIdleCores() >= context_.options.min_idle_core_count;
-  return would_slow_delivery_ = !has_paused && !has_idle_cpu;
-}
-
-void CacheFiller::CopyDeferredBatch(PageRange batch, PageReader read_pages) {
-  VisitRuns(
-      batch, [&](PageIndex page) { return deferred_pages_.Contains(page); },
-      [&](PageRange run) {
-        deferred_page_count_ -= deferred_pages_.Erase(run);
-        read_pages(run, [&](ConstPageSpan pages, std::span<const PageDigest> digests) {
-          CopyPages(pages, digests);
-          context_.counters.late_cached_pages += digests.size();
+void CacheFiller::CopyDeferredBlock(PageRange block, PageReader read_pages) {
+  const auto copy_pages = [&](ConstPageSpan pages, std::span<const PageDigest> digests) {
+    CopyPages(pages, digests);
+    context_.counters.late_cached_pages += digests.size();
+  };
+  VisitBatches(block, [&](PageRange batch) {
+    VisitRuns(
+        batch,
+        [&](PageIndex page) {
+          return deferred_pages_.Erase({page, 1}) == 1;
+        },
+        [&](PageRange run) {
+          deferred_page_count_ -= run.page_count;
+          read_pages(run, copy_pages);
         });
-      });
+  });
 }
 
 void CacheFiller::CopyPages(ConstPageSpan pages, std::span<const PageDigest> digests) {

@@ -7,7 +7,6 @@
 #include <span>
 #include <stop_token>
 
-#include "paging/idle_cpu_meter.h"
 #include "paging/image_index.h"
 #include "paging/page_cache.h"
 #include "paging/pager_context.h"
@@ -16,8 +15,7 @@
 namespace flockfork {
 
 // Copies the pages that one generation fetches to the cache, without slowing their delivery. All
-// but the first are deferred to one thread, which runs while a core is idle or delivery has paused.
-// See journal/page-reuse.md. Thread-safe.
+// but the first are deferred to background threads. See journal/page-reuse.md. Thread-safe.
 class CacheFiller {
  public:
   // Passes the verified local copies of a range of at most kBatchPageCount pages to the consumer.
@@ -28,27 +26,21 @@ class CacheFiller {
   void HandleFetchedPages(ConstPageSpan pages, std::span<const PageDigest> digests);
   void RecordReusedPages(uint64_t page_count) { reused_page_count_ += page_count; }
 
-  // Runs until it is stopped. Only one thread may call it.
+  // Runs until it is stopped. Several threads share the work.
   void CopyDeferredPages(PageReader read_pages, const std::stop_token& stop_token);
 
  private:
-  bool WouldSlowDelivery();
   void CopyPages(ConstPageSpan pages, std::span<const PageDigest> digests);
-  void CopyDeferredBatch(PageRange batch, PageReader read_pages);
+  void CopyDeferredBlock(PageRange block, PageReader read_pages);
 
   const ImageIndex& image_;
   PageCache::Handle& cache_;
   PagerContext& context_;
   PageSet deferred_pages_;
+  std::atomic<uint64_t> next_block_index_ = 0;  // Wraps around the image.
   std::atomic<uint64_t> deferred_page_count_ = 0;
   std::atomic<uint64_t> fetched_page_count_ = 0;
   std::atomic<uint64_t> reused_page_count_ = 0;
-
-  // Used by CopyDeferredPages only.
-  IdleCpuMeter idle_cpu_meter_;
-  TimePoint sample_time_;
-  uint64_t sampled_arrival_count_ = 0;
-  bool would_slow_delivery_ = false;
 };
 
 }  // namespace flockfork

@@ -3,18 +3,19 @@
 #include <absl/algorithm/container.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "base/machine.h"
 #include "base/status.h"
 #include "paging/attached_clone.h"
 
 namespace flockfork {
 namespace {
 
-// A quarter of a core beside a busy clone. At idle priority the cache would never fill.
-constexpr int kCachingNiceValue = 5;
+// With first touch, one thread copies 200 MB/s, which is less than a compressed stream delivers.
+constexpr uint32_t kMaxCachingThreadCount = 2;
 
 }  // namespace
 
@@ -89,11 +90,13 @@ bool ReceivingGeneration::IsServer(const PeerGroup& group) const {
 }
 
 void ReceivingGeneration::StartCaching() {
-  caching_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    pthread_setname_np(pthread_self(), "ff-page-cache");
-    setpriority(PRIO_PROCESS, gettid(), kCachingNiceValue);
-    image_->CacheDeferredPages(stop_token);
-  });
+  caching_threads_.resize(std::clamp(GetUsableCoreCount() / 2, 1U, kMaxCachingThreadCount));
+  for (std::jthread& thread : caching_threads_) {
+    thread = std::jthread([this](const std::stop_token& stop_token) {
+      pthread_setname_np(pthread_self(), "ff-page-cache");
+      image_->CacheDeferredPages(stop_token);
+    });
+  }
 }
 
 void ReceivingGeneration::ReplaceStandbyCopy(std::unique_ptr<PinnedPages> copy) {

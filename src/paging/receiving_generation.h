@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "paging/generation.h"
 #include "paging/pager_context.h"
@@ -51,7 +52,7 @@ class ReceivingGeneration final : public Generation,
   std::mutex mutex_;
   bool is_standby_ = false;
   std::jthread pinning_thread_;
-  std::jthread caching_thread_;
+  std::vector<std::jthread> caching_threads_;
 };
 
 }  // namespace flockfork
