@@ -24,11 +24,15 @@ A keyed GHASH would be faster, but a lookup across forks needs a pool-wide key, 
 2. **By the workers while a core is idle, and otherwise after delivery, from the clone's memory.** With one
    `mmap` for each chunk, this stalled faults for 35 to 80 ms about every 130 ms: a new mapping waits for
    its neighbour's huge page to be cleared, and holds the process's mmap lock meanwhile.
-3. **By one thread, from the clone's memory, into large mappings.** Chosen. It runs while a core is idle or
+3. **By one thread, from the clone's memory, into large mappings.** It runs while a core is idle or
    delivery has paused. A fault under prefetch now has a p99 of 5.0 to 5.7 ms on a local pool, against 5.0 ms
    without the cache. It reads and hashes each page again, 0.7 s/GB, on cores that would be idle.
+4. **By up to two threads that pace themselves.** Chosen, as a refinement of 3. At nice value 5 the one thread
+   still took a whole core from the aligner, whose second slice ran at 71% of its rate: with autogroup
+   scheduling a nice value acts only within the daemon's session. It also fell behind, and one host in 64
+   lacked 15% of the image at the next fork. Without an idle core each thread now runs a tenth of the time.
 
-The late copy is not free. It runs at nice value 5 beside the aligner, as does the collapse at normal
+The late copy is not free. It first ran at nice value 5 beside the aligner, as does the collapse at normal
 priority, and in one run with both the first slice took 15 s instead of 7. `SCHED_IDLE` would hide that,
 but a job that keeps both cores busy would then never warm its host. A clone that exits at once leaves
 its host partly warm.

@@ -10,6 +10,12 @@ namespace {
 
 constexpr size_t kMaxSinglePageCount = 2;
 
+void AppendPages(std::span<const PageIndex> pages, std::span<const PageDigest> digests,
+                 Block& block) {
+  block.pages.insert(block.pages.end(), pages.begin(), pages.end());
+  block.digests.insert(block.digests.end(), digests.begin(), digests.end());
+}
+
 }  // namespace
 
 // The part of an order's processing that runs on a worker thread.
@@ -29,7 +35,12 @@ struct BlockPipeline::Preparation {
     Block content{.encoding = order.encoding, .is_shared = order.is_shared};
     for (std::span<const PageIndex> pages = block.order.pages; !pages.empty();) {
       const auto slice = pages.first(std::min(pages.size(), kMaxDataBlockPageCount));
-      if (context.config.snapshot != nullptr) {
+      // An offer needs no page whose digest is known.
+      const auto digests =
+          order.encoding == Encoding::kOffer ? context.digests.Find(slice) : std::nullopt;
+      if (digests) {
+        AppendPages(slice, *digests, content);
+      } else if (context.config.snapshot != nullptr) {
         ReadSnapshot(context, slice, buffer, content);
       } else {
         ReadStore(context, slice, buffer, content);
@@ -59,8 +70,7 @@ struct BlockPipeline::Preparation {
       ComputePageDigests(buffer.first(pages.size() * kPageSize), digests.emplace(pages.size()));
       context.digests.Store(pages, *digests);
     }
-    content.pages.insert(content.pages.end(), pages.begin(), pages.end());
-    content.digests.insert(content.digests.end(), digests->begin(), digests->end());
+    AppendPages(pages, *digests, content);
   }
 
   // The same for those of `pages` that the store has unmodified.
