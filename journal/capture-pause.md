@@ -14,9 +14,9 @@ five forks. They are noisy; the bare fork alone varies by 2x.
 | **ptrace to stop and read; an agent on the calling thread for the rest** | Chosen. |
 
 Three values can be read only by the thread itself: its signal stack, its clear-TID address and its
-securebits. For these the daemon injects system calls through a trampoline in libflockfork. It first
-writes the thread's registers and mask below the red zone, and the code after the `syscall`
-instruction restores them with `iretq`. The daemon normally stops the thread before that code. If
+securebits. For these the daemon sends the thread through a trampoline in libflockfork. It first
+writes the thread's registers and mask below the red zone, and the end of the trampoline
+restores them with `iretq`. The daemon normally stops the thread before that code. If
 the daemon dies, the thread repairs itself. `snapshot_test` kills a daemon at 150 instants of a
 capture and checks registers, masks and blocking calls after each.
 
@@ -25,7 +25,7 @@ number, which a clone of a second fork needs. Returning `EINTR` there would be v
 Restarting the parent's call in full would let frequent forks starve its timeouts. The kernel ignores
 but keeps the upper half of `rax`, so the number is stored there.
 
-## Results
+## First results
 
 | Parent | Bare fork | Pause |
 |---|---|---|
@@ -41,7 +41,7 @@ woken eight times (the interrupt, two stops for each of three calls, the detach)
 the cost in the wake-ups, which are exits to the hypervisor here. One pass through a trampoline that
 makes all three calls would halve that, but the securebits would then be the guest's claim. Letting
 threads answer after they resume would need two wake-ups, but a signal that arrived during the pause
-would no longer interrupt a blocking call. Neither was built.
+would no longer interrupt a blocking call. The first is described below.
 
 ## Parallel tracers
 
@@ -57,6 +57,67 @@ the median (worst) of five forks, old and new interleaved, under a load average 
 The guess was a gain of four times or more with 64 threads; it is about 20%. No core was idle, and an
 idle machine was not measured. Under loads of 83 and 134 there was no consistent difference: the
 medians with 64 threads were 21 to 54 ms with one tracer and 18 to 91 ms with eight.
+
+## Three wake-ups per thread
+
+A scheduler trace showed why more tracers had gained so little. Each ptrace request that wakes a thread
+on an idle core sends an inter-processor interrupt, which is a 15 us exit to the hypervisor, and sends
+it while holding the signal lock that all threads of the process share. So the wake-ups are serial
+whatever the number of tracers, and only their number matters.
+
+A thread now makes all its queries in one run and stops itself with `SIGURG`. `SIGSTOP` or a breakpoint
+would harm the parent if the daemon had died; a spurious `SIGURG` does not. If the program's own
+`SIGURG` arrives first, the daemon queues it again and steps the thread through its system calls.
+[confinement.md](confinement.md) says why the answers can be trusted.
+
+Pause beyond a bare fork with 64 threads, on 16 reserved cores of a busy machine, medians of nine forks.
+The machine's noise is about 1 ms.
+
+| Change | Before, ms | After, ms |
+|---|---|---|
+| One run for all queries (single runs; both in a noisy minute) | 24.6 | 19.0 |
+| The same code in a quiet minute, with the next three changes after it | 8.2 | 5.6 |
+| - Attach before the pause: the stop phase alone | 3.0 | 1.4 |
+| - Describe and query in one round of the tracers: those phases alone | 3.4 | 2.6 |
+| - List files and mappings during the queries: their share of the pause | 1.1 | 0.1 |
+| Read status files and vector registers during the fork | 5.6 to 6.4 | 5.9 |
+| 8, 4 and 2 tracers | | 5.7, 5.6, 6.9 |
+
+Wrong guess: the description costs 65 of a tracer's 115 us per thread, so moving it behind the fork
+should have halved the query phase. With eight tracers that phase stayed at 2.6 ms, because it is bound
+by the signal lock. The change is kept for hosts with one tracer, where its gain was not measured alone.
+The limit is now four tracers.
+
+On a quiet 32-core machine, for 4 GiB on huge pages, old and new alternately, as bare fork / pause in ms:
+
+| Threads | Eight wake-ups | Three wake-ups |
+|---|---|---|
+| 1 | 2.8 / 4.5, 3.1 / 4.5, 3.0 / 4.8 | 3.9 / 4.6, 3.0 / 4.4, 3.3 / 4.2 |
+| 8 | 2.9 / 6.1, 2.9 / 6.1, 3.1 / 6.0 | 3.5 / 5.5, 3.6 / 4.9, 3.1 / 5.0 |
+| 64 | 2.9 / 17.4, 3.6 / 13.5, 3.6 / 12.7 | 3.8 / 8.2, 3.8 / 8.8, 4.1 / 8.0 |
+
+**Miss:** 64 threads add 3.9 to 5.0 ms. Three rounds of 63 interrupts take 2.8 ms, and one thread's pause
+adds another 1 ms.
+
+| Further option | Verdict |
+|---|---|
+| Pin each thread to its tracer's core, so that no interrupt is needed (`experiments/pinned_tracees`) | For the queries alone, 7.6 to 7.1 and 7.7 to 7.5 ms; for the stop too, 5.9 and 6.0 ms, against a bare fork of 1.2 ms. Rejected: it still misses, and a daemon that dies would leave the parent's threads pinned. |
+| Run the queries during the fork | Not built. A thread that returns to user mode writes its rseq area, and that page fault waits for the fork. |
+| Read the three values with a BPF task iterator | Not built. It saves one round of three, and needs BTF and a further library. |
+
+## After the pause
+
+The Landlock test of the snapshot has 38 stops. With the snapshot on the tracer's core it takes 0.7 ms
+instead of 1.7 ms; that process is the daemon's own, so pinning is harmless. One worker thread now serves
+a whole capture, and opens the mapped files while the tracer attaches. From the call to the descriptor,
+a 4 GiB parent takes 7.3 to 8.3 ms with one thread (7.6 to 8.3 before), and 13.7 to 15.2 ms with 64
+(19.5 to 23.3 before). With one thread, the fork is 3.3 ms of that, and the probe for the flags 1.2 ms.
+
+## Copying shared memory
+
+Up to 16 threads read the object's file, skipping its holes, into huge pages: 74 ms for 1 GiB on the
+quiet machine. On the busy one, alternately with the earlier copy by one thread from `/proc/PID/mem`,
+it took 268 and 177 ms against 1,156 and 1,275 ms. The three changes were not timed apart.
 
 ## Mapping flags
 

@@ -39,3 +39,8 @@ pair (13.7 to 17.6 ns).
 - The first draft guessed the kind of chunk from its size and address. That would have advised the
   64 MiB around any small allocation of another allocator, thread stacks included. It now reads the
   chunk header, and only if the allocator is glibc's.
+
+## At full size
+
+`bench/huge_page_share.py` started minimap2 with its 3 GB index 30 times on a busy machine. Every run had
+98.5 to 98.7% of its anonymous memory on huge pages.

@@ -44,7 +44,8 @@ int PollNow(const GuestFile& file) {
 
 bool IsOtherEndClosed(const GuestFile& file) { return (PollNow(file) & (POLLHUP | POLLERR)) != 0; }
 
-// Returns the inode of the socket's peer, or 0. Only sock_diag(7) tells it.
+// Returns the inode of the socket's peer, or 0. Only sock_diag(7) tells it. The calling thread
+// stays in the socket's network namespace, so it must be one that ends with the capture.
 ino_t FindPeerInode(const GuestFile& file) {
   const UniqueFd network_namespace(ioctl(file.fd.Get(), SIOCGSKNS));
   setns(network_namespace.Get(), CLONE_NEWNET);
