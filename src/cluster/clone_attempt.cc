@@ -10,11 +10,14 @@
 #include "cluster/fork_grant.h"
 #include "metrics/metrics.h"
 #include "store/fork_store.h"
+#include "cluster/start_priority.h"
 
 namespace flockfork {
 namespace {
 
 constexpr int kStdoutPipeBytes = 1 << 20;
+// A released clone needs about this long to return from ff_fork.
+constexpr Duration kReturnFromForkDuration = 10ms;
 
 }  // namespace
 
@@ -23,7 +26,9 @@ absl::StatusOr<std::shared_ptr<CloneAttempt>> CloneAttempt::CreateShell(
   FF_ASSIGN_OR_RETURN(
       auto log, CloneLog::Create(context.data_directory, fork_id, context.config.max_log_bytes));
   FF_ASSIGN_OR_RETURN(auto process, CloneProcess::CreateShell());
-  return std::make_shared<CloneAttempt>(context, std::move(process), std::move(log));
+  auto attempt = std::make_shared<CloneAttempt>(context, std::move(process), std::move(log));
+  attempt->daemon_boost_ = std::move(boost);
+  return attempt;
 }
 
 CloneAttempt::CloneAttempt(const ClusterContext& context, std::unique_ptr<CloneProcess> process,
@@ -52,6 +57,7 @@ absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimeP
   };
   const auto attach_pager = [&](CloneUserfaultfds userfaultfds, pid_t pid,
                                 int kill_pidfd) -> absl::Status {
+    clone_priority_.emplace(pid).SetNiceValue(kCloneHostNiceValue);
     FF_ASSIGN_OR_RETURN(memory_, image_->generation->AttachClone(std::move(userfaultfds), pid,
                                                                  kill_pidfd, on_paging_failure));
     return absl::OkStatus();
@@ -75,12 +81,20 @@ void CloneAttempt::Release(std::shared_ptr<LocalMember> member) {
     const std::lock_guard lock(mutex_);
     member_ = std::move(member);
   }
+  release_time_ = Clock::now();
   started_unix_us_ = GetUnixMicroseconds();
   const MemberIdentity& identity = member_->GetIdentity();
   const ForkGrantReply reply = MakeForkGrantReply(identity, context_.config);
   absl::Status status = process_->Release(std::as_bytes(std::span(&reply, 1)));
   status.Update(log_->Assign(identity.member_id, identity.attempt));
   if (!status.ok()) Kill({absl::StrCat("release failed: ", status.message())});
+}
+
+void CloneAttempt::EndPriorityBoostIfDue() {
+  if (daemon_boost_ == nullptr || Clock::now() < release_time_ + kReturnFromForkDuration) return;
+  clone_priority_->SetNiceValue(0);
+  clone_priority_.reset();
+  daemon_boost_.reset();
 }
 
 void CloneAttempt::Supervise() {

@@ -12,6 +12,7 @@
 #include "cluster/member_rules.h"
 #include "restore/clone_process.h"
 #include "results/log_store.h"
+#include "base/session_priority.h"
 
 namespace flockfork {
 
@@ -33,6 +34,10 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // Waits for the exit, commits standard output if that is the result, and records the outcome.
   // Retries the store until it succeeds.
   void Supervise();
+
+  // The clone and this daemon have a raised CPU priority from the creation of the shell until this
+  // call comes shortly after Release. Not thread-safe.
+  void EndPriorityBoostIfDue();
 
   // Ends the processes. The first reason given becomes the attempt's outcome.
   void Kill(AttemptOutcome outcome);
@@ -58,6 +63,9 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   std::shared_ptr<LocalMember> member_;
   UniqueFd stdout_pipe_;  // The read end, if standard output is the result.
   int64_t started_unix_us_ = 0;
+  TimePoint release_time_;
+  std::unique_ptr<SessionPriorityBoost> daemon_boost_;
+  std::optional<SessionPriority> clone_priority_;
   ino_t pid_namespace_inode_ = 0;
 
   std::mutex mutex_;

@@ -11,6 +11,7 @@
 #include "cluster/control_client.h"
 #include "cluster/fork_image.h"
 #include "cluster/live_placement.h"
+#include "cluster/start_priority.h"
 
 namespace flockfork {
 
@@ -81,6 +82,7 @@ class CloneRecruiter {
   void StartCancellation(const Reservation& reservation);
   void CancelReservations();
 
+  const SessionPriorityBoost priority_boost_{kCoordinatorNiceValue};
   const ClusterContext& context_;
   const RecruitmentRequest request_;
   std::deque<Candidate> candidates_;  // Not yet asked, in order of preference.

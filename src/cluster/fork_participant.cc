@@ -221,6 +221,7 @@ void ForkParticipant::AdoptFork(CommittedFork fork) {
   image_memory_bytes_ = image_->spec.memory_bytes();
   namespace_hold_ = std::move(fork.namespace_hold);
   call_time_ = fork.call_time;
+  first_step_boost_.emplace(kCoordinatorNiceValue);
   view_->RequestWatch();
   allocation_.ForceResize(GetDemand());
   Wake();

@@ -10,6 +10,7 @@
 #include "cluster/admission.h"
 #include "cluster/clone_attempt.h"
 #include "cluster/coordinator.h"
+#include "cluster/start_priority.h"
 #include "store/fork_store.h"
 
 namespace flockfork {
@@ -75,6 +76,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   // The participant's thread.
   void WaitForEvent();
   void UpdateWatch();
+  void EndPriorityBoosts();
   void RecordParentProgress();
   void RecordCompleteCopy(const ForkState& state);
   void Coordinate(const ForkState& state);
@@ -109,6 +111,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   std::optional<TimePoint> watch_start_time_;     // Postponed by each heartbeat.
   std::optional<TimePoint> standby_expiry_time_;  // Extended while the record lists this host.
   bool is_standby_copy_on_disk_ = false;          // For lack of memory beside this host's clone.
+  std::optional<SessionPriorityBoost> first_step_boost_;  // The first step releases the clones.
   std::optional<Reservation> reservation_;
   std::list<std::shared_ptr<CloneAttempt>> attempts_;  // Released, and not yet recorded as exited.
   std::optional<Parent> parent_;

@@ -36,6 +36,7 @@ void ForkParticipant::Run() {
   while (true) {
     UpdateWatch();
     Coordinate(*view_->GetState());
+    EndPriorityBoosts();
     RecordParentProgress();
     const SharedForkState state = view_->GetState();
     RecordCompleteCopy(*state);
@@ -75,6 +76,12 @@ void ForkParticipant::UpdateWatch() {
     watch_ =
         context_.forks.WatchFork(fork_id_, std::bind_front(&ForkParticipant::ApplyState, this));
   }
+}
+
+void ForkParticipant::EndPriorityBoosts() {
+  const std::lock_guard lock(mutex_);
+  if (coordinator_ != nullptr || view_->GetState()->record.epoch() > 1) first_step_boost_.reset();
+  for (const auto& attempt : attempts_) attempt->EndPriorityBoostIfDue();
 }
 
 // Runs on the thread that brings `update`, so that fencing never waits for the coordinator's step.

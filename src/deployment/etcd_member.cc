@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/session_priority.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
 
@@ -148,14 +149,6 @@ void DiscardDoubtfulData(const DaemonConfig& config, const Cluster& cluster) {
   std::filesystem::rename(directory / "member", discarded_path);
 }
 
-// A member that waits for a CPU behind clones lets healthy hosts' leases expire. With automatic
-// grouping, a nice value counts only within the session, so the group needs one too. Best effort.
-void RaiseCpuPriority() {
-  setpriority(PRIO_PROCESS, 0, kEtcdNiceValue);
-  if (getsid(0) != getpid()) return;
-  WriteTextFile("/proc/self/autogroup", absl::StrCat(kEtcdNiceValue)).IgnoreError();
-}
-
 // Gives this member a new ID, and returns the value of --initial-cluster with which it joins. Safe
 // to repeat after a failure at any step.
 absl::StatusOr<std::string> ReplaceMember(const DaemonConfig& config, const Cluster& cluster) {
@@ -242,7 +235,9 @@ absl::Status ExecuteEtcdMember(const DaemonConfig& config) {
                                    prefix + "key-file=" + config.tls.key_path.string()});
   }
   FF_RETURN_IF_ERROR(RecordDirectoryIdentity(config));
-  RaiseCpuPriority();
+  // A member that waits for a CPU behind clones lets healthy hosts' leases expire. Best effort.
+  setpriority(PRIO_PROCESS, 0, kEtcdNiceValue);
+  SetOwnSessionNiceValue(kEtcdNiceValue);
   return ExecuteProgram(command);
 }
 

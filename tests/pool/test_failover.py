@@ -1,6 +1,8 @@
 """The control plane while hosts and etcd members fail."""
 
+import contextlib
 import errno
+from pathlib import Path
 
 import pytest
 from local_pool import wait_until
@@ -52,6 +54,21 @@ def test_fenced_attempt_cannot_commit_when_its_host_returns(create_pool):
     wait_until(lambda: "attempt=1 ended" in pool.read_daemon_log(paused_host))
     assert fork.call_clone(1, "commit 0 second") == (0, "")
     assert fork.call_parent("read 1") == (6, "second")
+
+
+def test_cpu_priority_is_raised_for_etcd_and_only_during_a_start(create_pool):
+    def read_session_nice_value(pid):
+        return int(Path(f"/proc/{pid}/autogroup").read_text().split()[-1])
+
+    pool = create_pool(2)
+    assert read_session_nice_value(pool.get_daemon_pid("store0")) == -20
+    assert ScriptedFork(pool, 1).status == 1
+    pids = [pool.get_daemon_pid("host0"), pool.get_daemon_pid("host1")]
+    for children_path in Path(f"/proc/{pids[1]}/task").glob("*/children"):
+        with contextlib.suppress(OSError):  # The thread has ended.
+            pids += children_path.read_text().split()
+    assert len(pids) > 2
+    wait_until(lambda: not any(map(read_session_nice_value, pids)))
 
 
 def test_clone_survives_the_expiry_of_every_lease(create_pool):
