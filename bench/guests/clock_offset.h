@@ -37,7 +37,7 @@ inline ClockOffset MeasureClockOffset(ff_cluster* cluster) {
 
 // Parent. Answers MeasureClockOffset until every clone is final.
 inline void ServeClock(ff_cluster* cluster) {
-  constexpr int kPollIntervalMs = 20;
+  constexpr int kPollIntervalMs = 200;
   do {
     uint32_t clone_id = 0;
     while (ff_receive_message(cluster, &clone_id, nullptr, 0, kPollIntervalMs) == 0) {

@@ -72,7 +72,7 @@ absl::Status DiskAudit::AdoptLedger(const std::vector<ReplicaEntry>& entries) {
   const std::string previous_pool_id = directory_.ReadPoolId();
   if (previous_pool_id == pool_id) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const auto fork_ids,
-                      ListOrphanForks(/*min_age=*/std::chrono::seconds::min()));
+                      ListOrphanForks());
   for (const std::string& fork_id : fork_ids) {
     spdlog::warn("fork_id={} is not in this pool's ledger; quarantining its files", fork_id);
     FF_RETURN_IF_ERROR(directory_.QuarantineFork(fork_id));
@@ -85,12 +85,10 @@ absl::Status DiskAudit::AdoptLedger(const std::vector<ReplicaEntry>& entries) {
   return directory_.WritePoolId(pool_id);
 }
 
-absl::StatusOr<std::vector<std::string>> DiskAudit::ListOrphanForks(
-    std::chrono::seconds min_age) const {
+// A fork's record is written before any of its files, so a directory of any age can be an orphan.
+absl::StatusOr<std::vector<std::string>> DiskAudit::ListOrphanForks() const {
   std::vector<std::string> fork_ids;
-  for (const DataDirectory::Entry& fork : directory_.ListForks()) {
-    if (fork.age >= min_age) fork_ids.push_back(fork.name);
-  }
+  for (const DataDirectory::Entry& fork : directory_.ListForks()) fork_ids.push_back(fork.name);
   FF_ASSIGN_OR_RETURN(const auto existing_ids,
                       ForkCatalog(context_.etcd).FindExistingForks(fork_ids, GetEtcdDeadline()));
   std::erase_if(fork_ids, [&](const std::string& id) { return existing_ids.contains(id); });
@@ -114,7 +112,7 @@ std::vector<DiskAudit::UnlistedReplica> DiskAudit::ListUnlistedReplicas(
 }
 
 absl::Status DiskAudit::DeleteOrphanForks() {
-  FF_ASSIGN_OR_RETURN(const auto fork_ids, ListOrphanForks(kMinOrphanAge));
+  FF_ASSIGN_OR_RETURN(const auto fork_ids, ListOrphanForks());
   absl::Status status;
   for (const std::string& fork_id : fork_ids) status.Update(directory_.DeleteFork(fork_id));
   return status;

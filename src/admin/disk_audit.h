@@ -14,7 +14,7 @@ namespace flockfork {
 // and deletes the files that no record refers to.
 class DiskAudit {
  public:
-  // Younger files are kept, because a file is written before the record that refers to it.
+  // Younger replicas are kept, because a replica is written before the record that refers to it.
   static constexpr std::chrono::seconds kMinOrphanAge = 120s;
   // Each pass verifies the checksums of one in this many replicas: each about once a day.
   static constexpr uint64_t kPassesPerScrub = 288;
@@ -33,7 +33,7 @@ class DiskAudit {
   };
 
   absl::Status AdoptLedger(const std::vector<ReplicaEntry>& entries);
-  absl::StatusOr<std::vector<std::string>> ListOrphanForks(std::chrono::seconds min_age) const;
+  absl::StatusOr<std::vector<std::string>> ListOrphanForks() const;
   std::vector<UnlistedReplica> ListUnlistedReplicas(const std::vector<ReplicaEntry>& entries) const;
   absl::Status DeleteOrphanForks();
   absl::Status DeleteOrphanReplicas(const std::vector<ReplicaEntry>& entries);

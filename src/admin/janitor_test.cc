@@ -163,7 +163,6 @@ TEST_F(JanitorTest, AuditDeletesOnlyFilesThatNoRecordCanReferTo) {
   EXPECT_TRUE(fs::exists(GetReplicaPath(1, committed)));
 
   ASSERT_OK(catalog_.DeleteFork(ReadFork(), GetTestDeadline()));
-  AgeFiles(1);
   ASSERT_OK(AuditDisk(1));
   EXPECT_TRUE(fs::is_empty(GetDataPath(1) / "forks"));
 }

@@ -8,9 +8,9 @@
 #include "base/procfs.h"
 #include "base/status.h"
 #include "cluster/fork_grant.h"
+#include "cluster/start_priority.h"
 #include "metrics/metrics.h"
 #include "store/fork_store.h"
-#include "cluster/start_priority.h"
 
 namespace flockfork {
 namespace {
@@ -23,6 +23,7 @@ constexpr Duration kReturnFromForkDuration = 10ms;
 
 absl::StatusOr<std::shared_ptr<CloneAttempt>> CloneAttempt::CreateShell(
     const ClusterContext& context, const std::string& fork_id) {
+  auto boost = std::make_unique<SessionPriorityBoost>(kCloneHostNiceValue);
   FF_ASSIGN_OR_RETURN(
       auto log, CloneLog::Create(context.data_directory, fork_id, context.config.max_log_bytes));
   FF_ASSIGN_OR_RETURN(auto process, CloneProcess::CreateShell());

@@ -30,6 +30,10 @@ CloneRecruiter::CloneRecruiter(const ClusterContext& context, RecruitmentRequest
 
 CloneRecruiter::~CloneRecruiter() { CancelReservations(); }
 
+absl::Status CloneRecruiter::ListCandidates() {
+  return has_candidate_list_ ? absl::OkStatus() : RefillCandidates();
+}
+
 absl::Status CloneRecruiter::ReserveHosts() { return AdvanceTo(Stage::kReserved); }
 
 absl::StatusOr<std::vector<proto::HostReference>> CloneRecruiter::RestoreClones(
@@ -58,7 +62,7 @@ void CloneRecruiter::KeepReservation(const proto::HostReference& host) {
 }
 
 absl::Status CloneRecruiter::AdvanceTo(Stage goal) {
-  if (!has_candidate_list_) FF_RETURN_IF_ERROR(RefillCandidates());
+  FF_RETURN_IF_ERROR(ListCandidates());
   // Near the deadline, fewer clones are better than a commit that has no time left.
   const TimePoint settle_time =
       Clock::now() + std::min<Duration>((request_.deadline - Clock::now()) / 2, 1s);
@@ -114,7 +118,9 @@ bool CloneRecruiter::IsSlow(const Reservation& reservation, TimePoint now) const
   const std::vector<Duration>& durations = is_reserving ? reserve_durations_ : restore_durations_;
   const size_t median_index = (request_.clone_count - 1) / 2;
   if (durations.size() > median_index) {
-    return now - reservation.call_start_time > 3 * durations[median_index] + 50ms;
+    const Duration median = durations[median_index];
+    return now - reservation.call_start_time >
+           median + std::min<Duration>(2 * median + 50ms, 500ms);
   }
   return now - std::max(reservation.call_start_time, last_answer_time_) >
          (is_reserving ? 400ms + request_.clone_count * 5ms : 2000ms);

@@ -35,6 +35,9 @@ class CloneRecruiter {
   // Cancels every reservation that is not kept.
   ~CloneRecruiter();
 
+  // Ranks the hosts and starts connecting to them. The steps below include it if necessary.
+  absl::Status ListCandidates();
+
   // Optional first step, which needs no descriptor and so can overlap the capture. Both steps fail
   // with ResourceExhausted and the hosts' reasons, or with DeadlineExceeded.
   absl::Status ReserveHosts();

@@ -152,6 +152,8 @@ absl::Status ForkLaunch::ReserveHosts(const std::function<bool()>& is_cancelled)
                                                  .excluded_hosts = {context_.this_host.name()}},
                                    .deadline = deadline_,
                                    .is_cancelled = is_cancelled});
+  FF_RETURN_IF_ERROR(recruiter_->ListCandidates());
+  NoteStep("placed");
   return recruiter_->ReserveHosts();
 }
 

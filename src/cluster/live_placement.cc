@@ -8,6 +8,8 @@ namespace flockfork {
 
 absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
                                            const PlacementRequest& request, TimePoint deadline) {
+  // Starts the read of the host list, which then overlaps the next one.
+  const HostDirectory::Subscription subscription = context.hosts.Subscribe([] {});
   FF_ASSIGN_OR_RETURN(const auto clone_counts, context.forks.CountClonesPerHost(deadline));
   FF_ASSIGN_OR_RETURN(const auto live_hosts, context.hosts.GetLiveHosts(deadline));
   return RankHosts(live_hosts, clone_counts, request);

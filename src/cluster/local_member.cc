@@ -12,9 +12,14 @@
 namespace flockfork {
 namespace {
 
-bool AreAllClonesFinal(const ForkState& state) {
-  return state.CountClones(proto::MemberRecord::RUNNING) == 0;
+std::optional<uint32_t> FindRunningClone(const ForkState& state) {
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    if (!IsFinal(state.members[clone_id])) return clone_id;
+  }
+  return std::nullopt;
 }
+
+bool AreAllClonesFinal(const ForkState& state) { return !FindRunningClone(state); }
 
 }  // namespace
 
@@ -212,8 +217,16 @@ absl::StatusOr<size_t> LocalMember::JoinClones(const WaitLimit& limit) {
   if (state.ok()) return (*state)->CountClones(proto::MemberRecord::SUCCEEDED);
   if (!absl::IsDeadlineExceeded(state.status())) return state.status();
 
-  // The view lags behind the store, which matters to a caller with a short timeout.
-  const auto fresh = context_.forks.ReadFork(identity_.fork_id, Clock::now() + 100ms);
+  // The view lags behind the store, which matters to a caller with a short timeout. Such a caller
+  // may poll, so the whole fork is read only if one small read does not settle the answer.
+  const TimePoint deadline = Clock::now() + 100ms;
+  if (const auto clone_id = FindRunningClone(*view_->GetState())) {
+    const auto one = context_.forks.ReadMember(identity_.fork_id, *clone_id, deadline);
+    if (!one.ok() || !IsFinal(one->members[*clone_id])) {
+      return AddContext(state.status(), "clones are still running");
+    }
+  }
+  const auto fresh = context_.forks.ReadFork(identity_.fork_id, deadline + 100ms);
   if (!fresh.ok() || !AreAllClonesFinal(*fresh)) {
     return AddContext(state.status(), "clones are still running");
   }

@@ -36,7 +36,6 @@ Messenger::Messenger(ChannelPool& channels, MemberIdentity identity, std::shared
 absl::Status Messenger::SendMessage(uint32_t destination_id, std::string data,
                                     const WaitLimit& limit) {
   FF_RETURN_IF_ERROR(identity_.CheckMemberId(destination_id));
-  view_->RequestWatch();
   Destination& destination = destinations_[destination_id];
   const std::lock_guard lock(destination.mutex);
 
@@ -87,7 +86,9 @@ absl::Status Messenger::SendMessage(uint32_t destination_id, std::string data,
       }
     }
     FF_RETURN_IF_ERROR(limit.CheckLimit());
-    if (!absl::IsResourceExhausted(status)) std::this_thread::sleep_for(retry_delay);
+    if (absl::IsResourceExhausted(status)) continue;
+    view_->RequestWatch();  // The recipient may have ended or moved.
+    std::this_thread::sleep_for(retry_delay);
   }
 }
 
@@ -130,7 +131,6 @@ absl::Status Messenger::ReceiveMessage(const WaitLimit& limit,
 absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& request) {
   const uint32_t source_id = request.source().member_id();
   FF_RETURN_IF_ERROR(identity_.CheckMemberId(source_id));
-  view_->RequestWatch();  // To drop the message if its attempt is superseded.
   Message message{source_id, request.source().attempt(), request.sequence_number(), request.data()};
   std::unique_lock lock(mailbox_mutex_);
   const bool is_accepted =
