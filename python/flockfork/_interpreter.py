@@ -44,9 +44,8 @@ def _find_base_ranges() -> list[range]:
             if permissions == b"rw-p" and len(addresses) <= remaining_arena_bytes:
                 remaining_arena_bytes -= len(addresses)
                 ranges.append(addresses)
-        elif name == interpreter_name or b"/_ctypes." in name or b"/libffi" in name:
-            if permissions != b"r--p":  # Large, and rarely read.
-                ranges.append(addresses)
+        elif name == interpreter_name and permissions != b"r--p":  # Constants are rarely read.
+            ranges.append(addresses)
     return ranges
 
 

@@ -210,9 +210,9 @@ int RunCheckpointAgent(int connection_fd, AgentRole* role) {
     *role = AgentRole::kParent;
     return ServeCapture(connection_fd, jump_buffer);
   }
-  *role = AgentRole::kClone;
   const char report = agent_protocol::kCloneStarted;  // On the stack, which saves a page.
   const int64_t result = InvokeSyscall(SYS_sendto, connection_fd, &report, 1, MSG_NOSIGNAL);
+  *role = AgentRole::kClone;  // After the report, because it can lie outside the resume pages.
   return result < 0 ? static_cast<int>(result) : 0;
 }
 

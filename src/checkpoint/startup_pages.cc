@@ -14,7 +14,8 @@ namespace {
 constexpr uint64_t kMaxWholeMappingBytes = uint64_t{256} << 10;
 constexpr uint64_t kStackBytesBelow = 8192;  // For the calls that ff_fork makes next.
 constexpr uint64_t kScannedBytes = 8192;
-constexpr size_t kMaxPointerPageCount = 128;
+constexpr size_t kMaxPointerPageCount = 192;
+constexpr size_t kMaxCallerFileCount = 5;
 
 class StartupPredictor {
  public:
@@ -30,16 +31,29 @@ class StartupPredictor {
   // Adds the pages to which the words at `address` point: return addresses and live objects in a
   // stack, and imported functions in a global offset table.
   void AddPointerTargets(uint64_t address) {
-    const GuestMapping* mapping = FindMapping(mappings_, address);
-    if (mapping == nullptr) return;
-    std::vector<uint64_t> words(std::min(kScannedBytes, mapping->range.GetEnd() - address) / 8);
-    if (!memory_.ReadBytes(address, std::as_writable_bytes(std::span(words))).ok()) return;
-    for (const uint64_t word : words) {
+    for (const uint64_t word : ReadWords(address)) {
       if (pointer_pages_.size() < kMaxPointerPageCount && FindMapping(mappings_, word) != nullptr &&
           pointer_pages_.insert(word / kPageSize).second) {
         AddPages(word, 64);
       }
     }
+  }
+
+  // Returns the first files with code at `code_address` or at an address in the stack. They hold
+  // the functions to which ff_fork returns.
+  absl::flat_hash_set<const SourceFile*> FindCallerFiles(uint64_t code_address,
+                                                         uint64_t stack_address) {
+    std::vector<uint64_t> addresses = ReadWords(stack_address);
+    addresses.insert(addresses.begin(), code_address);
+    absl::flat_hash_set<const SourceFile*> files;
+    for (const uint64_t address : addresses) {
+      const GuestMapping* mapping = FindMapping(mappings_, address);
+      if (mapping != nullptr && mapping->file != nullptr &&
+          (mapping->protection & PROT_EXEC) != 0 && files.size() < kMaxCallerFileCount) {
+        files.insert(mapping->file.get());
+      }
+    }
+    return files;
   }
 
   // Adds the small mappings of the files that satisfy `is_selected`, and the .bss after them.
@@ -62,6 +76,14 @@ class StartupPredictor {
   RangeSet GetRanges() const { return RangeSet(ranges_); }
 
  private:
+  std::vector<uint64_t> ReadWords(uint64_t address) {
+    const GuestMapping* mapping = FindMapping(mappings_, address);
+    if (mapping == nullptr) return {};
+    std::vector<uint64_t> words(std::min(kScannedBytes, mapping->range.GetEnd() - address) / 8);
+    if (!memory_.ReadBytes(address, std::as_writable_bytes(std::span(words))).ok()) return {};
+    return words;
+  }
+
   std::span<const GuestMapping> mappings_;
   ByteSource& memory_;
   std::vector<AddressRange> ranges_;
@@ -114,19 +136,18 @@ RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
     for (const uint64_t address : thread.futex_page_addresses()) predictor.AddPages(address, 1);
     if (thread.tid() != descriptor.calling_tid()) continue;
 
-    const GuestMapping* agent = FindMapping(mappings, registers.rip);
+    const uint64_t stack_address = RoundDown(registers.rsp, sizeof(uint64_t));
+    predictor.AddPages(stack_address - kStackBytesBelow, kStackBytesBelow);
+    predictor.AddPages(stack_address, kScannedBytes);
+    predictor.AddPointerTargets(stack_address);
+    const auto caller_files = predictor.FindCallerFiles(registers.rip, stack_address);
     predictor.AddProgramFiles(
         [&](const GuestMapping& mapping) {
-          return agent != nullptr && mapping.file == agent->file;
+          return caller_files.contains(mapping.file.get()) ||
+                 mapping.name == descriptor.executable_path();
         },
         /*scans_data=*/true);
-    predictor.AddPages(registers.rsp - kStackBytesBelow, kStackBytesBelow);
-    predictor.AddPages(registers.rsp, kScannedBytes);
-    predictor.AddPointerTargets(RoundDown(registers.rsp, sizeof(uint64_t)));
   }
-  predictor.AddProgramFiles(
-      [&](const GuestMapping& mapping) { return mapping.name == descriptor.executable_path(); },
-      /*scans_data=*/true);
   // A program's first call of a function runs the dynamic linker, which reads symbol tables.
   predictor.AddProgramFiles(
       [](const GuestMapping& mapping) {

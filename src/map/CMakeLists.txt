@@ -18,7 +18,8 @@ add_library(flockfork_map MODULE
   shim/parent_channel.cc shim/parent_relay.cc shim/program_profile.cc shim/shim.cc
   shim/slice_feeder.cc)
 target_link_libraries(flockfork_map PRIVATE ff_map_common flockfork)
-target_link_options(flockfork_map PRIVATE
+# Lazy binding would make each clone fetch the symbol tables of all libraries.
+target_link_options(flockfork_map PRIVATE LINKER:-z,now
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/shim/exports.map LINKER:--no-undefined)
 flockfork_install_target(flockfork_map)
 
