@@ -38,6 +38,26 @@ Wrong guesses:
 In the last design 126 of the 1,800 runs ended with the explicit failure, which restarts the clone. It
 needs threads that remap inherited, still unfetched memory at the same instant.
 
+## A wrong page with one thread
+
+A differential fuzzer, with the parent as its oracle, found zeros in a single-threaded clone. A range moved
+away and back, its mapping merged with its neighbour again, and the next move took both before the layers
+had been merged. The event applied to the oldest layer alone, and the merge dropped the rest. The same
+cause failed about 10% of the fuzzer's programs as ambiguous.
+
+- An event now applies to the oldest layer at each address.
+- That is wrong if the event is late and the address was unreported growth of its mapping, into whose
+  hole another thread has moved. The earlier rule had this flaw too, for an event entirely within such
+  growth. The merge now probes each range that an event took from a newer layer. If something unknown is
+  mapped there, it is either new growth or the region itself, and the attempt fails.
+- That probe would fail correct programs that move a block twice and then grow another into its hole.
+  Events of one thread are ordered, so a clone with one thread before and after a read skips the layers.
+  A descendant's PID is unknown, so there all descendants must have one thread.
+
+The fuzzer also showed that `mremap` growth of a restored file mapping read zeros where the parent reads
+the file. The image has only the mapped part, so such an access now fails the attempt. It is recognised
+by the preceding region and a probe that both lie in one mapping; an `mprotect` between them hides it.
+
 ## Not built
 
 - Map inherited memory from `/dev/zero`, so that `/proc/PID/maps` shows a file offset that survives

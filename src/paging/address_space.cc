@@ -35,22 +35,32 @@ AddressSpace::AddressSpace(UniqueFd userfaultfd, const AddressSpace& parent)
       faulted_blocks_(image_.GetAllPages().page_count),
       pending_faults_(counters_) {}
 
-absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages() {
+absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
+    absl::FunctionRef<bool()> has_one_thread) {
   std::array<uffd_msg, 64> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const absl::MutexLock lock(&mutex_);
+  // A thread cannot exit before its event has been read, so both sides of the read are checked.
+  const bool has_event = userfaultfd_.ProbePage(kProbeAddress) == Outcome::kBusy;
+  bool is_ordered = has_event && tracker_.IsSettled() && has_one_thread();
   FF_ASSIGN_OR_RETURN(const std::span<uffd_msg> batch, userfaultfd_.ReadMessages(buffer));
+  is_ordered = is_ordered && has_one_thread();
   Messages messages;
   for (const uffd_msg& message : batch) {
-    for (const Region& region : ApplyMessage(message, messages)) {
-      if (!HasMissingPages(region)) continue;
-      is_tracking_lost_ = true;
-      messages.tracking_status = absl::AbortedError(absl::StrFormat(
-          "threads remapped address %#x at the same time, before its pages had arrived, and the "
-          "kernel did not report in which order",
-          region.range.address));
-    }
+    messages.tracking_status.Update(CheckAmbiguousRegions(ApplyMessage(message, messages)));
+    if (is_ordered) tracker_.MergeLayers();
   }
   return messages;
+}
+
+absl::Status AddressSpace::CheckAmbiguousRegions(const std::vector<Region>& regions) {
+  const auto region = std::ranges::find_if(
+      regions, [&](const Region& candidate) { return HasMissingPages(candidate); });
+  if (region == regions.end()) return absl::OkStatus();
+  is_tracking_lost_ = true;
+  return absl::AbortedError(absl::StrFormat(
+      "threads remapped address %#x at the same time, before its pages had arrived, and the "
+      "kernel did not report in which order",
+      region->range.address));
 }
 
 // Returns the regions whose address has become ambiguous.
@@ -90,15 +100,17 @@ bool AddressSpace::HasMissingPages(const Region& region) const {
          installed_pages_.Count(region.GetPages()) < image_.CountDataPages(region.GetPages());
 }
 
-bool AddressSpace::TrySettle() {
+absl::StatusOr<bool> AddressSpace::TrySettle() {
   if (const absl::ReaderMutexLock lock(&mutex_); tracker_.IsSettled()) return true;
   const absl::MutexLock lock(&mutex_);
   if (userfaultfd_.ProbePage(kProbeAddress) == Outcome::kBusy) return false;
-  tracker_.Settle([&](uint64_t address) -> std::optional<bool> {
-    const Outcome outcome = userfaultfd_.ProbePage(address);
-    if (outcome == Outcome::kBusy) return std::nullopt;
-    return outcome != Outcome::kNotRegistered;
-  });
+  const std::vector<Region> ambiguous_regions =
+      tracker_.Settle([&](uint64_t address) -> std::optional<bool> {
+        const Outcome outcome = userfaultfd_.ProbePage(address);
+        if (outcome == Outcome::kBusy) return std::nullopt;
+        return outcome != Outcome::kNotRegistered;
+      });
+  FF_RETURN_IF_ERROR(CheckAmbiguousRegions(ambiguous_regions));
   return tracker_.IsSettled();
 }
 
@@ -117,6 +129,8 @@ AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {
     outcome = FillGrowth(MakeRange(address, block_address + kHugePageSize));
   } else if (address < region->range.address) {
     outcome = FillGrowth(MakeRange(address, region->range.address));
+  } else if (region->kind == Region::Kind::kFileGrowth) {
+    outcome = Outcome::kFileGrowth;
   } else if (!region->HasImagePages()) {
     outcome = Fill(region->range, nullptr);
   } else {
@@ -156,14 +170,16 @@ void AddressSpace::Wipe(AddressRange range) {
   tracker_.Wipe(range);
 }
 
-void AddressSpace::WipeUnmappedParts(std::span<const AddressRange> mappings) {
+void AddressSpace::RemoveUnmappedParts(std::span<const AddressRange> mappings) {
   std::set<uint64_t> bounds;
   for (const AddressRange mapping : mappings) bounds.insert({mapping.address, mapping.GetEnd()});
+  const absl::MutexLock lock(&mutex_);
   // Between two adjacent bounds a region is omitted either entirely or not at all.
   for (uint64_t start = 0; const uint64_t end : bounds) {
-    for (const Region& region : FindImageRegions(MakeRange(std::exchange(start, end), end))) {
+    for (const Region& region :
+         tracker_.FindInAllLayers(MakeRange(std::exchange(start, end), end))) {
       if (userfaultfd_.ProbePage(region.range.address) == Outcome::kNotRegistered) {
-        Wipe(region.range);
+        tracker_.Remove(region.range);
       }
     }
   }
@@ -200,6 +216,13 @@ AddressSpace::Outcome AddressSpace::FillZeroRecords(const Region& region) {
 
 // Fills the start of `range`, which is outside every region.
 AddressSpace::Outcome AddressSpace::FillGrowth(AddressRange range) {
+  if (const auto region = tracker_.GetRegions().FindPreceding(range.address);
+      region && region->IsInFileMapping()) {
+    const Outcome outcome = userfaultfd_.ProbeMapping(
+        MakeRange(region->range.GetEnd() - kPageSize, range.address + kPageSize));
+    if (outcome != Outcome::kNotRegistered)
+      return outcome == Outcome::kDone ? Outcome::kFileGrowth : outcome;
+  }
   const auto [outcome, done_bytes] = userfaultfd_.FillAnonymousZeros(range);
   pending_faults_.Complete({range.address, done_bytes}, Clock::now());
   return outcome;

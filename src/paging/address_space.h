@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 #include <absl/synchronization/mutex.h>
 
@@ -42,12 +43,12 @@ class AddressSpace {
 
   AddressSpace(UniqueFd userfaultfd, const ImageIndex& image, PagingCounters& counters);
 
-  // Reads and applies a batch of messages.
-  absl::StatusOr<Messages> ReadMessages();
+  // Reads and applies a batch of messages. The events of a single thread are never ambiguous.
+  absl::StatusOr<Messages> ReadMessages(absl::FunctionRef<bool()> has_one_thread);
 
   // Returns false while moves await reconciliation, which needs a moment without outstanding
-  // events. Until then the other methods return kBusy.
-  bool TrySettle();
+  // events. Until then the other methods return kBusy. After an error the process must be killed.
+  absl::StatusOr<bool> TrySettle();
 
   // Answers a fault on a zero page, or returns the image page that belongs at `address`.
   FaultResolution ResolveFault(uint64_t address);
@@ -62,9 +63,9 @@ class AddressSpace {
 
   void Wipe(AddressRange range);
 
-  // Forgets the image pages that fork(2) has omitted from this child, which has not run yet.
+  // Forgets the regions that fork(2) has omitted from this child, which has not run yet.
   // `mappings` must include the parent's MADV_DONTFORK mappings. Others do no harm.
-  void WipeUnmappedParts(std::span<const AddressRange> mappings);
+  void RemoveUnmappedParts(std::span<const AddressRange> mappings);
 
   // Returns the address of `pages` if they are mapped contiguously.
   std::optional<uint64_t> FindAddress(PageRange pages) const;
@@ -87,6 +88,7 @@ class AddressSpace {
   // These require `mutex_`.
   bool CanFill() const { return tracker_.IsSettled() && !is_tracking_lost_; }
   std::vector<Region> ApplyMessage(const uffd_msg& message, Messages& messages);
+  absl::Status CheckAmbiguousRegions(const std::vector<Region>& regions);
   bool HasMissingPages(const Region& region) const;
   Outcome FillZeroRecords(const Region& region);
   Outcome FillGrowth(AddressRange range);

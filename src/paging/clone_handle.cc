@@ -2,8 +2,11 @@
 
 #include <absl/strings/str_cat.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+
+#include <algorithm>
 
 #include "base/pidfd.h"
 #include "base/procfs.h"
@@ -54,34 +57,41 @@ int CloneHandle::CollapseBlock(uint64_t address) const {
   return syscall(SYS_process_madvise, pidfd_.Get(), &block, 1, kAdviceCollapse, 0) < 0 ? errno : 0;
 }
 
-absl::StatusOr<CloneHandle::ForkAdvice> CloneHandle::ReadCloneAdvice() const {
+absl::StatusOr<CloneHandle::ForkAdvice> CloneHandle::ReadForkAdvice(Processes processes) const {
+  FF_ASSIGN_OR_RETURN(const std::vector<std::string> paths, ListProcessPaths(processes));
   ForkAdvice advice;
-  FF_RETURN_IF_ERROR(AppendAdvice(inner_pid_, advice));
+  for (const std::string& path : paths) {
+    FF_ASSIGN_OR_RETURN(const std::vector<ProcMapping> mappings, ReadProcessSmaps(path));
+    for (const ProcMapping& mapping : mappings) {
+      if (!mapping.HasFlag("um")) continue;
+      if (mapping.HasFlag("wf")) advice.wiped_ranges.push_back(mapping.range);
+      if (mapping.HasFlag("dc")) advice.omitted_ranges.push_back(mapping.range);
+    }
+  }
   return advice;
 }
 
-absl::StatusOr<CloneHandle::ForkAdvice> CloneHandle::ReadDescendantAdvice() const {
-  FF_ASSIGN_OR_RETURN(const std::vector<int> pids, ListProcDirectory(getpid(), GetProcPath()));
-  ForkAdvice advice;
+bool CloneHandle::AreSingleThreaded(Processes processes) const {
+  const auto paths = ListProcessPaths(processes);
+  return paths.ok() && std::ranges::all_of(*paths, [](const std::string& path) {
+           // The directory has two links of its own, and one for each thread.
+           struct stat attributes {};
+           if (stat(absl::StrCat("/proc/self/", path, "/task").c_str(), &attributes) != 0)
+             return errno == ENOENT;
+           return attributes.st_nlink <= 3;
+         });
+}
+
+absl::StatusOr<std::vector<std::string>> CloneHandle::ListProcessPaths(Processes processes) const {
+  const std::string proc_path = absl::StrCat("fd/", proc_directory_.Get());
+  if (processes == Processes::kClone) return std::vector{absl::StrCat(proc_path, "/", inner_pid_)};
+  FF_ASSIGN_OR_RETURN(const std::vector<int> pids, ListProcDirectory(getpid(), proc_path));
+  std::vector<std::string> paths;
   for (const int pid : pids) {
     // Entries that are not processes are listed as 0.
-    if (pid != 0 && pid != inner_pid_) FF_RETURN_IF_ERROR(AppendAdvice(pid, advice));
+    if (pid != 0 && pid != inner_pid_) paths.push_back(absl::StrCat(proc_path, "/", pid));
   }
-  return advice;
-}
-
-// Relative to /proc/self.
-std::string CloneHandle::GetProcPath() const { return absl::StrCat("fd/", proc_directory_.Get()); }
-
-absl::Status CloneHandle::AppendAdvice(int inner_pid, ForkAdvice& advice) const {
-  FF_ASSIGN_OR_RETURN(const std::vector<ProcMapping> mappings,
-                      ReadProcessSmaps(absl::StrCat(GetProcPath(), "/", inner_pid)));
-  for (const ProcMapping& mapping : mappings) {
-    if (!mapping.HasFlag("um")) continue;
-    if (mapping.HasFlag("wf")) advice.wiped_ranges.push_back(mapping.range);
-    if (mapping.HasFlag("dc")) advice.omitted_ranges.push_back(mapping.range);
-  }
-  return absl::OkStatus();
+  return paths;
 }
 
 }  // namespace flockfork

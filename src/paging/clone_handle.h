@@ -16,6 +16,9 @@ namespace flockfork {
 // Access from outside to a clone's processes. Thread-safe.
 class CloneHandle {
  public:
+  // The clone's first process, or all other processes of its PID namespace.
+  enum class Processes { kClone, kDescendants };
+
   // The registered mappings that fork(2) does not copy. userfaultfd reports neither advice.
   struct ForkAdvice {
     std::vector<AddressRange> wiped_ranges;    // MADV_WIPEONFORK
@@ -34,15 +37,15 @@ class CloneHandle {
   // Applies MADV_COLLAPSE to the 2 MiB at `address`. Returns 0 or an errno value.
   int CollapseBlock(uint64_t address) const;
 
-  // Returns the advice of the clone's first process, or of all its other processes together.
-  absl::StatusOr<ForkAdvice> ReadCloneAdvice() const;
-  absl::StatusOr<ForkAdvice> ReadDescendantAdvice() const;
+  absl::StatusOr<ForkAdvice> ReadForkAdvice(Processes processes) const;
+  // Returns false if that is unknown.
+  bool AreSingleThreaded(Processes processes) const;
 
  private:
   CloneHandle() = default;
 
-  std::string GetProcPath() const;
-  absl::Status AppendAdvice(int inner_pid, ForkAdvice& advice) const;
+  // Returns their directories, relative to /proc/self.
+  absl::StatusOr<std::vector<std::string>> ListProcessPaths(Processes processes) const;
 
   UniqueFd pidfd_;
   UniqueFd memory_fd_;

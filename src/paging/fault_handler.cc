@@ -21,6 +21,23 @@ constexpr Duration kMaxDeliveryDelay = 100ms;
 constexpr Duration kFaultRetryInterval = 50ms;
 constexpr Duration kIdleTimerInterval = 250ms;
 
+absl::Status CheckFaultOutcome(Userfaultfd::Outcome outcome, uint64_t address) {
+  if (outcome == Userfaultfd::Outcome::kFileGrowth) {
+    return absl::UnimplementedError(absl::StrFormat(
+        "mremap(2) extended a file mapping to address %#x, and the image lacks those bytes; map "
+        "the whole file before ff_fork",
+        address));
+  }
+  if (outcome != Userfaultfd::Outcome::kFailed) return absl::OkStatus();
+  if (errno == EFAULT) {
+    return absl::UnimplementedError(absl::StrFormat(
+        "mremap(2) exposed unfetched shared memory at address %#x; keep a descriptor of the "
+        "memory open across ff_fork",
+        address));
+  }
+  return absl::InternalError(MakeErrnoError("cannot fill address %#x", address).message());
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<FaultHandler>> FaultHandler::Create(Dependencies dependencies,
@@ -126,23 +143,15 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
     }
     Duration timeout = kIdleTimerInterval;
     for (const auto& address_space : GetAddressSpaces()) {
-      if (!address_space->TrySettle()) timeout = kBusyRetryInterval;
+      FF_ASSIGN_OR_RETURN(const bool is_settled, address_space->TrySettle());
+      if (!is_settled) timeout = kBusyRetryInterval;
       if (!address_space->GetPendingFaults().IsEmpty()) {
         timeout = std::min(timeout, kFaultRetryInterval);
       }
     }
     for (Fault& fault : std::exchange(unhandled_faults_, {})) {
       const Outcome outcome = HandleFault(*fault.address_space, fault.address);
-      if (outcome == Outcome::kFailed && errno == EFAULT) {
-        return absl::UnimplementedError(absl::StrFormat(
-            "mremap(2) exposed unfetched shared memory at address %#x; keep a descriptor of the "
-            "memory open across ff_fork",
-            fault.address));
-      }
-      if (outcome == Outcome::kFailed) {
-        return absl::InternalError(
-            MakeErrnoError("cannot fill address %#x", fault.address).message());
-      }
+      FF_RETURN_IF_ERROR(CheckFaultOutcome(outcome, fault.address));
       if (outcome != Outcome::kBusy) continue;
       unhandled_faults_.push_back(std::move(fault));
       timeout = kBusyRetryInterval;
@@ -172,7 +181,11 @@ absl::Status FaultHandler::WaitAndReadMessages(Duration timeout) {
 }
 
 absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& address_space) {
-  FF_ASSIGN_OR_RETURN(const AddressSpace::Messages messages, address_space->ReadMessages());
+  const auto has_one_thread = [&] {
+    return clone_.AreSingleThreaded(GetProcesses(*address_space));
+  };
+  FF_ASSIGN_OR_RETURN(const AddressSpace::Messages messages,
+                      address_space->ReadMessages(has_one_thread));
   for (const uint64_t address : messages.fault_addresses) {
     unhandled_faults_.push_back({address_space, address});
   }
@@ -199,14 +212,18 @@ absl::Status FaultHandler::AddChildren(const AddressSpace& parent, const Address
   return absl::OkStatus();
 }
 
-// A fork event does not name its process, so for a descendant the advice of all is considered.
+// A fork event does not name its process, so an address space may be that of any descendant.
+CloneHandle::Processes FaultHandler::GetProcesses(const AddressSpace& address_space) const {
+  return &address_space == clone_space_.get() ? CloneHandle::Processes::kClone
+                                              : CloneHandle::Processes::kDescendants;
+}
+
 absl::Status FaultHandler::ApplyForkAdvice(const AddressSpace& parent,
                                            const AddressSpaces& children) const {
-  const bool is_clone = &parent == clone_space_.get();
   FF_ASSIGN_OR_RETURN(const CloneHandle::ForkAdvice advice,
-                      is_clone ? clone_.ReadCloneAdvice() : clone_.ReadDescendantAdvice());
+                      clone_.ReadForkAdvice(GetProcesses(parent)));
   for (const AddressRange range : advice.wiped_ranges) {
-    if (is_clone) {
+    if (&parent == clone_space_.get()) {
       for (const auto& child : children) child->Wipe(range);
     } else if (!parent.FindImageRegions(range).empty()) {
       return absl::UnimplementedError(
@@ -214,7 +231,7 @@ absl::Status FaultHandler::ApplyForkAdvice(const AddressSpace& parent,
           "give that advice in the clone itself");
     }
   }
-  for (const auto& child : children) child->WipeUnmappedParts(advice.omitted_ranges);
+  for (const auto& child : children) child->RemoveUnmappedParts(advice.omitted_ranges);
   return absl::OkStatus();
 }
 

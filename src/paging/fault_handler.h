@@ -73,6 +73,7 @@ class FaultHandler {
   absl::Status WaitAndReadMessages(Duration timeout);
   absl::Status ReadMessages(const std::shared_ptr<AddressSpace>& address_space);
   absl::Status AddChildren(const AddressSpace& parent, const AddressSpaces& children);
+  CloneHandle::Processes GetProcesses(const AddressSpace& address_space) const;
   absl::Status ApplyForkAdvice(const AddressSpace& parent, const AddressSpaces& children) const;
   Outcome HandleFault(AddressSpace& address_space, uint64_t address);
   absl::Status RetryPendingFaults(TimePoint now);

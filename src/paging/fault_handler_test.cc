@@ -197,6 +197,23 @@ TEST_F(FaultHandlerTest, DiscardOfAFileMappingRestoresItsBytes) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
+TEST_F(FaultHandlerTest, AccessToTheGrowthOfAFileMappingFailsTheClone) {
+  image_->GetLayout().mutable_memory_extents(0)->set_is_file_backed(true);
+  for (const int move_count : {0, 1, 2}) {
+    TestFork fork(host_, image_);
+    fork.StartClone([&] {
+      std::byte* memory = RemapPages(GetTestPage(kPageCount - 4), 4, 8, 0);
+      for (int index = 1; index <= move_count; ++index) {
+        memory = RemapPages(memory, 8, 8, MREMAP_MAYMOVE | MREMAP_FIXED, GetTestPage(5000 * index));
+      }
+      FF_CHECK(image_->Matches(memory, {kPageCount - 4, 4}));
+      FF_CHECK(IsZero(memory + 6 * kPageSize, 1));
+    });
+    ASSERT_EQ(fork.GetClone().WaitForExit(), SIGKILL) << "move_count=" << move_count;
+    EXPECT_THAT(std::string(fork.WaitForFailure().message()), HasSubstr("extended a file mapping"));
+  }
+}
+
 TEST_F(FaultHandlerTest, StackGrowthReadsZeros) {
   image_ = std::make_shared<TestImage>(8);  // Well below RLIMIT_STACK.
   TestFork fork(host_, image_);
@@ -258,6 +275,28 @@ TEST_F(FaultHandlerTest, ConcurrentMovesNeverYieldWrongPages) {
     ASSERT_EQ(status, SIGKILL);
     EXPECT_THAT(std::string(fork.WaitForFailure().message()), HasSubstr("in which order"));
   }
+}
+
+TEST_F(FaultHandlerTest, ConsecutiveMovesAndGrowthOfOneThreadAreNeverAmbiguous) {
+  const auto move_and_grow = [&] {
+    constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
+    for (PageIndex page = 0; page < 400; page += 8) {
+      RemapPages(GetTestPage(page + 4), 4, 4, kFlags, GetTestPage(5000));
+      RemapPages(GetTestPage(5000), 4, 4, kFlags, GetTestPage(page + 4));
+      RemapPages(GetTestPage(page + 2), 6, 6, kFlags, GetTestPage(6000 + page));
+      RemapPages(GetTestPage(page), 2, 8, 0);
+    }
+    for (PageIndex page = 0; page < 400; page += 8) {
+      FF_CHECK(image_->Matches(GetTestPage(6000 + page), {page + 2, 6}));
+      FF_CHECK(IsZero(GetTestPage(page + 2), 6));
+    }
+  };
+  TestFork fork(host_, image_);
+  const auto run_in_both = [&] {
+    RunInChild(move_and_grow);
+    move_and_grow();
+  };
+  EXPECT_EQ(fork.RunClone(run_in_both), 0);
 }
 
 TEST_F(FaultHandlerTest, DescendantsReadUnfetchedPages) {

@@ -33,6 +33,10 @@ std::vector<Region> MappingTracker::HandleMove(AddressRange source, uint64_t des
   layer.Assign({.range = {destination_address, source.size_bytes}});
   for (Region region : departure.regions) {
     region.range.address += destination_address - source.address;
+    // The source is one mapping, so what lies between two regions has grown from the first.
+    const uint64_t end = region.range.GetEnd();
+    layer.Assign({{end, destination_address + source.size_bytes - end},
+                  region.IsInFileMapping() ? Region::Kind::kFileGrowth : Region::Kind::kZero});
     layer.Assign(region);
   }
   return ambiguous_regions;
@@ -42,6 +46,10 @@ std::vector<Region> MappingTracker::HandleUnmap(AddressRange range) {
   // Except with MREMAP_DONTUNMAP, an unmap event for its source follows each move.
   for (Departure& departure : departures_) {
     if (departure.range == range && std::exchange(departure.is_unmap_expected, false)) return {};
+  }
+  // With that flag, this event makes room for a new occupant, whose unmap event must be applied.
+  for (Departure& departure : departures_) {
+    if (Overlap(departure.range, range)) departure.is_unmap_expected = false;
   }
   std::vector<Region> ambiguous_regions = FindAmbiguousRegions(range, /*is_move=*/false);
   RemoveOldest(range, /*is_move=*/false);
@@ -70,15 +78,33 @@ void MappingTracker::Wipe(AddressRange range) {
   }
 }
 
-void MappingTracker::Settle(absl::FunctionRef<std::optional<bool>(uint64_t)> is_mapped) {
-  // One munmap can also have covered an old and a moved region.
+void MappingTracker::Remove(AddressRange range) {
+  for (RegionTable& layer : layers_) layer.Extract(range);
+}
+
+std::vector<Region> MappingTracker::Settle(
+    absl::FunctionRef<std::optional<bool>(uint64_t)> is_mapped) {
+  std::vector<Region> ambiguous_regions;
   for (const Departure& departure : departures_) {
+    // One munmap can also have covered an old and a moved region.
     for (const auto& [layer_index, range] : departure.newer_ranges) {
       const std::optional<bool> is_range_mapped = is_mapped(range.address);
-      if (!is_range_mapped.has_value()) return;
+      if (!is_range_mapped.has_value()) return {};
       if (!*is_range_mapped) layers_[layer_index].Extract(range);
     }
+    // Either a mapping has grown into the vacated range, or the region has never left it.
+    for (const Region& region : departure.moved_regions) {
+      if (!FindInAllLayers({region.range.address, kPageSize}).empty()) continue;
+      const std::optional<bool> is_range_mapped = is_mapped(region.range.address);
+      if (!is_range_mapped.has_value()) return {};
+      if (*is_range_mapped) ambiguous_regions.push_back(region);
+    }
   }
+  MergeLayers();
+  return ambiguous_regions;
+}
+
+void MappingTracker::MergeLayers() {
   for (const RegionTable& layer : std::span(layers_).subspan(1)) {
     for (const Region& region : layer.GetAll()) layers_.front().Assign(region);
   }
@@ -93,17 +119,24 @@ std::vector<Region> MappingTracker::FindInAllLayers(AddressRange range) const {
 }
 
 MappingTracker::Departure& MappingTracker::RemoveOldest(AddressRange range, bool is_move) {
-  Departure departure{.range = range, .is_move = is_move};
-  for (RegionTable& layer : layers_) {
-    if (departure.regions.empty()) {
-      departure.regions = layer.Extract(range);
-    } else {
-      for (const Region& region : layer.FindByAddress(range)) {
-        departure.newer_ranges.emplace_back(&layer - layers_.data(), region.range);
+  Departure departure{.range = range, .is_move = is_move, .is_unmap_expected = is_move};
+  for (size_t layer_index = 0; layer_index < layers_.size(); ++layer_index) {
+    RegionTable& layer = layers_[layer_index];
+    RegionTable candidates;
+    for (const Region& region : layer.FindByAddress(range)) candidates.Assign(region);
+    for (const Region& older : departure.regions) {
+      for (const Region& region : candidates.Extract(older.range)) {
+        departure.newer_ranges.emplace_back(layer_index, region.range);
       }
     }
+    for (const Region& region : candidates.GetAll()) {
+      layer.Extract(region.range);
+      departure.regions.push_back(region);
+      if (layer_index > 0) departure.moved_regions.push_back(region);
+    }
   }
-  departure.is_unmap_expected = is_move;
+  std::ranges::sort(departure.regions, {},
+                    [](const Region& region) { return region.range.address; });
   return departures_.emplace_back(std::move(departure));
 }
 

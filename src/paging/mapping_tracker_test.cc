@@ -27,7 +27,7 @@ class MappingTrackerTest : public testing::Test {
   }
 
   std::vector<Region> SettleAndFind(PageRange pages, bool is_mapped = true) {
-    tracker_.Settle([&](uint64_t) { return is_mapped; });
+    EXPECT_THAT(tracker_.Settle([&](uint64_t) { return is_mapped; }), IsEmpty());
     EXPECT_TRUE(tracker_.IsSettled());
     return tracker_.GetRegions().FindByPage(pages);
   }
@@ -71,11 +71,38 @@ TEST_F(MappingTrackerTest, ReportsTwoMovesOutOfOneRangeAsAmbiguous) {
               ElementsAre(MakeImageRegion(kFirst, 10), MakeImageRegion(kFirst, 30)));
 }
 
+TEST_F(MappingTrackerTest, OneMoveOfAdjacentOldAndMovedRegionsMovesBoth) {
+  EXPECT_THAT(tracker_.HandleMove(kFirst, kOutside.address), IsEmpty());
+  tracker_.MergeLayers();
+  EXPECT_THAT(tracker_.HandleMove(kOutside, kFirst.address), IsEmpty());
+  EXPECT_THAT(tracker_.HandleMove(MakeRange(8, 12), 300 * kPageSize), IsEmpty());
+  EXPECT_THAT(
+      SettleAndFind({8, 12}, /*is_mapped=*/false),
+      ElementsAre(MakeImageRegion(MakeRange(300, 2), 8), MakeImageRegion(MakeRange(302, 10), 10)));
+}
+
+// The last mapping grows over kOutside and shrinks again, and another thread moves kFirst there.
+TEST_F(MappingTrackerTest, ReportsAMoveThatALateUnmapOfGrowthRemovedAsAmbiguous) {
+  EXPECT_THAT(tracker_.HandleMove(kFirst, kOutside.address), IsEmpty());
+  EXPECT_THAT(tracker_.HandleUnmap(kOutside), IsEmpty());
+  EXPECT_THAT(tracker_.Settle([](uint64_t) { return true; }),
+              ElementsAre(MakeImageRegion(kOutside, 10)));
+}
+
+TEST_F(MappingTrackerTest, MoveWithoutAnUnmapEventHidesNoLaterUnmap) {
+  EXPECT_THAT(tracker_.HandleMove(kFirst, kOutside.address), IsEmpty());
+  std::ignore = tracker_.HandleUnmap(MakeRange(10, 15));
+  EXPECT_THAT(tracker_.HandleMove(kSecond, kFirst.address), IsEmpty());
+  EXPECT_THAT(tracker_.HandleUnmap(kSecond), IsEmpty());
+  EXPECT_THAT(tracker_.HandleUnmap(kFirst), IsEmpty());
+  EXPECT_THAT(SettleAndFind({30, 10}, /*is_mapped=*/false), IsEmpty());
+}
+
 TEST_F(MappingTrackerTest, OneUnmapOfOldAndMovedRegionsRemovesBoth) {
   EXPECT_THAT(tracker_.HandleMove(kFirst, kOutside.address), IsEmpty());
   EXPECT_THAT(tracker_.HandleUnmap(kFirst), IsEmpty());
   EXPECT_THAT(tracker_.HandleUnmap(MakeRange(0, 300)), IsEmpty());
-  tracker_.Settle([](uint64_t) { return std::nullopt; });
+  EXPECT_THAT(tracker_.Settle([](uint64_t) { return std::nullopt; }), IsEmpty());
   EXPECT_FALSE(tracker_.IsSettled());
   EXPECT_THAT(SettleAndFind({0, 100}, /*is_mapped=*/false), IsEmpty());
 }

@@ -28,8 +28,8 @@ int64_t FillWithinMapping(int fd, AddressRange range, const std::byte* source) {
 // UFFDIO_CONTINUE checks, in this order, for an outstanding event, a live address space and a
 // registered mapping, and then rejects anonymous memory with EINVAL. In shared memory it maps
 // the page, or fails with EFAULT at a hole or with EEXIST. Returns the errno value, or 0.
-int ProbeWithContinue(int fd, uint64_t address) {
-  uffdio_continue request{.range = {address, kPageSize}};
+int ProbeWithContinue(int fd, uint64_t address, uint64_t size_bytes = kPageSize) {
+  uffdio_continue request{.range = {address, size_bytes}};
   return ioctl(fd, UFFDIO_CONTINUE, &request) == 0 ? 0 : errno;
 }
 
@@ -126,6 +126,13 @@ Userfaultfd::Outcome Userfaultfd::ProbePage(uint64_t address) const {
   const bool is_registered = error_number == EINVAL || error_number == EFAULT ||
                              error_number == EEXIST || error_number == 0;
   return is_registered ? Outcome::kDone : ConvertError(fd_.Get(), error_number);
+}
+
+Userfaultfd::Outcome Userfaultfd::ProbeMapping(AddressRange range) const {
+  const int error_number = ProbeWithContinue(fd_.Get(), range.address, range.size_bytes);
+  if (error_number == EINVAL) return Outcome::kDone;
+  const Outcome outcome = ConvertError(fd_.Get(), error_number);
+  return outcome == Outcome::kFailed ? Outcome::kNotRegistered : outcome;
 }
 
 }  // namespace flockfork

@@ -26,7 +26,8 @@ class Userfaultfd {
     kBusy,           // An event is outstanding. Read it, then retry; see userfaultfd(2).
     kNotRegistered,  // The page is in no registered mapping.
     kProcessExited,
-    kFailed,  // errno has the cause.
+    kFileGrowth,  // From AddressSpace: see Region::Kind::kFileGrowth.
+    kFailed,      // errno has the cause.
   };
 
   struct FillResult {
@@ -54,6 +55,8 @@ class Userfaultfd {
 
   // Returns kDone if the page at `address` is registered. Changes nothing.
   Outcome ProbePage(uint64_t address) const;
+  // Returns kDone if `range` lies within one registered private mapping. Changes nothing.
+  Outcome ProbeMapping(AddressRange range) const;
 
  private:
   UniqueFd fd_;
