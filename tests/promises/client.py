@@ -1,5 +1,6 @@
 """Runs parents and commands as a user would, and records what they return."""
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -7,10 +8,10 @@ import tempfile
 import threading
 import time
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from promises.history import record_event
 from promises.map_scenarios import MapScenario
@@ -86,28 +87,38 @@ class Client:
         self._run_parent(job, "run", host, "--", *program)
 
     def run_map_job(self, job: str, scenario: MapScenario, host: str | None) -> None:
-        """Runs `flockfork map` onto an existing output file, and records what that then holds."""
-        with tempfile.TemporaryDirectory() as directory:
+        """Runs `flockfork map` into a pipe or onto an existing file, and records the output."""
+        with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as pipe_stack:
             output_path = Path(directory, "output")
             output_path.write_bytes(PREVIOUS_MAP_OUTPUT)
-            options = [*scenario.options, f"--output={output_path}"]
+            pipe = pipe_stack.enter_context(_open_pipe(output_path)) if scenario.is_piped else None
+            options = [*scenario.options, f"--output={'-' if pipe else output_path}"]
             for index, data in enumerate(scenario.inputs):
                 input_path = Path(directory, f"input{index}")
                 input_path.write_bytes(data)
                 options.append(f"--input={input_path}")
             call_time = time.time()
-            status = self._run_parent(job, "map", host, *options, "--", *scenario.command)
-            self.record_event(
-                "map",
-                job=job,
-                call_time=call_time,
-                status=status,
-                digest=compute_digest(output_path.read_bytes()) if output_path.exists() else None,
-                expected_digest=compute_digest(scenario.expected_output),
-                previous_digest=compute_digest(PREVIOUS_MAP_OUTPUT),
-            )
+            arguments = [*options, "--", *scenario.command]
+            status = self._run_parent(job, "map", host, *arguments, pipe=pipe)
+            pipe_stack.close()
+            output = output_path.read_bytes() if output_path.exists() else b""
+        expected_output = scenario.expected_output
+        self.record_event(
+            "map",
+            job=job,
+            call_time=call_time,
+            status=status,
+            digest=compute_digest(output),
+            expected_digest=compute_digest(expected_output),
+            # What a failed job may leave instead.
+            failure_digest=compute_digest(
+                expected_output[: len(output)] if scenario.is_piped else PREVIOUS_MAP_OUTPUT
+            ),
+        )
 
-    def _run_parent(self, job: str, name: str, host: str | None, *arguments: str) -> int:
+    def _run_parent(
+        self, job: str, name: str, host: str | None, *arguments: str, pipe: IO[bytes] | None = None
+    ) -> int:
         command = [str(self.flockfork), name, *(["--host", host] if host else []), *arguments]
         self.record_event("job_start", job=job, host=host)
         # A pipe would stay open in a leaked snapshot process, and hide the parent's exit.
@@ -118,7 +129,7 @@ class Client:
                     env={**self.environment, "LD_LIBRARY_PATH": str(self.workload.parent)},
                     cwd="/",
                     stdin=subprocess.DEVNULL,
-                    stdout=subprocess.DEVNULL,
+                    stdout=pipe or subprocess.DEVNULL,
                     stderr=stderr,
                 )
             status = process.wait()
@@ -177,6 +188,14 @@ class Client:
             for result in results:
                 if result.returncode != 0:
                     self.record_event("recovery_failure", command=result.args, error=result.stderr)
+
+
+@contextlib.contextmanager
+def _open_pipe(path: Path) -> Iterator[IO[bytes] | None]:
+    """Yields a pipe whose contents are in `path` after the block."""
+    with path.open("wb") as file:
+        with subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=file) as reader:
+            yield reader.stdin
 
 
 def _read_result_digests(directory: Path) -> dict[str, str]:

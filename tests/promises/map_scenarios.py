@@ -17,6 +17,7 @@ class MapScenario:
     inputs: list[bytes]  # The stored bytes of one file, or of two mate files.
     options: list[str]
     command: list[str]
+    is_piped: bool
     expected_output: bytes
 
 
@@ -32,6 +33,7 @@ def draw_map_scenario(generator: random.Random, max_clone_count: int) -> MapScen
         inputs=[_encode_lines(generator, lines) for lines in files],
         options=options,
         command=["sed", "-n", "p", "{}"] if len(files) == 1 else ["paste", "{1}", "{2}"],
+        is_piped=generator.random() < 0.4,
         expected_output=b"".join(b"\t".join(row) + b"\n" for row in zip(*files, strict=True)),
     )
 

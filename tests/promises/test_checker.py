@@ -130,11 +130,11 @@ def test_unrequested_standby_is_caught(correct_events):
 
 @pytest.mark.parametrize(
     "status, digest, is_violation",
-    [(0, "new", False), (0, "old", True), (1, "old", False), (1, "part", True), (1, None, True)],
+    [(0, "new", False), (0, "old", True), (1, "old", False), (1, "part", True)],
 )
 def test_map_output_is_complete_or_unchanged(status, digest, is_violation):
     job = {"kind": "map", "call_time": 1, "time": 2, "status": status, "digest": digest}
-    job |= {"expected_digest": "new", "previous_digest": "old"}
+    job |= {"expected_digest": "new", "failure_digest": "old"}
     assert ("check_map_output" in get_violated_rules([PERMANENT_FAULT, job])) == is_violation
 
 

@@ -40,8 +40,8 @@ def check_map_output(history: History) -> Iterator[object]:
     for job in history.find_events("map"):
         if job["status"] == 0 and job["digest"] != job["expected_digest"]:
             yield job
-        elif job["digest"] not in (job["expected_digest"], job["previous_digest"]):
-            yield "the output file is neither complete nor unchanged", job
+        elif job["digest"] not in (job["expected_digest"], job["failure_digest"]):
+            yield "a failed job changed the existing file, or piped wrong bytes", job
         if job["status"] != 0 and not history.has_fault(job["call_time"], job["time"]):
             yield job, history.find_event("job_exit", job=job["job"])
 
