@@ -3,7 +3,7 @@
 #
 # Usage: bench/pool_scale.sh CASE...
 #
-#   idle       the resources of idle daemons
+#   idle       the resources of idle daemons, after the disk audits that follow a start
 #   sizes      lone forks of 64 and of 256 clones, alternately, from one host
 #   rate       FORK_COUNT (500) forks of 64 clones at 3,000 per hour
 #   lone       forks of 64 clones, one at a time
@@ -12,9 +12,9 @@
 #   faults     overlap, while hosts and the etcd leader fail, with the promise checker beside it
 #   endurance  FORK_COUNT (2,000) skewed forks, with the resources after each quarter
 #
-# HOST_COUNT (1000) and IMAGE_MIB (32) set the scale. All hosts share this machine's CPUs and
-# memory, so reuse caches and the collapse into huge pages are off; UP_FLAGS can override that. They
-# would also share one disk with etcd, so the pool's files are on a tmpfs.
+# HOST_COUNT (1000) and IMAGE_MIB (32) set the scale, and SEED fixes the arrivals. All hosts share
+# this machine's CPUs and memory, so reuse caches and the collapse into huge pages are off; UP_FLAGS
+# can override that. They would also share one disk with etcd, so the pool's files are on a tmpfs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -38,7 +38,7 @@ run_step() {
 run_load() {
   local label=$1
   shift
-  run_step "$label" bench/load_generator.py --image-mib "${IMAGE_MIB:-32}" "$@"
+  run_step "$label" bench/load_generator.py --image-mib "${IMAGE_MIB:-32}" ${SEED:+--seed "$SEED"} "$@"
 }
 
 run_checker() { PYTHONPATH=tests python3 -m promises "$@"; }
@@ -48,7 +48,7 @@ run_case() {
   local overlap_flags=(--forks "${FORK_COUNT:-40}" --forks-per-hour $((300 * speedup))
     --duration-seconds $((180 / speedup)))
   case $1 in
-    idle) sleep 15 && run_step idle bench/pool_resources.py --seconds 15 ;;
+    idle) sleep $((SECONDS < 80 ? 80 - SECONDS : 0)) && run_step idle bench/pool_resources.py --seconds 15 ;;
     sizes)
       for clone_count in 64 256 64 256 64 256; do
         run_load "clones_$clone_count" --clones "$clone_count" --forks 3 --forks-per-hour 0 \

@@ -60,3 +60,12 @@ connection that started and never completed. gRPC has no I/O thread: a reconnect
 some thread waits inside it. After one refused connection every call fails at once, without waiting, so
 a retry loop that sleeps never drives the handshake. The loop now waits in `WaitForConnected`. A daemon
 that started before etcd would have hit this.
+
+## Later changes
+
+- Servers issued two TLS session tickets that no client uses, and OpenSSL decodes the client's
+  certificate again for each. They are off; the gain was not measured alone.
+- gRPC's bandwidth probe is replaced by a fixed window of 4 MiB (`etcd-client.md` has its gain).
+- At 1% loss, a third of cold 16-clone forks started after 1.2 s because of one lost SYN, and most others
+  lost 200 ms to TCP's minimum retransmission timeout. The timeout is now 50 ms. The 1 s for a SYN has no
+  socket option, so a slow reservation for which no spare host exists connects a second time.

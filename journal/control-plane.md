@@ -24,7 +24,8 @@ None of these was built twice; they were decided by counting failure cases and r
 ## Details that were not obvious
 
 - etcd 3.4 can revoke live leases after its leader stalls. Failing every clone on such a host would
-  use up attempts across the whole pool at once, so an expired lease first triggers a probe.
+  use up attempts across the whole pool at once, so a host must also be silent
+  (`failure-detection.md`).
 - A clone that has committed keeps running and keeps faulting, so "final" and "exited" are separate
   fields, and the snapshot lives until the last exit.
 - A restored clone is released by whichever assignment names its host. A delayed release of an

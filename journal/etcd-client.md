@@ -67,3 +67,19 @@ expires is reported to the current coordinators and not to every daemon.
 
 A proto3 `string` with invalid UTF-8 serializes but does not parse. One program name in Latin-1 would
 have made its fork's record, and every listing, unreadable. Such fields are `bytes`.
+
+## The idle leader
+
+The leader used 84% of a core for 1,000 renewals per second, which is far more than a renewal needs.
+Percent of a core with 200 idle daemons, one run each on a busy machine:
+
+| Variant | Leader |
+|---|---|
+| As before | 24, 28 |
+| `GOMAXPROCS` 2 or 4, on the guess that idle Go threads spin | 26, 26 |
+| No gRPC bandwidth probe, which sent a ping after each response | 17 |
+| Renewals at multiples of 100 ms on the wall clock | 16 |
+| Both, at multiples of 250 ms (200 ms was chosen) | 11 |
+
+The probe of a quiet watch is now a serializable read, and an update of a member first tries its write
+on the values that the host already has, which saves the read.

@@ -19,5 +19,22 @@ The launcher repeats list, remove and add until they succeed, which also covers 
 steps. It uses `etcdctl`, so that the CLI needs no gRPC. etcd refuses to add a member until the others
 have been connected for 5 s, so a wipe right after `local up` takes 5.2 s.
 
-Not solved: a member restored from an old backup looks like one that was merely down. The manual says
-to delete its data first.
+## Data from a backup
+
+A restored member has forgotten votes and entries too, but its directory looks like that of a member
+that was merely down.
+
+| Option | Outcome |
+|---|---|
+| Replace the member at every start | Rejected: a rolling restart would then depend on the other two members for longer, and discard good data each time |
+| A start counter that the peers remember | Rejected: a backup taken and restored between two starts has the current count |
+| Replace it if its directory is a copy, or its log is older than 60 s | Chosen. A file restore changes the inode and creation time, and a disk snapshot keeps the old write times |
+
+Old data is still used when the others have no quorum, or a pool could not start after a power cut. So
+that case, and the restore of a whole cluster, are left to the daemons. A linearizable response below a
+revision that the daemon has seen proves a rollback. The daemon exits, and at its next start gives the
+pool a new ID, which makes every host quarantine what the ledger does not know. Before this, the disk
+audit took those forks for removed ones and deleted their results.
+
+The remaining gap: daemons that were all stopped know only the revision that they saved, up to 16 s
+earlier, and the restored cluster may pass it before the first of them starts.

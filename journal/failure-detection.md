@@ -1,0 +1,50 @@
+# Deciding that a clone's host is lost
+
+## Problem
+
+The first rule was: the host's lease has expired, and then one probe gets no answer in 0.5 s. It failed
+in both directions.
+
+- **Too slow.** 2 of 13 restarts on separate machines took 5.3 s and about 9 s while a second host was
+  down. The steps were serial: lease, probe, a blocking search for a standby that asked a dead host for
+  0.5 s, a reservation on a dead host. And a new etcd leader restarts every lease, so a host that dies
+  together with the leader keeps its lease for an election plus 4 s.
+- **Too eager.** On a saturated machine leases expire together, and a healthy host needs more than
+  0.5 s to answer.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A shorter lease | Not built. etcd's minimum is 2 s, renewals are already its main load, and it helps neither case |
+| Heartbeats alone | Not built. A coordinator that is cut off from its clones, but not from etcd, would restart all of them |
+| Lease and heartbeat, both required | Chosen. The silence accumulates while the lease runs out, so it can be longer and still adds nothing |
+
+The silence timeout is four times the median answer latency, at least 1 s. For a short time after an
+election the lease is no evidence, and three times that silence decides alone. The search for a standby
+became asynchronous.
+
+`bench/restart_latency.py`, seconds until the clone answers from another host, on a busy machine:
+
+RESTART_TABLE
+
+## The heartbeat replaced the watches
+
+Each host used to watch all keys of its fork. A clone writes its key at the commit and at the exit, and
+the parent once more when it has read the result: 192 writes times 65 watchers for 64 clones.
+
+| Variant, 200 hosts, CPU seconds per 64-clone fork | etcd | gRPC threads of all daemons |
+|---|---|---|
+| Every host watches every member | 2.4 | 4.3 |
+| Each host watches the record, the coordinator key and its own member; changes of others come with the heartbeat | 2.5 | 4.0 |
+| No watch; the heartbeat carries all changes. Also: collected results in one write, no session tickets, no bandwidth probes, batched renewals | 1.0 | 2.6 |
+
+The second row was a wrong guess, and it was measured with a 1 MiB image on a busier machine. Three
+watches per host still cost etcd 1,370 messages per fork for creation, cancellation and events, and a
+message to a process that has gone to sleep costs far more than one in a burst. The third variant also
+needs less code, because the view is always complete at one revision. The changes in the last row were
+not measured apart, except those in `etcd-client.md`.
+
+A host falls back to the watch after 2.5 s without a heartbeat from a coordinator that holds its lease.
+Without the last condition, a coordinator that is cut off from etcd would keep every host from noticing
+that the fork needs a new one.
