@@ -71,8 +71,7 @@ absl::Status DiskAudit::AdoptLedger(const std::vector<ReplicaEntry>& entries) {
                       HostCatalog(context_.etcd).GetPoolId(GetEtcdDeadline()));
   const std::string previous_pool_id = directory_.ReadPoolId();
   if (previous_pool_id == pool_id) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(const auto fork_ids,
-                      ListOrphanForks());
+  FF_ASSIGN_OR_RETURN(const auto fork_ids, ListOrphanForks());
   for (const std::string& fork_id : fork_ids) {
     spdlog::warn("fork_id={} is not in this pool's ledger; quarantining its files", fork_id);
     FF_RETURN_IF_ERROR(directory_.QuarantineFork(fork_id));

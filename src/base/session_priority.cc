@@ -25,7 +25,8 @@ Boosts& GetBoosts() {
 }  // namespace
 
 SessionPriority::SessionPriority(pid_t pid)
-    : autogroup_file_(open(absl::StrCat("/proc/", pid, "/autogroup").c_str(), O_WRONLY | O_CLOEXEC)) {}
+    : autogroup_file_(
+          open(absl::StrCat("/proc/", pid, "/autogroup").c_str(), O_WRONLY | O_CLOEXEC)) {}
 
 void SessionPriority::SetNiceValue(int nice_value) const {
   const std::string text = absl::StrCat(nice_value);
@@ -47,7 +48,8 @@ SessionPriorityBoost::~SessionPriorityBoost() {
   Boosts& boosts = GetBoosts();
   const std::lock_guard lock(boosts.mutex);
   boosts.nice_values.erase(boosts.nice_values.find(nice_value_));
-  if (nice_value_ < *boosts.nice_values.begin()) SetOwnSessionNiceValue(*boosts.nice_values.begin());
+  if (nice_value_ < *boosts.nice_values.begin())
+    SetOwnSessionNiceValue(*boosts.nice_values.begin());
 }
 
 }  // namespace flockfork

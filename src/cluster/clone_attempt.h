@@ -6,13 +6,13 @@
 #include <mutex>
 #include <optional>
 
+#include "base/session_priority.h"
 #include "cluster/cluster_context.h"
 #include "cluster/fork_image.h"
 #include "cluster/local_member.h"
 #include "cluster/member_rules.h"
 #include "restore/clone_process.h"
 #include "results/log_store.h"
-#include "base/session_priority.h"
 
 namespace flockfork {
 
