@@ -93,7 +93,7 @@ def test_defective_library_is_caught(record_run, defect, expected_rule):
         ("send_call", {}, {"sequence_number": 2}, "check_message_order"),
         ("barrier", {}, {"time": 0}, "check_barrier_release"),
         ("barrier", {}, {"result": -errno.EHOSTDOWN, "error": "down"}, "check_barrier_failure"),
-        ("read_result", {}, {"digest": "64:0"}, "check_result_contents"),
+        ("read_result", {"result": 0}, {"digest": "64:0"}, "check_result_contents"),
         ("results", {}, {"digests": {}}, "check_result_durability"),
         ("commit", {"result": 0}, {"result": -errno.ESTALE, "error": "x"}, "check_commit_refusals"),
         ("inspect", {}, {"status": 1}, "check_forks_end"),
