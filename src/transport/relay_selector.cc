@@ -80,10 +80,9 @@ Endpoint RelaySelector::FindLeastLoadedMember() {
                                progress.backlog_bytes > kMaxStoreBacklogBytes ||
                                host.status.forward_backlog_bytes() > max_backlog_bytes;
     // A penalty, and not an exclusion, because the remaining members cannot take any load.
-    const std::tuple rank(is_failing,
-                          is_overloaded ? std::max(idle_time, context_.now) + kOverloadPenalty
-                                        : idle_time,
-                          endpoint);
+    const std::tuple rank(
+        is_failing,
+        is_overloaded ? std::max(idle_time, context_.now) + kOverloadPenalty : idle_time, endpoint);
     if (!best || rank < *best) best = rank;
   }
   return std::get<Endpoint>(best.value());
