@@ -48,3 +48,10 @@ removed 12 s into a 3 GB transfer. The group finished after 36 s, and that host,
 until it had caught up, after 86 s. A host that is removed for a passing stall now rejoins at once, and
 pulls only what it missed. Giving every removed host such an attempt was tried too: a link at a tenth of the
 rate then cost the others 10% of a 2 s transfer, and finished a quarter later itself.
+
+That left a host that stalls twice within a second, which one of 64 machines did at the start of three
+successive forks. The group finished 3 GB after 29 to 32 s and that host after 49 to 58 s, although in forks
+without a removal it kept up. A removed host now tries again at doubling intervals, provided that it has
+received a third of what the group has. A link at a tenth of the rate does not qualify.
+In the simulator, the attempts cost a link at 40% or 55% of the rate 7% of its time, and the others 2%. With a
+fifth as the threshold and 0.6 s as the first interval, a link at 30% took 6.3 W instead of 3.5 for 128 MiB.

@@ -19,9 +19,6 @@ constexpr Duration kAnnouncementIntervalPerHost = 100us;
 constexpr Duration kAnnouncementRetryInterval = 20ms;
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kHostTimeout = 5s;
-constexpr Duration kMinRejoinDelay = 100ms;
-constexpr Duration kEarlyRejoinPeriod = 2s;
-constexpr Duration kStableMembershipDuration = 1s;
 
 bool IsCold(const proto::ReceiverStatus& status) {
   return !status.has_cached_pages() || status.reused_page_count() < status.offered_page_count() / 2;
@@ -81,9 +78,7 @@ void GroupMembership::HandleDeparture(Endpoint endpoint) {
 void GroupMembership::RemoveMember(Endpoint endpoint) {
   if (!IsMember(endpoint)) return;
   HostState& host = hosts_.at(endpoint);
-  host.earliest_rejoin_time =
-      context_.now + kMinRejoinDelay * (1 << std::min(host.removal_count, 5U));
-  ++host.removal_count;
+  host.rejoin_policy.HandleRemoval(context_.now);
   host.is_announcement_due = has_due_announcement_ = true;
   EraseMember(endpoint);
   AssignHelpers();
@@ -93,22 +88,22 @@ bool GroupMembership::IsMember(Endpoint endpoint) const {
   return stream_.GetFlowController().GetMembers().contains(endpoint);
 }
 
+RejoinPolicy::Traffic GroupMembership::GetTraffic(const HostState& host) const {
+  return {host.status.received_bytes(), stream_.GetLog().GetEndOffset().wire_bytes};
+}
+
 bool GroupMembership::MayJoin(const HostState& host) const {
-  if (!host.earliest_rejoin_time) return true;
-  // A status with feedback was sent before the host learned of its removal.
-  return context_.now >= *host.earliest_rejoin_time && !host.status.has_feedback() &&
-         (!host.status.is_catching_up() || context_.now < host.early_rejoin_deadline);
+  const auto traffic = stream_.IsBusy() ? std::optional(GetTraffic(host)) : std::nullopt;
+  return host.rejoin_policy.MayJoin(host.status, traffic, context_.now);
 }
 
 void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   // While the log still has the whole stream, repairs are the quickest way to catch up.
   const StreamLog& log = stream_.GetLog();
-  const bool is_from_start = log.GetBeginSequence() == 0 && host.removal_count == 0;
+  const bool is_from_start = log.GetBeginSequence() == 0 && !host.rejoin_policy.HasBeenRemoved();
   stream_.GetFlowController().AddMember(endpoint, is_from_start ? 0 : log.GetEndSequence(),
                                         context_.now);
-  host.earliest_rejoin_time.reset();
-  host.early_rejoin_deadline = {};
-  host.join_time = context_.now;
+  host.rejoin_policy.HandleJoin(context_.now);
   multicast_detector_.AddMember(endpoint);
   offer_policy_.UpdateMember(endpoint, host.status);
   if (!first_join_time_) first_join_time_ = context_.now;
@@ -170,7 +165,9 @@ void GroupMembership::CheckHosts() {
     spdlog::info("receiver {} is slow or unresponsive, and leaves the group until it has caught up",
                  FormatEndpoint(endpoint));
     ++context_.counters.slow_receivers;
-    ScheduleEarlyRejoin(endpoint);
+    HostState& host = hosts_.at(endpoint);
+    const bool is_link_slow = stream_.GetFlowController().GetMembers().at(endpoint).is_too_slow;
+    host.rejoin_policy.HandleFailure(is_link_slow, GetTraffic(host), context_.now);
     RemoveMember(endpoint);
   }
   for (auto entry = hosts_.begin(); entry != hosts_.end();) {
@@ -180,18 +177,6 @@ void GroupMembership::CheckHosts() {
     entry = is_silent && !host.is_listed ? hosts_.erase(entry) : std::next(entry);
   }
   AssignHelpers();
-}
-
-// After a passing stall, the group serves a host faster than one helper can. A link that has never
-// kept up gets no such attempt, which would delay both its host and the others.
-void GroupMembership::ScheduleEarlyRejoin(Endpoint endpoint) {
-  HostState& host = hosts_.at(endpoint);
-  const bool has_kept_up = context_.now - host.join_time > kStableMembershipDuration;
-  if (has_kept_up) host.removal_count = 0;
-  const bool is_link_slow = stream_.GetFlowController().GetMembers().at(endpoint).is_too_slow;
-  if (has_kept_up || (host.removal_count == 0 && !is_link_slow)) {
-    host.early_rejoin_deadline = context_.now + kEarlyRejoinPeriod;
-  }
 }
 
 void GroupMembership::AssignHelpers() {
@@ -264,7 +249,7 @@ void GroupMembership::Announce(Endpoint endpoint, HostState& host) {
   announcement.set_stream_id(EncodeSenderId(stream_.GetLog().GetStreamId()));
   announcement.set_number(++announcement_count_);
   announcement.set_stable_sequence(stream_.GetLog().GetBeginSequence());
-  announcement.set_is_removed(host.earliest_rejoin_time.has_value());
+  announcement.set_is_removed(host.rejoin_policy.IsRemoved());
   announcement.set_has_missed_pages(HasMissedPages(endpoint));
   if (host.helper) announcement.set_helper(EncodeEndpoint(*host.helper));
   if (!IsMember(endpoint)) return context_.SendMessage(endpoint, message);

@@ -7,6 +7,7 @@
 
 #include "transport/multicast_detector.h"
 #include "transport/offer_policy.h"
+#include "transport/rejoin_policy.h"
 #include "transport/roster.h"
 #include "transport/stream_sender.h"
 
@@ -20,12 +21,7 @@ struct HostState {
   bool is_announcement_due = true;
   TimePoint announcement_time;
 
-  TimePoint join_time;
-  // Set from a removal until the host has caught up and joins again.
-  std::optional<TimePoint> earliest_rejoin_time;
-  // Until then it may join again without having caught up.
-  TimePoint early_rejoin_deadline;
-  uint32_t removal_count = 0;
+  RejoinPolicy rejoin_policy;
   std::optional<Endpoint> helper;
   // The hosts whose helper this one is, and those of them that are catching up.
   uint32_t assigned_count = 0;
@@ -56,12 +52,12 @@ class GroupMembership {
 
  private:
   bool IsMember(Endpoint endpoint) const;
+  RejoinPolicy::Traffic GetTraffic(const HostState& host) const;
   bool MayJoin(const HostState& host) const;
   void AddMember(Endpoint endpoint, HostState& host);
   void EraseMember(Endpoint endpoint);
   void HandleRosterChange(Endpoint endpoint);
   void CheckHosts();
-  void ScheduleEarlyRejoin(Endpoint endpoint);
   void AssignHelpers();
   std::optional<Endpoint> SelectHelper(Endpoint endpoint) const;
   bool IsAlive(const HostState& host) const;

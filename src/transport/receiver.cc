@@ -191,6 +191,7 @@ proto::ReceiverStatus Receiver::GetStatus() const {
   status.set_has_cached_pages(context_.config.has_cached_pages);
   status.set_offered_page_count(intake_.GetGroupOfferCounts().offered_count);
   status.set_reused_page_count(intake_.GetGroupOfferCounts().reused_count);
+  status.set_received_bytes(context_.counters.received_bytes);
   status.set_is_catching_up(bulk_fetcher_.IsCatchingUp());
   return status;
 }

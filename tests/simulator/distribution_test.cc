@@ -123,6 +123,16 @@ TEST_P(DistributionTest, SlowReceiverCatchesUpWithoutSlowingTheOthers) {
   EXPECT_LE(figures.server_copies, 1.15);
 }
 
+TEST_P(DistributionTest, RemovedReceiverRejoinsOnceItsLinkHasRecovered) {
+  scenario_.image_mib = 128;
+  scenario_.slow_rate_fraction = 0.1;
+  scenario_.is_slow_link_repaired = true;
+  scenario_.event_time = 800ms;
+  const Figures figures = RunToCompletion();
+  EXPECT_GT(figures.server_counters.slow_receivers, 0);
+  EXPECT_LE(figures.clone_counters.unicast_payload_bytes, (scenario_.image_mib << 20) / 2);
+}
+
 TEST_P(DistributionTest, PausedReceiverCostsTheOthersUnderOneSecond) {
   scenario_.pause_duration = 10s;
   const Figures figures = RunToCompletion();

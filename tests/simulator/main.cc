@@ -92,6 +92,7 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
   AddMilliseconds(app, "--event-ms", scenario.event_time);
   AddMilliseconds(app, "--pause-ms", scenario.pause_duration);
   AddMilliseconds(app, "--timeout-ms", scenario.timeout);
+  app.add_flag("--repair-slow-link", scenario.is_slow_link_repaired);
   app.add_flag("--drop-multicast", scenario.is_multicast_dropped);
   app.add_flag("--kill-server", scenario.is_server_killed);
 }

@@ -119,6 +119,9 @@ class ScenarioRun {
   }
 
   void Disturb() {
+    if (scenario_.is_slow_link_repaired) {
+      simulation_.GetPort(GetLastClone()).link = scenario_.simulation.link;
+    }
     if (scenario_.pause_duration) simulation_.PauseHost(GetLastClone(), *scenario_.pause_duration);
     if (scenario_.is_multicast_dropped) simulation_.SetMulticastEnabled(false);
     if (scenario_.is_server_killed) simulation_.PauseHost(forks_[0].server->GetHost(), 24h);

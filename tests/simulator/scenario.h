@@ -49,6 +49,7 @@ struct Scenario {
   std::optional<double> slow_rate_fraction;
   // The following happen at `event_time`.
   Duration event_time = 500ms;
+  bool is_slow_link_repaired = false;
   std::optional<Duration> pause_duration;
   bool is_multicast_dropped = false;
   bool is_server_killed = false;
