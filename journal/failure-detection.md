@@ -26,7 +26,12 @@ became asynchronous.
 
 `bench/restart_latency.py`, seconds until the clone answers from another host, on a busy machine:
 
-RESTART_TABLE
+| Lost together with the clone's host | Before | After |
+|---|---|---|
+| Nothing | 3.1, 3.1, 3.2 | 3.0, 2.6, 2.8 |
+| An idle host | 3.4, 3.5, 2.7 | 2.7, 3.1, 2.6 |
+| The standby | 3.9, 4.4, 3.5 | 2.8, 2.9, 2.9 |
+| etcd's leader | 6.5, 5.4, 5.9 | 3.9, 3.6, 3.8 |
 
 ## The heartbeat replaced the watches
 

@@ -18,7 +18,8 @@ namespace flockfork {
 namespace {
 
 constexpr int kSyscallStopSignal = SIGTRAP | 0x80;
-constexpr Duration kZombieCheckDelay = 10ms;
+// A restore waits here for its startup pages, and each check costs about 0.1 ms.
+constexpr Duration kZombieCheckInterval = 20ms;
 
 bool IsEventStop(int wait_status) { return wait_status >> 16 == PTRACE_EVENT_STOP; }
 
@@ -32,7 +33,7 @@ void BackOff(Duration elapsed) {
   if (elapsed < 200us) {
     std::this_thread::yield();
   } else {
-    std::this_thread::sleep_for(std::min<Duration>(elapsed / 16, 1ms));
+    std::this_thread::sleep_for(std::min<Duration>(elapsed / 16, 4ms));
   }
 }
 
@@ -65,7 +66,10 @@ absl::Status Tracee::Detach() const { return SendRequest(PTRACE_DETACH); }
 
 absl::StatusOr<int> Tracee::WaitForStop(TimePoint deadline) const {
   const TimePoint start = Clock::now();
+  TimePoint zombie_check_time = start + kZombieCheckInterval;
   for (TimePoint now = start; now < deadline; now = Clock::now()) {
+    const bool is_zombie_check_due = now >= zombie_check_time;
+    if (is_zombie_check_due) zombie_check_time = now + kZombieCheckInterval;
     // Consuming a stop would discard its signal if the daemon died before it resumes the thread.
     siginfo_t change{};
     const int result = waitid(P_PID, tid_, &change, WEXITED | __WALL | WNOHANG | WNOWAIT);
@@ -73,7 +77,7 @@ absl::StatusOr<int> Tracee::WaitForStop(TimePoint deadline) const {
       if (change.si_status >> 8 != PTRACE_EVENT_EXEC) return W_STOPCODE(change.si_status);
       return absl::AbortedError(absl::StrFormat("thread %d has executed another program", tid_));
     }
-    if (result != 0 || change.si_pid != 0 || (now - start > kZombieCheckDelay && IsZombie(tid_))) {
+    if (result != 0 || change.si_pid != 0 || (is_zombie_check_due && IsZombie(tid_))) {
       waitpid(tid_, nullptr, __WALL | WNOHANG);
       return absl::NotFoundError(absl::StrFormat("thread %d has exited", tid_));
     }
