@@ -41,3 +41,34 @@ in two alternating runs were 174 and 162 ms against C's 52 and 86 ms for a 10 Mi
 against 77 and 84 ms for 4 GB. An idle machine had given 82 to 112 ms against 42 to 58 ms before the
 prefetch. The transport changed in between too, so whether the prefetch costs more than it gains on an idle
 machine is open.
+
+## Which pages
+
+Without any prefetch, a clone that leaves its `with` block at once faults on 291 pages.
+
+| Mapping | Pages | Faults |
+|---|---|---|
+| The interpreter's code | 691 | 79 |
+| Its constants | 627 | 5 |
+| Its static data | 319 | 54 |
+| Object arenas | 1,280 | 89 |
+| The first 2.4 MB of the heap | 600 | 30 |
+| `ctypes`, libc and the symbol tables of other libraries | | 34 |
+
+The first prefetch thus spent 38% of its bytes on five faults, and covered none of the objects. It now has
+the code, the static data, and the heap and arenas as they are at import, within 4 and 8 MiB. Medians of 7
+forks of a 10 MiB parent with 16 clones, in turn on one pool, on a loaded machine:
+
+| Prefetch | Warm hosts, ms | Cache off, ms |
+|---|---|---|
+| None | 145, 143, 167 | 152, 209 |
+| The interpreter's file | 126, 142, 142 | 159, 193 |
+| **Code, data and first objects** | 106, 120, 117 | 177, 150 |
+| C, for comparison | 64, 75, 77 | 59, 52 |
+
+So the earlier prefetch did not cause the slower figures above, and it gained little. About 22 faults remain.
+On cold hosts the gain is uncertain: 3,100 pages are sent for the 291 that are needed.
+
+Not built: the exact set, from a rehearsal in a `fork(2)` child with protected pages or from a local clone that
+runs ahead until its first system call. Either would run code that no member list has admitted, and the
+first would double the pause of a large parent.

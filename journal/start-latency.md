@@ -34,3 +34,37 @@ the slowest of 64 hosts.
 
 Not tried: sending a minimal page set inside `RestoreClone`. It avoids the relay, but 60 KB for each
 of 64 hosts takes 31 ms on the coordinator's link, so it could gain about 40 ms at best.
+
+## A 4 GB parent
+
+The median stayed at 254 ms, against about 140 ms in the trace above. Log lines at each step on all 65
+machines showed three causes.
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| Opening the generation walked every page twice and zeroed two tables of 4 MB. It ran on the coordinator and then on each host | Word-wise loops, and `SparseArray` | Locally, from 5.5 to 1 ms on the coordinator and from 7–11 to 1–2 ms on a host |
+| The startup pages went in address order, so the stack came last, and no clone could report before all 230 had arrived | The seven pages for the report go first | About 10 ms in the median, which is within the noise; see `startup-pages.md` |
+| The measurement. True clock offsets reach 57 ms, and the benchmark took an offset of 0 whenever the bounds from three round trips allowed it | Each host's most precise estimate among 21 forks, which is within 3 to 6 ms | Up to 55 ms of the reported figure, and none of the real one |
+
+What remains, as medians over 68 forks with all variants of the startup pages:
+
+| Until | ms | Limit |
+|---|---|---|
+| Hosts are reserved and the parent is captured | 30 | 64 calls and the capture share two cores with the tunnel |
+| All hosts have joined the page group | 52 | 64 calls |
+| The median clone has reported | 80 | One page transfer, the restore, 64 replies |
+| The last clone has reported | 85 to 175 | In a third of the forks one or two hosts get nothing for 30 to 50 ms |
+| Commit | 11 more | One etcd write |
+| The last release is acknowledged | 25 more | 64 calls |
+
+The stalls were rarer without the startup pages (1 of 8 forks), so the all-to-all burst probably causes
+them in the machines' tunnels. They hit a different host each time.
+
+Considered and not built:
+
+- **Restoring two spares from the start** would hide those hosts. It would also replace a warm host with a
+  cold one, which trades 40 ms for a whole transfer.
+- **The report's pages inside `RestoreClone`** would save about 20 ms more. The report would then no longer
+  prove that pages reach the host, so a host with a blocked page port would be listed and not replaced.
+- **One call for reservation and restore** saves at most the 8 ms by which the reservations outlast the
+  capture.

@@ -13,3 +13,35 @@ The first guess missed the dynamic linker: a program's first call of any functio
 which cost 10 pages of ld.so and 7 of libc's symbol tables. Sending libc's whole text (1.4 MB, 11 ms
 at 1 Gbit/s) would save the one remaining miss, and was not built. Python's misses are in the
 interpreter's text and objects; `python-start-latency.md` describes the prefetch of the former.
+
+## On demand against a hot set
+
+64 clones of a 4 GB parent on separate machines, with the variants taking turns fork by fork. "Resume" is
+the seven pages that a clone needs to report. All blocks went through relays.
+
+| Resume pages | The other 225 startup pages | Start latency of each fork, ms | Median |
+|---|---|---|---|
+| On demand | On demand | 157, 229, 265, 289 | 247 |
+| First, in blocks of 3 | On demand | 182, 208, 224, 247 | 216 |
+| With the others | Paced, in blocks of 9 KB | 117, 125, 130, 138, 145, 149, 157, 159, 189, 199, 200 | 149 |
+| First, in blocks of 3 | Paced, in blocks of 9 KB | 116, 117, 126, 164 | 122 |
+| **First, in one block** | **Paced, in blocks of 9 KB** | 115, 125, 130, 145, 155, 178, 195 | 145 |
+| First | Paced, in blocks of 4, 6 or 8 pages | 108 to 215 in 25 forks | 140 |
+| First, in blocks of 3 | Unpaced, in blocks of 4 or 8 pages | 133 to 202 in 8 forks | 178 |
+| First, in one block | Unpaced, in blocks of 16 pages | 161, 162, 171, 179 | 167 |
+
+The hot set gains about 100 ms, because a fault through the relay takes 4 to 10 ms. It stays on by
+default; `transport.startup_push=false` gives the first row. Among the paced variants the block size is
+lost in the noise, so the simplest was kept. I expected unpaced blocks to win, but they made single hosts
+stall. Blocks of 16 pages exceed what a relay may send at once, and arrived after the release.
+
+The server now sends the resume block itself: a relay needs as long for its 63 copies, and is busy with
+its own restore.
+
+## The callers of ff_fork
+
+Under `map` the code after `ff_fork` is the shim's, and under Python that of `ctypes`. The prediction
+therefore takes the small mappings of up to five files with a code address in the caller's stack, not only
+those of libflockfork. A `map` clone still has about 50 misses before its `open` returns. Half are the lazy
+binding of libstdc++'s own imports, which reads the hash table of every library. Two pages for each
+library would avoid them, but would enlarge every C++ program's set by a third.
