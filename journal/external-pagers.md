@@ -20,3 +20,8 @@ Registering a page again with the pager's own userfaultfd changes nothing, and g
 another's. Two cheaper ideas were wrong. "Ours overlaps an image region" would refuse a mapping that
 grew and was then split. Serving the pages through the snapshot is safe only until the other pager
 exits, after which the snapshot reads zeros.
+
+A fork event does not name its process, so at first every address space of the clone was asked, and a
+descendant's missing pages all counted as unfetched. That was not enough: a nested clone must also know
+which anonymous memory stands for a file, or `MADV_DONTNEED` gives it zeros. The agent now maps one page
+at a random address, and the address space in which that page can be registered is the guest's.

@@ -23,8 +23,9 @@ struct Trampolines {
 struct Hello {
   int32_t tid = 0;
   int32_t connection_fd = -1;
-  int32_t userfaultfd = -1;  // For RegistrationProbe. Open until the first command, or -1.
-  int32_t peer_pid = 0;      // For ThreadQuery. Exists until kFinish, or 0.
+  int32_t userfaultfd = -1;     // For RegistrationProbe. Open until the first command, or -1.
+  int32_t peer_pid = 0;         // For ThreadQuery. Exists until kFinish, or 0.
+  uint64_t marker_address = 0;  // For CloneMemory::DescribeProcess. Mapped until kFinish, or 0.
   Trampolines trampolines;
   // A clone's calling thread starts with a call of resume_address(resume_argument) on this stack.
   uint64_t resume_address = 0;

@@ -83,20 +83,11 @@ bool RegistrationProbe::MayBeRegistered(AddressRange mapping) const {
   return !userfaultfd_.IsValid() || ProbePage(userfaultfd_.Get(), mapping.address) != ENOENT;
 }
 
-bool IsPagedByFlockfork(AddressRange mapping, std::span<const UniqueFd> userfaultfds) {
-  // A fork event does not name its process, so every address space with the page must own it.
-  bool has_owner = false;
-  for (const UniqueFd& userfaultfd : userfaultfds) {
-    const int error_number = ProbePage(userfaultfd.Get(), mapping.address);
-    if (error_number == ENOENT || error_number == ESRCH) continue;
-    if (error_number == EAGAIN) return false;
-    if (RegisterPage(userfaultfd.Get(), mapping.address)) {
-      has_owner = true;
-    } else if (errno == EBUSY) {
-      return false;
-    }
-  }
-  return has_owner;
+bool IsPagedByFlockfork(AddressRange mapping, const UniqueFd& userfaultfd) {
+  if (!userfaultfd.IsValid()) return false;
+  const int error_number = ProbePage(userfaultfd.Get(), mapping.address);
+  return error_number != ENOENT && error_number != EAGAIN &&
+         RegisterPage(userfaultfd.Get(), mapping.address);
 }
 
 absl::Status CheckNoExternalPager(pid_t pid, std::span<const AddressRange> candidates) {

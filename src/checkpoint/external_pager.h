@@ -23,9 +23,9 @@ class RegistrationProbe {
   UniqueFd userfaultfd_;
 };
 
-// Whether Flockfork pages the anonymous `mapping` of a paused clone or descendant. `userfaultfds`
-// are those of all address spaces of that clone, one of which is the guest's.
-bool IsPagedByFlockfork(AddressRange mapping, std::span<const UniqueFd> userfaultfds);
+// Whether `mapping` of a paused guest is registered with `userfaultfd`, which is that of
+// InheritedMemory, or invalid.
+bool IsPagedByFlockfork(AddressRange mapping, const UniqueFd& userfaultfd);
 
 // Refuses the fork if an external pager supplies one of `candidates`, which are sorted. Reads the
 // smaps of the paused process `pid` unless there is no candidate.

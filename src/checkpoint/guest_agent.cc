@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/page.h"
 #include "base/socket_io.h"
 #include "checkpoint/agent_protocol.h"
 #include "checkpoint/raw_syscall.h"
@@ -135,6 +136,31 @@ class PeerProcess {
   pid_t pid_ = 0;
 };
 
+// An inaccessible page at a random address, which no other process has.
+class MarkerPage {
+ public:
+  MarkerPage() {
+    constexpr int kMaxAttemptCount = 16;
+    constexpr uint64_t kAddressMask = (uint64_t{1} << 46) - kPageSize;
+    for (int attempt = 0; attempt < kMaxAttemptCount && address_ <= 0; ++attempt) {
+      uint64_t random_bits = 0;
+      InvokeSyscall(SYS_getrandom, &random_bits, sizeof random_bits, 0);
+      address_ = InvokeSyscall(SYS_mmap, random_bits & kAddressMask, kPageSize, PROT_NONE,
+                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+    }
+    if (address_ > 0) InvokeSyscall(SYS_madvise, address_, kPageSize, MADV_DONTFORK);
+  }
+  MarkerPage(const MarkerPage&) = delete;
+  ~MarkerPage() {
+    if (address_ > 0) InvokeSyscall(SYS_munmap, address_, kPageSize);
+  }
+
+  uint64_t GetAddress() const { return std::max<int64_t>(address_, 0); }
+
+ private:
+  int64_t address_ = 0;
+};
+
 agent_protocol::ProcessReport ReportState() {
   agent_protocol::ProcessReport report;
   for (int index = 0; index < agent_protocol::kSignalCount; ++index) {
@@ -178,11 +204,13 @@ void AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
   // This kind needs no privilege.
   UniqueFd userfaultfd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
   const PeerProcess peer;
+  const MarkerPage marker;
   const agent_protocol::Hello hello{
       .tid = static_cast<int32_t>(InvokeSyscall(SYS_gettid)),
       .connection_fd = connection_fd,
       .userfaultfd = userfaultfd.Get(),
       .peer_pid = peer.GetPid(),
+      .marker_address = marker.GetAddress(),
       .trampolines = {reinterpret_cast<uint64_t>(flockfork_syscall_trampoline),
                       reinterpret_cast<uint64_t>(flockfork_query_trampoline),
                       reinterpret_cast<uint64_t>(flockfork_query_trampoline_end)},

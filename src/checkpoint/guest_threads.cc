@@ -193,10 +193,15 @@ absl::Status GuestThreads::DescribeCaller() {
 }
 
 absl::Status GuestThreads::QueryThreads() {
-  return tracers_.RunTask([this](size_t index) {
+  FF_RETURN_IF_ERROR(tracers_.RunTask([this](size_t index) {
     FF_RETURN_IF_ERROR(QueryShard(shards_[index]));
     return index == 0 ? DescribeCaller() : absl::OkStatus();
-  });
+  }));
+  // The guest supplies the code of the queries. A thread that one of them started could execute a
+  // set-user-ID program, which would also have ended the calling thread.
+  FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest_.pid));
+  if (thread_count == CountStoppedThreads()) return caller_.GetRegisters().status();
+  return absl::PermissionDeniedError("the guest started a thread while it was paused");
 }
 
 std::vector<siginfo_t> GuestThreads::ListPendingSignals() const {

@@ -55,15 +55,6 @@ ImageCapture::ImageCapture(CaptureRequest request, const agent_protocol::Hello& 
   descriptor_.set_uid(request_.guest.uid);
 }
 
-CloneMemoryState ImageCapture::GetCloneMemoryState() const {
-  if (request_.get_clone_memory == nullptr) return {};
-  CloneMemoryState state = request_.get_clone_memory();
-  // A clone's code is anonymous memory. After execve(2), no userfaultfd is that of the process.
-  const GuestMapping* code = FindMapping(mappings_.GetMappings(), hello_.resume_address);
-  if (code == nullptr || code->file != nullptr) state.userfaultfds.clear();
-  return state;
-}
-
 absl::Status ImageCapture::OpenMappedFiles() {
   mappings_.OpenMappedFiles();
   return absl::OkStatus();
@@ -74,15 +65,19 @@ absl::Status ImageCapture::ListFilesAndMappings() {
   FF_RETURN_IF_ERROR(DescribeProcessAttributes(request_.guest.pid, descriptor_));
   files_.emplace(request_.guest, hello_.connection_fd, memory_files_, budget_, *image_);
   FF_RETURN_IF_ERROR(files_->ListFiles());
-  FF_RETURN_IF_ERROR(mappings_.ListMappings(reads_flags_));
-  CloneMemoryState clone_memory = GetCloneMemoryState();
-  unfetched_ranges_ = RangeSet(std::move(clone_memory.unfetched_ranges));
-  FF_RETURN_IF_ERROR(mappings_.CheckPagers(*probe_, clone_memory.userfaultfds));
-  mappings_.AddSharedMappings(scratch_ranges_, memory_files_);
-  return absl::OkStatus();
+  return mappings_.ListMappings(reads_flags_, hello_.marker_address);
 }
 
 absl::Status ImageCapture::CaptureUnfrozenState() {
+  InheritedMemory inherited;
+  if (request_.describe_inherited_memory != nullptr) {
+    FF_ASSIGN_OR_RETURN(inherited, request_.describe_inherited_memory(hello_.marker_address));
+  }
+  unfetched_ranges_ = RangeSet(std::move(inherited.unfetched_ranges));
+  inherited_file_ranges_ = RangeSet(std::move(inherited.file_ranges));
+  FF_RETURN_IF_ERROR(mappings_.CheckPagers(*probe_, inherited.userfaultfd));
+  mappings_.AddSharedMappings(scratch_ranges_, memory_files_);
+
   const TimePoint copy_start = Clock::now();
   FF_RETURN_IF_ERROR(memory_files_.CopyFiles(budget_, *image_, descriptor_));
   FF_RETURN_IF_ERROR(mappings_.CopyUnfrozenMemory(memory_files_, unfetched_ranges_, budget_));
@@ -95,7 +90,7 @@ absl::Status ImageCapture::CaptureUnfrozenState() {
 // NOLINTNEXTLINE(performance-unnecessary-value-param): a posted step owns its arguments.
 absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapshot) {
   const TimePoint deadline = request_.deadline;
-  const bool is_clone = request_.get_clone_memory != nullptr;
+  const bool is_clone = request_.describe_inherited_memory != nullptr;
   FF_RETURN_IF_ERROR(snapshot->Open(request_.guest, descriptor_, is_clone, deadline));
   FF_RETURN_IF_ERROR(CheckLandlock(request_.guest, descriptor_, snapshot->GetPid(),
                                    hello_.trampolines.syscall_address, deadline));
@@ -119,7 +114,7 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
 absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>& snapshot,
                                           const RangeSet& zero_ranges) {
   const std::vector<GuestMapping>& mappings = mappings_.GetMappings();
-  DescribeMemory(mappings, snapshot, zero_ranges, *image_, descriptor_);
+  DescribeMemory(mappings, snapshot, zero_ranges, inherited_file_ranges_, *image_, descriptor_);
   FF_RETURN_IF_ERROR(image_->CopySmallFiles());
   RemoveUnwritableFutexPages(mappings, descriptor_);
 

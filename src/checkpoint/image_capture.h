@@ -39,7 +39,6 @@ class ImageCapture {
   std::unique_ptr<FrozenImage> TakeImage() { return is_complete_ ? std::move(image_) : nullptr; }
 
  private:
-  CloneMemoryState GetCloneMemoryState() const;
   absl::Status DescribeLayout(const std::shared_ptr<SnapshotProcess>& snapshot,
                               const RangeSet& zero_ranges);
 
@@ -50,6 +49,7 @@ class ImageCapture {
   const RangeSet scratch_ranges_;
   MappingCapture mappings_;
   RangeSet unfetched_ranges_;
+  RangeSet inherited_file_ranges_;
   proto::Descriptor descriptor_;
   std::unique_ptr<FrozenImage> image_ = std::make_unique<FrozenImage>();
   MemoryFileTable memory_files_;

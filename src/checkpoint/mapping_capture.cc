@@ -57,7 +57,13 @@ class GuestMemory : public ByteSource {
     if (ReadAvailableBytes(memory_file_.Get(), offset, destination) == destination.size()) {
       return absl::OkStatus();
     }
-    return Tracee(pid_).ReadMemory(offset, destination.data(), destination.size());
+    if (Tracee(pid_).ReadMemory(offset, destination.data(), destination.size()).ok()) {
+      return absl::OkStatus();
+    }
+    return MakeRefusal(
+        "%d bytes at address %#x must be copied and are unreadable; in a clone, make shared and "
+        "MADV_DONTFORK memory readable before ff_fork",
+        destination.size(), offset);
   }
 
  private:
@@ -107,13 +113,15 @@ void MappingCapture::OpenMappedFiles() {
   for (const ProcMapping& mapping : *mappings) OpenMappedFile(mapping).IgnoreError();
 }
 
-absl::Status MappingCapture::ListMappings(bool reads_flags) {
+absl::Status MappingCapture::ListMappings(bool reads_flags, uint64_t marker_address) {
   FF_ASSIGN_OR_RETURN(auto listed_mappings, ReadMappings(pid_, reads_flags ? "smaps" : "maps"));
   if (listed_mappings.size() > kMaxMappingCount) {
     return MakeRefusal("the process has %d mappings, and the limit is %d", listed_mappings.size(),
                        kMaxMappingCount);
   }
-  std::erase_if(listed_mappings, IsIgnored);
+  std::erase_if(listed_mappings, [&](const ProcMapping& mapping) {
+    return IsIgnored(mapping) || mapping.range == AddressRange{marker_address, kPageSize};
+  });
   for (ProcMapping& listed_mapping : listed_mappings) {
     GuestMapping& mapping = mappings_.emplace_back(GuestMapping{std::move(listed_mapping)});
     if (mapping.range.GetEnd() > kUserAddressLimit) {
@@ -134,11 +142,11 @@ absl::Status MappingCapture::ListMappings(bool reads_flags) {
 }
 
 absl::Status MappingCapture::CheckPagers(const RegistrationProbe& probe,
-                                         std::span<const UniqueFd> clone_userfaultfds) {
+                                         const UniqueFd& clone_userfaultfd) {
   std::vector<AddressRange> candidates;
   for (GuestMapping& mapping : mappings_) {
     if (!probe.MayBeRegistered(mapping.range)) continue;
-    mapping.is_paged_by_flockfork = IsPagedByFlockfork(mapping.range, clone_userfaultfds);
+    mapping.is_paged_by_flockfork = IsPagedByFlockfork(mapping.range, clone_userfaultfd);
     if (!mapping.is_paged_by_flockfork) candidates.push_back(mapping.range);
   }
   return CheckNoExternalPager(pid_, candidates);

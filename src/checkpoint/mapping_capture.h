@@ -39,12 +39,11 @@ class MappingCapture {
   // Call the next four functions during the pause, in this order.
 
   // Without `reads_flags`, which walks the page tables, MADV_DONTFORK and MADV_WIPEONFORK go
-  // unnoticed.
-  absl::Status ListMappings(bool reads_flags);
-  // Refuses a mapping whose missing pages another process supplies. `clone_userfaultfds` is empty
-  // unless the guest has the address space of a clone or a fork(2) copy of it.
-  absl::Status CheckPagers(const RegistrationProbe& probe,
-                           std::span<const UniqueFd> clone_userfaultfds);
+  // unnoticed. The agent's page at `marker_address` is left out.
+  absl::Status ListMappings(bool reads_flags, uint64_t marker_address);
+  // Refuses a mapping whose missing pages another process supplies. `clone_userfaultfd` is that of
+  // InheritedMemory, or invalid.
+  absl::Status CheckPagers(const RegistrationProbe& probe, const UniqueFd& clone_userfaultfd);
   void AddSharedMappings(const RangeSet& scratch_ranges, MemoryFileTable& memory_files) const;
   // Follows MemoryFileTable::CopyFiles.
   absl::Status CopyUnfrozenMemory(const MemoryFileTable& memory_files,

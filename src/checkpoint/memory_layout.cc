@@ -28,6 +28,18 @@ std::vector<AddressRange> FindExtents(AddressRange range, const RangeSet& zero_r
   return RangeSet(std::move(holes)).FindGaps(range);
 }
 
+// One mapping of a clone can hold both anonymous memory and what stands for a file.
+std::vector<AddressRange> SplitExtents(std::span<const AddressRange> extents,
+                                       const RangeSet& file_ranges) {
+  std::vector<AddressRange> parts;
+  for (const AddressRange& extent : extents) {
+    std::ranges::copy(file_ranges.FindOverlaps(extent), std::back_inserter(parts));
+    std::ranges::copy(file_ranges.FindGaps(extent), std::back_inserter(parts));
+  }
+  std::ranges::sort(parts, {}, &AddressRange::address);
+  return parts;
+}
+
 proto::Mapping& AddMapping(AddressRange range, uint32_t protection, proto::Descriptor& descriptor) {
   proto::Mapping& description = *descriptor.add_mappings();
   description.set_address(range.address);
@@ -86,7 +98,8 @@ absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappi
 
 void DescribeMemory(std::span<const GuestMapping> mappings,
                     const std::shared_ptr<SnapshotProcess>& snapshot, const RangeSet& zero_ranges,
-                    FrozenImage& image, proto::Descriptor& descriptor) {
+                    const RangeSet& inherited_file_ranges, FrozenImage& image,
+                    proto::Descriptor& descriptor) {
   absl::flat_hash_set<const SourceFile*> program_files;
   for (const GuestMapping& mapping : mappings) {
     if ((mapping.protection & PROT_EXEC) != 0) program_files.insert(mapping.file.get());
@@ -108,13 +121,14 @@ void DescribeMemory(std::span<const GuestMapping> mappings,
     // Nobody rewrites an executable or a library in place.
     const bool is_data_file =
         mapping.file != nullptr && !program_files.contains(mapping.file.get());
-    for (const AddressRange& range : extents) {
+    for (const AddressRange& range : SplitExtents(extents, inherited_file_ranges)) {
       ImageSource source{bytes, range.address, is_data_file};
       if (mapping.copy != nullptr) source = {mapping.copy, range.address - mapping.range.address};
       proto::MemoryExtent extent;
       extent.set_address(range.address);
       extent.set_page_count(range.size_bytes / kPageSize);
-      extent.set_is_file_backed(mapping.file != nullptr);
+      extent.set_is_file_backed(mapping.file != nullptr ||
+                                !inherited_file_ranges.FindOverlaps(range).empty());
       image.AddMemory(std::move(source), std::move(extent));
     }
   }

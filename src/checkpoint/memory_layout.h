@@ -15,8 +15,10 @@ absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappi
                                              pid_t snapshot_pid, const RangeSet& unfetched_ranges);
 
 // Adds `mappings` to `descriptor` and their contents, without `zero_ranges`, to `image`.
+// `inherited_file_ranges` are those of InheritedMemory.
 void DescribeMemory(std::span<const GuestMapping> mappings,
                     const std::shared_ptr<SnapshotProcess>& snapshot, const RangeSet& zero_ranges,
-                    FrozenImage& image, proto::Descriptor& descriptor);
+                    const RangeSet& inherited_file_ranges, FrozenImage& image,
+                    proto::Descriptor& descriptor);
 
 }  // namespace flockfork

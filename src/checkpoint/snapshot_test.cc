@@ -22,9 +22,9 @@ namespace {
 constexpr int kInterruptionCount = 150;
 constexpr uint64_t kHalfPageCount = kTestGuestMemoryBytes / 2 / kPageSize;
 
-UniqueFd ConnectGuest(int control_fd) {
+UniqueFd ConnectGuest(int control_fd, char command = 0) {
   SocketPair sockets = CreateProcessSocketPair().value();
-  EXPECT_EQ(SendAll(control_fd, "x", 1, sockets.remote.Get()), 0);
+  EXPECT_EQ(SendAll(control_fd, &command, 1, sockets.remote.Get()), 0);
   return std::move(sockets.local);
 }
 
@@ -138,8 +138,8 @@ TEST_F(SnapshotTest, ResumePagesAreFewAndIncludeTheCallersCodeAndStack) {
 }
 
 TEST_F(SnapshotTest, DoesNotRecordUnfetchedPagesAsZero) {
-  request_.get_clone_memory = [] {
-    return CloneMemoryState{{{kTestGuestAddress + kTestGuestMemoryBytes / 2, kPageSize}}};
+  request_.describe_inherited_memory = [](uint64_t /*marker_address*/) {
+    return InheritedMemory{{{kTestGuestAddress + kTestGuestMemoryBytes / 2, kPageSize}}};
   };
   EXPECT_THAT(FindZeroRuns(*CaptureGuest().value()),
               testing::ElementsAre(PageRange{kHalfPageCount + 1, kHalfPageCount - 1}));
@@ -195,12 +195,20 @@ TEST_F(SnapshotTest, CaptureEndsBeforeTheDeadlineWheneverTheGuestIsKilled) {
 // A running guest could execute a set-user-ID program, whose files and memory would be captured.
 TEST_F(SnapshotTest, GuestStaysStoppedWhileItsFilesAndMappingsAreRead) {
   std::string status_text;
-  request_.get_clone_memory = [&] {
+  request_.describe_inherited_memory = [&](uint64_t /*marker_address*/) {
     status_text = ReadProcFile(guest_pid_, "status").value();
-    return CloneMemoryState();
+    return InheritedMemory();
   };
   ASSERT_EQ(CaptureGuest().status(), absl::OkStatus());
   EXPECT_EQ(FindField(status_text, "State"), "t (tracing stop)");
+}
+
+// The files and mappings are listed during the queries, whose code the guest supplies.
+TEST_F(SnapshotTest, FailsIfAQueryLeavesAThreadRunning) {
+  const UniqueFd connection = ConnectGuest(control_.Get(), kStartThreadInQuery);
+  request_.connection_fd = connection.Get();
+  EXPECT_EQ(Snapshot::Capture(request_).status(),
+            absl::PermissionDeniedError("the guest started a thread while it was paused"));
 }
 
 TEST_F(SnapshotTest, GuestContinuesWheneverTheDeadlineExpires) {

@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <atomic>
 #include <csignal>
@@ -14,6 +15,8 @@
 
 #include "base/socket_io.h"
 #include "checkpoint/guest_agent.h"
+
+extern "C" char flockfork_query_trampoline[];
 
 namespace {
 
@@ -72,6 +75,25 @@ void VerifyThreads() {
   while (finished_count < static_cast<int>(round) * kThreadCount) std::this_thread::yield();
 }
 
+// The new thread shares the stack, and does not use it.
+void StartSleepingThread() {
+  asm volatile("syscall\n test %%eax, %%eax\n jnz 2f\n 1: mov %3, %%eax\n syscall\n jmp 1b\n 2:"
+               :
+               : "a"(SYS_clone), "D"(CLONE_VM | CLONE_SIGHAND | CLONE_THREAD), "S"(0),
+                 "i"(SYS_pause)
+               : "rcx", "r11", "memory");
+}
+
+// Replaces the query of the signal stack, the first 14 bytes of the trampoline, with a call.
+void StartThreadInQueries() {
+  char* code = flockfork_query_trampoline;
+  char* page = code - reinterpret_cast<uintptr_t>(code) % 4096;
+  Require(mprotect(page, 8192, PROT_READ | PROT_WRITE | PROT_EXEC) == 0);
+  std::memcpy(code, "\x48\xb8________\xff\xd0\x90\x90", 14);  // movabs, call *%rax, two nops
+  const auto address = reinterpret_cast<uintptr_t>(&StartSleepingThread);
+  std::memcpy(code + 2, &address, sizeof address);
+}
+
 }  // namespace
 
 int main() {
@@ -88,6 +110,7 @@ int main() {
 
   char byte = 0;
   for (flockfork::UniqueFd connection; flockfork::ReceiveAll(0, &byte, 1, &connection) == 0;) {
+    if (byte == flockfork::kStartThreadInQuery) StartThreadInQueries();
     flockfork::TestGuestReport report;
     flockfork::AgentRole role{};
     report.agent_result = flockfork::RunCheckpointAgent(connection.Get(), &role);

@@ -11,6 +11,9 @@ namespace flockfork {
 inline constexpr uint64_t kTestGuestAddress = uint64_t{1} << 44;
 inline constexpr size_t kTestGuestMemoryBytes = size_t{32} << 20;
 
+// The byte beside a socket that makes the guest replace its query trampoline.
+inline constexpr char kStartThreadInQuery = 1;
+
 struct TestGuestReport {
   int32_t agent_result = 0;
   int32_t has_unread_bytes = 0;

@@ -125,13 +125,8 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
                          .trusts_file_timestamps = context_.config.trusts_file_timestamps};
   if (const auto attempt = table_.FindEnclosingAttempt(guest_.pid)) {
     namespace_hold_ = attempt->HoldNamespace();
-    // For a clone's fork(2) child, any page that is not resident may be unfetched.
-    request.get_clone_memory = [attempt, pid = guest_.pid] {
-      const CloneMemory& memory = attempt->GetMemory();
-      return CloneMemoryState{attempt->GetPid() == pid
-                                  ? memory.GetUnfetchedRanges()
-                                  : std::vector{AddressRange{0, kUserAddressLimit}},
-                              memory.DuplicateUserfaultfds()};
+    request.describe_inherited_memory = [attempt](uint64_t marker_address) {
+      return attempt->GetMemory().DescribeProcess(marker_address);
     };
   }
   auto snapshot = Snapshot::Capture(request);

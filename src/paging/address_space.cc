@@ -114,6 +114,11 @@ absl::StatusOr<bool> AddressSpace::TrySettle() {
   return tracker_.IsSettled();
 }
 
+bool AddressSpace::IsSettled() const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return CanFill();
+}
+
 AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {
   const absl::ReaderMutexLock lock(&mutex_);
   if (!CanFill()) return {Outcome::kBusy};

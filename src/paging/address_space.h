@@ -49,6 +49,8 @@ class AddressSpace {
   // Returns false while moves await reconciliation, which needs a moment without outstanding
   // events. Until then the other methods return kBusy. After an error the process must be killed.
   absl::StatusOr<bool> TrySettle();
+  // Whether all regions are known to be at their addresses.
+  bool IsSettled() const;
 
   // Answers a fault on a zero page, or returns the image page that belongs at `address`.
   FaultResolution ResolveFault(uint64_t address);

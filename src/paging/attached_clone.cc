@@ -1,6 +1,7 @@
 #include "paging/attached_clone.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <pthread.h>
 
 #include <algorithm>
@@ -59,15 +60,20 @@ void AttachedClone::Prefetch(AddressRange range) {
   }
 }
 
-std::vector<AddressRange> AttachedClone::GetUnfetchedRanges() const {
-  std::vector<AddressRange> ranges;
-  for (const Region& region : clone_space_->FindImageRegions({0, kAddressLimit})) {
+absl::StatusOr<InheritedMemory> AttachedClone::DescribeProcess(uint64_t marker_address) const {
+  InheritedMemory memory;
+  FF_ASSIGN_OR_RETURN(const auto address_space, handler_->FindAddressSpace(marker_address));
+  if (address_space == nullptr) return memory;
+  memory.userfaultfd.Reset(fcntl(address_space->GetUserfaultfd().GetFd(), F_DUPFD_CLOEXEC, 0));
+  if (!memory.userfaultfd.IsValid()) return MakeErrnoError("duplicating a userfaultfd failed");
+  // A settled address space has one layer, whose regions are in order.
+  for (const Region& region : address_space->FindImageRegions({0, kAddressLimit})) {
+    if (region.kind == Region::Kind::kFile) memory.file_ranges.push_back(region.range);
     VisitRuns(
         region.GetPages(), [&](PageIndex page) { return image_->GetIndex().IsData(page); },
-        [&](PageRange run) { ranges.push_back(region.ClipToPages(run).range); });
+        [&](PageRange run) { memory.unfetched_ranges.push_back(region.ClipToPages(run).range); });
   }
-  std::ranges::sort(ranges, {}, &AddressRange::address);
-  return ranges;
+  return memory;
 }
 
 proto::PagingSummary AttachedClone::GetSummary() const {

@@ -24,10 +24,7 @@ class AttachedClone final : public CloneMemory {
   ~AttachedClone() override;
 
   void Prefetch(AddressRange range) override;
-  std::vector<AddressRange> GetUnfetchedRanges() const override;
-  std::vector<UniqueFd> DuplicateUserfaultfds() const override {
-    return handler_->DuplicateUserfaultfds();
-  }
+  absl::StatusOr<InheritedMemory> DescribeProcess(uint64_t marker_address) const override;
   proto::PagingSummary GetSummary() const override;
 
  private:

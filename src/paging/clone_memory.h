@@ -1,9 +1,9 @@
 #pragma once
 
-#include <vector>
+#include <absl/status/statusor.h>
 
+#include "base/inherited_memory.h"
 #include "base/page.h"
-#include "base/unique_fd.h"
 #include "proto/records.pb.h"
 
 namespace flockfork {
@@ -18,13 +18,9 @@ class CloneMemory {
   // Asks for the image pages behind `range`, which needs no alignment. Affects speed only.
   virtual void Prefetch(AddressRange range) = 0;
 
-  // Returns the sorted ranges in which a page that is not resident holds image data, not zeros.
-  // The ranges may include resident pages, so arriving pages never invalidate the result; only
-  // the clone's own munmap, mremap and madvise calls do.
-  virtual std::vector<AddressRange> GetUnfetchedRanges() const = 0;
-
-  // Returns the userfaultfds of the clone and of its descendants. The caller must not read them.
-  virtual std::vector<UniqueFd> DuplicateUserfaultfds() const = 0;
+  // Describes the process that has an anonymous page at `marker_address`, a random address. The
+  // process must be paused. The result is empty if it is not served, as after execve(2).
+  virtual absl::StatusOr<InheritedMemory> DescribeProcess(uint64_t marker_address) const = 0;
 
   virtual proto::PagingSummary GetSummary() const = 0;
 };

@@ -1,6 +1,5 @@
 #include "paging/fault_handler.h"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
@@ -17,6 +16,8 @@ namespace {
 // no notification when it has.
 constexpr Duration kBusyRetryInterval = 100us;
 constexpr Duration kMaxDeliveryDelay = 100ms;
+
+constexpr Duration kMaxSettleDelay = 5s;
 
 constexpr Duration kFaultRetryInterval = 50ms;
 constexpr Duration kIdleTimerInterval = 250ms;
@@ -108,14 +109,22 @@ bool FaultHandler::ReadInstalledPages(MutablePageSpan destination) const {
   return address.has_value() && clone_.ReadMemory(*address, destination.bytes);
 }
 
-std::vector<UniqueFd> FaultHandler::DuplicateUserfaultfds() const {
-  std::vector<UniqueFd> userfaultfds;
-  for (const auto& address_space : GetAddressSpaces()) {
-    UniqueFd copy(fcntl(address_space->GetUserfaultfd().GetFd(), F_DUPFD_CLOEXEC, 0));
-    if (!copy.IsValid()) return {};  // A partial list could hide an external pager.
-    userfaultfds.push_back(std::move(copy));
+absl::StatusOr<std::shared_ptr<AddressSpace>> FaultHandler::FindAddressSpace(
+    uint64_t marker_address) const {
+  AddressSpaces matches = GetAddressSpaces();
+  std::erase_if(matches, [&](const auto& address_space) {
+    return !address_space->GetUserfaultfd().RegisterPage(marker_address);
+  });
+  if (matches.empty()) return nullptr;
+  // A paused process raises no event, so the handler's thread settles it soon.
+  const TimePoint deadline = Clock::now() + kMaxSettleDelay;
+  while (matches.size() == 1 && Clock::now() < deadline) {
+    if (matches.front()->IsSettled()) return matches.front();
+    std::this_thread::sleep_for(kBusyRetryInterval);
   }
-  return userfaultfds;
+  return absl::AbortedError(absl::StrFormat(
+      "the process with the marker at %#x forked or remapped memory during ff_fork; call it again",
+      marker_address));
 }
 
 FaultHandler::AddressSpaces FaultHandler::GetAddressSpaces() const {

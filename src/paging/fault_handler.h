@@ -49,8 +49,9 @@ class FaultHandler {
   // Copies the clone's current, possibly modified, bytes if all are resident and contiguous.
   bool ReadInstalledPages(MutablePageSpan destination) const;
 
-  // See CloneMemory.
-  std::vector<UniqueFd> DuplicateUserfaultfds() const;
+  // Returns the settled address space that has a page at `marker_address`, or null. See
+  // CloneMemory.
+  absl::StatusOr<std::shared_ptr<AddressSpace>> FindAddressSpace(uint64_t marker_address) const;
 
   AddressSpace& GetCloneSpace() const { return *clone_space_; }
 

@@ -426,6 +426,7 @@ TEST_F(FaultHandlerTest, FailsACloneWithTooManyChildren) {
 }
 
 TEST_F(FaultHandlerTest, UnfetchedRangesExcludeZeroRecordsAndDiscards) {
+  constexpr PageIndex kMarkerPage = 100'000;
   image_->AddZeroRun({10, 10});
   std::atomic<uint64_t>& step = CreateSharedCounter();
   TestFork fork(host_, image_);
@@ -433,6 +434,8 @@ TEST_F(FaultHandlerTest, UnfetchedRangesExcludeZeroRecordsAndDiscards) {
     AdvisePages({30, 10}, MADV_DONTNEED);
     RemapPages(GetTestPage(40), kPageCount - 40, kPageCount - 40, MREMAP_MAYMOVE | MREMAP_FIXED,
                GetTestPage(5000));
+    FF_CHECK(mmap(GetTestPage(kMarkerPage), kPageSize, PROT_NONE,
+                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED);
     step = 1;
     pause();
   });
@@ -441,7 +444,7 @@ TEST_F(FaultHandlerTest, UnfetchedRangesExcludeZeroRecordsAndDiscards) {
     return AddressRange{kTestImageAddress + page * kPageSize, page_count * kPageSize};
   };
   EXPECT_THAT(
-      fork.GetMemory().GetUnfetchedRanges(),
+      fork.GetMemory().DescribeProcess(make_range(kMarkerPage, 1).address)->unfetched_ranges,
       ElementsAre(make_range(0, 10), make_range(20, 10), make_range(5000, kPageCount - 40)));
 }
 

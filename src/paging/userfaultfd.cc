@@ -121,6 +121,11 @@ void Userfaultfd::Wake(AddressRange range) const {
   ioctl(fd_.Get(), UFFDIO_WAKE, &request);
 }
 
+bool Userfaultfd::RegisterPage(uint64_t address) const {
+  uffdio_register request{.range = {address, kPageSize}, .mode = UFFDIO_REGISTER_MODE_MISSING};
+  return ioctl(fd_.Get(), UFFDIO_REGISTER, &request) == 0;
+}
+
 Userfaultfd::Outcome Userfaultfd::ProbePage(uint64_t address) const {
   const int error_number = ProbeWithContinue(fd_.Get(), address);
   const bool is_registered = error_number == EINVAL || error_number == EFAULT ||

@@ -58,6 +58,9 @@ class Userfaultfd {
   // Returns kDone if `range` lies within one registered private mapping. Changes nothing.
   Outcome ProbeMapping(AddressRange range) const;
 
+  // Returns false if the address space has no page at `address` that this userfaultfd can register.
+  bool RegisterPage(uint64_t address) const;
+
  private:
   UniqueFd fd_;
 };

@@ -5,10 +5,17 @@
 
 enum { kSize = 32 * kMebibyte, kSmallSize = kMebibyte };
 static char *unfetched_memory, *changed_memory, *protected_memory, *omitted_memory;
+static char* file_memory; /* Anonymous memory follows, which a clone merges with it. */
 static int served_fd, sockets[2];
+
+static void verify_discards(void) {
+  EXPECT(madvise(file_memory, (size_t)2 * kSmallSize, MADV_DONTNEED) == 0);
+  EXPECT(has_pattern(file_memory, kSmallSize, 5) && is_zero(file_memory + kSmallSize, kSmallSize));
+}
 
 static void verify(bool is_clone) {
   (void)is_clone;
+  verify_discards();
   EXPECT(has_pattern(unfetched_memory, kSize, 1) && has_pattern(changed_memory, kPageSize, 9));
   EXPECT(is_zero(changed_memory + kPageSize, kSmallSize - kPageSize));
   EXPECT(mprotect(protected_memory, kSmallSize, PROT_READ) == 0);
@@ -21,11 +28,17 @@ static void verify(bool is_clone) {
 
 static void verify_descendant(bool is_clone) {
   (void)is_clone;
+  verify_discards();
   EXPECT(has_pattern(changed_memory, kPageSize, 9) && has_pattern(unfetched_memory, kPageSize, 1));
 }
 
 static void fork_from_descendant(void) {
   EXPECT(close(sockets[0]) == 0 && close(sockets[1]) == 0);
+  /* Unlike in the clone, the file mapping is at another address. */
+  char* destination = map_memory((size_t)2 * kSmallSize, MAP_PRIVATE, -1);
+  file_memory = mremap(file_memory, (size_t)2 * kSmallSize, (size_t)2 * kSmallSize,
+                       MREMAP_MAYMOVE | MREMAP_FIXED, destination);
+  EXPECT(file_memory == destination);
   fork_and_verify(verify_descendant);
 }
 
@@ -46,6 +59,9 @@ int main(void) {
   EXPECT(madvise(omitted_memory, kSmallSize, MADV_DONTFORK) == 0);
   write_pattern_file("input", kSmallSize, 5);
   served_fd = open("input", O_RDONLY);
+  file_memory = map_pattern((size_t)2 * kSmallSize, 6);
+  EXPECT(mmap(file_memory, kSmallSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, served_fd,
+              0) == file_memory);
   EXPECT(unlink("input") == 0 && socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) == 0);
   start_thread(wait_forever, NULL);
 
