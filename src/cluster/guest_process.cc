@@ -2,14 +2,14 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <sys/ioctl.h>
 
 #include <array>
 #include <fstream>
 
+#include "base/procfs.h"
 #include "base/status.h"
-#include "base/text_file.h"
 
 namespace flockfork {
 namespace {
@@ -38,16 +38,11 @@ std::string ReadCommand(pid_t pid) {
 }  // namespace
 
 absl::StatusOr<GuestSummary> SummarizeGuest(pid_t pid) {
-  FF_ASSIGN_OR_RETURN(const std::string status,
-                      ReadTextFile(absl::StrFormat("/proc/%d/status", pid)));
-  GuestSummary summary{.command = ReadCommand(pid)};
-  for (const absl::string_view line : absl::StrSplit(status, '\n')) {
-    const std::vector<absl::string_view> fields =
-        absl::StrSplit(line, absl::ByAnyChar("\t "), absl::SkipEmpty());
-    if (fields.size() < 2) continue;
-    if (fields[0] == "Name:") summary.name = std::string(fields[1]);
-    if (uint64_t kibibytes = 0; (fields[0] == "VmRSS:" || fields[0] == "VmSwap:") &&
-                                absl::SimpleAtoi(fields[1], &kibibytes)) {
+  FF_ASSIGN_OR_RETURN(const std::string status, ReadProcFile(pid, "status"));
+  GuestSummary summary{.name = std::string(FindField(status, "Name")), .command = ReadCommand(pid)};
+  for (const char* key : {"VmRSS", "VmSwap"}) {
+    uint64_t kibibytes = 0;
+    if (absl::SimpleAtoi(absl::StripSuffix(FindField(status, key), "kB"), &kibibytes)) {
       summary.memory_bytes += kibibytes << 10;
     }
   }
@@ -56,7 +51,7 @@ absl::StatusOr<GuestSummary> SummarizeGuest(pid_t pid) {
 
 std::optional<int> ReadExitStatus(pid_t pid, int pidfd) {
   // A zombie's status is the last field of its stat file. The ioctl answers once it is reaped.
-  const auto stat = ReadTextFile(absl::StrFormat("/proc/%d/stat", pid));
+  const auto stat = ReadProcFile(pid, "stat");
   if (PidfdInfo info;
       ioctl(pidfd, kPidfdGetInfo, &info) == 0 && (info.mask & PidfdInfo::kExitMask) != 0) {
     return info.exit_code;
