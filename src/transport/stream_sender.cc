@@ -9,11 +9,14 @@ namespace {
 constexpr Duration kBlockDuration = 1500us;
 // A relay takes that time for each member, so large groups have smaller blocks.
 constexpr Duration kMaxRelayDuration = 96ms;
+// On a link that is limited by CPU time, blocks of several sends share their fixed cost.
+constexpr Duration kLargeBlockDuration = 400us;
 constexpr size_t kMinBlockBytes = 9 << 10;
 // Prepared blocks cover a scheduling delay of the workers of up to this long.
 constexpr Duration kPipelineDuration = 16ms;
 constexpr size_t kMinPipelineBlockCount = 6;
 constexpr size_t kMaxPipelineBlockCount = 48;
+constexpr double kMaxPipelineBytes = 6 << 20;
 constexpr uint64_t kStartupBytes = 512 << 10;
 constexpr Duration kBusyDuration = 50ms;
 constexpr uint32_t kMaxRepairCountPerRequest = 4096;
@@ -49,7 +52,8 @@ void StreamSender::Poll(Wakeup& wakeup) {
 }
 
 void StreamSender::FillPipeline() {
-  const double pipeline_bytes = flow_controller_.GetRate() * ToSeconds(kPipelineDuration);
+  const double pipeline_bytes =
+      std::min(flow_controller_.GetRate() * ToSeconds(kPipelineDuration), kMaxPipelineBytes);
   const size_t block_count = std::clamp(static_cast<size_t>(pipeline_bytes) / GetBlockBytes(),
                                         kMinPipelineBlockCount, kMaxPipelineBlockCount);
   while (pipeline_.GetBlockCount(Priority::kBulk) < block_count && delegate_.SubmitBulkBlock()) {
@@ -240,7 +244,7 @@ bool StreamSender::IsBusy() const {
          context_.now - last_paced_time_ < kBusyDuration;
 }
 
-// At most what one segmented send carries, which has the lowest cost per byte.
+// At most a whole number of segmented sends, which have the lowest cost per byte.
 size_t StreamSender::GetBlockBytes() const {
   const size_t batch_bytes =
       kMaxBatchBytes / max_datagram_bytes_ * (max_datagram_bytes_ - kFragmentOverheadBytes);
@@ -250,8 +254,14 @@ size_t StreamSender::GetBlockBytes() const {
   const Duration duration =
       std::min(kBlockDuration, kMaxRelayDuration / std::max<int64_t>(copy_count, 1));
   // Smaller blocks would cost receivers that have closed the window still more CPU time.
-  return std::clamp(static_cast<size_t>(flow_controller_.GetLinkRate() * ToSeconds(duration)),
-                    kMinBlockBytes, batch_bytes);
+  const double rate = flow_controller_.GetLinkRate();
+  const size_t batch_count =
+      is_relayed_ ? 1
+                  : std::clamp<size_t>(
+                        static_cast<size_t>(rate * ToSeconds(kLargeBlockDuration)) / batch_bytes, 1,
+                        kMaxBlockBytes / kMaxBatchBytes);
+  return std::clamp(static_cast<size_t>(rate * ToSeconds(duration)), kMinBlockBytes,
+                    batch_count * batch_bytes);
 }
 
 Duration StreamSender::GetRelayDuration() const {

@@ -10,7 +10,7 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kIdleTimeout = 2s;
-constexpr size_t kQueuedFunctionsPerThread = 5;
+constexpr size_t kQueuedFunctionsPerThread = 3;
 constexpr Duration kMaxQueueDelay = 2ms;
 
 }  // namespace
@@ -30,7 +30,15 @@ void WorkerPool::Submit(absl::AnyInvocable<void()> function, bool is_urgent) {
   const TimePoint now = Clock::now();
   std::unique_lock lock(mutex_);
   (is_urgent ? urgent_functions_ : functions_).push_back({std::move(function), now});
-  if (running_workers_.size() == max_thread_count_ || !(is_urgent || IsBehind(now))) return;
+  // Otherwise the running threads wake others as needed, which spares the caller that cost.
+  if (is_urgent || running_workers_.empty() ||
+      now - functions_.front().submit_time > kMaxQueueDelay) {
+    WakeWorker(std::move(lock));
+  }
+}
+
+void WorkerPool::WakeWorker(std::unique_lock<std::mutex> lock) {
+  if (running_workers_.size() == max_thread_count_) return;
   if (idle_workers_.empty()) {
     ended_workers_.clear();
     const auto worker = running_workers_.emplace(running_workers_.end());
@@ -44,11 +52,6 @@ void WorkerPool::Submit(absl::AnyInvocable<void()> function, bool is_urgent) {
   wakeup->notify_one();
 }
 
-bool WorkerPool::IsBehind(TimePoint now) const {
-  return functions_.size() > running_workers_.size() * kQueuedFunctionsPerThread ||
-         now - functions_.front().submit_time > kMaxQueueDelay;
-}
-
 void WorkerPool::RunWorker(std::list<Worker>::iterator self) {
   pthread_setname_np(pthread_self(), thread_name_);
   // A thread inherits the priority of the thread that submitted work, which may be raised.
@@ -59,9 +62,13 @@ void WorkerPool::RunWorker(std::list<Worker>::iterator self) {
     if (!functions.empty()) {
       absl::AnyInvocable<void()> function = std::move(functions.front().function);
       functions.pop_front();
-      lock.unlock();
+      if (functions_.size() >= running_workers_.size() * kQueuedFunctionsPerThread) {
+        WakeWorker(std::move(lock));
+      } else {
+        lock.unlock();
+      }
       std::exchange(function, nullptr)();
-      lock.lock();
+      lock = std::unique_lock(mutex_);
       continue;
     }
     self->is_idle = true;

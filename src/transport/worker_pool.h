@@ -39,7 +39,8 @@ class WorkerPool {
     TimePoint submit_time;
   };
 
-  bool IsBehind(TimePoint now) const;
+  // Wakes or starts one more thread, unless all are running. Releases `lock`.
+  void WakeWorker(std::unique_lock<std::mutex> lock);
   void RunWorker(std::list<Worker>::iterator self);
 
   const char* thread_name_;
