@@ -71,6 +71,7 @@ run_case() {
       for quarter in 1 2 3 4; do
         run_load "quarter_$quarter" --forks $((${FORK_COUNT:-2000} / 4)) --forks-per-hour 18000 \
           --skewed --clones 2 --duration-seconds 0.2
+        sleep 80  # Until idle connections are closed and free memory is released.
         run_step "resources_$quarter" bench/pool_resources.py --seconds 10
       done
       ;;
