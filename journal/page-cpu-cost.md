@@ -16,7 +16,7 @@ GB on the server and 2.5 to 2.7 on the receiver. On two-core machines the receiv
 **Wrong guess:** that copies were the cost. A receiver copied each byte twice more than needed and cleared it
 once, and all of that was a twentieth of its I/O thread's time. In a profile of 16 relays the two largest
 entries were waking another thread and being switched in, a fifth together, and `malloc` took a tenth. In
-these virtual machines a wake-up costs 10 to 20 µs, as much as decrypting a block, and it leaves the caches
+these virtual machines a wake-up costs about 10 µs, as much as decrypting a block, and it leaves the caches
 cold for the rest. Each block caused four: its arrival, the worker, the worker's completion and a relay's
 timer.
 
