@@ -15,7 +15,8 @@ namespace {
 constexpr Duration kSampleInterval = 100ms;
 // Delivery has paused if fewer pages arrive in one interval, such as a few faults or file pages.
 constexpr uint64_t kMinDeliveryPageCount = 256;
-constexpr int kSleepTimePerBusyTime = 9;
+constexpr double kMinTimeShare = 0.1;
+constexpr std::chrono::duration<double> kRampDuration = 10s;
 
 uint64_t ReadIdleTicks() {
   std::ifstream stream("/proc/stat");
@@ -37,7 +38,9 @@ void BackgroundPacer::RunTask(absl::FunctionRef<void()> task, const std::stop_to
   task();
   if (load_ == Load::kIdle) return;
   const Duration task_time = std::min<Duration>(Clock::now() - start_time, kSampleInterval / 4);
-  SleepUnlessStopped(kSleepTimePerBusyTime * task_time, stop_token);
+  const double share =
+      std::clamp((start_time - delivery_time_) / kRampDuration, kMinTimeShare, 1.0);
+  SleepUnlessStopped(std::chrono::duration_cast<Duration>(task_time * (1 / share - 1)), stop_token);
 }
 
 BackgroundPacer::Load BackgroundPacer::SampleLoad() {
@@ -46,13 +49,14 @@ BackgroundPacer::Load BackgroundPacer::SampleLoad() {
   const std::chrono::duration<double> elapsed_time = now - std::exchange(sample_time_, now);
   const uint64_t earlier_ticks = std::exchange(idle_ticks_, ReadIdleTicks());
   const uint64_t earlier_arrival_count = std::exchange(arrival_count_, count_arrivals_());
+  const bool is_delivering = arrival_count_ - earlier_arrival_count >= kMinDeliveryPageCount;
+  if (is_delivering) delivery_time_ = now;
   const double idle_seconds =
       (static_cast<double>(idle_ticks_) - static_cast<double>(earlier_ticks)) /
       static_cast<double>(sysconf(_SC_CLK_TCK));
   if (earlier_ticks != 0 && idle_seconds >= min_idle_core_count_ * elapsed_time.count()) {
     return load_ = Load::kIdle;
   }
-  const bool is_delivering = arrival_count_ - earlier_arrival_count >= kMinDeliveryPageCount;
   return load_ = is_delivering ? Load::kBusyWithDelivery : Load::kBusy;
 }
 

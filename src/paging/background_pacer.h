@@ -15,7 +15,8 @@ namespace flockfork {
 // cannot do that: the kernel may schedule each session as a group. Not thread-safe.
 //
 // The thread runs freely while cores are idle. Otherwise it waits while pages arrive, and then gets
-// a tenth of its time, so that the work also ends beside a clone that is always busy.
+// a share of its time that grows over ten seconds: a short job pays little, and a longer one is
+// unlikely to end before the work does.
 class BackgroundPacer {
  public:
   // `count_arrivals` returns the number of pages that have arrived so far.
@@ -33,6 +34,7 @@ class BackgroundPacer {
   const double min_idle_core_count_;
   const std::function<uint64_t()> count_arrivals_;
   TimePoint sample_time_;
+  TimePoint delivery_time_ = Clock::now();  // When pages were last arriving.
   uint64_t idle_ticks_ = 0;
   uint64_t arrival_count_ = 0;
   Load load_ = Load::kIdle;

@@ -8,8 +8,14 @@ namespace {
 // Exceeds the libraries, which a host has cached whatever the rest of the image is.
 constexpr uint64_t kMinAllowancePageCount = 3072;
 constexpr uint64_t kDataPagesPerAllowancePage = 100;
-// Equally warm hosts differ by a few pages.
+// A sibling is a better source than the group only if it lacks far fewer pages.
+constexpr uint64_t kMaxMissCountRatio = 4;
 constexpr uint64_t kMissCountTolerance = 64;
+// When hosts lack different pages, the group is sent most of the image whatever their hit rates.
+// Above the first share a host gains nothing by leaving it, and above the second offers save
+// little.
+constexpr double kMaxSentShareForRemoval = 0.125;
+constexpr double kMaxSentShareForOffers = 0.75;
 
 constexpr uint64_t kSamplePagesPerMember = 256;
 constexpr uint64_t kMaxUselessSampleCount = 8;
@@ -48,6 +54,7 @@ void OfferPolicy::RemoveMember(Endpoint member) {
 
 void OfferPolicy::RecordOffer(uint64_t page_count) {
   offered_count_ += page_count;
+  recent_offered_count_ += page_count;
   unoffered_count_ = 0;
 }
 
@@ -59,11 +66,20 @@ void OfferPolicy::AddSample(OfferCounts sample) {
   const bool is_useful = sample_.reused_count >= sample_.offered_count / 8;
   useless_sample_count_ =
       is_useful ? 0 : useless_sample_count_ + sample_.offered_count / sample_size;
+  if (sample_.GetMissCount() <= sample_.offered_count / 32)
+    recent_offered_count_ = recent_sent_count_ = 0;
   sample_ = {};
 }
 
+bool OfferPolicy::HasSentOfferedPages(double fraction) const {
+  return recent_sent_count_ > allowance_page_count_ &&
+         static_cast<double>(recent_sent_count_) >
+             fraction * static_cast<double>(recent_offered_count_);
+}
+
 bool OfferPolicy::AreOffersUseful() const {
-  return HasCachingMember() && useless_sample_count_ < kMaxUselessSampleCount;
+  return HasCachingMember() && useless_sample_count_ < kMaxUselessSampleCount &&
+         !HasSentOfferedPages(kMaxSentShareForOffers);
 }
 
 bool OfferPolicy::ShouldOfferNext() const {
@@ -72,9 +88,17 @@ bool OfferPolicy::ShouldOfferNext() const {
 
 OfferPolicy::MissAction OfferPolicy::HandleMisses(Endpoint member, uint64_t page_count,
                                                   absl::FunctionRef<bool(Endpoint)> is_settled) {
+  const MissAction action = SelectMissAction(member, page_count, is_settled);
+  if (action == MissAction::kSendToGroup) recent_sent_count_ += page_count;
+  return action;
+}
+
+OfferPolicy::MissAction OfferPolicy::SelectMissAction(
+    Endpoint member, uint64_t page_count, absl::FunctionRef<bool(Endpoint)> is_settled) {
   const auto entry = members_.find(member);
   if (entry == members_.end()) return MissAction::kDefer;
-  if (page_count == 0) return MissAction::kSendToGroup;
+  if (page_count == 0 || HasSentOfferedPages(kMaxSentShareForRemoval))
+    return MissAction::kSendToGroup;
 
   // The request can be newer than the member's last status.
   const uint64_t own_miss_count = std::max(entry->second.counts.GetMissCount(), page_count);
@@ -84,9 +108,11 @@ OfferPolicy::MissAction OfferPolicy::HandleMisses(Endpoint member, uint64_t page
     const uint64_t miss_count = other.counts.GetMissCount();
     const uint64_t unreported_count =
         SubtractSaturating(offered_count_, other.counts.offered_count);
-    if (endpoint == member || miss_count + kMissCountTolerance >= own_miss_count) {
+    if (endpoint == member ||
+        kMaxMissCountRatio * miss_count + kMissCountTolerance >= own_miss_count) {
       ++equally_cold_count;
-    } else if (miss_count + unreported_count + allowance_page_count_ < own_miss_count ||
+    } else if (kMaxMissCountRatio * (miss_count + unreported_count) + allowance_page_count_ <
+                   own_miss_count ||
                is_settled(endpoint)) {
       ++warmer_count;
     }

@@ -60,6 +60,11 @@ class OfferPolicy {
   };
 
   void AddSample(OfferCounts sample);
+  MissAction SelectMissAction(Endpoint member, uint64_t page_count,
+                              absl::FunctionRef<bool(Endpoint)> is_settled);
+
+  // Whether the group has been sent more than `fraction` of the recent offers as data.
+  bool HasSentOfferedPages(double fraction) const;
 
   // The group is sent this many pages that only a minority may lack, before any host is removed.
   const uint64_t allowance_page_count_;
@@ -69,7 +74,10 @@ class OfferPolicy {
   size_t caching_member_count_ = 0;
   uint64_t offered_count_ = 0;
   uint64_t unoffered_count_ = 0;  // Sent as data since the last offer.
-  OfferCounts sample_;            // Summed over the members.
+  // Since the last sample in which nearly every offer hit.
+  uint64_t recent_offered_count_ = 0;
+  uint64_t recent_sent_count_ = 0;
+  OfferCounts sample_;  // Summed over the members.
   uint64_t useless_sample_count_ = 0;
 };
 

@@ -64,11 +64,22 @@ TEST_F(OfferPolicyTest, RemovesAPartlyWarmMemberOnceTheAllowanceIsUsed) {
   EXPECT_EQ(HandleMissesOfFirstMember(3000), MissAction::kRemoveMember);
 }
 
-TEST_F(OfferPolicyTest, KeepsAMemberThatLacksOnlyTheLibrariesWhileTheStreamIsBusy) {
+TEST_F(OfferPolicyTest, KeepsAColdMemberIfTheOthersAreOnlyPartlyWarm) {
   Report(0, kOfferedCount, /*reused_count=*/0);
-  ReportFromAll(kOfferedCount, /*reused_count=*/1500);
-  EXPECT_EQ(HandleMissesOfFirstMember(4000), MissAction::kDefer);
-  EXPECT_EQ(HandleMissesOfFirstMember(4000, /*is_settled=*/true), MissAction::kRemoveMember);
+  ReportFromAll(kOfferedCount, /*reused_count=*/kOfferedCount * 2 / 3);
+  EXPECT_EQ(HandleMissesOfFirstMember(8000, /*is_settled=*/true), MissAction::kSendToGroup);
+}
+
+TEST_F(OfferPolicyTest, StopsOfferingWhenMembersLackDifferentPages) {
+  ReportFromAll(kOfferedCount, /*reused_count=*/kOfferedCount - 4000);
+  for (uint16_t index = 0; index < 4; ++index) {
+    EXPECT_TRUE(policy_.AreOffersUseful());
+    EXPECT_EQ(policy_.HandleMisses({.port = index}, 4000, [](Endpoint) { return true; }),
+              MissAction::kSendToGroup);
+  }
+  EXPECT_FALSE(policy_.AreOffersUseful());
+  ReportFromAll(kOfferedCount + 512, /*reused_count=*/kOfferedCount - 4000 + 512);
+  EXPECT_TRUE(policy_.AreOffersUseful());
 }
 
 }  // namespace

@@ -209,6 +209,16 @@ TEST_P(DistributionTest, MissesOfAPartlyWarmHostDoNotReachTheGroup) {
   EXPECT_LE(RunToCompletion().median_received_bytes, 0.12);
 }
 
+TEST_P(DistributionTest, UnevenlyWarmHostsAreNoSlowerThanColdOnes) {
+  scenario_.image_mib = 128;
+  scenario_.warm_count = scenario_.clone_count;
+  scenario_.are_caches_uneven = true;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.finish_time, 1.15 * figures.wire_time);
+  EXPECT_LE(figures.server_copies, 1.05);
+  EXPECT_LE(figures.clone_counters.unicast_payload_bytes, 1 << 20);
+}
+
 TEST_P(DistributionTest, UselessCachesCostLittle) {
   const Figures cold = RunToCompletion();
   scenario_.warm_count = scenario_.clone_count;

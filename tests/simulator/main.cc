@@ -87,6 +87,7 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
   app.add_option("--warm-hosts", scenario.warm_count);
   app.add_option("--cached-fraction", scenario.cached_fraction);
   app.add_option("--other-cached-fraction", scenario.other_cached_fraction);
+  app.add_option("--uneven-caches", scenario.are_caches_uneven);
   app.add_option("--modified-fraction", scenario.modified_fraction);
   app.add_option("--slow-rate-fraction", scenario.slow_rate_fraction);
   AddMilliseconds(app, "--event-ms", scenario.event_time);

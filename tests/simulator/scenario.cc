@@ -88,6 +88,11 @@ class ScenarioRun {
       config.cached_fraction =
           host < scenario_.warm_count ? scenario_.cached_fraction : scenario_.other_cached_fraction;
       if (fork_index == 0) simulation_.PauseHost(host, host * scenario_.open_interval);
+      if (scenario_.are_caches_uneven && config.cached_fraction) {
+        *config.cached_fraction *=
+            static_cast<double>(host + 1) / static_cast<double>(receivers.size());
+        config.cache_offset = host;
+      }
       Participant& clone = simulation_.OpenSession(host, fork, config);
       const bool is_probe = scenario_.workload == Workload::kProbe && host == 0;
       clone.StartClone(ListAccesses(host), is_probe ? Duration(5ms) : 300ns);

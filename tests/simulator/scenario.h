@@ -42,6 +42,8 @@ struct Scenario {
   double cached_fraction = 0.995;
   // The same for the hosts of the other clones, which by default have no cache.
   std::optional<double> other_cached_fraction;
+  // Warm hosts have from none to `cached_fraction` of the pages, and each has other ones.
+  bool are_caches_uneven = false;
   PageIndex common_page_count = 0;
   double modified_fraction = 0;
 

@@ -197,8 +197,9 @@ bool Participant::ReadStoredPage(PageIndex page, std::span<std::byte> destinatio
 void Participant::FillFromCache(PageIndex first_page, std::span<const PageDigest> /*digests*/,
                                 std::span<bool> is_filled) {
   for (size_t index = 0; index < is_filled.size(); ++index) {
-    is_filled[index] = first_page + index < config_.common_page_count ||
-                       IsInSubset(first_page + index, config_.cached_fraction.value_or(0));
+    is_filled[index] =
+        first_page + index < config_.common_page_count ||
+        IsInSubset(first_page + index + config_.cache_offset, config_.cached_fraction.value_or(0));
     if (is_filled[index]) AddPage(first_page + index);
   }
 }

@@ -55,6 +55,7 @@ class Participant final : private PeerIo, private PageStore {
     // The fraction of pages in the reuse cache. All hosts with the same fraction have the same
     // ones.
     std::optional<double> cached_fraction;
+    PageIndex cache_offset = 0;  // Hosts with different offsets have different pages.
     // Such a cache also has all pages below this one, like the libraries of a real image.
     PageIndex common_page_count = 0;
     // The store returns modified bytes for this fraction of the pages.
