@@ -1,10 +1,13 @@
 /* Applies the same random mapping calls, writes and fork(2)s in a parent, its clone and that
  * clone's clone, and compares every result and read. The parent's kernel is the reference.
  *
- * Usage: random_mappings private|shared|file SEED FORK_DEPTH [PATH_OF_32_MIB_FILE] */
+ * Usage: random_mappings private|shared|file SEED FORK_DEPTH PATH_OF_32_MIB_FILE [idle-thread]
+ *
+ * With a second thread, the daemon cannot assume that mapping events arrive in order. */
 #include <err.h>
 #include <fcntl.h>
 #include <inttypes.h>
+#include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdbool.h>
@@ -57,6 +60,7 @@ static uint64_t random_state;
 static int64_t cluster_pages[kClusterCount];
 static int64_t operation_count;
 static bool is_file_mapping;
+static int remaining_phase_count;
 static Trace* trace; /* Shared with fork(2) children. */
 static sigjmp_buf fault_context;
 
@@ -151,8 +155,9 @@ static int64_t apply_step(const Step* step) { /* NOLINT(misc-no-recursion) */
     case kMapAnonymous:
       return mmap(address, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED,
                   -1, 0) == address;
-    case kProtect:
-      return mprotect(address, size, step->other_page % 3 > 0 ? PROT_READ | PROT_WRITE : is_odd);
+    case kProtect: /* A clone's ff_fork can refuse unreadable memory; see docs/process-state.md. */
+      if (step->other_page % 3 > 0) return mprotect(address, size, PROT_READ | PROT_WRITE);
+      return mprotect(address, size, is_odd || remaining_phase_count > 0 ? PROT_READ : PROT_NONE);
     case kPopulate:
       return madvise(address, size, MADV_POPULATE_READ);
     case kAdviseDontFork:
@@ -209,21 +214,32 @@ static void compare_with_clone(ff_cluster* cluster) {
   }
 }
 
-/* Runs `phase_count` phases here and in a clone, which forks again after its first phase. */
-static void run_phases(int phase_count) { /* NOLINT(misc-no-recursion) */
-  if (phase_count == 0) return;
+static void run_phase(void) {
+  --remaining_phase_count;
+  run_steps(kStepsPerPhase, /*child_depth=*/0);
+}
+
+/* Runs the remaining phases here and in a clone, which forks again after its first phase. */
+static void fork_and_run_phases(void) { /* NOLINT(misc-no-recursion) */
   ff_cluster* cluster = NULL;
   if (fork_clones(1, &cluster) > 0) {
-    run_steps(kStepsPerPhase, 0);
-    run_phases(phase_count - 1);
+    run_phase();
+    if (remaining_phase_count > 0) fork_and_run_phases();
     _exit(ff_commit_result(cluster, trace->steps, trace->step_count * sizeof(Step)) != 0);
   }
-  for (int phase = 0; phase < phase_count; ++phase) run_steps(kStepsPerPhase, 0);
+  while (remaining_phase_count > 0) run_phase();
   compare_with_clone(cluster);
 }
 
+static void* wait_forever(void* argument) {
+  while (pause() < 0) continue;
+  return argument;
+}
+
 int main(int argument_count, char** arguments) {
-  EXPECT(argument_count >= 4);
+  EXPECT(argument_count >= 5);
+  pthread_t thread;
+  EXPECT(argument_count == 5 || pthread_create(&thread, NULL, wait_forever, NULL) == 0);
   const bool is_shared = strcmp(arguments[1], "shared") == 0;
   is_file_mapping = strcmp(arguments[1], "file") == 0;
   const int fd = is_file_mapping ? open(arguments[4], O_RDONLY) : -1;
@@ -245,5 +261,6 @@ int main(int argument_count, char** arguments) {
   }
   trace = mmap(NULL, sizeof *trace, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   EXPECT(trace != MAP_FAILED && signal(SIGSEGV, leave_faulting_access) != SIG_ERR);
-  run_phases((int)strtol(arguments[3], NULL, 10));
+  remaining_phase_count = (int)strtol(arguments[3], NULL, 10);
+  fork_and_run_phases();
 }

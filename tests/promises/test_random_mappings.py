@@ -1,0 +1,31 @@
+"""Random mapping calls on unfetched pages have the same effect in a clone as in its parent.
+
+FLOCKFORK_SEED_COUNT sets the number of programs for each kind of memory.
+"""
+
+import os
+import random
+
+import pytest
+
+SEED_COUNT = int(os.environ.get("FLOCKFORK_SEED_COUNT", 3))
+FILE_BYTES = 32 << 20
+# Only the clone's own faults fetch pages.
+SETTINGS = {"standby": False, "transport.prefetch": False, "cache.enabled": False}
+
+
+@pytest.mark.parametrize("memory_kind", ["private", "shared", "file"])
+def test_mapping_calls_act_as_in_the_parent(create_pool, tmp_path, memory_kind):
+    file_path = tmp_path / "file"
+    file_path.write_bytes(random.Random(0).randbytes(FILE_BYTES))
+    pool = create_pool(3, settings=SETTINGS)
+
+    def run_program(seed, fork_depth, *arguments):
+        arguments = (memory_kind, seed, fork_depth, file_path, *arguments)
+        return pool.run_guest("random_mappings", *arguments, check=False)
+
+    for seed in range(1, 1 + SEED_COUNT):
+        result = run_program(seed, 2)
+        assert result.returncode == 0, f"seed {seed}: {result.stderr}"
+        result = run_program(seed, 1, "idle-thread")
+        assert result.returncode == 0 or "threads remapped" in result.stderr, (seed, result.stderr)
