@@ -36,9 +36,71 @@ With 15 daemons on each of 67 two-core machines, the pool started in 11 s, but o
 four minutes and forks that overlapped it timed out. The cause is unknown. One machine had another
 kernel, and placement refused it with the right message.
 
-## What to try next
+The stall of 256-clone forks was in the transport's flow control (`page-flow-control.md`).
 
-1. Find why 256-clone forks stall. `bench/pool_scale.sh sizes` also slowed down on one machine.
-2. Let `ff_fork` wait for a new lease until its deadline when its own host's lease has lapsed.
-3. Put reservation and restore ahead of bulk delivery on a busy host. A lone fork reserves in 80 ms,
-   and one that overlaps another's delivery in 200 to 400 ms.
+## Why saturation expired leases
+
+etcd ran at nice -15, and so did each daemon's renewal thread, so saturation should not have mattered.
+But the kernel's automatic grouping was on, and every process of the local pool leads its own session.
+A nice value counts only within a session: etcd's leader had the weight of one of several hundred busy
+hosts. Under systemd the same happens between units. etcd now raises the weight of its session, and its
+unit sets `CPUWeight`. In the next run of 120 forks at 3,300 per hour no lease expired.
+
+## Then the coordinator starved
+
+That run still failed 4 forks, all by their 5 s timeout. The log's timeline showed restores of at most
+0.9 s and reservations of up to 4.2 s. The coordinator has about 0.2 s of TLS handshakes to do, and got
+one host's share of the machine while other forks delivered pages.
+
+A start now raises the weight of the sessions that take part in it. 200 hosts on 16 cores, 8 forks of 48
+clones arriving at 6,300 per hour, which is about twice what these cores sustain; one run each:
+
+| Raised | Parent returns: median, worst (ms) | Start latency: median, worst (ms) |
+|---|---|---|
+| Nothing | 1,331, 2,772 | 1,420, 2,958 |
+| The coordinator | 897, 1,282 | 1,035, 1,839 |
+| And each clone's daemon, until the release | 560, 878 | 1,011, 1,790 |
+| And the clone, all until 10 ms or more after the release (chosen) | 591, 861 | 737, 922 |
+
+The third row moved the wait behind the commit: the first released clones began to scan, and the last
+ones then could not return from `ff_fork`. This matters where sessions share CPUs: a local pool, several
+daemons on a machine, or a parent's own threads. Where systemd's CPU controller is on, it has no effect.
+
+Not built: one session for the whole local pool with nice values per thread. The transport's I/O threads
+run at -10, so other forks' bulk data would have outranked a restore.
+
+## Spares made overload worse
+
+Until half of the hosts had answered, every reservation counted as slow after 0.7 s, so a starved
+coordinator began 64 more handshakes. Now calls count as slow only while no answer at all arrives. The
+opposite error appeared on separate machines: with a median of 1.7 s, the limit of three medians lay
+beyond the deadline, and one silent host failed the fork although 900 others were free. The limit is now
+at most the median plus 0.5 s.
+
+## CPU time of one fork
+
+200 hosts on 16 cores, `perf record`, CPU seconds per fork including the idle pool during it:
+
+| Threads | First profile | After the control-plane changes and the first of the data path |
+|---|---|---|
+| Transport I/O | 5.8 | 4.5 |
+| Decompressing and installing pages | 4.8 | 3.9 |
+| The clones: verifying twice, and freeing their pages at exit | 2.5 | 2.7 |
+| gRPC, restore and other daemon threads | 4.3 | 2.6 |
+| etcd | 2.4 | 1.0 |
+| Total | 21.3 | 15.9 |
+
+`failure-detection.md` has the control-plane changes. Between the reservation and the commit of a
+190-clone fork, each clone costs 27 ms: 15 ms for its startup pages, and most of the rest for the restore.
+15% of the total was the tracer reading `/proc/TID/status` every millisecond while the clone waited for
+pages, which is fixed. That cost is per clone, so on shared CPUs the start latency is linear in the
+clone count.
+
+## Memory growth
+
+The guess was a leak of 0.5 MiB per 500 forks. With 20 hosts, so that each daemon took part in 50 times
+as many forks, the median was 44.8, 44.4, 45.7 and 45.7 MiB after each 500. A leak would have grown
+with the forks per daemon. What grows in a large pool is the share of daemons that have served a large
+fork and keep allocator pages that small live objects pin: `malloc_stats` showed 5.6 MB in use within
+18 MB resident. Trimming the tops of the secondary arenas from short-lived threads, which `malloc_trim`
+skips, left those 18 MB as they were, and was dropped (`experiments/arena_trimming`).
