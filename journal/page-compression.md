@@ -62,3 +62,16 @@ group in any case, so that a host is not removed for lacking only the libraries.
 
 The allowance is the 2% in the second row; for 3 GB it is 1%. The partly warm host now finishes later, after
 0.95 W instead of 0.66 W, because one sibling serves it.
+
+**The third rule failed when every host was partly warm.** On 2-core VMs, clones of `flockfork map` ended before
+their hosts had cached everything, and each host kept a different part. Half of the members always miss more
+than the median, so one after the other was removed, to copy from a sibling that lacked the same pages: the
+second fork took over 150 s, against 53 s cold. My simulated caches had all been subsets of each other.
+
+A host now leaves only if most members miss less than a quarter as much, and only while the group has been
+sent under an eighth of the offered pages. Above three quarters, offers stop. With 32 hosts that have from 3 to
+99% of the image, the simulator went from 9.56 W to 1.08 W, about the time of a cold fork. The other mixed
+cases changed by less than 0.02 W or got faster.
+
+One sibling still serves each cold host, at 45 MB/s on these VMs. A host that lacked 15% of the image finished
+12 to 15 s after the others. Striping its requests over several siblings is the next step.

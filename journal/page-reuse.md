@@ -30,7 +30,8 @@ A keyed GHASH would be faster, but a lookup across forks needs a pool-wide key, 
 4. **By up to two threads that pace themselves.** Chosen, as a refinement of 3. At nice value 5 the one thread
    still took a whole core from the aligner, whose second slice ran at 71% of its rate: with autogroup
    scheduling a nice value acts only within the daemon's session. It also fell behind, and one host in 64
-   lacked 15% of the image at the next fork. Without an idle core each thread now runs a tenth of the time.
+   lacked 15% of the image at the next fork. A fixed tenth of the time without an idle core restored the
+   rate, but left 2-core hosts partly warm after a job of 15 s. The share now grows to all of it in ten seconds.
 
 The late copy is not free. It first ran at nice value 5 beside the aligner, as does the collapse at normal
 priority, and in one run with both the first slice took 15 s instead of 7. `SCHED_IDLE` would hide that,
