@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <optional>
 #include <vector>
 
 #include "transport/bytes.h"
@@ -24,14 +23,14 @@ class PageQueue {
     is_chunk_queued_[chunk_index] = true;
   }
 
-  // Removes `max_count` pages, or all. If `first_page` is given, the result starts with the pages
-  // from there to the end of its chunk. Blocks are filled across chunks because relays space a
-  // stream evenly only if its blocks have equal sizes.
-  PageList Pop(size_t max_count, std::optional<PageIndex> first_page = std::nullopt) {
+  // Removes `max_count` pages, or all: first those in `first_range`, and then the oldest. Blocks
+  // are filled across chunks because relays space a stream evenly only if its blocks have equal
+  // sizes.
+  PageList Pop(size_t max_count, PageRange first_range = {}) {
     PageList pages;
-    if (first_page) MovePages(*first_page, max_count, pages);
+    MovePages(first_range, max_count, pages);
     while (pages.size() < max_count && !chunk_indices_.empty()) {
-      MovePages(chunk_indices_.front() * kChunkPageCount, max_count, pages);
+      MovePages(GetChunkRange(chunk_indices_.front()), max_count, pages);
       if (pages.size() == max_count) break;
       is_chunk_queued_[chunk_indices_.front()] = false;
       chunk_indices_.pop_front();
@@ -46,8 +45,7 @@ class PageQueue {
   const PageBitmap& GetPages() const { return pages_; }
 
  private:
-  void MovePages(PageIndex first_page, size_t max_count, PageList& pages) {
-    const PageRange range{first_page, kChunkPageCount - first_page % kChunkPageCount};
+  void MovePages(PageRange range, size_t max_count, PageList& pages) {
     for (const PageIndex page : pages_.ListPages(range, max_count - pages.size())) {
       pages_.Erase(page);
       pages.push_back(page);

@@ -14,6 +14,9 @@ constexpr double kSinglePageShare = 0.02;
 // A blocked receiver gets its page before the others do, so its next fault does not wait for them.
 // Beyond this share replies are paced, or many faulting threads would overload the relays.
 constexpr double kUrgentRateShare = 0.3;
+// A block for a random fault has only this many pages from there on, and the rest from the oldest
+// chunk. Chunks then become complete, and huge pages, during the transfer instead of at its end.
+constexpr size_t kNearPageCount = 2;
 // Further requests are dropped, and their receivers repeat them.
 constexpr size_t kMaxReplyCount = 384;
 // Offers run ahead of the data that they cause, without taking the workers from it.
@@ -88,12 +91,14 @@ void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
   const bool is_prefetched = queue.Contains(fault.page);
   if (is_prefetched && is_offer) {
     // A whole chunk, which its receivers can then turn into a huge page at once.
-    order.pages = queue.Pop(kChunkPageCount, RoundDown(fault.page, kChunkPageCount));
+    order.pages = queue.Pop(kChunkPageCount, GetChunkRange(fault.page / kChunkPageCount));
     order.priority = Priority::kFault;
   } else if (is_prefetched && single_page_credit_ < 1) {
     size_t page_count = 0;
     std::tie(order.encoding, page_count) = stream_.PlanDataBlock();
-    order.pages = queue.Pop(page_count, fault.page);
+    const bool is_sequential = fault.page > 0 && sent_pages_.Contains(fault.page - 1);
+    const size_t near_count = is_sequential ? page_count : std::min(page_count, kNearPageCount);
+    order.pages = queue.Pop(page_count, {fault.page, near_count});
     order.priority = Priority::kFault;
   } else {
     if (is_prefetched) --single_page_credit_;

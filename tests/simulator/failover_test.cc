@@ -142,6 +142,24 @@ TEST_P(FailoverTest, ResumePagesArriveAheadOfTheStartupPages) {
   for (const Participant* clone : clones_) EXPECT_EQ(clone->GetPages().GetSize(), 508);
 }
 
+TEST_P(FailoverTest, RandomFaultsCompleteChunksDuringTheTransfer) {
+  OpenFork({kServerHost}, {1, 2, 3, 4, 5, 6});
+  for (Participant* clone : clones_) {
+    PageList pages = ListPages(0, kPageCount);
+    std::ranges::shuffle(pages, simulation_.GetRandom());
+    clone->StartClone(pages);
+  }
+  const PageBitmap& pages = clones_[0]->GetPages();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return pages.GetSize() >= kPageCount * 3 / 4; }, kTimeout));
+  uint64_t complete_page_count = 0;
+  for (uint64_t index = 0; index < kPageCount / kChunkPageCount; ++index) {
+    const size_t page_count = pages.ListPages(GetChunkRange(index), kChunkPageCount).size();
+    if (page_count == kChunkPageCount) complete_page_count += page_count;
+  }
+  EXPECT_GE(complete_page_count, kPageCount / 3);
+}
+
 TEST_P(FailoverTest, HintedPagesArriveWithoutAFault) {
   OpenFork({kServerHost}, {2, 3});
   clones_[0]->RunEvent([](Peer& peer) { peer.PrefetchPages({100, 1000}); });
