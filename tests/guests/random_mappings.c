@@ -231,6 +231,16 @@ static void fork_and_run_phases(void) { /* NOLINT(misc-no-recursion) */
   compare_with_clone(cluster);
 }
 
+/* Returns its first page. Some clusters lie beyond the image, and some pages stay untouched. */
+static int64_t create_cluster(void) {
+  const int64_t first_page = draw_below(kImagePageCount * 17 / 16);
+  const int64_t end_page = first_page + kClusterPageCount + kMaxRangePageCount;
+  for (int64_t page = first_page; page < end_page && page < kImagePageCount; ++page) {
+    if (!is_file_mapping && draw_below(8) > 0) access_page(page, (page + 1) << 32);
+  }
+  return first_page;
+}
+
 static void* wait_forever(void* argument) {
   while (pause() < 0) continue;
   return argument;
@@ -252,13 +262,7 @@ int main(int argument_count, char** arguments) {
   EXPECT(mmap(kBase, (size_t)kImagePageCount * kPageSize, PROT_READ | PROT_WRITE,
               flags | MAP_FIXED_NOREPLACE, fd, 0) == kBase);
   EXPECT(fd < 0 || close(fd) == 0);
-  for (int64_t page = 0; page < kImagePageCount && fd < 0; ++page) {
-    if (draw_below(8) > 0) access_page(page, (page + 1) << 32);
-  }
-  /* Some clusters lie beyond the image. */
-  for (int index = 0; index < kClusterCount; ++index) {
-    cluster_pages[index] = draw_below(kImagePageCount * 17 / 16);
-  }
+  for (int index = 0; index < kClusterCount; ++index) cluster_pages[index] = create_cluster();
   trace = mmap(NULL, sizeof *trace, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   EXPECT(trace != MAP_FAILED && signal(SIGSEGV, leave_faulting_access) != SIG_ERR);
   remaining_phase_count = (int)strtol(arguments[3], NULL, 10);
