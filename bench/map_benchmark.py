@@ -81,7 +81,7 @@ def measure_checksum_rate() -> int:
 
 def measure_zstd_rate(path: Path) -> int:
     """Returns the bytes per second that one thread decodes, in the chunks of stored results."""
-    output = subprocess.check_output(["zstd", "-q", "-b3", "-i1", "-B1M", path], text=True)
+    output = subprocess.check_output(["zstd", "-q", "-b1", "-i1", "-B1M", path], text=True)
     return round(float(re.findall(r"([\d.]+) MB/s", output)[-1]) * 1e6)
 
 

@@ -5,9 +5,9 @@
 namespace flockfork {
 namespace {
 
-// Every clone compresses for the one link that receives all results. journal/map-merge.md compares
-// the levels.
-constexpr int kCompressionLevel = 3;
+// Level 3 saves 4 to 8% of the bytes of SAM, but compresses bases more slowly than a link of
+// 1 Gbit/s carries them. See journal/map-merge.md.
+constexpr int kCompressionLevel = 1;
 constexpr size_t kMinCompressedChunkBytes = 32 << 10;
 constexpr int kRawChunksAfterFailure = 32;
 
