@@ -10,7 +10,8 @@
 #   overlap    FORK_COUNT (40) forks of 64 clones at 300 per hour that run for 180 s, so 15 at once;
 #              SPEEDUP (1) multiplies the rate and divides the duration
 #   faults     overlap, while hosts and the etcd leader fail, with the promise checker beside it
-#   endurance  FORK_COUNT (2,000) skewed forks, with the resources after each quarter
+#   endurance  FORK_COUNT (2,000) skewed forks at SPEEDUP times 6,000 per hour, with the resources
+#              after each quarter
 #
 # HOST_COUNT (1000) and IMAGE_MIB (32) set the scale, and SEED fixes the arrivals. All hosts share
 # this machine's CPUs and memory, so reuse caches and the collapse into huge pages are off; UP_FLAGS
@@ -69,8 +70,8 @@ run_case() {
       ;;
     endurance)
       for quarter in 1 2 3 4; do
-        run_load "quarter_$quarter" --forks $((${FORK_COUNT:-2000} / 4)) --forks-per-hour 18000 \
-          --skewed --clones 2 --duration-seconds 0.2
+        run_load "quarter_$quarter" --forks $((${FORK_COUNT:-2000} / 4)) \
+          --forks-per-hour $((6000 * speedup)) --skewed --clones 2 --duration-seconds 0.2
         sleep 80  # Until idle connections are closed and free memory is released.
         run_step "resources_$quarter" bench/pool_resources.py --seconds 10
       done
