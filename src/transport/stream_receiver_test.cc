@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "transport/recording_peer_io.h"
 #include "transport/stream_log.h"
 
 namespace flockfork {
@@ -16,20 +17,6 @@ using testing::IsEmpty;
 constexpr SenderId kStreamId{std::byte{7}};
 constexpr Endpoint kSender{1, 1};
 constexpr size_t kFragmentCount = 5;
-
-class DiscardingIo final : public PeerIo {
- public:
-  void SendBatch(Endpoint /*destination*/, std::span<const std::byte> /*datagrams*/,
-                 size_t /*datagram_size*/) override {}
-  size_t GetSendQueueBytes() const override { return 0; }
-  void SetMulticastMembership(bool /*is_member*/) override {}
-  void SubmitTask(Task /*task*/) override {}
-  SenderId GenerateSenderId() override { return {}; }
-  HostLinkUsage& GetLinkUsage() override { return link_usage_; }
-
- private:
-  HostLinkUsage link_usage_;
-};
 
 class StreamReceiverTest : public testing::Test {
  protected:
@@ -65,7 +52,7 @@ class StreamReceiverTest : public testing::Test {
   }
 
   Bytes block_ = Bytes(kFragmentCount * (kMinDatagramBytes - kFragmentOverheadBytes) - 3);
-  DiscardingIo io_;
+  RecordingPeerIo io_;
   PeerContext context_{{.mtu = kMinMtu}, {}, io_, TimePoint{} + 1h};
   StreamLog log_{DatagramCipher({}, DatagramKind::kGroupStream, kStreamId)};
   StreamReceiver receiver_{context_, DatagramKind::kGroupStream, kStreamId, 0};

@@ -99,6 +99,17 @@ TEST_P(DistributionTest, FaultsDoNotQueueBehindPrefetch) {
   EXPECT_LE(RunToCompletion().p99_fault_latency, 0.005);
 }
 
+// Blocks then have their largest number of fragments.
+TEST_P(DistributionTest, RepairsLossOnAFastLinkWithTheSmallestMtu) {
+  GetLink().bytes_per_second = 1.25e9;
+  GetLink().loss_fraction = 0.01;
+  scenario_.clone_count = 1;
+  scenario_.image_mib = 192;
+  scenario_.workload = Workload::kSequential;
+  scenario_.simulation.options.mtu = kMinMtu;
+  EXPECT_LE(RunToCompletion().server_copies, 1.05);
+}
+
 TEST_P(DistributionTest, SiblingsRepairOnePercentLoss) {
   GetLink().loss_fraction = 0.01;
   scenario_.simulation.options.mtu = 1500;

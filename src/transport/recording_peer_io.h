@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "transport/peer_io.h"
+
+namespace flockfork {
+
+// For tests of one state machine: keeps what is sent, and runs no task.
+class RecordingPeerIo final : public PeerIo {
+ public:
+  struct Batch {
+    Endpoint destination;
+    Bytes bytes;
+  };
+
+  void SendBatch(Endpoint destination, std::span<const std::byte> datagrams,
+                 size_t /*datagram_size*/) override {
+    batches.push_back({destination, {datagrams.begin(), datagrams.end()}});
+  }
+  size_t GetSendQueueBytes() const override { return 0; }
+  void SetMulticastMembership(bool /*is_member*/) override {}
+  void SubmitTask(Task /*task*/) override {}
+  SenderId GenerateSenderId() override { return {}; }
+  HostLinkUsage& GetLinkUsage() override { return link_usage_; }
+
+  std::vector<Batch> batches;
+
+ private:
+  HostLinkUsage link_usage_;
+};
+
+}  // namespace flockfork
