@@ -42,6 +42,7 @@ TEST(DaemonConfigTest, ConvertsUnitsAndDerivesTheCacheLimit) {
   ASSERT_TRUE(config.ok()) << config.status();
   EXPECT_EQ(config->memory_limit_bytes, uint64_t{8} << 30);
   EXPECT_EQ(config->cache.limit_bytes, uint64_t{4} << 30);
+  EXPECT_EQ(config->cache.spare_limit_bytes, uint64_t{4} << 30);
   EXPECT_EQ(config->source_timeout, 1500ms);
   EXPECT_EQ(config->retention, 1min);
   EXPECT_EQ(config->transport.fan_out, FanOut::kRelay);
