@@ -14,8 +14,8 @@ namespace {
 constexpr uint64_t kMaxWholeMappingBytes = uint64_t{256} << 10;
 constexpr uint64_t kStackBytesBelow = 8192;  // For the calls that ff_fork makes next.
 constexpr uint64_t kScannedBytes = 8192;
-constexpr size_t kMaxPointerPageCount = 192;
-constexpr size_t kMaxCallerFileCount = 5;
+constexpr size_t kMaxPointerPageCount = 128;
+constexpr size_t kMaxCallerFileCount = 3;
 
 class StartupPredictor {
  public:
@@ -40,17 +40,17 @@ class StartupPredictor {
   }
 
   // Returns the first files with code at `code_address` or at an address in the stack. They hold
-  // the functions to which ff_fork returns.
-  absl::flat_hash_set<const SourceFile*> FindCallerFiles(uint64_t code_address,
-                                                         uint64_t stack_address) {
+  // the functions to which ff_fork returns, innermost first.
+  std::vector<const SourceFile*> FindCallerFiles(uint64_t code_address, uint64_t stack_address) {
     std::vector<uint64_t> addresses = ReadWords(stack_address);
     addresses.insert(addresses.begin(), code_address);
-    absl::flat_hash_set<const SourceFile*> files;
+    std::vector<const SourceFile*> files;
     for (const uint64_t address : addresses) {
       const GuestMapping* mapping = FindMapping(mappings_, address);
       if (mapping != nullptr && mapping->file != nullptr &&
-          (mapping->protection & PROT_EXEC) != 0 && files.size() < kMaxCallerFileCount) {
-        files.insert(mapping->file.get());
+          (mapping->protection & PROT_EXEC) != 0 && files.size() < kMaxCallerFileCount &&
+          std::ranges::count(files, mapping->file.get()) == 0) {
+        files.push_back(mapping->file.get());
       }
     }
     return files;
@@ -139,15 +139,17 @@ RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
     const uint64_t stack_address = RoundDown(registers.rsp, sizeof(uint64_t));
     predictor.AddPages(stack_address - kStackBytesBelow, kStackBytesBelow);
     predictor.AddPages(stack_address, kScannedBytes);
-    predictor.AddPointerTargets(stack_address);
-    const auto caller_files = predictor.FindCallerFiles(registers.rip, stack_address);
-    predictor.AddProgramFiles(
-        [&](const GuestMapping& mapping) {
-          return caller_files.contains(mapping.file.get()) ||
-                 mapping.name == descriptor.executable_path();
-        },
-        /*scans_data=*/true);
+    // The nearest caller comes first, because the number of pointer targets is limited.
+    for (const SourceFile* file : predictor.FindCallerFiles(registers.rip, stack_address)) {
+      predictor.AddProgramFiles(
+          [&](const GuestMapping& mapping) { return mapping.file.get() == file; },
+          /*scans_data=*/true);
+      predictor.AddPointerTargets(stack_address);
+    }
   }
+  predictor.AddProgramFiles(
+      [&](const GuestMapping& mapping) { return mapping.name == descriptor.executable_path(); },
+      /*scans_data=*/true);
   // A program's first call of a function runs the dynamic linker, which reads symbol tables.
   predictor.AddProgramFiles(
       [](const GuestMapping& mapping) {
