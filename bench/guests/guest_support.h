@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <cstdlib>
+#include <ctime>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -35,8 +36,11 @@ Value CheckValue(absl::StatusOr<Value> value) {
 }
 
 // CLOCK_REALTIME: a clone's monotonic clock does not count the time that the fork took.
+// With std::chrono, a clone would fetch two pages of libstdc++ before it reads the clock.
 inline double GetUnixSeconds() {
-  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  return static_cast<double>(now.tv_sec) + 1e-9 * static_cast<double>(now.tv_nsec);
 }
 
 template <typename Function>
