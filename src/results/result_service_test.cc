@@ -17,20 +17,23 @@ using absl::StatusCode;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
+constexpr int kFaultCallIndex = 80;
+
 class ResultServiceTest : public TestPool {
  protected:
-  // Returns a reader of text_ that calls `inject_fault` in the third chunk.
+  // Returns a reader of text_ that calls `inject_fault` in the eighth chunk, when the first ones
+  // have left the encoder.
   ResultReader MakeFaultyReader(const std::function<absl::Status()>& inject_fault) {
     return [read = MakeTextReader(text_), inject_fault,
             call_count = 0](std::span<std::byte> buffer) mutable -> absl::StatusOr<size_t> {
-      if (++call_count == 25) FF_RETURN_IF_ERROR(inject_fault());
+      if (++call_count == kFaultCallIndex) FF_RETURN_IF_ERROR(inject_fault());
       return read(buffer);
     };
   }
 
   void BreakDisk(int index) { fs::remove_all(GetDataPath(index) / "temporary"); }
 
-  const std::string text_ = MakeRandomBytes(4 * kChunkBytes + 17);
+  const std::string text_ = MakeRandomBytes(9 * kChunkBytes + 17);
 };
 
 TEST_F(ResultServiceTest, StoresResultsOfEverySizeClassOnTwoHosts) {
@@ -87,10 +90,10 @@ TEST_F(ResultServiceTest, CombinesReplicasThatAreCorruptInDifferentChunks) {
 }
 
 TEST_F(ResultServiceTest, CopiesCompressedResultWhenTheReplicaHostIsLost) {
-  const std::string text(3 * kChunkBytes + 17, 'A');
+  const std::string text(9 * kChunkBytes + 17, 'A');
   const proto::ResultRecord record = GetValue(StoreResult(
       [&, read = MakeTextReader(text), call_count = 0](std::span<std::byte> buffer) mutable {
-        if (++call_count == 25) StopHost(2);
+        if (++call_count == kFaultCallIndex) StopHost(2);
         return read(buffer);
       }));
   EXPECT_THAT(record.replica_hosts(), ElementsAre("host1", "host3"));

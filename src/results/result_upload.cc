@@ -4,6 +4,7 @@
 
 #include "base/sleep.h"
 #include "results/chunk_message.h"
+#include "results/encoding_pipeline.h"
 #include "results/replica_file.h"
 #include "rpc/timed_stream.h"
 
@@ -123,17 +124,16 @@ absl::StatusOr<proto::ResultRecord> ResultUpload::Run(const ResultReader& read) 
 }
 
 absl::Status ResultUpload::StreamInput(const ResultReader& read) {
-  ChunkBuffer buffer;
-  ChunkEncoder encoder;
+  EncodingPipeline pipeline([this](EncodedChunk chunk, std::span<const std::byte> bytes) {
+    return ApplyToDestinations(
+        [&](Destination& destination) { return destination.Append(chunk, bytes); });
+  });
   while (true) {
-    FF_ASSIGN_OR_RETURN(const auto bytes, FillBuffer(read, buffer.GetBytes()));
+    FF_ASSIGN_OR_RETURN(const auto bytes, FillBuffer(read, pipeline.GetBuffer()));
     // Hosts are chosen late, because the first chunk can take as long as the clone runs.
     if (destinations_.empty()) OpenDestinations();
-    const EncodedChunk chunk = encoder.Encode(bytes);
-    FF_RETURN_IF_ERROR(ApplyToDestinations([&](Destination& destination) {
-      return bytes.empty() ? absl::OkStatus() : destination.Append(chunk, bytes);
-    }));
-    if (bytes.size() < kChunkBytes) return absl::OkStatus();
+    FF_RETURN_IF_ERROR(pipeline.SubmitChunk(bytes.size()));
+    if (bytes.size() < kChunkBytes) return pipeline.FlushChunks();
   }
 }
 
