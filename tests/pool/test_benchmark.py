@@ -49,3 +49,16 @@ def test_interface_latency_times_every_interface():
     medians_ms = {row["case"]: row["median_ms"] for row in rows}
     assert list(medians_ms) == ["c 4 MiB", "python 4 MiB", "map 4 MiB"]
     assert min(medians_ms.values()) > 0
+
+
+def test_matrix_shards_combine_into_one_report(tmp_path):
+    results_path = tmp_path / "results.jsonl"
+    matrix = [BENCHMARK_PATH.with_name("run_matrix.py"), "--build-directory", BUILD_DIRECTORY]
+    flags = "--cases random --clones 2 --index-mib 8 --transport multicast relay --repeats 1"
+    for shard in ("1/2", "2/2"):
+        command = [*matrix, *flags.split(), "--shard", shard, "--output", results_path]
+        subprocess.run(command, check=True, timeout=300)
+    report = subprocess.check_output([*matrix, "--report", results_path], text=True, timeout=60)
+    header, _, overhead_row, *_ = (line.split(" | ") for line in report.splitlines())
+    assert header[3:] == ["2 clones, multicast, MTU 9000", "2 clones, relay, MTU 9000 |"]
+    assert all(float(cell.strip("*| ")) > 0 for cell in overhead_row[3:])
