@@ -91,6 +91,14 @@ for closing it.
 The three changes of the third row were made together. A window over the slower quintile instead of the median
 (9.5 s) and 60 ms instead of 20 ms (8.9 s, 1.15 copies) were each run once on that row.
 
+With 64 clones and 3 GB, windows of 28 and 40, 42 and 54, or 114 and 124 MiB gave 26 to 28 s in forks without
+a removal, one or two runs each, so the gain of growing them with the image is within the noise.
+
+**Not solved.** With 40% of its CPU stolen by the hypervisor, a server saw delays of 2 to 15 ms that did not
+depend on its rate, and stayed at 15 to 25 MB/s. The controller has no test for that. On a relay with 64 members,
+faults wait up to 13 ms in the simulator after the start has overshot; a slower forwarding rate during the start
+changed nothing.
+
 **The roofline there is CPU, not the link.** Per GB, a receiver spends about 8 core-seconds in the
 tunnel, 4 to 7 on the first touch of fresh virtual-machine memory (0.25 GB/s, with or without huge pages),
 and 2.5 in the transport, mostly in the kernel's UDP path. The all-to-all probe that defines W pays only the

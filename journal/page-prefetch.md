@@ -42,3 +42,16 @@ every two paced singles. The same job then ran at 115 MB/s.
 
 Clones that read in the same random order produce one distinct fault per round trip together, so dense
 access is recognized only after about one round trip per chunk: seconds per GiB on a 3 ms network.
+
+## The order in which chunks complete
+
+On an idle machine, 16 clones had their last page after 1.07 W and finished after 1.20 W. Every clone of a
+random scan is always blocked, so nearly every block answered a fault, with that page's neighbours. All chunks
+filled evenly and none was complete before the end: 435 of 4,096 huge pages had been built when the clones
+finished, and they scanned small pages while the rest were collapsed. With 8 clones there were enough other blocks
+to hide this.
+
+Such a block now has two pages from the fault and the rest from the oldest chunk, unless the page before the
+fault has been sent, which marks a sequential scan. The fault waits no longer than before. On a busy machine,
+one run each, the time from the last page to the end fell from 0.71 to 0.29 s, of which 0.2 s is the scan.
+Giving bulk blocks a fixed share of the turns would have done the same, but would have delayed faults.
