@@ -76,7 +76,7 @@ The machine's noise is about 1 ms.
 | Change | Before, ms | After, ms |
 |---|---|---|
 | One run for all queries (single runs; both in a noisy minute) | 24.6 | 19.0 |
-| The same code in a quiet minute, with the next three changes after it | 8.2 | 5.6 |
+| The next three changes together | 8.2 | 5.6 |
 | - Attach before the pause: the stop phase alone | 3.0 | 1.4 |
 | - Describe and query in one round of the tracers: those phases alone | 3.4 | 2.6 |
 | - List files and mappings during the queries: their share of the pause | 1.1 | 0.1 |
@@ -96,7 +96,8 @@ On a quiet 32-core machine, for 4 GiB on huge pages, old and new alternately, as
 | 8 | 2.9 / 6.1, 2.9 / 6.1, 3.1 / 6.0 | 3.5 / 5.5, 3.6 / 4.9, 3.1 / 5.0 |
 | 64 | 2.9 / 17.4, 3.6 / 13.5, 3.6 / 12.7 | 3.8 / 8.2, 3.8 / 8.8, 4.1 / 8.0 |
 
-**Miss:** 64 threads add 3.9 to 5.0 ms. Three rounds of 63 interrupts take 2.8 ms, and one thread's pause
+**Miss:** 64 threads add 3.9 to 5.0 ms. On 2 cores, with one tracer, they add 6.5 ms, and 8 threads
+1.5 ms. Three rounds of 63 interrupts take 2.8 ms, and one thread's pause
 adds another 1 ms.
 
 | Further option | Verdict |

@@ -12,7 +12,12 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kRepeatCount = 9 };
+enum { kRepeatCount = 9, kFillThreadCount = 16 };
+
+typedef struct {
+  char* start;
+  size_t size;
+} memory_part;
 
 static double get_milliseconds(void) {
   struct timespec now;
@@ -34,6 +39,12 @@ static void time_bare_fork(void) {
   waitpid(pid, NULL, 0);
 }
 
+static void* fill_part(void* argument) {
+  const memory_part* part = argument;
+  return memset(part->start, 1, part->size);
+}
+
+/* Uses threads, because the first write to memory takes seconds per GB in a virtual machine. */
 static void fill_memory(const char* size_mib, int flags, int advice) {
   const size_t size = strtoul(size_mib, NULL, 10) << 20;
   char* memory = mmap(NULL, size, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0);
@@ -42,7 +53,13 @@ static void fill_memory(const char* size_mib, int flags, int advice) {
     _exit(1);
   }
   madvise(memory, size, advice);
-  memset(memory, 1, size);
+  pthread_t threads[kFillThreadCount];
+  memory_part parts[kFillThreadCount];
+  for (size_t index = 0; index < kFillThreadCount; ++index) {
+    parts[index] = (memory_part){memory + size / kFillThreadCount * index, size / kFillThreadCount};
+    pthread_create(&threads[index], NULL, fill_part, &parts[index]);
+  }
+  for (size_t index = 0; index < kFillThreadCount; ++index) pthread_join(threads[index], NULL);
 }
 
 int main(int argument_count, char** arguments) {
