@@ -68,7 +68,8 @@ Two wrong guesses showed in the interface counters and in `top`:
 ## Streaming the first slices first
 
 `--max-streams 8` limits the blocks in flight and serves the lowest clone IDs first, so that the
-merge could start while later slices are still being streamed. It did not help, and is off.
+merge could start while later slices are still being streamed. It did not help here.
+[map-streaming.md](map-streaming.md) has the later runs that made it the default, and explains the 194 s.
 
 Local pool, 24 clones, relay at 200 Mbit/s, warm caches, a 291 MiB index, 1 million pairs, on 32 cores
 with a load average of 60 to 160; alternating runs:

@@ -42,12 +42,32 @@ to 82. Seconds, three alternating runs:
 
 Writing and fsyncing the same four replicas' bytes from one thread took 0.9 to 2.6 s.
 
-Chunks are compressed with zstd level 1 only while sends block. That halves a download, where several
-hosts compress for one link. It gave a commit nothing: one busy core compresses random bases no faster
-than the link carries them. Storing compressed blocks was not built, because ranges would need an index.
+At first, chunks were compressed with zstd level 1 only while sends blocked, and stored as they were.
+That halved a download, where several hosts compress for one link. It gave a commit nothing: one busy
+core compresses random bases no faster than the link carries them.
 
 Without a cap, half of the daemons' processor time was the kernel clearing new pages. Sending each chunk
 to the command without two intermediate copies took a 610 MB read from 3.0–3.3 s to 1.5–1.9 s.
+
+## Storing chunks compressed
+
+[map-merge.md](map-merge.md) gives the reason. A table at the end of the file locates the chunks. A file
+without a compressed chunk needs none and has the first format, so one reader serves both. The digest
+still covers the decoded bytes, so a repair can copy an old replica into the new format.
+
+The cost is that every commit now waits for the compressor. Two results of random bases, the hardest
+case, on cores that other jobs shared; seconds, alternating with the first release:
+
+| Version | Link | Commit, first release | Commit | Download, first release | Download |
+|---|---|---|---|---|---|
+| Level 3, 512 MiB | No cap | 11.6, 7.6 | 11.2, 12.5 | 3.9, 5.3 | 2.6, 2.2 |
+| | 1 Gbit/s | 10.3, 4.9 | 7.3, 11.8 | 5.3, 4.3 | 2.9, 3.2 |
+| Level 1, 256 MiB | No cap | 1.7, 3.1, 1.2 | 4.5, 2.8, 3.6 | 0.9, 1.7, 1.0 | 0.7, 0.9, 0.7 |
+| | 1 Gbit/s | 2.0, 3.0, 2.3 | 4.5, 3.7, 2.4 | 2.0, 2.2, 2.1 | 1.5, 1.5, 1.5 |
+| Level 1 on four threads, 256 MiB (chosen) | No cap | 5.2, 2.7, 1.2 | 4.2, 1.2, 1.9 | 2.0, 1.0, 1.2 | 1.5, 0.7, 0.7 |
+| | 1 Gbit/s | 3.4, 1.9, 5.0 | 1.2, 1.7, 4.6 | 2.1, 2.2, 2.3 | 1.5, 1.5, 1.6 |
+
+A read of a few bytes now decodes a whole chunk, which takes about 1 ms.
 
 ## Memory
 
