@@ -68,3 +68,7 @@ Considered and not built:
   prove that pages reach the host, so a host with a blocked page port would be listed and not replaced.
 - **One call for reservation and restore** saves at most the 8 ms by which the reservations outlast the
   capture.
+
+The benchmark's guest also read the clock through libstdc++, which cost two faults between the return from
+`ff_fork` and its timestamp. With `clock_gettime`, the median of 25 forks went from 141 to 128 ms. That too is
+a change of the measurement only.

@@ -41,7 +41,12 @@ its own restore.
 ## The callers of ff_fork
 
 Under `map` the code after `ff_fork` is the shim's, and under Python that of `ctypes`. The prediction
-therefore takes the small mappings of up to five files with a code address in the caller's stack, not only
+therefore takes the small mappings of up to three files with a code address in the caller's stack, not only
 those of libflockfork. A `map` clone still has about 50 misses before its `open` returns. Half are the lazy
 binding of libstdc++'s own imports, which reads the hash table of every library. Two pages for each
 library would avoid them, but would enlarge every C++ program's set by a third.
+
+The first version of this followed the files' pointers in address order, under one limit. The program's own
+imports used it up, and `ff_fork` then missed five pages of libc after the release. On machines the median
+was 179 ms in 100 forks, and 141 ms in 25 once libflockfork came first. Locally it had gone unnoticed, because
+a fault costs 0.5 ms there. `test_startup_pages_cover_the_return_from_ff_fork` now counts the misses.

@@ -62,3 +62,11 @@ def test_matrix_shards_combine_into_one_report(tmp_path):
     header, _, overhead_row, *_ = (line.split(" | ") for line in report.splitlines())
     assert header[3:] == ["2 clones, multicast, MTU 9000", "2 clones, relay, MTU 9000 |"]
     assert all(float(cell.strip("*| ")) > 0 for cell in overhead_row[3:])
+
+
+def test_startup_pages_cover_the_return_from_ff_fork():
+    benchmark_path = BUILD_DIRECTORY / "bench" / "capture_benchmark"
+    guest_path = BUILD_DIRECTORY / "tests" / "guests" / "many_pointers"
+    result = json.loads(subprocess.check_output([benchmark_path, guest_path], timeout=300))
+    assert result["wait_status"] == 0
+    assert result["misses"] == {}
