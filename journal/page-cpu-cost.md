@@ -52,8 +52,10 @@ server from 2.8, 2.9 and 3.4 s per GB to 2.2, 2.3 and 2.4, and the installed rat
 - **The server's I/O thread** takes 0.6 to 1.0 s per GB, which allows 8 to 13 Gbit/s. A third is AES-GCM, at a
   third of its speed in the cache: a worker on another core wrote the plaintext. Sealing on the workers would
   need a block's sequence numbers before its priority has decided its position.
-- **The start.** The rate needs 0.5 s to climb from 200 Mbit/s. A single clone without a standby also needs about
-  2,000 consecutive faults before prefetch has selected 3 GiB, because fewer would also fit a sparse scan.
+- **The start.** The first tenth of 3 GiB takes at least 0.5 s. A single clone without a standby needs about
+  2,000 consecutive faults before prefetch has selected all of it, because fewer would also fit a sparse scan.
+- **Store workers** contend for a kernel spin lock. That took 40% of their time in one profile and 8% in another;
+  which lock was not determined.
 - **The first touch of memory** costs a receiver up to 4 s per GB and per copy
   ([page-landing.md](page-landing.md)). A single clone's host is also the standby and fills its cache.
 - **Reading `/proc/PID/mem`** copies twice and looks up each page, for 0.3 s per GB. `process_vm_readv` copies once,

@@ -78,6 +78,11 @@ the simulator did not model. 16 clones, 256 MiB, 1 Gbit/s, on 16 cores of a busy
 | One map entry for each missing datagram, all scanned every millisecond. A block that a relay sends early leaves thousands | Relay: 3.7 and 4.6 W, 1.6 and 1.7 copies. The scan took a fifth of the I/O threads' time; late hosts then took unread input for loss, and requested 100,000 datagrams each for 2,000 lost | Ranges, timeouts that count only read input, and the cheaper data path ([page-cpu-cost.md](page-cpu-cost.md)), made together | 1.03 to 1.19 copies |
 | A relay forwarded an incomplete block at once, so its loss became everyone's. When its repair was slow, the members' requests reached the server, whose queue grew to 2 s | 56% of the requests for single fragments were repeated | The relay holds the block until it is complete, and retries back off | Alternately: 1.04 and 1.10 copies before, 1.03 and 1.03 after. In the simulator 1.24 W became 1.19 W with 64 clones |
 
+At 500 Mbit/s these cores then took 1.15 to 1.27 W. At 1 Gbit/s an idle 32-core machine still took 1.36 to 1.50 W on
+multicast and 1.37 to 2.16 W on the relay, with 1.02 to 1.03 copies. Each daemon uses 7 to 12 s of CPU time per GB
+there, and a multicast server cannot exceed 8 on its one I/O thread. Most of the I/O threads' time is the kernel's work
+for single datagrams, which a network card's receive offload would merge again and the pool's lossy link does not.
+
 One in three cold forks also started 1 s late at 1% loss, because a control connection had lost its SYN
 ([control-connections.md](control-connections.md)).
 
