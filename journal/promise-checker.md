@@ -2,6 +2,7 @@
 
 The problem: the fault tests of each component are written by its author and share its blind spots.
 The checker was written from the brief, `flockfork.h` and `docs/`, without reading `src/` or `proto/`.
+For release 0.2.0 another model drew the list of promises again, and also read that release's changes.
 
 ## Decisions
 
@@ -13,6 +14,9 @@ The checker was written from the brief, `flockfork.h` and `docs/`, without readi
 | What a fault excuses | Everything during a fault; only errors and delays, per fork and per host | The second. The rule "an attempt fails only for a cause" would say nothing otherwise, because some fault is active nearly all the time |
 | Durability with many wipes | Guess the re-replication time; one wipe per episode | Episodes of 30 s, each audited and emptied. The promise is "any one host", so every lost result is a violation |
 | Leaked reservations | A metric; forks that need every slot | The forks: H hosts each fork onto the H-1 others with `max_clone_count` = H-1. It trusts no counter |
+| Clocks of separate machines | Assume a bound; measure it | Each host exchanges 20 UDP probes with one server before and after the run, and its times are shifted by the result. The offsets ranged from -176 to +41 ms, and 13 ms of error remained |
+| Files that a removal cannot reach | Wait the 7 minutes that the disk audit may take; age the files and restart the daemon | The second. It takes seconds, and the count of such files is in the coverage line |
+| Mapping calls | More edits in the workload's model; the parent's kernel as the reference | The kernel. `random_mappings` makes the same calls in a parent and its clone, so it needs no model of `mremap`. It found in minutes what 20,000 forks of the workload had not |
 | Testing the checker | Edited histories; a defective library | Both. Linker wrappers corrupt a real clone, which tests the guest's detection. Edited events cover the other rules in milliseconds |
 
 ## What it found
@@ -24,8 +28,15 @@ The checker was written from the brief, `flockfork.h` and `docs/`, without readi
 | The standby filled at a constant 100 Mbit/s | 70 machines, with clones that fault rarely | 151,380 of 787,979 pages after 49 s. A local pool with three clones had filled 512 MiB in 5 s, so only the separate machines showed it. A bug in the rate estimate. Fixed: 3 GiB now fills in 54 s there |
 | A barrier call that timed out was counted, and a receive that timed out consumed a message | The short seeded episode, once, after over 10,000 forks of longer runs had missed it. A host was paused within 20 ms of a barrier call | The library gives up 2 s after the timeout, and the daemon then still serves the request. `test_late_replies.py` reproduces both. Fixed |
 | Every nested fork of the workload killed its clone | One violation in about 2,000 forks with faults, which excused the other cases; the coverage line had almost no nested fork | A new check for fork advice in descendants fired although the workload gives none. The suite now has a nested fork without faults |
+| One thread read zeros after it moved a range and at once moved a range that spanned it | `random_mappings`, 1 of 60 programs; then 3 of 3 with three calls | The second event was applied to the oldest layer only (`address-space-tracking.md`). Fixed |
+| One thread read image bytes where a growing `mremap` had replaced a moved range, and 15 to 38% of its programs failed as "threads remapped" | `random_mappings` | The same layers. A process with one thread now bypasses them: 603 of 603 programs pass. With an idle second thread, 85 of 603 fail in that way and none reads a wrong page |
+| Growth of a file mapping read zeros | `random_mappings` | The image lacks those bytes. It now fails the attempt |
+| In a clone's clone, `MADV_DONTNEED` on a file mapping gave zeros | `random_mappings` with two forks | The second capture saw anonymous memory. Fixed |
+| An empty directory outlived `flockfork remove` | The search for leaked files, once it looked at the right directories | `map` had freed the replica, so no record named that host. Fixed |
+| A superseded attempt received five messages that another had sent 3.7 s after its own successor started | 70 machines, one of 498 forks. Both were on the minority side of a partition, which the local pool cannot make | A host fences messages by its own view of the fork, and neither had learned of the restarts |
 
-No wrong page, zeroed page, duplicate ID, lost result or doubly counted result appeared in any run.
+The random workload never saw a wrong page, a zeroed page, a duplicate ID, a lost result or a doubly
+counted result.
 
 ## Wrong guesses
 
@@ -49,3 +60,11 @@ No wrong page, zeroed page, duplicate ID, lost result or doubly counted result a
 - A clock error of 0.1 s was assumed for separate machines, and one barrier then appeared to open
   107 ms early. The same history had messages that arrived up to 203 ms before they were sent, and
   176 ms for that host, so the bound was wrong. With 0.25 s there was no violation.
+- The search for leaked files passed for a whole release without seeing a file: with `--disk-mib`, the
+  data directories are mounted only in the pool's namespace. It now fails unless it finds files before
+  the removal.
+- The workload's results were random bytes, so no stored result was compressed, and its images ended at
+  the 32 MiB that the cache copies on arrival. Neither path was covered until the workload changed.
+- "Restart after a fault" counts from the attempt's last event. It showed 24 s for a clone that had
+  been waiting for a lost page source long before its host was cut off, and 0.1 s for one that kept
+  running behind a partition. Published restart times count from the fault.
