@@ -257,6 +257,22 @@ def test_mate_file_that_is_not_an_input_is_refused(
     job.assert_no_output_remains()
 
 
+def test_mate_file_is_refused_after_a_bwa_prefix_that_is_no_file(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["bwa", "mem", "prefix", "{}", "mates.fq"], READS)
+    (tmp_path / "mates.fq").write_text("".join(MATES[1]))
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "also names the reads mates.fq" in result.stderr
+
+
+def test_bowtie2_index_prefix_can_be_the_reference(shared_pool, tmp_path, index_directory):
+    shutil.copy(index_directory / "genome.fa", tmp_path)
+    for path in index_directory.glob("genome.*.bt2"):
+        shutil.copy(path, tmp_path / path.name.replace("genome", "genome.fa"))
+    job = MapJob(tmp_path, ["bowtie2", "-x", str(tmp_path / "genome.fa"), "-U", "{}"], READS)
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == job.run_standalone()
+
+
 @pytest.mark.parametrize("function_name", ["rename", "link"])
 def test_temporary_file_that_becomes_output_is_refused(shared_pool, tmp_path, function_name):
     script = f"""

@@ -30,12 +30,15 @@ FileFormat DetectFormat(const std::string& path) {
   return is_fastq ? FileFormat::kFastq : FileFormat::kOther;
 }
 
-// bowtie2 and STAR accept lists of paths with commas.
+// bowtie2 and STAR accept lists of paths with commas. The prefix of bowtie2's index is left out,
+// because it is often the path of the reference.
 std::vector<std::string> ListLiteralPaths(std::span<const std::string> arguments,
                                           std::span<const ShimInput> inputs) {
   std::vector<std::string> paths;
   bool has_input = false;
+  bool is_index_prefix = false;
   for (const std::string& argument : arguments) {
+    if (std::exchange(is_index_prefix, argument == "-x" || argument == "--index")) continue;
     for (const absl::string_view part : absl::StrSplit(argument, ',')) {
       const bool is_input = std::ranges::any_of(inputs, [&](const ShimInput& input) {
         return input.argument == argument || input.argument == part;

@@ -19,7 +19,10 @@ bool MatchesProcess(const std::string& pattern, const ProcessNames& names) {
 
 // journal/map-fork-points.md has the system call traces behind these choices.
 ProgramProfile GetBuiltInProfile(const ProcessNames& names) {
-  if (MatchesProcess("@(minimap2|bwa)", names)) {
+  if (MatchesProcess("bwa", names)) {
+    return {.reference_arguments = ReferenceArguments::kFastaFiles, .stdout_advice = "remove -o"};
+  }
+  if (MatchesProcess("minimap2", names)) {
     return {.reference_arguments = ReferenceArguments::kFirstSequenceFile,
             .stdout_advice = "remove -o and --split-prefix"};
   }
