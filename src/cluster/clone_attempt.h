@@ -35,8 +35,8 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // Retries the store until it succeeds.
   void Supervise();
 
-  // The clone and this daemon have a raised CPU priority from the creation of the shell until this
-  // call comes shortly after Release. Not thread-safe.
+  // Ends the raised CPU priority of the clone and of this daemon, unless Release was too recent for
+  // ff_fork to have returned. Call it periodically after Release. Not thread-safe.
   void EndPriorityBoostIfDue();
 
   // Ends the processes. The first reason given becomes the attempt's outcome.

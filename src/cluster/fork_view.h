@@ -17,7 +17,7 @@ namespace flockfork {
 using SharedForkState = std::shared_ptr<const ForkState>;
 
 // This host's newest knowledge of one fork's records. No record in it ever moves back to an older
-// revision, whether it came from a watch or from a direct read. Thread-safe.
+// revision, whether it came from a watch, a heartbeat or a direct read. Thread-safe.
 class ForkView {
  public:
   // `on_watch_request` is called by the first RequestWatch, and must not block.

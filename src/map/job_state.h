@@ -53,9 +53,8 @@ class JobState {
  public:
   explicit JobState(uint32_t slice_count) { progress_.slices.resize(slice_count); }
 
-  size_t GetSliceCount() const {
-    return progress_.slices.size();
-  }  // Constant, so it needs no lock.
+  // The count is constant, so it needs no lock.
+  size_t GetSliceCount() const { return progress_.slices.size(); }
 
   template <typename Function>
   auto ReadProgress(Function function) const {

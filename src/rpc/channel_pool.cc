@@ -26,8 +26,8 @@ constexpr int kKeepaliveTimeoutMs = 7000;
 constexpr int kEtcdKeepaliveIntervalMs = 10000;
 
 // For both ends. A fixed window replaces gRPC's estimate of the bandwidth-delay product, whose
-// pings triple the packets and wake-ups of a small call. It allows 10 Gbit/s at a round trip of 3
-// ms.
+// pings triple the packets and wake-ups of a small call. It allows 10 Gbit/s at a round trip of
+// 3 ms.
 constexpr auto kFlowControlArguments = std::to_array<std::pair<const char*, int>>({
     {GRPC_ARG_HTTP2_BDP_PROBE, 0},
     {GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 4 << 20},
