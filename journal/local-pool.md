@@ -17,8 +17,8 @@ socket is deleted.
 
 "Every process of a host" is found by comparing `/proc/PID/ns/net`. A cgroup per host would make
 kill and pause atomic, but needs a writable cgroup tree and is one more thing to leak. The scan stops
-all processes first and kills keepers last; the other order would let a clone read zeros, which no
-real power loss does. The price is that a parent without root cannot enter the namespace, and so is
+all processes first. While there were keeper processes (`keeper.md`) it killed them last; the other order
+let a clone read zeros, which no real power loss does. The price is that a parent without root cannot enter the namespace, and so is
 out of reach of faults.
 
 ## No ARP

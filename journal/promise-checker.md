@@ -1,7 +1,7 @@
 # The promise checker
 
 The problem: the fault tests of each component are written by its author and share its blind spots.
-The checker was written from the brief, `flockfork.h` and `docs/`, without reading `src/` or `proto/`.
+The checker was written from the requirements, `flockfork.h` and `docs/`, without reading `src/` or `proto/`.
 For release 0.2.0 another model drew the list of promises again, and also read that release's changes.
 
 ## Decisions

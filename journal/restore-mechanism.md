@@ -28,8 +28,8 @@ with NumPy, and 20 to 24 ms with 64 threads.
 | A pipe | Not built: it has no size and cannot seek. |
 | **A detached FUSE mount** | Chosen. Pages are fetched when they are read, and `mmap` works. |
 
-A process that waits for a FUSE reply ignores `SIGKILL` until `/dev/fuse` is closed, while the keeper
-holds the daemon's descriptor table open until the clones are dead. To rule out that deadlock, the
+A process that waits for a FUSE reply ignores `SIGKILL` until `/dev/fuse` is closed, while the former keeper
+process (`keeper.md`) held the daemon's descriptor table open until the clones are dead. To rule out that deadlock, the
 serving thread has a descriptor table of its own.
 
 ## Files that change
