@@ -23,13 +23,13 @@ constexpr Duration kReturnFromForkDuration = 10ms;
 
 absl::StatusOr<std::shared_ptr<CloneAttempt>> CloneAttempt::CreateShell(
     const ClusterContext& context, const std::string& fork_id) {
-  auto boost = std::make_unique<SessionPriorityBoost>(kCloneHostNiceValue);
+  // Not kept until Restore: a reserved host would run other forks' page delivery ahead of the hosts
+  // that this fork still waits for.
+  const SessionPriorityBoost boost(kCloneHostNiceValue);
   FF_ASSIGN_OR_RETURN(
       auto log, CloneLog::Create(context.data_directory, fork_id, context.config.max_log_bytes));
   FF_ASSIGN_OR_RETURN(auto process, CloneProcess::CreateShell());
-  auto attempt = std::make_shared<CloneAttempt>(context, std::move(process), std::move(log));
-  attempt->daemon_boost_ = std::move(boost);
-  return attempt;
+  return std::make_shared<CloneAttempt>(context, std::move(process), std::move(log));
 }
 
 CloneAttempt::CloneAttempt(const ClusterContext& context, std::unique_ptr<CloneProcess> process,
@@ -39,6 +39,7 @@ CloneAttempt::CloneAttempt(const ClusterContext& context, std::unique_ptr<CloneP
 CloneAttempt::~CloneAttempt() { process_->Kill(); }
 
 absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimePoint deadline) {
+  daemon_boost_.emplace(kCloneHostNiceValue);
   image_ = std::move(image);
   UniqueFd stdout_writer;
   if (image_->spec.stdout_is_result()) {
@@ -92,7 +93,7 @@ void CloneAttempt::Release(std::shared_ptr<LocalMember> member) {
 }
 
 void CloneAttempt::EndPriorityBoostIfDue() {
-  if (daemon_boost_ == nullptr || Clock::now() < release_time_ + kReturnFromForkDuration) return;
+  if (!daemon_boost_ || Clock::now() < release_time_ + kReturnFromForkDuration) return;
   clone_priority_->SetNiceValue(0);
   clone_priority_.reset();
   daemon_boost_.reset();

@@ -64,7 +64,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   UniqueFd stdout_pipe_;  // The read end, if standard output is the result.
   int64_t started_unix_us_ = 0;
   TimePoint release_time_;
-  std::unique_ptr<SessionPriorityBoost> daemon_boost_;
+  std::optional<SessionPriorityBoost> daemon_boost_;
   std::optional<SessionPriority> clone_priority_;
   ino_t pid_namespace_inode_ = 0;
 
