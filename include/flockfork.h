@@ -112,7 +112,8 @@ int ff_kill_clones(ff_cluster* cluster);
 int ff_send_message(ff_cluster* cluster, uint32_t destination_id, const void* data, size_t size);
 
 /* Returns the size of the next message and stores its sender in *source_id, unless that is NULL.
- * A message larger than `capacity` gives -EMSGSIZE and stays queued. */
+ * A message larger than `capacity` gives -EMSGSIZE and stays queued. A running clone's message
+ * stays queued while etcd is unreachable; the call can then exceed its timeout by a second. */
 ssize_t ff_receive_message(ff_cluster* cluster, uint32_t* source_id, void* buffer, size_t capacity,
                            int timeout_ms);
 

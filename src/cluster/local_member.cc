@@ -29,7 +29,7 @@ LocalMember::LocalMember(const ClusterContext& context, MemberIdentity identity,
       identity_(std::move(identity)),
       stdout_is_result_(stdout_is_result),
       view_(std::move(view)),
-      messenger_(context.channels, identity_, view_) {}
+      messenger_(context.channels, context.forks, identity_, view_) {}
 
 absl::StatusOr<proto::MemberRecord> LocalMember::ReadMember(uint32_t member_id) {
   FF_RETURN_IF_ERROR(identity_.CheckMemberId(member_id));

@@ -7,6 +7,8 @@
 #include <optional>
 #include <string>
 
+#include "base/time.h"
+
 namespace flockfork {
 
 struct Message {
@@ -14,6 +16,7 @@ struct Message {
   uint32_t source_attempt = 0;
   uint64_t sequence_number = 0;
   std::string data;
+  TimePoint arrival_time = Clock::now();
 };
 
 // Keeps each source's order, and drops duplicates and the messages of superseded attempts.

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "cluster/guest_error.h"
+#include "cluster/member_rules.h"
 #include "proto/control.grpc.pb.h"
 #include "rpc/channel_pool.h"
 #include "rpc/status.h"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr Duration kSpaceProbeDuration = 1s;
 constexpr Duration kMaxRetryDelay = 100ms;
+// Independent of the caller's timeout, so that a timeout of 0 still returns a queued message.
+constexpr Duration kConfirmationTimeout = 1s;
 
 bool CanNeverReceive(const proto::MemberRecord& member) {
   return member.state() == proto::MemberRecord::FAILED || member.has_exited();
@@ -27,11 +30,14 @@ absl::Status MemberIdentity::CheckMemberId(uint32_t other_member_id) const {
                               clone_count));
 }
 
-Messenger::Messenger(ChannelPool& channels, MemberIdentity identity, std::shared_ptr<ForkView> view)
+Messenger::Messenger(ChannelPool& channels, ForkStore& forks, MemberIdentity identity,
+                     std::shared_ptr<ForkView> view)
     : channels_(channels),
+      forks_(forks),
       identity_(std::move(identity)),
       view_(std::move(view)),
-      destinations_(identity_.clone_count + 1) {}
+      destinations_(identity_.clone_count + 1),
+      confirmation_times_(identity_.clone_count + 1, TimePoint::min()) {}
 
 absl::Status Messenger::SendMessage(uint32_t destination_id, std::string data,
                                     const WaitLimit& limit) {
@@ -105,18 +111,15 @@ absl::Status Messenger::CallDestination(const proto::HostReference& host,
 
 absl::Status Messenger::ReceiveMessage(const WaitLimit& limit,
                                        const std::function<absl::Status(const Message&)>& deliver) {
-  const auto has_message = [this] {
-    DropSupersededMessages();
-    return !is_delivering_ && mailbox_.PeekMessage() != nullptr;
-  };
   std::unique_lock lock(mailbox_mutex_);
-  absl::Status arrival = limit.WaitUntil(mailbox_changed_, lock, has_message);
-  // Another thread's delivery is no reason to time out while messages are queued.
-  if (absl::IsDeadlineExceeded(arrival) && is_delivering_) {
-    mailbox_changed_.wait_for(lock, 1s, [this] { return !is_delivering_; });
-    if (has_message()) arrival = absl::OkStatus();
+  while (true) {
+    FF_RETURN_IF_ERROR(AddContext(WaitForMessage(lock, limit), "no message has arrived"));
+    const Message& oldest = *mailbox_.PeekMessage();
+    if (IsSourceConfirmed(oldest)) break;
+    const absl::Status status = ConfirmSource(lock, oldest.source_id);
+    FF_RETURN_IF_ERROR(
+        absl::IsUnavailable(status) ? AddContext(limit.CheckLimit(), status.message()) : status);
   }
-  FF_RETURN_IF_ERROR(AddContext(arrival, "no message has arrived"));
   Message message = mailbox_.TakeMessage();
   is_delivering_ = true;
   lock.unlock();
@@ -143,6 +146,20 @@ absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& reques
   return absl::OkStatus();
 }
 
+absl::Status Messenger::WaitForMessage(std::unique_lock<std::mutex>& lock, const WaitLimit& limit) {
+  const auto has_message = [this] {
+    DropSupersededMessages();
+    return !is_delivering_ && mailbox_.PeekMessage() != nullptr;
+  };
+  absl::Status arrival = limit.WaitUntil(mailbox_changed_, lock, has_message);
+  // Another thread's delivery is no reason to time out while messages are queued.
+  if (absl::IsDeadlineExceeded(arrival) && is_delivering_) {
+    mailbox_changed_.wait_for(lock, 1s, [this] { return !is_delivering_; });
+    if (has_message()) arrival = absl::OkStatus();
+  }
+  return arrival;
+}
+
 void Messenger::DropSupersededMessages() {
   const SharedForkState state = view_->GetState();
   while (const Message* message = mailbox_.PeekMessage()) {
@@ -151,6 +168,30 @@ void Messenger::DropSupersededMessages() {
     if (message->source_attempt >= current_attempt) return;
     mailbox_.SupersedeAttempts(message->source_id, current_attempt);
   }
+}
+
+// The view cannot prove that an attempt is current: on the minority side of a partition, neither
+// host learns of its successor. A linearizable read that began after the message's arrival can, and
+// covers every earlier message of that source too. See journal/message-fencing.md.
+bool Messenger::IsSourceConfirmed(const Message& message) const {
+  if (message.source_id == kParentId) return true;
+  if (message.arrival_time < confirmation_times_[message.source_id]) return true;
+  const SharedForkState state = view_->GetState();
+  if (!state->IsCommitted()) return false;
+  const proto::MemberRecord& source = state->members[message.source_id];
+  return IsFinal(source) && source.attempt() == message.source_attempt;
+}
+
+absl::Status Messenger::ConfirmSource(std::unique_lock<std::mutex>& lock, uint32_t source_id) {
+  const TimePoint start_time = Clock::now();
+  lock.unlock();
+  const auto state =
+      forks_.ReadMember(identity_.fork_id, source_id, start_time + kConfirmationTimeout);
+  lock.lock();
+  FF_RETURN_IF_ERROR(state.status());
+  mailbox_.SupersedeAttempts(source_id, state->members[source_id].attempt());
+  confirmation_times_[source_id] = std::max(confirmation_times_[source_id], start_time);
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

@@ -166,3 +166,21 @@ def test_commit_waits_for_quorum_and_new_forks_fail_clearly(create_pool):
     pool.inject_fault("store0,store1", "restart")
     assert fork.receive_answer() == (0, "")
     assert fork.call_parent("read 1") == (7, "delayed")
+
+
+def test_clone_message_waits_until_etcd_confirms_its_attempt(create_pool):
+    pool = create_pool(3)
+    fork = ScriptedFork(pool, 1)
+    assert fork.call_clone(1, "attempt 0") == (1, "")
+    # To both hosts this looks like a partition whose other side has restarted the clone.
+    pool.inject_fault("store0,store1", "kill")
+    fork.post_command(1, "attempt 0")
+
+    def is_message_withheld():
+        status, text = fork.call_parent("receive 0")
+        assert status == -errno.ETIMEDOUT, text
+        return "etcd" in text
+
+    wait_until(is_message_withheld)
+    pool.inject_fault("store0,store1", "restart")
+    assert fork.receive_answer() == (1, "")
