@@ -33,7 +33,7 @@ For release 0.2.0 another model drew the list of promises again, and also read t
 | Growth of a file mapping read zeros | `random_mappings` | The image lacks those bytes. It now fails the attempt |
 | In a clone's clone, `MADV_DONTNEED` on a file mapping gave zeros | `random_mappings` with two forks | The second capture saw anonymous memory. Fixed |
 | An empty directory outlived `flockfork remove` | The search for leaked files, once it looked at the right directories | `map` had freed the replica, so no record named that host. Fixed |
-| A superseded attempt received five messages that another had sent 3.7 s after its own successor started | 70 machines, one of 498 forks. Both were on the minority side of a partition, which the local pool cannot make | A host fences messages by its own view of the fork, and neither had learned of the restarts |
+| A superseded attempt received five messages that another had sent 3.7 s after its own successor started | 70 machines, one of 498 forks. Both were on the minority side of a partition, which the local pool cannot make | A host fences messages by its own view of the fork, and neither had learned of the restarts. Fixed (`message-fencing.md`) |
 
 The random workload never saw a wrong page, a zeroed page, a duplicate ID, a lost result or a doubly
 counted result.
