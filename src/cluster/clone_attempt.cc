@@ -54,7 +54,7 @@ absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimeP
   const auto on_paging_failure = [this](const absl::Status& status) {
     // Without a source, every further attempt would block on the same pages.
     const bool is_source_lost = absl::IsUnavailable(status);
-    Kill({absl::StrCat(is_source_lost ? "page source lost: " : "paging failed: ", status.message()),
+    Kill({absl::StrCat(is_source_lost ? "" : "paging failed: ", status.message()),
           /*is_retriable=*/!is_source_lost});
   };
   const auto attach_pager = [&](CloneUserfaultfds userfaultfds, pid_t pid,

@@ -198,7 +198,10 @@ absl::Status ForkParticipant::OpenImage(const proto::GenerationSpec& spec,
   if (image_ == nullptr) {
     FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, spec, group, /*snapshot=*/nullptr));
   } else {
-    image_->generation->UpdateGroup(ToPeerGroup(group));
+    // The caller's group can predate this host's standby role, and would discard its copy.
+    proto::PageGroup current_group = group;
+    if (standby_expiry_time_) *current_group.add_servers() = context_.this_host;
+    image_->generation->UpdateGroup(ToPeerGroup(current_group));
   }
   return absl::OkStatus();
 }
