@@ -16,7 +16,8 @@ fenced in etcd. A parent on the minority side could have received such a message
 
 If that read shows the sender's attempt, no successor was committed when the message was sent, and a
 successor starts only after its commit. One read covers all queued messages of a source, so a receiver
-that falls behind needs fewer. Messages of the parent, and of an attempt known to be final, need none.
+that falls behind needs fewer. The parent reads all members at once: `flockfork map` takes every request
+for input through one loop, and a read for each would cap it at 1 MiB per etcd round trip. Messages of the parent, and of an attempt known to be final, need none.
 
 A host cannot tell a lost quorum from a partition, so exact fencing and receipt without etcd exclude
 each other. Senders continue until the mailbox is full.

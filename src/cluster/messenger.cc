@@ -183,14 +183,20 @@ bool Messenger::IsSourceConfirmed(const Message& message) const {
 }
 
 absl::Status Messenger::ConfirmSource(std::unique_lock<std::mutex>& lock, uint32_t source_id) {
+  // The parent usually hears from all clones. A clone reads less, since there are many of them.
+  const bool confirms_all = identity_.member_id == kParentId;
   const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + kConfirmationTimeout;
   lock.unlock();
-  const auto state =
-      forks_.ReadMember(identity_.fork_id, source_id, start_time + kConfirmationTimeout);
+  const auto state = confirms_all ? forks_.ReadFork(identity_.fork_id, deadline)
+                                  : forks_.ReadMember(identity_.fork_id, source_id, deadline);
   lock.lock();
   FF_RETURN_IF_ERROR(state.status());
-  mailbox_.SupersedeAttempts(source_id, state->members[source_id].attempt());
-  confirmation_times_[source_id] = std::max(confirmation_times_[source_id], start_time);
+  for (uint32_t clone_id = 1; clone_id <= identity_.clone_count; ++clone_id) {
+    if (!confirms_all && clone_id != source_id) continue;
+    mailbox_.SupersedeAttempts(clone_id, state->members[clone_id].attempt());
+    confirmation_times_[clone_id] = std::max(confirmation_times_[clone_id], start_time);
+  }
   return absl::OkStatus();
 }
 
