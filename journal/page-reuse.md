@@ -81,3 +81,16 @@ window-limited after its first two seconds, so offers may now run 900 MiB ahead 
 
 I also timed other digests in IPsec-MB on one core: SHA-256 0.31 s/GB, HMAC-SHA-256 0.32, SHA-512 0.37, and
 SHA-256 with the SHA extensions instead of AVX-512 0.52. The digest stays.
+
+## At 64 clones on 4-core VMs
+
+[docs/performance.md](../docs/performance.md) has the final figures. What they showed beyond 6 clones:
+
+- The median clone of a warm fork stayed at 2.5 to 3.3 s, but the slowest of 64 took 3.2 to 10.5 s. It was a VM whose
+  slice was slow as well; its profile had no first touch, only slower hashing and copying.
+- Spare memory gains less than its first measurement suggested, which had included the further workers. Without
+  it, one warm fork took 3.6 s on the median clone, and the next slice ran at 81% because the collapse was behind.
+- Filling the cache is not free for a cold fork: the slice after delivery ran at 83% in two of three runs, against
+  99.6% without a cache. I kept the ramp, because a host that stays partly warm costs the next fork more.
+- First touch also shows as steal time, and comes in bursts on single VMs. One such VM made a cold fork take 28 s
+  instead of 17 s.
