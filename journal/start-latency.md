@@ -72,3 +72,17 @@ Considered and not built:
 The benchmark's guest also read the clock through libstdc++, which cost two faults between the return from
 `ff_fork` and its timestamp. With `clock_gettime`, the median of 25 forks went from 141 to 128 ms. That too is
 a change of the measurement only.
+
+## The runs of 100 forks
+
+| Build | Forks | Median, ms | p99 or worst, ms | Pause, restored, committed (medians, ms) |
+|---|---|---|---|---|
+| With the misses described in `startup-pages.md` | 100 | 179 | 291 | 10, 100, 112 |
+| That fixed, and the clock read directly | 25 | 128 | 226 | 8, 90, 114 |
+| Half an hour later, with other changes merged | 100 | 191 | 420 | 16, 131, 143 |
+| The same without a standby | 21 | 197 | 430 | 10, 150, 173 |
+
+I suspected the standby's copy, and the last row refutes that. Every step was slower in the last two runs, also
+placement and reservation, and the coordinator lost 9% of its busy time to the hypervisor. The two builds were
+not run alternately, so it is open whether the machines or the merged changes are the cause. That comparison is
+the next step.
