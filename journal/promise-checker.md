@@ -68,3 +68,8 @@ counted result.
 - "Restart after a fault" counts from the attempt's last event. It showed 24 s for a clone that had
   been waiting for a lost page source long before its host was cut off, and 0.1 s for one that kept
   running behind a partition. Published restart times count from the fault.
+- `check_reuse_isolation` first demanded that a new user's first fork reuse no byte, and one fork of about
+  130 reused 2.1 of 21.9 MB. Hosts had failed during its `ff_fork`, and a coordinator that is short of hosts
+  returns its reservations and retries. The second round finds the startup pages (0.7 MB) in that user's cache, which turns on offers, and
+  then also the image's 1.4 MB of repeated pages. The rule now allows that much after a fault during the
+  call, and still nothing otherwise.
