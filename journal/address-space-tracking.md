@@ -55,8 +55,14 @@ cause failed about 10% of the fuzzer's programs as ambiguous.
   A descendant's PID is unknown, so there all descendants must have one thread.
 
 The fuzzer also showed that `mremap` growth of a restored file mapping read zeros where the parent reads
-the file. The image has only the mapped part, so such an access now fails the attempt. It is recognised
-by the preceding region and a probe that both lie in one mapping; an `mprotect` between them hides it.
+the file. The image has only the mapped part, so such an access now fails the attempt. The first
+check required the preceding region and the address to lie in one mapping, so `mprotect`, `munmap` or a
+partial move hid the growth. Now an address is file growth if all pages are registered from a possible
+start up to it. A start is the end of the preceding file region, or the recorded end of a removed range
+that may have belonged to a file mapping. One flag for the whole process would do too, but any `dlclose`
+would set it. An address in one mapping with the preceding anonymous region still gets zeros, because
+`realloc` grows blocks across unmapped files. A moved source cannot be probed, so there a possible start
+alone decides. `docs/process-state.md` lists the remaining errors in both directions.
 
 ## Not built
 

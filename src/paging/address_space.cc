@@ -219,14 +219,39 @@ AddressSpace::Outcome AddressSpace::FillZeroRecords(const Region& region) {
   return outcome;
 }
 
+// Returns kFileGrowth if `address`, which is outside every region, may be growth of a file mapping,
+// and kDone if it is not.
+AddressSpace::Outcome AddressSpace::CheckFileGrowth(uint64_t address) const {
+  const std::optional<uint64_t> start = tracker_.FindFileGrowthStart(address);
+  if (!start.has_value()) return Outcome::kDone;
+  const uint64_t end = address + kPageSize;
+  // An anonymous mapping can grow across the addresses of an unmapped file mapping.
+  if (const auto region = tracker_.GetRegions().FindPreceding(address);
+      region && !region->IsInFileMapping()) {
+    const Outcome outcome =
+        userfaultfd_.ProbeMapping(MakeRange(region->range.GetEnd() - kPageSize, end));
+    if (outcome != Outcome::kNotRegistered) return outcome;
+  }
+  // Growth is contiguous, but mprotect can split it into several mappings without an event.
+  for (AddressRange probe = MakeRange(*start, end); probe.size_bytes > 0;) {
+    const Outcome outcome = userfaultfd_.ProbeMapping(probe);
+    if (outcome == Outcome::kDone) {
+      probe = MakeRange(probe.GetEnd(), end);
+    } else if (outcome != Outcome::kNotRegistered) {
+      return outcome;
+    } else if (probe.size_bytes == kPageSize) {
+      return Outcome::kDone;
+    } else {
+      probe.size_bytes = RoundUp(probe.size_bytes / 2, kPageSize);
+    }
+  }
+  return Outcome::kFileGrowth;
+}
+
 // Fills the start of `range`, which is outside every region.
 AddressSpace::Outcome AddressSpace::FillGrowth(AddressRange range) {
-  if (const auto region = tracker_.GetRegions().FindPreceding(range.address);
-      region && region->IsInFileMapping()) {
-    const Outcome outcome = userfaultfd_.ProbeMapping(
-        MakeRange(region->range.GetEnd() - kPageSize, range.address + kPageSize));
-    if (outcome != Outcome::kNotRegistered)
-      return outcome == Outcome::kDone ? Outcome::kFileGrowth : outcome;
+  if (const Outcome outcome = CheckFileGrowth(range.address); outcome != Outcome::kDone) {
+    return outcome;
   }
   const auto [outcome, done_bytes] = userfaultfd_.FillAnonymousZeros(range);
   pending_faults_.Complete({range.address, done_bytes}, Clock::now());

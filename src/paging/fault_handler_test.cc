@@ -30,6 +30,10 @@ void AdvisePages(PageRange range, int advice) {
   FF_CHECK(madvise(GetTestPage(range.first_page), range.page_count * kPageSize, advice) == 0);
 }
 
+void UnmapPages(PageRange range) {
+  FF_CHECK(munmap(GetTestPage(range.first_page), range.page_count * kPageSize) == 0);
+}
+
 std::byte* RemapPages(void* memory, uint64_t page_count, uint64_t new_page_count,
                       int flags = MREMAP_MAYMOVE, void* destination = nullptr) {
   void* result =
@@ -212,6 +216,81 @@ TEST_F(FaultHandlerTest, AccessToTheGrowthOfAFileMappingFailsTheClone) {
     ASSERT_EQ(fork.GetClone().WaitForExit(), SIGKILL) << "move_count=" << move_count;
     EXPECT_THAT(std::string(fork.WaitForFailure().message()), HasSubstr("extended a file mapping"));
   }
+}
+
+TEST_F(FaultHandlerTest, AccessToDetachedGrowthOfAFileMappingFailsTheClone) {
+  image_->GetLayout().mutable_memory_extents(0)->set_is_file_backed(true);
+  constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
+  std::byte* const growth = GetTestPage(kPageCount);
+  std::byte* const destination = GetTestPage(5000);
+  const auto access_page = [](const std::byte* page) { FF_CHECK(IsZero(page, 1)); };
+  const auto expect_failure = [&](const char* case_name, const std::function<void()>& body) {
+    SCOPED_TRACE(case_name);
+    TestFork fork(host_, image_);
+    fork.StartClone([&] {
+      RemapPages(GetTestPage(kPageCount - 4), 4, 12, 0);
+      body();
+    });
+    ASSERT_EQ(fork.GetClone().WaitForExit(), SIGKILL);
+    EXPECT_THAT(std::string(fork.WaitForFailure().message()), HasSubstr("extended a file mapping"));
+  };
+  expect_failure("mprotect splits the mapping", [&] {
+    FF_CHECK(mprotect(growth + kPageSize, kPageSize, PROT_NONE) == 0);
+    access_page(growth + 6 * kPageSize);
+  });
+  expect_failure("image pages are unmapped", [&] {
+    UnmapPages({0, kPageCount});
+    access_page(growth);
+  });
+  expect_failure("image pages are moved", [&] {
+    RemapPages(GetTestPage(kPageCount - 4), 4, 4, kFlags, destination);
+    access_page(growth);
+  });
+  expect_failure("growth has a hole", [&] {
+    UnmapPages({kPageCount + 1, 2});
+    access_page(growth + 6 * kPageSize);
+  });
+  expect_failure("only growth is moved",
+                 [&] { access_page(RemapPages(growth + kPageSize, 2, 2, kFlags, destination)); });
+  expect_failure("growth is moved after the image pages are unmapped", [&] {
+    UnmapPages({0, kPageCount});
+    access_page(RemapPages(growth, 8, 8, kFlags, destination));
+  });
+  expect_failure("fork child accesses the growth", [&] {
+    UnmapPages({0, kPageCount});
+    RunInChild([&] { access_page(growth); });
+  });
+}
+
+TEST_F(FaultHandlerTest, AnonymousGrowthReadsZerosAfterAFileMappingIsUnmapped) {
+  image_ = std::make_shared<TestImage>(32);  // Well below RLIMIT_STACK.
+  // Pages 8 to 15 and 24 to 31 are file mappings.
+  image_->GetLayout().mutable_memory_extents(0)->set_page_count(8);
+  for (const PageIndex page : {8, 16, 24}) {
+    proto::MemoryExtent& extent = *image_->GetLayout().add_memory_extents();
+    extent.set_address(reinterpret_cast<uint64_t>(GetTestPage(page)));
+    extent.set_first_page(page);
+    extent.set_page_count(8);
+    extent.set_is_file_backed(page != 16);
+  }
+  const auto grow_heap = [&] {
+    UnmapPages({24, 8});
+    RemapPages(GetTestPage(16), 8, 40, 0);
+    FF_CHECK(IsZero(GetTestPage(40), 16) && IsZero(GetTestPage(24), 16));
+    const std::byte* moved =
+        RemapPages(GetTestPage(16), 40, 80, MREMAP_MAYMOVE | MREMAP_FIXED, GetTestPage(5000));
+    FF_CHECK(image_->Matches(moved, {16, 8}) && IsZero(moved + 8 * kPageSize, 72));
+  };
+  EXPECT_EQ(TestFork(host_, image_).RunClone(grow_heap), 0);
+  const auto grow_stack = [&] {
+    UnmapPages({24, 8});
+    RemapPages(GetTestPage(8), 8, 8, MREMAP_MAYMOVE | MREMAP_FIXED,
+               GetTestPage(0) - 5000 * kPageSize);
+    FF_CHECK(munmap(GetTestPage(0) - 4996 * kPageSize, 4 * kPageSize) == 0);
+    for (int index = 1; index <= 8; ++index)
+      FF_CHECK(IsZero(GetTestPage(0) - index * kPageSize, 1));
+  };
+  EXPECT_EQ(TestFork(host_, image_).RunClone(grow_stack, MAP_GROWSDOWN), 0);
 }
 
 TEST_F(FaultHandlerTest, StackGrowthReadsZeros) {

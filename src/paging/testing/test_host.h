@@ -50,8 +50,11 @@ class TestFork {
   void AttachClone(const std::function<void()>& body, int mapping_flags = 0) {
     memory_.reset();
     failure_ = {};
-    clone_ = std::make_unique<TestClone>(image_->GetLayout().memory_extents(0).page_count(), body,
-                                         mapping_flags);
+    uint64_t page_count = 0;
+    for (const proto::MemoryExtent& extent : image_->GetLayout().memory_extents()) {
+      page_count += extent.page_count();
+    }
+    clone_ = std::make_unique<TestClone>(page_count, body, mapping_flags);
     memory_ = generation_
                   ->AttachClone(clone_->TakeUserfaultfds(), clone_->GetPid(), clone_->GetPidfd(),
                                 [this](const absl::Status& status) { failure_.set_value(status); })
