@@ -14,7 +14,7 @@ For release 0.2.0 another model drew the list of promises again, and also read t
 | What a fault excuses | Everything during a fault; only errors and delays, per fork and per host | The second. The rule "an attempt fails only for a cause" would say nothing otherwise, because some fault is active nearly all the time |
 | Durability with many wipes | Guess the re-replication time; one wipe per episode | Episodes of 30 s, each audited and emptied. The promise is "any one host", so every lost result is a violation |
 | Leaked reservations | A metric; forks that need every slot | The forks: H hosts each fork onto the H-1 others with `max_clone_count` = H-1. It trusts no counter |
-| Clocks of separate machines | Assume a bound; measure it | Each host exchanges 20 UDP probes with one server before and after the run, and its times are shifted by the result. The offsets ranged from -176 to +41 ms, and 13 ms of error remained |
+| Clocks of separate machines | Assume a bound; measure it | Each host exchanges 20 UDP probes with one server before and after the run, and its times are shifted by the result. The offsets ranged from -225 to +56 ms, and 13 ms of error remained |
 | Files that a removal cannot reach | Wait the 7 minutes that the disk audit may take; age the files and restart the daemon | The second. It takes seconds, and the count of such files is in the coverage line |
 | Mapping calls | More edits in the workload's model; the parent's kernel as the reference | The kernel. `random_mappings` makes the same calls in a parent and its clone, so it needs no model of `mremap`. It found in minutes what 20,000 forks of the workload had not |
 | Testing the checker | Edited histories; a defective library | Both. Linker wrappers corrupt a real clone, which tests the guest's detection. Edited events cover the other rules in milliseconds |
@@ -68,8 +68,16 @@ counted result.
 - "Restart after a fault" counts from the attempt's last event. It showed 24 s for a clone that had
   been waiting for a lost page source long before its host was cut off, and 0.1 s for one that kept
   running behind a partition. Published restart times count from the fault.
-- `check_reuse_isolation` first demanded that a new user's first fork reuse no byte, and one fork of about
-  130 reused 2.1 of 21.9 MB. Hosts had failed during its `ff_fork`, and a coordinator that is short of hosts
-  returns its reservations and retries. The second round finds the startup pages (0.7 MB) in that user's cache, which turns on offers, and
-  then also the image's 1.4 MB of repeated pages. The rule now allows that much after a fault during the
-  call, and still nothing otherwise.
+
+## An open finding
+
+`check_reuse_isolation` demands that a new user's first fork reuse no byte. Once in about 130 such forks,
+three clones each reused 2.1 of 21.9 MB. Several hosts had failed during that `ff_fork`.
+
+The likely cause is harmless, but inferred. A coordinator that is short of hosts returns its reservations
+and retries, which it does not log. The second round finds the first round's startup pages, about 0.7 MB, in
+that user's own cache. That turns on offers, and 1.44 MB of this image's pages repeat within it. Another
+user's cache would probably also have supplied the 6 MB of program and libraries.
+
+A tolerance for forks whose start overlapped a fault was rejected in review, because it is less strict. The
+rule is unchanged, so it can fire again. A record of each host's rounds would let it exempt exactly this case.

@@ -118,8 +118,6 @@ def test_reuse_by_a_new_user_is_caught(correct_events):
     assert "check_reuse_isolation" not in get_violated_rules(events)
     fork.call["uid"] = SINGLE_JOB_USER_IDS[0]
     assert "check_reuse_isolation" in get_violated_rules(events)
-    fork.audit["members"][0]["paging"]["reused_bytes"] = fork.audit["image_bytes"] // 4
-    assert "check_reuse_isolation" in get_violated_rules([PERMANENT_FAULT, *events])
 
 
 def test_unrequested_standby_is_caught(correct_events):

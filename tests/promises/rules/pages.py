@@ -7,9 +7,6 @@ from collections.abc import Iterator
 from promises.history import SINGLE_JOB_USER_IDS, Fork
 
 CRASH_PATTERN = re.compile(r"SIG(SEGV|ILL|ABRT|BUS|FPE|TRAP)|signal (4|5|6|7|8|11)\b")
-# Of the workload's image.
-MAX_STARTUP_AND_REPEATED_FRACTION = 0.2
-MAX_HINTED_FRACTION = 0.25
 
 
 def check_page_contents(fork: Fork) -> Iterator[object]:
@@ -59,21 +56,13 @@ def check_no_crash(fork: Fork) -> Iterator[object]:
 
 
 def check_reuse_isolation(fork: Fork) -> Iterator[object]:
-    """A user's first fork reuses none of the equal pages that hosts hold for other users."""
+    """A user's first fork reuses no page, although hosts hold equal pages of other users."""
     if not fork.audit or fork.call["uid"] not in SINGLE_JOB_USER_IDS:
         return
-    if fork.history.find_event("fork_call", uid=fork.call["uid"]) is not fork.call:
-        return
-    # A fault during ff_fork can make a host open the image twice. It then finds the pages of the
-    # first round in the user's own cache, and also the pages that repeat within the image.
-    max_reused_fraction = 0.0
-    if fork.is_disturbed(until=fork.find_events("member_start")[0]["time"]):
-        has_hint = fork.find_event("contract", name="ff_prefetch_memory") is not None
-        max_reused_fraction = MAX_STARTUP_AND_REPEATED_FRACTION + has_hint * MAX_HINTED_FRACTION
-    max_reused_bytes = max_reused_fraction * fork.audit["image_bytes"]
-    for member in fork.audit["members"]:
-        if member["attempt"] == 1 and member["paging"]["reused_bytes"] > max_reused_bytes:
-            yield member
+    if fork.history.find_event("fork_call", uid=fork.call["uid"]) is fork.call:
+        for member in fork.audit["members"]:
+            if member["attempt"] == 1 and member["paging"]["reused_bytes"] > 0:
+                yield member
 
 
 def check_no_standby(fork: Fork) -> Iterator[object]:
