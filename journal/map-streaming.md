@@ -58,3 +58,20 @@ With 16 local clones and a tiny index, a job takes 0.3 s for 1,200 or 10,000 rea
 and 0.9 s for 200,000. Clones used to ask for their slice every 200 ms, which showed as 80 ms in the
 middle case; the interval now grows from 10 ms. Each slice also fetched at least 1 MiB, or the rest of
 the file.
+
+## Final runs
+
+The same job on the same machines, one run each; seconds:
+
+| Build | Cold | Second job | Scan / decompression | Streaming alone | Merging alone |
+|---|---|---|---|---|---|
+| Before these changes | 120.8 | | 4.6 / 3.9 | 8.8 | 26.1 after the last commit |
+| With them and the fix of page reuse | 78.7 | 65.1 | 5.1 / 4.2 | 7.1 | 18.3 |
+| With the [fencing of messages](message-fencing.md) as well | 92.4 | 77.8 | 5.6 / 4.6 | 8.2 | 17.6 |
+
+The last two rows were not alternated, so what the fencing costs is unknown. Streaming grew about as much
+as bare decompression did, and the cold job lost most of its time after the input had been streamed.
+
+The worst gap among other inputs is the scan beside a saturated parent: 24 s against 7.7 s of bare
+decompression for long reads, and 27 s against 8.4 s with realistic qualities. It was left, because in
+both jobs the index arrived 10 s or more after the scan's end, and the same two cores do all that work.
