@@ -55,3 +55,5 @@ Such a block now has two pages from the fault and the rest from the oldest chunk
 fault has been sent, which marks a sequential scan. The fault waits no longer than before. On a busy machine,
 one run each, the time from the last page to the end fell from 0.71 to 0.29 s, of which 0.2 s is the scan.
 Giving bulk blocks a fixed share of the turns would have done the same, but would have delayed faults.
+On the idle machine the overhead of 16 clones fell from 1.20 to 1.07 W on multicast, and from 1.22 to 1.08 W on
+the relay. Other changes landed between the two measurements, but the time of the last page stayed at 1.07 W.
