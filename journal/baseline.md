@@ -51,3 +51,11 @@ different machine. The other slices were checked by their read counts only.
   clones now take turns. On a local pool the offset is exactly zero, so the tagged benchmark is
   comparable there.
 - A first attempt at the benchmark gave 12 W, because the parent's two cores were building the index.
+
+## The same job in release 0.2.0
+
+On machines of the same kind, the index arrives in 33 s instead of 153 s, and the job ends after 176 s
+instead of 271 s. Release 0.1.0 took 52 and 250 s. These are single runs on different machines; the
+alternating comparison is in `docs/performance.md`. An attempt to compare the start latency of two builds
+alternately gave no figure: a fork of the 4 GB benchmark takes about 5 s with its verification, and the
+runs were cut short.
