@@ -69,6 +69,19 @@ daemons on a machine, or a parent's own threads. Where systemd's CPU controller 
 Not built: one session for the whole local pool with nice values per thread. The transport's I/O threads
 run at -10, so other forks' bulk data would have outranked a restore.
 
+## What remains at 3,000 forks per hour
+
+With these changes, 1 of 500 forks failed, with a p99 of 2.4 s. The guess was an inversion: reserved hosts
+kept their raised weight while they waited for the last one, and ran other forks' delivery with it. They
+now drop it until the restore. The next run had a p99 of 1.4 s under a milder burst, and again one failure,
+so that guess was at best a part of the cause.
+
+Both failures ended with 62 or 63 hosts reserved and only two or three calls pending, so no call had been
+slow enough to attract spares. That fits a different cause, which has not been confirmed: concurrent forks
+of one program rank the hosts alike, and a coordinator whose host declines asks the next in that order,
+which the others have just taken too. It then walks through hundreds of hosts, one handshake at a time.
+The remedy to try is a random choice among equally loaded hosts after a decline.
+
 ## Spares made overload worse
 
 Until half of the hosts had answered, every reservation counted as slow after 0.7 s, so a starved
