@@ -77,10 +77,28 @@ now drop it until the restore. The next run had a p99 of 1.4 s under a milder bu
 so that guess was at best a part of the cause.
 
 Both failures ended with 62 or 63 hosts reserved and only two or three calls pending, so no call had been
-slow enough to attract spares. That fits a different cause, which has not been confirmed: concurrent forks
+slow enough to attract spares. That fits a different cause:
+concurrent forks
 of one program rank the hosts alike, and a coordinator whose host declines asks the next in that order,
 which the others have just taken too. It then walks through hundreds of hosts, one handshake at a time.
-The remedy to try is a random choice among equally loaded hosts after a decline.
+A random choice among equally loaded hosts after a decline removes most of that. With 200 hosts and three
+bursts of 10 simultaneous 14-clone forks, one run each, declines fell from 3,229 to 585, and the slowest
+parent of each burst returned after 748, 636 and 623 ms instead of 2,640, 1,393 and 1,151 ms. It is not
+applied yet, and has not run at 1,000 hosts. The callback of `ReserveClone` calls this after it has put the
+declining host back into `candidates_`:
+
+    // A decline suggests a concurrent fork with the same ranking, which has taken the next hosts too.
+    void CloneRecruiter::RandomizeNextCandidate() {
+      const Candidate& first = candidates_.front();
+      const auto end = std::ranges::find_if(candidates_, [&](const Candidate& candidate) {
+        return candidate.is_last_resort != first.is_last_resort ||
+               candidate.clone_count != first.clone_count;
+      });
+      const auto choice =
+          candidates_.begin() + GenerateRandom<uint32_t>() % (end - candidates_.begin());
+      choice->affinity_rank = 0;
+      std::rotate(candidates_.begin(), choice, choice + 1);
+    }
 
 ## Spares made overload worse
 
