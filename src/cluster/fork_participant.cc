@@ -198,12 +198,15 @@ absl::Status ForkParticipant::OpenImage(const proto::GenerationSpec& spec,
   if (image_ == nullptr) {
     FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, spec, group, /*snapshot=*/nullptr));
   } else {
-    // The caller's group can predate this host's standby role, and would discard its copy.
-    proto::PageGroup current_group = group;
-    if (standby_expiry_time_) *current_group.add_servers() = context_.this_host;
-    image_->generation->UpdateGroup(ToPeerGroup(current_group));
+    UpdatePageGroup(group);
   }
   return absl::OkStatus();
+}
+
+void ForkParticipant::UpdatePageGroup(proto::PageGroup group) {
+  // `group` can predate this host's standby role, and would then discard its copy.
+  if (standby_expiry_time_) *group.add_servers() = context_.this_host;
+  image_->generation->UpdateGroup(ToPeerGroup(group));
 }
 
 Resources ForkParticipant::GetDemand() const {

@@ -92,6 +92,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
 
   // These require mutex_.
   absl::Status OpenImage(const proto::GenerationSpec& spec, const proto::PageGroup& group);
+  void UpdatePageGroup(proto::PageGroup group);
   Resources GetDemand() const;
 
   const ClusterContext& context_;

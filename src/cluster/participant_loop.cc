@@ -100,8 +100,7 @@ void ForkParticipant::ApplyState(ForkState update) {
   if (image_ != nullptr && state->record.phase() == proto::ForkRecord::COMMITTED) {
     proto::PageGroup group = GetPageGroup(*state);
     if (reservation_ || !attempts_.empty()) *group.add_receivers() = context_.this_host;
-    if (standby_expiry_time_) *group.add_servers() = context_.this_host;
-    image_->generation->UpdateGroup(ToPeerGroup(group));
+    UpdatePageGroup(std::move(group));
   }
   Wake();
 }

@@ -46,6 +46,19 @@ class ReplicaFileTest : public ::testing::Test {
     return text;
   }
 
+  // Reads the range between each pair of `offsets`.
+  void ExpectRangesMatch(const proto::StoredResult& result, const std::string& text,
+                         const std::vector<size_t>& offsets) {
+    for (const size_t start : offsets) {
+      for (const size_t end : offsets) {
+        if (end < start) continue;
+        EXPECT_TRUE(GetValue(ReadRange(result, start, end - start)) ==
+                    text.substr(start, end - start))
+            << "start=" << start << " end=" << end;
+      }
+    }
+  }
+
   fs::path GetPath(const proto::StoredResult& result) const {
     return path_ / "forks/f" / GetReplicaFileName(1, result.record().digest());
   }
@@ -60,14 +73,7 @@ TEST_F(ReplicaFileTest, ReadsEveryRangeBetweenBlockAndChunkBoundaries) {
   const proto::StoredResult result = WriteReplica(text);
   const std::vector<size_t> offsets = {
       0, 1, kReplicaBlockBytes - 1, kReplicaBlockBytes, kChunkBytes, kChunkBytes + 1, text.size()};
-  for (const size_t start : offsets) {
-    for (const size_t end : offsets) {
-      if (end < start) continue;
-      EXPECT_TRUE(GetValue(ReadRange(result, start, end - start)) ==
-                  text.substr(start, end - start))
-          << "start=" << start << " end=" << end;
-    }
-  }
+  ExpectRangesMatch(result, text, offsets);
   EXPECT_EQ(ReadRange(result, 1, text.size()).status().code(), absl::StatusCode::kOutOfRange);
 }
 
@@ -77,14 +83,7 @@ TEST_F(ReplicaFileTest, ReadsRangesOfCompressedAndRawChunks) {
   const proto::StoredResult result = WriteReplica(text);
   EXPECT_LT(fs::file_size(GetPath(result)), kChunkBytes * 3 / 2);
   const std::vector<size_t> offsets = {0, 1, kChunkBytes, 2 * kChunkBytes + 1, text.size()};
-  for (const size_t start : offsets) {
-    for (const size_t end : offsets) {
-      if (end < start) continue;
-      EXPECT_TRUE(GetValue(ReadRange(result, start, end - start)) ==
-                  text.substr(start, end - start))
-          << "start=" << start << " end=" << end;
-    }
-  }
+  ExpectRangesMatch(result, text, offsets);
 }
 
 TEST_F(ReplicaFileTest, DigestDoesNotDependOnCompression) {
