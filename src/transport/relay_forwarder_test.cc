@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "transport/recording_peer_io.h"
 #include "transport/stream_log.h"
+#include "transport/testing/recording_peer_io.h"
 
 namespace flockfork {
 namespace {

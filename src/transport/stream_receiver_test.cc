@@ -5,8 +5,8 @@
 
 #include <random>
 
-#include "transport/recording_peer_io.h"
 #include "transport/stream_log.h"
+#include "transport/testing/recording_peer_io.h"
 
 namespace flockfork {
 namespace {
