@@ -32,9 +32,27 @@ that was merely down.
 
 Old data is still used when the others have no quorum, or a pool could not start after a power cut. So
 that case, and the restore of a whole cluster, are left to the daemons. A linearizable response below a
-revision that the daemon has seen proves a rollback. The daemon exits, and at its next start gives the
-pool a new ID, which makes every host quarantine what the ledger does not know. Before this, the disk
-audit took those forks for removed ones and deleted their results.
+revision that the daemon has seen proves a rollback. The daemon then exits, which ends its clones.
 
-The remaining gap: daemons that were all stopped know only the revision that they saved, up to 16 s
-earlier, and the restored cluster may pass it before the first of them starts.
+## Absence is not evidence
+
+The disk audit used to take a fork without a record for a removed one, and deleted its files. After a
+restore that destroys confirmed results. The first remedy saved the known revision every 16 s, and gave
+the pool a new ID when etcd was found below it; a host then quarantined what the ledger did not know.
+That failed when all daemons were stopped and the backup was younger than the saved revision.
+
+| Option | Outcome |
+|---|---|
+| Save the revision with every commit | Rejected. It costs an fsync, the second replica's host never learns that revision, and the restored cluster passes it as soon as enough other hosts have registered. No comparison of revisions can prove that two histories are the same |
+| Each host writes a random token to etcd and to its disk | Rejected. It covers only what the host saw before its last token, and a host can stop between a commit and its next token |
+| Quarantine every unknown file after each start of a daemon | Rejected. Each outage of 10 s would quarantine all of the host's replicas, since they have been moved |
+| A tombstone for each replica | Rejected: 128 more keys per fork |
+| Delete only on positive evidence, with one tombstone per removed fork | Chosen. It needs no detection, so the pool ID and the saved revision are gone |
+
+The same reasoning found two more paths to the loss. A fork that was running at the time of the backup is
+failed by the janitor and later removed, and the removal deleted whole directories; it now names the clones
+that had a result. And a backup can list replicas that have since moved; a host now reads from a listed
+replica before it deletes its unlisted copy.
+
+The price: a replica whose clone was killed between the fsync and the commit is indistinguishable from a
+lost commit, and stays in the quarantine.

@@ -9,21 +9,12 @@
 #include "base/random.h"
 #include "results/replica_file.h"
 #include "store/fork_store.h"
-#include "store/host_catalog.h"
 
 namespace flockfork {
 namespace {
 
 DataDirectory::FileKey GetFileKey(const ReplicaEntry& entry) {
   return {entry.fork_id, GetReplicaFileName(entry.clone_id, entry.digest)};
-}
-
-// While a clone runs, the commit of any of its files may be waiting for etcd.
-bool IsNeeded(const proto::MemberRecord& clone, uint32_t clone_id, const std::string& host_name,
-              const std::string& file_name) {
-  return clone.state() == proto::MemberRecord::RUNNING ||
-         (GetReplicaFileName(clone_id, clone.result().digest()) == file_name &&
-          std::ranges::count(clone.result().replica_hosts(), host_name) > 0);
 }
 
 }  // namespace
@@ -46,10 +37,12 @@ absl::Status DiskAudit::RunPass(const std::stop_token& stop_token) {
   FF_ASSIGN_OR_RETURN(
       const auto entries,
       ForkCatalog(context_.etcd).ListReplicas(context_.GetHostName(), GetEtcdDeadline()));
-  FF_RETURN_IF_ERROR(AdoptLedger(entries));
   // Deletion comes first, because it makes room for the restored replicas.
-  absl::Status status = DeleteOrphanForks();
-  status.Update(DeleteOrphanReplicas(entries));
+  absl::Status status = CleanForksWithoutRecord();
+  for (const UnlistedReplica& replica : ListUnlistedReplicas(entries)) {
+    if (absl::IsUnavailable(status) || stop_token.stop_requested()) break;
+    status.Update(CleanUnlistedReplica(replica));
+  }
 
   const auto suspects = std::exchange(damaged_files_, {});
   for (const ReplicaEntry& entry : entries) {
@@ -64,34 +57,33 @@ absl::Status DiskAudit::RunPass(const std::stop_token& stop_token) {
   return status;
 }
 
-// A ledger that is not the one the files were written under says nothing about them. They may be
-// the only copies, after the loss or rollback of etcd's data or a mistake in the configuration.
-absl::Status DiskAudit::AdoptLedger(const std::vector<ReplicaEntry>& entries) {
-  FF_ASSIGN_OR_RETURN(const std::string pool_id,
-                      HostCatalog(context_.etcd).GetPoolId(GetEtcdDeadline()));
-  const std::string previous_pool_id = directory_.ReadPoolId();
-  if (previous_pool_id == pool_id) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(const auto fork_ids, ListOrphanForks());
-  for (const std::string& fork_id : fork_ids) {
-    spdlog::warn("fork_id={} is not in this pool's ledger; quarantining its files", fork_id);
-    FF_RETURN_IF_ERROR(directory_.QuarantineFork(fork_id));
-  }
-  if (!previous_pool_id.empty()) {
-    for (const UnlistedReplica& replica : ListUnlistedReplicas(entries)) {
-      FF_RETURN_IF_ERROR(directory_.QuarantineFile(replica.fork_id, replica.file.name));
-    }
-  }
-  return directory_.WritePoolId(pool_id);
-}
-
-// A fork's record is written before any of its files, so a directory of any age can be an orphan.
-absl::StatusOr<std::vector<std::string>> DiskAudit::ListOrphanForks() const {
+// A fork's record is written before any of its files, so the age of a directory does not matter.
+absl::Status DiskAudit::CleanForksWithoutRecord() {
   std::vector<std::string> fork_ids;
   for (const DataDirectory::Entry& fork : directory_.ListForks()) fork_ids.push_back(fork.name);
   FF_ASSIGN_OR_RETURN(const auto existing_ids,
                       ForkCatalog(context_.etcd).FindExistingForks(fork_ids, GetEtcdDeadline()));
-  std::erase_if(fork_ids, [&](const std::string& id) { return existing_ids.contains(id); });
-  return fork_ids;
+  absl::Status status;
+  for (const std::string& fork_id : fork_ids) {
+    if (absl::IsUnavailable(status)) break;
+    if (!existing_ids.contains(fork_id)) status.Update(CleanForkWithoutRecord(fork_id));
+  }
+  return status;
+}
+
+absl::Status DiskAudit::CleanForkWithoutRecord(const std::string& fork_id) {
+  const auto tombstone = ForkCatalog(context_.etcd).ReadTombstone(fork_id, GetEtcdDeadline());
+  if (!absl::IsNotFound(tombstone.status())) FF_RETURN_IF_ERROR(tombstone.status());
+  for (const DataDirectory::Entry& file : directory_.ListFiles(fork_id)) {
+    const std::optional<uint32_t> clone_id = ParseReplicaFileName(file.name);
+    const bool is_obsolete =
+        tombstone.ok() &&
+        (!clone_id || std::ranges::count(tombstone->result_clone_ids(), *clone_id) > 0);
+    FF_RETURN_IF_ERROR(is_obsolete ? directory_.DeleteFile(fork_id, file.name)
+                                   : QuarantineFile(fork_id, file.name));
+  }
+  directory_.DeleteForkIfEmpty(fork_id);
+  return absl::OkStatus();
 }
 
 std::vector<DiskAudit::UnlistedReplica> DiskAudit::ListUnlistedReplicas(
@@ -110,24 +102,40 @@ std::vector<DiskAudit::UnlistedReplica> DiskAudit::ListUnlistedReplicas(
   return replicas;
 }
 
-absl::Status DiskAudit::DeleteOrphanForks() {
-  FF_ASSIGN_OR_RETURN(const auto fork_ids, ListOrphanForks());
-  absl::Status status;
-  for (const std::string& fork_id : fork_ids) status.Update(directory_.DeleteFork(fork_id));
-  return status;
+absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica) {
+  const auto& [fork_id, clone_id, file] = replica;
+  const auto state = ForkStore(context_.etcd).ReadMember(fork_id, clone_id, GetEtcdDeadline());
+  if (!state.ok()) return absl::IsUnavailable(state.status()) ? state.status() : absl::OkStatus();
+  const proto::MemberRecord& clone = state->members[clone_id];
+  // While a clone runs, the commit of any of its files may be waiting for etcd.
+  if (clone.state() == proto::MemberRecord::RUNNING) return absl::OkStatus();
+  // Either the clone failed just before its commit, or etcd has lost the commit.
+  if (!clone.has_result()) return QuarantineFile(fork_id, file.name);
+  if (file.age < kMinOrphanAge) return absl::OkStatus();
+
+  const proto::ResultRecord& result = clone.result();
+  if (GetReplicaFileName(clone_id, result.digest()) == file.name &&
+      !result.replica_hosts().empty()) {
+    if (std::ranges::count(result.replica_hosts(), context_.GetHostName()) > 0) {
+      return absl::OkStatus();
+    }
+    // If etcd has lost the move of the result to this host, the listed replicas no longer exist.
+    const absl::Status read_status = context_.MakeReplicaClient().ReadResult(
+        MakeStoredResult(fork_id, clone_id, result), /*offset=*/0, /*size=*/1,
+        [](auto&&...) { return absl::OkStatus(); });
+    if (!read_status.ok()) return absl::OkStatus();
+  }
+  return directory_.DeleteFile(fork_id, file.name);
 }
 
-absl::Status DiskAudit::DeleteOrphanReplicas(const std::vector<ReplicaEntry>& entries) {
-  for (const auto& [fork_id, clone_id, file] : ListUnlistedReplicas(entries)) {
-    if (file.age < kMinOrphanAge) continue;
-    const auto state = ForkStore(context_.etcd).ReadMember(fork_id, clone_id, GetEtcdDeadline());
-    if (absl::IsUnavailable(state.status())) return state.status();
-    if (state.ok() &&
-        !IsNeeded(state->members[clone_id], clone_id, context_.GetHostName(), file.name)) {
-      FF_RETURN_IF_ERROR(directory_.DeleteFile(fork_id, file.name));
-    }
-  }
-  return absl::OkStatus();
+absl::Status DiskAudit::QuarantineFile(const std::string& fork_id, const std::string& file_name) {
+  spdlog::warn(
+      "fork_id={} quarantining {}, which the ledger does not account for. If etcd was restored "
+      "from "
+      "a backup, this can be a confirmed result",
+      fork_id, file_name);
+  GetMetrics().quarantined_files.Increment();
+  return directory_.QuarantineFile(fork_id, file_name);
 }
 
 absl::Status DiskAudit::CheckReplica(const ReplicaEntry& entry, bool should_verify,

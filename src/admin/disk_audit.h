@@ -11,7 +11,8 @@
 namespace flockfork {
 
 // Reconciles this host's disk with the ledger: restores the replicas that are missing or corrupt,
-// and deletes the files that no record refers to.
+// and deletes the files that the ledger shows to be obsolete. The absence of a record shows
+// nothing, because etcd may have been restored from a backup, so such files are quarantined.
 class DiskAudit {
  public:
   // Younger replicas are kept, because a replica is written before the record that refers to it.
@@ -32,11 +33,11 @@ class DiskAudit {
     DataDirectory::Entry file;
   };
 
-  absl::Status AdoptLedger(const std::vector<ReplicaEntry>& entries);
-  absl::StatusOr<std::vector<std::string>> ListOrphanForks() const;
+  absl::Status CleanForksWithoutRecord();
+  absl::Status CleanForkWithoutRecord(const std::string& fork_id);
   std::vector<UnlistedReplica> ListUnlistedReplicas(const std::vector<ReplicaEntry>& entries) const;
-  absl::Status DeleteOrphanForks();
-  absl::Status DeleteOrphanReplicas(const std::vector<ReplicaEntry>& entries);
+  absl::Status CleanUnlistedReplica(const UnlistedReplica& replica);
+  absl::Status QuarantineFile(const std::string& fork_id, const std::string& file_name);
   absl::Status CheckReplica(const ReplicaEntry& entry, bool should_verify,
                             const std::stop_token& stop_token);
 

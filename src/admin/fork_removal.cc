@@ -20,7 +20,8 @@ std::set<std::string> GetReplicaHosts(const ForkState& state) {
 }  // namespace
 
 absl::Status RemoveFork(const HostContext& context, const ForkState& state) {
-  FF_RETURN_IF_ERROR(ForkCatalog(context.etcd).DeleteFork(state, GetEtcdDeadline()));
+  FF_ASSIGN_OR_RETURN(const proto::ForkTombstone tombstone,
+                      ForkCatalog(context.etcd).DeleteFork(state, GetEtcdDeadline()));
   if (!state.IsCommitted()) return absl::OkStatus();
   std::set<std::string> host_names = GetReplicaHosts(state);
   for (const proto::MemberRecord& member : state.members) {
@@ -29,6 +30,8 @@ absl::Status RemoveFork(const HostContext& context, const ForkState& state) {
   }
   proto::DeleteFilesRequest request;
   request.set_fork_id(state.record.fork_id());
+  *request.mutable_result_clone_ids() = tombstone.result_clone_ids();
+  request.set_includes_logs(true);
   context.MakeReplicaClient().DeleteFiles(host_names, request);
   return absl::OkStatus();
 }

@@ -5,7 +5,6 @@
 
 #include "admin/disk_audit.h"
 #include "admin/fork_reaper.h"
-#include "admin/ledger_rollback.h"
 #include "admin/replica_repair.h"
 #include "admin/retention.h"
 #include "base/random.h"
@@ -83,7 +82,6 @@ void Janitor::RunHostDuties(const std::stop_token& stop_token) {
       UpdateRole();
     }
     if (++cycle_count % kCyclesPerHousekeeping == 0) {
-      SaveLedgerRevision(context_.etcd, context_.data_directory).IgnoreError();
       context_.channels.CloseIdleChannels();
       malloc_trim(0);  // free() returns only the top of each heap to the kernel.
     }

@@ -2,6 +2,7 @@
 
 #include "admin/disk_audit.h"
 #include "admin/fork_reaper.h"
+#include "admin/fork_removal.h"
 #include "admin/replica_repair.h"
 #include "admin/retention.h"
 #include "admin/testing/admin_fixture.h"
@@ -28,6 +29,11 @@ class JanitorTest : public AdminFixture {
     for (const auto& entry : fs::recursive_directory_iterator(GetDataPath(index))) {
       fs::last_write_time(entry, fs::file_time_type::clock::now() - 2 * DiskAudit::kMinOrphanAge);
     }
+  }
+
+  bool IsQuarantined(int index, const proto::ResultRecord& record) {
+    return fs::exists(GetDataPath(index) / "quarantine/f" /
+                      GetReplicaPath(index, record).filename());
   }
 
   std::vector<std::string> ListForkIds() {
@@ -162,17 +168,51 @@ TEST_F(JanitorTest, AuditDeletesOnlyFilesThatNoRecordCanReferTo) {
   EXPECT_FALSE(fs::exists(GetReplicaPath(1, uncommitted)));
   EXPECT_TRUE(fs::exists(GetReplicaPath(1, committed)));
 
-  ASSERT_OK(catalog_.DeleteFork(ReadFork(), GetTestDeadline()));
+  GetValue(catalog_.DeleteFork(ReadFork(), GetTestDeadline()));
   ASSERT_OK(AuditDisk(1));
   EXPECT_TRUE(fs::is_empty(GetDataPath(1) / "forks"));
+  EXPECT_FALSE(fs::exists(GetDataPath(1) / "quarantine"));
 }
 
-TEST_F(JanitorTest, AuditQuarantinesTheFilesOfAnotherPool) {
-  GetValue(StoreResult(MakeTextReader(text_)));
-  ASSERT_OK(GetHost(1).directory->WritePoolId("another pool"));
-  AgeFiles(1);
+TEST_F(JanitorTest, AuditQuarantinesTheFilesOfAForkWithoutRecordOrTombstone) {
   ASSERT_OK(AuditDisk(1));
-  EXPECT_FALSE(fs::is_empty(GetDataPath(1) / "quarantine/f"));
+  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_TRUE(IsQuarantined(1, record));
+}
+
+TEST_F(JanitorTest, ReplicaWhoseCommitIsNotInTheLedgerSurvivesTheAuditAndTheRemoval) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  ForkState state = GetValue(store_.FailRunningClones("f", "lost", GetTestDeadline()));
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_TRUE(IsQuarantined(1, record));
+
+  *state.members[1].mutable_host() = GetHost(2).registry->GetHost();
+  ASSERT_OK(RemoveFork(context_, state));
+  ASSERT_OK(AuditDisk(2));
+  EXPECT_TRUE(IsQuarantined(2, record));
+}
+
+TEST_F(JanitorTest, AuditKeepsAnUnlistedReplicaIfTheListedOnesAreMissing) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord record = CommitResult();
+  fs::rename(GetDataPath(1) / "forks/f", GetDataPath(3) / "forks/f");
+  fs::remove(GetReplicaPath(2, record));
+  AgeFiles(3);
+  ASSERT_OK(AuditDisk(3));
+  EXPECT_TRUE(fs::exists(GetReplicaPath(3, record)));
+}
+
+TEST_F(JanitorTest, TrimmingKeepsTheTombstonesOfTheLatestRemovals) {
+  for (const char* fork_id : {"c", "b", "a"}) {
+    GetValue(
+        catalog_.DeleteFork(MakeInitialState(MakeTestRecord(fork_id, 1), 1), GetTestDeadline()));
+  }
+  ASSERT_OK(catalog_.TrimTombstones(/*max_count=*/2, GetTestDeadline()));
+  EXPECT_TRUE(absl::IsNotFound(catalog_.ReadTombstone("c", GetTestDeadline()).status()));
+  for (const char* fork_id : {"b", "a"})
+    GetValue(catalog_.ReadTombstone(fork_id, GetTestDeadline()));
 }
 
 TEST_F(JanitorTest, RetentionNeverRemovesAnUncollectedResult) {

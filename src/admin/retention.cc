@@ -89,7 +89,7 @@ absl::Status Retention::CompactHistory(TimePoint now) {
   FF_ASSIGN_OR_RETURN(const auto range,
                       context_.etcd.ReadRange(MakeKeyRead(kPoolKey), GetEtcdDeadline()));
   next_compaction_revision_ = range.header().revision();
-  return absl::OkStatus();
+  return ForkCatalog(context_.etcd).TrimTombstones(kMaxTombstoneCount, GetEtcdDeadline());
 }
 
 }  // namespace flockfork

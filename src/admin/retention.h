@@ -17,11 +17,14 @@ class Retention {
   static constexpr Duration kMinAge = 60s;
   // etcd keeps between one and two intervals of history, for watches that are slow to read.
   static constexpr Duration kCompactionInterval = 30s;
+  // A host that is down for more removals than this quarantines its files instead of deleting them.
+  static constexpr size_t kMaxTombstoneCount = 10'000;
 
   Retention(const HostContext& context, const RetentionRule& rule)
       : context_(context), rule_(rule) {}
 
   absl::Status RemoveExpiredForks(int64_t now_unix_us, const std::stop_token& stop_token);
+  // Also trims the tombstones.
   absl::Status CompactHistory(TimePoint now);
 
  private:

@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "admin/admin_server.h"
-#include "admin/ledger_rollback.h"
 #include "base/clone_userfaultfds.h"
 #include "base/random.h"
 #include "base/service_notification.h"
@@ -50,17 +49,13 @@ proto::HostRecord DescribeThisHost(const DaemonConfig& config) {
 }
 
 absl::StatusOr<std::unique_ptr<HostRegistry>> RegisterHost(EtcdClient& etcd,
-                                                           const DataDirectory& data_directory,
                                                            const proto::HostRecord& record,
                                                            const sigset_t& stop_signals) {
-  ExitOnLedgerRollback(etcd, data_directory);
-  const auto try_register =
-      [&](TimePoint deadline) -> absl::StatusOr<std::unique_ptr<HostRegistry>> {
-    FF_RETURN_IF_ERROR(CheckLedgerHistory(etcd, data_directory, deadline));
-    return HostRegistry::Register(etcd, record, deadline);
-  };
+  // The exit ends the clones. Their attempt numbers, and every revision in memory, belong to the
+  // lost history.
+  etcd.SetRollbackHandler([] { _exit(EXIT_FAILURE); });
   while (true) {
-    auto registry = try_register(Clock::now() + 5s);
+    auto registry = HostRegistry::Register(etcd, record, Clock::now() + 5s);
     if (!absl::IsUnavailable(registry.status())) return registry;
     spdlog::warn(
         "waiting for etcd; check that it runs and that etcd_endpoints and the certificates "
@@ -107,7 +102,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
 
   // Coordinators that find the host before it listens ask another, or retry.
   FF_ASSIGN_OR_RETURN(const auto registry,
-                      RegisterHost(*etcd, *data_directory, DescribeThisHost(config), stop_signals));
+                      RegisterHost(*etcd, DescribeThisHost(config), stop_signals));
   const proto::HostReference& this_host = registry->GetHost();
   ForkStore forks(*etcd);
   HostDirectory hosts(*etcd);

@@ -174,6 +174,8 @@ absl::StatusOr<std::string> ReplaceMember(const DaemonConfig& config, const Clus
 
 absl::StatusOr<std::vector<std::string>> GetJoinArguments(const DaemonConfig& config,
                                                           const Cluster& cluster) {
+  // A marker beside data was left by `store init` before the data was copied into the directory.
+  if (HasWriteAheadLog(config)) std::filesystem::remove(GetFounderMarkerPath(config));
   DiscardDoubtfulData(config, cluster);
   if (HasWriteAheadLog(config)) return std::vector<std::string>{"--initial-cluster-state=existing"};
   if (std::filesystem::remove(GetFounderMarkerPath(config))) {

@@ -85,6 +85,8 @@ Metrics& GetMetrics() {
       .etcd_failovers = AddCounter("etcd_failovers_total", "Moves to another etcd member."),
       .lease_expiries = AddCounter("lease_expiries_total", "Expiries of this host's lease."),
       .expired_forks = AddCounter("expired_forks_total", "Forks removed by the retention rule."),
+      .quarantined_files =
+          AddCounter("quarantined_files_total", "Files that the ledger does not account for."),
   };
   return metrics;
 }

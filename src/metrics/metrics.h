@@ -30,6 +30,7 @@ struct Metrics {
   prometheus::Counter& etcd_failovers;
   prometheus::Counter& lease_expiries;
   prometheus::Counter& expired_forks;
+  prometheus::Counter& quarantined_files;
 };
 
 // For example: GetMetrics().clone_restarts.Increment().

@@ -22,8 +22,6 @@ namespace fs = std::filesystem;
 constexpr char kFormatVersion[] = "2";
 constexpr char kPreviousFormatVersion[] = "1";
 constexpr char kFormatFileName[] = "format-version";
-constexpr char kPoolIdFileName[] = "pool-id";
-constexpr char kLedgerRevisionFileName[] = "ledger-revision";
 constexpr char kLockFileName[] = "lock";
 constexpr char kForksName[] = "forks";
 constexpr char kTemporaryName[] = "temporary";
@@ -177,47 +175,17 @@ absl::Status DataDirectory::DeleteFile(const std::string& fork_id,
   return DeleteTree(fork_path / file_name);
 }
 
-absl::Status DataDirectory::DeleteFork(const std::string& fork_id) const {
-  FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
-  return DeleteTree(fork_path);
-}
-
 void DataDirectory::DeleteForkIfEmpty(const std::string& fork_id) const {
   if (const auto fork_path = GetForkPath(fork_id); fork_path.ok()) rmdir(fork_path->c_str());
-}
-
-std::string DataDirectory::ReadPoolId() const { return ReadMetadataFile(path_ / kPoolIdFileName); }
-
-absl::Status DataDirectory::WritePoolId(const std::string& pool_id) const {
-  return WriteMetadataFile(kPoolIdFileName, pool_id);
-}
-
-int64_t DataDirectory::ReadLedgerRevision() const {
-  int64_t revision = 0;
-  return absl::SimpleAtoi(ReadMetadataFile(path_ / kLedgerRevisionFileName), &revision) ? revision
-                                                                                        : 0;
-}
-
-absl::Status DataDirectory::WriteLedgerRevision(int64_t revision) const {
-  return WriteMetadataFile(kLedgerRevisionFileName, absl::StrCat(revision));
-}
-
-absl::Status DataDirectory::QuarantineFork(const std::string& fork_id) const {
-  for (const Entry& file : ListFiles(fork_id))
-    FF_RETURN_IF_ERROR(QuarantineFile(fork_id, file.name));
-  return DeleteFork(fork_id);
 }
 
 absl::Status DataDirectory::QuarantineFile(const std::string& fork_id,
                                            const std::string& file_name) const {
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
-  const fs::path link_path = path_ / kQuarantineName / fork_id / file_name;
+  const fs::path target_directory = path_ / kQuarantineName / fork_id;
   FF_RETURN_IF_ERROR(CreateDirectory(path_ / kQuarantineName));
-  FF_RETURN_IF_ERROR(CreateDirectory(link_path.parent_path()));
-  if (link((fork_path / file_name).c_str(), link_path.c_str()) == 0 || errno == EEXIST) {
-    return absl::OkStatus();
-  }
-  return MakeErrnoError("cannot create the link %s", link_path.string());
+  FF_RETURN_IF_ERROR(CreateDirectory(target_directory));
+  return RenamePath(fork_path / file_name, target_directory / file_name);
 }
 
 void DataDirectory::ReportDamage(FileKey file) const {

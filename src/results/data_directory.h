@@ -59,18 +59,9 @@ class DataDirectory {
   std::vector<Entry> ListForks() const;
   std::vector<Entry> ListFiles(const std::string& fork_id) const;
   absl::Status DeleteFile(const std::string& fork_id, const std::string& file_name) const;
-  absl::Status DeleteFork(const std::string& fork_id) const;
   void DeleteForkIfEmpty(const std::string& fork_id) const;
 
-  // The ID of the pool that the files belong to; empty in a new directory.
-  std::string ReadPoolId() const;
-  absl::Status WritePoolId(const std::string& pool_id) const;
-  // A revision that the pool's ledger is known to have reached; 0 in a new directory.
-  int64_t ReadLedgerRevision() const;
-  absl::Status WriteLedgerRevision(int64_t revision) const;
-  // Moves the files of `fork_id` to the directory `quarantine`, where nothing deletes them.
-  absl::Status QuarantineFork(const std::string& fork_id) const;
-  // Gives one file a second name in that directory, so that its bytes survive its deletion.
+  // Moves a file to the directory `quarantine`, where nothing deletes it.
   absl::Status QuarantineFile(const std::string& fork_id, const std::string& file_name) const;
 
   // Tells the disk audit that a read has found a file corrupt or missing.

@@ -173,7 +173,7 @@ TEST_F(ReplicaFileTest, LogExistsOnlyOnceItIsAssigned) {
   ASSERT_OK(GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100))->Assign(3, 2));
   EXPECT_OK(OpenLog(*directory_, "f", 3, 2).status());
   EXPECT_EQ(OpenLog(*directory_, "f", 3, 1).status().code(), absl::StatusCode::kNotFound);
-  EXPECT_EQ(directory_->DeleteFork("..").code(), absl::StatusCode::kNotFound);
+  EXPECT_EQ(directory_->DeleteFile("..", "lock").code(), absl::StatusCode::kNotFound);
 }
 
 TEST_F(ReplicaFileTest, DataDirectoryNamesAFullDiskAndAnotherFormatVersion) {

@@ -85,14 +85,13 @@ absl::Status SendLog(const DataDirectory& directory,
 
 absl::Status DeleteForkFiles(const DataDirectory& directory,
                              const proto::DeleteFilesRequest& request) {
-  if (request.result_clone_ids().empty()) return directory.DeleteFork(request.fork_id());
   for (const DataDirectory::Entry& file : directory.ListFiles(request.fork_id())) {
     const std::optional<uint32_t> clone_id = ParseReplicaFileName(file.name);
-    if (clone_id && std::ranges::count(request.result_clone_ids(), *clone_id) > 0) {
+    if (clone_id ? std::ranges::count(request.result_clone_ids(), *clone_id) > 0
+                 : request.includes_logs()) {
       FF_RETURN_IF_ERROR(directory.DeleteFile(request.fork_id(), file.name));
     }
   }
-  // The ledger no longer names this host, so the fork's removal will not reach it.
   directory.DeleteForkIfEmpty(request.fork_id());
   return absl::OkStatus();
 }

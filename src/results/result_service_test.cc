@@ -159,7 +159,7 @@ TEST_F(ResultServiceTest, HostWithoutThePoolsCertificateCannotJoinOrDeleteFiles)
                                              GetValue(ReadTextFile(etcd_.GetTlsFiles().ca_path))));
   const auto channels = GetValue(ChannelPool::Create(files));
   const auto client = GetValue(EtcdClient::Create(*channels, etcd_.GetEndpoints()));
-  EXPECT_EQ(HostCatalog(*client).GetPoolId(Clock::now() + 1s).status().code(),
+  EXPECT_EQ(HostCatalog(*client).CheckFormatVersion(Clock::now() + 1s).code(),
             StatusCode::kUnavailable);
 
   grpc::ClientContext context;

@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+
 #include "store/etcd_requests.h"
 #include "store/fork_store.h"
 #include "store/schema.h"
@@ -45,17 +47,45 @@ absl::StatusOr<absl::flat_hash_set<std::string>> ForkCatalog::FindExistingForks(
   return existing_ids;
 }
 
-absl::Status ForkCatalog::DeleteFork(const ForkState& state, TimePoint deadline) {
+absl::StatusOr<proto::ForkTombstone> ForkCatalog::DeleteFork(const ForkState& state,
+                                                             TimePoint deadline) {
   const std::string& fork_id = state.record.fork_id();
+  proto::ForkTombstone tombstone;
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    if (state.members[clone_id].has_result()) tombstone.add_result_clone_ids(clone_id);
+  }
   FF_RETURN_IF_ERROR(
       RunOperations(etcd_,
                     {MakePrefixDelete(GetForkPrefix(fork_id)), MakeDelete(kSummaryPrefix + fork_id),
-                     MakeDelete(kActiveForkPrefix + fork_id)},
+                     MakeDelete(kActiveForkPrefix + fork_id),
+                     MakePut(kTombstonePrefix + fork_id, EncodeRecord(tombstone))},
                     deadline)
           .status());
   // The hosts' disk audits delete any entries that remain.
   DeleteReplicaEntries(state, deadline).IgnoreError();
-  return absl::OkStatus();
+  return tombstone;
+}
+
+absl::StatusOr<proto::ForkTombstone> ForkCatalog::ReadTombstone(const std::string& fork_id,
+                                                                TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range,
+                      etcd_.ReadRange(MakeKeyRead(kTombstonePrefix + fork_id), deadline));
+  if (range.entries().empty()) return MakeForkNotFoundError(fork_id);
+  return DecodeRecord<proto::ForkTombstone>(range.entries(0));
+}
+
+absl::Status ForkCatalog::TrimTombstones(size_t max_count, TimePoint deadline) {
+  etcd::RangeRequest count_request = MakePrefixRead(kTombstonePrefix);
+  count_request.set_count_only(true);
+  FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range, etcd_.ReadRange(count_request, deadline));
+  if (std::cmp_less_equal(range.count(), max_count)) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(auto entries, ReadAllEntries(etcd_, kTombstonePrefix, deadline));
+  std::ranges::sort(entries, std::greater(), &etcd::KeyValue::mod_revision);
+  std::vector<etcd::Operation> deletions;
+  for (size_t index = max_count - max_count / 10; index < entries.size(); ++index) {
+    deletions.push_back(MakeDelete(entries[index].key()));
+  }
+  return RunOperations(etcd_, std::move(deletions), deadline).status();
 }
 
 absl::Status ForkCatalog::DeleteReplicaEntries(const ForkState& state, TimePoint deadline) {

@@ -34,8 +34,13 @@ class ForkCatalog {
   absl::StatusOr<absl::flat_hash_set<std::string>> FindExistingForks(
       const std::vector<std::string>& fork_ids, TimePoint deadline);
 
-  // Deletes every key of the fork.
-  absl::Status DeleteFork(const ForkState& state, TimePoint deadline);
+  // Replaces every key of the fork by a tombstone, and returns that.
+  absl::StatusOr<proto::ForkTombstone> DeleteFork(const ForkState& state, TimePoint deadline);
+  // Returns NotFound if the fork has no tombstone.
+  absl::StatusOr<proto::ForkTombstone> ReadTombstone(const std::string& fork_id,
+                                                     TimePoint deadline);
+  // If there are more than `max_count` tombstones, deletes all but the newest 90% of `max_count`.
+  absl::Status TrimTombstones(size_t max_count, TimePoint deadline);
 
   absl::StatusOr<std::vector<ReplicaEntry>> ListReplicas(const std::string& host_name,
                                                          TimePoint deadline);

@@ -166,9 +166,11 @@ TEST_F(ForkStoreTest, WatchReportsCreationChangeAndRemoval) {
   CreateFork(MakeTestRecord("f", 2));
   ASSERT_OK(store_.WriteMember("f", 2, MakeSucceededClone(), 0, 0, deadline_).status());
   ASSERT_TRUE(wait_for_state([&] { return latest.CountClones(MemberRecord::SUCCEEDED) == 1; }));
-  ASSERT_OK(catalog_.DeleteFork(ReadFork(), deadline_));
+  GetValue(catalog_.DeleteFork(ReadFork(), deadline_));
   EXPECT_TRUE(wait_for_state([&] { return latest.is_removed; }));
-  EXPECT_TRUE(GetValue(ReadAllEntries(etcd_.GetClient(), "/", deadline_)).empty());
+  const auto entries = GetValue(ReadAllEntries(etcd_.GetClient(), "/", deadline_));
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_EQ(entries[0].key(), "/flockfork/tombstones/f");
 }
 
 TEST_F(ForkStoreTest, UpdateOfAKnownMemberLosesNoLaterWrite) {

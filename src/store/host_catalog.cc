@@ -6,7 +6,6 @@
 
 #include <map>
 
-#include "base/random.h"
 #include "proto/index.pb.h"
 #include "store/etcd_requests.h"
 #include "store/schema.h"
@@ -17,12 +16,6 @@ namespace {
 absl::Status MakeHostNotFoundError(const std::string& host_name) {
   return absl::NotFoundError(
       absl::StrCat("the pool has no host \"", host_name, "\"; `flockfork hosts` lists its hosts"));
-}
-
-proto::PoolRecord GeneratePoolRecord() {
-  proto::PoolRecord pool;
-  pool.set_pool_id(absl::StrFormat("%016x", GenerateRandom<uint64_t>()));
-  return pool;
 }
 
 // Returns the name under which `platform` is stored.
@@ -65,34 +58,14 @@ absl::StatusOr<HostCatalog::HostEntries> HostCatalog::ReadHost(const std::string
   return HostEntries{GetFirstEntry(result.response, 0), GetFirstEntry(result.response, 1)};
 }
 
-absl::StatusOr<std::string> HostCatalog::GetPoolId(TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const auto range, etcd_.ReadRange(MakeKeyRead(kPoolKey), deadline));
-  proto::PoolRecord pool;
-  if (!range.entries().empty()) {
-    FF_ASSIGN_OR_RETURN(pool, DecodeRecord<proto::PoolRecord>(range.entries(0)));
-    return pool.pool_id();
-  }
-  pool = GeneratePoolRecord();
+absl::Status HostCatalog::CheckFormatVersion(TimePoint deadline) {
   etcd::TxnRequest request;
   *request.add_comparisons() = RequireRevision(kPoolKey, 0);
-  *request.add_on_success() = MakePut(kPoolKey, EncodeRecord(pool));
+  *request.add_on_success() = MakePut(kPoolKey, EncodeRecord(proto::PoolRecord()));
   *request.add_on_failure() = MakeRead(MakeKeyRead(kPoolKey));
   FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
-  if (!result.response.succeeded()) {
-    FF_ASSIGN_OR_RETURN(pool, DecodeRecord<proto::PoolRecord>(GetFirstEntry(result.response, 0)));
-  }
-  return pool.pool_id();
-}
-
-absl::Status HostCatalog::RetirePoolId(const std::string& pool_id, TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const auto range, etcd_.ReadRange(MakeKeyRead(kPoolKey), deadline));
-  if (range.entries().empty()) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(const auto pool, DecodeRecord<proto::PoolRecord>(range.entries(0)));
-  if (pool.pool_id() != pool_id) return absl::OkStatus();
-  etcd::TxnRequest request;
-  *request.add_comparisons() = RequireRevision(kPoolKey, range.entries(0).mod_revision());
-  *request.add_on_success() = MakePut(kPoolKey, EncodeRecord(GeneratePoolRecord()));
-  return etcd_.RunTransaction(request, deadline).status();
+  if (result.response.succeeded()) return absl::OkStatus();
+  return DecodeRecord<proto::PoolRecord>(GetFirstEntry(result.response, 0)).status();
 }
 
 absl::Status HostCatalog::PublishHost(proto::HostRecord record, int64_t lease_id,

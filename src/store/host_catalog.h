@@ -21,13 +21,8 @@ class HostCatalog {
  public:
   explicit HostCatalog(EtcdClient& etcd) : etcd_(etcd) {}
 
-  // Returns the pool's random ID, which the first caller creates. Returns FailedPrecondition if the
-  // pool has another format version.
-  absl::StatusOr<std::string> GetPoolId(TimePoint deadline);
-
-  // Gives the pool a new ID if it still has `pool_id`, which makes every host treat its files as
-  // those of another ledger.
-  absl::Status RetirePoolId(const std::string& pool_id, TimePoint deadline);
+  // Returns FailedPrecondition if the pool has another format version. The first caller sets it.
+  absl::Status CheckFormatVersion(TimePoint deadline);
 
   // Lists the host under `lease_id`, with the is_draining flag of its previous run.
   absl::Status PublishHost(proto::HostRecord record, int64_t lease_id, TimePoint deadline);

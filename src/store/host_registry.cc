@@ -31,7 +31,7 @@ TimePoint GetNextRenewalTime() {
 absl::StatusOr<std::unique_ptr<HostRegistry>> HostRegistry::Register(EtcdClient& etcd,
                                                                      proto::HostRecord record,
                                                                      TimePoint deadline) {
-  FF_RETURN_IF_ERROR(HostCatalog(etcd).GetPoolId(deadline).status());
+  FF_RETURN_IF_ERROR(HostCatalog(etcd).CheckFormatVersion(deadline));
   std::unique_ptr<HostRegistry> registry(new HostRegistry(etcd, std::move(record)));
   absl::Status status;
   do {  // On a busy etcd the lease can expire before the host's key is written.

@@ -22,6 +22,7 @@ inline constexpr char kLiveHostPrefix[] = "/flockfork/directory/hosts/";
 inline constexpr char kPlatformPrefix[] = "/flockfork/directory/platforms/";
 inline constexpr char kKnownHostPrefix[] = "/flockfork/known-hosts/";
 inline constexpr char kSummaryPrefix[] = "/flockfork/summaries/";
+inline constexpr char kTombstonePrefix[] = "/flockfork/tombstones/";
 inline constexpr char kActiveForkPrefix[] = "/flockfork/active-forks/";
 
 std::string GetForkPrefix(const std::string& fork_id);

@@ -48,13 +48,10 @@ def test_member_from_a_backup_catches_up_as_a_new_member(create_pool, tmp_path, 
     assert fork.call_parent("read 1") == (9, "confirmed")
 
 
-def test_hosts_keep_the_results_that_a_restored_cluster_has_lost(create_pool, tmp_path):
-    pool = create_pool(2)
-    back_up_stores(pool, STORES, tmp_path)
-    fork = commit_result(pool)
+def restore_cluster(pool, backup_directory):
     pool.inject_fault(",".join(STORES), "kill")
     for store in STORES:
-        restore_store(pool, store, tmp_path, "copy")
+        restore_store(pool, store, backup_directory, "copy")
     restart = pool.start_command("local", "fault", ",".join(STORES), "restart")
     for store in STORES:
         wait_until(lambda: "is a copy" in pool.read_daemon_log(store))
@@ -62,10 +59,33 @@ def test_hosts_keep_the_results_that_a_restored_cluster_has_lost(create_pool, tm
         pool.run_command("store", "init", "--config", pool.directory / store / "flockforkd.toml")
     assert restart.wait() == 0
 
-    wait_until(lambda: not pool.get_daemon_pid("host0") and not pool.get_daemon_pid("host1"))
-    assert "etcd has returned to an earlier state" in pool.read_daemon_log("host1")
-    pool.inject_fault("host0,host1", "restart")
+
+def check_result_is_quarantined(pool, fork):
     for host in ("host0", "host1"):
         quarantine_directory = pool.get_data_directory(host) / "quarantine" / fork.fork_id
         wait_until(lambda: list(quarantine_directory.glob("result-1-*")))
+        assert f"fork_id={fork.fork_id} quarantining result-1-" in pool.read_daemon_log(host)
     assert commit_result(pool).call_parent("read 1") == (9, "confirmed")
+
+
+def test_hosts_keep_the_results_that_a_restored_cluster_has_lost(create_pool, tmp_path):
+    pool = create_pool(2)
+    back_up_stores(pool, STORES, tmp_path)
+    fork = commit_result(pool)
+    restore_cluster(pool, tmp_path)
+
+    wait_until(lambda: not pool.get_daemon_pid("host0") and not pool.get_daemon_pid("host1"))
+    assert "etcd has returned to an earlier state" in pool.read_daemon_log("host1")
+    pool.inject_fault("host0,host1", "restart")
+    check_result_is_quarantined(pool, fork)
+
+
+def test_stopped_hosts_keep_the_results_that_a_recent_backup_lacks(create_pool, tmp_path):
+    pool = create_pool(2)
+    back_up_stores(pool, STORES, tmp_path)
+    fork = commit_result(pool)
+    pool.inject_fault("host0,host1", "kill")
+    restore_cluster(pool, tmp_path)
+
+    pool.inject_fault("host0,host1", "restart")
+    check_result_is_quarantined(pool, fork)
