@@ -62,7 +62,32 @@ start up to it. A start is the end of the preceding file region, or the recorded
 that may have belonged to a file mapping. One flag for the whole process would do too, but any `dlclose`
 would set it. An address in one mapping with the preceding anonymous region still gets zeros, because
 `realloc` grows blocks across unmapped files. A moved source cannot be probed, so there a possible start
-alone decides. `docs/process-state.md` lists the remaining errors in both directions.
+alone decides. That still read zeros above a `MADV_DONTFORK` gap within the growth, and where the
+kernel had merged the growth with anonymous memory, and it failed some anonymous growth.
+
+## Letting the kernel mark file mappings
+
+Both checks inferred from history what only the mapping itself can tell. Options for a mark on the mapping:
+
+| Option | Verdict |
+|---|---|
+| Register with `UFFDIO_REGISTER_MODE_WP` too, and protect nothing | Chosen. The flag survives growth, splits, moves and `fork(2)`, prevents merging, and `UFFDIO_WRITEPROTECT` reads it through the userfaultfd alone, so descendants need no PID. `MADV_COLLAPSE` still works. |
+| A private mapping of a memfd | Not built. Growth would fault by itself, but pages would need the page cache, and huge pages would depend on the shmem setting. |
+| `mseal` | Not built. It forbids `munmap` and `mprotect` too, which `dlclose` needs. |
+| `PR_SET_VMA_ANON_NAME`, or an unused `madvise` flag | Not built. Reading it needs the PID, and the guest can change it. |
+
+A fault outside the image now costs two probes and needs no history, so the recorded starts and the search
+are gone. The new tests showed three more forms of the same bug:
+
+- A clone's clone took the growth for untouched memory. The capture now reads the mark from `smaps`.
+- A file mapping that was all scratch or all holes was left out of the image, and so was not registered.
+- The pages past the end of a file were plain `PROT_NONE` memory, which `mprotect` made readable.
+
+A fourth followed from reading: an untouched GiB of paged shared memory is not registered, and could grow over
+the unfetched pages of the same memfd. Each such hole now has its own memfd.
+
+Wrong guess: that registering a marked page again without the mark changes nothing. Linux 7.3 returns
+`EBUSY`, so every nested fork was refused until the capture tried both modes.
 
 ## Not built
 

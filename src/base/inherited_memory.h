@@ -12,7 +12,7 @@ namespace flockfork {
 struct InheritedMemory {
   // Here a page that is not resident holds image data, although it looks untouched.
   std::vector<AddressRange> unfetched_ranges;
-  // Anonymous memory that stands for a file mapping, so that MADV_DONTNEED brings its bytes back.
+  // The parts of former file mappings that the image holds, which excludes their growth.
   std::vector<AddressRange> file_ranges;
   UniqueFd userfaultfd;  // A duplicate, which must not be read.
 };

@@ -10,6 +10,7 @@
 
 #include "base/pidfd.h"
 #include "base/time.h"
+#include "base/userfaultfd_requests.h"
 #include "checkpoint/refusal.h"
 
 namespace flockfork {
@@ -37,17 +38,6 @@ int ProbePage(int userfaultfd, uint64_t address) {
   }
 }
 
-// Changes nothing if the page is registered already, and fails if that is with another userfaultfd.
-bool RegisterPage(int userfaultfd, uint64_t address) {
-  uffdio_register request{.range = {address, kPageSize}, .mode = UFFDIO_REGISTER_MODE_MISSING};
-  return ioctl(userfaultfd, UFFDIO_REGISTER, &request) == 0;
-}
-
-bool EnableUserfaultfd(int userfaultfd) {
-  uffdio_api api{.api = UFFD_API};
-  return ioctl(userfaultfd, UFFDIO_API, &api) == 0;
-}
-
 // No document promises that UFFDIO_COPY accepts the mappings of another userfaultfd.
 bool CanProbeOtherRegistrations() {
   const auto create_userfaultfd = [] {
@@ -57,7 +47,7 @@ bool CanProbeOtherRegistrations() {
   const UniqueFd probe = create_userfaultfd();
   const uint64_t address = MapInaccessiblePage();
   const bool is_visible = EnableUserfaultfd(owner.Get()) && EnableUserfaultfd(probe.Get()) &&
-                          RegisterPage(owner.Get(), address) &&
+                          RegisterWithUserfaultfd(owner.Get(), {address, kPageSize}) &&
                           ProbePage(probe.Get(), address) != ENOENT;
   munmap(reinterpret_cast<void*>(address), kPageSize);  // NOLINT(performance-no-int-to-ptr)
   return is_visible;
@@ -86,8 +76,11 @@ bool RegistrationProbe::MayBeRegistered(AddressRange mapping) const {
 bool IsPagedByFlockfork(AddressRange mapping, const UniqueFd& userfaultfd) {
   if (!userfaultfd.IsValid()) return false;
   const int error_number = ProbePage(userfaultfd.Get(), mapping.address);
-  return error_number != ENOENT && error_number != EAGAIN &&
-         RegisterPage(userfaultfd.Get(), mapping.address);
+  if (error_number == ENOENT || error_number == EAGAIN) return false;
+  // In the opposite order, the test would mark anonymous memory as a file mapping.
+  const AddressRange page{mapping.address, kPageSize};
+  return RegisterWithUserfaultfd(userfaultfd.Get(), page) ||
+         RegisterWithUserfaultfd(userfaultfd.Get(), page, kFileMappingRegisterMode);
 }
 
 absl::Status CheckNoExternalPager(pid_t pid, std::span<const AddressRange> candidates) {

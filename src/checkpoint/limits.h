@@ -8,7 +8,7 @@
 
 namespace flockfork {
 
-inline constexpr uint32_t kDescriptorFormatVersion = 2;
+inline constexpr uint32_t kDescriptorFormatVersion = 3;
 inline constexpr size_t kMaxDescriptorBytes = size_t{32} << 20;
 
 inline constexpr int kMaxThreadCount = 4096;

@@ -20,24 +20,41 @@ constexpr uint64_t kMinHoleBytes = uint64_t{1} << 30;
 constexpr std::pair<const char*, int> kAdviceByFlag[] = {
     {"dc", MADV_DONTFORK}, {"dd", MADV_DONTDUMP}, {"nh", MADV_NOHUGEPAGE}, {"wf", MADV_WIPEONFORK}};
 
-// Returns the parts of `range` that become extents of the image.
-std::vector<AddressRange> FindExtents(AddressRange range, const RangeSet& zero_ranges) {
-  std::vector<AddressRange> holes = zero_ranges.FindOverlaps(range);
-  std::erase_if(
-      holes, [&](AddressRange hole) { return hole != range && hole.size_bytes < kMinHoleBytes; });
+// Whether a clone gets private memory in place of a file for `mapping`. In a guest that is itself a
+// clone, such memory is registered with kFileMappingRegisterMode.
+bool NeedsFileSubstitute(const GuestMapping& mapping) {
+  if (mapping.file == nullptr) return mapping.is_paged_by_flockfork && mapping.HasFlag("uw");
+  return !mapping.memory_file_index && !mapping.is_writable_object;
+}
+
+// Returns the parts of `mapping` that become extents of the image.
+std::vector<AddressRange> FindExtents(const GuestMapping& mapping, const RangeSet& zero_ranges,
+                                      const RangeSet& inherited_file_ranges) {
+  if (mapping.memory_file_index) return {};
+  const AddressRange range = mapping.GetBackedRange();
+  std::vector<AddressRange> holes;
+  if (!NeedsFileSubstitute(mapping)) {
+    holes = zero_ranges.FindOverlaps(range);
+    std::erase_if(
+        holes, [&](AddressRange hole) { return hole != range && hole.size_bytes < kMinHoleBytes; });
+  } else if (mapping.file == nullptr) {
+    holes = inherited_file_ranges.FindGaps(range);  // The guest lacks these bytes too.
+  }
   return RangeSet(std::move(holes)).FindGaps(range);
 }
 
-// One mapping of a clone can hold both anonymous memory and what stands for a file.
-std::vector<AddressRange> SplitExtents(std::span<const AddressRange> extents,
-                                       const RangeSet& file_ranges) {
-  std::vector<AddressRange> parts;
-  for (const AddressRange& extent : extents) {
-    std::ranges::copy(file_ranges.FindOverlaps(extent), std::back_inserter(parts));
-    std::ranges::copy(file_ranges.FindGaps(extent), std::back_inserter(parts));
-  }
-  std::ranges::sort(parts, {}, &AddressRange::address);
-  return parts;
+// Returns the ranges that become separate mappings of a clone.
+std::vector<AddressRange> SplitMapping(const GuestMapping& mapping,
+                                       std::vector<AddressRange> extents) {
+  if (mapping.memory_file_index) return {mapping.range};
+  const AddressRange range = mapping.GetBackedRange();
+  if (range.size_bytes == 0) return {};
+  if (!mapping.is_writable_object) return {range};
+  // A hole is not registered, so mremap(2) could grow it over unfetched pages of the same memfd,
+  // which would read zeros. With a memfd for each part, that access raises SIGBUS.
+  std::ranges::copy(RangeSet(extents).FindGaps(range), std::back_inserter(extents));
+  std::ranges::sort(extents, {}, &AddressRange::address);
+  return extents;
 }
 
 proto::Mapping& AddMapping(AddressRange range, uint32_t protection, proto::Descriptor& descriptor) {
@@ -48,26 +65,29 @@ proto::Mapping& AddMapping(AddressRange range, uint32_t protection, proto::Descr
   return description;
 }
 
-void DescribeMapping(const GuestMapping& mapping, bool is_paged, proto::Descriptor& descriptor) {
-  const AddressRange range = mapping.memory_file_index ? mapping.range : mapping.GetBackedRange();
-  if (range.size_bytes > 0) {
+void DescribeMapping(const GuestMapping& mapping, const std::vector<AddressRange>& extents,
+                     proto::Descriptor& descriptor) {
+  for (const AddressRange& range : SplitMapping(mapping, extents)) {
     proto::Mapping& description = AddMapping(range, mapping.protection, descriptor);
     description.set_grows_down(mapping.HasFlag("gd"));
     for (const auto& [flag, advice] : kAdviceByFlag) {
       if (mapping.HasFlag(flag)) description.add_advice(advice);
     }
     // On paged memory each fault would first allocate and clear a huge page.
-    if (mapping.HasFlag("hg") && !is_paged) description.add_advice(MADV_HUGEPAGE);
+    if (mapping.HasFlag("hg") && extents.empty()) description.add_advice(MADV_HUGEPAGE);
     if (mapping.memory_file_index) {
       description.set_memory_file_index(*mapping.memory_file_index);
       description.set_file_offset(mapping.file_offset);
     } else {
       description.set_is_shared(mapping.is_writable_object);
+      description.set_is_file_backed(NeedsFileSubstitute(mapping));
     }
   }
   // An access past the end of the file must fault, as in the parent, and not read zeros.
-  if (range != mapping.range) {
-    AddMapping({range.GetEnd(), mapping.range.GetEnd() - range.GetEnd()}, PROT_NONE, descriptor);
+  const uint64_t file_end = mapping.GetBackedRange().GetEnd();
+  if (!mapping.memory_file_index && file_end < mapping.range.GetEnd()) {
+    AddMapping({file_end, mapping.range.GetEnd() - file_end}, PROT_NONE, descriptor)
+        .set_is_file_backed(true);
   }
 }
 
@@ -112,23 +132,21 @@ void DescribeMemory(std::span<const GuestMapping> mappings,
       description.set_page_count(mapping.range.size_bytes / kPageSize);
       continue;
     }
-    std::vector<AddressRange> extents;
-    if (!mapping.memory_file_index) extents = FindExtents(mapping.GetBackedRange(), zero_ranges);
-    DescribeMapping(mapping, /*is_paged=*/!extents.empty(), descriptor);
+    const auto extents = FindExtents(mapping, zero_ranges, inherited_file_ranges);
+    DescribeMapping(mapping, extents, descriptor);
     std::shared_ptr<ByteSource> bytes = snapshot;
     if (mapping.file != nullptr)
       bytes = MakeCheckedSource(snapshot, mapping.file, descriptor.uid());
     // Nobody rewrites an executable or a library in place.
     const bool is_data_file =
         mapping.file != nullptr && !program_files.contains(mapping.file.get());
-    for (const AddressRange& range : SplitExtents(extents, inherited_file_ranges)) {
+    for (const AddressRange& range : extents) {
       ImageSource source{bytes, range.address, is_data_file};
       if (mapping.copy != nullptr) source = {mapping.copy, range.address - mapping.range.address};
       proto::MemoryExtent extent;
       extent.set_address(range.address);
       extent.set_page_count(range.size_bytes / kPageSize);
-      extent.set_is_file_backed(mapping.file != nullptr ||
-                                !inherited_file_ranges.FindOverlaps(range).empty());
+      extent.set_is_file_backed(mapping.file != nullptr || NeedsFileSubstitute(mapping));
       image.AddMemory(std::move(source), std::move(extent));
     }
   }

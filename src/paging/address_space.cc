@@ -134,10 +134,9 @@ AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {
     outcome = FillGrowth(MakeRange(address, block_address + kHugePageSize));
   } else if (address < region->range.address) {
     outcome = FillGrowth(MakeRange(address, region->range.address));
-  } else if (region->kind == Region::Kind::kFileGrowth) {
-    outcome = Outcome::kFileGrowth;
   } else if (!region->HasImagePages()) {
-    outcome = Fill(region->range, nullptr);
+    outcome = userfaultfd_.ProbeAnonymousPage(address);
+    if (outcome == Outcome::kDone) outcome = Fill(region->range, nullptr);
   } else {
     const PageIndex page = region->ClipToAddresses({address, kPageSize}).first_page;
     if (image_.IsData(page)) return {.needed_page = page};
@@ -219,41 +218,11 @@ AddressSpace::Outcome AddressSpace::FillZeroRecords(const Region& region) {
   return outcome;
 }
 
-// Returns kFileGrowth if `address`, which is outside every region, may be growth of a file mapping,
-// and kDone if it is not.
-AddressSpace::Outcome AddressSpace::CheckFileGrowth(uint64_t address) const {
-  const std::optional<uint64_t> start = tracker_.FindFileGrowthStart(address);
-  if (!start.has_value()) return Outcome::kDone;
-  const uint64_t end = address + kPageSize;
-  // An anonymous mapping can grow across the addresses of an unmapped file mapping.
-  if (const auto region = tracker_.GetRegions().FindPreceding(address);
-      region && !region->IsInFileMapping()) {
-    const Outcome outcome =
-        userfaultfd_.ProbeMapping(MakeRange(region->range.GetEnd() - kPageSize, end));
-    if (outcome != Outcome::kNotRegistered) return outcome;
-  }
-  // Growth is contiguous, but mprotect can split it into several mappings without an event.
-  for (AddressRange probe = MakeRange(*start, end); probe.size_bytes > 0;) {
-    const Outcome outcome = userfaultfd_.ProbeMapping(probe);
-    if (outcome == Outcome::kDone) {
-      probe = MakeRange(probe.GetEnd(), end);
-    } else if (outcome != Outcome::kNotRegistered) {
-      return outcome;
-    } else if (probe.size_bytes == kPageSize) {
-      return Outcome::kDone;
-    } else {
-      probe.size_bytes = RoundUp(probe.size_bytes / 2, kPageSize);
-    }
-  }
-  return Outcome::kFileGrowth;
-}
-
 // Fills the start of `range`, which is outside every region.
 AddressSpace::Outcome AddressSpace::FillGrowth(AddressRange range) {
-  if (const Outcome outcome = CheckFileGrowth(range.address); outcome != Outcome::kDone) {
-    return outcome;
-  }
-  const auto [outcome, done_bytes] = userfaultfd_.FillAnonymousZeros(range);
+  const Outcome probe_outcome = userfaultfd_.ProbeAnonymousPage(range.address);
+  if (probe_outcome != Outcome::kDone) return probe_outcome;
+  const auto [outcome, done_bytes] = userfaultfd_.FillMappingWithZeros(range);
   pending_faults_.Complete({range.address, done_bytes}, Clock::now());
   return outcome;
 }

@@ -93,7 +93,6 @@ class AddressSpace {
   absl::Status CheckAmbiguousRegions(const std::vector<Region>& regions);
   bool HasMissingPages(const Region& region) const;
   Outcome FillZeroRecords(const Region& region);
-  Outcome CheckFileGrowth(uint64_t address) const;
   Outcome FillGrowth(AddressRange range);
   Outcome Fill(AddressRange range, const std::byte* source);
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "base/userfaultfd_requests.h"
 
 namespace flockfork {
 namespace {
@@ -23,19 +24,19 @@ constexpr Duration kFaultRetryInterval = 50ms;
 constexpr Duration kIdleTimerInterval = 250ms;
 
 absl::Status CheckFaultOutcome(Userfaultfd::Outcome outcome, uint64_t address) {
-  if (outcome == Userfaultfd::Outcome::kFileGrowth) {
+  if (outcome == Userfaultfd::Outcome::kFileMapping) {
     return absl::UnimplementedError(absl::StrFormat(
         "mremap(2) extended a file mapping to address %#x, and the image lacks those bytes; map "
         "the whole file before ff_fork",
         address));
   }
-  if (outcome != Userfaultfd::Outcome::kFailed) return absl::OkStatus();
-  if (errno == EFAULT) {
+  if (outcome == Userfaultfd::Outcome::kSharedMemory) {
     return absl::UnimplementedError(absl::StrFormat(
         "mremap(2) exposed unfetched shared memory at address %#x; keep a descriptor of the "
         "memory open across ff_fork",
         address));
   }
+  if (outcome != Userfaultfd::Outcome::kFailed) return absl::OkStatus();
   return absl::InternalError(MakeErrnoError("cannot fill address %#x", address).message());
 }
 
@@ -113,7 +114,8 @@ absl::StatusOr<std::shared_ptr<AddressSpace>> FaultHandler::FindAddressSpace(
     uint64_t marker_address) const {
   AddressSpaces matches = GetAddressSpaces();
   std::erase_if(matches, [&](const auto& address_space) {
-    return !address_space->GetUserfaultfd().RegisterPage(marker_address);
+    return !RegisterWithUserfaultfd(address_space->GetUserfaultfd().GetFd(),
+                                    {marker_address, kPageSize});
   });
   if (matches.empty()) return nullptr;
   // A paused process raises no event, so the handler's thread settles it soon.

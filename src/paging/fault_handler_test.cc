@@ -48,6 +48,26 @@ class FaultHandlerTest : public testing::Test {
     FF_CHECK(image_->Matches(GetTestPage(range.first_page), range));
   }
 
+  // Replaces the image by one of 32 pages, which is well below RLIMIT_STACK. Pages 8 to 15 and 24
+  // to 31 are file mappings.
+  void UseAlternatingExtents() {
+    image_ = std::make_shared<TestImage>(32);
+    image_->GetLayout().mutable_memory_extents(0)->set_page_count(8);
+    for (const PageIndex page : {8, 16, 24}) {
+      proto::MemoryExtent& extent = *image_->GetLayout().add_memory_extents();
+      extent.set_address(reinterpret_cast<uint64_t>(GetTestPage(page)));
+      extent.set_first_page(page);
+      extent.set_page_count(8);
+      extent.set_is_file_backed(page != 16);
+    }
+  }
+
+  void ExpectFileGrowthFailure(const std::function<void()>& body) {
+    TestFork fork(host_, image_);
+    ASSERT_EQ(fork.RunClone(body), SIGKILL);
+    EXPECT_THAT(std::string(fork.WaitForFailure().message()), HasSubstr("extended a file mapping"));
+  }
+
   // Without reuse there is no second copy that could hide a tracking error.
   TestHost host_{{.max_descendant_count = kMaxDescendantCount, .is_reuse_enabled = false}};
   std::shared_ptr<TestImage> image_ = std::make_shared<TestImage>(kPageCount);
@@ -204,8 +224,8 @@ TEST_F(FaultHandlerTest, DiscardOfAFileMappingRestoresItsBytes) {
 TEST_F(FaultHandlerTest, AccessToTheGrowthOfAFileMappingFailsTheClone) {
   image_->GetLayout().mutable_memory_extents(0)->set_is_file_backed(true);
   for (const int move_count : {0, 1, 2}) {
-    TestFork fork(host_, image_);
-    fork.StartClone([&] {
+    SCOPED_TRACE(move_count);
+    ExpectFileGrowthFailure([&] {
       std::byte* memory = RemapPages(GetTestPage(kPageCount - 4), 4, 8, 0);
       for (int index = 1; index <= move_count; ++index) {
         memory = RemapPages(memory, 8, 8, MREMAP_MAYMOVE | MREMAP_FIXED, GetTestPage(5000 * index));
@@ -213,8 +233,6 @@ TEST_F(FaultHandlerTest, AccessToTheGrowthOfAFileMappingFailsTheClone) {
       FF_CHECK(image_->Matches(memory, {kPageCount - 4, 4}));
       FF_CHECK(IsZero(memory + 6 * kPageSize, 1));
     });
-    ASSERT_EQ(fork.GetClone().WaitForExit(), SIGKILL) << "move_count=" << move_count;
-    EXPECT_THAT(std::string(fork.WaitForFailure().message()), HasSubstr("extended a file mapping"));
   }
 }
 
@@ -226,13 +244,10 @@ TEST_F(FaultHandlerTest, AccessToDetachedGrowthOfAFileMappingFailsTheClone) {
   const auto access_page = [](const std::byte* page) { FF_CHECK(IsZero(page, 1)); };
   const auto expect_failure = [&](const char* case_name, const std::function<void()>& body) {
     SCOPED_TRACE(case_name);
-    TestFork fork(host_, image_);
-    fork.StartClone([&] {
+    ExpectFileGrowthFailure([&] {
       RemapPages(GetTestPage(kPageCount - 4), 4, 12, 0);
       body();
     });
-    ASSERT_EQ(fork.GetClone().WaitForExit(), SIGKILL);
-    EXPECT_THAT(std::string(fork.WaitForFailure().message()), HasSubstr("extended a file mapping"));
   };
   expect_failure("mprotect splits the mapping", [&] {
     FF_CHECK(mprotect(growth + kPageSize, kPageSize, PROT_NONE) == 0);
@@ -260,19 +275,35 @@ TEST_F(FaultHandlerTest, AccessToDetachedGrowthOfAFileMappingFailsTheClone) {
     UnmapPages({0, kPageCount});
     RunInChild([&] { access_page(growth); });
   });
+  expect_failure("fork child has a MADV_DONTFORK gap in the growth", [&] {
+    AdvisePages({kPageCount + 1, 2}, MADV_DONTFORK);
+    RunInChild([&] { access_page(growth + 6 * kPageSize); });
+  });
+}
+
+TEST_F(FaultHandlerTest, GrowthOfAFileMappingDoesNotMergeWithAnonymousMemory) {
+  UseAlternatingExtents();
+  ExpectFileGrowthFailure([&] {
+    RemapPages(GetTestPage(24), 8, 16, 0);
+    UnmapPages({24, 8});
+    RemapPages(GetTestPage(16), 8, 16, 0);
+    FF_CHECK(IsZero(GetTestPage(24), 16));
+  });
+}
+
+TEST_F(FaultHandlerTest, DetachedAnonymousGrowthAboveAFileMappingReadsZeros) {
+  UseAlternatingExtents();
+  const auto grow_and_detach = [&] {
+    UnmapPages({24, 8});
+    RemapPages(GetTestPage(16), 8, 40, 0);
+    UnmapPages({16, 8});
+    FF_CHECK(IsZero(GetTestPage(40), 16));
+  };
+  EXPECT_EQ(TestFork(host_, image_).RunClone(grow_and_detach), 0);
 }
 
 TEST_F(FaultHandlerTest, AnonymousGrowthReadsZerosAfterAFileMappingIsUnmapped) {
-  image_ = std::make_shared<TestImage>(32);  // Well below RLIMIT_STACK.
-  // Pages 8 to 15 and 24 to 31 are file mappings.
-  image_->GetLayout().mutable_memory_extents(0)->set_page_count(8);
-  for (const PageIndex page : {8, 16, 24}) {
-    proto::MemoryExtent& extent = *image_->GetLayout().add_memory_extents();
-    extent.set_address(reinterpret_cast<uint64_t>(GetTestPage(page)));
-    extent.set_first_page(page);
-    extent.set_page_count(8);
-    extent.set_is_file_backed(page != 16);
-  }
+  UseAlternatingExtents();
   const auto grow_heap = [&] {
     UnmapPages({24, 8});
     RemapPages(GetTestPage(16), 8, 40, 0);
@@ -547,6 +578,14 @@ TEST_F(FaultHandlerTest, CollapsesDenseBlocksIntoHugePages) {
   EXPECT_TRUE(WaitUntil([&] { return host_.GetCounters().collapsed_blocks == 3; }));
   fork.GetClone().Release();
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
+}
+
+TEST_F(FaultHandlerTest, CollapsesAFileMappingIntoHugePages) {
+  image_->GetLayout().mutable_memory_extents(0)->set_is_file_backed(true);
+  TestFork fork(host_, image_);
+  fork.AttachClone([] {});
+  fork.GetSession().SendPages(image_->GetAllPages());
+  EXPECT_TRUE(WaitUntil([&] { return host_.GetCounters().collapsed_blocks == 4; }));
 }
 
 TEST_F(FaultHandlerTest, KillsABlockedCloneAfterTheSourceTimeout) {

@@ -28,17 +28,11 @@ MappingTracker::MappingTracker(const proto::ImageLayout& layout) : layers_(1) {
 
 std::vector<Region> MappingTracker::HandleMove(AddressRange source, uint64_t destination_address) {
   std::vector<Region> ambiguous_regions = FindAmbiguousRegions(source, /*is_move=*/true);
-  const bool is_file_growth = FindFileGrowthStart(source.address).has_value();
   const Departure& departure = RemoveOldest(source, /*is_move=*/true);
   RegionTable& layer = layers_.emplace_back();
-  layer.Assign({{destination_address, source.size_bytes},
-                is_file_growth ? Region::Kind::kFileGrowth : Region::Kind::kZero});
+  layer.Assign({.range = {destination_address, source.size_bytes}});
   for (Region region : departure.regions) {
     region.range.address += destination_address - source.address;
-    // The source is one mapping, so what lies between two regions has grown from the first.
-    const uint64_t end = region.range.GetEnd();
-    layer.Assign({{end, destination_address + source.size_bytes - end},
-                  region.IsInFileMapping() ? Region::Kind::kFileGrowth : Region::Kind::kZero});
     layer.Assign(region);
   }
   return ambiguous_regions;
@@ -81,7 +75,6 @@ void MappingTracker::Wipe(AddressRange range) {
 }
 
 void MappingTracker::Remove(AddressRange range) {
-  RecordDetachedGrowth(range);
   for (RegionTable& layer : layers_) layer.Extract(range);
 }
 
@@ -121,33 +114,7 @@ std::vector<Region> MappingTracker::FindInAllLayers(AddressRange range) const {
   return regions;
 }
 
-std::optional<uint64_t> MappingTracker::FindFileGrowthStart(uint64_t address) const {
-  Region preceding;
-  for (const RegionTable& layer : layers_) {
-    const std::optional<Region> region = layer.FindPreceding(address);
-    if (region && region->range.GetEnd() >= preceding.range.GetEnd()) preceding = *region;
-  }
-  const auto next = file_growth_starts_.upper_bound(address);
-  if (next != file_growth_starts_.begin() && *std::prev(next) >= preceding.range.GetEnd()) {
-    return *std::prev(next);
-  }
-  if (preceding.IsInFileMapping()) return preceding.range.GetEnd();
-  return std::nullopt;
-}
-
-void MappingTracker::RecordDetachedGrowth(AddressRange range) {
-  const uint64_t end = range.GetEnd();
-  const std::vector<Region> last_regions = FindInAllLayers({end - kPageSize, kPageSize});
-  const bool is_file_end = last_regions.empty()
-                               ? FindFileGrowthStart(end - kPageSize).has_value()
-                               : std::ranges::any_of(last_regions, &Region::IsInFileMapping);
-  file_growth_starts_.erase(file_growth_starts_.lower_bound(range.address),
-                            file_growth_starts_.lower_bound(end));
-  if (is_file_end && FindInAllLayers({end, kPageSize}).empty()) file_growth_starts_.insert(end);
-}
-
 MappingTracker::Departure& MappingTracker::RemoveOldest(AddressRange range, bool is_move) {
-  RecordDetachedGrowth(range);
   Departure departure{.range = range, .is_move = is_move, .is_unmap_expected = is_move};
   for (size_t layer_index = 0; layer_index < layers_.size(); ++layer_index) {
     RegionTable& layer = layers_[layer_index];

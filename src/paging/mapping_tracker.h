@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -54,10 +53,6 @@ class MappingTracker {
   // Returns the parts within `range` of all regions, settled or not. They can overlap.
   std::vector<Region> FindInAllLayers(AddressRange range) const;
 
-  // Returns the address from which a file mapping may have grown to `address`, or std::nullopt if
-  // none can have. Growth raises no event, so the result does not prove that it has happened.
-  std::optional<uint64_t> FindFileGrowthStart(uint64_t address) const;
-
  private:
   // A move or unmap event since the last Settle.
   struct Departure {
@@ -70,8 +65,6 @@ class MappingTracker {
     std::vector<std::pair<size_t, AddressRange>> newer_ranges;
   };
 
-  // Updates `file_growth_starts_`. Call before the regions in `range` are removed.
-  void RecordDetachedGrowth(AddressRange range);
   Departure& RemoveOldest(AddressRange range, bool is_move);
 
   // Returns the regions that are misplaced if an event for `range` took effect before one of
@@ -80,8 +73,6 @@ class MappingTracker {
 
   std::vector<RegionTable> layers_;  // Oldest first.
   std::vector<Departure> departures_;
-  // The ends of removed ranges, above which growth of a file mapping may remain mapped.
-  std::set<uint64_t> file_growth_starts_;
 };
 
 }  // namespace flockfork

@@ -60,12 +60,6 @@ std::vector<Region> RegionTable::FindByPage(PageRange range) const {
   return parts;
 }
 
-std::optional<Region> RegionTable::FindPreceding(uint64_t address) const {
-  const auto next = regions_by_end_.upper_bound(address);
-  if (next == regions_by_end_.begin()) return std::nullopt;
-  return std::prev(next)->second;
-}
-
 void RegionTable::Insert(const Region& region) {
   if (region.range.size_bytes == 0) return;
   regions_by_end_.emplace(region.range.GetEnd(), region);

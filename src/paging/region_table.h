@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "base/page.h"
@@ -12,18 +11,16 @@ namespace flockfork {
 // The source of the missing pages in a page-aligned range of a clone's addresses.
 struct Region {
   enum class Kind {
-    kAnonymous,   // Image pages, which a discard turns into kZero.
-    kFile,        // Image pages of a file mapping, which a discard brings back.
-    kFileGrowth,  // Added to a file mapping by mremap(2). The image lacks these bytes.
-    kZero,        // Discarded, or added by the growth of an anonymous mapping.
+    kAnonymous,  // Image pages, which a discard turns into kBlank.
+    kFile,       // Image pages of a file mapping, which a discard brings back.
+    kBlank,      // Discarded, or moved growth, within one mapping. Zeros if that is anonymous.
   };
 
   AddressRange range;
-  Kind kind = Kind::kZero;
+  Kind kind = Kind::kBlank;
   PageIndex first_page = 0;  // Meaningful only if HasImagePages().
 
   bool HasImagePages() const { return kind == Kind::kAnonymous || kind == Kind::kFile; }
-  bool IsInFileMapping() const { return kind == Kind::kFile || kind == Kind::kFileGrowth; }
   PageRange GetPages() const { return {first_page, range.size_bytes / kPageSize}; }
 
   // Each returns the part that lies within `bounds`, which must overlap the region.
@@ -45,9 +42,6 @@ class RegionTable {
   // Each returns the parts of all regions within `range`, in ascending order.
   std::vector<Region> FindByAddress(AddressRange range) const;
   std::vector<Region> FindByPage(PageRange range) const;
-
-  // Returns the last region that ends at or below `address`.
-  std::optional<Region> FindPreceding(uint64_t address) const;
 
   std::vector<Region> GetAll() const { return FindByAddress({0, UINT64_MAX}); }
 

@@ -28,9 +28,14 @@ int64_t FillWithinMapping(int fd, AddressRange range, const std::byte* source) {
 // UFFDIO_CONTINUE checks, in this order, for an outstanding event, a live address space and a
 // registered mapping, and then rejects anonymous memory with EINVAL. In shared memory it maps
 // the page, or fails with EFAULT at a hole or with EEXIST. Returns the errno value, or 0.
-int ProbeWithContinue(int fd, uint64_t address, uint64_t size_bytes = kPageSize) {
-  uffdio_continue request{.range = {address, size_bytes}};
+int ProbeWithContinue(int fd, uint64_t address) {
+  uffdio_continue request{.range = {address, kPageSize}};
   return ioctl(fd, UFFDIO_CONTINUE, &request) == 0 ? 0 : errno;
+}
+
+// `error_number` is a result of ProbeWithContinue.
+bool IsSharedMemoryResult(int error_number) {
+  return error_number == 0 || error_number == EFAULT || error_number == EEXIST;
 }
 
 Userfaultfd::Outcome ConvertError(int fd, int64_t error_number) {
@@ -97,14 +102,7 @@ Userfaultfd::FillResult Userfaultfd::Fill(AddressRange range, const std::byte* s
   return {Outcome::kDone, done_bytes};
 }
 
-Userfaultfd::FillResult Userfaultfd::FillAnonymousZeros(AddressRange range) const {
-  if (const int error_number = ProbeWithContinue(fd_.Get(), range.address);
-      error_number != EINVAL) {
-    const bool is_resident = error_number == 0 || error_number == EEXIST;
-    if (!is_resident) return {ConvertError(fd_.Get(), error_number), 0};
-    Wake({range.address, kPageSize});
-    return {Outcome::kDone, kPageSize};
-  }
+Userfaultfd::FillResult Userfaultfd::FillMappingWithZeros(AddressRange range) const {
   // A request fails with ENOENT if it extends beyond its mapping.
   int64_t result = 0;
   while ((result = FillWithinMapping(fd_.Get(), range, nullptr)) == -ENOENT &&
@@ -121,23 +119,23 @@ void Userfaultfd::Wake(AddressRange range) const {
   ioctl(fd_.Get(), UFFDIO_WAKE, &request);
 }
 
-bool Userfaultfd::RegisterPage(uint64_t address) const {
-  uffdio_register request{.range = {address, kPageSize}, .mode = UFFDIO_REGISTER_MODE_MISSING};
-  return ioctl(fd_.Get(), UFFDIO_REGISTER, &request) == 0;
-}
-
 Userfaultfd::Outcome Userfaultfd::ProbePage(uint64_t address) const {
   const int error_number = ProbeWithContinue(fd_.Get(), address);
-  const bool is_registered = error_number == EINVAL || error_number == EFAULT ||
-                             error_number == EEXIST || error_number == 0;
+  const bool is_registered = error_number == EINVAL || IsSharedMemoryResult(error_number);
   return is_registered ? Outcome::kDone : ConvertError(fd_.Get(), error_number);
 }
 
-Userfaultfd::Outcome Userfaultfd::ProbeMapping(AddressRange range) const {
-  const int error_number = ProbeWithContinue(fd_.Get(), range.address, range.size_bytes);
-  if (error_number == EINVAL) return Outcome::kDone;
-  const Outcome outcome = ConvertError(fd_.Get(), error_number);
-  return outcome == Outcome::kFailed ? Outcome::kNotRegistered : outcome;
+Userfaultfd::Outcome Userfaultfd::ProbeAnonymousPage(uint64_t address) const {
+  const int error_number = ProbeWithContinue(fd_.Get(), address);
+  if (IsSharedMemoryResult(error_number)) return Outcome::kSharedMemory;
+  if (error_number != EINVAL) return ConvertError(fd_.Get(), error_number);
+  // Removing write protection succeeds only with kFileMappingRegisterMode. An unmapped page gives
+  // ENOENT too, but the page was registered just now, and its removal raises an event.
+  uffdio_writeprotect request{.range = {address, kPageSize},
+                              .mode = UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
+  if (ioctl(fd_.Get(), UFFDIO_WRITEPROTECT, &request) == 0) return Outcome::kFileMapping;
+  const Outcome outcome = ConvertError(fd_.Get(), errno);
+  return outcome == Outcome::kNotRegistered ? Outcome::kDone : outcome;
 }
 
 }  // namespace flockfork

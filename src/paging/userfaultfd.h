@@ -26,8 +26,9 @@ class Userfaultfd {
     kBusy,           // An event is outstanding. Read it, then retry; see userfaultfd(2).
     kNotRegistered,  // The page is in no registered mapping.
     kProcessExited,
-    kFileGrowth,  // From AddressSpace: see Region::Kind::kFileGrowth.
-    kFailed,      // errno has the cause.
+    kFileMapping,   // The page stands for a byte range of a file, so it must not become zeros.
+    kSharedMemory,  // The same for a page of paged shared memory.
+    kFailed,        // errno has the cause.
   };
 
   struct FillResult {
@@ -46,20 +47,17 @@ class Userfaultfd {
   // wakes its faults. Resident pages keep their contents. The range may span mappings.
   FillResult Fill(AddressRange range, const std::byte* source) const;
 
-  // Makes a prefix of `range`, within one mapping, resident with zeros. Fails with EFAULT at a hole
-  // of shared memory: that is an unfetched page, which mremap(2) has exposed at an unknown address.
-  FillResult FillAnonymousZeros(AddressRange range) const;
+  // Makes a prefix of `range`, within one mapping, resident with zeros.
+  FillResult FillMappingWithZeros(AddressRange range) const;
 
   // Makes the threads that wait in `range` repeat their access.
   void Wake(AddressRange range) const;
 
   // Returns kDone if the page at `address` is registered. Changes nothing.
   Outcome ProbePage(uint64_t address) const;
-  // Returns kDone if `range` lies within one registered private mapping. Changes nothing.
-  Outcome ProbeMapping(AddressRange range) const;
-
-  // Returns false if the address space has no page at `address` that this userfaultfd can register.
-  bool RegisterPage(uint64_t address) const;
+  // Returns kDone if the missing page at `address` is registered and belongs to a mapping that is
+  // anonymous in the parent too. The result holds until the next event is read.
+  Outcome ProbeAnonymousPage(uint64_t address) const;
 
  private:
   UniqueFd fd_;

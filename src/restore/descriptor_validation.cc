@@ -100,6 +100,9 @@ absl::Status ValidateMappings(const proto::Descriptor& descriptor) {
     for (const uint32_t advice : mapping.advice()) {
       FF_REQUIRE(std::ranges::count(kAllowedAdvice, advice) == 1);
     }
+    if (mapping.is_file_backed()) {
+      FF_REQUIRE(!mapping.is_shared() && !mapping.has_memory_file_index());
+    }
     if (mapping.has_memory_file_index()) {
       FF_REQUIRE(std::cmp_less(mapping.memory_file_index(), descriptor.memory_files_size()));
     } else {

@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <linux/io_uring.h>
 #include <linux/userfaultfd.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 
+#include "base/userfaultfd_requests.h"
 #include "checkpoint/limits.h"
 #include "checkpoint/range_set.h"
 
@@ -68,26 +68,35 @@ absl::StatusOr<UniqueFd> CreateUserfaultfd(uint64_t features, Restorer& restorer
                                            FdTable& fd_table) {
   restorer.GetProgram().AddCall("userfaultfd", SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK);
   FF_ASSIGN_OR_RETURN(UniqueFd userfaultfd, fd_table.TakeFile(fd_table.AllocateNumber()));
-  uffdio_api api{.api = UFFD_API, .features = features};
-  if (ioctl(userfaultfd.Get(), UFFDIO_API, &api) == 0) return userfaultfd;
+  if (EnableUserfaultfd(userfaultfd.Get(), features)) return userfaultfd;
   return MakeErrnoError("UFFDIO_API failed; flockforkd needs CAP_SYS_PTRACE");
 }
 
-absl::Status RegisterRange(const UniqueFd& userfaultfd, AddressRange range) {
-  uffdio_register request{.range = {range.address, range.size_bytes},
-                          .mode = UFFDIO_REGISTER_MODE_MISSING};
-  if (ioctl(userfaultfd.Get(), UFFDIO_REGISTER, &request) == 0) return absl::OkStatus();
+absl::Status RegisterRange(const UniqueFd& userfaultfd, AddressRange range,
+                           uint64_t mode = UFFDIO_REGISTER_MODE_MISSING) {
+  if (RegisterWithUserfaultfd(userfaultfd.Get(), range, mode)) return absl::OkStatus();
   return MakeErrnoError("UFFDIO_REGISTER(address=%#x, size_bytes=%d) failed", range.address,
                         range.size_bytes);
 }
 
-absl::Status RegisterExtents(const UniqueFd& userfaultfd, const proto::ImageLayout& layout) {
+// A file mapping is registered as a whole, so that none of its pages reads zeros by default.
+absl::Status RegisterMemory(const UniqueFd& userfaultfd, const proto::Descriptor& descriptor) {
+  std::vector<AddressRange> file_mappings;
+  for (const proto::Mapping& mapping : descriptor.mappings()) {
+    if (mapping.is_file_backed()) {
+      file_mappings.push_back({mapping.address(), mapping.page_count() * kPageSize});
+    }
+  }
   std::vector<AddressRange> extents;
-  for (const proto::MemoryExtent& extent : layout.memory_extents()) {
+  for (const proto::MemoryExtent& extent : descriptor.layout().memory_extents()) {
     extents.push_back({extent.address(), extent.page_count() * kPageSize});
   }
-  const RangeSet joined_extents(std::move(extents));
-  for (const AddressRange& range : joined_extents.GetRanges()) {
+  const RangeSet file_ranges(std::move(file_mappings));
+  const RangeSet other_ranges = RangeSet(std::move(extents)).Subtract(file_ranges);
+  for (const AddressRange& range : file_ranges.GetRanges()) {
+    FF_RETURN_IF_ERROR(RegisterRange(userfaultfd, range, kFileMappingRegisterMode));
+  }
+  for (const AddressRange& range : other_ranges.GetRanges()) {
     FF_RETURN_IF_ERROR(RegisterRange(userfaultfd, range));
   }
   return absl::OkStatus();
@@ -162,7 +171,7 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
     if (!mapping.has_memory_file_index()) continue;
     program.AddCall("munmap", SYS_munmap, mapping.address(), mapping.page_count() * kPageSize);
   }
-  FF_RETURN_IF_ERROR(RegisterExtents(fds.memory, descriptor.layout()));
+  FF_RETURN_IF_ERROR(RegisterMemory(fds.memory, descriptor));
   return fds;
 }
 

@@ -5,7 +5,7 @@
 
 enum { kSize = 32 * kMebibyte, kSmallSize = kMebibyte };
 static char *unfetched_memory, *changed_memory, *protected_memory, *omitted_memory;
-static char* file_memory; /* Anonymous memory follows, which a clone merges with it. */
+static char* file_memory; /* Anonymous memory follows. */
 static int served_fd, sockets[2];
 
 static void verify_discards(void) {
@@ -36,9 +36,11 @@ static void fork_from_descendant(void) {
   EXPECT(close(sockets[0]) == 0 && close(sockets[1]) == 0);
   /* Unlike in the clone, the file mapping is at another address. */
   char* destination = map_memory((size_t)2 * kSmallSize, MAP_PRIVATE, -1);
-  file_memory = mremap(file_memory, (size_t)2 * kSmallSize, (size_t)2 * kSmallSize,
-                       MREMAP_MAYMOVE | MREMAP_FIXED, destination);
-  EXPECT(file_memory == destination);
+  for (size_t offset = 0; offset <= kSmallSize; offset += kSmallSize) {
+    EXPECT(mremap(file_memory + offset, kSmallSize, kSmallSize, MREMAP_MAYMOVE | MREMAP_FIXED,
+                  destination + offset) == destination + offset);
+  }
+  file_memory = destination;
   fork_and_verify(verify_descendant);
 }
 

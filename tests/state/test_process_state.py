@@ -8,6 +8,7 @@ from local_pool import BUILD_DIRECTORY
 
 PROGRAMS_WITH_OWN_TEST = {
     "changed_files",
+    "file_growth",
     "mapped_writers",
     "paged_shared_memory",
     "refused_state",
@@ -108,6 +109,20 @@ def test_unsupported_state_is_refused_by_name(shared_pool, tmp_path, case):
 def test_external_pager_is_refused_in_a_nested_fork(shared_pool, tmp_path, case, caller):
     fork_ids = run_program(shared_pool, tmp_path, "refused_state", case, caller).split()
     assert re.search(EXPECTED_REFUSALS[case], read_logs(shared_pool, fork_ids))
+
+
+@pytest.mark.parametrize(
+    "case, expected_reason",
+    [
+        ("clone", "extended a file mapping"),
+        ("nested_fork", "extended a file mapping"),
+        ("scratch", "extended a file mapping"),
+        ("past_end", "extended a file mapping"),
+        ("sparse_shared_memory", "signal 7"),
+    ],
+)
+def test_file_bytes_outside_the_image_are_never_zeros(shared_pool, tmp_path, case, expected_reason):
+    assert expected_reason in run_program(shared_pool, tmp_path, "file_growth", case)
 
 
 def test_paged_shared_memory_stays_shared(shared_pool, tmp_path):

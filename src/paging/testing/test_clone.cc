@@ -4,7 +4,6 @@
 #include <linux/io_uring.h>
 #include <linux/userfaultfd.h>
 #include <sched.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
@@ -15,21 +14,20 @@
 #include "base/pidfd.h"
 #include "base/socket_io.h"
 #include "base/status.h"
+#include "base/userfaultfd_requests.h"
 
 namespace flockfork {
 namespace {
 
 UniqueFd CreateUserfaultfd(uint64_t features) {
   UniqueFd userfaultfd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK)));
-  uffdio_api handshake{.api = UFFD_API, .features = features};
-  FF_CHECK(ioctl(userfaultfd.Get(), UFFDIO_API, &handshake) == 0);
+  FF_CHECK(EnableUserfaultfd(userfaultfd.Get(), features));
   return userfaultfd;
 }
 
 void RegisterPages(const UniqueFd& userfaultfd, const std::byte* start, uint64_t page_count) {
-  uffdio_register registration{.range = {reinterpret_cast<uint64_t>(start), page_count * kPageSize},
-                               .mode = UFFDIO_REGISTER_MODE_MISSING};
-  FF_CHECK(ioctl(userfaultfd.Get(), UFFDIO_REGISTER, &registration) == 0);
+  FF_CHECK(RegisterWithUserfaultfd(userfaultfd.Get(),
+                                   {reinterpret_cast<uint64_t>(start), page_count * kPageSize}));
 }
 
 CloneUserfaultfds MapAndRegister(uint64_t page_count, int mapping_flags) {

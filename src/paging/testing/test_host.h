@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "base/userfaultfd_requests.h"
 #include "paging/pager.h"
 #include "paging/testing/fake_transport.h"
 #include "paging/testing/test_clone.h"
@@ -55,8 +56,15 @@ class TestFork {
       page_count += extent.page_count();
     }
     clone_ = std::make_unique<TestClone>(page_count, body, mapping_flags);
+    CloneUserfaultfds userfaultfds = clone_->TakeUserfaultfds();
+    for (const proto::MemoryExtent& extent : image_->GetLayout().memory_extents()) {
+      if (!extent.is_file_backed()) continue;
+      FF_CHECK(RegisterWithUserfaultfd(userfaultfds.memory.Get(),
+                                       {extent.address(), extent.page_count() * kPageSize},
+                                       kFileMappingRegisterMode));
+    }
     memory_ = generation_
-                  ->AttachClone(clone_->TakeUserfaultfds(), clone_->GetPid(), clone_->GetPidfd(),
+                  ->AttachClone(std::move(userfaultfds), clone_->GetPid(), clone_->GetPidfd(),
                                 [this](const absl::Status& status) { failure_.set_value(status); })
                   .value();
   }
