@@ -140,6 +140,24 @@ int ff_commit_result_file(ff_cluster* cluster, int fd);
 ssize_t ff_read_result(ff_cluster* cluster, uint32_t clone_id, uint64_t offset, void* buffer,
                        size_t capacity);
 
+/* The exceptions of ff_forbid_file_output. Each array ends with NULL, and each field can be NULL.
+ */
+typedef struct ff_file_rules {
+  /* Absolute paths, in which what is created as by mkstemp(3) or mkdtemp(3) can be written. */
+  const char* const* temporary_directories;
+  /* fnmatch(3) patterns for base names. What is written to such a file goes to the clone's log. */
+  const char* const* log_patterns;
+  /* ASCII text that is appended to the reason of the failure. */
+  const char* advice;
+} ff_file_rules;
+
+/* Clone only, and only once. Fails the clone without a restart when it, or any process that it
+ * starts afterwards, opens a file for writing or renames or links one, since that output would stay
+ * on its host. Devices, /proc, semaphores and the caches of Python and the JVM, are allowed.
+ * Installs a seccomp filter, so those processes have no_new_privs, and cannot use ff_fork, io_uring
+ * or 32-bit system calls. Exit if the call fails. */
+int ff_forbid_file_output(ff_cluster* cluster, const ff_file_rules* rules);
+
 /* ---- Hints ----
  * A range may have any alignment, and no byte outside it changes. A range that is not mapped gives
  * -EFAULT. */

@@ -19,6 +19,7 @@ inline constexpr uint32_t kMaxAttempts = 100;
 inline constexpr uint32_t kDefaultTimeoutMs = 5000;
 inline constexpr size_t kMaxMessageBytes = size_t{16} << 20;
 inline constexpr size_t kMaxHintCount = 65536;
+inline constexpr size_t kMaxFileRuleBytes = 16384;
 inline constexpr size_t kMaxErrorTextBytes = 1023;
 inline constexpr size_t kForkIdCapacity = 32;  // Includes the terminating NUL.
 
@@ -57,7 +58,12 @@ enum class Operation : uint32_t {
   kCloseCluster = 11,
   // Clone only. offset is the address and capacity is the size.
   kPrefetchMemory = 12,
+  // Clone only. offset is the descriptor of a seccomp listener. Payload: the rules, each a
+  // FileRuleKind and a NUL-terminated string.
+  kForbidFileOutput = 13,
 };
+
+enum class FileRuleKind : char { kTemporaryDirectory = 'T', kLogPattern = 'L', kAdvice = 'A' };
 
 inline constexpr uint64_t kChunkedPayload = UINT64_MAX;
 

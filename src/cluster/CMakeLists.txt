@@ -1,10 +1,11 @@
 # The parts without I/O, which tests and fuzzers link without gRPC.
 flockfork_add_library(cluster_rules
-  SOURCES admission.cc guest_error.cc mailbox.cc member_rules.cc placement.cc
+  SOURCES admission.cc file_output_policy.cc guest_error.cc mailbox.cc member_rules.cc placement.cc
   LIBRARIES absl::cord ff_base ff_platform ff_records_proto)
 
 flockfork_add_library(cluster
   SOURCES clone_attempt.cc clone_monitor.cc clone_recruiter.cc control_client.cc control_service.cc coordinator.cc
+          file_output_guard.cc
           fork_image.cc fork_launch.cc fork_participant.cc fork_table.cc fork_view.cc
           guest_process.cc live_placement.cc local_member.cc messenger.cc participant_loop.cc
           server_roster.cc state_change.cc

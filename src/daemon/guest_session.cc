@@ -4,6 +4,7 @@
 
 #include "base/pidfd.h"
 #include "base/status.h"
+#include "cluster/file_output_guard.h"
 #include "cluster/fork_grant.h"
 #include "cluster/fork_launch.h"
 #include "cluster/guest_error.h"
@@ -65,6 +66,8 @@ class GuestSession {
         return ReplyIfOk(member->KillClones());
       case Operation::kCloseCluster:
         return ServeClose(*member);
+      case Operation::kForbidFileOutput:
+        return ServeForbidFileOutput();
       default:
         return MakeGuestError(EPROTO, absl::StrCat("unknown operation ", request_.operation));
     }
@@ -103,12 +106,33 @@ class GuestSession {
   }
 
   absl::Status ServePrefetch() {
-    if (const auto attempt = table_.FindEnclosingAttempt(guest_.pid);
-        attempt && attempt->GetPid() == guest_.pid) {
+    if (const auto attempt = FindCallerAttempt()) {
       attempt->GetMemory().Prefetch(
           {request_.offset, std::min(request_.capacity, UINT64_MAX - request_.offset)});
     }
     return connection_.SendReply();
+  }
+
+  // Keeps this thread after the reply, until the clone's last process has exited.
+  absl::Status ServeForbidFileOutput() {
+    const std::shared_ptr<CloneAttempt> attempt = FindCallerAttempt();
+    if (attempt == nullptr) return MakeGuestError(EPERM, "only a clone can make this call");
+    FF_ASSIGN_OR_RETURN(const std::string rules, connection_.ReceiveMessage());
+    FF_ASSIGN_OR_RETURN(FileOutputPolicy policy, FileOutputPolicy::Parse(rules));
+    FF_ASSIGN_OR_RETURN(
+        FileOutputGuard guard,
+        FileOutputGuard::Create(guest_.pid, static_cast<int>(request_.offset), std::move(policy)));
+    FF_RETURN_IF_ERROR(connection_.SendReply());
+    if (const absl::Status status = guard.ServeNotifications(); !status.ok()) {
+      attempt->Kill({std::string(status.message()), /*is_retriable=*/false});
+    }
+    return absl::OkStatus();
+  }
+
+  // Returns null unless the caller is a clone.
+  std::shared_ptr<CloneAttempt> FindCallerAttempt() {
+    std::shared_ptr<CloneAttempt> attempt = table_.FindEnclosingAttempt(guest_.pid);
+    return attempt && attempt->GetPid() == guest_.pid ? attempt : nullptr;
   }
 
   // Returns the fork's record if the caller is its parent.

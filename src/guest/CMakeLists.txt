@@ -4,7 +4,8 @@ include(CMakePackageConfigHelpers)
 set(guest_compile_options -fno-exceptions -fno-rtti -fno-threadsafe-statics)
 
 add_library(flockfork SHARED
-  cluster_calls.cc cluster_handle.cc daemon_connection.cc fork.cc hints.cc last_error.cc)
+  cluster_calls.cc cluster_handle.cc daemon_connection.cc file_output.cc fork.cc hints.cc
+  last_error.cc)
 target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
   PRIVATE ${PROJECT_SOURCE_DIR}/src)

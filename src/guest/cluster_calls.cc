@@ -18,20 +18,6 @@ using guest_protocol::Operation;
 constexpr int kReconnectTimeoutMs = 30'000;
 constexpr size_t kResultChunkBytes = size_t{256} << 10;
 
-enum class Role { kAny, kParent, kClone };
-
-int CheckHandle(const char* function_name, const ff_cluster* cluster, Role role = Role::kAny) {
-  if (cluster == nullptr) return SetLastError(-EINVAL, "%s: cluster is NULL", function_name);
-  if (!IsOwnedByThisProcess(*cluster)) {
-    return SetLastError(-EPERM, "%s: the handle of fork %s was inherited from another process",
-                        function_name, cluster->grant.fork_id);
-  }
-  const bool is_parent = cluster->grant.member_id == 0;
-  if (role == Role::kAny || is_parent == (role == Role::kParent)) return 0;
-  return SetLastError(-EPERM, "%s: only %s can make this call", function_name,
-                      is_parent ? "a clone" : "the parent");
-}
-
 // One API call that is a single request and reply.
 struct Call {
   const char* function_name = nullptr;

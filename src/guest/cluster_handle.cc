@@ -6,6 +6,8 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "guest/last_error.h"
+
 namespace flockfork::guest {
 namespace {
 
@@ -38,6 +40,18 @@ ff_cluster MakeHandle(const guest_protocol::ForkGrant& grant) {
 
 bool IsOwnedByThisProcess(const ff_cluster& cluster) {
   return cluster.owner_pid == getpid() && cluster.owner_clone_depth == clone_depth;
+}
+
+int CheckHandle(const char* function_name, const ff_cluster* cluster, Role role) {
+  if (cluster == nullptr) return SetLastError(-EINVAL, "%s: cluster is NULL", function_name);
+  if (!IsOwnedByThisProcess(*cluster)) {
+    return SetLastError(-EPERM, "%s: the handle of fork %s was inherited from another process",
+                        function_name, cluster->grant.fork_id);
+  }
+  const bool is_parent = cluster->grant.member_id == 0;
+  if (role == Role::kAny || is_parent == (role == Role::kParent)) return 0;
+  return SetLastError(-EPERM, "%s: only %s can make this call", function_name,
+                      is_parent ? "a clone" : "the parent");
 }
 
 guest_protocol::Request MakeRequest(const guest_protocol::ForkGrant& grant,

@@ -32,6 +32,11 @@ ff_cluster MakeHandle(const guest_protocol::ForkGrant& grant);
 
 bool IsOwnedByThisProcess(const ff_cluster& cluster);
 
+enum class Role { kAny, kParent, kClone };
+
+// Returns 0 if this process may use `cluster` in `role`. Otherwise sets the last error.
+int CheckHandle(const char* function_name, const ff_cluster* cluster, Role role = Role::kAny);
+
 guest_protocol::Request MakeRequest(const guest_protocol::ForkGrant& grant,
                                     guest_protocol::Operation operation);
 

@@ -39,14 +39,6 @@ FILE* InterposeReopenStream(const char* path, const char* mode, FILE* stream)
     FF_EXPORT_AS("freopen");
 FILE* InterposeReopenStream64(const char* path, const char* mode, FILE* stream)
     FF_EXPORT_AS("freopen64") FF_ALIAS_OF("freopen");
-int InterposeRename(const char* old_path, const char* new_path) FF_EXPORT_AS("rename");
-int InterposeRenameAt(int old_directory_fd, const char* old_path, int new_directory_fd,
-                      const char* new_path) FF_EXPORT_AS("renameat");
-int InterposeRenameAt2(int old_directory_fd, const char* old_path, int new_directory_fd,
-                       const char* new_path, unsigned flags) FF_EXPORT_AS("renameat2");
-int InterposeLink(const char* old_path, const char* new_path) FF_EXPORT_AS("link");
-int InterposeLinkAt(int old_directory_fd, const char* old_path, int new_directory_fd,
-                    const char* new_path, int flags) FF_EXPORT_AS("linkat");
 ssize_t InterposeRead(int fd, void* buffer, size_t size) FF_EXPORT_AS("read");
 ssize_t InterposeCheckedRead(int fd, void* buffer, size_t size, size_t capacity)
     FF_EXPORT_AS("__read_chk");
@@ -77,11 +69,6 @@ std::optional<int> InterceptOpen(int directory_fd, const char* path, int flags) 
   return fd;
 }
 
-void InterceptRename(int directory_fd, const char* new_path) {
-  if (new_path == nullptr) return;
-  CallShim([&](Shim& shim) { shim.InterceptRename(directory_fd, new_path); });
-}
-
 int OpenFile(int directory_fd, const char* path, int flags, va_list arguments) {
   static auto* const next_openat = FindNextDefinition<int(int, const char*, int, ...)>("openat");
   const bool has_mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
@@ -95,7 +82,7 @@ int ParseStreamMode(std::string_view mode) {
   mode = mode.substr(0, mode.find(','));
   const auto has_letter = [mode](char letter) { return mode.find(letter) != std::string::npos; };
   return (mode.starts_with('r') && !has_letter('+') ? O_RDONLY : O_RDWR) |
-         (has_letter('e') ? O_CLOEXEC : 0) | (has_letter('x') ? O_EXCL : 0);
+         (has_letter('e') ? O_CLOEXEC : 0);
 }
 
 // An ordinary FILE reads through an internal function of libc that cannot be interposed.
@@ -155,33 +142,6 @@ FILE* InterposeReopenStream(const char* path, const char* mode, FILE* stream) {
   if (!fd.IsValid()) return next_freopen(path, mode, stream);
   if (next_freopen("/dev/null", mode, stream) == nullptr) return nullptr;
   return ReplaceDescriptor(fileno(stream), fd.Get()).ok() ? stream : nullptr;
-}
-
-int InterposeRename(const char* old_path, const char* new_path) {
-  return InterposeRenameAt2(AT_FDCWD, old_path, AT_FDCWD, new_path, 0);
-}
-
-int InterposeRenameAt(int old_directory_fd, const char* old_path, int new_directory_fd,
-                      const char* new_path) {
-  return InterposeRenameAt2(old_directory_fd, old_path, new_directory_fd, new_path, 0);
-}
-
-int InterposeRenameAt2(int old_directory_fd, const char* old_path, int new_directory_fd,
-                       const char* new_path, unsigned flags) {
-  static auto* const next_renameat2 = FindNextDefinition<decltype(InterposeRenameAt2)>("renameat2");
-  InterceptRename(new_directory_fd, new_path);
-  return next_renameat2(old_directory_fd, old_path, new_directory_fd, new_path, flags);
-}
-
-int InterposeLink(const char* old_path, const char* new_path) {
-  return InterposeLinkAt(AT_FDCWD, old_path, AT_FDCWD, new_path, 0);
-}
-
-int InterposeLinkAt(int old_directory_fd, const char* old_path, int new_directory_fd,
-                    const char* new_path, int flags) {
-  static auto* const next_linkat = FindNextDefinition<decltype(InterposeLinkAt)>("linkat");
-  InterceptRename(new_directory_fd, new_path);
-  return next_linkat(old_directory_fd, old_path, new_directory_fd, new_path, flags);
 }
 
 ssize_t InterposeRead(int fd, void* buffer, size_t size) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/page.h"
@@ -10,14 +11,19 @@
 namespace flockfork {
 namespace {
 
+std::string FormatAdvice(const ProgramProfile& profile) {
+  return absl::StrCat("only the standard output of the forked process is collected: ",
+                      profile.stdout_advice.empty()
+                          ? "write there directly, name log files with --log-file, and "
+                            "create temporary files with mktemp"
+                          : profile.stdout_advice,
+                      "; to filter the output, use --output - and a pipe after flockfork map");
+}
+
 absl::Status MakeLostOutputError(const ProgramProfile& profile, const std::string& destination) {
-  return absl::FailedPreconditionError(absl::StrCat(
-      "the program writes to ", destination,
-      ", where the clones' output would be lost; only the standard output of the forked process is "
-      "collected: ",
-      profile.stdout_advice.empty() ? "write there directly, and name log files with --log-file"
-                                    : profile.stdout_advice,
-      "; to filter the output, use --output - and a pipe after flockfork map"));
+  return absl::FailedPreconditionError(absl::StrCat("the program writes to ", destination,
+                                                    ", where the clones' output would be lost; ",
+                                                    FormatAdvice(profile)));
 }
 
 bool IsWritableRegularFile(int fd) {
@@ -37,20 +43,23 @@ absl::StatusOr<Pipe> CreateFullPipe() {
   return pipe;
 }
 
-bool IsInTemporaryDirectory(int directory_fd, std::filesystem::path path) {
-  if (path.is_relative()) {
-    path = (directory_fd == AT_FDCWD ? "." : GetDescriptorTarget(directory_fd)) / path;
-  }
+// A relative path or a descriptor resolves to the canonical name, so both spellings are listed.
+std::vector<std::string> ListTemporaryDirectories() {
   std::error_code error;
-  const std::filesystem::path directory = path.parent_path();
-  return directory.filename() == "__pycache__" ||
-         std::filesystem::equivalent(directory, std::filesystem::temp_directory_path(error), error);
+  std::vector<std::string> directories;
+  for (const std::filesystem::path& path :
+       {std::filesystem::temp_directory_path(error), {"/tmp"}, {"/var/tmp"}, {"/dev/shm"}}) {
+    const std::filesystem::path canonical_path = std::filesystem::canonical(path, error);
+    if (!error) directories.push_back(canonical_path);
+    if (path.is_absolute()) directories.push_back(path);
+  }
+  return directories;
 }
 
-// Temporary files and Python's bytecode cache are created exclusively, in known directories.
-bool IsTemporaryFile(int directory_fd, const std::string& path, int flags) {
-  return (flags & O_TMPFILE) == O_TMPFILE ||
-         ((flags & O_EXCL) != 0 && IsInTemporaryDirectory(directory_fd, path));
+std::vector<const char*> MakeNullTerminatedArray(const std::vector<std::string>& values) {
+  std::vector<const char*> pointers(values.size() + 1);
+  std::ranges::transform(values, pointers.begin(), &std::string::c_str);
+  return pointers;
 }
 
 }  // namespace
@@ -80,25 +89,23 @@ absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProgramProfile& profile,
   return std::move(pipe.read_end);
 }
 
-absl::StatusOr<std::optional<int>> CheckWriteInClone(const ProgramProfile& profile,
-                                                     int directory_fd, const std::string& path,
-                                                     int flags) {
-  if (path == "/dev/stderr" || IsLogFile(profile, path)) return STDERR_FILENO;
-  struct stat status {};
-  const bool is_device =
-      fstatat(directory_fd, path.c_str(), &status, 0) == 0 && S_ISCHR(status.st_mode);
-  if (is_device || path.starts_with("/proc/") || IsTemporaryFile(directory_fd, path, flags)) {
-    return std::nullopt;
-  }
-  return MakeLostOutputError(profile, path);
+absl::Status ForbidFileOutput(const ProgramProfile& profile, ff_cluster* cluster) {
+  const std::vector<std::string> directories = ListTemporaryDirectories();
+  const std::vector<const char*> directory_array = MakeNullTerminatedArray(directories);
+  const std::vector<const char*> pattern_array = MakeNullTerminatedArray(profile.log_file_patterns);
+  const std::string advice = FormatAdvice(profile);
+  const ff_file_rules rules{.temporary_directories = directory_array.data(),
+                            .log_patterns = pattern_array.data(),
+                            .advice = advice.c_str()};
+  if (ff_forbid_file_output(cluster, &rules) == 0) return absl::OkStatus();
+  return absl::UnknownError(ff_get_last_error());
 }
 
-absl::Status CheckRenameInClone(const ProgramProfile& profile, int directory_fd,
-                                const std::string& new_path) {
-  if (IsLogFile(profile, new_path) || IsInTemporaryDirectory(directory_fd, new_path)) {
-    return absl::OkStatus();
-  }
-  return MakeLostOutputError(profile, new_path);
+UniqueFd OpenLinkedDevice(int directory_fd, const char* path, int flags) {
+  const UniqueFd target(openat(directory_fd, path, O_PATH | O_CLOEXEC));
+  struct stat status {};
+  if (fstat(target.Get(), &status) != 0 || !S_ISCHR(status.st_mode)) return {};
+  return UniqueFd(open(GetDescriptorTarget(target.Get()).c_str(), flags | O_CLOEXEC, /*mode=*/0));
 }
 
 bool IsStdoutPath(std::string_view path) {

@@ -1,10 +1,10 @@
 // Keeps the program's output from being lost. Only a clone's standard output is collected.
 #pragma once
 
-#include <optional>
-#include <string>
+#include <string_view>
 
 #include "base/status.h"
+#include "flockfork.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/program_profile.h"
 
@@ -19,17 +19,13 @@ namespace flockfork {
 absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProgramProfile& profile,
                                               FileId expected_stdout);
 
-// Called when a clone opens `path` with `flags` that permit writing. Returns the descriptor whose
-// duplicate replaces the file, std::nullopt if the open is harmless, or an error if the program's
-// output would be lost.
-absl::StatusOr<std::optional<int>> CheckWriteInClone(const ProgramProfile& profile,
-                                                     int directory_fd, const std::string& path,
-                                                     int flags);
+// Called in each clone. From then on, the daemon fails the clone if any of its processes writes a
+// file that is neither temporary nor a log.
+absl::Status ForbidFileOutput(const ProgramProfile& profile, ff_cluster* cluster);
 
-// Called when a clone renames or links a file to `new_path`. Fails if that would turn a temporary
-// file into output.
-absl::Status CheckRenameInClone(const ProgramProfile& profile, int directory_fd,
-                                const std::string& new_path);
+// Opens `path` if it is a symbolic link to a device, which the daemon would take for a file.
+// Otherwise returns an invalid descriptor.
+UniqueFd OpenLinkedDevice(int directory_fd, const char* path, int flags);
 
 // Returns whether `path` is one of the names of standard output.
 bool IsStdoutPath(std::string_view path);

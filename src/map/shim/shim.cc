@@ -66,12 +66,6 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
   return fd->Release();
 }
 
-void Shim::InterceptRename(int directory_fd, const char* new_path) {
-  if (feeder_ == nullptr) return;
-  const absl::Status status = CheckRenameInClone(profile_, directory_fd, new_path);
-  if (!status.ok()) ReportFailureAndExit(status);
-}
-
 void Shim::InterceptRead(int fd) {
   if (!has_placeholders_) return;
   const std::scoped_lock lock(mutex_);
@@ -110,9 +104,8 @@ absl::StatusOr<UniqueFd> Shim::OpenReplacement(int directory_fd, const char* pat
   // A new open would have its own offset, and with O_TRUNC would erase earlier output.
   if (IsStdoutPath(path)) return DuplicateDescriptor(STDOUT_FILENO);
   if (feeder_ == nullptr) return UniqueFd();
-  FF_ASSIGN_OR_RETURN(const std::optional<int> source_fd,
-                      CheckWriteInClone(profile_, directory_fd, path, flags));
-  return source_fd.has_value() ? DuplicateDescriptor(*source_fd) : UniqueFd();
+  if (std::string_view(path) == "/dev/stderr") return DuplicateDescriptor(STDERR_FILENO);
+  return OpenLinkedDevice(directory_fd, path, flags);
 }
 
 absl::StatusOr<UniqueFd> Shim::OpenInput(uint32_t input_index) {
@@ -202,6 +195,7 @@ absl::Status Shim::ForkProgram() {
   pthread_atfork([] { GetInstance()->feeder_.load()->LockWriteEnds(); },
                  [] { GetInstance()->feeder_.load()->UnlockWriteEnds(); },
                  [] { GetInstance()->feeder_.load()->CloseWriteEndsInChild(); });
+  FF_RETURN_IF_ERROR(ForbidFileOutput(profile_, cluster));
   return ReplacePlaceholdersWithSlices();
 }
 

@@ -23,9 +23,6 @@ class Shim {
   // Returns the descriptor that replaces the file `path`, or std::nullopt to open it normally.
   std::optional<int> InterceptOpen(int directory_fd, const char* path, int flags);
 
-  // Called before a file is renamed or linked to `new_path`.
-  void InterceptRename(int directory_fd, const char* new_path);
-
   // Called before each read of `fd`.
   void InterceptRead(int fd);
 

@@ -1,0 +1,52 @@
+// Decides which files a clone may write after ff_forbid_file_output. Paths are compared as text, so
+// the daemon never opens one that a guest names. journal/map-file-output.md has the alternatives.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/status/statusor.h>
+
+#include <deque>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace flockfork {
+
+// One system call that can put output at a path.
+struct FileOperation {
+  enum class Kind { kOpen, kCreateDirectory, kRenameOrLink };
+
+  Kind kind = Kind::kOpen;
+  std::filesystem::path path;  // Absolute. For kRenameOrLink, the new path.
+  uint64_t flags = 0;          // Those of open(2), or the mode of mkdir(2).
+};
+
+enum class FileDecision { kAllow, kRedirectToLog, kForbid };
+
+// Not thread-safe.
+class FileOutputPolicy {
+ public:
+  // The oldest temporary files beyond this count are treated as output files.
+  static constexpr size_t kMaxTemporaryNameCount = 65536;
+
+  // `encoded_rules` is the payload of guest_protocol::Operation::kForbidFileOutput.
+  static absl::StatusOr<FileOutputPolicy> Parse(absl::string_view encoded_rules);
+
+  FileDecision CheckOperation(const FileOperation& operation);
+
+  const std::string& GetAdvice() const { return advice_; }
+
+ private:
+  std::optional<std::filesystem::path> RemoveTemporaryDirectory(const std::string& path) const;
+  bool TrackTemporaryPath(const FileOperation& operation, const std::string& path);
+
+  std::vector<std::string> temporary_directories_;  // Each ends with '/'.
+  std::vector<std::string> log_patterns_;
+  std::string advice_;
+  // The entries of temporary directories that the clone has created as mkstemp and mkdtemp do.
+  absl::flat_hash_set<std::string> temporary_names_;
+  std::deque<std::string> temporary_names_by_age_;
+};
+
+}  // namespace flockfork

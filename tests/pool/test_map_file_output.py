@@ -1,0 +1,60 @@
+"""`flockfork map` and the files that a clone's processes write."""
+
+import sys
+
+import pytest
+from local_pool import get_guest_path
+from map_jobs import CLONE_COUNT, MapJob, generate_reads
+
+READS = generate_reads()[:1]
+
+
+def create_job(directory, statement):
+    """Returns a job whose clones read their slices and then run the Python `statement`."""
+    script = f"import os, sys\nopen(sys.argv[1]).read()\n{statement}"
+    command = ["env", "TMPDIR=temporary", sys.executable, "-c", script, "{}"]
+    (directory / "temporary").mkdir()
+    (directory / "write_file").symlink_to(get_guest_path("write_file"))
+    return MapJob(directory, command, READS)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.system('echo line > lost.txt')",
+        "os.system('./write_file lost.txt')",
+        "os.system('echo line | env -i tee absent/lost.txt')",
+        "os.system('echo line > temporary/lost.txt')",
+        "os.system('cp $(mktemp) temporary/lost.txt')",
+        "os.system('mv $(mktemp -d) temporary/lost.txt')",
+        "os.system('echo line > $(mktemp -d)/../../lost.txt')",
+        "os.system('echo line > /dev/shm/absent/lost.txt')",
+        "os.execv('./write_file', ['write_file', 'lost.txt'])",
+        # The shell writes after the clone has exited and closed its end of the pipe.
+        "pipe = os.popen('cat; echo line > lost.txt', 'w'); os._exit(0)",
+    ],
+)
+def test_file_of_any_process_of_a_clone_fails_job(shared_pool, tmp_path, statement):
+    job = create_job(tmp_path, statement)
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1
+    assert "lost.txt, where the clones' output would be lost" in result.stderr
+    job.assert_no_output_remains()
+    assert not list(tmp_path.rglob("lost.txt"))
+
+
+def test_child_processes_can_write_temporary_files_devices_and_logs(shared_pool, tmp_path):
+    script = """set -e
+        file=$(mktemp); echo b > $file; echo a >> $file
+        directory=$(mktemp -d); sort -o $directory/sorted $file; mv $directory/sorted $file
+        echo discarded > /dev/null
+        ./write_file child.log
+        tee /dev/stderr < $file"""
+    statement = "import multiprocessing; multiprocessing.Lock(); open('null', 'w')"
+    job = create_job(tmp_path, f"{statement}; assert os.system({script!r}) == 0")
+    (tmp_path / "null").symlink_to("/dev/null")
+    job.run_map(shared_pool, "--log-file=*.log")
+    assert job.read_output_lines() == ["a", "b"] * CLONE_COUNT
+    log_text = shared_pool.run_command("logs", job.read_report()["fork_id"], 2).stdout
+    assert "line of write_file" in log_text
+    assert not (tmp_path / "child.log").exists()
