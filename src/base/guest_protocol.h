@@ -14,6 +14,7 @@ inline constexpr uint32_t kVersion = 1;
 inline constexpr char kSocketPathVariable[] = "FLOCKFORK_SOCKET";
 inline constexpr char kDefaultSocketPath[] = "/run/flockfork/guest.sock";
 
+inline constexpr uint32_t kParentId = 0;
 inline constexpr uint32_t kMaxCloneCount = 256;
 inline constexpr uint32_t kMaxAttempts = 100;
 inline constexpr uint32_t kDefaultTimeoutMs = 5000;

@@ -7,11 +7,13 @@
 #include <span>
 #include <string>
 
+#include "base/guest_protocol.h"
 #include "proto/records.pb.h"
 
 namespace flockfork {
 
-inline constexpr uint32_t kParentId = 0;
+using guest_protocol::kParentId;
+
 inline constexpr char kKilledReason[] = "killed";
 
 inline bool IsFinal(const proto::MemberRecord& member) {

@@ -48,7 +48,7 @@ int CheckHandle(const char* function_name, const ff_cluster* cluster, Role role)
     return SetLastError(-EPERM, "%s: the handle of fork %s was inherited from another process",
                         function_name, cluster->grant.fork_id);
   }
-  const bool is_parent = cluster->grant.member_id == 0;
+  const bool is_parent = cluster->grant.member_id == guest_protocol::kParentId;
   if (role == Role::kAny || is_parent == (role == Role::kParent)) return 0;
   return SetLastError(-EPERM, "%s: only %s can make this call", function_name,
                       is_parent ? "a clone" : "the parent");

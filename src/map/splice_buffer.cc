@@ -13,22 +13,19 @@ std::unique_ptr<SpliceBuffer> SpliceBuffer::Create() {
   const absl::StatusOr<std::string> mode =
       ReadTextFile("/sys/kernel/mm/transparent_hugepage/enabled");
   if (!mode.ok() || absl::StrContains(*mode, "[never]")) return nullptr;
-  std::unique_ptr<SpliceBuffer> buffer(new SpliceBuffer());
-  if (madvise(buffer->page_.get(), kCapacityBytes, MADV_HUGEPAGE) != 0) return nullptr;
-  return buffer;
+  absl::StatusOr<AnonymousMapping> page = AnonymousMapping::Create(kCapacityBytes, PageSize::kHuge);
+  return page.ok() ? std::unique_ptr<SpliceBuffer>(new SpliceBuffer(*std::move(page))) : nullptr;
 }
-
-SpliceBuffer::~SpliceBuffer() { ReplacePage(); }
 
 std::span<std::byte> SpliceBuffer::Allocate(size_t size_bytes) {
   if (used_bytes_ + size_bytes > kCapacityBytes) ReplacePage();
-  return std::span(page_->bytes)
-      .subspan(std::exchange(used_bytes_, used_bytes_ + size_bytes), size_bytes);
+  return page_.GetBytes().subspan(std::exchange(used_bytes_, used_bytes_ + size_bytes), size_bytes);
 }
 
 bool SpliceBuffer::Contains(std::span<const std::byte> bytes) const {
-  return std::less_equal()(page_->bytes.cbegin(), bytes.data()) &&
-         std::less()(bytes.data(), page_->bytes.cend());
+  const std::byte* start = page_.GetBytes().data();
+  return std::less_equal()(start, bytes.data()) &&
+         std::less()(bytes.data(), start + kCapacityBytes);
 }
 
 absl::Status SpliceBuffer::SpliceFully(int pipe_fd, std::span<const std::byte> bytes) {
@@ -43,7 +40,7 @@ absl::Status SpliceBuffer::SpliceFully(int pipe_fd, std::span<const std::byte> b
 
 // The pipe keeps the old page, and the next access faults in a new one.
 void SpliceBuffer::ReplacePage() {
-  FF_CHECK(madvise(page_.get(), kCapacityBytes, MADV_DONTNEED) == 0);
+  FF_CHECK(madvise(page_.GetBytes().data(), kCapacityBytes, MADV_DONTNEED) == 0);
   used_bytes_ = 0;
 }
 

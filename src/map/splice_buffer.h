@@ -1,9 +1,9 @@
 #pragma once
 
-#include <array>
 #include <memory>
 #include <span>
 
+#include "base/anonymous_mapping.h"
 #include "base/page.h"
 #include "base/status.h"
 
@@ -19,7 +19,6 @@ class SpliceBuffer {
   // Returns null if the kernel has no transparent huge pages. Faulting in small ones costs more
   // than the copy.
   static std::unique_ptr<SpliceBuffer> Create();
-  ~SpliceBuffer();
 
   // Returns `size_bytes` of unused memory, at most kCapacityBytes. Invalidates earlier results.
   std::span<std::byte> Allocate(size_t size_bytes);
@@ -30,14 +29,10 @@ class SpliceBuffer {
   static absl::Status SpliceFully(int pipe_fd, std::span<const std::byte> bytes);
 
  private:
-  struct alignas(kCapacityBytes) HugePage {
-    std::array<std::byte, kCapacityBytes> bytes;
-  };
-
-  SpliceBuffer() = default;
+  explicit SpliceBuffer(AnonymousMapping page) : page_(std::move(page)) {}
   void ReplacePage();
 
-  std::unique_ptr<HugePage> page_ = std::make_unique_for_overwrite<HugePage>();
+  const AnonymousMapping page_;
   size_t used_bytes_ = 0;
 };
 

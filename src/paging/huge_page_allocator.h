@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "paging/anonymous_mapping.h"
+#include "base/anonymous_mapping.h"
 
 namespace flockfork {
 

@@ -7,9 +7,9 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/anonymous_mapping.h"
 #include "base/sparse_array.h"
 #include "base/unique_fd.h"
-#include "paging/anonymous_mapping.h"
 #include "paging/image_index.h"
 #include "paging/page_runs.h"
 #include "paging/pager_context.h"

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/guest_protocol.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "map/input_decoder.h"
@@ -10,9 +11,9 @@
 namespace flockfork {
 namespace {
 
+using guest_protocol::kParentId;
 using map_protocol::Reply;
 
-constexpr uint32_t kParentId = 0;
 constexpr size_t kMaxReplyBytes = sizeof(Reply) + std::max(kRawBlockBytes, sizeof(Slice));
 constexpr int kReplyTimeoutMs = 10'000;
 constexpr Duration kRetryInterval = 200ms;

@@ -1,4 +1,4 @@
-#include "paging/anonymous_mapping.h"
+#include "base/anonymous_mapping.h"
 
 #include <sys/mman.h>
 
