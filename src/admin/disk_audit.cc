@@ -131,8 +131,7 @@ absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica) {
 absl::Status DiskAudit::QuarantineFile(const std::string& fork_id, const std::string& file_name) {
   spdlog::warn(
       "fork_id={} quarantining {}, which the ledger does not account for. If etcd was restored "
-      "from "
-      "a backup, this can be a confirmed result",
+      "from a backup, this can be a confirmed result",
       fork_id, file_name);
   GetMetrics().quarantined_files.Increment();
   return directory_.QuarantineFile(fork_id, file_name);

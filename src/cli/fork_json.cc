@@ -118,6 +118,7 @@ Json DescribeFork(const proto::ForkDetails& fork) {
           {"image_bytes", record.image_bytes()},
           {"memory_servers", GetServerNames(record, /*is_complete=*/true)},
           {"filling_standbys", GetServerNames(record, /*is_complete=*/false)},
+          {"repeated_restore_hosts", record.repeated_restore_host_names()},
           {"members", clones}};
 }
 

@@ -1,6 +1,6 @@
 # The parts without I/O, which tests and fuzzers link without gRPC.
 flockfork_add_library(cluster_rules
-  SOURCES admission.cc file_output_policy.cc guest_error.cc mailbox.cc member_rules.cc placement.cc
+  SOURCES admission.cc candidate_queue.cc file_output_policy.cc guest_error.cc mailbox.cc member_rules.cc placement.cc
   LIBRARIES absl::cord ff_base ff_platform ff_records_proto)
 
 flockfork_add_library(cluster
@@ -13,6 +13,6 @@ flockfork_add_library(cluster
             ff_restore ff_results ff_rpc ff_store)
 
 flockfork_add_test(cluster
-  SOURCES admission_test.cc mailbox_test.cc member_rules_test.cc placement_test.cc
+  SOURCES admission_test.cc candidate_queue_test.cc mailbox_test.cc member_rules_test.cc placement_test.cc
           state_change_test.cc
   LIBRARIES ff_cluster)

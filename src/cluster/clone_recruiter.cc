@@ -26,12 +26,22 @@ constexpr Duration kMaxRetryDelay = 400ms;
 CloneRecruiter::CloneRecruiter(const ClusterContext& context, RecruitmentRequest request)
     : context_(context),
       request_(std::move(request)),
+      candidates_(GenerateRandom<uint32_t>()),
       client_(context.channels, request_.fork_id, request_.epoch) {}
 
 CloneRecruiter::~CloneRecruiter() { CancelReservations(); }
 
 absl::Status CloneRecruiter::ListCandidates() {
-  return has_candidate_list_ ? absl::OkStatus() : RefillCandidates();
+  return last_refill_time_ ? absl::OkStatus() : RefillCandidates();
+}
+
+std::vector<proto::HostReference> CloneRecruiter::GetPreferredHosts() const {
+  std::vector<proto::HostReference> hosts;
+  for (const Candidate& candidate : candidates_.GetCandidates()) {
+    if (hosts.size() + reservations_.size() >= request_.clone_count) break;
+    hosts.push_back(candidate.host);
+  }
+  return hosts;
 }
 
 absl::Status CloneRecruiter::ReserveHosts() { return AdvanceTo(Stage::kReserved); }
@@ -61,6 +71,11 @@ void CloneRecruiter::KeepReservation(const proto::HostReference& host) {
   });
 }
 
+bool CloneRecruiter::IsRestoreRepeated(const proto::HostReference& host) const {
+  const auto entry = restore_counts_.find(host.name());
+  return entry != restore_counts_.end() && entry->second > 1;
+}
+
 absl::Status CloneRecruiter::AdvanceTo(Stage goal) {
   FF_RETURN_IF_ERROR(ListCandidates());
   // Near the deadline, fewer clones are better than a commit that has no time left.
@@ -71,7 +86,7 @@ absl::Status CloneRecruiter::AdvanceTo(Stage goal) {
     if (progress.arrived_count >= request_.clone_count) return absl::OkStatus();
     while (progress.arrived_count + progress.pending_count - progress.slow_count <
                request_.clone_count &&
-           !candidates_.empty()) {
+           !candidates_.GetCandidates().empty()) {
       StartReservation();
       ++progress.pending_count;
     }
@@ -84,13 +99,14 @@ absl::Status CloneRecruiter::AdvanceTo(Stage goal) {
       return absl::OkStatus();
     }
     if (is_expired) return DescribeShortage(progress.arrived_count);
-    if (progress.arrived_count + progress.pending_count < request_.min_clone_count &&
-        is_only_slow_pending) {
+    const bool is_stalled = progress.pending_count == progress.slow_count + progress.idle_count;
+    if (is_stalled && progress.arrived_count + progress.pending_count < request_.min_clone_count) {
       best_available_count_ = std::max(best_available_count_, progress.arrived_count);
       FF_RETURN_IF_ERROR(RetryAfterShortage());
       continue;
     }
-    if (candidates_.empty()) ReconnectSlowHosts();  // Otherwise a spare has been asked.
+    // With a candidate left, a spare has been asked for each slow host.
+    if (candidates_.GetCandidates().empty() && progress.slow_count > 0) ReplaceSlowHosts();
     if (goal == Stage::kRestored) StartRestores();
     client_.Poll(std::min(request_.deadline, Clock::now() + kPollInterval));
   }
@@ -106,7 +122,11 @@ CloneRecruiter::Progress CloneRecruiter::MeasureProgress(Stage goal) const {
       continue;
     }
     ++progress.pending_count;
-    if (reservation.stage != Stage::kReserved && IsSlow(reservation, now)) ++progress.slow_count;
+    if (reservation.stage == Stage::kReserved) {
+      ++progress.idle_count;
+    } else if (IsSlow(reservation, now)) {
+      ++progress.slow_count;
+    }
   }
   return progress;
 }
@@ -129,16 +149,18 @@ bool CloneRecruiter::IsSlow(const Reservation& reservation, TimePoint now) const
 absl::Status CloneRecruiter::RefillCandidates() {
   FF_ASSIGN_OR_RETURN(Placement placement,
                       PlaceOnLiveHosts(context_, request_.placement, request_.deadline));
-  has_candidate_list_ = true;
-  candidates_.assign(placement.candidates.begin(), placement.candidates.end());
+  last_refill_time_ = Clock::now();
+  const size_t usable_count = placement.candidates.size();
+  std::erase_if(placement.candidates, [this](const Candidate& candidate) {
+    return std::ranges::any_of(reservations_, [&](const Reservation& reservation) {
+      return reservation.candidate.host.name() == candidate.host.name();
+    });
+  });
+  candidates_.Assign(std::move(placement.candidates));
   refusals_.merge(placement.refusals);
-  if (candidates_.size() >= request_.min_clone_count) {
+  if (usable_count >= request_.min_clone_count) {
     // Otherwise this thread would perform the TLS handshakes one after the other.
-    std::vector<proto::HostReference> first_hosts;
-    for (const Candidate& candidate : candidates_) {
-      if (first_hosts.size() < request_.clone_count) first_hosts.push_back(candidate.host);
-    }
-    context_.channels.StartConnecting(first_hosts);
+    context_.channels.StartConnecting(GetPreferredHosts());
     return absl::OkStatus();
   }
   if (Clock::now() - kRegistrationPeriod < context_.registry.GetLastExpiryTime()) {
@@ -147,7 +169,13 @@ absl::Status CloneRecruiter::RefillCandidates() {
   return absl::ResourceExhaustedError(absl::StrFormat(
       "min_clone_count=%d needs that many usable hosts besides the parent's, and the pool has "
       "%d%s; start more hosts or request fewer clones",
-      request_.min_clone_count, candidates_.size(), SummarizeRefusals(refusals_)));
+      request_.min_clone_count, usable_count, SummarizeRefusals(refusals_)));
+}
+
+// A slow host may never answer, while others have since joined the pool or regained capacity.
+void CloneRecruiter::ReplaceSlowHosts() {
+  ReconnectSlowHosts();
+  if (Clock::now() - kMaxRetryDelay >= last_refill_time_) RefillCandidates().IgnoreError();
 }
 
 absl::Status CloneRecruiter::RetryAfterShortage() {
@@ -185,10 +213,9 @@ absl::Status CloneRecruiter::DescribeShortage(size_t available_count) const {
 
 void CloneRecruiter::StartReservation() {
   const auto reservation =
-      reservations_.insert(reservations_.end(), {.candidate = std::move(candidates_.front()),
+      reservations_.insert(reservations_.end(), {.candidate = candidates_.TakeNext(),
                                                  .id = GenerateRandom<uint64_t>(),
                                                  .call_start_time = Clock::now()});
-  candidates_.pop_front();
   SendReservation(reservation);
 }
 
@@ -211,9 +238,10 @@ void CloneRecruiter::SendReservation(ReservationIterator reservation) {
   request.set_reservation_id(reservation->id);
   request.set_memory_bytes(request_.memory_bytes);
   // A host may decline only if another can take its place.
-  const bool has_spare = reservations_.size() + candidates_.size() > request_.clone_count;
-  request.set_expected_clone_count(
-      has_spare && !candidates_.empty() ? reservation->candidate.clone_count : UINT32_MAX);
+  const size_t candidate_count = candidates_.GetCandidates().size();
+  const bool has_spare =
+      candidate_count > 0 && reservations_.size() + candidate_count > request_.clone_count;
+  request.set_expected_clone_count(has_spare ? reservation->candidate.clone_count : UINT32_MAX);
   request.set_lifetime_ms(
       ToMicroseconds(request_.deadline - Clock::now() + kReservationGracePeriod) / 1000);
   reservation->call_id = client_.StartCall(
@@ -223,12 +251,8 @@ void CloneRecruiter::SendReservation(ReservationIterator reservation) {
           FinishCall(reservation, status, Stage::kReserved);
           return;
         }
-        Candidate candidate = std::move(reservation->candidate);
+        candidates_.NoteDecline(std::move(reservation->candidate), reply.clone_count());
         reservations_.erase(reservation);
-        candidate.clone_count = reply.clone_count();
-        const auto position =
-            std::ranges::upper_bound(candidates_, candidate, &Candidate::IsPreferredTo);
-        candidates_.insert(position, std::move(candidate));
       });
 }
 
@@ -264,6 +288,7 @@ void CloneRecruiter::StartRestores() {
 
   image_->generation->UpdateGroup(ToPeerGroup(group));
   for (const ReservationIterator& reservation : selected) {
+    ++restore_counts_[reservation->candidate.host.name()];
     restore_request_.set_reservation_id(reservation->id);
     client_.StartCall(reservation->candidate.host, &Stub::AsyncRestoreClone, restore_request_,
                       request_.deadline + 1s,

@@ -1,12 +1,14 @@
 // Brings clones to the point where they wait for an ID, for a new fork and for restarts.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <list>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "cluster/candidate_queue.h"
 #include "cluster/cluster_context.h"
 #include "cluster/control_client.h"
 #include "cluster/fork_image.h"
@@ -37,6 +39,8 @@ class CloneRecruiter {
 
   // Ranks the hosts and starts connecting to them. The steps below include it if necessary.
   absl::Status ListCandidates();
+  // The hosts that will be asked first. Call after ListCandidates.
+  std::vector<proto::HostReference> GetPreferredHosts() const;
 
   // Optional first step, which needs no descriptor and so can overlap the capture. Both steps fail
   // with ResourceExhausted and the hosts' reasons, or with DeadlineExceeded.
@@ -50,6 +54,9 @@ class CloneRecruiter {
 
   // Exempts the reservation on `host` from cancellation, because the store may assign it a clone.
   void KeepReservation(const proto::HostReference& host);
+
+  // True if `host` has also restored a clone of an earlier round, which was returned.
+  bool IsRestoreRepeated(const proto::HostReference& host) const;
 
  private:
   enum class Stage { kReserving, kReserved, kRestoring, kRestored };
@@ -68,12 +75,14 @@ class CloneRecruiter {
     size_t arrived_count = 0;
     size_t pending_count = 0;
     size_t slow_count = 0;  // Among the pending ones.
+    size_t idle_count = 0;  // Among the pending ones: reserved, with no call in progress.
   };
 
   absl::Status AdvanceTo(Stage goal);
   Progress MeasureProgress(Stage goal) const;
   bool IsSlow(const Reservation& reservation, TimePoint now) const;
   absl::Status RefillCandidates();
+  void ReplaceSlowHosts();
   absl::Status RetryAfterShortage();
   absl::Status DescribeShortage(size_t available_count) const;
 
@@ -88,8 +97,8 @@ class CloneRecruiter {
   const SessionPriorityBoost priority_boost_{kCoordinatorNiceValue};
   const ClusterContext& context_;
   const RecruitmentRequest request_;
-  std::deque<Candidate> candidates_;  // Not yet asked, in order of preference.
-  bool has_candidate_list_ = false;
+  CandidateQueue candidates_;  // Not yet asked.
+  std::optional<TimePoint> last_refill_time_;
   HostRefusals refusals_;
   size_t best_available_count_ = 0;
   Duration retry_delay_ = 20ms;
@@ -98,6 +107,7 @@ class CloneRecruiter {
   std::vector<Duration> reserve_durations_;
   std::vector<Duration> restore_durations_;
   TimePoint last_answer_time_;
+  std::map<std::string, int> restore_counts_;  // By host name.
 
   const ForkImage* image_ = nullptr;
   proto::RestoreCloneRequest restore_request_;

@@ -87,11 +87,19 @@ absl::Status ForkLaunch::PrepareClones(int connection_fd,
   memory_bytes_ = summary->memory_bytes;
   affinity_key_ = ComputeAffinityKey(guest_.uid, *summary);
 
-  auto creation = std::async(std::launch::async, [this, record = record_] {
-    return WriteRecord(record, /*expected_revision=*/0, deadline_);
-  });
   absl::Status status =
-      ReserveHosts([this, is_abandoned] { return has_capture_failed_ || is_abandoned(); });
+      ListCandidates([this, is_abandoned] { return has_capture_failed_ || is_abandoned(); });
+  NoteStep("placed");
+  proto::ForkRecord initial_record = record_;
+  if (status.ok()) {
+    for (const auto& host : recruiter_->GetPreferredHosts()) {
+      initial_record.add_preferred_host_names(host.name());
+    }
+  }
+  auto creation = std::async(std::launch::async, [&] {
+    return WriteRecord(initial_record, /*expected_revision=*/0, deadline_);
+  });
+  if (status.ok()) status = recruiter_->ReserveHosts();
   NoteStep("reserved");
   absl::StatusOr<std::unique_ptr<Snapshot>> snapshot = capture.get();
   const absl::StatusOr<int64_t> revision = creation.get();
@@ -113,6 +121,9 @@ absl::Status ForkLaunch::PrepareClones(int connection_fd,
                       recruiter_->RestoreClones(*image_, group, record_revision_));
   NoteStep("restored");
   *record_.mutable_clone_hosts() = {hosts.begin(), hosts.end()};
+  for (const proto::HostReference& host : hosts) {
+    if (recruiter_->IsRestoreRepeated(host)) record_.add_repeated_restore_host_names(host.name());
+  }
   return absl::OkStatus();
 }
 
@@ -134,7 +145,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   return snapshot;
 }
 
-absl::Status ForkLaunch::ReserveHosts(const std::function<bool()>& is_cancelled) {
+absl::Status ForkLaunch::ListCandidates(const std::function<bool()>& is_cancelled) {
   FF_ASSIGN_OR_RETURN(proto::Platform platform, GetGuestPlatform(guest_.pid));
   recruiter_.emplace(
       context_, RecruitmentRequest{.fork_id = GetForkId(),
@@ -147,9 +158,7 @@ absl::Status ForkLaunch::ReserveHosts(const std::function<bool()>& is_cancelled)
                                                  .excluded_hosts = {context_.this_host.name()}},
                                    .deadline = deadline_,
                                    .is_cancelled = is_cancelled});
-  FF_RETURN_IF_ERROR(recruiter_->ListCandidates());
-  NoteStep("placed");
-  return recruiter_->ReserveHosts();
+  return recruiter_->ListCandidates();
 }
 
 absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,

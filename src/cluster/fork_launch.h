@@ -37,7 +37,7 @@ class ForkLaunch {
 
  private:
   absl::StatusOr<std::unique_ptr<Snapshot>> CaptureGuest(int connection_fd);
-  absl::Status ReserveHosts(const std::function<bool()>& is_cancelled);
+  absl::Status ListCandidates(const std::function<bool()>& is_cancelled);
   absl::Status OpenImage(std::unique_ptr<Snapshot> snapshot, const proto::PageGroup& group);
   absl::Status PrepareClones(int connection_fd, const std::function<bool()>& is_abandoned);
   absl::StatusOr<int64_t> WriteRecord(const proto::ForkRecord& record, int64_t expected_revision,

@@ -42,6 +42,7 @@ proto::ForkSummary SummarizeFork(const ForkState& state) {
 
 proto::ActiveFork DescribeActiveFork(const ForkRecord& record) {
   proto::ActiveFork fork;
+  *fork.mutable_clone_host_names() = record.preferred_host_names();
   for (const auto& host : record.clone_hosts()) fork.add_clone_host_names(host.name());
   return fork;
 }

@@ -94,7 +94,7 @@ class ForkStore {
   absl::Status MarkResultsCollected(const std::string& fork_id, const std::set<uint32_t>& clone_ids,
                                     TimePoint deadline);
 
-  // For each host name, the clones that unfinished forks started there. One small read.
+  // For each host name, the clones that unfinished forks start or started there. One small read.
   absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> CountClonesPerHost(TimePoint deadline);
 
   // Calls `on_change` with the current state and then after each batch of changes, with a revision

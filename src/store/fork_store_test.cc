@@ -173,6 +173,16 @@ TEST_F(ForkStoreTest, WatchReportsCreationChangeAndRemoval) {
   EXPECT_EQ(entries[0].key(), "/flockfork/tombstones/f");
 }
 
+TEST_F(ForkStoreTest, CountsThePreferredHostsOfAForkThatIsPreparing) {
+  ForkRecord record = MakeTestRecord("f", 0);
+  record.set_phase(ForkRecord::PREPARING);
+  record.add_preferred_host_names("host7");
+  CreateFork(record);
+  ASSERT_TRUE(WaitUntil([&] { return !GetValue(store_.CountClonesPerHost(deadline_)).empty(); }));
+  EXPECT_THAT(GetValue(store_.CountClonesPerHost(deadline_)),
+              testing::UnorderedElementsAre(testing::Pair("host7", 1)));
+}
+
 TEST_F(ForkStoreTest, UpdateOfAKnownMemberLosesNoLaterWrite) {
   CreateFork(MakeTestRecord("f", 1));
   const ForkState known = ReadFork();

@@ -106,6 +106,27 @@ def test_competing_coordinators_all_get_their_turn(create_pool):
     wait_until(lambda: all(host["clone_count"] == 0 for host in pool.read_json("hosts")))
 
 
+def test_concurrent_forks_share_no_host_and_a_repeated_fork_returns_to_its_hosts(create_pool):
+    pool = create_pool(10)
+
+    def list_hosts(fork):
+        return {member["host"] for member in fork.inspect_fork()["members"]}
+
+    def end_fork(fork):
+        assert fork.call_parent("kill 0") == (0, "")
+        wait_until(lambda: fork.inspect_fork()["phase"] == "finished")
+
+    first = ScriptedFork(pool, 2)
+    end_fork(first)
+    with ThreadPoolExecutor() as executor:
+        forks = list(executor.map(lambda _: ScriptedFork(pool, 2), range(2)))
+    assert not list_hosts(forks[0]) & list_hosts(forks[1])
+    for fork in forks:
+        end_fork(fork)
+    wait_until(lambda: all(host["clone_count"] == 0 for host in pool.read_json("hosts")))
+    assert list_hosts(ScriptedFork(pool, 2)) == list_hosts(first)
+
+
 def test_host_short_of_memory_is_refused(create_pool):
     pool = create_pool(2, settings={"memory_limit_mib": 64})
     fork = ScriptedFork(pool, 1, timeout_ms=3000, image_mib=128)
