@@ -143,7 +143,7 @@ ssize_t ff_read_result(ff_cluster* cluster, uint32_t clone_id, uint64_t offset, 
 /* The exceptions of ff_forbid_file_output. Each array ends with NULL, and each field can be NULL.
  */
 typedef struct ff_file_rules {
-  /* Absolute paths, in which what is created as by mkstemp(3) or mkdtemp(3) can be written. */
+  /* Canonical paths, in which what is created as by mkstemp(3) or mkdtemp(3) can be written. */
   const char* const* temporary_directories;
   /* fnmatch(3) patterns for base names. What is written to such a file goes to the clone's log. */
   const char* const* log_patterns;

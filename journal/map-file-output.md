@@ -3,7 +3,7 @@
 `map` collects only standard output. The shim refused other files by interposing `open`, `rename`
 and `link`, but only in the clone and its `fork(2)` children: after an `exec`, the shim started
 afresh and did not know that it ran in a clone. So `os.system("tool > out.txt")` left a file on each
-clone's host, and the job exited with status 0. Ten such commands are now tests.
+clone's host, and the job exited with status 0.
 
 | Option | Verdict |
 |---|---|
@@ -22,3 +22,10 @@ reopen the file that `mktemp` made, and fill a directory from `mktemp -d`. Allow
 would lose `/tmp/out.sam`. So the daemon remembers the entries that were created as `mkstemp` does
 (`O_RDWR | O_EXCL`) or as `mkdtemp` does (mode 0700). `O_EXCL` alone is not enough, because `cp`
 creates its destination with it.
+
+## Links
+
+The first version compared paths as text, so that the daemon touched nothing that a guest names. The
+promise checker then wrote through a link in a `mktemp -d` directory, through `/proc/self/cwd` and
+through `/dev/fd/3`, and all three were lost. The daemon now resolves each path in the clone's
+namespaces, with its user ID.

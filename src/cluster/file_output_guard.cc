@@ -12,6 +12,7 @@
 #include "base/pidfd.h"
 #include "base/procfs.h"
 #include "cluster/guest_error.h"
+#include "cluster/guest_path.h"
 
 namespace flockfork {
 namespace {
@@ -49,6 +50,8 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
   const auto decode = [tid](Kind kind, uint64_t directory_fd, uint64_t path_address,
                             uint64_t flags = 0) -> absl::StatusOr<FileOperation> {
     FF_ASSIGN_OR_RETURN(auto path, ReadPath(tid, static_cast<int>(directory_fd), path_address));
+    FF_ASSIGN_OR_RETURN(path,
+                        ResolveGuestPath(tid, path, /*follows_last_link=*/kind == Kind::kOpen));
     return FileOperation{kind, std::move(path), static_cast<uint32_t>(flags)};
   };
   switch (call.arch == AUDIT_ARCH_X86_64 ? call.nr : -1) {
@@ -139,8 +142,7 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
       break;
   }
   return absl::FailedPreconditionError(
-      absl::StrCat(ReadProcessName(tid), " writes to ",
-                   absl::CHexEscape(operation->path.lexically_normal().string()),
+      absl::StrCat(ReadProcessName(tid), " writes to ", absl::CHexEscape(operation->path.string()),
                    ", where the clones' output would be lost; ", policy_.GetAdvice()));
 }
 

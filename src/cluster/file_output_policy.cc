@@ -75,7 +75,7 @@ FileDecision FileOutputPolicy::CheckOperation(const FileOperation& operation) {
       ((operation.flags & O_ACCMODE) == O_RDONLY || (operation.flags & O_TMPFILE) == O_TMPFILE)) {
     return FileDecision::kAllow;
   }
-  const std::filesystem::path path = operation.path.lexically_normal();
+  const std::filesystem::path& path = operation.path;
   if (TrackTemporaryPath(operation, path) || operation.kind == Kind::kCreateDirectory ||
       std::ranges::any_of(kNonOutputPatterns,
                           [&](const char* pattern) { return MatchesPattern(pattern, path); })) {

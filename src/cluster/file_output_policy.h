@@ -1,5 +1,5 @@
-// Decides which files a clone may write after ff_forbid_file_output. Paths are compared as text, so
-// the daemon never opens one that a guest names. journal/map-file-output.md has the alternatives.
+// Decides which files a clone may write after ff_forbid_file_output. Does no I/O.
+// journal/map-file-output.md has the alternatives.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -18,7 +18,7 @@ struct FileOperation {
   enum class Kind { kOpen, kCreateDirectory, kRenameOrLink };
 
   Kind kind = Kind::kOpen;
-  std::filesystem::path path;  // Absolute. For kRenameOrLink, the new path.
+  std::filesystem::path path;  // Canonical. For kRenameOrLink, the new path.
   uint64_t flags = 0;          // Those of open(2), or the mode of mkdir(2).
 };
 

@@ -29,6 +29,10 @@ def create_job(directory, statement):
         "os.system('mv $(mktemp -d) temporary/lost.txt')",
         "os.system('echo line > $(mktemp -d)/../../lost.txt')",
         "os.system('echo line > /dev/shm/absent/lost.txt')",
+        "os.system('d=$(mktemp -d); ln -s $PWD $d/link; echo line > $d/link/lost.txt')",
+        "os.system('d=$(mktemp -d); ln -s ../../lost.txt $d/link; echo line > $d/link')",
+        "os.system('echo line > /proc/self/cwd/lost.txt')",
+        "os.system('exec 3< .; echo line > /dev/fd/3/lost.txt')",
         "os.execv('./write_file', ['write_file', 'lost.txt'])",
         # The shell writes after the clone has exited and closed its end of the pipe.
         "pipe = os.popen('cat; echo line > lost.txt', 'w'); os._exit(0)",
@@ -48,6 +52,7 @@ def test_child_processes_can_write_temporary_files_devices_and_logs(shared_pool,
         file=$(mktemp); echo b > $file; echo a >> $file
         directory=$(mktemp -d); sort -o $directory/sorted $file; mv $directory/sorted $file
         echo discarded > /dev/null
+        unlinked=$(mktemp); exec 3< $unlinked; rm $unlinked; echo discarded > /dev/fd/3
         ./write_file child.log
         tee /dev/stderr < $file"""
     statement = "import multiprocessing; multiprocessing.Lock(); open('null', 'w')"

@@ -43,7 +43,6 @@ absl::StatusOr<Pipe> CreateFullPipe() {
   return pipe;
 }
 
-// A relative path or a descriptor resolves to the canonical name, so both spellings are listed.
 std::vector<std::string> ListTemporaryDirectories() {
   std::error_code error;
   std::vector<std::string> directories;
@@ -51,7 +50,6 @@ std::vector<std::string> ListTemporaryDirectories() {
        {std::filesystem::temp_directory_path(error), {"/tmp"}, {"/var/tmp"}, {"/dev/shm"}}) {
     const std::filesystem::path canonical_path = std::filesystem::canonical(path, error);
     if (!error) directories.push_back(canonical_path);
-    if (path.is_absolute()) directories.push_back(path);
   }
   return directories;
 }
@@ -99,13 +97,6 @@ absl::Status ForbidFileOutput(const ProgramProfile& profile, ff_cluster* cluster
                             .advice = advice.c_str()};
   if (ff_forbid_file_output(cluster, &rules) == 0) return absl::OkStatus();
   return absl::UnknownError(ff_get_last_error());
-}
-
-UniqueFd OpenLinkedDevice(int directory_fd, const char* path, int flags) {
-  const UniqueFd target(openat(directory_fd, path, O_PATH | O_CLOEXEC));
-  struct stat status {};
-  if (fstat(target.Get(), &status) != 0 || !S_ISCHR(status.st_mode)) return {};
-  return UniqueFd(open(GetDescriptorTarget(target.Get()).c_str(), flags | O_CLOEXEC, /*mode=*/0));
 }
 
 bool IsStdoutPath(std::string_view path) {

@@ -23,10 +23,6 @@ absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProgramProfile& profile,
 // file that is neither temporary nor a log.
 absl::Status ForbidFileOutput(const ProgramProfile& profile, ff_cluster* cluster);
 
-// Opens `path` if it is a symbolic link to a device, which the daemon would take for a file.
-// Otherwise returns an invalid descriptor.
-UniqueFd OpenLinkedDevice(int directory_fd, const char* path, int flags);
-
 // Returns whether `path` is one of the names of standard output.
 bool IsStdoutPath(std::string_view path);
 

@@ -103,9 +103,8 @@ absl::StatusOr<UniqueFd> Shim::OpenReplacement(int directory_fd, const char* pat
   }
   // A new open would have its own offset, and with O_TRUNC would erase earlier output.
   if (IsStdoutPath(path)) return DuplicateDescriptor(STDOUT_FILENO);
-  if (feeder_ == nullptr) return UniqueFd();
-  if (std::string_view(path) == "/dev/stderr") return DuplicateDescriptor(STDERR_FILENO);
-  return OpenLinkedDevice(directory_fd, path, flags);
+  const bool is_clone_log = feeder_ != nullptr && std::string_view(path) == "/dev/stderr";
+  return is_clone_log ? DuplicateDescriptor(STDERR_FILENO) : UniqueFd();
 }
 
 absl::StatusOr<UniqueFd> Shim::OpenInput(uint32_t input_index) {
