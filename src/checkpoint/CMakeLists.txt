@@ -19,8 +19,8 @@ flockfork_add_library(checkpoint
   LIBRARIES ff_platform)
 
 flockfork_add_test(checkpoint
-  SOURCES blocking_worker_test.cc page_map_test.cc platform_test.cc range_set_test.cc
-          snapshot_test.cc source_file_test.cc
+  SOURCES blocking_worker_test.cc memory_layout_test.cc page_map_test.cc platform_test.cc
+          range_set_test.cc snapshot_test.cc source_file_test.cc
   LIBRARIES ff_checkpoint)
 if(FLOCKFORK_BUILD_TESTS)
   # A sanitizer's shadow memory would exceed the limits of a forkable process.

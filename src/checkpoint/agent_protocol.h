@@ -9,7 +9,7 @@
 
 namespace flockfork::agent_protocol {
 
-inline constexpr uint32_t kVersion = 2;
+inline constexpr uint32_t kVersion = 3;
 inline constexpr int kSignalCount = 64;
 inline constexpr int kIntervalTimerCount = 3;
 
@@ -71,6 +71,10 @@ struct ProcessReport {
   uint64_t brk = 0;
   int32_t dumpable = 0;
   int32_t is_child_subreaper = 0;
+  // These two are negative if the kernel lacks the feature.
+  int64_t mdwe_flags = 0;
+  int64_t thp_disable_flags = 0;
+  uint64_t xsave_permissions = 0;
 };
 
 // The byte that a clone sends once it executes inside the agent.

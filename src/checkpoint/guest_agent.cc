@@ -1,5 +1,6 @@
 #include "checkpoint/guest_agent.h"
 
+#include <asm/prctl.h>
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
@@ -27,6 +28,7 @@ using agent_protocol::Command;
 using agent_protocol::Opcode;
 
 constexpr size_t kSnapshotStackBytes = size_t{64} << 10;
+constexpr int kPrctlGetMdwe = 66;  // PR_GET_MDWE, from Linux 6.3 on.
 
 // A failure is ignored. A daemon that has given up has queued kFinish and its reply before it
 // closed the connection, and the agent must still consume the first so that its caller can read the
@@ -174,6 +176,9 @@ agent_protocol::ProcessReport ReportState() {
   report.brk = InvokeSyscall(SYS_brk, 0);
   report.dumpable = prctl(PR_GET_DUMPABLE);
   prctl(PR_GET_CHILD_SUBREAPER, &report.is_child_subreaper);
+  report.mdwe_flags = InvokeSyscall(SYS_prctl, kPrctlGetMdwe);
+  report.thp_disable_flags = InvokeSyscall(SYS_prctl, PR_GET_THP_DISABLE);
+  InvokeSyscall(SYS_arch_prctl, ARCH_GET_XCOMP_PERM, &report.xsave_permissions);
   return report;
 }
 

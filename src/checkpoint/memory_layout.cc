@@ -20,10 +20,16 @@ constexpr uint64_t kMinHoleBytes = uint64_t{1} << 30;
 constexpr std::pair<const char*, int> kAdviceByFlag[] = {
     {"dc", MADV_DONTFORK}, {"dd", MADV_DONTDUMP}, {"nh", MADV_NOHUGEPAGE}, {"wf", MADV_WIPEONFORK}};
 
+// The kernel backs MAP_ANONYMOUS | MAP_HUGETLB with a file, but a discard there gives zeros.
+bool HasFileContents(const GuestMapping& mapping) {
+  return mapping.file != nullptr &&
+         (mapping.is_shared || mapping.name != "/anon_hugepage (deleted)");
+}
+
 // Whether a clone gets private memory in place of a file for `mapping`. In a guest that is itself a
 // clone, such memory is registered with kFileMappingRegisterMode.
 bool NeedsFileSubstitute(const GuestMapping& mapping) {
-  if (mapping.file == nullptr) return mapping.is_paged_by_flockfork && mapping.HasFlag("uw");
+  if (!HasFileContents(mapping)) return mapping.is_paged_by_flockfork && mapping.HasFlag("uw");
   return !mapping.memory_file_index && !mapping.is_writable_object;
 }
 
@@ -146,7 +152,7 @@ void DescribeMemory(std::span<const GuestMapping> mappings,
       proto::MemoryExtent extent;
       extent.set_address(range.address);
       extent.set_page_count(range.size_bytes / kPageSize);
-      extent.set_is_file_backed(mapping.file != nullptr || NeedsFileSubstitute(mapping));
+      extent.set_is_file_backed(HasFileContents(mapping) || NeedsFileSubstitute(mapping));
       image.AddMemory(std::move(source), std::move(extent));
     }
   }

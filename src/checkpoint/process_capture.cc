@@ -14,6 +14,7 @@
 #include "checkpoint/process_socket.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/source_file.h"
+#include "checkpoint/xsave_area.h"
 
 namespace flockfork {
 namespace {
@@ -59,6 +60,9 @@ void DescribeReport(const agent_protocol::ProcessReport& report, proto::Descript
   descriptor.mutable_address_space()->set_brk(report.brk);
   descriptor.set_is_dumpable(report.dumpable == 1);
   descriptor.set_is_child_subreaper(report.is_child_subreaper != 0);
+  descriptor.set_mdwe_flags(std::max<int64_t>(report.mdwe_flags, 0));
+  descriptor.set_thp_disable_flags(std::max<int64_t>(report.thp_disable_flags, 0));
+  descriptor.set_has_amx_permission((report.xsave_permissions >> kAmxTileComponent & 1) != 0);
 }
 
 // Parses "ID: 1 signal: 10/000000000000002a notify: signal/tid.57 ClockID: 0".

@@ -15,8 +15,6 @@
 namespace flockfork {
 namespace {
 
-constexpr uint32_t kAmxTileComponent = 18;
-
 absl::Status CheckThread(pid_t tid, absl::string_view status_text, const PeerIdentity& guest,
                          const DaemonConfinement& daemon) {
   if (static_cast<pid_t>(ParseNumber(FindField(status_text, "Tgid"))) != guest.pid) {

@@ -9,6 +9,8 @@
 namespace flockfork {
 
 inline constexpr size_t kLegacyXsaveAreaBytes = 512;
+// The one component that a process must request with ARCH_REQ_XCOMP_PERM before it uses it.
+inline constexpr uint32_t kAmxTileComponent = 18;
 
 size_t GetMaxXsaveAreaBytes();
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -91,6 +92,9 @@ absl::Status CloneNamespace::StartInit() {
   }
   init_pidfd_.Reset(pidfd);
   socket_ = std::move(sockets.local);
+  // The file stays a guest's /proc/self/exe if this host lacks its program. Executing that must
+  // fail, and not run init.
+  if (fchmod(program.Get(), 0) != 0) return MakeErrnoError("fchmod of the clone's init failed");
   if (arguments.error == 0) return absl::OkStatus();
   return absl::ErrnoToStatus(static_cast<int>(-arguments.error),
                              "executing the clone's init failed; check vm.memfd_noexec");

@@ -79,6 +79,7 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
     const RestoreRequest& request) {
   const proto::Descriptor& descriptor = request.descriptor;
   FF_ASSIGN_OR_RETURN(Restorer restorer, StartRestorer(request));
+  EnableKernelFeatures(descriptor, restorer.GetProgram());
   FF_ASSIGN_OR_RETURN(FdTable fd_table, FdTable::Create(restorer, clone_namespace->GetSocket(),
                                                         guest_pidfd.Get(), descriptor));
   FF_ASSIGN_OR_RETURN(CloneUserfaultfds userfaultfds,

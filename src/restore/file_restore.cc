@@ -78,7 +78,8 @@ absl::Status RestoreFlagsAndOffset(int fd, const OpenFile& description) {
   if (description.has_endpoint() || (description.status_flags() & O_PATH) != 0) {
     return absl::OkStatus();
   }
-  const uint32_t flags = description.status_flags() & (O_APPEND | O_NONBLOCK);
+  const uint32_t packet_flag = description.has_channel_end() ? O_DIRECT : 0;  // See pipe(2).
+  const uint32_t flags = description.status_flags() & (O_APPEND | O_NONBLOCK | packet_flag);
   const bool is_seekable = description.has_regular_file() || description.has_host_path() ||
                            description.has_memory_file_index();
   if (fcntl(fd, F_SETFL, flags) != 0 ||

@@ -1,6 +1,8 @@
 #include "restore/process_restore.h"
 
+#include <asm/prctl.h>
 #include <fcntl.h>
+#include <linux/membarrier.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -11,12 +13,15 @@
 
 #include "checkpoint/agent_protocol.h"
 #include "checkpoint/kernel_time.h"
+#include "checkpoint/xsave_area.h"
 #include "restore/credential_restore.h"
 #include "restore/file_restore.h"
 #include "restore/thread_restore.h"
 
 namespace flockfork {
 namespace {
+
+constexpr int kPrctlSetMdwe = 65;  // PR_SET_MDWE, from Linux 6.3 on.
 
 // Every relative path fails there with ENOENT, so no output goes to an unexpected directory.
 absl::StatusOr<UniqueFd> CreateDeletedDirectory() {
@@ -141,6 +146,24 @@ void RestoreIntervalTimers(const proto::Descriptor& descriptor, Restorer& restor
 
 }  // namespace
 
+void EnableKernelFeatures(const proto::Descriptor& descriptor, SyscallProgram& program) {
+  // Linux 6.1 cannot report a process's registrations. One that is not needed has no effect.
+  for (const int command :
+       {MEMBARRIER_CMD_REGISTER_GLOBAL_EXPEDITED, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED,
+        MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_SYNC_CORE,
+        MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_RSEQ}) {
+    program.AddOptionalCall(SYS_membarrier, command, 0, 0);
+  }
+  // With --common-cpu-features, this host may lack AMX.
+  if (descriptor.has_amx_permission()) {
+    program.AddOptionalCall(SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, kAmxTileComponent);
+  }
+  // The lowest bit is the switch, and the others are options.
+  if (const uint32_t flags = descriptor.thp_disable_flags(); flags != 0) {
+    program.AddOptionalCall(SYS_prctl, PR_SET_THP_DISABLE, 1, flags & ~1U);
+  }
+}
+
 absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& restorer,
                                  FdTable& fd_table) {
   FF_RETURN_IF_ERROR(RestoreWorkingDirectory(descriptor.working_directory(), restorer, fd_table));
@@ -157,6 +180,9 @@ absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& 
 void FinishProcessState(const proto::Descriptor& descriptor, Restorer& restorer) {
   SyscallProgram& program = restorer.GetProgram();
   program.AddCall("PR_SET_DUMPABLE", SYS_prctl, PR_SET_DUMPABLE, descriptor.is_dumpable());
+  if (descriptor.mdwe_flags() != 0) {
+    program.AddCall("PR_SET_MDWE", SYS_prctl, kPrctlSetMdwe, descriptor.mdwe_flags());
+  }
   // A read of /proc/PID/cmdline or environ does not wait for missing pages.
   const proto::AddressSpace& space = descriptor.address_space();
   const uint64_t arguments_start = RoundDown(space.arg_start(), kPageSize);

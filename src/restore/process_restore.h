@@ -5,6 +5,10 @@
 
 namespace flockfork {
 
+// Adds the calls that enable membarrier(2) and AMX and disable huge pages. They must run first:
+// once the address space has a second user, each membarrier call waits for an RCU grace period.
+void EnableKernelFeatures(const proto::Descriptor& descriptor, SyscallProgram& program);
+
 // Restores the working directory, the executable, the address space's boundaries, signal actions
 // and limits. The leader has assumed its identity, and has not dropped its privileges yet.
 absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& restorer,
