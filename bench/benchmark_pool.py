@@ -1,9 +1,11 @@
 """The pool that a benchmark runs on, driven through the `flockfork` command."""
 
 import contextlib
+import functools
 import json
 import os
 import re
+import socket
 import subprocess
 import tempfile
 from collections import Counter
@@ -50,6 +52,17 @@ class BenchmarkPool:
         """Maps the name of each ready host to its IPv4 address."""
         hosts = self.read_json("hosts")
         return {host["host"]: host["address"] for host in hosts if host["state"] == "ready"}
+
+    @functools.cached_property
+    def clock_address(self) -> str:
+        """This machine's address in the pool, or "" on a local pool, whose hosts share a clock."""
+        if self.is_local():
+            return ""
+        for address in set(self.get_ready_addresses().values()):
+            with socket.socket(type=socket.SOCK_DGRAM) as probe, contextlib.suppress(OSError):
+                probe.bind((address, 0))
+                return address
+        raise BenchmarkError("no ready host of the pool has an address of this machine")
 
     def read_counters(self, host_name: str | None = None) -> Counter[str]:
         """Returns the counters of a local pool's host, or by default of the parent's host."""

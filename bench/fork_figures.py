@@ -2,7 +2,6 @@
 
 import math
 import statistics
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from benchmark_pool import JsonObject
@@ -10,8 +9,6 @@ from benchmark_pool import JsonObject
 # Maps an interface name to its received and sent bytes.
 InterfaceBytes = Mapping[str, Sequence[int]]
 RECEIVED, SENT = 0, 1
-# Clocks drift by about 1 ms in the time of this many forks.
-CLOCK_FORK_RADIUS = 10
 
 
 def get_percentile(values: Sequence[float], percent: float) -> float:
@@ -43,34 +40,17 @@ def describe_clone(report: JsonObject, call_time: float) -> JsonObject:
     return clone
 
 
-def add_start_latencies(forks: list[JsonObject]) -> None:
-    """Sets each fork's start latency from each host's most precise clock offset in nearby forks.
-
-    One fork's estimate can be wrong by 50 ms when its messages queue in one direction.
-    """
-    for index, fork in enumerate(forks):
-        estimates = defaultdict(list)
-        for nearby_fork in forks[max(0, index - CLOCK_FORK_RADIUS) : index + CLOCK_FORK_RADIUS + 1]:
-            for clone in nearby_fork["clones"]:
-                estimate = (clone["clock_uncertainty_seconds"], clone["clock_offset_seconds"])
-                estimates[clone["host"]].append(estimate)
-        latencies_ms, uncertainties_ms = [fork["parent_start_ms"]], []
-        for clone in fork["clones"]:
-            uncertainty_seconds, offset_seconds = min(estimates[clone["host"]])
-            correction_seconds = offset_seconds - clone["clock_offset_seconds"]
-            latencies_ms.append(1000 * (clone["start_seconds"] + correction_seconds))
-            uncertainties_ms.append(1000 * uncertainty_seconds)
-        fork["start_latency_ms"] = max(latencies_ms)
-        fork["clock_uncertainty_ms"] = max(uncertainties_ms)
-
-
 def describe_fork(report: JsonObject, inspection: JsonObject) -> JsonObject:
     """Combines the guest's "finished" event with the output of `flockfork inspect`."""
     clones = [describe_clone(clone, report["call_time"]) for clone in report["clones"]]
     slowest_clone = max(clones, key=lambda clone: float(clone["finish_seconds"]))
+    parent_start_seconds = report["return_time"] - report["call_time"]
+    start_seconds = max(parent_start_seconds, *(clone["start_seconds"] for clone in clones))
     figures = {
         "pause_ms": inspection["pause_ms"],
-        "parent_start_ms": 1000 * (report["return_time"] - report["call_time"]),
+        "parent_start_ms": 1000 * parent_start_seconds,
+        "start_latency_ms": 1000 * start_seconds,
+        "clock_uncertainty_ms": 1000 * max(clone["clock_uncertainty_seconds"] for clone in clones),
         "fork_overhead_seconds": slowest_clone.get("overhead_seconds"),
         "slowest_finish_seconds": slowest_clone["finish_seconds"],
         "bare_fork_ms": 1000 * report["bare_fork_seconds"],

@@ -13,13 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmark_pool import BenchmarkError, BenchmarkPool, JsonObject
-from fork_figures import (
-    SENT,
-    add_start_latencies,
-    describe_fork,
-    describe_traffic,
-    subtract_interface_bytes,
-)
+from fork_figures import SENT, describe_fork, describe_traffic, subtract_interface_bytes
 
 
 class ParentProcess:
@@ -27,6 +21,7 @@ class ParentProcess:
 
     def __init__(self, pool: BenchmarkPool, options: JsonObject) -> None:
         guest_path = pool.binary_directory / "fork_guest"
+        options = options | {"clock_address": pool.clock_address}
         self.process = pool.start_command("run", "--", guest_path, json.dumps(options, default=str))
 
     def read_event(self) -> JsonObject:
@@ -128,9 +123,7 @@ def run_forks(pool: BenchmarkPool, options: argparse.Namespace, seed: int) -> li
             stack.enter_context(parent.process)
             stack.callback(parent.process.kill)
             parents.append(parent)
-        forks = [fork for _ in range(options.forks) for fork in run_round(pool, parents, options)]
-    add_start_latencies(forks)
-    return forks
+        return [fork for _ in range(options.forks) for fork in run_round(pool, parents, options)]
 
 
 def report_progress(options: argparse.Namespace, message: str) -> None:

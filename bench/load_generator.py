@@ -79,7 +79,7 @@ def draw_jobs(arguments: argparse.Namespace, host_count: int) -> Iterator[JsonOb
 
 def run_job(pool: BenchmarkPool, job: JsonObject, parent: str) -> JsonObject:
     """`parent` is a host of a local pool, the guest socket of a daemon, or empty."""
-    options = json.dumps(job | {"has_shared_clock": pool.is_local()})
+    options = json.dumps(job | {"clock_address": pool.clock_address})
     host_flags = ["--host", parent] if pool.is_local() else []
     if parent and not pool.is_local():
         pool = BenchmarkPool(pool.binary_directory, pool.environment | {"FLOCKFORK_SOCKET": parent})

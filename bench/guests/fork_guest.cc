@@ -97,18 +97,19 @@ class ForkBenchmark {
                    {"parent_huge_page_bytes", ReadMemoryStatistic("AnonHugePages")}};
     const ff_fork_options fork_options{.clone_count = options_["clones"],
                                        .timeout_ms = options_["fork_timeout_ms"]};
+    const ParentClock clock(options_["clock_address"]);
     ReportEventAndWait("ready");
 
     ff_cluster* cluster = nullptr;
     const double call_time = GetUnixSeconds();
     const int member_id = ff_fork(&fork_options, &cluster);
     const double return_time = GetUnixSeconds();
-    if (CheckCall(member_id) > 0) RunClone(cluster, return_time);
+    if (CheckCall(member_id) > 0) RunClone(cluster, return_time, clock);
 
     if (ff_wait_barrier(cluster, /*timeout_ms=*/-1) < 0) GatherReports(cluster);  // Says why.
     ReportEventAndWait("delivered");
+    const std::jthread clock_server = clock.StartServer();
     CheckCall(ff_wait_barrier(cluster, /*timeout_ms=*/-1));
-    ServeClock(cluster);
     result.update({{"fork_id", ff_get_fork_id(cluster)},
                    {"call_time", call_time},
                    {"return_time", return_time},
@@ -119,7 +120,7 @@ class ForkBenchmark {
     return result;
   }
 
-  [[noreturn]] void RunClone(ff_cluster* cluster, double return_time) {
+  [[noreturn]] void RunClone(ff_cluster* cluster, double return_time, const ParentClock& clock) {
     Json report = {{"return_time", return_time}, {"initial_interface_bytes", ReadInterfaceBytes()}};
     Json timeline = Json::array();
     std::jthread sampler;
@@ -132,9 +133,9 @@ class ForkBenchmark {
     report["interface_bytes"] = ReadInterfaceBytes();
     CheckCall(ff_wait_barrier(cluster, /*timeout_ms=*/-1));
 
-    const ClockOffset clock = MeasureClockOffset(cluster);
-    report.update({{"clock_offset_seconds", clock.offset_seconds},
-                   {"clock_uncertainty_seconds", clock.uncertainty_seconds},
+    const ClockOffset offset = clock.MeasureOffset();
+    report.update({{"clock_offset_seconds", offset.offset_seconds},
+                   {"clock_uncertainty_seconds", offset.uncertainty_seconds},
                    {"timeline", timeline}});
     if (workload_->DoesSliceTouchWholeIndex()) report.update(TimeResidentSlices(cluster));
     report.update(measurements);

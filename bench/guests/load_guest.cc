@@ -25,14 +25,13 @@ void VerifyPages(const PagePattern& pattern, PageSpan pages, uint64_t order_seed
 }
 
 [[noreturn]] void RunClone(const Json& options, ff_cluster* cluster, double return_time,
-                           const PagePattern& pattern, PageSpan pages) {
+                           const PagePattern& pattern, PageSpan pages, const ParentClock& clock) {
   const auto scan_image = [&] { VerifyPages(pattern, pages, ff_get_member_id(cluster)); };
   scan_image();
   const double finish_time = GetUnixSeconds();
   std::this_thread::sleep_for(std::chrono::duration<double>(options["duration_seconds"]));
   const double resident_seconds = MeasureSeconds(scan_image);
-  const double offset =
-      options["has_shared_clock"] ? 0 : MeasureClockOffset(cluster).offset_seconds;
+  const double offset = clock.MeasureOffset().offset_seconds;
   CommitReportAndExit(cluster, {{"return_time", return_time + offset},
                                 {"delivery_time", finish_time + offset - resident_seconds}});
 }
@@ -43,14 +42,15 @@ Json RunJob(const Json& options) {
   for (PageIndex index = 0; index < pages.size(); ++index) pattern.FillPage(pages[index], index);
 
   const ff_fork_options fork_options{.clone_count = options["clone_count"]};
+  const ParentClock clock(options["clock_address"]);
   ff_cluster* cluster = nullptr;
   const double call_time = GetUnixSeconds();
   const int member_id = ff_fork(&fork_options, &cluster);
   double start_time = GetUnixSeconds();
-  if (CheckCall(member_id) > 0) RunClone(options, cluster, start_time, pattern, pages);
+  if (CheckCall(member_id) > 0) RunClone(options, cluster, start_time, pattern, pages, clock);
 
   const double parent_return_time = start_time;
-  if (!options["has_shared_clock"]) ServeClock(cluster);
+  const std::jthread clock_server = clock.StartServer();
   double delivery_time = start_time;
   int restarted_count = 0;
   for (const Json& report : GatherReports(cluster)) {
