@@ -53,3 +53,30 @@ not measured apart, except those in `etcd-client.md`.
 A host falls back to the watch after 2.5 s without a heartbeat from a coordinator that holds its lease.
 Without the last condition, a coordinator that is cut off from etcd would keep every host from noticing
 that the fork needs a new one.
+
+## Losing the coordinator too
+
+On separate machines one restart took 7.8 s when the coordinator's host paused after the clone's, and
+restarts after partitions took up to 7.5 s. `bench/restart_latency.py` reproduced both. The steps were
+serial: the coordinator's lease had to expire, which an election in etcd postpones by 4 s; and the successor
+then needed its own second of silence from the clone's host.
+
+| Option | Outcome |
+|---|---|
+| Every clone's host takes over after a silence of the heartbeats | Not built. One host that cannot reach the coordinator would depose it again and again, and without a memory server a restart has no pages anyway |
+| A shorter silence for hosts without a lease | Not built. It restarts healthy clones when leases expire together |
+| The other memory server probes the coordinator, and after 0.5 s of silence also the clones' hosts | Chosen. It takes over after 1.5 s and hands the silences to its monitor. It costs one connection and five calls per second per fork |
+
+Eight trials each on a busy machine, seconds from the loss of the clone's host until the clone is restored:
+
+| Also lost | Before | After |
+|---|---|---|
+| The coordinator | 3.4 to 4.6 | 2.4 to 3.4 |
+| The coordinator, 2 s later | 5.6 to 6.6 | 3.8 to 4.0 |
+| The coordinator, etcd's leader and two idle hosts | 6.2 to 7.1 | 3.7 to 4.6 |
+
+The first version let a server take over when the only placed clone was silent too. In the test, the server
+that was cut off took the fork back that way and restarted a healthy clone. Half of the clones' hosts, and at
+least one, must now answer; a fork of one clone falls back to the lease.
+
+A coordinator that stops in the last 0.3 s before the slowest lease expires still gives up to 5.3 s.

@@ -41,6 +41,7 @@ int64_t FindUrgentRevision(const ForkState& state) {
 std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState& state) {
   client_.Poll(Clock::now());
   const std::vector<uint32_t> first_call_ids = StartDueCalls(state);
+  initial_silences_.clear();
   const auto is_pending = [this](uint32_t id) { return observations_[id].is_call_pending; };
   const TimePoint deadline = Clock::now() + kFirstCallWait;
   while (std::ranges::any_of(first_call_ids, is_pending) && Clock::now() < deadline) {
@@ -66,7 +67,10 @@ std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState
 CloneMonitor::Observation& CloneMonitor::GetObservation(const ForkState& state, uint32_t clone_id) {
   Observation& observation = observations_[clone_id];
   const uint32_t attempt = state.members[clone_id].attempt();
-  if (observation.attempt != attempt) observation = {.attempt = attempt};
+  if (observation.attempt == attempt) return observation;
+  observation = {.attempt = attempt};
+  const auto silence = initial_silences_.find(state.members[clone_id].host().name());
+  if (silence != initial_silences_.end()) observation.silent_since = silence->second;
   return observation;
 }
 

@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_context.h"
 #include "cluster/control_client.h"
+#include "cluster/host_prober.h"
 #include "cluster/member_rules.h"
 #include "store/fork_state.h"
 
@@ -22,8 +23,11 @@ class CloneMonitor {
     AttemptOutcome outcome;
   };
 
-  CloneMonitor(const ClusterContext& context, const std::string& fork_id, uint64_t epoch)
-      : context_(context), client_(context.channels, fork_id, epoch) {}
+  CloneMonitor(const ClusterContext& context, const std::string& fork_id, uint64_t epoch,
+               HostSilences initial_silences)
+      : context_(context),
+        initial_silences_(std::move(initial_silences)),
+        client_(context.channels, fork_id, epoch) {}
 
   // Starts the calls that are due, and returns the attempts of `state` that must end. Waits only
   // for first calls, for at most 1 s.
@@ -55,6 +59,7 @@ class CloneMonitor {
                                            Duration silence_timeout);
 
   const ClusterContext& context_;
+  HostSilences initial_silences_;                 // Empty after the first CheckClones.
   std::map<uint32_t, Observation> observations_;  // By clone ID.
   TimePoint last_initial_release_time_;
   ControlClient client_;  // Last, because its callbacks refer to the members above.

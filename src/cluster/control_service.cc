@@ -5,8 +5,7 @@
 
 namespace flockfork {
 
-grpc::Status ControlService::Dispatch(
-    const proto::CallHeader& header, const std::function<absl::Status(ForkParticipant&)>& handler) {
+grpc::Status ControlService::CheckHeader(const proto::CallHeader& header) const {
   if (header.protocol_version() != kControlProtocolVersion) {
     return {grpc::FAILED_PRECONDITION,
             absl::StrFormat("control protocol mismatch: the caller has version %d and this host "
@@ -16,6 +15,12 @@ grpc::Status ControlService::Dispatch(
   if (header.host_incarnation() != context_.this_host.incarnation()) {
     return {grpc::NOT_FOUND, "its daemon has restarted"};
   }
+  return grpc::Status::OK;
+}
+
+grpc::Status ControlService::Dispatch(
+    const proto::CallHeader& header, const std::function<absl::Status(ForkParticipant&)>& handler) {
+  if (grpc::Status status = CheckHeader(header); !status.ok()) return status;
   const ForkParticipant::Pin participant = table_.JoinFork(header.fork_id());
   const absl::Status epoch_status = participant->CheckEpoch(header.epoch());
   return ToGrpcStatus(epoch_status.ok() ? handler(*participant) : epoch_status);
@@ -64,6 +69,11 @@ grpc::Status ControlService::PrepareStandby(grpc::ServerContext* /*call*/,
   return Dispatch(request->header(), [&](ForkParticipant& participant) {
     return participant.PrepareStandby(*request);
   });
+}
+
+grpc::Status ControlService::Ping(grpc::ServerContext* /*call*/, const proto::PingRequest* request,
+                                  proto::EmptyReply* /*reply*/) {
+  return CheckHeader(request->header());
 }
 
 grpc::Status ControlService::DeliverMessage(grpc::ServerContext* /*call*/,

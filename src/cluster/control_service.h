@@ -23,6 +23,8 @@ class ControlService final : public proto::Control::Service {
   grpc::Status PrepareStandby(grpc::ServerContext* call,
                               const proto::PrepareStandbyRequest* request,
                               proto::EmptyReply* reply) override;
+  grpc::Status Ping(grpc::ServerContext* call, const proto::PingRequest* request,
+                    proto::EmptyReply* reply) override;
   grpc::Status DeliverMessage(grpc::ServerContext* call,
                               const proto::DeliverMessageRequest* request,
                               proto::EmptyReply* reply) override;
@@ -31,6 +33,7 @@ class ControlService final : public proto::Control::Service {
                                  proto::PagingSummary* reply) override;
 
  private:
+  grpc::Status CheckHeader(const proto::CallHeader& header) const;
   grpc::Status Dispatch(const proto::CallHeader& header,
                         const std::function<absl::Status(ForkParticipant&)>& handler);
 

@@ -20,7 +20,8 @@ constexpr Duration kRestartRetryDelay = 250ms;
 
 Coordinator::Coordinator(const ClusterContext& context, std::shared_ptr<const ForkImage> image,
                          ForkView& view, const proto::ForkRecord& record,
-                         std::optional<TimePoint> call_time, std::function<void()> on_host_change)
+                         std::optional<TimePoint> call_time, HostSilences silences,
+                         std::function<void()> on_host_change)
     : context_(context),
       image_(std::move(image)),
       view_(view),
@@ -28,7 +29,7 @@ Coordinator::Coordinator(const ClusterContext& context, std::shared_ptr<const Fo
       epoch_(record.epoch()),
       call_time_(call_time),
       host_subscription_(context.hosts.Subscribe(std::move(on_host_change))),
-      monitor_(context, fork_id_, epoch_),
+      monitor_(context, fork_id_, epoch_, std::move(silences)),
       servers_(context, *image_, fork_id_, epoch_) {}
 
 void Coordinator::RunStep() {

@@ -23,11 +23,11 @@ namespace flockfork {
 // record that names this epoch. Not thread-safe.
 class Coordinator {
  public:
-  // `call_time` is that of ff_fork, known only to the first coordinator. `on_host_change` must
-  // cause another step, and must not block.
+  // `call_time` is that of ff_fork, known only to the first coordinator. `silences` were
+  // observed before a takeover. `on_host_change` must cause another step, and must not block.
   Coordinator(const ClusterContext& context, std::shared_ptr<const ForkImage> image, ForkView& view,
               const proto::ForkRecord& record, std::optional<TimePoint> call_time,
-              std::function<void()> on_host_change);
+              HostSilences silences, std::function<void()> on_host_change);
 
   uint64_t GetEpoch() const { return epoch_; }
 

@@ -11,6 +11,7 @@
 #include "cluster/clone_attempt.h"
 #include "cluster/coordinator.h"
 #include "cluster/start_priority.h"
+#include "cluster/succession.h"
 #include "store/fork_store.h"
 
 namespace flockfork {
@@ -80,7 +81,6 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   void RecordParentProgress();
   void RecordCompleteCopy(const ForkState& state);
   void Coordinate(const ForkState& state);
-  void TakeOver(const ForkState& state);
   bool TryRetire(const ForkState& state);
 
   // Any thread.
@@ -120,7 +120,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   // Used by the participant's thread only.
   std::unique_ptr<ForkWatch> watch_;
   std::unique_ptr<Coordinator> coordinator_;
-  std::optional<TimePoint> vacant_since_;
+  Succession succession_{context_, *view_};
 };
 
 }  // namespace flockfork

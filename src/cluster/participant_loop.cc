@@ -5,29 +5,15 @@
 
 #include "cluster/fork_participant.h"
 #include "cluster/guest_process.h"
-#include "metrics/metrics.h"
-#include "store/host_registry.h"
 
 namespace flockfork {
 namespace {
 
 constexpr int kStepIntervalMs = 200;
 
-bool IsListedServer(const proto::ForkRecord& record, const proto::HostReference& host) {
-  return std::ranges::any_of(record.memory_servers(),
-                             [&](const auto& server) { return IsSameHost(server, host); });
-}
-
 bool HasEnded(const ForkState& state) {
   return state.is_removed || state.record.phase() == proto::ForkRecord::ABORTED ||
          state.record.phase() == proto::ForkRecord::FINISHED;
-}
-
-// The order of succession: the coordinator whose lease lapsed, then a memory server, then any host.
-Duration GetTakeoverDelay(const proto::ForkRecord& record, const proto::HostReference& host) {
-  if (IsSameHost(record.coordinator(), host)) return 0s;
-  if (IsListedServer(record, host)) return 100ms;
-  return 1s + std::chrono::milliseconds(host.incarnation() % 1000);
 }
 
 }  // namespace
@@ -149,36 +135,17 @@ void ForkParticipant::Coordinate(const ForkState& state) {
   lock.unlock();
 
   const bool is_active = image != nullptr && state.IsCommitted() && !HasEnded(state);
-  const bool is_vacant = is_active && !state.has_coordinator;
-  if (!is_vacant) vacant_since_.reset();
-  if (!is_active || is_vacant || !IsSameHost(state.record.coordinator(), context_.this_host)) {
+  if (!is_active || !state.has_coordinator ||
+      !IsSameHost(state.record.coordinator(), context_.this_host)) {
     coordinator_.reset();
-    if (is_vacant) TakeOver(state);
+    if (is_active) succession_.RunStep(state);
     return;
   }
   if (coordinator_ == nullptr || coordinator_->GetEpoch() != state.record.epoch()) {
     coordinator_ = std::make_unique<Coordinator>(context_, image, *view_, state.record, call_time,
-                                                 [this] { Wake(); });
+                                                 succession_.TakeSilences(), [this] { Wake(); });
   }
   coordinator_->RunStep();
-}
-
-// The outcome arrives through the watch, which also settles a write whose outcome is unknown.
-void ForkParticipant::TakeOver(const ForkState& state) {
-  if (!vacant_since_) vacant_since_ = Clock::now();
-  if (Clock::now() - *vacant_since_ < GetTakeoverDelay(state.record, context_.this_host)) return;
-  view_->RequestWatch();
-  proto::ForkRecord record = state.record;
-  record.set_epoch(record.epoch() + 1);
-  *record.mutable_coordinator() = context_.this_host;
-  if (context_.forks
-          .WriteRecord(record, state.record_revision, context_.registry.GetLeaseId(),
-                       Clock::now() + 1s)
-          .ok()) {
-    GetMetrics().coordinator_takeovers.Increment();
-    spdlog::warn("fork_id={} epoch={} this host takes over from host={}", fork_id_, record.epoch(),
-                 state.record.coordinator().name());
-  }
 }
 
 // Gives up the roles that have ended, and returns true if none is left.

@@ -19,6 +19,11 @@ constexpr Duration kMaxSearchInterval = 30s;
 
 }  // namespace
 
+bool IsListedServer(const proto::ForkRecord& record, const proto::HostReference& host) {
+  return std::ranges::any_of(record.memory_servers(),
+                             [&](const auto& server) { return IsSameHost(server, host); });
+}
+
 bool HasCompleteCopy(const proto::ForkRecord& record, const proto::HostReference& server) {
   return std::ranges::count(record.complete_server_names(), server.name()) > 0;
 }

@@ -10,6 +10,7 @@
 
 namespace flockfork {
 
+bool IsListedServer(const proto::ForkRecord& record, const proto::HostReference& host);
 bool HasCompleteCopy(const proto::ForkRecord& record, const proto::HostReference& server);
 
 // Keeps two live servers listed. Not thread-safe.

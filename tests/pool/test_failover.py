@@ -107,6 +107,22 @@ def test_fork_survives_two_successive_memory_servers(create_pool, tmp_path, tran
     assert read_results(fork, tmp_path) == {1: "intact", 2: "intact", 3: "intact"}
 
 
+def test_standby_replaces_a_coordinator_that_keeps_its_lease_but_does_not_answer(create_pool):
+    pool = create_pool(5)
+    fork = ScriptedFork(pool, 2)
+    (standby,) = wait_for_standby(fork) - {"host0"}
+    lost_host = fork.get_member(1)["host"]
+    # host0 still reaches etcd and serves pages, but takes part in no control call.
+    rules = "add table ip test; add chain ip test input { type filter hook input priority 0; };"
+    rules += "".join(f"add rule ip test input tcp {key} 7420 drop;" for key in ("sport", "dport"))
+    pool.run_command("local", "exec", "host0", "--", "nft", rules)
+    wait_until(lambda: "takes over from host=host0" in pool.read_daemon_log(standby))
+    pool.inject_fault(lost_host, "kill")
+    wait_until(lambda: "clone_id=1 attempt=2 restarts" in pool.read_daemon_log(standby))
+    assert "lease has expired" not in pool.read_daemon_log("host0")
+    assert fork.get_member(2)["attempt"] == 1
+
+
 def test_standby_copy_goes_to_disk_when_only_the_clone_fits_in_memory(create_pool, tmp_path):
     pool = create_pool(3, settings={"memory_limit_mib": 128})
     fork = ScriptedFork(pool, 2, image_mib=64)
