@@ -2,7 +2,7 @@
 
 The problem: the fault tests of each component are written by its author and share its blind spots.
 The checker was written from the requirements, `flockfork.h` and `docs/`, without reading `src/` or `proto/`.
-For release 0.2.0 another model drew the list of promises again, and also read that release's changes.
+For releases 0.2.0 and 0.3.0 another model drew the list of promises again, and also read the changes.
 
 ## Decisions
 
@@ -34,6 +34,8 @@ For release 0.2.0 another model drew the list of promises again, and also read t
 | In a clone's clone, `MADV_DONTNEED` on a file mapping gave zeros | `random_mappings` with two forks | The second capture saw anonymous memory. Fixed |
 | An empty directory outlived `flockfork remove` | The search for leaked files, once it looked at the right directories | `map` had freed the replica, so no record named that host. Fixed |
 | A superseded attempt received five messages that another had sent 3.7 s after its own successor started | 70 machines, one of 498 forks. Both were on the minority side of a partition, which the local pool cannot make | A host fences messages by its own view of the fork, and neither had learned of the restarts. Fixed (`message-fencing.md`) |
+| `ff_fork` held its reservations and failed at its timeout, although the missing host was back after 1.5 s | The first attempt to force a repeated restore | After a retry, hosts that were reserved but not yet restoring counted as progress, so no further retry followed. Fixed |
+| A `map` job succeeded although a clone's child had written a file through a symbolic link or `/proc/self/cwd` | 30 shell commands against the new check of child processes; 4 got through | The check compared paths as text. Fixed (`map-file-output.md`) |
 
 The random workload never saw a wrong page, a zeroed page, a duplicate ID, a lost result or a doubly
 counted result.
@@ -69,15 +71,31 @@ counted result.
   been waiting for a lost page source long before its host was cut off, and 0.1 s for one that kept
   running behind a partition. Published restart times count from the fault.
 
-## An open finding
+## The isolation rule fired without a leak
 
-`check_reuse_isolation` demands that a new user's first fork reuse no byte. Once in about 130 such forks,
-three clones each reused 2.1 of 21.9 MB. Several hosts had failed during that `ff_fork`.
+`check_reuse_isolation` demanded that a new user's first fork reuse no byte. Once in about 130 such forks,
+three clones each reused 2.1 of 21.9 MB, after several hosts had failed during that `ff_fork`.
 
-The likely cause is harmless, but inferred. A coordinator that is short of hosts returns its reservations
-and retries, which it does not log. The second round finds the first round's startup pages, about 0.7 MB, in
-that user's own cache. That turns on offers, and 1.44 MB of this image's pages repeat within it. Another
-user's cache would probably also have supplied the 6 MB of program and libraries.
+A coordinator that is short of hosts returns its reservations and retries. A host that had already been
+restored then opens the image again, and finds that user's own startup pages in the cache. That turns on
+offers, which also match the pages that repeat within the image. To prove it, one of three hosts was kept
+from receiving pages and its clone was killed during the restore, three times on a 22.9 MB image:
 
-A tolerance for forks whose start overlapped a fault was rejected in review, because it is less strict. The
-rule is unchanged, so it can fire again. A record of each host's rounds would let it exempt exactly this case.
+| Pool | Reused on the hosts that were restored twice | On the host that had received no page |
+|---|---|---|
+| No other user has ever forked | 1.0 to 2.8 MB | 0 |
+| Another user has forked the same image | 1.0 to 1.4 MB | 0 |
+| For comparison: that other user forks again | 21.5 MB | 21.5 MB |
+
+| Replacement | Verdict |
+|---|---|
+| Exempt forks whose start overlapped a fault | Less strict: most forks of an episode overlap one |
+| Allow the size of the startup pages plus the repeated pages | A tolerance, which depends on the prediction of startup pages |
+| Probe only after the faults have ended | Exact, but checks nothing under faults |
+| Exempt the hosts that the coordinator restored twice | Chosen. `inspect` lists them, the recruiter and not the cache supplies the list, and every other host of the same fork must still reuse nothing |
+
+`test_repeated_restore.py` covers the exempted path: a host that is restored twice, but received no page the
+first time, must reuse nothing.
+
+With a build in which all users share one partition, one `mixed` episode reported both of its new users'
+forks (8 clones), although faults overlapped both. That test failed too.

@@ -56,12 +56,14 @@ def check_no_crash(fork: Fork) -> Iterator[object]:
 
 
 def check_reuse_isolation(fork: Fork) -> Iterator[object]:
-    """A user's first fork reuses no page, although hosts hold equal pages of other users."""
+    """A host that has had no page of a user reuses none, although it has equal pages of others."""
     if not fork.audit or fork.call["uid"] not in SINGLE_JOB_USER_IDS:
         return
     if fork.history.find_event("fork_call", uid=fork.call["uid"]) is fork.call:
         for member in fork.audit["members"]:
-            if member["attempt"] == 1 and member["paging"]["reused_bytes"] > 0:
+            # A host that ff_fork restored twice has cached this user's pages of the first restore.
+            is_first_restore = member["host"] not in fork.audit["repeated_restore_hosts"]
+            if member["attempt"] == 1 and is_first_restore and member["paging"]["reused_bytes"] > 0:
                 yield member
 
 
