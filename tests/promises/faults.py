@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from local_pool import wait_until
+
 from promises.client import Client
 from promises.history import STORE_HOSTS
 from promises.scenarios import draw_log_uniform, draw_skewed_index
@@ -36,6 +38,8 @@ FAULT_COMMANDS = {
 HOST_FAULT_KINDS = tuple(kind for kind in FAULT_COMMANDS if kind != "wipe")
 # The host runs on during this fault, and then restarts with its disk of the fault's start.
 OLD_DISK_KIND = "old-disk"
+# The host's replicas move while other hosts fail. A drain excuses no error.
+DRAIN_KIND = "drain"
 PROCESS_FAULT_KINDS = ("kill", "kill-daemon", "kill-daemon", "pause")
 STORE_FAULT_KINDS = ("kill", "pause", "isolate", "isolate-inbound", "isolate-outbound")
 
@@ -85,6 +89,8 @@ class FaultSchedule:
             replace(fault, kind=choose(["wipe", OLD_DISK_KIND])) if fault.kind == "wipe" else fault
             for fault in self.faults
         ]
+        for _ in range(round(self._duration_seconds / 10)):
+            self._add_fault(choose(self._hosts), DRAIN_KIND, MAX_FAULT_SECONDS)
 
     def add_rapid_faults(self) -> None:
         """Adds many short faults, mostly on parents' hosts, to hit windows of a few ms."""
@@ -113,6 +119,10 @@ def apply_schedule(client: Client, schedule: Sequence[Fault]) -> None:
         for fault in (fault for fault in schedule if fault.host == host):
             sleep_until(fault.start_seconds)
             _restart_crashed_daemons(client, [host])
+            if fault.kind == DRAIN_KIND:
+                with _drain_host(client, host):
+                    sleep_until(fault.end_seconds)
+                continue
             start_time = time.time()
             inject = _roll_back_disk if fault.kind == OLD_DISK_KIND else _inject_fault
             with inject(client, fault):
@@ -157,6 +167,18 @@ def _roll_back_disk(client: Client, fault: Fault) -> Iterator[None]:
         replace_contents(data_directory, Path(backup_directory))
         yield
         replace_contents(Path(backup_directory), data_directory)
+
+
+@contextlib.contextmanager
+def _drain_host(client: Client, host: str) -> Iterator[None]:
+    """Records the interval in which `host` was certainly draining."""
+    is_confirmed = client.run_command("drain", host, "--no-wait").returncode == 0
+    start_time = time.time()
+    yield
+    if is_confirmed:
+        client.record_event("drain", host=host, start_time=start_time, end_time=time.time())
+    # The command fails while etcd has no quorum.
+    wait_until(lambda: not client.run_command("drain", host, "--cancel").returncode)
 
 
 def _restart_crashed_daemons(client: Client, hosts: Sequence[str] | None) -> None:

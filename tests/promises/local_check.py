@@ -17,7 +17,7 @@ from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, LocalPool, get_guest_pat
 
 from promises import faults, resources
 from promises.client import LIVENESS_SECONDS, Client, stage_workload
-from promises.history import STORE_HOSTS, History, read_events
+from promises.history import STORE_HOSTS, Event, History, read_events
 from promises.load import run_load
 from promises.scenarios import ScenarioLimits
 
@@ -58,6 +58,7 @@ class LocalCheck:
         elif profile == "rapid":
             schedule.add_rapid_faults()
             limits = ScenarioLimits(limits.max_clone_count, max_image_mib=4, burst_probability=0.8)
+        client.record_event("settings", **_get_settings(options))
         end_time = time.monotonic() + options.episode_seconds
         try:
             with run_load(client, seed, self._hosts, limits, options.job_count):
@@ -90,25 +91,61 @@ class LocalCheck:
     def _audit_pool(self, client: Client) -> None:
         fork_ids = client.audit_forks()
         self._record_leaks(client)
-        if fork_ids and not any(self._find_fork_files(fork_ids).values()):
-            raise FileNotFoundError(f"no data directory has a file of {len(fork_ids)} forks")
+        inspections = History(read_events(client.history_directory)).find_events(
+            "inspect", is_audit=True, status=0
+        )
+        reports = {inspection["fork_id"]: inspection["report"] for inspection in inspections}
+        if reports and not any(self._find_fork_files(reports).values()):
+            raise FileNotFoundError(f"no data directory has a file of {len(reports)} forks")
+        self._record_missing_replicas(client, reports)
         client.remove_forks(fork_ids)
-        self._record_leaked_files(client, fork_ids)
+        self._record_leaked_files(client, reports)
         self._probe_capacity(client)
 
-    def _find_fork_files(self, fork_ids: list[str]) -> dict[str, list[str]]:
+    def _get_data_directories(self) -> dict[str, Path]:
         # A host's disk is mounted only in the pool's mount namespace.
         pids = self._get_daemon_pids()
         return {
-            host: resources.find_fork_files(
-                Path(f"/proc/{pids[host]}/root{self._pool.get_data_directory(host)}"), fork_ids
-            )
+            host: Path(f"/proc/{pids[host]}/root{self._pool.get_data_directory(host)}")
             for host in self._hosts
         }
 
-    def _record_leaked_files(self, client: Client, fork_ids: list[str]) -> None:
+    def _find_fork_files(self, reports: Mapping[str, Event]) -> dict[str, list[str]]:
+        """Maps each host to the files that the removal of the forks in `reports` must delete."""
+        return {
+            host: [
+                path
+                for path in resources.find_fork_files(directory, reports.keys())
+                if not resources.is_quarantined_without_result(path, reports)
+            ]
+            for host, directory in self._get_data_directories().items()
+        }
+
+    def _record_missing_replicas(self, client: Client, reports: Mapping[str, Event]) -> None:
+        """Waits until every host has the file of each replica that the records assign to it."""
+        directories = self._get_data_directories()
+        incomplete_reports = list(reports.values())
+
+        def have_all_replicas() -> bool:
+            # The janitor may have moved a replica since the last report.
+            incomplete_reports[:] = [
+                self._pool.read_json("inspect", report["fork_id"])
+                for report in incomplete_reports
+                if not all(
+                    (directories[host] / path).exists()
+                    for host, path in resources.list_replicas(report)
+                )
+            ]
+            return not incomplete_reports
+
+        try:
+            wait_until(have_all_replicas, resources.CLEANUP_SECONDS)
+        except TimeoutError:
+            client.record_event("recovery_failure", forks_with_missing_replicas=incomplete_reports)
+
+    def _record_leaked_files(self, client: Client, reports: Mapping[str, Event]) -> None:
         """A file that no record named is left to the disk audit, which this brings forward."""
-        for host, paths in self._find_fork_files(fork_ids).items():
+        for host, paths in self._find_fork_files(reports).items():
             if not paths:
                 continue
             client.record_event("orphan_files", paths=paths)
@@ -118,10 +155,10 @@ class LocalCheck:
             self._pool.inject_fault(host, "restart")
         try:
             wait_until(
-                lambda: not any(self._find_fork_files(fork_ids).values()), resources.CLEANUP_SECONDS
+                lambda: not any(self._find_fork_files(reports).values()), resources.CLEANUP_SECONDS
             )
         except TimeoutError:
-            client.record_event("leak", paths=self._find_fork_files(fork_ids))
+            client.record_event("leak", paths=self._find_fork_files(reports))
 
     def _record_leaks(self, client: Client) -> None:
         pids = self._get_daemon_pids()
@@ -146,9 +183,8 @@ class LocalCheck:
             self._record_leaks(client)
 
 
-@contextlib.contextmanager
-def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
-    settings: dict[str, object] = {
+def _get_settings(options: LocalOptions) -> dict[str, object]:
+    return {
         "max_clone_count": options.host_count - 1,
         "max_fork_count": 4 * options.host_count,
         "source_timeout_seconds": SOURCE_TIMEOUT_SECONDS,
@@ -157,6 +193,10 @@ def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
         "cache.limit_mib": 4 * options.max_image_mib,
         **options.settings,
     }
+
+
+@contextlib.contextmanager
+def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
     with tempfile.TemporaryDirectory(prefix="promises-") as name:
         directory = Path(name)
         workload = get_guest_path("promise_workload")
@@ -166,7 +206,7 @@ def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
         try:
             pool.start_pool(
                 options.host_count,
-                settings,
+                _get_settings(options),
                 transport=options.transport,
                 link_mbit=faults.LINK_MBIT,
                 disk_mib=max(MIN_DISK_MIB, 4 * options.max_image_mib),

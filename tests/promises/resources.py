@@ -2,11 +2,14 @@
 
 import contextlib
 import os
+import re
 import time
 from collections import Counter
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
 from promises.client import Client
+from promises.history import Event
 
 CLEANUP_SECONDS = 60.0
 POLL_SECONDS = 0.5
@@ -57,11 +60,25 @@ def record_leaks(client: Client, daemon_pids: dict[str, int], baseline: Counter[
             client.record_event("leak", **row)
 
 
-def find_fork_files(data_directory: Path, fork_ids: list[str]) -> list[str]:
-    """Returns the files and directories that are named after one of `fork_ids`."""
-    return [
-        os.path.join(parent, name)
-        for parent, subdirectories, files in os.walk(data_directory)
-        for name in subdirectories + files
-        if any(fork_id in name for fork_id in fork_ids)
-    ]
+def find_fork_files(data_directory: Path, fork_ids: Collection[str]) -> list[str]:
+    """Returns the files and empty directories whose path contains one of `fork_ids`."""
+    paths = []
+    for parent, subdirectories, files in os.walk(data_directory):
+        paths += [os.path.join(parent, name) for name in files]
+        if not subdirectories and not files:
+            paths.append(parent)
+    return [path for path in paths if any(fork_id in path for fork_id in fork_ids)]
+
+
+def is_quarantined_without_result(path: str, reports: Mapping[str, Event]) -> bool:
+    """Whether `path` is a replica that etcd has no commit for, which a host must never delete."""
+    match = re.search(r"/quarantine/([^/]+)/result-(\d+)-[0-9a-f]+$", path)
+    return bool(match and reports[match[1]]["members"][int(match[2]) - 1]["result"] is None)
+
+
+def list_replicas(report: Event) -> Iterator[tuple[str, str]]:
+    """Yields the host and relative path of each replica in a report of `flockfork inspect`."""
+    for member in report["members"]:
+        result = member["result"]
+        for host in result["replica_hosts"] if result else []:
+            yield host, f"forks/{report['fork_id']}/result-{member['clone_id']}-{result['digest']}"

@@ -27,6 +27,7 @@ def count_coverage(history: History) -> Counter[str]:
         counts.update(f"clones {attempt.state}" for attempt in fork.final_attempts.values())
     counts["pages verified"] = sum(scan["page_count"] for scan in history.find_events("scan"))
     counts["orphan files"] = sum(len(e["paths"]) for e in history.find_events("orphan_files"))
+    counts["drains"] = len(history.find_events("drain"))
     counts.update(f"fault {fault['action']}" for fault in history.find_events("fault"))
     counts.update("map failed" if job["status"] else "map ok" for job in history.find_events("map"))
     for kind in ("fork", "commit", "receive", "barrier", "read_result"):

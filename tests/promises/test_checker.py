@@ -114,10 +114,37 @@ def test_repeated_message_is_caught(correct_events):
 def test_reuse_by_a_new_user_is_caught(correct_events):
     events = copy.deepcopy(correct_events)
     (fork,) = History(events).forks
-    fork.audit["members"][0]["paging"]["reused_bytes"] = 4096
+    for member in fork.audit["members"]:
+        member["paging"]["reused_bytes"] = 4096 if member["clone_id"] == 1 else 0
     assert "check_reuse_isolation" not in get_violated_rules(events)
     fork.call["uid"] = SINGLE_JOB_USER_IDS[0]
     assert "check_reuse_isolation" in get_violated_rules(events)
+    hosts = [member["host"] for member in fork.audit["members"]]
+    fork.audit["repeated_restore_hosts"] = hosts[1:]
+    assert "check_reuse_isolation" in get_violated_rules(events)
+    fork.audit["repeated_restore_hosts"] = hosts[:1]
+    assert "check_reuse_isolation" not in get_violated_rules(events)
+
+
+@pytest.mark.parametrize("changes", [{"replica_hosts": ["host1"] * 2}, {"size_bytes": 1}])
+def test_wrong_result_record_is_caught(correct_events, changes):
+    events = copy.deepcopy(correct_events)
+    History(events).forks[0].audit["members"][0]["result"].update(changes)
+    assert "check_result_records" in get_violated_rules(events)
+
+
+@pytest.mark.parametrize("max_clone_count, is_violation", [(0, True), (1, False)])
+def test_clone_beyond_the_admission_limit_is_caught(correct_events, max_clone_count, is_violation):
+    settings = {"kind": "settings", "time": 0, "max_clone_count": max_clone_count}
+    assert ("check_admission" in get_violated_rules([settings, *correct_events])) == is_violation
+
+
+@pytest.mark.parametrize("start_time, is_violation", [(0, True), (math.inf, False)])
+def test_clone_on_a_draining_host_is_caught(correct_events, start_time, is_violation):
+    host = History(correct_events).forks[0].attempts[0].host
+    drain = {"kind": "drain", "time": 0, "host": host, "start_time": start_time}
+    events = [drain | {"end_time": math.inf}, *correct_events]
+    assert ("check_drained_hosts" in get_violated_rules(events)) == is_violation
 
 
 def test_unrequested_standby_is_caught(correct_events):

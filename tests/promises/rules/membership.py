@@ -112,6 +112,16 @@ def check_placement(fork: Fork) -> Iterator[object]:
                 yield earlier, later
 
 
+def check_drained_hosts(fork: Fork) -> Iterator[object]:
+    """A call of ff_fork that lies within a host's drain starts no clone on that host."""
+    outcome = fork.find_event("fork", result=0)
+    for drain in fork.history.find_events("drain"):
+        if outcome and drain["start_time"] < fork.start_time <= outcome["time"] < drain["end_time"]:
+            for attempt in fork.attempts:
+                if attempt.number == 1 and attempt.host == drain["host"]:
+                    yield drain, attempt
+
+
 RULES = (
     check_failed_fork,
     check_fork_outcome,
@@ -121,4 +131,5 @@ RULES = (
     check_only_listed_clones_run,
     check_listed_clones_run,
     check_placement,
+    check_drained_hosts,
 )

@@ -46,8 +46,23 @@ def check_map_output(history: History) -> Iterator[object]:
             yield job, history.find_event("job_exit", job=job["job"])
 
 
+def check_admission(history: History) -> Iterator[object]:
+    """No host runs more than max_clone_count clones at once."""
+    if not (settings := history.find_event("settings")):
+        return
+    events_by_process = group_events(history.events, "process")
+    starts = [start for fork in history.forks for start in fork.clone_starts]
+    for host_starts in group_events(starts, "machine").values():
+        end_times: list[float] = []
+        for start in sorted(host_starts, key=lambda event: float(event["time"])):
+            end_times = [end_time for end_time in end_times if end_time > start["time"]]
+            end_times.append(events_by_process[start["process"]][-1]["time"])
+            if len(end_times) > settings["max_clone_count"]:
+                yield start, len(end_times)
+
+
 def check_pool_recovers(history: History) -> Iterator[object]:
-    """Every daemon survives, and every host becomes ready and can use its whole capacity."""
+    """Every daemon survives, and every host regains its replicas and its whole capacity."""
     yield from history.find_events("recovery_failure")
 
 
@@ -61,6 +76,7 @@ RULES = (
     check_forks_end,
     check_parents_survive,
     check_map_output,
+    check_admission,
     check_pool_recovers,
     check_no_leak,
 )

@@ -87,4 +87,24 @@ def check_commit_refusals(fork: Fork) -> Iterator[object]:
             yield commit, final
 
 
-RULES = (check_single_commit, check_result_contents, check_result_durability, check_commit_refusals)
+def check_result_records(fork: Fork) -> Iterator[object]:
+    """P4: a result's record names two hosts, the last attempt and the size that readers get."""
+    stored_digests = _get_stored_digests(fork)
+    for inspection in fork.find_events("inspect", status=0):
+        for member in inspection["report"]["members"]:
+            if not (result := member["result"]):
+                continue
+            digest = stored_digests.get(member["clone_id"])
+            has_wrong_size = digest and not digest.startswith(f"{result['size_bytes']}:")
+            has_two_hosts = len(set(result["replica_hosts"])) >= 2
+            if has_wrong_size or not has_two_hosts or result["attempt"] != member["attempt"]:
+                yield member
+
+
+RULES = (
+    check_single_commit,
+    check_result_contents,
+    check_result_durability,
+    check_commit_refusals,
+    check_result_records,
+)
