@@ -3,6 +3,7 @@
 
 #include <absl/status/status.h>
 #include <linux/userfaultfd.h>
+#include <sys/types.h>
 
 #include <cstdint>
 
@@ -10,7 +11,20 @@
 
 namespace flockfork {
 
-// paging/userfaultfd_pins.h explains the last two. Both userfaultfds are non-blocking.
+// A process that shares a clone's address space, because vmsplice(2) takes only the caller's own
+// pages. For each AddressRange that it receives on `socket`, it applies vmsplice to the other end
+// of `pipe` and replies with the int64_t result. The guest can falsify both.
+struct SpliceHelper {
+  bool IsValid() const { return pidfd.IsValid(); }
+
+  pid_t pid = 0;
+  pid_t inner_pid = 0;  // In the clone's PID namespace.
+  UniqueFd pidfd;
+  UniqueFd socket;
+  UniqueFd pipe;
+};
+
+// paging/userfaultfd_pins.h explains the barrier and the ring. Both userfaultfds are non-blocking.
 struct CloneUserfaultfds {
   static constexpr uint64_t kMemoryFeatures = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
                                               UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_UNMAP;
@@ -23,10 +37,13 @@ struct CloneUserfaultfds {
   // An io_uring that never gets a request. The clone has an inaccessible mapping of it, but no
   // descriptor.
   UniqueFd pin_ring;
+  SpliceHelper splice_helper;  // Valid only if the restore was asked for it.
 };
 
 // The empty memfd behind the two pages of the fork barrier. A nested fork omits them by this name.
 inline constexpr char kForkBarrierFileName[] = "flockfork-fork-barrier";
+// The same for the memfd behind the two pages of the splice helper.
+inline constexpr char kSpliceHelperFileName[] = "flockfork-splice-helper";
 
 // Fails if this process cannot create an io_uring. The message names the fix.
 absl::Status CheckPinRingSupport();

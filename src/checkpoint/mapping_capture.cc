@@ -34,12 +34,13 @@ bool IsExcludedFromFork(const ProcMapping& mapping) {
   return mapping.HasFlag("dc") || (mapping.HasFlag("wf") && !mapping.HasFlag("dp"));
 }
 
-// The kernel's tracing code is meaningless elsewhere, and each clone gets its own pin ring and fork
-// barrier.
+// The kernel's tracing code is meaningless elsewhere, and each clone gets its own pin ring, fork
+// barrier and splice helper.
 bool IsIgnored(const ProcMapping& mapping) {
-  return mapping.name == "[uprobes]" || (mapping.protection == PROT_NONE &&
-                                         (mapping.name == "anon_inode:[io_uring]" ||
-                                          absl::StrContains(mapping.name, kForkBarrierFileName)));
+  return mapping.name == "[uprobes]" || absl::StrContains(mapping.name, kSpliceHelperFileName) ||
+         (mapping.protection == PROT_NONE &&
+          (mapping.name == "anon_inode:[io_uring]" ||
+           absl::StrContains(mapping.name, kForkBarrierFileName)));
 }
 
 // Reading shared memory from its file is faster, and allocates no page for a hole.

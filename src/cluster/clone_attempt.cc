@@ -72,6 +72,7 @@ absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimeP
       .attach_pager = attach_pager,
       .served_files = image_->generation,
       .on_read_failure = on_paging_failure,
+      .needs_splice_helper = image_->generation->NeedsSpliceHelper(),
   }));
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(GetPid()));
   pid_namespace_inode_ = namespaces.front();
@@ -118,6 +119,7 @@ void CloneAttempt::Supervise() {
     changed_.wait(lock, is_unheld);
   }
   lock.unlock();
+  memory_->FinishCaching();
   process_->Kill();
   log_->Finish();
   RecordOutcome(outcome, /*has_exited=*/true);

@@ -190,10 +190,14 @@ void AddressSpace::RemoveUnmappedParts(std::span<const AddressRange> mappings) {
 }
 
 std::optional<uint64_t> AddressSpace::FindAddress(PageRange pages) const {
-  const absl::ReaderMutexLock lock(&mutex_);
-  const std::vector<Region> regions = tracker_.GetRegions().FindByPage(pages);
+  const std::vector<Region> regions = FindRegionsByPage(pages);
   if (regions.empty() || regions[0].GetPages() != pages) return std::nullopt;
   return regions[0].range.address;
+}
+
+std::vector<Region> AddressSpace::FindRegionsByPage(PageRange pages) const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return tracker_.GetRegions().FindByPage(pages);
 }
 
 std::vector<Region> AddressSpace::FindImageRegions(AddressRange range) const {

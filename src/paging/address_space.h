@@ -72,6 +72,9 @@ class AddressSpace {
   // Returns the address of `pages` if they are mapped contiguously.
   std::optional<uint64_t> FindAddress(PageRange pages) const;
 
+  // Returns the parts of the regions that hold `pages`, in the order of their pages.
+  std::vector<Region> FindRegionsByPage(PageRange pages) const;
+
   // Returns the regions with image pages in `range`, in no particular order.
   std::vector<Region> FindImageRegions(AddressRange range) const;
 

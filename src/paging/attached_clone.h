@@ -25,6 +25,7 @@ class AttachedClone final : public CloneMemory {
 
   void Prefetch(AddressRange range) override;
   absl::StatusOr<InheritedMemory> DescribeProcess(uint64_t marker_address) const override;
+  void FinishCaching() override { handler_->FinishCaching(); }
   proto::PagingSummary GetSummary() const override;
 
  private:

@@ -1,74 +1,76 @@
 #include "paging/cache_filler.h"
 
-#include "base/sleep.h"
-#include "paging/background_pacer.h"
+#include <spdlog/spdlog.h>
+
+#include <utility>
 
 namespace flockfork {
-namespace {
 
-constexpr Duration kPollInterval = 100ms;
-
-}  // namespace
-
-CacheFiller::CacheFiller(const ImageIndex& image, PageCache::Handle& cache, PagerContext& context)
+CacheFiller::CacheFiller(const ImageIndex& image, PageCache::Handle& cache, PagerContext& context,
+                         DigestFinder find_digests)
     : image_(image),
       cache_(cache),
       context_(context),
-      deferred_pages_(image.GetAllPages().page_count) {}
+      find_digests_(std::move(find_digests)),
+      deferred_blocks_(image.GetAllPages().page_count),
+      reused_blocks_(image.GetAllPages().page_count) {}
 
-void CacheFiller::HandleFetchedPages(ConstPageSpan pages, std::span<const PageDigest> digests) {
-  const PagerOptions& options = context_.options;
-  const bool is_early =
-      fetched_page_count_.fetch_add(digests.size()) * kPageSize < options.eager_cache_bytes;
-  // No clone's memory holds the pages of a served file.
-  if (image_.IsFilePage(pages.first_page) || (options.is_reuse_enabled && is_early)) {
-    CopyPages(pages, digests);
-  } else if (options.is_reuse_enabled) {
-    deferred_page_count_ += deferred_pages_.Insert(pages.GetRange());
-  }
+bool CacheFiller::CanShareBlocks() const {
+  return context_.options.is_reuse_enabled && !has_sharing_failed_ &&
+         image_.GetDataBytes() > context_.options.eager_cache_bytes;
 }
 
-void CacheFiller::CopyDeferredPages(PageReader read_pages, const std::stop_token& stop_token) {
-  BackgroundPacer pacer(context_.options.min_idle_core_count,
-                        [this] { return fetched_page_count_ + reused_page_count_; });
-  const uint64_t block_count =
-      RoundUp(image_.GetAllPages().page_count, kPagesPerHugePage) / kPagesPerHugePage;
-  while (SleepUnlessStopped(kPollInterval, stop_token)) {
-    for (uint64_t step = 0;
-         step < block_count && deferred_page_count_ != 0 && !stop_token.stop_requested(); ++step) {
-      const PageRange block{next_block_index_++ % block_count * kPagesPerHugePage,
-                            kPagesPerHugePage};
-      if (deferred_pages_.Count(block) == 0) continue;
-      pacer.RunTask([&] { CopyDeferredBlock(block, read_pages); }, stop_token);
-    }
-  }
-}
-
-void CacheFiller::CopyDeferredBlock(PageRange block, PageReader read_pages) {
-  const auto copy_pages = [&](ConstPageSpan pages, std::span<const PageDigest> digests) {
-    CopyPages(pages, digests);
-    context_.counters.late_cached_pages += digests.size();
-  };
-  VisitBatches(block, [&](PageRange batch) {
-    VisitRuns(
-        batch,
-        [&](PageIndex page) {
-          return deferred_pages_.Erase({page, 1}) == 1;
-        },
-        [&](PageRange run) {
-          deferred_page_count_ -= run.page_count;
-          read_pages(run, copy_pages);
-        });
+bool CacheFiller::DeferPages(PageIndex first_page, std::span<const PageDigest> digests) {
+  const uint64_t earlier_bytes = fetched_page_count_.fetch_add(digests.size()) * kPageSize;
+  // The block of a single page may never become complete, and equal pages need only one copy.
+  bool is_deferred = CanShareBlocks() && earlier_bytes >= context_.options.eager_cache_bytes &&
+                     !image_.IsFilePage(first_page) && digests.front() != digests.back();
+  const PageRange range{first_page, digests.size()};
+  VisitBlocks(range, [&](PageRange block) {
+    is_deferred &=
+        image_.IsInDenseBlock(block.first_page) && !reused_blocks_.Contains(block.first_page);
   });
+  if (!is_deferred) return false;
+  VisitBlocks(range, [&](PageRange block) { deferred_blocks_.Insert({block.first_page, 1}); });
+  return true;
 }
 
 void CacheFiller::CopyPages(ConstPageSpan pages, std::span<const PageDigest> digests) {
+  // No clone's memory holds the pages of a served file.
+  if (context_.options.is_reuse_enabled || image_.IsFilePage(pages.first_page)) {
+    cache_.Insert(pages.bytes, digests, SelectRetention());
+  }
+}
+
+void CacheFiller::RecordReusedPages(PageRange range) {
+  reused_page_count_ += range.page_count;
+  VisitBlocks(range, [&](PageRange block) { reused_blocks_.Insert({block.first_page, 1}); });
+}
+
+std::weak_ptr<SharedPages> CacheFiller::ShareBlock(
+    PageRange block, absl::FunctionRef<absl::StatusOr<UniqueFd>()> splice) {
+  if (has_sharing_failed_ || !deferred_blocks_.Contains(block.first_page)) return {};
+  absl::StatusOr<UniqueFd> socket = splice();
+  if (!socket.ok()) {
+    if (!absl::IsNotFound(socket.status()) && !has_sharing_failed_.exchange(true)) {
+      spdlog::debug("the cache copies further pages: {}", socket.status().ToString());
+    }
+    return {};
+  }
+  if (deferred_blocks_.Erase({block.first_page, 1}) == 0) return {};
+  std::vector<PageDigest> digests;
+  VisitRuns(
+      block, [&](PageIndex page) { return image_.IsData(page); },
+      [&](PageRange run) { std::ranges::copy(find_digests_(run), std::back_inserter(digests)); });
+  return cache_.InsertShared(*std::move(socket), digests, SelectRetention());
+}
+
+PageCache::Retention CacheFiller::SelectRetention() const {
   // When a mostly cached image exceeds the limit, each page added would evict one that this
   // generation is about to use.
   const bool may_evict = reused_page_count_ <= fetched_page_count_ ||
                          image_.GetDataBytes() <= context_.cache.GetLimit();
-  cache_.Insert(pages.bytes, digests,
-                may_evict ? PageCache::Retention::kEvictOthers : PageCache::Retention::kIfSpace);
+  return may_evict ? PageCache::Retention::kEvictOthers : PageCache::Retention::kIfSpace;
 }
 
 }  // namespace flockfork

@@ -4,41 +4,57 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <span>
-#include <stop_token>
+#include <vector>
 
 #include "paging/image_index.h"
 #include "paging/page_cache.h"
+#include "paging/page_runs.h"
 #include "paging/pager_context.h"
-#include "paging/verified_batch.h"
 
 namespace flockfork {
 
-// Copies the pages that one generation fetches to the cache, without slowing their delivery. All
-// but the first are deferred to background threads. See journal/page-reuse.md. Thread-safe.
+// Adds the pages that one generation fetches to the cache. A copy would double the new memory that
+// a cold fork touches, so dense 2 MiB blocks are shared with the clone or the standby's copy until
+// that ends. Other pages are copied as they arrive. See journal/page-reuse.md. Thread-safe.
 class CacheFiller {
  public:
-  // Passes the verified local copies of a range of at most kBatchPageCount pages to the consumer.
-  using PageReader = absl::FunctionRef<void(PageRange, VerifiedPageConsumer)>;
+  using DigestFinder = std::function<std::vector<PageDigest>(PageRange)>;
 
-  CacheFiller(const ImageIndex& image, PageCache::Handle& cache, PagerContext& context);
+  CacheFiller(const ImageIndex& image, PageCache::Handle& cache, PagerContext& context,
+              DigestFinder find_digests);
 
-  void HandleFetchedPages(ConstPageSpan pages, std::span<const PageDigest> digests);
-  void RecordReusedPages(uint64_t page_count) { reused_page_count_ += page_count; }
+  // Returns false if no page of this image is ever left to ShareBlock.
+  bool CanShareBlocks() const;
 
-  // Runs until it is stopped. Several threads share the work.
-  void CopyDeferredPages(PageReader read_pages, const std::stop_token& stop_token);
+  // Call it before fetched pages are delivered. Returns whether they are left to ShareBlock;
+  // otherwise pass them to CopyPages afterwards.
+  bool DeferPages(PageIndex first_page, std::span<const PageDigest> digests);
+  void CopyPages(ConstPageSpan pages, std::span<const PageDigest> digests);
+
+  void RecordReusedPages(PageRange range);
+
+  // If the complete `block` has deferred pages, caches what `splice` returns for its data pages.
+  // NotFound from `splice` skips this block. After another error all later pages are copied.
+  std::weak_ptr<SharedPages> ShareBlock(PageRange block,
+                                        absl::FunctionRef<absl::StatusOr<UniqueFd>()> splice);
+
+  // See PageCache::Handle.
+  void CopySharedPages() { cache_.CopySharedPages(); }
 
  private:
-  void CopyPages(ConstPageSpan pages, std::span<const PageDigest> digests);
-  void CopyDeferredBlock(PageRange block, PageReader read_pages);
+  PageCache::Retention SelectRetention() const;
 
   const ImageIndex& image_;
   PageCache::Handle& cache_;
   PagerContext& context_;
-  PageSet deferred_pages_;
-  std::atomic<uint64_t> next_block_index_ = 0;  // Wraps around the image.
-  std::atomic<uint64_t> deferred_page_count_ = 0;
+  const DigestFinder find_digests_;
+  // Each holds the first pages of blocks.
+  PageSet deferred_blocks_;
+  PageSet reused_blocks_;
+  std::atomic<bool> has_sharing_failed_ = false;
   std::atomic<uint64_t> fetched_page_count_ = 0;
   std::atomic<uint64_t> reused_page_count_ = 0;
 };

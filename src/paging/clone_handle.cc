@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 #include <fcntl.h>
+#include <linux/kcmp.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -32,8 +33,10 @@ absl::StatusOr<std::vector<ProcMapping>> ReadProcessSmaps(const std::string& pro
 
 }  // namespace
 
-absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd) {
+absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd,
+                                              const SpliceHelper& helper) {
   CloneHandle handle;
+  handle.pid_ = pid;
   FF_ASSIGN_OR_RETURN(handle.pidfd_, OpenPidfd(pid));
   FF_ASSIGN_OR_RETURN(handle.memory_fd_, OpenProcFile(pid, "mem", O_RDONLY));
   FF_ASSIGN_OR_RETURN(handle.proc_directory_, OpenProcFile(pid, "root/proc", O_PATH));
@@ -41,6 +44,11 @@ absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd) {
   handle.inner_pid_ = ParseInnerTid(status_text);
   handle.kill_pidfd_.Reset(fcntl(kill_pidfd, F_DUPFD_CLOEXEC, 0));
   if (!handle.kill_pidfd_.IsValid()) return MakeErrnoError("dup(kill_pidfd=%d)", kill_pidfd);
+  if (helper.IsValid()) {
+    handle.helper_pidfd_.Reset(fcntl(helper.pidfd.Get(), F_DUPFD_CLOEXEC, 0));
+    if (!handle.helper_pidfd_.IsValid()) return MakeErrnoError("duplicating a pidfd failed");
+    handle.helper_inner_pid_ = helper.inner_pid;
+  }
   return handle;
 }
 
@@ -55,6 +63,11 @@ int CloneHandle::CollapseBlock(uint64_t address) const {
   // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to the clone.
   const iovec block{reinterpret_cast<void*>(address), kHugePageSize};
   return syscall(SYS_process_madvise, pidfd_.Get(), &block, 1, kAdviceCollapse, 0) < 0 ? errno : 0;
+}
+
+bool CloneHandle::HasOtherAddressSpace(pid_t pid) const {
+  // An exiting process has no address space, and then a read of its program's path fails.
+  return syscall(SYS_kcmp, pid_, pid, KCMP_VM, 0, 0) > 0 && ReadProcLink(pid_, "exe").ok();
 }
 
 absl::StatusOr<CloneHandle::ForkAdvice> CloneHandle::ReadForkAdvice(Processes processes) const {
@@ -86,10 +99,13 @@ absl::StatusOr<std::vector<std::string>> CloneHandle::ListProcessPaths(Processes
   const std::string proc_path = absl::StrCat("fd/", proc_directory_.Get());
   if (processes == Processes::kClone) return std::vector{absl::StrCat(proc_path, "/", inner_pid_)};
   FF_ASSIGN_OR_RETURN(const std::vector<int> pids, ListProcDirectory(getpid(), proc_path));
+  // Once the helper has exited, a descendant can have its PID.
+  const int helper_pid = HasProcessExited(helper_pidfd_.Get()) ? 0 : helper_inner_pid_;
   std::vector<std::string> paths;
   for (const int pid : pids) {
     // Entries that are not processes are listed as 0.
-    if (pid != 0 && pid != inner_pid_) paths.push_back(absl::StrCat(proc_path, "/", pid));
+    if (pid != 0 && pid != inner_pid_ && pid != helper_pid)
+      paths.push_back(absl::StrCat(proc_path, "/", pid));
   }
   return paths;
 }

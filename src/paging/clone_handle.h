@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clone_userfaultfds.h"
 #include "base/page.h"
 #include "base/unique_fd.h"
 
@@ -16,7 +17,7 @@ namespace flockfork {
 // Access from outside to a clone's processes. Thread-safe.
 class CloneHandle {
  public:
-  // The clone's first process, or all other processes of its PID namespace.
+  // The clone's first process, or all other processes of its PID namespace but the splice helper.
   enum class Processes { kClone, kDescendants };
 
   // The registered mappings that fork(2) does not copy. userfaultfd reports neither advice.
@@ -26,7 +27,7 @@ class CloneHandle {
   };
 
   // Call it before guest code has run. Duplicates `kill_pidfd`; see Generation::AttachClone.
-  static absl::StatusOr<CloneHandle> Open(pid_t pid, int kill_pidfd);
+  static absl::StatusOr<CloneHandle> Open(pid_t pid, int kill_pidfd, const SpliceHelper& helper);
 
   // Kills the clone's PID namespace.
   void Kill() const;
@@ -36,6 +37,9 @@ class CloneHandle {
 
   // Applies MADV_COLLAPSE to the 2 MiB at `address`. Returns 0 or an errno value.
   int CollapseBlock(uint64_t address) const;
+
+  // Returns whether the clone is running, and not in the address space of the process `pid`.
+  bool HasOtherAddressSpace(pid_t pid) const;
 
   absl::StatusOr<ForkAdvice> ReadForkAdvice(Processes processes) const;
   // Returns false if that is unknown.
@@ -51,7 +55,10 @@ class CloneHandle {
   UniqueFd memory_fd_;
   UniqueFd kill_pidfd_;
   UniqueFd proc_directory_;  // The /proc of the clone's PID namespace.
+  pid_t pid_ = 0;
   int inner_pid_ = 0;
+  UniqueFd helper_pidfd_;
+  int helper_inner_pid_ = 0;
 };
 
 }  // namespace flockfork

@@ -23,7 +23,8 @@ namespace flockfork {
   X(cache_hits, "Offered pages filled from the reuse cache")                            \
   X(cache_misses, "Offered pages that the reuse cache could not fill")                  \
   X(cache_mismatches, "Cached pages that were reclaimed or did not match their digest") \
-  X(late_cached_pages, "Pages copied to the cache from a clone, after delivery")        \
+  X(shared_pages, "Pages that the cache took from a clone or a standby without a copy") \
+  X(late_cached_pages, "Shared pages that the cache has copied since")                  \
   X(evicted_pages, "Pages evicted from the cache")
 
 // Time from reading a fault until its page is resident.

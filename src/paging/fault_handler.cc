@@ -51,26 +51,25 @@ absl::StatusOr<std::unique_ptr<FaultHandler>> FaultHandler::Create(Dependencies 
                       UserfaultfdPins::Create(
                           std::move(userfaultfds.pin_ring), std::move(userfaultfds.fork_barrier),
                           dependencies.context.options.max_descendant_count + 1));
-  std::unique_ptr<FaultHandler> handler(
-      new FaultHandler(std::move(dependencies), std::move(userfaultfds.memory), std::move(pins),
-                       std::move(clone), std::move(stop_event)));
+  std::unique_ptr<FaultHandler> handler(new FaultHandler(std::move(dependencies),
+                                                         std::move(userfaultfds), std::move(pins),
+                                                         std::move(clone), std::move(stop_event)));
   FF_RETURN_IF_ERROR(handler->pins_.Pin(handler->clone_space_->GetUserfaultfd()));
   return handler;
 }
 
-FaultHandler::FaultHandler(Dependencies dependencies, UniqueFd userfaultfd, UserfaultfdPins pins,
-                           CloneHandle clone, UniqueFd stop_event)
+FaultHandler::FaultHandler(Dependencies dependencies, CloneUserfaultfds userfaultfds,
+                           UserfaultfdPins pins, CloneHandle clone, UniqueFd stop_event)
     : dependencies_(std::move(dependencies)),
       pins_(std::move(pins)),
       clone_(std::move(clone)),
       stop_event_(std::move(stop_event)),
-      clone_space_(std::make_shared<AddressSpace>(std::move(userfaultfd), dependencies_.image,
-                                                  dependencies_.context.counters)),
-      address_spaces_{clone_space_} {
-  if (dependencies_.context.options.is_huge_page_collapse_enabled) {
-    collapser_.emplace(dependencies_.image, *clone_space_, clone_, dependencies_.context);
-  }
-}
+      clone_space_(std::make_shared<AddressSpace>(
+          std::move(userfaultfds.memory), dependencies_.image, dependencies_.context.counters)),
+      address_spaces_{clone_space_},
+      sharer_(std::move(userfaultfds.splice_helper), dependencies_.image, *clone_space_,
+              dependencies_.cache_filler),
+      finisher_(dependencies_.image, *clone_space_, clone_, sharer_, dependencies_.context) {}
 
 FaultHandler::~FaultHandler() {
   clone_.Kill();
@@ -136,8 +135,8 @@ FaultHandler::AddressSpaces FaultHandler::GetAddressSpaces() const {
 
 FaultHandler::Outcome FaultHandler::InstallPages(AddressSpace& address_space, ConstPageSpan pages) {
   const Outcome outcome = address_space.InstallPages(pages);
-  if (outcome == Outcome::kDone && collapser_.has_value() && &address_space == clone_space_.get()) {
-    collapser_->HandleInstalledPages(pages.GetRange());
+  if (outcome == Outcome::kDone && &address_space == clone_space_.get()) {
+    finisher_.HandleInstalledPages(pages.GetRange());
   }
   return outcome;
 }
@@ -149,7 +148,8 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
       retry_time = now + kFaultRetryInterval;
       RemoveExitedDescendants();
       FF_RETURN_IF_ERROR(RetryPendingFaults(now));
-      if (collapser_.has_value()) collapser_->SubmitDueBlocks();
+      finisher_.SubmitDueBlocks();
+      sharer_.CheckClone(clone_);
       dependencies_.on_timer();
     }
     Duration timeout = kIdleTimerInterval;

@@ -5,14 +5,13 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <thread>
 #include <vector>
 
 #include "base/clone_userfaultfds.h"
 #include "paging/address_space.h"
+#include "paging/block_finisher.h"
 #include "paging/clone_handle.h"
-#include "paging/huge_page_collapser.h"
 #include "paging/page_provider.h"
 #include "paging/pager_context.h"
 #include "paging/userfaultfd_pins.h"
@@ -28,6 +27,7 @@ class FaultHandler {
   struct Dependencies {
     const ImageIndex& image;
     PageProvider& provider;
+    CacheFiller& cache_filler;
     PagerContext& context;
     std::function<void(absl::Status)> on_failure;
     std::function<void()> on_timer;  // Runs on the handler's thread at least four times a second.
@@ -53,6 +53,9 @@ class FaultHandler {
   // CloneMemory.
   absl::StatusOr<std::shared_ptr<AddressSpace>> FindAddressSpace(uint64_t marker_address) const;
 
+  // See CloneMemory.
+  void FinishCaching() { finisher_.FinishSharing(); }
+
   AddressSpace& GetCloneSpace() const { return *clone_space_; }
 
  private:
@@ -63,7 +66,7 @@ class FaultHandler {
   using AddressSpaces = std::vector<std::shared_ptr<AddressSpace>>;
   using Outcome = AddressSpace::Outcome;
 
-  FaultHandler(Dependencies dependencies, UniqueFd userfaultfd, UserfaultfdPins pins,
+  FaultHandler(Dependencies dependencies, CloneUserfaultfds userfaultfds, UserfaultfdPins pins,
                CloneHandle clone, UniqueFd stop_event);
 
   AddressSpaces GetAddressSpaces() const;
@@ -88,7 +91,8 @@ class FaultHandler {
   mutable std::mutex mutex_;
   AddressSpaces address_spaces_;  // The clone's comes first. Guarded by `mutex_`.
   std::vector<Fault> unhandled_faults_;
-  std::optional<HugePageCollapser> collapser_;
+  BlockSharer sharer_;
+  BlockFinisher finisher_;
   std::jthread thread_;
 };
 

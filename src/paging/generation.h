@@ -42,6 +42,9 @@ class Generation : public PageSource {
   // Returns whether this host has the snapshot, or is a standby that holds the whole image.
   virtual bool IsComplete() const = 0;
 
+  // Returns whether the cache gains from a SpliceHelper in the clones of this generation.
+  virtual bool NeedsSpliceHelper() const = 0;
+
   // Starts serving `userfaultfds`, with which the layout's memory extents are registered. `pid`
   // owns that memory, has run no guest code, and sees its own PID namespace in /proc. SIGKILL to
   // `kill_pidfd`, which is duplicated, must end that namespace.

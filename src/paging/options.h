@@ -23,10 +23,8 @@ struct PagerOptions {
   // Up to this much memory of ended clones stays resident for later ones. See SpareMemory.
   uint64_t spare_limit_bytes = 0;
   Duration spare_lifetime = 10min;
-  // A generation's first eager_cache_bytes are copied to the cache as they arrive, and the others
-  // at full speed only while min_idle_core_count cores are idle. See BackgroundPacer.
+  // A generation's first eager_cache_bytes are copied to the cache as they arrive. See CacheFiller.
   uint64_t eager_cache_bytes = uint64_t{32} << 20;
-  double min_idle_core_count = 0.75;
   // Turn each complete 2 MiB block of a clone into a huge page.
   bool is_huge_page_collapse_enabled = true;
 };

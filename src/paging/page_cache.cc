@@ -1,5 +1,7 @@
 #include "paging/page_cache.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstring>
 #include <utility>
@@ -14,7 +16,9 @@ struct PageCache::Chunk {
     return memory.get() + slot % kPagesPerHugePage * kPageSize;
   }
 
+  // Exactly one of these is set. The first replaces the second, under the cache's mutex.
   HugePage memory;
+  std::shared_ptr<SharedPages> shared_pages;
   Partition* partition = nullptr;
   CacheIndex::Slot first_slot = 0;
   uint32_t page_count = 0;
@@ -38,6 +42,7 @@ PageCache::Handle::Handle(PageCache& cache, std::shared_ptr<Partition> partition
 
 PageCache::Handle::~Handle() {
   if (partition_->is_private) ClearPartition();
+  CopySharedPages();
   const std::lock_guard lock(cache_.mutex_);
   for (const auto& chunk : open_chunks_) cache_.MakeEvictable(*chunk);
 }
@@ -75,25 +80,73 @@ void PageCache::Handle::Insert(std::span<const std::byte> pages,
   }
 }
 
+std::weak_ptr<SharedPages> PageCache::Handle::InsertShared(UniqueFd socket,
+                                                           std::span<const PageDigest> digests,
+                                                           Retention retention) {
+  // The kernel assigns the lowest free number, so this leaves half of the descriptors to others.
+  const bool are_descriptors_scarce = socket.Get() >= getdtablesize() / 2;
+  const auto pages = std::make_shared<SharedPages>(std::move(socket));
+  std::unique_lock lock(cache_.mutex_);
+  const std::shared_ptr<Chunk> chunk = AddChunk({.shared_pages = pages}, retention);
+  if (chunk == nullptr) return {};
+  for (const PageDigest& digest : digests) {
+    partition_->index.Assign(digest, chunk->first_slot + chunk->page_count++);
+  }
+  cache_.MakeEvictable(*chunk);
+  cache_.counters_.shared_pages += digests.size();
+  if (are_descriptors_scarce) {
+    lock.unlock();
+    cache_.CopySharedChunk(chunk);
+  } else {
+    shared_chunks_.push_back(chunk);
+  }
+  return pages;
+}
+
+void PageCache::Handle::CopySharedPages() {
+  const std::lock_guard lock(cache_.mutex_);
+  for (std::weak_ptr<Chunk>& chunk : std::exchange(shared_chunks_, {})) {
+    cache_.copy_worker_.Submit(
+        [&cache = cache_, chunk = std::move(chunk)] { cache.CopySharedChunk(chunk); },
+        /*is_urgent=*/false);
+  }
+}
+
 void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std::byte> pages,
                              std::span<bool> is_found) {
-  std::vector<const std::byte*> sources(digests.size());
-  std::vector<std::shared_ptr<Chunk>> chunks;
-  {
-    const std::lock_guard lock(cache_.mutex_);
-    for (size_t index = 0; index < digests.size(); ++index) {
-      const std::optional<CacheIndex::Slot> slot = partition_->index.Find(digests[index]);
-      if (!slot.has_value()) continue;
-      const std::shared_ptr<Chunk>& chunk = partition_->GetChunk(*slot);
-      sources[index] = chunk->GetPage(*slot);
-      if (!chunks.empty() && chunks.back() == chunk) continue;
-      chunks.push_back(chunk);
+  // Consecutive pages of one chunk. It keeps them valid after the lock is released.
+  struct Run {
+    std::shared_ptr<Chunk> chunk;
+    std::shared_ptr<SharedPages> shared_pages;
+    CacheIndex::Slot first_slot;
+    size_t first_index;
+    size_t page_count;
+  };
+  std::vector<Run> runs;
+  std::unique_lock lock(cache_.mutex_);
+  for (size_t index = 0; index < digests.size(); ++index) {
+    const std::optional<CacheIndex::Slot> slot = partition_->index.Find(digests[index]);
+    if (!slot.has_value()) continue;
+    const std::shared_ptr<Chunk>& chunk = partition_->GetChunk(*slot);
+    if (runs.empty() || runs.back().chunk != chunk ||
+        runs.back().first_slot + runs.back().page_count != *slot ||
+        runs.back().first_index + runs.back().page_count != index) {
+      runs.push_back({chunk, chunk->shared_pages, *slot, index, /*page_count=*/0});
       cache_.MarkUsed(*chunk);
     }
+    ++runs.back().page_count;
   }
-  for (size_t index = 0; index < digests.size(); ++index) {
-    is_found[index] = sources[index] != nullptr;
-    if (is_found[index]) std::memcpy(&pages[index * kPageSize], sources[index], kPageSize);
+  lock.unlock();
+  std::ranges::fill(is_found, false);
+  for (const Run& run : runs) {
+    const auto bytes = pages.subspan(run.first_index * kPageSize, run.page_count * kPageSize);
+    if (run.shared_pages == nullptr) {
+      std::memcpy(bytes.data(), run.chunk->GetPage(run.first_slot), bytes.size());
+    } else if (!run.shared_pages->ReadBytes((run.first_slot - run.chunk->first_slot) * kPageSize,
+                                            bytes)) {
+      continue;
+    }
+    std::ranges::fill(is_found.subspan(run.first_index, run.page_count), true);
   }
 }
 
@@ -120,7 +173,7 @@ bool PageCache::Handle::FindIntact(const PageDigest& digest, const std::byte* pa
   if (!slot.has_value()) return false;
   Chunk& chunk = *partition_->GetChunk(*slot);
   cache_.MarkUsed(chunk);
-  return std::memcmp(chunk.GetPage(*slot), page, kPageSize) == 0;
+  return chunk.memory != nullptr && std::memcmp(chunk.GetPage(*slot), page, kPageSize) == 0;
 }
 
 std::shared_ptr<PageCache::Chunk> PageCache::Handle::TakeOpenChunk(Retention retention) {
@@ -129,12 +182,17 @@ std::shared_ptr<PageCache::Chunk> PageCache::Handle::TakeOpenChunk(Retention ret
     open_chunks_.pop_back();
     return chunk;
   }
+  HugePage memory = cache_.allocator_.Allocate();
+  return memory == nullptr ? nullptr : AddChunk({.memory = std::move(memory)}, retention);
+}
+
+std::shared_ptr<PageCache::Chunk> PageCache::Handle::AddChunk(Chunk content, Retention retention) {
   const uint64_t evictable_bytes =
       retention == Retention::kIfSpace ? 0 : cache_.evictable_chunks_.size() * kHugePageSize;
   const uint64_t needed_bytes = (cache_.evictable_chunks_.size() + 1) * kHugePageSize;
   if (needed_bytes - evictable_bytes > cache_.limit_bytes_) return nullptr;
-  auto chunk = std::make_shared<Chunk>(Chunk{cache_.allocator_.Allocate(), partition_.get()});
-  if (chunk->memory == nullptr) return nullptr;
+  auto chunk = std::make_shared<Chunk>(std::move(content));
+  chunk->partition = partition_.get();
   if (partition_->free_indexes.empty()) {
     partition_->free_indexes.push_back(partition_->chunks.size());
     partition_->chunks.emplace_back();
@@ -179,6 +237,20 @@ uint64_t PageCache::GetTotalBytes() const {
   return chunk_count_ * kHugePageSize;
 }
 
+void PageCache::CopySharedChunk(const std::weak_ptr<Chunk>& weak_chunk) {
+  const std::shared_ptr<Chunk> chunk = weak_chunk.lock();
+  HugePage memory = chunk != nullptr ? allocator_.Allocate() : nullptr;
+  if (memory == nullptr) return;
+  // Only this function changes the field, and it runs once for each chunk.
+  std::shared_ptr<SharedPages> shared_pages = chunk->shared_pages;
+  if (!shared_pages->ReadBytes(0, {memory.get(), chunk->page_count * kPageSize})) return;
+  MarkReclaimable(memory);
+  const std::lock_guard lock(mutex_);
+  chunk->memory = std::move(memory);
+  chunk->shared_pages.reset();
+  counters_.late_cached_pages += chunk->page_count;
+}
+
 void PageCache::MarkUsed(Chunk& chunk) {
   if (chunk.lru_position.has_value()) {
     evictable_chunks_.splice(evictable_chunks_.end(), evictable_chunks_, *chunk.lru_position);
@@ -186,7 +258,7 @@ void PageCache::MarkUsed(Chunk& chunk) {
 }
 
 void PageCache::MakeEvictable(Chunk& chunk) {
-  MarkReclaimable(chunk.memory);
+  if (chunk.memory != nullptr) MarkReclaimable(chunk.memory);
   chunk.lru_position = evictable_chunks_.insert(evictable_chunks_.end(), &chunk);
   EnforceLimit();
 }

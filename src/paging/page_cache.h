@@ -13,15 +13,18 @@
 
 #include "paging/counters.h"
 #include "paging/huge_page_allocator.h"
+#include "paging/shared_pages.h"
 #include "transport/page_digest.h"
+#include "transport/worker_pool.h"
 
 namespace flockfork {
 
 // One host's unmodified pages, addressed by digest. Thread-safe.
 //
 // Pages are appended to 2 MiB chunks, which are the unit of LRU eviction. The kernel may
-// also reclaim an evictable chunk at any time (MADV_FREE), after which it reads as zeros. What
-// Read returns is therefore only a candidate, which the caller must verify in its own buffer.
+// also reclaim an evictable chunk at any time (MADV_FREE), after which it reads as zeros, and a
+// clone can write to a chunk that it shares. What Read returns is therefore only a candidate, which
+// the caller must verify in its own buffer.
 class PageCache {
  private:
   struct Chunk;
@@ -38,11 +41,20 @@ class PageCache {
    public:
     Handle(PageCache& cache, std::shared_ptr<Partition> partition);
     Handle(const Handle&) = delete;
-    ~Handle();
+    ~Handle();  // Calls CopySharedPages.
 
     // Stores `pages`, which must match `digests`. A damaged entry with the same digest is replaced.
     void Insert(std::span<const std::byte> pages, std::span<const PageDigest> digests,
                 Retention retention);
+
+    // Stores a result of SplicePages as one chunk, without a copy. The returned pointer expires
+    // when the chunk is evicted or copied.
+    std::weak_ptr<SharedPages> InsertShared(UniqueFd socket, std::span<const PageDigest> digests,
+                                            Retention retention);
+
+    // Replaces this handle's shared chunks with copies that the kernel can reclaim, in the
+    // background. If nothing else holds their pages, each copy reuses the previous chunk's memory.
+    void CopySharedPages();
 
     // Copies the candidate for each digest to its page of `pages`, and sets all of `is_found`.
     void Read(std::span<const PageDigest> digests, std::span<std::byte> pages,
@@ -54,12 +66,15 @@ class PageCache {
     void ClearPartition();
     bool FindIntact(const PageDigest& digest, const std::byte* page);
     std::shared_ptr<Chunk> TakeOpenChunk(Retention retention);
+    // Returns null if there is no room.
+    std::shared_ptr<Chunk> AddChunk(Chunk content, Retention retention);
 
     PageCache& cache_;
     std::shared_ptr<Partition> partition_;
     // Guarded by the cache's mutex. A writer takes a chunk out of the list, so that page faults on
     // new chunks run in parallel.
     std::vector<std::shared_ptr<Chunk>> open_chunks_;
+    std::vector<std::weak_ptr<Chunk>> shared_chunks_;
   };
 
   PageCache(uint64_t limit_bytes, PagingCounters& counters);
@@ -76,6 +91,8 @@ class PageCache {
   uint64_t GetTotalBytes() const;
 
  private:
+  void CopySharedChunk(const std::weak_ptr<Chunk>& weak_chunk);
+
   // These require `mutex_`.
   void MarkUsed(Chunk& chunk);
   void MakeEvictable(Chunk& chunk);
@@ -89,6 +106,7 @@ class PageCache {
   uint64_t chunk_count_ = 0;
   std::list<Chunk*> evictable_chunks_;  // Least recently used first.
   absl::flat_hash_map<uid_t, std::shared_ptr<Partition>> user_partitions_;
+  WorkerPool copy_worker_{"ff-page-cache", /*max_thread_count=*/1};
 };
 
 }  // namespace flockfork

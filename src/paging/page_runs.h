@@ -42,6 +42,15 @@ void VisitBatches(PageRange range, Visitor visit) {
   }
 }
 
+// Calls `visit(block)` for each whole 2 MiB block that `range` overlaps.
+template <typename Visitor>
+void VisitBlocks(PageRange range, Visitor visit) {
+  for (PageIndex page = RoundDown(range.first_page, kPagesPerHugePage); page < range.GetEnd();
+       page += kPagesPerHugePage) {
+    visit(PageRange{page, kPagesPerHugePage});
+  }
+}
+
 // The bytes of consecutive pages.
 template <typename Byte>
 struct PageSpan {

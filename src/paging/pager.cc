@@ -28,6 +28,7 @@ class SnapshotGeneration final : public Generation {
   }
 
   bool IsComplete() const override { return true; }
+  bool NeedsSpliceHelper() const override { return false; }
 
   absl::StatusOr<std::unique_ptr<CloneMemory>> AttachClone(
       CloneUserfaultfds /*userfaultfds*/, pid_t /*pid*/, int /*kill_pidfd*/,

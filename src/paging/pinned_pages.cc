@@ -4,9 +4,11 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "base/file_io.h"
 #include "base/status.h"
+#include "paging/shared_pages.h"
 
 namespace flockfork {
 
@@ -78,13 +80,30 @@ absl::Status PinnedPages::AppendRun(ConstPageSpan run) {
   return absl::OkStatus();
 }
 
-bool PinnedPages::ReadPage(PageIndex page, std::span<std::byte> destination) const {
+std::optional<uint64_t> PinnedPages::FindOffset(PageIndex page) const {
   const uint64_t entry = std::atomic_ref(slots_[page]).load(std::memory_order_acquire);
-  if (entry == 0) return false;
-  const uint64_t offset = (entry - 1) * kPageSize;
-  if (IsOnDisk()) return ReadFullyAt(file_.Get(), offset, destination).value_or(0) == kPageSize;
-  std::ranges::copy(memory_.GetBytes().subspan(offset, kPageSize), destination.begin());
+  return entry == 0 ? std::nullopt : std::optional((entry - 1) * kPageSize);
+}
+
+bool PinnedPages::ReadPage(PageIndex page, std::span<std::byte> destination) const {
+  const std::optional<uint64_t> offset = FindOffset(page);
+  if (!offset.has_value()) return false;
+  if (IsOnDisk()) return ReadFullyAt(file_.Get(), *offset, destination).value_or(0) == kPageSize;
+  std::ranges::copy(memory_.GetBytes().subspan(*offset, kPageSize), destination.begin());
   return true;
+}
+
+absl::StatusOr<UniqueFd> PinnedPages::SpliceDataPages(PageRange range) const {
+  std::vector<AddressRange> ranges;
+  for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
+    if (!image_.IsData(page)) continue;
+    const std::optional<uint64_t> offset = FindOffset(page);
+    if (IsOnDisk() || !offset.has_value()) return absl::NotFoundError("a page is not in memory");
+    const auto address = reinterpret_cast<uint64_t>(&memory_.GetBytes()[*offset]);
+    if (ranges.empty() || ranges.back().GetEnd() != address) ranges.push_back({address, 0});
+    ranges.back().size_bytes += kPageSize;
+  }
+  return SpliceOwnPages(ranges);
 }
 
 }  // namespace flockfork

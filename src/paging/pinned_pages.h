@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "base/anonymous_mapping.h"
 #include "base/sparse_array.h"
@@ -37,14 +38,21 @@ class PinnedPages {
   // Copies `page` to `destination`, or returns false if it is not stored.
   bool ReadPage(PageIndex page, std::span<std::byte> destination) const;
 
+  // Applies SpliceOwnPages to the data pages of `range`. NotFound: one of them is not in memory.
+  absl::StatusOr<UniqueFd> SpliceDataPages(PageRange range) const;
+
   bool IsOnDisk() const { return file_.IsValid(); }
 
  private:
   explicit PinnedPages(const ImageIndex& image)
-      : claimed_pages_(image.GetAllPages().page_count), slots_(image.GetAllPages().page_count) {}
+      : image_(image),
+        claimed_pages_(image.GetAllPages().page_count),
+        slots_(image.GetAllPages().page_count) {}
 
   absl::Status AppendRun(ConstPageSpan run);
+  std::optional<uint64_t> FindOffset(PageIndex page) const;
 
+  const ImageIndex& image_;
   AnonymousMapping memory_;
   PagerContext* context_ = nullptr;  // Set if the pages are in memory.
   UniqueFd file_;

@@ -29,13 +29,15 @@ ReceivedImage::ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, PagerCo
       context_(context),
       cache_handle_(context.cache.OpenHandle(
           context.options.is_reuse_enabled ? std::optional(owner_uid) : std::nullopt)),
-      cache_filler_(image_, *cache_handle_, context),
+      cache_filler_(image_, *cache_handle_, context,
+                    [this](PageRange range) { return GetDigests(range); }),
       received_pages_(image_.GetAllPages().page_count) {}
 
 void ReceivedImage::StorePages(PageIndex first_page, std::span<const std::byte> pages,
                                std::span<const PageDigest> digests) {
+  const bool is_deferred = cache_filler_.DeferPages(first_page, digests);
   fetched_page_count_ += AcceptPages({first_page, pages});
-  cache_filler_.HandleFetchedPages({first_page, pages}, digests);
+  if (!is_deferred) cache_filler_.CopyPages({first_page, pages}, digests);
 }
 
 bool ReceivedImage::ReadStoredPage(PageIndex page, std::span<std::byte> destination) {
@@ -57,12 +59,12 @@ void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDige
     VerifiedBatch batch(first_page + offset, batch_digests);
     context_.counters.cache_mismatches += batch.FillFromCache(*cache_handle_);
     batch.VisitVerifiedRuns([&](ConstPageSpan pages, std::span<const PageDigest> run_digests) {
+      cache_filler_.RecordReusedPages(pages.GetRange());
       reused_page_count_ += AcceptPages(pages);
       std::ranges::fill(is_filled.subspan(pages.first_page - first_page, run_digests.size()), true);
     });
   }
   const auto hit_count = static_cast<uint64_t>(std::ranges::count(is_filled, true));
-  cache_filler_.RecordReusedPages(hit_count);
   context_.counters.cache_hits += hit_count;
   context_.counters.cache_misses += digests.size() - hit_count;
 }
@@ -92,16 +94,6 @@ void ReceivedImage::DeliverEarlierPages(FaultHandler& handler, const std::stop_t
       [&](ConstPageSpan pages, std::span<const PageDigest>) { handler.DeliverPages(pages); });
   const absl::MutexLock lock(&mutex_);
   early_pages_.reset();
-}
-
-void ReceivedImage::CacheDeferredPages(const std::stop_token& stop_token) {
-  const auto read_pages = [&](PageRange range, VerifiedPageConsumer consume) {
-    const std::vector<PageDigest> digests = GetDigests(range);
-    VerifiedBatch batch(range.first_page, digests);
-    FillFromPinnedPagesAndClones(batch);
-    batch.VisitVerifiedRuns(consume);
-  };
-  cache_filler_.CopyDeferredPages(read_pages, stop_token);
 }
 
 void ReceivedImage::SetStandbyCopy(std::unique_ptr<PinnedPages> copy) {
@@ -159,7 +151,16 @@ uint64_t ReceivedImage::AcceptPages(ConstPageSpan pages) {
   } else if (is_first_clone_expected_) {
     PinForFirstClone(pages);
   }
-  return received_pages_.Insert(pages.GetRange());
+  const uint64_t new_page_count = received_pages_.Insert(pages.GetRange());
+  if (standby_copy_ != nullptr) ShareStandbyBlocks(pages.GetRange());
+  return new_page_count;
+}
+
+void ReceivedImage::ShareStandbyBlocks(PageRange range) {
+  VisitBlocks(range, [&](PageRange block) {
+    if (session_ == nullptr || received_pages_.Count(block) < image_.CountDataPages(block)) return;
+    cache_filler_.ShareBlock(block, [&] { return standby_copy_->SpliceDataPages(block); });
+  });
 }
 
 void ReceivedImage::PinForFirstClone(ConstPageSpan pages) {

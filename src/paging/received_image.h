@@ -24,7 +24,7 @@ namespace flockfork {
 // The pages of one generation on a host without the snapshot. Thread-safe.
 //
 // An arriving page goes straight into the attached clones. A standby pins an unmodified copy, as
-// does any host until its first clone has the page, and the reuse cache gets one. A page that is
+// does any host until its first clone has the page, and the reuse cache keeps it. A page that is
 // needed again comes from one of those or from a clone's memory, in each case only if it matches
 // the server's digest, and otherwise from the network. See journal/page-landing.md.
 class ReceivedImage final : public PageStore, public PageProvider {
@@ -57,9 +57,6 @@ class ReceivedImage final : public PageStore, public PageProvider {
   // Gives `handler` the pages that arrived before AddHandler.
   void DeliverEarlierPages(FaultHandler& handler, const std::stop_token& stop_token);
 
-  // See CacheFiller::CopyDeferredPages.
-  void CacheDeferredPages(const std::stop_token& stop_token);
-
   // Pins the pages that arrive from now on in `copy`, or none if it is null. PinEarlierPages adds
   // the others.
   void SetStandbyCopy(std::unique_ptr<PinnedPages> copy);
@@ -71,6 +68,7 @@ class ReceivedImage final : public PageStore, public PageProvider {
   absl::Status ReadPages(MutablePageSpan destination);
 
   const ImageIndex& GetIndex() const { return image_; }
+  CacheFiller& GetCacheFiller() { return cache_filler_; }
   bool HasCachedPages() const {
     return context_.options.is_reuse_enabled && !cache_handle_->IsEmpty();
   }
@@ -86,6 +84,7 @@ class ReceivedImage final : public PageStore, public PageProvider {
   // These require `mutex_`.
   void PinForFirstClone(ConstPageSpan pages);
   void PinForStandby(ConstPageSpan pages);
+  void ShareStandbyBlocks(PageRange range);
   bool ReadPinnedPage(MutablePageSpan destination) const;
   bool ReadFromClone(MutablePageSpan destination) const;
 

@@ -129,22 +129,50 @@ TEST_F(ReceivedImageTest, SurvivesEvictionDuringAFork) {
   EXPECT_GE(host_.GetCounters().evicted_pages, kPageCount - kPagesPerHugePage);
 }
 
-TEST_F(ReceivedImageTest, CachesUnmodifiedPagesFromTheCloneWhenNoCoreWasIdle) {
-  TestHost host({.eager_cache_bytes = 0, .min_idle_core_count = 1e9});
-  std::atomic<uint64_t>& step = CreateSharedCounter();
+TEST_F(ReceivedImageTest, CachesTheUnmodifiedPagesOfACloneThatUnmapsThemAndExits) {
+  TestHost host({.eager_cache_bytes = 0});
   {
     TestFork fork(host, image_);
     fork.AttachClone([&] {
       std::memset(GetTestPage(7), 1, kPageSize);
-      step = 1;
-      pause();
+      FF_CHECK(munmap(GetTestPage(0), kImageBytes) == 0);
     });
-    fork.GetClone().Release();
-    ASSERT_TRUE(WaitUntil([&] { return step == 1; }));
     fork.GetSession().SendPages(image_->GetAllPages());
-    ASSERT_TRUE(WaitUntil([&] { return host.GetCounters().late_cached_pages >= kPageCount - 1; }));
+    fork.GetMemory().FinishCaching();
+    fork.GetClone().Release();
+    EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
+    EXPECT_EQ(host.GetCounters().shared_pages, kPageCount);
   }
-  EXPECT_LE(RunFork(host, image_), 1);
+  ASSERT_TRUE(WaitUntil([&] { return host.GetCounters().late_cached_pages == kPageCount; }));
+  EXPECT_EQ(RunFork(host, image_), 1);
+  ReclaimCacheMemory();
+  EXPECT_GT(RunFork(host, image_), 1);
+}
+
+TEST_F(ReceivedImageTest, ReusesTheHugePagesOfARunningCloneWithoutCopyingThem) {
+  image_->AddZeroRun({10, 20});
+  TestHost host({.eager_cache_bytes = 0});
+  TestFork fork(host, image_);
+  fork.AttachClone([] {});
+  fork.GetSession().SendPages(image_->GetAllPages());
+  ASSERT_TRUE(WaitUntil([&] { return host.GetCounters().collapsed_blocks == 4; }));
+  EXPECT_EQ(RunFork(host, image_), 0);
+  EXPECT_EQ(host.GetCounters().late_cached_pages, 0);
+}
+
+TEST_F(ReceivedImageTest, CopiesSharedPagesOnceARunningCloneHasUnmappedThem) {
+  const auto image = std::make_shared<TestImage>(32 * kPagesPerHugePage);
+  const uint64_t page_count = image->GetAllPages().page_count;
+  TestHost host({.eager_cache_bytes = 0});
+  TestFork fork(host, image);
+  fork.AttachClone([&] {
+    FF_CHECK(munmap(GetTestPage(0), page_count * kPageSize) == 0);
+    pause();
+  });
+  fork.GetSession().SendPages(image->GetAllPages());
+  fork.GetMemory().FinishCaching();
+  fork.GetClone().Release();
+  EXPECT_TRUE(WaitUntil([&] { return host.GetCounters().late_cached_pages == page_count; }));
 }
 
 TEST_F(ReceivedImageTest, SharesNoPageBetweenUsers) {
@@ -239,12 +267,13 @@ TEST_F(ReceivedImageTest, StandbyCopyOnDiskTakesNoMemory) {
   ExpectCompleteCopy(fork);
 }
 
-TEST_F(ReceivedImageTest, StandbyWithoutACloneCachesDeferredPages) {
-  TestHost host({.eager_cache_bytes = 0, .min_idle_core_count = 1e9});
+TEST_F(ReceivedImageTest, StandbyWithoutACloneSharesItsCopyWithTheCache) {
+  TestHost host({.eager_cache_bytes = 0});
   {
     const TestFork fork(host, image_, 0, MakeStandbyGroup());
-    fork.GetSession().SendPages(image_->GetAllPages());
-    ASSERT_TRUE(WaitUntil([&] { return host.GetCounters().late_cached_pages == kPageCount; }));
+    fork.GetSession().SendPages({100, kPageCount - 100});
+    fork.GetSession().SendPages({0, 100});
+    EXPECT_EQ(host.GetCounters().shared_pages, kPageCount);
   }
   EXPECT_EQ(RunFork(host, image_), 0);
 }

@@ -4,20 +4,12 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <utility>
 
-#include "base/machine.h"
 #include "base/status.h"
 #include "paging/attached_clone.h"
 
 namespace flockfork {
-namespace {
-
-// With first touch, one thread copies 200 MB/s, which is less than a compressed stream delivers.
-constexpr uint32_t kMaxCachingThreadCount = 2;
-
-}  // namespace
 
 absl::StatusOr<std::shared_ptr<Generation>> ReceivingGeneration::Open(GenerationConfig config,
                                                                       Transport& transport,
@@ -40,7 +32,6 @@ absl::StatusOr<std::shared_ptr<Generation>> ReceivingGeneration::Open(Generation
                                              .store = &image,
                                              .has_cached_pages = image.HasCachedPages()}));
   image.SetSession(generation->session_.get());
-  if (context.options.is_reuse_enabled) generation->StartCaching();
   return generation;
 }
 
@@ -87,16 +78,6 @@ absl::StatusOr<std::unique_ptr<CloneMemory>> ReceivingGeneration::AttachClone(
 
 bool ReceivingGeneration::IsServer(const PeerGroup& group) const {
   return absl::c_linear_search(group.servers, endpoint_);
-}
-
-void ReceivingGeneration::StartCaching() {
-  caching_threads_.resize(std::clamp(GetUsableCoreCount() / 2, 1U, kMaxCachingThreadCount));
-  for (std::jthread& thread : caching_threads_) {
-    thread = std::jthread([this](const std::stop_token& stop_token) {
-      pthread_setname_np(pthread_self(), "ff-page-cache");
-      image_->CacheDeferredPages(stop_token);
-    });
-  }
 }
 
 void ReceivingGeneration::ReplaceStandbyCopy(std::unique_ptr<PinnedPages> copy) {

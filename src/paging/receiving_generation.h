@@ -6,7 +6,6 @@
 #include <memory>
 #include <mutex>
 #include <thread>
-#include <vector>
 
 #include "paging/generation.h"
 #include "paging/pager_context.h"
@@ -15,8 +14,8 @@
 
 namespace flockfork {
 
-// The generation on the host of a clone or of a standby. It owns the threads that copy received
-// pages to the cache and to a new standby's copy.
+// The generation on the host of a clone or of a standby. It owns the thread that copies received
+// pages to a new standby's copy.
 class ReceivingGeneration final : public Generation,
                                   public std::enable_shared_from_this<ReceivingGeneration> {
  public:
@@ -29,6 +28,7 @@ class ReceivingGeneration final : public Generation,
   absl::Status StartStandbyCopyOnDisk(const std::filesystem::path& directory,
                                       uint64_t min_free_bytes) override;
   bool IsComplete() const override;
+  bool NeedsSpliceHelper() const override { return image_->GetCacheFiller().CanShareBlocks(); }
   absl::StatusOr<std::unique_ptr<CloneMemory>> AttachClone(
       CloneUserfaultfds userfaultfds, pid_t pid, int kill_pidfd,
       std::function<void(absl::Status)> on_failure) override;
@@ -39,7 +39,6 @@ class ReceivingGeneration final : public Generation,
       : endpoint_(endpoint), context_(context), image_(std::move(image)) {}
 
   bool IsServer(const PeerGroup& group) const;
-  void StartCaching();
 
   // Ends the standby role if `copy` is null. Requires `mutex_`.
   void ReplaceStandbyCopy(std::unique_ptr<PinnedPages> copy);
@@ -52,7 +51,6 @@ class ReceivingGeneration final : public Generation,
   std::mutex mutex_;
   bool is_standby_ = false;
   std::jthread pinning_thread_;
-  std::vector<std::jthread> caching_threads_;
 };
 
 }  // namespace flockfork

@@ -51,6 +51,11 @@ void SpareMemory::Release(uint64_t size_bytes) {
     freed_pages.push_back(std::move(huge_pages_.back()));
     huge_pages_.pop_back();
   }
+  // The caller allocates the rest itself, so the same memory need not be allocated here as well.
+  for (; released_bytes_ < size_bytes && pending_page_count_ > 0;
+       released_bytes_ += kHugePageSize) {
+    --pending_page_count_;
+  }
   released_bytes_ -= std::min(released_bytes_, size_bytes);
 }
 

@@ -29,6 +29,7 @@ struct RestoreRequest {
   std::shared_ptr<PageSource> served_files;
   // If set, receives the error of a failed read, on another thread and before the kill.
   std::function<void(absl::Status)> on_read_failure;
+  bool needs_splice_helper = false;  // See CloneUserfaultfds.
 };
 
 // One attempt of a clone, in its own PID, time and mount namespaces. The methods may be called

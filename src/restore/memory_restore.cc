@@ -11,6 +11,7 @@
 #include "base/userfaultfd_requests.h"
 #include "checkpoint/limits.h"
 #include "checkpoint/range_set.h"
+#include "restore/splice_helper.h"
 
 namespace flockfork {
 namespace {
@@ -105,7 +106,6 @@ absl::Status RegisterMemory(const UniqueFd& userfaultfd, const proto::Descriptor
 // Returns the address of an inaccessible mapping of the clone's descriptor `number`. From
 // Linux 6.10 on it is sealed, so that the guest cannot remove it by accident.
 absl::StatusOr<uint64_t> MapSealedPages(int number, uint64_t size_bytes, Restorer& restorer) {
-  constexpr int64_t kSyscallMseal = 462;
   restorer.GetProgram().AddCall("mmap", SYS_mmap, 0, size_bytes, PROT_NONE, MAP_SHARED, number, 0);
   FF_ASSIGN_OR_RETURN(const int64_t address, restorer.Run());
   restorer.GetProgram().AddOptionalCall(kSyscallMseal, address, size_bytes, 0);
@@ -154,7 +154,8 @@ void AddMappingCalls(const proto::Mapping& mapping, int fd, SyscallProgram& prog
 }
 
 absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descriptor,
-                                                Restorer& restorer, FdTable& fd_table) {
+                                                bool needs_splice_helper, Restorer& restorer,
+                                                FdTable& fd_table) {
   FF_RETURN_IF_ERROR(ClearAddressSpace(descriptor, restorer));
   SyscallProgram& program = restorer.GetProgram();
   // Memory files are mapped later. Anonymous memory keeps their addresses occupied while the kernel
@@ -167,6 +168,9 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
     }
   }
   FF_ASSIGN_OR_RETURN(CloneUserfaultfds fds, CreateCloneUserfaultfds(restorer, fd_table));
+  if (needs_splice_helper) {
+    FF_ASSIGN_OR_RETURN(fds.splice_helper, StartSpliceHelper(descriptor, restorer, fd_table));
+  }
   for (const proto::Mapping& mapping : descriptor.mappings()) {
     if (!mapping.has_memory_file_index()) continue;
     program.AddCall("munmap", SYS_munmap, mapping.address(), mapping.page_count() * kPageSize);

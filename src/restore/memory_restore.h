@@ -8,7 +8,8 @@ namespace flockfork {
 // Replaces the process's mappings with the descriptor's private ones, which stay empty, and moves
 // the vDSO. The layout's memory extents are registered with the result.
 absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descriptor,
-                                                Restorer& restorer, FdTable& fd_table);
+                                                bool needs_splice_helper, Restorer& restorer,
+                                                FdTable& fd_table);
 
 // Adds the calls that create `mapping`. `fd` is its memory file in the clone, or -1.
 void AddMappingCalls(const proto::Mapping& mapping, int fd, SyscallProgram& program);

@@ -55,7 +55,7 @@ absl::StatusOr<Restorer> Restorer::Install(Tracee leader, uint64_t syscall_addre
   FF_ASSIGN_OR_RETURN(restorer.initial_mappings_, ReadMappings(leader.GetTid(), "maps"));
   FF_ASSIGN_OR_RETURN(restorer.region_, FindFreeRegion(restorer.initial_mappings_, descriptor));
   FF_RETURN_IF_ERROR(restorer.InjectSyscall(
-      syscall_address,
+      leader, syscall_address,
       {SYS_mmap,
        {restorer.region_.address, kRegionBytes, PROT_READ | PROT_WRITE | PROT_EXEC,
         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, UINT64_MAX, 0}}));
@@ -65,19 +65,36 @@ absl::StatusOr<Restorer> Restorer::Install(Tracee leader, uint64_t syscall_addre
   return restorer;
 }
 
+absl::Status Restorer::DetachLastThread(const SyscallProgram& program, const Syscall& last_call,
+                                        uint64_t address) {
+  const Tracee thread = threads_.back();
+  threads_.pop_back();
+  FF_ASSIGN_OR_RETURN(const uint64_t program_address, StartProgram(thread, program));
+  FF_RETURN_IF_ERROR(FinishProgram(thread, program, program_address).status());
+  FF_RETURN_IF_ERROR(InjectSyscall(thread, GetSyscallAddress(), last_call));
+  user_regs_struct registers = initial_registers_;
+  registers.rip = address;
+  FF_RETURN_IF_ERROR(thread.SetRegisters(registers));
+  return thread.Detach();
+}
+
 absl::Status Restorer::Uninstall() {
-  constexpr uint64_t kSyscallInstructionBytes = 2;
-  return InjectSyscall(region_.address + GetRestorerCode().size() - kSyscallInstructionBytes,
+  return InjectSyscall(threads_.front(), GetSyscallAddress(),
                        {SYS_munmap, {region_.address, region_.size_bytes}});
 }
 
-absl::Status Restorer::InjectSyscall(uint64_t syscall_address, const Syscall& call) {
+uint64_t Restorer::GetSyscallAddress() const {
+  constexpr uint64_t kSyscallInstructionBytes = 2;
+  return region_.address + GetRestorerCode().size() - kSyscallInstructionBytes;
+}
+
+absl::Status Restorer::InjectSyscall(Tracee thread, uint64_t syscall_address, const Syscall& call) {
   user_regs_struct registers = initial_registers_;
   registers.rip = syscall_address;
-  FF_ASSIGN_OR_RETURN(const int64_t result,
-                      threads_.front().InjectSyscall(registers, call, deadline_));
+  FF_ASSIGN_OR_RETURN(const int64_t result, thread.InjectSyscall(registers, call, deadline_));
   if (result >= 0) return absl::OkStatus();
-  return absl::ErrnoToStatus(static_cast<int>(-result), "mapping or unmapping the restorer failed");
+  return absl::ErrnoToStatus(static_cast<int>(-result),
+                             absl::StrFormat("system call %d failed in the clone", call.number));
 }
 
 AddressRange Restorer::GetStagingArea() const {

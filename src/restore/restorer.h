@@ -10,6 +10,8 @@
 
 namespace flockfork {
 
+inline constexpr int64_t kSyscallMseal = 462;  // From Linux 6.10 on.
+
 // A list of system calls for one thread of a clone. Pointer arguments come from Restorer::Store.
 class SyscallProgram {
  public:
@@ -75,13 +77,19 @@ class Restorer {
   // Runs programs[i] in GetThreads()[i], in parallel.
   absl::Status RunInThreads(const std::vector<SyscallProgram>& programs);
 
+  // Removes the last of GetThreads(), which must be a process of its own. It runs `program` and
+  // then `last_call`, which may forbid the restorer's own calls, and continues at `address`.
+  absl::Status DetachLastThread(const SyscallProgram& program, const Syscall& last_call,
+                                uint64_t address);
+
   // Unmaps the region. All threads stay stopped, and need new registers.
   absl::Status Uninstall();
 
  private:
   Restorer(Tracee leader, TimePoint deadline) : threads_{leader}, deadline_(deadline) {}
 
-  absl::Status InjectSyscall(uint64_t syscall_address, const Syscall& call);
+  uint64_t GetSyscallAddress() const;
+  absl::Status InjectSyscall(Tracee thread, uint64_t syscall_address, const Syscall& call);
   // Returns the address of the program's first instruction.
   absl::StatusOr<uint64_t> StartProgram(Tracee thread, const SyscallProgram& program);
   absl::StatusOr<int64_t> FinishProgram(Tracee thread, const SyscallProgram& program,

@@ -89,6 +89,7 @@ static long run_command(const char* line, char* text) {
   if (IS_VERB("attempt")) return ff_get_attempt(cluster);
   if (IS_VERB("join")) return ff_join_clones(cluster, number);
   if (IS_VERB("kill")) return ff_kill_clones(cluster);
+  if (IS_VERB("exec")) return execlp("sleep", "sleep", "infinity", NULL);
   _exit(IS_VERB("exit") ? number : 2);
 }
 

@@ -90,6 +90,13 @@ void FakeSession::SendRun(PageRange run) {
   std::vector<PageDigest> digests(run.page_count);
   ComputePageDigests(bytes, digests);
 
+  {
+    const std::lock_guard lock(mutex_);
+    for (size_t offset = 0; offset < run.page_count; ++offset) {
+      pages_[run.first_page + offset].digest = digests[offset];
+    }
+  }
+
   std::array<bool, kBatchPageCount> is_filled{};
   if (config_.has_cached_pages) {
     config_.store->FillFromCache(run.first_page, digests,
@@ -107,7 +114,6 @@ void FakeSession::SendRun(PageRange run) {
   for (size_t offset = 0; offset < run.page_count; ++offset) {
     Page& page = pages_[run.first_page + offset];
     page.is_missing = false;
-    page.digest = digests[offset];
     page.was_sent |= !is_filled[offset];
     sent_page_count_ += is_filled[offset] ? 0 : 1;
   }

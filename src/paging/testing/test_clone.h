@@ -38,7 +38,8 @@ std::atomic<uint64_t>& CreateSharedCounter();
 class TestClone {
  public:
   // After Release, the child runs `body` and exits with status 0. `body` checks with FF_CHECK.
-  TestClone(uint64_t page_count, const std::function<void()>& body, int mapping_flags = 0);
+  TestClone(uint64_t page_count, const std::function<void()>& body, int mapping_flags = 0,
+            bool has_splice_helper = false);
   ~TestClone();
 
   CloneUserfaultfds TakeUserfaultfds() { return std::move(userfaultfds_); }

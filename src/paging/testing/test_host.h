@@ -55,7 +55,8 @@ class TestFork {
     for (const proto::MemoryExtent& extent : image_->GetLayout().memory_extents()) {
       page_count += extent.page_count();
     }
-    clone_ = std::make_unique<TestClone>(page_count, body, mapping_flags);
+    clone_ = std::make_unique<TestClone>(page_count, body, mapping_flags,
+                                         generation_->NeedsSpliceHelper());
     CloneUserfaultfds userfaultfds = clone_->TakeUserfaultfds();
     for (const proto::MemoryExtent& extent : image_->GetLayout().memory_extents()) {
       if (!extent.is_file_backed()) continue;
