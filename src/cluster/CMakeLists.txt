@@ -16,3 +16,5 @@ flockfork_add_test(cluster
   SOURCES admission_test.cc candidate_queue_test.cc mailbox_test.cc member_rules_test.cc placement_test.cc
           state_change_test.cc
   LIBRARIES ff_cluster)
+flockfork_add_test(fork_participant
+  SOURCES fork_participant_test.cc LIBRARIES ff_cluster ff_paging_testing ff_store_testing)
