@@ -22,7 +22,10 @@ constexpr uint64_t kMaxWindowGrowthBytes = 64 << 20;
 // not show them. So the data in flight to the median member is limited to what arrives in twice the
 // time of an undelayed block and its feedback, plus this.
 constexpr Duration kFlightAllowance = 20ms;
-constexpr uint64_t kMinFlightWindowBytes = 3 << 20;
+constexpr uint64_t kMinGroupFlightWindowBytes = 3 << 20;
+// A single receiver is often one that has been removed for its slow link, where the start loses
+// the whole window.
+constexpr uint64_t kMinSingleFlightWindowBytes = 768 << 10;
 // A minority cannot lower the rate below this share of what the majority has sustained.
 constexpr double kMinMajorityRateShare = 0.7;
 constexpr double kStalledRateShare = 0.25;
@@ -139,6 +142,7 @@ void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
                     [](const MemberSample& sample) { return sample.first.received_rate; });
   majority.received_rate = samples[median_index].first.received_rate;
   const RateSample slowest = FindSlowestMember(samples, majority);
+  rate_controller_.UpdateJitter(majority);
   // The start ignores the minority, to learn what the majority can take.
   rate_controller_.Update(rate_controller_.IsStarting() ? majority : slowest);
   UpdateMajorityRate(majority, slowest);
@@ -146,19 +150,20 @@ void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
 }
 
 void FlowController::LogInterval(const RateSample& majority, const RateSample& slowest) const {
-  if (members_.size() < 2) return;
   const StreamOffset end = log_.GetEndOffset();
   const auto get_room = [](uint64_t limit, uint64_t used) {
     return (limit - std::min(limit, used)) >> 10;
   };
   spdlog::debug(
       "flow members={} interval_us={} sent={:.1f} received={:.1f} rate={:.1f} MB/s delay_us={} "
-      "slowest_delay_us={} target_us={} window_limited={:d} competitors={} starting={:d} "
+      "slowest_delay_us={} target_us={} jitter_us={} window_limited={:d} competitors={} "
+      "starting={:d} "
       "flight_room_kib={} log_room_kib={} backlog_room_kib={}",
       members_.size(), ToMicroseconds(majority.interval), majority.sent_rate / 1e6,
       majority.received_rate / 1e6, GetRate() / 1e6, ToMicroseconds(majority.queue_delay),
       ToMicroseconds(slowest.queue_delay), ToMicroseconds(rate_controller_.GetDelayTarget()),
-      majority.is_window_limited, slowest.competition.stream_count, rate_controller_.IsStarting(),
+      ToMicroseconds(rate_controller_.GetJitterAllowance()), majority.is_window_limited,
+      slowest.competition.stream_count, rate_controller_.IsStarting(),
       get_room(flight_limit_bytes_, end.wire_bytes), get_room(limit_.wire_bytes, end.wire_bytes),
       get_room(limit_.backlog_bytes, end.backlog_bytes));
 }
@@ -335,7 +340,8 @@ uint64_t FlowController::GetFlightWindowBytes() const {
                              GetFeedbackInterval(members_.size());
   const double size_bytes =
       rate_controller_.GetPeakReceivedRate() * ToSeconds(2 * loop_time + kFlightAllowance);
-  return std::max(static_cast<uint64_t>(size_bytes), kMinFlightWindowBytes);
+  return std::max(static_cast<uint64_t>(size_bytes),
+                  members_.size() > 1 ? kMinGroupFlightWindowBytes : kMinSingleFlightWindowBytes);
 }
 
 bool FlowController::HasRecentArrival(const MemberProgress& member, TimePoint now) const {

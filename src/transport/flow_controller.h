@@ -62,6 +62,7 @@ class FlowController {
   RateController& GetRateController() { return rate_controller_; }
   double GetRate() const { return rate_controller_.GetRate(); }
   double GetLinkRate() const { return rate_controller_.GetLinkRate(); }
+  double GetSharedLinkRate() const { return rate_controller_.GetSharedLinkRate(); }
 
  private:
   using MemberSample = std::pair<RateSample, MemberProgress*>;

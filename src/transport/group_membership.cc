@@ -162,12 +162,18 @@ void GroupMembership::UpdateAssembly(Wakeup& wakeup) {
 void GroupMembership::CheckHosts() {
   check_time_ = context_.now;
   for (const Endpoint endpoint : stream_.GetFlowController().FindFailedMembers(context_.now)) {
-    spdlog::info("receiver {} is slow or unresponsive, and leaves the group until it has caught up",
-                 FormatEndpoint(endpoint));
+    const FlowController& flow_controller = stream_.GetFlowController();
+    const MemberProgress& member = flow_controller.GetMembers().at(endpoint);
+    spdlog::info(
+        "receiver {} is slow or unresponsive, and leaves the group until it has caught up: "
+        "silence_ms={} queue_delay_ms={} backlog_kib={} received={:.1f} of {:.1f} MB/s",
+        FormatEndpoint(endpoint),
+        ToMicroseconds(flow_controller.GetSilence(member, context_.now)) / 1000,
+        ToMicroseconds(member.queue_delay) / 1000, member.backlog_bytes >> 10,
+        member.rate_meter.GetMeanRate() / 1e6, flow_controller.GetRate() / 1e6);
     ++context_.counters.slow_receivers;
     HostState& host = hosts_.at(endpoint);
-    const bool is_link_slow = stream_.GetFlowController().GetMembers().at(endpoint).is_too_slow;
-    host.rejoin_policy.HandleFailure(is_link_slow, GetTraffic(host), context_.now);
+    host.rejoin_policy.HandleFailure(member.is_too_slow, GetTraffic(host), context_.now);
     RemoveMember(endpoint);
   }
   for (auto entry = hosts_.begin(); entry != hosts_.end();) {

@@ -54,6 +54,7 @@ bool PageSweep::AddRequest() {
   if (next_word_index_ >= word_count) return false;
   proto::PullRequest& request = *requests_.emplace_back().message.mutable_pull_request();
   request.set_request_id(++context_.pull_request_count);
+  request.set_oldest_request_id(requests_.front().message.pull_request().request_id());
   request.set_scope(plan_.scope);
   request.set_is_background(plan_.is_background);
   request.set_is_offer(plan_.is_offer);

@@ -14,109 +14,127 @@ constexpr double kMaxRate = 8e9;
 constexpr double kReferenceRate = 125e6;
 
 constexpr int kJitterRoundTripCount = 3;
-constexpr Duration kMaxJitterAllowance = 8ms;
+constexpr Duration kMaxRoundTripAllowance = 8ms;
+constexpr double kJitterGain = 0.5;
+constexpr Duration kMaxJitterAllowance = 50ms;
 constexpr double kBackgroundTargetShare = 0.75;
 // The start doubles the rate in two control intervals, and stays within a factor of what arrives.
 constexpr int kDoublingIntervalCount = 2;
 constexpr double kMaxStartLead = 2;
 constexpr double kStartOvershoot = 1.4;
-constexpr double kFullUplinkDecrease = 0.97;
 constexpr double kMaxGrowth = 0.2;
 // Queues in single relays do not show in the delay, so the rate stays close to what arrives.
 constexpr double kMaxLead = 1.15;
 constexpr double kProbeAcceleration = 0.003;
-constexpr double kCapacityGain = 0.3;
+constexpr double kCapacityGain = 0.5;
+constexpr double kRateLimitedShare = 0.55;
 constexpr double kFairnessGain = 0.08;
 // Feedback lags by about one control interval, so an excess queue is drained over several.
 constexpr double kCorrectionIntervalCount = 3;
-constexpr uint32_t kDrainIntervalCount = 3;
+constexpr Duration kMaxDrainTime = 30ms;
 constexpr double kMaxCorrection = 0.4;
 constexpr double kCompetitorCountDecay = 0.98;
 
 }  // namespace
 
-void RateController::Update(const RateSample& sample) {
-  sent_rate_ = sample.sent_rate;
-  peak_received_rate_ = UpdatePeak(peak_received_rate_, sample.received_rate, sample.interval);
-  if (sample.is_overflowing && sample.sent_rate > rate_ / 2) {
-    // The recent peak, because nothing at all arrives while the fan-out changes.
-    link_capacity_ = capacity_ = std::min(capacity_, peak_received_rate_);
-    StartDrain();
-  } else if (drain_interval_count_ == 0) {
-    UpdateCapacity(sample);
-  }
+void RateController::Update(RateSample sample) {
+  RecordRates(sample);
+  sample.queue_delay -= std::min(sample.queue_delay, GetJitterAllowance());
+  UpdateCapacity(sample);
   capacity_ = std::clamp(capacity_, kMinRate, kMaxRate);
   link_capacity_ = std::max(capacity_, std::min(link_capacity_, GetCapacityLimit()));
 
+  // A stream that has only seen a standing queue takes it for path delay, until it has been empty
+  // once. So all streams on a link drain it when one joins.
   const auto competitor_count = static_cast<double>(sample.competition.stream_count);
-  if (competitor_count > competitor_count_ + 0.5) StartDrain();
+  if (competitor_count > competitor_count_ + 0.5 || sample.is_overflowing) {
+    drain_time_ = std::min(3 * sample.interval / 2, kMaxDrainTime);
+    is_starting_ = false;
+  }
   competitor_count_ = std::max(competitor_count, competitor_count_ * kCompetitorCountDecay);
 
   const double correction = ToSeconds(GetDelayTarget() - sample.queue_delay) /
                             (kCorrectionIntervalCount * ToSeconds(sample.interval));
   rate_ = capacity_ * (1 + std::clamp(correction, -kMaxCorrection, is_starting_ ? 0 : kMaxGrowth));
-  if (drain_interval_count_ > 0) {
-    --drain_interval_count_;
-    rate_ = capacity_ / 2;
-  }
+  const Duration idle_time = std::min(drain_time_, sample.interval / 2);
+  drain_time_ -= idle_time;
+  rate_ = std::min(rate_, idle_time > Duration{}
+                              ? capacity_ * (1 - ToSeconds(idle_time) / ToSeconds(sample.interval))
+                              : rate_);
+}
+
+void RateController::RecordRates(const RateSample& sample) {
+  peak_received_rate_ = UpdatePeak(peak_received_rate_, sample.received_rate, sample.interval);
+  const double competing_rate =
+      static_cast<double>(sample.competition.stream_count) * sample.competition.max_rate;
+  peak_shared_rate_ = std::max(peak_shared_rate_,
+                               std::min(sample.sent_rate, sample.received_rate) + competing_rate);
+  if (sample.received_rate == 0) return;
+  std::shift_right(received_rates_.begin(), received_rates_.end(), 1);
+  received_rates_[0] = sample.received_rate;
 }
 
 void RateController::HandleTransmission(size_t size_bytes, bool is_uplink_full,
                                         Duration control_interval) {
-  if (is_uplink_full) {
-    // The uplink has carried `sent_rate_`, so the rate need not fall below it.
-    ScaleCapacity(std::clamp(sent_rate_ / rate_, kFullUplinkDecrease, 1.0));
-    is_starting_ = false;
-    probe_count_ = 0;
-  } else if (is_starting_ && !had_queue_ &&
-             capacity_ < kMaxStartLead * std::max(peak_received_rate_, kInitialRate)) {
-    const Duration doubling_time = kDoublingIntervalCount * control_interval;
-    ScaleCapacity(
-        std::exp2(ToSeconds(GetTransmissionTime(size_bytes, rate_)) / ToSeconds(doubling_time)));
-  }
+  const double max_capacity = kMaxStartLead * std::max(peak_received_rate_, kInitialRate);
+  if (!is_starting_ || had_queue_ || capacity_ >= std::min(max_capacity, kMaxRate)) return;
+  const Duration time = GetTransmissionTime(size_bytes, rate_);
+  const Duration doubling_time = kDoublingIntervalCount * control_interval;
+  // If the uplink's queue is on the path, the members will have reported it by the end of this
+  // wait.
+  if (is_uplink_full && (full_uplink_time_ += time) < doubling_time) return;
+  const double factor = std::exp2(ToSeconds(time) / ToSeconds(doubling_time));
+  rate_ *= factor;
+  capacity_ *= factor;
+  link_capacity_ = std::max(link_capacity_, capacity_);
 }
 
-void RateController::ScaleCapacity(double factor) {
-  const double capacity = std::clamp(capacity_ * factor, kMinRate, kMaxRate);
-  rate_ *= capacity / capacity_;
-  capacity_ = capacity;
-  link_capacity_ = factor < 1 ? capacity : std::max(link_capacity_, capacity);
+// A queue shrinks only by as much as the stream leaves of the capacity. A delay that falls faster
+// has another cause, such as a host that waits for a core, and no lower rate would remove it.
+void RateController::UpdateJitter(const RateSample& majority) {
+  const double idle_share = std::max(0.0, 1 - majority.sent_rate / capacity_);
+  const double max_drain =
+      ToSeconds(majority.interval) * std::max(idle_share, std::exchange(idle_share_, idle_share));
+  const double drop =
+      ToSeconds(std::exchange(queue_delay_, majority.queue_delay) - majority.queue_delay);
+  const double jitter = UpdatePeak(ToSeconds(jitter_), 0, majority.interval);
+  jitter_ = FromSeconds(jitter + kJitterGain * std::max(0.0, drop - max_drain - jitter));
+}
+
+Duration RateController::GetJitterAllowance() const {
+  if (is_background_) return {};
+  return std::clamp<Duration>(2 * jitter_ - GetDelayTarget() / 2, {}, kMaxJitterAllowance);
 }
 
 double RateController::GetCapacityLimit() const {
   return std::max(kMaxLead * peak_received_rate_, kInitialRate);
 }
 
-// A stream that has only seen a standing queue takes it for path delay, until it has been empty
-// once.
-void RateController::StartDrain() {
-  drain_interval_count_ = kDrainIntervalCount;
-  probe_count_ = 0;
-  is_starting_ = false;
-}
-
 void RateController::UpdateCapacity(const RateSample& sample) {
   const Duration target = GetDelayTarget();
-  const bool has_queue = sample.queue_delay > target / 2;
+  const bool has_queue = sample.queue_delay > target / 2 || sample.is_overflowing;
   const bool had_queue = std::exchange(had_queue_, has_queue);
-  const bool is_rate_limited = sample.sent_rate > 0.8 * rate_;
+  const bool is_rate_limited = sample.sent_rate > kRateLimitedShare * rate_;
   const bool is_delivered =
       sample.received_rate == 0 || sample.received_rate > 0.5 * sample.sent_rate;
   if (has_queue) probe_count_ = 0;
 
-  const bool is_queue_standing =
-      has_queue && (had_queue || (is_starting_ && sample.queue_delay > 2 * target));
+  const bool is_queue_standing = has_queue && (had_queue || sample.is_overflowing ||
+                                               (is_starting_ && sample.queue_delay > 2 * target));
   // What arrives of a stream that has little to send says nothing about the capacity.
   if (is_queue_standing && sample.received_rate > 0 && sample.sent_rate > rate_ / 2) {
-    // A receiver that is draining a backlog gets more than the sender could sustain.
-    const double received_rate = std::clamp(sample.received_rate, capacity_ / 4, capacity_ * 1.2);
-    capacity_ += (is_starting_ ? 1 : kCapacityGain) * (received_rate - capacity_);
+    // Behind a real queue, the stream arrives at the capacity in every interval. Behind a delay
+    // that comes and goes, it arrives faster than it was sent whenever the delay falls.
+    const double received_rate =
+        std::clamp(std::ranges::max(received_rates_), capacity_ / 4, capacity_ * 1.2);
+    capacity_ +=
+        (is_starting_ || sample.is_overflowing ? 1 : kCapacityGain) * (received_rate - capacity_);
     link_capacity_ = capacity_;
     is_starting_ = false;
-  } else if (sample.is_window_limited && !is_rate_limited) {
+  } else if (sample.is_window_limited && sample.sent_rate < 0.8 * rate_) {
     // Bursts whenever the window opens would only overload the relays.
-    capacity_ += kCapacityGain *
-                 (std::clamp(1.25 * sample.sent_rate, 0.7 * capacity_, capacity_) - capacity_);
+    capacity_ +=
+        0.3 * (std::clamp(1.25 * sample.sent_rate, 0.7 * capacity_, capacity_) - capacity_);
     probe_count_ /= 2;
   } else if (!is_starting_ && !has_queue && is_rate_limited && is_delivered) {
     // An empty queue does not show how much capacity is free, so the probe accelerates.
@@ -151,7 +169,7 @@ Duration RateController::GetDelayTarget() const {
   const double scale = std::clamp(std::sqrt(kReferenceRate / rate_), 0.5, 6.0);
   // A long path has more jitter, which must not pass for a queue.
   const Duration allowance =
-      std::min(kJitterRoundTripCount * GetRoundTripTime(), kMaxJitterAllowance);
+      std::min(kJitterRoundTripCount * GetRoundTripTime(), kMaxRoundTripAllowance);
   const double target = ToSeconds(delay_target_) * scale + ToSeconds(allowance);
   return FromSeconds(is_background_ ? kBackgroundTargetShare * target : target);
 }

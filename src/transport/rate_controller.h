@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -31,10 +32,11 @@ class RateController {
   // `delay_target` applies at 1 Gbit/s.
   explicit RateController(Duration delay_target) : delay_target_(delay_target) {}
 
-  // Ends a control interval.
-  void Update(const RateSample& sample);
-  // Accounts for a paced transmission. `is_uplink_full` if it had to join a long queue in this
-  // host.
+  // Together they end a control interval. `majority` is of the median member, and `sample` of the
+  // one that the rate is to follow.
+  void UpdateJitter(const RateSample& majority);
+  void Update(RateSample sample);
+  // Accounts for a paced transmission.
   void HandleTransmission(size_t size_bytes, bool is_uplink_full, Duration control_interval);
 
   void AddRoundTripTime(Duration time) {
@@ -42,7 +44,8 @@ class RateController {
   }
   Duration GetRoundTripTime() const { return round_trip_time_.value_or(Duration{}); }
 
-  // A background stream has a lower delay target, so it yields most of a shared link.
+  // A background stream has a lower delay target and no jitter allowance, so it yields most of a
+  // shared link.
   void SetBackground(bool is_background) { is_background_ = is_background; }
   void RaiseRate(double min_rate);
   // The start raises the rate exponentially until a queue appears. Aborting it undoes the growth
@@ -53,16 +56,19 @@ class RateController {
   double GetRate() const { return rate_; }
   // What the links carry. It exceeds the rate while the receivers' window limits the stream.
   double GetLinkRate() const { return std::max(link_capacity_, rate_); }
+  // The most that the links have carried of all streams together.
+  double GetSharedLinkRate() const { return std::max(peak_shared_rate_, GetLinkRate()); }
   double GetPeakReceivedRate() const { return peak_received_rate_; }
   bool IsStarting() const { return is_starting_; }
   Duration GetDelayTarget() const;
+  // The part of a measured delay that does not count as a queue.
+  Duration GetJitterAllowance() const;
 
  private:
   static constexpr double kInitialRate = 25e6;
   void UpdateCapacity(const RateSample& sample);
   double GetCapacityLimit() const;
-  void StartDrain();
-  void ScaleCapacity(double factor);
+  void RecordRates(const RateSample& sample);
 
   Duration delay_target_;
   std::optional<Duration> round_trip_time_;  // The lowest.
@@ -73,12 +79,18 @@ class RateController {
   double link_capacity_ = capacity_;
   double rate_ = capacity_;
   double peak_received_rate_ = 0;  // Decays.
-  double sent_rate_ = 0;           // In the last control interval.
+  double peak_shared_rate_ = 0;
+  std::array<double, 3> received_rates_{};  // The newest first.
+  // Of the last control interval.
+  Duration queue_delay_{};
+  double idle_share_ = 0;
+  Duration jitter_{};
   bool is_starting_ = true;
+  Duration full_uplink_time_{};  // During the start.
   bool had_queue_ = false;
   uint32_t probe_count_ = 0;
   double competitor_count_ = 0;  // The recent maximum.
-  uint32_t drain_interval_count_ = 0;
+  Duration drain_time_{};        // For how long the stream has yet to leave the link idle.
 };
 
 }  // namespace flockfork

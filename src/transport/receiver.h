@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -55,7 +54,7 @@ class Receiver {
   FaultTracker fault_tracker_;
   BulkFetcher bulk_fetcher_;
   std::optional<GroupClient> group_client_;
-  absl::node_hash_map<SenderId, UnicastStream> unicast_streams_;
+  std::map<SenderId, UnicastStream> unicast_streams_;
 
   std::vector<Endpoint> siblings_;
   bool is_standby_ = false;

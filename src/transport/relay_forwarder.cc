@@ -82,10 +82,11 @@ void RelayForwarder::Poll(Wakeup& wakeup) {
     }
     const bool is_paced = job.hop.rate > 0;
     if (is_paced && !wakeup.IsDue(pacer_.GetSendTime())) return;
+    if (is_paced) uplink_.SampleQueue(job.hop.rate);
     const size_t index = job.next_index++;
     backlog_bytes_ -= job.size_bytes;
     const size_t sent_bytes = index == job.hop.first_receiver ? 0 : SendCopy(job, index);
-    if (is_paced) pacer_.Charge(sent_bytes, GetForwardRate(job), context_.now);
+    if (is_paced) uplink_.ChargePacer(pacer_, sent_bytes, GetForwardRate(job));
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "transport/roster.h"
 #include "transport/stream_receiver.h"
+#include "transport/uplink_monitor.h"
 
 namespace flockfork {
 
@@ -15,7 +16,7 @@ namespace flockfork {
 // member receives an evenly spaced stream instead of bursts from many relays at once.
 class RelayForwarder {
  public:
-  explicit RelayForwarder(PeerContext& context) : context_(context) {}
+  explicit RelayForwarder(PeerContext& context) : context_(context), uplink_(context) {}
 
   // Takes every authentic datagram that has not been received before. `is_block_complete` tells
   // whether the host now has all fragments of its block.
@@ -53,6 +54,7 @@ class RelayForwarder {
   size_t backlog_bytes_ = 0;
   double stream_rate_ = 0;
   Pacer pacer_;
+  UplinkMonitor uplink_;
 };
 
 }  // namespace flockfork

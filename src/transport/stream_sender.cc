@@ -31,9 +31,11 @@ StreamSender::StreamSender(PeerContext& context, DatagramKind kind, Delegate& de
       flow_controller_(log_, context.options.queue_delay_target,
                        context.data_pages.GetSize() * kPageSize),
       repair_queue_(log_),
-      pipeline_(context, [&delegate](const BlockOrder& order, const PageList& failed_pages) {
-        delegate.HandlePreparedBlock(order, failed_pages);
-      }) {}
+      pipeline_(context,
+                [&delegate](const BlockOrder& order, const PageList& failed_pages) {
+                  delegate.HandlePreparedBlock(order, failed_pages);
+                }),
+      uplink_(context) {}
 
 void StreamSender::Poll(Wakeup& wakeup) {
   FillPipeline();
@@ -82,8 +84,8 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   }
   if (!wakeup.IsDue(pacer_.GetSendTime())) return false;
 
-  const bool is_uplink_full = SampleUplink();
-  if (is_uplink_full) pacer_.ResumeAfterIdle(context_.now);
+  if (kind_ == DatagramKind::kGroupStream)
+    uplink_.SampleQueue(flow_controller_.GetSharedLinkRate());
   size_t sent_bytes = 0;
   // Repairs for one member must not starve the others of blocks.
   const bool is_repair_due = !has_block || 2 * interval_.repair_bytes <= interval_.paced_bytes;
@@ -97,32 +99,11 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
     sent_bytes = SendNextBlock();
     last_paced_time_ = context_.now;
   }
-  pacer_.Charge(sent_bytes, is_uplink_full ? rate / 2 : rate, context_.now);
-  flow_controller_.GetRateController().HandleTransmission(sent_bytes, is_uplink_full,
+  uplink_.ChargePacer(pacer_, sent_bytes, rate);
+  flow_controller_.GetRateController().HandleTransmission(sent_bytes, uplink_.IsFull(),
                                                           flow_controller_.GetControlInterval());
   interval_.paced_bytes += sent_bytes;
   return true;
-}
-
-// The sender's own queue is visible without waiting for feedback, so it never grows much beyond the
-// delay target. A full one only halves the rate, or other streams could block this one entirely.
-bool StreamSender::SampleUplink() {
-  // A queue counts only if it is there before two successive bursts.
-  if (std::exchange(uplink_sample_time_, context_.now) != context_.now) {
-    long_queue_count_ = IsUplinkQueueLong() ? long_queue_count_ + 1 : 0;
-  }
-  return long_queue_count_ >= 2;
-}
-
-bool StreamSender::IsUplinkQueueLong() const {
-  if (kind_ != DatagramKind::kGroupStream) return false;
-  const Competition competition =
-      context_.io.GetLinkUsage().uplink.GetCompetition(log_.GetStreamId(), context_.now);
-  const double total_rate = flow_controller_.GetRate() +
-                            static_cast<double>(competition.stream_count) * competition.max_rate;
-  const size_t queue_bytes = context_.io.GetSendQueueBytes();
-  return queue_bytes > kMaxBatchBytes &&
-         GetTransmissionTime(queue_bytes, total_rate) > context_.options.queue_delay_target * 3 / 2;
 }
 
 size_t StreamSender::SendNextBlock() {
@@ -249,19 +230,18 @@ size_t StreamSender::GetBlockBytes() const {
   const size_t batch_bytes =
       kMaxBatchBytes / max_datagram_bytes_ * (max_datagram_bytes_ - kFragmentOverheadBytes);
   if (IsInStartupPhase()) return kMinBlockBytes;
-  const auto copy_count =
-      static_cast<int64_t>(is_relayed_ ? flow_controller_.GetMembers().size() : 0);
-  const Duration duration =
-      std::min(kBlockDuration, kMaxRelayDuration / std::max<int64_t>(copy_count, 1));
-  // Smaller blocks would cost receivers that have closed the window still more CPU time.
-  const double rate = flow_controller_.GetLinkRate();
+  const size_t copy_count = is_relayed_ ? flow_controller_.GetMembers().size() : 1;
+  // Smaller blocks would cost receivers that are short of CPU time still more of it.
+  const double rate = flow_controller_.GetSharedLinkRate();
+  const double size_bytes = std::min(rate * ToSeconds(kBlockDuration),
+                                     flow_controller_.GetLinkRate() * ToSeconds(kMaxRelayDuration) /
+                                         static_cast<double>(copy_count));
   const size_t batch_count =
       is_relayed_ ? 1
                   : std::clamp<size_t>(
                         static_cast<size_t>(rate * ToSeconds(kLargeBlockDuration)) / batch_bytes, 1,
                         kMaxBlockBytes / kMaxBatchBytes);
-  return std::clamp(static_cast<size_t>(rate * ToSeconds(duration)), kMinBlockBytes,
-                    batch_count * batch_bytes);
+  return std::clamp(static_cast<size_t>(size_bytes), kMinBlockBytes, batch_count * batch_bytes);
 }
 
 Duration StreamSender::GetRelayDuration() const {

@@ -7,6 +7,7 @@
 #include "transport/repair_queue.h"
 #include "transport/stream_log.h"
 #include "transport/timing.h"
+#include "transport/uplink_monitor.h"
 
 namespace flockfork {
 
@@ -70,9 +71,6 @@ class StreamSender {
   void FillPipeline();
   // Sends one block or repair, or returns false.
   bool SendNext(Wakeup& wakeup);
-  // Returns whether this host's uplink has a standing queue.
-  bool SampleUplink();
-  bool IsUplinkQueueLong() const;
   size_t SendNextBlock();
   void EndControlInterval();
   void ProbeLaggingMembers(Wakeup& wakeup);
@@ -88,14 +86,13 @@ class StreamSender {
   RepairQueue repair_queue_;
   BlockPipeline pipeline_;
   Pacer pacer_;
+  UplinkMonitor uplink_;
   size_t max_datagram_bytes_ = kMinDatagramBytes;
 
   bool is_relayed_ = false;
   bool is_idle_ = true;
   bool was_busy_ = false;
   std::optional<TimePoint> cpu_wait_start_time_;
-  TimePoint uplink_sample_time_;
-  uint32_t long_queue_count_ = 0;  // Of successive samples.
   IntervalStatistics interval_;
   TimePoint last_block_time_;
   TimePoint last_paced_time_;

@@ -12,9 +12,17 @@ constexpr size_t kMaxPullCount = 8;
 constexpr size_t kMaxRecentReplyCount = 16;
 constexpr size_t kMaxUrgentBlockCount = 512;
 constexpr size_t kMaxFaultedPageCount = 4096;
+// A receiver repeats its unfinished pulls, unless it has turned to another source.
+constexpr Duration kPullTimeout = 1s;
 constexpr Duration kIdleTimeout = 10s;
 
 }  // namespace
+
+void UnicastSender::Pull::Defer() {
+  if (waiting_pages.empty()) return;
+  waiting_pages.clear();
+  reply.set_state(proto::PullReply::DEFERRED);
+}
 
 UnicastSender::UnicastSender(PeerContext& context, Endpoint receiver,
                              size_t receiver_max_datagram_bytes)
@@ -50,6 +58,9 @@ void UnicastSender::ServeFault(PageIndex page) {
 
 void UnicastSender::HandlePullRequest(const proto::PullRequest& request) {
   last_request_time_ = context_.now;
+  for (Pull& pull : pulls_) {
+    if (pull.reply.request_id() < request.oldest_request_id()) pull.Defer();
+  }
   if (const Pull* pull = FindPull(request.request_id())) return SendReply(pull->reply);
   for (const proto::PullReply& reply : recent_replies_) {
     if (reply.request_id() == request.request_id()) return SendReply(reply);
@@ -93,7 +104,10 @@ bool UnicastSender::SubmitBulkBlock() {
       pull->is_offer ? std::pair(Encoding::kOffer, kMaxOfferPageCount) : stream_.PlanDataBlock();
   auto& pages = pull->waiting_pages;
   const auto end = pages.begin() + static_cast<ptrdiff_t>(std::min(page_count, pages.size()));
-  stream_.GetFlowController().GetRateController().SetBackground(pull->is_background);
+  const Competition competition = context_.io.GetLinkUsage().downlink.GetCompetition(
+      stream_.GetLog().GetStreamId(), context_.now);
+  stream_.GetFlowController().GetRateController().SetBackground(pull->is_background &&
+                                                                competition.stream_count > 0);
   stream_.GetPipeline().Submit({.pages = {pages.begin(), end},
                                 .encoding = encoding,
                                 .is_shared = pull->is_shared,
@@ -142,11 +156,9 @@ UnicastSender::Pull* UnicastSender::FindPull(uint64_t request_id) {
 
 // A pull is finished once the receiver has acknowledged its last block.
 void UnicastSender::FinishPulls(bool is_group_busy) {
+  const bool is_abandoned = context_.now - last_request_time_ > kPullTimeout;
   for (auto pull = pulls_.begin(); pull != pulls_.end();) {
-    if (is_group_busy && pull->is_background && !pull->waiting_pages.empty()) {
-      pull->waiting_pages.clear();
-      pull->reply.set_state(proto::PullReply::DEFERRED);
-    }
+    if (is_abandoned || (is_group_busy && pull->is_background)) pull->Defer();
     if (!pull->waiting_pages.empty() || pull->unsent_block_count > 0 ||
         pull->end_sequence > stream_.GetFlowController().GetStableSequence()) {
       ++pull;

@@ -28,6 +28,9 @@ class UnicastSender final : private StreamSender::Delegate {
 
  private:
   struct Pull {
+    // Drops the pages that have not been submitted. The receiver may ask for them again.
+    void Defer();
+
     proto::PullReply reply;
     bool is_background = false;
     bool is_shared = false;

@@ -47,6 +47,15 @@ TEST_P(DistributionTest, ThreadsThatWakeLateStillUseMostOfTheLink) {
   EXPECT_LE(figures.finish_time, 1.6 * figures.wire_time);
 }
 
+TEST_P(DistributionTest, JitterOfTheServerIsNotTakenForAQueue) {
+  GetLink().bytes_per_second = 125e6;
+  scenario_.image_mib = 192;
+  scenario_.clone_count = 4;
+  scenario_.max_server_jitter = 15ms;
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.finish_time, 1.5 * figures.wire_time);
+}
+
 TEST_P(DistributionTest, SequentialScanFillsTheLink) {
   scenario_.workload = Workload::kSequential;
   const Figures figures = RunToCompletion();
@@ -142,6 +151,15 @@ TEST_P(DistributionTest, RemovedReceiverRejoinsOnceItsLinkHasRecovered) {
   const Figures figures = RunToCompletion();
   EXPECT_GT(figures.server_counters.slow_receivers, 0);
   EXPECT_LE(figures.clone_counters.unicast_payload_bytes, (scenario_.image_mib << 20) / 2);
+}
+
+// A helper must drop the pulls that the receiver abandons when it rejoins.
+TEST_P(DistributionTest, RejoiningReceiverIsSentNoPageTwice) {
+  scenario_.image_mib = 64;
+  scenario_.slow_rate_fraction = 0.45;
+  const Figures figures = RunToCompletion();
+  EXPECT_GT(figures.server_counters.slow_receivers, 0);
+  EXPECT_LE(figures.clone_counters.unicast_payload_bytes, scenario_.image_mib << 20);
 }
 
 TEST_P(DistributionTest, PausedReceiverCostsTheOthersUnderOneSecond) {
@@ -267,6 +285,18 @@ TEST_P(DistributionTest, SameSeedGivesTheSameRun) {
   const Figures second = RunToCompletion();
   EXPECT_EQ(first.finish_time, second.finish_time);
   EXPECT_EQ(first.clone_counters.sent_bytes, second.clone_counters.sent_bytes);
+}
+
+// The sender must not follow that queue, or the member never appears slower than the others.
+TEST(MulticastFailureTest, SlowPortThatFillsTheSendQueueDoesNotSlowTheOthers) {
+  Scenario scenario{.clone_count = 32,
+                    .image_mib = 48,
+                    .timeout = 3s,
+                    .slow_rate_fraction = 0.1,
+                    .is_slow_queue_charged_to_sender = true};
+  scenario.simulation.link = {.bytes_per_second = 50e6, .queue_limit = 50ms};
+  const Figures figures = RunScenario(scenario);
+  EXPECT_LE(figures.finish_time, figures.wire_time + 0.3);
 }
 
 TEST(MulticastFailureTest, ChangesToTheRelayWithinOneSecond) {

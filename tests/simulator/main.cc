@@ -90,6 +90,10 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
   app.add_option("--uneven-caches", scenario.are_caches_uneven);
   app.add_option("--modified-fraction", scenario.modified_fraction);
   app.add_option("--slow-rate-fraction", scenario.slow_rate_fraction);
+  app.add_flag("--charge-slow-queue", scenario.is_slow_queue_charged_to_sender);
+  AddMilliseconds(app, "--server-jitter-ms", scenario.max_server_jitter);
+  AddMilliseconds(app, "--dip-interval-ms", scenario.mean_dip_interval);
+  AddMilliseconds(app, "--dip-ms", scenario.mean_dip_duration);
   AddMilliseconds(app, "--event-ms", scenario.event_time);
   AddMilliseconds(app, "--pause-ms", scenario.pause_duration);
   AddMilliseconds(app, "--timeout-ms", scenario.timeout);

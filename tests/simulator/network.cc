@@ -19,10 +19,30 @@ void Network::Send(size_t source, std::span<const size_t> destinations, bool is_
   const std::optional<TimePoint> departure_time = Enqueue(*batch, port.link, port.uplink_idle_time);
   if (!departure_time) return;
   port.sent_bytes += batch->GetFrameBytes();
+  const TimePoint arrival_time = AddSendJitter(port, *departure_time) + port.link.delay;
   for (const size_t destination : destinations) {
-    events_.Schedule(*departure_time + port.link.delay,
+    events_.Schedule(arrival_time,
                      [this, destination, batch] { EnterDownlink(destination, batch); });
   }
+}
+
+size_t Network::GetSendQueueBytes(size_t host) const {
+  const Port& port = ports_[host];
+  const auto get_seconds = [&](TimePoint idle_time) {
+    return std::max(0.0, ToSeconds(idle_time - events_.GetTime()));
+  };
+  return static_cast<size_t>(get_seconds(port.uplink_idle_time) * port.link.bytes_per_second +
+                             get_seconds(port.charged_idle_time) * port.charged_bytes_per_second);
+}
+
+TimePoint Network::AddSendJitter(Port& port, TimePoint departure_time) {
+  constexpr Duration kJitterPeriod = 20ms;
+  if (port.link.max_send_jitter > Duration{} && departure_time >= port.jitter_change_time) {
+    port.send_jitter = Duration(random_() % port.link.max_send_jitter.count());
+    port.jitter_change_time = departure_time + kJitterPeriod;
+  }
+  port.last_departure_time = std::max(port.last_departure_time, departure_time + port.send_jitter);
+  return port.last_departure_time;
 }
 
 // A batch leaves at the start of its transmission time, as it does from a token bucket.
@@ -39,6 +59,10 @@ void Network::EnterDownlink(size_t destination, const std::shared_ptr<const Batc
   std::optional<TimePoint> time = Enqueue(*batch, port.link, port.downlink_idle_time);
   if (!time || !port.is_connected) return;
   port.received_bytes += batch->GetFrameBytes();
+  if (batch->is_multicast && port.link.is_queue_charged_to_sender) {
+    ports_[batch->source].charged_idle_time = port.downlink_idle_time;
+    ports_[batch->source].charged_bytes_per_second = port.link.bytes_per_second;
+  }
   if (Draw(port.link.reorder_fraction)) *time += std::chrono::microseconds(random_() % 10000);
   events_.Schedule(*time, [this, destination, batch] { Deliver(destination, batch); });
 }

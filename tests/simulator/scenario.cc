@@ -42,7 +42,12 @@ class ScenarioRun {
       simulation_.ScheduleAt(index * scenario_.fork_interval, [this, index] { StartFork(index); });
     }
     if (scenario_.slow_rate_fraction) {
-      simulation_.GetPort(GetLastClone()).link.bytes_per_second *= *scenario_.slow_rate_fraction;
+      LinkConfig& link = simulation_.GetPort(GetLastClone()).link;
+      link.bytes_per_second *= *scenario_.slow_rate_fraction;
+      link.is_queue_charged_to_sender = scenario_.is_slow_queue_charged_to_sender;
+    }
+    for (size_t host = 0; scenario_.mean_dip_interval && host < scenario_.clone_count; ++host) {
+      ScheduleDip(host);
     }
     simulation_.ScheduleAt(scenario_.event_time, [this] { Disturb(); });
     const bool is_finished = simulation_.RunUntil([&] { return IsFinished(); }, scenario_.timeout);
@@ -72,6 +77,7 @@ class ScenarioRun {
     std::vector<size_t> servers = {scenario_.clone_count + 1 + fork_index};
     if (scenario_.has_standby) servers.push_back(scenario_.clone_count);
     simulation_.GetPort(servers[0]).link.bytes_per_second *= scenario_.server_link_factor;
+    simulation_.GetPort(servers[0]).link.max_send_jitter = scenario_.max_server_jitter;
     std::vector<size_t> receivers(scenario_.clone_count);
     std::iota(receivers.begin(), receivers.end(), 0);
     Fork fork = simulation_.CreateFork(page_count_, servers, receivers, scenario_.random_fraction);
@@ -121,6 +127,21 @@ class ScenarioRun {
         return SamplePages(ListPages(page_count_ * 9 / 10, page_count_), page_count_ / 400, seed);
     }
     return {};
+  }
+
+  void ScheduleDip(size_t host) {
+    const auto draw_duration = [&](Duration mean) {
+      return FromSeconds(ToSeconds(mean) *
+                         std::exponential_distribution<double>()(simulation_.GetRandom()));
+    };
+    const Duration start_time =
+        simulation_.GetElapsedTime() + draw_duration(scenario_.mean_dip_interval.value());
+    simulation_.ScheduleAt(start_time,
+                           [this, host] { simulation_.GetPort(host).link.bytes_per_second /= 10; });
+    simulation_.ScheduleAt(start_time + draw_duration(scenario_.mean_dip_duration), [this, host] {
+      simulation_.GetPort(host).link.bytes_per_second *= 10;
+      ScheduleDip(host);
+    });
   }
 
   void Disturb() {

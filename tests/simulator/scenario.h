@@ -47,8 +47,15 @@ struct Scenario {
   PageIndex common_page_count = 0;
   double modified_fraction = 0;
 
+  Duration max_server_jitter{};
+  // At random times, this far apart on average, each clone's link falls to a tenth of its rate for
+  // a random time with the mean `mean_dip_duration`.
+  std::optional<Duration> mean_dip_interval;
+  Duration mean_dip_duration = 200ms;
+
   // The last clone is the disturbed one.
   std::optional<double> slow_rate_fraction;
+  bool is_slow_queue_charged_to_sender = false;
   // The following happen at `event_time`.
   Duration event_time = 500ms;
   bool is_slow_link_repaired = false;

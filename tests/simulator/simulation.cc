@@ -141,10 +141,7 @@ void Participant::SendBatch(Endpoint destination, std::span<const std::byte> dat
 }
 
 size_t Participant::GetSendQueueBytes() const {
-  const Network::Port& port = simulation_.GetPort(host_);
-  const Duration delay =
-      std::max(Duration{}, port.uplink_idle_time - simulation_.events_.GetTime());
-  return static_cast<size_t>(ToSeconds(delay) * port.link.bytes_per_second);
+  return simulation_.network_.GetSendQueueBytes(host_);
 }
 
 void Participant::SubmitTask(Task task) {
