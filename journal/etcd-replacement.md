@@ -54,5 +54,8 @@ failed by the janitor and later removed, and the removal deleted whole directori
 that had a result. And a backup can list replicas that have since moved; a host now reads from a listed
 replica before it deletes its unlisted copy.
 
-The price: a replica whose clone was killed between the fsync and the commit is indistinguishable from a
-lost commit, and stays in the quarantine.
+At first, a replica whose clone was killed between the fsync and the commit stayed in the quarantine too,
+so interrupting a job could leak disk space. Having the committer delete it would race with the second
+host's rename. The clone's own host is the only one that could have confirmed a commit, so it now states in
+its report of the exit that it did not. That is positive evidence, and costs no further write. The price that
+remains is a replica whose host is lost during the commit of a clone's last attempt.

@@ -109,9 +109,14 @@ absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica) {
   const proto::MemberRecord& clone = state->members[clone_id];
   // While a clone runs, the commit of any of its files may be waiting for etcd.
   if (clone.state() == proto::MemberRecord::RUNNING) return absl::OkStatus();
-  // Either the clone failed just before its commit, or etcd has lost the commit.
+  if (clone.is_result_ruled_out()) return directory_.DeleteFile(fork_id, file.name);
+  // A kill ends the record first, and the clone's host then reports whether it had committed.
+  const bool is_report_pending = state->record.is_killed() && !clone.has_exited();
+  if (file.age < kMinOrphanAge && (clone.has_result() || is_report_pending)) {
+    return absl::OkStatus();
+  }
+  // Either the clone's host was lost just before the commit, or etcd has lost the commit.
   if (!clone.has_result()) return QuarantineFile(fork_id, file.name);
-  if (file.age < kMinOrphanAge) return absl::OkStatus();
 
   const proto::ResultRecord& result = clone.result();
   if (GetReplicaFileName(clone_id, result.digest()) == file.name &&

@@ -168,6 +168,8 @@ void CloneAttempt::RecordOutcome(const AttemptOutcome& outcome, bool has_exited)
     member.set_started_unix_us(started_unix_us_);
     *member.mutable_paging() = paging;
     EndAttempt(fork, outcome, GetUnixMicroseconds(), member);
+    member.set_is_result_ruled_out(IsFinal(member) && !member.has_result() &&
+                                   !member_->HasCommitted());
     if (!has_exited) member.set_has_exited(false);
     return true;
   };

@@ -115,9 +115,7 @@ absl::Status LocalMember::CommitResult(const ResultReader& read) {
     return MakeGuestError(EALREADY, "this clone ID has already committed its result");
   }
   FF_ASSIGN_OR_RETURN(const proto::ResultRecord result, StoreResult(read));
-  FF_RETURN_IF_ERROR(RecordResult(result));
-  has_committed_ = true;
-  return absl::OkStatus();
+  return RecordResult(result);
 }
 
 absl::StatusOr<proto::ResultRecord> LocalMember::StoreResult(const ResultReader& read) {
@@ -142,6 +140,7 @@ absl::Status LocalMember::RecordResult(const proto::ResultRecord& result) {
   };
   while (!commit_stop_source_.stop_requested()) {
     absl::Status status = UpdateRecord(accept, GetStoreDeadline());
+    if (status.ok()) has_committed_ = true;
     if (!absl::IsUnavailable(status)) return status;
   }
   return absl::CancelledError("the attempt has ended");

@@ -1,6 +1,7 @@
 // The calls of flockfork.h, as the daemon serves them for one member attempt on this host.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <set>
 #include <span>
@@ -41,6 +42,7 @@ class LocalMember {
   // The two halves of CommitResult, for a fork whose result is the clone's standard output.
   absl::StatusOr<proto::ResultRecord> StoreResult(const ResultReader& read);
   absl::Status RecordResult(const proto::ResultRecord& result);
+  bool HasCommitted() const { return has_committed_; }
   void CancelCommit() { commit_stop_source_.request_stop(); }
 
   // Fills `buffer` with up to `capacity` bytes.
@@ -70,7 +72,7 @@ class LocalMember {
   uint64_t next_barrier_number_ = 1;
 
   std::mutex commit_mutex_;
-  bool has_committed_ = false;
+  std::atomic<bool> has_committed_ = false;
   std::stop_source commit_stop_source_;
 
   std::mutex collection_mutex_;

@@ -52,7 +52,8 @@ absl::StatusOr<proto::ForkTombstone> ForkCatalog::DeleteFork(const ForkState& st
   const std::string& fork_id = state.record.fork_id();
   proto::ForkTombstone tombstone;
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
-    if (state.members[clone_id].has_result()) tombstone.add_result_clone_ids(clone_id);
+    const proto::MemberRecord& clone = state.members[clone_id];
+    if (clone.has_result() || clone.is_result_ruled_out()) tombstone.add_result_clone_ids(clone_id);
   }
   FF_RETURN_IF_ERROR(
       RunOperations(etcd_,

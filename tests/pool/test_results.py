@@ -6,8 +6,13 @@ from pathlib import Path
 
 import pytest
 from local_pool import wait_until
+from scripted_fork import ScriptedFork
 
 MEBIBYTE = 1 << 20
+REJECT_CALLS_SCRIPT = (
+    "add table ip test; add chain ip test input { type filter hook input priority 0; }; "
+    "add rule ip test input tcp dport 7420 reject with tcp reset"
+)
 
 
 def run_fork(pool, clone_count, size_mib):
@@ -91,6 +96,21 @@ def test_result_that_fits_no_disk_fails_the_clone_and_leaves_no_file(create_pool
     assert pool.run_command("wait", fork_id, check=False).returncode == 1
     assert "No space left on device" in pool.run_command("logs", fork_id).stdout
     run_fork(pool, 1, 12)
+
+
+def test_clone_killed_during_its_commit_leaves_no_file(create_pool):
+    pool = create_pool(2)
+    fork = ScriptedFork(pool, 1)
+    # With no second host to reach, the commit waits after it has stored the first replica.
+    pool.run_command("local", "exec", "host0", "--", "nft", REJECT_CALLS_SCRIPT)
+    fork.post_command(1, "commit 0 answer")
+    wait_until(lambda: find_replica(pool, "host1", fork.fork_id))
+
+    pool.run_command("kill", fork.fork_id)
+    fork.parent.communicate()
+    wait_until(lambda: fork.inspect_fork()["phase"] == "finished")
+    pool.run_command("remove", fork.fork_id)
+    wait_until(lambda: not list(pool.get_data_directory("host1").rglob("result-*")))
 
 
 def test_pool_short_of_disk_refuses_forks_and_keeps_results(create_pool, tmp_path):
