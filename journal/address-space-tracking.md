@@ -89,6 +89,41 @@ the unfetched pages of the same memfd. Each such hole now has its own memfd.
 Wrong guess: that registering a marked page again without the mark changes nothing. Linux 7.3 returns
 `EBUSY`, so every nested fork was refused until the capture tried both modes.
 
+## `realloc` in a program with threads
+
+With an idle second thread, 85 of 603 random programs failed as ambiguous. I expected ordinary programs to be
+safe, because they touch what they allocate, and the fault waits for a merge. That holds only if they do.
+`concurrent_realloc` grows 64 inherited buffers of 2 MiB four times each. Failed attempts, on a loaded machine:
+
+| Program | Before | After |
+|---|---|---|
+| 1, 8 or 32 threads that write to each new part | 0 of 60 | 0 of 60 |
+| 1 thread that only reserves, beside a sleeping or a running thread | 40 of 40 | 0 of 120 |
+| 8 threads that only reserve | 20 of 20 | 0 of 60 |
+| 32 threads that only reserve | | 0 of 40 |
+| 1 or 8 threads that only reserve, in a `fork(2)` child | | 0 of 80 |
+| 8 threads that only reserve, during a nested fork | | 0 of 80 |
+| `random_mappings` with an idle thread | 19 of 120 | 1 of 120 |
+
+The cause is not concurrency. A merge needs a moment without outstanding events, and between two calls of one
+thread that moment lasts a microsecond. So a whole loop became one batch, in which a buffer moved twice and
+another's unreported growth covered its first destination.
+
+| Option | Verdict |
+|---|---|
+| Stop the moving thread with ptrace between its two events, until the merge | Chosen (`MoveThrottle`). It only creates the moment, so a missed thread cannot cause a wrong page. |
+| Treat events as ordered while all other threads sleep | Not built. It would pass the fuzzer, but not a program with a running thread. |
+| Attribute events to threads through `/proc/TID/syscall` | Not built. Correctness would then depend on a scan that races with the queue. |
+| Probe in a tight loop after each event | Not built. The woken thread often preempts the daemon on its core. |
+| A seccomp listener for `mremap` | Not built. It would be exact, but outlasts `execve` and takes the process's only listener. |
+
+A nested fork needs the same threads. Making its capture wait for a stopped thread failed 10 of 40 attempts:
+the threads that it had attached to ran on unthrottled and prevented the merge. It now stops those first. What remains are
+moves of different threads that truly overlap, and `MREMAP_DONTUNMAP`, which has one event.
+
+My first three measurements showed no failure because buffers of a few hundred KiB came from the `brk` heap,
+so that `realloc` never called `mremap`.
+
 ## Not built
 
 - Map inherited memory from `/dev/zero`, so that `/proc/PID/maps` shows a file offset that survives

@@ -45,6 +45,10 @@ inline constexpr char kForkBarrierFileName[] = "flockfork-fork-barrier";
 // The same for the memfd behind the two pages of the splice helper.
 inline constexpr char kSpliceHelperFileName[] = "flockfork-splice-helper";
 
+// The threads that answer faults. One can trace a clone's thread for a moment after an mremap(2),
+// and a nested fork tells it from a debugger by this name.
+inline constexpr char kFaultThreadName[] = "ff-faults";
+
 // Fails if this process cannot create an io_uring. The message names the fix.
 absl::Status CheckPinRingSupport();
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/clone_userfaultfds.h"
 #include "base/machine.h"
 #include "base/procfs.h"
 #include "checkpoint/capture_request.h"
@@ -28,17 +29,28 @@ absl::StatusOr<pid_t> FindThread(pid_t pid, pid_t inner_tid) {
       absl::StrFormat("process %d has no thread with ID %d", pid, inner_tid));
 }
 
-// NotFound: the thread is exiting.
+bool IsFaultThread(absl::string_view tid) {
+  const auto name = ReadProcFile(getpid(), absl::StrCat("task/", tid, "/comm"));
+  return name.ok() && *name == absl::StrCat(kFaultThreadName, "\n");
+}
+
+// NotFound: the thread is exiting, or the pager traces it until other threads have stopped.
 absl::StatusOr<Tracee> SeizeThread(pid_t pid, pid_t tid) {
-  absl::StatusOr<Tracee> tracee = Tracee::Seize(tid, PTRACE_O_TRACEEXEC);
-  if (!absl::IsPermissionDenied(tracee.status())) return tracee;
-  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
-  if (const auto tracer = FindField(status_text, "TracerPid"); tracer != "0") {
-    return MakeRefusal("thread %d is traced by process %s; detach the debugger", tid, tracer);
+  constexpr int kMaxAttemptCount = 8;  // The pager can detach before the status is read.
+  for (int attempt = 1;; ++attempt) {
+    absl::StatusOr<Tracee> tracee = Tracee::Seize(tid, PTRACE_O_TRACEEXEC);
+    if (!absl::IsPermissionDenied(tracee.status())) return tracee;
+    FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
+    if (const auto tracer = FindField(status_text, "TracerPid"); tracer != "0") {
+      if (IsFaultThread(tracer)) return absl::NotFoundError("the pager traces the thread");
+      return MakeRefusal("thread %d is traced by process %s; detach the debugger", tid, tracer);
+    }
+    if (FindField(status_text, "State").find_first_of("ZX") == 0) {
+      if (tid == pid) return MakeRefusal("the main thread has exited");
+      return absl::NotFoundError(absl::StrFormat("thread %d has exited", tid));
+    }
+    if (attempt == kMaxAttemptCount) return tracee;
   }
-  if (FindField(status_text, "State").find_first_of("ZX") != 0) return tracee;
-  if (tid == pid) return MakeRefusal("the main thread has exited");
-  return absl::NotFoundError(absl::StrFormat("thread %d has exited", tid));
 }
 
 absl::StatusOr<size_t> CountThreads(pid_t pid) {

@@ -42,7 +42,10 @@ absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
   // A thread cannot exit before its event has been read, so both sides of the read are checked.
   const bool has_event = userfaultfd_.ProbePage(kProbeAddress) == Outcome::kBusy;
   bool is_ordered = has_event && tracker_.IsSettled() && has_one_thread();
-  FF_ASSIGN_OR_RETURN(const std::span<uffd_msg> batch, userfaultfd_.ReadMessages(buffer));
+  // A move has two events. Between them, the caller can stop its thread with a MoveThrottle.
+  const size_t max_count = has_event && !is_ordered ? 1 : buffer.size();
+  FF_ASSIGN_OR_RETURN(const std::span<uffd_msg> batch,
+                      userfaultfd_.ReadMessages(std::span(buffer).first(max_count)));
   is_ordered = is_ordered && has_one_thread();
   Messages messages;
   for (const uffd_msg& message : batch) {
@@ -117,6 +120,11 @@ absl::StatusOr<bool> AddressSpace::TrySettle() {
 bool AddressSpace::IsSettled() const {
   const absl::ReaderMutexLock lock(&mutex_);
   return CanFill();
+}
+
+bool AddressSpace::HasUnsettledMoves() const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return tracker_.HasUnsettledMoves();
 }
 
 AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {

@@ -51,6 +51,7 @@ class AddressSpace {
   absl::StatusOr<bool> TrySettle();
   // Whether all regions are known to be at their addresses.
   bool IsSettled() const;
+  bool HasUnsettledMoves() const;
 
   // Answers a fault on a zero page, or returns the image page that belongs at `address`.
   FaultResolution ResolveFault(uint64_t address);

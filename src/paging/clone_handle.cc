@@ -31,6 +31,16 @@ absl::StatusOr<std::vector<ProcMapping>> ReadProcessSmaps(const std::string& pro
   return std::vector<ProcMapping>();
 }
 
+// `thread_path` is relative to /proc/self.
+bool IsWaitingInMremap(const std::string& thread_path) {
+  const auto read_file = [&](const char* name) {
+    return ReadProcFile(getpid(), absl::StrCat(thread_path, "/", name)).value_or("");
+  };
+  // The first read waits for a thread that is about to sleep, whose wchan would still be empty.
+  return ParseNumber(read_file("syscall")) == SYS_mremap &&
+         read_file("wchan").starts_with("userfaultfd_event_wait");
+}
+
 }  // namespace
 
 absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd,
@@ -39,6 +49,7 @@ absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd,
   handle.pid_ = pid;
   FF_ASSIGN_OR_RETURN(handle.pidfd_, OpenPidfd(pid));
   FF_ASSIGN_OR_RETURN(handle.memory_fd_, OpenProcFile(pid, "mem", O_RDONLY));
+  FF_ASSIGN_OR_RETURN(handle.task_directory_, OpenProcFile(pid, "task", O_PATH));
   FF_ASSIGN_OR_RETURN(handle.proc_directory_, OpenProcFile(pid, "root/proc", O_PATH));
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
   handle.inner_pid_ = ParseInnerTid(status_text);
@@ -93,6 +104,25 @@ bool CloneHandle::AreSingleThreaded(Processes processes) const {
              return errno == ENOENT;
            return attributes.st_nlink <= 3;
          });
+}
+
+std::vector<pid_t> CloneHandle::ListThreadsInMremap(Processes processes) const {
+  std::vector<pid_t> tids;
+  std::vector<std::string> task_paths = {absl::StrCat("fd/", task_directory_.Get())};
+  for (size_t index = 0; index < task_paths.size(); ++index) {
+    const std::string task_path = task_paths[index];
+    for (const pid_t tid : ListProcDirectory(getpid(), task_path).value_or(std::vector<int>())) {
+      const std::string thread_path = absl::StrCat(task_path, "/", tid);
+      const bool is_requested = (index == 0) == (processes == Processes::kClone);
+      if (is_requested && IsWaitingInMremap(thread_path)) tids.push_back(tid);
+      if (processes == Processes::kClone) continue;
+      const std::string children = ReadProcFile(getpid(), thread_path + "/children").value_or("");
+      for (const absl::string_view pid : SplitWords(children)) {
+        task_paths.push_back(absl::StrCat("../", pid, "/task"));
+      }
+    }
+  }
+  return tids;
 }
 
 absl::StatusOr<std::vector<std::string>> CloneHandle::ListProcessPaths(Processes processes) const {

@@ -45,6 +45,10 @@ class CloneHandle {
   // Returns false if that is unknown.
   bool AreSingleThreaded(Processes processes) const;
 
+  // Returns the threads that wait in mremap(2) for their event to be read, with their IDs in the
+  // daemon's PID namespace. Descendants whose parent has exited are missing.
+  std::vector<pid_t> ListThreadsInMremap(Processes processes) const;
+
  private:
   CloneHandle() = default;
 
@@ -54,6 +58,7 @@ class CloneHandle {
   UniqueFd pidfd_;
   UniqueFd memory_fd_;
   UniqueFd kill_pidfd_;
+  UniqueFd task_directory_;
   UniqueFd proc_directory_;  // The /proc of the clone's PID namespace.
   pid_t pid_ = 0;
   int inner_pid_ = 0;

@@ -79,7 +79,7 @@ FaultHandler::~FaultHandler() {
 
 void FaultHandler::Start() {
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    pthread_setname_np(pthread_self(), "ff-faults");
+    pthread_setname_np(pthread_self(), kFaultThreadName);
     if (const absl::Status status = RunEventLoop(stop_token); !status.ok()) {
       dependencies_.on_failure(status);
       clone_.Kill();
@@ -160,6 +160,11 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
         timeout = std::min(timeout, kFaultRetryInterval);
       }
     }
+    if (!move_throttle_.IsIdle()) {
+      move_throttle_.ResumeThreads(
+          std::ranges::none_of(GetAddressSpaces(), &AddressSpace::HasUnsettledMoves), Clock::now());
+      timeout = kBusyRetryInterval;
+    }
     for (Fault& fault : std::exchange(unhandled_faults_, {})) {
       const Outcome outcome = HandleFault(*fault.address_space, fault.address);
       FF_RETURN_IF_ERROR(CheckFaultOutcome(outcome, fault.address));
@@ -192,6 +197,10 @@ absl::Status FaultHandler::WaitAndReadMessages(Duration timeout) {
 }
 
 absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& address_space) {
+  if (address_space->HasUnsettledMoves()) {
+    move_throttle_.StopThreads(clone_.ListThreadsInMremap(GetProcesses(*address_space)),
+                               Clock::now());
+  }
   const auto has_one_thread = [&] {
     return clone_.AreSingleThreaded(GetProcesses(*address_space));
   };

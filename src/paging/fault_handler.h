@@ -12,6 +12,7 @@
 #include "paging/address_space.h"
 #include "paging/block_finisher.h"
 #include "paging/clone_handle.h"
+#include "paging/move_throttle.h"
 #include "paging/page_provider.h"
 #include "paging/pager_context.h"
 #include "paging/userfaultfd_pins.h"
@@ -93,6 +94,7 @@ class FaultHandler {
   std::vector<Fault> unhandled_faults_;
   BlockSharer sharer_;
   BlockFinisher finisher_;
+  MoveThrottle move_throttle_;
   std::jthread thread_;
 };
 

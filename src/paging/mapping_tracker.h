@@ -45,6 +45,7 @@ class MappingTracker {
   void MergeLayers();
 
   bool IsSettled() const { return departures_.empty(); }
+  bool HasUnsettledMoves() const { return layers_.size() > 1; }
 
   // Complete only if IsSettled(). A registered address outside every region is growth: each move is
   // reported, so only the growth of a stack or of a remapped range can have added it.

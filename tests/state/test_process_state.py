@@ -125,6 +125,13 @@ def test_file_bytes_outside_the_image_are_never_zeros(shared_pool, tmp_path, cas
     assert expected_reason in run_program(shared_pool, tmp_path, "file_growth", case)
 
 
+@pytest.mark.parametrize("variant", ["clone", "child", "forking"])
+def test_realloc_loop_beside_another_thread_is_not_ambiguous(create_pool, variant):
+    settings = {"standby": False, "transport.prefetch": False, "cache.enabled": False}
+    pool = create_pool(2, settings=settings)
+    pool.run_guest("concurrent_realloc", 1, "reserve", "running", variant)
+
+
 def test_paged_shared_memory_stays_shared(shared_pool, tmp_path):
     alias_fork_id = run_program(shared_pool, tmp_path, "paged_shared_memory").split()[-1]
     assert "corrupt" not in read_logs(shared_pool, [alias_fork_id])
