@@ -65,6 +65,9 @@ counted result.
 - The search for leaked files passed for a whole release without seeing a file: with `--disk-mib`, the
   data directories are mounted only in the pool's namespace. It now fails unless it finds files before
   the removal.
+- When hosts began to quarantine replicas without a commit, the search for leaks accepted every such file.
+  That hid a leak, which a review found: a kill during a commit. It now also requires that the clone's host
+  never reported the exit.
 - The workload's results were random bytes, so no stored result was compressed, and its images ended at
   the 32 MiB that the cache copies on arrival. Neither path was covered until the workload changed.
 - "Restart after a fault" counts from the attempt's last event. It showed 24 s for a clone that had

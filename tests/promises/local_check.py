@@ -91,10 +91,8 @@ class LocalCheck:
     def _audit_pool(self, client: Client) -> None:
         fork_ids = client.audit_forks()
         self._record_leaks(client)
-        inspections = History(read_events(client.history_directory)).find_events(
-            "inspect", is_audit=True, status=0
-        )
-        reports = {inspection["fork_id"]: inspection["report"] for inspection in inspections}
+        # Unlike the audit's reports, these follow the exit of every clone.
+        reports = {fork_id: self._pool.read_json("inspect", fork_id) for fork_id in fork_ids}
         if reports and not any(self._find_fork_files(reports).values()):
             raise FileNotFoundError(f"no data directory has a file of {len(reports)} forks")
         self._record_missing_replicas(client, reports)
@@ -116,7 +114,7 @@ class LocalCheck:
             host: [
                 path
                 for path in resources.find_fork_files(directory, reports.keys())
-                if not resources.is_quarantined_without_result(path, reports)
+                if not resources.is_undecided_replica(path, reports)
             ]
             for host, directory in self._get_data_directories().items()
         }

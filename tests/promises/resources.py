@@ -70,10 +70,14 @@ def find_fork_files(data_directory: Path, fork_ids: Collection[str]) -> list[str
     return [path for path in paths if any(fork_id in path for fork_id in fork_ids)]
 
 
-def is_quarantined_without_result(path: str, reports: Mapping[str, Event]) -> bool:
-    """Whether `path` is a replica that etcd has no commit for, which a host must never delete."""
-    match = re.search(r"/quarantine/([^/]+)/result-(\d+)-[0-9a-f]+$", path)
-    return bool(match and reports[match[1]]["members"][int(match[2]) - 1]["result"] is None)
+def is_undecided_replica(path: str, reports: Mapping[str, Event]) -> bool:
+    """Whether `path` is a quarantined replica that etcd can neither confirm nor rule out."""
+    if not (match := re.search(r"/quarantine/([^/]+)/result-(\d+)-[0-9a-f]+$", path)):
+        return False
+    member = reports[match[1]]["members"][int(match[2]) - 1]
+    # Only the host of the last attempt records these counters, in its report of the exit.
+    has_exit_report = member["paging"]["received_bytes"] + member["paging"]["reused_bytes"] > 0
+    return member["result"] is None and not has_exit_report
 
 
 def list_replicas(report: Event) -> Iterator[tuple[str, str]]:
