@@ -4,7 +4,8 @@ flockfork_add_library(cluster_rules
   LIBRARIES absl::cord ff_base ff_platform ff_records_proto)
 
 flockfork_add_library(cluster
-  SOURCES clone_attempt.cc clone_monitor.cc clone_recruiter.cc control_client.cc control_service.cc coordinator.cc
+  SOURCES call_tree.cc
+          clone_attempt.cc clone_monitor.cc clone_recruiter.cc control_client.cc control_service.cc coordinator.cc
           file_output_guard.cc
           fork_image.cc fork_launch.cc fork_participant.cc fork_table.cc fork_view.cc
           guest_path.cc guest_process.cc live_placement.cc local_member.cc messenger.cc participant_loop.cc
@@ -13,7 +14,8 @@ flockfork_add_library(cluster
             ff_restore ff_results ff_rpc ff_store)
 
 flockfork_add_test(cluster
-  SOURCES admission_test.cc candidate_queue_test.cc mailbox_test.cc member_rules_test.cc placement_test.cc
+  SOURCES admission_test.cc call_tree_test.cc
+          candidate_queue_test.cc mailbox_test.cc member_rules_test.cc placement_test.cc
           state_change_test.cc
   LIBRARIES ff_cluster)
 flockfork_add_test(fork_participant

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "cluster/state_change.h"
+#include "config/daemon_config.h"
 #include "store/host_directory.h"
 #include "store/host_registry.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Duration kCallInterval = 1s;
 constexpr Duration kFirstCallWait = 1s;
+constexpr Duration kForwardedCallWait = 100ms;
 // A host without a lease is lost once it has been silent for this multiple of the median answer
 // latency, so that an overloaded pool does not restart healthy clones.
 constexpr int kSilencePerLatency = 4;
@@ -43,10 +45,15 @@ std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState
   const std::vector<uint32_t> first_call_ids = StartDueCalls(state);
   initial_silences_.clear();
   const auto is_pending = [this](uint32_t id) { return observations_[id].is_call_pending; };
-  const TimePoint deadline = Clock::now() + kFirstCallWait;
-  while (std::ranges::any_of(first_call_ids, is_pending) && Clock::now() < deadline) {
-    client_.Poll(deadline);
-  }
+  const auto wait_for_first_calls = [&](TimePoint deadline) {
+    while (std::ranges::any_of(first_call_ids, is_pending) && Clock::now() < deadline) {
+      client_.Poll(deadline);
+    }
+  };
+  const TimePoint start_time = Clock::now();
+  wait_for_first_calls(start_time + kForwardedCallWait);
+  for (const uint32_t clone_id : first_call_ids) observations_[clone_id].call->CallDirectly();
+  wait_for_first_calls(start_time + kFirstCallWait);
 
   const Duration silence_timeout = GetSilenceTimeout();
   std::vector<LostAttempt> lost_attempts;
@@ -77,6 +84,18 @@ CloneMonitor::Observation& CloneMonitor::GetObservation(const ForkState& state, 
 std::vector<uint32_t> CloneMonitor::StartDueCalls(const ForkState& state) {
   const int64_t urgent_revision = FindUrgentRevision(state);
   const std::string serialized_record = state.record.SerializeAsString();
+  const auto make_shared_request = [&](int64_t known_revision) {
+    proto::ReleaseCloneRequest request;
+    request.set_clone_count(state.members.size() - 1);
+    *request.mutable_state_change() = EncodeStateChange(state, serialized_record, known_revision);
+    request.set_has_lease(context_.registry.HasLease());
+    return request;
+  };
+  const auto make_tree = [this] {
+    return CallTree(client_, context_.config.min_tree_clone_count,
+                    Clock::now() + kSuspicionTimeout);
+  };
+  CallTree first_calls = make_tree();
   std::vector<uint32_t> first_call_ids;
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
     const proto::MemberRecord& clone = state.members[clone_id];
@@ -87,14 +106,21 @@ std::vector<uint32_t> CloneMonitor::StartDueCalls(const ForkState& state) {
                                   observation.forwarded_revision < urgent_revision
                             : !IsFenced(state.record, clone, clone.attempt());
     if (!is_due || observation.is_call_pending) continue;
-    if (!observation.is_released && !observation.silent_since) first_call_ids.push_back(clone_id);
-    StartCall(state, serialized_record, clone_id);
+    if (!observation.is_released && !observation.silent_since) {
+      first_call_ids.push_back(clone_id);
+      AddCall(first_calls, state, clone_id);
+      continue;
+    }
+    // Alone and thus direct, because silence has to be the host's own.
+    CallTree heartbeat = make_tree();
+    AddCall(heartbeat, state, clone_id);
+    heartbeat.Start(make_shared_request(observation.forwarded_revision));
   }
+  if (!first_call_ids.empty()) first_calls.Start(make_shared_request(/*known_revision=*/0));
   return first_call_ids;
 }
 
-void CloneMonitor::StartCall(const ForkState& state, const std::string& serialized_record,
-                             uint32_t clone_id) {
+void CloneMonitor::AddCall(CallTree& tree, const ForkState& state, uint32_t clone_id) {
   const TimePoint start_time = Clock::now();
   Observation& observation = observations_[clone_id];
   observation.is_call_pending = true;
@@ -104,12 +130,8 @@ void CloneMonitor::StartCall(const ForkState& state, const std::string& serializ
   proto::ReleaseCloneRequest request;
   request.set_clone_id(clone_id);
   request.set_attempt(observation.attempt);
-  request.set_clone_count(state.members.size() - 1);
   request.set_assignment_revision(
       std::max(state.record_revision, state.member_revisions[clone_id]));
-  *request.mutable_state_change() =
-      EncodeStateChange(state, serialized_record, observation.forwarded_revision);
-  request.set_has_lease(context_.registry.HasLease());
   const auto on_finish = [this, &observation, start_time, attempt = observation.attempt,
                           revision = state.revision](const absl::Status& status,
                                                      const proto::EmptyReply&) {
@@ -124,8 +146,8 @@ void CloneMonitor::StartCall(const ForkState& state, const std::string& serializ
     observation.answer_latency = Clock::now() - start_time;
     observation.silent_since.reset();
   };
-  client_.StartCall(state.members[clone_id].host(), &ControlClient::Stub::AsyncReleaseClone,
-                    request, start_time + kSuspicionTimeout, on_finish);
+  observation.call =
+      tree.AddCall(state.members[clone_id].host(), kReleaseClone, request, on_finish);
 }
 
 Duration CloneMonitor::GetSilenceTimeout() const {

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/call_tree.h"
 #include "cluster/cluster_context.h"
-#include "cluster/control_client.h"
 #include "cluster/host_prober.h"
 #include "cluster/member_rules.h"
 #include "store/fork_state.h"
@@ -42,6 +42,7 @@ class CloneMonitor {
     uint32_t attempt = 0;
     bool is_released = false;
     bool is_call_pending = false;
+    std::shared_ptr<TreeCall> call;  // The latest one.
     TimePoint next_call_time;
     int64_t forwarded_revision = 0;  // The host has the state of this revision.
     Duration answer_latency{};
@@ -53,7 +54,7 @@ class CloneMonitor {
   Observation& GetObservation(const ForkState& state, uint32_t clone_id);
   // Returns the clones that were called for the first time.
   std::vector<uint32_t> StartDueCalls(const ForkState& state);
-  void StartCall(const ForkState& state, const std::string& serialized_record, uint32_t clone_id);
+  void AddCall(CallTree& tree, const ForkState& state, uint32_t clone_id);
   Duration GetSilenceTimeout() const;
   std::optional<std::string> FindLossCause(const ForkState& state, uint32_t clone_id,
                                            Duration silence_timeout);

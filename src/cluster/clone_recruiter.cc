@@ -1,10 +1,12 @@
 #include "cluster/clone_recruiter.h"
 
 #include <algorithm>
+#include <atomic>
 #include <thread>
 
 #include "base/random.h"
 #include "base/status.h"
+#include "config/daemon_config.h"
 #include "store/host_registry.h"
 
 namespace flockfork {
@@ -20,6 +22,9 @@ constexpr Duration kCancellationTimeout = 300ms;
 constexpr Duration kRegistrationPeriod = 5s;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kMaxRetryDelay = 400ms;
+
+// Shared by all recruiters, because one epoch of a fork has several in succession.
+std::atomic<uint64_t> last_reservation_id = 0;
 
 }  // namespace
 
@@ -84,11 +89,11 @@ absl::Status CloneRecruiter::AdvanceTo(Stage goal) {
   while (!request_.is_cancelled()) {
     Progress progress = MeasureProgress(goal);
     if (progress.arrived_count >= request_.clone_count) return absl::OkStatus();
-    while (progress.arrived_count + progress.pending_count - progress.slow_count <
-               request_.clone_count &&
-           !candidates_.GetCandidates().empty()) {
-      StartReservation();
-      ++progress.pending_count;
+    if (progress.slow_count > 0) BypassSlowForwarders();
+    const size_t active_count =
+        progress.arrived_count + progress.pending_count - progress.slow_count;
+    if (active_count < request_.clone_count) {
+      progress.pending_count += StartReservations(request_.clone_count - active_count);
     }
 
     const bool has_minimum = progress.arrived_count >= request_.min_clone_count;
@@ -158,11 +163,7 @@ absl::Status CloneRecruiter::RefillCandidates() {
   });
   candidates_.Assign(std::move(placement.candidates));
   refusals_.merge(placement.refusals);
-  if (usable_count >= request_.min_clone_count) {
-    // Otherwise this thread would perform the TLS handshakes one after the other.
-    context_.channels.StartConnecting(GetPreferredHosts());
-    return absl::OkStatus();
-  }
+  if (usable_count >= request_.min_clone_count) return absl::OkStatus();
   if (Clock::now() - kRegistrationPeriod < context_.registry.GetLastExpiryTime()) {
     return absl::OkStatus();  // AdvanceTo finds the shortage and tries again.
   }
@@ -211,12 +212,26 @@ absl::Status CloneRecruiter::DescribeShortage(size_t available_count) const {
                                                : absl::DeadlineExceededError(message);
 }
 
-void CloneRecruiter::StartReservation() {
-  const auto reservation =
-      reservations_.insert(reservations_.end(), {.candidate = candidates_.TakeNext(),
-                                                 .id = GenerateRandom<uint64_t>(),
-                                                 .call_start_time = Clock::now()});
-  SendReservation(reservation);
+CallTree CloneRecruiter::MakeCallTree() {
+  return {client_, context_.config.min_tree_clone_count, request_.deadline + 1s};
+}
+
+size_t CloneRecruiter::StartReservations(size_t count) {
+  count = std::min(count, candidates_.GetCandidates().size());
+  CallTree tree = MakeCallTree();
+  for (size_t index = 0; index < count; ++index) AddReservation(tree);
+  proto::ReserveCloneRequest request;
+  request.set_memory_bytes(request_.memory_bytes);
+  request.set_lifetime_ms(
+      ToMicroseconds(request_.deadline - Clock::now() + kReservationGracePeriod) / 1000);
+  tree.Start(request);
+  return count;
+}
+
+void CloneRecruiter::BypassSlowForwarders() {
+  for (const Reservation& reservation : reservations_) {
+    if (IsSlow(reservation, Clock::now())) reservation.call->CallDirectly();
+  }
 }
 
 // Once for each host, because a host that is merely slow would otherwise never finish a handshake.
@@ -228,24 +243,24 @@ void CloneRecruiter::ReconnectSlowHosts() {
         !context_.channels.DropConnectingChannel(reservation->candidate.host)) {
       continue;
     }
-    client_.CancelCall(reservation->call_id);
-    SendReservation(reservation);
+    reservation->call->RepeatDirectly();
   }
 }
 
-void CloneRecruiter::SendReservation(ReservationIterator reservation) {
+void CloneRecruiter::AddReservation(CallTree& tree) {
+  const auto reservation =
+      reservations_.insert(reservations_.end(), {.candidate = candidates_.TakeNext(),
+                                                 .id = ++last_reservation_id,
+                                                 .call_start_time = Clock::now()});
   proto::ReserveCloneRequest request;
   request.set_reservation_id(reservation->id);
-  request.set_memory_bytes(request_.memory_bytes);
   // A host may decline only if another can take its place.
   const size_t candidate_count = candidates_.GetCandidates().size();
   const bool has_spare =
       candidate_count > 0 && reservations_.size() + candidate_count > request_.clone_count;
   request.set_expected_clone_count(has_spare ? reservation->candidate.clone_count : UINT32_MAX);
-  request.set_lifetime_ms(
-      ToMicroseconds(request_.deadline - Clock::now() + kReservationGracePeriod) / 1000);
-  reservation->call_id = client_.StartCall(
-      reservation->candidate.host, &Stub::AsyncReserveClone, request, request_.deadline + 1s,
+  reservation->call = tree.AddCall(
+      reservation->candidate.host, kReserveClone, request,
       [this, reservation](const absl::Status& status, const proto::ReserveCloneReply& reply) {
         if (!status.ok() || reply.is_reserved()) {
           FinishCall(reservation, status, Stage::kReserved);
@@ -287,15 +302,18 @@ void CloneRecruiter::StartRestores() {
   if (selected.empty()) return;
 
   image_->generation->UpdateGroup(ToPeerGroup(group));
+  CallTree tree = MakeCallTree();
   for (const ReservationIterator& reservation : selected) {
     ++restore_counts_[reservation->candidate.host.name()];
-    restore_request_.set_reservation_id(reservation->id);
-    client_.StartCall(reservation->candidate.host, &Stub::AsyncRestoreClone, restore_request_,
-                      request_.deadline + 1s,
-                      [this, reservation](const absl::Status& status, const proto::EmptyReply&) {
-                        FinishCall(reservation, status, Stage::kRestored);
-                      });
+    proto::RestoreCloneRequest request;
+    request.set_reservation_id(reservation->id);
+    reservation->call =
+        tree.AddCall(reservation->candidate.host, kRestoreClone, request,
+                     [this, reservation](const absl::Status& status, const proto::EmptyReply&) {
+                       FinishCall(reservation, status, Stage::kRestored);
+                     });
   }
+  tree.Start(restore_request_);
 }
 
 void CloneRecruiter::FinishCall(ReservationIterator reservation, const absl::Status& status,

@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "cluster/call_tree.h"
 #include "cluster/candidate_queue.h"
 #include "cluster/cluster_context.h"
-#include "cluster/control_client.h"
 #include "cluster/fork_image.h"
 #include "cluster/live_placement.h"
 #include "cluster/start_priority.h"
@@ -37,7 +37,7 @@ class CloneRecruiter {
   // Cancels every reservation that is not kept.
   ~CloneRecruiter();
 
-  // Ranks the hosts and starts connecting to them. The steps below include it if necessary.
+  // Ranks the hosts. The steps below include it if necessary.
   absl::Status ListCandidates();
   // The hosts that will be asked first. Call after ListCandidates.
   std::vector<proto::HostReference> GetPreferredHosts() const;
@@ -66,7 +66,7 @@ class CloneRecruiter {
     uint64_t id = 0;
     Stage stage = Stage::kReserving;
     TimePoint call_start_time;
-    ControlClient::CallId call_id = 0;  // Of ReserveClone.
+    std::shared_ptr<TreeCall> call;  // The latest one.
     bool is_connection_checked = false;
   };
   using ReservationIterator = std::list<Reservation>::iterator;
@@ -86,9 +86,12 @@ class CloneRecruiter {
   absl::Status RetryAfterShortage();
   absl::Status DescribeShortage(size_t available_count) const;
 
-  void StartReservation();
+  CallTree MakeCallTree();
+  // Returns how many were started, which is fewer than `count` if the candidates run out.
+  size_t StartReservations(size_t count);
+  void AddReservation(CallTree& tree);
+  void BypassSlowForwarders();
   void ReconnectSlowHosts();
-  void SendReservation(ReservationIterator reservation);
   void StartRestores();
   void FinishCall(ReservationIterator reservation, const absl::Status& status, Stage next_stage);
   void StartCancellation(const Reservation& reservation);

@@ -2,15 +2,57 @@
 
 namespace flockfork {
 
+struct ControlClient::StreamingCall : Call {
+  bool HandleCompletion(bool is_ok) override {
+    if (is_finishing) {
+      if (!is_cancelled) on_end();
+      return true;
+    }
+    if (std::exchange(is_reading, true) && is_ok && !is_cancelled) on_reply(reply);
+    is_finishing = !is_ok;
+    Call* const tag = this;
+    is_finishing ? reader->Finish(&status, tag) : reader->Read(&reply, tag);
+    return false;
+  }
+
+  proto::ForwardCallsReply reply;
+  std::unique_ptr<grpc::ClientAsyncReader<proto::ForwardCallsReply>> reader;
+  std::function<void(const proto::ForwardCallsReply&)> on_reply;
+  std::function<void()> on_end;
+  bool is_reading = false;
+  bool is_finishing = false;
+};
+
 ControlClient::~ControlClient() { CancelCalls(); }
+
+void ControlClient::StartForwardCalls(const proto::HostReference& host,
+                                      proto::ForwardCallsRequest& request, TimePoint deadline,
+                                      std::function<void(const proto::ForwardCallsReply&)> on_reply,
+                                      std::function<void()> on_end) {
+  *request.mutable_header() = MakeHeader(host);
+  auto call = std::make_unique<StreamingCall>();
+  call->on_reply = std::move(on_reply);
+  call->on_end = std::move(on_end);
+  SetDeadline(call->context, deadline);
+  call->reader =
+      Stub(channels_.GetChannel(host))
+          .AsyncForwardCalls(&call->context, request, &queue_, static_cast<Call*>(call.get()));
+  AddCall(std::move(call));
+}
+
+ControlClient::CallId ControlClient::AddCall(std::unique_ptr<Call> call) {
+  call->id = ++last_call_id_;
+  calls_.insert(std::move(call));
+  return last_call_id_;
+}
 
 void ControlClient::Poll(TimePoint deadline) {
   void* tag = nullptr;
   bool is_ok = false;
   while (queue_.AsyncNext(&tag, &is_ok, ToGrpcDeadline(deadline)) ==
          grpc::CompletionQueue::GOT_EVENT) {
-    const auto node = calls_.extract(static_cast<Call*>(tag));
-    if (!node.value()->is_cancelled) node.value()->RunCallback();
+    auto* const call = static_cast<Call*>(tag);
+    if (call->HandleCompletion(is_ok)) calls_.erase(call);
     deadline = Clock::now();
   }
 }

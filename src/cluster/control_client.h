@@ -46,9 +46,18 @@ class ControlClient {
     Stub stub(channels_.GetChannel(host));
     call->reader = (stub.*method)(&call->context, request, &queue_);
     call->reader->Finish(&call->reply, &call->status, static_cast<Call*>(call.get()));
-    call->id = ++last_call_id_;
-    calls_.insert(std::move(call));
-    return last_call_id_;
+    return AddCall(std::move(call));
+  }
+
+  // The same for the streaming call. `on_end` runs last, whatever the status.
+  void StartForwardCalls(const proto::HostReference& host, proto::ForwardCallsRequest& request,
+                         TimePoint deadline,
+                         std::function<void(const proto::ForwardCallsReply&)> on_reply,
+                         std::function<void()> on_end);
+
+  // Without this, the calling thread performs the TLS handshakes of its calls one after the other.
+  void StartConnecting(std::span<const proto::HostReference> hosts) {
+    channels_.StartConnecting(hosts);
   }
 
   // Waits until a call has finished or `deadline` passes, and runs the callbacks that are due.
@@ -63,7 +72,8 @@ class ControlClient {
  private:
   struct Call {
     virtual ~Call() = default;
-    virtual void RunCallback() = 0;
+    // Handles the completion of an operation. Returns true if that was the call's last.
+    virtual bool HandleCompletion(bool is_ok) = 0;
     void Cancel() {
       is_cancelled = true;
       context.TryCancel();
@@ -77,13 +87,19 @@ class ControlClient {
 
   template <typename Reply>
   struct TypedCall : Call {
-    void RunCallback() override { on_finish(FromGrpcStatus(status), reply); }
+    bool HandleCompletion(bool /*is_ok*/) override {
+      if (!is_cancelled) on_finish(FromGrpcStatus(status), reply);
+      return true;
+    }
 
     Reply reply;
     std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> reader;
     Callback<Reply> on_finish;
   };
 
+  struct StreamingCall;
+
+  CallId AddCall(std::unique_ptr<Call> call);
   proto::CallHeader MakeHeader(const proto::HostReference& host) const;
 
   ChannelPool& channels_;

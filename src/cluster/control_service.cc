@@ -1,6 +1,7 @@
 #include "cluster/control_service.h"
 
 #include "base/status.h"
+#include "cluster/call_tree.h"
 #include "rpc/status.h"
 
 namespace flockfork {
@@ -32,7 +33,7 @@ grpc::Status ControlService::ReserveClone(grpc::ServerContext* call,
   return Dispatch(request->header(), [&](ForkParticipant& participant) -> absl::Status {
     FF_ASSIGN_OR_RETURN(*reply, participant.ReserveClone(*request));
     // The coordinator's cancellation may have overtaken this call.
-    if (call->IsCancelled()) participant.CancelReservation(request->reservation_id());
+    if (call->IsCancelled()) participant.AbandonReservation(request->reservation_id());
     return absl::OkStatus();
   });
 }
@@ -52,6 +53,13 @@ grpc::Status ControlService::ReleaseClone(grpc::ServerContext* /*call*/,
                                           proto::EmptyReply* /*reply*/) {
   return Dispatch(request->header(),
                   [&](ForkParticipant& participant) { return participant.ReleaseClone(*request); });
+}
+
+grpc::Status ControlService::ForwardCalls(grpc::ServerContext* call,
+                                          const proto::ForwardCallsRequest* request,
+                                          grpc::ServerWriter<proto::ForwardCallsReply>* writer) {
+  if (grpc::Status status = CheckHeader(request->header()); !status.ok()) return status;
+  return ToGrpcStatus(flockfork::ForwardCalls(context_.channels, *request, *call, *writer));
 }
 
 grpc::Status ControlService::CancelReservation(grpc::ServerContext* /*call*/,

@@ -44,6 +44,7 @@ void ForkParticipant::Wake() { eventfd_write(wake_event_->Get(), 1); }
 
 absl::Status ForkParticipant::CheckEpoch(uint64_t epoch) {
   const std::lock_guard lock(mutex_);
+  if (epoch > highest_epoch_) min_reservation_id_ = 0;
   highest_epoch_ = std::max({highest_epoch_, epoch, view_->GetState()->record.epoch()});
   if (epoch == highest_epoch_) return absl::OkStatus();
   return absl::AbortedError(absl::StrFormat("epoch %d is superseded by %d", epoch, highest_epoch_));
@@ -52,15 +53,19 @@ absl::Status ForkParticipant::CheckEpoch(uint64_t epoch) {
 absl::StatusOr<proto::ReserveCloneReply> ForkParticipant::ReserveClone(
     const proto::ReserveCloneRequest& request) {
   FF_RETURN_IF_ERROR(AddContext(context_.results.CheckDiskSpace(), "short of disk"));
+  const uint64_t id = request.reservation_id();
   proto::ReserveCloneReply reply;
-  std::optional<Reservation> replaced;  // Destroyed after the lock is released, since that waits.
-  {
-    const std::lock_guard lock(mutex_);
-    replaced = std::exchange(
-        reservation_, Reservation{.id = request.reservation_id(),
-                                  .expiry_time = Clock::now() +
-                                                 std::chrono::milliseconds(request.lifetime_ms())});
-    if (replaced && replaced->attempt != nullptr) replaced->attempt->Kill({"reservation replaced"});
+  std::optional<Reservation> replaced;
+  std::promise<absl::Status> promise;
+  std::unique_lock lock(mutex_);
+  if (id < min_reservation_id_) return absl::AbortedError("the reservation is superseded");
+  min_reservation_id_ = id;
+  const bool is_repeated = reservation_ && reservation_->id == id;
+  if (!is_repeated) {
+    replaced = TakeReservation("reservation replaced");
+    reservation_ = {.id = id,
+                    .expiry_time = Clock::now() + std::chrono::milliseconds(request.lifetime_ms()),
+                    .shell_status = promise.get_future()};
     image_memory_bytes_ = std::max(image_memory_bytes_, request.memory_bytes());
     const absl::Status admitted = allocation_.Resize(GetDemand());
     if (admitted.ok()) reply.set_clone_count(context_.admission.GetUsage().clone_count - 1);
@@ -72,10 +77,20 @@ absl::StatusOr<proto::ReserveCloneReply> ForkParticipant::ReserveClone(
       return reply;
     }
   }
+  reservation_->is_repeated = is_repeated;
+  const std::shared_future<absl::Status> shell_status = reservation_->shell_status;
+  lock.unlock();
 
+  if (!is_repeated) promise.set_value(CreateShell(id));
+  FF_RETURN_IF_ERROR(shell_status.get());
+  reply.set_is_reserved(true);
+  return reply;
+}
+
+absl::Status ForkParticipant::CreateShell(uint64_t reservation_id) {
   auto attempt = CloneAttempt::CreateShell(context_, fork_id_);
   const std::lock_guard lock(mutex_);
-  if (!reservation_ || reservation_->id != request.reservation_id()) {
+  if (!reservation_ || reservation_->id != reservation_id) {
     return absl::AbortedError("the reservation was cancelled");
   }
   if (!attempt.ok()) {
@@ -83,27 +98,36 @@ absl::StatusOr<proto::ReserveCloneReply> ForkParticipant::ReserveClone(
     return attempt.status();
   }
   reservation_->attempt = *std::move(attempt);
-  reply.set_is_reserved(true);
-  return reply;
+  return absl::OkStatus();
 }
 
 absl::Status ForkParticipant::RestoreClone(const proto::RestoreCloneRequest& request) {
-  std::shared_ptr<CloneAttempt> attempt;
-  TimePoint deadline;
-  {
-    const std::lock_guard lock(mutex_);
-    if (!reservation_ || reservation_->id != request.reservation_id() ||
-        reservation_->attempt == nullptr || std::exchange(reservation_->is_restore_started, true)) {
-      return absl::NotFoundError("the reservation has expired");
-    }
-    FF_RETURN_IF_ERROR(OpenImage(request.generation(), request.group()));
-    attempt = reservation_->attempt;
-    deadline = reservation_->expiry_time;
+  std::unique_lock lock(mutex_);
+  if (!reservation_ || reservation_->id != request.reservation_id() ||
+      reservation_->attempt == nullptr) {
+    return absl::NotFoundError("the reservation has expired");
   }
-  FF_RETURN_IF_ERROR(AddContext(attempt->Restore(GetImage(), deadline), "restore failed"));
+  if (const std::shared_future<absl::Status> first = reservation_->restore_status; first.valid()) {
+    lock.unlock();
+    return first.get();
+  }
+  std::promise<absl::Status> promise;
+  reservation_->restore_status = promise.get_future();
+  absl::Status status = OpenImage(request.generation(), request.group());
+  const Reservation reservation = *reservation_;
+  lock.unlock();
 
+  if (status.ok()) status = RestoreAttempt(reservation, request);
+  promise.set_value(status);
+  return status;
+}
+
+absl::Status ForkParticipant::RestoreAttempt(const Reservation& reservation,
+                                             const proto::RestoreCloneRequest& request) {
+  FF_RETURN_IF_ERROR(AddContext(reservation.attempt->Restore(GetImage(), reservation.expiry_time),
+                                "restore failed"));
   const std::lock_guard lock(mutex_);
-  if (!reservation_ || reservation_->attempt != attempt) {
+  if (!reservation_ || reservation_->attempt != reservation.attempt) {
     return absl::AbortedError("the reservation was cancelled");
   }
   reservation_->restored_revision = request.known_revision();
@@ -140,6 +164,7 @@ absl::Status ForkParticipant::StartAttempt(const proto::ReleaseCloneRequest& req
 
   view_->NoteExistence(request.assignment_revision());
   std::shared_ptr<CloneAttempt> attempt = std::move(reservation_->attempt);
+  min_reservation_id_ = std::max(min_reservation_id_, reservation_->id + 1);
   reservation_.reset();
   const MemberIdentity identity{.fork_id = fork_id_,
                                 .member_id = request.clone_id(),
@@ -163,12 +188,25 @@ void ForkParticipant::SuperviseAttempt(std::shared_ptr<CloneAttempt> attempt) {
 }
 
 void ForkParticipant::CancelReservation(uint64_t reservation_id) {
-  std::optional<Reservation> cancelled;  // Destroyed after the lock is released.
+  std::optional<Reservation> cancelled;
   const std::lock_guard lock(mutex_);
+  min_reservation_id_ = std::max(min_reservation_id_, reservation_id + 1);
   if (!reservation_ || reservation_->id != reservation_id) return;
-  cancelled = std::exchange(reservation_, std::nullopt);
-  if (cancelled->attempt != nullptr) cancelled->attempt->Kill({"reservation cancelled"});
+  cancelled = TakeReservation("reservation cancelled");
   allocation_.ForceResize(GetDemand());
+}
+
+void ForkParticipant::AbandonReservation(uint64_t reservation_id) {
+  std::optional<Reservation> abandoned;
+  const std::lock_guard lock(mutex_);
+  if (!reservation_ || reservation_->id != reservation_id || reservation_->is_repeated) return;
+  abandoned = TakeReservation("reservation cancelled");
+  allocation_.ForceResize(GetDemand());
+}
+
+std::optional<ForkParticipant::Reservation> ForkParticipant::TakeReservation(const char* reason) {
+  if (reservation_ && reservation_->attempt != nullptr) reservation_->attempt->Kill({reason});
+  return std::exchange(reservation_, std::nullopt);
 }
 
 absl::Status ForkParticipant::PrepareStandby(const proto::PrepareStandbyRequest& request) {

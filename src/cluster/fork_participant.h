@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -37,6 +38,8 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   absl::Status RestoreClone(const proto::RestoreCloneRequest& request);
   absl::Status ReleaseClone(const proto::ReleaseCloneRequest& request);
   void CancelReservation(uint64_t reservation_id);
+  // For a ReserveClone whose caller has gone. No effect if another call has repeated it.
+  void AbandonReservation(uint64_t reservation_id);
   absl::Status PrepareStandby(const proto::PrepareStandbyRequest& request);
 
   // Makes this host the first coordinator of the fork that `state` describes at its commit.
@@ -64,7 +67,10 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
     TimePoint expiry_time;
     std::shared_ptr<CloneAttempt> attempt;
     std::optional<int64_t> restored_revision;  // RestoreCloneRequest.known_revision, on success.
-    bool is_restore_started = false;
+    // A repeated call waits for the outcome of the first. Invalid until that call has arrived.
+    std::shared_future<absl::Status> shell_status;
+    std::shared_future<absl::Status> restore_status;
+    bool is_repeated = false;
   };
 
   struct Parent {
@@ -85,6 +91,9 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
 
   // Any thread.
   void Wake();
+  absl::Status CreateShell(uint64_t reservation_id);
+  absl::Status RestoreAttempt(const Reservation& reservation,
+                              const proto::RestoreCloneRequest& request);
   absl::Status StartAttempt(const proto::ReleaseCloneRequest& request);
   void ApplyState(ForkState update);
   void SuperviseAttempt(std::shared_ptr<CloneAttempt> attempt);
@@ -93,6 +102,8 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   // These require mutex_.
   absl::Status OpenImage(const proto::GenerationSpec& spec, const proto::PageGroup& group);
   void UpdatePageGroup(proto::PageGroup group);
+  // The caller destroys the result after releasing mutex_, since that waits for processes.
+  std::optional<Reservation> TakeReservation(const char* reason);
   Resources GetDemand() const;
 
   const ClusterContext& context_;
@@ -104,6 +115,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   int pin_count_ = 0;
   bool is_retired_ = false;
   uint64_t highest_epoch_ = 0;
+  uint64_t min_reservation_id_ = 0;  // A ReserveClone below it was delayed by its forwarder.
   uint64_t image_memory_bytes_ = 0;
   Admission::Allocation allocation_;
   std::shared_ptr<const ForkImage> image_;

@@ -82,5 +82,24 @@ TEST_F(ForkParticipantTest, RestoreWithAnOlderGroupKeepsTheCopyOfANewStandby) {
   EXPECT_TRUE(image->Matches(bytes.data(), {page, 1}));
 }
 
+TEST_F(ForkParticipantTest, RepeatedOrDelayedReserveCallKeepsTheCurrentReservation) {
+  const auto participant = std::make_shared<ForkParticipant>(context_, "0123456789abcdef");
+  const auto reserve_clone = [&](uint64_t reservation_id) {
+    proto::ReserveCloneRequest request;
+    request.set_reservation_id(reservation_id);
+    request.set_lifetime_ms(60'000);
+    return participant->ReserveClone(request);
+  };
+  ASSERT_TRUE(reserve_clone(5).value().is_reserved());
+  EXPECT_TRUE(reserve_clone(5).value().is_reserved());
+  participant->AbandonReservation(5);
+  EXPECT_TRUE(absl::IsAborted(reserve_clone(4).status()));
+  EXPECT_EQ(admission_.GetUsage().clone_count, 1);
+
+  participant->CancelReservation(5);
+  EXPECT_TRUE(absl::IsAborted(reserve_clone(5).status()));
+  EXPECT_EQ(admission_.GetUsage().clone_count, 0);
+}
+
 }  // namespace
 }  // namespace flockfork

@@ -159,8 +159,7 @@ bool ForkParticipant::TryRetire(const ForkState& state) {
   const TimePoint now = Clock::now();
   const bool has_ended = HasEnded(state);
   if (reservation_ && (has_ended || now >= reservation_->expiry_time)) {
-    expired = std::exchange(reservation_, std::nullopt);
-    if (expired->attempt != nullptr) expired->attempt->Kill({"reservation expired"});
+    expired = TakeReservation("reservation expired");
   }
   const bool is_server = !has_ended && IsListedServer(state.record, context_.this_host);
   if (standby_expiry_time_ && (has_ended || (!is_server && now >= *standby_expiry_time_))) {

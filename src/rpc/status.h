@@ -25,6 +25,11 @@ inline gpr_timespec ToGrpcDeadline(TimePoint deadline) {
                       gpr_time_from_micros(ToMicroseconds(deadline - Clock::now()), GPR_TIMESPAN));
 }
 
+inline TimePoint FromGrpcDeadline(gpr_timespec deadline) {
+  const gpr_timespec remaining = gpr_time_sub(deadline, gpr_now(deadline.clock_type));
+  return Clock::now() + std::chrono::milliseconds(gpr_time_to_millis(remaining));
+}
+
 inline void SetDeadline(grpc::ClientContext& context, TimePoint deadline) {
   context.set_deadline(ToGrpcDeadline(deadline));
 }
