@@ -7,7 +7,7 @@
 namespace flockfork {
 
 // Predicts the addresses that a clone touches until it reports from inside ff_fork. They travel
-// first, so that the commit and the release overlap the transfer of the other startup pages.
+// with the descriptor, so that the commit and the release overlap the other startup pages.
 RangeSet PredictResumeRanges(const proto::Descriptor& descriptor);
 
 // Predicts the addresses that a clone touches until ff_fork has returned. A page that is missing

@@ -18,6 +18,7 @@ namespace {
 constexpr int kStdoutPipeBytes = 1 << 20;
 // A released clone needs about this long to return from ff_fork.
 constexpr Duration kReturnFromForkDuration = 10ms;
+constexpr Duration kExitCheckInterval = 20ms;
 
 }  // namespace
 
@@ -38,7 +39,8 @@ CloneAttempt::CloneAttempt(const ClusterContext& context, std::unique_ptr<CloneP
 
 CloneAttempt::~CloneAttempt() { process_->Kill(); }
 
-absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimePoint deadline) {
+absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image,
+                                   const std::string& resume_pages, TimePoint deadline) {
   daemon_boost_.emplace(kCloneHostNiceValue);
   image_ = std::move(image);
   UniqueFd stdout_writer;
@@ -62,7 +64,7 @@ absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimeP
     clone_priority_.emplace(pid).SetNiceValue(kCloneHostNiceValue);
     FF_ASSIGN_OR_RETURN(memory_, image_->generation->AttachClone(std::move(userfaultfds), pid,
                                                                  kill_pidfd, on_paging_failure));
-    return absl::OkStatus();
+    return resume_pages.empty() ? absl::OkStatus() : memory_->InstallResumePages(resume_pages);
   };
   FF_RETURN_IF_ERROR(process_->Restore({
       .descriptor = image_->descriptor,
@@ -76,6 +78,17 @@ absl::Status CloneAttempt::Restore(std::shared_ptr<const ForkImage> image, TimeP
   }));
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(GetPid()));
   pid_namespace_inode_ = namespaces.front();
+  // Without resume pages, the clone's report has already shown that pages arrive.
+  return resume_pages.empty() ? absl::OkStatus() : WaitForServer(deadline);
+}
+
+absl::Status CloneAttempt::WaitForServer(TimePoint deadline) {
+  while (!memory_->WaitForServer(kExitCheckInterval)) {
+    if (process_->HasExited()) return absl::AbortedError("the clone was killed");
+    if (Clock::now() >= deadline) {
+      return absl::DeadlineExceededError("the memory server does not answer; check page_port");
+    }
+  }
   return absl::OkStatus();
 }
 

@@ -26,7 +26,9 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
                std::unique_ptr<CloneLog> log);
   ~CloneAttempt();
 
-  absl::Status Restore(std::shared_ptr<const ForkImage> image, TimePoint deadline);
+  // Succeeds only if the page transport works on this host. `resume_pages` may be empty.
+  absl::Status Restore(std::shared_ptr<const ForkImage> image, const std::string& resume_pages,
+                       TimePoint deadline);
 
   // Lets the clone return from ff_fork as `member`. Supervise reports a failure.
   void Release(std::shared_ptr<LocalMember> member);
@@ -53,6 +55,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   std::shared_ptr<void> HoldNamespace();
 
  private:
+  absl::Status WaitForServer(TimePoint deadline);
   AttemptOutcome WaitForOutcome();
   absl::StatusOr<size_t> ReadStandardOutput(std::span<std::byte> buffer);
   void RecordOutcome(const AttemptOutcome& outcome, bool has_exited);

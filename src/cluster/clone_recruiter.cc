@@ -52,12 +52,14 @@ std::vector<proto::HostReference> CloneRecruiter::GetPreferredHosts() const {
 absl::Status CloneRecruiter::ReserveHosts() { return AdvanceTo(Stage::kReserved); }
 
 absl::StatusOr<std::vector<proto::HostReference>> CloneRecruiter::RestoreClones(
-    const ForkImage& image, proto::PageGroup group, int64_t known_revision) {
+    const ForkImage& image, proto::PageGroup group, int64_t known_revision,
+    std::string resume_pages) {
   image_ = &image;
   // Without the new hosts: they hold no pages yet, and learn of each other from the store.
   *restore_request_.mutable_group() = std::move(group);
   *restore_request_.mutable_generation() = image.spec;
   restore_request_.set_known_revision(known_revision);
+  restore_request_.set_resume_pages(std::move(resume_pages));
   FF_RETURN_IF_ERROR(AdvanceTo(Stage::kRestored));
 
   std::vector<proto::HostReference> hosts;

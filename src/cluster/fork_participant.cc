@@ -124,8 +124,9 @@ absl::Status ForkParticipant::RestoreClone(const proto::RestoreCloneRequest& req
 
 absl::Status ForkParticipant::RestoreAttempt(const Reservation& reservation,
                                              const proto::RestoreCloneRequest& request) {
-  FF_RETURN_IF_ERROR(AddContext(reservation.attempt->Restore(GetImage(), reservation.expiry_time),
-                                "restore failed"));
+  FF_RETURN_IF_ERROR(AddContext(
+      reservation.attempt->Restore(GetImage(), request.resume_pages(), reservation.expiry_time),
+      "restore failed"));
   const std::lock_guard lock(mutex_);
   if (!reservation_ || reservation_->attempt != reservation.attempt) {
     return absl::AbortedError("the reservation was cancelled");

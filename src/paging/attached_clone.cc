@@ -9,6 +9,7 @@
 
 #include "base/pidfd.h"
 #include "base/status.h"
+#include "paging/resume_pages.h"
 
 namespace flockfork {
 namespace {
@@ -60,6 +61,11 @@ void AttachedClone::Prefetch(AddressRange range) {
   for (const Region& region : clone_space_->FindImageRegions({start, end - start})) {
     image_->PrefetchPages(region.GetPages());
   }
+}
+
+absl::Status AttachedClone::InstallResumePages(const std::string& encoded) {
+  return DecodeResumePages(image_->GetIndex(), encoded,
+                           [this](ConstPageSpan page) { handler_->DeliverPages(page); });
 }
 
 absl::StatusOr<InheritedMemory> AttachedClone::DescribeProcess(uint64_t marker_address) const {

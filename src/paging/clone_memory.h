@@ -4,6 +4,7 @@
 
 #include "base/inherited_memory.h"
 #include "base/page.h"
+#include "base/time.h"
 #include "proto/records.pb.h"
 
 namespace flockfork {
@@ -17,6 +18,12 @@ class CloneMemory {
 
   // Asks for the image pages behind `range`, which needs no alignment. Affects speed only.
   virtual void Prefetch(AddressRange range) = 0;
+
+  // Installs the result of EncodeResumePages.
+  virtual absl::Status InstallResumePages(const std::string& encoded) = 0;
+
+  // See Session::WaitForServer.
+  virtual bool WaitForServer(Duration timeout) const = 0;
 
   // Describes the process that has an anonymous page at `marker_address`, a random address. The
   // process must be paused. The result is empty if it is not served, as after execve(2).

@@ -44,7 +44,6 @@ bool ImageIndex::IsInDenseBlock(PageIndex page) const {
 ImageShape ImageIndex::GetShape() const {
   return {.page_count = layout_.page_count(),
           .data_ranges = data_pages_.ListRuns(),
-          .resume_ranges = ConvertRuns(layout_.resume_runs()),
           .startup_ranges = ConvertRuns(layout_.startup_runs()),
           .prefetch_ranges = ConvertRuns(layout_.prefetch_runs()),
           .standby_excluded_ranges = ConvertRuns(layout_.standby_excluded_runs())};

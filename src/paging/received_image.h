@@ -35,6 +35,7 @@ class ReceivedImage final : public PageStore, public PageProvider {
 
   // `session` must stay valid for as long as any method can run.
   void SetSession(Session* session) { session_ = session; }
+  bool WaitForServer(Duration timeout) const { return session_.load()->WaitForServer(timeout); }
 
   // PageStore:
   void StorePages(PageIndex first_page, std::span<const std::byte> pages,

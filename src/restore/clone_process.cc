@@ -165,6 +165,8 @@ absl::Status CloneProcess::Release(std::span<const std::byte> reply) {
 
 pid_t CloneProcess::GetPid() const { return state_->pid; }
 
+bool CloneProcess::HasExited() const { return HasProcessExited(state_->guest_pidfd.Get()); }
+
 void CloneProcess::Kill() { state_->clone_namespace->Kill(); }
 
 int CloneProcess::WaitForExit() { return state_->clone_namespace->WaitForGuest(); }

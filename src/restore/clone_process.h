@@ -53,6 +53,7 @@ class CloneProcess {
 
   // The guest's ID in the daemon's PID namespace, or 0 before Restore has created it.
   pid_t GetPid() const;
+  bool HasExited() const;
 
   // Ends every process of the namespace without waiting. Callable at any time.
   void Kill();

@@ -23,8 +23,6 @@ struct BlockOrder {
   Encoding encoding = Encoding::kRaw;
   Priority priority = Priority::kBulk;
   bool is_shared = false;
-  // For a block that all members wait for. Its relay would need as long as the server does.
-  bool bypasses_relay = false;
   std::optional<Endpoint> blocked_receiver;
   uint64_t request_id = 0;  // Of the pull request that it answers.
 };

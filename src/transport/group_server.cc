@@ -89,7 +89,7 @@ void GroupServer::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
   const BlockOrder& order = prepared.order;
   scheduler_.HandleSentBlock(order, block.GetEndSequence());
   const size_t size_bytes = GetTotalBytes(block.datagrams);
-  const bool is_relayed = IsRelayed() && !order.bypasses_relay;
+  const bool is_relayed = IsRelayed();
   if (is_relayed) {
     const bool is_urgent = order.priority == Priority::kUrgent;
     block.relay =

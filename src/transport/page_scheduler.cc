@@ -21,8 +21,6 @@ constexpr size_t kNearPageCount = 2;
 constexpr size_t kMaxReplyCount = 384;
 // Offers run ahead of the data that they cause, without taking the workers from it.
 constexpr uint32_t kBulkBlocksPerOffer = 8;
-// Without multicast, the server sends a copy of the resume block to each member.
-constexpr size_t kMaxResumePageCount = 32;
 
 }  // namespace
 
@@ -124,7 +122,6 @@ uint64_t PageScheduler::CountOfferedPages(const PageList& pages) const {
 void PageScheduler::QueueInitialPages() {
   const ImageShape& image = context_.config.image;
   if (context_.options.is_startup_push_enabled) {
-    SubmitResumeBlock();
     for (const PageRange& range : image.startup_ranges) {
       for (const PageIndex page : context_.data_pages.ListPages(range, range.page_count)) {
         if (context_.HasPage(page) && !sent_pages_.Contains(page)) data_queue_.Push(page);
@@ -134,22 +131,6 @@ void PageScheduler::QueueInitialPages() {
   for (const PageRange& range : image.prefetch_ranges) {
     for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) QueuePage(page);
   }
-}
-
-void PageScheduler::SubmitResumeBlock() {
-  PageList pages;
-  for (const PageRange& range : context_.config.image.resume_ranges) {
-    for (const PageIndex page : context_.data_pages.ListPages(range, kMaxResumePageCount)) {
-      if (pages.size() < kMaxResumePageCount && context_.HasPage(page) &&
-          !sent_pages_.Contains(page))
-        pages.push_back(page);
-    }
-  }
-  if (pages.empty()) return;
-  Submit({.pages = std::move(pages),
-          .encoding = stream_.PlanDataBlock().first,
-          .priority = Priority::kUrgent,
-          .bypasses_relay = true});
 }
 
 void PageScheduler::QueuePage(PageIndex page) {

@@ -42,7 +42,7 @@ class PageScheduler {
   uint64_t CountOfferedPages(const PageList& pages) const;
   // Queues `page` as an offer if a member may have cached it, and otherwise as data.
   void QueuePage(PageIndex page);
-  // Schedules the image's resume, startup and prefetch ranges.
+  // Schedules the image's startup and prefetch ranges.
   void QueueInitialPages();
 
   // The scheduler's part of StreamSender::Delegate.
@@ -56,7 +56,6 @@ class PageScheduler {
 
   FaultResult HandleFaultOnScheduledPage(const Fault& fault);
   void SubmitFaultReply(const Fault& fault, bool is_offer);
-  void SubmitResumeBlock();
   void Submit(BlockOrder order);
 
   PeerContext& context_;

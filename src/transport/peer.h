@@ -42,6 +42,7 @@ class Peer {
   void Close();
 
   bool IsComplete() const { return !receiver_ || receiver_->GetIntake().IsComplete(); }
+  bool HasReachedServer() const { return receiver_ && receiver_->HasReachedServer(); }
   bool IsServing() const { return server_.has_value(); }
   // Thread-safe.
   const DigestTable& GetDigests() const { return context_.digests; }

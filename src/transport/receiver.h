@@ -27,6 +27,10 @@ class Receiver {
   void Poll(Wakeup& wakeup);
   void SendLeaveNotice();
 
+  // A server announces a membership or a removal only to a host that it has heard from.
+  bool HasReachedServer() const {
+    return group_client_ && (group_client_->GetStream() != nullptr || group_client_->IsRemoved());
+  }
   PageIntake& GetIntake() { return intake_; }
   const PageIntake& GetIntake() const { return intake_; }
 

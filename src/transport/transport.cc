@@ -2,6 +2,7 @@
 #include "transport/transport.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/synchronization/notification.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
@@ -48,8 +49,8 @@ absl::Status ValidateConfig(const SessionConfig& config) {
     return absl::InvalidArgumentError(absl::StrFormat("page_count=%d exceeds the limit of %d pages",
                                                       image.page_count, kMaxImagePageCount));
   }
-  for (const auto* ranges : {&image.data_ranges, &image.resume_ranges, &image.startup_ranges,
-                             &image.prefetch_ranges, &image.standby_excluded_ranges}) {
+  for (const auto* ranges : {&image.data_ranges, &image.startup_ranges, &image.prefetch_ranges,
+                             &image.standby_excluded_ranges}) {
     for (const PageRange& range : *ranges) {
       if (range.first_page > image.page_count ||
           range.page_count > image.page_count - range.first_page) {
@@ -129,6 +130,10 @@ class UdpSession final : public Session, private PeerIo {
     return is_complete;
   }
 
+  bool WaitForServer(Duration timeout) const override {
+    return server_reached_.WaitForNotificationWithTimeout(absl::FromChrono(timeout));
+  }
+
   std::optional<PageDigest> GetPageDigest(PageIndex page) const override {
     const auto digests = peer_.GetDigests().Find({&page, 1});
     return digests ? std::optional(digests->front()) : std::nullopt;
@@ -157,6 +162,7 @@ class UdpSession final : public Session, private PeerIo {
     const TimePoint now = Clock::now();
     if (poll_time_ > now) return poll_time_;
     poll_time_ = BeginEvent(now, now - input_time).Poll();
+    if (!server_reached_.HasBeenNotified() && peer_.HasReachedServer()) server_reached_.Notify();
     return poll_time_;
   }
 
@@ -236,6 +242,7 @@ class UdpSession final : public Session, private PeerIo {
   Peer peer_;
   bool is_registered_ = false;
   TimePoint poll_time_;
+  absl::Notification server_reached_;
   std::optional<UdpSocket> multicast_socket_;
   std::optional<WorkerPool> read_workers_{std::in_place, "ff-page-read", GetWorkerCount()};
   std::optional<WorkerPool> store_workers_{std::in_place, "ff-page-store", GetWorkerCount()};

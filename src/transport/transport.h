@@ -24,7 +24,6 @@ struct ImageShape {
   std::vector<PageRange> data_ranges;
   // Sent to all receivers without a request, in this order. They may overlap, and may include pages
   // outside `data_ranges`, which are skipped.
-  std::vector<PageRange> resume_ranges;
   std::vector<PageRange> startup_ranges;
   std::vector<PageRange> prefetch_ranges;
   std::vector<PageRange> standby_excluded_ranges;
@@ -42,7 +41,7 @@ struct SessionConfig {
   bool has_cached_pages = false;
 };
 
-// One host's part in one generation. Thread-safe. No method waits for the network or for a worker.
+// One host's part in one generation. Thread-safe. Only WaitForServer waits for the network.
 // The destructor leaves the group, and waits for running calls to the PageStore and the PageSource.
 class Session {
  public:
@@ -65,6 +64,10 @@ class Session {
 
   // Whether the host has every data page outside ImageShape::standby_excluded_ranges.
   virtual bool IsComplete() const = 0;
+
+  // Returns true once datagrams have passed between this host and a server in both directions, or
+  // false after `timeout`.
+  virtual bool WaitForServer(Duration timeout) const = 0;
 
   // The server's digest of a page that has been passed to the store.
   virtual std::optional<PageDigest> GetPageDigest(PageIndex page) const = 0;

@@ -126,20 +126,17 @@ TEST_P(FailoverTest, ForgottenPagesAreFetchedAgainInBulk) {
   EXPECT_LT(clones_[0]->GetPeer().GetCounters().requested_pages - request_count, kPageCount / 2);
 }
 
-TEST_P(FailoverTest, ResumePagesArriveAheadOfTheStartupPages) {
+TEST_P(FailoverTest, StartupPagesArriveWithoutARequest) {
   fork_ = simulation_.CreateFork(kPageCount, {kServerHost}, {2, 3, 4});
-  fork_.shape.resume_ranges = {{4000, 4}};
   fork_.shape.startup_ranges = {{0, 500}, {3998, 8}};
   simulation_.OpenSession(kServerHost, fork_, {.has_snapshot = true});
   for (const size_t host : {2, 3, 4}) clones_.push_back(&simulation_.OpenSession(host, fork_));
-  const auto have_all_clones = [&](PageIndex page) {
-    return std::ranges::all_of(clones_,
-                               [&](auto* clone) { return clone->GetPages().Contains(page); });
-  };
-  ASSERT_TRUE(simulation_.RunUntil([&] { return have_all_clones(4003); }, kTimeout));
-  for (const Participant* clone : clones_) EXPECT_LT(clone->GetPages().GetSize(), 250);
+  EXPECT_FALSE(clones_[0]->GetPeer().HasReachedServer());
   simulation_.RunFor(1s);
-  for (const Participant* clone : clones_) EXPECT_EQ(clone->GetPages().GetSize(), 508);
+  for (Participant* clone : clones_) {
+    EXPECT_TRUE(clone->GetPeer().HasReachedServer());
+    EXPECT_EQ(clone->GetPages().GetSize(), 508);
+  }
 }
 
 TEST_P(FailoverTest, RandomFaultsCompleteChunksDuringTheTransfer) {

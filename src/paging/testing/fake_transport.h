@@ -34,6 +34,7 @@ class FakeSession final : public Session {
   void ForgetPages(PageRange range) override;
   void UpdateGroup(PeerGroup /*group*/) override {}
   bool IsComplete() const override;
+  bool WaitForServer(Duration /*timeout*/) const override { return true; }
   std::optional<PageDigest> GetPageDigest(PageIndex page) const override;
   TransportCounters GetCounters() const override { return {}; }
 
