@@ -193,7 +193,7 @@ RateSample FlowController::TakeSample(MemberProgress& member, const RateSample& 
 
 RateSample FlowController::FindSlowestMember(std::span<const MemberSample> samples,
                                              const RateSample& majority) {
-  const Duration max_delay = majority.queue_delay + 2 * rate_controller_.GetDelayTarget() + 2ms;
+  congestion_delay_ = majority.queue_delay + 2 * rate_controller_.GetDelayTarget() + 2ms;
   const double min_rate = kMinMajorityRateShare * std::max(majority_rate_, majority.received_rate);
   RateSample slowest = majority;
   for (auto [sample, member] : samples) {
@@ -203,8 +203,8 @@ RateSample FlowController::FindSlowestMember(std::span<const MemberSample> sampl
     delays[0] = std::exchange(member->min_queue_delay, std::nullopt).value_or(sample.queue_delay);
     sample.queue_delay = std::ranges::min(delays);
     sample.received_rate = member->rate_meter.GetMeanRate();
-    const bool is_congested =
-        sample.queue_delay > max_delay || (sample.is_overflowing && !majority.is_overflowing);
+    const bool is_congested = sample.queue_delay > congestion_delay_ ||
+                              (sample.is_overflowing && !majority.is_overflowing);
     if (!is_congested || sample.received_rate >= min_rate) {
       slowest = std::max(slowest, sample, IsLessCongested);
     } else if (sample.received_rate > 0) {
@@ -281,7 +281,7 @@ bool FlowController::HasRoom(const MemberProgress& member, uint64_t room_bytes) 
 bool FlowController::ShouldRepair(Endpoint endpoint, TimePoint now) const {
   const auto member = members_.find(endpoint);
   return member != members_.end() &&
-         (!member->second.is_too_slow ||
+         ((!member->second.is_too_slow && member->second.queue_delay <= congestion_delay_) ||
           now - member->second.arrival_report_time > 2 * GetControlInterval());
 }
 

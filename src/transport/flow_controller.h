@@ -93,6 +93,8 @@ class FlowController {
   // The highest rate that the majority has sustained since it was last congested.
   double majority_rate_ = 0;
   double previous_sent_rate_ = 0;
+  // A member with a longer queue is more congested than the majority.
+  Duration congestion_delay_ = Duration::max();
   // For how long a minority has set the rate, and after how long the majority is probed again.
   Duration minority_limit_duration_{};
   Duration majority_probe_interval_ = 500ms;

@@ -103,6 +103,10 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   const bool is_from_start = log.GetBeginSequence() == 0 && !host.rejoin_policy.HasBeenRemoved();
   stream_.GetFlowController().AddMember(endpoint, is_from_start ? 0 : log.GetEndSequence(),
                                         context_.now);
+  if (host.rejoin_policy.IsRemoved()) {
+    spdlog::info("receiver {} rejoins the group: is_catching_up={}", FormatEndpoint(endpoint),
+                 host.status.is_catching_up());
+  }
   host.rejoin_policy.HandleJoin(context_.now);
   multicast_detector_.AddMember(endpoint);
   offer_policy_.UpdateMember(endpoint, host.status);

@@ -48,6 +48,10 @@ void RateController::Update(RateSample sample) {
   // once. So all streams on a link drain it when one joins.
   const auto competitor_count = static_cast<double>(sample.competition.stream_count);
   if (competitor_count > competitor_count_ + 0.5 || sample.is_overflowing) {
+    // A start that has met other streams is ahead of what any of them gets.
+    const double share = std::max(std::ranges::max(received_rates_), sample.competition.max_rate);
+    if (is_starting_ && share > 0)
+      link_capacity_ = capacity_ = std::min(capacity_, kStartOvershoot * share);
     drain_time_ = std::min(3 * sample.interval / 2, kMaxDrainTime);
     is_starting_ = false;
   }
@@ -93,12 +97,13 @@ void RateController::HandleTransmission(size_t size_bytes, bool is_uplink_full,
 // has another cause, such as a host that waits for a core, and no lower rate would remove it.
 void RateController::UpdateJitter(const RateSample& majority) {
   const double idle_share = std::max(0.0, 1 - majority.sent_rate / capacity_);
-  const double max_drain =
-      ToSeconds(majority.interval) * std::max(idle_share, std::exchange(idle_share_, idle_share));
-  const double drop =
-      ToSeconds(std::exchange(queue_delay_, majority.queue_delay) - majority.queue_delay);
+  const double max_idle_share = std::max(idle_share, std::exchange(idle_share_, idle_share));
+  const Duration drop = std::exchange(queue_delay_, majority.queue_delay) - majority.queue_delay;
+  // The few samples of a stream that has stopped are of retransmissions and stragglers.
+  const double excess =
+      max_idle_share > 0.5 ? 0 : ToSeconds(drop) - max_idle_share * ToSeconds(majority.interval);
   const double jitter = UpdatePeak(ToSeconds(jitter_), 0, majority.interval);
-  jitter_ = FromSeconds(jitter + kJitterGain * std::max(0.0, drop - max_drain - jitter));
+  jitter_ = FromSeconds(jitter + kJitterGain * std::max(0.0, excess - jitter));
 }
 
 Duration RateController::GetJitterAllowance() const {

@@ -91,6 +91,10 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   const bool is_repair_due = !has_block || 2 * interval_.repair_bytes <= interval_.paced_bytes;
   if (const std::optional<Repair> repair =
           is_repair_due ? repair_queue_.Pop(context_.now) : std::nullopt) {
+    // The requester may have been found congested, or been removed, since it asked.
+    if (!repair->is_for_group && !flow_controller_.ShouldRepair(repair->requester, context_.now)) {
+      return true;
+    }
     delegate_.SendRepair(*repair);
     sent_bytes = GetTotalBytes(repair->datagrams);
     context_.counters.repair_bytes += sent_bytes;
