@@ -14,6 +14,7 @@ from promises.history import Event
 CLEANUP_SECONDS = 60.0
 POLL_SECONDS = 0.5
 IDLE_RESOURCES = Counter({"process flockforkd": 1})
+STDERR_FILENO = 2
 ALL_HOSTS_GROUP = "010000E0"  # 224.0.0.1, which every interface joins.
 
 
@@ -23,7 +24,7 @@ def _read_status(pid: int) -> dict[str, str]:
 
 
 def count_resources(daemon_pid: int) -> Counter[str]:
-    """Counts the Flockfork processes, userfaultfds and multicast groups of the daemon's host."""
+    """Counts the Flockfork processes, descriptors and multicast groups of the daemon's host."""
     resources: Counter[str] = Counter()
     daemon = Path(f"/proc/{daemon_pid}")
     network_namespace = os.readlink(daemon / "ns/net")
@@ -36,11 +37,16 @@ def count_resources(daemon_pid: int) -> Counter[str]:
                 and os.readlink(process / "ns/net") == network_namespace
             ):
                 resources[f"process {status['Name']}"] += 1
+    # A row without a path is one end of a socket pair, which can hold references to pages.
+    socket_rows = map(str.split, (daemon / "net/unix").read_text().splitlines())
+    unnamed_sockets = {f"socket:[{row[6]}]" for row in socket_rows if len(row) == 7}
     for descriptor in (daemon / "fd").iterdir():
         with contextlib.suppress(OSError):
             target = os.readlink(descriptor)
             if "userfaultfd" in target or target.endswith(("/mem", "/dev/fuse")):
                 resources[f"descriptor {Path(target).name}"] += 1
+            if target in unnamed_sockets and int(descriptor.name) > STDERR_FILENO:
+                resources["descriptor of a socket pair"] += 1
     for line in (daemon / "net/igmp").read_text().splitlines():
         if line.startswith("\t") and line.split()[0] != ALL_HOSTS_GROUP:
             resources["multicast group"] += 1
