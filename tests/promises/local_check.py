@@ -188,6 +188,7 @@ def _get_settings(options: LocalOptions) -> dict[str, object]:
         "source_timeout_seconds": SOURCE_TIMEOUT_SECONDS,
         "retention.max_fork_count": 100_000,  # The audit needs every fork.
         "restart_timeout_seconds": RESTART_TIMEOUT_SECONDS,
+        "min_tree_clone_count": 3,  # Larger forks then start through forwarding hosts.
         "cache.limit_mib": 4 * options.max_image_mib,
         **options.settings,
     }
