@@ -76,6 +76,18 @@ std::array<uint8_t, 32> DeriveKey(GenerationSecret secret, DatagramKind kind,
   return key;
 }
 
+// Another core has last used a block's plaintext, and AES-GCM has few of its cache misses in flight
+// at once. See journal/page-cpu-cost.md.
+void PrefetchBytes(std::span<const std::byte> input, const std::byte* output) {
+  constexpr size_t kCacheLineBytes = 64;
+  for (size_t offset = 0; offset < input.size(); offset += kCacheLineBytes) {
+    asm("prefetcht0 %0" : : "m"(input[offset]));
+  }
+  for (size_t offset = 0; offset < input.size(); offset += kCacheLineBytes) {
+    asm("prefetchw %0" : : "m"(output[offset]));
+  }
+}
+
 // Runs AES-GCM from `input` to `output`, one of which is the end of the payload of `datagram`.
 void RunGcm(aes_gcm_enc_dec_t function, const gcm_key_data& key,
             std::span<const std::byte> datagram, std::span<const std::byte> input,
@@ -86,6 +98,7 @@ void RunGcm(aes_gcm_enc_dec_t function, const gcm_key_data& key,
   const auto associated_data =
       datagram.first(datagram.size() - kAuthenticationTagBytes - input.size())
           .subspan(kAuthenticatedOffset);
+  PrefetchBytes(input, output);
   gcm_context_data context;
   function(&key, &context, reinterpret_cast<uint8_t*>(output),
            reinterpret_cast<const uint8_t*>(input.data()), input.size(),
