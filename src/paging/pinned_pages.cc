@@ -11,14 +11,21 @@
 #include "paging/shared_pages.h"
 
 namespace flockfork {
+namespace {
+
+// Above the number of threads that can insert at once, each of which may leave an extent unfilled.
+constexpr uint64_t kMaxOpenExtentCount = 64;
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<PinnedPages>> PinnedPages::CreateInMemory(const ImageIndex& image,
                                                                          PagerContext& context) {
   std::unique_ptr<PinnedPages> pages(new PinnedPages(image));
-  // Every worker would wait for the same huge page to be cleared, and so would a clone's first
-  // pages.
-  FF_ASSIGN_OR_RETURN(pages->memory_,
-                      AnonymousMapping::Create(image.GetDataBytes(), PageSize::kSmall));
+  // Clearing a huge page can take milliseconds, for which a clone's first pages would wait.
+  FF_ASSIGN_OR_RETURN(
+      pages->memory_,
+      AnonymousMapping::Create(image.GetDataBytes() + kMaxOpenExtentCount * kHugePageSize,
+                               PageSize::kSmall));
   pages->context_ = &context;
   return pages;
 }
@@ -61,20 +68,42 @@ absl::Status PinnedPages::Insert(ConstPageSpan pages) {
 }
 
 absl::Status PinnedPages::AppendRun(ConstPageSpan run) {
-  const uint64_t page_count = run.GetRange().page_count;
-  const uint64_t first_slot = used_slot_count_.fetch_add(page_count);
+  for (PageRange remainder = run.GetRange(); remainder.page_count > 0;) {
+    const PageRange extent = TakeExtent();
+    const PageRange part{remainder.first_page, std::min(remainder.page_count, extent.page_count)};
+    FF_RETURN_IF_ERROR(WriteSlots(extent.first_page, run.Slice(part)));
+    remainder = {part.GetEnd(), remainder.page_count - part.page_count};
+    if (part.page_count == extent.page_count) continue;
+    const std::lock_guard lock(extent_mutex_);
+    open_extents_.push_back(
+        {extent.first_page + part.page_count, extent.page_count - part.page_count});
+  }
+  return absl::OkStatus();
+}
+
+PageRange PinnedPages::TakeExtent() {
+  const std::lock_guard lock(extent_mutex_);
+  if (open_extents_.empty()) return {extent_count_++ * kPagesPerHugePage, kPagesPerHugePage};
+  const PageRange extent = open_extents_.back();
+  open_extents_.pop_back();
+  return extent;
+}
+
+absl::Status PinnedPages::WriteSlots(uint64_t first_slot, ConstPageSpan pages) {
+  const uint64_t page_count = pages.GetRange().page_count;
   if (IsOnDisk()) {
-    FF_RETURN_IF_ERROR(WriteFullyAt(file_.Get(), first_slot * kPageSize, run.bytes));
+    FF_RETURN_IF_ERROR(WriteFullyAt(file_.Get(), first_slot * kPageSize, pages.bytes));
   } else {
     FF_CHECK((first_slot + page_count) * kPageSize <= memory_.GetBytes().size());
-    context_->spare_memory.Release(run.bytes.size());
+    context_->spare_memory.Release(pages.bytes.size());
     std::byte* destination = &memory_.GetBytes()[first_slot * kPageSize];
-    madvise(destination, run.bytes.size(), MADV_POPULATE_WRITE);  // Saves a fault for each page.
-    std::ranges::copy(run.bytes, destination);
-    context_->pinned_bytes += run.bytes.size();
+    madvise(destination, pages.bytes.size(), MADV_POPULATE_WRITE);  // Saves a fault for each page.
+    std::ranges::copy(pages.bytes, destination);
+    context_->pinned_bytes += pages.bytes.size();
+    used_slot_count_ += page_count;
   }
   for (uint64_t offset = 0; offset < page_count; ++offset) {
-    std::atomic_ref(slots_[run.first_page + offset])
+    std::atomic_ref(slots_[pages.first_page + offset])
         .store(first_slot + offset + 1, std::memory_order_release);
   }
   return absl::OkStatus();

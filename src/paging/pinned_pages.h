@@ -6,7 +6,9 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <optional>
+#include <vector>
 
 #include "base/anonymous_mapping.h"
 #include "base/sparse_array.h"
@@ -50,6 +52,8 @@ class PinnedPages {
         slots_(image.GetAllPages().page_count) {}
 
   absl::Status AppendRun(ConstPageSpan run);
+  PageRange TakeExtent();
+  absl::Status WriteSlots(uint64_t first_slot, ConstPageSpan pages);
   std::optional<uint64_t> FindOffset(PageIndex page) const;
 
   const ImageIndex& image_;
@@ -58,6 +62,10 @@ class PinnedPages {
   UniqueFd file_;
   PageSet claimed_pages_;
   std::atomic<uint64_t> used_slot_count_ = 0;
+  // Each writer appends to an extent of slots of its own, because 2 MiB share a page table's lock.
+  std::mutex extent_mutex_;
+  std::vector<PageRange> open_extents_;  // Their unused slots.
+  uint64_t extent_count_ = 0;
   // For each page, its slot plus one once its bytes are there. Accessed atomically.
   SparseArray<uint32_t> slots_;
 };
