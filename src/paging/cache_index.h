@@ -32,6 +32,12 @@ class CacheIndex {
     return entry == shard.end() ? std::nullopt : std::optional(*entry);
   }
 
+  // Starts to load what Find or Assign will need for `digest`.
+  void Prefetch(const PageDigest& digest) const {
+    const Key key = MakeKey(digest);
+    shards_[key.first % kShardCount].prefetch(key);
+  }
+
   // Maps `digest` to the unused `slot` instead of any earlier one.
   void Assign(const PageDigest& digest, Slot slot) {
     if (slot / kPagesPerHugePage >= keys_.size()) keys_.resize(slot / kPagesPerHugePage + 1);

@@ -24,7 +24,7 @@ void MarkReclaimable(const HugePage& page) { madvise(page.get(), kHugePageSize, 
 HugePage HugePageAllocator::Allocate() {
   const std::lock_guard lock(mutex_);
   if (free_pages_.empty()) {
-    auto mapping = AnonymousMapping::Create(kMappingBytes, PageSize::kHuge);
+    auto mapping = AnonymousMapping::Create(kMappingBytes, page_size_);
     if (!mapping.ok()) return nullptr;
     for (size_t offset = 0; offset < kMappingBytes; offset += kHugePageSize) {
       free_pages_.push_back(&mapping->GetBytes()[offset]);

@@ -28,12 +28,16 @@ void MarkReclaimable(const HugePage& page);
 // Must outlive its pages.
 class HugePageAllocator {
  public:
+  // With PageSize::kSmall, the kernel backs each result 4 KiB at a time.
+  explicit HugePageAllocator(PageSize page_size = PageSize::kHuge) : page_size_(page_size) {}
+
   // Returns null if the process is out of address space.
   HugePage Allocate();
 
  private:
   friend HugePageDeleter;
 
+  const PageSize page_size_;
   std::mutex mutex_;
   std::vector<AnonymousMapping> mappings_;
   std::vector<std::byte*> free_pages_;

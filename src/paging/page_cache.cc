@@ -9,6 +9,13 @@
 #include "paging/cache_index.h"
 
 namespace flockfork {
+namespace {
+
+// A generation's first pages include those for which ff_fork waits. They go to small pages, because
+// clearing a huge one can block a worker for milliseconds.
+constexpr uint64_t kMaxSmallPageCount = 4096;
+
+}  // namespace
 
 // Shared, so that a reader can copy from a chunk while it is evicted.
 struct PageCache::Chunk {
@@ -34,7 +41,8 @@ struct PageCache::Partition {
   bool is_private = false;
   CacheIndex index;
   std::vector<std::shared_ptr<Chunk>> chunks;
-  std::vector<size_t> free_indexes;  // Of the null elements of `chunks`.
+  std::vector<std::weak_ptr<Chunk>> unfilled_chunks;  // Evictable, and left by closed handles.
+  std::vector<size_t> free_indexes;                   // Of the null elements of `chunks`.
 };
 
 PageCache::Handle::Handle(PageCache& cache, std::shared_ptr<Partition> partition)
@@ -44,7 +52,10 @@ PageCache::Handle::~Handle() {
   if (partition_->is_private) ClearPartition();
   CopySharedPages();
   const std::lock_guard lock(cache_.mutex_);
-  for (const auto& chunk : open_chunks_) cache_.MakeEvictable(*chunk);
+  for (const auto& chunk : open_chunks_) {
+    partition_->unfilled_chunks.push_back(chunk);
+    cache_.MakeEvictable(*chunk);
+  }
 }
 
 void PageCache::Handle::Insert(std::span<const std::byte> pages,
@@ -69,6 +80,7 @@ void PageCache::Handle::Insert(std::span<const std::byte> pages,
     }
     lock.lock();
 
+    copied_page_count_ += part.size();
     for (const size_t index : part) {
       partition_->index.Assign(digests[index], chunk->first_slot + chunk->page_count++);
     }
@@ -89,6 +101,7 @@ std::weak_ptr<SharedPages> PageCache::Handle::InsertShared(UniqueFd socket,
   std::unique_lock lock(cache_.mutex_);
   const std::shared_ptr<Chunk> chunk = AddChunk({.shared_pages = pages}, retention);
   if (chunk == nullptr) return {};
+  for (const PageDigest& digest : digests) partition_->index.Prefetch(digest);
   for (const PageDigest& digest : digests) {
     partition_->index.Assign(digest, chunk->first_slot + chunk->page_count++);
   }
@@ -124,6 +137,7 @@ void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std:
   };
   std::vector<Run> runs;
   std::unique_lock lock(cache_.mutex_);
+  for (const PageDigest& digest : digests) partition_->index.Prefetch(digest);
   for (size_t index = 0; index < digests.size(); ++index) {
     const std::optional<CacheIndex::Slot> slot = partition_->index.Find(digests[index]);
     if (!slot.has_value()) continue;
@@ -182,7 +196,15 @@ std::shared_ptr<PageCache::Chunk> PageCache::Handle::TakeOpenChunk(Retention ret
     open_chunks_.pop_back();
     return chunk;
   }
-  HugePage memory = cache_.allocator_.Allocate();
+  for (auto& chunks = partition_->unfilled_chunks; !chunks.empty();) {
+    std::shared_ptr<Chunk> chunk = chunks.back().lock();
+    chunks.pop_back();
+    if (chunk == nullptr || !chunk->lru_position.has_value()) continue;
+    cache_.evictable_chunks_.erase(*std::exchange(chunk->lru_position, std::nullopt));
+    return chunk;
+  }
+  const bool is_early = copied_page_count_ < kMaxSmallPageCount;
+  HugePage memory = (is_early ? cache_.small_page_allocator_ : cache_.allocator_).Allocate();
   return memory == nullptr ? nullptr : AddChunk({.memory = std::move(memory)}, retention);
 }
 
@@ -268,7 +290,8 @@ void PageCache::EnforceLimit() {
 }
 
 void PageCache::EvictOldest() {
-  const Chunk& chunk = *evictable_chunks_.front();
+  Chunk& chunk = *evictable_chunks_.front();
+  chunk.lru_position.reset();
   evictable_chunks_.pop_front();
   counters_.evicted_pages += chunk.page_count;
   Partition& partition = *chunk.partition;

@@ -75,6 +75,7 @@ class PageCache {
     // new chunks run in parallel.
     std::vector<std::shared_ptr<Chunk>> open_chunks_;
     std::vector<std::weak_ptr<Chunk>> shared_chunks_;
+    uint64_t copied_page_count_ = 0;
   };
 
   PageCache(uint64_t limit_bytes, PagingCounters& counters);
@@ -101,6 +102,7 @@ class PageCache {
 
   PagingCounters& counters_;
   HugePageAllocator allocator_;
+  HugePageAllocator small_page_allocator_{PageSize::kSmall};
   mutable std::mutex mutex_;
   uint64_t limit_bytes_;
   uint64_t chunk_count_ = 0;

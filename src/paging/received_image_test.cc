@@ -20,8 +20,7 @@ constexpr uint64_t kImageBytes = kPageCount * kPageSize;
 
 PeerGroup MakeStandbyGroup() { return {.servers = {Endpoint{}, FakeTransport::kEndpoint}}; }
 
-// Returns the cache's chunks, which are the only mappings with both MADV_DONTFORK and
-// MADV_HUGEPAGE.
+// Returns each AnonymousMapping, which holds the cache's chunks or the pinned pages of a fork.
 std::vector<std::span<std::byte>> FindCacheMemory() {
   std::vector<std::span<std::byte>> chunks;
   std::span<std::byte> mapping;
@@ -30,7 +29,7 @@ std::vector<std::span<std::byte>> FindCacheMemory() {
     if (void* start = nullptr, *end = nullptr;
         std::sscanf(line.c_str(), "%p-%p", &start, &end) == 2) {
       mapping = {static_cast<std::byte*>(start), static_cast<std::byte*>(end)};
-    } else if (absl::StrContains(line, " dc ") && absl::StrContains(line, " hg")) {
+    } else if (absl::StrContains(line, " dc ") && absl::StrContains(line, " dd ")) {
       chunks.push_back(mapping);
     }
   }
@@ -199,6 +198,14 @@ TEST_F(ReceivedImageTest, EvictsTheLeastRecentlyUsedImage) {
   EXPECT_EQ(host.GetPager().GetStoredBytes(), 2 * kImageBytes);
   EXPECT_EQ(RunFork(host, image_), 0);
   EXPECT_EQ(RunFork(host, second_image), kPageCount);
+}
+
+TEST_F(ReceivedImageTest, SmallForksFillTheSameChunk) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    RunFork(host_, std::make_shared<TestImage>(kPagesPerHugePage / 4, seed));
+  }
+  EXPECT_EQ(host_.GetPager().GetStoredBytes(), kHugePageSize);
+  EXPECT_EQ(RunFork(host_, std::make_shared<TestImage>(kPagesPerHugePage / 4, /*seed=*/1)), 0);
 }
 
 TEST_F(ReceivedImageTest, CacheShrinksForReservedMemory) {
