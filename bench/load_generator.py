@@ -3,8 +3,8 @@
 
 Arrivals do not wait for earlier forks. Every clone verifies every page of its image. Parents run on
 random hosts of the local pool in FLOCKFORK_POOL, or else beside this machine's daemons. To load a
-pool from several machines, give each a share of the rate, its own --seed and a --records file, and
-pass those files to --summarize. Exits with status 1 if any fork failed.
+pool from several machines, give all the same --seed and each its own --shard and --records file,
+and pass those files to --summarize. Exits with status 1 if any fork failed.
 """
 
 import argparse
@@ -44,6 +44,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--indexes", type=int, help="distinct images, with Zipf popularity (default: all differ)")
     add("--faults", action="store_true", help="fail hosts and the etcd leader of a local pool")
     add("--seed", type=int, help="default: random, so that no image is in a cache")
+    add("--shard", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"),
+        help="run only every COUNT-th fork, beginning with INDEX")
     add("--records", type=Path, help="write one JSON line per fork to this file")
     add("--summarize", type=Path, nargs="+", help="only print the statistics of these records")
     add("--parents", nargs="+", help="hosts of a local pool, or guest sockets on this machine")
@@ -109,7 +111,8 @@ def run_load(arguments: argparse.Namespace) -> list[JsonObject]:
         )
         start_time = time.monotonic()
         futures = []
-        for job in draw_jobs(arguments, len(hosts)):
+        shard_index, shard_count = arguments.shard
+        for job in list(draw_jobs(arguments, len(hosts)))[shard_index::shard_count]:
             time.sleep(max(0, start_time + job["arrival_seconds"] - time.monotonic()))
             futures.append(executor.submit(run_job, pool, job, generator.choice(parents)))
     return [future.result() for future in futures]

@@ -3,6 +3,8 @@
 #
 # Usage: bench/pool_scale.sh CASE...
 #
+#   touch      touches 90% of the available memory once. In a new virtual machine, the first touch of
+#              a page costs as much as the rest of its delivery
 #   idle       the resources of idle daemons, after the disk audits that follow a start
 #   sizes      lone forks of 64 and of 256 clones, alternately, from one host
 #   rate       FORK_COUNT (500) forks of 64 clones at 3,000 per hour
@@ -44,11 +46,21 @@ run_load() {
 
 run_checker() { PYTHONPATH=tests python3 -m promises "$@"; }
 
+touch_memory() {
+  local size_bytes
+  size_bytes=$(awk '$1 == "MemAvailable:" { printf "%.0f", $2 * 1024 * 0.9 }' /proc/meminfo)
+  python3 -c "import mmap
+memory = mmap.mmap(-1, $size_bytes, mmap.MAP_PRIVATE)
+memory.madvise(mmap.MADV_HUGEPAGE)
+memory.madvise(23)  # MADV_POPULATE_WRITE"
+}
+
 run_case() {
   local speedup=${SPEEDUP:-1}
   local overlap_flags=(--forks "${FORK_COUNT:-40}" --forks-per-hour $((300 * speedup))
     --duration-seconds $((180 / speedup)))
   case $1 in
+    touch) touch_memory ;;
     idle) sleep $((SECONDS < 80 ? 80 - SECONDS : 0)) && run_step idle bench/pool_resources.py --seconds 15 ;;
     sizes)
       for clone_count in 64 256 64 256 64 256; do

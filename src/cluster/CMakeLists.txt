@@ -9,7 +9,7 @@ flockfork_add_library(cluster
           file_output_guard.cc
           fork_image.cc fork_launch.cc fork_participant.cc fork_table.cc fork_view.cc
           guest_path.cc guest_process.cc live_placement.cc local_member.cc messenger.cc participant_loop.cc
-          host_prober.cc server_roster.cc state_change.cc succession.cc
+          host_prober.cc server_roster.cc start_priority.cc state_change.cc succession.cc
   LIBRARIES ff_checkpoint ff_cluster_rules ff_config ff_control_proto ff_metrics ff_paging
             ff_restore ff_results ff_rpc ff_store)
 

@@ -110,6 +110,7 @@ void CloneAttempt::EndPriorityBoostIfDue() {
   if (!daemon_boost_ || Clock::now() < release_time_ + kReturnFromForkDuration) return;
   clone_priority_->SetNiceValue(0);
   clone_priority_.reset();
+  running_scope_.emplace();
   daemon_boost_.reset();
 }
 

@@ -6,11 +6,11 @@
 #include <mutex>
 #include <optional>
 
-#include "base/session_priority.h"
 #include "cluster/cluster_context.h"
 #include "cluster/fork_image.h"
 #include "cluster/local_member.h"
 #include "cluster/member_rules.h"
+#include "cluster/start_priority.h"
 #include "restore/clone_process.h"
 #include "results/log_store.h"
 
@@ -40,6 +40,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // Ends the raised CPU priority of the clone and of this daemon, unless Release was too recent for
   // ff_fork to have returned. Call it periodically after Release. Not thread-safe.
   void EndPriorityBoostIfDue();
+  bool IsPriorityBoosted() const { return daemon_boost_.has_value(); }
 
   // Ends the processes. The first reason given becomes the attempt's outcome.
   void Kill(AttemptOutcome outcome);
@@ -68,6 +69,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   int64_t started_unix_us_ = 0;
   TimePoint release_time_;
   std::optional<SessionPriorityBoost> daemon_boost_;
+  std::optional<RunningCloneScope> running_scope_;
   std::optional<SessionPriority> clone_priority_;
   ino_t pid_namespace_inode_ = 0;
 

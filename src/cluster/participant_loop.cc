@@ -10,6 +10,7 @@ namespace flockfork {
 namespace {
 
 constexpr int kStepIntervalMs = 200;
+constexpr int kBoostedStepIntervalMs = 20;
 
 bool HasEnded(const ForkState& state) {
   return state.is_removed || state.record.phase() == proto::ForkRecord::ABORTED ||
@@ -39,8 +40,11 @@ void ForkParticipant::WaitForEvent() {
       {{.fd = wake_event_->Get(), .events = POLLIN},
        {.fd = parent_ && !parent_->outcome ? parent_->pidfd.Get() : -1, .events = POLLIN}}};
   const bool has_timed_duties = image_ != nullptr || reservation_ || parent_;
+  const bool is_boosted =
+      std::ranges::any_of(attempts_, &CloneAttempt::IsPriorityBoosted);
   lock.unlock();
-  poll(events.data(), events.size(), has_timed_duties ? kStepIntervalMs : -1);
+  const int timeout_ms = is_boosted ? kBoostedStepIntervalMs : kStepIntervalMs;
+  poll(events.data(), events.size(), has_timed_duties ? timeout_ms : -1);
   eventfd_t wake_count = 0;
   eventfd_read(wake_event_->Get(), &wake_count);
 

@@ -10,4 +10,17 @@ namespace flockfork {
 inline constexpr int kCoordinatorNiceValue = -20;
 inline constexpr int kCloneHostNiceValue = -10;
 
+// Raises the daemon's priority for whenever no RunningCloneScope exists. The TLS handshake of a
+// start precedes any call that could raise it.
+void RaisePriorityWhileIdle();
+
+// Marks a clone whose pages the daemon is fetching. Instances may exist on any thread.
+class RunningCloneScope {
+ public:
+  RunningCloneScope();
+  RunningCloneScope(const RunningCloneScope&) = delete;
+  RunningCloneScope& operator=(const RunningCloneScope&) = delete;
+  ~RunningCloneScope();
+};
+
 }  // namespace flockfork
