@@ -16,17 +16,14 @@
 
 #include "base/file_io.h"
 #include "base/pidfd.h"
+#include "restore/credential_restore.h"
 
 extern "C" const std::byte flockfork_splice_helper_start[], flockfork_splice_helper_end[];
 
 namespace flockfork {
 namespace {
 
-// The daemon waits for each reply, and a request takes microseconds.
-constexpr int kNiceValue = -10;
-
-// The helper keeps the daemon's credentials, so that the guest cannot trace it. The guest may still
-// be able to replace its code, and must gain nothing by that.
+// The guest can take the helper over, and must not escape its own resource limits by that.
 constexpr std::array<sock_filter, 9> kSeccompFilter = {{
     BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 0, 5),
@@ -64,7 +61,10 @@ pid_t FindUnusedPid(const proto::Descriptor& descriptor) {
   return pid;
 }
 
-SyscallProgram MakeSetupProgram(int socket_number, int pipe_number, Restorer& restorer) {
+// The helper gets exactly the guest's credentials. With more it would be a privilege of the guest,
+// and with others a different user could read the guest's memory through it.
+SyscallProgram MakeSetupProgram(const proto::Thread& guest, int socket_number, int pipe_number,
+                                Restorer& restorer) {
   SyscallProgram program;
   // The pipe's number is the higher one, so the first call cannot replace it.
   program.AddCall("dup2", SYS_dup2, socket_number, 0);
@@ -72,7 +72,12 @@ SyscallProgram MakeSetupProgram(int socket_number, int pipe_number, Restorer& re
   program.AddCall("close_range", SYS_close_range, 2, ~0U, 0);
   program.AddCall("PR_SET_NAME", SYS_prctl, PR_SET_NAME, restorer.StoreString("ff-splice"));
   program.AddCall("setrlimit", SYS_setrlimit, RLIMIT_CORE, restorer.Store(rlimit{}));
-  program.AddOptionalCall(SYS_setpriority, PRIO_PROCESS, 0, kNiceValue);
+  program.AddOptionalCall(SYS_setpriority, PRIO_PROCESS, 0, guest.nice());
+  AssumeIdentity(guest.credentials(), restorer, program);
+  // The restore still runs as root in this address space. Its last step sets the guest's value.
+  program.AddCall("PR_SET_DUMPABLE", SYS_prctl, PR_SET_DUMPABLE, 0);
+  DropPrivileges(guest.credentials(), restorer, program);
+  program.AddCall("PR_SET_NO_NEW_PRIVS", SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
   return program;
 }
 
@@ -112,9 +117,9 @@ absl::StatusOr<SpliceHelper> StartSpliceHelper(const proto::Descriptor& descript
 
   helper.pid = restorer.GetThreads().back().GetTid();
   FF_ASSIGN_OR_RETURN(helper.pidfd, OpenPidfd(helper.pid));
-  FF_RETURN_IF_ERROR(
-      restorer.DetachLastThread(MakeSetupProgram(socket_number, pipe_number, restorer),
-                                MakeSeccompCall(restorer), code_address));
+  FF_RETURN_IF_ERROR(restorer.DetachLastThread(
+      MakeSetupProgram(descriptor.threads(0), socket_number, pipe_number, restorer),
+      MakeSeccompCall(restorer), code_address));
   return helper;
 }
 

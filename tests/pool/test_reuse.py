@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+import shutil
 import signal
 from pathlib import Path
 
-from local_pool import wait_until
-from scripted_fork import ScriptedFork
+from local_pool import BUILD_DIRECTORY, get_guest_path, wait_until
+from scripted_fork import LONG_TIMEOUT_MS, ScriptedFork
 
+GUEST_UID = 54321
 IMAGE_MIB = 128
 
 
@@ -42,13 +44,31 @@ def test_clone_that_exits_right_after_delivery_leaves_its_host_warm(create_pool)
     assert paging["reused_bytes"] >= 0.95 * (IMAGE_MIB << 20)
 
 
-def test_splice_helper_is_confined_and_a_clone_survives_its_death(create_pool):
+def test_splice_helper_is_confined_and_has_the_credentials_of_the_guest(create_pool):
+    pool = create_pool(2, settings={"standby": False})
+    # The user may have no access to the build directory.
+    shutil.copy(BUILD_DIRECTORY / "lib" / "libflockfork.so.0", pool.directory)
+    guest_path = shutil.copy(get_guest_path("scripted_member"), pool.directory)
+    parent = pool.start_command(
+        *("run", "--no-huge-pages", "--", "env", f"LD_LIBRARY_PATH={pool.directory}"),
+        *("setpriv", f"--reuid={GUEST_UID}", f"--regid={GUEST_UID}", "--clear-groups"),
+        *(guest_path, 1, 0, 0, LONG_TIMEOUT_MS, IMAGE_MIB),
+    )
+    assert parent.stdout.readline().startswith("1 ")
+    pid = find_splice_helper(pool)
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    status = {line.split(":")[0]: line.split()[1:] for line in lines}
+    assert status["Uid"] == status["Gid"] == [str(GUEST_UID)] * 4
+    assert status["CapPrm"] == status["CapEff"] == ["0" * 16] and status["Groups"] == []
+    assert (status["NoNewPrivs"], status["Seccomp"]) == (["1"], ["2"])
+    assert os.getpriority(os.PRIO_PROCESS, pid) == os.getpriority(os.PRIO_PROCESS, parent.pid)
+    assert sorted(os.listdir(f"/proc/{pid}/fd")) == ["0", "1"]
+
+
+def test_clone_survives_the_death_of_its_splice_helper(create_pool):
     pool = create_pool(2, settings={"standby": False})
     fork = ScriptedFork(pool, 1, max_attempts=1, image_mib=IMAGE_MIB)
-    pid = find_splice_helper(pool)
-    assert "Seccomp:\t2\n" in Path(f"/proc/{pid}/status").read_text()
-    assert sorted(os.listdir(f"/proc/{pid}/fd")) == ["0", "1"]
-    os.kill(pid, signal.SIGKILL)
+    os.kill(find_splice_helper(pool), signal.SIGKILL)
     assert finish_fork(fork)["received_bytes"] >= IMAGE_MIB << 20
 
 
