@@ -17,8 +17,7 @@
 namespace flockfork {
 namespace {
 
-constexpr int kSyscallStopSignal = SIGTRAP | 0x80;
-// A restore waits here for its startup pages, and each check costs about 0.1 ms.
+// Each check costs about 0.1 ms.
 constexpr Duration kZombieCheckInterval = 20ms;
 
 bool IsEventStop(int wait_status) { return wait_status >> 16 == PTRACE_EVENT_STOP; }

@@ -5,6 +5,7 @@
 #include <sys/user.h>
 
 #include <array>
+#include <csignal>
 #include <string>
 
 #include "base/status.h"
@@ -19,6 +20,9 @@ struct Syscall {
 
 // The value of orig_rax outside a system call, which keeps the kernel from restarting one.
 inline constexpr uint64_t kNoSyscall = UINT64_MAX;
+
+// The stop signal that wait(2) reports at the entry and exit of a system call.
+inline constexpr int kSyscallStopSignal = SIGTRAP | 0x80;
 
 // A thread under ptrace(2). Only the thread that attached may call these functions, and its exit
 // detaches the tracee in any state.

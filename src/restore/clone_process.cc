@@ -31,6 +31,7 @@ struct CloneProcess::State {
   absl::StatusOr<std::vector<Tracee>> RebuildGuest(const RestoreRequest& request);
   absl::StatusOr<std::vector<Tracee>> StartCallingThread(const RestoreRequest& request);
   void WaitForRelease(const std::vector<Tracee>& stopped_threads) const;
+  absl::Status RunTracer(const RestoreRequest& request);
 
   std::unique_ptr<CloneNamespace> clone_namespace;
   UniqueFd guest_pidfd;
@@ -46,11 +47,8 @@ absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const RestoreRequest
                       clone_namespace->CreateGuestProcess(request.descriptor, request.deadline));
   pid = process.pid;
   FF_ASSIGN_OR_RETURN(guest_pidfd, OpenPidfd(process.pid));
-  FF_ASSIGN_OR_RETURN(const Tracee leader,
-                      Tracee::Seize(process.pid, PTRACE_O_EXITKILL | PTRACE_O_TRACECLONE));
-  FF_RETURN_IF_ERROR(leader.Interrupt());
-  FF_RETURN_IF_ERROR(leader.WaitForInterrupt(request.deadline));
-  return Restorer::Install(leader, process.syscall_address, request.descriptor, request.deadline);
+  FF_ASSIGN_OR_RETURN(const Tracee leader, Tracee::Seize(process.pid, PTRACE_O_EXITKILL));
+  return Restorer::Install(leader, process.syscall_address, request.descriptor);
 }
 
 absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& request,
@@ -125,6 +123,22 @@ void CloneProcess::State::WaitForRelease(const std::vector<Tracee>& stopped_thre
   for (const Tracee& thread : stopped_threads) thread.Detach().IgnoreError();
 }
 
+// Returns once the calling thread has started. The tracer then waits for the release.
+absl::Status CloneProcess::State::RunTracer(const RestoreRequest& request) {
+  std::promise<absl::Status> promise;
+  std::future<absl::Status> result = promise.get_future();
+  tracer = std::jthread([this, &request, promise = std::move(promise)]() mutable {
+    pthread_setname_np(pthread_self(), "ff-restore");
+    const auto stopped_threads = StartCallingThread(request);
+    promise.set_value(stopped_threads.status());
+    if (stopped_threads.ok()) WaitForRelease(*stopped_threads);
+  });
+  if (result.wait_until(request.deadline) == std::future_status::ready) return result.get();
+  clone_namespace->Kill();  // Ends the tracer's wait.
+  result.wait();
+  return absl::DeadlineExceededError("the clone's restore did not finish before the deadline");
+}
+
 CloneProcess::CloneProcess(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 CloneProcess::~CloneProcess() { Kill(); }
@@ -142,16 +156,7 @@ absl::Status CloneProcess::Restore(const RestoreRequest& request) {
   absl::Status status = ValidateDescriptor(request.descriptor);
   if (status.ok())
     status = CheckPlatformCompatible(request.descriptor.platform(), DetectPlatform());
-  if (status.ok()) {
-    std::promise<absl::Status> promise;
-    std::future<absl::Status> result = promise.get_future();
-    state_->tracer = std::jthread([this, &request, promise = std::move(promise)]() mutable {
-      const auto stopped_threads = state_->StartCallingThread(request);
-      promise.set_value(stopped_threads.status());
-      if (stopped_threads.ok()) state_->WaitForRelease(*stopped_threads);
-    });
-    status = result.get();
-  }
+  if (status.ok()) status = state_->RunTracer(request);
   if (!status.ok()) Kill();
   return status;
 }

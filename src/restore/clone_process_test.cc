@@ -12,11 +12,25 @@
 namespace flockfork {
 namespace {
 
-// The test descriptor has no code, so a restore fails at the latest in attach_pager.
-absl::Status RestoreUntilPager(CloneProcess& clone) {
+proto::Descriptor MakeRestorableDescriptor() {
   proto::Descriptor descriptor = MakeTestDescriptor();
   *descriptor.mutable_platform() = DetectPlatform();
   descriptor.clear_kernel_mappings();
+  // These need served files.
+  descriptor.clear_memory_files();
+  descriptor.mutable_mappings()->RemoveLast();
+  descriptor.mutable_open_files()->DeleteSubrange(1, 1);
+  FF_CHECK(google::protobuf::TextFormat::ParseFromString(R"(
+    start_code: 0x200000 end_code: 0x201000 start_data: 0x201000 end_data: 0x201000
+    start_brk: 0x201000 brk: 0x201000 start_stack: 0x202000
+    arg_start: 0x202000 arg_end: 0x202000 env_start: 0x202000 env_end: 0x202000
+  )",
+                                                         descriptor.mutable_address_space()));
+  return descriptor;
+}
+
+absl::Status RestoreUntilPager(CloneProcess& clone) {
+  const proto::Descriptor descriptor = MakeRestorableDescriptor();
   return clone.Restore({.descriptor = descriptor,
                         .deadline = Clock::now() + 1min,
                         .attach_pager = [](CloneUserfaultfds, pid_t, int) {
@@ -27,6 +41,28 @@ absl::Status RestoreUntilPager(CloneProcess& clone) {
 TEST(CloneProcessTest, FailedRestoreKillsTheClone) {
   const auto clone = CloneProcess::CreateShell().value();
   EXPECT_EQ(RestoreUntilPager(*clone), absl::CancelledError("reached the pager"));
+  EXPECT_EQ(clone->WaitForExit(), SIGKILL);
+}
+
+// Nobody answers the fault on the page that the restorer populates for the futex.
+TEST(CloneProcessTest, DeadlineEndsARestoreThatWaitsForAPage) {
+  proto::Descriptor descriptor = MakeRestorableDescriptor();
+  descriptor.mutable_threads(0)->add_futex_page_addresses(
+      descriptor.layout().memory_extents(0).address());
+  *descriptor.add_threads() = descriptor.threads(0);
+  descriptor.mutable_threads(1)->set_tid(descriptor.threads(0).tid() + 1);
+  const auto clone = CloneProcess::CreateShell().value();
+  CloneUserfaultfds userfaultfds;
+  const auto attach_pager = [&](CloneUserfaultfds fds, pid_t, int) {
+    userfaultfds = std::move(fds);
+    return absl::OkStatus();
+  };
+  EXPECT_EQ(clone->Restore({.descriptor = descriptor,
+                            .stdout_fd = STDERR_FILENO,
+                            .stderr_fd = STDERR_FILENO,
+                            .deadline = Clock::now() + 500ms,
+                            .attach_pager = attach_pager}),
+            absl::DeadlineExceededError("the clone's restore did not finish before the deadline"));
   EXPECT_EQ(clone->WaitForExit(), SIGKILL);
 }
 

@@ -53,7 +53,6 @@ void FdTable::CloseNumber(int number) {
 }
 
 absl::StatusOr<UniqueFd> FdTable::TakeFile(int number) {
-  FF_RETURN_IF_ERROR(restorer_.Run().status());
   CloseNumber(number);
   return DuplicateRemoteFd(pidfd_, number);
 }

@@ -19,7 +19,7 @@ class FdTable {
   int AllocateNumber();
   void CloseNumber(int number);
 
-  // Runs the restorer's program, and moves the clone's descriptor `number` to the daemon.
+  // Moves the clone's descriptor `number` to the daemon. The call that creates it must have run.
   absl::StatusOr<UniqueFd> TakeFile(int number);
   // Opens `path` in the clone, with the credentials that it has then. NotFound if that fails.
   absl::StatusOr<UniqueFd> OpenFile(const std::string& path, int flags);

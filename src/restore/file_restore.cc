@@ -142,6 +142,7 @@ absl::Status FileRestorer::CreateChannels() {
                                      channel.socket_type() | SOCK_NONBLOCK, 0, result_address);
     }
     const std::array<int, 2> numbers = {fd_table_.AllocateNumber(), fd_table_.AllocateNumber()};
+    FF_RETURN_IF_ERROR(restorer_.Run().status());
     std::array<UniqueFd, 2>& ends = channels_.emplace_back();
     FF_ASSIGN_OR_RETURN(ends[0], fd_table_.TakeFile(numbers[0]));
     FF_ASSIGN_OR_RETURN(ends[1], fd_table_.TakeFile(numbers[1]));

@@ -65,10 +65,13 @@ void AddPagedSharedMapping(const proto::Mapping& mapping, Restorer& restorer, Fd
 
 // Without UFFD_USER_MODE_ONLY, so that system calls wait for missing pages too. The clone's
 // descriptor is closed before it runs, or it would bypass vm.unprivileged_userfaultfd.
-absl::StatusOr<UniqueFd> CreateUserfaultfd(uint64_t features, Restorer& restorer,
-                                           FdTable& fd_table) {
+int AddUserfaultfdCall(Restorer& restorer, FdTable& fd_table) {
   restorer.GetProgram().AddCall("userfaultfd", SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK);
-  FF_ASSIGN_OR_RETURN(UniqueFd userfaultfd, fd_table.TakeFile(fd_table.AllocateNumber()));
+  return fd_table.AllocateNumber();
+}
+
+absl::StatusOr<UniqueFd> TakeUserfaultfd(int number, uint64_t features, FdTable& fd_table) {
+  FF_ASSIGN_OR_RETURN(UniqueFd userfaultfd, fd_table.TakeFile(number));
   if (EnableUserfaultfd(userfaultfd.Get(), features)) return userfaultfd;
   return MakeErrnoError("UFFDIO_API failed; flockforkd needs CAP_SYS_PTRACE");
 }
@@ -123,16 +126,18 @@ absl::StatusOr<UniqueFd> CreatePinRing(Restorer& restorer, FdTable& fd_table) {
 }
 
 absl::StatusOr<CloneUserfaultfds> CreateCloneUserfaultfds(Restorer& restorer, FdTable& fd_table) {
-  CloneUserfaultfds fds;
-  FF_ASSIGN_OR_RETURN(fds.memory,
-                      CreateUserfaultfd(CloneUserfaultfds::kMemoryFeatures, restorer, fd_table));
-  FF_ASSIGN_OR_RETURN(fds.fork_barrier,
-                      CreateUserfaultfd(UFFD_FEATURE_EVENT_FORK, restorer, fd_table));
+  const int memory_number = AddUserfaultfdCall(restorer, fd_table);
+  const int barrier_number = AddUserfaultfdCall(restorer, fd_table);
   restorer.GetProgram().AddCall("memfd_create", SYS_memfd_create,
                                 restorer.StoreString(kForkBarrierFileName), 0);
   const int number = fd_table.AllocateNumber();
   FF_ASSIGN_OR_RETURN(const uint64_t address, MapSealedPages(number, 2 * kPageSize, restorer));
   fd_table.CloseNumber(number);
+  CloneUserfaultfds fds;
+  FF_ASSIGN_OR_RETURN(fds.memory,
+                      TakeUserfaultfd(memory_number, CloneUserfaultfds::kMemoryFeatures, fd_table));
+  FF_ASSIGN_OR_RETURN(fds.fork_barrier,
+                      TakeUserfaultfd(barrier_number, UFFD_FEATURE_EVENT_FORK, fd_table));
   FF_RETURN_IF_ERROR(RegisterRange(fds.memory, {address, kPageSize}));
   FF_RETURN_IF_ERROR(RegisterRange(fds.fork_barrier, {address + kPageSize, kPageSize}));
   FF_ASSIGN_OR_RETURN(fds.pin_ring, CreatePinRing(restorer, fd_table));

@@ -1,9 +1,11 @@
 #include "restore/restorer.h"
 
+#include <linux/sched.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <map>
 #include <utility>
 
 #include "checkpoint/limits.h"
@@ -47,9 +49,10 @@ absl::StatusOr<AddressRange> FindFreeRegion(const std::vector<ProcMapping>& init
 }  // namespace
 
 absl::StatusOr<Restorer> Restorer::Install(Tracee leader, uint64_t syscall_address,
-                                           const proto::Descriptor& descriptor,
-                                           TimePoint deadline) {
-  Restorer restorer(leader, deadline);
+                                           const proto::Descriptor& descriptor) {
+  Restorer restorer(leader);
+  FF_RETURN_IF_ERROR(leader.Interrupt());
+  FF_RETURN_IF_ERROR(restorer.stop_waiter_.WaitForStop(leader).status());
   FF_ASSIGN_OR_RETURN(restorer.initial_registers_, leader.GetRegisters());
   restorer.initial_registers_.orig_rax = kNoSyscall;
   FF_ASSIGN_OR_RETURN(restorer.initial_mappings_, ReadMappings(leader.GetTid(), "maps"));
@@ -91,7 +94,15 @@ uint64_t Restorer::GetSyscallAddress() const {
 absl::Status Restorer::InjectSyscall(Tracee thread, uint64_t syscall_address, const Syscall& call) {
   user_regs_struct registers = initial_registers_;
   registers.rip = syscall_address;
-  FF_ASSIGN_OR_RETURN(const int64_t result, thread.InjectSyscall(registers, call, deadline_));
+  FF_RETURN_IF_ERROR(thread.PrepareSyscall(registers, call));
+  // The thread stops at the entry and at the exit of the call.
+  for (int stop_count = 0; stop_count < 2;) {
+    FF_RETURN_IF_ERROR(thread.ContinueToSyscall());
+    FF_ASSIGN_OR_RETURN(const int status, stop_waiter_.WaitForStop(thread));
+    if (WSTOPSIG(status) == kSyscallStopSignal) ++stop_count;
+  }
+  FF_ASSIGN_OR_RETURN(registers, thread.GetRegisters());
+  const auto result = static_cast<int64_t>(registers.rax);
   if (result >= 0) return absl::OkStatus();
   return absl::ErrnoToStatus(static_cast<int>(-result),
                              absl::StrFormat("system call %d failed in the clone", call.number));
@@ -133,16 +144,11 @@ absl::StatusOr<uint64_t> Restorer::StartProgram(Tracee thread, const SyscallProg
 absl::StatusOr<int64_t> Restorer::FinishProgram(Tracee thread, const SyscallProgram& program,
                                                 uint64_t address) {
   while (true) {
-    FF_ASSIGN_OR_RETURN(const int status, thread.WaitForStop(deadline_));
+    FF_ASSIGN_OR_RETURN(const int status, stop_waiter_.WaitForStop(thread));
     const int event = status >> 16;
     if (event == 0 && WSTOPSIG(status) == SIGSTOP) break;
     if (event == 0) {
       return absl::InternalError(absl::StrFormat("the restorer got signal %d", WSTOPSIG(status)));
-    }
-    if (event == PTRACE_EVENT_CLONE) {
-      uint64_t tid = 0;
-      FF_RETURN_IF_ERROR(thread.CallPtrace(PTRACE_GETEVENTMSG, 0, &tid).status());
-      threads_.emplace_back(static_cast<pid_t>(tid));
     }
     FF_RETURN_IF_ERROR(thread.Continue());
   }
@@ -162,14 +168,31 @@ absl::StatusOr<int64_t> Restorer::FinishProgram(Tracee thread, const SyscallProg
 
 absl::StatusOr<int64_t> Restorer::Run() {
   const SyscallProgram program = std::exchange(program_, {});
-  const size_t old_thread_count = threads_.size();
   FF_ASSIGN_OR_RETURN(const uint64_t address, StartProgram(threads_.front(), program));
   FF_ASSIGN_OR_RETURN(const int64_t result, FinishProgram(threads_.front(), program, address));
-  // A new thread stops before its first instruction.
-  for (size_t index = old_thread_count; index < threads_.size(); ++index) {
-    FF_RETURN_IF_ERROR(threads_[index].WaitForStop(deadline_).status());
-  }
+  FF_RETURN_IF_ERROR(AdoptNewThreads());
   return result;
+}
+
+// CLONE_PTRACE attaches the new thread. Unlike PTRACE_O_TRACECLONE, it does not stop the leader.
+void Restorer::AddCloneCall(uint64_t flags, pid_t inner_tid) {
+  const clone_args arguments{
+      .flags = flags | CLONE_PTRACE, .set_tid = Store(inner_tid), .set_tid_size = 1};
+  program_.AddCall("clone3", SYS_clone3, Store(arguments), sizeof arguments);
+  ++unstarted_thread_count_;
+}
+
+absl::Status Restorer::AdoptNewThreads() {
+  FF_ASSIGN_OR_RETURN(const std::vector<Tracee> threads,
+                      stop_waiter_.WaitForNewTracees(std::exchange(unstarted_thread_count_, 0)));
+  // A new thread stops before its first instruction, with the address of its clone3 call in rbx.
+  std::map<uint64_t, Tracee> threads_by_call_address;
+  for (const Tracee thread : threads) {
+    FF_ASSIGN_OR_RETURN(const user_regs_struct registers, thread.GetRegisters());
+    threads_by_call_address.emplace(registers.rbx, thread);
+  }
+  for (const auto& [address, thread] : threads_by_call_address) threads_.push_back(thread);
+  return absl::OkStatus();
 }
 
 absl::Status Restorer::RunInThreads(const std::vector<SyscallProgram>& programs) {
@@ -177,7 +200,8 @@ absl::Status Restorer::RunInThreads(const std::vector<SyscallProgram>& programs)
   for (size_t index = 0; index < programs.size(); ++index) {
     FF_ASSIGN_OR_RETURN(addresses[index], StartProgram(threads_.at(index), programs[index]));
   }
-  for (size_t index = 0; index < programs.size(); ++index) {
+  // The leader comes last, because a wait for it scans all threads.
+  for (size_t index = programs.size(); index-- > 0;) {
     FF_RETURN_IF_ERROR(FinishProgram(threads_[index], programs[index], addresses[index]).status());
   }
   return absl::OkStatus();

@@ -7,6 +7,7 @@
 #include "base/procfs.h"
 #include "checkpoint/tracee.h"
 #include "proto/descriptor.pb.h"
+#include "restore/stop_waiter.h"
 
 namespace flockfork {
 
@@ -46,10 +47,10 @@ class SyscallProgram {
 // ptrace stop, where single injected calls would cost two each.
 class Restorer {
  public:
-  // `leader` is stopped with all signals blocked, and traces clone(2). It has a `syscall`
-  // instruction at `syscall_address`.
+  // Stops `leader`, which the calling thread has seized. It has all signals blocked, and a
+  // `syscall` instruction at `syscall_address`. No method has a deadline; see StopWaiter.
   static absl::StatusOr<Restorer> Install(Tracee leader, uint64_t syscall_address,
-                                          const proto::Descriptor& descriptor, TimePoint deadline);
+                                          const proto::Descriptor& descriptor);
 
   // The process's mappings before Install.
   const std::vector<ProcMapping>& GetInitialMappings() const { return initial_mappings_; }
@@ -72,6 +73,9 @@ class Restorer {
   // Returns the result of the last call, which can be negative if that is optional.
   absl::StatusOr<int64_t> Run();
 
+  // Adds a clone3(2) call to the leader's program. `flags` are CLONE_* bits, and `inner_tid` is the
+  // new ID in the clone's PID namespace. After the next Run, the new thread is in GetThreads().
+  void AddCloneCall(uint64_t flags, pid_t inner_tid);
   // The leader, then the threads that its programs have created, in order.
   const std::vector<Tracee>& GetThreads() const { return threads_; }
   // Runs programs[i] in GetThreads()[i], in parallel.
@@ -86,7 +90,7 @@ class Restorer {
   absl::Status Uninstall();
 
  private:
-  Restorer(Tracee leader, TimePoint deadline) : threads_{leader}, deadline_(deadline) {}
+  explicit Restorer(Tracee leader) : threads_{leader}, stop_waiter_(leader) {}
 
   uint64_t GetSyscallAddress() const;
   absl::Status InjectSyscall(Tracee thread, uint64_t syscall_address, const Syscall& call);
@@ -94,9 +98,11 @@ class Restorer {
   absl::StatusOr<uint64_t> StartProgram(Tracee thread, const SyscallProgram& program);
   absl::StatusOr<int64_t> FinishProgram(Tracee thread, const SyscallProgram& program,
                                         uint64_t address);
+  absl::Status AdoptNewThreads();
 
   std::vector<Tracee> threads_;
-  TimePoint deadline_;
+  size_t unstarted_thread_count_ = 0;
+  StopWaiter stop_waiter_;
   user_regs_struct initial_registers_{};
   std::vector<ProcMapping> initial_mappings_;
   AddressRange region_;

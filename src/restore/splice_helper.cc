@@ -107,10 +107,7 @@ absl::StatusOr<SpliceHelper> StartSpliceHelper(const proto::Descriptor& descript
   FF_ASSIGN_OR_RETURN(const int socket_number, fd_table.SendFile(remote_socket.Get()));
   FF_ASSIGN_OR_RETURN(const int pipe_number, fd_table.SendFile(remote_pipe.Get()));
   // As a child of the namespace's init process it is out of reach of the guest's wait(2).
-  const clone_args arguments{.flags = CLONE_VM | CLONE_PARENT,
-                             .set_tid = restorer.Store(helper.inner_pid),
-                             .set_tid_size = 1};
-  restorer.GetProgram().AddCall("clone3", SYS_clone3, restorer.Store(arguments), sizeof arguments);
+  restorer.AddCloneCall(CLONE_VM | CLONE_PARENT, helper.inner_pid);
   fd_table.CloseNumber(socket_number);
   fd_table.CloseNumber(pipe_number);
   FF_RETURN_IF_ERROR(restorer.Run().status());

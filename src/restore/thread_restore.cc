@@ -53,11 +53,9 @@ int GetSignalNumber(const std::string& signal_information) {
 void CreateThreads(const proto::Descriptor& descriptor, Restorer& restorer) {
   SyscallProgram& program = restorer.GetProgram();
   for (int index = 1; index < descriptor.threads_size(); ++index) {
-    const clone_args arguments{
-        .flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM,
-        .set_tid = restorer.Store(descriptor.threads(index).tid()),
-        .set_tid_size = 1};
-    program.AddCall("clone3", SYS_clone3, restorer.Store(arguments), sizeof arguments);
+    restorer.AddCloneCall(
+        CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM,
+        descriptor.threads(index).tid());
   }
   for (const proto::Thread& thread : descriptor.threads()) {
     program.AddOptionalCall(SYS_setpriority, PRIO_PROCESS, thread.tid(), thread.nice());
