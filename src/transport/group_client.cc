@@ -7,6 +7,8 @@
 namespace flockfork {
 namespace {
 
+// The history costs a copy of each datagram, so it pauses once this much has needed no repair.
+constexpr uint64_t kMaxLosslessHistoryBytes = 16 << 20;
 constexpr Duration kReorderingPerMember = 750us;
 constexpr uint32_t kSiblingAttemptCount = 3;
 // Heavier loss is congestion, which siblings would worsen, or is common to all members.
@@ -60,7 +62,10 @@ std::optional<ByteBuffer> GroupClient::HandleDatagram(const InboundDatagram& dat
       std::min(sibling_request_budget_ + kSiblingRequestsPerDatagram, max_sibling_request_budget_);
   if (datagram.is_multicast) ++multicast_datagram_count_;
   history_.Trim(result.new_fragment->GetStableSequence(datagram.header.sequence));
-  if (IsSiblingRepairEnabled()) history_.Add(datagram.header.sequence, datagram.bytes);
+  lossless_bytes_ = datagram.header.hop.IsRepair() ? 0 : lossless_bytes_ + datagram.bytes.size();
+  if (IsSiblingRepairEnabled() && lossless_bytes_ < kMaxLosslessHistoryBytes) {
+    history_.Add(datagram.header.sequence, datagram.bytes);
+  }
   forwarder_.AddDatagram(datagram, *result.new_fragment, result.completed_block.has_value(),
                          GetRoster());
   if (result.completed_block)
@@ -80,6 +85,7 @@ void GroupClient::HandleMulticastProbe() {
 }
 
 void GroupClient::HandleRepairRequest(Endpoint sibling, const proto::RepairRequest& request) {
+  lossless_bytes_ = 0;
   const std::vector<StoredDatagram> datagrams = history_.FindDatagrams(request);
   context_.SendDatagrams(sibling, datagrams, {.route = Route::kRepair});
   context_.counters.repair_bytes += GetTotalBytes(datagrams);

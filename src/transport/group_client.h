@@ -55,6 +55,7 @@ class GroupClient {
   RosterReplica roster_replica_;
   std::optional<StreamReceiver> stream_;
   DatagramHistory history_;
+  uint64_t lossless_bytes_ = 0;  // Received since the last repair, or a sibling's request for one.
   RelayForwarder forwarder_;
   const double max_sibling_request_budget_;
   // How many more datagrams may be requested from siblings, which answer without pacing.
