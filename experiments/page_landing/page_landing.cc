@@ -83,13 +83,24 @@ void CopyAndCollapseBlock(const Landing& landing, size_t offset) {
 }
 
 // A daemon would fill the staging page in this way; only the clone can issue the move.
-void MoveBlock(const Landing& landing, size_t offset) {
+void MoveBlockFrom(const Landing& landing, size_t offset, size_t skipped_bytes) {
   const iovec source{landing.source + offset, kHugePageSize};
   const iovec staging{landing.staging, kHugePageSize};
   FF_CHECK(process_vm_writev(getpid(), &source, 1, &staging, 1, 0) == kHugePageSize);
-  MoveRequest request{GetAddress(landing.destination + offset), GetAddress(landing.staging),
-                      kHugePageSize};
+  MoveRequest request{GetAddress(landing.destination + offset + skipped_bytes),
+                      GetAddress(landing.staging + skipped_bytes), kHugePageSize - skipped_bytes};
   FF_CHECK(ioctl(landing.userfaultfd, kIoctlMove, &request) == 0);
+}
+
+void MoveBlock(const Landing& landing, size_t offset) { MoveBlockFrom(landing, offset, 0); }
+
+// The page table that the first page needs makes the kernel split the moved huge page.
+void MoveBlockAfterFault(const Landing& landing, size_t offset) {
+  uffdio_copy first_page{GetAddress(landing.destination + offset),
+                         GetAddress(landing.source + offset), kPageSize};
+  FF_CHECK(ioctl(landing.userfaultfd, UFFDIO_COPY, &first_page) == 0);
+  MoveBlockFrom(landing, offset, kPageSize);
+  madvise(landing.staging, kHugePageSize, MADV_DONTNEED);
 }
 
 void ContinueBlock(const Landing& landing, size_t offset) {
@@ -116,6 +127,7 @@ constexpr std::array kMethods = {
     Method{"anonymous, COPY", false, CopyBlock},
     Method{"anonymous, COPY and COLLAPSE", false, CopyAndCollapseBlock},
     Method{"anonymous, MOVE", false, MoveBlock},
+    Method{"anonymous, MOVE after a fault", false, MoveBlockAfterFault},
     Method{"memfd, CONTINUE", true, ContinueBlock},
     Method{"memfd, CONTINUE and COLLAPSE", true, ContinueAndCollapseBlock},
 };
