@@ -8,7 +8,9 @@
 namespace flockfork {
 namespace {
 
-constexpr size_t kMaxSinglePageCount = 2;
+// A bulk block gets a turn after this many fault replies, of which a single page counts as two.
+constexpr size_t kMaxFaultTurnCount = 4;
+constexpr size_t kTurnsPerSinglePage = 2;
 
 void AppendPages(std::span<const PageIndex> pages, std::span<const PageDigest> digests,
                  Block& block) {
@@ -153,8 +155,8 @@ void BlockPipeline::Promote(PageIndex page, Endpoint blocked_receiver) {
 std::optional<Priority> BlockPipeline::GetNextPriority() const {
   const auto& [urgent, fault, bulk] = lanes_;
   if (!urgent.blocks.empty()) return Priority::kUrgent;
-  // An endless series of single pages must not starve the bulk data that would end it.
-  if (!bulk.blocks.empty() && (fault.blocks.empty() || single_page_count_ >= kMaxSinglePageCount))
+  // Endless faults must not starve the bulk data that would end them, and that completes chunks.
+  if (!bulk.blocks.empty() && (fault.blocks.empty() || fault_turn_count_ >= kMaxFaultTurnCount))
     return Priority::kBulk;
   return fault.blocks.empty() ? std::nullopt : std::optional(Priority::kFault);
 }
@@ -163,10 +165,11 @@ PreparedBlock BlockPipeline::Pop() {
   std::deque<PreparedBlock>& blocks = GetLane(GetNextPriority().value_or(Priority::kBulk)).blocks;
   PreparedBlock block = std::move(blocks.front());
   blocks.pop_front();
-  if (block.order.priority != Priority::kUrgent)
-    single_page_count_ = block.order.priority == Priority::kFault && block.order.pages.size() == 1
-                             ? single_page_count_ + 1
-                             : 0;
+  if (block.order.priority == Priority::kBulk) {
+    fault_turn_count_ = 0;
+  } else if (block.order.priority == Priority::kFault) {
+    fault_turn_count_ += block.order.pages.size() == 1 ? kTurnsPerSinglePage : 1;
+  }
   return block;
 }
 

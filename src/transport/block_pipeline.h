@@ -71,8 +71,7 @@ class BlockPipeline {
   PreparedCallback on_prepared_;
   CompressionPolicy compression_policy_;
   std::array<Lane, 3> lanes_;
-  // Consecutive single pages from the fault lane.
-  size_t single_page_count_ = 0;
+  size_t fault_turn_count_ = 0;  // Since the last bulk block.
   // Tasks can finish after the pipeline has been destroyed.
   std::shared_ptr<BlockPipeline*> self_ = std::make_shared<BlockPipeline*>(this);
 };

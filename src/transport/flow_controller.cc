@@ -279,10 +279,13 @@ bool FlowController::HasRoom(const MemberProgress& member, uint64_t room_bytes) 
 }
 
 bool FlowController::ShouldRepair(Endpoint endpoint, TimePoint now) const {
-  const auto member = members_.find(endpoint);
-  return member != members_.end() &&
-         ((!member->second.is_too_slow && member->second.queue_delay <= congestion_delay_) ||
-          now - member->second.arrival_report_time > 2 * GetControlInterval());
+  const auto entry = members_.find(endpoint);
+  if (entry == members_.end()) return false;
+  const MemberProgress& member = entry->second;
+  // The verdict takes three control intervals, in which repairs would fill the sender's uplink.
+  const bool is_link_full = member.is_too_slow || (member.queue_delay > congestion_delay_ &&
+                                                   member.rate_meter.GetRate() < GetRate() / 2);
+  return !is_link_full || now - member.arrival_report_time > 2 * GetControlInterval();
 }
 
 Duration FlowController::GetSilence(const MemberProgress& member, TimePoint now) const {

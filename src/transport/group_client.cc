@@ -10,7 +10,6 @@ namespace {
 // The history costs a copy of each datagram, so it pauses once this much has needed no repair.
 constexpr uint64_t kMaxLosslessHistoryBytes = 16 << 20;
 constexpr Duration kReorderingPerMember = 750us;
-constexpr uint32_t kSiblingAttemptCount = 3;
 // Heavier loss is congestion, which siblings would worsen, or is common to all members.
 constexpr double kSiblingRequestsPerDatagram = 0.4;
 // A burst of losses may have this many datagrams or bytes, whichever is more.

@@ -42,7 +42,7 @@ struct TransportOptions {
   // Send the pages that a clone needs to return from ff_fork before it faults on them.
   bool is_startup_push_enabled = true;
   // The queueing delay that bulk data may cause at 1 Gbit/s. It bounds the added fault latency.
-  Duration queue_delay_target = 1500us;
+  Duration queue_delay_target = 800us;
 };
 
 }  // namespace flockfork

@@ -28,6 +28,8 @@ constexpr double kMaxLead = 1.15;
 constexpr double kProbeAcceleration = 0.003;
 constexpr double kCapacityGain = 0.5;
 constexpr double kRateLimitedShare = 0.55;
+// Feedback shows a stall for one interval after its end.
+constexpr int kStallIntervalCount = 2;
 constexpr double kFairnessGain = 0.08;
 // Feedback lags by about one control interval, so an excess queue is drained over several.
 constexpr double kCorrectionIntervalCount = 3;
@@ -38,6 +40,7 @@ constexpr double kCompetitorCountDecay = 0.98;
 }  // namespace
 
 void RateController::Update(RateSample sample) {
+  stall_count_ = sample.sent_rate < rate_ / 4 ? kStallIntervalCount : std::max(0, stall_count_ - 1);
   RecordRates(sample);
   sample.queue_delay -= std::min(sample.queue_delay, GetJitterAllowance());
   UpdateCapacity(sample);
@@ -73,7 +76,8 @@ void RateController::RecordRates(const RateSample& sample) {
       static_cast<double>(sample.competition.stream_count) * sample.competition.max_rate;
   peak_shared_rate_ = std::max(peak_shared_rate_,
                                std::min(sample.sent_rate, sample.received_rate) + competing_rate);
-  if (sample.received_rate == 0) return;
+  // What arrives of a stream that has had little to send says nothing about the capacity.
+  if (sample.received_rate == 0 || IsStalled()) return;
   std::shift_right(received_rates_.begin(), received_rates_.end(), 1);
   received_rates_[0] = sample.received_rate;
 }
@@ -123,11 +127,11 @@ void RateController::UpdateCapacity(const RateSample& sample) {
   const bool is_delivered =
       sample.received_rate == 0 || sample.received_rate > 0.5 * sample.sent_rate;
   if (has_queue) probe_count_ = 0;
+  has_found_limit_ |= (has_queue && had_queue) || sample.competition.stream_count > 0;
 
   const bool is_queue_standing = has_queue && (had_queue || sample.is_overflowing ||
                                                (is_starting_ && sample.queue_delay > 2 * target));
-  // What arrives of a stream that has little to send says nothing about the capacity.
-  if (is_queue_standing && sample.received_rate > 0 && sample.sent_rate > rate_ / 2) {
+  if (is_queue_standing && received_rates_[0] > 0 && !IsStalled() && sample.sent_rate > rate_ / 2) {
     // Behind a real queue, the stream arrives at the capacity in every interval. Behind a delay
     // that comes and goes, it arrives faster than it was sent whenever the delay falls.
     const double received_rate =
@@ -144,6 +148,8 @@ void RateController::UpdateCapacity(const RateSample& sample) {
   } else if (!is_starting_ && !has_queue && is_rate_limited && is_delivered) {
     // An empty queue does not show how much capacity is free, so the probe accelerates.
     const double count = ++probe_count_;
+    // A passing delay, as when all clones start at once, has ended the start early.
+    is_starting_ = !has_found_limit_ && probe_count_ > 1;
     const bool is_far_below_link = capacity_ * (1 + kMaxGrowth) < link_capacity_;
     const double growth = is_far_below_link ? kMaxGrowth : kProbeAcceleration * count * count;
     capacity_ = std::max(

@@ -68,6 +68,7 @@ class RateController {
   static constexpr double kInitialRate = 25e6;
   void UpdateCapacity(const RateSample& sample);
   double GetCapacityLimit() const;
+  bool IsStalled() const { return stall_count_ > 0; }
   void RecordRates(const RateSample& sample);
 
   Duration delay_target_;
@@ -88,7 +89,9 @@ class RateController {
   bool is_starting_ = true;
   Duration full_uplink_time_{};  // During the start.
   bool had_queue_ = false;
+  bool has_found_limit_ = false;  // A standing queue, or other streams.
   uint32_t probe_count_ = 0;
+  int stall_count_ = 0;          // The intervals that the last stall still affects.
   double competitor_count_ = 0;  // The recent maximum.
   Duration drain_time_{};        // For how long the stream has yet to leave the link idle.
 };

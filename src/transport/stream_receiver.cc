@@ -172,6 +172,10 @@ void StreamReceiver::HandleProbe(Sequence end_sequence) {
   if (!IsInWindow(end_sequence)) return;
   gaps_.AddBoundary(end_sequence, context_.now);
   AdvanceOrderedEnd(end_sequence);
+  // The sender has stopped and nothing is arriving, so what is missing is not merely late.
+  if (std::exchange(probed_bytes_, received_bytes_) == received_bytes_) {
+    next_scan_time_ = silent_probe_time_ = context_.now;
+  }
   has_news_ = true;
   last_arrival_time_ = context_.now;
 }
@@ -202,7 +206,10 @@ void StreamReceiver::RequestRepairs(RepairSourceSelector select_source, Wakeup& 
       gaps_.SplitGap(first + count);
       entry = gaps.find(first + count);
       const Endpoint source = select_source(block != nullptr ? block->source : std::nullopt,
-                                            entry->second.attempt_count++, count);
+                                            entry->second.attempt_count, count);
+      // If every attempt for a late block were made, the sender's window would close first.
+      const bool is_retry_slow = block == nullptr && reordering_ / 2 > 2 * kMaxRepairTimeout;
+      entry->second.attempt_count += is_retry_slow ? kSiblingAttemptCount : 1;
       proto::SequenceRange& range = *messages[source].mutable_repair_request()->add_ranges();
       range.set_first(first);
       range.set_count(count);
@@ -227,6 +234,7 @@ const StreamReceiver::PartialBlock* StreamReceiver::FindPartialBlock(Sequence se
 }
 
 TimePoint StreamReceiver::GetRequestTime(const Gap& gap, const PartialBlock* block) const {
+  if (std::max(gap.due_time, gap.request_time) < silent_probe_time_) return silent_probe_time_;
   const std::optional<TimePoint> fragment_time =
       block != nullptr ? block->request_time : std::nullopt;
   if (gap.attempt_count == 0) {

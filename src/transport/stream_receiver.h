@@ -14,6 +14,9 @@
 
 namespace flockfork {
 
+// How many siblings are asked for a datagram before the server is.
+inline constexpr uint32_t kSiblingAttemptCount = 3;
+
 // A datagram as it came from the network. Nothing in it has been authenticated.
 struct InboundDatagram {
   DatagramHeader header;
@@ -98,10 +101,12 @@ class StreamReceiver {
   TimeoutEstimator repair_timeout_{5ms, 4ms};
   TimePoint next_scan_time_;
   TimePoint last_scan_time_;
+  TimePoint silent_probe_time_;  // Of the last probe that followed another without an arrival.
   TimePoint last_arrival_time_;
 
   PeakRateMeter peak_rate_meter_;
   uint64_t received_bytes_ = 0;
+  uint64_t probed_bytes_ = 0;  // `received_bytes_` at the last probe.
   uint64_t duplicate_bytes_ = 0;
   uint32_t arrival_time_us_ = 0;
   bool has_news_ = false;

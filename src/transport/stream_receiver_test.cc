@@ -105,5 +105,15 @@ TEST_F(StreamReceiverTest, FragmentsCarryTheStartOfTheSendersLog) {
             kFragmentCount);
 }
 
+TEST_F(StreamReceiverTest, SecondProbeWithoutAnArrivalEndsTheWaitForALateBlock) {
+  for (const StoredDatagram datagram : SealBlock()) Deliver(datagram);
+  SealBlock();
+  receiver_.RecordReordering(500ms);
+  receiver_.HandleProbe(log_.GetEndSequence());
+  EXPECT_THAT(CollectRequests(30ms), IsEmpty());
+  receiver_.HandleProbe(log_.GetEndSequence());
+  EXPECT_THAT(CollectRequests(1ms), ElementsAre(kFragmentCount));
+}
+
 }  // namespace
 }  // namespace flockfork
