@@ -15,7 +15,6 @@ constexpr double kReferenceRate = 125e6;
 
 constexpr int kJitterRoundTripCount = 3;
 constexpr Duration kMaxRoundTripAllowance = 8ms;
-constexpr double kJitterGain = 0.5;
 constexpr Duration kMaxJitterAllowance = 50ms;
 constexpr double kBackgroundTargetShare = 0.75;
 // The start doubles the rate in two control intervals, and stays within a factor of what arrives.
@@ -27,6 +26,8 @@ constexpr double kMaxGrowth = 0.2;
 constexpr double kMaxLead = 1.15;
 constexpr double kProbeAcceleration = 0.003;
 constexpr double kCapacityGain = 0.5;
+constexpr double kClosedWindowGain = 0.3;
+// Below what a sender with a full uplink reaches.
 constexpr double kRateLimitedShare = 0.55;
 // Feedback shows a stall for one interval after its end.
 constexpr int kStallIntervalCount = 2;
@@ -40,34 +41,36 @@ constexpr double kCompetitorCountDecay = 0.98;
 }  // namespace
 
 void RateController::Update(RateSample sample) {
-  stall_count_ = sample.sent_rate < rate_ / 4 ? kStallIntervalCount : std::max(0, stall_count_ - 1);
   RecordRates(sample);
   sample.queue_delay -= std::min(sample.queue_delay, GetJitterAllowance());
   UpdateCapacity(sample);
   capacity_ = std::clamp(capacity_, kMinRate, kMaxRate);
   link_capacity_ = std::max(capacity_, std::min(link_capacity_, GetCapacityLimit()));
 
-  // A stream that has only seen a standing queue takes it for path delay, until it has been empty
-  // once. So all streams on a link drain it when one joins.
   const auto competitor_count = static_cast<double>(sample.competition.stream_count);
-  if (competitor_count > competitor_count_ + 0.5 || sample.is_overflowing) {
-    // A start that has met other streams is ahead of what any of them gets.
-    const double share = std::max(std::ranges::max(received_rates_), sample.competition.max_rate);
-    if (is_starting_ && share > 0)
-      link_capacity_ = capacity_ = std::min(capacity_, kStartOvershoot * share);
-    drain_time_ = std::min(3 * sample.interval / 2, kMaxDrainTime);
-    is_starting_ = false;
-  }
+  if (competitor_count > competitor_count_ + 0.5 || sample.is_overflowing) StartDrain(sample);
   competitor_count_ = std::max(competitor_count, competitor_count_ * kCompetitorCountDecay);
 
-  const double correction = ToSeconds(GetDelayTarget() - sample.queue_delay) /
-                            (kCorrectionIntervalCount * ToSeconds(sample.interval));
-  rate_ = capacity_ * (1 + std::clamp(correction, -kMaxCorrection, is_starting_ ? 0 : kMaxGrowth));
-  const Duration idle_time = std::min(drain_time_, sample.interval / 2);
-  drain_time_ -= idle_time;
-  rate_ = std::min(rate_, idle_time > Duration{}
-                              ? capacity_ * (1 - ToSeconds(idle_time) / ToSeconds(sample.interval))
-                              : rate_);
+  const double interval = ToSeconds(sample.interval);
+  double correction = std::clamp(
+      ToSeconds(GetDelayTarget() - sample.queue_delay) / (kCorrectionIntervalCount * interval),
+      -kMaxCorrection, is_starting_ ? 0 : kMaxGrowth);
+  if (const Duration idle_time = std::min(drain_time_, sample.interval / 2); idle_time > 0ms) {
+    drain_time_ -= idle_time;
+    correction = std::min(correction, -ToSeconds(idle_time) / interval);
+  }
+  rate_ = capacity_ * (1 + correction);
+}
+
+// A stream that has only seen a standing queue takes it for path delay, until it has been empty
+// once. So all streams on a link drain it when one joins.
+void RateController::StartDrain(const RateSample& sample) {
+  drain_time_ = std::min(3 * sample.interval / 2, kMaxDrainTime);
+  // A start that has met other streams is ahead of what any of them gets.
+  const double share = std::max(std::ranges::max(received_rates_), sample.competition.max_rate);
+  if (std::exchange(is_starting_, false) && share > 0) {
+    link_capacity_ = capacity_ = std::min(capacity_, kStartOvershoot * share);
+  }
 }
 
 void RateController::RecordRates(const RateSample& sample) {
@@ -76,6 +79,7 @@ void RateController::RecordRates(const RateSample& sample) {
       static_cast<double>(sample.competition.stream_count) * sample.competition.max_rate;
   peak_shared_rate_ = std::max(peak_shared_rate_,
                                std::min(sample.sent_rate, sample.received_rate) + competing_rate);
+  stall_count_ = sample.sent_rate < rate_ / 4 ? kStallIntervalCount : std::max(0, stall_count_ - 1);
   // What arrives of a stream that has had little to send says nothing about the capacity.
   if (sample.received_rate == 0 || IsStalled()) return;
   std::shift_right(received_rates_.begin(), received_rates_.end(), 1);
@@ -88,8 +92,7 @@ void RateController::HandleTransmission(size_t size_bytes, bool is_uplink_full,
   if (!is_starting_ || had_queue_ || capacity_ >= std::min(max_capacity, kMaxRate)) return;
   const Duration time = GetTransmissionTime(size_bytes, rate_);
   const Duration doubling_time = kDoublingIntervalCount * control_interval;
-  // If the uplink's queue is on the path, the members will have reported it by the end of this
-  // wait.
+  // The wait gives the members time to report the uplink's queue, if it is on the path.
   if (is_uplink_full && (full_uplink_time_ += time) < doubling_time) return;
   const double factor = std::exp2(ToSeconds(time) / ToSeconds(doubling_time));
   rate_ *= factor;
@@ -97,22 +100,15 @@ void RateController::HandleTransmission(size_t size_bytes, bool is_uplink_full,
   link_capacity_ = std::max(link_capacity_, capacity_);
 }
 
-// A queue shrinks only by as much as the stream leaves of the capacity. A delay that falls faster
-// has another cause, such as a host that waits for a core, and no lower rate would remove it.
 void RateController::UpdateJitter(const RateSample& majority) {
-  const double idle_share = std::max(0.0, 1 - majority.sent_rate / capacity_);
-  const double max_idle_share = std::max(idle_share, std::exchange(idle_share_, idle_share));
-  const Duration drop = std::exchange(queue_delay_, majority.queue_delay) - majority.queue_delay;
-  // The few samples of a stream that has stopped are of retransmissions and stragglers.
-  const double excess =
-      max_idle_share > 0.5 ? 0 : ToSeconds(drop) - max_idle_share * ToSeconds(majority.interval);
-  const double jitter = UpdatePeak(ToSeconds(jitter_), 0, majority.interval);
-  jitter_ = FromSeconds(jitter + kJitterGain * std::max(0.0, excess - jitter));
+  jitter_estimator_.AddSample(majority.queue_delay, 1 - majority.sent_rate / capacity_,
+                              majority.interval);
 }
 
 Duration RateController::GetJitterAllowance() const {
   if (is_background_) return {};
-  return std::clamp<Duration>(2 * jitter_ - GetDelayTarget() / 2, {}, kMaxJitterAllowance);
+  return std::clamp<Duration>(2 * jitter_estimator_.GetJitter() - GetDelayTarget() / 2, {},
+                              kMaxJitterAllowance);
 }
 
 double RateController::GetCapacityLimit() const {
@@ -142,18 +138,11 @@ void RateController::UpdateCapacity(const RateSample& sample) {
     is_starting_ = false;
   } else if (sample.is_window_limited && sample.sent_rate < 0.8 * rate_) {
     // Bursts whenever the window opens would only overload the relays.
-    capacity_ +=
-        0.3 * (std::clamp(1.25 * sample.sent_rate, 0.7 * capacity_, capacity_) - capacity_);
+    capacity_ += kClosedWindowGain *
+                 (std::clamp(1.25 * sample.sent_rate, 0.7 * capacity_, capacity_) - capacity_);
     probe_count_ /= 2;
   } else if (!is_starting_ && !has_queue && is_rate_limited && is_delivered) {
-    // An empty queue does not show how much capacity is free, so the probe accelerates.
-    const double count = ++probe_count_;
-    // A passing delay, as when all clones start at once, has ended the start early.
-    is_starting_ = !has_found_limit_ && probe_count_ > 1;
-    const bool is_far_below_link = capacity_ * (1 + kMaxGrowth) < link_capacity_;
-    const double growth = is_far_below_link ? kMaxGrowth : kProbeAcceleration * count * count;
-    capacity_ = std::max(
-        capacity_, std::min(capacity_ * (1 + std::min(growth, kMaxGrowth)), GetCapacityLimit()));
+    ProbeCapacity();
   } else {
     probe_count_ /= 2;
   }
@@ -162,6 +151,17 @@ void RateController::UpdateCapacity(const RateSample& sample) {
       sample.queue_delay < 4 * target) {
     capacity_ *= 1 + kFairnessGain * (1 - capacity_ / sample.competition.max_rate);
   }
+}
+
+// An empty queue does not show how much capacity is free, so the probe accelerates.
+void RateController::ProbeCapacity() {
+  const double count = ++probe_count_;
+  // A passing delay, as when all clones start at once, may have ended the start early.
+  is_starting_ = !has_found_limit_ && probe_count_ > 1;
+  const bool is_far_below_link = capacity_ * (1 + kMaxGrowth) < link_capacity_;
+  const double growth = is_far_below_link ? kMaxGrowth : kProbeAcceleration * count * count;
+  capacity_ = std::max(
+      capacity_, std::min(capacity_ * (1 + std::min(growth, kMaxGrowth)), GetCapacityLimit()));
 }
 
 void RateController::AbortStart() {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "transport/jitter_estimator.h"
 #include "transport/link_usage.h"
 
 namespace flockfork {
@@ -67,6 +68,8 @@ class RateController {
  private:
   static constexpr double kInitialRate = 25e6;
   void UpdateCapacity(const RateSample& sample);
+  void ProbeCapacity();
+  void StartDrain(const RateSample& sample);
   double GetCapacityLimit() const;
   bool IsStalled() const { return stall_count_ > 0; }
   void RecordRates(const RateSample& sample);
@@ -82,10 +85,7 @@ class RateController {
   double peak_received_rate_ = 0;  // Decays.
   double peak_shared_rate_ = 0;
   std::array<double, 3> received_rates_{};  // The newest first.
-  // Of the last control interval.
-  Duration queue_delay_{};
-  double idle_share_ = 0;
-  Duration jitter_{};
+  JitterEstimator jitter_estimator_;
   bool is_starting_ = true;
   Duration full_uplink_time_{};  // During the start.
   bool had_queue_ = false;
