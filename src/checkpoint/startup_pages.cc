@@ -101,11 +101,17 @@ AddressRange GetPagesAround(uint64_t address, uint64_t distance_bytes) {
   return {start, RoundDown(address + distance_bytes, kPageSize) + kPageSize - start};
 }
 
+AddressRange GetArgumentPages(const proto::AddressSpace& space) {
+  const uint64_t start = RoundDown(space.arg_start(), kPageSize);
+  return {start, std::min(RoundUp(space.env_end(), kPageSize) - start, kMaxWholeMappingBytes)};
+}
+
 }  // namespace
 
 RangeSet PredictResumeRanges(const proto::Descriptor& descriptor) {
   constexpr uint64_t kAgentDistanceBytes = 2048;
-  std::vector<AddressRange> ranges;
+  // The restorer populates the arguments and the environment, for /proc/PID/cmdline.
+  std::vector<AddressRange> ranges = {GetArgumentPages(descriptor.address_space())};
   for (const proto::Thread& thread : descriptor.threads()) {
     // The kernel writes there when the restorer registers the area.
     ranges.push_back(GetPagesAround(thread.rseq_address(), 0));
@@ -124,9 +130,8 @@ RangeSet PredictResumeRanges(const proto::Descriptor& descriptor) {
 RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
                               const proto::Descriptor& descriptor, ByteSource& memory) {
   StartupPredictor predictor(mappings, memory);
-  const proto::AddressSpace& space = descriptor.address_space();
-  predictor.AddPages(space.arg_start(),
-                     std::min(space.env_end() - space.arg_start(), kMaxWholeMappingBytes));
+  const AddressRange arguments = GetArgumentPages(descriptor.address_space());
+  predictor.AddPages(arguments.address, arguments.size_bytes);
   for (const proto::Thread& thread : descriptor.threads()) {
     const user_regs_struct registers = GetRegisters(thread);
     predictor.AddPages(registers.rip, 1);
