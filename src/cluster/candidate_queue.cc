@@ -1,6 +1,7 @@
 #include "cluster/candidate_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flockfork {
 namespace {
@@ -13,6 +14,7 @@ constexpr size_t kWindowSizePerDecline = 4;
 void CandidateQueue::Assign(std::vector<Candidate> candidates) {
   candidates_.assign(std::move_iterator(candidates.begin()), std::move_iterator(candidates.end()));
   decline_count_ = 0;
+  prior_decline_counts_.clear();
 }
 
 Candidate CandidateQueue::TakeNext() {
@@ -30,11 +32,16 @@ Candidate CandidateQueue::TakeNext() {
   const auto choice = candidates_.begin() + distribution(generator_);
   Candidate candidate = std::move(*choice);
   candidates_.erase(choice);
+  if (!prior_decline_counts_.empty()) {
+    candidate.prior_decline_count = prior_decline_counts_.back();
+    prior_decline_counts_.pop_back();
+  }
   return candidate;
 }
 
 void CandidateQueue::NoteDecline(Candidate candidate, uint32_t clone_count) {
   ++decline_count_;
+  prior_decline_counts_.push_back(std::exchange(candidate.prior_decline_count, 0) + 1);
   candidate.clone_count = clone_count;
   const auto position = std::ranges::upper_bound(candidates_, candidate, &Candidate::IsPreferredTo);
   candidates_.insert(position, std::move(candidate));

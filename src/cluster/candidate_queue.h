@@ -15,6 +15,10 @@ namespace flockfork {
 // diverge, and yet stay near the top of the ranking, where caches are warm. Not thread-safe.
 class CandidateQueue {
  public:
+  // Each decline costs a round trip, and an even load is only a preference. A host that is asked
+  // after this many declines in a row must not decline.
+  static constexpr uint32_t kMaxDeclineCount = 3;
+
   explicit CandidateQueue(uint32_t seed) : generator_(seed) {}
 
   // Replaces the contents. `candidates` are in order of preference.
@@ -29,6 +33,8 @@ class CandidateQueue {
  private:
   std::deque<Candidate> candidates_;
   size_t decline_count_ = 0;
+  // One element for each decline that has no replacement yet.
+  std::vector<uint32_t> prior_decline_counts_;
   std::minstd_rand generator_;
 };
 

@@ -39,7 +39,8 @@ Outcome PlaceConcurrentForks(uint32_t fork_count) {
       std::ranges::generate(candidates, [&] { return queues[index].TakeNext(); });
       for (const Candidate& candidate : candidates) {
         uint32_t& clone_count = outcome.clone_counts[candidate.affinity_rank];
-        if (clone_count > candidate.clone_count) {
+        if (clone_count > candidate.clone_count &&
+            candidate.prior_decline_count < CandidateQueue::kMaxDeclineCount) {
           queues[index].NoteDecline(candidate, clone_count);
           ++outcome.decline_count;
         } else {
@@ -60,17 +61,18 @@ TEST(CandidateQueueTest, ForkWithAtMostOneDeclineTakesTheTopOfTheRanking) {
   }
 }
 
-TEST(CandidateQueueTest, ConcurrentForksDivergeAndShareNoHost) {
+TEST(CandidateQueueTest, ConcurrentForksDivergeInABoundedNumberOfRounds) {
   constexpr uint32_t kForkCount = 10;
   const Outcome outcome = PlaceConcurrentForks(kForkCount);
-  EXPECT_EQ(std::ranges::max(outcome.clone_counts), 1);
-  // In lockstep, fork k would be declined by the hosts of all k forks before it.
-  constexpr size_t kLockstepDeclineCount = kCloneCount * kForkCount * (kForkCount - 1) / 2;
-  EXPECT_LT(outcome.decline_count, kLockstepDeclineCount / 2);
+  EXPECT_EQ(outcome.round_count, CandidateQueue::kMaxDeclineCount + 1);
+  // In lockstep, the forks would use one set of kCloneCount hosts for each round.
+  const size_t used_count = kHostCount - std::ranges::count(outcome.clone_counts, 0);
+  EXPECT_GT(used_count, kForkCount * kCloneCount * 3 / 4);
 }
 
 TEST(CandidateQueueTest, TwoConcurrentForksStayNearTheTopOfTheRanking) {
   const Outcome outcome = PlaceConcurrentForks(/*fork_count=*/2);
+  EXPECT_EQ(std::ranges::max(outcome.clone_counts), 1);
   EXPECT_THAT(std::span(outcome.clone_counts).first(kCloneCount), testing::Each(1));
   EXPECT_THAT(std::span(outcome.clone_counts).subspan(6 * kCloneCount), testing::Each(0));
 }

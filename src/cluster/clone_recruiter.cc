@@ -258,9 +258,10 @@ void CloneRecruiter::AddReservation(CallTree& tree) {
   request.set_reservation_id(reservation->id);
   // A host may decline only if another can take its place.
   const size_t candidate_count = candidates_.GetCandidates().size();
-  const bool has_spare =
+  const bool may_decline =
+      reservation->candidate.prior_decline_count < CandidateQueue::kMaxDeclineCount &&
       candidate_count > 0 && reservations_.size() + candidate_count > request_.clone_count;
-  request.set_expected_clone_count(has_spare ? reservation->candidate.clone_count : UINT32_MAX);
+  request.set_expected_clone_count(may_decline ? reservation->candidate.clone_count : UINT32_MAX);
   reservation->call = tree.AddCall(
       reservation->candidate.host, kReserveClone, request,
       [this, reservation](const absl::Status& status, const proto::ReserveCloneReply& reply) {

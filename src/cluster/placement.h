@@ -28,6 +28,8 @@ struct Candidate {
   bool is_last_resort = false;
   uint32_t clone_count = 0;
   uint64_t affinity_rank = 0;
+  // How many hosts in a row have declined the clone for which this one is asked.
+  uint32_t prior_decline_count = 0;
 
   bool IsPreferredTo(const Candidate& other) const;
 };
