@@ -6,6 +6,7 @@ namespace flockfork {
 
 absl::Status Admission::Allocation::Resize(const Resources& demand) {
   const std::lock_guard lock(admission_.mutex_);
+  if (demand.memory_bytes > resources_.memory_bytes) admission_.MeasureForeignBytes();
   FF_RETURN_IF_ERROR(CheckCapacity(demand));
   ApplyDemand(demand);
   return absl::OkStatus();
@@ -18,7 +19,8 @@ void Admission::Allocation::ForceResize(const Resources& demand) {
 
 absl::Status Admission::Allocation::CheckCapacity(const Resources& demand) const {
   const Resources& capacity = admission_.capacity_;
-  const Resources& usage = admission_.usage_;
+  Resources usage = admission_.usage_;
+  usage.memory_bytes += admission_.foreign_bytes_;
   const auto is_short_of = [&](auto Resources::*field) {
     return demand.*field > resources_.*field &&
            usage.*field + (demand.*field - resources_.*field) > capacity.*field;
@@ -48,8 +50,14 @@ void Admission::Allocation::ApplyDemand(const Resources& demand) {
   usage.clone_count += demand.clone_count - previous.clone_count;
   usage.fork_count += demand.fork_count - previous.fork_count;
   if (demand.memory_bytes != previous.memory_bytes) {
-    admission_.on_memory_change_(usage.memory_bytes);
+    admission_.on_memory_change_(usage.memory_bytes + admission_.foreign_bytes_);
   }
+}
+
+// A lower bound, because it takes all allocated memory for resident.
+void Admission::MeasureForeignBytes() {
+  const uint64_t usable_bytes = get_obtainable_bytes_() + usage_.memory_bytes;
+  foreign_bytes_ = capacity_.memory_bytes - std::min(capacity_.memory_bytes, usable_bytes);
 }
 
 Resources Admission::GetUsage() const {

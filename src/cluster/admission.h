@@ -43,17 +43,27 @@ class Admission {
     Resources resources_;
   };
 
-  // `on_memory_change` receives the allocated total after each change, in order.
-  Admission(const Resources& capacity, std::function<void(uint64_t)> on_memory_change)
-      : capacity_(capacity), on_memory_change_(std::move(on_memory_change)) {}
+  // `on_memory_change` receives, after each change and in order, the part of capacity.memory_bytes
+  // that is allocated or held by other processes. `get_obtainable_bytes` returns the memory that is
+  // free or that the daemon can free, which accounts for those processes, such as a parent that is
+  // loading its index.
+  Admission(const Resources& capacity, std::function<void(uint64_t)> on_memory_change,
+            std::function<uint64_t()> get_obtainable_bytes)
+      : capacity_(capacity),
+        on_memory_change_(std::move(on_memory_change)),
+        get_obtainable_bytes_(std::move(get_obtainable_bytes)) {}
 
   Resources GetUsage() const;
 
  private:
+  void MeasureForeignBytes();
+
   const Resources capacity_;
   const std::function<void(uint64_t)> on_memory_change_;
+  const std::function<uint64_t()> get_obtainable_bytes_;
   mutable std::mutex mutex_;
   Resources usage_;
+  uint64_t foreign_bytes_ = 0;  // Of the capacity, held by other processes at the last admission.
 };
 
 }  // namespace flockfork

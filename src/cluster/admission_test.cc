@@ -10,8 +10,10 @@ constexpr uint64_t kGibibyte = uint64_t{1} << 30;
 class AdmissionTest : public testing::Test {
  protected:
   uint64_t reported_bytes_ = 0;
+  uint64_t obtainable_bytes_ = 9 * kGibibyte;
   Admission admission_{{.memory_bytes = 8 * kGibibyte, .clone_count = 2, .fork_count = 3},
-                       [this](uint64_t total_bytes) { reported_bytes_ = total_bytes; }};
+                       [this](uint64_t total_bytes) { reported_bytes_ = total_bytes; },
+                       [this] { return obtainable_bytes_; }};
 };
 
 TEST_F(AdmissionTest, RefusalNamesTheResourceAndChangesNothing) {
@@ -24,6 +26,19 @@ TEST_F(AdmissionTest, RefusalNamesTheResourceAndChangesNothing) {
   EXPECT_EQ(second.Resize({0, 0, 1}).message(),
             "short of link capacity: max_fork_count=3 is reached");
   EXPECT_THAT(admission_.GetUsage(), testing::FieldsAre(5 * kGibibyte, 2, 3));
+}
+
+TEST_F(AdmissionTest, MemoryOfOtherProcessesIsNeitherPromisedNorLeftToTheCache) {
+  Admission::Allocation allocation(admission_);
+  obtainable_bytes_ = 3 * kGibibyte;
+  EXPECT_EQ(allocation.Resize({4 * kGibibyte, 1, 1}).message(),
+            "short of memory: 4096 MiB needed, 3072 MiB free");
+  ASSERT_TRUE(allocation.Resize({2 * kGibibyte, 1, 1}).ok());
+  EXPECT_EQ(reported_bytes_, 7 * kGibibyte);
+
+  obtainable_bytes_ = 6 * kGibibyte;
+  ASSERT_TRUE(allocation.Resize({4 * kGibibyte, 1, 1}).ok());
+  EXPECT_EQ(reported_bytes_, 4 * kGibibyte);
 }
 
 TEST_F(AdmissionTest, ShrinkingAndDestructionReturnCapacity) {

@@ -49,7 +49,9 @@ class ForkParticipantTest : public testing::Test {
   ForkStore forks_{etcd_.GetClient()};
   HostDirectory hosts_{etcd_.GetClient()};
   ResultService results_{this_host_, *data_directory_, etcd_.GetChannels(), hosts_};
-  Admission admission_{{UINT64_MAX, /*clone_count=*/1, /*fork_count=*/1}, [](uint64_t) {}};
+  Admission admission_{{UINT64_MAX, /*clone_count=*/1, /*fork_count=*/1},
+                       [](uint64_t) {},
+                       [] { return UINT64_MAX / 2; }};
   const ClusterContext context_{config_,          this_host_, admission_, etcd_.GetChannels(),
                                 forks_,           hosts_,     *registry_, *data_directory_,
                                 host_.GetPager(), results_};

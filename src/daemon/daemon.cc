@@ -107,8 +107,10 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   ForkStore forks(*etcd);
   HostDirectory hosts(*etcd);
   ResultService results(this_host, *data_directory, *channels, hosts);
-  Admission admission({config.memory_limit_bytes, config.max_clone_count, config.max_fork_count},
-                      [&pager](uint64_t total_bytes) { pager->ReserveMemory(total_bytes); });
+  Admission admission(
+      {config.memory_limit_bytes, config.max_clone_count, config.max_fork_count},
+      [&pager](uint64_t total_bytes) { pager->ReserveMemory(total_bytes); },
+      [&pager] { return GetObtainableBytes(*pager); });
   const ClusterContext context{config, this_host, admission,       *channels, forks,
                                hosts,  *registry, *data_directory, *pager,    results};
   ForkTable table(context);

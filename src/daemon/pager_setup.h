@@ -11,4 +11,7 @@ PagerOptions MakePagerOptions(const DaemonConfig& config);
 
 std::vector<prometheus::MetricFamily> CollectPagerMetrics(const Pager& pager);
 
+// Returns the machine's available memory plus what `pager` holds.
+uint64_t GetObtainableBytes(const Pager& pager);
+
 }  // namespace flockfork
