@@ -18,7 +18,9 @@ vCPUs through `taskset`, and all passed.
 | Pool tests | | 8.4, measured as the sum of the parts |
 | Total | | 64 |
 
-The whole script has not run on a machine with two cores.
+The whole script of release 0.2.0 then ran once in a fresh clone, confined to two vCPUs by `taskset`, without a
+compiler cache and while the other 30 were saturated. It passed in 74 minutes: build 18.5, lint 18.7, unit tests
+0.9, sanitizers 18.5, fuzzers 5.3 and pool tests 12.1.
 
 ## Options
 
