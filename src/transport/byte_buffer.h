@@ -26,6 +26,8 @@ class ByteBuffer {
   size_t size() const { return size_; }
   // NOLINTEND(readability-identifier-naming)
 
+  size_t GetCapacity() const { return capacity_; }
+
   // The unused capacity.
   std::span<std::byte> GetSpareBytes() { return {end(), capacity_ - size_}; }
 

@@ -6,6 +6,12 @@
 #include "base/status.h"
 
 namespace flockfork {
+namespace {
+
+// Holds the datagrams of any block. Only a fast link has blocks of more than half of that.
+constexpr size_t kLargeBufferBytes = kMaxBlockBytes * 17 / 16;
+
+}  // namespace
 
 SentBlock& StreamLog::Append(std::span<const std::byte> block, uint64_t backlog_bytes,
                              size_t max_datagram_bytes, TimePoint now) {
@@ -16,7 +22,7 @@ SentBlock& StreamLog::Append(std::span<const std::byte> block, uint64_t backlog_
                           .unacknowledged_count = end_sequence_ - GetBeginSequence()};
   SentBlock& sent = blocks_.emplace_back(
       SentBlock{.first_sequence = end_sequence_,
-                .buffer = ByteBuffer(block.size() + count * kFragmentOverheadBytes),
+                .buffer = AllocateBuffer(block.size() + count * kFragmentOverheadBytes),
                 .offset = end_offset_,
                 .send_time = now});
   sent.datagrams.reserve(count);
@@ -33,7 +39,20 @@ SentBlock& StreamLog::Append(std::span<const std::byte> block, uint64_t backlog_
 }
 
 void StreamLog::Trim(Sequence sequence) {
-  while (!blocks_.empty() && blocks_.front().GetEndSequence() <= sequence) blocks_.pop_front();
+  for (; !blocks_.empty() && blocks_.front().GetEndSequence() <= sequence; blocks_.pop_front()) {
+    ByteBuffer& buffer = blocks_.front().buffer;
+    if (buffer.GetCapacity() == kLargeBufferBytes) spare_buffers_.push_back(std::move(buffer));
+  }
+  if (blocks_.empty()) spare_buffers_.clear();
+}
+
+ByteBuffer StreamLog::AllocateBuffer(size_t size_bytes) {
+  if (size_bytes <= kLargeBufferBytes / 2) return ByteBuffer(size_bytes);
+  if (spare_buffers_.empty()) return ByteBuffer(kLargeBufferBytes);
+  ByteBuffer buffer = std::move(spare_buffers_.back());
+  spare_buffers_.pop_back();
+  buffer.Resize(0);
+  return buffer;
 }
 
 const SentBlock* StreamLog::FindBlock(Sequence sequence) const {

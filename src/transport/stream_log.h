@@ -60,8 +60,13 @@ class StreamLog {
   const SenderId& GetStreamId() const { return cipher_.GetSenderId(); }
 
  private:
+  ByteBuffer AllocateBuffer(size_t size_bytes);
+
   DatagramCipher cipher_;
   std::deque<SentBlock> blocks_;
+  // Trimmed large buffers. One acknowledgment frees megabytes, which malloc would return to the
+  // kernel and fault in again.
+  std::vector<ByteBuffer> spare_buffers_;
   Sequence end_sequence_ = 0;
   StreamOffset end_offset_;
 };
