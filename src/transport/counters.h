@@ -22,6 +22,7 @@ namespace flockfork {
   X(reused_pages, "Pages filled from the reuse cache")                                        \
   X(requested_pages, "Faults for which a request was sent")                                   \
   X(request_retries, "Repeated fault requests")                                               \
+  X(served_requests, "Fault requests of other hosts")                                         \
   X(merged_requests, "Fault requests for a page that was queued or in flight")                \
   X(repair_requests, "Datagrams whose retransmission was requested")                          \
   X(slow_receivers, "Removals of a slow or unresponsive receiver from the group")             \

@@ -43,6 +43,21 @@ TEST(WakeupModeratorTest, SpacesTurnsOnlyDuringASustainedTransfer) {
   EXPECT_EQ(RunTurns(moderator, now, 4096, 60), 0ms);
 }
 
+TEST(WakeupModeratorTest, DoesNotDelaySparseFaultRequests) {
+  WakeupModerator moderator;
+  TimePoint now = TimePoint{} + 1h;
+  const auto run_with_requests = [&](int turns_per_request) {
+    Duration interval{};
+    for (int request_index = 0; request_index < 100; ++request_index) {
+      moderator.RecordFaultRequest();
+      interval = RunTurns(moderator, now, 125'000, turns_per_request);
+    }
+    return interval;
+  };
+  EXPECT_EQ(run_with_requests(/*turns_per_request=*/5), 0ms);
+  EXPECT_EQ(run_with_requests(/*turns_per_request=*/1), 1ms);
+}
+
 TEST(WorkerPoolTest, UrgentFunctionRunsWhileAnotherBlocks) {
   std::latch has_started(1);
   std::latch is_released(1);

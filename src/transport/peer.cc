@@ -103,6 +103,7 @@ void Peer::HandleMessage(Endpoint sender, const proto::ControlMessage& message) 
 }
 
 void Peer::HandleFaultRequest(Endpoint sender, const proto::FaultRequest& request) {
+  ++context_.counters.served_requests;
   const bool is_for_server = server_ && !request.is_for_sibling();
   const PageList pages = is_for_server ? server_->HandleFaultRequest(sender, request)
                                        : PageList(request.pages().begin(), request.pages().end());

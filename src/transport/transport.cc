@@ -308,7 +308,10 @@ void UdpTransport::HandleBatch(const ReceivedBatch& batch, bool is_multicast) {
       ++counters_.foreign_datagrams;
     } else {
       datagram.header = *header;
-      entry->second->BeginEvent(now).HandleDatagram(datagram);
+      Peer& peer = entry->second->BeginEvent(now);
+      const uint64_t request_count = peer.GetCounters().served_requests;
+      peer.HandleDatagram(datagram);
+      if (peer.GetCounters().served_requests > request_count) moderator_.RecordFaultRequest();
     }
   } while (!remaining_bytes.empty());
 }
