@@ -40,8 +40,7 @@ void ForkParticipant::WaitForEvent() {
       {{.fd = wake_event_->Get(), .events = POLLIN},
        {.fd = parent_ && !parent_->outcome ? parent_->pidfd.Get() : -1, .events = POLLIN}}};
   const bool has_timed_duties = image_ != nullptr || reservation_ || parent_;
-  const bool is_boosted =
-      std::ranges::any_of(attempts_, &CloneAttempt::IsPriorityBoosted);
+  const bool is_boosted = std::ranges::any_of(attempts_, &CloneAttempt::IsPriorityBoosted);
   lock.unlock();
   const int timeout_ms = is_boosted ? kBoostedStepIntervalMs : kStepIntervalMs;
   poll(events.data(), events.size(), has_timed_duties ? timeout_ms : -1);
