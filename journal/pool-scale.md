@@ -83,22 +83,64 @@ of one program rank the hosts alike, and a coordinator whose host declines asks 
 which the others have just taken too. It then walks through hundreds of hosts, one handshake at a time.
 A random choice among equally loaded hosts after a decline removes most of that. With 200 hosts and three
 bursts of 10 simultaneous 14-clone forks, one run each, declines fell from 3,229 to 585, and the slowest
-parent of each burst returned after 748, 636 and 623 ms instead of 2,640, 1,393 and 1,151 ms. It is not
-applied yet, and has not run at 1,000 hosts. The callback of `ReserveClone` calls this after it has put the
-declining host back into `candidates_`:
+parent of each burst returned after 748, 636 and 623 ms instead of 2,640, 1,393 and 1,151 ms.
 
-    // A decline suggests a concurrent fork with the same ranking, which has taken the next hosts too.
-    void CloneRecruiter::RandomizeNextCandidate() {
-      const Candidate& first = candidates_.front();
-      const auto end = std::ranges::find_if(candidates_, [&](const Candidate& candidate) {
-        return candidate.is_last_resort != first.is_last_resort ||
-               candidate.clone_count != first.clone_count;
-      });
-      const auto choice =
-          candidates_.begin() + GenerateRandom<uint32_t>() % (end - candidates_.begin());
-      choice->affinity_rank = 0;
-      std::rotate(candidates_.begin(), choice, choice + 1);
-    }
+## Coordinators in lockstep
+
+That remedy draws from the whole pool, so one stale count would send the rest of a repeated fork to cold hosts.
+What was built instead:
+
+| Change | Why |
+|---|---|
+| A fork's first record names the hosts that it asks, and placement counts them | Before, a fork was invisible until its commit, which under load is most of a second. It adds no write; the record now follows the ranking instead of overlapping it |
+| After two declines, the next host is drawn from the first 4 × declines hosts | Forks that still collide diverge, and stay near the top of the ranking. In the unit test's model, 10 forks of 64 clones on 1,000 hosts met 1,338 declines, against 2,880 in lockstep |
+| The fourth host that is asked for one clone may not decline | Added after the run below. With more forks than the pool has room for, the counts are stale, and the last clone's search asked one seemingly idle host after another until the deadline |
+
+Two more stalls were found on the way. Reserved hosts counted as calls in progress, so a shortage during the
+restore was never retried. And a coordinator without spares waited for a silent host, up to gRPC's connection
+timeout of 5 s, although others had become free; it now reads the host list again every 0.4 s. That fits the one
+start of 5.3 s under faults on 70 machines, whose log was not kept.
+
+## Priority, again
+
+The TLS handshake of a reservation precedes the call that raises a host's weight. And the weight was dropped in
+the participant's next step, up to 200 ms after the release, so a part of each delivery ran ahead of other
+forks' starts. 450 hosts on 16 cores of a busy machine, 10 forks at 4,000 per hour, mean start latency in ms:
+
+| Variant | First round | Second round, busier |
+|---|---|---|
+| Before | 692 | 1,125 |
+| A daemon without a running clone keeps the raised weight | 547 | 1,069 |
+| And the weight is dropped within 20 ms (chosen) | 576 | 882 |
+
+The worst of the ten did not improve. `GOGC=400` for etcd, on the guess that its page faults came from the
+scavenger, doubled its memory and left its CPU time within the noise (12.2 and 10.0 s against 12.5 and 10.8 s).
+
+All of this except the bound on declines, together with the start tree, against release 0.2.0: 1,000 hosts on
+32 idle cores, 70 forks at 7,370 per hour, which saturates them; three runs each, alternately.
+
+| | Failed forks | Median start, ms | p90, ms | Worst, ms |
+|---|---|---|---|---|
+| 0.2.0 | 9, 8, 4 | 932, 1,096, 971 | 2,993, 3,725, 2,940 | The 5 s timeout |
+| New | 1, 0, 0 | 573, 606, 688 | 1,349, 2,075, 2,412 | 2,330, 8,391, 3,832 |
+
+## Why overlapping forks cost twice as much
+
+Forks that arrived while others were resident had 1.8 times a lone fork's overhead. Four guesses: the heartbeats
+of 960 resident clones; daemons that had never served a fork; the kernel's zone lock; and memory that the
+hypervisor has yet to back. Lone forks reuse the pages that their predecessor freed, and overlapping ones cannot.
+
+On a new virtual machine that keeps its memory, 1,000 hosts ran five lone forks of 64 MiB, and then 14 forks
+2.2 s apart that all stayed resident. That was repeated six times, each with new daemons.
+
+| Run | Lone: median overhead | Overlapping: median overhead | Machine's CPU time per 2.2 s |
+|---|---|---|---|
+| First: the memory is touched for the first time | 1.00 s | 1.99 s | 47 to 60 s |
+| Second to sixth | 0.88 to 1.07 s | 0.87 to 0.92 s | 21 to 32 s |
+
+So it is the hypervisor alone. The 900 resident clones cost 1.6 cores, which does not show in the overhead.
+`pool_scale.sh touch` now touches the memory first. That helps only where the hypervisor does not take free
+pages back. The zone lock does matter when clones exit together: four forks spent 11 s of CPU time on it.
 
 ## Spares made overload worse
 
