@@ -17,8 +17,38 @@ Threads stay in a ptrace stop until the release. A group stop would need no trac
 process of the same user could end it with `SIGCONT` and run an unlisted clone.
 
 On a loaded 32-core virtual machine the namespaces take 0.9 to 1.2 ms, at reservation time. The
-restore takes 2.6 to 4.4 ms for a single-threaded C program of 10 MiB to 40 GiB, 3.7 ms for Python
+first version's restore took 2.6 to 4.4 ms for a single-threaded C program of 10 MiB to 40 GiB, 3.7 ms for Python
 with NumPy, and 20 to 24 ms with 64 threads.
+
+## CPU time
+
+A restore with its startup pages was put at 25 ms of CPU time. A profile of 32 local clones on 16 cores
+(`perf record`, by thread name) gave the restore 7.2 ms, with the namespace's init and its teardown. Most of the
+rest was the page store clearing fresh huge pages. Half of the tracer's share was polling: `waitid` takes the
+machine's task list lock, and so slowed every other restore too.
+
+| Change | Before | After |
+|---|---|---|
+| Blocking waits, threads attached by `CLONE_PTRACE`, and 2 programs in place of 5 for the userfaultfds (not timed apart): CPU ms of tracer + clone | 4.8 + 3.0, 4.2 + 2.7, 4.1 + 2.8 | 2.3 + 2.7, 2.4 + 2.6, 2.1 + 2.3 |
+| Tracer and clone on one core during each exchange: restore of a lone clone, median ms | 6.4, 6.4, 7.1 | 5.1, 5.1, 5.0 |
+| The same with 4 clones and their daemons on 4 cores | 18.7, 17.1, 16.9 | 17.5, 15.7, 18.9 |
+| `SCHED_FIFO` for tracer and clone, on 2 cores with 2 busy loops (`experiments/real_time_restore`) | 8.7, 10.4 | 10.2, 11.6 |
+
+Wrong guess: that a busy host delays each of the twenty exchanges by a time slice, which real-time priority would
+remove. It gained nothing, so it was rejected.
+
+A blocking wait has no timeout, so the caller kills the clone at the deadline. A wait for the leader alone would
+never end then, because its exit is reported only after the other threads have been reaped.
+
+Of the remaining 5.1 ms, creating the process takes 0.7, the mappings, userfaultfds and splice helper 2.1, attaching
+the pager 0.7, and no other step more than 0.3.
+
+## Review
+
+Reading the restore against what `fork(2)` keeps found lost `membarrier` registrations, AMX permission, `PR_SET_MDWE`,
+`PR_SET_THP_DISABLE` and pipe packet mode, and a `/proc/self/exe` that ran the clone's init. All are fixed. No machine
+here has AMX, so that call has never run. `membarrier` must be registered before anything shares the address space,
+or each call waits for an RCU grace period.
 
 ## Files that the host lacks
 

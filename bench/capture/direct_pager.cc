@@ -23,7 +23,18 @@ bool ContainsPage(const auto& runs, PageIndex page) {
 DirectPager::DirectPager(UniqueFd userfaultfd, Snapshot& snapshot)
     : userfaultfd_(std::move(userfaultfd)),
       snapshot_(snapshot),
-      thread_([this](const std::stop_token& stop_token) { ServeFaults(stop_token); }) {}
+      thread_([this](const std::stop_token& stop_token) { ServeFaults(stop_token); }) {
+  // On a pool, these pages arrive with the descriptor.
+  const proto::ImageLayout& layout = snapshot_.GetDescriptor().layout();
+  for (const proto::PageRun& run : layout.resume_runs()) {
+    for (const proto::MemoryExtent& extent : layout.memory_extents()) {
+      for (PageIndex page = run.first_page(); page < run.first_page() + run.page_count(); ++page) {
+        const uint64_t index = page - extent.first_page();
+        if (index < extent.page_count()) ServeFault(extent.address() + index * kPageSize);
+      }
+    }
+  }
+}
 
 std::vector<uint64_t> DirectPager::GetMissedAddresses() const {
   const std::lock_guard lock(mutex_);

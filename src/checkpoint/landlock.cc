@@ -1,7 +1,6 @@
 #include "checkpoint/landlock.h"
 
 #include <linux/landlock.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -10,34 +9,12 @@
 #include "base/page.h"
 #include "checkpoint/confinement.h"
 #include "checkpoint/refusal.h"
+#include "checkpoint/shared_core.h"
 #include "checkpoint/tracee.h"
 #include "checkpoint/trampoline_frame.h"
 
 namespace flockfork {
 namespace {
-
-// Keeps the calling thread and a process on one core. The test has 38 stops, and then none of them
-// wakes an idle core, which halves its time. Affects speed only.
-class ScopedSharedCore {
- public:
-  explicit ScopedSharedCore(pid_t pid) : pid_(pid) {
-    sched_getaffinity(0, sizeof own_cores_, &own_cores_);
-    sched_getaffinity(pid_, sizeof process_cores_, &process_cores_);
-    cpu_set_t core{};
-    CPU_SET(sched_getcpu(), &core);
-    if (sched_setaffinity(pid_, sizeof core, &core) == 0) sched_setaffinity(0, sizeof core, &core);
-  }
-  ScopedSharedCore(const ScopedSharedCore&) = delete;
-  ~ScopedSharedCore() {
-    sched_setaffinity(0, sizeof own_cores_, &own_cores_);
-    sched_setaffinity(pid_, sizeof process_cores_, &process_cores_);
-  }
-
- private:
-  pid_t pid_;
-  cpu_set_t own_cores_{};
-  cpu_set_t process_cores_{};
-};
 
 // Returns the result of the last call. `registers` has a `syscall` instruction at rip.
 absl::StatusOr<int64_t> StackLayers(const Tracee& process, const user_regs_struct& registers,

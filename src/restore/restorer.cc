@@ -6,10 +6,12 @@
 #include <sys/wait.h>
 
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "checkpoint/limits.h"
 #include "checkpoint/range_set.h"
+#include "checkpoint/shared_core.h"
 
 extern "C" const char flockfork_restorer_start[], flockfork_restorer_end[];
 
@@ -51,6 +53,7 @@ absl::StatusOr<AddressRange> FindFreeRegion(const std::vector<ProcMapping>& init
 absl::StatusOr<Restorer> Restorer::Install(Tracee leader, uint64_t syscall_address,
                                            const proto::Descriptor& descriptor) {
   Restorer restorer(leader);
+  const ScopedSharedCore shared_core(leader.GetTid());
   FF_RETURN_IF_ERROR(leader.Interrupt());
   FF_RETURN_IF_ERROR(restorer.stop_waiter_.WaitForStop(leader).status());
   FF_ASSIGN_OR_RETURN(restorer.initial_registers_, leader.GetRegisters());
@@ -72,6 +75,7 @@ absl::Status Restorer::DetachLastThread(const SyscallProgram& program, const Sys
                                         uint64_t address) {
   const Tracee thread = threads_.back();
   threads_.pop_back();
+  const ScopedSharedCore shared_core(thread.GetTid());
   FF_ASSIGN_OR_RETURN(const uint64_t program_address, StartProgram(thread, program));
   FF_RETURN_IF_ERROR(FinishProgram(thread, program, program_address).status());
   FF_RETURN_IF_ERROR(InjectSyscall(thread, GetSyscallAddress(), last_call));
@@ -82,6 +86,7 @@ absl::Status Restorer::DetachLastThread(const SyscallProgram& program, const Sys
 }
 
 absl::Status Restorer::Uninstall() {
+  const ScopedSharedCore shared_core(threads_.front().GetTid());
   return InjectSyscall(threads_.front(), GetSyscallAddress(),
                        {SYS_munmap, {region_.address, region_.size_bytes}});
 }
@@ -167,6 +172,8 @@ absl::StatusOr<int64_t> Restorer::FinishProgram(Tracee thread, const SyscallProg
 }
 
 absl::StatusOr<int64_t> Restorer::Run() {
+  std::optional<ScopedSharedCore> shared_core;
+  if (unstarted_thread_count_ == 0) shared_core.emplace(threads_.front().GetTid());
   const SyscallProgram program = std::exchange(program_, {});
   FF_ASSIGN_OR_RETURN(const uint64_t address, StartProgram(threads_.front(), program));
   FF_ASSIGN_OR_RETURN(const int64_t result, FinishProgram(threads_.front(), program, address));
@@ -196,6 +203,7 @@ absl::Status Restorer::AdoptNewThreads() {
 }
 
 absl::Status Restorer::RunInThreads(const std::vector<SyscallProgram>& programs) {
+  const ScopedSharedCore shared_core(threads_.front().GetTid());
   std::vector<uint64_t> addresses(programs.size());
   for (size_t index = 0; index < programs.size(); ++index) {
     FF_ASSIGN_OR_RETURN(addresses[index], StartProgram(threads_.at(index), programs[index]));

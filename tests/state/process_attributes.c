@@ -11,6 +11,7 @@ enum { kProcFileCount = sizeof kProcFiles / sizeof kProcFiles[0] };
 typedef struct {
   pid_t pid;
   int priority;
+  cpu_set_t cores; /* The daemons of the test pool have the same ones. */
   char directory[PATH_MAX];
   char executable[PATH_MAX];
   char proc_texts[kProcFileCount][65536];
@@ -20,6 +21,7 @@ static attributes expected, actual;
 static void read_attributes(attributes* result) {
   result->pid = getpid();
   result->priority = getpriority(PRIO_PROCESS, 0);
+  EXPECT(sched_getaffinity(0, sizeof result->cores, &result->cores) == 0);
   EXPECT(getcwd(result->directory, PATH_MAX) != NULL);
   EXPECT(readlink("/proc/self/exe", result->executable, PATH_MAX) > 0);
   for (int index = 0; index < kProcFileCount; ++index) {
