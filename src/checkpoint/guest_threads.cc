@@ -61,12 +61,12 @@ absl::StatusOr<size_t> CountThreads(pid_t pid) {
 }
 
 // A tracer spends most of its time waking tracees, each of which then needs a core too. The figures
-// are in journal/capture-pause.md.
+// are in journal/capture-pause.md. The count includes the tracer of the calling thread.
 size_t ChooseTracerCount(size_t thread_count) {
   constexpr size_t kMinThreadsPerTracer = 4;
   constexpr size_t kMaxTracerCount = 4;
   const size_t limit = std::min<size_t>(kMaxTracerCount, GetUsableCoreCount() / 2);
-  return std::max<size_t>(1, std::min(thread_count / kMinThreadsPerTracer, limit));
+  return 1 + std::min(thread_count / kMinThreadsPerTracer, limit);
 }
 
 }  // namespace
@@ -107,10 +107,12 @@ absl::Status GuestThreads::AttachOtherThreads() {
     for (const auto& thread : shard.threads) known_tids.insert(thread.GetTracee().GetTid());
   }
   std::erase_if(tids, [&](pid_t tid) { return known_tids.contains(tid); });
-  // Shard 0 has the calling thread too, and so gets the smallest share.
+  // Shard 0 has the calling thread, which needs much more work, and others only if it is alone.
+  const size_t first_shard = shards_.size() > 1 ? 1 : 0;
   return tracers_.RunTask([&](size_t index) {
-    const size_t end = tids.size() * (index + 1) / shards_.size();
-    for (size_t next = tids.size() * index / shards_.size(); next < end; ++next) {
+    if (index < first_shard) return absl::OkStatus();
+    for (size_t next = index - first_shard; next < tids.size();
+         next += shards_.size() - first_shard) {
       const absl::StatusOr<Tracee> tracee = SeizeThread(guest_.pid, tids[next]);
       if (absl::IsNotFound(tracee.status())) continue;
       FF_RETURN_IF_ERROR(tracee.status());
@@ -159,7 +161,7 @@ absl::Status GuestThreads::StopCaller() {
   FF_ASSIGN_OR_RETURN(const auto caller,
                       StoppedThread::WaitForInterrupt(caller_, deadline_ + kCaptureStepGrace));
   shards_.front().threads.push_back(caller);
-  return ReadPendingSignals(caller_, PTRACE_PEEKSIGINFO_SHARED, shared_pending_signals_);
+  return absl::OkStatus();
 }
 
 absl::StatusOr<ThreadQuery> GuestThreads::StartQuery(const StoppedThread& thread,
@@ -204,16 +206,25 @@ absl::Status GuestThreads::DescribeCaller() {
   return VerifySecurebits(caller, description);
 }
 
-absl::Status GuestThreads::QueryThreads() {
-  FF_RETURN_IF_ERROR(tracers_.RunTask([this](size_t index) {
+absl::Status GuestThreads::QueryThreads(absl::FunctionRef<absl::Status()> use_agent,
+                                        absl::FunctionRef<void()> on_caller_stopped) {
+  FF_RETURN_IF_ERROR(tracers_.RunTask([&](size_t index) {
+    if (index == 0) {
+      FF_RETURN_IF_ERROR(use_agent());
+      FF_RETURN_IF_ERROR(StopCaller());
+      on_caller_stopped();
+    }
     FF_RETURN_IF_ERROR(QueryShard(shards_[index]));
     return index == 0 ? DescribeCaller() : absl::OkStatus();
   }));
   // The guest supplies the code of the queries. A thread that one of them started could execute a
   // set-user-ID program, which would also have ended the calling thread.
   FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest_.pid));
-  if (thread_count == CountStoppedThreads()) return caller_.GetRegisters().status();
-  return absl::PermissionDeniedError("the guest started a thread while it was paused");
+  if (thread_count != CountStoppedThreads()) {
+    return absl::PermissionDeniedError("the guest started a thread while it was paused");
+  }
+  // This fails without the calling thread. It comes last because a query can hold a SIGURG.
+  return ReadPendingSignals(caller_, PTRACE_PEEKSIGINFO_SHARED, shared_pending_signals_);
 }
 
 std::vector<siginfo_t> GuestThreads::ListPendingSignals() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <vector>
 
@@ -27,9 +29,11 @@ class GuestThreads {
   // Attaches without stopping, which shortens the pause. A signal stops its thread from then on.
   absl::Status AttachOtherThreads();
   absl::Status StopOtherThreads();
-  absl::Status StopCaller();
-  // Reads all that needs the guest's memory, and describes the calling thread.
-  absl::Status QueryThreads();
+  // Reads all that needs the guest's memory, and stops and describes the calling thread. While the
+  // other threads answer, `use_agent` runs before the calling thread is stopped, and
+  // `on_caller_stopped` after that.
+  absl::Status QueryThreads(absl::FunctionRef<absl::Status()> use_agent,
+                            absl::FunctionRef<void()> on_caller_stopped);
   std::vector<siginfo_t> ListPendingSignals() const;
   // The guest can then execute a set-user-ID program, so read its files and memory before this.
   absl::Status ResumeCaller();
@@ -62,6 +66,7 @@ class GuestThreads {
 
   size_t CountStoppedThreads() const;
   absl::Status StopShard(Shard& shard) const;
+  absl::Status StopCaller();
   absl::Status QueryShard(Shard& shard) const;
   absl::Status DescribeCaller();
   absl::Status VisitStoppedThreads(const Visitor& visit);

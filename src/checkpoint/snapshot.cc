@@ -91,11 +91,12 @@ absl::Status CaptureAttempt::TraceGuest() {
 
 absl::Status CaptureAttempt::StopAndCapture(GuestThreads& threads) {
   FF_RETURN_IF_ERROR(threads.StopOtherThreads());
-  FF_RETURN_IF_ERROR(DescribeAgentState(request_.guest.pid, request_.connection_fd,
-                                        request_.deadline, capture_->GetDescriptor()));
-  FF_RETURN_IF_ERROR(threads.StopCaller());
-  PostStep(&ImageCapture::ListFilesAndMappings);
-  FF_RETURN_IF_ERROR(threads.QueryThreads());
+  const auto use_agent = [&] {
+    return DescribeAgentState(request_.guest.pid, request_.connection_fd, request_.deadline,
+                              capture_->GetDescriptor());
+  };
+  FF_RETURN_IF_ERROR(
+      threads.QueryThreads(use_agent, [&] { PostStep(&ImageCapture::ListFilesAndMappings); }));
   PostStep(&ImageCapture::CaptureUnfrozenState);
   return WaitForSteps();
 }

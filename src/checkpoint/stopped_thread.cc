@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <cstring>
 
 namespace flockfork {
 namespace {
@@ -63,9 +64,12 @@ absl::StatusOr<StoppedThread> StoppedThread::WaitForInterrupt(Tracee tracee, Tim
   FF_RETURN_IF_ERROR(tracee.WaitForInterrupt(deadline));
   StoppedThread thread(tracee);
   FF_ASSIGN_OR_RETURN(thread.registers_, tracee.GetRegisters());
+  const user_regs_struct stop_registers = thread.registers_;
   MakeSyscallRestart(thread.registers_);
   FF_RETURN_IF_ERROR(thread.AbortRestartableSequence());
-  FF_RETURN_IF_ERROR(tracee.SetRegisters(thread.registers_));
+  if (std::memcmp(&thread.registers_, &stop_registers, sizeof stop_registers) != 0) {
+    FF_RETURN_IF_ERROR(tracee.SetRegisters(thread.registers_));
+  }
   FF_ASSIGN_OR_RETURN(thread.signal_mask_, tracee.GetSignalMask());
   return thread;
 }
