@@ -104,3 +104,102 @@ tunnel, 4 to 7 on the first touch of fresh virtual-machine memory (0.25 GB/s, wi
 and 2.5 in the transport, mostly in the kernel's UDP path. The all-to-all probe that defines W pays only the
 first. Two cores therefore allow 115 to 140 MB/s on a typical host, and the slowest hosts lose 10 to 20% to
 steal time.
+
+## A queue that was not on the path
+
+With 64 clones on multicast, one link at a tenth of the rate once slowed all of them 9.1 times. The run could not
+be repeated, and the simulator never showed it.
+
+**Wrong guess:** that the start had ended early, so that the slow member never looked slower than the majority.
+The periodic probe of the majority corrects that within 0.5 s.
+
+A Linux bridge sends clones of a multicast packet to all ports but one, and the original to the last. The original is
+still charged to the sender's socket, so that port's queue counts in `SIOCOUTQ`. `experiments/raw_multicast` shows it:
+with one of three links at 40 Mbit/s, the other two receivers got 390 Mbit/s for two choices of that link, and 40 for the
+third. The port is chosen by its address in memory, so about one pool in 64 has the slow host there. The sender lowered its
+estimate of the capacity for every block that met a long queue, reached the slow link's rate before the member had been
+judged, and ended each later probe in the same way.
+
+| Simulator with that port, 64 clones, 64 MiB, 400 Mbit/s | The others, in W |
+|---|---|
+| Before | 10.2, and no removal |
+| The queue only paces, at 60% of the rate. The members' delay alone sets the capacity | 1.08 |
+| The start also waits two intervals for the members to confirm the queue (kept) | 1.12 |
+
+Without that wait the start overshoots where the queue is real: a fault's p99 with 64 clones was 6.3 ms instead of 5.1.
+The factor is not a half, because the start leads what arrives by at most two, and would stand still.
+
+Real daemons did not lock in again: whether they do is a race at the start. With the slow host on that port (found by bisection with
+the raw sender), 48 or 64 clones, W of 1 to 1.3 s and a loaded machine, the others took 2.7, 3.5 and 4.0 W before, and 1.7, 2.6 and 3.0 W after.
+
+Relays now pace by their own queue too. It was what a blocked host's request waited in, after the start had overshot:
+15.1 ms became 8.8 at the 99th percentile (simulator, 64 clones).
+
+## Jitter
+
+`--server-jitter-ms` delays all that the server sends by a random time that changes every 20 ms. The delay exceeded the
+target, the rate fell, less arrived, and the estimate of the capacity followed it down. Simulator, 16 clones, 192 MiB,
+1 Gbit/s, in W on multicast and on the relay:
+
+| Version | Up to 15 ms | Up to 40 ms |
+|---|---|---|
+| Before | 5.5, 2.8 | Over 37, 9.7 |
+| Only the jitter estimate, as a larger target | 1.67, 1.75 | 3.6, 2.7 |
+| Only the capacity as the most that arrived in three intervals, instead of the last | 1.32, 1.70 | 1.59, 2.14 |
+| **Both, with the estimate subtracted from the delay** | 1.24, 1.28 | 1.62, 1.65 |
+
+The rest is the first second, after which the link is full. Variation between a member's successive reports was rejected on
+paper: it misses jitter that changes more slowly than the reports, and counts a growing queue.
+
+Three mistakes made the estimate find jitter where there was none. It saw the slowest member, who changes. It saw the
+stragglers of a stopped stream. And a helper's stream that used it pushed the group stream off a rejoined member's link.
+
+## Removals on machines that stall
+
+An uncompressed first fork had removed 21 to 49 of 64 hosts. `--dip-interval-ms` reproduces that: each link falls to a tenth
+for 200 ms every 2.5 s. With 32 clones, 384 MiB and queues of 300 ms, on multicast and on the relay:
+
+| Version | Removals | W |
+|---|---|---|
+| Before | 44, 59 | 2.7, 3.8 |
+| The timeout for a lagging member doubles with each recent removal (rejected; `experiments/removal_backoff`) | 7, 7 | 6.2, 4.7 |
+| The changes on this page | 42, 39 | 3.2, 2.4 |
+
+**Wrong guess:** that the removals were the harm. A member that stays closes the window for everyone, and the server alone
+repairs what it has lost; a removed one is served by a sibling. The harm was in what followed. A host that rejoined began a new
+sweep, and its helper served the abandoned pulls as well, up to 96 MiB of them: one host was sent 1.65 images. Pulls now name the
+oldest request that is still needed. With a link that recovers after 0.8 s (8 clones, five seeds on each fan-out), the slowest clone took
+1.18 to 1.31 W instead of 1.27 to 1.52.
+
+With these changes the same fork on 65 new two-core machines removed no host (one run: 38.2 s, 1.017 copies). Its trace showed
+two other losses, which were fixed afterwards and have not been measured there:
+
+- A block that a relay had lost waited for the reordering allowance, and then for three siblings that lacked it too. That
+  is more than the log window, so the stream stopped in 18 of 583 intervals. Only one sibling is now asked for such a block.
+- What arrived during such a stop became the capacity, and the rate needed 0.7 s to recover from 48 MB/s. Those samples are ignored.
+
+Between the stops about 90 MB/s arrived, whatever the rate, which is the limit of two cores.
+
+## Smaller changes
+
+Each was measured by itself, in the simulator unless stated.
+
+| Change | Before | After |
+|---|---|---|
+| No repairs for a member whose link is full, including those already queued: the others beside a slow host, 64 clones, relay | 1.22 W | 1.125 W; 1.11 undisturbed |
+| A start that meets other streams falls to what they get, and a drain lasts at most 30 ms and does not suspend the estimate: four forks of 64 clones on the relay | 5.2 W, 1.72 copies | 5.0 W, 1.20 copies |
+| The same on multicast | 4.34 W, 1.21 copies | 4.28 W, 1.07 copies |
+| A delay target of 0.7 ms instead of 1.5: fault p99 of 16 real clones without huge pages, at the same rate. The default is 0.8 | 6.4 ms | 5.5 ms |
+| A second probe without an arrival makes every gap due: worst of ten seeds at 5% loss on the relay, time share of the last 10% | 17% | 13% |
+
+Halving the reordering allowance at such a probe changed nothing, because the time went into retries.
+
+Blocks had been sized for the stream's own rate, so four forks sent four times as many for the same bytes, and a stream that
+lacked CPU time made them smaller still. They now follow the most that the link has carried.
+
+## Four forks of 64 clones
+
+They had used 46 to 75% of the link. A profile on 16 cores showed 14% idle time and no single hot spot, and the server's log showed
+blocks of 9 to 18 KB, each with a send and 64 wake-ups. On an idle 32-core machine, alternately and one run each, the release before
+and all changes of this page together used 72% and 90% of the link on multicast, and 75% and 87% on the relay. The second build also has
+a cheaper data path, so the block size was not measured by itself.

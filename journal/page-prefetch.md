@@ -57,3 +57,7 @@ one run each, the time from the last page to the end fell from 0.71 to 0.29 s, o
 Giving bulk blocks a fixed share of the turns would have done the same, but would have delayed faults.
 On the idle machine the overhead of 16 clones fell from 1.20 to 1.07 W on multicast, and from 1.22 to 1.08 W on
 the relay. Other changes landed between the two measurements, but the time of the last page stayed at 1.07 W.
+
+That left the bulk blocks that had already been prepared. While faults never ceased they got no turn, and they held the last pages of
+the oldest chunks. A shorter queue made it visible: at three quarters of an image of eight chunks, two were complete and three lacked
+15 to 90 pages. A bulk block now follows every four replies.
