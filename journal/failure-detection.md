@@ -77,6 +77,7 @@ Eight trials each on a busy machine, seconds from the loss of the clone's host u
 
 The first version let a server take over when the only placed clone was silent too. In the test, the server
 that was cut off took the fork back that way and restarted a healthy clone. Half of the clones' hosts, and at
-least one, must now answer; a fork of one clone falls back to the lease.
+least one, must now answer; a fork of one clone falls back to the lease. A probe that had just begun also counted as
+answered at first, so on machines that were out of memory a stalled server deposed a healthy coordinator.
 
 A coordinator that stops in the last 0.3 s before the slowest lease expires still gives up to 5.3 s.

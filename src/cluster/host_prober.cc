@@ -13,14 +13,16 @@ Duration HostProber::ProbeHost(const proto::HostReference& host) {
   const TimePoint now = Clock::now();
   Probe& probe = probes_[host.name()];
   if (!probe.is_call_pending && now >= probe.next_call_time) {
-    probe = {.is_call_pending = true,
-             .next_call_time = now + kMinCallInterval,
-             .silent_since = probe.silent_since.value_or(now)};
+    probe.is_call_pending = true;
+    probe.next_call_time = now + kMinCallInterval;
+    if (!probe.silent_since) probe.silent_since = now;
     proto::PingRequest request;
     client_.StartCall(host, &ControlClient::Stub::AsyncPing, request, now + kCallTimeout,
                       [&probe](const absl::Status& status, const proto::EmptyReply&) {
                         probe.is_call_pending = false;
-                        if (status.ok()) probe.silent_since.reset();
+                        if (!status.ok()) return;
+                        probe.has_answered = true;
+                        probe.silent_since.reset();
                       });
   }
   return now - probe.silent_since.value_or(now);

@@ -20,11 +20,16 @@ class HostProber {
   // Calls `host` unless a call is in progress or has just begun, and returns for how long the host
   // has been silent.
   Duration ProbeHost(const proto::HostReference& host);
+  // True if `host` has answered any call. Call ProbeHost first.
+  bool HasAnswered(const proto::HostReference& host) const {
+    return probes_.at(host.name()).has_answered;
+  }
   HostSilences GetSilences() const;
 
  private:
   struct Probe {
     bool is_call_pending = false;
+    bool has_answered = false;
     TimePoint next_call_time;
     std::optional<TimePoint> silent_since;
   };

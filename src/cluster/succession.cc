@@ -74,13 +74,17 @@ bool Succession::IsCoordinatorUnreachable(const ForkState& state) {
 bool Succession::ProbeCloneHosts(const ForkState& state) {
   if (!clone_prober_) clone_prober_.emplace(context_.channels, state.record.fork_id());
   size_t host_count = 0;
-  size_t silent_count = 0;
+  size_t answer_count = 0;
   for (const proto::MemberRecord& clone : std::span(state.members).subspan(1)) {
     if (!clone.has_host() || clone.has_exited()) continue;
     ++host_count;
-    if (clone_prober_->ProbeHost(clone.host()) >= kSuspicionSilence) ++silent_count;
+    // After a stall of this host, the coordinator seems silent and these probes have just begun.
+    if (clone_prober_->ProbeHost(clone.host()) < kSuspicionSilence &&
+        clone_prober_->HasAnswered(clone.host())) {
+      ++answer_count;
+    }
   }
-  return host_count > 0 && 2 * silent_count <= host_count;
+  return host_count > 0 && 2 * answer_count >= host_count;
 }
 
 // The watch also settles a write whose outcome is unknown.
