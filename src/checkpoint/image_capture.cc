@@ -125,8 +125,10 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
   *layout.mutable_prefetch_runs() =
       translate(AlignHints(request_.prefetch_ranges, Rounding::kOutward));
   *layout.mutable_resume_runs() = translate(PredictResumeRanges(descriptor_));
-  *layout.mutable_startup_runs() =
-      translate(PredictStartupRanges(mappings, descriptor_, *snapshot));
+  const RangeSet startup_ranges = PredictStartupRanges(mappings, descriptor_, *snapshot);
+  *layout.mutable_startup_runs() = translate(startup_ranges);
+  *layout.mutable_constant_startup_runs() =
+      translate(startup_ranges.Subtract(FindVariableRanges(mappings)));
   return absl::OkStatus();
 }
 

@@ -165,4 +165,20 @@ RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
   return predictor.GetRanges();
 }
 
+RangeSet FindVariableRanges(std::span<const GuestMapping> mappings) {
+  const auto is_writable = [&](size_t index) {
+    return index < mappings.size() && (mappings[index].protection & PROT_WRITE) != 0;
+  };
+  std::vector<AddressRange> ranges;
+  for (size_t index = 0; index < mappings.size(); ++index) {
+    const GuestMapping& mapping = mappings[index];
+    // With RELRO, relocated data is read-only and precedes the writable data.
+    const bool is_relocated = is_writable(index + 1) && mappings[index + 1].file == mapping.file;
+    if (mapping.file == nullptr || mapping.is_shared || is_writable(index) || is_relocated) {
+      ranges.push_back(mapping.range);
+    }
+  }
+  return RangeSet(std::move(ranges));
+}
+
 }  // namespace flockfork

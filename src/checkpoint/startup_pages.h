@@ -15,4 +15,7 @@ RangeSet PredictResumeRanges(const proto::Descriptor& descriptor);
 RangeSet PredictStartupRanges(std::span<const GuestMapping> mappings,
                               const proto::Descriptor& descriptor, ByteSource& memory);
 
+// Returns the mappings whose contents probably differ between two runs of the program.
+RangeSet FindVariableRanges(std::span<const GuestMapping> mappings);
+
 }  // namespace flockfork

@@ -45,6 +45,7 @@ ImageShape ImageIndex::GetShape() const {
   return {.page_count = layout_.page_count(),
           .data_ranges = data_pages_.ListRuns(),
           .startup_ranges = ConvertRuns(layout_.startup_runs()),
+          .constant_startup_ranges = ConvertRuns(layout_.constant_startup_runs()),
           .prefetch_ranges = ConvertRuns(layout_.prefetch_runs()),
           .standby_excluded_ranges = ConvertRuns(layout_.standby_excluded_runs())};
 }

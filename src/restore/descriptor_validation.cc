@@ -83,6 +83,7 @@ absl::StatusOr<RangeSet> ValidateLayout(const proto::ImageLayout& layout) {
   FF_RETURN_IF_ERROR(ValidateRuns(layout.zero_runs(), layout, memory_pages));
   FF_RETURN_IF_ERROR(ValidateRuns(layout.prefetch_runs(), layout, memory_pages));
   FF_RETURN_IF_ERROR(ValidateRuns(layout.resume_runs(), layout, memory_pages));
+  FF_RETURN_IF_ERROR(ValidateRuns(layout.constant_startup_runs(), layout, memory_pages));
   FF_RETURN_IF_ERROR(ValidateRuns(layout.startup_runs(), layout, memory_pages.Unite(file_pages)));
   FF_RETURN_IF_ERROR(ValidateRuns(layout.standby_excluded_runs(), layout, file_pages));
   return file_pages;

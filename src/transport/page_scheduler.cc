@@ -121,16 +121,21 @@ uint64_t PageScheduler::CountOfferedPages(const PageList& pages) const {
 
 void PageScheduler::QueueInitialPages() {
   const ImageShape& image = context_.config.image;
+  const auto queue_ranges = [this](const std::vector<PageRange>& ranges) {
+    for (const PageRange& range : ranges) {
+      for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) QueuePage(page);
+    }
+  };
   if (context_.options.is_startup_push_enabled) {
+    queue_ranges(image.constant_startup_ranges);
     for (const PageRange& range : image.startup_ranges) {
       for (const PageIndex page : context_.data_pages.ListPages(range, range.page_count)) {
-        if (context_.HasPage(page) && !sent_pages_.Contains(page)) data_queue_.Push(page);
+        if (context_.HasPage(page) && !sent_pages_.Contains(page) && !offer_queue_.Contains(page))
+          data_queue_.Push(page);
       }
     }
   }
-  for (const PageRange& range : image.prefetch_ranges) {
-    for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) QueuePage(page);
-  }
+  queue_ranges(image.prefetch_ranges);
 }
 
 void PageScheduler::QueuePage(PageIndex page) {
@@ -140,7 +145,7 @@ void PageScheduler::QueuePage(PageIndex page) {
 }
 
 bool PageScheduler::SubmitBulkBlock() {
-  const bool is_offer_due = data_queue_.IsEmpty() || ++bulk_block_count_ % kBulkBlocksPerOffer == 0;
+  const bool is_offer_due = data_queue_.IsEmpty() || bulk_block_count_++ % kBulkBlocksPerOffer == 0;
   if (is_offer_due && !offer_queue_.IsEmpty() && offer_policy_.ShouldOfferNext()) {
     Submit({.pages = offer_queue_.Pop(kMaxOfferPageCount), .encoding = Encoding::kOffer});
     return true;

@@ -49,8 +49,9 @@ absl::Status ValidateConfig(const SessionConfig& config) {
     return absl::InvalidArgumentError(absl::StrFormat("page_count=%d exceeds the limit of %d pages",
                                                       image.page_count, kMaxImagePageCount));
   }
-  for (const auto* ranges : {&image.data_ranges, &image.startup_ranges, &image.prefetch_ranges,
-                             &image.standby_excluded_ranges}) {
+  for (const auto* ranges :
+       {&image.data_ranges, &image.startup_ranges, &image.constant_startup_ranges,
+        &image.prefetch_ranges, &image.standby_excluded_ranges}) {
     for (const PageRange& range : *ranges) {
       if (range.first_page > image.page_count ||
           range.page_count > image.page_count - range.first_page) {

@@ -25,6 +25,8 @@ struct ImageShape {
   // Sent to all receivers without a request, in this order. They may overlap, and may include pages
   // outside `data_ranges`, which are skipped.
   std::vector<PageRange> startup_ranges;
+  // The startup pages that are worth an offer. A miss on the others would cost a round trip.
+  std::vector<PageRange> constant_startup_ranges;
   std::vector<PageRange> prefetch_ranges;
   std::vector<PageRange> standby_excluded_ranges;
 };

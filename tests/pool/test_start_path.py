@@ -52,3 +52,16 @@ def test_host_with_a_blocked_page_port_is_not_listed(create_pool):
     fork = ScriptedFork(pool, 2, min_clone_count=1)
     assert [member["host"] for member in fork.inspect_fork()["members"]] == ["host2"]
     pool.run_command("kill", fork.fork_id)
+
+
+def test_warm_host_takes_most_startup_pages_from_its_cache(create_pool):
+    pool = create_pool(2, settings={"standby": False})
+    summaries = []
+    for _ in range(2):
+        fork = ScriptedFork(pool, 1)
+        fork.post_command(1, "exit 0")
+        assert fork.join_clones() == 1
+        summaries.append(fork.get_member(1)["paging"])
+    cold, warm = summaries
+    assert cold["reused_bytes"] == 0
+    assert warm["received_bytes"] < cold["received_bytes"] / 2
