@@ -77,8 +77,8 @@ void RateController::RecordRates(const RateSample& sample) {
   peak_received_rate_ = UpdatePeak(peak_received_rate_, sample.received_rate, sample.interval);
   const double competing_rate =
       static_cast<double>(sample.competition.stream_count) * sample.competition.max_rate;
-  peak_shared_rate_ = std::max(peak_shared_rate_,
-                               std::min(sample.sent_rate, sample.received_rate) + competing_rate);
+  const double shared_rate = std::min(sample.sent_rate, sample.received_rate) + competing_rate;
+  peak_shared_rate_ = std::max(peak_shared_rate_, std::min(shared_rate, kMaxRate));
   stall_count_ = sample.sent_rate < rate_ / 4 ? kStallIntervalCount : std::max(0, stall_count_ - 1);
   // What arrives of a stream that has had little to send says nothing about the capacity.
   if (sample.received_rate == 0 || IsStalled()) return;
