@@ -81,3 +81,15 @@ least one, must now answer; a fork of one clone falls back to the lease. A probe
 answered at first, so on machines that were out of memory a stalled server deposed a healthy coordinator.
 
 A coordinator that stops in the last 0.3 s before the slowest lease expires still gives up to 5.3 s.
+
+## Many restarts at once
+
+Cutting off 112 of 1,024 daemons on 64 machines restarted about 130 clones of 21 forks, after 3.2 to 8.1 s. The
+leases expired after 3.0 to 4.3 s. Each coordinator then worked in serial rounds of up to 3 s, because a restore
+faulted on its first pages behind the bulk data of the earlier restarts; and it wrote each record by itself, at up
+to 0.1 s per write. Restarts now carry the resume pages, and the writes are concurrent.
+
+The resume pages alone, with 20 of 150 local hosts cut off and links of 300 Mbit/s, three runs each: from the fence
+to the restored clone, a median of 0.56, 0.77 and 0.35 s became 0.19, 0.56 and 0.34 s, and the worst of 0.62, 0.85
+and 1.11 s became 0.24, 0.60 and 0.51 s. Asking spares from the start was not built: the first host to answer would
+replace the warmest.

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "config/daemon_config.h"
+#include "paging/resume_pages.h"
 #include "store/host_registry.h"
 
 namespace flockfork {
@@ -52,14 +53,17 @@ std::vector<proto::HostReference> CloneRecruiter::GetPreferredHosts() const {
 absl::Status CloneRecruiter::ReserveHosts() { return AdvanceTo(Stage::kReserved); }
 
 absl::StatusOr<std::vector<proto::HostReference>> CloneRecruiter::RestoreClones(
-    const ForkImage& image, proto::PageGroup group, int64_t known_revision,
-    std::string resume_pages) {
+    const ForkImage& image, proto::PageGroup group, int64_t known_revision) {
   image_ = &image;
   // Without the new hosts: they hold no pages yet, and learn of each other from the store.
   *restore_request_.mutable_group() = std::move(group);
   *restore_request_.mutable_generation() = image.spec;
   restore_request_.set_known_revision(known_revision);
-  restore_request_.set_resume_pages(std::move(resume_pages));
+  // Without them the clones fault on these pages, behind any bulk data, and report a failed read.
+  if (context_.config.transport.is_startup_push_enabled && image.generation->IsComplete()) {
+    restore_request_.set_resume_pages(
+        EncodeResumePages(ImageIndex(image.descriptor.layout()), *image.generation).value_or(""));
+  }
   FF_RETURN_IF_ERROR(AdvanceTo(Stage::kRestored));
 
   std::vector<proto::HostReference> hosts;

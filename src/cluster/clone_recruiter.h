@@ -50,8 +50,7 @@ class CloneRecruiter {
   // participants, and `known_revision` is the newest store revision that the caller has seen.
   absl::StatusOr<std::vector<proto::HostReference>> RestoreClones(const ForkImage& image,
                                                                   proto::PageGroup group,
-                                                                  int64_t known_revision,
-                                                                  std::string resume_pages = {});
+                                                                  int64_t known_revision);
 
   // Exempts the reservation on `host` from cancellation, because the store may assign it a clone.
   void KeepReservation(const proto::HostReference& host);

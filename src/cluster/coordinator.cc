@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "base/status.h"
 #include "cluster/clone_recruiter.h"
 #include "config/daemon_config.h"
@@ -15,6 +16,8 @@ namespace {
 constexpr Duration kParentGracePeriod = 5s;
 constexpr Duration kRestartRoundTimeout = 3s;
 constexpr Duration kRestartRetryDelay = 250ms;
+// A partition takes many clones at once, and etcd is then busy with their hosts' leases.
+constexpr size_t kConcurrentWriteCount = 16;
 
 }  // namespace
 
@@ -47,9 +50,10 @@ bool Coordinator::RefreshState() {
 }
 
 void Coordinator::CheckClones() {
-  for (const auto& [clone_id, outcome] : monitor_.CheckClones(*state_)) {
-    EndAttemptOf(clone_id, outcome);
-  }
+  const std::vector<CloneMonitor::LostAttempt> lost_attempts = monitor_.CheckClones(*state_);
+  RunInParallel(lost_attempts.size(), kConcurrentWriteCount, [&](size_t index) {
+    EndAttemptOf(lost_attempts[index].clone_id, lost_attempts[index].outcome);
+  });
 }
 
 void Coordinator::CheckParent() {
@@ -86,10 +90,13 @@ void Coordinator::RestartClones() {
     FailOverdueClones(clone_ids, hosts.status());
     return;
   }
+  std::vector<absl::Status> statuses(hosts->size());
+  RunInParallel(hosts->size(), kConcurrentWriteCount, [&](size_t index) {
+    statuses[index] = AssignHost(clone_ids[index], (*hosts)[index]);
+  });
   for (size_t index = 0; index < hosts->size(); ++index) {
-    const absl::Status status = AssignHost(clone_ids[index], (*hosts)[index]);
-    if (status.ok() || absl::IsUnavailable(status)) recruiter.KeepReservation((*hosts)[index]);
-    if (absl::IsUnavailable(status)) break;
+    if (statuses[index].ok() || absl::IsUnavailable(statuses[index]))
+      recruiter.KeepReservation((*hosts)[index]);
   }
   if (RefreshState()) CheckClones();
 }

@@ -13,7 +13,6 @@
 #include "cluster/guest_error.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
-#include "paging/resume_pages.h"
 #include "store/host_registry.h"
 
 namespace flockfork {
@@ -118,8 +117,8 @@ absl::Status ForkLaunch::PrepareClones(int connection_fd,
   *group.mutable_servers() = record_.memory_servers();
   FF_RETURN_IF_ERROR(OpenImage(*std::move(snapshot), group));
   NoteStep("captured");
-  FF_ASSIGN_OR_RETURN(const auto hosts, recruiter_->RestoreClones(*image_, group, record_revision_,
-                                                                  ReadResumePages()));
+  FF_ASSIGN_OR_RETURN(const auto hosts,
+                      recruiter_->RestoreClones(*image_, group, record_revision_));
   NoteStep("restored");
   *record_.mutable_clone_hosts() = {hosts.begin(), hosts.end()};
   for (const proto::HostReference& host : hosts) {
@@ -182,13 +181,6 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
   FF_ASSIGN_OR_RETURN(image_,
                       OpenForkImage(context_.pager, std::move(spec), group, std::move(snapshot)));
   return absl::OkStatus();
-}
-
-// Without them the clones fault on these pages, and then report a failed read.
-std::string ForkLaunch::ReadResumePages() const {
-  if (!context_.config.transport.is_startup_push_enabled) return "";
-  return EncodeResumePages(ImageIndex(image_->descriptor.layout()), *image_->generation)
-      .value_or("");
 }
 
 absl::StatusOr<MemberIdentity> ForkLaunch::Commit() {

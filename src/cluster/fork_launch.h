@@ -42,7 +42,6 @@ class ForkLaunch {
   absl::Status PrepareClones(int connection_fd, const std::function<bool()>& is_abandoned);
   absl::StatusOr<int64_t> WriteRecord(const proto::ForkRecord& record, int64_t expected_revision,
                                       TimePoint deadline) const;
-  std::string ReadResumePages() const;
   void NoteStep(const char* name);
   absl::Status ReportFailure(absl::Status status) const;
 
