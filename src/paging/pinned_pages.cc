@@ -19,13 +19,13 @@ constexpr uint64_t kMaxOpenExtentCount = 64;
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<PinnedPages>> PinnedPages::CreateInMemory(const ImageIndex& image,
+                                                                         PageSize page_size,
                                                                          PagerContext& context) {
   std::unique_ptr<PinnedPages> pages(new PinnedPages(image));
-  // Clearing a huge page can take milliseconds, for which a clone's first pages would wait.
-  FF_ASSIGN_OR_RETURN(
-      pages->memory_,
-      AnonymousMapping::Create(image.GetDataBytes() + kMaxOpenExtentCount * kHugePageSize,
-                               PageSize::kSmall));
+  FF_ASSIGN_OR_RETURN(pages->memory_,
+                      AnonymousMapping::Create(
+                          image.GetDataBytes() + kMaxOpenExtentCount * kHugePageSize, page_size));
+  pages->page_size_ = page_size;
   pages->context_ = &context;
   return pages;
 }
@@ -95,9 +95,13 @@ absl::Status PinnedPages::WriteSlots(uint64_t first_slot, ConstPageSpan pages) {
     FF_RETURN_IF_ERROR(WriteFullyAt(file_.Get(), first_slot * kPageSize, pages.bytes));
   } else {
     FF_CHECK((first_slot + page_count) * kPageSize <= memory_.GetBytes().size());
-    context_->spare_memory.Release(pages.bytes.size());
+    if (page_size_ == PageSize::kHuge && first_slot % kPagesPerHugePage == 0) {
+      context_->spare_memory.Release(kHugePageSize);
+    }
     std::byte* destination = &memory_.GetBytes()[first_slot * kPageSize];
-    madvise(destination, pages.bytes.size(), MADV_POPULATE_WRITE);  // Saves a fault for each page.
+    // Saves a fault for each page, but holds the lock that every mmap of this process needs.
+    if (page_size_ == PageSize::kSmall)
+      madvise(destination, pages.bytes.size(), MADV_POPULATE_WRITE);
     std::ranges::copy(pages.bytes, destination);
     context_->pinned_bytes += pages.bytes.size();
     used_slot_count_ += page_count;

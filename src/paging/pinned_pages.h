@@ -25,6 +25,7 @@ namespace flockfork {
 class PinnedPages {
  public:
   static absl::StatusOr<std::unique_ptr<PinnedPages>> CreateInMemory(const ImageIndex& image,
+                                                                     PageSize page_size,
                                                                      PagerContext& context);
 
   // Allocates space for all data pages of `image` in `directory`. Returns ResourceExhausted if that
@@ -58,11 +59,13 @@ class PinnedPages {
 
   const ImageIndex& image_;
   AnonymousMapping memory_;
+  PageSize page_size_ = PageSize::kSmall;
   PagerContext* context_ = nullptr;  // Set if the pages are in memory.
   UniqueFd file_;
   PageSet claimed_pages_;
   std::atomic<uint64_t> used_slot_count_ = 0;
-  // Each writer appends to an extent of slots of its own, because 2 MiB share a page table's lock.
+  // Each writer appends to an extent of slots of its own, so that their page faults run in
+  // parallel.
   std::mutex extent_mutex_;
   std::vector<PageRange> open_extents_;  // Their unused slots.
   uint64_t extent_count_ = 0;

@@ -20,7 +20,9 @@ absl::StatusOr<std::unique_ptr<ReceivedImage>> ReceivedImage::Create(proto::Imag
                                                                      uid_t owner_uid,
                                                                      PagerContext& context) {
   std::unique_ptr<ReceivedImage> image(new ReceivedImage(std::move(layout), owner_uid, context));
-  FF_ASSIGN_OR_RETURN(image->early_pages_, PinnedPages::CreateInMemory(image->image_, context));
+  // Clearing a huge page can take milliseconds, for which ff_fork would wait.
+  FF_ASSIGN_OR_RETURN(image->early_pages_,
+                      PinnedPages::CreateInMemory(image->image_, PageSize::kSmall, context));
   return image;
 }
 

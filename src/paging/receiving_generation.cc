@@ -20,7 +20,8 @@ absl::StatusOr<std::shared_ptr<Generation>> ReceivingGeneration::Open(Generation
   const std::shared_ptr<ReceivingGeneration> generation(
       new ReceivingGeneration(std::move(new_image), transport.GetEndpoint(), context));
   if (generation->IsServer(config.group)) {
-    FF_ASSIGN_OR_RETURN(auto copy, PinnedPages::CreateInMemory(image.GetIndex(), context));
+    FF_ASSIGN_OR_RETURN(auto copy,
+                        PinnedPages::CreateInMemory(image.GetIndex(), PageSize::kHuge, context));
     image.SetStandbyCopy(std::move(copy));
     generation->is_standby_ = true;
     generation->are_earlier_pages_pinned_ = true;
@@ -45,7 +46,7 @@ void ReceivingGeneration::UpdateGroup(PeerGroup group) {
   if (is_standby_ && !IsServer(group)) {
     ReplaceStandbyCopy(nullptr);
   } else if (!is_standby_ && IsServer(group)) {
-    auto copy = PinnedPages::CreateInMemory(image_->GetIndex(), context_);
+    auto copy = PinnedPages::CreateInMemory(image_->GetIndex(), PageSize::kHuge, context_);
     if (copy.ok()) {
       ReplaceStandbyCopy(*std::move(copy));
     } else {
