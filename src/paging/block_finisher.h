@@ -57,8 +57,9 @@ class BlockFinisher {
   std::mutex mutex_;
   uint64_t complete_count_ = 0;
   std::vector<PageRange> queued_blocks_;
-  // More threads would only queue for the clone's mmap lock, and keep UFFDIO_COPY from it.
-  WorkerPool worker_{"ff-blocks", /*max_thread_count=*/1};
+  // More threads would only queue for the clone's mmap lock, and keep UFFDIO_COPY from it. The
+  // thread outranks those that install: each block that waits for it takes 2 MiB of new memory.
+  WorkerPool worker_{"ff-blocks", /*max_thread_count=*/1, /*nice_offset=*/-8};
 };
 
 }  // namespace flockfork

@@ -55,7 +55,7 @@ void WorkerPool::WakeWorker(std::unique_lock<std::mutex> lock) {
 void WorkerPool::RunWorker(std::list<Worker>::iterator self) {
   pthread_setname_np(pthread_self(), thread_name_);
   // A thread inherits the priority of the thread that submitted work, which may be raised.
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()));
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + nice_offset_);
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
     auto& functions = urgent_functions_.empty() ? functions_ : urgent_functions_;

@@ -19,8 +19,9 @@ namespace flockfork {
 // work. Thread-safe.
 class WorkerPool {
  public:
-  WorkerPool(const char* thread_name, size_t max_thread_count)
-      : thread_name_(thread_name), max_thread_count_(max_thread_count) {}
+  // The threads have the process's nice value plus `nice_offset`.
+  WorkerPool(const char* thread_name, size_t max_thread_count, int nice_offset = 0)
+      : thread_name_(thread_name), max_thread_count_(max_thread_count), nice_offset_(nice_offset) {}
 
   // Waits for the running functions, and discards the others.
   ~WorkerPool();
@@ -45,6 +46,7 @@ class WorkerPool {
 
   const char* thread_name_;
   const size_t max_thread_count_;
+  const int nice_offset_;
   std::mutex mutex_;
   std::deque<QueuedFunction> urgent_functions_;
   std::deque<QueuedFunction> functions_;
