@@ -95,6 +95,11 @@ class PageCache {
 
   uint64_t GetTotalBytes() const;
 
+  // Runs `function` in the background, once the copies that have been started are finished.
+  void RunAfterCopies(absl::AnyInvocable<void()> function) {
+    copy_worker_.Submit(std::move(function), /*is_urgent=*/false);
+  }
+
  private:
   void CopySharedChunk(const std::weak_ptr<Chunk>& weak_chunk);
 

@@ -16,8 +16,8 @@ struct PagerContext {
 
   const PagerOptions options;
   PagingCounters counters;
-  PageCache cache{/*limit_bytes=*/0, counters};
   SpareMemory spare_memory{options.spare_limit_bytes, options.spare_lifetime};
+  PageCache cache{/*limit_bytes=*/0, counters};
   std::atomic<uint64_t> pinned_bytes = 0;  // The memory of all PinnedPages.
 };
 

@@ -53,7 +53,11 @@ PinnedPages::~PinnedPages() {
   if (context_ == nullptr) return;
   memory_ = {};
   context_->pinned_bytes -= used_slot_count_ * kPageSize;
-  context_->spare_memory.Retain(used_slot_count_ * kPageSize);
+  if (page_size_ == PageSize::kSmall) return;
+  // Each huge page holds parts of several shared blocks, so most are freed only by the last copies.
+  context_->cache.RunAfterCopies([context = context_, size_bytes = used_slot_count_ * kPageSize] {
+    context->spare_memory.Retain(size_bytes);
+  });
 }
 
 absl::Status PinnedPages::Insert(ConstPageSpan pages) {

@@ -33,6 +33,9 @@ class ReceivedImage final : public PageStore, public PageProvider {
                                                                uid_t owner_uid,
                                                                PagerContext& context);
 
+  // Starts the cache's copies first, so that the standby's spare memory follows them.
+  ~ReceivedImage() override { cache_filler_.CopySharedPages(); }
+
   // `session` must stay valid for as long as any method can run.
   void SetSession(Session* session) { session_ = session; }
   bool WaitForServer(Duration timeout) const { return session_.load()->WaitForServer(timeout); }
