@@ -5,16 +5,6 @@
 #include <utility>
 
 namespace flockfork {
-namespace {
-
-// Covers the blocks that are installed and wait for their huge page.
-constexpr uint64_t kMinSpareBytes = uint64_t{32} << 20;
-
-void InsertBlocks(PageRange range, PageSet& first_pages) {
-  VisitBlocks(range, [&](PageRange block) { first_pages.Insert({block.first_page, 1}); });
-}
-
-}  // namespace
 
 CacheFiller::CacheFiller(const ImageIndex& image, PageCache::Handle& cache, PagerContext& context,
                          DigestFinder find_digests)
@@ -30,25 +20,18 @@ bool CacheFiller::CanShareBlocks() const {
          image_.GetDataBytes() > context_.options.eager_cache_bytes;
 }
 
-bool CacheFiller::CanDeferBlocks(PageRange range) const {
-  bool are_dense = true;
-  VisitBlocks(range,
-              [&](PageRange block) { are_dense &= image_.IsInDenseBlock(block.first_page); });
-  return are_dense && CanShareBlocks() && !image_.IsFilePage(range.first_page);
-}
-
 bool CacheFiller::DeferPages(PageIndex first_page, std::span<const PageDigest> digests) {
-  const PageRange range{first_page, digests.size()};
-  const uint64_t earlier_bytes = fetched_page_count_.fetch_add(range.page_count) * kPageSize;
-  if (!CanDeferBlocks(range)) return false;
-  const PageRange blocks = GetEnclosingBlocks(range);
-  if (deferred_blocks_.Count(blocks) == blocks.page_count / kPagesPerHugePage) return true;
+  const uint64_t earlier_bytes = fetched_page_count_.fetch_add(digests.size()) * kPageSize;
   // The block of a single page may never become complete, and equal pages need only one copy.
-  if (earlier_bytes < context_.options.eager_cache_bytes || digests.front() == digests.back() ||
-      reused_blocks_.Count(blocks) > 0) {
-    return false;
-  }
-  InsertBlocks(range, deferred_blocks_);
+  bool is_deferred = CanShareBlocks() && earlier_bytes >= context_.options.eager_cache_bytes &&
+                     !image_.IsFilePage(first_page) && digests.front() != digests.back();
+  const PageRange range{first_page, digests.size()};
+  VisitBlocks(range, [&](PageRange block) {
+    is_deferred &=
+        image_.IsInDenseBlock(block.first_page) && !reused_blocks_.Contains(block.first_page);
+  });
+  if (!is_deferred) return false;
+  VisitBlocks(range, [&](PageRange block) { deferred_blocks_.Insert({block.first_page, 1}); });
   return true;
 }
 
@@ -59,16 +42,9 @@ void CacheFiller::CopyPages(ConstPageSpan pages, std::span<const PageDigest> dig
   }
 }
 
-void CacheFiller::HandleOffer(PageIndex first_page, std::span<const PageDigest> digests,
-                              uint64_t hit_count) {
-  if (hit_count == 0) return;
-  const PageRange range{first_page, digests.size()};
-  reused_page_count_ += hit_count;
-  const bool is_moved = context_.options.spare_limit_bytes > 0 &&
-                        context_.spare_memory.GetSizeBytes() < kMinSpareBytes &&
-                        CanDeferBlocks(range) && digests.front() != digests.back();
-  InsertBlocks(range, is_moved ? deferred_blocks_ : reused_blocks_);
-  if (is_moved) cache_.ReleasePages(digests);
+void CacheFiller::RecordReusedPages(PageRange range) {
+  reused_page_count_ += range.page_count;
+  VisitBlocks(range, [&](PageRange block) { reused_blocks_.Insert({block.first_page, 1}); });
 }
 
 std::weak_ptr<SharedPages> CacheFiller::ShareBlock(

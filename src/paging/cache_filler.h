@@ -34,9 +34,7 @@ class CacheFiller {
   bool DeferPages(PageIndex first_page, std::span<const PageDigest> digests);
   void CopyPages(ConstPageSpan pages, std::span<const PageDigest> digests);
 
-  // Call it after the cache has been read for `digests`, and before its hits are delivered. Without
-  // spare memory, the cache then frees its copies for the clone to use, and shares the clone's.
-  void HandleOffer(PageIndex first_page, std::span<const PageDigest> digests, uint64_t hit_count);
+  void RecordReusedPages(PageRange range);
 
   // If the complete `block` has deferred pages, caches what `splice` returns for its data pages.
   // NotFound from `splice` skips this block. After another error all later pages are copied.
@@ -47,7 +45,6 @@ class CacheFiller {
   void CopySharedPages() { cache_.CopySharedPages(); }
 
  private:
-  bool CanDeferBlocks(PageRange range) const;
   PageCache::Retention SelectRetention() const;
 
   const ImageIndex& image_;

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <bitset>
 #include <cstring>
 #include <utility>
 
@@ -15,8 +14,6 @@ namespace {
 // A generation's first pages include those for which ff_fork waits. They go to small pages, because
 // clearing a huge one can block a worker for milliseconds.
 constexpr uint64_t kMaxSmallPageCount = 4096;
-// Nobody asks for the few pages of a chunk that differ between two parents.
-constexpr uint64_t kMaxUnreleasedPageCount = 16;
 
 }  // namespace
 
@@ -26,12 +23,6 @@ struct PageCache::Chunk {
     return memory.get() + slot % kPagesPerHugePage * kPageSize;
   }
 
-  // Pages at either end may belong to a block that has yet to be offered.
-  bool IsReleased() const {
-    return released_pages[0] && released_pages[page_count - 1] &&
-           released_pages.count() + kMaxUnreleasedPageCount >= page_count;
-  }
-
   // Exactly one of these is set. The first replaces the second, under the cache's mutex.
   HugePage memory;
   std::shared_ptr<SharedPages> shared_pages;
@@ -39,8 +30,6 @@ struct PageCache::Chunk {
   CacheIndex::Slot first_slot = 0;
   uint32_t page_count = 0;
   std::optional<std::list<Chunk*>::iterator> lru_position;  // Set if the chunk is evictable.
-  uint64_t releasing_handle_id = 0;
-  std::bitset<kPagesPerHugePage> released_pages;
 };
 
 struct PageCache::Partition {
@@ -57,7 +46,7 @@ struct PageCache::Partition {
 };
 
 PageCache::Handle::Handle(PageCache& cache, std::shared_ptr<Partition> partition)
-    : cache_(cache), partition_(std::move(partition)), id_(++cache.handle_count_) {}
+    : cache_(cache), partition_(std::move(partition)) {}
 
 PageCache::Handle::~Handle() {
   if (partition_->is_private) ClearPartition();
@@ -172,24 +161,6 @@ void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std:
       continue;
     }
     std::ranges::fill(is_found.subspan(run.first_index, run.page_count), true);
-  }
-}
-
-void PageCache::Handle::ReleasePages(std::span<const PageDigest> digests) {
-  std::vector<std::shared_ptr<Chunk>> chunks;  // Freed after the lock is released.
-  const std::lock_guard lock(cache_.mutex_);
-  for (const PageDigest& digest : digests) {
-    const std::optional<CacheIndex::Slot> slot = partition_->index.Find(digest);
-    if (!slot.has_value()) continue;
-    const std::shared_ptr<Chunk>& chunk = partition_->GetChunk(*slot);
-    if (std::exchange(chunk->releasing_handle_id, id_) != id_) chunk->released_pages.reset();
-    chunk->released_pages.set(*slot - chunk->first_slot);
-    if (std::ranges::find(chunks, chunk) == chunks.end()) {
-      chunks.push_back(chunk);
-    }
-  }
-  for (const std::shared_ptr<Chunk>& chunk : chunks) {
-    if (chunk->lru_position.has_value() && chunk->IsReleased()) cache_.RemoveChunk(*chunk);
   }
 }
 
@@ -315,14 +286,14 @@ void PageCache::MakeEvictable(Chunk& chunk) {
 }
 
 void PageCache::EnforceLimit() {
-  while (evictable_chunks_.size() * kHugePageSize > limit_bytes_) {
-    counters_.evicted_pages += evictable_chunks_.front()->page_count;
-    RemoveChunk(*evictable_chunks_.front());
-  }
+  while (evictable_chunks_.size() * kHugePageSize > limit_bytes_) EvictOldest();
 }
 
-void PageCache::RemoveChunk(Chunk& chunk) {
-  evictable_chunks_.erase(*std::exchange(chunk.lru_position, std::nullopt));
+void PageCache::EvictOldest() {
+  Chunk& chunk = *evictable_chunks_.front();
+  chunk.lru_position.reset();
+  evictable_chunks_.pop_front();
+  counters_.evicted_pages += chunk.page_count;
   Partition& partition = *chunk.partition;
   for (uint32_t offset = 0; offset < chunk.page_count; ++offset) {
     partition.index.Erase(chunk.first_slot + offset);

@@ -60,9 +60,6 @@ class PageCache {
     void Read(std::span<const PageDigest> digests, std::span<std::byte> pages,
               std::span<bool> is_found);
 
-    // Frees each chunk once nearly all of its digests have been passed to this handle's calls.
-    void ReleasePages(std::span<const PageDigest> digests);
-
     bool IsEmpty() const;
 
    private:
@@ -78,7 +75,6 @@ class PageCache {
     // new chunks run in parallel.
     std::vector<std::shared_ptr<Chunk>> open_chunks_;
     std::vector<std::weak_ptr<Chunk>> shared_chunks_;
-    uint64_t id_ = 0;
     uint64_t copied_page_count_ = 0;
   };
 
@@ -107,7 +103,7 @@ class PageCache {
   void MarkUsed(Chunk& chunk);
   void MakeEvictable(Chunk& chunk);
   void EnforceLimit();
-  void RemoveChunk(Chunk& chunk);  // It must be evictable.
+  void EvictOldest();
 
   PagingCounters& counters_;
   HugePageAllocator allocator_;
@@ -115,7 +111,6 @@ class PageCache {
   mutable std::mutex mutex_;
   uint64_t limit_bytes_;
   uint64_t chunk_count_ = 0;
-  uint64_t handle_count_ = 0;
   std::list<Chunk*> evictable_chunks_;  // Least recently used first.
   absl::flat_hash_map<uid_t, std::shared_ptr<Partition>> user_partitions_;
   WorkerPool copy_worker_{"ff-page-cache", /*max_thread_count=*/1};

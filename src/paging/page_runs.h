@@ -42,16 +42,10 @@ void VisitBatches(PageRange range, Visitor visit) {
   }
 }
 
-// Returns the whole 2 MiB blocks that `range` overlaps.
-inline PageRange GetEnclosingBlocks(PageRange range) {
-  const PageIndex first_page = RoundDown(range.first_page, kPagesPerHugePage);
-  return {first_page, RoundUp(range.GetEnd(), kPagesPerHugePage) - first_page};
-}
-
-// Calls `visit(block)` for each of those.
+// Calls `visit(block)` for each whole 2 MiB block that `range` overlaps.
 template <typename Visitor>
 void VisitBlocks(PageRange range, Visitor visit) {
-  for (PageIndex page = GetEnclosingBlocks(range).first_page; page < range.GetEnd();
+  for (PageIndex page = RoundDown(range.first_page, kPagesPerHugePage); page < range.GetEnd();
        page += kPagesPerHugePage) {
     visit(PageRange{page, kPagesPerHugePage});
   }

@@ -60,8 +60,8 @@ void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDige
         digests.subspan(offset, std::min<size_t>(kBatchPageCount, digests.size() - offset));
     VerifiedBatch batch(first_page + offset, batch_digests);
     context_.counters.cache_mismatches += batch.FillFromCache(*cache_handle_);
-    cache_filler_.HandleOffer(first_page + offset, batch_digests, batch.CountVerifiedPages());
     batch.VisitVerifiedRuns([&](ConstPageSpan pages, std::span<const PageDigest> run_digests) {
+      cache_filler_.RecordReusedPages(pages.GetRange());
       reused_page_count_ += AcceptPages(pages);
       std::ranges::fill(is_filled.subspan(pages.first_page - first_page, run_digests.size()), true);
     });

@@ -159,21 +159,6 @@ TEST_F(ReceivedImageTest, ReusesTheHugePagesOfARunningCloneWithoutCopyingThem) {
   EXPECT_EQ(host.GetCounters().late_cached_pages, 0);
 }
 
-TEST_F(ReceivedImageTest, WarmCloneWithoutSpareMemoryTakesOverTheCachesMemory) {
-  TestHost host({.spare_limit_bytes = kHugePageSize, .eager_cache_bytes = 0});
-  for (uint64_t fork_count = 1; fork_count <= 3; ++fork_count) {
-    TestFork fork(host, image_);
-    fork.AttachClone([&] { FF_CHECK(image_->Matches(GetTestPage(0), image_->GetAllPages())); });
-    fork.GetSession().SendPages(image_->GetAllPages());
-    fork.GetMemory().FinishCaching();
-    EXPECT_EQ(fork.GetSession().GetSentPageCount(), fork_count == 1 ? kPageCount : 0);
-    EXPECT_EQ(host.GetCounters().shared_pages, fork_count * kPageCount);
-    EXPECT_EQ(host.GetPager().GetStoredBytes(), kImageBytes);
-    fork.GetClone().Release();
-    EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
-  }
-}
-
 TEST_F(ReceivedImageTest, CopiesSharedPagesOnceARunningCloneHasUnmappedThem) {
   const auto image = std::make_shared<TestImage>(32 * kPagesPerHugePage);
   const uint64_t page_count = image->GetAllPages().page_count;

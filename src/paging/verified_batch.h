@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <algorithm>
 #include <array>
 #include <span>
 
@@ -34,7 +33,6 @@ class VerifiedBatch {
   uint64_t FillFromCache(PageCache::Handle& cache);
 
   bool IsVerified(PageIndex page) const { return is_verified_[page - pages_.first_page]; }
-  uint64_t CountVerifiedPages() const { return std::ranges::count(is_verified_, true); }
 
   void VisitVerifiedRuns(VerifiedPageConsumer consume) const;
 
