@@ -169,6 +169,14 @@ at most the median plus 0.5 s.
 pages, which is fixed. That cost is per clone, so on shared CPUs the start latency is linear in the
 clone count.
 
+## Sixteen daemons on a machine
+
+With 256 MiB images on machines of 8 GiB, 18 forks ran six machines out of memory: each of a machine's 16 daemons
+admitted clones against 90% of the whole. That was a mistake in the setup, but it showed that admission ignored all
+memory that the daemon had not allocated itself, a parent's included. It now also reads `MemAvailable`. That
+still misses memory that another daemon has promised and its clone has not yet touched, so give each daemon its
+share with `memory_limit_mib`.
+
 ## Memory growth
 
 The guess was a leak of 0.5 MiB per 500 forks. With 20 hosts, so that each daemon took part in 50 times
