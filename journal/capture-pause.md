@@ -106,6 +106,37 @@ adds another 1 ms.
 | Run the queries during the fork | Not built. A thread that returns to user mode writes its rseq area, and that page fault waits for the fork. |
 | Read the three values with a BPF task iterator | Not built. It saves one round of three, and needs BTF and a further library. |
 
+## What the 64 threads cost
+
+Timestamps in one pause of 4 GiB with 64 threads, on 16 reserved cores of a busy machine, in ms beyond the fork:
+
+| Stop the others | Agent's report, stop the caller | Queries | Files and copies | Start the fork | Resume |
+|---|---|---|---|---|---|
+| 1.8 | 0.4 | 2.6 | 0.4 | 0.1 | 1.0 |
+
+A profile puts about 1 ms in each of `PTRACE_INTERRUPT`, `PTRACE_CONT` and `PTRACE_DETACH`, at the release of the lock
+under which they wake the thread, and another in waiting for that lock.
+
+The calling thread now has a tracer of its own, so the agent's report overlaps the other threads' queries, and a stop
+writes registers only if they have changed. To find the floor, `experiments/pause_without_queries` leaves the other
+threads' queries out, which makes their clones wrong. Pause minus bare fork in ms, on a quiet 32-core machine, alternately:
+
+| 64 threads | Before | After | Without queries |
+|---|---|---|---|
+| 32 cores | 4.3, 4.7, 4.8 | 4.4, 4.2, 4.0 | 3.7, 3.6, 3.1 |
+| 2 cores | 5.9, 6.0, 6.6 | 5.6, 5.1, 5.6 | |
+
+**Miss.** Stopping and resuming 63 threads, with the work for a single thread, already exceeds 3 ms here. So no way
+to get the three values, BPF included, would meet the target on this hypervisor.
+
+| Further option | Verdict |
+|---|---|
+| Keep all cores awake with `SCHED_IDLE` loops | Stop, queries and resume took 1.6, 2.7 and 1.3 ms. Wrong guess: that the cost was waking a halted core. It is the same with a running one. |
+| 2 or 8 tracers for the other threads | No gain above the noise of the busy machine. |
+| Probe for external pagers during the queries | 0.2 ms, but a clone's inherited memory would be described while its threads run. A test forbids that. |
+| Collect the answers during the fork | Not built. The snapshot would contain the recovery frames, and removing each afterwards costs a copy-on-write fault. |
+| Query before the pause, and trace system calls until it | Not built. It gains at most the last column, and adds four wake-ups per thread to the start latency. |
+
 ## After the pause
 
 The Landlock test of the snapshot has 38 stops. With the snapshot on the tracer's core it takes 0.7 ms

@@ -34,6 +34,10 @@ machine's task list lock, and so slowed every other restore too.
 | The same with 4 clones and their daemons on 4 cores | 18.7, 17.1, 16.9 | 17.5, 15.7, 18.9 |
 | `SCHED_FIFO` for tracer and clone, on 2 cores with 2 busy loops (`experiments/real_time_restore`) | 8.7, 10.4 | 10.2, 11.6 |
 
+On a quiet 32-core machine, all changes together took `capture_benchmark`'s restore from 3.0, 3.1 and 3.0 ms to 2.8, 2.2 and
+2.3 ms. With 64 threads it went from 10.9, 10.2 and 11.0 ms to 9.0, 9.2 and 8.3 ms, and on 2 cores from 11.8, 11.0 and 12.6 ms
+to 7.8, 6.3 and 7.7 ms. Part of that is the benchmark's pager, which now installs the resume pages first, as a pool does.
+
 Wrong guess: that a busy host delays each of the twenty exchanges by a time slice, which real-time priority would
 remove. It gained nothing, so it was rejected.
 
