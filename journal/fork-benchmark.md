@@ -13,7 +13,7 @@ code to run on 64 hosts, and one command has to work on a local pool and on real
 | Reaching the hosts for the probe and the TCP baselines | A fork of a 7 MB guest, which generates its data afterwards | ssh, which not every pool has, and which a local pool would replace with a second code path |
 | The reference process | The clone itself, after it has fetched the whole index and collapsed it into huge pages | A separate process per host, which needs the 2 GB index file on every host |
 | When the reference runs | In all clones at once | One at a time. On a local pool that would count the contention for cores as fork overhead |
-| Timestamps | `CLOCK_REALTIME`, corrected by message round trips | The monotonic clock, which a clone continues from the fork instant. A "finished" message, whose delay under load would be counted |
+| Timestamps | `CLOCK_REALTIME`, corrected by UDP round trips | The monotonic clock, which a clone continues from the fork instant. A "finished" message, whose delay under load would be counted |
 | Verifying the aligner | A checksum of each clone's whole serialized index, and slice 1 aligned again | Aligning all slices again, which takes 64 times as long as the job |
 
 The reference is the fastest of three, so noise makes the overhead larger and never smaller.
@@ -22,7 +22,8 @@ The reference is the fastest of three, so noise makes the overhead larger and ne
 
 - **The clock offset was measured by all clones at once.** They queued at the parent, and the bound
   on the error was 270 ms. With turns of 20 ms it is 17 ms on an idle pool. It still reached 166 ms
-  while a slow host was catching up, so the benchmark prints it.
+  while a slow host was catching up, so the benchmark prints it. UDP probes replaced the messages and
+  the turns, and leave 2 ms.
 - **The sibling-prefetch case reported 468 of 1,000 pages missing.** The protocol was right. Clone 1
   ran on the standby's host, which had fetched those pages without a fault, so nothing had been sent
   to the siblings. That case and the fault probe now run without a standby. The fault probe also

@@ -83,6 +83,31 @@ a change of the measurement only.
 | The same without a standby | 21 | 197 | 430 | 10, 150, 173 |
 
 I suspected the standby's copy, and the last row refutes that. Every step was slower in the last two runs, also
-placement and reservation, and the coordinator lost 9% of its busy time to the hypervisor. The two builds were
-not run alternately, so it is open whether the machines or the merged changes are the cause. That comparison is
-the next step.
+placement and reservation, and the coordinator lost 9% of its busy time to the hypervisor. The next section settles it.
+
+## Noise, not a regression
+
+The benchmark already forked one parent repeatedly. Its 5 s per fork went into measuring clock offsets in
+turns, through messages that wait for etcd in one direction only. With UDP round trips a fork takes 2.3 s and
+the clock error is 2 ms instead of up to 150. On one set of machines, 11 forks each, in this order:
+
+| Build | Medians, ms | Worst, ms |
+|---|---|---|
+| The start path of release 0.2.0, which had given 191 | 135, 140 | 304, 292 |
+| Before the suspected changes to chunk order and offers, which had given 128 | 135, 181 | 276, 321 |
+
+## What the slowest host waits for
+
+| Cause | How it showed | Change | Gain by itself |
+|---|---|---|---|
+| Caching the 20 changed startup pages cleared a new huge page in each worker, and the hypervisor had to back it first. These were the stalls of 30 to 50 ms that I had blamed on the tunnels | 27 to 49% of all samples between call and release on a local pool | A generation's first cached pages are small ones | On machines, the last host had 200 pages after 80 to 105 ms instead of 122; medians 123 and 187 against 167 ms |
+| The report waited for the whole group to assemble, and then for the server's 64 copies of the resume block | Trace | The resume pages travel in `RestoreClone`. The host answers once the server has announced its membership, which proves the page port | None at first, because of the next row |
+| The restorer populates the arguments and the environment, which were not among the resume pages | The restore took 5 ms for one parent and 21 to 45 ms for three others, depending on the stack's alignment | They are resume pages now, and a test drops all page datagrams until the commit | The median host is restored after 42 ms instead of 60 to 67 |
+| A warm host decoded 230 pages from 40 relayed blocks, most of which it had | 17 of 36 ms of CPU time per host | Code and constants are offered (`startup-pages.md`) | Local pool: 127 and 129 against 141 and 162 ms |
+| Handshakes and calls on the coordinator | | `start-tree.md` | First forks only |
+
+A wrong guess: from the first trace I concluded that the restorer itself was slow.
+
+What remains is the hypervisor. The median host is restored and has its pages after 68 ms, and the commit
+and the release add 20 ms. But two or three of 65 machines take 30 to 90 ms for the 5 ms restore, and one
+of them had more steal time than busy time. Replacing them would not help: a spare needs as long.

@@ -38,6 +38,19 @@ stall. Blocks of 16 pages exceed what a relay may send at once, and arrived afte
 The server now sends the resume block itself: a relay needs as long for its 63 copies, and is busy with
 its own restore.
 
+Later the resume pages moved into `RestoreClone`, compressed; `start-latency.md` has the reason.
+
+## Offers
+
+| Startup pages for warm hosts | 64 clones on machines: last release, last return, ms | 64 local clones, ms |
+|---|---|---|
+| All as data | 127, 128 | 141, 162 |
+| All offered | 113, 123 | not run |
+| **Code and constants offered, the rest as data** | not run alternately | 127, 129 |
+
+With all pages offered, the stack and the data always miss, and the extra round trip delayed the return
+from `ff_fork` by 12 to 52 ms after the release in half of the forks.
+
 ## The callers of ff_fork
 
 Under `map` the code after `ff_fork` is the shim's, and under Python that of `ctypes`. The prediction
