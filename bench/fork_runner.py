@@ -123,7 +123,8 @@ def run_forks(pool: BenchmarkPool, options: argparse.Namespace, seed: int) -> li
             stack.enter_context(parent.process)
             stack.callback(parent.process.kill)
             parents.append(parent)
-        return [fork for _ in range(options.forks) for fork in run_round(pool, parents, options)]
+        forks = [fork for _ in range(options.forks) for fork in run_round(pool, parents, options)]
+    return forks
 
 
 def report_progress(options: argparse.Namespace, message: str) -> None:

@@ -21,3 +21,16 @@ for input through one loop, and a read for each would cap it at 1 MiB per etcd r
 
 A host cannot tell a lost quorum from a partition, so exact fencing and receipt without etcd exclude
 each other. Senders continue until the mailbox is full.
+
+## The cost of the read
+
+`map` took 79 s before this change and 92 s after it, in single runs. To isolate the read, one daemon skipped it
+in every second job: 64 clones on two-core machines, 1.5 GB streamed to `wc -l`, so about 1,500 messages.
+
+| The read | Job, s | CPU time of the parent's daemon, s |
+|---|---|---|
+| Made | 10.5, 10.6, 11.7 | 7.1, 7.4, 8.5 |
+| Skipped | 10.0, 11.4, 11.1 | 6.7, 7.9, 7.9 |
+
+The difference is below the noise, so the read does not explain the 92 s. Eight streams overlap, and the
+parent's link and cores limit them.

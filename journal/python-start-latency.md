@@ -72,3 +72,15 @@ On cold hosts the gain is uncertain: 3,100 pages are sent for the 291 that are n
 Not built: the exact set, from a rehearsal in a `fork(2)` child with protected pages or from a local clone that
 runs ahead until its first system call. Either would run code that no member list has admitted, and the
 first would double the pause of a large parent.
+
+## Which part of the prefetch pays
+
+Medians of five forks of a 10 MiB parent on warm local hosts, in turn, in ms:
+
+| Clones | C | No prefetch | Code | Code and data | Objects | All (chosen) |
+|---|---|---|---|---|---|---|
+| 16 | 40 | 127 | 115 | 115 | 107 | 105 |
+| 1 | 29 | 81 | 81 | 67 | 82 | 75 |
+
+No subset comes near twice C's time at 16 clones. The 291 pages cost 87 ms as faults, and the 3,100 that
+contain most of them cost 65 ms to send and install. Only the exact set would do better.

@@ -111,3 +111,5 @@ A wrong guess: from the first trace I concluded that the restorer itself was slo
 What remains is the hypervisor. The median host is restored and has its pages after 68 ms, and the commit
 and the release add 20 ms. But two or three of 65 machines take 30 to 90 ms for the 5 ms restore, and one
 of them had more steal time than busy time. Replacing them would not help: a spare needs as long.
+
+With all of these and the other changes of release 0.3.0, 100 forks took 81 ms in the median and 206 ms at p99.

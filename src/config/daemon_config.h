@@ -59,7 +59,7 @@ struct DaemonConfig {
   Duration restart_timeout = 60s;       // A clone fails after waiting this long for a new host.
   bool is_standby_enabled = true;       // For the forks that this host coordinates.
   bool trusts_file_timestamps = false;  // See CaptureRequest.
-  uint32_t min_tree_clone_count = 24;    // Forks of this size start through a CallTree.
+  uint32_t min_tree_clone_count = 24;   // Forks of this size start through a CallTree.
   Duration retention = 24h;             // Lifetime of a finished fork without uncollected results.
   uint32_t max_retained_fork_count = 1000;  // Beyond this, the oldest such forks expire early.
 
