@@ -203,3 +203,10 @@ They had used 46 to 75% of the link. A profile on 16 cores showed 14% idle time 
 blocks of 9 to 18 KB, each with a send and 64 wake-ups. On an idle 32-core machine, alternately and one run each, the release before
 and all changes of this page together used 72% and 90% of the link on multicast, and 75% and 87% on the relay. The second build also has
 a cheaper data path, so the block size was not measured by itself.
+
+## What a fault still waits for
+
+It passes the blocked host's uplink, which on the relay is as full as the server's, then the server's uplink and its own downlink. Each
+holds a block or two, and at 400 Mbit/s a block takes 1.3 ms. **Tried:** blocks of 0.7 ms instead of 1.5. In the simulator the p99 with
+64 clones on the relay fell only from 7.6 to 7.1 ms, and a scan of 48 MiB from 1.17 to 1.10 W. Real daemons on 16 shared cores gained
+nothing (16 against 17 ms, 1.39 against 1.35 W, one run each), and each used up to a third more CPU time. Not kept.
