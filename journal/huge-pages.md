@@ -62,6 +62,39 @@ lengthen the queue. `UFFDIO_MOVE` would remove both copies and about 1 s. I agai
 helper shares the guest's address space, so the guest would see a staging mapping, lose the calls that need
 a single-threaded process, and keep its old memory after `execve`.
 
+## UFFDIO_MOVE, a third time
+
+A clone now has a helper in its address space ([shared-blocks.md](shared-blocks.md)), so I tried the move
+again. `experiments/page_landing 128` in several processes at once on 16 cores; medians, in s per GB:
+
+| Processes | 1 | 4 | 8 | 16 |
+|---|---|---|---|---|
+| `UFFDIO_COPY` | 0.53 | 0.47 | 0.52 | 0.49 |
+| The same, then `MADV_COLLAPSE` | 0.86 | 1.01 | 1.10 | 3.76 |
+| `UFFDIO_MOVE` | 0.19 | 0.18 | 0.19 | 0.21 |
+| `UFFDIO_MOVE` into a block that has one page | 0.42 | 0.43 | 0.45 | 0.47 |
+
+The last row ends on small pages (401 to 430 ns a read, against 273 to 288): once a block has a page table, the
+kernel splits the huge page that is moved there. So the move helps only blocks without an earlier fault.
+
+- With F own faults and N blocks, about 1 / (1 + F / N) of the blocks have none. I estimate an eighth for the
+  main job, and only if siblings' pages were withheld. In a warm fork about five pages of each block come later.
+- The page table could be emptied with a move, but only `MADV_DONTNEED` or `mremap` frees it. Unlike userfaultfd's
+  requests, those do not fail while the guest is replacing that mapping, and could then destroy its data.
+
+The second row explains the local pool. `MADV_COLLAPSE` takes the LRU lock once for each small page, and all
+of a machine's hosts share that lock: `folio_isolate_lru` alone took 0.5 s/GB with 8 clones, and 0.04 with one.
+
+| Fault under prefetch; 16 clones on 16 cores, two runs | p99, ms | Receiver, CPU s/GB |
+|---|---|---|
+| Defaults | 10.3, 12.6 | 4.7, 5.0 |
+| `paging.huge_pages=false` | 6.3, 11.9 | 3.5, 3.2 |
+| The same without the cache | 6.3, 6.5 | 2.9, 2.8 |
+| Collapsing from the fifth block on, to avoid the first burst | 16.4, 16.9 | 6.6, 6.2 |
+| The same with up to 12 ms of random delay, so that hosts do not collapse in step | 17.8, 24.3 | 6.8, 6.3 |
+
+Postponing the collapse on a local pool would only move its cost out of the measured time.
+
 ## Result
 
 With minimap2's 3 GB index and 64 clones on 2-core VMs, 99% of the index was on huge pages, and the

@@ -27,7 +27,8 @@ A keyed GHASH would be faster, but a lookup across forks needs a pool-wide key, 
 3. **By one thread, from the clone's memory, into large mappings.** It runs while a core is idle or
    delivery has paused. A fault under prefetch now has a p99 of 5.0 to 5.7 ms on a local pool, against 5.0 ms
    without the cache. It reads and hashes each page again, 0.7 s/GB, on cores that would be idle.
-4. **By up to two threads that pace themselves.** Chosen, as a refinement of 3. At nice value 5 the one thread
+4. **By up to two threads that pace themselves.** Release 0.2.0 did this; [shared-blocks.md](shared-blocks.md)
+   has replaced it. At nice value 5 the one thread
    still took a whole core from the aligner, whose second slice ran at 71% of its rate: with autogroup
    scheduling a nice value acts only within the daemon's session. It also fell behind, and one host in 64
    lacked 15% of the image at the next fork. A fixed tenth of the time without an idle core restored the

@@ -18,7 +18,7 @@ namespace flockfork {
 
 // Adds the pages that one generation fetches to the cache. A copy would double the new memory that
 // a cold fork touches, so dense 2 MiB blocks are shared with the clone or the standby's copy until
-// that ends. Other pages are copied as they arrive. See journal/page-reuse.md. Thread-safe.
+// that ends. Other pages are copied as they arrive. See journal/shared-blocks.md. Thread-safe.
 class CacheFiller {
  public:
   using DigestFinder = std::function<std::vector<PageDigest>(PageRange)>;
