@@ -59,3 +59,14 @@ instead of 271 s. Release 0.1.0 took 52 and 250 s. These are single runs on diff
 alternating comparison is in `docs/performance.md`. An attempt to compare the start latency of two builds
 alternately gave no figure: a fork of the 4 GB benchmark takes about 5 s with its verification, and the
 runs were cut short.
+
+## Release 0.3.0
+
+The index arrives in 24 s, and the job ends after 137 s (one run). Alternately with the baseline, a scan of 512 MiB took
+5.0, 5.4 and 6.2 s against 56.1, 13.5 and 23.7 s.
+
+Two of three cold forks of minimap2's index were slower than the first (19.5 and 20.9 s against 15.5 s). Both began a few seconds
+after the previous pool had been killed on the same machines, and beside a fault test on other machines; neither was
+ruled out as the cause of the stalls. The next fork in each pool had one cold host and took 21.5 s, although 63 clones
+needed at most 4.4 s. The rendezvous hash names the same hosts each time, but a slow start replaces one by a spare. Asking
+hosts how much of a program they hold would prevent that, and is not built.
