@@ -93,3 +93,9 @@ The resume pages alone, with 20 of 150 local hosts cut off and links of 300 Mbit
 to the restored clone, a median of 0.56, 0.77 and 0.35 s became 0.19, 0.56 and 0.34 s, and the worst of 0.62, 0.85
 and 1.11 s became 0.24, 0.60 and 0.51 s. Asking spares from the start was not built: the first host to answer would
 replace the warmest.
+
+With both changes, the same partition on 64 machines restarted 113 clones after 2.8 to 6.1 s, with a median of 5.0 s.
+The last leases expired after 4.3 s: the TTL, etcd's expiry interval of 0.5 s, and the time that the partition took
+to apply, which was not measured apart. What remains after that is one round of 0.4 to 1.8 s. In it, 16 coordinators
+ask the same few idle hosts, because restarts are not in the counts that placement reads; some hosts reached
+`max_clone_count` that way.

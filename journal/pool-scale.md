@@ -185,3 +185,6 @@ with the forks per daemon. What grows in a large pool is the share of daemons th
 fork and keep allocator pages that small live objects pin: `malloc_stats` showed 5.6 MB in use within
 18 MB resident. Trimming the tops of the secondary arenas from short-lived threads, which `malloc_trim`
 skips, left those 18 MB as they were, and was dropped (`experiments/arena_trimming`).
+
+With 1,000 hosts and 2,000 small forks, the median was 29, 35, 36 and 36 MiB after each 500, but the worst daemon had
+41, 43, 46 and 50 MiB. Whether that is one daemon, such as the janitor, or the maximum of more samples was not recorded.
