@@ -82,3 +82,28 @@ every unary gRPC call still has a deadline. Capabilities and securebits remain c
 
 Not read: the transport's state machines, the coordinator's takeover, XSAVE and vDSO handling, libfuse,
 `src/map` and the guest library. Nothing ran on the minimum kernel.
+
+## Third reading: shared pages, file marks and the output check
+
+A model that had not written the code read what was added after commit baad8ec. Nothing was run. The
+kernel files were stored copies of recent but unidentified versions, and the manual pages are 6.03.
+
+| Area | Source | What agrees |
+|---|---|---|
+| Pages in a socket | `unix_stream_sendmsg`, `unix_stream_read_generic` | Spliced pages count against the send buffer; a peek starts at `SO_PEEK_OFF`, spans buffers and consumes nothing, also after the sender's close |
+| Cache reads | Both callers of `PageCache::Handle::Read` | `VerifiedBatch` and `BlockPipeline` compute the digest of a private copy, and install or send that copy |
+| The file mark | `dup_userfaultfd`, `mremap_userfaultfd_prep`, `is_mergeable_vma` | The mode survives `fork` and `mremap` because both events are enabled; mappings whose flags differ do not merge |
+| Its probe | `mwriteprotect_range` | An outstanding event gives `EAGAIN` before a missing mark gives `ENOENT` |
+| The stop after `mremap` | `userfaultfd_event_wait_completion`, `lib/syscall.c`, ptrace(2) | The wait for an event is killable only, so an interrupt does not end it. The `wchan` test is necessary: a thread that left the call could lose a signal at the detach |
+| Tombstones | `checkTxnRequest` of etcd 3.4.23 | Deletions go in transactions of 128; the tombstone lies outside the deleted prefix |
+| Forwarded calls | `gpr_time_to_millis`, `server_context.h`, `sync_stream.h` of gRPC 1.51.1 | An infinite deadline saturates; `IsCancelled` is safe in a synchronous handler; `WriteLast` is sent when the handler returns |
+
+| Mismatch | Source | Effect |
+|---|---|---|
+| `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` protects a call only once the daemon has received it | The patches that added and corrected `should_sleep_killable`; seccomp_unotify(2) | Under the output check, a handler without `SA_RESTART` can make `open`, `mkdir`, `rename` or `link` fail with `EINTR`. The call has had no effect |
+| A thread can have only one filter with a listener | seccomp(2) | `ff_forbid_file_output` fails with `EBUSY` if the daemon runs under such a filter, and so does a program in a clone that installs its own |
+
+Neither gives wrong data. Checked from memory only: that `vmsplice` takes references without
+pinning or writing, splicing into a socket before Linux 6.5, the mark after a split and after a second
+registration on Linux 6.1, the order of a ptrace trap and a pending signal, `TSYNC_ESRCH` with a
+listener, and the errors of `SECCOMP_IOCTL_NOTIF_ADDFD`, `ID_VALID` and `CONTINUE`.
