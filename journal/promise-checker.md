@@ -70,6 +70,12 @@ counted result.
   never reported the exit.
 - The workload's results were random bytes, so no stored result was compressed, and its images ended at
   the 32 MiB that the cache copies on arrival. Neither path was covered until the workload changed.
+- A parent died of SIGHUP while its host was paused, once in 2,126 forks, and `check_parents_survive` reported
+  it. The checker ran in the background, and its shell had exited in that second. Three `sleep` processes
+  started in the same way gave the same result: only the stopped one got SIGHUP. The rule is unchanged, so
+  keep the checker's shell alive.
+- Restarts after a partition seemed to take 4.8 to 7.5 s, counted from the command that made it. Counted from
+  each host's last answered UDP probe they take 2.6 to 3.4 s; the command itself takes up to 5 s.
 - "Restart after a fault" counts from the attempt's last event. It showed 24 s for a clone that had
   been waiting for a lost page source long before its host was cut off, and 0.1 s for one that kept
   running behind a partition. Published restart times count from the fault.
