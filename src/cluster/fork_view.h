@@ -9,7 +9,7 @@
 #include <mutex>
 #include <string>
 
-#include "cluster/wait_limit.h"
+#include "cluster/member/wait_limit.h"
 #include "store/fork_state.h"
 
 namespace flockfork {

@@ -1,4 +1,4 @@
-flockfork_add_library(guest_connection SOURCES guest_connection.cc LIBRARIES ff_cluster_rules)
+flockfork_add_library(guest_connection SOURCES guest_connection.cc LIBRARIES ff_guest_error)
 flockfork_add_test(guest_connection SOURCES guest_connection_test.cc LIBRARIES ff_guest_connection)
 flockfork_add_fuzzer(guest_connection
   SOURCES guest_connection_fuzzer.cc LIBRARIES ff_guest_connection)

@@ -11,7 +11,7 @@
 #include "base/service_notification.h"
 #include "base/unix_server.h"
 #include "checkpoint/platform.h"
-#include "cluster/control_service.h"
+#include "cluster/host/control_service.h"
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
 

@@ -9,7 +9,7 @@
 
 #include "base/guest_protocol.h"
 #include "base/unique_fd.h"
-#include "cluster/fork_request.h"
+#include "cluster/launch/fork_request.h"
 
 namespace flockfork {
 

@@ -4,10 +4,10 @@
 
 #include "base/pidfd.h"
 #include "base/status.h"
-#include "cluster/file_output_guard.h"
-#include "cluster/fork_grant.h"
-#include "cluster/fork_launch.h"
+#include "cluster/file_guard/file_output_guard.h"
 #include "cluster/guest_error.h"
+#include "cluster/host/fork_grant.h"
+#include "cluster/launch/fork_launch.h"
 
 namespace flockfork {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/peer_identity.h"
-#include "cluster/fork_table.h"
+#include "cluster/host/fork_table.h"
 #include "daemon/guest_connection.h"
 
 namespace flockfork {

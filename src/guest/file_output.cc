@@ -32,7 +32,7 @@ constexpr sock_filter SkipUnless(uint16_t comparison, uint32_t operand, uint8_t 
   return BPF_JUMP(static_cast<uint16_t>(BPF_JMP | comparison | BPF_K), operand, 0, skipped_count);
 }
 
-// The calls that reach the daemon are those that cluster/file_output_guard.cc decodes.
+// The calls that reach the daemon are those that cluster/file_guard/file_output_guard.cc decodes.
 // clang-format off
 constexpr sock_filter kFilter[] = {
     LoadWord(offsetof(seccomp_data, arch)),

@@ -1,0 +1,41 @@
+#include "cluster/control/state_change.h"
+
+namespace flockfork {
+
+proto::ForkStateChange EncodeStateChange(const ForkState& state,
+                                         const std::string& serialized_record,
+                                         int64_t known_revision) {
+  proto::ForkStateChange change;
+  change.set_revision(state.revision);
+  change.set_record_revision(state.record_revision);
+  if (state.record_revision > known_revision) change.set_serialized_record(serialized_record);
+  for (uint32_t member_id = 0; member_id < state.members.size(); ++member_id) {
+    if (state.member_revisions[member_id] <= known_revision) continue;
+    proto::ForkStateChange::Member& member = *change.add_members();
+    member.set_member_id(member_id);
+    member.set_revision(state.member_revisions[member_id]);
+    *member.mutable_record() = state.members[member_id];
+  }
+  return change;
+}
+
+absl::StatusOr<ForkState> DecodeStateChange(const proto::ForkStateChange& change,
+                                            const ForkState& known) {
+  const bool has_record = !change.serialized_record().empty();
+  proto::ForkRecord record;
+  if (has_record && !record.ParseFromString(change.serialized_record())) {
+    return absl::InvalidArgumentError("serialized_record is not a ForkRecord");
+  }
+  ForkState state = MakeInitialState(has_record ? record : known.record, change.record_revision());
+  state.revision = change.revision();
+  for (const proto::ForkStateChange::Member& member : change.members()) {
+    if (member.member_id() >= state.members.size()) {
+      return absl::InvalidArgumentError("member_id exceeds the record's clone count");
+    }
+    state.members[member.member_id()] = member.record();
+    state.member_revisions[member.member_id()] = member.revision();
+  }
+  return state;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,166 @@
+#include "cluster/file_guard/file_output_guard.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <linux/audit.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
+
+#include <climits>
+
+#include "base/pidfd.h"
+#include "base/procfs.h"
+#include "cluster/file_guard/guest_path.h"
+#include "cluster/guest_error.h"
+
+namespace flockfork {
+namespace {
+
+using Kind = FileOperation::Kind;
+
+// Returns fewer bytes than `size_bytes` if the range ends in unmapped memory. Unlike a read of
+// /proc/PID/mem, this waits for pages that the clone has not fetched.
+absl::StatusOr<std::string> ReadMemory(pid_t tid, uint64_t address, size_t size_bytes) {
+  std::string bytes(size_bytes, '\0');
+  const iovec local{bytes.data(), size_bytes};
+  const iovec remote{reinterpret_cast<void*>(address), size_bytes};
+  const ssize_t read_bytes = process_vm_readv(tid, &local, 1, &remote, 1, /*flags=*/0);
+  if (read_bytes < 0 && errno != EFAULT) return MakeErrnoError("process_vm_readv failed");
+  bytes.resize(std::max<ssize_t>(read_bytes, 0));
+  return bytes;
+}
+
+// Returns InvalidArgument for arguments that the kernel would reject too.
+absl::StatusOr<std::filesystem::path> ReadPath(pid_t tid, int directory_fd, uint64_t address) {
+  FF_ASSIGN_OR_RETURN(const std::string bytes, ReadMemory(tid, address, PATH_MAX));
+  const size_t length = bytes.find('\0');
+  if (length == 0 || length == std::string::npos) return absl::InvalidArgumentError("no path");
+  const std::filesystem::path path = bytes.substr(0, length);
+  if (path.is_absolute()) return path;
+  const absl::StatusOr<std::string> directory =
+      ReadProcLink(tid, directory_fd == AT_FDCWD ? "cwd" : absl::StrCat("fd/", directory_fd));
+  if (absl::IsNotFound(directory.status())) return absl::InvalidArgumentError("no directory");
+  FF_RETURN_IF_ERROR(directory.status());
+  return *directory / path;
+}
+
+absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& call) {
+  const auto& arguments = call.args;
+  const auto decode = [tid](Kind kind, uint64_t directory_fd, uint64_t path_address,
+                            uint64_t flags = 0) -> absl::StatusOr<FileOperation> {
+    FF_ASSIGN_OR_RETURN(auto path, ReadPath(tid, static_cast<int>(directory_fd), path_address));
+    FF_ASSIGN_OR_RETURN(path,
+                        ResolveGuestPath(tid, path, /*follows_last_link=*/kind == Kind::kOpen));
+    return FileOperation{kind, std::move(path), static_cast<uint32_t>(flags)};
+  };
+  switch (call.arch == AUDIT_ARCH_X86_64 ? call.nr : -1) {
+    case SYS_open:
+      return decode(Kind::kOpen, AT_FDCWD, arguments[0], arguments[1]);
+    case SYS_openat:
+      return decode(Kind::kOpen, arguments[0], arguments[1], arguments[2]);
+    case SYS_openat2: {
+      uint64_t flags = 0;  // The first field of struct open_how.
+      FF_ASSIGN_OR_RETURN(const std::string bytes, ReadMemory(tid, arguments[2], sizeof flags));
+      bytes.copy(reinterpret_cast<char*>(&flags), sizeof flags);
+      return decode(Kind::kOpen, arguments[0], arguments[1], flags);
+    }
+    case SYS_creat:
+      return decode(Kind::kOpen, AT_FDCWD, arguments[0], O_WRONLY);
+    case SYS_mkdir:
+      return decode(Kind::kCreateDirectory, AT_FDCWD, arguments[0], arguments[1]);
+    case SYS_mkdirat:
+      return decode(Kind::kCreateDirectory, arguments[0], arguments[1], arguments[2]);
+    case SYS_rename:
+    case SYS_link:
+      return decode(Kind::kRenameOrLink, AT_FDCWD, arguments[1]);
+    case SYS_renameat:
+    case SYS_renameat2:
+    case SYS_linkat:
+      return decode(Kind::kRenameOrLink, arguments[2], arguments[3]);
+    default:
+      return absl::UnimplementedError("it is not an x86-64 program");
+  }
+}
+
+// Names and paths are escaped, because a member record holds only UTF-8.
+std::string ReadProcessName(pid_t tid) {
+  return absl::CHexEscape(
+      absl::StripTrailingAsciiWhitespace(ReadProcFile(tid, "comm").value_or("the program")));
+}
+
+}  // namespace
+
+absl::StatusOr<FileOutputGuard> FileOutputGuard::Create(pid_t pid, int remote_listener_fd,
+                                                        FileOutputPolicy policy) {
+  FF_ASSIGN_OR_RETURN(const UniqueFd pidfd, OpenPidfd(pid));
+  FF_ASSIGN_OR_RETURN(UniqueFd listener, DuplicateRemoteFd(pidfd.Get(), remote_listener_fd));
+  FF_ASSIGN_OR_RETURN(UniqueFd log, DuplicateRemoteFd(pidfd.Get(), STDERR_FILENO));
+  // The daemon must not issue ioctls on any other file that a guest chooses.
+  FF_ASSIGN_OR_RETURN(const std::string target,
+                      ReadProcLink(getpid(), absl::StrCat("fd/", listener.Get())));
+  if (target != "anon_inode:seccomp notify") {
+    return MakeGuestError(EBADF, absl::StrFormat("fd=%d is not a listener", remote_listener_fd));
+  }
+  return FileOutputGuard(std::move(listener), std::move(log), std::move(policy));
+}
+
+absl::Status FileOutputGuard::ServeNotifications() {
+  while (true) {
+    pollfd entry{.fd = listener_.Get(), .events = POLLIN};
+    if (TEMP_FAILURE_RETRY(poll(&entry, 1, /*timeout=*/-1)) < 0) {
+      return MakeErrnoError("poll on a seccomp listener failed");
+    }
+    if ((entry.revents & POLLHUP) != 0) return absl::OkStatus();
+    seccomp_notif notification{};
+    if (ioctl(listener_.Get(), SECCOMP_IOCTL_NOTIF_RECV, &notification) == 0) {
+      FF_RETURN_IF_ERROR(ServeNotification(notification));
+    } else if (errno != ENOENT && errno != EINTR) {  // ENOENT: a signal has ended the call.
+      return MakeErrnoError("SECCOMP_IOCTL_NOTIF_RECV failed");
+    }
+  }
+}
+
+absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notification) {
+  const auto tid = static_cast<pid_t>(notification.pid);
+  const absl::StatusOr<FileOperation> operation = DecodeOperation(tid, notification.data);
+  // If the thread was killed, what has been read may belong to another process with its ID.
+  if (ioctl(listener_.Get(), SECCOMP_IOCTL_NOTIF_ID_VALID, &notification.id) != 0) {
+    return absl::OkStatus();
+  }
+  if (!operation.ok() && !absl::IsInvalidArgument(operation.status())) {
+    return AddContext(operation.status(), "cannot check the files of " + ReadProcessName(tid));
+  }
+  switch (operation.ok() ? policy_.CheckOperation(*operation) : FileDecision::kAllow) {
+    case FileDecision::kAllow:
+      SendResponse(notification.id, /*error_number=*/0);
+      return absl::OkStatus();
+    case FileDecision::kRedirectToLog:
+      SendLogDescriptor(notification.id, operation->flags);
+      return absl::OkStatus();
+    case FileDecision::kForbid:
+      break;
+  }
+  return absl::FailedPreconditionError(
+      absl::StrCat(ReadProcessName(tid), " writes to ", absl::CHexEscape(operation->path.string()),
+                   ", where the clones' output would be lost; ", policy_.GetAdvice()));
+}
+
+// With `error_number` 0, the kernel executes the call. The response fails only if the thread died.
+void FileOutputGuard::SendResponse(uint64_t notification_id, int error_number) const {
+  seccomp_notif_resp response{.id = notification_id, .error = -error_number};
+  if (error_number == 0) response.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
+  TEMP_FAILURE_RETRY(ioctl(listener_.Get(), SECCOMP_IOCTL_NOTIF_SEND, &response));
+}
+
+void FileOutputGuard::SendLogDescriptor(uint64_t notification_id, uint64_t open_flags) const {
+  seccomp_notif_addfd request{.id = notification_id,
+                              .flags = SECCOMP_ADDFD_FLAG_SEND,
+                              .srcfd = static_cast<uint32_t>(log_.Get()),
+                              .newfd_flags = static_cast<uint32_t>(open_flags & O_CLOEXEC)};
+  if (ioctl(listener_.Get(), SECCOMP_IOCTL_NOTIF_ADDFD, &request) < 0) {
+    SendResponse(notification_id, errno);
+  }
+}
+
+}  // namespace flockfork

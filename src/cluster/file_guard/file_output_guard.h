@@ -1,0 +1,38 @@
+// The daemon's end of ff_forbid_file_output: it answers the notifications of the clone's seccomp
+// filter, which every process that the clone starts inherits.
+#pragma once
+
+#include <linux/seccomp.h>
+
+#include "base/status.h"
+#include "base/unique_fd.h"
+#include "cluster/file_guard/file_output_policy.h"
+
+namespace flockfork {
+
+// Protects against lost output, not against a hostile clone, which could change a path after the
+// check. Not thread-safe.
+class FileOutputGuard {
+ public:
+  // `remote_listener_fd` is the filter's listener in the descriptor table of the clone `pid`.
+  static absl::StatusOr<FileOutputGuard> Create(pid_t pid, int remote_listener_fd,
+                                                FileOutputPolicy policy);
+
+  // Returns OK when no process uses the filter any more. Returns an error when a process is about
+  // to write a forbidden file. Its system call then waits until the guard is destroyed.
+  absl::Status ServeNotifications();
+
+ private:
+  FileOutputGuard(UniqueFd listener, UniqueFd log, FileOutputPolicy policy)
+      : listener_(std::move(listener)), log_(std::move(log)), policy_(std::move(policy)) {}
+
+  absl::Status ServeNotification(const seccomp_notif& notification);
+  void SendResponse(uint64_t notification_id, int error_number) const;
+  void SendLogDescriptor(uint64_t notification_id, uint64_t open_flags) const;
+
+  UniqueFd listener_;
+  UniqueFd log_;  // The clone's standard error.
+  FileOutputPolicy policy_;
+};
+
+}  // namespace flockfork

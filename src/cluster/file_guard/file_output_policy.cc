@@ -1,0 +1,118 @@
+#include "cluster/file_guard/file_output_policy.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fnmatch.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+
+#include "base/guest_protocol.h"
+#include "cluster/guest_error.h"
+
+namespace flockfork {
+namespace {
+
+using guest_protocol::FileRuleKind;
+using Kind = FileOperation::Kind;
+
+// Devices, descriptors, semaphores, and the caches of Python and the JVM.
+constexpr std::array kNonOutputPatterns = {"/dev/!(shm/*)", "/proc/*", "/dev/shm/sem.*",
+                                           "*/__pycache__/*", "/tmp/hsperfdata_*"};
+
+bool MatchesPattern(const std::string& pattern, const std::string& text) {
+  return fnmatch(pattern.c_str(), text.c_str(), FNM_EXTMATCH) == 0;
+}
+
+// cp and mv also create their destination exclusively, but for writing only.
+bool CreatesTemporaryEntry(const FileOperation& operation) {
+  if (operation.kind == Kind::kCreateDirectory) return operation.flags == S_IRWXU;
+  return operation.kind == Kind::kOpen &&
+         (operation.flags & (O_ACCMODE | O_EXCL)) == (O_RDWR | O_EXCL);
+}
+
+}  // namespace
+
+absl::StatusOr<FileOutputPolicy> FileOutputPolicy::Parse(absl::string_view encoded_rules) {
+  if (encoded_rules.size() > guest_protocol::kMaxFileRuleBytes) {
+    return MakeGuestError(E2BIG, "the file rules are too long");
+  }
+  FileOutputPolicy policy;
+  for (const absl::string_view rule : absl::StrSplit(encoded_rules, '\0', absl::SkipEmpty())) {
+    std::string value(rule.substr(1));
+    switch (static_cast<FileRuleKind>(rule.front())) {
+      case FileRuleKind::kTemporaryDirectory:
+        if (!value.starts_with('/')) {
+          return MakeGuestError(EINVAL, "the temporary directory " + value + " is not absolute");
+        }
+        policy.temporary_directories_.push_back(
+            (std::filesystem::path(value) / "").lexically_normal());
+        break;
+      case FileRuleKind::kLogPattern:
+        policy.log_patterns_.push_back(std::move(value));
+        break;
+      case FileRuleKind::kAdvice:
+        if (!std::ranges::all_of(value, absl::ascii_isprint)) {
+          return MakeGuestError(EINVAL, "the advice is not printable ASCII");
+        }
+        policy.advice_ = value.substr(0, guest_protocol::kMaxErrorTextBytes);
+        break;
+      default:
+        return MakeGuestError(EPROTO, "a file rule has an unknown kind");
+    }
+  }
+  // One temporary directory can contain another, and the innermost has to match first.
+  std::ranges::sort(policy.temporary_directories_, std::greater());
+  return policy;
+}
+
+FileDecision FileOutputPolicy::CheckOperation(const FileOperation& operation) {
+  const bool is_open = operation.kind == Kind::kOpen;
+  if (is_open &&
+      ((operation.flags & O_ACCMODE) == O_RDONLY || (operation.flags & O_TMPFILE) == O_TMPFILE)) {
+    return FileDecision::kAllow;
+  }
+  const std::filesystem::path& path = operation.path;
+  if (TrackTemporaryPath(operation, path) || operation.kind == Kind::kCreateDirectory ||
+      std::ranges::any_of(kNonOutputPatterns,
+                          [&](const char* pattern) { return MatchesPattern(pattern, path); })) {
+    return FileDecision::kAllow;
+  }
+  const bool is_log = std::ranges::any_of(log_patterns_, [&](const std::string& pattern) {
+    return MatchesPattern(pattern, path.filename());
+  });
+  if (!is_log) return FileDecision::kForbid;
+  return is_open ? FileDecision::kRedirectToLog : FileDecision::kAllow;
+}
+
+std::optional<std::filesystem::path> FileOutputPolicy::RemoveTemporaryDirectory(
+    const std::string& path) const {
+  for (const std::string& directory : temporary_directories_) {
+    if (path.size() > directory.size() && path.starts_with(directory)) {
+      return path.substr(directory.size());
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns whether `path` is a temporary file, or is inside a temporary directory of the clone.
+bool FileOutputPolicy::TrackTemporaryPath(const FileOperation& operation, const std::string& path) {
+  const std::optional<std::filesystem::path> relative_path = RemoveTemporaryDirectory(path);
+  if (!relative_path.has_value()) return false;
+  const std::string name = *relative_path->begin();
+  if (temporary_names_.contains(name)) return true;
+  if (*relative_path != name || name.size() > NAME_MAX || !CreatesTemporaryEntry(operation)) {
+    return false;
+  }
+  temporary_names_.insert(temporary_names_by_age_.emplace_back(name));
+  if (temporary_names_by_age_.size() > kMaxTemporaryNameCount) {
+    temporary_names_.erase(temporary_names_by_age_.front());
+    temporary_names_by_age_.pop_front();
+  }
+  return true;
+}
+
+}  // namespace flockfork

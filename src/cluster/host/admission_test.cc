@@ -1,0 +1,56 @@
+#include "cluster/host/admission.h"
+
+#include <gmock/gmock.h>
+
+namespace flockfork {
+namespace {
+
+constexpr uint64_t kGibibyte = uint64_t{1} << 30;
+
+class AdmissionTest : public testing::Test {
+ protected:
+  uint64_t reported_bytes_ = 0;
+  uint64_t obtainable_bytes_ = 9 * kGibibyte;
+  Admission admission_{{.memory_bytes = 8 * kGibibyte, .clone_count = 2, .fork_count = 3},
+                       [this](uint64_t total_bytes) { reported_bytes_ = total_bytes; },
+                       [this] { return obtainable_bytes_; }};
+};
+
+TEST_F(AdmissionTest, RefusalNamesTheResourceAndChangesNothing) {
+  Admission::Allocation first(admission_);
+  Admission::Allocation second(admission_);
+  ASSERT_TRUE(first.Resize({5 * kGibibyte, 2, 3}).ok());
+  EXPECT_EQ(second.Resize({4 * kGibibyte, 0, 0}).message(),
+            "short of memory: 4096 MiB needed, 3072 MiB free");
+  EXPECT_EQ(second.Resize({0, 1, 0}).message(), "short of cores: max_clone_count=2 is reached");
+  EXPECT_EQ(second.Resize({0, 0, 1}).message(),
+            "short of link capacity: max_fork_count=3 is reached");
+  EXPECT_THAT(admission_.GetUsage(), testing::FieldsAre(5 * kGibibyte, 2, 3));
+}
+
+TEST_F(AdmissionTest, MemoryOfOtherProcessesIsNeitherPromisedNorLeftToTheCache) {
+  Admission::Allocation allocation(admission_);
+  obtainable_bytes_ = 3 * kGibibyte;
+  EXPECT_EQ(allocation.Resize({4 * kGibibyte, 1, 1}).message(),
+            "short of memory: 4096 MiB needed, 3072 MiB free");
+  ASSERT_TRUE(allocation.Resize({2 * kGibibyte, 1, 1}).ok());
+  EXPECT_EQ(reported_bytes_, 7 * kGibibyte);
+
+  obtainable_bytes_ = 6 * kGibibyte;
+  ASSERT_TRUE(allocation.Resize({4 * kGibibyte, 1, 1}).ok());
+  EXPECT_EQ(reported_bytes_, 4 * kGibibyte);
+}
+
+TEST_F(AdmissionTest, ShrinkingAndDestructionReturnCapacity) {
+  {
+    Admission::Allocation allocation(admission_);
+    ASSERT_TRUE(allocation.Resize({8 * kGibibyte, 1, 1}).ok());
+    ASSERT_TRUE(allocation.Resize({3 * kGibibyte, 0, 1}).ok());
+    EXPECT_EQ(reported_bytes_, 3 * kGibibyte);
+  }
+  EXPECT_EQ(reported_bytes_, 0U);
+  EXPECT_THAT(admission_.GetUsage(), testing::FieldsAre(0, 0, 0));
+}
+
+}  // namespace
+}  // namespace flockfork

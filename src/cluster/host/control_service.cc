@@ -1,0 +1,106 @@
+#include "cluster/host/control_service.h"
+
+#include "base/status.h"
+#include "cluster/control/call_tree.h"
+#include "rpc/status.h"
+
+namespace flockfork {
+
+grpc::Status ControlService::CheckHeader(const proto::CallHeader& header) const {
+  if (header.protocol_version() != kControlProtocolVersion) {
+    return {grpc::FAILED_PRECONDITION,
+            absl::StrFormat("control protocol mismatch: the caller has version %d and this host "
+                            "has version %d; run one release on all hosts",
+                            header.protocol_version(), kControlProtocolVersion)};
+  }
+  if (header.host_incarnation() != context_.this_host.incarnation()) {
+    return {grpc::NOT_FOUND, "its daemon has restarted"};
+  }
+  return grpc::Status::OK;
+}
+
+grpc::Status ControlService::Dispatch(
+    const proto::CallHeader& header, const std::function<absl::Status(ForkParticipant&)>& handler) {
+  if (grpc::Status status = CheckHeader(header); !status.ok()) return status;
+  const ForkParticipant::Pin participant = table_.JoinFork(header.fork_id());
+  const absl::Status epoch_status = participant->CheckEpoch(header.epoch());
+  return ToGrpcStatus(epoch_status.ok() ? handler(*participant) : epoch_status);
+}
+
+grpc::Status ControlService::ReserveClone(grpc::ServerContext* call,
+                                          const proto::ReserveCloneRequest* request,
+                                          proto::ReserveCloneReply* reply) {
+  return Dispatch(request->header(), [&](ForkParticipant& participant) -> absl::Status {
+    FF_ASSIGN_OR_RETURN(*reply, participant.ReserveClone(*request));
+    // The coordinator's cancellation may have overtaken this call.
+    if (call->IsCancelled()) participant.AbandonReservation(request->reservation_id());
+    return absl::OkStatus();
+  });
+}
+
+grpc::Status ControlService::RestoreClone(grpc::ServerContext* /*call*/,
+                                          const proto::RestoreCloneRequest* request,
+                                          proto::EmptyReply* /*reply*/) {
+  return Dispatch(request->header(), [&](ForkParticipant& participant) {
+    absl::Status status = participant.RestoreClone(*request);
+    if (!status.ok()) participant.CancelReservation(request->reservation_id());
+    return status;
+  });
+}
+
+grpc::Status ControlService::ReleaseClone(grpc::ServerContext* /*call*/,
+                                          const proto::ReleaseCloneRequest* request,
+                                          proto::EmptyReply* /*reply*/) {
+  return Dispatch(request->header(),
+                  [&](ForkParticipant& participant) { return participant.ReleaseClone(*request); });
+}
+
+grpc::Status ControlService::ForwardCalls(grpc::ServerContext* call,
+                                          const proto::ForwardCallsRequest* request,
+                                          grpc::ServerWriter<proto::ForwardCallsReply>* writer) {
+  if (grpc::Status status = CheckHeader(request->header()); !status.ok()) return status;
+  return ToGrpcStatus(flockfork::ForwardCalls(context_.channels, *request, *call, *writer));
+}
+
+grpc::Status ControlService::CancelReservation(grpc::ServerContext* /*call*/,
+                                               const proto::CancelReservationRequest* request,
+                                               proto::EmptyReply* /*reply*/) {
+  return Dispatch(request->header(), [&](ForkParticipant& participant) {
+    participant.CancelReservation(request->reservation_id());
+    return absl::OkStatus();
+  });
+}
+
+grpc::Status ControlService::PrepareStandby(grpc::ServerContext* /*call*/,
+                                            const proto::PrepareStandbyRequest* request,
+                                            proto::EmptyReply* /*reply*/) {
+  return Dispatch(request->header(), [&](ForkParticipant& participant) {
+    return participant.PrepareStandby(*request);
+  });
+}
+
+grpc::Status ControlService::Ping(grpc::ServerContext* /*call*/, const proto::PingRequest* request,
+                                  proto::EmptyReply* /*reply*/) {
+  return CheckHeader(request->header());
+}
+
+grpc::Status ControlService::DeliverMessage(grpc::ServerContext* /*call*/,
+                                            const proto::DeliverMessageRequest* request,
+                                            proto::EmptyReply* /*reply*/) {
+  const auto participant = table_.FindFork(request->fork_id());
+  const auto member = participant ? participant->FindMember(request->destination()) : nullptr;
+  if (member == nullptr) return {grpc::NOT_FOUND, "the destination does not run on this host"};
+  return ToGrpcStatus(member->GetMessenger().AcceptMessage(*request));
+}
+
+grpc::Status ControlService::ReadPagingSummary(grpc::ServerContext* /*call*/,
+                                               const proto::ReadPagingSummaryRequest* request,
+                                               proto::PagingSummary* reply) {
+  const auto participant = table_.FindFork(request->fork_id());
+  const auto attempt = participant ? participant->FindAttempt(request->clone()) : nullptr;
+  if (attempt == nullptr) return {grpc::NOT_FOUND, "the attempt does not run on this host"};
+  *reply = attempt->GetMemory().GetSummary();
+  return grpc::Status::OK;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "cluster/host/fork_table.h"
+#include "proto/control.grpc.pb.h"
+
+namespace flockfork {
+
+// Checks each call of proto/control.proto and passes it to the fork's participant.
+class ControlService final : public proto::Control::Service {
+ public:
+  ControlService(const ClusterContext& context, ForkTable& table)
+      : context_(context), table_(table) {}
+
+  grpc::Status ReserveClone(grpc::ServerContext* call, const proto::ReserveCloneRequest* request,
+                            proto::ReserveCloneReply* reply) override;
+  grpc::Status RestoreClone(grpc::ServerContext* call, const proto::RestoreCloneRequest* request,
+                            proto::EmptyReply* reply) override;
+  grpc::Status ReleaseClone(grpc::ServerContext* call, const proto::ReleaseCloneRequest* request,
+                            proto::EmptyReply* reply) override;
+  grpc::Status ForwardCalls(grpc::ServerContext* call, const proto::ForwardCallsRequest* request,
+                            grpc::ServerWriter<proto::ForwardCallsReply>* writer) override;
+  grpc::Status CancelReservation(grpc::ServerContext* call,
+                                 const proto::CancelReservationRequest* request,
+                                 proto::EmptyReply* reply) override;
+  grpc::Status PrepareStandby(grpc::ServerContext* call,
+                              const proto::PrepareStandbyRequest* request,
+                              proto::EmptyReply* reply) override;
+  grpc::Status Ping(grpc::ServerContext* call, const proto::PingRequest* request,
+                    proto::EmptyReply* reply) override;
+  grpc::Status DeliverMessage(grpc::ServerContext* call,
+                              const proto::DeliverMessageRequest* request,
+                              proto::EmptyReply* reply) override;
+  grpc::Status ReadPagingSummary(grpc::ServerContext* call,
+                                 const proto::ReadPagingSummaryRequest* request,
+                                 proto::PagingSummary* reply) override;
+
+ private:
+  grpc::Status CheckHeader(const proto::CallHeader& header) const;
+  grpc::Status Dispatch(const proto::CallHeader& header,
+                        const std::function<absl::Status(ForkParticipant&)>& handler);
+
+  const ClusterContext& context_;
+  ForkTable& table_;
+};
+
+}  // namespace flockfork

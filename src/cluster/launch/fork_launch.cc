@@ -1,0 +1,267 @@
+#include "cluster/launch/fork_launch.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <future>
+#include <thread>
+
+#include "base/pidfd.h"
+#include "base/random.h"
+#include "base/status.h"
+#include "checkpoint/platform.h"
+#include "cluster/guest_error.h"
+#include "config/daemon_config.h"
+#include "metrics/metrics.h"
+#include "store/host_registry.h"
+
+namespace flockfork {
+namespace {
+
+// Sorts by creation time.
+std::string GenerateForkId(int64_t now_unix_us) {
+  return absl::StrFormat("%013x-%08x", now_unix_us, GenerateRandom<uint32_t>());
+}
+
+template <size_t kSize>
+std::string GenerateRandomBytes() {
+  const auto bytes = GenerateRandom<std::array<char, kSize>>();
+  return {bytes.begin(), bytes.end()};
+}
+
+// Parents that load one index with one program agree in name and, to within 1/16, in size.
+uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest) {
+  const int ignored_bit_count = std::max<int>(std::bit_width(guest.memory_bytes) - 5, 26);
+  return HashStably(absl::StrCat(uid, "/", guest.name, "/", ignored_bit_count, "/",
+                                 guest.memory_bytes >> ignored_bit_count));
+}
+
+}  // namespace
+
+ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const PeerIdentity& guest,
+                       ForkRequest request)
+    : context_(context),
+      table_(table),
+      guest_(guest),
+      request_(std::move(request)),
+      deadline_(call_time_ + std::chrono::milliseconds(request_.arguments.timeout_ms)) {
+  record_.set_created_unix_us(GetUnixMicroseconds());
+  record_.set_fork_id(GenerateForkId(record_.created_unix_us()));
+  record_.set_owner_uid(guest.uid);
+  record_.set_parent_pid(guest.pid);
+  record_.set_max_attempts(request_.arguments.max_attempts);
+  record_.set_stdout_is_result((request_.arguments.flags & guest_protocol::kStdoutIsResult) != 0);
+  record_.set_is_standby_disabled((request_.arguments.flags & guest_protocol::kNoStandby) != 0);
+  record_.set_epoch(1);
+  *record_.mutable_parent_host() = context.this_host;
+  *record_.mutable_coordinator() = context.this_host;
+  *record_.add_memory_servers() = context.this_host;
+  record_.add_complete_server_names(context.this_host.name());
+}
+
+absl::Status ForkLaunch::Prepare(int connection_fd, const std::function<bool()>& is_abandoned) {
+  absl::Status status = PrepareClones(connection_fd, is_abandoned);
+  return status.ok() ? status : Abort(std::move(status));
+}
+
+absl::Status ForkLaunch::Abort(absl::Status status) {
+  recruiter_.reset();
+  image_.reset();
+  // Best effort: no commit follows, and the janitor aborts a record without a coordinator.
+  if (record_revision_ != 0) {
+    ResolveFork(context_.forks, GetForkId(), std::string(status.message()), Clock::now() + 1s)
+        .IgnoreError();
+  }
+  return ReportFailure(std::move(status));
+}
+
+absl::Status ForkLaunch::PrepareClones(int connection_fd,
+                                       const std::function<bool()>& is_abandoned) {
+  const absl::StatusOr<GuestSummary> summary = SummarizeGuest(guest_.pid);
+  absl::StatusOr<UniqueFd> pidfd = OpenPidfd(guest_.pid);
+  // First, because the guest's agent waits for it whatever else fails.
+  auto capture = std::async(std::launch::async, &ForkLaunch::CaptureGuest, this, connection_fd);
+  FF_RETURN_IF_ERROR(summary.status());
+  FF_ASSIGN_OR_RETURN(guest_pidfd_, std::move(pidfd));
+  record_.set_command(summary->command);
+  memory_bytes_ = summary->memory_bytes;
+  affinity_key_ = ComputeAffinityKey(guest_.uid, *summary);
+
+  absl::Status status =
+      ListCandidates([this, is_abandoned] { return has_capture_failed_ || is_abandoned(); });
+  NoteStep("placed");
+  proto::ForkRecord initial_record = record_;
+  if (status.ok()) {
+    for (const auto& host : recruiter_->GetPreferredHosts()) {
+      initial_record.add_preferred_host_names(host.name());
+    }
+  }
+  auto creation = std::async(std::launch::async, [&] {
+    return WriteRecord(initial_record, /*expected_revision=*/0, deadline_);
+  });
+  if (status.ok()) status = recruiter_->ReserveHosts();
+  NoteStep("reserved");
+  absl::StatusOr<std::unique_ptr<Snapshot>> snapshot = capture.get();
+  const absl::StatusOr<int64_t> revision = creation.get();
+  record_revision_ = revision.value_or(0);
+  FF_RETURN_IF_ERROR(snapshot.status());
+  if (!revision.ok()) {
+    return MakeGuestError(
+        ETIMEDOUT,
+        absl::StrCat("recording the fork in etcd failed; check etcd with `flockfork doctor`: ",
+                     revision.status().message()));
+  }
+  FF_RETURN_IF_ERROR(status);
+
+  proto::PageGroup group;
+  *group.mutable_servers() = record_.memory_servers();
+  FF_RETURN_IF_ERROR(OpenImage(*std::move(snapshot), group));
+  NoteStep("captured");
+  FF_ASSIGN_OR_RETURN(const auto hosts,
+                      recruiter_->RestoreClones(*image_, group, record_revision_));
+  NoteStep("restored");
+  *record_.mutable_clone_hosts() = {hosts.begin(), hosts.end()};
+  for (const proto::HostReference& host : hosts) {
+    if (recruiter_->IsRestoreRepeated(host)) record_.add_repeated_restore_host_names(host.name());
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connection_fd) {
+  CaptureRequest request{.connection_fd = connection_fd,
+                         .guest = guest_,
+                         .scratch_ranges = request_.scratch_ranges,
+                         .prefetch_ranges = request_.prefetch_ranges,
+                         .deadline = deadline_,
+                         .trusts_file_timestamps = context_.config.trusts_file_timestamps};
+  if (const auto attempt = table_.FindEnclosingAttempt(guest_.pid)) {
+    namespace_hold_ = attempt->HoldNamespace();
+    request.describe_inherited_memory = [attempt](uint64_t marker_address) {
+      return attempt->GetMemory().DescribeProcess(marker_address);
+    };
+  }
+  auto snapshot = Snapshot::Capture(request);
+  has_capture_failed_ = !snapshot.ok();
+  return snapshot;
+}
+
+absl::Status ForkLaunch::ListCandidates(const std::function<bool()>& is_cancelled) {
+  FF_ASSIGN_OR_RETURN(proto::Platform platform, GetGuestPlatform(guest_.pid));
+  recruiter_.emplace(
+      context_, RecruitmentRequest{.fork_id = GetForkId(),
+                                   .epoch = record_.epoch(),
+                                   .clone_count = request_.arguments.clone_count,
+                                   .min_clone_count = request_.arguments.min_clone_count,
+                                   .memory_bytes = memory_bytes_,
+                                   .placement = {.platform = std::move(platform),
+                                                 .affinity_key = affinity_key_,
+                                                 .excluded_hosts = {context_.this_host.name()}},
+                                   .deadline = deadline_,
+                                   .is_cancelled = is_cancelled});
+  return recruiter_->ListCandidates();
+}
+
+absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
+                                   const proto::PageGroup& group) {
+  const proto::Descriptor& descriptor = snapshot->GetDescriptor();
+  record_.set_pause_us(ToMicroseconds(snapshot->GetPauseDuration()));
+  record_.set_image_bytes(CountImageBytes(descriptor.layout()));
+
+  proto::GenerationSpec spec;
+  spec.set_generation_id(GenerateRandomBytes<sizeof GenerationSecret::id>());
+  spec.set_generation_key(GenerateRandomBytes<sizeof GenerationSecret::key>());
+  spec.set_serialized_descriptor(descriptor.SerializeAsString());
+  spec.set_owner_uid(guest_.uid);
+  spec.set_stdout_is_result(record_.stdout_is_result());
+  // A clone that forks holds only the pages that it has fetched, and its clones may fetch more.
+  spec.set_memory_bytes(std::max(memory_bytes_, record_.image_bytes()));
+  spec.set_affinity_key(affinity_key_);
+  record_.set_descriptor_bytes(spec.serialized_descriptor().size());
+
+  FF_ASSIGN_OR_RETURN(image_,
+                      OpenForkImage(context_.pager, std::move(spec), group, std::move(snapshot)));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<MemberIdentity> ForkLaunch::Commit() {
+  record_.set_phase(proto::ForkRecord::COMMITTED);
+  const absl::StatusOr<int64_t> revision =
+      WriteRecord(record_, record_revision_, std::max(deadline_, Clock::now() + 1s));
+  absl::StatusOr<ForkState> state;
+  if (revision.ok()) {
+    state = MakeInitialState(record_, *revision);
+  } else {
+    const std::string reason =
+        absl::StrCat("writing the member list failed: ", revision.status().message());
+    do {
+      state = ResolveFork(context_.forks, GetForkId(), reason, GetStoreDeadline());
+    } while (absl::IsUnavailable(state.status()));
+  }
+  if (!state.ok()) {
+    recruiter_.reset();
+    return ReportFailure(MakeGuestError(ETIMEDOUT, state.status().message()));
+  }
+
+  for (const auto& host : record_.clone_hosts()) recruiter_->KeepReservation(host);
+  const ForkParticipant::Pin participant = table_.JoinFork(GetForkId());
+  const MemberIdentity identity = GetParentIdentity(record_);
+  participant->AttachParent(guest_.pid, std::move(guest_pidfd_), identity);
+  participant->AdoptFork({*std::move(state), image_, std::move(namespace_hold_), call_time_});
+
+  GetMetrics().forks_committed.Increment();
+  GetMetrics().pause_seconds.Observe(static_cast<double>(record_.pause_us()) / 1e6);
+  NoteStep("committed");
+  spdlog::info("fork_id={} committed clone_count={} uid={} image_bytes={} pause_us={}{}",
+               GetForkId(), record_.clone_hosts_size(), guest_.uid, record_.image_bytes(),
+               record_.pause_us(), timeline_);
+  return identity;
+}
+
+// A lease can expire while its host is healthy. The registry then obtains another within a second.
+absl::StatusOr<int64_t> ForkLaunch::WriteRecord(const proto::ForkRecord& record,
+                                                int64_t expected_revision,
+                                                TimePoint deadline) const {
+  while (true) {
+    auto revision = context_.forks.WriteRecord(record, expected_revision,
+                                               context_.registry.GetLeaseId(), deadline);
+    if (!absl::IsFailedPrecondition(revision.status()) || Clock::now() >= deadline) return revision;
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+void ForkLaunch::NoteStep(const char* name) {
+  absl::StrAppend(&timeline_, " ", name, "_us=", ToMicroseconds(Clock::now() - call_time_));
+}
+
+absl::Status ForkLaunch::ReportFailure(absl::Status status) const {
+  GetMetrics().forks_failed.Increment();
+  spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, status.ToString());
+  return status;
+}
+
+MemberIdentity GetParentIdentity(const proto::ForkRecord& record) {
+  return {.fork_id = record.fork_id(),
+          .member_id = kParentId,
+          .attempt = 1,
+          .clone_count = static_cast<uint32_t>(record.clone_hosts_size())};
+}
+
+absl::StatusOr<ForkState> ResolveFork(ForkStore& forks, const std::string& fork_id,
+                                      const std::string& abort_reason, TimePoint deadline) {
+  const auto abort_if_preparing = [&](proto::ForkRecord& record) {
+    if (record.phase() != proto::ForkRecord::PREPARING) return false;
+    record.set_phase(proto::ForkRecord::ABORTED);
+    record.set_abort_reason(abort_reason);
+    record.set_finished_unix_us(GetUnixMicroseconds());
+    return true;
+  };
+  absl::StatusOr<ForkState> state = forks.UpdateRecord(fork_id, abort_if_preparing, deadline);
+  if (absl::IsNotFound(state.status())) return absl::AbortedError("the fork has been removed");
+  if (!state.ok()) return absl::UnavailableError(state.status().message());
+  if (!state->IsCommitted()) {
+    return absl::AbortedError(absl::StrCat("the fork was aborted: ", state->record.abort_reason()));
+  }
+  return state;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,251 @@
+#include "cluster/member/local_member.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "base/status.h"
+#include "cluster/guest_error.h"
+#include "cluster/member/member_rules.h"
+#include "store/fork_store.h"
+
+namespace flockfork {
+namespace {
+
+std::optional<uint32_t> FindRunningClone(const ForkState& state) {
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    if (!IsFinal(state.members[clone_id])) return clone_id;
+  }
+  return std::nullopt;
+}
+
+bool AreAllClonesFinal(const ForkState& state) { return !FindRunningClone(state); }
+
+}  // namespace
+
+LocalMember::LocalMember(const ClusterContext& context, MemberIdentity identity,
+                         bool stdout_is_result, std::shared_ptr<ForkView> view)
+    : context_(context),
+      identity_(std::move(identity)),
+      stdout_is_result_(stdout_is_result),
+      view_(std::move(view)),
+      messenger_(context.channels, context.forks, identity_, view_) {}
+
+absl::StatusOr<proto::MemberRecord> LocalMember::ReadMember(uint32_t member_id) {
+  FF_RETURN_IF_ERROR(identity_.CheckMemberId(member_id));
+  FF_ASSIGN_OR_RETURN(
+      const SharedForkState known,
+      view_->WaitForState([](const ForkState&) { return true; }, {.deadline = GetStoreDeadline()}));
+  if (IsFinal(known->members[member_id])) return known->members[member_id];
+  const auto fresh = context_.forks.ReadMember(identity_.fork_id, member_id, Clock::now() + 1s);
+  if (fresh.ok()) view_->ApplyMembers(*fresh);
+  const SharedForkState state = view_->GetState();
+  return (state->IsCommitted() ? state : known)->members[member_id];
+}
+
+absl::Status LocalMember::UpdateRecord(const ForkStore::MemberMutation& mutate,
+                                       TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const ForkState state,
+                      context_.forks.UpdateKnownMember(identity_.fork_id, *view_->GetState(),
+                                                       identity_.member_id, mutate, deadline));
+  view_->ApplyMembers(state);
+  return absl::OkStatus();
+}
+
+absl::Status LocalMember::WaitBarrier(const WaitLimit& limit,
+                                      const std::function<absl::Status()>& send_reply) {
+  std::unique_lock lock(barrier_mutex_, std::try_to_lock);
+  while (!lock.owns_lock() && !lock.try_lock_for(10ms)) FF_RETURN_IF_ERROR(limit.CheckLimit());
+
+  view_->RequestWatch();
+  const uint64_t number = next_barrier_number_;
+  FF_RETURN_IF_ERROR(RecordArrival(number, limit));
+  BarrierState barrier;
+  const auto state = view_->WaitForState(
+      [&](const ForkState& current) {
+        barrier = GetBarrierState(current.members, number);
+        return barrier.kind != BarrierState::kWaiting;
+      },
+      limit);
+  FF_RETURN_IF_ERROR(AddContext(state.status(), absl::StrFormat("barrier %d waits for member %d",
+                                                                number, barrier.absent_member_id)));
+  if (barrier.kind == BarrierState::kBroken) {
+    return MakeGuestError(EHOSTDOWN,
+                          absl::StrFormat("member %d reached a final state before barrier %d",
+                                          barrier.absent_member_id, number));
+  }
+  FF_RETURN_IF_ERROR(send_reply());
+  ++next_barrier_number_;
+  return absl::OkStatus();
+}
+
+absl::Status LocalMember::RecordArrival(uint64_t barrier_number, const WaitLimit& limit) {
+  const SharedForkState known = view_->GetState();
+  if (known->IsCommitted() &&
+      known->members[identity_.member_id].barrier_count() >= barrier_number) {
+    return absl::OkStatus();
+  }
+  const auto arrive = [&](const proto::ForkRecord&,
+                          proto::MemberRecord& member) -> absl::StatusOr<bool> {
+    if (member.attempt() != identity_.attempt) {
+      return MakeGuestError(ESTALE, "this attempt is superseded");
+    }
+    if (IsFinal(member) || member.barrier_count() >= barrier_number) return false;
+    member.set_barrier_count(barrier_number);
+    return true;
+  };
+  while (true) {
+    // Even a call with timeout 0 counts as an arrival, so the write gets time of its own.
+    absl::Status status = UpdateRecord(arrive, Clock::now() + 1s);
+    if (!absl::IsUnavailable(status)) return status;
+    FF_RETURN_IF_ERROR(AddContext(limit.CheckLimit(), status.message()));
+  }
+}
+
+absl::Status LocalMember::CommitResult(const ResultReader& read) {
+  if (identity_.member_id == kParentId) {
+    return MakeGuestError(EPERM, "only a clone can commit a result");
+  }
+  if (stdout_is_result_) {
+    return MakeGuestError(EINVAL, "the result of this fork is each clone's standard output");
+  }
+  // Replicas are named by attempt, so a second call must not store while the first may succeed.
+  const std::lock_guard lock(commit_mutex_);
+  if (has_committed_) {
+    return MakeGuestError(EALREADY, "this clone ID has already committed its result");
+  }
+  FF_ASSIGN_OR_RETURN(const proto::ResultRecord result, StoreResult(read));
+  return RecordResult(result);
+}
+
+absl::StatusOr<proto::ResultRecord> LocalMember::StoreResult(const ResultReader& read) {
+  const std::stop_token stop_token = commit_stop_source_.get_token();
+  if (stop_token.stop_requested()) return absl::CancelledError("the attempt has ended");
+  auto result = context_.results.StoreResult(
+      identity_.fork_id, identity_.member_id, identity_.attempt, read,
+      [this] { return ListReplicaHosts(); }, stop_token);
+  if (absl::IsResourceExhausted(result.status())) {
+    return MakeGuestError(ENOSPC, result.status().message());
+  }
+  return result;
+}
+
+absl::Status LocalMember::RecordResult(const proto::ResultRecord& result) {
+  const auto accept = [&](const proto::ForkRecord&,
+                          proto::MemberRecord& member) -> absl::StatusOr<bool> {
+    // Only this call writes a result of this attempt, so that is the effect of an earlier try.
+    if (member.has_result() && member.result().attempt() == identity_.attempt) return false;
+    FF_RETURN_IF_ERROR(AcceptResult(result, GetUnixMicroseconds(), member));
+    return true;
+  };
+  while (!commit_stop_source_.stop_requested()) {
+    absl::Status status = UpdateRecord(accept, GetStoreDeadline());
+    if (status.ok()) has_committed_ = true;
+    if (!absl::IsUnavailable(status)) return status;
+  }
+  return absl::CancelledError("the attempt has ended");
+}
+
+// Starts with the next clone's host, so that each host of a fork stores two results.
+std::vector<proto::HostReference> LocalMember::ListReplicaHosts() const {
+  const auto state =
+      view_->WaitForState([](const ForkState&) { return true; }, {.deadline = Clock::now() + 1s});
+  std::vector<proto::HostReference> hosts;
+  for (uint32_t step = 0; state.ok() && step < identity_.clone_count; ++step) {
+    const auto& clone = (*state)->members[1 + (identity_.member_id + step) % identity_.clone_count];
+    if (clone.has_host()) hosts.push_back(clone.host());
+  }
+  return hosts;
+}
+
+absl::Status LocalMember::ReadResult(uint32_t clone_id, uint64_t offset, size_t capacity,
+                                     std::string& buffer) {
+  const auto read_replica = [&](const proto::MemberRecord& clone) -> absl::Status {
+    if (!clone.has_result()) {
+      return MakeGuestError(ENOENT, absl::StrFormat("clone %d has no committed result", clone_id));
+    }
+    const proto::ResultRecord& result = clone.result();
+    buffer.resize(
+        std::min<uint64_t>(capacity, result.size_bytes() - std::min(offset, result.size_bytes())));
+    FF_ASSIGN_OR_RETURN(const size_t size_bytes,
+                        context_.results.ReadResult(identity_.fork_id, clone_id, result, offset,
+                                                    std::as_writable_bytes(std::span(buffer))));
+    buffer.resize(size_bytes);
+    TrackCollection(clone_id, result, offset, size_bytes);
+    return absl::OkStatus();
+  };
+  if (clone_id > identity_.clone_count) return read_replica({});
+
+  const SharedForkState known = view_->GetState();
+  if (known->IsCommitted() && read_replica(known->members[clone_id]).ok()) return absl::OkStatus();
+  // The view may predate the commit, or a repair that moved the replicas.
+  FF_ASSIGN_OR_RETURN(const ForkState fresh,
+                      context_.forks.ReadMember(identity_.fork_id, clone_id, GetStoreDeadline()));
+  view_->ApplyMembers(fresh);
+  return read_replica(fresh.members[clone_id]);
+}
+
+// A result may expire only after the parent has read every byte of it.
+void LocalMember::TrackCollection(uint32_t clone_id, const proto::ResultRecord& result,
+                                  uint64_t offset, size_t size_bytes) {
+  if (identity_.member_id != kParentId || result.is_collected()) return;
+  const std::lock_guard lock(collection_mutex_);
+  uint64_t& prefix_bytes = read_prefix_bytes_[clone_id];
+  if (offset > prefix_bytes) return;
+  prefix_bytes = std::max(prefix_bytes, offset + size_bytes);
+  if (prefix_bytes >= result.size_bytes()) collected_clone_ids_.insert(clone_id);
+}
+
+absl::Status LocalMember::RecordCollectedResults() {
+  std::unique_lock lock(collection_mutex_);
+  std::set<uint32_t> clone_ids = std::exchange(collected_clone_ids_, {});
+  lock.unlock();
+  if (clone_ids.empty()) return absl::OkStatus();
+  absl::Status status =
+      context_.forks.MarkResultsCollected(identity_.fork_id, clone_ids, Clock::now() + 1s);
+  if (absl::IsUnavailable(status)) {
+    lock.lock();
+    collected_clone_ids_.merge(clone_ids);
+  }
+  return status;
+}
+
+absl::StatusOr<size_t> LocalMember::JoinClones(const WaitLimit& limit) {
+  FF_RETURN_IF_ERROR(CheckIsParent("ff_join_clones"));
+  const auto state = view_->WaitForState(AreAllClonesFinal, limit);
+  if (state.ok()) return (*state)->CountClones(proto::MemberRecord::SUCCEEDED);
+  if (!absl::IsDeadlineExceeded(state.status())) return state.status();
+
+  // The view lags behind the store, which matters to a caller with a short timeout. Such a caller
+  // may poll, so the whole fork is read only if one small read does not settle the answer.
+  const TimePoint deadline = Clock::now() + 100ms;
+  if (const auto clone_id = FindRunningClone(*view_->GetState())) {
+    const auto one = context_.forks.ReadMember(identity_.fork_id, *clone_id, deadline);
+    if (!one.ok() || !IsFinal(one->members[*clone_id])) {
+      return AddContext(state.status(), "clones are still running");
+    }
+  }
+  const auto fresh = context_.forks.ReadFork(identity_.fork_id, deadline + 100ms);
+  if (!fresh.ok() || !AreAllClonesFinal(*fresh)) {
+    return AddContext(state.status(), "clones are still running");
+  }
+  return fresh->CountClones(proto::MemberRecord::SUCCEEDED);
+}
+
+absl::Status LocalMember::KillClones() {
+  FF_RETURN_IF_ERROR(CheckIsParent("ff_kill_clones"));
+  FF_RETURN_IF_ERROR(context_.forks.KillFork(identity_.fork_id, Clock::now() + 10s));
+  // The clones are fenced now. Their processes end a moment later, except on unreachable hosts.
+  const auto is_finished = [](const ForkState& state) {
+    return state.record.phase() == proto::ForkRecord::FINISHED;
+  };
+  view_->WaitForState(is_finished, {.deadline = Clock::now() + 2s}).IgnoreError();
+  return absl::OkStatus();
+}
+
+absl::Status LocalMember::CheckIsParent(const char* function_name) const {
+  if (identity_.member_id == kParentId) return absl::OkStatus();
+  return MakeGuestError(EPERM, absl::StrCat("only the parent can call ", function_name));
+}
+
+}  // namespace flockfork

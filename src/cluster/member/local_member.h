@@ -1,0 +1,83 @@
+// The calls of flockfork.h, as the daemon serves them for one member attempt on this host.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <set>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_context.h"
+#include "cluster/fork_view.h"
+#include "cluster/member/messenger.h"
+#include "results/result_service.h"
+#include "store/fork_store.h"
+
+namespace flockfork {
+
+// Errors are guest errors. Thread-safe.
+class LocalMember {
+ public:
+  LocalMember(const ClusterContext& context, MemberIdentity identity, bool stdout_is_result,
+              std::shared_ptr<ForkView> view);
+
+  const MemberIdentity& GetIdentity() const { return identity_; }
+  Messenger& GetMessenger() { return messenger_; }
+
+  // Linearizable while etcd is reachable; otherwise this host's newest knowledge.
+  absl::StatusOr<proto::MemberRecord> ReadMember(uint32_t member_id);
+
+  // Changes this member's record as ForkStore::UpdateMember does.
+  absl::Status UpdateRecord(const ForkStore::MemberMutation& mutate, TimePoint deadline);
+
+  // The barrier counts as passed only if `send_reply` succeeds, since a guest that has stopped
+  // waiting repeats its call.
+  absl::Status WaitBarrier(const WaitLimit& limit, const std::function<absl::Status()>& send_reply);
+
+  // Stores the bytes of `read` on two hosts and records them in the ledger. Waits while etcd has no
+  // quorum. Ends early only through CancelCommit.
+  absl::Status CommitResult(const ResultReader& read);
+  // The two halves of CommitResult, for a fork whose result is the clone's standard output.
+  absl::StatusOr<proto::ResultRecord> StoreResult(const ResultReader& read);
+  absl::Status RecordResult(const proto::ResultRecord& result);
+  bool HasCommitted() const { return has_committed_; }
+  void CancelCommit() { commit_stop_source_.request_stop(); }
+
+  // Fills `buffer` with up to `capacity` bytes.
+  absl::Status ReadResult(uint32_t clone_id, uint64_t offset, size_t capacity, std::string& buffer);
+
+  // Marks the results that the parent has read completely, in one write. Call it periodically.
+  absl::Status RecordCollectedResults();
+
+  // Returns the number of clones that succeeded.
+  absl::StatusOr<size_t> JoinClones(const WaitLimit& limit);
+  absl::Status KillClones();
+
+ private:
+  absl::Status CheckIsParent(const char* function_name) const;
+  absl::Status RecordArrival(uint64_t barrier_number, const WaitLimit& limit);
+  std::vector<proto::HostReference> ListReplicaHosts() const;
+  void TrackCollection(uint32_t clone_id, const proto::ResultRecord& result, uint64_t offset,
+                       size_t size_bytes);
+
+  const ClusterContext& context_;
+  const MemberIdentity identity_;
+  const bool stdout_is_result_;
+  const std::shared_ptr<ForkView> view_;
+  Messenger messenger_;
+
+  std::timed_mutex barrier_mutex_;
+  uint64_t next_barrier_number_ = 1;
+
+  std::mutex commit_mutex_;
+  std::atomic<bool> has_committed_ = false;
+  std::stop_source commit_stop_source_;
+
+  std::mutex collection_mutex_;
+  std::map<uint32_t, uint64_t> read_prefix_bytes_;  // By clone ID.
+  std::set<uint32_t> collected_clone_ids_;          // Not yet recorded.
+};
+
+}  // namespace flockfork

@@ -1,0 +1,92 @@
+#include "cluster/member/member_rules.h"
+
+#include <sys/wait.h>
+
+#include <cstring>
+
+#include "base/status.h"
+#include "cluster/guest_error.h"
+
+namespace flockfork {
+
+using proto::MemberRecord;
+
+bool IsFenced(const proto::ForkRecord& fork, const MemberRecord& member, uint32_t attempt) {
+  if (fork.is_killed() || member.attempt() > attempt) return true;
+  return member.attempt() == attempt &&
+         (member.state() == MemberRecord::FAILED || member.has_exited());
+}
+
+void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, int64_t now_unix_us,
+                MemberRecord& member) {
+  if (IsFinal(member)) {
+    member.set_has_exited(true);
+    return;
+  }
+  const bool has_failed = !outcome.failure_reason.empty();
+  if (has_failed && outcome.is_retriable && !fork.is_killed() &&
+      member.attempt() < fork.max_attempts()) {
+    proto::EarlierAttempt& earlier = *member.add_earlier_attempts();
+    earlier.set_host_name(member.host().name());
+    earlier.set_failure_reason(outcome.failure_reason);
+    earlier.set_started_unix_us(member.started_unix_us());
+    earlier.set_ended_unix_us(now_unix_us);
+    member.set_attempt(member.attempt() + 1);
+    member.clear_host();
+    member.clear_started_unix_us();
+    member.clear_paging();
+    return;
+  }
+  member.set_state(has_failed ? MemberRecord::FAILED : MemberRecord::SUCCEEDED);
+  if (has_failed) {
+    member.set_failure_reason(fork.is_killed() ? kKilledReason : outcome.failure_reason);
+  }
+  member.set_ended_unix_us(now_unix_us);
+  member.set_has_exited(true);
+}
+
+absl::Status CheckCommitAllowed(const MemberRecord& member, uint32_t attempt) {
+  if (member.attempt() != attempt) {
+    return MakeGuestError(ESTALE, absl::StrFormat("attempt %d is superseded by attempt %d", attempt,
+                                                  member.attempt()));
+  }
+  if (member.has_result()) {
+    return MakeGuestError(EALREADY, "this clone ID has already committed its result");
+  }
+  if (IsFinal(member)) {
+    return MakeGuestError(
+        ESTALE, absl::StrFormat("attempt %d has ended: %s", attempt, member.failure_reason()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AcceptResult(const proto::ResultRecord& result, int64_t now_unix_us,
+                          MemberRecord& member) {
+  FF_RETURN_IF_ERROR(CheckCommitAllowed(member, result.attempt()));
+  *member.mutable_result() = result;
+  member.set_state(MemberRecord::SUCCEEDED);
+  member.set_ended_unix_us(now_unix_us);
+  return absl::OkStatus();
+}
+
+BarrierState GetBarrierState(std::span<const MemberRecord> members, uint64_t barrier_number) {
+  BarrierState state;
+  for (uint32_t member_id = 0; member_id < members.size(); ++member_id) {
+    if (members[member_id].barrier_count() >= barrier_number) continue;
+    if (IsFinal(members[member_id])) return {BarrierState::kBroken, member_id};
+    state = {BarrierState::kWaiting, member_id};
+  }
+  return state;
+}
+
+std::string DescribeWaitStatus(int wait_status) {
+  if (WIFSIGNALED(wait_status)) {
+    const char* description = sigdescr_np(WTERMSIG(wait_status));
+    return absl::StrFormat("terminated by signal %d (%s)", WTERMSIG(wait_status),
+                           description != nullptr ? description : "real-time signal");
+  }
+  if (WEXITSTATUS(wait_status) == 0) return "";
+  return absl::StrFormat("exited with status %d", WEXITSTATUS(wait_status));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,203 @@
+#include "cluster/member/messenger.h"
+
+#include <thread>
+
+#include "base/status.h"
+#include "cluster/guest_error.h"
+#include "cluster/member/member_rules.h"
+#include "proto/control.grpc.pb.h"
+#include "rpc/channel_pool.h"
+#include "rpc/status.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kSpaceProbeDuration = 1s;
+constexpr Duration kMaxRetryDelay = 100ms;
+// Independent of the caller's timeout, so that a timeout of 0 still returns a queued message.
+constexpr Duration kConfirmationTimeout = 1s;
+
+bool CanNeverReceive(const proto::MemberRecord& member) {
+  return member.state() == proto::MemberRecord::FAILED || member.has_exited();
+}
+
+}  // namespace
+
+absl::Status MemberIdentity::CheckMemberId(uint32_t other_member_id) const {
+  if (other_member_id <= clone_count) return absl::OkStatus();
+  return MakeGuestError(
+      EINVAL, absl::StrFormat("member ID %d is out of range; the fork has 0 to %d", other_member_id,
+                              clone_count));
+}
+
+Messenger::Messenger(ChannelPool& channels, ForkStore& forks, MemberIdentity identity,
+                     std::shared_ptr<ForkView> view)
+    : channels_(channels),
+      forks_(forks),
+      identity_(std::move(identity)),
+      view_(std::move(view)),
+      destinations_(identity_.clone_count + 1),
+      confirmation_times_(identity_.clone_count + 1, TimePoint::min()) {}
+
+absl::Status Messenger::SendMessage(uint32_t destination_id, std::string data,
+                                    const WaitLimit& limit) {
+  FF_RETURN_IF_ERROR(identity_.CheckMemberId(destination_id));
+  Destination& destination = destinations_[destination_id];
+  const std::lock_guard lock(destination.mutex);
+
+  proto::DeliverMessageRequest request;
+  request.set_fork_id(identity_.fork_id);
+  request.mutable_source()->set_member_id(identity_.member_id);
+  request.mutable_source()->set_attempt(identity_.attempt);
+  request.mutable_destination()->set_member_id(destination_id);
+  request.set_sequence_number(++destination.last_sequence_number);
+
+  // After a call with an unknown outcome, an attempt may have consumed the message. Sending it to
+  // the next attempt as well would hand a restarted clone a consumed message.
+  uint32_t possible_recipient_attempt = 0;
+  for (Duration retry_delay = 1ms;; retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
+    const auto has_destination = [&](const ForkState& state) {
+      return state.members[destination_id].has_host() ||
+             CanNeverReceive(state.members[destination_id]);
+    };
+    FF_ASSIGN_OR_RETURN(const SharedForkState state, view_->WaitForState(has_destination, limit));
+    const proto::MemberRecord& recipient = state->members[destination_id];
+    const proto::MemberRecord& sender = state->members[identity_.member_id];
+    if (sender.attempt() > identity_.attempt || sender.state() == proto::MemberRecord::FAILED) {
+      return MakeGuestError(ESTALE, "this attempt is superseded or has been reported failed");
+    }
+    if (CanNeverReceive(recipient)) {
+      return MakeGuestError(EHOSTDOWN, absl::StrFormat("member %d has ended", destination_id));
+    }
+    if (possible_recipient_attempt != 0 && recipient.attempt() != possible_recipient_attempt) {
+      return absl::OkStatus();
+    }
+
+    // An empty probe precedes each repetition. It waits for space, and it shows without any doubt
+    // about the message whether the recipient can be reached.
+    request.mutable_destination()->set_attempt(recipient.attempt());
+    absl::Status status;
+    if (retry_delay > 1ms) {
+      request.set_is_space_probe(true);
+      status = CallDestination(recipient.host(), request);
+      request.set_is_space_probe(false);
+    }
+    if (status.ok()) {
+      request.mutable_data()->swap(data);
+      status = CallDestination(recipient.host(), request);
+      request.mutable_data()->swap(data);
+      if (status.ok()) return status;
+      if (!absl::IsNotFound(status) && !absl::IsResourceExhausted(status)) {
+        possible_recipient_attempt = recipient.attempt();
+      }
+    }
+    FF_RETURN_IF_ERROR(limit.CheckLimit());
+    if (absl::IsResourceExhausted(status)) continue;
+    view_->RequestWatch();  // The recipient may have ended or moved.
+    std::this_thread::sleep_for(retry_delay);
+  }
+}
+
+absl::Status Messenger::CallDestination(const proto::HostReference& host,
+                                        const proto::DeliverMessageRequest& request) {
+  // Long enough for a link that 64 senders share, and short enough to notice a restart.
+  const Duration timeout = 2 * kSpaceProbeDuration + 4us * request.data().size();
+  grpc::ClientContext context;
+  SetDeadline(context, Clock::now() + timeout);
+  proto::EmptyReply reply;
+  return FromGrpcStatus(
+      proto::Control::Stub(channels_.GetChannel(host)).DeliverMessage(&context, request, &reply));
+}
+
+absl::Status Messenger::ReceiveMessage(const WaitLimit& limit,
+                                       const std::function<absl::Status(const Message&)>& deliver) {
+  std::unique_lock lock(mailbox_mutex_);
+  while (true) {
+    FF_RETURN_IF_ERROR(AddContext(WaitForMessage(lock, limit), "no message has arrived"));
+    const Message& oldest = *mailbox_.PeekMessage();
+    if (IsSourceConfirmed(oldest)) break;
+    const absl::Status status = ConfirmSource(lock, oldest.source_id);
+    FF_RETURN_IF_ERROR(
+        absl::IsUnavailable(status) ? AddContext(limit.CheckLimit(), status.message()) : status);
+  }
+  Message message = mailbox_.TakeMessage();
+  is_delivering_ = true;
+  lock.unlock();
+  absl::Status status = deliver(message);
+  lock.lock();
+  is_delivering_ = false;
+  if (!status.ok()) mailbox_.ReturnMessage(std::move(message));
+  mailbox_changed_.notify_all();
+  return status;
+}
+
+absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& request) {
+  const uint32_t source_id = request.source().member_id();
+  FF_RETURN_IF_ERROR(identity_.CheckMemberId(source_id));
+  Message message{source_id, request.source().attempt(), request.sequence_number(), request.data()};
+  std::unique_lock lock(mailbox_mutex_);
+  const bool is_accepted =
+      request.is_space_probe()
+          ? mailbox_changed_.wait_for(lock, kSpaceProbeDuration,
+                                      [&] { return mailbox_.HasSpace(source_id); })
+          : mailbox_.AddMessage(std::move(message));
+  if (!is_accepted) return absl::ResourceExhaustedError("the mailbox is full");
+  if (!request.is_space_probe()) mailbox_changed_.notify_all();
+  return absl::OkStatus();
+}
+
+absl::Status Messenger::WaitForMessage(std::unique_lock<std::mutex>& lock, const WaitLimit& limit) {
+  const auto has_message = [this] {
+    DropSupersededMessages();
+    return !is_delivering_ && mailbox_.PeekMessage() != nullptr;
+  };
+  absl::Status arrival = limit.WaitUntil(mailbox_changed_, lock, has_message);
+  // Another thread's delivery is no reason to time out while messages are queued.
+  if (absl::IsDeadlineExceeded(arrival) && is_delivering_) {
+    mailbox_changed_.wait_for(lock, 1s, [this] { return !is_delivering_; });
+    if (has_message()) arrival = absl::OkStatus();
+  }
+  return arrival;
+}
+
+void Messenger::DropSupersededMessages() {
+  const SharedForkState state = view_->GetState();
+  while (const Message* message = mailbox_.PeekMessage()) {
+    if (message->source_id >= state->members.size()) return;
+    const uint32_t current_attempt = state->members[message->source_id].attempt();
+    if (message->source_attempt >= current_attempt) return;
+    mailbox_.SupersedeAttempts(message->source_id, current_attempt);
+  }
+}
+
+// The view cannot prove that an attempt is current: on the minority side of a partition, neither
+// host learns of its successor. A linearizable read that began after the message's arrival can, and
+// covers every earlier message of that source too. See journal/message-fencing.md.
+bool Messenger::IsSourceConfirmed(const Message& message) const {
+  if (message.source_id == kParentId) return true;
+  if (message.arrival_time < confirmation_times_[message.source_id]) return true;
+  const SharedForkState state = view_->GetState();
+  if (!state->IsCommitted()) return false;
+  const proto::MemberRecord& source = state->members[message.source_id];
+  return IsFinal(source) && source.attempt() == message.source_attempt;
+}
+
+absl::Status Messenger::ConfirmSource(std::unique_lock<std::mutex>& lock, uint32_t source_id) {
+  // The parent usually hears from all clones. A clone reads less, since there are many of them.
+  const bool confirms_all = identity_.member_id == kParentId;
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + kConfirmationTimeout;
+  lock.unlock();
+  const auto state = confirms_all ? forks_.ReadFork(identity_.fork_id, deadline)
+                                  : forks_.ReadMember(identity_.fork_id, source_id, deadline);
+  lock.lock();
+  FF_RETURN_IF_ERROR(state.status());
+  for (uint32_t clone_id = 1; clone_id <= identity_.clone_count; ++clone_id) {
+    if (!confirms_all && clone_id != source_id) continue;
+    mailbox_.SupersedeAttempts(clone_id, state->members[clone_id].attempt());
+    confirmation_times_[clone_id] = std::max(confirmation_times_[clone_id], start_time);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,77 @@
+// Messages between the members of one fork, sent directly from daemon to daemon.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "cluster/fork_view.h"
+#include "cluster/member/mailbox.h"
+#include "proto/control.pb.h"
+#include "store/fork_store.h"
+
+namespace flockfork {
+
+class ChannelPool;
+
+struct MemberIdentity {
+  std::string fork_id;
+  uint32_t member_id = 0;
+  uint32_t attempt = 0;
+  uint32_t clone_count = 0;
+  // The parent, as a restarted daemon finds it: its messages and barrier position are lost.
+  bool is_recovered = false;
+
+  absl::Status CheckMemberId(uint32_t other_member_id) const;
+};
+
+// Both directions for one member attempt. Errors are guest errors. Thread-safe.
+class Messenger {
+ public:
+  Messenger(ChannelPool& channels, ForkStore& forks, MemberIdentity identity,
+            std::shared_ptr<ForkView> view);
+
+  // Returns once the message is in the mailbox of the destination's current attempt. Waits while
+  // that mailbox is full or the destination is being restarted. Returns -EHOSTDOWN once the
+  // destination has failed or exited.
+  absl::Status SendMessage(uint32_t destination_id, std::string data, const WaitLimit& limit);
+
+  // Passes the oldest message to `deliver`. The message stays queued if that fails. A running
+  // clone's message waits until the store has confirmed that its attempt is not superseded.
+  absl::Status ReceiveMessage(const WaitLimit& limit,
+                              const std::function<absl::Status(const Message&)>& deliver);
+
+  // Serves Control.DeliverMessage.
+  absl::Status AcceptMessage(const proto::DeliverMessageRequest& request);
+
+ private:
+  struct Destination {
+    std::mutex mutex;  // Held for a whole send, which keeps messages in order.
+    uint64_t last_sequence_number = 0;
+  };
+
+  absl::Status CallDestination(const proto::HostReference& host,
+                               const proto::DeliverMessageRequest& request);
+
+  // These require mailbox_mutex_, which `lock` holds.
+  absl::Status WaitForMessage(std::unique_lock<std::mutex>& lock, const WaitLimit& limit);
+  void DropSupersededMessages();
+  bool IsSourceConfirmed(const Message& message) const;
+  absl::Status ConfirmSource(std::unique_lock<std::mutex>& lock, uint32_t source_id);
+
+  ChannelPool& channels_;
+  ForkStore& forks_;
+  const MemberIdentity identity_;
+  const std::shared_ptr<ForkView> view_;
+  std::vector<Destination> destinations_;  // Indexed by member ID.
+
+  std::mutex mailbox_mutex_;
+  std::condition_variable mailbox_changed_;
+  Mailbox mailbox_;
+  // Indexed by member ID: when the last successful read of its record began.
+  std::vector<TimePoint> confirmation_times_;
+  bool is_delivering_ = false;  // One delivery at a time keeps the order if one fails.
+};
+
+}  // namespace flockfork

@@ -1,0 +1,17 @@
+// Placement on the pool as it is now.
+#pragma once
+
+#include "cluster/cluster_context.h"
+#include "cluster/fork_image.h"
+#include "cluster/placement/placement.h"
+
+namespace flockfork {
+
+// Ranks the live hosts for `request` by their current load.
+absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
+                                           const PlacementRequest& request, TimePoint deadline);
+
+// Returns the constraints on any further host of a committed fork.
+PlacementRequest MakePlacementRequest(const ForkImage& image, const proto::ForkRecord& record);
+
+}  // namespace flockfork
