@@ -1,9 +1,16 @@
-# flockfork_list_sources(LIBRARY_VARIABLE TEST_VARIABLE) lists the .cc files of the current directory
-# except main.cc: those named NAME_test.cc in TEST_VARIABLE, and the others in LIBRARY_VARIABLE.
+# flockfork_list_sources(LIBRARY_VARIABLE TEST_VARIABLE [EXCLUDE PATH...]) lists the .cc files of the
+# current directory and its subdirectories, as relative paths: those named NAME_test.cc in
+# TEST_VARIABLE, and the others in LIBRARY_VARIABLE. LIBRARY_VARIABLE omits main.cc, NAME_fuzzer.cc,
+# directories named testing, and each file or directory PATH.
 function(flockfork_list_sources library_variable test_variable)
-  file(GLOB library_sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-  list(FILTER library_sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+  cmake_parse_arguments(PARSE_ARGV 2 arg "" "" "EXCLUDE")
+  file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
+  set(test_sources ${library_sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  list(FILTER library_sources EXCLUDE REGEX "(_test|_fuzzer|^main)\\.cc$|(^|/)testing/")
+  foreach(path IN LISTS arg_EXCLUDE)
+    list(FILTER library_sources EXCLUDE REGEX "^${path}(/|$)")
+  endforeach()
   set(${library_variable} ${library_sources} PARENT_SCOPE)
   set(${test_variable} ${test_sources} PARENT_SCOPE)
 endfunction()

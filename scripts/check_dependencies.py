@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Checks that a directory of src includes only those before it in the table of the source tree."""
+"""Checks that a directory of src includes only those before it in the table of the source tree.
+
+A row may name a subdirectory. The subdirectories of one directory may include each other.
+"""
 
 import re
 import sys
@@ -10,15 +13,17 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 TABLE_PATH = "docs/architecture.md"
 
 
-def read_directory_order() -> list[str]:
+def read_table_paths() -> list[str]:
     text = (REPOSITORY / TABLE_PATH).read_text()
     first_cells = re.findall(r"^\|([^|]*)\|", text.partition("## Source tree")[2], re.MULTILINE)
-    return re.findall(r"`src/(\w+)`", "".join(first_cells))
+    return re.findall(r"`src/([\w/]+)`", "".join(first_cells))
 
 
-def find_violations(order: list[str]) -> Iterator[str]:
+def find_violations(table_paths: list[str]) -> Iterator[str]:
+    order = list(dict.fromkeys(name.partition("/")[0] for name in table_paths))
     directories = sorted(path.name for path in (REPOSITORY / "src").iterdir() if path.is_dir())
-    for name in sorted(set(directories) ^ set(order)):
+    missing_paths = {name for name in table_paths if not (REPOSITORY / "src" / name).is_dir()}
+    for name in sorted(set(directories) - set(order) | missing_paths):
         yield f"src/{name} must both exist and have a row under 'Source tree' in {TABLE_PATH}"
     for index, name in enumerate(order):
         for path in sorted((REPOSITORY / "src" / name).rglob("*.*")):
@@ -31,4 +36,4 @@ def find_violations(order: list[str]) -> Iterator[str]:
 
 
 if __name__ == "__main__":
-    sys.exit("\n".join(find_violations(read_directory_order())) or 0)
+    sys.exit("\n".join(find_violations(read_table_paths())) or 0)
