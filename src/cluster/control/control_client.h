@@ -14,7 +14,7 @@
 
 namespace flockfork {
 
-inline constexpr uint32_t kControlProtocolVersion = 3;
+inline constexpr uint32_t kControlProtocolVersion = 4;
 
 // Makes the calls of one coordinator epoch. Callbacks run inside Poll and Drain. Not thread-safe.
 class ControlClient {

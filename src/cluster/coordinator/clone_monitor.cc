@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
-#include "cluster/control/state_change.h"
+#include "cluster/control/state_update.h"
 #include "config/daemon_config.h"
 #include "store/host_directory.h"
 #include "store/host_registry.h"
@@ -84,11 +84,15 @@ CloneMonitor::Observation& CloneMonitor::GetObservation(const ForkState& state, 
 std::vector<uint32_t> CloneMonitor::StartDueCalls(const ForkState& state) {
   const int64_t urgent_revision = FindUrgentRevision(state);
   const std::string serialized_record = state.record.SerializeAsString();
-  const auto make_shared_request = [&](int64_t known_revision) {
+  const auto make_state_update = [&](int64_t known_revision) {
+    proto::ForkStateUpdate update = EncodeStateUpdate(state, serialized_record, known_revision);
+    update.set_has_lease(context_.registry.HasLease());
+    return update;
+  };
+  const auto make_shared_request = [&] {
     proto::ReleaseCloneRequest request;
     request.set_clone_count(state.members.size() - 1);
-    *request.mutable_state_change() = EncodeStateChange(state, serialized_record, known_revision);
-    request.set_has_lease(context_.registry.HasLease());
+    *request.mutable_state_update() = make_state_update(/*known_revision=*/0);
     return request;
   };
   const auto make_tree = [this] {
@@ -106,35 +110,49 @@ std::vector<uint32_t> CloneMonitor::StartDueCalls(const ForkState& state) {
                                   observation.forwarded_revision < urgent_revision
                             : !IsFenced(state.record, clone, clone.attempt());
     if (!is_due || observation.is_call_pending) continue;
-    if (!observation.is_released && !observation.silent_since) {
+    if (observation.is_released) {
+      proto::HeartbeatRequest request;
+      request.mutable_clone()->set_member_id(clone_id);
+      request.mutable_clone()->set_attempt(observation.attempt);
+      *request.mutable_state_update() = make_state_update(observation.forwarded_revision);
+      client_.StartCall(clone.host(), &ControlClient::Stub::AsyncSendHeartbeat, request,
+                        Clock::now() + kSuspicionTimeout, TrackCall(state, clone_id));
+      continue;
+    }
+    if (!observation.silent_since) {
       first_call_ids.push_back(clone_id);
       AddCall(first_calls, state, clone_id);
       continue;
     }
     // Alone and thus direct, because silence has to be the host's own.
-    CallTree heartbeat = make_tree();
-    AddCall(heartbeat, state, clone_id);
-    heartbeat.Start(make_shared_request(observation.forwarded_revision));
+    CallTree repeated_call = make_tree();
+    AddCall(repeated_call, state, clone_id);
+    repeated_call.Start(make_shared_request());
   }
-  if (!first_call_ids.empty()) first_calls.Start(make_shared_request(/*known_revision=*/0));
+  if (!first_call_ids.empty()) first_calls.Start(make_shared_request());
   return first_call_ids;
 }
 
 void CloneMonitor::AddCall(CallTree& tree, const ForkState& state, uint32_t clone_id) {
+  proto::ReleaseCloneRequest request;
+  request.set_clone_id(clone_id);
+  request.set_attempt(state.members[clone_id].attempt());
+  request.set_assignment_revision(
+      std::max(state.record_revision, state.member_revisions[clone_id]));
+  observations_[clone_id].call = tree.AddCall(state.members[clone_id].host(), kReleaseClone,
+                                              request, TrackCall(state, clone_id));
+}
+
+ControlClient::Callback<proto::EmptyReply> CloneMonitor::TrackCall(const ForkState& state,
+                                                                   uint32_t clone_id) {
   const TimePoint start_time = Clock::now();
   Observation& observation = observations_[clone_id];
   observation.is_call_pending = true;
   observation.next_call_time = start_time + kCallInterval;
   if (!observation.silent_since) observation.silent_since = start_time;
 
-  proto::ReleaseCloneRequest request;
-  request.set_clone_id(clone_id);
-  request.set_attempt(observation.attempt);
-  request.set_assignment_revision(
-      std::max(state.record_revision, state.member_revisions[clone_id]));
-  const auto on_finish = [this, &observation, start_time, attempt = observation.attempt,
-                          revision = state.revision](const absl::Status& status,
-                                                     const proto::EmptyReply&) {
+  return [this, &observation, start_time, attempt = observation.attempt, revision = state.revision](
+             const absl::Status& status, const proto::EmptyReply&) {
     if (observation.attempt != attempt) return;
     observation.is_call_pending = false;
     if (absl::IsNotFound(status)) observation.refusal = std::string(status.message());
@@ -146,8 +164,6 @@ void CloneMonitor::AddCall(CallTree& tree, const ForkState& state, uint32_t clon
     observation.answer_latency = Clock::now() - start_time;
     observation.silent_since.reset();
   };
-  observation.call =
-      tree.AddCall(state.members[clone_id].host(), kReleaseClone, request, on_finish);
 }
 
 Duration CloneMonitor::GetSilenceTimeout() const {

@@ -13,9 +13,8 @@
 
 namespace flockfork {
 
-// Repeats ReleaseClone, which is idempotent, to each running attempt once per second. The first
-// call lets the attempt run. Later ones carry the changes of the records, and show whether
-// the host answers: a lease can expire while its host is healthy. Not thread-safe.
+// Releases each attempt, and then sends it one heartbeat per second. Heartbeats carry state updates
+// and show whether the host answers: a lease can expire while its host is healthy. Not thread-safe.
 class CloneMonitor {
  public:
   struct LostAttempt {
@@ -55,6 +54,7 @@ class CloneMonitor {
   // Returns the clones that were called for the first time.
   std::vector<uint32_t> StartDueCalls(const ForkState& state);
   void AddCall(CallTree& tree, const ForkState& state, uint32_t clone_id);
+  ControlClient::Callback<proto::EmptyReply> TrackCall(const ForkState& state, uint32_t clone_id);
   Duration GetSilenceTimeout() const;
   std::optional<std::string> FindLossCause(const ForkState& state, uint32_t clone_id,
                                            Duration silence_timeout);

@@ -62,6 +62,14 @@ grpc::Status ControlService::ForwardCalls(grpc::ServerContext* call,
   return ToGrpcStatus(flockfork::ForwardCalls(context_.channels, *request, *call, *writer));
 }
 
+grpc::Status ControlService::SendHeartbeat(grpc::ServerContext* /*call*/,
+                                           const proto::HeartbeatRequest* request,
+                                           proto::EmptyReply* /*reply*/) {
+  return Dispatch(request->header(), [&](ForkParticipant& participant) {
+    return participant.HandleHeartbeat(*request);
+  });
+}
+
 grpc::Status ControlService::CancelReservation(grpc::ServerContext* /*call*/,
                                                const proto::CancelReservationRequest* request,
                                                proto::EmptyReply* /*reply*/) {

@@ -19,6 +19,8 @@ class ControlService final : public proto::Control::Service {
                             proto::EmptyReply* reply) override;
   grpc::Status ForwardCalls(grpc::ServerContext* call, const proto::ForwardCallsRequest* request,
                             grpc::ServerWriter<proto::ForwardCallsReply>* writer) override;
+  grpc::Status SendHeartbeat(grpc::ServerContext* call, const proto::HeartbeatRequest* request,
+                             proto::EmptyReply* reply) override;
   grpc::Status CancelReservation(grpc::ServerContext* call,
                                  const proto::CancelReservationRequest* request,
                                  proto::EmptyReply* reply) override;

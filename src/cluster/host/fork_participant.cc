@@ -7,7 +7,7 @@
 
 #include "base/pidfd.h"
 #include "base/status.h"
-#include "cluster/control/state_change.h"
+#include "cluster/control/state_update.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "paging/pager.h"
@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kCoordinatorSilenceTimeout = 2500ms;
 // A prepared standby that the record does not list within this time leaves.
 constexpr Duration kStandbyListingTimeout = 5s;
+constexpr char kMissingAttemptMessage[] = "its daemon has no process for the attempt";
 
 }  // namespace
 
@@ -138,12 +139,21 @@ absl::Status ForkParticipant::RestoreAttempt(const Reservation& reservation,
 
 absl::Status ForkParticipant::ReleaseClone(const proto::ReleaseCloneRequest& request) {
   FF_RETURN_IF_ERROR(StartAttempt(request));
+  return ApplyStateUpdate(request.state_update());
+}
+
+absl::Status ForkParticipant::HandleHeartbeat(const proto::HeartbeatRequest& request) {
+  if (FindAttempt(request.clone()) == nullptr) return absl::NotFoundError(kMissingAttemptMessage);
+  return ApplyStateUpdate(request.state_update());
+}
+
+absl::Status ForkParticipant::ApplyStateUpdate(const proto::ForkStateUpdate& update) {
   const SharedForkState known = view_->GetState();
-  if (request.state_change().revision() > known->revision) {
-    FF_ASSIGN_OR_RETURN(ForkState state, DecodeStateChange(request.state_change(), *known));
+  if (update.revision() > known->revision) {
+    FF_ASSIGN_OR_RETURN(ForkState state, DecodeStateUpdate(update, *known));
     ApplyState(std::move(state));
   }
-  if (request.has_lease()) {
+  if (update.has_lease()) {
     const std::lock_guard lock(mutex_);
     watch_start_time_ = Clock::now() + kCoordinatorSilenceTimeout;
   }
@@ -160,7 +170,7 @@ absl::Status ForkParticipant::StartAttempt(const proto::ReleaseCloneRequest& req
   }
   if (!reservation_ || !reservation_->restored_revision ||
       request.assignment_revision() <= *reservation_->restored_revision) {
-    return absl::NotFoundError("its daemon has no process for the attempt");
+    return absl::NotFoundError(kMissingAttemptMessage);
   }
 
   view_->NoteExistence(request.assignment_revision());

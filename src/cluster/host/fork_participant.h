@@ -37,6 +37,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   absl::StatusOr<proto::ReserveCloneReply> ReserveClone(const proto::ReserveCloneRequest& request);
   absl::Status RestoreClone(const proto::RestoreCloneRequest& request);
   absl::Status ReleaseClone(const proto::ReleaseCloneRequest& request);
+  absl::Status HandleHeartbeat(const proto::HeartbeatRequest& request);
   void CancelReservation(uint64_t reservation_id);
   // For a ReserveClone whose caller has gone. No effect if another call has repeated it.
   void AbandonReservation(uint64_t reservation_id);
@@ -95,6 +96,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   absl::Status RestoreAttempt(const Reservation& reservation,
                               const proto::RestoreCloneRequest& request);
   absl::Status StartAttempt(const proto::ReleaseCloneRequest& request);
+  absl::Status ApplyStateUpdate(const proto::ForkStateUpdate& update);
   void ApplyState(ForkState update);
   void SuperviseAttempt(std::shared_ptr<CloneAttempt> attempt);
   std::shared_ptr<const ForkImage> GetImage() const;

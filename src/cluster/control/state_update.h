@@ -12,13 +12,13 @@ namespace flockfork {
 
 // Returns what `state` has beyond a state at `known_revision`. `serialized_record` is that of
 // `state`, which is encoded once for all hosts.
-proto::ForkStateChange EncodeStateChange(const ForkState& state,
+proto::ForkStateUpdate EncodeStateUpdate(const ForkState& state,
                                          const std::string& serialized_record,
                                          int64_t known_revision);
 
-// Returns the argument for ForkView::ApplyState on a view that holds `known`. Members that `change`
+// Returns the argument for ForkView::ApplyState on a view that holds `known`. Members that `update`
 // omits have their default values and revision 0.
-absl::StatusOr<ForkState> DecodeStateChange(const proto::ForkStateChange& change,
+absl::StatusOr<ForkState> DecodeStateUpdate(const proto::ForkStateUpdate& update,
                                             const ForkState& known);
 
 }  // namespace flockfork

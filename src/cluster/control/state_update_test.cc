@@ -1,4 +1,4 @@
-#include "cluster/control/state_change.h"
+#include "cluster/control/state_update.h"
 
 #include <gtest/gtest.h>
 
@@ -8,9 +8,9 @@
 namespace flockfork {
 namespace {
 
-class StateChangeTest : public ::testing::Test {
+class StateUpdateTest : public ::testing::Test {
  protected:
-  StateChangeTest() {
+  StateUpdateTest() {
     proto::ForkRecord record;
     record.set_phase(proto::ForkRecord::COMMITTED);
     for (const char* name : {"host1", "host2"}) record.add_clone_hosts()->set_name(name);
@@ -21,22 +21,22 @@ class StateChangeTest : public ::testing::Test {
     state_.members[clone_id].set_attempt(attempt);
     state_.member_revisions[clone_id] = ++state_.revision;
   }
-  proto::ForkStateChange EncodeChange(int64_t known_revision) const {
-    return EncodeStateChange(state_, state_.record.SerializeAsString(), known_revision);
+  proto::ForkStateUpdate EncodeChange(int64_t known_revision) const {
+    return EncodeStateUpdate(state_, state_.record.SerializeAsString(), known_revision);
   }
-  void ApplyChange(const proto::ForkStateChange& change) {
-    view_.ApplyState(GetValue(DecodeStateChange(change, *view_.GetState())));
+  void ApplyChange(const proto::ForkStateUpdate& change) {
+    view_.ApplyState(GetValue(DecodeStateUpdate(change, *view_.GetState())));
   }
 
   ForkState state_;
   ForkView view_{[] {}};
 };
 
-TEST_F(StateChangeTest, LaterChangesOmitWhatTheHostHas) {
+TEST_F(StateUpdateTest, LaterChangesOmitWhatTheHostHas) {
   SetAttempt(1, 2);
   ApplyChange(EncodeChange(/*known_revision=*/0));
   SetAttempt(2, 3);
-  const proto::ForkStateChange change = EncodeChange(/*known_revision=*/11);
+  const proto::ForkStateUpdate change = EncodeChange(/*known_revision=*/11);
   EXPECT_TRUE(change.serialized_record().empty());
   EXPECT_EQ(change.members_size(), 1);
   ApplyChange(change);
@@ -45,8 +45,8 @@ TEST_F(StateChangeTest, LaterChangesOmitWhatTheHostHas) {
   EXPECT_EQ(view_.GetState()->members[2].host().name(), "host2");
 }
 
-TEST_F(StateChangeTest, DelayedChangeDoesNotUndoANewerOne) {
-  const proto::ForkStateChange delayed_change = EncodeChange(/*known_revision=*/0);
+TEST_F(StateUpdateTest, DelayedChangeDoesNotUndoANewerOne) {
+  const proto::ForkStateUpdate delayed_change = EncodeChange(/*known_revision=*/0);
   state_.record.set_is_killed(true);
   state_.record_revision = ++state_.revision;
   ApplyChange(EncodeChange(/*known_revision=*/0));
@@ -54,10 +54,10 @@ TEST_F(StateChangeTest, DelayedChangeDoesNotUndoANewerOne) {
   EXPECT_TRUE(view_.GetState()->record.is_killed());
 }
 
-TEST_F(StateChangeTest, RefusesAMemberThatTheRecordDoesNotList) {
-  proto::ForkStateChange change = EncodeChange(/*known_revision=*/0);
+TEST_F(StateUpdateTest, RefusesAMemberThatTheRecordDoesNotList) {
+  proto::ForkStateUpdate change = EncodeChange(/*known_revision=*/0);
   change.add_members()->set_member_id(3);
-  EXPECT_TRUE(absl::IsInvalidArgument(DecodeStateChange(change, {}).status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(DecodeStateUpdate(change, {}).status()));
 }
 
 }  // namespace
