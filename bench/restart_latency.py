@@ -22,7 +22,7 @@ from scripted_fork import ScriptedFork
 
 CLONE_COUNT = 3
 HOST_COUNT = 12
-SECOND_PARENT_HOST = "host1"  # Drained, so that it has no other role.
+SECOND_PARENT_HOST = "host1"  # Drained until the fault, so that it has no other role.
 
 
 def find_store_leader(fork: ScriptedFork) -> list[str]:
@@ -79,6 +79,7 @@ def measure_case(pool: LocalPool, case: Case) -> dict[str, float]:
     servers = fork.inspect_fork()["memory_servers"]
     victims = [fork.get_member(1)["host"]]
     further_victims = [node for find_nodes in case.finders for node in find_nodes(fork)]
+    pool.run_command("drain", SECOND_PARENT_HOST, "--cancel")
     time.sleep(2 + random.random())  # A random phase of the lease renewals and heartbeats.
     pool.inject_fault(",".join(victims + ([] if case.delay_seconds else further_victims)), "pause")
     fault_time = time.time()

@@ -51,7 +51,7 @@ typedef struct {
  *
  * The fork takes effect when its member list is written to the metadata store, which happens only
  * after each listed clone has executed instructions. If the call fails, no clone returns from it:
- *   -EAGAIN     fewer than min_clone_count hosts have room
+ *   -EAGAIN     fewer than min_clone_count hosts have room, or this host is draining
  *   -ETIMEDOUT  timeout_ms expired
  *   -ENOTSUP    the process holds state that cannot be forked; the error text names it
  * The call outlasts timeout_ms only while the outcome of that write is unknown.

@@ -85,11 +85,9 @@ class GuestSession {
     FF_ASSIGN_OR_RETURN(ForkRequest request, connection_.ReceiveForkRequest());
     ForkLaunch launch(context_, table_, guest_, std::move(request));
     FF_RETURN_IF_ERROR(SendGrant({.fork_id = launch.GetForkId()}));
-    FF_RETURN_IF_ERROR(launch.Prepare(connection_.GetFd(), limit_.is_abandoned));
-    // A guest that does not get this notice reports failure, so nothing may be committed then.
-    if (absl::Status notice = connection_.SendReply(); !notice.ok())
-      return launch.Abort(std::move(notice));
-    FF_ASSIGN_OR_RETURN(const MemberIdentity parent, launch.Commit());
+    const ForkLaunch::GuestChannel channel{connection_.GetFd(), limit_.is_abandoned,
+                                           [this] { return connection_.SendReply(); }};
+    FF_ASSIGN_OR_RETURN(const MemberIdentity parent, launch.LaunchFork(channel));
     return SendGrant(parent);
   }
 

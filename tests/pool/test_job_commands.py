@@ -1,5 +1,6 @@
 """The commands that list, follow and end forks, and those that operate hosts."""
 
+import errno
 import re
 import sys
 
@@ -78,6 +79,18 @@ def test_metrics_count_forks_and_faults(create_pool):
     ).stdout
     assert "\nflockfork_stored_result_bytes_total 1048576\n" in clone_metrics
     assert re.search(r"fault_latency_seconds_count [1-9]", clone_metrics)
+
+
+def test_draining_host_refuses_new_forks(create_pool):
+    pool = create_pool(3)
+    pool.run_command("drain", "host0")
+    refused = ScriptedFork(pool, 1)
+    assert refused.status == -errno.EAGAIN
+    assert "host host0 is draining" in refused.text
+
+    pool.run_command("drain", "host0", "--cancel")
+    wait_until(lambda: get_host(pool, "host0")["state"] == "ready")
+    assert ScriptedFork(pool, 1).status == 1
 
 
 def test_drain_waits_for_clones_and_moves_results(create_pool, tmp_path):

@@ -4,7 +4,7 @@
 
 #include "base/parallel.h"
 #include "base/status.h"
-#include "cluster/launch/clone_recruiter.h"
+#include "cluster/launch/clone_provisioner.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "store/fork_store.h"
@@ -74,16 +74,16 @@ void Coordinator::RestartClones() {
   const std::vector<uint32_t> clone_ids = ListUnplacedClones();
   if (clone_ids.empty() || Clock::now() < next_restart_time_) return;
 
-  CloneRecruiter recruiter(context_, {.fork_id = fork_id_,
-                                      .epoch = epoch_,
-                                      .clone_count = static_cast<uint32_t>(clone_ids.size()),
-                                      .min_clone_count = 1,
-                                      .memory_bytes = image_->spec.memory_bytes(),
-                                      .placement = MakeRestartPlacement(clone_ids),
-                                      .deadline = Clock::now() + kRestartRoundTimeout});
+  CloneProvisioner provisioner(context_, {.fork_id = fork_id_,
+                                          .epoch = epoch_,
+                                          .clone_count = static_cast<uint32_t>(clone_ids.size()),
+                                          .min_clone_count = 1,
+                                          .memory_bytes = image_->spec.memory_bytes(),
+                                          .placement = MakeRestartPlacement(clone_ids),
+                                          .deadline = Clock::now() + kRestartRoundTimeout});
   const int64_t known_revision =
       std::max(state_->revision, std::ranges::max(state_->member_revisions));
-  const auto hosts = recruiter.RestoreClones(*image_, GetPageGroup(*state_), known_revision);
+  const auto hosts = provisioner.RestoreClones(*image_, GetPageGroup(*state_), known_revision);
   if (!RefreshState()) return;
   if (!hosts.ok()) {
     next_restart_time_ = Clock::now() + kRestartRetryDelay;
@@ -96,7 +96,7 @@ void Coordinator::RestartClones() {
   });
   for (size_t index = 0; index < hosts->size(); ++index) {
     if (statuses[index].ok() || absl::IsUnavailable(statuses[index]))
-      recruiter.KeepReservation((*hosts)[index]);
+      provisioner.KeepReservation((*hosts)[index]);
   }
   if (RefreshState()) CheckClones();
 }

@@ -59,71 +59,51 @@ ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const Pe
   record_.add_complete_server_names(context.this_host.name());
 }
 
-absl::Status ForkLaunch::Prepare(int connection_fd, const std::function<bool()>& is_abandoned) {
-  absl::Status status = PrepareClones(connection_fd, is_abandoned);
-  return status.ok() ? status : Abort(std::move(status));
+absl::StatusOr<MemberIdentity> ForkLaunch::LaunchFork(const GuestChannel& channel) {
+  absl::StatusOr<MemberIdentity> parent = RunSequence(channel);
+  if (!parent.ok()) AbortFork(parent.status());
+  return parent;
 }
 
-absl::Status ForkLaunch::Abort(absl::Status status) {
-  recruiter_.reset();
-  image_.reset();
-  // Best effort: no commit follows, and the janitor aborts a record without a coordinator.
-  if (record_revision_ != 0) {
-    ResolveFork(context_.forks, GetForkId(), std::string(status.message()), Clock::now() + 1s)
-        .IgnoreError();
-  }
-  return ReportFailure(std::move(status));
-}
-
-absl::Status ForkLaunch::PrepareClones(int connection_fd,
-                                       const std::function<bool()>& is_abandoned) {
-  const absl::StatusOr<GuestSummary> summary = SummarizeGuest(guest_.pid);
-  absl::StatusOr<UniqueFd> pidfd = OpenPidfd(guest_.pid);
-  // First, because the guest's agent waits for it whatever else fails.
-  auto capture = std::async(std::launch::async, &ForkLaunch::CaptureGuest, this, connection_fd);
-  FF_RETURN_IF_ERROR(summary.status());
-  FF_ASSIGN_OR_RETURN(guest_pidfd_, std::move(pidfd));
-  record_.set_command(summary->command);
-  memory_bytes_ = summary->memory_bytes;
-  affinity_key_ = ComputeAffinityKey(guest_.uid, *summary);
-
-  absl::Status status =
-      ListCandidates([this, is_abandoned] { return has_capture_failed_ || is_abandoned(); });
+absl::StatusOr<MemberIdentity> ForkLaunch::RunSequence(const GuestChannel& channel) {
+  // 1. Capture the guest. Meanwhile, place the clones, create the record and reserve the hosts.
+  // The capture starts whatever else fails, because the guest's agent waits for it.
+  const absl::Status inspection = InspectGuest();
+  auto capture = std::async(std::launch::async, &ForkLaunch::CaptureGuest, this, channel.fd);
+  FF_RETURN_IF_ERROR(inspection);
+  FF_ASSIGN_OR_RETURN(const auto preferred_hosts, PlaceClones(channel.is_abandoned));
   NoteStep("placed");
-  proto::ForkRecord initial_record = record_;
-  if (status.ok()) {
-    for (const auto& host : recruiter_->GetPreferredHosts()) {
-      initial_record.add_preferred_host_names(host.name());
-    }
-  }
-  auto creation = std::async(std::launch::async, [&] {
-    return WriteRecord(initial_record, /*expected_revision=*/0, deadline_);
-  });
-  if (status.ok()) status = recruiter_->ReserveHosts();
+  auto creation = std::async(std::launch::async, [&] { return CreateRecord(preferred_hosts); });
+  const absl::Status reservation = provisioner_->ReserveHosts();
   NoteStep("reserved");
-  absl::StatusOr<std::unique_ptr<Snapshot>> snapshot = capture.get();
-  const absl::StatusOr<int64_t> revision = creation.get();
-  record_revision_ = revision.value_or(0);
-  FF_RETURN_IF_ERROR(snapshot.status());
-  if (!revision.ok()) {
-    return MakeGuestError(
-        ETIMEDOUT,
-        absl::StrCat("recording the fork in etcd failed; check etcd with `flockfork doctor`: ",
-                     revision.status().message()));
-  }
-  FF_RETURN_IF_ERROR(status);
+  FF_ASSIGN_OR_RETURN(std::unique_ptr<Snapshot> snapshot, capture.get());
+  FF_RETURN_IF_ERROR(creation.get());
+  FF_RETURN_IF_ERROR(reservation);
 
+  // 2. Serve the snapshot, and restore the clones up to their wait for an ID.
   proto::PageGroup group;
   *group.mutable_servers() = record_.memory_servers();
-  FF_RETURN_IF_ERROR(OpenImage(*std::move(snapshot), group));
+  FF_RETURN_IF_ERROR(OpenImage(std::move(snapshot), group));
   NoteStep("captured");
   FF_ASSIGN_OR_RETURN(const auto hosts,
-                      recruiter_->RestoreClones(*image_, group, record_revision_));
+                      provisioner_->RestoreClones(*image_, group, record_revision_));
   NoteStep("restored");
-  *record_.mutable_clone_hosts() = {hosts.begin(), hosts.end()};
-  for (const proto::HostReference& host : hosts) {
-    if (recruiter_->IsRestoreRepeated(host)) record_.add_repeated_restore_host_names(host.name());
-  }
+
+  // 3. Assign the IDs, and commit the member list.
+  FF_RETURN_IF_ERROR(channel.announce_commit());
+  FF_ASSIGN_OR_RETURN(ForkState state, CommitMembers(hosts));
+
+  // 4. Start the coordinator, whose first step releases the clones.
+  return StartCoordinator(std::move(state));
+}
+
+absl::Status ForkLaunch::InspectGuest() {
+  enclosing_attempt_ = table_.FindEnclosingAttempt(guest_.pid);
+  FF_ASSIGN_OR_RETURN(const GuestSummary summary, SummarizeGuest(guest_.pid));
+  FF_ASSIGN_OR_RETURN(guest_pidfd_, OpenPidfd(guest_.pid));
+  record_.set_command(summary.command);
+  memory_bytes_ = summary.memory_bytes;
+  affinity_key_ = ComputeAffinityKey(guest_.uid, summary);
   return absl::OkStatus();
 }
 
@@ -134,9 +114,9 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
                          .prefetch_ranges = request_.prefetch_ranges,
                          .deadline = deadline_,
                          .trusts_file_timestamps = context_.config.trusts_file_timestamps};
-  if (const auto attempt = table_.FindEnclosingAttempt(guest_.pid)) {
-    namespace_hold_ = attempt->HoldNamespace();
-    request.describe_inherited_memory = [attempt](uint64_t marker_address) {
+  if (enclosing_attempt_ != nullptr) {
+    namespace_hold_ = enclosing_attempt_->HoldNamespace();
+    request.describe_inherited_memory = [attempt = enclosing_attempt_](uint64_t marker_address) {
       return attempt->GetMemory().DescribeProcess(marker_address);
     };
   }
@@ -145,20 +125,39 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   return snapshot;
 }
 
-absl::Status ForkLaunch::ListCandidates(const std::function<bool()>& is_cancelled) {
-  FF_ASSIGN_OR_RETURN(proto::Platform platform, GetGuestPlatform(guest_.pid));
-  recruiter_.emplace(
-      context_, RecruitmentRequest{.fork_id = GetForkId(),
-                                   .epoch = record_.epoch(),
-                                   .clone_count = request_.arguments.clone_count,
-                                   .min_clone_count = request_.arguments.min_clone_count,
-                                   .memory_bytes = memory_bytes_,
-                                   .placement = {.platform = std::move(platform),
-                                                 .affinity_key = affinity_key_,
-                                                 .excluded_hosts = {context_.this_host.name()}},
-                                   .deadline = deadline_,
-                                   .is_cancelled = is_cancelled});
-  return recruiter_->ListCandidates();
+absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones(
+    const std::function<bool()>& is_abandoned) {
+  PlacementRequest placement{.affinity_key = affinity_key_,
+                             .excluded_hosts = {context_.this_host.name()}};
+  FF_ASSIGN_OR_RETURN(placement.platform, GetGuestPlatform(guest_.pid));
+  // A drain lets running clones finish, which can include their own forks.
+  placement.is_refused_while_draining = enclosing_attempt_ == nullptr;
+  provisioner_.emplace(context_,
+                       ProvisioningRequest{.fork_id = GetForkId(),
+                                           .epoch = record_.epoch(),
+                                           .clone_count = request_.arguments.clone_count,
+                                           .min_clone_count = request_.arguments.min_clone_count,
+                                           .memory_bytes = memory_bytes_,
+                                           .placement = std::move(placement),
+                                           .deadline = deadline_,
+                                           .is_cancelled = [this, is_abandoned] {
+                                             return has_capture_failed_ || is_abandoned();
+                                           }});
+  return provisioner_->PlaceClones();
+}
+
+absl::Status ForkLaunch::CreateRecord(std::span<const proto::HostReference> preferred_hosts) {
+  proto::ForkRecord record = record_;
+  for (const auto& host : preferred_hosts) record.add_preferred_host_names(host.name());
+  const absl::StatusOr<int64_t> revision = WriteRecord(record, /*expected_revision=*/0, deadline_);
+  if (!revision.ok()) {
+    return MakeGuestError(
+        ETIMEDOUT,
+        absl::StrCat("recording the fork in etcd failed; check etcd with `flockfork doctor`: ",
+                     revision.status().message()));
+  }
+  record_revision_ = *revision;
+  return absl::OkStatus();
 }
 
 absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
@@ -183,7 +182,11 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
   return absl::OkStatus();
 }
 
-absl::StatusOr<MemberIdentity> ForkLaunch::Commit() {
+absl::StatusOr<ForkState> ForkLaunch::CommitMembers(std::span<const proto::HostReference> hosts) {
+  *record_.mutable_clone_hosts() = {hosts.begin(), hosts.end()};
+  for (const proto::HostReference& host : hosts) {
+    if (provisioner_->IsRestoreRepeated(host)) record_.add_repeated_restore_host_names(host.name());
+  }
   record_.set_phase(proto::ForkRecord::COMMITTED);
   const absl::StatusOr<int64_t> revision =
       WriteRecord(record_, record_revision_, std::max(deadline_, Clock::now() + 1s));
@@ -197,16 +200,16 @@ absl::StatusOr<MemberIdentity> ForkLaunch::Commit() {
       state = ResolveFork(context_.forks, GetForkId(), reason, GetStoreDeadline());
     } while (absl::IsUnavailable(state.status()));
   }
-  if (!state.ok()) {
-    recruiter_.reset();
-    return ReportFailure(MakeGuestError(ETIMEDOUT, state.status().message()));
-  }
+  if (!state.ok()) return MakeGuestError(ETIMEDOUT, state.status().message());
+  for (const proto::HostReference& host : hosts) provisioner_->KeepReservation(host);
+  return state;
+}
 
-  for (const auto& host : record_.clone_hosts()) recruiter_->KeepReservation(host);
+MemberIdentity ForkLaunch::StartCoordinator(ForkState state) {
   const ForkParticipant::Pin participant = table_.JoinFork(GetForkId());
   const MemberIdentity identity = GetParentIdentity(record_);
   participant->AttachParent(guest_.pid, std::move(guest_pidfd_), identity);
-  participant->AdoptFork({*std::move(state), image_, std::move(namespace_hold_), call_time_});
+  participant->AdoptFork({std::move(state), image_, std::move(namespace_hold_), call_time_});
 
   GetMetrics().forks_committed.Increment();
   GetMetrics().pause_seconds.Observe(static_cast<double>(record_.pause_us()) / 1e6);
@@ -233,10 +236,17 @@ void ForkLaunch::NoteStep(const char* name) {
   absl::StrAppend(&timeline_, " ", name, "_us=", ToMicroseconds(Clock::now() - call_time_));
 }
 
-absl::Status ForkLaunch::ReportFailure(absl::Status status) const {
+void ForkLaunch::AbortFork(const absl::Status& cause) {
+  provisioner_.reset();
+  image_.reset();
+  // Best effort: no commit follows, and the janitor aborts a record without a coordinator. A failed
+  // commit has resolved the record already.
+  if (record_revision_ != 0 && record_.phase() == proto::ForkRecord::PREPARING) {
+    ResolveFork(context_.forks, GetForkId(), std::string(cause.message()), Clock::now() + 1s)
+        .IgnoreError();
+  }
   GetMetrics().forks_failed.Increment();
-  spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, status.ToString());
-  return status;
+  spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, cause.ToString());
 }
 
 MemberIdentity GetParentIdentity(const proto::ForkRecord& record) {

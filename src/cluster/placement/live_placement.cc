@@ -12,6 +12,15 @@ absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
   const HostDirectory::Subscription subscription = context.hosts.Subscribe([] {});
   FF_ASSIGN_OR_RETURN(const auto clone_counts, context.forks.CountClonesPerHost(deadline));
   FF_ASSIGN_OR_RETURN(const auto live_hosts, context.hosts.GetLiveHosts(deadline));
+  const auto is_this_host_draining = [&](const proto::HostRecord& record) {
+    return record.is_draining() && record.host().name() == context.this_host.name();
+  };
+  if (request.is_refused_while_draining && std::ranges::any_of(live_hosts, is_this_host_draining)) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "host %1$s is draining and starts no new fork; run the parent on another host, or end the "
+        "drain with `flockfork drain %1$s --cancel`",
+        context.this_host.name()));
+  }
   return RankHosts(live_hosts, clone_counts, request);
 }
 

@@ -21,6 +21,7 @@ struct PlacementRequest {
   uint64_t affinity_key = 0;
   absl::flat_hash_set<std::string> excluded_hosts;
   absl::flat_hash_set<std::string> last_resort_hosts;
+  bool is_refused_while_draining = false;  // Refers to the host that places the clones.
 };
 
 struct Candidate {

@@ -1,0 +1,158 @@
+#include "cluster/launch/clone_provisioner.h"
+
+#include <atomic>
+
+#include "base/random.h"
+#include "base/status.h"
+#include "config/daemon_config.h"
+#include "paging/resume_pages.h"
+#include "store/host_registry.h"
+
+namespace flockfork {
+namespace {
+
+// A reservation outlives the deadline by this time, in which a successor of a lost coordinator can
+// still release the clones of a committed fork.
+constexpr Duration kReservationGracePeriod = 10s;
+constexpr Duration kCancellationTimeout = 300ms;
+// After leases have expired together, the healthy hosts are listed again within this time.
+constexpr Duration kRegistrationPeriod = 5s;
+
+}  // namespace
+
+CloneProvisioner::CloneProvisioner(const ClusterContext& context, ProvisioningRequest request)
+    : context_(context),
+      request_(std::move(request)),
+      selector_(*this, {.clone_count = request_.clone_count,
+                        .min_clone_count = request_.min_clone_count,
+                        .deadline = request_.deadline,
+                        .seed = GenerateRandom<uint32_t>()}),
+      client_(context.channels, request_.fork_id, request_.epoch) {}
+
+CloneProvisioner::~CloneProvisioner() {
+  selector_.CancelReservations();
+  client_.Drain();
+}
+
+std::vector<proto::HostReference> CloneProvisioner::PlaceClones() {
+  SupplyPlacement();
+  return selector_.GetPreferredHosts();
+}
+
+absl::Status CloneProvisioner::ReserveHosts() {
+  return RunSelector(HostSelector::Stage::kReserved);
+}
+
+absl::StatusOr<std::vector<proto::HostReference>> CloneProvisioner::RestoreClones(
+    const ForkImage& image, proto::PageGroup group, int64_t known_revision) {
+  image_ = &image;
+  // Without the new hosts: they hold no pages yet, and learn of each other from the store.
+  *restore_request_.mutable_group() = std::move(group);
+  *restore_request_.mutable_generation() = image.spec;
+  restore_request_.set_known_revision(known_revision);
+  // Without them the clones fault on these pages, behind any bulk data, and report a failed read.
+  if (context_.config.transport.is_startup_push_enabled && image.generation->IsComplete()) {
+    restore_request_.set_resume_pages(
+        EncodeResumePages(ImageIndex(image.descriptor.layout()), *image.generation).value_or(""));
+  }
+  FF_RETURN_IF_ERROR(RunSelector(HostSelector::Stage::kRestored));
+  return selector_.GetRestoredHosts();
+}
+
+absl::Status CloneProvisioner::RunSelector(HostSelector::Stage goal) {
+  selector_.SetGoal(goal, Clock::now());
+  while (!request_.is_cancelled()) {
+    if (selector_.NeedsPlacement()) SupplyPlacement();
+    if (auto outcome = selector_.RunStep(Clock::now())) return *std::move(outcome);
+    if (std::exchange(has_only_cancellations_, false)) client_.Drain();
+    if (!selector_.NeedsPlacement()) {
+      client_.Poll(std::min(request_.deadline, Clock::now() + HostSelector::kStepInterval));
+    }
+  }
+  return absl::CancelledError("the fork was cancelled");
+}
+
+void CloneProvisioner::SupplyPlacement() {
+  auto placement = PlaceOnLiveHosts(context_, request_.placement, request_.deadline);
+  const TimePoint now = Clock::now();
+  const bool may_lack_hosts = now - kRegistrationPeriod < context_.registry.GetLastExpiryTime();
+  selector_.HandlePlacement(std::move(placement), may_lack_hosts, now);
+}
+
+CallTree CloneProvisioner::MakeCallTree() {
+  return {client_, context_.config.min_tree_clone_count, request_.deadline + 1s};
+}
+
+uint64_t CloneProvisioner::GenerateReservationId() {
+  // Shared, because one epoch of a fork has several provisioners in sequence.
+  static std::atomic<uint64_t> last_id = 0;
+  return ++last_id;
+}
+
+void CloneProvisioner::StartReservations(std::span<const HostReservation> reservations) {
+  CallTree tree = MakeCallTree();
+  for (const HostReservation& reservation : reservations) {
+    proto::ReserveCloneRequest request;
+    request.set_reservation_id(reservation.id);
+    request.set_expected_clone_count(reservation.expected_clone_count);
+    const auto on_finish = [this, id = reservation.id](const absl::Status& status,
+                                                       const proto::ReserveCloneReply& reply) {
+      if (status.ok() && !reply.is_reserved()) {
+        selector_.HandleDecline(id, reply.clone_count());
+      } else {
+        selector_.HandleAnswer(id, status, Clock::now());
+      }
+    };
+    calls_[reservation.id] = tree.AddCall(reservation.host, kReserveClone, request, on_finish);
+  }
+  proto::ReserveCloneRequest shared_request;
+  shared_request.set_memory_bytes(request_.memory_bytes);
+  shared_request.set_lifetime_ms(
+      ToMicroseconds(request_.deadline - Clock::now() + kReservationGracePeriod) / 1000);
+  tree.Start(shared_request);
+}
+
+void CloneProvisioner::StartRestores(std::span<const HostReservation> reservations,
+                                     std::span<const proto::HostReference> receivers) {
+  proto::PageGroup group = restore_request_.group();
+  group.mutable_receivers()->Add(receivers.begin(), receivers.end());
+  image_->generation->UpdateGroup(ToPeerGroup(group));
+  CallTree tree = MakeCallTree();
+  for (const HostReservation& reservation : reservations) {
+    proto::RestoreCloneRequest request;
+    request.set_reservation_id(reservation.id);
+    const auto on_finish = [this, id = reservation.id](const absl::Status& status,
+                                                       const proto::EmptyReply&) {
+      selector_.HandleAnswer(id, status, Clock::now());
+    };
+    calls_[reservation.id] = tree.AddCall(reservation.host, kRestoreClone, request, on_finish);
+  }
+  tree.Start(restore_request_);
+}
+
+void CloneProvisioner::BypassForwarder(const HostReservation& reservation) {
+  calls_.at(reservation.id)->CallDirectly();
+}
+
+void CloneProvisioner::ReconnectHost(const HostReservation& reservation) {
+  if (context_.channels.DropConnectingChannel(reservation.host)) {
+    calls_.at(reservation.id)->RepeatDirectly();
+  }
+}
+
+// Best effort: a reservation that is not cancelled expires.
+void CloneProvisioner::CancelReservation(const HostReservation& reservation) {
+  proto::CancelReservationRequest request;
+  request.set_reservation_id(reservation.id);
+  client_.StartCall(reservation.host, &ControlClient::Stub::AsyncCancelReservation, request,
+                    Clock::now() + kCancellationTimeout,
+                    [](const absl::Status&, const proto::EmptyReply&) {});
+}
+
+void CloneProvisioner::AbandonCalls() {
+  client_.CancelCalls();
+  calls_.clear();
+  has_only_cancellations_ = true;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,82 @@
+// Brings clones to the point where they wait for an ID, for a new fork and for restarts.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_context.h"
+#include "cluster/control/call_tree.h"
+#include "cluster/fork_image.h"
+#include "cluster/launch/host_selector.h"
+#include "cluster/placement/live_placement.h"
+#include "cluster/start_priority.h"
+
+namespace flockfork {
+
+struct ProvisioningRequest {
+  std::string fork_id;
+  uint64_t epoch = 0;
+  uint32_t clone_count = 0;
+  uint32_t min_clone_count = 0;
+  uint64_t memory_bytes = 0;
+  PlacementRequest placement;
+  TimePoint deadline;
+  std::function<bool()> is_cancelled = [] { return false; };
+};
+
+// Runs a HostSelector on the real pool. Not thread-safe.
+class CloneProvisioner final : private HostSelectorIo {
+ public:
+  CloneProvisioner(const ClusterContext& context, ProvisioningRequest request);
+  // Cancels every reservation that is not kept.
+  ~CloneProvisioner() override;
+
+  // Optional first step. Returns the hosts that will be asked first; the next step reports errors.
+  std::vector<proto::HostReference> PlaceClones();
+
+  // Optional step that needs no descriptor, and so can overlap the capture. This step and the next
+  // fail as HostSelector::RunStep does.
+  absl::Status ReserveHosts();
+
+  // Returns the hosts of at least min_clone_count restored clones. `group` has the fork's other
+  // participants, and `known_revision` is the newest store revision that the caller has seen.
+  absl::StatusOr<std::vector<proto::HostReference>> RestoreClones(const ForkImage& image,
+                                                                  proto::PageGroup group,
+                                                                  int64_t known_revision);
+
+  // Exempts the reservation on `host` from cancellation, because the store may assign it a clone.
+  void KeepReservation(const proto::HostReference& host) { selector_.KeepReservation(host); }
+
+  bool IsRestoreRepeated(const proto::HostReference& host) const {
+    return selector_.IsRestoreRepeated(host);
+  }
+
+ private:
+  absl::Status RunSelector(HostSelector::Stage goal);
+  void SupplyPlacement();
+  CallTree MakeCallTree();
+
+  uint64_t GenerateReservationId() override;
+  void StartReservations(std::span<const HostReservation> reservations) override;
+  void StartRestores(std::span<const HostReservation> reservations,
+                     std::span<const proto::HostReference> receivers) override;
+  void BypassForwarder(const HostReservation& reservation) override;
+  void ReconnectHost(const HostReservation& reservation) override;
+  void CancelReservation(const HostReservation& reservation) override;
+  void AbandonCalls() override;
+
+  const SessionPriorityBoost priority_boost_{kCoordinatorNiceValue};
+  const ClusterContext& context_;
+  const ProvisioningRequest request_;
+  HostSelector selector_;
+  std::map<uint64_t, std::shared_ptr<TreeCall>> calls_;  // The latest one, by reservation ID.
+  bool has_only_cancellations_ = false;                  // Among the calls in progress.
+  const ForkImage* image_ = nullptr;
+  proto::RestoreCloneRequest restore_request_;
+
+  ControlClient client_;  // Last, because its callbacks refer to the members above.
+};
+
+}  // namespace flockfork
