@@ -17,7 +17,8 @@ failed_linters=()
 # starts last.
 list_files() {
   find "${search_paths[@]}" -regextype posix-extended \
-    -regex '\./(\.git|build[^/]*|stage[^/]*)' -prune -o -type f -regex "$1" -printf '%s %p\n' |
+    -regex '\./(\.git|\.cache|build[^/]*|stage[^/]*)' -prune -o \
+    -type f -regex "$1" -printf '%s %p\n' |
     sort --reverse --numeric-sort | cut --delimiter=' ' --fields=2-
 }
 

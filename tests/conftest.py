@@ -1,6 +1,7 @@
 """Fixtures for the tests that need a local pool. They need root and a finished build."""
 
 import contextlib
+import os
 import tempfile
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
@@ -44,6 +45,11 @@ def shared_pool() -> Iterator[LocalPool]:
     """Five hosts for tests that inject no fault. It also lists the forks of earlier tests."""
     with _run_pool(5) as local_pool:
         yield local_pool
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    if "FLOCKFORK_EMULATED" not in os.environ:
+        items[:] = [item for item in items if not item.get_closest_marker("emulated_only")]
 
 
 @pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]  # pluggy has no annotations.

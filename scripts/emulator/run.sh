@@ -1,0 +1,98 @@
+#!/usr/bin/env bash
+# Runs a command as root on Debian's own kernel, under QEMU's emulator, and exits with its status.
+# Needs neither root nor a hypervisor.
+#
+# Usage: scripts/emulator/run.sh [OPTION VALUE]... COMMAND [ARGUMENT...]
+#
+#   --cores COUNT            Default: 4, or fewer if the machine has fewer
+#   --memory-mib SIZE        Default: 3072. The swap space has the same size
+#   --huge-pages MODE        always (the default, as in Debian), madvise or never
+#   --timeout-seconds COUNT  Default: 1800
+#
+# The command starts in the current directory and sees the machine's files read-only. /tmp is an
+# empty ext4 file system, and /run and /dev/shm are empty too. There is no network device and no
+# standard input, standard error goes to standard output, and only the FLOCKFORK_* variables are
+# inherited. Status 125 means that the command did not finish; the kernel's log is then printed.
+set -euo pipefail
+
+script_directory=$(realpath "$(dirname "$0")")
+checkout_directory=$(realpath "$script_directory/../..")
+kernel_directory=$checkout_directory/.cache/debian-kernel
+
+core_count=$(($(nproc) < 4 ? $(nproc) : 4))
+memory_mib=3072
+huge_page_mode=always
+timeout_seconds=1800
+
+fail_usage() {
+  echo "$0: $1; the usage is at the top of this script" >&2
+  exit 2
+}
+
+while [[ ${1-} == --* ]]; do
+  case $1=${2-} in
+    --cores=[1-9]*) core_count=$2 ;;
+    --memory-mib=[1-9]*) memory_mib=$2 ;;
+    --huge-pages=always | --huge-pages=madvise | --huge-pages=never) huge_page_mode=$2 ;;
+    --timeout-seconds=[1-9]*) timeout_seconds=$2 ;;
+    *) fail_usage "invalid option \"$1 ${2-}\"" ;;
+  esac
+  shift 2
+done
+(($# > 0)) || fail_usage "COMMAND is missing"
+
+# Writes to standard output the initramfs that runs the command in the arguments.
+create_initramfs() (
+  mkdir -p "$work_directory"/initramfs/{bin,modules}
+  {
+    for name in "${!FLOCKFORK_@}"; do declare -p "$name"; done
+    echo "cd ${PWD@Q} && exec ${*@Q}"
+  } >"$work_directory/initramfs/command"
+  printf '%s\n' "$checkout_directory" "$PWD" >"$work_directory/initramfs/visible-directories"
+  cd "$work_directory/initramfs"
+  cp "$script_directory/init.sh" init
+  cp "$kernel_directory/bin/busybox" bin
+  printf '#!/bin/bash\nexec /sbin/modprobe --dirname %q "$@"\n' "$kernel_directory" >modprobe
+  chmod +x modprobe
+  /sbin/modprobe --config /dev/null --dirname "$kernel_directory" --set-version "$kernel_release" \
+    --show-depends --all virtio_pci virtio_blk virtio_console 9pnet_virtio 9p crc32c_generic ext4 |
+    awk '$1 == "insmod" && !seen[$0]++ { print 100 + NR, $0 }' |
+    while read -r index _ module_path; do cp "$module_path" "modules/$index.ko"; done
+  find . | bin/busybox cpio -o -H newc 2>/dev/null
+)
+
+"$script_directory/fetch-kernel.sh" "$kernel_directory"
+kernel_release=$(basename "$kernel_directory"/lib/modules/*)
+
+work_directory=$(mktemp --directory --tmpdir flockfork-emulator-XXXXXX)
+trap 'jobs -pr | xargs --no-run-if-empty kill; rm -rf "$work_directory"' EXIT
+create_initramfs "$@" >"$work_directory/initramfs.cpio"
+cd "$work_directory"
+(umask 077 && truncate --size "${memory_mib}M" swap.img && truncate --size 64G tmp.img)
+/sbin/mkfs.ext4 -q -O sparse_super2 -E lazy_itable_init,lazy_journal_init,num_backup_sb=0 tmp.img
+
+# QEMU opens its output by name, which would truncate a file and fails for a socket.
+exec {output_fd}> >(cat)
+output_pid=$!
+# Five-level page tables would make each emulated TLB miss slower.
+timeout --foreground --verbose "$timeout_seconds" qemu-system-x86_64 \
+  -nodefaults -nic none -display none -no-reboot \
+  -accel tcg,thread=multi -cpu max,la57=off -smp "$core_count" -m "$memory_mib" \
+  -kernel "$kernel_directory/boot/vmlinuz-$kernel_release" -initrd initramfs.cpio \
+  -append "console=ttyS0 loglevel=5 oops=panic panic=-1 mitigations=off no_timer_check \
+    tsc=reliable cryptomgr.notests transparent_hugepage=$huge_page_mode" \
+  -virtfs local,path=/,mount_tag=machine,security_model=none,readonly=on,multidevs=remap \
+  -drive file=tmp.img,format=raw,if=virtio,cache=unsafe \
+  -drive file=swap.img,format=raw,if=virtio,cache=unsafe \
+  -serial file:kernel.log -serial file:exit-status -device virtio-serial \
+  -chardev "file,id=output,path=/dev/fd/$output_fd" -device virtserialport,chardev=output &
+wait "$!" || true
+exec {output_fd}>&-
+wait "$output_pid"
+
+if [[ ! -s exit-status ]]; then
+  cat kernel.log >&2 || true
+  echo "$0: the emulator ended before the command finished: $*" >&2
+  exit 125
+fi
+exit "$(<exit-status)"
