@@ -1,5 +1,5 @@
 add_executable(capture_benchmark capture_benchmark.cc direct_pager.cc)
-target_link_libraries(capture_benchmark PRIVATE ff_restore)
+target_link_libraries(capture_benchmark PRIVATE ff_checkpoint ff_restore)
 
 add_executable(capture_guest capture_guest.c)
 target_link_libraries(capture_guest PRIVATE flockfork Threads::Threads)

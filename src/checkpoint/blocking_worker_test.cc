@@ -6,7 +6,7 @@
 #include <atomic>
 #include <thread>
 
-#include "checkpoint/checked_source.h"
+#include "checkpoint/files/checked_source.h"
 
 namespace flockfork {
 namespace {

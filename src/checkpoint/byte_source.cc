@@ -9,8 +9,8 @@
 
 #include "base/machine.h"
 #include "base/parallel.h"
-#include "checkpoint/limits.h"
 #include "checkpoint/refusal.h"
+#include "process/limits.h"
 
 namespace flockfork {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "checkpoint/limits.h"
+#include "process/limits.h"
 
 namespace flockfork {
 namespace {

@@ -2,15 +2,15 @@
 
 #include <future>
 
-#include "checkpoint/confinement.h"
-#include "checkpoint/futex_pages.h"
-#include "checkpoint/landlock.h"
-#include "checkpoint/limits.h"
-#include "checkpoint/memory_layout.h"
-#include "checkpoint/platform.h"
+#include "checkpoint/confinement/confinement.h"
+#include "checkpoint/confinement/landlock.h"
+#include "checkpoint/memory/memory_layout.h"
+#include "checkpoint/memory/startup_pages.h"
 #include "checkpoint/process_capture.h"
 #include "checkpoint/refusal.h"
-#include "checkpoint/startup_pages.h"
+#include "checkpoint/threads/futex_pages.h"
+#include "process/limits.h"
+#include "process/platform.h"
 
 namespace flockfork {
 namespace {

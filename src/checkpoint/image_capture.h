@@ -3,11 +3,11 @@
 #include <memory>
 #include <optional>
 
-#include "checkpoint/agent_protocol.h"
+#include "checkpoint/agent/agent_protocol.h"
 #include "checkpoint/capture_request.h"
-#include "checkpoint/file_capture.h"
+#include "checkpoint/files/file_capture.h"
 #include "checkpoint/frozen_image.h"
-#include "checkpoint/mapping_capture.h"
+#include "checkpoint/memory/mapping_capture.h"
 
 namespace flockfork {
 

@@ -9,12 +9,12 @@
 #include <csignal>
 
 #include "base/procfs.h"
-#include "checkpoint/kernel_time.h"
-#include "checkpoint/limits.h"
-#include "checkpoint/process_socket.h"
+#include "checkpoint/agent/agent_client.h"
+#include "checkpoint/files/source_file.h"
 #include "checkpoint/refusal.h"
-#include "checkpoint/source_file.h"
-#include "checkpoint/xsave_area.h"
+#include "process/kernel_time.h"
+#include "process/limits.h"
+#include "process/xsave_area.h"
 
 namespace flockfork {
 namespace {
@@ -52,7 +52,7 @@ void DescribeReport(const agent_protocol::ProcessReport& report, proto::Descript
     description.set_restorer(action.restorer);
     description.set_mask(action.mask);
   }
-  for (int which = 0; which < agent_protocol::kIntervalTimerCount; ++which) {
+  for (int which = 0; which < kIntervalTimerCount; ++which) {
     *descriptor.add_interval_timers() = DescribeIntervalTimer(report, which);
   }
   descriptor.set_monotonic_clock_ns(ToNanoseconds(report.monotonic_clock));
@@ -177,7 +177,7 @@ absl::Status UpdateExpiredTimers(std::span<const siginfo_t> signals, int connect
     });
     if (is_pending) FF_RETURN_IF_ERROR(ReadTimerSetting(connection_fd, deadline, timer));
   }
-  for (int which = 0; which < agent_protocol::kIntervalTimerCount; ++which) {
+  for (int which = 0; which < kIntervalTimerCount; ++which) {
     if (std::ranges::count(signals, kIntervalTimerSignals[which], &siginfo_t::si_signo) == 0)
       continue;
     FF_ASSIGN_OR_RETURN(const auto report, CallAgent<agent_protocol::ProcessReport>(

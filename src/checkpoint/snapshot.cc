@@ -2,12 +2,12 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "checkpoint/agent/agent_client.h"
 #include "checkpoint/blocking_worker.h"
-#include "checkpoint/guest_threads.h"
 #include "checkpoint/image_capture.h"
 #include "checkpoint/process_capture.h"
-#include "checkpoint/process_socket.h"
-#include "checkpoint/tracer_threads.h"
+#include "checkpoint/threads/guest_threads.h"
+#include "checkpoint/threads/tracer_threads.h"
 
 namespace flockfork {
 namespace {

@@ -10,11 +10,11 @@
 
 #include "base/procfs.h"
 #include "base/socket_io.h"
-#include "checkpoint/confinement.h"
-#include "checkpoint/landlock.h"
-#include "checkpoint/process_socket.h"
-#include "checkpoint/startup_pages.h"
-#include "checkpoint/test_guest.h"
+#include "checkpoint/confinement/confinement.h"
+#include "checkpoint/confinement/landlock.h"
+#include "checkpoint/memory/startup_pages.h"
+#include "checkpoint/testing/test_guest.h"
+#include "process/process_socket.h"
 
 namespace flockfork {
 namespace {

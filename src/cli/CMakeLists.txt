@@ -8,7 +8,7 @@ set_target_properties(flockfork_cli PROPERTIES OUTPUT_NAME flockfork)
 set_source_files_properties(main.cc PROPERTIES
   COMPILE_DEFINITIONS FLOCKFORK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(flockfork_cli PRIVATE
-  CLI11::CLI11 absl::time ff_admin_client ff_doctor ff_local ff_map ff_platform ff_report
+  CLI11::CLI11 absl::time ff_admin_client ff_doctor ff_local ff_map ff_process ff_report
   nlohmann_json::nlohmann_json)
 add_dependencies(flockfork_cli flockfork_huge_pages flockfork_map)
 flockfork_install_target(flockfork_cli)

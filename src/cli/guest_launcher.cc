@@ -10,8 +10,8 @@
 #include "base/guest_protocol.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
-#include "checkpoint/platform.h"
 #include "cli/pool_locator.h"
+#include "process/platform.h"
 
 namespace flockfork {
 namespace {

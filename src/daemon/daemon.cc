@@ -10,10 +10,10 @@
 #include "base/random.h"
 #include "base/service_notification.h"
 #include "base/unix_server.h"
-#include "checkpoint/platform.h"
 #include "cluster/host/control_service.h"
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
+#include "process/platform.h"
 
 namespace flockfork {
 namespace {

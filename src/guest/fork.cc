@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <csignal>
 
-#include "checkpoint/guest_agent.h"
+#include "checkpoint/agent/guest_agent.h"
 #include "guest/atomic_list.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
@@ -65,16 +65,16 @@ class ForkLock {
 };
 
 // Keeps signal handlers, which are user code, from running in a clone that may never be listed.
-class SignalBlock {
+class ScopedSignalMask {
  public:
-  SignalBlock() {
+  ScopedSignalMask() {
     sigset_t all_signals;
     sigfillset(&all_signals);
     pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
   }
-  SignalBlock(const SignalBlock&) = delete;
-  SignalBlock& operator=(const SignalBlock&) = delete;
-  ~SignalBlock() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+  ScopedSignalMask(const ScopedSignalMask&) = delete;
+  ScopedSignalMask& operator=(const ScopedSignalMask&) = delete;
+  ~ScopedSignalMask() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
 
  private:
   sigset_t previous_mask_{};
@@ -132,7 +132,7 @@ class ForkExchange {
     if (const int error = RequestFork(); error != 0) return error;
     int agent_error = 0;
     {
-      const SignalBlock signal_block;
+      const ScopedSignalMask signal_mask;
       AgentRole role = AgentRole::kParent;
       agent_error = RunCheckpointAgent(connection_.GetFd(), &role);
       if (role == AgentRole::kClone) return FinishInClone();

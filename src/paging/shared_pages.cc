@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "base/socket_pair.h"
 #include "base/status.h"
 
 namespace flockfork {
@@ -21,14 +22,10 @@ constexpr int kPipeBytes = 1 << 20;
 absl::StatusOr<UniqueFd> SplicePages(
     std::span<const AddressRange> ranges, int pipe_fd,
     absl::FunctionRef<absl::StatusOr<size_t>(AddressRange)> fill_pipe) {
-  std::array<int, 2> fds{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, fds.data()) != 0) {
-    return MakeErrnoError("socketpair failed");
-  }
-  UniqueFd receiver(fds[0]);
-  const UniqueFd sender(fds[1]);
+  FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateSocketPair(SOCK_STREAM | SOCK_NONBLOCK));
   const int buffer_bytes = kHugePageSize;  // The kernel doubles it, for its own overhead.
-  if (setsockopt(sender.Get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_bytes, sizeof(int)) != 0) {
+  if (setsockopt(sockets.remote.Get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_bytes, sizeof(int)) !=
+      0) {
     return MakeErrnoError("SO_SNDBUFFORCE failed; flockforkd needs CAP_NET_ADMIN");
   }
   fcntl(pipe_fd, F_SETPIPE_SZ, kPipeBytes);
@@ -36,7 +33,7 @@ absl::StatusOr<UniqueFd> SplicePages(
     while (range.size_bytes > 0) {
       FF_ASSIGN_OR_RETURN(const size_t size_bytes, fill_pipe(range));
       const ssize_t moved_bytes =
-          splice(pipe_fd, nullptr, sender.Get(), nullptr, size_bytes, SPLICE_F_NONBLOCK);
+          splice(pipe_fd, nullptr, sockets.remote.Get(), nullptr, size_bytes, SPLICE_F_NONBLOCK);
       if (std::cmp_not_equal(moved_bytes, size_bytes)) {
         return absl::InternalError(
             absl::StrFormat("splice(size_bytes=%d) returned %d", size_bytes, moved_bytes));
@@ -44,7 +41,7 @@ absl::StatusOr<UniqueFd> SplicePages(
       range = {range.address + size_bytes, range.size_bytes - size_bytes};
     }
   }
-  return receiver;
+  return std::move(sockets.local);
 }
 
 absl::StatusOr<UniqueFd> SpliceOwnPages(std::span<const AddressRange> ranges) {

@@ -18,7 +18,7 @@ flockfork_add_library(restore
           embedded_code.S fd_table.cc file_restore.cc memory_restore.cc process_restore.cc
           restorer.cc served_file_system.cc splice_helper.cc stop_waiter.cc
           thread_restore.cc
-  LIBRARIES ff_checkpoint PkgConfig::fuse3)
+  LIBRARIES ff_process PkgConfig::fuse3)
 add_dependencies(ff_restore clone_init)
 
 flockfork_add_test(restore

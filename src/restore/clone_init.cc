@@ -10,7 +10,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include "checkpoint/raw_syscall.h"
+#include "process/raw_syscall.h"
 #include "restore/init_protocol.h"
 
 asm(".text\nsyscall_instruction: syscall\nud2");

@@ -11,9 +11,9 @@
 #include "base/pidfd.h"
 #include "base/procfs.h"
 #include "base/text_file.h"
-#include "checkpoint/kernel_time.h"
-#include "checkpoint/process_socket.h"
-#include "checkpoint/raw_syscall.h"
+#include "process/kernel_time.h"
+#include "process/process_socket.h"
+#include "process/raw_syscall.h"
 #include "restore/init_protocol.h"
 
 extern "C" const char flockfork_init_start[], flockfork_init_end[];
@@ -40,7 +40,7 @@ absl::StatusOr<UniqueFd> CreateInitProgram() {
   UniqueFd program(memfd_create("ff-init", MFD_CLOEXEC));
   const ssize_t size_bytes = flockfork_init_end - flockfork_init_start;
   if (!program.IsValid() || write(program.Get(), flockfork_init_start, size_bytes) != size_bytes) {
-    return MakeErrnoError("storing the clone's init program in a memfd failed");
+    return MakeErrnoError("writing the clone's init program to a memfd failed");
   }
   return program;
 }

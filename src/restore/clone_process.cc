@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "base/pidfd.h"
-#include "checkpoint/platform.h"
-#include "checkpoint/process_socket.h"
+#include "process/platform.h"
+#include "process/process_socket.h"
 #include "restore/clone_namespace.h"
 #include "restore/credential_restore.h"
 #include "restore/descriptor_validation.h"

@@ -6,7 +6,7 @@
 #include <csignal>
 #include <thread>
 
-#include "checkpoint/platform.h"
+#include "process/platform.h"
 #include "restore/test_descriptor.h"
 
 namespace flockfork {

@@ -31,7 +31,7 @@ void SetCapabilities(uint64_t effective, uint64_t permitted, uint64_t inheritabl
     word = {select(effective), select(permitted), select(inheritable)};
     shift += 32;
   }
-  program.AddCall("capset", SYS_capset, restorer.Store(header), restorer.Store(words));
+  program.AddCall("capset", SYS_capset, restorer.PushValue(header), restorer.PushValue(words));
 }
 
 }  // namespace
@@ -43,8 +43,8 @@ void AssumeIdentity(const proto::Credentials& credentials, Restorer& restorer,
   const auto& uids = credentials.user_ids();
   program.AddCall("PR_SET_SECUREBITS", SYS_prctl, PR_SET_SECUREBITS, SECBIT_NO_SETUID_FIXUP);
   program.AddCall("setgroups", SYS_setgroups, groups.size(),
-                  restorer.StoreBytes({reinterpret_cast<const char*>(groups.data()),
-                                       groups.size() * sizeof(gid_t)}));
+                  restorer.PushBytes({reinterpret_cast<const char*>(groups.data()),
+                                      groups.size() * sizeof(gid_t)}));
   program.AddCall("setresgid", SYS_setresgid, gids[0], gids[1], gids[2]);
   program.AddCall("setfsgid", SYS_setfsgid, gids[3]);
   program.AddCall("setresuid", SYS_setresuid, uids[0], uids[1], uids[2]);

@@ -11,10 +11,10 @@
 #include <csignal>
 
 #include "base/status.h"
-#include "checkpoint/agent_protocol.h"
-#include "checkpoint/limits.h"
-#include "checkpoint/range_set.h"
-#include "checkpoint/xsave_area.h"
+#include "process/kernel_signals.h"
+#include "process/limits.h"
+#include "process/range_set.h"
+#include "process/xsave_area.h"
 
 // The text of the violated condition is the most exact message for a defect of the sender.
 #define FF_REQUIRE(condition)                                                        \
@@ -207,14 +207,14 @@ absl::Status ValidateFiles(const proto::Descriptor& descriptor, const RangeSet& 
 
 absl::Status ValidateProcessState(const proto::Descriptor& descriptor) {
   for (const proto::SignalAction& action : descriptor.signal_actions()) {
-    FF_REQUIRE(action.signal_number() <= agent_protocol::kSignalCount);
+    FF_REQUIRE(action.signal_number() <= kSignalCount);
   }
   int64_t previous_timer_id = -1;
   for (const proto::PosixTimer& timer : descriptor.posix_timers()) {
     FF_REQUIRE(timer.timer_id() > previous_timer_id && timer.timer_id() <= kMaxTimerId);
     previous_timer_id = timer.timer_id();
   }
-  FF_REQUIRE(descriptor.interval_timers_size() <= agent_protocol::kIntervalTimerCount);
+  FF_REQUIRE(descriptor.interval_timers_size() <= kIntervalTimerCount);
   FF_REQUIRE(descriptor.resource_limits_size() <= 2 * RLIM_NLIMITS);
   FF_REQUIRE(IsPath(descriptor.working_directory()) && IsPath(descriptor.executable_path()));
   for (const int64_t clock_ns : {descriptor.monotonic_clock_ns(), descriptor.boot_clock_ns()}) {

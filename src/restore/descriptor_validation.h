@@ -7,7 +7,7 @@
 namespace flockfork {
 
 // Returns InvalidArgument unless `descriptor` has the current format version, stays within
-// checkpoint/limits.h, and is consistent: lists are sorted, and every index and range is in bounds.
+// process/limits.h, and is consistent: lists are sorted, and every index and range is in bounds.
 absl::Status ValidateDescriptor(const proto::Descriptor& descriptor);
 
 }  // namespace flockfork

@@ -1,7 +1,7 @@
 // The input is merged into a valid descriptor, so that short inputs reach every check.
 #include <sys/user.h>
 
-#include "checkpoint/xsave_area.h"
+#include "process/xsave_area.h"
 #include "restore/descriptor_validation.h"
 #include "restore/test_descriptor.h"
 

@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "base/pidfd.h"
-#include "checkpoint/process_socket.h"
+#include "process/process_socket.h"
 #include "restore/init_protocol.h"
 
 namespace flockfork {
@@ -35,7 +35,7 @@ absl::StatusOr<FdTable> FdTable::Create(Restorer& restorer, int socket_fd, int p
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   SyscallProgram& program = restorer.GetProgram();
-  program.AddCall("setrlimit", SYS_setrlimit, RLIMIT_NOFILE, restorer.Store(limit));
+  program.AddCall("setrlimit", SYS_setrlimit, RLIMIT_NOFILE, restorer.PushValue(limit));
   program.AddCall("dup2", SYS_dup2, init_protocol::kSocketFd, table.remote_socket_fd_);
   table.CloseNumber(init_protocol::kSocketFd);
   return table;
@@ -59,7 +59,7 @@ absl::StatusOr<UniqueFd> FdTable::TakeFile(int number) {
 
 absl::StatusOr<UniqueFd> FdTable::OpenFile(const std::string& path, int flags) {
   // On this host the path may lead to a FIFO or a terminal.
-  restorer_.GetProgram().AddOptionalCall(SYS_open, restorer_.StoreString(path),
+  restorer_.GetProgram().AddOptionalCall(SYS_open, restorer_.PushString(path),
                                          flags | O_NONBLOCK | O_NOCTTY);
   const int number = AllocateNumber();
   const absl::StatusOr<int64_t> result = restorer_.Run();
@@ -75,13 +75,13 @@ absl::StatusOr<int> FdTable::SendFile(int fd) {
   const char byte = 0;
   FF_RETURN_IF_ERROR(SendToProcess(socket_fd_, &byte, 1, fd));
   const std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  const iovec buffer{reinterpret_cast<void*>(restorer_.Store(byte)), 1};
-  const msghdr message{.msg_iov = reinterpret_cast<iovec*>(restorer_.Store(buffer)),
+  const iovec buffer{reinterpret_cast<void*>(restorer_.PushValue(byte)), 1};
+  const msghdr message{.msg_iov = reinterpret_cast<iovec*>(restorer_.PushValue(buffer)),
                        .msg_iovlen = 1,
-                       .msg_control = reinterpret_cast<void*>(restorer_.Store(control)),
+                       .msg_control = reinterpret_cast<void*>(restorer_.PushValue(control)),
                        .msg_controllen = control.size()};
   restorer_.GetProgram().AddCall("recvmsg", SYS_recvmsg, remote_socket_fd_,
-                                 restorer_.Store(message), MSG_DONTWAIT);
+                                 restorer_.PushValue(message), MSG_DONTWAIT);
   return AllocateNumber();
 }
 

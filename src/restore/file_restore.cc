@@ -10,9 +10,9 @@
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 
-#include "checkpoint/kernel_time.h"
-#include "checkpoint/process_socket.h"
-#include "checkpoint/source_file.h"
+#include "process/file_identity.h"
+#include "process/kernel_time.h"
+#include "process/process_socket.h"
 #include "restore/memory_restore.h"
 
 namespace flockfork {
@@ -134,7 +134,7 @@ absl::Status FileRestorer::RestoreMemoryFiles() {
 absl::Status FileRestorer::CreateChannels() {
   for (const proto::Channel& channel : descriptor_.channels()) {
     const bool is_pipe = channel.socket_type() == 0;
-    const uint64_t result_address = restorer_.Store(std::array<int, 2>{});
+    const uint64_t result_address = restorer_.PushValue(std::array<int, 2>{});
     if (is_pipe) {
       restorer_.GetProgram().AddCall("pipe2", SYS_pipe2, result_address, O_NONBLOCK);
     } else {
@@ -232,7 +232,7 @@ void FileRestorer::FillEpollSets() {
     for (const OpenFile::EpollSet::Target& target : file.epoll_set().targets()) {
       const epoll_event event{.events = target.events(), .data = {.u64 = target.data()}};
       restorer_.GetProgram().AddCall("epoll_ctl", SYS_epoll_ctl, file.numbers(0).fd(),
-                                     EPOLL_CTL_ADD, target.fd(), restorer_.Store(event));
+                                     EPOLL_CTL_ADD, target.fd(), restorer_.PushValue(event));
     }
   }
 }

@@ -9,8 +9,8 @@
 #include <algorithm>
 
 #include "base/userfaultfd_requests.h"
-#include "checkpoint/limits.h"
-#include "checkpoint/range_set.h"
+#include "process/limits.h"
+#include "process/range_set.h"
 #include "restore/splice_helper.h"
 
 namespace flockfork {
@@ -53,7 +53,7 @@ absl::Status ClearAddressSpace(const proto::Descriptor& descriptor, Restorer& re
 void AddPagedSharedMapping(const proto::Mapping& mapping, Restorer& restorer, FdTable& fd_table) {
   const uint64_t size_bytes = mapping.page_count() * kPageSize;
   SyscallProgram& program = restorer.GetProgram();
-  program.AddCall("memfd_create", SYS_memfd_create, restorer.StoreString("flockfork"),
+  program.AddCall("memfd_create", SYS_memfd_create, restorer.PushString("flockfork"),
                   MFD_ALLOW_SEALING);
   const int fd = fd_table.AllocateNumber();
   program.AddCall("ftruncate", SYS_ftruncate, fd, size_bytes);
@@ -119,7 +119,7 @@ absl::StatusOr<uint64_t> MapSealedPages(int number, uint64_t size_bytes, Restore
 absl::StatusOr<UniqueFd> CreatePinRing(Restorer& restorer, FdTable& fd_table) {
   restorer.GetProgram().AddCall("io_uring_setup (kernel.io_uring_disabled must not be 2)",
                                 SYS_io_uring_setup,
-                                /*entries=*/1, restorer.Store(io_uring_params{}));
+                                /*entries=*/1, restorer.PushValue(io_uring_params{}));
   const int number = fd_table.AllocateNumber();
   FF_RETURN_IF_ERROR(MapSealedPages(number, kPageSize, restorer).status());
   return fd_table.TakeFile(number);
@@ -129,7 +129,7 @@ absl::StatusOr<CloneUserfaultfds> CreateCloneUserfaultfds(Restorer& restorer, Fd
   const int memory_number = AddUserfaultfdCall(restorer, fd_table);
   const int barrier_number = AddUserfaultfdCall(restorer, fd_table);
   restorer.GetProgram().AddCall("memfd_create", SYS_memfd_create,
-                                restorer.StoreString(kForkBarrierFileName), 0);
+                                restorer.PushString(kForkBarrierFileName), 0);
   const int number = fd_table.AllocateNumber();
   FF_ASSIGN_OR_RETURN(const uint64_t address, MapSealedPages(number, 2 * kPageSize, restorer));
   fd_table.CloseNumber(number);

@@ -11,9 +11,9 @@
 
 #include <csignal>
 
-#include "checkpoint/agent_protocol.h"
-#include "checkpoint/kernel_time.h"
-#include "checkpoint/xsave_area.h"
+#include "process/kernel_signals.h"
+#include "process/kernel_time.h"
+#include "process/xsave_area.h"
 #include "restore/credential_restore.h"
 #include "restore/file_restore.h"
 #include "restore/thread_restore.h"
@@ -35,7 +35,7 @@ absl::StatusOr<UniqueFd> CreateDeletedDirectory() {
 
 absl::Status RestoreWorkingDirectory(const std::string& path, Restorer& restorer,
                                      FdTable& fd_table) {
-  restorer.GetProgram().AddOptionalCall(SYS_chdir, restorer.StoreString(path));
+  restorer.GetProgram().AddOptionalCall(SYS_chdir, restorer.PushString(path));
   FF_ASSIGN_OR_RETURN(const int64_t result, restorer.Run());
   if (result == 0) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const UniqueFd directory, CreateDeletedDirectory());
@@ -57,7 +57,7 @@ prctl_mm_map DescribeBoundaries(const proto::AddressSpace& space, Restorer& rest
           .arg_end = space.arg_end(),
           .env_start = space.env_start(),
           .env_end = space.env_end(),
-          .auxv = reinterpret_cast<__u64*>(restorer.StoreBytes(space.auxiliary_vector())),
+          .auxv = reinterpret_cast<__u64*>(restorer.PushBytes(space.auxiliary_vector())),
           .auxv_size = static_cast<uint32_t>(space.auxiliary_vector().size()),
           .exe_fd = UINT32_MAX};
 }
@@ -70,12 +70,12 @@ absl::Status RestoreAddressSpace(const proto::Descriptor& descriptor, Restorer& 
   SyscallProgram& program = restorer.GetProgram();
   RaiseCapabilities(descriptor.threads(0).credentials(), restorer, program);
   prctl_mm_map boundaries = DescribeBoundaries(descriptor.address_space(), restorer);
-  program.AddCall("PR_SET_MM_MAP", SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, restorer.Store(boundaries),
-                  sizeof boundaries);
+  program.AddCall("PR_SET_MM_MAP", SYS_prctl, PR_SET_MM, PR_SET_MM_MAP,
+                  restorer.PushValue(boundaries), sizeof boundaries);
   if (!executable.IsValid()) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const int number, fd_table.SendFile(executable.Get()));
   boundaries.exe_fd = number;
-  program.AddOptionalCall(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, restorer.Store(boundaries),
+  program.AddOptionalCall(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, restorer.PushValue(boundaries),
                           sizeof boundaries);
   fd_table.CloseNumber(number);
   return absl::OkStatus();
@@ -83,15 +83,15 @@ absl::Status RestoreAddressSpace(const proto::Descriptor& descriptor, Restorer& 
 
 // Default actions are set too, because the process inherits the signals that the daemon ignores.
 void RestoreSignalActions(const proto::Descriptor& descriptor, Restorer& restorer) {
-  std::array<agent_protocol::KernelSignalAction, agent_protocol::kSignalCount + 1> actions{};
+  std::array<KernelSignalAction, kSignalCount + 1> actions{};
   for (const proto::SignalAction& action : descriptor.signal_actions()) {
     actions.at(action.signal_number()) = {action.handler(), action.flags(), action.restorer(),
                                           action.mask()};
   }
-  for (int number = 1; number <= agent_protocol::kSignalCount; ++number) {
+  for (int number = 1; number <= kSignalCount; ++number) {
     if (number == SIGKILL || number == SIGSTOP) continue;
     restorer.GetProgram().AddCall("rt_sigaction", SYS_rt_sigaction, number,
-                                  restorer.Store(actions[number]), 0, sizeof(uint64_t));
+                                  restorer.PushValue(actions[number]), 0, sizeof(uint64_t));
   }
 }
 
@@ -104,31 +104,31 @@ void RestoreResourceLimits(const proto::Descriptor& descriptor, Restorer& restor
     const proto::ResourceLimit& limit = descriptor.resource_limits(resource);
     const rlimit lowered{std::min(limit.soft(), own.rlim_max),
                          std::min(limit.hard(), own.rlim_max)};
-    program.AddCall("setrlimit", SYS_setrlimit, resource, restorer.Store(lowered));
+    program.AddCall("setrlimit", SYS_setrlimit, resource, restorer.PushValue(lowered));
     if (limit.hard() == lowered.rlim_max) continue;
     program.AddOptionalCall(SYS_setrlimit, resource,
-                            restorer.Store(rlimit{limit.soft(), limit.hard()}));
+                            restorer.PushValue(rlimit{limit.soft(), limit.hard()}));
   }
 }
 
 // The kernel numbers a process's timers consecutively, so unused IDs are created and deleted.
 void RestorePosixTimers(const proto::Descriptor& descriptor, Restorer& restorer) {
   SyscallProgram& program = restorer.GetProgram();
-  const uint64_t id_address = restorer.Store(uint64_t{0});
+  const uint64_t id_address = restorer.PushValue(uint64_t{0});
   uint32_t next_id = 0;
   for (const proto::PosixTimer& timer : descriptor.posix_timers()) {
     sigevent event{.sigev_value = {.sival_ptr = reinterpret_cast<void*>(timer.signal_value())},
                    .sigev_signo = static_cast<int>(timer.signal_number()),
                    .sigev_notify = static_cast<int>(timer.notification())};
     event._sigev_un._tid = timer.target_tid();
-    const uint64_t event_address = restorer.Store(event);
+    const uint64_t event_address = restorer.PushValue(event);
     for (; next_id <= timer.timer_id(); ++next_id) {
       program.AddCall("timer_create", SYS_timer_create, timer.clock_id(), event_address,
                       id_address);
       if (next_id < timer.timer_id()) program.AddCall("timer_delete", SYS_timer_delete, next_id);
     }
     program.AddCall("timer_settime", SYS_timer_settime, timer.timer_id(), 0,
-                    restorer.Store(ToItimerspec(timer.setting())), 0);
+                    restorer.PushValue(ToItimerspec(timer.setting())), 0);
   }
 }
 
@@ -140,7 +140,7 @@ void RestoreIntervalTimers(const proto::Descriptor& descriptor, Restorer& restor
   for (int which = 0; which < descriptor.interval_timers_size(); ++which) {
     const proto::TimerSetting& setting = descriptor.interval_timers(which);
     const itimerval timer{to_timeval(setting.interval_ns()), to_timeval(setting.remaining_ns())};
-    restorer.GetProgram().AddCall("setitimer", SYS_setitimer, which, restorer.Store(timer), 0);
+    restorer.GetProgram().AddCall("setitimer", SYS_setitimer, which, restorer.PushValue(timer), 0);
   }
 }
 
@@ -190,7 +190,7 @@ void FinishProcessState(const proto::Descriptor& descriptor, Restorer& restorer)
                           MADV_POPULATE_READ);
   for (const std::string& signal : descriptor.pending_signals()) {
     program.AddCall("rt_sigqueueinfo", SYS_rt_sigqueueinfo, descriptor.threads(0).tid(),
-                    GetSignalNumber(signal), restorer.StoreBytes(signal));
+                    GetSignalNumber(signal), restorer.PushBytes(signal));
   }
   RestorePosixTimers(descriptor, restorer);
   RestoreIntervalTimers(descriptor, restorer);

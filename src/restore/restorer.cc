@@ -9,9 +9,9 @@
 #include <optional>
 #include <utility>
 
-#include "checkpoint/limits.h"
-#include "checkpoint/range_set.h"
-#include "checkpoint/shared_core.h"
+#include "process/limits.h"
+#include "process/range_set.h"
+#include "process/shared_core.h"
 
 extern "C" const char flockfork_restorer_start[], flockfork_restorer_end[];
 
@@ -65,7 +65,7 @@ absl::StatusOr<Restorer> Restorer::Install(Tracee leader, uint64_t syscall_addre
       {SYS_mmap,
        {restorer.region_.address, kRegionBytes, PROT_READ | PROT_WRITE | PROT_EXEC,
         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, UINT64_MAX, 0}}));
-  restorer.StoreBytes(GetRestorerCode());
+  restorer.PushBytes(GetRestorerCode());
   // Stores next to running code would make the processor flush its pipeline.
   restorer.unwritten_data_.resize(kPageSize);
   return restorer;
@@ -117,7 +117,7 @@ AddressRange Restorer::GetStagingArea() const {
   return {region_.address + kDataBytes, kStagingBytes};
 }
 
-uint64_t Restorer::StoreBytes(absl::string_view bytes) {
+uint64_t Restorer::PushBytes(absl::string_view bytes) {
   const uint64_t address = region_.address + written_bytes_ + unwritten_data_.size();
   unwritten_data_.append(bytes.data(), bytes.size());
   unwritten_data_.resize(RoundUp(unwritten_data_.size(), sizeof(uint64_t)));
@@ -127,9 +127,9 @@ uint64_t Restorer::StoreBytes(absl::string_view bytes) {
 absl::StatusOr<uint64_t> Restorer::StartProgram(Tracee thread, const SyscallProgram& program) {
   using Instruction = SyscallProgram::Instruction;
   static_assert(sizeof(Instruction) == 64);
-  const uint64_t address = StoreBytes({reinterpret_cast<const char*>(program.instructions_.data()),
-                                       program.instructions_.size() * sizeof(Instruction)});
-  Store(Instruction{.call = {.number = -1}});
+  const uint64_t address = PushBytes({reinterpret_cast<const char*>(program.instructions_.data()),
+                                      program.instructions_.size() * sizeof(Instruction)});
+  PushValue(Instruction{.call = {.number = -1}});
   if (written_bytes_ + unwritten_data_.size() > kDataBytes) {
     return absl::ResourceExhaustedError("the restorer's programs exceed their region");
   }
@@ -184,8 +184,8 @@ absl::StatusOr<int64_t> Restorer::Run() {
 // CLONE_PTRACE attaches the new thread. Unlike PTRACE_O_TRACECLONE, it does not stop the leader.
 void Restorer::AddCloneCall(uint64_t flags, pid_t inner_tid) {
   const clone_args arguments{
-      .flags = flags | CLONE_PTRACE, .set_tid = Store(inner_tid), .set_tid_size = 1};
-  program_.AddCall("clone3", SYS_clone3, Store(arguments), sizeof arguments);
+      .flags = flags | CLONE_PTRACE, .set_tid = PushValue(inner_tid), .set_tid_size = 1};
+  program_.AddCall("clone3", SYS_clone3, PushValue(arguments), sizeof arguments);
   ++unstarted_thread_count_;
 }
 

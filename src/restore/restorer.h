@@ -5,7 +5,7 @@
 
 #include "base/page.h"
 #include "base/procfs.h"
-#include "checkpoint/tracee.h"
+#include "process/tracee.h"
 #include "proto/descriptor.pb.h"
 #include "restore/stop_waiter.h"
 
@@ -13,7 +13,8 @@ namespace flockfork {
 
 inline constexpr int64_t kSyscallMseal = 462;  // From Linux 6.10 on.
 
-// A list of system calls for one thread of a clone. Pointer arguments come from Restorer::Store.
+// A list of system calls for one thread of a clone. Pointer arguments come from
+// Restorer::PushValue.
 class SyscallProgram {
  public:
   // The program ends at the first failure, whose message contains `name`.
@@ -59,13 +60,13 @@ class Restorer {
   AddressRange GetStagingArea() const;
 
   // Copies bytes into the region before the next program runs, and returns their address.
-  uint64_t StoreBytes(absl::string_view bytes);
-  uint64_t StoreString(const std::string& text) {
-    return StoreBytes({text.c_str(), text.size() + 1});
+  uint64_t PushBytes(absl::string_view bytes);
+  uint64_t PushString(const std::string& text) {
+    return PushBytes({text.c_str(), text.size() + 1});
   }
   template <typename Value>
-  uint64_t Store(const Value& value) {
-    return StoreBytes({reinterpret_cast<const char*>(&value), sizeof value});
+  uint64_t PushValue(const Value& value) {
+    return PushBytes({reinterpret_cast<const char*>(&value), sizeof value});
   }
 
   // The calls that the leader executes at the next Run.

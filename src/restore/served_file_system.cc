@@ -14,7 +14,7 @@
 #include <thread>
 
 #include "base/procfs.h"
-#include "checkpoint/kernel_time.h"
+#include "process/kernel_time.h"
 
 namespace flockfork {
 namespace {

@@ -16,6 +16,7 @@
 
 #include "base/file_io.h"
 #include "base/pidfd.h"
+#include "base/socket_pair.h"
 #include "restore/credential_restore.h"
 
 extern "C" const std::byte flockfork_splice_helper_start[], flockfork_splice_helper_end[];
@@ -70,8 +71,8 @@ SyscallProgram MakeSetupProgram(const proto::Thread& guest, int socket_number, i
   program.AddCall("dup2", SYS_dup2, socket_number, 0);
   program.AddCall("dup2", SYS_dup2, pipe_number, 1);
   program.AddCall("close_range", SYS_close_range, 2, ~0U, 0);
-  program.AddCall("PR_SET_NAME", SYS_prctl, PR_SET_NAME, restorer.StoreString("ff-splice"));
-  program.AddCall("setrlimit", SYS_setrlimit, RLIMIT_CORE, restorer.Store(rlimit{}));
+  program.AddCall("PR_SET_NAME", SYS_prctl, PR_SET_NAME, restorer.PushString("ff-splice"));
+  program.AddCall("setrlimit", SYS_setrlimit, RLIMIT_CORE, restorer.PushValue(rlimit{}));
   program.AddOptionalCall(SYS_setpriority, PRIO_PROCESS, 0, guest.nice());
   AssumeIdentity(guest.credentials(), restorer, program);
   // The restore still runs as root in this address space. Its last step sets the guest's value.
@@ -83,8 +84,8 @@ SyscallProgram MakeSetupProgram(const proto::Thread& guest, int socket_number, i
 
 Syscall MakeSeccompCall(Restorer& restorer) {
   const sock_fprog filter{kSeccompFilter.size(),
-                          reinterpret_cast<sock_filter*>(restorer.Store(kSeccompFilter))};
-  return {SYS_seccomp, {SECCOMP_SET_MODE_FILTER, 0, restorer.Store(filter)}};
+                          reinterpret_cast<sock_filter*>(restorer.PushValue(kSeccompFilter))};
+  return {SYS_seccomp, {SECCOMP_SET_MODE_FILTER, 0, restorer.PushValue(filter)}};
 }
 
 }  // namespace
@@ -93,18 +94,15 @@ absl::StatusOr<SpliceHelper> StartSpliceHelper(const proto::Descriptor& descript
                                                Restorer& restorer, FdTable& fd_table) {
   FF_ASSIGN_OR_RETURN(const uint64_t code_address, MapHelperPages(restorer, fd_table));
   SpliceHelper helper{.inner_pid = FindUnusedPid(descriptor)};
+  FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateSocketPair(SOCK_SEQPACKET));
+  helper.socket = std::move(sockets.local);
   std::array<int, 2> fds{};
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, fds.data()) != 0) {
-    return MakeErrnoError("socketpair for the splice helper failed");
-  }
-  helper.socket.Reset(fds[0]);
-  const UniqueFd remote_socket(fds[1]);
   if (pipe2(fds.data(), O_CLOEXEC) != 0)
     return MakeErrnoError("pipe2 for the splice helper failed");
   helper.pipe.Reset(fds[0]);
   const UniqueFd remote_pipe(fds[1]);
 
-  FF_ASSIGN_OR_RETURN(const int socket_number, fd_table.SendFile(remote_socket.Get()));
+  FF_ASSIGN_OR_RETURN(const int socket_number, fd_table.SendFile(sockets.remote.Get()));
   FF_ASSIGN_OR_RETURN(const int pipe_number, fd_table.SendFile(remote_pipe.Get()));
   // As a child of the namespace's init process it is out of reach of the guest's wait(2).
   restorer.AddCloneCall(CLONE_VM | CLONE_PARENT, helper.inner_pid);

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "checkpoint/tracee.h"
+#include "process/tracee.h"
 
 namespace flockfork {
 

@@ -4,8 +4,8 @@
 #include <sys/user.h>
 
 #include "base/status.h"
-#include "checkpoint/limits.h"
-#include "checkpoint/xsave_area.h"
+#include "process/limits.h"
+#include "process/xsave_area.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {

@@ -10,7 +10,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "checkpoint/xsave_area.h"
+#include "process/xsave_area.h"
 #include "restore/credential_restore.h"
 
 namespace flockfork {
@@ -18,7 +18,7 @@ namespace {
 
 void AddStateCalls(const proto::Thread& thread, pid_t pid, Restorer& restorer,
                    SyscallProgram& program) {
-  program.AddCall("PR_SET_NAME", SYS_prctl, PR_SET_NAME, restorer.StoreString(thread.name()));
+  program.AddCall("PR_SET_NAME", SYS_prctl, PR_SET_NAME, restorer.PushString(thread.name()));
   program.AddCall("set_tid_address", SYS_set_tid_address, thread.clear_tid_address());
   program.AddCall("set_robust_list", SYS_set_robust_list, thread.robust_list_address(),
                   sizeof(robust_list_head));
@@ -29,12 +29,12 @@ void AddStateCalls(const proto::Thread& thread, pid_t pid, Restorer& restorer,
     const stack_t stack{.ss_sp = reinterpret_cast<void*>(thread.signal_stack_address()),
                         .ss_flags = static_cast<int>(thread.signal_stack_flags()),
                         .ss_size = thread.signal_stack_bytes()};
-    program.AddCall("sigaltstack", SYS_sigaltstack, restorer.Store(stack), 0);
+    program.AddCall("sigaltstack", SYS_sigaltstack, restorer.PushValue(stack), 0);
   }
   // Only a thread itself may queue a signal that claims to come from the kernel.
   for (const std::string& signal : thread.pending_signals()) {
     program.AddCall("rt_tgsigqueueinfo", SYS_rt_tgsigqueueinfo, pid, thread.tid(),
-                    GetSignalNumber(signal), restorer.StoreBytes(signal));
+                    GetSignalNumber(signal), restorer.PushBytes(signal));
   }
   if (thread.rseq_address() != 0) {
     program.AddCall("rseq", SYS_rseq, thread.rseq_address(), thread.rseq_bytes(), 0,

@@ -9,10 +9,10 @@
 #include "base/pidfd.h"
 #include "base/random.h"
 #include "base/status.h"
-#include "checkpoint/platform.h"
 #include "cluster/guest_error.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
+#include "process/platform.h"
 #include "store/host_registry.h"
 
 namespace flockfork {

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "checkpoint/platform.h"
+#include "process/platform.h"
 
 namespace flockfork {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "checkpoint/platform.h"
+#include "process/platform.h"
 
 namespace flockfork {
 namespace {

@@ -1,0 +1,123 @@
+// Code at which the daemon points a stopped thread, with %rsp at a RecoveryFrame (thread_query.cc).
+// The daemon stops the thread again and restores its registers. If the daemon dies in between, the
+// thread runs on into `recover`, which returns it to where it was.
+
+#include <sys/syscall.h>
+
+#include "checkpoint/agent/trampoline_frame.h"
+
+#define CLONE_VM 0x100
+#define CLONE_VFORK 0x4000
+#define CLONE_UNTRACED 0x800000
+#define KCMP_VM 1
+#define PR_GET_SECUREBITS 27
+#define PR_GET_TID_ADDRESS 40
+#define PR_SET_NO_NEW_PRIVS 38
+#define SIG_SETMASK 2
+#define WCLONE 0x80000000
+
+.macro invoke number
+  mov $\number, %eax
+  syscall
+.endm
+
+.macro entry name
+  .globl \name
+  .hidden \name
+\name:
+.endm
+
+  .text
+
+// Reads the state that the kernel tells only to the thread itself.
+entry flockfork_query_trampoline
+  xor %edi, %edi
+  lea FF_FRAME_SIGNAL_STACK(%rsp), %rsi
+  invoke SYS_sigaltstack
+  mov $PR_GET_TID_ADDRESS, %edi
+  lea FF_FRAME_CLEAR_TID_ADDRESS(%rsp), %rsi
+  invoke SYS_prctl
+  mov $PR_GET_SECUREBITS, %edi
+  invoke SYS_prctl
+  mov %rax, FF_FRAME_SECUREBITS(%rsp)
+
+  // Landlock denies kcmp(2) on a process outside the thread's domain. So does a difference in
+  // credentials, and a child then decides.
+  mov FF_FRAME_PEER_PID(%rsp), %rdi
+  mov %rdi, %rsi
+  mov $KCMP_VM, %edx
+  invoke SYS_kcmp
+  test %rax, %rax
+  jz save_landlock_result
+  mov $(CLONE_VM | CLONE_VFORK | CLONE_UNTRACED), %edi
+  xor %esi, %esi
+  invoke SYS_clone
+  test %rax, %rax
+  jz stack_landlock_layers
+  js save_landlock_result
+  mov %rax, %rdi
+  xor %esi, %esi
+  mov $WCLONE, %edx
+  xor %r10d, %r10d
+  invoke SYS_wait4
+  jmp stop
+save_landlock_result:
+  mov %rax, FF_FRAME_LANDLOCK_RESULT(%rsp)
+
+stop:
+  invoke SYS_gettid
+  mov %rax, %rdi
+  mov $FF_QUERY_STOP_SIGNAL, %esi
+  invoke SYS_tkill
+entry flockfork_query_trampoline_end
+  jmp recover
+
+// The child of the clone(2) above. Adding the maximal number of layers fails with E2BIG if it has
+// inherited one.
+stack_landlock_layers:
+  mov $PR_SET_NO_NEW_PRIVS, %edi
+  mov $1, %esi
+  xor %edx, %edx
+  xor %r10d, %r10d
+  xor %r8d, %r8d
+  invoke SYS_prctl
+  lea FF_FRAME_LANDLOCK_RIGHTS(%rsp), %rdi
+  mov $8, %esi
+  invoke SYS_landlock_create_ruleset
+  test %rax, %rax
+  js 2f
+  mov %rax, %rdi
+  xor %esi, %esi
+  mov $FF_MAX_LANDLOCK_LAYER_COUNT, %edx
+1:
+  invoke SYS_landlock_restrict_self
+  dec %edx
+  jnz 1b
+2:
+  mov %rax, FF_FRAME_LANDLOCK_RESULT(%rsp)
+  xor %edi, %edi
+  invoke SYS_exit
+
+// Executes the system call in the registers.
+entry flockfork_syscall_trampoline
+  syscall
+
+recover:
+  mov $SIG_SETMASK, %edi
+  mov %rsp, %rsi
+  xor %edx, %edx
+  mov $8, %r10d
+  invoke SYS_rt_sigprocmask
+  add $8, %rsp
+  pop %rax
+  pop %rcx
+  pop %rdx
+  pop %rsi
+  pop %rdi
+  pop %r8
+  pop %r9
+  pop %r10
+  pop %r11
+  iretq  // Loads %rip, the flags and %rsp at once, without writing to the thread's red zone.
+
+  .section .note.GNU-stack, "", @progbits

@@ -1,0 +1,149 @@
+#include "checkpoint/confinement/confinement.h"
+
+#include <absl/strings/match.h>
+#include <fcntl.h>
+#include <linux/capability.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/procfs.h"
+#include "checkpoint/confinement/mount_table.h"
+#include "checkpoint/files/source_file.h"
+#include "checkpoint/refusal.h"
+
+namespace flockfork {
+namespace {
+
+// Whether a link in /proc, such as a namespace, leads to the same file for both processes.
+bool IsShared(pid_t pid, pid_t other_pid, absl::string_view link_name) {
+  std::error_code error;
+  return std::filesystem::equivalent(absl::StrCat("/proc/", pid, "/", link_name),
+                                     absl::StrCat("/proc/", other_pid, "/", link_name), error);
+}
+
+// The file is unreadable if no security module labels processes.
+std::string ReadSecurityLabel(pid_t tid) { return ReadProcFile(tid, "attr/current").value_or(""); }
+
+absl::Status CheckMounts(pid_t pid) {
+  FF_ASSIGN_OR_RETURN(const std::string guest_text, ReadProcFile(pid, "mountinfo"));
+  FF_ASSIGN_OR_RETURN(const std::string daemon_text, ReadProcFile(getpid(), "mountinfo"));
+  const MountTable machine(ReadProcFile(1, "mountinfo").value_or(daemon_text));
+  const auto mount_point = MountTable(guest_text).FindRestriction(MountTable(daemon_text), machine);
+  if (!mount_point.has_value()) return absl::OkStatus();
+  return MakeRefusal(
+      "the process is confined to a mount namespace that differs at %s, which its clone would "
+      "leave; start it outside the sandbox",
+      *mount_point);
+}
+
+}  // namespace
+
+proto::Credentials ParseCredentials(absl::string_view status_text) {
+  const auto parse_list = [&](absl::string_view key, auto* numbers) {
+    for (const auto word : SplitWords(FindField(status_text, key))) numbers->Add(ParseNumber(word));
+  };
+  const auto parse_mask = [&](absl::string_view key) {
+    return ParseNumber(FindField(status_text, key), 16);
+  };
+  proto::Credentials credentials;
+  parse_list("Uid", credentials.mutable_user_ids());
+  parse_list("Gid", credentials.mutable_group_ids());
+  parse_list("Groups", credentials.mutable_supplementary_groups());
+  credentials.set_inheritable_capabilities(parse_mask("CapInh"));
+  credentials.set_permitted_capabilities(parse_mask("CapPrm"));
+  credentials.set_effective_capabilities(parse_mask("CapEff"));
+  credentials.set_bounding_capabilities(parse_mask("CapBnd"));
+  credentials.set_ambient_capabilities(parse_mask("CapAmb"));
+  credentials.set_no_new_privs(parse_mask("NoNewPrivs") != 0);
+  return credentials;
+}
+
+absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_text) {
+  const proto::Credentials credentials = ParseCredentials(status_text);
+  const auto has_only = [](const auto& ids, uint32_t id) {
+    return std::ranges::count(ids, id) == 4;
+  };
+  if (peer.uid == 0 ||
+      (has_only(credentials.user_ids(), peer.uid) && has_only(credentials.group_ids(), peer.gid))) {
+    return absl::OkStatus();
+  }
+  return MakeRefusal(
+      "thread %s has a user or group ID other than uid=%d, gid=%d; a set-user-ID or set-group-ID "
+      "program must drop its other IDs before ff_fork",
+      FindField(status_text, "Pid"), peer.uid, peer.gid);
+}
+
+absl::Status CheckSnapshotIdentity(const PeerIdentity& guest, const proto::Descriptor& descriptor,
+                                   pid_t pid) {
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
+  FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
+  FF_ASSIGN_OR_RETURN(const UniqueFd executable, OpenProcFile(pid, "exe", O_PATH));
+  FF_ASSIGN_OR_RETURN(const proto::FileIdentity identity, GetFileIdentity(executable.Get()));
+  uint64_t extra_capabilities = ParseCredentials(status_text).permitted_capabilities();
+  for (const proto::Thread& thread : descriptor.threads()) {
+    if (thread.tid() != descriptor.calling_tid()) continue;
+    extra_capabilities &= ~thread.credentials().permitted_capabilities();
+  }
+  const proto::FileIdentity& expected = descriptor.executable_identity();
+  if (extra_capabilities == 0 && identity.inode() == expected.inode() &&
+      identity.file_system_id() == expected.file_system_id()) {
+    return absl::OkStatus();
+  }
+  return absl::PermissionDeniedError(absl::StrFormat(
+      "snapshot process %d has another program or more capabilities than process %d", pid,
+      guest.pid));
+}
+
+absl::StatusOr<DaemonConfinement> ReadDaemonConfinement() {
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(getpid(), "status"));
+  return DaemonConfinement{std::string(FindField(status_text, "Seccomp_filters")),
+                           ReadSecurityLabel(getpid())};
+}
+
+absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text,
+                                    const DaemonConfinement& daemon) {
+  if (FindField(status_text, "Seccomp_filters") != daemon.seccomp_filter_count) {
+    return MakeRefusal("thread %d has a seccomp filter, which its clone would lack", tid);
+  }
+  if (const std::string label = ReadSecurityLabel(tid);
+      label != daemon.security_label && !absl::StrContains(label, "unconfined")) {
+    return MakeRefusal("thread %d has the security label %s, which its clone would lack", tid,
+                       label);
+  }
+  if (absl::StrContains(FindField(status_text, "x86_Thread_features"), "shstk")) {
+    return MakeRefusal("thread %d has a shadow stack", tid);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckProcessConfinement(pid_t pid) {
+  // Capabilities in a child user namespace would become real ones in a clone.
+  if (!IsShared(pid, getpid(), "ns/user")) {
+    return MakeRefusal("the process is in a user namespace other than that of flockforkd");
+  }
+  if (!IsShared(pid, getpid(), "root")) {
+    return MakeRefusal(
+        "the process has a root directory other than that of flockforkd (chroot or a container)");
+  }
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
+  if ((ParseCredentials(status_text).permitted_capabilities() >> CAP_SYS_ADMIN & 1) != 0) {
+    return absl::OkStatus();  // The process can leave the other namespaces by itself.
+  }
+  // An ordinary user's parent on a local pool stays in the machine's namespaces. The daemon's
+  // parent process has them too, and some containers hide those of PID 1.
+  const auto is_confined = [&](absl::string_view link_name) {
+    return !IsShared(pid, getpid(), link_name) && !IsShared(pid, 1, link_name) &&
+           !IsShared(pid, getppid(), link_name);
+  };
+  if (is_confined("ns/net")) {
+    return MakeRefusal(
+        "the process is confined to a network namespace, which its clone would leave");
+  }
+  if (is_confined("ns/ipc")) {
+    return MakeRefusal("the process is confined to an IPC namespace, which its clone would leave");
+  }
+  return is_confined("ns/mnt") ? CheckMounts(pid) : absl::OkStatus();
+}
+
+}  // namespace flockfork

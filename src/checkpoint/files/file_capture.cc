@@ -1,0 +1,229 @@
+#include "checkpoint/files/file_capture.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <linux/kcmp.h>
+#include <linux/magic.h>
+#include <sys/eventfd.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/timerfd.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+
+#include "checkpoint/files/checked_source.h"
+#include "checkpoint/refusal.h"
+#include "process/kernel_time.h"
+
+namespace flockfork {
+namespace {
+
+using proto::OpenFile;
+
+// /dev/null, /dev/zero, /dev/full, /dev/random and /dev/urandom.
+bool IsStatelessDevice(const GuestFile& file) {
+  constexpr unsigned kMinorNumbers[] = {3, 5, 7, 8, 9};
+  return S_ISCHR(file.status.st_mode) && major(file.status.st_rdev) == 1 &&
+         std::ranges::count(kMinorNumbers, minor(file.status.st_rdev)) > 0;
+}
+
+// Such a file describes the host or the process, and its size says nothing about its contents.
+bool IsKernelFile(const GuestFile& file) {
+  constexpr int64_t kTypes[] = {PROC_SUPER_MAGIC, SYSFS_MAGIC, CGROUP_SUPER_MAGIC,
+                                CGROUP2_SUPER_MAGIC};
+  struct statfs file_system {};
+  return fstatfs(file.fd.Get(), &file_system) == 0 &&
+         std::ranges::count(kTypes, file_system.f_type) > 0;
+}
+
+bool HasContents(const GuestFile& file) {
+  return S_ISREG(file.status.st_mode) && file.path.starts_with('/') && (file.flags & O_PATH) == 0 &&
+         !IsKernelFile(file);
+}
+
+bool IsHostPath(const GuestFile& file) {
+  return IsStatelessDevice(file) ||
+         (file.path.starts_with('/') && !file.IsWritable() &&
+          (S_ISDIR(file.status.st_mode) || (file.flags & O_PATH) != 0 || IsKernelFile(file)));
+}
+
+// From a count of 2 or more, a read takes 1 in semaphore mode and everything otherwise.
+bool ProbeSemaphoreMode(int fd, uint64_t count) {
+  const bool is_raised = count < 2;
+  if (is_raised) eventfd_write(fd, 2);
+  eventfd_t value = 0;
+  eventfd_read(fd, &value);
+  const bool is_semaphore = value == 1;
+  if (is_semaphore && is_raised) {
+    eventfd_read(fd, &value);
+  } else {
+    eventfd_write(fd, is_semaphore ? 1 : count);
+  }
+  return is_semaphore;
+}
+
+OpenFile::EventCounter DescribeEventCounter(const GuestFile& file) {
+  OpenFile::EventCounter counter;
+  counter.set_count(ParseNumber(FindField(file.info, "eventfd-count"), 16));
+  const absl::string_view mode = FindField(file.info, "eventfd-semaphore");  // Since Linux 6.5.
+  counter.set_is_semaphore(mode.empty() ? ProbeSemaphoreMode(file.fd.Get(), counter.count())
+                                        : mode == "1");
+  return counter;
+}
+
+absl::Status DescribeTimer(const GuestFile& file, OpenFile::Timer& timer) {
+  itimerspec setting{};
+  if (timerfd_gettime(file.fd.Get(), &setting) != 0) {
+    return MakeErrnoError("timerfd_gettime of %s failed", file.GetName());
+  }
+  *timer.mutable_setting() = DescribeTimerSetting(setting);
+  timer.set_clock_id(ParseNumber(FindField(file.info, "clockid")));
+  // The call above counts expirations that the earlier listing did not show.
+  FF_ASSIGN_OR_RETURN(const std::string info,
+                      ReadProcFile(getpid(), absl::StrCat("fdinfo/", file.fd.Get())));
+  timer.set_expiration_count(ParseNumber(FindField(info, "ticks")));
+  return absl::OkStatus();
+}
+
+// A terminal is often one description behind all three standard streams, which a clone separates.
+void DescribeStandardStreams(const GuestFile& file, proto::Descriptor& descriptor) {
+  std::map<OpenFile::Endpoint, OpenFile> descriptions;
+  for (const OpenFile::Number& number : file.numbers) {
+    OpenFile::Endpoint endpoint = OpenFile::STANDARD_OUTPUT;
+    if (number.fd() == STDERR_FILENO || !file.HasNumber(STDOUT_FILENO)) {
+      endpoint = OpenFile::STANDARD_ERROR;
+    }
+    if (number.fd() == STDIN_FILENO) endpoint = OpenFile::UNREADABLE_INPUT;
+    descriptions[endpoint].set_endpoint(endpoint);
+    *descriptions[endpoint].add_numbers() = number;
+  }
+  if (descriptions.contains(OpenFile::UNREADABLE_INPUT) && IsStatelessDevice(file)) {
+    descriptions[OpenFile::UNREADABLE_INPUT].set_host_path(file.path);
+  }
+  for (const auto& [endpoint, description] : descriptions)
+    *descriptor.add_open_files() = description;
+}
+
+absl::Status RefuseFile(const GuestFile& file) {
+  absl::string_view kind = "a kind of file that cannot be forked";
+  if (S_ISFIFO(file.status.st_mode)) kind = "a pipe to another process";
+  if (S_ISSOCK(file.status.st_mode)) kind = "a socket that leads out of the process";
+  if (S_ISCHR(file.status.st_mode) || S_ISBLK(file.status.st_mode)) kind = "a device";
+  return MakeRefusal("%s is %s; close it before ff_fork", file.GetName(), kind);
+}
+
+}  // namespace
+
+bool FileCapture::IsStandardOutput(const GuestFile& file) const {
+  return file.IsWritable() && (file.HasNumber(STDOUT_FILENO) || file.HasNumber(STDERR_FILENO)) &&
+         !channel_ends_.contains(&file) && !file.HasNumber(connection_fd_);
+}
+
+absl::Status FileCapture::ListFiles() {
+  FF_ASSIGN_OR_RETURN(files_, ListGuestFiles(guest_.pid));
+  for (const GuestFile& file : files_) {
+    if (!HasContents(file) || IsStandardOutput(file)) continue;
+    FF_ASSIGN_OR_RETURN(source_files_[&file], SourceFile::Open(file.fd.Get(), file.path));
+    memory_files_.AddDescriptor(source_files_[&file], file);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& description) {
+  const std::shared_ptr<SourceFile>& source_file = source_files_.at(&file);
+  if (const auto index = memory_files_.FindIndex(*source_file); index.has_value()) {
+    description.set_memory_file_index(*index);
+    return absl::OkStatus();
+  }
+  if (file.IsWritable()) {
+    return MakeRefusal(
+        "%s is open for writing, so clones would lose their output or overwrite each other's; "
+        "close it before ff_fork, or make it a duplicate of standard error",
+        file.GetName());
+  }
+  const uint64_t size_bytes = source_file->GetSize();
+  ImageSource source{.bytes = MakeCheckedSource(source_file, source_file, guest_.uid),
+                     .is_data_file = true};
+  if (source_file->IsVolatile() && size_bytes > 0) {
+    FF_RETURN_IF_ERROR(budget_.Charge(size_bytes, file.GetName()));
+    FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(size_bytes));
+    FF_RETURN_IF_ERROR(copy->CopyRange({0, size_bytes}, *source_file, 0));
+    source = {.bytes = std::move(copy)};
+  }
+  OpenFile::RegularFile& regular_file = *description.mutable_regular_file();
+  regular_file.set_path(file.path);
+  FF_ASSIGN_OR_RETURN(*regular_file.mutable_identity(), GetFileIdentity(file.fd.Get()));
+  regular_file.set_modification_time_ns(ToNanoseconds(file.status.st_mtim));
+  *regular_file.mutable_contents() =
+      image_.AddServedFile(std::move(source), size_bytes, description.offset());
+  return absl::OkStatus();
+}
+
+// Parses lines such as "tfd: 5 events: 19 data: 500000005 pos:0 ino:61af sdev:7".
+absl::Status FileCapture::DescribeEpollSet(const GuestFile& file, OpenFile::EpollSet& set) const {
+  std::map<uint32_t, uint32_t> target_counts;
+  for (const absl::string_view line : absl::StrSplit(file.info, '\n')) {
+    if (!absl::StartsWith(line, "tfd:")) continue;
+    const std::vector<absl::string_view> words = SplitWords(line.substr(4));
+    OpenFile::EpollSet::Target& target = *set.add_targets();
+    target.set_fd(ParseNumber(GetWord(words, 0)));
+    target.set_events(ParseNumber(GetWord(words, 2), 16));
+    target.set_data(ParseNumber(GetWord(words, 4), 16));
+    const kcmp_epoll_slot slot{file.numbers.front().fd(), target.fd(),
+                               target_counts[target.fd()]++};
+    if (syscall(SYS_kcmp, guest_.pid, guest_.pid, KCMP_EPOLL_TFD, target.fd(), &slot) != 0) {
+      return MakeRefusal("%s watches a file that is no longer descriptor %d", file.GetName(),
+                         target.fd());
+    }
+    if (target.fd() <= STDERR_FILENO) {
+      return MakeRefusal("%s watches descriptor %d, a standard stream, which a clone replaces",
+                         file.GetName(), target.fd());
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& description) {
+  if (source_files_.contains(&file)) return DescribeRegularFile(file, description);
+  if (file.path == "anon_inode:[timerfd]") return DescribeTimer(file, *description.mutable_timer());
+  if (file.path == "anon_inode:[eventpoll]") {
+    return DescribeEpollSet(file, *description.mutable_epoll_set());
+  }
+  if (file.HasNumber(connection_fd_)) {
+    description.set_endpoint(OpenFile::FORK_CONNECTION);
+  } else if (channel_ends_.contains(&file)) {
+    *description.mutable_channel_end() = channel_ends_.at(&file);
+  } else if (IsDaemonConnection(file)) {
+    description.set_endpoint(OpenFile::CLOSED_CONNECTION);
+  } else if (IsHostPath(file)) {
+    description.set_host_path(file.path);
+  } else if (file.path == "anon_inode:[eventfd]") {
+    *description.mutable_event_counter() = DescribeEventCounter(file);
+  } else if (file.path == "anon_inode:[signalfd]") {
+    description.set_signalfd_mask(ParseNumber(FindField(file.info, "sigmask"), 16));
+  } else if (file.HasNumber(STDIN_FILENO)) {
+    description.set_endpoint(OpenFile::UNREADABLE_INPUT);
+  } else {
+    return RefuseFile(file);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status FileCapture::DescribeFiles(proto::Descriptor& descriptor) {
+  FF_ASSIGN_OR_RETURN(channel_ends_, DescribeChannels(files_, descriptor));
+  for (const GuestFile& file : files_) {
+    if (IsStandardOutput(file)) {
+      DescribeStandardStreams(file, descriptor);
+      continue;
+    }
+    OpenFile& description = *descriptor.add_open_files();
+    description.mutable_numbers()->Assign(file.numbers.begin(), file.numbers.end());
+    description.set_status_flags(file.flags);
+    description.set_offset(ParseNumber(FindField(file.info, "pos")));
+    FF_RETURN_IF_ERROR(DescribeKind(file, description));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

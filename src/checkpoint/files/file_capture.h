@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/peer_identity.h"
+#include "checkpoint/files/channel_capture.h"
+#include "checkpoint/files/memory_files.h"
+
+namespace flockfork {
+
+// Describes the file descriptors of a paused guest, or refuses those without a safe meaning.
+class FileCapture {
+ public:
+  // `connection_fd` is the guest's descriptor for its connection to the daemon.
+  FileCapture(const PeerIdentity& guest, int connection_fd, MemoryFileTable& memory_files,
+              CopyBudget& budget, FrozenImage& image)
+      : guest_(guest),
+        connection_fd_(connection_fd),
+        memory_files_(memory_files),
+        budget_(budget),
+        image_(image) {}
+
+  // Lists the files and enters them in the memory file table.
+  absl::Status ListFiles();
+  // Call after MemoryFileTable::CopyFiles.
+  absl::Status DescribeFiles(proto::Descriptor& descriptor);
+
+ private:
+  absl::Status DescribeKind(const GuestFile& file, proto::OpenFile& description);
+  absl::Status DescribeRegularFile(const GuestFile& file, proto::OpenFile& description);
+  absl::Status DescribeEpollSet(const GuestFile& file, proto::OpenFile::EpollSet& set) const;
+  bool IsStandardOutput(const GuestFile& file) const;
+
+  PeerIdentity guest_;
+  int connection_fd_;
+  MemoryFileTable& memory_files_;
+  CopyBudget& budget_;
+  FrozenImage& image_;
+  std::vector<GuestFile> files_;
+  std::map<const GuestFile*, std::shared_ptr<SourceFile>> source_files_;
+  ChannelEnds channel_ends_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,87 @@
+#include "checkpoint/files/memory_files.h"
+
+#include <algorithm>
+
+#include "checkpoint/refusal.h"
+#include "process/limits.h"
+
+namespace flockfork {
+namespace {
+
+// A clone fetches memory files before it starts: this much takes 130 ms at 1 Gbit/s.
+constexpr uint64_t kMaxOptionalBytes = uint64_t{16} << 20;
+
+bool HasOverlap(std::vector<AddressRange> ranges) {
+  std::ranges::sort(ranges, {}, &AddressRange::address);
+  return std::ranges::adjacent_find(ranges, [](AddressRange left, AddressRange right) {
+           return left.GetEnd() > right.address;
+         }) != ranges.end();
+}
+
+}  // namespace
+
+MemoryFileTable::Key MemoryFileTable::MakeKey(const SourceFile& file) {
+  return {file.GetStatus().st_dev, file.GetStatus().st_ino, file.GetPath().starts_with("/SYSV")};
+}
+
+MemoryFileTable::Entry& MemoryFileTable::GetEntry(const std::shared_ptr<SourceFile>& file) {
+  return entries_.try_emplace(MakeKey(*file), Entry{.file = file}).first->second;
+}
+
+void MemoryFileTable::AddDescriptor(const std::shared_ptr<SourceFile>& file,
+                                    const GuestFile& description) {
+  if (!file->IsMemoryObject() || !description.IsReadable()) return;
+  Entry& entry = GetEntry(file);
+  entry.has_descriptor = true;
+  entry.is_writable |= description.IsWritable();
+  entry.readable_ranges.push_back({0, file->GetSize()});
+}
+
+void MemoryFileTable::AddSharedMapping(const std::shared_ptr<SourceFile>& file,
+                                       const ProcMapping& mapping, bool is_writable,
+                                       const RangeSet& scratch_ranges) {
+  if (!file->IsMemoryObject()) return;
+  Entry& entry = GetEntry(file);
+  entry.is_writable |= is_writable;
+  entry.readable_ranges.push_back({mapping.file_offset, mapping.range.size_bytes});
+  for (const AddressRange& range : scratch_ranges.FindOverlaps(mapping.range)) {
+    entry.scratch_ranges.push_back(
+        {range.address - mapping.range.address + mapping.file_offset, range.size_bytes});
+  }
+}
+
+absl::Status MemoryFileTable::CopyFiles(CopyBudget& budget, FrozenImage& image,
+                                        proto::Descriptor& descriptor) {
+  uint64_t total_bytes = 0;
+  for (auto& [key, entry] : entries_) {
+    const uint64_t size_bytes = entry.file->GetSize();
+    const bool is_required = entry.has_descriptor || HasOverlap(entry.readable_ranges);
+    if (!entry.is_writable || (!is_required && total_bytes + size_bytes > kMaxOptionalBytes)) {
+      continue;
+    }
+    total_bytes += size_bytes;
+    if (total_bytes > kMaxMemoryFileBytes) {
+      return MakeRefusal(
+          "%s (%d bytes) is open or mapped more than once, and the limit for such files is %d "
+          "bytes in total; map it once and close its descriptor",
+          entry.file->GetPath(), size_bytes, kMaxMemoryFileBytes);
+    }
+    FF_RETURN_IF_ERROR(budget.Charge(size_bytes, entry.file->GetPath()));
+    FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(std::max<uint64_t>(size_bytes, 1)));
+    const RangeSet copied_ranges =
+        RangeSet(entry.readable_ranges).Subtract(RangeSet(entry.scratch_ranges));
+    for (const AddressRange& range : copied_ranges.FindOverlaps({0, size_bytes})) {
+      FF_RETURN_IF_ERROR(copy->CopyRange(range, *entry.file, range.address));
+    }
+    entry.index = descriptor.memory_files_size();
+    *descriptor.add_memory_files() = image.AddMemoryFile(std::move(copy), size_bytes);
+  }
+  return absl::OkStatus();
+}
+
+std::optional<uint32_t> MemoryFileTable::FindIndex(const SourceFile& file) const {
+  const auto entry = entries_.find(MakeKey(file));
+  return entry == entries_.end() ? std::nullopt : entry->second.index;
+}
+
+}  // namespace flockfork

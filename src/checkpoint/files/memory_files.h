@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <tuple>
+
+#include "base/procfs.h"
+#include "checkpoint/files/guest_file.h"
+#include "checkpoint/files/source_file.h"
+#include "checkpoint/frozen_image.h"
+#include "process/range_set.h"
+
+namespace flockfork {
+
+// The shared memory objects and unlinked files that a guest can write. Each clone gets its own
+// copy of each, which its descriptors, its mappings and its child processes then share.
+class MemoryFileTable {
+ public:
+  // These ignore files that are not memory objects.
+  void AddDescriptor(const std::shared_ptr<SourceFile>& file, const GuestFile& description);
+  void AddSharedMapping(const std::shared_ptr<SourceFile>& file, const ProcMapping& mapping,
+                        bool is_writable, const RangeSet& scratch_ranges);
+
+  // Copies the objects into `image` and lists them in `descriptor`. A large object without a
+  // descriptor, no byte of which is mapped twice, is left out, so that it can be paged.
+  absl::Status CopyFiles(CopyBudget& budget, FrozenImage& image, proto::Descriptor& descriptor);
+
+  // After CopyFiles, returns the object's index in Descriptor.memory_files.
+  std::optional<uint32_t> FindIndex(const SourceFile& file) const;
+
+ private:
+  struct Entry {
+    std::shared_ptr<SourceFile> file;
+    bool is_writable = false;
+    bool has_descriptor = false;
+    std::vector<AddressRange> readable_ranges;  // File offsets. No other byte may reach a clone.
+    std::vector<AddressRange> scratch_ranges;   // File offsets.
+    std::optional<uint32_t> index;
+  };
+  // System V segments number their inodes independently of other shared memory.
+  using Key = std::tuple<dev_t, ino_t, bool>;
+
+  static Key MakeKey(const SourceFile& file);
+  Entry& GetEntry(const std::shared_ptr<SourceFile>& file);
+
+  std::map<Key, Entry> entries_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,100 @@
+#include "checkpoint/memory/external_pager.h"
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/pidfd.h"
+#include "base/time.h"
+#include "base/userfaultfd_requests.h"
+#include "checkpoint/refusal.h"
+
+namespace flockfork {
+namespace {
+
+// EAGAIN lasts until the fault handler has read an event of the address space.
+constexpr Duration kBusyRetryInterval = 100us;
+constexpr int kMaxBusyRetryCount = 1000;
+
+uint64_t MapInaccessiblePage() {
+  return reinterpret_cast<uint64_t>(
+      mmap(nullptr, kPageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+}
+
+// Returns the errno value of a UFFDIO_COPY that cannot succeed, because its source is unreadable.
+// It is ENOENT if no userfaultfd at all is registered at `address`.
+int ProbePage(int userfaultfd, uint64_t address) {
+  static const uint64_t kSource = MapInaccessiblePage();
+  uffdio_copy request{
+      .dst = address, .src = kSource, .len = kPageSize, .mode = UFFDIO_COPY_MODE_WP};
+  for (int retry_count = 0;; ++retry_count) {
+    ioctl(userfaultfd, UFFDIO_COPY, &request);
+    if (errno != EAGAIN || retry_count == kMaxBusyRetryCount) return errno;
+    std::this_thread::sleep_for(kBusyRetryInterval);
+  }
+}
+
+// No document promises that UFFDIO_COPY accepts the mappings of another userfaultfd.
+bool CanProbeOtherRegistrations() {
+  const auto create_userfaultfd = [] {
+    return UniqueFd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
+  };
+  const UniqueFd owner = create_userfaultfd();
+  const UniqueFd probe = create_userfaultfd();
+  const uint64_t address = MapInaccessiblePage();
+  const bool is_visible = EnableUserfaultfd(owner.Get()) && EnableUserfaultfd(probe.Get()) &&
+                          RegisterWithUserfaultfd(owner.Get(), {address, kPageSize}) &&
+                          ProbePage(probe.Get(), address) != ENOENT;
+  munmap(reinterpret_cast<void*>(address), kPageSize);  // NOLINT(performance-no-int-to-ptr)
+  return is_visible;
+}
+
+}  // namespace
+
+RegistrationProbe::RegistrationProbe(pid_t pid, int guest_fd) {
+  static const bool kCanProbe = CanProbeOtherRegistrations();
+  const absl::StatusOr<UniqueFd> pidfd = OpenPidfd(pid);
+  if (!kCanProbe || !pidfd.ok()) return;
+  absl::StatusOr<UniqueFd> file = DuplicateRemoteFd(pidfd->Get(), guest_fd);
+  // The guest could name a device, which must get no request from the daemon.
+  if (file.ok() &&
+      ReadProcLink(getpid(), absl::StrCat("fd/", file->Get())).value_or("") ==
+          "anon_inode:[userfaultfd]" &&
+      EnableUserfaultfd(file->Get())) {
+    userfaultfd_ = *std::move(file);
+  }
+}
+
+bool RegistrationProbe::MayBeRegistered(AddressRange mapping) const {
+  return !userfaultfd_.IsValid() || ProbePage(userfaultfd_.Get(), mapping.address) != ENOENT;
+}
+
+bool IsPagedByFlockfork(AddressRange mapping, const UniqueFd& userfaultfd) {
+  if (!userfaultfd.IsValid()) return false;
+  const int error_number = ProbePage(userfaultfd.Get(), mapping.address);
+  if (error_number == ENOENT || error_number == EAGAIN) return false;
+  // In the opposite order, the test would mark anonymous memory as a file mapping.
+  const AddressRange page{mapping.address, kPageSize};
+  return RegisterWithUserfaultfd(userfaultfd.Get(), page) ||
+         RegisterWithUserfaultfd(userfaultfd.Get(), page, kFileMappingRegisterMode);
+}
+
+absl::Status CheckNoExternalPager(pid_t pid, std::span<const AddressRange> candidates) {
+  if (candidates.empty()) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const std::vector<ProcMapping> mappings, ReadMappings(pid, "smaps"));
+  for (const ProcMapping& mapping : mappings) {
+    // Registration for write protection alone leaves the contents to the kernel.
+    if ((mapping.HasFlag("um") || mapping.HasFlag("ui")) &&
+        std::ranges::binary_search(candidates, mapping.range.address, {}, &AddressRange::address)) {
+      return MakeRefusal("%s is registered with a userfaultfd; unregister it before ff_fork",
+                         mapping.Describe());
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

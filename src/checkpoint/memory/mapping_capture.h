@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "checkpoint/files/memory_files.h"
+#include "checkpoint/memory/external_pager.h"
+#include "checkpoint/memory/snapshot_process.h"
+#include "process/range_set.h"
+
+namespace flockfork {
+
+struct GuestMapping : ProcMapping {
+  std::shared_ptr<SourceFile> file;           // Null for private anonymous memory.
+  std::optional<uint32_t> memory_file_index;  // Set if the bytes are those of a memory file.
+  std::shared_ptr<CopiedBytes> copy;          // Set if the snapshot process lacks the bytes.
+  std::vector<AddressRange> copied_ranges;    // The rest of `copy` is untouched memory.
+  bool is_writable_object = false;            // Shared memory that is writable or can be made so.
+  bool is_paged_by_flockfork = false;         // Memory that the guest has inherited as a clone.
+
+  // Returns the part of the mapping that can be accessed, which ends with its file.
+  AddressRange GetBackedRange() const;
+};
+
+// Returns the one of the sorted `mappings` that contains `address`, or null.
+const GuestMapping* FindMapping(std::span<const GuestMapping> mappings, uint64_t address);
+
+// Lists a guest's mappings, and copies those that fork(2) does not freeze.
+class MappingCapture {
+ public:
+  // See CaptureRequest for `trusts_file_timestamps`.
+  MappingCapture(pid_t pid, bool trusts_file_timestamps)
+      : pid_(pid), trusts_file_timestamps_(trusts_file_timestamps) {}
+
+  // Opens the mapped files ahead of the pause. Affects speed only.
+  void OpenMappedFiles();
+
+  // Call the next four functions during the pause, in this order.
+
+  // Without `reads_flags`, which walks the page tables, MADV_DONTFORK and MADV_WIPEONFORK go
+  // unnoticed. The agent's page at `marker_address` is left out.
+  absl::Status ListMappings(bool reads_flags, uint64_t marker_address);
+  // Refuses a mapping whose missing pages another process supplies. `clone_userfaultfd` is that of
+  // InheritedMemory, or invalid.
+  absl::Status CheckPagers(const RegistrationProbe& probe, const UniqueFd& clone_userfaultfd);
+  void AddSharedMappings(const RangeSet& scratch_ranges, MemoryFileTable& memory_files) const;
+  // Follows MemoryFileTable::CopyFiles.
+  absl::Status CopyUnfrozenMemory(const MemoryFileTable& memory_files,
+                                  const RangeSet& unfetched_ranges, CopyBudget& budget);
+
+  // After the pause, takes the flags from the snapshot process. Returns false if that lacks memory
+  // that was not copied, in which case the capture must be repeated with `reads_flags`.
+  absl::StatusOr<bool> AdoptSnapshotFlags(SnapshotProcess& snapshot, TimePoint deadline);
+
+  const std::vector<GuestMapping>& GetMappings() const { return mappings_; }
+
+ private:
+  absl::StatusOr<std::shared_ptr<SourceFile>> OpenMappedFile(const ProcMapping& mapping);
+  bool CanChangeUnnoticed(const GuestMapping& mapping) const;
+  absl::StatusOr<std::vector<AddressRange>> FindRangesToCopy(
+      const GuestMapping& mapping, const RangeSet& unfetched_ranges) const;
+  absl::Status CopyMapping(GuestMapping& mapping, const RangeSet& unfetched_ranges,
+                           CopyBudget& budget) const;
+
+  pid_t pid_;
+  bool trusts_file_timestamps_;
+  std::map<std::string, std::shared_ptr<SourceFile>> files_;  // By device, inode and name.
+  std::vector<GuestMapping> mappings_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+
+#include "checkpoint/frozen_image.h"
+#include "checkpoint/memory/mapping_capture.h"
+#include "checkpoint/memory/snapshot_process.h"
+
+namespace flockfork {
+
+// Returns the addresses that are zero by record: holes of copied shared memory, and private
+// anonymous pages that are neither present nor swapped out nor in `unfetched_ranges`. To keep the
+// descriptor small, only the longest ranges are returned; the others are read like any page.
+absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappings,
+                                             pid_t snapshot_pid, const RangeSet& unfetched_ranges);
+
+// Adds `mappings` to `descriptor` and their contents, without `zero_ranges`, to `image`.
+// `inherited_file_ranges` are those of InheritedMemory.
+void DescribeMemory(std::span<const GuestMapping> mappings,
+                    const std::shared_ptr<SnapshotProcess>& snapshot, const RangeSet& zero_ranges,
+                    const RangeSet& inherited_file_ranges, FrozenImage& image,
+                    proto::Descriptor& descriptor);
+
+}  // namespace flockfork

@@ -1,0 +1,30 @@
+#include "checkpoint/memory/memory_layout.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+namespace flockfork {
+namespace {
+
+// Returns whether MADV_DONTNEED in a clone brings back the bytes of a private mapping of `name`.
+bool IsDescribedAsFile(const std::string& name) {
+  const UniqueFd file(memfd_create("contents", MFD_CLOEXEC));
+  FF_CHECK(ftruncate(file.Get(), kHugePageSize) == 0);
+  GuestMapping mapping{{.range = {kHugePageSize, kHugePageSize}, .name = name}};
+  mapping.file = SourceFile::Open(file.Get(), name).value();
+  FrozenImage image;
+  proto::Descriptor descriptor;
+  DescribeMemory({&mapping, 1}, /*snapshot=*/nullptr, RangeSet(), RangeSet(), image, descriptor);
+  const bool is_file_backed = image.GetLayout().memory_extents(0).is_file_backed();
+  EXPECT_EQ(descriptor.mappings(0).is_file_backed(), is_file_backed);
+  return is_file_backed;
+}
+
+// A test cannot reserve hugetlbfs pages without changing the host, so it uses the kernel's name.
+TEST(MemoryLayoutTest, AnonymousHugetlbMemoryIsNotAFileMapping) {
+  EXPECT_TRUE(IsDescribedAsFile("/data/index"));
+  EXPECT_FALSE(IsDescribedAsFile("/anon_hugepage (deleted)"));
+}
+
+}  // namespace
+}  // namespace flockfork

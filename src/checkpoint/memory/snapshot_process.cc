@@ -1,0 +1,110 @@
+#include "checkpoint/memory/snapshot_process.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "base/pidfd.h"
+#include "base/procfs.h"
+#include "checkpoint/agent/agent_client.h"
+#include "checkpoint/confinement/confinement.h"
+
+namespace flockfork {
+namespace {
+
+using agent_protocol::Opcode;
+
+// The snapshot of a clone can wait for a page as long as the clone itself. Any other answers at
+// once, and must not hold up a thread of the daemon.
+constexpr Duration kClonePopulateTimeout = 10min;
+constexpr Duration kPopulateTimeout = 5s;
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<SnapshotProcess>> SnapshotProcess::StartFork(int connection_fd) {
+  FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
+  const agent_protocol::Command command{Opcode::kCreateSnapshot};
+  FF_RETURN_IF_ERROR(SendToProcess(connection_fd, &command, sizeof command, sockets.remote.Get()));
+  return std::shared_ptr<SnapshotProcess>(new SnapshotProcess(std::move(sockets.local)));
+}
+
+absl::Status SnapshotProcess::WaitForFork(int connection_fd, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const auto error, ReceiveMessage<uint64_t>(connection_fd, deadline));
+  if (error != 0) {
+    return absl::ResourceExhaustedError(absl::StrCat("the guest could not fork(2) its snapshot: ",
+                                                     std::strerror(static_cast<int>(-error))));
+  }
+  return absl::OkStatus();
+}
+
+// Closing the socket is enough unless the process is stopped or waits for a page.
+SnapshotProcess::~SnapshotProcess() {
+  if (pidfd_.IsValid()) KillProcess(pidfd_.Get());
+}
+
+absl::Status SnapshotProcess::Open(const PeerIdentity& guest, const proto::Descriptor& descriptor,
+                                   bool is_clone, TimePoint deadline) {
+  populate_timeout_ = is_clone ? kClonePopulateTimeout : kPopulateTimeout;
+  FF_ASSIGN_OR_RETURN(pid_, IdentifyAgent(socket_.Get(), deadline));
+  FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(pid_));
+  FF_ASSIGN_OR_RETURN(memory_, OpenProcFile(pid_, "mem", O_RDONLY));
+  FF_RETURN_IF_ERROR(CheckSnapshotIdentity(guest, descriptor, pid_));
+  FF_RETURN_IF_ERROR(CheckAlive(deadline));
+  pidfd_ = std::move(pidfd);
+  return absl::OkStatus();
+}
+
+absl::Status SnapshotProcess::CheckAlive(TimePoint deadline) {
+  const std::lock_guard lock(socket_mutex_);
+  FF_ASSIGN_OR_RETURN(const pid_t pid, IdentifyAgent(socket_.Get(), deadline));
+  if (pid != pid_) return absl::InvalidArgumentError("the snapshot process was replaced");
+  return absl::OkStatus();
+}
+
+// Only smaps has the flags, and it inspects every resident page, which takes 40 ms per GiB. So they
+// are read from a child of the snapshot that inherits just the start of each large mapping.
+absl::StatusOr<std::vector<ProcMapping>> SnapshotProcess::ReadMappingFlags(
+    std::span<const AddressRange> large_ranges, TimePoint deadline) {
+  const std::lock_guard lock(socket_mutex_);
+  for (const AddressRange& range : large_ranges) {
+    const uint64_t start = RoundUp(range.address + 1, kHugePageSize);  // Splits no huge page.
+    const agent_protocol::Command command{Opcode::kExcludeFromProbe, start, range.GetEnd() - start};
+    FF_RETURN_IF_ERROR(CallAgent<int64_t>(socket_.Get(), command, deadline).status());
+  }
+  FF_RETURN_IF_ERROR(CallAgent<int64_t>(socket_.Get(), {Opcode::kForkProbe}, deadline).status());
+  FF_ASSIGN_OR_RETURN(const std::string children,
+                      ReadProcFile(pid_, absl::StrCat("task/", pid_, "/children")));
+  // The fork fails if the guest is at its limit of processes.
+  return ReadMappings(children.empty() ? pid_ : static_cast<pid_t>(ParseNumber(children)), "smaps");
+}
+
+absl::Status SnapshotProcess::Populate(AddressRange range) {
+  const std::lock_guard lock(socket_mutex_);
+  const absl::StatusOr<int64_t> error =
+      CallAgent<int64_t>(socket_.Get(), {Opcode::kPopulate, range.address, range.size_bytes},
+                         Clock::now() + populate_timeout_);
+  if (!error.ok()) {
+    shutdown(socket_.Get(), SHUT_RDWR);  // A late answer must not pass for that of the next call.
+    return absl::DataLossError(absl::StrFormat("the snapshot process %d has ended", pid_));
+  }
+  if (*error == 0) return absl::OkStatus();
+  return absl::DataLossError(absl::StrFormat("%d bytes at address %#x of the snapshot are lost",
+                                             range.size_bytes, range.address));
+}
+
+// process_vm_readv(2) would pin the pages, which breaks copy-on-write and doubles the memory.
+absl::Status SnapshotProcess::ReadBytes(uint64_t offset, std::span<std::byte> destination) {
+  const size_t read_bytes = ReadAvailableBytes(memory_.Get(), offset, destination);
+  if (read_bytes == destination.size()) return absl::OkStatus();
+  // A read of /proc/PID/mem does not wait for a page that a clone has not fetched yet.
+  const std::span<std::byte> rest = destination.subspan(read_bytes);
+  FF_RETURN_IF_ERROR(Populate({offset + read_bytes, rest.size()}));
+  if (ReadAvailableBytes(memory_.Get(), offset + read_bytes, rest) == rest.size()) {
+    return absl::OkStatus();
+  }
+  return absl::DataLossError(
+      absl::StrFormat("reading address %#x of the snapshot failed", offset + read_bytes));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,303 @@
+#include "checkpoint/threads/guest_threads.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/clone_userfaultfds.h"
+#include "base/machine.h"
+#include "base/procfs.h"
+#include "checkpoint/capture_request.h"
+#include "checkpoint/refusal.h"
+#include "checkpoint/threads/thread_description.h"
+#include "process/limits.h"
+
+namespace flockfork {
+namespace {
+
+absl::StatusOr<pid_t> FindThread(pid_t pid, pid_t inner_tid) {
+  const auto is_match = [&](pid_t tid) {
+    const auto status_text = ReadProcFile(pid, absl::StrCat("task/", tid, "/status"));
+    return status_text.ok() && ParseInnerTid(*status_text) == inner_tid;
+  };
+  if (is_match(inner_tid)) return inner_tid;
+  FF_ASSIGN_OR_RETURN(const std::vector<int> tids, ListProcDirectory(pid, "task"));
+  if (const auto tid = std::ranges::find_if(tids, is_match); tid != tids.end()) return *tid;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("process %d has no thread with ID %d", pid, inner_tid));
+}
+
+bool IsFaultThread(absl::string_view tid) {
+  const auto name = ReadProcFile(getpid(), absl::StrCat("task/", tid, "/comm"));
+  return name.ok() && *name == absl::StrCat(kFaultThreadName, "\n");
+}
+
+// NotFound: the thread is exiting, or the pager traces it until other threads have stopped.
+absl::StatusOr<Tracee> SeizeThread(pid_t pid, pid_t tid) {
+  constexpr int kMaxAttemptCount = 8;  // The pager can detach before the status is read.
+  for (int attempt = 1;; ++attempt) {
+    absl::StatusOr<Tracee> tracee = Tracee::Seize(tid, PTRACE_O_TRACEEXEC);
+    if (!absl::IsPermissionDenied(tracee.status())) return tracee;
+    FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
+    if (const auto tracer = FindField(status_text, "TracerPid"); tracer != "0") {
+      if (IsFaultThread(tracer)) return absl::NotFoundError("the pager traces the thread");
+      return MakeRefusal("thread %d is traced by process %s; detach the debugger", tid, tracer);
+    }
+    if (FindField(status_text, "State").find_first_of("ZX") == 0) {
+      if (tid == pid) return MakeRefusal("the main thread has exited");
+      return absl::NotFoundError(absl::StrFormat("thread %d has exited", tid));
+    }
+    if (attempt == kMaxAttemptCount) return tracee;
+  }
+}
+
+absl::StatusOr<size_t> CountThreads(pid_t pid) {
+  struct stat directory {};
+  const std::string path = absl::StrCat("/proc/", pid, "/task");
+  if (stat(path.c_str(), &directory) != 0) return MakeErrnoError("stat(%s) failed", path);
+  return directory.st_nlink - 2;
+}
+
+// A tracer spends most of its time waking tracees, each of which then needs a core too. The figures
+// are in journal/capture-pause.md. The count includes the tracer of the calling thread.
+size_t ChooseTracerCount(size_t thread_count) {
+  constexpr size_t kMinThreadsPerTracer = 4;
+  constexpr size_t kMaxTracerCount = 4;
+  const size_t limit = std::min<size_t>(kMaxTracerCount, GetUsableCoreCount() / 2);
+  return 1 + std::min(thread_count / kMinThreadsPerTracer, limit);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
+    const PeerIdentity& guest, const agent_protocol::Hello& hello, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const pid_t tid, FindThread(guest.pid, hello.tid));
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
+  FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
+  FF_ASSIGN_OR_RETURN(const Tracee caller, SeizeThread(guest.pid, tid));
+  FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest.pid));
+  std::unique_ptr<GuestThreads> threads(
+      new GuestThreads(guest, hello, caller, deadline, ChooseTracerCount(thread_count)));
+  FF_ASSIGN_OR_RETURN(threads->daemon_confinement_, ReadDaemonConfinement());
+  FF_ASSIGN_OR_RETURN(const std::string leader_text, ReadProcFile(guest.pid, "status"));
+  threads->leader_inner_tid_ = ParseInnerTid(leader_text);
+  return threads;
+}
+
+void GuestThreads::ResumeThreads() {
+  const auto detach_shard = [this](size_t index) {
+    for (const StoppedThread& thread : std::exchange(shards_[index].threads, {})) {
+      thread.GetTracee().Detach().IgnoreError();
+    }
+    return absl::OkStatus();
+  };
+  tracers_.RunTask(detach_shard).IgnoreError();
+}
+
+absl::Status GuestThreads::AttachOtherThreads() {
+  FF_ASSIGN_OR_RETURN(std::vector<int> tids, ListProcDirectory(guest_.pid, "task"));
+  if (tids.size() > kMaxThreadCount) {
+    return MakeRefusal("the process has %d threads, and the limit is %d", tids.size(),
+                       kMaxThreadCount);
+  }
+  absl::flat_hash_set<pid_t> known_tids = {caller_.GetTid()};
+  for (const Shard& shard : shards_) {
+    for (const auto& thread : shard.threads) known_tids.insert(thread.GetTracee().GetTid());
+  }
+  std::erase_if(tids, [&](pid_t tid) { return known_tids.contains(tid); });
+  // Shard 0 has the calling thread, which needs much more work, and others only if it is alone.
+  const size_t first_shard = shards_.size() > 1 ? 1 : 0;
+  return tracers_.RunTask([&](size_t index) {
+    if (index < first_shard) return absl::OkStatus();
+    for (size_t next = index - first_shard; next < tids.size();
+         next += shards_.size() - first_shard) {
+      const absl::StatusOr<Tracee> tracee = SeizeThread(guest_.pid, tids[next]);
+      if (absl::IsNotFound(tracee.status())) continue;
+      FF_RETURN_IF_ERROR(tracee.status());
+      shards_[index].running_threads.push_back(*tracee);
+    }
+    return absl::OkStatus();
+  });
+}
+
+size_t GuestThreads::CountStoppedThreads() const {
+  size_t thread_count = 0;
+  for (const Shard& shard : shards_) thread_count += shard.threads.size();
+  return thread_count;
+}
+
+absl::Status GuestThreads::StopOtherThreads() {
+  // A listing can miss threads while others start and exit, so the kernel's count decides.
+  while (Clock::now() < deadline_) {
+    FF_RETURN_IF_ERROR(
+        tracers_.RunTask([this](size_t index) { return StopShard(shards_[index]); }));
+    FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest_.pid));
+    if (thread_count == CountStoppedThreads() + 1) return absl::OkStatus();
+    FF_RETURN_IF_ERROR(AttachOtherThreads());
+  }
+  return absl::DeadlineExceededError("the guest's threads did not stop before the deadline");
+}
+
+absl::Status GuestThreads::StopShard(Shard& shard) const {
+  // After an error, threads that were interrupted still need their system calls restarted.
+  absl::Status status;
+  const auto record_error = [&](const absl::Status& error) {
+    if (!absl::IsNotFound(error)) status.Update(error);
+  };
+  for (const Tracee& tracee : shard.running_threads) record_error(tracee.Interrupt());
+  for (const Tracee& tracee : std::exchange(shard.running_threads, {})) {
+    const absl::StatusOr<StoppedThread> thread =
+        StoppedThread::WaitForInterrupt(tracee, deadline_ + kCaptureStepGrace);
+    if (thread.ok()) shard.threads.push_back(*thread);
+    record_error(thread.status());
+  }
+  return status;
+}
+
+absl::Status GuestThreads::StopCaller() {
+  FF_RETURN_IF_ERROR(caller_.Interrupt());
+  FF_ASSIGN_OR_RETURN(const auto caller,
+                      StoppedThread::WaitForInterrupt(caller_, deadline_ + kCaptureStepGrace));
+  shards_.front().threads.push_back(caller);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<ThreadQuery> GuestThreads::StartQuery(const StoppedThread& thread,
+                                                     proto::Thread& description) const {
+  FF_RETURN_IF_ERROR(
+      ReadPendingSignals(thread.GetTracee(), 0, *description.mutable_pending_signals()));
+  FF_RETURN_IF_ERROR(DescribeFutexes(thread, IsCaller(thread), description));
+  // The calling thread passes the Landlock test on itself, and CheckLandlock makes a real one.
+  return ThreadQuery::Start(thread, hello_.trampolines,
+                            IsCaller(thread) ? hello_.tid : hello_.peer_pid);
+}
+
+absl::Status GuestThreads::QueryShard(Shard& shard) const {
+  // A query that has started must finish, or its thread would run on in the trampoline.
+  absl::Status status;
+  std::vector<ThreadQuery> queries;
+  for (const StoppedThread& thread : shard.threads) {
+    absl::StatusOr<ThreadQuery> query = StartQuery(thread, shard.descriptions.emplace_back());
+    status = query.status();
+    if (!status.ok()) break;
+    queries.push_back(*std::move(query));
+  }
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const auto state = queries[index].Finish(deadline_ + kCaptureStepGrace);
+    status.Update(state.ok()
+                      ? AddPrivateState(shard.threads[index], *state, shard.descriptions[index])
+                      : state.status());
+  }
+  return status;
+}
+
+absl::Status GuestThreads::DescribeCaller() {
+  const StoppedThread& caller = shards_.front().threads.back();
+  proto::Thread& description = shards_.front().descriptions.back();
+  FF_RETURN_IF_ERROR(DescribeThread(caller, guest_, daemon_confinement_, description));
+  user_regs_struct registers = caller.GetCloneRegisters();
+  registers.orig_rax = kNoSyscall;
+  registers.rip = hello_.resume_address;
+  registers.rdi = hello_.resume_argument;
+  registers.rsp = hello_.resume_stack_pointer;
+  description.set_registers(&registers, sizeof registers);
+  return VerifySecurebits(caller, description);
+}
+
+absl::Status GuestThreads::QueryThreads(absl::FunctionRef<absl::Status()> use_agent,
+                                        absl::FunctionRef<void()> on_caller_stopped) {
+  FF_RETURN_IF_ERROR(tracers_.RunTask([&](size_t index) {
+    if (index == 0) {
+      FF_RETURN_IF_ERROR(use_agent());
+      FF_RETURN_IF_ERROR(StopCaller());
+      on_caller_stopped();
+    }
+    FF_RETURN_IF_ERROR(QueryShard(shards_[index]));
+    return index == 0 ? DescribeCaller() : absl::OkStatus();
+  }));
+  // The guest supplies the code of the queries. A thread that one of them started could execute a
+  // set-user-ID program, which would also have ended the calling thread.
+  FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest_.pid));
+  if (thread_count != CountStoppedThreads()) {
+    return absl::PermissionDeniedError("the guest started a thread while it was paused");
+  }
+  // This fails without the calling thread. It comes last because a query can hold a SIGURG.
+  return ReadPendingSignals(caller_, PTRACE_PEEKSIGINFO_SHARED, shared_pending_signals_);
+}
+
+std::vector<siginfo_t> GuestThreads::ListPendingSignals() const {
+  std::vector<siginfo_t> signals;
+  const auto add_signals = [&](const auto& queue) {
+    for (const std::string& signal : queue) {
+      std::memcpy(&signals.emplace_back(), signal.data(), sizeof(siginfo_t));
+    }
+  };
+  add_signals(shared_pending_signals_);
+  for (const Shard& shard : shards_) {
+    for (const proto::Thread& thread : shard.descriptions) add_signals(thread.pending_signals());
+  }
+  return signals;
+}
+
+absl::Status GuestThreads::ResumeCaller() {
+  shards_.front().threads.pop_back();
+  return caller_.Detach();
+}
+
+absl::Status GuestThreads::VisitStoppedThreads(const Visitor& visit) {
+  return tracers_.RunTask([&](size_t shard_index) {
+    Shard& shard = shards_[shard_index];
+    for (size_t index = 0; index < shard.threads.size(); ++index) {
+      FF_RETURN_IF_ERROR(visit(shard.threads[index], shard.descriptions[index]));
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::Status GuestThreads::DescribeOtherThreads() {
+  return VisitStoppedThreads([this](const StoppedThread& thread, proto::Thread& description) {
+    return DescribeThread(thread, guest_, daemon_confinement_, description);
+  });
+}
+
+absl::Status GuestThreads::VerifySecurebits(const StoppedThread& thread,
+                                            const proto::Thread& description) const {
+  FF_ASSIGN_OR_RETURN(const uint32_t securebits,
+                      ReadSecurebits(thread, hello_.trampolines, deadline_ + kCaptureStepGrace));
+  if (securebits == description.credentials().securebits()) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      absl::StrFormat("thread %d reported false securebits", description.tid()));
+}
+
+// A thread could take over the calling thread, whose memory it shares. So a false claim to that
+// thread's credentials gains nothing, and only other claims are verified.
+absl::Status GuestThreads::VerifyOtherSecurebits() {
+  const std::string caller_credentials =
+      shards_.front().descriptions.back().credentials().SerializeAsString();
+  const auto matches_caller = [&](const proto::Thread& description) {
+    return description.credentials().SerializeAsString() == caller_credentials;
+  };
+  const auto is_uniform = [&](const Shard& shard) {
+    return std::ranges::all_of(shard.descriptions, matches_caller);
+  };
+  if (std::ranges::all_of(shards_, is_uniform)) return absl::OkStatus();
+  return VisitStoppedThreads([&](const StoppedThread& thread, const proto::Thread& description) {
+    return matches_caller(description) ? absl::OkStatus() : VerifySecurebits(thread, description);
+  });
+}
+
+void GuestThreads::MoveDescriptions(proto::Descriptor& descriptor) {
+  descriptor.mutable_pending_signals()->Swap(&shared_pending_signals_);
+  descriptor.set_calling_tid(hello_.tid);
+  for (Shard& shard : shards_) {
+    for (proto::Thread& description : shard.descriptions) {
+      const bool is_leader = description.tid() == leader_inner_tid_;
+      *descriptor.add_threads() = std::move(description);
+      if (is_leader) descriptor.mutable_threads()->SwapElements(0, descriptor.threads_size() - 1);
+    }
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <vector>
+
+#include "base/peer_identity.h"
+#include "checkpoint/agent/agent_protocol.h"
+#include "checkpoint/confinement/confinement.h"
+#include "checkpoint/threads/thread_query.h"
+#include "checkpoint/threads/tracer_threads.h"
+#include "proto/descriptor.pb.h"
+
+namespace flockfork {
+
+// Stops, describes and resumes the threads of a guest. The calling thread is the one that runs the
+// agent. Use it on a thread that exits afterwards, which detaches threads that never stopped.
+class GuestThreads {
+ public:
+  // Attaches to the calling thread without stopping it. From then on an exec fails the capture.
+  static absl::StatusOr<std::unique_ptr<GuestThreads>> Attach(const PeerIdentity& guest,
+                                                              const agent_protocol::Hello& hello,
+                                                              TimePoint deadline);
+  ~GuestThreads() { ResumeThreads(); }
+
+  // Call these in order.
+
+  // Attaches without stopping, which shortens the pause. A signal stops its thread from then on.
+  absl::Status AttachOtherThreads();
+  absl::Status StopOtherThreads();
+  // Reads all that needs the guest's memory, and stops and describes the calling thread. While the
+  // other threads answer, `use_agent` runs before the calling thread is stopped, and
+  // `on_caller_stopped` after that.
+  absl::Status QueryThreads(absl::FunctionRef<absl::Status()> use_agent,
+                            absl::FunctionRef<void()> on_caller_stopped);
+  std::vector<siginfo_t> ListPendingSignals() const;
+  // The guest can then execute a set-user-ID program, so read its files and memory before this.
+  absl::Status ResumeCaller();
+  // May overlap the guest's fork(2).
+  absl::Status DescribeOtherThreads();
+  // Must follow the fork(2), because it writes to the threads' stacks.
+  absl::Status VerifyOtherSecurebits();
+  // Resumes every thread that is still stopped.
+  void ResumeThreads();
+  // Adds the threads and the pending signals to `descriptor`.
+  void MoveDescriptions(proto::Descriptor& descriptor);
+
+ private:
+  // The threads of one tracer. The calling thread is the last of shard 0.
+  struct Shard {
+    std::vector<Tracee> running_threads;
+    std::vector<StoppedThread> threads;
+    std::vector<proto::Thread> descriptions;
+  };
+  using Visitor = std::function<absl::Status(const StoppedThread&, proto::Thread&)>;
+
+  GuestThreads(const PeerIdentity& guest, const agent_protocol::Hello& hello, Tracee caller,
+               TimePoint deadline, size_t tracer_count)
+      : guest_(guest),
+        hello_(hello),
+        caller_(caller),
+        deadline_(deadline),
+        shards_(tracer_count),
+        tracers_(tracer_count) {}
+
+  size_t CountStoppedThreads() const;
+  absl::Status StopShard(Shard& shard) const;
+  absl::Status StopCaller();
+  absl::Status QueryShard(Shard& shard) const;
+  absl::Status DescribeCaller();
+  absl::Status VisitStoppedThreads(const Visitor& visit);
+  absl::StatusOr<ThreadQuery> StartQuery(const StoppedThread& thread,
+                                         proto::Thread& description) const;
+  absl::Status VerifySecurebits(const StoppedThread& thread,
+                                const proto::Thread& description) const;
+  bool IsCaller(const StoppedThread& thread) const {
+    return thread.GetTracee().GetTid() == caller_.GetTid();
+  }
+
+  PeerIdentity guest_;
+  agent_protocol::Hello hello_;
+  Tracee caller_;
+  pid_t leader_inner_tid_ = 0;
+  TimePoint deadline_;
+  DaemonConfinement daemon_confinement_;
+  google::protobuf::RepeatedPtrField<std::string> shared_pending_signals_;
+  std::vector<Shard> shards_;
+  TracerGroup tracers_;
+};
+
+}  // namespace flockfork
