@@ -117,6 +117,25 @@ class LocalPool:
         result = self.run_command("local", "exec", store, "--", *command, *arguments, **options)
         return str(result.stdout)
 
+    def add_input_rules(self, host: str, *rules: str) -> None:
+        """Filters the IPv4 packets that `host` receives with the nftables `rules`."""
+        self._run_nft(
+            host,
+            "add table ip test",
+            "add chain ip test input { type filter hook input priority 0; }",
+            *(f"add rule ip test input {rule}" for rule in rules),
+        )
+
+    def list_input_rules(self, host: str) -> str:
+        """Returns the rules from add_input_rules with their counters, as nft prints them."""
+        return self._run_nft(host, "list table ip test")
+
+    def delete_input_rules(self, host: str) -> None:
+        self._run_nft(host, "delete table ip test")
+
+    def _run_nft(self, host: str, *commands: str) -> str:
+        return str(self.run_command("local", "exec", host, "--", "nft", ";".join(commands)).stdout)
+
     def set_link(self, host: str, **options: Argument) -> None:
         self.run_command("local", "link", host, *_format_flags(options))
 

@@ -117,9 +117,7 @@ def test_standby_replaces_a_coordinator_that_keeps_its_lease_but_does_not_answer
     (standby,) = wait_for_standby(fork) - {"host0"}
     lost_host = fork.get_member(1)["host"]
     # host0 still reaches etcd and serves pages, but takes part in no control call.
-    rules = "add table ip test; add chain ip test input { type filter hook input priority 0; };"
-    rules += "".join(f"add rule ip test input tcp {key} 7420 drop;" for key in ("sport", "dport"))
-    pool.run_command("local", "exec", "host0", "--", "nft", rules)
+    pool.add_input_rules("host0", "tcp sport 7420 drop", "tcp dport 7420 drop")
     wait_until(lambda: "takes over from host=host0" in pool.read_daemon_log(standby))
     pool.inject_fault(lost_host, "kill")
     wait_until(lambda: "clone_id=1 attempt=2 restarts" in pool.read_daemon_log(standby))

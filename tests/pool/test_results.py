@@ -9,10 +9,6 @@ from local_pool import wait_until
 from scripted_fork import ScriptedFork
 
 MEBIBYTE = 1 << 20
-REJECT_CALLS_SCRIPT = (
-    "add table ip test; add chain ip test input { type filter hook input priority 0; }; "
-    "add rule ip test input tcp dport 7420 reject with tcp reset"
-)
 
 
 def run_fork(pool, clone_count, size_mib):
@@ -102,7 +98,7 @@ def test_clone_killed_during_its_commit_leaves_no_file(create_pool):
     pool = create_pool(2)
     fork = ScriptedFork(pool, 1)
     # With no second host to reach, the commit waits after it has stored the first replica.
-    pool.run_command("local", "exec", "host0", "--", "nft", REJECT_CALLS_SCRIPT)
+    pool.add_input_rules("host0", "tcp dport 7420 reject with tcp reset")
     fork.post_command(1, "commit 0 answer")
     wait_until(lambda: find_replica(pool, "host1", fork.fork_id))
 

@@ -30,17 +30,11 @@ def test_failed_forwarder_does_not_fail_the_other_hosts_of_its_group(create_pool
         wait_until(lambda: all(row["state"] == "ready" for row in pool.read_json("hosts")))
 
 
-def drop_datagrams(pool, host, condition):
-    script = f"""add table ip test; add chain ip test input {{ type filter hook input priority 0; }}
-        add rule ip test input ip protocol udp {condition} drop"""
-    pool.run_command("local", "exec", host, "--", "nft", script.replace("\n", ";"))
-
-
 def test_commit_needs_no_page_transfer(create_pool):
     pool = create_pool(2)
     pool.environment["PADDING"] = "x" * 10_000  # The environment spans several pages.
     # Byte 10 of the payload is the datagram's kind, and only control messages have kind 0.
-    drop_datagrams(pool, "host1", "@th,144,8 != 0")
+    pool.add_input_rules("host1", "ip protocol udp @th,144,8 != 0 drop")
     fork = ScriptedFork(pool, 1)
     assert fork.status == 1, fork.text
     pool.run_command("kill", fork.fork_id)
@@ -48,7 +42,7 @@ def test_commit_needs_no_page_transfer(create_pool):
 
 def test_host_with_a_blocked_page_port_is_not_listed(create_pool):
     pool = create_pool(3)
-    drop_datagrams(pool, "host1", "")
+    pool.add_input_rules("host1", "ip protocol udp drop")
     fork = ScriptedFork(pool, 2, min_clone_count=1)
     assert [member["host"] for member in fork.inspect_fork()["members"]] == ["host2"]
     pool.run_command("kill", fork.fork_id)

@@ -18,14 +18,6 @@ SCENARIO = {
     "image": {"page_count": PAGE_COUNT},
     "forks": [{"clone_count": 2, "timeout_ms": 60_000, "attempts": [[ATTEMPT]]}],
 }
-BLOCK_PAGES_SCRIPT = """add table ip test
-    add chain ip test input { type filter hook input priority 0; }
-    add rule ip test input ip protocol udp drop"""
-UNBLOCK_PAGES_SCRIPT = "delete table ip test"
-
-
-def run_nft(pool, script):
-    return pool.run_command("local", "exec", "host2", "--", "nft", script.replace("\n", ";")).stdout
 
 
 def get_child_pids(pool, host):
@@ -52,7 +44,7 @@ def get_installed_page_count(pool, host):
 @contextlib.contextmanager
 def block_restore(pool, client):
     """Runs a new user's job. In the block, host1 has had pages, and host2 waits for its first."""
-    run_nft(pool, BLOCK_PAGES_SCRIPT)
+    pool.add_input_rules("host2", "ip protocol udp drop")
     initial_count = get_installed_page_count(pool, "host1")
     with ThreadPoolExecutor() as executor:
         job = executor.submit(client.run_job, "new", SCENARIO, uid=SINGLE_JOB_USER_IDS[0])
@@ -77,7 +69,7 @@ def test_repeated_restore_reuses_no_page_of_another_user(create_pool, create_cli
     with block_restore(pool, client):
         clone_pids = kill_clones(pool, "host2")
         wait_until(lambda: get_child_pids(pool, "host2") - clone_pids)
-        run_nft(pool, UNBLOCK_PAGES_SCRIPT)
+        pool.delete_input_rules("host2")
 
     report = audit_last_fork(client)
     assert "host1" in report["repeated_restore_hosts"]
@@ -92,11 +84,11 @@ def test_fork_waits_for_a_host_that_refuses_several_rounds(create_pool, create_c
     client = create_client(pool)
 
     def count_refused_packets():
-        return int(re.search(r"packets (\d+)", run_nft(pool, "list table ip test"))[1])
+        return int(re.search(r"packets (\d+)", pool.list_input_rules("host2"))[1])
 
     with block_restore(pool, client):
-        run_nft(pool, "add rule ip test input tcp dport 7420 counter reject with tcp reset")
+        pool.add_input_rules("host2", "tcp dport 7420 counter reject with tcp reset")
         kill_clones(pool, "host2")
         wait_until(lambda: count_refused_packets() >= 4)
-        run_nft(pool, UNBLOCK_PAGES_SCRIPT)
+        pool.delete_input_rules("host2")
     audit_last_fork(client)
