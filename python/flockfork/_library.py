@@ -8,6 +8,7 @@ from pathlib import Path
 
 from .errors import create_error
 
+FF_FORK_TEMPORARY = 4
 _LIBRARY_NAME = "libflockfork.so.0"
 
 
@@ -31,7 +32,7 @@ class MemberRecord(ctypes.Structure):
 
 # The return type, followed by the parameter types.
 _SIGNATURES: dict[str, tuple[type | None, ...]] = {
-    "ff_fork": (c_int, POINTER(ForkOptions), POINTER(c_void_p)),
+    "ff_fork_with_flags": (c_int, POINTER(ForkOptions), c_uint32, POINTER(c_void_p)),
     "ff_close_cluster": (None, c_void_p),
     "ff_get_last_error": (c_char_p,),
     "ff_get_fork_id": (c_char_p, c_void_p),

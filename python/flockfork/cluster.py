@@ -185,6 +185,13 @@ def fork(
 
     By default all clones are required, and each has three attempts.
     """
+    return fork_with_flags(clone_count, min_clone_count, max_attempts, timeout, flags=0)
+
+
+def fork_with_flags(
+    clone_count: int, min_clone_count: int, max_attempts: int, timeout: float, flags: int
+) -> Cluster:
+    """fork() with a bitwise OR of FF_FORK_* flags."""
     options = ForkOptions(
         convert_to_uint32("clone_count", clone_count),
         convert_to_uint32("min_clone_count", min_clone_count),
@@ -194,7 +201,7 @@ def fork(
     _flush_standard_streams()  # Each clone would write the buffered text again.
     prefetch_interpreter()
     handle = ctypes.c_void_p()
-    result = library.ff_fork(options, handle)
+    result = library.ff_fork_with_flags(options, flags, handle)
     if result != -errno.EINVAL:
         release_scratch_buffers()
     cluster = Cluster(handle, check_result(result))

@@ -1,5 +1,6 @@
 """map() over clones."""
 
+import contextlib
 import errno
 import gc
 import pickle
@@ -8,7 +9,8 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from .cluster import fork
+from ._library import FF_FORK_TEMPORARY
+from .cluster import Cluster, fork_with_flags
 from .errors import CloneFailedError
 
 Item = TypeVar("Item")
@@ -52,21 +54,29 @@ def map_items(
     item_list = items if isinstance(items, (list, tuple, range)) else list(items)
     if not item_list:
         return []
-    with fork(
+    cluster = fork_with_flags(
         min(clone_count, len(item_list)),
-        min_clone_count=min(min_clone_count, len(item_list)),
-        max_attempts=max_attempts,
-        timeout=timeout,
-    ) as cluster:
-        if cluster.is_clone:
-            gc.freeze()  # A full collection would fetch every inherited container.
-            begin, end = (
-                len(item_list) * index // len(cluster.clone_ids)
-                for index in (cluster.member_id - 1, cluster.member_id)
-            )
-            cluster.commit_result(_map_slice(function, item_list, range(begin, end)))
+        min(min_clone_count, len(item_list)),
+        max_attempts,
+        timeout,
+        FF_FORK_TEMPORARY,
+    )
+    # Closing deletes the results. A traceback would keep the handle from being garbage-collected.
+    with contextlib.closing(cluster):
+        with cluster:
+            if cluster.is_clone:
+                gc.freeze()  # A full collection would fetch every inherited container.
+                begin, end = (
+                    len(item_list) * index // len(cluster.clone_ids)
+                    for index in (cluster.member_id - 1, cluster.member_id)
+                )
+                cluster.commit_result(_map_slice(function, item_list, range(begin, end)))
+        return _read_values(cluster)
 
-    values: list[Value] = []
+
+def _read_values(cluster: Cluster) -> list[Any]:
+    """Returns the values of all clones, or raises the first clone's _Failure."""
+    values = []
     for clone_id in cluster.clone_ids:
         outcome = pickle.loads(cluster.read_result(clone_id))
         if isinstance(outcome, _Failure):

@@ -4,7 +4,7 @@ flockfork_add_library(admin_client
 
 flockfork_add_library(admin
   SOURCES
-    admin_server.cc admin_session.cc disk_audit.cc fork_reaper.cc fork_removal.cc host_listing.cc
+    admin_server.cc admin_session.cc disk_audit.cc fork_reaper.cc host_listing.cc
     janitor.cc live_paging.cc replica_repair.cc retention.cc
   LIBRARIES ff_admin_client ff_control_proto ff_results)
 flockfork_add_test(admin

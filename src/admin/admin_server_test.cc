@@ -8,7 +8,7 @@
 #include "admin/testing/admin_fixture.h"
 #include "base/file_io.h"
 #include "base/socket_io.h"
-#include "results/log_store.h"
+#include "results/clone_log.h"
 
 namespace flockfork {
 namespace {

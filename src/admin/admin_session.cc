@@ -5,12 +5,12 @@
 
 #include <condition_variable>
 
-#include "admin/fork_removal.h"
 #include "admin/framing.h"
 #include "admin/host_listing.h"
 #include "admin/live_paging.h"
 #include "base/sleep.h"
 #include "results/replica_file.h"
+#include "results/result_removal.h"
 #include "store/fork_catalog.h"
 #include "store/host_catalog.h"
 
@@ -85,11 +85,12 @@ absl::Status AdminSession::RunOperation() {
       return KillFork().status();
     case Request::REMOVE_FORK: {
       FF_ASSIGN_OR_RETURN(const ForkState state, KillFork());
-      return RemoveFork(context_, state);
+      return RemoveFork(context_.etcd, context_.MakeReplicaClient(), state, GetEtcdDeadline());
     }
     case Request::FREE_RESULTS:
       FF_RETURN_IF_ERROR(ReadFork().status());
-      return FreeResults(context_, request_.fork_id());
+      return FreeResults(context_.etcd, context_.MakeReplicaClient(), request_.fork_id(),
+                         GetEtcdDeadline());
     case Request::DRAIN_HOST:
     case Request::RESUME_HOST:
     case Request::FORGET_HOST:

@@ -2,10 +2,10 @@
 
 #include "admin/disk_audit.h"
 #include "admin/fork_reaper.h"
-#include "admin/fork_removal.h"
 #include "admin/replica_repair.h"
 #include "admin/retention.h"
 #include "admin/testing/admin_fixture.h"
+#include "results/result_removal.h"
 #include "store/host_catalog.h"
 
 namespace flockfork {
@@ -189,7 +189,7 @@ TEST_F(JanitorTest, ReplicaWhoseCommitIsNotInTheLedgerSurvivesTheAuditAndTheRemo
   EXPECT_TRUE(IsQuarantined(1, record));
 
   *state.members[1].mutable_host() = GetHost(2).registry->GetHost();
-  ASSERT_OK(RemoveFork(context_, state));
+  ASSERT_OK(RemoveFork(context_.etcd, context_.MakeReplicaClient(), state, GetTestDeadline()));
   ASSERT_OK(AuditDisk(2));
   EXPECT_TRUE(IsQuarantined(2, record));
 }
@@ -227,6 +227,16 @@ TEST_F(JanitorTest, RetentionNeverRemovesAnUncollectedResult) {
   ASSERT_OK(retention.RemoveExpiredForks(1000 * kHourUs, {}));
   EXPECT_THAT(ListForkIds(), ElementsAre());
   EXPECT_TRUE(WaitUntil([&] { return !fs::exists(GetReplicaPath(2, record)); }));
+}
+
+TEST_F(JanitorTest, RetentionRemovesUncollectedResultsOfATemporaryForkWithoutParent) {
+  ForkRecord record = MakeTestRecord("f", 1);
+  record.set_is_temporary(true);
+  CreateFork(record);
+  CommitResult();
+  FinishFork("f", /*finished_unix_us=*/0);
+  ASSERT_OK(Retention(context_, {.max_age = 1h}).RemoveExpiredForks(2 * kHourUs, {}));
+  EXPECT_THAT(ListForkIds(), ElementsAre());
 }
 
 TEST_F(JanitorTest, RetentionAppliesBothLimitsAndSparesForksInUse) {

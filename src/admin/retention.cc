@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "admin/fork_removal.h"
+#include "results/result_removal.h"
 #include "store/etcd_requests.h"
 #include "store/fork_catalog.h"
 #include "store/fork_store.h"
@@ -37,7 +37,8 @@ absl::Status Retention::RemoveExpiredForks(int64_t now_unix_us, const std::stop_
     FF_RETURN_IF_ERROR(fork.status());
     FF_ASSIGN_OR_RETURN(const bool is_in_use, IsInUse(*fork));
     if (is_in_use) continue;
-    FF_RETURN_IF_ERROR(RemoveFork(context_, *fork));
+    FF_RETURN_IF_ERROR(
+        RemoveFork(context_.etcd, context_.MakeReplicaClient(), *fork, GetEtcdDeadline()));
     spdlog::info("fork_id={} removed by the retention rule", fork_id);
     GetMetrics().expired_forks.Increment();
   }
@@ -67,8 +68,9 @@ absl::StatusOr<bool> Retention::IsInUse(const ForkState& fork) const {
   const auto is_uncollected = [](const proto::MemberRecord& member) {
     return member.has_result() && !member.result().is_collected();
   };
+  // Only its parent reads the results of a temporary fork. They remain if its daemon was lost.
   if (fork.GetOverallState() == proto::ForkSummary::RUNNING ||
-      std::ranges::any_of(fork.members, is_uncollected)) {
+      (!fork.record.is_temporary() && std::ranges::any_of(fork.members, is_uncollected))) {
     return true;
   }
   // The parent has not closed its handle, and its daemon would have recorded its exit.

@@ -88,7 +88,8 @@ struct Reply {
 // Each clone's standard output is its result, committed when the clone exits with status 0.
 inline constexpr uint32_t kStdoutIsResult = 1;
 inline constexpr uint32_t kNoStandby = 2;
-inline constexpr uint32_t kAllForkFlags = kStdoutIsResult | kNoStandby;
+inline constexpr uint32_t kTemporary = 4;
+inline constexpr uint32_t kAllForkFlags = kStdoutIsResult | kNoStandby | kTemporary;
 
 // Zero fields select the defaults of ff_fork_options.
 struct ForkArguments {

@@ -153,7 +153,7 @@ absl::Status ReplicaClient::ReadLog(const std::string& host_name,
 }
 
 void ReplicaClient::DeleteFiles(const std::set<std::string>& host_names,
-                                const proto::DeleteFilesRequest& request) {
+                                const proto::DeleteFilesRequest& request) const {
   struct Call {
     grpc::ClientContext context;
     proto::DeleteFilesResponse response;
@@ -174,7 +174,7 @@ void ReplicaClient::DeleteFiles(const std::set<std::string>& host_names,
   for (size_t index = 0; index < calls.size(); ++index) queue.Next(&tag, &succeeded);
 }
 
-absl::StatusOr<Stub> ReplicaClient::FindStub(const std::string& host_name) {
+absl::StatusOr<Stub> ReplicaClient::FindStub(const std::string& host_name) const {
   FF_ASSIGN_OR_RETURN(const proto::HostReference host,
                       hosts_.FindLiveHost(host_name, Clock::now() + kHostLookupTimeout));
   return MakeStub(host);

@@ -56,14 +56,14 @@ class ReplicaClient {
 
   // Best effort: a host that misses the request deletes the files in its next disk audit.
   void DeleteFiles(const std::set<std::string>& host_names,
-                   const proto::DeleteFilesRequest& request);
+                   const proto::DeleteFilesRequest& request) const;
 
-  proto::ReplicaServiceV1::Stub MakeStub(const proto::HostReference& host) {
+  proto::ReplicaServiceV1::Stub MakeStub(const proto::HostReference& host) const {
     return {channels_.GetChannel(host)};
   }
 
  private:
-  absl::StatusOr<proto::ReplicaServiceV1::Stub> FindStub(const std::string& host_name);
+  absl::StatusOr<proto::ReplicaServiceV1::Stub> FindStub(const std::string& host_name) const;
   absl::Status ReadReplica(const std::string& host_name, const proto::ReadReplicaRequest& request,
                            bool is_last_resort, const ChunkConsumer& consume,
                            const std::stop_token& stop_token);

@@ -5,7 +5,7 @@
 
 #include "base/file_io.h"
 #include "base/text_file.h"
-#include "results/log_store.h"
+#include "results/clone_log.h"
 #include "results/testing/test_pool.h"
 
 namespace flockfork {

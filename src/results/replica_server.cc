@@ -4,7 +4,7 @@
 
 #include "base/file_io.h"
 #include "results/chunk_message.h"
-#include "results/log_store.h"
+#include "results/clone_log.h"
 #include "results/replica_file.h"
 #include "rpc/status.h"
 

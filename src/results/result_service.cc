@@ -57,6 +57,8 @@ ResultService::~ResultService() = default;
 
 grpc::Service& ResultService::GetRpcService() { return parts_->server; }
 
+const ReplicaClient& ResultService::GetReplicaClient() const { return parts_->client; }
+
 absl::StatusOr<proto::ResultRecord> ResultService::StoreResult(
     const std::string& fork_id, uint32_t clone_id, uint32_t attempt, const ResultReader& read,
     const CandidateSource& get_candidates, const std::stop_token& stop_token) {

@@ -16,6 +16,8 @@
 
 namespace flockfork {
 
+class ReplicaClient;
+
 // Fills the start of its argument and returns the number of bytes; 0 ends the result.
 using ResultReader = std::function<absl::StatusOr<size_t>(std::span<std::byte>)>;
 // Returns hosts for replicas in order of preference. May include this host.
@@ -31,6 +33,7 @@ class ResultService {
 
   // Serves this host's replicas and logs. Pass it to ChannelPool::StartServer.
   grpc::Service& GetRpcService();
+  const ReplicaClient& GetReplicaClient() const;
 
   // Returns once the bytes of `read` are fsynced on two hosts: this one, unless its disk fails, and
   // the first that work among `get_candidates`, then among the pool's other hosts. While one

@@ -39,6 +39,8 @@ class ForkStore {
 
   explicit ForkStore(EtcdClient& etcd) : etcd_(etcd) {}
 
+  EtcdClient& GetEtcdClient() const { return etcd_; }
+
   // Linearizable. Returns NotFound if the fork has no record.
   absl::StatusOr<ForkState> ReadFork(const std::string& fork_id, TimePoint deadline);
 

@@ -12,7 +12,7 @@
 #include "cluster/member/member_rules.h"
 #include "cluster/start_priority.h"
 #include "restore/clone_process.h"
-#include "results/log_store.h"
+#include "results/clone_log.h"
 
 namespace flockfork {
 

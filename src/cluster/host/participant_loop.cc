@@ -101,6 +101,7 @@ void ForkParticipant::RecordParentProgress() {
   const std::optional<AttemptOutcome> outcome = parent_->outcome;
   lock.unlock();
   if (absl::IsUnavailable(member->RecordCollectedResults()) || !outcome) return;
+  if (absl::IsUnavailable(member->EndForkIfTemporary())) return;
   const auto end_parent = [&](const proto::ForkRecord& fork, proto::MemberRecord& parent) {
     if (parent.has_exited()) return false;
     EndAttempt(fork, *outcome, GetUnixMicroseconds(), parent);

@@ -52,6 +52,7 @@ ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const Pe
   record_.set_max_attempts(request_.arguments.max_attempts);
   record_.set_stdout_is_result((request_.arguments.flags & guest_protocol::kStdoutIsResult) != 0);
   record_.set_is_standby_disabled((request_.arguments.flags & guest_protocol::kNoStandby) != 0);
+  record_.set_is_temporary((request_.arguments.flags & guest_protocol::kTemporary) != 0);
   record_.set_epoch(1);
   *record_.mutable_parent_host() = context.this_host;
   *record_.mutable_coordinator() = context.this_host;

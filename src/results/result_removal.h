@@ -3,15 +3,17 @@
 
 #include <string>
 
-#include "admin/host_context.h"
+#include "results/replica_client.h"
 #include "store/fork_state.h"
 
 namespace flockfork {
 
 // Deletes the records, the results and the logs.
-absl::Status RemoveFork(const HostContext& context, const ForkState& state);
+absl::Status RemoveFork(EtcdClient& etcd, const ReplicaClient& client, const ForkState& state,
+                        TimePoint deadline);
 
 // Deletes the committed results. Their records keep the size and the digest, and list no replica.
-absl::Status FreeResults(const HostContext& context, const std::string& fork_id);
+absl::Status FreeResults(EtcdClient& etcd, const ReplicaClient& client, const std::string& fork_id,
+                         TimePoint deadline);
 
 }  // namespace flockfork

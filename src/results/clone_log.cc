@@ -1,4 +1,4 @@
-#include "results/log_store.h"
+#include "results/clone_log.h"
 
 #include <fcntl.h>
 #include <poll.h>

@@ -1,7 +1,8 @@
-#include "admin/fork_removal.h"
+#include "results/result_removal.h"
 
 #include <set>
 
+#include "base/status.h"
 #include "store/fork_catalog.h"
 #include "store/fork_store.h"
 
@@ -19,9 +20,10 @@ std::set<std::string> GetReplicaHosts(const ForkState& state) {
 
 }  // namespace
 
-absl::Status RemoveFork(const HostContext& context, const ForkState& state) {
+absl::Status RemoveFork(EtcdClient& etcd, const ReplicaClient& client, const ForkState& state,
+                        TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const proto::ForkTombstone tombstone,
-                      ForkCatalog(context.etcd).DeleteFork(state, GetEtcdDeadline()));
+                      ForkCatalog(etcd).DeleteFork(state, deadline));
   if (!state.IsCommitted()) return absl::OkStatus();
   std::set<std::string> host_names = GetReplicaHosts(state);
   for (const proto::MemberRecord& member : state.members) {
@@ -32,22 +34,22 @@ absl::Status RemoveFork(const HostContext& context, const ForkState& state) {
   request.set_fork_id(state.record.fork_id());
   *request.mutable_result_clone_ids() = tombstone.result_clone_ids();
   request.set_includes_logs(true);
-  context.MakeReplicaClient().DeleteFiles(host_names, request);
+  client.DeleteFiles(host_names, request);
   return absl::OkStatus();
 }
 
-absl::Status FreeResults(const HostContext& context, const std::string& fork_id) {
-  ForkStore store(context.etcd);
-  FF_ASSIGN_OR_RETURN(const ForkState before, store.ReadFork(fork_id, GetEtcdDeadline()));
+absl::Status FreeResults(EtcdClient& etcd, const ReplicaClient& client, const std::string& fork_id,
+                         TimePoint deadline) {
+  ForkStore store(etcd);
+  FF_ASSIGN_OR_RETURN(const ForkState before, store.ReadFork(fork_id, deadline));
   const auto free_result = [](uint32_t /*clone_id*/, proto::MemberRecord& clone) {
     if (clone.result().replica_hosts().empty()) return false;
     clone.mutable_result()->clear_replica_hosts();
     clone.mutable_result()->set_is_collected(true);
     return true;
   };
-  FF_ASSIGN_OR_RETURN(const ForkState after,
-                      store.UpdateClones(fork_id, free_result, GetEtcdDeadline()));
-  FF_RETURN_IF_ERROR(ForkCatalog(context.etcd).DeleteReplicaEntries(before, GetEtcdDeadline()));
+  FF_ASSIGN_OR_RETURN(const ForkState after, store.UpdateClones(fork_id, free_result, deadline));
+  FF_RETURN_IF_ERROR(ForkCatalog(etcd).DeleteReplicaEntries(before, deadline));
 
   // Clones are named one by one, because another may be about to commit.
   proto::DeleteFilesRequest request;
@@ -56,7 +58,7 @@ absl::Status FreeResults(const HostContext& context, const std::string& fork_id)
     if (after.members[clone_id].has_result()) request.add_result_clone_ids(clone_id);
   }
   if (!request.result_clone_ids().empty()) {
-    context.MakeReplicaClient().DeleteFiles(GetReplicaHosts(before), request);
+    client.DeleteFiles(GetReplicaHosts(before), request);
   }
   return absl::OkStatus();
 }
