@@ -24,7 +24,8 @@ inline bool EnableUserfaultfd(int fd, uint64_t features = 0) {
 }
 
 // Changes nothing where `range` is registered with `fd` in `mode`. Fails if a part is registered
-// with another userfaultfd and, on Linux 7.3, if `mode` lacks a bit of the present registration.
+// with another userfaultfd. If `mode` lacks a bit of the present registration, Linux 6.1 clears
+// that bit and Linux 7.3 fails.
 inline bool RegisterWithUserfaultfd(int fd, AddressRange range,
                                     uint64_t mode = UFFDIO_REGISTER_MODE_MISSING) {
   uffdio_register request{.range = {range.address, range.size_bytes}, .mode = mode};

@@ -26,7 +26,8 @@ uint64_t MapInaccessiblePage() {
 }
 
 // Returns the errno value of a UFFDIO_COPY that cannot succeed, because its source is unreadable.
-// It is ENOENT if no userfaultfd at all is registered at `address`.
+// It is ENOENT if no userfaultfd at all is registered at `address`, EINVAL if the registration
+// lacks UFFDIO_REGISTER_MODE_WP, and EFAULT or EEXIST if it has that mode.
 int ProbePage(int userfaultfd, uint64_t address) {
   static const uint64_t kSource = MapInaccessiblePage();
   uffdio_copy request{
@@ -76,11 +77,12 @@ bool RegistrationProbe::MayBeRegistered(AddressRange mapping) const {
 bool IsPagedByFlockfork(AddressRange mapping, const UniqueFd& userfaultfd) {
   if (!userfaultfd.IsValid()) return false;
   const int error_number = ProbePage(userfaultfd.Get(), mapping.address);
-  if (error_number == ENOENT || error_number == EAGAIN) return false;
-  // In the opposite order, the test would mark anonymous memory as a file mapping.
-  const AddressRange page{mapping.address, kPageSize};
-  return RegisterWithUserfaultfd(userfaultfd.Get(), page) ||
-         RegisterWithUserfaultfd(userfaultfd.Get(), page, kFileMappingRegisterMode);
+  const bool is_file_mapping = error_number == EFAULT || error_number == EEXIST;
+  if (!is_file_mapping && error_number != EINVAL) return false;
+  // Only a registration in the present mode changes nothing.
+  return RegisterWithUserfaultfd(
+      userfaultfd.Get(), {mapping.address, kPageSize},
+      is_file_mapping ? kFileMappingRegisterMode : UFFDIO_REGISTER_MODE_MISSING);
 }
 
 absl::Status CheckNoExternalPager(pid_t pid, std::span<const AddressRange> candidates) {

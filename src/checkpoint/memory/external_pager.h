@@ -24,7 +24,7 @@ class RegistrationProbe {
 };
 
 // Whether `mapping` of a paused guest is registered with `userfaultfd`, which is that of
-// InheritedMemory, or invalid.
+// InheritedMemory, or invalid. Changes nothing.
 bool IsPagedByFlockfork(AddressRange mapping, const UniqueFd& userfaultfd);
 
 // Refuses the fork if an external pager supplies one of `candidates`, which are sorted. Reads the
