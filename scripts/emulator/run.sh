@@ -74,10 +74,11 @@ cd "$work_directory"
 # QEMU opens its output by name, which would truncate a file and fails for a socket.
 exec {output_fd}> >(cat)
 output_pid=$!
-# Five-level page tables would make each emulated TLB miss slower.
+# Five-level page tables would make each emulated TLB miss slower. With SMAP, QEMU 7.2 raises a
+# kernel fault for iretq in user mode.
 timeout --foreground --verbose "$timeout_seconds" qemu-system-x86_64 \
   -nodefaults -nic none -display none -no-reboot \
-  -accel tcg,thread=multi -cpu max,la57=off -smp "$core_count" -m "$memory_mib" \
+  -accel tcg,thread=multi -cpu max,la57=off,smap=off -smp "$core_count" -m "$memory_mib" \
   -kernel "$kernel_directory/boot/vmlinuz-$kernel_release" -initrd initramfs.cpio \
   -append "console=ttyS0 loglevel=5 oops=panic panic=-1 mitigations=off no_timer_check \
     tsc=reliable cryptomgr.notests transparent_hugepage=$huge_page_mode" \
