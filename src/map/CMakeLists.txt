@@ -4,7 +4,7 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 # The code that the command and the shim share.
 flockfork_add_library(map_common
   SOURCES control_protocol.cc input_decoder.cc input_file.cc line_reader.cc record_reader.cc
-          request_scheduler.cc shim_config.cc slice.cc
+          input_format.cc request_scheduler.cc shim_config.cc slice.cc
   LIBRARIES ff_base nlohmann_json::nlohmann_json PkgConfig::isal)
 
 flockfork_add_library(map

@@ -1,11 +1,21 @@
 #include "map/input_decoder.h"
 
+#include <algorithm>
+
 namespace flockfork {
 namespace {
 
 constexpr size_t kTextBlockBytes = size_t{256} << 10;  // Stays in the L2 cache until it is parsed.
 constexpr size_t kMaxExtraFieldBytes = 65535;
 constexpr std::string_view kGzipMagic = "\x1f\x8b";
+// bgzip fills a member with 65,280 bytes of text, or up to the last line end within them.
+constexpr size_t kMinFullBgzfMemberBytes = 65000;
+
+absl::Status MakeMissingHeaderError(uint64_t raw_offset) {
+  return absl::DataLossError(absl::StrFormat(
+      "the file is corrupt, or other data was appended to it: no gzip header at byte %d",
+      raw_offset));
+}
 
 absl::Status MakeTruncationError() {
   return absl::DataLossError("the file is truncated: the gzip stream ends unexpectedly");
@@ -39,8 +49,15 @@ absl::StatusOr<InputDecoder::Block> InputDecoder::ReadBlock() {
     ConsumeRaw(raw_text.size());
   }
   state_->decoded_offset += block.text.size();
+  if (!block.text.empty()) state_->last_text_byte = block.text.back();
   block.raw_end_offset = state_->raw_offset;
   return block;
+}
+
+bool InputDecoder::MayBeTruncated() const {
+  const size_t member_text_bytes = state_->inflater.total_out;
+  return state_->is_bgzf_member && member_text_bytes > 0 &&
+         (member_text_bytes >= kMinFullBgzfMemberBytes || state_->last_text_byte != '\n');
 }
 
 // Leaves unread_raw_ empty only at the end of the file.
@@ -65,6 +82,19 @@ int InputDecoder::CallInflater(const std::function<int(inflate_state*)>& functio
   return result;
 }
 
+// Consumes the rest of the file. As for gzip(1), only zero bytes can follow the last member.
+absl::Status InputDecoder::SkipPadding() {
+  const uint64_t padding_offset = state_->raw_offset;
+  while (!unread_raw_.empty()) {
+    if (std::ranges::any_of(unread_raw_, [](char byte) { return byte != '\0'; })) {
+      return MakeMissingHeaderError(padding_offset);
+    }
+    ConsumeRaw(unread_raw_.size());
+    FF_RETURN_IF_ERROR(FillRawBuffer());
+  }
+  return absl::OkStatus();
+}
+
 absl::Status InputDecoder::ReadMemberHeader() {
   const uint64_t header_offset = state_->raw_offset;
   isal_inflate_reset(&state_->inflater);
@@ -78,10 +108,7 @@ absl::Status InputDecoder::ReadMemberHeader() {
     result = CallInflater(
         [&header](inflate_state* inflater) { return isal_read_gzip_header(inflater, &header); });
   }
-  if (result != ISAL_DECOMP_OK) {
-    return absl::DataLossError(
-        absl::StrFormat("the file is corrupt: no gzip header at byte %d", header_offset));
-  }
+  if (result != ISAL_DECOMP_OK) return MakeMissingHeaderError(header_offset);
   state_->inflater.crc_flag = ISAL_GZIP_NO_HDR_VER;
   state_->is_inside_member = true;
   state_->is_bgzf_member =
@@ -94,13 +121,10 @@ absl::Status InputDecoder::InflateUntilFull() {
   while (inflater.avail_out > 0) {
     FF_RETURN_IF_ERROR(FillRawBuffer());
     const bool is_raw_exhausted = unread_raw_.empty();
-    if (!state_->is_inside_member && is_raw_exhausted) {
-      // A bgzip file that is cut between two members is valid gzip. Only the absence of the final
-      // empty member reveals the cut.
-      if (!state_->is_bgzf_member || inflater.total_out == 0) return absl::OkStatus();
-      return absl::DataLossError("the file is truncated: it lacks the bgzip end-of-file marker");
+    if (!state_->is_inside_member) {
+      if (is_raw_exhausted || unread_raw_.front() != kGzipMagic.front()) return SkipPadding();
+      FF_RETURN_IF_ERROR(ReadMemberHeader());
     }
-    if (!state_->is_inside_member) FF_RETURN_IF_ERROR(ReadMemberHeader());
 
     if (const int result = CallInflater(isal_inflate); result != ISAL_DECOMP_OK) {
       return absl::DataLossError(absl::StrFormat(

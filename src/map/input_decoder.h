@@ -28,6 +28,7 @@ struct DecoderCheckpoint {
   bool is_gzip = false;
   bool is_inside_member = false;
   bool is_bgzf_member = false;
+  char last_text_byte = '\n';
   inflate_state inflater{};
 };
 
@@ -46,10 +47,15 @@ class InputDecoder {
   // Returns all the text that precedes a corrupt or truncated part before it returns the error.
   absl::StatusOr<Block> ReadBlock();
 
+  // Valid at the end of the file. Returns whether it ends as BGZF that was cut between two members
+  // does: without the final empty member, and after a full member or inside a line.
+  bool MayBeTruncated() const;
+
  private:
   absl::Status FillRawBuffer();
   void ConsumeRaw(size_t byte_count);
   int CallInflater(const std::function<int(inflate_state*)>& function);
+  absl::Status SkipPadding();
   absl::Status ReadMemberHeader();
   absl::Status InflateUntilFull();
 

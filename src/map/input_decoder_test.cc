@@ -62,9 +62,18 @@ TEST(InputDecoderTest, RejectsEveryTruncationOfAMember) {
   }
 }
 
-TEST(InputDecoderTest, RejectsBgzfThatIsCutBetweenMembers) {
-  EXPECT_THAT(DecodeFile(CompressBgzf("text", /*has_end_marker=*/false)).status().ToString(),
-              HasSubstr("lacks the bgzip end-of-file marker"));
+TEST(InputDecoderTest, AcceptsBgzfWithoutEndMarker) {
+  EXPECT_EQ(DecodeFile(CompressBgzf("text", /*has_end_marker=*/false)).value(), "text");
+}
+
+TEST(InputDecoderTest, AcceptsZeroBytesOnlyAfterTheLastMember) {
+  const std::string member = CompressMember("text");
+  for (const size_t zero_count : {1, 9, 200}) {
+    const std::string bytes = member + std::string(zero_count, '\0');
+    EXPECT_EQ(DecodeFile(bytes, {}, /*raw_block_bytes=*/16).value(), "text");
+    EXPECT_THAT(DecodeFile(bytes + member, {}, /*raw_block_bytes=*/16).status().ToString(),
+                HasSubstr(absl::StrCat("no gzip header at byte ", member.size())));
+  }
 }
 
 TEST(InputDecoderTest, RejectsWrongChecksumAndTrailingGarbage) {

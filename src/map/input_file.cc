@@ -15,20 +15,29 @@ FileVersion MakeFileVersion(const struct stat& status) {
           ToNanoseconds(status.st_ctim)};
 }
 
+absl::Status MakeStreamInputError(const std::string& description) {
+  return absl::InvalidArgumentError(
+      absl::StrCat(description,
+                   "; a restarted clone must read its slice again, so save the reads "
+                   "to a file first (plain or gzip)"));
+}
+
 }  // namespace
 
 absl::StatusOr<InputFile> InputFile::Open(const std::string& path) {
+  if (path == "-") return MakeStreamInputError("input - is standard input, not a regular file");
   // Without O_NONBLOCK, opening a FIFO would wait for a writer.
   UniqueFd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   struct stat status {};
   if (!fd.IsValid() || fstat(fd.Get(), &status) != 0) {
     return MakeErrnoError("cannot open input %s", path);
   }
+  if (S_ISDIR(status.st_mode)) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("input %s is a directory; name a FASTQ or FASTA file", path));
+  }
   if (!S_ISREG(status.st_mode)) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "input %s is not a regular file; a restarted clone must read its slice again, so save the "
-        "reads to a file first (plain or gzip)",
-        path));
+    return MakeStreamInputError(absl::StrFormat("input %s is not a regular file", path));
   }
   return InputFile(path, std::move(fd), MakeFileVersion(status));
 }

@@ -65,7 +65,7 @@ absl::Status LineReader::ReadLine() {
   std::string_view line = unread_text_.substr(0, line_end);
   unread_text_.remove_prefix(std::min(line.size() + 1, unread_text_.size()));
   if (!joined_line_.empty()) line = joined_line_ += line;
-  line_ = StripTrailingSpace(line);
+  line_ = StripCarriageReturns(line);
   return absl::OkStatus();
 }
 

@@ -22,8 +22,8 @@ class LineReader {
 
   LineReader(RawReader read_raw, const InputPosition& start);
 
-  // Returns the current line without trailing white space, or std::nullopt at the end of the file
-  // and after an error. The view is valid until the first PeekLine after ConsumeLine.
+  // Returns the current line without its line end, or std::nullopt at the end of the file and
+  // after an error. The view is valid until the first PeekLine after ConsumeLine.
   std::optional<std::string_view> PeekLine() {
     if (!line_.has_value() && !ReadLineInsideBlock() && status_.ok()) status_ = ReadLine();
     return line_;
@@ -39,10 +39,11 @@ class LineReader {
   // Returns the end of the stored bytes that were needed for the lines so far.
   uint64_t GetRawEndOffset() const;
 
+  bool MayBeTruncated() const { return decoder_.MayBeTruncated(); }
+
  private:
-  static std::string_view StripTrailingSpace(std::string_view line) {
-    while (line.ends_with('\r') || line.ends_with(' ') || line.ends_with('\t'))
-      line.remove_suffix(1);
+  static std::string_view StripCarriageReturns(std::string_view line) {
+    while (line.ends_with('\r')) line.remove_suffix(1);
     return line;
   }
 
@@ -51,7 +52,7 @@ class LineReader {
     const size_t line_end = unread_text_.find('\n');
     if (line_end == std::string_view::npos || line_block_.start != block_.start) return false;
     line_index_ = block_.text.size() - unread_text_.size();
-    line_ = StripTrailingSpace({unread_text_.data(), line_end});
+    line_ = StripCarriageReturns({unread_text_.data(), line_end});
     unread_text_.remove_prefix(line_end + 1);
     return true;
   }

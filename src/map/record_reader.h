@@ -20,7 +20,8 @@ class RecordReader {
   absl::StatusOr<bool> FindRecord();
 
   // Consumes the record that FindRecord found. If `text` is not null, appends the record in the
-  // form that every aligner accepts: LF line ends, no blank lines, and four lines for FASTQ.
+  // form that every aligner accepts: LF line ends, no blank lines, and four lines for FASTQ. Bases
+  // and quality values lose trailing white space, and the header keeps it.
   absl::Status ReadRecord(std::string* text);
 
   // Returns the name of the record that FindRecord found, without a suffix such as "/1".
@@ -32,7 +33,9 @@ class RecordReader {
   const std::string& GetPath() const { return path_; }
 
  private:
+  std::optional<std::string_view> SkipBlankLines();
   absl::Status ReadFastqBody(std::string* text);
+  absl::Status ReadQuality(size_t base_count, size_t sequence_line_count, std::string* text);
   absl::Status ReadFastaBody(std::string* text);
   absl::Status MakeRecordError(absl::string_view cause) const;
 

@@ -7,6 +7,10 @@
 namespace flockfork {
 namespace {
 
+using test_input::CompressBgzf;
+using test_input::CompressMember;
+using testing::HasSubstr;
+
 // Returns the normalized text, or the error message.
 std::string NormalizeFile(const std::string& bytes) {
   RecordReader reader("reads", test_input::CreateStringReader(bytes));
@@ -36,6 +40,67 @@ TEST(RecordReaderTest, NormalizesFasta) {
   EXPECT_EQ(NormalizeFile(">a\r\nAC\r\ngt\r\n\r\n>b\r\n>c\r\nT"), ">a\nAC\ngt\n>b\n>c\nT\n");
 }
 
+TEST(RecordReaderTest, KeepsTrailingSpaceOfHeaders) {
+  EXPECT_EQ(NormalizeFile("@a x \t\r\nAC \r\n+a x \t\r\nII \r\n \r\n"),
+            "@a x \t\nAC\n+a x \t\nII\n");
+  EXPECT_EQ(NormalizeFile(" \n>a x \nAC \n\t\nGT\n"), ">a x \nAC\nGT\n");
+}
+
+std::string WrapText(const std::string& text, size_t line_bytes) {
+  std::string lines;
+  for (size_t offset = 0; offset < text.size(); offset += line_bytes) {
+    lines += text.substr(offset, line_bytes) + "\n";
+  }
+  return lines;
+}
+
+TEST(RecordReaderTest, JoinsBasesAndQualityThatAreWrappedDifferently) {
+  const std::string bases = "ACGTACGTACGT";
+  for (const std::string quality : {"IIIIIIIIIIII", "@@@@@@++++++", "+@+@+@+@+@+@"}) {
+    const std::string expected_record = absl::StrCat("@a\n", bases, "\n+\n", quality, "\n");
+    for (size_t base_width = 1; base_width <= bases.size(); ++base_width) {
+      for (size_t quality_width = 1; quality_width <= bases.size(); ++quality_width) {
+        const std::string record =
+            "@a\n" + WrapText(bases, base_width) + "+\n" + WrapText(quality, quality_width);
+        EXPECT_EQ(NormalizeFile(record + record), expected_record + expected_record) << record;
+      }
+    }
+  }
+}
+
+TEST(RecordReaderTest, ShortQualityNeverAbsorbsLaterRecords) {
+  const std::string record = "@b\nACGT\n+\nIIII\n";
+  for (size_t base_count = 4; base_count < 30; ++base_count) {
+    EXPECT_EQ(NormalizeFile(absl::StrCat("@a\n", std::string(base_count, 'A'), "\n+\nIII\n", record,
+                                         record, record)),
+              absl::StrCat("reads: record 1: ", base_count, " bases but 3 quality values"));
+  }
+}
+
+TEST(RecordReaderTest, AcceptsCompleteRecordsInBgzfWithoutEndMarker) {
+  for (const std::string& text : {test_input::GenerateFastq(1000), std::string(">a\nAC\n")}) {
+    EXPECT_TRUE(NormalizeFile(CompressBgzf(text, /*has_end_marker=*/false)) == text);
+  }
+}
+
+TEST(RecordReaderTest, RejectsRecordThatIsCutBetweenBgzfMembers) {
+  for (const std::string& text :
+       {test_input::GenerateFastq(1000).substr(0, 65280), std::string(">a\nAC"),
+        ">a\n" + WrapText(std::string(64200, 'A'), 60)}) {
+    EXPECT_THAT(NormalizeFile(CompressBgzf(text, /*has_end_marker=*/false)),
+                HasSubstr("truncated"));
+  }
+  EXPECT_EQ(NormalizeFile(CompressBgzf(">a\nAC")), ">a\nAC\n");
+}
+
+TEST(RecordReaderTest, NamesUnsupportedFormats) {
+  EXPECT_THAT(NormalizeFile("BZh9"), HasSubstr("compressed with bzip2"));
+  EXPECT_THAT(NormalizeFile("\x28\xb5\x2f\xfd"), HasSubstr("`zstd -dc`"));
+  EXPECT_THAT(NormalizeFile(CompressBgzf("BAM\1")), HasSubstr("is BAM"));
+  EXPECT_THAT(NormalizeFile("@HD\tVN:1.6\n"), HasSubstr("is SAM"));
+  EXPECT_THAT(NormalizeFile(CompressMember(CompressMember(">a\n"))), HasSubstr("gzip twice"));
+}
+
 TEST(RecordReaderTest, KeepsEmptyReads) {
   EXPECT_EQ(NormalizeFile("@a\n\n+\n\n@b\n\n+\n\n"), "@a\n\n+\n\n@b\n\n+\n\n");
 }
@@ -43,7 +108,7 @@ TEST(RecordReaderTest, KeepsEmptyReads) {
 TEST(RecordReaderTest, AcceptsFilesWithoutRecords) {
   EXPECT_EQ(NormalizeFile(""), "");
   EXPECT_EQ(NormalizeFile("\xef\xbb\xbf"), "");
-  EXPECT_EQ(NormalizeFile(test_input::CompressMember("")), "");
+  EXPECT_EQ(NormalizeFile(CompressMember("")), "");
 }
 
 TEST(RecordReaderTest, JoinsLinesThatAreLongerThanABlock) {
@@ -65,13 +130,13 @@ TEST(RecordReaderTest, NamesFileAndRecordOfMalformedInput) {
   EXPECT_EQ(NormalizeFile(">b\nAC\n" + record), "reads: record 1: a FASTQ header in a FASTA file");
   EXPECT_EQ(NormalizeFile(">a\rAC\r>b\rGT\r"),
             "reads: record 1: lines end with CR alone; convert them to LF or CRLF");
-  EXPECT_EQ(NormalizeFile("BZh9"),
+  EXPECT_EQ(NormalizeFile("ACGT"),
             "reads: record 1: expected FASTQ ('@') or FASTA ('>'), plain or gzip, but the file "
-            "starts with \"BZh9\"");
+            "starts with \"ACGT\"");
 }
 
 TEST(RecordReaderTest, NamesRecordAtWhichGzipIsTruncated) {
-  const std::string bytes = test_input::CompressMember(">a\nAC\n>b\nGT\n>c\nA");
+  const std::string bytes = CompressMember(">a\nAC\n>b\nGT\n>c\nA");
   EXPECT_EQ(NormalizeFile(bytes.substr(0, bytes.size() - 4)),
             "reads: record 3: the file is truncated: the gzip stream ends unexpectedly");
 }
