@@ -9,7 +9,8 @@ flockfork_add_library(map_common
 
 flockfork_add_library(map
   SOURCES clone_watcher.cc command_template.cc control_server.cc job_report.cc map_job.cc
-          output_file.cc output_merger.cc program_process.cc result_collector.cc
+          output_file.cc output_format.cc output_merger.cc output_path.cc
+          program_process.cc result_collector.cc
           result_prefetcher.cc slice_planner.cc splice_buffer.cc
   LIBRARIES ff_admin_client ff_map_common)
 

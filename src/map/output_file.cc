@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "base/file_io.h"
+#include "base/procfs.h"
 #include "base/random.h"
+#include "map/output_path.h"
 
 namespace flockfork {
 namespace {
@@ -13,28 +15,51 @@ namespace {
 constexpr int kPipeBytes = 1 << 20;
 constexpr uint64_t kWritebackIntervalBytes = uint64_t{64} << 20;
 
+// Opens a FIFO, a device or a descriptor link. A duplicate shares the offset and O_APPEND with the
+// caller's descriptor. Another process's descriptor cannot be duplicated, so its file is extended.
+UniqueFd OpenStream(const std::filesystem::path& real_path) {
+  std::error_code error;
+  const bool is_own_descriptor = equivalent(real_path.parent_path(), "/proc/self/fd", error) ||
+                                 equivalent(real_path.parent_path(), "/proc/thread-self/fd", error);
+  if (!is_own_descriptor || !exists(real_path, error)) {
+    const int append_flag = IsDescriptorLink(real_path) ? O_APPEND : 0;
+    return UniqueFd(open(real_path.c_str(), O_WRONLY | O_CLOEXEC | append_flag));
+  }
+  const auto fd = static_cast<int>(ParseNumber(real_path.filename().native()));
+  if ((fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY) return UniqueFd(fcntl(fd, F_DUPFD_CLOEXEC, 0));
+  errno = EBADF;
+  return {};
+}
+
 }  // namespace
 
-absl::StatusOr<OutputFile> OutputFile::Create(const std::string& path) {
+absl::StatusOr<OutputFile> OutputFile::Create(const std::string& path, bool allows_gzip) {
+  const bool is_stdout = path == "-";
+  FF_ASSIGN_OR_RETURN(const std::filesystem::path real_path,
+                      ResolveOutputPath(is_stdout ? "/proc/self/fd/1" : path));
   std::error_code error;
-  const std::filesystem::file_status status = std::filesystem::status(path, error);
-  const bool is_stdout = path == "-" || path == "/dev/stdout";
-  if (is_stdout || (exists(status) && !is_regular_file(status))) {
-    UniqueFd fd(is_stdout ? fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0)
-                          : open(path.c_str(), O_WRONLY | O_CLOEXEC));
-    if (!fd.IsValid()) return MakeErrnoError("cannot open output %s", path);
+  const std::filesystem::file_status status = std::filesystem::status(real_path, error);
+  if (IsDescriptorLink(real_path) || (exists(status) && !is_regular_file(status))) {
+    UniqueFd fd = OpenStream(real_path);
+    if (!fd.IsValid()) return MakeErrnoError("cannot open output %s for writing", path);
     fcntl(fd.Get(), F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly if it is not a pipe.
-    return OutputFile(is_stdout ? "standard output" : path, {}, std::move(fd));
+    return OutputFile(is_stdout ? "standard output" : path, {}, std::move(fd), {});
   }
 
-  // Resolving symbolic links makes the rename replace their target.
-  const std::filesystem::path real_path =
-      std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+  FF_ASSIGN_OR_RETURN(OutputFormatCheck format_check, OutputFormatCheck::Create(path, allows_gzip));
+  if (exists(status) && faccessat(AT_FDCWD, real_path.c_str(), W_OK, AT_EACCESS) != 0) {
+    return MakeErrnoError("cannot overwrite output %s", path);
+  }
   const std::filesystem::path temporary_path =
       real_path.parent_path() / absl::StrFormat(".flockfork-map-%08x", GenerateRandom<uint32_t>());
-  UniqueFd fd(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
-  if (!fd.IsValid()) return MakeErrnoError("cannot create output %s", path);
-  return OutputFile(real_path, temporary_path, std::move(fd));
+  // An existing file may be private. Its mode is copied in Commit.
+  const mode_t mode = exists(status) ? 0600 : 0666;
+  UniqueFd fd(open(temporary_path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!fd.IsValid()) {
+    return MakeErrnoError("cannot create output %s in the directory %s", path,
+                          real_path.parent_path().string());
+  }
+  return OutputFile(real_path, temporary_path, std::move(fd), std::move(format_check));
 }
 
 BufferAllocator OutputFile::CreateBufferAllocator() {
@@ -49,6 +74,7 @@ BufferAllocator OutputFile::CreateBufferAllocator() {
 }
 
 absl::Status OutputFile::Write(std::string_view text) {
+  FF_RETURN_IF_ERROR(format_check_.CheckText(text));
   const std::span<const std::byte> bytes = std::as_bytes(std::span(text));
   const bool can_splice = std::ranges::any_of(
       splice_buffers_, [bytes](const auto& buffer) { return buffer->Contains(bytes); });
@@ -66,15 +92,8 @@ absl::Status OutputFile::Write(std::string_view text) {
 
 absl::Status OutputFile::Commit() {
   if (temporary_path_.empty()) return absl::OkStatus();
-  if (fsync(fd_.Get()) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0) {
-    return MakeErrnoError("cannot save output %s", path_.string());
-  }
-  // A directory that cannot be read cannot be synchronized either.
-  const UniqueFd directory(open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory.IsValid() && fsync(directory.Get()) != 0) {
-    return MakeErrnoError("cannot synchronize the directory of %s", path_.string());
-  }
-  return absl::OkStatus();
+  FF_RETURN_IF_ERROR(format_check_.CheckEnd());
+  return ReplaceFile(fd_.Get(), temporary_path_, path_);
 }
 
 void OutputFile::Discard() const {

@@ -8,17 +8,18 @@
 
 #include "base/status.h"
 #include "base/unique_fd.h"
+#include "map/output_format.h"
 #include "map/splice_buffer.h"
 #include "results/chunk_codec.h"
 
 namespace flockfork {
 
 // The destination of the merged output. A regular file is written under a temporary name and gets
-// its real name in Commit. Standard output, a FIFO or a device is written directly.
+// its real name in Commit. An open descriptor, a FIFO or a device is written directly.
 class OutputFile {
  public:
-  // The path "-" selects standard output.
-  static absl::StatusOr<OutputFile> Create(const std::string& path);
+  // The path "-" selects standard output. OutputFormatCheck defines `allows_gzip`.
+  static absl::StatusOr<OutputFile> Create(const std::string& path, bool allows_gzip = false);
 
   // Returns an allocator, for one thread, of memory from which Write may avoid a copy. An
   // allocation holds up to kChunkBytes, is valid until the next, and must not change after Write.
@@ -33,12 +34,17 @@ class OutputFile {
   void Discard() const;
 
  private:
-  OutputFile(std::filesystem::path path, std::filesystem::path temporary_path, UniqueFd fd)
-      : path_(std::move(path)), temporary_path_(std::move(temporary_path)), fd_(std::move(fd)) {}
+  OutputFile(std::filesystem::path path, std::filesystem::path temporary_path, UniqueFd fd,
+             OutputFormatCheck format_check)
+      : path_(std::move(path)),
+        temporary_path_(std::move(temporary_path)),
+        fd_(std::move(fd)),
+        format_check_(std::move(format_check)) {}
 
   std::filesystem::path path_;
   std::filesystem::path temporary_path_;  // Empty if fd_ is the destination itself.
   UniqueFd fd_;
+  OutputFormatCheck format_check_;
   std::vector<std::unique_ptr<SpliceBuffer>> splice_buffers_;
   uint64_t unflushed_bytes_ = 0;
 };
