@@ -29,3 +29,45 @@ The first version compared paths as text, so that the daemon touched nothing tha
 promise checker then wrote through a link in a `mktemp -d` directory, through `/proc/self/cwd` and
 through `/dev/fd/3`, and all three were lost. The daemon now resolves each path in the clone's
 namespaces, with its user ID.
+
+## Background processes
+
+A clone's namespace was killed once the clone had exited and its standard output was closed. So
+`(sleep 1; echo x > file) >/dev/null &` was killed before the check could see it, and the job exited with status 0.
+
+| Option | Verdict |
+|---|---|
+| Fail if any process remains at the exit | Python's resource tracker and other helpers end a moment after their parent |
+| Wait without a limit | A forgotten daemon would hang the job without a message |
+| **Wait for 10 s, then fail with the process's name** | Chosen. The time does not run while a process has standard output open |
+
+The guard holds a duplicate of the clone's standard output until the filter has no user. The commit
+already waits for the end of that pipe, so it needs no second condition.
+
+## Files of an earlier run
+
+Writes to a log file go to the clone's log, so STAR's `Log.final.out` of the previous sample stayed in place.
+
+| Option | Verdict |
+|---|---|
+| Remove what matches the log patterns when the job starts | `*Log.final.out` also matches other samples' files, and the directory is unknown |
+| The shim reports the log files that it sees opened | Misses the programs that a clone starts, as above |
+| **The daemon lists them in the member record** | Chosen. One more etcd write for each clone that has such files |
+
+The command renames the files instead of deleting them: the flags of an `open` do not always show whether
+a plain run would have kept the contents.
+
+## Shared memory
+
+With `--genomeLoad LoadAndRemove`, STAR calls `shmctl` at its exit, which happens only in the clones. There
+the ID named nothing, or an unrelated segment. Removing every attached segment with the parent would break
+`LoadAndKeep`. Forwarding `IPC_STAT` would count the snapshot and concurrent jobs, and STAR removes nothing
+while it sees other users. So a clone sees one attachment, and only `IPC_RMID` is forwarded. A wrong guess: that
+was enough. In 4 of 30 runs the snapshot still had the removed segments attached when the command exited,
+so the parent now waits for it.
+
+## Cost of a check
+
+`FNM_EXTMATCH` takes exponential time for a pattern such as `*(*)b`, and the root daemon matched the guest's
+patterns with it. Plain `fnmatch` does not backtrack over earlier stars. Path resolution is limited to 1,024
+components for the same reason.

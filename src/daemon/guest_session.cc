@@ -5,6 +5,7 @@
 #include "base/pidfd.h"
 #include "base/status.h"
 #include "cluster/file_guard/file_output_guard.h"
+#include "cluster/file_guard/log_file_record.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
 #include "cluster/launch/fork_launch.h"
@@ -121,9 +122,12 @@ class GuestSession {
         FileOutputGuard guard,
         FileOutputGuard::Create(guest_.pid, static_cast<int>(request_.offset), std::move(policy)));
     FF_RETURN_IF_ERROR(connection_.SendReply());
-    if (const absl::Status status = guard.ServeNotifications(); !status.ok()) {
-      attempt->Kill({std::string(status.message()), /*is_retriable=*/false});
+    absl::Status status = guard.ServeNotifications();
+    const bool is_retriable = status.ok();
+    if (status.ok()) {
+      status = RecordLogFilePaths(*attempt->GetMember(), guard.GetPolicy().GetLogFilePaths());
     }
+    if (!status.ok()) attempt->Kill({std::string(status.message()), is_retriable});
     return absl::OkStatus();
   }
 

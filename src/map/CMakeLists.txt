@@ -9,7 +9,7 @@ flockfork_add_library(map_common
 
 flockfork_add_library(map
   SOURCES clone_watcher.cc command_template.cc control_server.cc job_report.cc map_job.cc
-          output_file.cc output_format.cc output_merger.cc output_path.cc
+          output_file.cc output_format.cc output_merger.cc output_path.cc stale_logs.cc
           program_process.cc result_collector.cc
           result_prefetcher.cc slice_planner.cc splice_buffer.cc
   LIBRARIES ff_admin_client ff_map_common)
@@ -17,7 +17,7 @@ flockfork_add_library(map
 add_library(flockfork_map MODULE
   shim/argument_guard.cc shim/descriptors.cc shim/interposers.cc shim/output_guard.cc
   shim/parent_channel.cc shim/parent_relay.cc shim/program_profile.cc shim/shim.cc
-  shim/slice_feeder.cc)
+  shim/shared_segments.cc shim/slice_feeder.cc)
 target_link_libraries(flockfork_map PRIVATE ff_map_common flockfork)
 # Lazy binding would make each clone fetch the symbol tables of all libraries.
 target_link_options(flockfork_map PRIVATE LINKER:-z,now

@@ -46,6 +46,7 @@ void RecordCommits(const proto::ForkDetails& fork, JobProgress& progress) {
     if (member.state() != proto::MemberRecord::SUCCEEDED || slice.result_bytes) continue;
     slice.result_bytes = member.result().size_bytes();
     slice.commit_time = Clock::now();
+    progress.log_file_paths.insert(member.log_file_paths().begin(), member.log_file_paths().end());
   }
 }
 

@@ -1,9 +1,9 @@
 // The protocol between `flockfork map` and the preload shim.
 //
 // Each call is one connection to the command's Unix socket, with one Request and one Reply. A clone
-// sends the same bytes as messages. The parent answers kReadInput itself and relays the others.
-// Every request is idempotent, so a clone repeats it until a reply arrives. Integers are
-// little-endian.
+// sends the same bytes as messages. The parent answers kReadInput and kRemoveSharedSegment itself
+// and relays the others. Every request is idempotent, so a clone repeats it until a reply arrives.
+// Integers are little-endian.
 #pragma once
 
 #include <array>
@@ -17,7 +17,7 @@
 
 namespace flockfork::map_protocol {
 
-inline constexpr uint32_t kVersion = 2;
+inline constexpr uint32_t kVersion = 3;
 
 enum class Operation : uint32_t {
   // The program is at its fork point. Carries a descriptor that the command keeps open.
@@ -37,6 +37,8 @@ enum class Operation : uint32_t {
   kReportProgress = 6,
   // Reply payload: the FileVersion of input_index. Carries a descriptor of that file.
   kOpenInput = 7,
+  // The parent removes its System V shared memory segment with the ID `value`.
+  kRemoveSharedSegment = 20,
 };
 
 struct Request {

@@ -58,6 +58,14 @@ absl::Status ControlServer::ServeRequests() {
   }
 }
 
+std::filesystem::path ControlServer::GetParentWorkingDirectory() const {
+  ucred parent{};
+  socklen_t size_bytes = sizeof parent;
+  FF_CHECK(getsockopt(parent_connection_.Get(), SOL_SOCKET, SO_PEERCRED, &parent, &size_bytes) ==
+           0);
+  return absl::StrCat("/proc/", parent.pid, "/cwd");
+}
+
 void ControlServer::WaitForParentExit() const {
   pollfd entry{.fd = parent_connection_.Get(), .events = POLLIN};
   while (poll(&entry, 1, -1) < 0 && errno == EINTR) continue;

@@ -30,6 +30,9 @@ class ControlServer {
   void WaitForParentExit() const;
   void ReleaseParent() const;
 
+  // Valid from the report of the fork until ReleaseParent.
+  std::filesystem::path GetParentWorkingDirectory() const;
+
  private:
   absl::Status ServeConnection(UniqueFd connection);
   absl::Status HandleAnnounceFork(UniqueFd attached_fd);

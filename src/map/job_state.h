@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -44,7 +45,8 @@ struct JobProgress {
   std::string fork_id;
   bool has_fork_failed = false;
   std::optional<int> program_wait_status;
-  std::vector<SliceProgress> slices;  // Indexed by clone ID - 1.
+  std::vector<SliceProgress> slices;     // Indexed by clone ID - 1.
+  std::set<std::string> log_file_paths;  // Those of the committed clones' member records.
   JobTimeline timeline;
 };
 

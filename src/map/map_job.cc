@@ -17,6 +17,7 @@
 #include "map/output_file.h"
 #include "map/result_collector.h"
 #include "map/slice_planner.h"
+#include "map/stale_logs.h"
 
 namespace flockfork {
 namespace {
@@ -166,12 +167,16 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     FF_ASSIGN_OR_RETURN(const std::string parent_output, program_.ReadOutput(0));
     FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
     FF_RETURN_IF_ERROR(MergeResults(client_, GetForkId(), state_, merger, output_));
+    FF_RETURN_IF_ERROR(RenameStaleLogFiles(
+        server_.GetParentWorkingDirectory(),
+        state_.ReadProgress([](const JobProgress& progress) { return progress.log_file_paths; })));
 
     // A wrapper script continues after the parent exits, and can still write or fail.
     is_parent_released_ = true;
     server_.ReleaseParent();
     FF_RETURN_IF_ERROR(state_.WaitForProgress(
         [](const JobProgress& progress) { return progress.program_wait_status.has_value(); }));
+    FF_RETURN_IF_ERROR(program_.WaitForOutputEnd());
     FF_ASSIGN_OR_RETURN(const std::string wrapper_output,
                         program_.ReadOutput(parent_output.size()));
     FF_RETURN_IF_ERROR(output_.Write(wrapper_output));
@@ -258,7 +263,9 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   }
   FF_ASSIGN_OR_RETURN(const ExpandedCommand command,
                       ExpandCommand(options.command, options.input_paths));
-  FF_ASSIGN_OR_RETURN(OutputFile output, OutputFile::Create(options.output_path));
+  FF_ASSIGN_OR_RETURN(
+      OutputFile output,
+      OutputFile::Create(options.output_path, /*allows_gzip=*/options.header_line_count == 0));
   return std::make_shared<MapJob>(options, std::move(client), std::move(inputs), std::move(output))
       ->RunJob(command, execute);
 }

@@ -1,6 +1,7 @@
 #include "map/program_process.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -33,9 +34,11 @@ absl::Status ExecuteInChild(const std::vector<std::string>& command, const ShimC
 absl::Status ProgramProcess::Start(const std::vector<std::string>& command, ShimConfig config,
                                    const CommandExecutor& execute) {
   stdout_file_.Reset(memfd_create("flockfork-map-stdout", MFD_CLOEXEC));
+  // This open file description holds its lock until the last process has closed it.
+  const UniqueFd writer(open(absl::StrCat("/proc/self/fd/", stdout_file_.Get()).c_str(),
+                             O_WRONLY | O_APPEND | O_CLOEXEC));
   struct stat status {};
-  if (fcntl(stdout_file_.Get(), F_SETFL, O_APPEND) != 0 ||
-      fstat(stdout_file_.Get(), &status) != 0) {
+  if (flock(writer.Get(), LOCK_SH) != 0 || fstat(stdout_file_.Get(), &status) != 0) {
     return MakeErrnoError("cannot create the standard output of %s", command[0]);
   }
   config.stdout_device = status.st_dev;
@@ -44,8 +47,8 @@ absl::Status ProgramProcess::Start(const std::vector<std::string>& command, Shim
   const pid_t pid = fork();
   if (pid < 0) return MakeErrnoError("fork failed");
   if (pid == 0) {
-    map_protocol::ReportFailureAndExit(
-        config.socket_path, ExecuteInChild(command, config, stdout_file_.Get(), execute));
+    map_protocol::ReportFailureAndExit(config.socket_path,
+                                       ExecuteInChild(command, config, writer.Get(), execute));
   }
   setpgid(pid, pid);  // Also done here, so that KillProcesses cannot precede it.
   pid_ = pid;
@@ -56,6 +59,11 @@ int ProgramProcess::WaitForExit() const {
   siginfo_t info{};
   while (waitid(P_PID, pid_, &info, WEXITED | WNOWAIT) != 0 && errno == EINTR) continue;
   return info.si_code == CLD_EXITED ? W_EXITCODE(info.si_status, 0) : info.si_status;
+}
+
+absl::Status ProgramProcess::WaitForOutputEnd() const {
+  if (TEMP_FAILURE_RETRY(flock(stdout_file_.Get(), LOCK_EX)) == 0) return absl::OkStatus();
+  return MakeErrnoError("flock on the program's standard output failed");
 }
 
 void ProgramProcess::KillProcesses() const {

@@ -29,6 +29,9 @@ class ProgramProcess {
   // Returns the wait(2) status of the first process. Does not reap it, so its ID is not reused.
   int WaitForExit() const;
 
+  // Waits, as the reader of a pipe would, until no process has the program's standard output open.
+  absl::Status WaitForOutputEnd() const;
+
   // Kills the process group, if it was started.
   void KillProcesses() const;
 

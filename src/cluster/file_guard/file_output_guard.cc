@@ -1,6 +1,5 @@
 #include "cluster/file_guard/file_output_guard.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <linux/audit.h>
@@ -45,14 +44,27 @@ absl::StatusOr<std::filesystem::path> ReadPath(pid_t tid, int directory_fd, uint
   return *directory / path;
 }
 
-absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& call) {
+// Symbolic links are left to the parent's host, except for those that name a process. The working
+// directory is removed, because a host that lacks it has substituted another.
+std::string MakePortablePath(const std::string& path, const std::string& resolved_path,
+                             const std::string& working_directory) {
+  const bool names_process = path.starts_with("/proc/") || path.starts_with("/dev/fd/");
+  const std::string& portable_path = names_process ? resolved_path : path;
+  if (!portable_path.starts_with(working_directory + "/")) return portable_path;
+  return absl::StrCat(".", portable_path.substr(working_directory.size()));
+}
+
+absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& call,
+                                              const std::string& working_directory) {
   const auto& arguments = call.args;
-  const auto decode = [tid](Kind kind, uint64_t directory_fd, uint64_t path_address,
-                            uint64_t flags = 0) -> absl::StatusOr<FileOperation> {
-    FF_ASSIGN_OR_RETURN(auto path, ReadPath(tid, static_cast<int>(directory_fd), path_address));
-    FF_ASSIGN_OR_RETURN(path,
+  const auto decode = [&](Kind kind, uint64_t directory_fd, uint64_t path_address,
+                          uint64_t flags = 0) -> absl::StatusOr<FileOperation> {
+    FF_ASSIGN_OR_RETURN(const auto path,
+                        ReadPath(tid, static_cast<int>(directory_fd), path_address));
+    FF_ASSIGN_OR_RETURN(const auto resolved_path,
                         ResolveGuestPath(tid, path, /*follows_last_link=*/kind == Kind::kOpen));
-    return FileOperation{kind, std::move(path), static_cast<uint32_t>(flags)};
+    return FileOperation{kind, resolved_path, static_cast<uint32_t>(flags),
+                         MakePortablePath(path, resolved_path, working_directory)};
   };
   switch (call.arch == AUDIT_ARCH_X86_64 ? call.nr : -1) {
     case SYS_open:
@@ -83,17 +95,11 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
   }
 }
 
-// Names and paths are escaped, because a member record holds only UTF-8.
-std::string ReadProcessName(pid_t tid) {
-  return absl::CHexEscape(
-      absl::StripTrailingAsciiWhitespace(ReadProcFile(tid, "comm").value_or("the program")));
-}
-
 }  // namespace
 
 absl::StatusOr<FileOutputGuard> FileOutputGuard::Create(pid_t pid, int remote_listener_fd,
                                                         FileOutputPolicy policy) {
-  FF_ASSIGN_OR_RETURN(const UniqueFd pidfd, OpenPidfd(pid));
+  FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(pid));
   FF_ASSIGN_OR_RETURN(UniqueFd listener, DuplicateRemoteFd(pidfd.Get(), remote_listener_fd));
   FF_ASSIGN_OR_RETURN(UniqueFd log, DuplicateRemoteFd(pidfd.Get(), STDERR_FILENO));
   // The daemon must not issue ioctls on any other file that a guest chooses.
@@ -102,16 +108,22 @@ absl::StatusOr<FileOutputGuard> FileOutputGuard::Create(pid_t pid, int remote_li
   if (target != "anon_inode:seccomp notify") {
     return MakeGuestError(EBADF, absl::StrFormat("fd=%d is not a listener", remote_listener_fd));
   }
-  return FileOutputGuard(std::move(listener), std::move(log), std::move(policy));
+  FF_ASSIGN_OR_RETURN(std::string working_directory, ReadProcLink(pid, "cwd"));
+  FF_ASSIGN_OR_RETURN(auto background_processes,
+                      BackgroundProcesses::Create(pid, std::move(pidfd)));
+  return FileOutputGuard(std::move(listener), std::move(log), std::move(working_directory),
+                         std::move(policy), std::move(background_processes));
 }
 
 absl::Status FileOutputGuard::ServeNotifications() {
   while (true) {
     pollfd entry{.fd = listener_.Get(), .events = POLLIN};
-    if (TEMP_FAILURE_RETRY(poll(&entry, 1, /*timeout=*/-1)) < 0) {
+    if (TEMP_FAILURE_RETRY(poll(&entry, 1, BackgroundProcesses::kCheckInterval.count())) < 0) {
       return MakeErrnoError("poll on a seccomp listener failed");
     }
     if ((entry.revents & POLLHUP) != 0) return absl::OkStatus();
+    FF_RETURN_IF_ERROR(background_processes_.CheckTimeout());
+    if (entry.revents == 0) continue;
     seccomp_notif notification{};
     if (ioctl(listener_.Get(), SECCOMP_IOCTL_NOTIF_RECV, &notification) == 0) {
       FF_RETURN_IF_ERROR(ServeNotification(notification));
@@ -123,7 +135,8 @@ absl::Status FileOutputGuard::ServeNotifications() {
 
 absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notification) {
   const auto tid = static_cast<pid_t>(notification.pid);
-  const absl::StatusOr<FileOperation> operation = DecodeOperation(tid, notification.data);
+  const absl::StatusOr<FileOperation> operation =
+      DecodeOperation(tid, notification.data, working_directory_);
   // If the thread was killed, what has been read may belong to another process with its ID.
   if (ioctl(listener_.Get(), SECCOMP_IOCTL_NOTIF_ID_VALID, &notification.id) != 0) {
     return absl::OkStatus();
@@ -138,6 +151,11 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
     case FileDecision::kRedirectToLog:
       SendLogDescriptor(notification.id, operation->flags);
       return absl::OkStatus();
+    case FileDecision::kTooManyLogFiles:
+      return absl::OutOfRangeError(absl::StrFormat(
+          "the paths of the clone's log files exceed %d bytes in total; write fewer, or create "
+          "them in a directory from mktemp -d",
+          FileOutputPolicy::kMaxLogPathBytes));
     case FileDecision::kForbid:
       break;
   }

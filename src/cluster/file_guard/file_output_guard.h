@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "base/unique_fd.h"
+#include "cluster/file_guard/background_processes.h"
 #include "cluster/file_guard/file_output_policy.h"
 
 namespace flockfork {
@@ -20,19 +21,29 @@ class FileOutputGuard {
 
   // Returns OK when no process uses the filter any more. Returns an error when a process is about
   // to write a forbidden file. Its system call then waits until the guard is destroyed.
+  // Also fails if background processes do not end, as BackgroundProcesses defines.
   absl::Status ServeNotifications();
 
+  const FileOutputPolicy& GetPolicy() const { return policy_; }
+
  private:
-  FileOutputGuard(UniqueFd listener, UniqueFd log, FileOutputPolicy policy)
-      : listener_(std::move(listener)), log_(std::move(log)), policy_(std::move(policy)) {}
+  FileOutputGuard(UniqueFd listener, UniqueFd log, std::string working_directory,
+                  FileOutputPolicy policy, BackgroundProcesses background_processes)
+      : listener_(std::move(listener)),
+        log_(std::move(log)),
+        working_directory_(std::move(working_directory)),
+        policy_(std::move(policy)),
+        background_processes_(std::move(background_processes)) {}
 
   absl::Status ServeNotification(const seccomp_notif& notification);
   void SendResponse(uint64_t notification_id, int error_number) const;
   void SendLogDescriptor(uint64_t notification_id, uint64_t open_flags) const;
 
   UniqueFd listener_;
-  UniqueFd log_;  // The clone's standard error.
+  UniqueFd log_;                   // The clone's standard error.
+  std::string working_directory_;  // The clone's, at the time of Create.
   FileOutputPolicy policy_;
+  BackgroundProcesses background_processes_;
 };
 
 }  // namespace flockfork

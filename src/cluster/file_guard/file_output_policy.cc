@@ -19,12 +19,19 @@ namespace {
 using guest_protocol::FileRuleKind;
 using Kind = FileOperation::Kind;
 
-// Devices, descriptors, semaphores, and the caches of Python and the JVM.
-constexpr std::array kNonOutputPatterns = {"/dev/!(shm/*)", "/proc/*", "/dev/shm/sem.*",
-                                           "*/__pycache__/*", "/tmp/hsperfdata_*"};
+// Descriptors, semaphores, and the caches of Python and the JVM.
+constexpr std::array kNonOutputPatterns = {"/proc/*", "/dev/shm/sem.*", "*/__pycache__/*",
+                                           "/tmp/hsperfdata_*"};
 
+// Without FNM_EXTMATCH, with which a guest's pattern such as "*(*)b" would take exponential time.
 bool MatchesPattern(const std::string& pattern, const std::string& text) {
-  return fnmatch(pattern.c_str(), text.c_str(), FNM_EXTMATCH) == 0;
+  return fnmatch(pattern.c_str(), text.c_str(), /*flags=*/0) == 0;
+}
+
+bool IsNonOutputPath(const std::string& path) {
+  return (path.starts_with("/dev/") && !path.starts_with("/dev/shm/")) ||
+         std::ranges::any_of(kNonOutputPatterns,
+                             [&](const char* pattern) { return MatchesPattern(pattern, path); });
 }
 
 // cp and mv also create their destination exclusively, but for writing only.
@@ -77,14 +84,20 @@ FileDecision FileOutputPolicy::CheckOperation(const FileOperation& operation) {
   }
   const std::filesystem::path& path = operation.path;
   if (TrackTemporaryPath(operation, path) || operation.kind == Kind::kCreateDirectory ||
-      std::ranges::any_of(kNonOutputPatterns,
-                          [&](const char* pattern) { return MatchesPattern(pattern, path); })) {
+      IsNonOutputPath(path)) {
     return FileDecision::kAllow;
   }
-  const bool is_log = std::ranges::any_of(log_patterns_, [&](const std::string& pattern) {
-    return MatchesPattern(pattern, path.filename());
-  });
+  const std::string name = path.filename();
+  const bool is_log = name.size() <= NAME_MAX &&
+                      std::ranges::any_of(log_patterns_, [&](const std::string& pattern) {
+                        return MatchesPattern(pattern, name);
+                      });
   if (!is_log) return FileDecision::kForbid;
+  const bool is_append = is_open && (operation.flags & (O_APPEND | O_TRUNC)) == O_APPEND;
+  if (!is_append && log_file_paths_.insert(operation.portable_path).second) {
+    log_path_bytes_ += operation.portable_path.size();
+    if (log_path_bytes_ > kMaxLogPathBytes) return FileDecision::kTooManyLogFiles;
+  }
   return is_open ? FileDecision::kRedirectToLog : FileDecision::kAllow;
 }
 

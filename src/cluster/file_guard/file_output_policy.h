@@ -8,6 +8,7 @@
 #include <deque>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,15 +21,18 @@ struct FileOperation {
   Kind kind = Kind::kOpen;
   std::filesystem::path path;  // Canonical. For kRenameOrLink, the new path.
   uint64_t flags = 0;          // Those of open(2), or the mode of mkdir(2).
+  std::string portable_path;   // `path` as in MemberRecord.log_file_paths.
 };
 
-enum class FileDecision { kAllow, kRedirectToLog, kForbid };
+enum class FileDecision { kAllow, kRedirectToLog, kForbid, kTooManyLogFiles };
 
 // Not thread-safe.
 class FileOutputPolicy {
  public:
   // The oldest temporary files beyond this count are treated as output files.
   static constexpr size_t kMaxTemporaryNameCount = 65536;
+  // The total size of GetLogFilePaths, which goes into the member record.
+  static constexpr size_t kMaxLogPathBytes = 8192;
 
   // `encoded_rules` is the payload of guest_protocol::Operation::kForbidFileOutput.
   static absl::StatusOr<FileOutputPolicy> Parse(absl::string_view encoded_rules);
@@ -37,6 +41,9 @@ class FileOutputPolicy {
 
   const std::string& GetAdvice() const { return advice_; }
 
+  // Returns the portable paths of the log files that were written other than by appending.
+  const std::set<std::string>& GetLogFilePaths() const { return log_file_paths_; }
+
  private:
   std::optional<std::filesystem::path> RemoveTemporaryDirectory(const std::string& path) const;
   bool TrackTemporaryPath(const FileOperation& operation, const std::string& path);
@@ -44,6 +51,8 @@ class FileOutputPolicy {
   std::vector<std::string> temporary_directories_;  // Each ends with '/'.
   std::vector<std::string> log_patterns_;
   std::string advice_;
+  std::set<std::string> log_file_paths_;
+  size_t log_path_bytes_ = 0;
   // The entries of temporary directories that the clone has created as mkstemp and mkdtemp do.
   absl::flat_hash_set<std::string> temporary_names_;
   std::deque<std::string> temporary_names_by_age_;

@@ -15,6 +15,8 @@ namespace flockfork {
 namespace {
 
 constexpr int kMaxLinkCount = 40;  // The kernel's limit.
+// Each step takes time linear in the path, and 40 links can expand to 80,000 components.
+constexpr int kMaxComponentCount = 1024;
 
 // Returns an empty string unless `path` is a link that has to be followed.
 std::string ReadLink(int root_fd, pid_t inner_tid, const std::filesystem::path& path) {
@@ -52,7 +54,12 @@ absl::StatusOr<std::filesystem::path> ResolveGuestPath(pid_t tid, const std::fil
 
   std::filesystem::path resolved_path;
   std::deque<std::filesystem::path> components(path.begin(), path.end());
+  int component_count = 0;
   for (int link_count = 0; !components.empty(); components.pop_front()) {
+    if (++component_count > kMaxComponentCount) {
+      return absl::OutOfRangeError(absl::StrFormat(
+          "a path and its symbolic links have more than %d components", kMaxComponentCount));
+    }
     const std::filesystem::path& name = components.front();
     if (name.empty() || name == ".") continue;
     resolved_path = name == ".." ? resolved_path.parent_path() : resolved_path / name;

@@ -8,6 +8,7 @@
 #include "map/input_decoder.h"
 #include "map/input_file.h"
 #include "map/request_scheduler.h"
+#include "map/shim/shared_segments.h"
 #include "map/shim/shim_thread.h"
 
 namespace flockfork {
@@ -72,6 +73,10 @@ class RequestRelay {
   void AnswerRequest(const Request& request) {
     if (request.operation == Operation::kReadInput) {
       SendInputBlock(request);
+    } else if (request.operation == Operation::kRemoveSharedSegment) {
+      RemoveSharedSegment(static_cast<int>(request.value));
+      const Reply reply{request.request_id};
+      ff_send_message(cluster_, request.clone_id, &reply, sizeof reply);
     } else if (const auto reply = map_protocol::CallCommand(config_.socket_path, request);
                reply.ok()) {
       ff_send_message(cluster_, request.clone_id, reply->data(), reply->size());
@@ -133,6 +138,7 @@ void RunParentRelay(ff_cluster* cluster, const ShimConfig& config) {
   request.SetText(ff_get_fork_id(cluster));
   const bool is_complete = map_protocol::CallCommand(config.socket_path, request).ok();
   if (!is_complete) ff_kill_clones(cluster);
+  WaitForSnapshotDetachment();
   // Not exit(3): the program's buffers and exit handlers belong to the clones.
   _exit(is_complete ? EXIT_SUCCESS : EXIT_FAILURE);
 }

@@ -79,7 +79,7 @@ ProgramProfile SelectProgramProfile(const ProcessNames& names, const ShimOptions
 bool IsLogFile(const ProgramProfile& profile, const std::string& path) {
   const std::string base_name = std::filesystem::path(path).filename();
   return std::ranges::any_of(profile.log_file_patterns, [&](const std::string& pattern) {
-    return MatchesPattern(pattern, base_name);
+    return fnmatch(pattern.c_str(), base_name.c_str(), /*flags=*/0) == 0;  // As in the daemon.
   });
 }
 

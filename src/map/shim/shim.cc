@@ -14,6 +14,7 @@
 #include "map/shim/argument_guard.h"
 #include "map/shim/output_guard.h"
 #include "map/shim/parent_relay.h"
+#include "map/shim/shared_segments.h"
 
 namespace flockfork {
 namespace {
@@ -169,6 +170,7 @@ absl::Status Shim::ReplacePlaceholdersWithSlices() {
 
 absl::Status Shim::ForkProgram() {
   FF_RETURN_IF_ERROR(DetachPlaceholders());
+  FF_RETURN_IF_ERROR(RecordSharedSegments());
   {
     FF_ASSIGN_OR_RETURN(
         const UniqueFd stdout_read_end,
@@ -194,6 +196,7 @@ absl::Status Shim::ForkProgram() {
   pthread_atfork([] { GetInstance()->feeder_.load()->LockWriteEnds(); },
                  [] { GetInstance()->feeder_.load()->UnlockWriteEnds(); },
                  [] { GetInstance()->feeder_.load()->CloseWriteEndsInChild(); });
+  RedirectSharedSegments(std::bind_front(&SliceFeeder::RequestSegmentRemoval, feeder_.load()));
   FF_RETURN_IF_ERROR(ForbidFileOutput(profile_, cluster));
   return ReplacePlaceholdersWithSlices();
 }

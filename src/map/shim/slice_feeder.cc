@@ -43,6 +43,12 @@ absl::StatusOr<UniqueFd> SliceFeeder::OpenSlice(uint32_t input_index) {
   return std::move(pipe.read_end);
 }
 
+absl::Status SliceFeeder::RequestSegmentRemoval(int segment_id) {
+  const map_protocol::Request request{.operation = Operation::kRemoveSharedSegment,
+                                      .value = static_cast<uint64_t>(segment_id)};
+  return channel_.CallCommand(request).status();
+}
+
 void SliceFeeder::ReportFailureAndExit(const absl::Status& error) {
   map_protocol::Request request{.operation = Operation::kReportFailure};
   request.SetText(std::string(error.message()));

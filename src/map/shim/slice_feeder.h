@@ -23,6 +23,8 @@ class SliceFeeder {
   // which has to produce the header.
   absl::StatusOr<UniqueFd> OpenSlice(uint32_t input_index);
 
+  absl::Status RequestSegmentRemoval(int segment_id);
+
   // Makes the command fail with `error`, and ends the clone.
   [[noreturn]] void ReportFailureAndExit(const absl::Status& error);
 

@@ -1,0 +1,101 @@
+"""`flockfork map` and what a program leaves behind: processes, log files and shared memory."""
+
+import subprocess
+import sys
+
+import pytest
+from map_jobs import (
+    READ_COUNT,
+    MapJob,
+    build_indexes,
+    generate_reads,
+    get_aligner_command,
+)
+
+READS = generate_reads()[:1]
+
+
+@pytest.fixture(scope="module")
+def star_command(tmp_path_factory):
+    index_directory = tmp_path_factory.mktemp("indexes")
+    build_indexes(index_directory)
+    return get_aligner_command("STAR", index_directory)
+
+
+def create_job(directory, statement, wrapper_script='"$@"'):
+    """Returns a job whose clones read their slices and then run the Python `statement`."""
+    script = f"import os, sys\nreads = open(sys.argv[1]).read()\n{statement}"
+    command = ["sh", "-c", wrapper_script, "sh", sys.executable, "-c", script, "{}"]
+    return MapJob(directory, command, READS)
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_message"),
+    [
+        ("(sleep 1; echo line > lost.txt)", "lost.txt, where the clones' output would be lost"),
+        ("setsid sleep 1000", "the background process sleep still runs"),
+    ],
+)
+def test_background_process_without_stdout_fails_job(
+    shared_pool, tmp_path, command, expected_message
+):
+    job = create_job(tmp_path, f"os.system('{command} >/dev/null 2>&1 &')")
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1
+    assert expected_message in result.stderr
+    job.assert_no_output_remains()
+
+
+def test_job_waits_for_background_processes_of_clones_and_wrapper(shared_pool, tmp_path):
+    statement = """import time
+os.system('sleep 2 >/dev/null 2>&1 &')
+if os.fork() == 0:
+    time.sleep(1)
+    print(reads, end='')"""
+    job = create_job(tmp_path, statement, '"$@"; (sleep 1; echo footer) &')
+    job.run_map(shared_pool)
+    assert job.output_path.read_text() == "".join(READS[0]) + "footer\n"
+
+
+def test_earlier_log_files_are_renamed_before_the_wrapper_continues(shared_pool, tmp_path):
+    statement = """open('logs/direct.log', 'w')
+os.system('cd logs; echo new | env -i tee child.log >>appended.log')"""
+    job = create_job(tmp_path, statement, '"$@"; ls logs')
+    log_directory = tmp_path / "logs"
+    log_directory.mkdir()
+    for name in ("appended.log", "child.log", "direct.log", "other_sample.log"):
+        (log_directory / name).write_text("earlier")
+    job.run_map(shared_pool, "--log-file=*.log")
+    expected_names = ["appended.log", "child.log.stale", "direct.log.stale", "other_sample.log"]
+    assert job.read_output_lines() == expected_names
+    assert {path.read_text() for path in log_directory.iterdir()} == {"earlier"}
+
+
+def test_star_files_of_an_earlier_sample_are_renamed(shared_pool, tmp_path, star_command):
+    job = MapJob(tmp_path, star_command, READS)
+    names = ("Log.final.out", "SJ.out.tab")
+    for name in names:
+        (tmp_path / name).write_text("earlier")
+    job.run_map(shared_pool)
+    for name in names:
+        assert not (tmp_path / name).exists()
+        assert (tmp_path / f"{name}.stale").read_text() == "earlier"
+
+
+# STAR has one segment for the genome and one for the count of its users.
+@pytest.mark.parametrize(("mode", "expected_count"), [("LoadAndRemove", 0), ("LoadAndKeep", 2)])
+def test_star_shared_genome_remains_only_if_requested(
+    shared_pool, tmp_path, star_command, mode, expected_count
+):
+    job = MapJob(tmp_path, [*star_command, "--genomeLoad", mode], READS)
+    # Without its own IPC namespace, the parent would share its segments with the clones' hosts.
+    wrapper = ["unshare", "--ipc", "sh", "-c", '"$@" && ipcs -m', "sh"]
+    segment_table = subprocess.check_output(
+        [*wrapper, shared_pool.flockfork_path, *job.format_arguments()],
+        cwd=tmp_path,
+        env=shared_pool.environment,
+        text=True,
+        timeout=120,
+    )
+    assert segment_table.count("\n0x") == expected_count
+    assert sum(not line.startswith("@") for line in job.read_output_lines()) >= READ_COUNT
