@@ -9,8 +9,8 @@
 #include <iostream>
 
 #include "base/time.h"
-#include "map/input_file.h"
-#include "map/record_reader.h"
+#include "map/input/input_file.h"
+#include "map/input/record_reader.h"
 
 namespace flockfork {
 namespace {

@@ -2,17 +2,14 @@ find_package(nlohmann_json REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
 # The code that the command and the shim share.
+set(common_sources
+  control_protocol.cc input/input_decoder.cc input/input_file.cc input/input_format.cc
+  input/line_reader.cc input/record_reader.cc request_scheduler.cc shim_config.cc slice.cc)
 flockfork_add_library(map_common
-  SOURCES control_protocol.cc input_decoder.cc input_file.cc line_reader.cc record_reader.cc
-          input_format.cc request_scheduler.cc shim_config.cc slice.cc
-  LIBRARIES ff_base nlohmann_json::nlohmann_json PkgConfig::isal)
+  SOURCES ${common_sources} LIBRARIES ff_base nlohmann_json::nlohmann_json PkgConfig::isal)
 
-flockfork_add_library(map
-  SOURCES clone_watcher.cc command_template.cc control_server.cc job_report.cc map_job.cc
-          output_file.cc output_format.cc output_merger.cc output_path.cc stale_logs.cc
-          program_process.cc result_collector.cc
-          result_prefetcher.cc slice_planner.cc splice_buffer.cc
-  LIBRARIES ff_admin_client ff_map_common)
+flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} shim)
+flockfork_add_library(map SOURCES ${command_sources} LIBRARIES ff_admin_client ff_map_common)
 
 add_library(flockfork_map MODULE
   shim/argument_guard.cc shim/descriptors.cc shim/interposers.cc shim/output_guard.cc
@@ -25,8 +22,4 @@ target_link_options(flockfork_map PRIVATE LINKER:-z,now
 flockfork_install_target(flockfork_map)
 
 find_package(ZLIB REQUIRED)
-flockfork_add_test(map
-  SOURCES command_template_test.cc input_decoder_test.cc output_file_test.cc
-          output_merger_test.cc record_reader_test.cc request_scheduler_test.cc
-          slice_planner_test.cc
-  LIBRARIES ff_map ZLIB::ZLIB)
+flockfork_add_test(map SOURCES ${test_sources} LIBRARIES ff_map ZLIB::ZLIB)

@@ -6,7 +6,7 @@
 
 #include "base/unique_fd.h"
 #include "map/control_protocol.h"
-#include "map/input_file.h"
+#include "map/input/input_file.h"
 #include "map/job_state.h"
 
 namespace flockfork {

@@ -14,10 +14,10 @@
 #include "map/command_template.h"
 #include "map/control_server.h"
 #include "map/job_report.h"
-#include "map/output_file.h"
-#include "map/result_collector.h"
+#include "map/output/output_file.h"
+#include "map/output/result_collector.h"
+#include "map/output/stale_logs.h"
 #include "map/slice_planner.h"
-#include "map/stale_logs.h"
 
 namespace flockfork {
 namespace {

@@ -1,6 +1,6 @@
 #include "map/slice.h"
 
-#include "map/record_reader.h"
+#include "map/input/record_reader.h"
 
 namespace flockfork {
 

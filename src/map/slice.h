@@ -4,8 +4,8 @@
 #include <functional>
 #include <string_view>
 
-#include "map/input_file.h"
-#include "map/line_reader.h"
+#include "map/input/input_file.h"
+#include "map/input/line_reader.h"
 
 namespace flockfork {
 

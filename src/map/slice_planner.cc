@@ -4,7 +4,7 @@
 #include <optional>
 #include <thread>
 
-#include "map/record_reader.h"
+#include "map/input/record_reader.h"
 
 namespace flockfork {
 namespace {

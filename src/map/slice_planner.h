@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "map/input_file.h"
+#include "map/input/input_file.h"
 #include "map/slice.h"
 
 namespace flockfork {

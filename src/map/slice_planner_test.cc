@@ -3,7 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-#include "map/test_input.h"
+#include "map/input/test_input.h"
 
 namespace flockfork {
 namespace {

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "map/input_decoder.h"
-#include "map/input_file.h"
+#include "map/input/input_decoder.h"
+#include "map/input/input_file.h"
 
 namespace flockfork {
 namespace {

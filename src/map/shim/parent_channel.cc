@@ -5,7 +5,7 @@
 #include "base/guest_protocol.h"
 #include "base/random.h"
 #include "base/time.h"
-#include "map/input_decoder.h"
+#include "map/input/input_decoder.h"
 #include "map/slice.h"
 
 namespace flockfork {

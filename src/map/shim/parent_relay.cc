@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "map/control_protocol.h"
-#include "map/input_decoder.h"
-#include "map/input_file.h"
+#include "map/input/input_decoder.h"
+#include "map/input/input_file.h"
 #include "map/request_scheduler.h"
 #include "map/shim/shared_segments.h"
 #include "map/shim/shim_thread.h"

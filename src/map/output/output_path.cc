@@ -1,4 +1,4 @@
-#include "map/output_path.h"
+#include "map/output/output_path.h"
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>

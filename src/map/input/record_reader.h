@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "map/line_reader.h"
+#include "map/input/line_reader.h"
 
 namespace flockfork {
 

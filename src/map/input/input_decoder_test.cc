@@ -1,8 +1,8 @@
-#include "map/input_decoder.h"
+#include "map/input/input_decoder.h"
 
 #include <gmock/gmock.h>
 
-#include "map/test_input.h"
+#include "map/input/test_input.h"
 
 namespace flockfork {
 namespace {

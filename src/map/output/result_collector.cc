@@ -1,4 +1,4 @@
-#include "map/result_collector.h"
+#include "map/output/result_collector.h"
 
 #include <algorithm>
 #include <future>
@@ -6,7 +6,7 @@
 
 #include "base/machine.h"
 #include "base/parallel.h"
-#include "map/result_prefetcher.h"
+#include "map/output/result_prefetcher.h"
 
 namespace flockfork {
 namespace {

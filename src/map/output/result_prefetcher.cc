@@ -1,4 +1,4 @@
-#include "map/result_prefetcher.h"
+#include "map/output/result_prefetcher.h"
 
 #include <algorithm>
 

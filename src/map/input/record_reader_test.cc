@@ -1,8 +1,8 @@
-#include "map/record_reader.h"
+#include "map/input/record_reader.h"
 
 #include <gmock/gmock.h>
 
-#include "map/test_input.h"
+#include "map/input/test_input.h"
 
 namespace flockfork {
 namespace {

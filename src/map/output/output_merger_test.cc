@@ -1,4 +1,4 @@
-#include "map/output_merger.h"
+#include "map/output/output_merger.h"
 
 #include <gmock/gmock.h>
 

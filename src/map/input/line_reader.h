@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "map/input_decoder.h"
+#include "map/input/input_decoder.h"
 
 namespace flockfork {
 

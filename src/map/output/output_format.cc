@@ -1,4 +1,4 @@
-#include "map/output_format.h"
+#include "map/output/output_format.h"
 
 #include <absl/strings/ascii.h>
 

@@ -1,4 +1,4 @@
-#include "map/stale_logs.h"
+#include "map/output/stale_logs.h"
 
 #include <iostream>
 

@@ -1,4 +1,4 @@
-#include "map/input_format.h"
+#include "map/input/input_format.h"
 
 #include <absl/strings/str_cat.h>
 

@@ -1,4 +1,4 @@
-#include "map/input_decoder.h"
+#include "map/input/input_decoder.h"
 
 #include <algorithm>
 

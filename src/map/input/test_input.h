@@ -10,8 +10,8 @@
 #include <string_view>
 
 #include "base/file_io.h"
-#include "map/input_decoder.h"
-#include "map/input_file.h"
+#include "map/input/input_decoder.h"
+#include "map/input/input_file.h"
 
 namespace flockfork::test_input {
 

@@ -1,9 +1,9 @@
-#include "map/record_reader.h"
+#include "map/input/record_reader.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
-#include "map/input_format.h"
+#include "map/input/input_format.h"
 
 namespace flockfork {
 namespace {

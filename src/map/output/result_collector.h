@@ -4,8 +4,8 @@
 
 #include "admin/admin_client.h"
 #include "map/job_state.h"
-#include "map/output_file.h"
-#include "map/output_merger.h"
+#include "map/output/output_file.h"
+#include "map/output/output_merger.h"
 
 namespace flockfork {
 

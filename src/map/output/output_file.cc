@@ -1,4 +1,4 @@
-#include "map/output_file.h"
+#include "map/output/output_file.h"
 
 #include <fcntl.h>
 
@@ -7,7 +7,7 @@
 #include "base/file_io.h"
 #include "base/procfs.h"
 #include "base/random.h"
-#include "map/output_path.h"
+#include "map/output/output_path.h"
 
 namespace flockfork {
 namespace {

@@ -1,4 +1,4 @@
-#include "map/splice_buffer.h"
+#include "map/output/splice_buffer.h"
 
 #include <absl/strings/match.h>
 #include <fcntl.h>

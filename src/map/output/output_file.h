@@ -8,8 +8,8 @@
 
 #include "base/status.h"
 #include "base/unique_fd.h"
-#include "map/output_format.h"
-#include "map/splice_buffer.h"
+#include "map/output/output_format.h"
+#include "map/output/splice_buffer.h"
 #include "results/chunk_codec.h"
 
 namespace flockfork {

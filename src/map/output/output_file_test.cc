@@ -1,4 +1,4 @@
-#include "map/output_file.h"
+#include "map/output/output_file.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

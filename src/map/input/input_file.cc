@@ -1,4 +1,4 @@
-#include "map/input_file.h"
+#include "map/input/input_file.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "map/line_reader.h"
+#include "map/input/line_reader.h"
 
 #include <algorithm>
 
