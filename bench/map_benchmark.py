@@ -111,12 +111,12 @@ class MapBenchmark:
             "link_bytes_per_second": json.loads(link_rates),
         }
 
-    def start_map(self, *command: object) -> subprocess.Popen[str]:
+    def start_map(self, *command: object, options: Sequence[str] = ()) -> subprocess.Popen[str]:
         placeholders = [f"{{{index + 1}}}" for index in range(len(self.read_paths))]
         return self.pool.start_command(
             *("map", f"--clones={self.options.clones}", "--output=-", "--stream-input"),
             *(f"--input={path}" for path in self.read_paths),
-            *(f"--report={self.report_path}", *self.options.map_option),
+            *(f"--report={self.report_path}", *self.options.map_option, *options),
             *("--", *command, *placeholders),
         )
 
@@ -169,7 +169,8 @@ class MapBenchmark:
         start = sample_host(self.pool)
         if case == "stream":
             script = 'sleep "$0"; exec wc -l "$@"'
-            process = self.start_map("sh", "-c", script, self.options.load_seconds)
+            command = ("sh", "-c", script, self.options.load_seconds)
+            process = self.start_map(*command, options=["--allow-split-dependence"])
         else:
             process = self.start_minimap2()
         if case == "merge":

@@ -62,4 +62,5 @@ same output or a message that names the cause. The command lines found three fau
 
 For the first, recognizing a mate file by its first read name needs no knowledge of the program, but
 two assemblies that both start with `chr1` would be refused. Checking what a clone opens fails where
-its host lacks the file. So the check is on the arguments, and only for the five known aligners.
+its host lacks the file. So the check was on the arguments, and only for the five known aligners.
+[map-split-check.md](map-split-check.md) tells how that failed and what covers other programs.

@@ -9,6 +9,7 @@ from typing import Any
 
 import pytest
 from local_pool import FLOCKFORK_PATH, LocalPool
+from map_jobs import build_indexes
 
 LOG_TAIL_LINE_COUNT = 25
 LOG_HOST_LIMIT = 12
@@ -50,6 +51,14 @@ def shared_pool() -> Iterator[LocalPool]:
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     if "FLOCKFORK_EMULATED" not in os.environ:
         items[:] = [item for item in items if not item.get_closest_marker("emulated_only")]
+
+
+@pytest.fixture(scope="session")
+def index_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """The indexes of the aligners that the tests of `flockfork map` run."""
+    directory = tmp_path_factory.mktemp("indexes")
+    build_indexes(directory)
+    return directory
 
 
 @pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]  # pluggy has no annotations.

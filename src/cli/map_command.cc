@@ -41,12 +41,9 @@ absl::StatusOr<int> RunMapCommand(const MapArguments& arguments) {
                    });
 }
 
-void AddShimOptions(CLI::App& command, ShimOptions& options) {
+void AddProfileOptions(CLI::App& command, ProfileOptions& options) {
   const std::map<std::string, ForkPoint> fork_points = {{"open", ForkPoint::kOpen},
                                                         {"read", ForkPoint::kRead}};
-  command.add_option("--clones", options.clone_count, "Number of clones, and of slices")
-      ->required()
-      ->check(CLI::Range(1U, guest_protocol::kMaxCloneCount));
   command
       .add_option_function<std::string>(
           "--fork-at",
@@ -64,6 +61,12 @@ void AddShimOptions(CLI::App& command, ShimOptions& options) {
                   "Send what clones write to files with this base name to the clones' logs")
       ->type_name("PATTERN")
       ->allow_extra_args(false);
+}
+
+void AddShimOptions(CLI::App& command, ShimOptions& options) {
+  command.add_option("--clones", options.clone_count, "Number of clones, and of slices")
+      ->required()
+      ->check(CLI::Range(1U, guest_protocol::kMaxCloneCount));
   command.add_flag("--stream-input", options.always_stream_input,
                    "Stream the input from the parent's host, also to hosts that see the file");
   command
@@ -100,6 +103,9 @@ void AddMapCommand(CLI::App& app) {
       ->type_name("FILE")
       ->required();
   AddShimOptions(command, options.shim_options);
+  AddProfileOptions(command, options.profile_options);
+  command.add_flag("--allow-split-dependence", options.allow_split_dependence,
+                   "Run a program whose output changes with the points at which its input is cut");
   command.add_option_function<uint32_t>(
       "--header-lines", [&options](uint32_t line_count) { options.header_line_count = line_count; },
       "Number of header lines in the program's output (default: the SAM header, if any)");

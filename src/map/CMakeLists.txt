@@ -12,8 +12,8 @@ flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} sh
 flockfork_add_library(map SOURCES ${command_sources} LIBRARIES ff_admin_client ff_map_common)
 
 add_library(flockfork_map MODULE
-  shim/argument_guard.cc shim/descriptors.cc shim/interposers.cc shim/output_guard.cc
-  shim/parent_channel.cc shim/parent_relay.cc shim/program_profile.cc shim/shim.cc
+  shim/descriptors.cc shim/interposers.cc shim/output_guard.cc
+  shim/parent_channel.cc shim/parent_relay.cc shim/pipe_guard.cc shim/shim.cc
   shim/shared_segments.cc shim/slice_feeder.cc)
 target_link_libraries(flockfork_map PRIVATE ff_map_common flockfork)
 # Lazy binding would make each clone fetch the symbol tables of all libraries.

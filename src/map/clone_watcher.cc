@@ -24,6 +24,19 @@ std::string ReadLogTail(const AdminClient& client, const std::string& fork_id, u
   return std::string(absl::StripTrailingAsciiWhitespace(tail));
 }
 
+void RecordCommits(const proto::ForkDetails& fork, JobProgress& progress) {
+  for (int clone_id = 1; clone_id < fork.members_size(); ++clone_id) {
+    const proto::MemberRecord& member = fork.members(clone_id);
+    SliceProgress& slice = progress.slices.at(clone_id - 1);
+    if (member.state() != proto::MemberRecord::SUCCEEDED || slice.result_bytes) continue;
+    slice.result_bytes = member.result().size_bytes();
+    slice.commit_time = Clock::now();
+    progress.log_file_paths.insert(member.log_file_paths().begin(), member.log_file_paths().end());
+  }
+}
+
+}  // namespace
+
 absl::Status CheckMembers(const AdminClient& client, const proto::ForkDetails& fork) {
   const std::string& fork_id = fork.record().fork_id();
   if (fork.record().is_killed()) return absl::CancelledError("the fork was killed");
@@ -38,19 +51,6 @@ absl::Status CheckMembers(const AdminClient& client, const proto::ForkDetails& f
   }
   return absl::OkStatus();
 }
-
-void RecordCommits(const proto::ForkDetails& fork, JobProgress& progress) {
-  for (int clone_id = 1; clone_id < fork.members_size(); ++clone_id) {
-    const proto::MemberRecord& member = fork.members(clone_id);
-    SliceProgress& slice = progress.slices.at(clone_id - 1);
-    if (member.state() != proto::MemberRecord::SUCCEEDED || slice.result_bytes) continue;
-    slice.result_bytes = member.result().size_bytes();
-    slice.commit_time = Clock::now();
-    progress.log_file_paths.insert(member.log_file_paths().begin(), member.log_file_paths().end());
-  }
-}
-
-}  // namespace
 
 absl::Status WatchClones(const AdminClient& client, const std::string& fork_id, JobState& state) {
   const auto observe = [&](const proto::ForkDetails& fork) {

@@ -12,6 +12,9 @@ namespace flockfork {
 absl::Status WatchClones(const AdminClient& client, const std::string& fork_id, JobState& state);
 
 // The error for the loss of the process or host that runs the parent.
+// Fails if `fork` was killed or has lost its parent, and with Aborted if a clone has failed.
+absl::Status CheckMembers(const AdminClient& client, const proto::ForkDetails& fork);
+
 absl::Status MakeParentLostError();
 
 }  // namespace flockfork

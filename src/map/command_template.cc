@@ -23,8 +23,9 @@ absl::StatusOr<ShimInput> DescribeInput(const std::string& path,
   if (stat(path.c_str(), &status) != 0) return MakeErrnoError("cannot open input %s", path);
   ShimInput input{.argument = path.starts_with('-') ? "./" + path : path,
                   .absolute_path = std::filesystem::absolute(path).lexically_normal(),
-                  .device = status.st_dev,
-                  .inode = status.st_ino};
+                  .inode = status.st_ino,
+                  .size_bytes = status.st_size,
+                  .modify_time_seconds = status.st_mtim.tv_sec};
   // An all-versus-all comparison names the reads as its reference too, and that must stay whole.
   const std::string file_name = std::filesystem::path(path).filename();
   input.is_matched_by_spelling = std::ranges::any_of(arguments, [&](const std::string& argument) {

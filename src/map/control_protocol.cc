@@ -1,5 +1,9 @@
 #include "map/control_protocol.h"
 
+#include <fcntl.h>
+
+#include <filesystem>
+
 #include "base/socket_io.h"
 
 namespace flockfork::map_protocol {
@@ -10,12 +14,35 @@ absl::Status CheckTransfer(int error) {
   return absl::ErrnoToStatus(-error, "the connection to flockfork map failed");
 }
 
+// Returns an equivalent of `socket_path` that fits a socket address while `directory_fd` is open.
+absl::StatusOr<std::string> ShortenSocketPath(const std::filesystem::path& socket_path,
+                                              UniqueFd& directory_fd) {
+  directory_fd.Reset(open(socket_path.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory_fd.IsValid()) return MakeErrnoError("cannot reach %s", socket_path.string());
+  return absl::StrCat("/proc/self/fd/", directory_fd.Get(), "/", socket_path.filename().string());
+}
+
 }  // namespace
+
+absl::StatusOr<UniqueFd> CreateListener(const std::string& socket_path) {
+  UniqueFd directory_fd;
+  FF_ASSIGN_OR_RETURN(const std::string short_path, ShortenSocketPath(socket_path, directory_fd));
+  sockaddr_un address{};
+  FF_CHECK(MakeUnixAddress(short_path.c_str(), address) == 0);
+  UniqueFd listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (bind(listener.Get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
+      listen(listener.Get(), SOMAXCONN) != 0) {
+    return MakeErrnoError("cannot listen on %s", socket_path);
+  }
+  return listener;
+}
 
 absl::StatusOr<UniqueFd> SendRequest(const std::string& socket_path, const Request& request,
                                      int attached_fd) {
+  UniqueFd directory_fd;
+  FF_ASSIGN_OR_RETURN(const std::string short_path, ShortenSocketPath(socket_path, directory_fd));
   UniqueFd connection;
-  FF_RETURN_IF_ERROR(CheckTransfer(ConnectUnixSocket(socket_path.c_str(), connection)));
+  FF_RETURN_IF_ERROR(CheckTransfer(ConnectUnixSocket(short_path.c_str(), connection)));
   FF_RETURN_IF_ERROR(
       CheckTransfer(SendAll(connection.Get(), &request, sizeof request, attached_fd)));
   return connection;
@@ -37,6 +64,11 @@ absl::StatusOr<std::string> CallCommand(const std::string& socket_path, const Re
   return ReceiveReply(connection.Get());
 }
 
+absl::StatusOr<std::string> FetchPayload(const std::string& socket_path, const Request& request) {
+  FF_ASSIGN_OR_RETURN(const std::string reply, CallCommand(socket_path, request));
+  return reply.substr(sizeof(Reply));
+}
+
 void ReportFailureAndExit(const std::string& socket_path, const absl::Status& error) {
   Request request{.operation = Operation::kReportFailure};
   request.SetText(std::string(error.message()));
@@ -44,9 +76,13 @@ void ReportFailureAndExit(const std::string& socket_path, const absl::Status& er
   _exit(EXIT_FAILURE);
 }
 
-void PrintErrorAndExit(const absl::Status& error) {
+void PrintError(const absl::Status& error) {
   // Not through stdio: a thread of the program may hold the lock of stderr.
   dprintf(STDERR_FILENO, "flockfork map: %s\n", std::string(error.message()).c_str());
+}
+
+void PrintErrorAndExit(const absl::Status& error) {
+  PrintError(error);
   _exit(EXIT_FAILURE);
 }
 

@@ -37,8 +37,13 @@ enum class Operation : uint32_t {
   kReportProgress = 6,
   // Reply payload: the FileVersion of input_index. Carries a descriptor of that file.
   kOpenInput = 7,
+  // Reply payload: the ProcessPolicy of the calling process. A refused process gets no reply.
+  kGetPolicy = 8,
+  // The parent is ready to fork. text is the ID of its previous fork of samples, if any. Reply
+  // payload: one sample for each clone of the next such fork, or none for the job's own fork.
+  kGetSamples = 9,
   // The parent removes its System V shared memory segment with the ID `value`.
-  kRemoveSharedSegment = 20,
+  kRemoveSharedSegment = 10,
 };
 
 struct Request {
@@ -60,6 +65,9 @@ struct Reply {
   uint64_t payload_bytes = 0;
 };
 
+// Returns a socket that listens on `socket_path`. Here and below, the path can have any length.
+absl::StatusOr<UniqueFd> CreateListener(const std::string& socket_path);
+
 // Connects to `socket_path` and sends `request`, with `attached_fd` unless that is negative.
 absl::StatusOr<UniqueFd> SendRequest(const std::string& socket_path, const Request& request,
                                      int attached_fd = -1);
@@ -72,9 +80,14 @@ absl::StatusOr<std::string> ReceiveReply(int connection_fd, UniqueFd* attached_f
 absl::StatusOr<std::string> CallCommand(const std::string& socket_path, const Request& request,
                                         int attached_fd = -1);
 
+// Like CallCommand, but returns only the payload.
+absl::StatusOr<std::string> FetchPayload(const std::string& socket_path, const Request& request);
+
 // Makes the command fail with `error`, or prints `error` if the command does not answer. Then ends
 // the calling process with status 1.
 [[noreturn]] void ReportFailureAndExit(const std::string& socket_path, const absl::Status& error);
+
+void PrintError(const absl::Status& error);
 
 // Prints `error` and ends the calling process with status 1.
 [[noreturn]] void PrintErrorAndExit(const absl::Status& error);

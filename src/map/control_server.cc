@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include "base/peer_identity.h"
 #include "base/socket_io.h"
 
 namespace flockfork {
@@ -10,6 +11,9 @@ namespace {
 using map_protocol::Operation;
 using map_protocol::Reply;
 using map_protocol::Request;
+
+// ff_fork outlasts its timeout while its outcome is unknown, for ever if the daemon stays down.
+constexpr Duration kForkOutcomeTimeout = 10s;
 
 template <typename Value>
 std::string CopyToPayload(const Value& value) {
@@ -28,18 +32,26 @@ void SendReply(int connection_fd, uint64_t request_id, const std::string& payloa
 }  // namespace
 
 absl::StatusOr<std::string> ControlServer::CreateSocket() {
-  // Not TMPDIR, which can exceed the length of a socket address.
-  std::string directory = "/tmp/flockfork-map-XXXXXX";
+  std::error_code error;
+  absl::Status first_error;
+  for (const std::filesystem::path& parent_directory :
+       {std::filesystem::temp_directory_path(error), {"/tmp"}, {"/var/tmp"}, {"/dev/shm"}}) {
+    if (parent_directory.empty()) continue;
+    absl::StatusOr<std::string> socket_path = CreateSocketIn(parent_directory);
+    if (socket_path.ok()) return socket_path;
+    first_error.Update(socket_path.status());
+    RemoveSocket();
+  }
+  return AddContext(first_error, "set TMPDIR to a writable directory");
+}
+
+absl::StatusOr<std::string> ControlServer::CreateSocketIn(
+    const std::filesystem::path& parent_directory) {
+  std::string directory = std::filesystem::absolute(parent_directory) / "flockfork-map-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr) return MakeErrnoError("cannot create %s", directory);
   directory_ = directory;
-  const std::string socket_path = directory_ / "socket";
-  sockaddr_un address{};
-  FF_CHECK(MakeUnixAddress(socket_path.c_str(), address) == 0);
-  listener_.Reset(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (bind(listener_.Get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
-      listen(listener_.Get(), SOMAXCONN) != 0) {
-    return MakeErrnoError("cannot listen on %s", socket_path);
-  }
+  std::string socket_path = directory_ / "socket";
+  FF_ASSIGN_OR_RETURN(listener_, map_protocol::CreateListener(socket_path));
   return socket_path;
 }
 
@@ -59,11 +71,36 @@ absl::Status ControlServer::ServeRequests() {
 }
 
 std::filesystem::path ControlServer::GetParentWorkingDirectory() const {
-  ucred parent{};
-  socklen_t size_bytes = sizeof parent;
-  FF_CHECK(getsockopt(parent_connection_.Get(), SOL_SOCKET, SO_PEERCRED, &parent, &size_bytes) ==
-           0);
-  return absl::StrCat("/proc/", parent.pid, "/cwd");
+  return absl::StrCat("/proc/", GetPeerIdentity(parent_connection_.Get()).value().pid, "/cwd");
+}
+
+absl::Status ControlServer::ForkParent(std::span<const InputTexts> samples,
+                                       uint32_t fork_timeout_ms) const {
+  absl::Status error;
+  state_.UpdateProgress([&error](JobProgress& progress) {
+    error = progress.error;
+    if (error.ok()) progress.is_parent_ready = false;
+  });
+  FF_RETURN_IF_ERROR(error);
+  SendReply(parent_connection_.Get(), 0, EncodeSamples(samples));
+  const Duration timeout = std::chrono::milliseconds(fork_timeout_ms) + kForkOutcomeTimeout;
+  if (state_.WaitUntil(Clock::now() + timeout, [&error](const JobProgress& progress) {
+        error = progress.error;
+        return !error.ok() || progress.is_parent_ready || !progress.fork_id.empty();
+      })) {
+    return error;
+  }
+  return absl::UnavailableError(
+      "the fork has no outcome: the parent's flockforkd or etcd stopped answering; run "
+      "`flockfork doctor`");
+}
+
+void ControlServer::WaitForForkOutcome() const {
+  state_.WaitUntil(Clock::now() + kForkOutcomeTimeout, [](const JobProgress& progress) {
+    return !progress.timeline.fork_point.has_value() || progress.is_parent_ready ||
+           !progress.fork_id.empty() || progress.has_fork_failed ||
+           progress.program_wait_status.has_value();
+  });
 }
 
 void ControlServer::WaitForParentExit() const {
@@ -92,8 +129,19 @@ absl::Status ControlServer::ServeConnection(UniqueFd connection) {
   int reply_fd = -1;
   switch (request.operation) {
     case Operation::kAnnounceFork:
-      FF_RETURN_IF_ERROR(HandleAnnounceFork(std::move(attached_fd)));
+      FF_RETURN_IF_ERROR(HandleAnnounceFork(connection.Get(), std::move(attached_fd)));
       break;
+    case Operation::kGetPolicy: {
+      FF_ASSIGN_OR_RETURN(payload, HandleGetPolicy(connection.Get()));
+      break;
+    }
+    case Operation::kGetSamples:
+      parent_connection_ = std::move(connection);
+      state_.UpdateProgress([&request](JobProgress& progress) {
+        progress.sample_fork_id = request.GetText();
+        progress.is_parent_ready = true;
+      });
+      return absl::OkStatus();
     case Operation::kReportFork:
       parent_connection_ = std::move(connection);
       state_.UpdateProgress([&request](JobProgress& progress) {
@@ -124,14 +172,29 @@ absl::Status ControlServer::ServeConnection(UniqueFd connection) {
   return absl::OkStatus();
 }
 
-absl::Status ControlServer::HandleAnnounceFork(UniqueFd attached_fd) {
+absl::StatusOr<ProcessDescription> ControlServer::DescribePeer(int connection_fd) const {
+  FF_ASSIGN_OR_RETURN(const PeerIdentity peer, GetPeerIdentity(connection_fd));
+  return DescribeProcess(peer.pid, shim_inputs_);
+}
+
+absl::StatusOr<std::string> ControlServer::HandleGetPolicy(int connection_fd) const {
+  FF_ASSIGN_OR_RETURN(const ProcessDescription process, DescribePeer(connection_fd));
+  FF_ASSIGN_OR_RETURN(const ProcessPolicy policy, SelectProcessPolicy(process, profile_options_));
+  return EncodePolicy(policy);
+}
+
+absl::Status ControlServer::HandleAnnounceFork(int connection_fd, UniqueFd attached_fd) {
   if (parent_stdout_read_end_.IsValid()) {
     return absl::FailedPreconditionError(
         "a second process of the command uses the input, but only one can be forked; select it "
         "with --fork-in NAME");
   }
   parent_stdout_read_end_ = std::move(attached_fd);
-  state_.UpdateProgress([](JobProgress& progress) { progress.timeline.fork_point = Clock::now(); });
+  FF_ASSIGN_OR_RETURN(const ProcessDescription process, DescribePeer(connection_fd));
+  state_.UpdateProgress([&process](JobProgress& progress) {
+    progress.parent_process = process;
+    progress.timeline.fork_point = Clock::now();
+  });
   return state_.ReadProgress([](const JobProgress& progress) { return progress.error; });
 }
 

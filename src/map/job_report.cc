@@ -57,6 +57,7 @@ std::string FormatJobReport(const JobProgress& progress) {
   const auto [first_commit, last_commit] =
       std::ranges::minmax_element(progress.slices, {}, &SliceProgress::commit_time);
   for (const auto& [name, time] : {std::pair{"fork_point", timeline.fork_point},
+                                   {"split_check_end", timeline.split_check_end},
                                    {"fork_end", timeline.fork_end},
                                    {"planning_end", timeline.planning_end},
                                    {"feeding_end", timeline.feeding_end},

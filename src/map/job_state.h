@@ -11,6 +11,7 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "map/profiles/process_description.h"
 #include "map/slice.h"
 
 namespace flockfork {
@@ -33,6 +34,7 @@ struct SliceProgress {
 struct JobTimeline {
   TimePoint start = Clock::now();
   std::optional<TimePoint> fork_point;
+  std::optional<TimePoint> split_check_end;  // Not set if the check does not run.
   std::optional<TimePoint> fork_end;
   std::optional<TimePoint> planning_end;
   std::optional<TimePoint> feeding_end;  // The last clone has been given all its records.
@@ -41,7 +43,10 @@ struct JobTimeline {
 };
 
 struct JobProgress {
-  absl::Status error;  // The first error. Later ones are its consequences.
+  absl::Status error;                 // The first error. Later ones are its consequences.
+  ProcessDescription parent_process;  // Set at the fork point.
+  bool is_parent_ready = false;       // The parent waits to be told what to fork.
+  std::string sample_fork_id;         // The split check's fork, until it is removed.
   std::string fork_id;
   bool has_fork_failed = false;
   std::optional<int> program_wait_status;

@@ -13,17 +13,19 @@
 #include "map/clone_watcher.h"
 #include "map/command_template.h"
 #include "map/control_server.h"
+#include "map/job/sample_forks.h"
+#include "map/job/split_check.h"
 #include "map/job_report.h"
 #include "map/output/output_file.h"
 #include "map/output/result_collector.h"
 #include "map/output/stale_logs.h"
+#include "map/profiles/named_files.h"
 #include "map/slice_planner.h"
 
 namespace flockfork {
 namespace {
 
 constexpr Duration kProgressInterval = 200ms;
-constexpr Duration kForkOutcomeTimeout = 10s;
 constexpr int kScanNiceIncrement = 3;
 constexpr int kSignalExitStatusBase = 128;
 
@@ -38,16 +40,19 @@ sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers) {
 // main thread only supervises, so that it can clean up no matter where the others are blocked.
 class MapJob : public std::enable_shared_from_this<MapJob> {
  public:
-  MapJob(MapOptions options, AdminClient client, std::vector<InputFile> inputs, OutputFile output)
+  MapJob(MapOptions options, ExpandedCommand command, AdminClient client,
+         std::vector<InputFile> inputs, OutputFile output)
       : options_(std::move(options)),
+        command_(std::move(command)),
         client_(std::move(client)),
         inputs_(std::move(inputs)),
         output_(std::move(output)),
         state_(options_.shim_options.clone_count),
-        server_(inputs_, state_) {}
+        server_(inputs_, command_.inputs, options_.profile_options, state_),
+        sample_forks_(client_, server_, state_, options_.shim_options) {}
 
-  absl::StatusOr<int> RunJob(const ExpandedCommand& command, const CommandExecutor& execute) {
-    state_.RecordError(StartJob(command, execute));
+  absl::StatusOr<int> RunJob(const CommandExecutor& execute) {
+    state_.RecordError(StartJob(execute));
     absl::Status status = SuperviseJob();
     status = status.ok() ? FinishJob() : AbortJob(status);
     server_.RemoveSocket();
@@ -75,12 +80,12 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
         [step](JobProgress& progress) { progress.timeline.*step = Clock::now(); });
   }
 
-  absl::Status StartJob(const ExpandedCommand& command, const CommandExecutor& execute) {
+  absl::Status StartJob(const CommandExecutor& execute) {
     const sigset_t signals = MakeSignalSet({SIGINT, SIGTERM, SIGHUP, SIGPIPE});
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     FF_ASSIGN_OR_RETURN(const std::string socket_path, server_.CreateSocket());
     FF_RETURN_IF_ERROR(program_.Start(
-        command.arguments, {options_.shim_options, command.inputs, socket_path}, execute));
+        command_.arguments, {options_.shim_options, command_.inputs, socket_path}, execute));
     for (const auto method : {&MapJob::PlanInput, &MapJob::ServeRequests, &MapJob::WatchProgram,
                               &MapJob::WatchSignals, &MapJob::ProduceOutput}) {
       StartThread(method);
@@ -143,23 +148,53 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     return absl::CancelledError(absl::StrCat("interrupted by SIG", sigabbrev_np(signal_number)));
   }
 
-  // ff_fork outlasts its timeout while its outcome is unknown, for ever if the daemon stays down.
-  absl::Status WaitForFork() {
-    FF_RETURN_IF_ERROR(state_.WaitForProgress(
-        [](const JobProgress& progress) { return progress.timeline.fork_point.has_value(); }));
-    const Duration timeout =
-        std::chrono::milliseconds(options_.shim_options.fork_timeout_ms) + kForkOutcomeTimeout;
-    if (state_.WaitUntil(Clock::now() + timeout,
-                         [](const JobProgress& progress) { return !progress.fork_id.empty(); })) {
-      return absl::OkStatus();
+  absl::StatusOr<std::optional<InputSample>> ReadSample(size_t size_factor) const {
+    std::vector<RecordReader> readers;
+    readers.reserve(inputs_.size());
+    for (const InputFile& input : inputs_) {
+      readers.emplace_back(input.GetPath(), std::bind_front(&InputFile::ReadAt, &input));
     }
-    return absl::UnavailableError(
-        "the fork has no outcome: the parent's flockforkd or etcd stopped answering; run "
-        "`flockfork doctor`");
+    return ReadInputSample(readers, size_factor);
+  }
+
+  absl::StatusOr<std::string> MergeSampleOutputs(std::span<const std::string> outputs) const {
+    std::string merged_output;
+    const auto append = [&merged_output](std::string_view text) {
+      merged_output += text;
+      return absl::OkStatus();
+    };
+    OutputMerger merger(append, options_.header_line_count);
+    FF_ASSIGN_OR_RETURN(const std::string parent_output, program_.ReadOutput(0));
+    FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
+    for (const std::string& output : outputs) {
+      merger.BeginSlice();
+      FF_RETURN_IF_ERROR(merger.AppendSliceOutput(output));
+      FF_RETURN_IF_ERROR(merger.EndSlice());
+    }
+    return merged_output;
+  }
+
+  // Fails if cutting the input would change the output of the parent, which must be ready.
+  absl::Status CheckParentCommand() {
+    if (options_.allow_split_dependence || state_.GetSliceCount() == 1) return absl::OkStatus();
+    const ProcessDescription parent =
+        state_.ReadProgress([](const JobProgress& progress) { return progress.parent_process; });
+    FF_RETURN_IF_ERROR(CheckInputsAreUsedOnce(parent));
+    if (IsVouchedCommand(parent, options_.profile_options)) return absl::OkStatus();
+    FF_RETURN_IF_ERROR(CheckSplitIndependence(
+        std::bind_front(&MapJob::ReadSample, this),
+        {.run_samples = std::bind_front(&SampleForks::RunSamples, &sample_forks_),
+         .merge_outputs = std::bind_front(&MapJob::MergeSampleOutputs, this),
+         .suspected_cause = DescribeNamedFiles(parent)}));
+    RecordTime(&JobTimeline::split_check_end);
+    return absl::OkStatus();
   }
 
   absl::Status ProduceOutput() {
-    FF_RETURN_IF_ERROR(WaitForFork());
+    FF_RETURN_IF_ERROR(state_.WaitForProgress(
+        [](const JobProgress& progress) { return progress.is_parent_ready; }));
+    FF_RETURN_IF_ERROR(CheckParentCommand());
+    FF_RETURN_IF_ERROR(server_.ForkParent(/*samples=*/{}, options_.shim_options.fork_timeout_ms));
     StartThread(&MapJob::WatchFork);
     StartThread(&MapJob::WatchParent);
 
@@ -221,10 +256,8 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status AbortJob(const absl::Status& error) {
     output_.Discard();
     // A fork in progress can commit without its parent, so its clones need to be ended by ID.
-    state_.WaitUntil(Clock::now() + kForkOutcomeTimeout, [](const JobProgress& progress) {
-      return !progress.timeline.fork_point.has_value() || !progress.fork_id.empty() ||
-             progress.has_fork_failed || progress.program_wait_status.has_value();
-    });
+    server_.WaitForForkOutcome();
+    sample_forks_.RemoveLatestFork();
     const std::string fork_id = GetForkId();
     const absl::Status kill_status = fork_id.empty() ? absl::OkStatus() : client_.KillFork(fork_id);
     program_.KillProcesses();
@@ -239,11 +272,13 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   }
 
   const MapOptions options_;
+  const ExpandedCommand command_;
   const AdminClient client_;
   const std::vector<InputFile> inputs_;
   OutputFile output_;
   JobState state_;
   ControlServer server_;
+  const SampleForks sample_forks_;
   ProgramProcess program_;
   std::atomic<bool> is_parent_released_ = false;
   std::atomic<int> signal_number_ = 0;
@@ -266,8 +301,9 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   FF_ASSIGN_OR_RETURN(
       OutputFile output,
       OutputFile::Create(options.output_path, /*allows_gzip=*/options.header_line_count == 0));
-  return std::make_shared<MapJob>(options, std::move(client), std::move(inputs), std::move(output))
-      ->RunJob(command, execute);
+  return std::make_shared<MapJob>(options, command, std::move(client), std::move(inputs),
+                                  std::move(output))
+      ->RunJob(execute);
 }
 
 }  // namespace flockfork

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "admin/admin_client.h"
+#include "map/profiles/profile_evaluation.h"
 #include "map/program_process.h"
 #include "map/shim_config.h"
 
@@ -17,6 +18,8 @@ struct MapOptions {
   std::string output_path;               // "-" is standard output.
   std::string report_path;               // Empty for no report.
   std::optional<uint64_t> header_line_count;
+  bool allow_split_dependence = false;
+  ProfileOptions profile_options;
   ShimOptions shim_options;
 };
 

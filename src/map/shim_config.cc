@@ -10,18 +10,40 @@ namespace flockfork {
 constexpr char kConfigVariable[] = "FLOCKFORK_MAP_CONFIG_V1";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimOptions, clone_count, max_attempts, fork_timeout_ms,
-                                   fork_point, process_pattern, log_file_patterns,
+
                                    always_stream_input, max_stream_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimInput, argument, absolute_path, is_matched_by_spelling,
-                                   device, inode)
+                                   inode, size_bytes, modify_time_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimConfig, options, inputs, socket_path, stdout_device,
                                    stdout_inode)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessPolicy, input_policy, refusal_reason, log_file_patterns,
+                                   stdout_advice)
+
+namespace {
 
 // The encoding is CBOR because JSON text cannot hold a path that is not UTF-8.
-void ExportShimConfig(const ShimConfig& config) {
+std::string EncodeValue(const nlohmann::json& value) {
   std::string bytes;
-  nlohmann::json::to_cbor(config, bytes);
-  setenv(kConfigVariable, absl::Base64Escape(bytes).c_str(), /*replace=*/1);
+  nlohmann::json::to_cbor(value, bytes);
+  return bytes;
+}
+
+}  // namespace
+
+std::string EncodePolicy(const ProcessPolicy& policy) { return EncodeValue(policy); }
+
+ProcessPolicy DecodePolicy(std::string_view bytes) { return nlohmann::json::from_cbor(bytes); }
+
+std::string EncodeSamples(std::span<const InputTexts> samples) {
+  return EncodeValue(std::vector(samples.begin(), samples.end()));
+}
+
+std::vector<InputTexts> DecodeSamples(std::string_view bytes) {
+  return nlohmann::json::from_cbor(bytes);
+}
+
+void ExportShimConfig(const ShimConfig& config) {
+  setenv(kConfigVariable, absl::Base64Escape(EncodeValue(config)).c_str(), /*replace=*/1);
 }
 
 std::optional<ShimConfig> ImportShimConfig() {

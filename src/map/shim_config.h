@@ -2,25 +2,42 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace flockfork {
 
-enum class ForkPoint {
-  kAuto,  // Chosen by the name of the program.
-  kOpen,  // The first open of an input.
-  kRead,  // The first read of an input.
+// What happens when a process opens an input.
+enum class InputPolicy {
+  kForkAtOpen,
+  kForkAtRead,
+  kProvideEmptyFile,  // For a wrapper that only detects the compression: slices are plain text.
+  kProvideRealFile,
+  kRefuse,
 };
+
+// What the shim does in one process. The command selects it from the profiles and its options.
+struct ProcessPolicy {
+  InputPolicy input_policy = InputPolicy::kForkAtOpen;
+  std::string refusal_reason;  // Set for kRefuse.
+  // Files with a matching base name are logs. What a clone writes to them goes to its own log.
+  std::vector<std::string> log_file_patterns;
+  // How to make the program write its output to standard output.
+  std::string stdout_advice =
+      "write there directly, pass {} as an argument to the last program of a pipeline, name log "
+      "files with --log-file, and create temporary files with mktemp";
+};
+
+// Whole records for one run of the program: one text for each input.
+using InputTexts = std::vector<std::string>;
 
 // The settings of `flockfork map` that take effect inside the program.
 struct ShimOptions {
   uint32_t clone_count = 0;
   uint32_t max_attempts = 3;
   uint32_t fork_timeout_ms = 5000;
-  ForkPoint fork_point = ForkPoint::kAuto;
-  std::string process_pattern;  // If not empty, only a process with a matching name can fork.
-  std::vector<std::string> log_file_patterns;
   bool always_stream_input = false;
   // With few streams, the first clones have their input early, and their faults fetch the index for
   // all clones while the others still wait for theirs. See journal/map-streaming.md.
@@ -33,8 +50,11 @@ struct ShimInput {
   // Set if the command also names the file literally, as its reference. Only opens of `argument`
   // are then opens of the input. Otherwise any path to the file is.
   bool is_matched_by_spelling = false;
-  uint64_t device = 0;
+  // These identify the file on every host. A device number does not, because each client of a
+  // network file system assigns its own.
   uint64_t inode = 0;
+  int64_t size_bytes = 0;
+  int64_t modify_time_seconds = 0;
 };
 
 // Passed from the command to the shim in each process of the program, through the environment.
@@ -51,5 +71,11 @@ void ExportShimConfig(const ShimConfig& config);
 
 // Returns std::nullopt if the variable is absent, malformed or of another version.
 std::optional<ShimConfig> ImportShimConfig();
+
+// The payloads of map/control_protocol.h. Decoding needs bytes of the same protocol version.
+std::string EncodePolicy(const ProcessPolicy& policy);
+ProcessPolicy DecodePolicy(std::string_view bytes);
+std::string EncodeSamples(std::span<const InputTexts> samples);
+std::vector<InputTexts> DecodeSamples(std::string_view bytes);
 
 }  // namespace flockfork

@@ -4,6 +4,7 @@
 #include <optional>
 #include <thread>
 
+#include "map/input/mate_boundary.h"
 #include "map/input/record_reader.h"
 
 namespace flockfork {
@@ -51,16 +52,8 @@ class BoundarySelector {
   // Returns whether slice `slice_index` ends before the current record of `reader`. After false,
   // the caller must consume that record.
   bool IsBoundary(uint32_t slice_index, const RecordReader& reader) {
-    // Interleaved mates are recognized by equal names (minimap2, bwa) or by position (bowtie2).
-    // An odd index is a boundary only where the names show that a pair has just ended.
-    const std::string_view name = reader.GetTemplateName();
-    const uint64_t record_index = reader.GetRecordIndex();
-    const bool is_mate = record_index > 0 && name == previous_name_;
-    const bool is_between_pairs =
-        record_index > 0 && !is_mate && (was_mate_ || record_index % 2 == 0);
-    if (is_between_pairs && IsShareComplete(slice_index, reader)) return true;
-    was_mate_ = is_mate;
-    previous_name_ = name;
+    if (mate_tracker_.IsBoundary(reader) && IsShareComplete(slice_index, reader)) return true;
+    mate_tracker_.AddRecord(reader);
     return false;
   }
 
@@ -75,8 +68,7 @@ class BoundarySelector {
   uint32_t slice_count_;
   uint64_t file_bytes_;
   std::optional<uint64_t> record_count_;
-  std::string previous_name_;
-  bool was_mate_ = false;  // The previous record had the name of the one before it.
+  MateBoundaryTracker mate_tracker_;
 };
 
 absl::StatusOr<uint64_t> CountRecords(const InputFile& file) {

@@ -88,6 +88,7 @@ class MapJob:
     directory: Path
     command: list[str]
     mates: tuple[list[str], ...]  # The records of each input file.
+    clone_count: int = CLONE_COUNT
 
     def __post_init__(self) -> None:
         self.directory.mkdir(exist_ok=True)
@@ -102,7 +103,7 @@ class MapJob:
     def format_arguments(self, *options: str) -> list[str]:
         return [
             "map",
-            f"--clones={CLONE_COUNT}",
+            f"--clones={self.clone_count}",
             "--output=output",
             "--report=report.json",
             "--fork-timeout-ms=60000",
@@ -133,7 +134,7 @@ class MapJob:
     def wait_for_clones_at_gate(self, process: subprocess.Popen[str]) -> None:
         def have_all_clones_arrived() -> bool:
             assert process.poll() is None, process.communicate()
-            return len(list(self.gate_directory.iterdir())) == CLONE_COUNT
+            return len(list(self.gate_directory.iterdir())) == self.clone_count
 
         wait_until(have_all_clones_arrived, timeout_seconds=120)
 

@@ -19,13 +19,6 @@ MATES = map_jobs.generate_reads()
 READS = MATES[:1]
 
 
-@pytest.fixture(scope="module")
-def index_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("indexes")
-    map_jobs.build_indexes(directory)
-    return directory
-
-
 def create_aligner_job(directory, index_directory, name, is_paired=False):
     command = get_aligner_command(name, index_directory, is_paired)
     return MapJob(directory, command, MATES if is_paired else READS)
@@ -132,7 +125,7 @@ print(sum(1 for _ in zip(*mates)), flush=True)
 os._exit(0)
 """
     job = MapJob(tmp_path, [sys.executable, "-c", script, "{1}", "{2}"], MATES)
-    job.run_map(shared_pool, "--stream-input")
+    job.run_map(shared_pool, "--stream-input", "--allow-split-dependence")
     assert job.read_output_lines() == ["1600"] * CLONE_COUNT
 
 
@@ -150,9 +143,8 @@ def test_success_frees_results_and_keeps_record(shared_pool, tmp_path):
 
 
 def test_success_leaves_no_directory_on_a_host_that_held_only_a_replica(shared_pool, tmp_path):
-    job = MapJob(tmp_path, ["cat", "{}"], READS)
-    command, _, *arguments = job.format_arguments()
-    shared_pool.run_command(command, "--clones=1", *arguments, cwd=tmp_path)
+    job = MapJob(tmp_path, ["cat", "{}"], READS, clone_count=1)
+    job.run_map(shared_pool)
     fork_id = job.read_report()["fork_id"]
     (clone,) = shared_pool.read_json("inspect", fork_id)["members"]
     hosts = [row["host"] for row in shared_pool.read_json("hosts")]
@@ -207,7 +199,8 @@ with open(sys.argv[1]) as reads, open("progress.log", "w") as log:
     print("logged", line_count, file=log)
 """
     job = MapJob(tmp_path, [sys.executable, "-c", script, "{}"], READS)
-    job.run_map(shared_pool, "--fork-at=read", "--header-lines=1", "--log-file=*.log")
+    options = ["--fork-at=read", "--header-lines=1", "--log-file=*.log", "--allow-split-dependence"]
+    job.run_map(shared_pool, *options)
     header, *rows = job.read_output_lines()
     assert header == "index lines"
     assert rows == [f"{rows[0].split()[0]} 1600"] * CLONE_COUNT
@@ -306,7 +299,7 @@ os.{function_name}(file.name, "lost.txt")
 )
 def test_unusable_command_fails_without_output(shared_pool, tmp_path, command, expected_text):
     job = MapJob(tmp_path, command, (READS[0] * 30,))
-    result = job.run_map(shared_pool, "--max-attempts=1", check=False)
+    result = job.run_map(shared_pool, "--max-attempts=1", "--allow-split-dependence", check=False)
     assert result.returncode == 1 and expected_text in result.stderr
     job.assert_no_output_remains()
 

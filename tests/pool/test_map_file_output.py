@@ -58,7 +58,7 @@ def test_child_processes_can_write_temporary_files_devices_and_logs(shared_pool,
     statement = "import multiprocessing; multiprocessing.Lock(); open('null', 'w')"
     job = create_job(tmp_path, f"{statement}; assert os.system({script!r}) == 0")
     (tmp_path / "null").symlink_to("/dev/null")
-    job.run_map(shared_pool, "--log-file=*.log")
+    job.run_map(shared_pool, "--log-file=*.log", "--allow-split-dependence")
     assert job.read_output_lines() == ["a", "b"] * CLONE_COUNT
     log_text = shared_pool.run_command("logs", job.read_report()["fork_id"], 2).stdout
     assert "line of write_file" in log_text

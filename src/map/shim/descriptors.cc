@@ -31,6 +31,12 @@ absl::StatusOr<std::vector<int>> ListDescriptors() {
   return fds;
 }
 
+absl::StatusOr<UniqueFd> OpenNullDevice() {
+  UniqueFd fd(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  if (!fd.IsValid()) return MakeErrnoError("cannot open /dev/null");
+  return fd;
+}
+
 absl::StatusOr<Pipe> CreatePipe() {
   std::array<int, 2> fds{};
   if (pipe2(fds.data(), O_CLOEXEC) != 0) return MakeErrnoError("pipe2 failed");

@@ -32,6 +32,9 @@ std::string GetDescriptorTarget(int fd);
 // The list may include descriptors that have been closed since.
 absl::StatusOr<std::vector<int>> ListDescriptors();
 
+// Opens /dev/null for reading, with FD_CLOEXEC.
+absl::StatusOr<UniqueFd> OpenNullDevice();
+
 // Both ends have FD_CLOEXEC.
 absl::StatusOr<Pipe> CreatePipe();
 

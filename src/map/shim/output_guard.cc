@@ -1,6 +1,7 @@
 #include "map/shim/output_guard.h"
 
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,19 +12,22 @@
 namespace flockfork {
 namespace {
 
-std::string FormatAdvice(const ProgramProfile& profile) {
-  return absl::StrCat("only the standard output of the forked process is collected: ",
-                      profile.stdout_advice.empty()
-                          ? "write there directly, name log files with --log-file, and "
-                            "create temporary files with mktemp"
-                          : profile.stdout_advice,
-                      "; to filter the output, use --output - and a pipe after flockfork map");
+std::string FormatAdvice(const ProcessPolicy& policy) {
+  return absl::StrCat(
+      "only the standard output of the forked process is collected: ", policy.stdout_advice,
+      "; to filter the output, use --output - and a pipe after flockfork map");
 }
 
-absl::Status MakeLostOutputError(const ProgramProfile& profile, const std::string& destination) {
+absl::Status MakeLostOutputError(const ProcessPolicy& policy, const std::string& destination) {
   return absl::FailedPreconditionError(absl::StrCat("the program writes to ", destination,
                                                     ", where the clones' output would be lost; ",
-                                                    FormatAdvice(profile)));
+                                                    FormatAdvice(policy)));
+}
+
+bool IsLogFile(const ProcessPolicy& policy, const std::filesystem::path& path) {
+  return std::ranges::any_of(policy.log_file_patterns, [&path](const std::string& pattern) {
+    return fnmatch(pattern.c_str(), path.filename().c_str(), 0) == 0;
+  });
 }
 
 bool IsWritableRegularFile(int fd) {
@@ -62,10 +66,9 @@ std::vector<const char*> MakeNullTerminatedArray(const std::vector<std::string>&
 
 }  // namespace
 
-absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProgramProfile& profile,
-                                              FileId expected_stdout) {
+absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProcessPolicy& policy, FileId expected_stdout) {
   if (GetFileId(STDOUT_FILENO) != expected_stdout) {
-    return MakeLostOutputError(profile, GetDescriptorTarget(STDOUT_FILENO));
+    return MakeLostOutputError(policy, GetDescriptorTarget(STDOUT_FILENO));
   }
   FF_ASSIGN_OR_RETURN(const std::vector<int> fds, ListDescriptors());
   std::vector<int> stdout_fds;
@@ -74,8 +77,8 @@ absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProgramProfile& profile,
       stdout_fds.push_back(fd);
     } else if (fd != STDERR_FILENO && IsWritableRegularFile(fd)) {
       const std::string path = GetDescriptorTarget(fd);
-      if (!IsLogFile(profile, path) && GetFileId(fd) != GetFileId(STDERR_FILENO)) {
-        return MakeLostOutputError(profile, path);
+      if (!IsLogFile(policy, path) && GetFileId(fd) != GetFileId(STDERR_FILENO)) {
+        return MakeLostOutputError(policy, path);
       }
       FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, STDERR_FILENO));
     }
@@ -87,11 +90,11 @@ absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProgramProfile& profile,
   return std::move(pipe.read_end);
 }
 
-absl::Status ForbidFileOutput(const ProgramProfile& profile, ff_cluster* cluster) {
+absl::Status ForbidFileOutput(const ProcessPolicy& policy, ff_cluster* cluster) {
   const std::vector<std::string> directories = ListTemporaryDirectories();
   const std::vector<const char*> directory_array = MakeNullTerminatedArray(directories);
-  const std::vector<const char*> pattern_array = MakeNullTerminatedArray(profile.log_file_patterns);
-  const std::string advice = FormatAdvice(profile);
+  const std::vector<const char*> pattern_array = MakeNullTerminatedArray(policy.log_file_patterns);
+  const std::string advice = FormatAdvice(policy);
   const ff_file_rules rules{.temporary_directories = directory_array.data(),
                             .log_patterns = pattern_array.data(),
                             .advice = advice.c_str()};

@@ -6,7 +6,7 @@
 #include "base/status.h"
 #include "flockfork.h"
 #include "map/shim/descriptors.h"
-#include "map/shim/program_profile.h"
+#include "map/shim_config.h"
 
 namespace flockfork {
 
@@ -16,12 +16,11 @@ namespace flockfork {
 // Then flushes standard output and replaces it with a full pipe, so that every byte that any thread
 // writes belongs to either `expected_stdout` or the clones, never both. Returns the read end of
 // that pipe, which another process must keep open.
-absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProgramProfile& profile,
-                                              FileId expected_stdout);
+absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProcessPolicy& policy, FileId expected_stdout);
 
 // Called in each clone. From then on, the daemon fails the clone if any of its processes writes a
 // file that is neither temporary nor a log.
-absl::Status ForbidFileOutput(const ProgramProfile& profile, ff_cluster* cluster);
+absl::Status ForbidFileOutput(const ProcessPolicy& policy, ff_cluster* cluster);
 
 // Returns whether `path` is one of the names of standard output.
 bool IsStdoutPath(std::string_view path);

@@ -1,6 +1,6 @@
 #include "map/shim/shim.h"
 
-#include <absl/strings/str_split.h>
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/stat.h>
@@ -11,26 +11,14 @@
 
 #include "base/text_file.h"
 #include "map/control_protocol.h"
-#include "map/shim/argument_guard.h"
+#include "map/shim/clone_marker.h"
 #include "map/shim/output_guard.h"
 #include "map/shim/parent_relay.h"
+#include "map/shim/pipe_guard.h"
 #include "map/shim/shared_segments.h"
 
 namespace flockfork {
 namespace {
-
-ProcessNames GetProcessNames() {
-  std::error_code error;
-  const std::string comm_text = ReadTextFile("/proc/self/comm").value_or("");
-  return {.command_name = comm_text.substr(0, comm_text.find('\n')),
-          .executable_name = std::filesystem::read_symlink("/proc/self/exe", error).filename()};
-}
-
-absl::StatusOr<UniqueFd> OpenNullDevice() {
-  UniqueFd fd(open("/dev/null", O_RDONLY | O_CLOEXEC));
-  if (!fd.IsValid()) return MakeErrnoError("cannot open /dev/null");
-  return fd;
-}
 
 absl::StatusOr<UniqueFd> DuplicateDescriptor(int source_fd) {
   UniqueFd fd(fcntl(source_fd, F_DUPFD_CLOEXEC, 0));
@@ -40,13 +28,24 @@ absl::StatusOr<UniqueFd> DuplicateDescriptor(int source_fd) {
 
 }  // namespace
 
-Shim::Shim(ShimConfig config, const ProcessNames& names)
-    : config_(std::move(config)), profile_(SelectProgramProfile(names, config_.options)) {
-  const std::vector<std::string> arguments =
-      absl::StrSplit(ReadTextFile("/proc/self/cmdline").value_or(""), '\0');
-  const absl::Status status =
-      CheckReadArguments(profile_.reference_arguments, arguments, config_.inputs);
-  if (!status.ok()) ReportFailureAndExit(status);
+Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClonePid().value_or(0)) {
+  const std::string command_line = ReadTextFile("/proc/self/cmdline").value_or("");
+  const bool has_input = std::ranges::any_of(config_.inputs, [&](const ShimInput& input) {
+    return absl::StrContains(command_line, input.argument);
+  });
+  // Asking now lets the command refuse the arguments before the index is loaded. After a failure,
+  // OpenInput asks again.
+  if (has_input && clone_pid_ == 0) FetchPolicy().IgnoreError();
+}
+
+absl::Status Shim::FetchPolicy() {
+  if (has_policy_) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const std::string payload,
+                      map_protocol::FetchPayload(
+                          config_.socket_path, {.operation = map_protocol::Operation::kGetPolicy}));
+  policy_ = DecodePolicy(payload);
+  has_policy_ = true;
+  return absl::OkStatus();
 }
 
 Shim* Shim::GetInstance() {
@@ -54,7 +53,7 @@ Shim* Shim::GetInstance() {
   // feeder threads may run while the program exits.
   static Shim* const instance = []() -> Shim* {
     std::optional<ShimConfig> config = ImportShimConfig();
-    return config.has_value() ? new Shim(*std::move(config), GetProcessNames()) : nullptr;
+    return config.has_value() ? new Shim(*std::move(config)) : nullptr;
   }();
   return instance;
 }
@@ -86,10 +85,11 @@ std::optional<uint32_t> Shim::FindInput(int directory_fd, const char* path) cons
   for (uint32_t input_index = 0; input_index < config_.inputs.size(); ++input_index) {
     const ShimInput& input = config_.inputs[input_index];
     if (path == input.argument) return input_index;
-    // A clone's host may lack the file, and its inode numbers belong to other files.
-    const bool is_same_file = feeder_ != nullptr ? path == input.absolute_path
-                                                 : exists && status.st_dev == input.device &&
-                                                       status.st_ino == input.inode;
+    // A clone's host may lack the file, or have a copy of its own.
+    const bool is_same_file =
+        path == input.absolute_path ||
+        (exists && status.st_ino == input.inode && status.st_size == input.size_bytes &&
+         status.st_mtim.tv_sec == input.modify_time_seconds);
     if (is_same_file && !input.is_matched_by_spelling) return input_index;
   }
   return std::nullopt;
@@ -110,8 +110,9 @@ absl::StatusOr<UniqueFd> Shim::OpenReplacement(int directory_fd, const char* pat
 
 absl::StatusOr<UniqueFd> Shim::OpenInput(uint32_t input_index) {
   const std::scoped_lock lock(mutex_);
-  if (feeder_ == nullptr) {
-    switch (profile_.input_policy) {
+  if (clone_pid_ == 0) {
+    FF_RETURN_IF_ERROR(FetchPolicy());
+    switch (policy_.input_policy) {
       case InputPolicy::kForkAtOpen:
         FF_RETURN_IF_ERROR(ForkProgram());
         break;
@@ -122,12 +123,13 @@ absl::StatusOr<UniqueFd> Shim::OpenInput(uint32_t input_index) {
       case InputPolicy::kProvideRealFile:
         return UniqueFd();
       case InputPolicy::kRefuse:
-        return absl::FailedPreconditionError(profile_.refusal_reason);
+        return absl::FailedPreconditionError(policy_.refusal_reason);
     }
   }
-  if (getpid() != clone_pid_) {
-    return absl::FailedPreconditionError(
-        "only the forked process can open the input, not its child");
+  if (feeder_ == nullptr || getpid() != clone_pid_) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "only the forked process can open the input, not ", program_invocation_short_name,
+        ", which it started; select the process to fork with --fork-in NAME"));
   }
   return feeder_.load()->OpenSlice(input_index);
 }
@@ -168,45 +170,73 @@ absl::Status Shim::ReplacePlaceholdersWithSlices() {
   return absl::OkStatus();
 }
 
+// Makes the forks of the split check, then that of the job. Returns in each of their clones, with
+// `sample` set in those of the check.
+absl::StatusOr<ff_cluster*> Shim::ForkOnRequest(InputTexts& sample) const {
+  ff_cluster* cluster = nullptr;
+  while (true) {
+    map_protocol::Request request{.operation = map_protocol::Operation::kGetSamples};
+    if (cluster != nullptr) request.SetText(ff_get_fork_id(cluster));
+    const auto payload = map_protocol::FetchPayload(config_.socket_path, request);
+    if (!payload.ok() && cluster != nullptr) ff_kill_clones(cluster);
+    FF_RETURN_IF_ERROR(payload.status());
+    ff_close_cluster(cluster);
+
+    std::vector<InputTexts> samples = DecodeSamples(*payload);
+    const ff_fork_options options{.clone_count = samples.empty()
+                                                     ? config_.options.clone_count
+                                                     : static_cast<uint32_t>(samples.size()),
+                                  .max_attempts = config_.options.max_attempts,
+                                  .timeout_ms = config_.options.fork_timeout_ms};
+    // A standby could not save the job, which loses its input with the parent.
+    const int member_id =
+        ff_fork_with_flags(&options, FF_FORK_STDOUT_IS_RESULT | FF_FORK_NO_STANDBY, &cluster);
+    if (member_id < 0) {
+      return absl::UnknownError(absl::StrCat("cannot fork: ", ff_get_last_error()));
+    }
+    if (member_id > 0) {
+      if (!samples.empty()) sample = std::move(samples[member_id - 1]);
+      return cluster;
+    }
+    if (samples.empty()) RunParentRelay(cluster, config_);
+  }
+}
+
 absl::Status Shim::ForkProgram() {
   FF_RETURN_IF_ERROR(DetachPlaceholders());
   FF_RETURN_IF_ERROR(RecordSharedSegments());
+  FF_RETURN_IF_ERROR(DetachInputPipes());
   {
     FF_ASSIGN_OR_RETURN(
         const UniqueFd stdout_read_end,
-        PrepareOutputForFork(profile_, {config_.stdout_device, config_.stdout_inode}));
+        PrepareOutputForFork(policy_, {config_.stdout_device, config_.stdout_inode}));
     FF_RETURN_IF_ERROR(
         map_protocol::CallCommand(config_.socket_path,
                                   {.operation = map_protocol::Operation::kAnnounceFork},
                                   stdout_read_end.Get())
             .status());
   }
-  const ff_fork_options options{.clone_count = config_.options.clone_count,
-                                .max_attempts = config_.options.max_attempts,
-                                .timeout_ms = config_.options.fork_timeout_ms};
-  ff_cluster* cluster = nullptr;
-  // A standby could not save the job, which loses its input with the parent.
-  const int member_id =
-      ff_fork_with_flags(&options, FF_FORK_STDOUT_IS_RESULT | FF_FORK_NO_STANDBY, &cluster);
-  if (member_id < 0) return absl::UnknownError(absl::StrCat("cannot fork: ", ff_get_last_error()));
-  if (member_id == 0) RunParentRelay(cluster, config_);
+  InputTexts sample;
+  FF_ASSIGN_OR_RETURN(ff_cluster* const cluster, ForkOnRequest(sample));
 
   clone_pid_ = getpid();
-  feeder_ = new SliceFeeder(config_, cluster, member_id);
+  MarkProcessAsClone();
+  feeder_ = new SliceFeeder(config_, cluster, std::move(sample));
   pthread_atfork([] { GetInstance()->feeder_.load()->LockWriteEnds(); },
                  [] { GetInstance()->feeder_.load()->UnlockWriteEnds(); },
                  [] { GetInstance()->feeder_.load()->CloseWriteEndsInChild(); });
   RedirectSharedSegments(std::bind_front(&SliceFeeder::RequestSegmentRemoval, feeder_.load()));
-  FF_RETURN_IF_ERROR(ForbidFileOutput(profile_, cluster));
+  FF_RETURN_IF_ERROR(ForbidFileOutput(policy_, cluster));
   return ReplacePlaceholdersWithSlices();
 }
 
 void Shim::ReportFailureAndExit(const absl::Status& error) {
-  if (feeder_ == nullptr) map_protocol::ReportFailureAndExit(config_.socket_path, error);
-  if (getpid() == clone_pid_) feeder_.load()->ReportFailureAndExit(error);
+  if (clone_pid_ == 0) map_protocol::ReportFailureAndExit(config_.socket_path, error);
+  if (feeder_ != nullptr && getpid() == clone_pid_) feeder_.load()->ReportFailureAndExit(error);
   // A child of the clone cannot send messages, and the clone might ignore the child's failure.
+  map_protocol::PrintError(error);
   kill(clone_pid_, SIGKILL);
-  map_protocol::PrintErrorAndExit(error);
+  _exit(EXIT_FAILURE);
 }
 
 }  // namespace flockfork

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "map/shim/descriptors.h"
-#include "map/shim/program_profile.h"
 #include "map/shim/slice_feeder.h"
 #include "map/shim_config.h"
 
@@ -38,8 +37,9 @@ class Shim {
     std::vector<int> fds;  // Set at the fork point.
   };
 
-  Shim(ShimConfig config, const ProcessNames& names);
+  explicit Shim(ShimConfig config);
 
+  absl::Status FetchPolicy();
   std::optional<uint32_t> FindInput(int directory_fd, const char* path) const;
   absl::StatusOr<UniqueFd> OpenReplacement(int directory_fd, const char* path, int flags);
   absl::StatusOr<UniqueFd> OpenInput(uint32_t input_index);
@@ -47,17 +47,19 @@ class Shim {
   Placeholder* FindPlaceholder(int fd);
   absl::Status DetachPlaceholders();
   absl::Status ReplacePlaceholdersWithSlices();
+  absl::StatusOr<ff_cluster*> ForkOnRequest(InputTexts& sample) const;
   absl::Status ForkProgram();
   [[noreturn]] void ReportFailureAndExit(const absl::Status& error);
 
   const ShimConfig config_;
-  const ProgramProfile profile_;
   // Held during the fork, and for ever in the parent, so that other threads wait for their slices.
   std::mutex mutex_;
+  bool has_policy_ = false;
+  ProcessPolicy policy_;
   std::vector<Placeholder> placeholders_;
   std::atomic<bool> has_placeholders_ = false;
   std::atomic<SliceFeeder*> feeder_ = nullptr;  // Set in clones.
-  pid_t clone_pid_ = 0;
+  pid_t clone_pid_;  // Not 0 in a clone and in every process that it starts.
 };
 
 }  // namespace flockfork

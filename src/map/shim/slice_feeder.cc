@@ -44,6 +44,7 @@ absl::StatusOr<UniqueFd> SliceFeeder::OpenSlice(uint32_t input_index) {
 }
 
 absl::Status SliceFeeder::RequestSegmentRemoval(int segment_id) {
+  if (!sample_.empty()) return absl::OkStatus();  // The job's own clones repeat the request.
   const map_protocol::Request request{.operation = Operation::kRemoveSharedSegment,
                                       .value = static_cast<uint64_t>(segment_id)};
   return channel_.CallCommand(request).status();
@@ -52,7 +53,7 @@ absl::Status SliceFeeder::RequestSegmentRemoval(int segment_id) {
 void SliceFeeder::ReportFailureAndExit(const absl::Status& error) {
   map_protocol::Request request{.operation = Operation::kReportFailure};
   request.SetText(std::string(error.message()));
-  channel_.CallCommand(request).IgnoreError();
+  if (sample_.empty()) channel_.CallCommand(request).IgnoreError();
   map_protocol::PrintErrorAndExit(error);
 }
 
@@ -97,6 +98,7 @@ RawReader SliceFeeder::CreateRawReader(uint32_t input_index, const Slice& slice,
 }
 
 absl::Status SliceFeeder::FeedSlice(uint32_t input_index, int write_fd) {
+  if (!sample_.empty()) return WriteToProgram(write_fd, sample_[input_index]);
   FF_ASSIGN_OR_RETURN(const Slice slice, FetchSlice(input_index));
   if (slice.record_count == 0 && clone_id_ != 1) _exit(EXIT_SUCCESS);
 

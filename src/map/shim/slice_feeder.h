@@ -14,8 +14,12 @@ namespace flockfork {
 // Provides a clone's slices to the program through pipes. Thread-safe, and never destroyed.
 class SliceFeeder {
  public:
-  SliceFeeder(const ShimConfig& config, ff_cluster* cluster, uint32_t clone_id)
-      : config_(config), channel_(cluster), clone_id_(clone_id) {}
+  // A `sample` that is not empty replaces the slices. Its fork has no parent relay.
+  SliceFeeder(const ShimConfig& config, ff_cluster* cluster, InputTexts sample)
+      : config_(config),
+        channel_(cluster),
+        clone_id_(ff_get_member_id(cluster)),
+        sample_(std::move(sample)) {}
 
   // Returns the read end of a new pipe that yields the whole slice of input `input_index`. The
   // program never sees an early end of file: if the slice cannot be read, the clone exits with
@@ -42,6 +46,7 @@ class SliceFeeder {
   const ShimConfig& config_;
   ParentChannel channel_;
   const uint32_t clone_id_;
+  const InputTexts sample_;
   std::mutex mutex_;
   std::set<int> write_fds_;
 };

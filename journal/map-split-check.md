@@ -1,0 +1,71 @@
+# Making `flockfork map` safe for unknown programs
+
+Release 0.3.0 exited with status 0 and a wrong output in these cases:
+
+| Command | Result |
+|---|---|
+| `bwa samse ref.fa r1.sai {}` | 74 of 100 reads at other reads' positions |
+| `minimap2-2.24 ... {} r2.fq`, `STAR ... {} r2.fa`, `hisat2 -U {},r2.fq` | Wrong pairs, or a lane once per clone |
+| `minimap2 -x ava-ont {} {}` | 25 of 114 overlaps |
+| `kraken2 --report /dev/stdout`, `STAR --outSAMreadID Number`, awk with `END` | Reports, ordinals and footers once per slice |
+| A clone runs `cat` on the input's absolute path, on a shared file system | 300 records for 100 |
+
+Its guard looked at the arguments of five programs, chosen by name, and trusted every other program.
+
+## What decides
+
+| Option | Verdict |
+|---|---|
+| More programs and forbidden options in the list | Rejected. The next program or option is wrong again |
+| Refuse each FASTQ file in the arguments | Rejected. `minimap2 reads.fq {}` is correct, a `.sai` file is not FASTQ, and a script can open a file that no argument names |
+| Refuse each file that is half read at the fork point, or opened later | Rejected. An index of several parts looks the same, and stdio buffers a small `.sai` file whole |
+| Run a sample whole and in two parts | Chosen. It needs no knowledge of the program. The files in the arguments only serve to explain a refusal |
+
+Profiles now list what is known to be right, so a gap in them costs a check and never a wrong result. They
+are still needed: `bwa mem` breaks ties by ordinal, which is valid and would fail the check. The command
+evaluates them on `/proc/PID/cmdline` of the process that connects, so wrappers and `sh -c` need no parsing.
+
+Three things are refused by structure, because a sample can miss them or cannot run: a placeholder that the
+forked process gets twice, an unread pipe from another process, and an open of the input by a clone's child.
+
+## Where the sample runs
+
+| Option | Verdict |
+|---|---|
+| Three new processes | Not built. Three more index loads, and wrapper scripts repeat their side effects |
+| `fork(2)` at the fork point | Not built. It loses threads, which bowtie2 has by then, shares file offsets, and has no guard of file output |
+| A fork of three clones before the job's own | Chosen. It tests the very state that the job runs. The clones inherit the sample in memory |
+| The same, beside the job's fork | Not built. It would hide the check's time, but needs capacity that the job does not |
+
+The time from the fork point to the end of the check, three runs each, on a local pool of five hosts on one
+machine with 32 cores and a load average of 37. A vouched command pays nothing.
+
+| Program | Seconds |
+|---|---|
+| `sed -n p` | 0.28, 0.29, 0.25 |
+| A renamed minimap2 with one thread and an index of 159 MB, pairs of 150 bases | 1.06, 1.88, 1.13 |
+
+Untuned trials: `blastn -outfmt 6`, `hisat2 -p2` and `bwa bwasw` pass on simulated reads of a random genome, and
+`blastn -outfmt 7` is refused for its last line, which counts the queries.
+
+## The sample
+
+- The first records alone rarely hold duplicates or overlaps, so the second part ends with a copy of the first.
+  The copies get new names: a script that keeps reads in a dictionary is correct on real files. If the program
+  fails on them, the check runs again without them.
+- The cut is at no multiple of 3, 4, 5 or 7, or a program that keeps every hundredth read would pass.
+- A first version had one sample size. `awk '/rare/ { print NR }'` would pass it, and `grep rare` would fail
+  it by its exit status. Both now lead to a sample of 32 times the size.
+- A size chosen from the measured speed would suit slow programs, but the verdict would depend on load.
+- Times and host names differ without any cut. After a difference all three runs are repeated, and the fields
+  that vary between equal runs are ignored. Ignoring whole lines would hide an ordinal next to a time.
+
+## A clone's child on another host
+
+The shim recognized the input by `st_dev` and `st_ino` of the parent's host. An overlay mount that only the
+parent has reproduces what NFS does: the same inode under another device number. The input is now recognized
+by its path, or by inode, size and modification time.
+
+The child must also fail the job, since the clone may ignore its status, and it cannot reach the command's
+socket. An environment variable does not reach it when the program passes its own copy of the environment, and
+Python's `subprocess` closes descriptors. The clone's process ID is kept in the unused `RLIMIT_LOCKS`.

@@ -1,0 +1,117 @@
+#include "map/job/input_sample.h"
+
+#include <absl/strings/str_split.h>
+
+#include <map>
+#include <numeric>
+
+#include "map/input/mate_boundary.h"
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kMaxRecordCount = 3000;
+constexpr size_t kMaxMateCount = 16;  // Further adjacent records of one name are left out.
+constexpr size_t kMaxSampleBytes = size_t{1} << 20;
+constexpr size_t kMaxSequenceBytes = size_t{256} << 10;
+// Digits keep a name valid for a program that parses its last field as a number.
+constexpr std::string_view kDuplicateNameSuffix = "9071";
+
+struct SampledRecord {
+  std::string text;
+  size_t name_end_index = 0;  // The end of the template name in `text`.
+};
+
+struct SampledRecords {
+  std::vector<std::vector<SampledRecord>> inputs;
+  std::vector<size_t> boundary_indexes;  // The records before which the input can be cut.
+  bool has_repeated_names = false;       // Other than those of adjacent mates.
+  bool is_whole_input = false;
+};
+
+// Keeps the cost of the check independent of the input, which can hold whole chromosomes.
+std::string ShortenRecord(const std::string& text) {
+  std::string short_text;
+  for (const absl::string_view line :
+       absl::StrSplit(absl::string_view(text.data(), text.size() - 1), '\n')) {
+    if (text.starts_with('>') && short_text.size() >= kMaxSequenceBytes) break;
+    absl::StrAppend(&short_text, line.substr(0, kMaxSequenceBytes), "\n");
+  }
+  return short_text;
+}
+
+// Mate files of unequal length are the error of whoever reads the whole input.
+absl::StatusOr<bool> FindRecordInEachInput(std::span<RecordReader> readers) {
+  for (RecordReader& reader : readers) {
+    FF_ASSIGN_OR_RETURN(const bool has_record, reader.FindRecord());
+    if (!has_record) return false;
+  }
+  return true;
+}
+
+absl::StatusOr<SampledRecords> ReadFirstRecords(std::span<RecordReader> readers,
+                                                size_t size_factor) {
+  SampledRecords records;
+  records.inputs.resize(readers.size());
+  MateBoundaryTracker tracker;
+  std::map<std::string, size_t> last_indexes_by_name;
+  size_t byte_count = 0;
+  size_t last_boundary_index = 0;
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const bool has_record, FindRecordInEachInput(readers));
+    records.is_whole_input = !has_record;
+    if (!has_record) return records;
+    const size_t record_index = records.inputs[0].size();
+    if (tracker.IsBoundary(readers[0])) {
+      const bool is_full = record_index >= size_factor * kMaxRecordCount ||
+                           byte_count >= size_factor * kMaxSampleBytes;
+      if (is_full && last_boundary_index > 0) return records;
+      last_boundary_index = records.boundary_indexes.emplace_back(record_index);
+    }
+    tracker.AddRecord(readers[0]);
+    size_t& last_index =
+        last_indexes_by_name.emplace(readers[0].GetTemplateName(), record_index).first->second;
+    records.has_repeated_names |= std::exchange(last_index, record_index) + 1 < record_index;
+    for (size_t input_index = 0; input_index < readers.size(); ++input_index) {
+      const size_t name_end_index = 1 + readers[input_index].GetTemplateName().size();
+      std::string text;
+      FF_RETURN_IF_ERROR(readers[input_index].ReadRecord(&text));
+      if (record_index >= last_boundary_index + kMaxMateCount) continue;
+      records.inputs[input_index].push_back({ShortenRecord(text), name_end_index});
+      byte_count += records.inputs[input_index].back().text.size();
+    }
+  }
+}
+
+// Returns a boundary near the middle. A round number would hide that a program treats every tenth
+// or every hundredth record differently.
+size_t SelectCutIndex(std::span<const size_t> boundary_indexes) {
+  constexpr size_t kProductOfSmallPeriods = size_t{3} * 4 * 5 * 7;
+  size_t index = boundary_indexes.size() / 2;
+  while (index > 0 && std::gcd(boundary_indexes[index], kProductOfSmallPeriods) > 2) --index;
+  return boundary_indexes[index];
+}
+
+}  // namespace
+
+absl::StatusOr<std::optional<InputSample>> ReadInputSample(std::span<RecordReader> readers,
+                                                           size_t size_factor) {
+  FF_ASSIGN_OR_RETURN(const SampledRecords records, ReadFirstRecords(readers, size_factor));
+  if (records.boundary_indexes.empty()) return std::nullopt;
+  const size_t cut_index = SelectCutIndex(records.boundary_indexes);
+  const std::string_view name_suffix = records.has_repeated_names ? "" : kDuplicateNameSuffix;
+  InputSample sample{.is_whole_input = records.is_whole_input};
+  for (const std::span<const SampledRecord> input : records.inputs) {
+    std::string& first_part = sample.first_part.emplace_back();
+    std::string& second_part = sample.second_part.emplace_back();
+    std::string& duplicates = sample.duplicates.emplace_back();
+    for (const SampledRecord& record : input.first(cut_index)) {
+      first_part += record.text;
+      duplicates += std::string(record.text).insert(record.name_end_index, name_suffix);
+    }
+    for (const SampledRecord& record : input.subspan(cut_index)) second_part += record.text;
+  }
+  return sample;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,34 @@
+// Tests whether a program's output depends on the points at which its input is cut.
+// journal/map-split-check.md has the reasons for the design.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "map/job/input_sample.h"
+
+namespace flockfork {
+
+// The program under test, held at its fork point.
+struct CheckedProgram {
+  // Continues a copy of the program on each element of `runs`, and returns the standard output of
+  // each. Returns Aborted if a copy fails.
+  std::function<absl::StatusOr<std::vector<std::string>>(std::span<const InputTexts> runs)>
+      run_samples;
+  // Returns the output of a job whose consecutive runs had `outputs`.
+  std::function<absl::StatusOr<std::string>(std::span<const std::string> outputs)> merge_outputs;
+  // Part of the error if not empty: what in the command may be the cause.
+  std::string suspected_cause;
+};
+
+// Calls ReadInputSample at the start of the input.
+using SampleReader = std::function<absl::StatusOr<std::optional<InputSample>>(size_t size_factor)>;
+
+// Runs a sample whole and in two parts. Fails, with the first difference, if the outputs differ in
+// more than the order of their lines and the fields that vary between runs on the same input.
+absl::Status CheckSplitIndependence(const SampleReader& read_sample, const CheckedProgram& program);
+
+}  // namespace flockfork

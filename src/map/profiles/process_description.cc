@@ -1,0 +1,59 @@
+#include "map/profiles/process_description.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include "base/text_file.h"
+
+namespace flockfork {
+namespace {
+
+constexpr absl::string_view kListSeparators = ",=";
+
+void ReplaceListItems(const std::string& item, const std::string& replacement,
+                      std::string& argument) {
+  for (size_t start = argument.find(item); start != std::string::npos;
+       start = argument.find(item, start + 1)) {
+    const size_t end = start + item.size();
+    if ((start == 0 || absl::StrContains(kListSeparators, argument[start - 1])) &&
+        (end == argument.size() || absl::StrContains(kListSeparators, argument[end]))) {
+      argument.replace(start, item.size(), replacement);
+    }
+  }
+}
+
+}  // namespace
+
+ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs) {
+  const std::filesystem::path directory = absl::StrCat("/proc/", pid);
+  const std::string comm_text = ReadTextFile(directory / "comm").value_or("");
+  std::string cmdline_text = ReadTextFile(directory / "cmdline").value_or("");
+  if (cmdline_text.ends_with('\0')) cmdline_text.pop_back();
+  std::error_code error;
+  ProcessDescription process{
+      .command_name = std::string(absl::StripSuffix(comm_text, "\n")),
+      .executable_name = std::filesystem::read_symlink(directory / "exe", error).filename(),
+      .working_directory = std::filesystem::read_symlink(directory / "cwd", error),
+      .arguments = absl::StrSplit(cmdline_text, '\0')};
+  process.arguments.erase(process.arguments.begin());
+  for (std::string& argument : process.arguments) {
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      ReplaceListItems(inputs[index].argument, absl::StrCat("{", index + 1, "}"), argument);
+    }
+  }
+  return process;
+}
+
+std::vector<std::string> SplitArgumentLists(std::span<const std::string> arguments) {
+  std::vector<std::string> items;
+  for (const std::string& argument : arguments) {
+    for (const absl::string_view item :
+         absl::StrSplit(argument, absl::ByAnyChar(kListSeparators))) {
+      items.emplace_back(item);
+    }
+  }
+  return items;
+}
+
+}  // namespace flockfork

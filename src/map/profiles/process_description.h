@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "map/shim_config.h"
+
+namespace flockfork {
+
+// One process of the user's command, after wrapper scripts have built its arguments.
+struct ProcessDescription {
+  std::string command_name;  // As in /proc/PID/comm. For a script it is not the interpreter's name.
+  std::string executable_name;
+  std::filesystem::path working_directory;
+  std::vector<std::string> arguments;  // Without argv[0], and with {1} and {2} for the inputs.
+};
+
+// Leaves empty what procfs does not reveal. No profile vouches for such a process.
+ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs);
+
+// Splits `arguments` at the separators of --option=VALUE and of lists such as a.fq,b.fq.
+std::vector<std::string> SplitArgumentLists(std::span<const std::string> arguments);
+
+}  // namespace flockfork

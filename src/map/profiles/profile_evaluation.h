@@ -1,0 +1,37 @@
+// Applies the profiles and the user's options to the processes of a command.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "map/profiles/process_description.h"
+#include "map/profiles/program_profile.h"
+
+namespace flockfork {
+
+enum class ForkPoint {
+  kAuto,  // Chosen by the profile.
+  kOpen,  // The first open of an input.
+  kRead,  // The first read of an input.
+};
+
+struct ProfileOptions {
+  std::span<const ProgramProfile> profiles = GetBuiltInProfiles();  // The first match applies.
+  ForkPoint fork_point = ForkPoint::kAuto;
+  std::string process_pattern;  // If not empty, only a process with a matching name can fork.
+  std::vector<std::string> log_file_patterns;
+};
+
+// Fails if the profile of `process` knows that its arguments cannot work on slices.
+absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& process,
+                                                  const ProfileOptions& options);
+
+// Returns whether a profile vouches for the executable and for every argument of `process`.
+bool IsVouchedCommand(const ProcessDescription& process, const ProfileOptions& options);
+
+// Fails if the arguments of `process` have the same input twice.
+absl::Status CheckInputsAreUsedOnce(const ProcessDescription& process);
+
+}  // namespace flockfork

@@ -1,0 +1,34 @@
+// What `flockfork map` knows about particular programs. A profile is plain data. It selects the
+// fork point, saves the split check and explains refusals; a program without one is as safe.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "map/shim_config.h"
+
+namespace flockfork {
+
+struct RefusedOption {
+  std::string pattern;
+  std::string reason;
+};
+
+// Patterns of options and operands have the syntax of map/profiles/argument_pattern.h.
+struct ProgramProfile {
+  std::string process_pattern;  // Matches the name of the executable or of the script.
+  ProcessPolicy policy;
+  // The profile vouches that cutting the input leaves the output valid if the arguments, without
+  // those that match one of `options`, match one of `vouched_commands`.
+  std::vector<std::string> options;
+  std::vector<std::string> vouched_commands;
+  // If set, only this many leading operands can be references. A later sequence file holds reads.
+  std::optional<size_t> reference_operand_count;
+  std::vector<RefusedOption> refused_options;
+};
+
+std::span<const ProgramProfile> GetBuiltInProfiles();
+
+}  // namespace flockfork
