@@ -158,7 +158,8 @@ typedef struct ff_file_rules {
  * starts afterwards, opens a file for writing or renames or links one, since that output would stay
  * on its host. Devices, /proc, semaphores and the caches of Python and the JVM, are allowed.
  * Installs a seccomp filter, so those processes have no_new_privs, and cannot use ff_fork, io_uring
- * or 32-bit system calls. Exit if the call fails. */
+ * or 32-bit system calls. Exit if the call fails. With FF_FORK_STDOUT_IS_RESULT, the commit waits
+ * for all those processes, and the clone fails if one outlives it and its output by 10 s. */
 int ff_forbid_file_output(ff_cluster* cluster, const ff_file_rules* rules);
 
 /* ---- Hints ----
