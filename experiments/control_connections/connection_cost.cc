@@ -41,7 +41,7 @@ constexpr uint16_t kFirstPort = 27500;
 void MeasureCalls(const char* label, ChannelPool& channels, bool is_parallel) {
   struct Call {
     grpc::ClientContext context;
-    proto::DeleteFilesResponse response;
+    proto::EmptyReplicaResponse response;
     grpc::Status status;
   };
   const TimePoint start_time = Clock::now();

@@ -54,6 +54,7 @@ absl::Status DiskAudit::RunPass(const std::stop_token& stop_token) {
     if (!replica_status.ok()) damaged_files_.insert(key);
     status.Update(replica_status);
   }
+  ConfirmListedReplicas(entries);
   return status;
 }
 
@@ -77,8 +78,7 @@ absl::Status DiskAudit::CleanForkWithoutRecord(const std::string& fork_id) {
   for (const DataDirectory::Entry& file : directory_.ListFiles(fork_id)) {
     const std::optional<uint32_t> clone_id = ParseReplicaFileName(file.name);
     const bool is_obsolete =
-        tombstone.ok() &&
-        (!clone_id || std::ranges::count(tombstone->result_clone_ids(), *clone_id) > 0);
+        tombstone.ok() && (!clone_id || IsReplicaObsolete(*tombstone, *clone_id, file));
     FF_RETURN_IF_ERROR(is_obsolete ? directory_.DeleteFile(fork_id, file.name)
                                    : QuarantineFile(fork_id, file.name));
   }
@@ -102,6 +102,13 @@ std::vector<DiskAudit::UnlistedReplica> DiskAudit::ListUnlistedReplicas(
   return replicas;
 }
 
+// For replicas that were restored, that an earlier release wrote, or whose ConfirmReplica was lost.
+void DiskAudit::ConfirmListedReplicas(const std::vector<ReplicaEntry>& entries) const {
+  for (const ReplicaEntry& entry : entries) {
+    directory_.ConfirmFile(entry.fork_id, GetFileKey(entry).second).IgnoreError();
+  }
+}
+
 absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica) {
   const auto& [fork_id, clone_id, file] = replica;
   const auto state = ForkStore(context_.etcd).ReadMember(fork_id, clone_id, GetEtcdDeadline());
@@ -109,6 +116,10 @@ absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica) {
   const proto::MemberRecord& clone = state->members[clone_id];
   // While a clone runs, the commit of any of its files may be waiting for etcd.
   if (clone.state() == proto::MemberRecord::RUNNING) return absl::OkStatus();
+  const proto::ResultRecord& result = clone.result();
+  const bool is_in_ledger = GetReplicaFileName(clone_id, result.digest()) == file.name;
+  // etcd has lost the commit, so the record describes another attempt.
+  if (file.is_confirmed && !is_in_ledger) return QuarantineFile(fork_id, file.name);
   if (clone.is_result_ruled_out()) return directory_.DeleteFile(fork_id, file.name);
   // A kill ends the record first, and the clone's host then reports whether it had committed.
   const bool is_report_pending = state->record.is_killed() && !clone.has_exited();
@@ -118,9 +129,7 @@ absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica) {
   // Either the clone's host was lost just before the commit, or etcd has lost the commit.
   if (!clone.has_result()) return QuarantineFile(fork_id, file.name);
 
-  const proto::ResultRecord& result = clone.result();
-  if (GetReplicaFileName(clone_id, result.digest()) == file.name &&
-      !result.replica_hosts().empty()) {
+  if (is_in_ledger && !result.replica_hosts().empty()) {
     if (std::ranges::count(result.replica_hosts(), context_.GetHostName()) > 0) {
       return absl::OkStatus();
     }

@@ -12,7 +12,8 @@ namespace flockfork {
 
 // Reconciles this host's disk with the ledger: restores the replicas that are missing or corrupt,
 // and deletes the files that the ledger shows to be obsolete. The absence of a record shows
-// nothing, because etcd may have been restored from a backup, so such files are quarantined.
+// nothing, because etcd may have been restored from a backup, so such files are quarantined. So is
+// a confirmed replica whose digest the ledger does not name.
 class DiskAudit {
  public:
   // Younger replicas are kept, because a replica is written before the record that refers to it.
@@ -36,6 +37,7 @@ class DiskAudit {
   absl::Status CleanForksWithoutRecord();
   absl::Status CleanForkWithoutRecord(const std::string& fork_id);
   std::vector<UnlistedReplica> ListUnlistedReplicas(const std::vector<ReplicaEntry>& entries) const;
+  void ConfirmListedReplicas(const std::vector<ReplicaEntry>& entries) const;
   absl::Status CleanUnlistedReplica(const UnlistedReplica& replica);
   absl::Status QuarantineFile(const std::string& fork_id, const std::string& file_name);
   absl::Status CheckReplica(const ReplicaEntry& entry, bool should_verify,

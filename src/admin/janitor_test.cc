@@ -194,6 +194,30 @@ TEST_F(JanitorTest, ReplicaWhoseCommitIsNotInTheLedgerSurvivesTheAuditAndTheRemo
   EXPECT_TRUE(IsQuarantined(2, record));
 }
 
+TEST_F(JanitorTest, ConfirmedReplicaSurvivesTheResultOfAnotherAttemptAndTheRemoval) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord confirmed = CommitResult();
+  for (const int index : {1, 2}) ASSERT_OK(AuditDisk(index));
+  GetValue(StoreResult(MakeTextReader(text_)));  // A superseded attempt replaces both files.
+
+  // etcd loses the commit, and accepts that of another attempt.
+  ForkState state = ReadFork();
+  ASSERT_OK(catalog_.DeleteReplicaEntries(state, GetTestDeadline()));
+  const std::string other_text = "from a superseded attempt";
+  *state.members[1].mutable_result() = GetValue(StoreResult(MakeTextReader(other_text)));
+  GetValue(store_.WriteMember("f", 1, state.members[1], state.member_revisions[1], 0,
+                              GetTestDeadline()));
+  AgeFiles(1);
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_TRUE(IsQuarantined(1, confirmed));
+
+  ASSERT_OK(FreeResults(context_.etcd, context_.MakeReplicaClient(), "f", GetTestDeadline()));
+  ASSERT_OK(RemoveFork(context_.etcd, context_.MakeReplicaClient(), state, GetTestDeadline()));
+  ASSERT_OK(AuditDisk(2));
+  EXPECT_TRUE(IsQuarantined(2, confirmed));
+  EXPECT_FALSE(IsQuarantined(2, state.members[1].result()));
+}
+
 TEST_F(JanitorTest, AuditKeepsAnUnlistedReplicaIfTheListedOnesAreMissing) {
   CreateFork(MakeTestRecord("f", 1));
   const proto::ResultRecord record = CommitResult();

@@ -33,10 +33,12 @@ absl::Status ReplaceReplicaHost(const HostContext& context, const proto::CloneKe
     std::ranges::replace(*clone.mutable_result()->mutable_replica_hosts(), old_name, new_name);
     return true;
   };
-  FF_RETURN_IF_ERROR(
-      ForkStore(context.etcd)
-          .UpdateMember(key.fork_id(), key.clone_id(), replace_host, GetEtcdDeadline())
-          .status());
+  FF_ASSIGN_OR_RETURN(const ForkState state, ForkStore(context.etcd)
+                                                 .UpdateMember(key.fork_id(), key.clone_id(),
+                                                               replace_host, GetEtcdDeadline()));
+  context.MakeReplicaClient().ConfirmReplicas(
+      MakeStoredResult(key.fork_id(), key.clone_id(), state.members[key.clone_id()].result()),
+      /*known_hosts=*/{});
   spdlog::info("fork_id={} clone_id={} replica moved from {} to {}", key.fork_id(), key.clone_id(),
                old_name, new_name);
   return absl::OkStatus();

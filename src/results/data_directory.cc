@@ -29,7 +29,13 @@ constexpr char kQuarantineName[] = "quarantine";
 constexpr Duration kLockTimeout = 10s;
 constexpr size_t kMaxDamageReports = 1024;
 
-// Only the daemon's user can enter the directories, so the modes of files do not matter.
+// The mark of a confirmed file is that it is read-only.
+bool IsConfirmed(const fs::path& path) {
+  struct stat file_status {};
+  return stat(path.c_str(), &file_status) == 0 && (file_status.st_mode & S_IWUSR) == 0;
+}
+
+// Only the daemon's user can enter the directories.
 absl::Status CreateDirectory(const fs::path& path) {
   if (mkdir(path.c_str(), 0700) == 0 || errno == EEXIST) return absl::OkStatus();
   return MakeErrnoError("cannot create %s", path.string());
@@ -60,7 +66,8 @@ std::vector<DataDirectory::Entry> ListEntries(const fs::path& path) {
     const fs::file_time_type write_time = next->last_write_time(error);
     if (error) continue;  // Deleted meanwhile.
     const auto age = fs::file_time_type::clock::now() - write_time;
-    entries.push_back({next->path().filename(), duration_cast<std::chrono::seconds>(age)});
+    entries.push_back({next->path().filename(), duration_cast<std::chrono::seconds>(age),
+                       IsConfirmed(next->path())});
   }
   return entries;
 }
@@ -143,7 +150,23 @@ absl::Status DataDirectory::PublishFile(const TemporaryFile& file, const std::st
                                         const std::string& file_name) const {
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
   FF_RETURN_IF_ERROR(CreateDirectory(fork_path));
+  const std::lock_guard lock(confirmation_mutex_);
+  if (IsConfirmed(fork_path / file_name) &&
+      (fchmod(file.GetFd(), S_IRUSR) != 0 || fsync(file.GetFd()) != 0)) {
+    return MakeErrnoError("cannot make %s read-only", file.GetPath().string());
+  }
   return RenamePath(file.GetPath(), fork_path / file_name);
+}
+
+absl::Status DataDirectory::ConfirmFile(const std::string& fork_id,
+                                        const std::string& file_name) const {
+  FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
+  std::unique_lock lock(confirmation_mutex_);
+  if (IsConfirmed(fork_path / file_name)) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const UniqueFd file, OpenFile(fork_id, file_name));
+  if (fchmod(file.Get(), S_IRUSR) != 0) return MakeErrnoError("cannot chmod %s", file_name);
+  lock.unlock();
+  return fsync(file.Get()) == 0 ? absl::OkStatus() : MakeErrnoError("cannot fsync %s", file_name);
 }
 
 absl::Status DataDirectory::SyncNames(const std::string& fork_id) const {

@@ -44,9 +44,12 @@ class DataDirectory {
   // `open_flags` are added to O_WRONLY. Returns ResourceExhausted unless the disk has room for
   // `size_bytes`.
   absl::StatusOr<TemporaryFile> CreateFile(uint64_t size_bytes, int open_flags = 0) const;
-  // Renames `file` to `file_name`, atomically replacing an existing file.
+  // Renames `file` to `file_name`. It atomically replaces an existing file, and keeps its
+  // confirmation.
   absl::Status PublishFile(const TemporaryFile& file, const std::string& fork_id,
                            const std::string& file_name) const;
+  // Durably marks a replica as one that the ledger has listed. The mark outlasts a restore of etcd.
+  absl::Status ConfirmFile(const std::string& fork_id, const std::string& file_name) const;
   // Makes the names of the published files of `fork_id` durable.
   absl::Status SyncNames(const std::string& fork_id) const;
   // Returns NotFound if the file does not exist.
@@ -55,6 +58,7 @@ class DataDirectory {
   struct Entry {
     std::string name;
     std::chrono::seconds age;  // Since the last modification.
+    bool is_confirmed = false;
   };
   std::vector<Entry> ListForks() const;
   std::vector<Entry> ListFiles(const std::string& fork_id) const;
@@ -80,6 +84,7 @@ class DataDirectory {
   std::filesystem::path path_;
   UniqueFd lock_;
   uint64_t min_free_bytes_;
+  mutable std::mutex confirmation_mutex_;  // Orders ConfirmFile and PublishFile.
   mutable std::mutex mutex_;
   mutable std::set<FileKey> damaged_files_;
 };

@@ -44,6 +44,33 @@ absl::Status MakeReadError(const proto::CloneKey& key,
   return {status.code(), message};
 }
 
+// Calls whose outcomes are ignored. The destructor waits for all of them.
+class ConcurrentCalls {
+ public:
+  ~ConcurrentCalls() {
+    void* tag = nullptr;
+    bool succeeded = false;
+    for (size_t index = 0; index < calls_.size(); ++index) queue_.Next(&tag, &succeeded);
+  }
+
+  template <typename Method, typename Request>
+  void StartCall(Stub stub, Method method, const Request& request) {
+    Call& call = calls_.emplace_back();
+    SetDeadline(call.context, Clock::now() + kReplicaResponseTimeout);
+    (stub.*method)(&call.context, request, &queue_)->Finish(&call.response, &call.status, &call);
+  }
+
+ private:
+  struct Call {
+    grpc::ClientContext context;
+    proto::EmptyReplicaResponse response;
+    grpc::Status status;
+  };
+
+  grpc::CompletionQueue queue_;
+  std::deque<Call> calls_;
+};
+
 }  // namespace
 
 absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64_t offset,
@@ -154,24 +181,28 @@ absl::Status ReplicaClient::ReadLog(const std::string& host_name,
 
 void ReplicaClient::DeleteFiles(const std::set<std::string>& host_names,
                                 const proto::DeleteFilesRequest& request) const {
-  struct Call {
-    grpc::ClientContext context;
-    proto::DeleteFilesResponse response;
-    grpc::Status status;
-  };
-  grpc::CompletionQueue queue;
-  std::deque<Call> calls;
+  ConcurrentCalls calls;
   for (const std::string& host_name : host_names) {
-    auto stub = FindStub(host_name);
-    if (!stub.ok()) continue;
-    Call& call = calls.emplace_back();
-    SetDeadline(call.context, Clock::now() + kReplicaResponseTimeout);
-    stub->AsyncDeleteFiles(&call.context, request, &queue)
-        ->Finish(&call.response, &call.status, &call);
+    if (auto stub = FindStub(host_name); stub.ok()) {
+      calls.StartCall(*stub, &Stub::AsyncDeleteFiles, request);
+    }
   }
-  void* tag = nullptr;
-  bool succeeded = false;
-  for (size_t index = 0; index < calls.size(); ++index) queue.Next(&tag, &succeeded);
+}
+
+void ReplicaClient::ConfirmReplicas(const proto::StoredResult& result,
+                                    const std::vector<proto::HostReference>& known_hosts) const {
+  ConcurrentCalls calls;
+  for (const std::string& name : result.record().replica_hosts()) {
+    if (name == host_name_) continue;
+    // Not FindStub, which would make every clone's host watch the whole list of hosts.
+    const auto known_host = std::ranges::find(known_hosts, name, &proto::HostReference::name);
+    const absl::StatusOr<proto::HostReference> host =
+        known_host != known_hosts.end()
+            ? *known_host
+            : hosts_.FindKnownHost(name, Clock::now() + kHostLookupTimeout);
+    if (host.ok()) calls.StartCall(MakeStub(*host), &Stub::AsyncConfirmReplica, result);
+  }
+  ConfirmReplicaFile(directory_, result).IgnoreError();  // NotFound unless this host has a replica.
 }
 
 absl::StatusOr<Stub> ReplicaClient::FindStub(const std::string& host_name) const {

@@ -6,6 +6,7 @@
 #include <set>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "proto/results.grpc.pb.h"
 #include "results/chunk_codec.h"
@@ -49,6 +50,11 @@ class ReplicaClient {
   // Makes `target` run RestoreLocalReplica, and waits for it.
   absl::Status CopyReplica(const proto::HostReference& target, const proto::StoredResult& result,
                            const std::stop_token& stop_token);
+
+  // Marks the replicas of `result`, which the ledger lists, as confirmed. `known_hosts` saves reads
+  // of addresses from etcd. A host that misses the request sets the mark in its next disk audit.
+  void ConfirmReplicas(const proto::StoredResult& result,
+                       const std::vector<proto::HostReference>& known_hosts) const;
 
   // Passes the log from request.offset() to its current end to `consume`.
   absl::Status ReadLog(const std::string& host_name, const proto::ReadLogRequest& request,

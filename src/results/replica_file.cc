@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/file_io.h"
@@ -29,6 +30,14 @@ std::optional<uint32_t> ParseReplicaFileName(const std::string& file_name) {
     return std::nullopt;
   }
   return clone_id;
+}
+
+bool IsReplicaObsolete(const proto::ForkTombstone& tombstone, uint32_t clone_id,
+                       const DataDirectory::Entry& file) {
+  if (!file.is_confirmed) return std::ranges::count(tombstone.result_clone_ids(), clone_id) > 0;
+  const auto prefix = tombstone.digest_prefixes().find(clone_id);
+  return prefix != tombstone.digest_prefixes().end() &&
+         file.name.starts_with(GetReplicaFileName(clone_id, prefix->second));
 }
 
 proto::StoredResult MakeStoredResult(const std::string& fork_id, uint32_t clone_id,
@@ -108,6 +117,12 @@ absl::StatusOr<proto::ResultRecord> ReplicaWriter::Commit() {
   FF_RETURN_IF_ERROR(directory_->SyncNames(key_.fork_id()));
   GetMetrics().stored_result_bytes.Increment(static_cast<double>(size_bytes_));
   return record;
+}
+
+absl::Status ConfirmReplicaFile(const DataDirectory& directory, const proto::StoredResult& result) {
+  return directory.ConfirmFile(
+      result.key().fork_id(),
+      GetReplicaFileName(result.key().clone_id(), result.record().digest()));
 }
 
 absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::StoredResult& result,

@@ -21,6 +21,10 @@ namespace flockfork {
 std::string GetReplicaFileName(uint32_t clone_id, const std::string& digest);
 // Returns the clone ID, or std::nullopt if `file_name` is not that of a replica.
 std::optional<uint32_t> ParseReplicaFileName(const std::string& file_name);
+// True if `tombstone` accounts for the replica `file`. It accounts for a confirmed one only if it
+// names its digest, because it can derive from a backup of etcd that lacks the commit.
+bool IsReplicaObsolete(const proto::ForkTombstone& tombstone, uint32_t clone_id,
+                       const DataDirectory::Entry& file);
 
 proto::StoredResult MakeStoredResult(const std::string& fork_id, uint32_t clone_id,
                                      proto::ResultRecord record);
@@ -52,6 +56,9 @@ class ReplicaWriter {
   uint32_t format_version_ = ReplicaHeader::kPlainVersion;
   std::vector<uint64_t> chunk_end_offsets_;
 };
+
+// See DataDirectory::ConfirmFile.
+absl::Status ConfirmReplicaFile(const DataDirectory& directory, const proto::StoredResult& result);
 
 // Passes bytes [offset, offset + size) of this host's replica of `result` to `consume`, in verified
 // chunks. Those that the range covers whole keep their stored encoding. The range must lie within

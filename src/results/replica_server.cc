@@ -87,7 +87,7 @@ absl::Status DeleteForkFiles(const DataDirectory& directory,
                              const proto::DeleteFilesRequest& request) {
   for (const DataDirectory::Entry& file : directory.ListFiles(request.fork_id())) {
     const std::optional<uint32_t> clone_id = ParseReplicaFileName(file.name);
-    if (clone_id ? std::ranges::count(request.result_clone_ids(), *clone_id) > 0
+    if (clone_id ? IsReplicaObsolete(request.tombstone(), *clone_id, file)
                  : request.includes_logs()) {
       FF_RETURN_IF_ERROR(directory.DeleteFile(request.fork_id(), file.name));
     }
@@ -109,6 +109,12 @@ grpc::Status ReplicaServer::CopyReplica(grpc::ServerContext* /*context*/,
   return ToGrpcStatus(FetchReplica(client_, *stream));
 }
 
+grpc::Status ReplicaServer::ConfirmReplica(grpc::ServerContext* /*context*/,
+                                           const proto::StoredResult* result,
+                                           proto::EmptyReplicaResponse* /*response*/) {
+  return ToGrpcStatus(ConfirmReplicaFile(directory_, *result));
+}
+
 grpc::Status ReplicaServer::ReadReplica(grpc::ServerContext* /*context*/,
                                         Stream<proto::ReadReplicaRequest, proto::Chunk>* stream) {
   return ToGrpcStatus(SendReplica(directory_, *stream));
@@ -121,7 +127,7 @@ grpc::Status ReplicaServer::ReadLog(grpc::ServerContext* /*context*/,
 
 grpc::Status ReplicaServer::DeleteFiles(grpc::ServerContext* /*context*/,
                                         const proto::DeleteFilesRequest* request,
-                                        proto::DeleteFilesResponse* /*response*/) {
+                                        proto::EmptyReplicaResponse* /*response*/) {
   return ToGrpcStatus(DeleteForkFiles(directory_, *request));
 }
 

@@ -21,12 +21,14 @@ class ReplicaServer : public proto::ReplicaServiceV1::Service {
       Stream<proto::WriteReplicaRequest, proto::ResultRecord>* stream) override;
   grpc::Status CopyReplica(grpc::ServerContext* context,
                            Stream<proto::StoredResult, proto::ResultRecord>* stream) override;
+  grpc::Status ConfirmReplica(grpc::ServerContext* context, const proto::StoredResult* result,
+                              proto::EmptyReplicaResponse* response) override;
   grpc::Status ReadReplica(grpc::ServerContext* context,
                            Stream<proto::ReadReplicaRequest, proto::Chunk>* stream) override;
   grpc::Status ReadLog(grpc::ServerContext* context,
                        Stream<proto::ReadLogRequest, proto::Chunk>* stream) override;
   grpc::Status DeleteFiles(grpc::ServerContext* context, const proto::DeleteFilesRequest* request,
-                           proto::DeleteFilesResponse* response) override;
+                           proto::EmptyReplicaResponse* response) override;
 
  private:
   const DataDirectory& directory_;

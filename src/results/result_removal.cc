@@ -32,7 +32,7 @@ absl::Status RemoveFork(EtcdClient& etcd, const ReplicaClient& client, const For
   }
   proto::DeleteFilesRequest request;
   request.set_fork_id(state.record.fork_id());
-  *request.mutable_result_clone_ids() = tombstone.result_clone_ids();
+  *request.mutable_tombstone() = tombstone;
   request.set_includes_logs(true);
   client.DeleteFiles(host_names, request);
   return absl::OkStatus();
@@ -54,10 +54,8 @@ absl::Status FreeResults(EtcdClient& etcd, const ReplicaClient& client, const st
   // Clones are named one by one, because another may be about to commit.
   proto::DeleteFilesRequest request;
   request.set_fork_id(fork_id);
-  for (uint32_t clone_id = 1; clone_id < after.members.size(); ++clone_id) {
-    if (after.members[clone_id].has_result()) request.add_result_clone_ids(clone_id);
-  }
-  if (!request.result_clone_ids().empty()) {
+  *request.mutable_tombstone() = MakeTombstone(after);
+  if (!request.tombstone().result_clone_ids().empty()) {
     client.DeleteFiles(GetReplicaHosts(before), request);
   }
   return absl::OkStatus();

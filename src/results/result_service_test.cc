@@ -166,7 +166,7 @@ TEST_F(ResultServiceTest, HostWithoutThePoolsCertificateCannotJoinOrDeleteFiles)
   SetDeadline(context, GetTestDeadline());
   proto::DeleteFilesRequest request;
   request.set_fork_id("f");
-  proto::DeleteFilesResponse response;
+  proto::EmptyReplicaResponse response;
   proto::ReplicaServiceV1::Stub stub(channels->GetChannel(GetHost(1).registry->GetHost()));
   EXPECT_EQ(stub.DeleteFiles(&context, request, &response).error_code(), grpc::UNAVAILABLE);
   EXPECT_TRUE(fs::exists(GetReplicaPath(1, record)));

@@ -11,6 +11,21 @@
 
 namespace flockfork {
 
+proto::ForkTombstone MakeTombstone(const ForkState& state) {
+  // Whole digests would make the tombstones most of etcd's data.
+  constexpr size_t kDigestPrefixBytes = 6;
+  proto::ForkTombstone tombstone;
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    const proto::MemberRecord& clone = state.members[clone_id];
+    if (clone.has_result() || clone.is_result_ruled_out()) tombstone.add_result_clone_ids(clone_id);
+    if (clone.has_result()) {
+      (*tombstone.mutable_digest_prefixes())[clone_id] =
+          clone.result().digest().substr(0, kDigestPrefixBytes);
+    }
+  }
+  return tombstone;
+}
+
 absl::StatusOr<std::vector<proto::ForkSummary>> ForkCatalog::ListSummaries(TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const auto entries, ReadAllEntries(etcd_, kSummaryPrefix, deadline));
   std::vector<proto::ForkSummary> summaries;
@@ -50,11 +65,7 @@ absl::StatusOr<absl::flat_hash_set<std::string>> ForkCatalog::FindExistingForks(
 absl::StatusOr<proto::ForkTombstone> ForkCatalog::DeleteFork(const ForkState& state,
                                                              TimePoint deadline) {
   const std::string& fork_id = state.record.fork_id();
-  proto::ForkTombstone tombstone;
-  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
-    const proto::MemberRecord& clone = state.members[clone_id];
-    if (clone.has_result() || clone.is_result_ruled_out()) tombstone.add_result_clone_ids(clone_id);
-  }
+  proto::ForkTombstone tombstone = MakeTombstone(state);
   FF_RETURN_IF_ERROR(
       RunOperations(etcd_,
                     {MakePrefixDelete(GetForkPrefix(fork_id)), MakeDelete(kSummaryPrefix + fork_id),

@@ -12,6 +12,9 @@
 
 namespace flockfork {
 
+// Describes the results that `state` accounts for.
+proto::ForkTombstone MakeTombstone(const ForkState& state);
+
 // A hint that a host holds a replica. The member record is authoritative: every replica that it
 // lists has an entry, but an entry can outlive its replica.
 struct ReplicaEntry {

@@ -89,3 +89,30 @@ def test_stopped_hosts_keep_the_results_that_a_recent_backup_lacks(create_pool, 
 
     pool.inject_fault("host0,host1", "restart")
     check_result_is_quarantined(pool, fork)
+
+
+def test_report_of_a_superseded_attempt_deletes_no_result_of_its_successor(create_pool, tmp_path):
+    pool = create_pool(3)
+    fork = ScriptedFork(pool, 1)
+    assert fork.call_clone(1, "attempt 0") == (1, "")
+    paused_host = fork.get_member(1)["host"]
+    pool.inject_fault(",".join([paused_host, *STORES]), "pause")
+    back_up_stores(pool, STORES, tmp_path)
+    fork.wait_for_attempt(1, 2)
+    assert fork.call_clone(1, "commit 0 confirmed") == (0, "")
+    replica_hosts = fork.get_member(1)["result"]["replica_hosts"]
+    pool.inject_fault(",".join(replica_hosts), "kill")
+    restore_cluster(pool, tmp_path)
+
+    # The backup has every revision that this daemon knows, so it reports the end of attempt 1.
+    pool.inject_fault(paused_host, "resume")
+    wait_until(lambda: pool.run_command("kill", fork.fork_id, check=False).returncode == 0)
+    wait_until(lambda: fork.get_member(1).get("paging"))
+    assert fork.get_member(1)["attempt"] == 1
+
+    pool.inject_fault(",".join(replica_hosts), "restart")
+    for host in replica_hosts:
+        data_directory = pool.get_data_directory(host)
+        wait_until(lambda: not list(data_directory.glob("forks/*/result-1-*")))
+        (replica,) = data_directory.glob("quarantine/*/result-1-*")
+        assert b"confirmed" in replica.read_bytes()

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/member_rules.h"
+#include "results/replica_file.h"
 #include "results/result_removal.h"
 #include "store/fork_store.h"
 
@@ -141,7 +142,11 @@ absl::Status LocalMember::RecordResult(const proto::ResultRecord& result) {
   };
   while (!commit_stop_source_.stop_requested()) {
     absl::Status status = UpdateRecord(accept, GetStoreDeadline());
-    if (status.ok()) has_committed_ = true;
+    if (status.ok()) {
+      has_committed_ = true;
+      context_.results.GetReplicaClient().ConfirmReplicas(
+          MakeStoredResult(identity_.fork_id, identity_.member_id, result), ListReplicaHosts());
+    }
     if (!absl::IsUnavailable(status)) return status;
   }
   return absl::CancelledError("the attempt has ended");
