@@ -30,7 +30,7 @@ void KeepLastBytes(std::string& text, size_t size_bytes) {
 absl::StatusOr<std::unique_ptr<CloneLog>> CloneLog::Create(const DataDirectory& directory,
                                                            std::string fork_id,
                                                            uint64_t limit_bytes) {
-  FF_ASSIGN_OR_RETURN(TemporaryFile file, directory.CreateFile(/*size_bytes=*/0));
+  FF_ASSIGN_OR_RETURN(TemporaryFile file, directory.CreateFile());
   std::unique_ptr<CloneLog> log(
       new CloneLog(directory, std::move(fork_id), std::move(file), limit_bytes));
   std::array<int, 2> fds{};
@@ -62,12 +62,26 @@ void CloneLog::Finish() {
   thread_.join();
   CopyPendingOutput();
   KeepLastBytes(tail_, tail_limit_bytes_);
-  if (output_bytes_ > head_limit_bytes_ + tail_.size()) {
-    AppendToFile(
-        absl::StrFormat("\n[flockfork: %d bytes omitted; raise max_log_mib to keep them]\n",
-                        output_bytes_ - head_limit_bytes_ - tail_.size()));
+  const auto write_end = [this] {
+    std::string text;
+    if (const uint64_t omitted_bytes = output_bytes_ - head_bytes_ - tail_.size();
+        omitted_bytes > 0) {
+      text = absl::StrFormat("\n[flockfork: %d bytes omitted; %s]\n", omitted_bytes,
+                             write_status_.ok() ? "raise max_log_mib to keep them"
+                                                : "the host's disk could not store them");
+    }
+    return WriteAfterHead(text + tail_);
+  };
+  // A full disk must not stop the clone. The line that counts the loss is exempt from the limit.
+  if (const absl::Status status = directory_.WriteWithinLimit(tail_.size(), write_end);
+      !status.ok() && output_bytes_ > head_bytes_) {
+    write_status_.Update(status);
+    tail_.clear();
+    write_end().IgnoreError();
   }
-  AppendToFile(tail_);
+  if (!write_status_.ok()) {
+    spdlog::warn("fork_id={} cannot write the clone's log: {}", fork_id_, write_status_.ToString());
+  }
 }
 
 void CloneLog::CopyUntilFinished() {
@@ -86,20 +100,22 @@ void CloneLog::CopyPendingOutput() {
   std::string output(pending_bytes, '\0');
   output.resize(std::max<ssize_t>(read(pipe_reader_.Get(), output.data(), output.size()), 0));
 
-  const size_t head_bytes =
-      std::min(output.size(), head_limit_bytes_ - std::min(head_limit_bytes_, output_bytes_));
   output_bytes_ += output.size();
-  AppendToFile(std::string_view(output).substr(0, head_bytes));
-  tail_.append(output, head_bytes);
+  std::string_view remainder = output;
+  const std::string_view head = remainder.substr(0, head_limit_bytes_ - head_bytes_);
+  if (write_status_.ok() && !head.empty()) {
+    write_status_ = directory_.WriteWithinLimit(head.size(), [&] { return WriteAfterHead(head); });
+  }
+  if (write_status_.ok()) {
+    head_bytes_ += head.size();
+    remainder.remove_prefix(head.size());
+  }
+  tail_.append(remainder);
   if (tail_.size() > 2 * tail_limit_bytes_) KeepLastBytes(tail_, tail_limit_bytes_);
 }
 
-// A full disk must not stop the clone, so only the daemon's log reports the loss.
-void CloneLog::AppendToFile(std::string_view text) {
-  const absl::Status status = WriteFully(file_.GetFd(), std::as_bytes(std::span(text)));
-  if (!status.ok() && !std::exchange(has_write_failed_, true)) {
-    spdlog::warn("fork_id={} the clone's log is incomplete: {}", fork_id_, status.ToString());
-  }
+absl::Status CloneLog::WriteAfterHead(std::string_view text) const {
+  return WriteFullyAt(file_.GetFd(), head_bytes_, std::as_bytes(std::span(text)));
 }
 
 absl::StatusOr<UniqueFd> OpenLog(const DataDirectory& directory, const std::string& fork_id,

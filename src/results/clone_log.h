@@ -12,9 +12,9 @@
 namespace flockfork {
 
 // The output of one clone, which may not have an ID yet. The clone writes to a pipe, and a thread
-// appends the bytes to a file. Of output beyond `limit_bytes`, the file gets the first bytes, a
-// line that counts the omitted ones, and the last bytes. Leaves no file unless Assign succeeds.
-// Not thread-safe.
+// appends the bytes to a file. Of output beyond `limit_bytes` or the disk's limit, the file gets
+// the first bytes, a line that counts the omitted ones, and the last bytes. Leaves no file unless
+// Assign succeeds. Not thread-safe.
 class CloneLog {
  public:
   static absl::StatusOr<std::unique_ptr<CloneLog>> Create(const DataDirectory& directory,
@@ -34,7 +34,7 @@ class CloneLog {
            uint64_t limit_bytes);
   void CopyUntilFinished();
   void CopyPendingOutput();
-  void AppendToFile(std::string_view text);
+  absl::Status WriteAfterHead(std::string_view text) const;
 
   const DataDirectory& directory_;
   const std::string fork_id_;
@@ -45,8 +45,9 @@ class CloneLog {
   UniqueFd pipe_writer_;
   UniqueFd finish_event_;
   uint64_t output_bytes_ = 0;
-  std::string tail_;  // The last output beyond head_limit_bytes_.
-  bool has_write_failed_ = false;
+  uint64_t head_bytes_ = 0;    // In the file.
+  std::string tail_;           // The last output after the head.
+  absl::Status write_status_;  // The first error ends the head.
   std::thread thread_;
 };
 

@@ -28,6 +28,8 @@ constexpr char kTemporaryName[] = "temporary";
 constexpr char kQuarantineName[] = "quarantine";
 constexpr Duration kLockTimeout = 10s;
 constexpr size_t kMaxDamageReports = 1024;
+// For partly filled blocks, extents and directory entries.
+constexpr uint64_t kMetadataBytes = 64 << 10;
 
 // The mark of a confirmed file is that it is read-only.
 bool IsConfirmed(const fs::path& path) {
@@ -126,22 +128,33 @@ absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::Open(const fs::pat
   return directory;
 }
 
-absl::Status DataDirectory::CheckDiskSpace() const { return RequireFreeBytes(min_free_bytes_); }
-
-absl::Status DataDirectory::RequireFreeBytes(uint64_t size_bytes) const {
+absl::Status DataDirectory::CheckDiskSpace(uint64_t size_bytes) const {
+  // Read first, so that a write that ends during this call is counted at least once.
+  const uint64_t needed_bytes = pending_write_bytes_ + size_bytes + kMetadataBytes;
   std::error_code error;
   const uint64_t free_bytes = fs::space(path_, error).available;
   if (error) return absl::ErrnoToStatus(error.value(), "cannot read " + path_.string());
-  if (free_bytes >= size_bytes) return absl::OkStatus();
-  return absl::ResourceExhaustedError(absl::StrFormat(
-      "disk: %s has %d MiB free and needs %d MiB; collect results and remove old forks",
-      path_.string(), free_bytes >> 20, ((size_bytes - 1) >> 20) + 1));
+  if (free_bytes >= needed_bytes && free_bytes - needed_bytes >= min_free_bytes_) {
+    return absl::OkStatus();
+  }
+  return absl::ResourceExhaustedError(
+      absl::StrFormat("No space left on device: the disk of %s has %d MiB free, and "
+                      "min_free_disk_mib is %d; collect results and remove old forks",
+                      path_.string(), free_bytes >> 20, min_free_bytes_ >> 20));
 }
 
-absl::StatusOr<TemporaryFile> DataDirectory::CreateFile(uint64_t size_bytes, int open_flags) const {
-  FF_RETURN_IF_ERROR(RequireFreeBytes(size_bytes));
+absl::Status DataDirectory::WriteWithinLimit(uint64_t size_bytes,
+                                             absl::FunctionRef<absl::Status()> write) const {
+  pending_write_bytes_ += size_bytes;
+  absl::Status status = CheckDiskSpace(/*size_bytes=*/0);
+  if (status.ok()) status = write();
+  pending_write_bytes_ -= size_bytes;
+  return status;
+}
+
+absl::StatusOr<TemporaryFile> DataDirectory::CreateFile() const {
   fs::path path = path_ / kTemporaryName / absl::StrFormat("%016x", GenerateRandom<uint64_t>());
-  UniqueFd fd(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC | open_flags, 0600));
+  UniqueFd fd(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!fd.IsValid()) return MakeErrnoError("cannot create %s", path.string());
   return TemporaryFile(std::move(path), std::move(fd));
 }
@@ -224,7 +237,7 @@ std::set<DataDirectory::FileKey> DataDirectory::TakeDamageReports() const {
 absl::Status DataDirectory::WriteMetadataFile(const std::string& file_name,
                                               const std::string& text) const {
   const std::string line = text + "\n";
-  FF_ASSIGN_OR_RETURN(const TemporaryFile file, CreateFile(line.size()));
+  FF_ASSIGN_OR_RETURN(const TemporaryFile file, CreateFile());
   FF_RETURN_IF_ERROR(WriteFully(file.GetFd(), std::as_bytes(std::span(line))));
   if (fsync(file.GetFd()) != 0) return MakeErrnoError("cannot fsync %s", file.GetPath().string());
   FF_RETURN_IF_ERROR(RenamePath(file.GetPath(), path_ / file_name));

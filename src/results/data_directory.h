@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -37,13 +39,14 @@ class DataDirectory {
   static absl::StatusOr<std::unique_ptr<DataDirectory>> Open(const std::filesystem::path& path,
                                                              uint64_t min_free_bytes);
 
-  // Returns ResourceExhausted if less than `min_free_bytes` is free. Hosts refuse new clones then,
-  // which leaves the rest of the disk to the results of running ones.
-  absl::Status CheckDiskSpace() const;
+  // Returns ResourceExhausted unless `size_bytes` more would leave `min_free_bytes` free.
+  absl::Status CheckDiskSpace(uint64_t size_bytes) const;
+  // Runs `write`, which adds at most `size_bytes` to a file, if CheckDiskSpace allows them. Other
+  // threads' checks count those bytes meanwhile.
+  absl::Status WriteWithinLimit(uint64_t size_bytes, absl::FunctionRef<absl::Status()> write) const;
 
-  // `open_flags` are added to O_WRONLY. Returns ResourceExhausted unless the disk has room for
-  // `size_bytes`.
-  absl::StatusOr<TemporaryFile> CreateFile(uint64_t size_bytes, int open_flags = 0) const;
+  // The file is open for reading and writing.
+  absl::StatusOr<TemporaryFile> CreateFile() const;
   // Renames `file` to `file_name`. It atomically replaces an existing file, and keeps its
   // confirmation.
   absl::Status PublishFile(const TemporaryFile& file, const std::string& fork_id,
@@ -77,13 +80,13 @@ class DataDirectory {
  private:
   DataDirectory(std::filesystem::path path, UniqueFd lock, uint64_t min_free_bytes)
       : path_(std::move(path)), lock_(std::move(lock)), min_free_bytes_(min_free_bytes) {}
-  absl::Status RequireFreeBytes(uint64_t size_bytes) const;
   absl::Status WriteMetadataFile(const std::string& file_name, const std::string& text) const;
   absl::StatusOr<std::filesystem::path> GetForkPath(const std::string& fork_id) const;
 
   std::filesystem::path path_;
   UniqueFd lock_;
   uint64_t min_free_bytes_;
+  mutable std::atomic<uint64_t> pending_write_bytes_ = 0;
   mutable std::mutex confirmation_mutex_;  // Orders ConfirmFile and PublishFile.
   mutable std::mutex mutex_;
   mutable std::set<FileKey> damaged_files_;

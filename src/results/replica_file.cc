@@ -51,9 +51,8 @@ proto::StoredResult MakeStoredResult(const std::string& fork_id, uint32_t clone_
 
 absl::StatusOr<ReplicaWriter> ReplicaWriter::Create(const DataDirectory& directory,
                                                     proto::CloneKey key, uint64_t min_size_bytes) {
-  FF_ASSIGN_OR_RETURN(
-      TemporaryFile file,
-      directory.CreateFile(sizeof(ReplicaHeader) + GetSizeWithChecksums(min_size_bytes)));
+  FF_RETURN_IF_ERROR(directory.CheckDiskSpace(GetSizeWithChecksums(min_size_bytes)));
+  FF_ASSIGN_OR_RETURN(TemporaryFile file, directory.CreateFile());
   return ReplicaWriter(directory, std::move(key), std::move(file));
 }
 
@@ -85,7 +84,11 @@ absl::Status ReplicaWriter::Append(EncodedChunk chunk, std::span<const std::byte
     checksums = ComputeChecksums(chunk_index, bytes);
     format_version_ = ReplicaHeader::kCompressedVersion;
   }
-  FF_RETURN_IF_ERROR(WriteBlocks(file_.GetFd(), file_bytes_, bytes, checksums));
+  // Commit appends the table of chunks.
+  const uint64_t table_bytes = std::span(chunk_end_offsets_).size_bytes();
+  FF_RETURN_IF_ERROR(directory_->WriteWithinLimit(
+      GetSizeWithChecksums(bytes.size()) + table_bytes,
+      [&] { return WriteBlocks(file_.GetFd(), file_bytes_, bytes, checksums); }));
   file_bytes_ += GetSizeWithChecksums(bytes.size());
   chunk_end_offsets_.push_back(file_bytes_);
   if (size_bytes_ % kWritebackBytes == 0) {

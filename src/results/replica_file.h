@@ -36,7 +36,8 @@ class ReplicaWriter {
   static absl::StatusOr<ReplicaWriter> Create(const DataDirectory& directory, proto::CloneKey key,
                                               uint64_t min_size_bytes);
 
-  // `chunk` must decode to kChunkBytes, or to at least one byte if it is the last.
+  // `chunk` must decode to kChunkBytes, or to at least one byte if it is the last. Returns
+  // ResourceExhausted if it would leave less than min_free_disk_mib.
   absl::Status Append(EncodedChunk chunk);
   // For a caller that has the decoded `bytes` of `chunk` already.
   absl::Status Append(EncodedChunk chunk, std::span<const std::byte> bytes);

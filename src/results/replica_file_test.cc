@@ -166,6 +166,23 @@ TEST_F(ReplicaFileTest, LogKeepsTheFirstAndLastBytesOfOutputBeyondItsLimit) {
             "head\n[flockfork: 1000000 bytes omitted; raise max_log_mib to keep them]\ntail");
 }
 
+TEST_F(ReplicaFileTest, LogCountsTheBytesThatWouldBreakTheDiskLimit) {
+  directory_ = GetValue(DataDirectory::Open(path_, /*min_free_bytes=*/UINT64_MAX));
+  const auto log = GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100));
+  ASSERT_OK(log->Assign(1, 1));
+  ASSERT_EQ(write(log->GetFd(), "output", 6), 6);
+  log->Finish();
+  EXPECT_EQ(GetValue(ReadTextFile(path_ / "forks/f/log-1-1")),
+            "\n[flockfork: 6 bytes omitted; the host's disk could not store them]\n");
+}
+
+TEST_F(ReplicaFileTest, DiskLimitCountsWritesInProgress) {
+  const uint64_t size_bytes = fs::space(path_).available / 4 * 3;
+  EXPECT_TRUE(absl::IsResourceExhausted(directory_->WriteWithinLimit(
+      size_bytes, [&] { return directory_->CheckDiskSpace(size_bytes); })));
+  EXPECT_OK(directory_->CheckDiskSpace(size_bytes));
+}
+
 TEST_F(ReplicaFileTest, LogExistsOnlyOnceItIsAssigned) {
   GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100));
   EXPECT_TRUE(fs::is_empty(path_ / "temporary"));
@@ -177,7 +194,7 @@ TEST_F(ReplicaFileTest, LogExistsOnlyOnceItIsAssigned) {
 }
 
 TEST_F(ReplicaFileTest, DataDirectoryNamesAFullDiskAndAnotherFormatVersion) {
-  EXPECT_EQ(GetValue(DataDirectory::Open(path_, UINT64_MAX))->CheckDiskSpace().code(),
+  EXPECT_EQ(GetValue(DataDirectory::Open(path_, UINT64_MAX))->CheckDiskSpace(0).code(),
             absl::StatusCode::kResourceExhausted);
   ASSERT_OK(WriteTextFile(path_ / "format-version", "3\n"));
   EXPECT_THAT(DataDirectory::Open(path_, 0).status().ToString(),

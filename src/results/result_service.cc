@@ -86,6 +86,8 @@ absl::StatusOr<size_t> ResultService::ReadResult(const std::string& fork_id, uin
   return total_bytes;
 }
 
-absl::Status ResultService::CheckDiskSpace() const { return parts_->directory.CheckDiskSpace(); }
+absl::Status ResultService::CheckDiskSpace() const {
+  return parts_->directory.CheckDiskSpace(GetSizeWithChecksums(kChunkBytes));
+}
 
 }  // namespace flockfork

@@ -52,6 +52,7 @@ class ResultService {
                                     const proto::ResultRecord& result, uint64_t offset,
                                     std::span<std::byte> destination);
 
+  // Returns ResourceExhausted if this host has no room to begin a replica.
   absl::Status CheckDiskSpace() const;
 
  private:

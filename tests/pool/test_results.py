@@ -1,6 +1,7 @@
 """Results through the loss of hosts, disks and blocks, and their retention."""
 
 import re
+import shutil
 import struct
 from pathlib import Path
 
@@ -111,12 +112,23 @@ def test_clone_killed_during_its_commit_leaves_no_file(create_pool):
 
 def test_pool_short_of_disk_refuses_forks_and_keeps_results(create_pool, tmp_path):
     pool = create_pool(2, disk_mib=16, settings={"min_free_disk_mib": 8})
-    fork_id = run_fork(pool, 1, 12)
+    fork_id = run_fork(pool, 1, 7)
     refusal = pool.run_guest("scripted_member", 1, 0, 0, 1000, 1).stdout
     assert refusal.startswith("-11 ") and "disk" in refusal
-    check_results(pool, fork_id, tmp_path, 1, 12)
+    check_results(pool, fork_id, tmp_path, 1, 7)
     pool.run_command("remove", fork_id)
     run_fork(pool, 1, 1)
+
+
+def test_result_leaves_min_free_disk_mib_free(create_pool):
+    pool = create_pool(3, disk_mib=16, settings={"min_free_disk_mib": 8})
+    fork_id = pool.run_guest("stream_result", 1, 12).stdout.strip()
+    exit_status = pool.run_command("wait", fork_id, check=False).returncode
+    for host in ("host0", "host1", "host2"):
+        path = f"/proc/{pool.get_daemon_pid(host)}/root{pool.get_data_directory(host)}"
+        assert shutil.disk_usage(path).free >= 8 * MEBIBYTE
+    assert exit_status == 1
+    assert "min_free_disk_mib is 8" in pool.run_command("logs", fork_id).stdout
 
 
 def test_retention_removes_a_fork_only_after_its_results_are_collected(create_pool, tmp_path):
