@@ -148,6 +148,11 @@ class LocalPool:
         pids = {row["host"]: row["pid"] for row in self.read_json("local", "status")}
         return int(pids[host]) if pids[host] else None
 
+    def read_peak_memory_mib(self, host: str) -> int:
+        """Returns the largest resident size that the daemon of `host` has had."""
+        status = Path(f"/proc/{self.get_daemon_pid(host)}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) >> 10
+
     def get_data_directory(self, host: str) -> Path:
         return self.directory / host / "data"
 

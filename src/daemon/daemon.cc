@@ -108,7 +108,8 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   HostDirectory hosts(*etcd);
   ResultService results(this_host, *data_directory, *channels, hosts);
   Admission admission(
-      {config.memory_limit_bytes, config.max_clone_count, config.max_fork_count},
+      {config.memory_limit_bytes, config.max_clone_count, config.max_fork_count,
+       /*buffer_bytes=*/config.memory_limit_bytes / 8},
       [&pager](uint64_t total_bytes) { pager->ReserveMemory(total_bytes); },
       [&pager] { return GetObtainableBytes(*pager); });
   const ClusterContext context{config, this_host, admission,       *channels, forks,

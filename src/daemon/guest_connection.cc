@@ -95,13 +95,18 @@ absl::StatusOr<ForkRequest> GuestConnection::ReceiveForkRequest() {
   return request;
 }
 
-absl::StatusOr<std::string> GuestConnection::ReceiveMessage() {
+absl::StatusOr<uint64_t> GuestConnection::GetMessageSize() const {
   if (remaining_bytes_ > guest_protocol::kMaxMessageBytes) {
     return MakeGuestError(
         EMSGSIZE, absl::StrFormat("size=%d exceeds the message limit of %d bytes", remaining_bytes_,
                                   guest_protocol::kMaxMessageBytes));
   }
-  std::string message(remaining_bytes_, '\0');
+  return remaining_bytes_;
+}
+
+absl::StatusOr<std::string> GuestConnection::ReceiveMessage() {
+  FF_ASSIGN_OR_RETURN(const uint64_t size_bytes, GetMessageSize());
+  std::string message(size_bytes, '\0');
   FF_RETURN_IF_ERROR(ReceiveBytes(std::as_writable_bytes(std::span(message))));
   return message;
 }

@@ -24,6 +24,9 @@ class GuestConnection {
   // Call first. The result has the current version and a terminated, well-formed fork_id.
   absl::StatusOr<guest_protocol::Request> ReceiveRequest();
 
+  // The size that ReceiveMessage will return, or -EMSGSIZE.
+  absl::StatusOr<uint64_t> GetMessageSize() const;
+
   // The payloads of kFork, kSendMessage and kCommitResult.
   absl::StatusOr<ForkRequest> ReceiveForkRequest();
   absl::StatusOr<std::string> ReceiveMessage();

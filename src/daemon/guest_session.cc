@@ -189,9 +189,9 @@ class GuestSession {
 
   absl::Status ServeSendMessage(LocalMember& member) {
     FF_RETURN_IF_ERROR(CheckCanCommunicate(member));
-    FF_ASSIGN_OR_RETURN(std::string data, connection_.ReceiveMessage());
-    return ReplyIfOk(
-        member.GetMessenger().SendMessage(request_.member_id, std::move(data), limit_));
+    FF_ASSIGN_OR_RETURN(const uint64_t size_bytes, connection_.GetMessageSize());
+    return ReplyIfOk(member.GetMessenger().SendMessage(
+        request_.member_id, size_bytes, [this] { return connection_.ReceiveMessage(); }, limit_));
   }
 
   absl::Status ServeReceiveMessage(LocalMember& member) {
@@ -214,11 +214,10 @@ class GuestSession {
   }
 
   absl::Status ServeReadResult(LocalMember& member) {
-    std::string buffer;
-    FF_RETURN_IF_ERROR(member.ReadResult(
+    return member.ReadResult(
         request_.member_id, request_.offset,
-        std::min<uint64_t>(request_.capacity, guest_protocol::kMaxMessageBytes), buffer));
-    return connection_.SendReply(0, std::as_bytes(std::span(buffer)));
+        std::min<uint64_t>(request_.capacity, guest_protocol::kMaxMessageBytes), limit_,
+        [this](std::span<const std::byte> bytes) { return connection_.SendReply(0, bytes); });
   }
 
   absl::Status ServeClose(const LocalMember& member) {

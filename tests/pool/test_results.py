@@ -1,9 +1,7 @@
 """Results through the loss of hosts, disks and blocks, and their retention."""
 
-import re
 import shutil
 import struct
-from pathlib import Path
 
 import pytest
 from local_pool import wait_until
@@ -38,16 +36,11 @@ def check_results(pool, fork_id, directory, clone_count, size_mib):
                 assert result.read(MEBIBYTE) == struct.pack("<QQ", index, int(path.name)) + body
 
 
-def read_peak_memory_mib(pool, host):
-    status = Path(f"/proc/{pool.get_daemon_pid(host)}/status").read_text()
-    return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10
-
-
 def test_daemon_memory_does_not_grow_with_the_result(create_pool, tmp_path):
     pool = create_pool(3)
     check_results(pool, run_fork(pool, 1, 384), tmp_path, 1, 384)
     for host in ("host0", "host1", "host2"):
-        assert read_peak_memory_mib(pool, host) < 192
+        assert pool.read_peak_memory_mib(host) < 192
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])

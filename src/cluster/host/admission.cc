@@ -40,6 +40,10 @@ absl::Status Admission::Allocation::CheckCapacity(const Resources& demand) const
     return absl::ResourceExhaustedError(absl::StrFormat(
         "short of link capacity: max_fork_count=%d is reached", capacity.fork_count));
   }
+  if (is_short_of(&Resources::buffer_bytes)) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "short of buffer memory: its limit of %d MiB is reached", capacity.buffer_bytes >> 20));
+  }
   return absl::OkStatus();
 }
 
@@ -49,6 +53,7 @@ void Admission::Allocation::ApplyDemand(const Resources& demand) {
   usage.memory_bytes += demand.memory_bytes - previous.memory_bytes;
   usage.clone_count += demand.clone_count - previous.clone_count;
   usage.fork_count += demand.fork_count - previous.fork_count;
+  usage.buffer_bytes += demand.buffer_bytes - previous.buffer_bytes;
   if (demand.memory_bytes != previous.memory_bytes) {
     admission_.on_memory_change_(usage.memory_bytes + admission_.foreign_bytes_);
   }

@@ -15,6 +15,8 @@ struct Resources {
   uint32_t clone_count = 0;
   // Forks whose pages share this host's link.
   uint32_t fork_count = 0;
+  // The part of memory_bytes that holds guests' data in the daemon. See BufferAccount.
+  uint64_t buffer_bytes = 0;
 };
 
 // Thread-safe.
@@ -45,8 +47,8 @@ class Admission {
 
   // `on_memory_change` receives, after each change and in order, the part of capacity.memory_bytes
   // that is allocated or held by other processes. `get_obtainable_bytes` returns the memory that is
-  // free or that the daemon can free, which accounts for those processes, such as a parent that is
-  // loading its index.
+  // free or that the kernel can reclaim, which accounts for those processes, such as a parent that
+  // is loading its index.
   Admission(const Resources& capacity, std::function<void(uint64_t)> on_memory_change,
             std::function<uint64_t()> get_obtainable_bytes)
       : capacity_(capacity),

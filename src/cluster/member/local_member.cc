@@ -14,6 +14,9 @@
 namespace flockfork {
 namespace {
 
+// A read holds a chunk in its message, encoded and decoded.
+constexpr uint64_t kReadOverheadBytes = 3 * kChunkBytes;
+
 std::optional<uint32_t> FindRunningClone(const ForkState& state) {
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
     if (!IsFinal(state.members[clone_id])) return clone_id;
@@ -31,7 +34,8 @@ LocalMember::LocalMember(const ClusterContext& context, MemberIdentity identity,
       identity_(std::move(identity)),
       stdout_is_result_(stdout_is_result),
       view_(std::move(view)),
-      messenger_(context.channels, context.forks, identity_, view_) {}
+      messenger_(context, identity_, view_),
+      read_account_(context.admission) {}
 
 absl::StatusOr<proto::MemberRecord> LocalMember::ReadMember(uint32_t member_id) {
   FF_RETURN_IF_ERROR(identity_.CheckMemberId(member_id));
@@ -164,8 +168,18 @@ std::vector<proto::HostReference> LocalMember::ListReplicaHosts() const {
   return hosts;
 }
 
-absl::Status LocalMember::ReadResult(uint32_t clone_id, uint64_t offset, size_t capacity,
-                                     std::string& buffer) {
+absl::Status LocalMember::ReadResult(
+    uint32_t clone_id, uint64_t offset, size_t capacity, const WaitLimit& limit,
+    const std::function<absl::Status(std::span<const std::byte>)>& deliver) {
+  FF_ASSIGN_OR_RETURN(const BufferAccount::Charge charge,
+                      read_account_.WaitForCharge(capacity + kReadOverheadBytes, limit));
+  std::string buffer;
+  FF_RETURN_IF_ERROR(FetchResult(clone_id, offset, capacity, buffer));
+  return deliver(std::as_bytes(std::span(buffer)));
+}
+
+absl::Status LocalMember::FetchResult(uint32_t clone_id, uint64_t offset, size_t capacity,
+                                      std::string& buffer) {
   const auto read_replica = [&](const proto::MemberRecord& clone) -> absl::Status {
     if (!clone.has_result()) {
       return MakeGuestError(ENOENT, absl::StrFormat("clone %d has no committed result", clone_id));

@@ -45,8 +45,10 @@ class LocalMember {
   bool HasCommitted() const { return has_committed_; }
   void CancelCommit() { commit_stop_source_.request_stop(); }
 
-  // Fills `buffer` with up to `capacity` bytes.
-  absl::Status ReadResult(uint32_t clone_id, uint64_t offset, size_t capacity, std::string& buffer);
+  // Passes up to `capacity` bytes to one call of `deliver`.
+  absl::Status ReadResult(uint32_t clone_id, uint64_t offset, size_t capacity,
+                          const WaitLimit& limit,
+                          const std::function<absl::Status(std::span<const std::byte>)>& deliver);
 
   // Marks the results that the parent has read completely, in one write. Call it periodically.
   absl::Status RecordCollectedResults();
@@ -62,6 +64,8 @@ class LocalMember {
   absl::Status CheckIsParent(const char* function_name) const;
   absl::Status RecordArrival(uint64_t barrier_number, const WaitLimit& limit);
   std::vector<proto::HostReference> ListReplicaHosts() const;
+  absl::Status FetchResult(uint32_t clone_id, uint64_t offset, size_t capacity,
+                           std::string& buffer);
   void TrackCollection(uint32_t clone_id, const proto::ResultRecord& result, uint64_t offset,
                        size_t size_bytes);
 
@@ -70,6 +74,7 @@ class LocalMember {
   const bool stdout_is_result_;
   const std::shared_ptr<ForkView> view_;
   Messenger messenger_;
+  BufferAccount read_account_;
 
   std::timed_mutex barrier_mutex_;
   uint64_t next_barrier_number_ = 1;

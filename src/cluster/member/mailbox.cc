@@ -1,49 +1,62 @@
 #include "cluster/member/mailbox.h"
 
+#include "base/status.h"
+
 namespace flockfork {
 namespace {
 
-size_t GetFootprint(const Message& message) { return sizeof message + message.data.size(); }
+size_t GetFootprint(const MessageHeader& header) {
+  constexpr size_t kOverheadBytes = 56;
+  return kOverheadBytes + header.size_bytes;
+}
 
 }  // namespace
 
-bool Mailbox::HasSpace(uint32_t source_id) const {
-  const auto source = sources_.find(source_id);
-  return queued_bytes_ < kSharedCapacityBytes || source == sources_.end() ||
-         source->second.queued_bytes < kSourceAllowanceBytes;
+bool Mailbox::HasSpace(uint32_t source_id, uint64_t size_bytes) {
+  return IsWithinCapacity(source_id) && queue_.HasSpace(size_bytes);
 }
 
-bool Mailbox::AddMessage(Message message) {
-  SupersedeAttempts(message.source_id, message.source_attempt);
-  Source& source = sources_[message.source_id];
-  if (message.source_attempt < source.attempt ||
-      message.sequence_number <= source.last_sequence_number) {
+bool Mailbox::IsWithinCapacity(uint32_t source_id) {
+  return queued_bytes_ < kSharedCapacityBytes ||
+         sources_[source_id].queued_bytes < kSourceAllowanceBytes;
+}
+
+bool Mailbox::AddMessage(MessageHeader header, std::string_view data) {
+  header.size_bytes = data.size();
+  SupersedeAttempts(header.source_id, header.source_attempt);
+  Source& source = sources_[header.source_id];
+  if (header.source_attempt < source.attempt ||
+      header.sequence_number <= source.last_sequence_number) {
     return true;
   }
-  if (!HasSpace(message.source_id)) return false;
-  source.last_sequence_number = message.sequence_number;
-  source.queued_bytes += GetFootprint(message);
-  queued_bytes_ += GetFootprint(message);
-  messages_.push_back(std::move(message));
+  if (!IsWithinCapacity(header.source_id) || !queue_.PushMessage(header, data)) return false;
+  source.last_sequence_number = header.sequence_number;
+  source.queued_bytes += GetFootprint(header);
+  queued_bytes_ += GetFootprint(header);
   return true;
 }
 
 void Mailbox::SupersedeAttempts(uint32_t source_id, uint32_t attempt) {
   Source& source = sources_[source_id];
   if (attempt <= source.attempt) return;
-  if (source.queued_bytes > 0) {
-    std::erase_if(messages_,
-                  [&](const Message& message) { return message.source_id == source_id; });
-    queued_bytes_ -= source.queued_bytes;
-  }
+  queued_bytes_ -= source.queued_bytes;
   source = {.attempt = attempt};
+  DropSupersededPrefix();
 }
 
-Message Mailbox::TakeMessage() {
-  Message message = std::move(messages_.front());
-  messages_.pop_front();
+void Mailbox::DropSupersededPrefix() {
+  while (const MessageHeader* header = queue_.PeekHeader()) {
+    if (!drop_status_.ok() || header->source_attempt >= sources_[header->source_id].attempt) return;
+    drop_status_ = queue_.PopMessage().status();
+  }
+}
+
+absl::StatusOr<Message> Mailbox::TakeMessage() {
+  FF_RETURN_IF_ERROR(drop_status_);
+  FF_ASSIGN_OR_RETURN(Message message, queue_.PopMessage());
   sources_[message.source_id].queued_bytes -= GetFootprint(message);
   queued_bytes_ -= GetFootprint(message);
+  DropSupersededPrefix();
   return message;
 }
 
@@ -52,7 +65,7 @@ void Mailbox::ReturnMessage(Message message) {
   if (message.source_attempt < source.attempt) return;
   source.queued_bytes += GetFootprint(message);
   queued_bytes_ += GetFootprint(message);
-  messages_.push_front(std::move(message));
+  queue_.RestoreMessage(std::move(message));
 }
 
 }  // namespace flockfork

@@ -2,22 +2,12 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <map>
-#include <optional>
-#include <string>
+#include <string_view>
 
-#include "base/time.h"
+#include "cluster/member/message_queue.h"
 
 namespace flockfork {
-
-struct Message {
-  uint32_t source_id = 0;
-  uint32_t source_attempt = 0;
-  uint64_t sequence_number = 0;
-  std::string data;
-  TimePoint arrival_time = Clock::now();
-};
 
 // Keeps each source's order, and drops duplicates and the messages of superseded attempts.
 // Not thread-safe.
@@ -28,17 +18,19 @@ class Mailbox {
   static constexpr size_t kSharedCapacityBytes = size_t{256} << 20;
   static constexpr size_t kSourceAllowanceBytes = size_t{1} << 20;
 
-  bool HasSpace(uint32_t source_id) const;
+  Mailbox(Admission& admission, const DataDirectory& directory) : queue_(admission, directory) {}
 
-  // Returns false if the message is new and there is no space for it.
-  [[nodiscard]] bool AddMessage(Message message);
+  bool HasSpace(uint32_t source_id, uint64_t size_bytes);
+
+  // Returns false if the message is new and there is no space for it. Sets header.size_bytes.
+  [[nodiscard]] bool AddMessage(MessageHeader header, std::string_view data);
 
   // Drops the queued and future messages that attempts of `source_id` before `attempt` sent.
   void SupersedeAttempts(uint32_t source_id, uint32_t attempt);
 
-  // Returns the oldest message, or null. Valid until the next change.
-  const Message* PeekMessage() const { return messages_.empty() ? nullptr : &messages_.front(); }
-  Message TakeMessage();
+  // Returns the oldest message's header, or null. Valid until the next change.
+  const MessageHeader* PeekMessage() const { return queue_.PeekHeader(); }
+  absl::StatusOr<Message> TakeMessage();
   // Undoes the last TakeMessage, unless the message has been superseded since.
   void ReturnMessage(Message message);
 
@@ -49,9 +41,14 @@ class Mailbox {
     size_t queued_bytes = 0;
   };
 
-  std::deque<Message> messages_;
+  bool IsWithinCapacity(uint32_t source_id);
+  void DropSupersededPrefix();
+
+  // Superseded messages stay in it until they are the oldest, but count in no queued_bytes.
+  MessageQueue queue_;
   std::map<uint32_t, Source> sources_;
   size_t queued_bytes_ = 0;
+  absl::Status drop_status_;  // After an error, the oldest message is a superseded one.
 };
 
 }  // namespace flockfork

@@ -16,6 +16,12 @@ constexpr Duration kSpaceProbeDuration = 1s;
 constexpr Duration kMaxRetryDelay = 100ms;
 // Independent of the caller's timeout, so that a timeout of 0 still returns a queued message.
 constexpr Duration kConfirmationTimeout = 1s;
+// A larger message is sent only after a probe has reserved memory for it on the recipient's host.
+constexpr uint64_t kMaxEagerBytes = 64 << 10;
+// A lost sender's grant delays the other senders for at most this long.
+constexpr Duration kGrantLifetime = 5s;
+// In transit, a message exists in its request, and in gRPC before and after encryption.
+constexpr uint64_t kTransferCopyCount = 3;
 
 bool CanNeverReceive(const proto::MemberRecord& member) {
   return member.state() == proto::MemberRecord::FAILED || member.has_exited();
@@ -30,22 +36,29 @@ absl::Status MemberIdentity::CheckMemberId(uint32_t other_member_id) const {
                               clone_count));
 }
 
-Messenger::Messenger(ChannelPool& channels, ForkStore& forks, MemberIdentity identity,
+Messenger::Messenger(const ClusterContext& context, MemberIdentity identity,
                      std::shared_ptr<ForkView> view)
-    : channels_(channels),
-      forks_(forks),
+    : channels_(context.channels),
+      forks_(context.forks),
       identity_(std::move(identity)),
       view_(std::move(view)),
       destinations_(identity_.clone_count + 1),
+      outbound_account_(context.admission),
+      inbound_account_(context.admission),
+      mailbox_(context.admission, context.data_directory),
       confirmation_times_(identity_.clone_count + 1, TimePoint::min()) {}
 
-absl::Status Messenger::SendMessage(uint32_t destination_id, std::string data,
-                                    const WaitLimit& limit) {
+absl::Status Messenger::SendMessage(uint32_t destination_id, uint64_t size_bytes,
+                                    const PayloadReader& read_payload, const WaitLimit& limit) {
   FF_RETURN_IF_ERROR(identity_.CheckMemberId(destination_id));
   Destination& destination = destinations_[destination_id];
   const std::lock_guard lock(destination.mutex);
 
+  const bool is_eager = size_bytes <= kMaxEagerBytes;
+  BufferAccount::Charge charge;
+  std::optional<std::string> data;
   proto::DeliverMessageRequest request;
+  request.set_probed_size_bytes(size_bytes);
   request.set_fork_id(identity_.fork_id);
   request.mutable_source()->set_member_id(identity_.member_id);
   request.mutable_source()->set_attempt(identity_.attempt);
@@ -56,36 +69,32 @@ absl::Status Messenger::SendMessage(uint32_t destination_id, std::string data,
   // the next attempt as well would hand a restarted clone a consumed message.
   uint32_t possible_recipient_attempt = 0;
   for (Duration retry_delay = 1ms;; retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
-    const auto has_destination = [&](const ForkState& state) {
-      return state.members[destination_id].has_host() ||
-             CanNeverReceive(state.members[destination_id]);
-    };
-    FF_ASSIGN_OR_RETURN(const SharedForkState state, view_->WaitForState(has_destination, limit));
-    const proto::MemberRecord& recipient = state->members[destination_id];
-    const proto::MemberRecord& sender = state->members[identity_.member_id];
-    if (sender.attempt() > identity_.attempt || sender.state() == proto::MemberRecord::FAILED) {
-      return MakeGuestError(ESTALE, "this attempt is superseded or has been reported failed");
-    }
-    if (CanNeverReceive(recipient)) {
-      return MakeGuestError(EHOSTDOWN, absl::StrFormat("member %d has ended", destination_id));
-    }
+    FF_ASSIGN_OR_RETURN(const proto::MemberRecord recipient,
+                        WaitForRecipient(destination_id, limit));
     if (possible_recipient_attempt != 0 && recipient.attempt() != possible_recipient_attempt) {
       return absl::OkStatus();
     }
 
-    // An empty probe precedes each repetition. It waits for space, and it shows without any doubt
-    // about the message whether the recipient can be reached.
+    // An empty probe precedes a large message and each repetition. It waits for space, and it shows
+    // without any doubt about the message whether the recipient can be reached.
     request.mutable_destination()->set_attempt(recipient.attempt());
     absl::Status status;
-    if (retry_delay > 1ms) {
+    if (!is_eager || retry_delay > 1ms) {
       request.set_is_space_probe(true);
       status = CallDestination(recipient.host(), request);
       request.set_is_space_probe(false);
     }
     if (status.ok()) {
-      request.mutable_data()->swap(data);
+      if (!data && !is_eager) {
+        FF_ASSIGN_OR_RETURN(
+            charge, outbound_account_.WaitForCharge(kTransferCopyCount * size_bytes, limit));
+      }
+      if (!data) {
+        FF_ASSIGN_OR_RETURN(data, read_payload());
+      }
+      request.mutable_data()->swap(*data);
       status = CallDestination(recipient.host(), request);
-      request.mutable_data()->swap(data);
+      request.mutable_data()->swap(*data);
       if (status.ok()) return status;
       if (!absl::IsNotFound(status) && !absl::IsResourceExhausted(status)) {
         possible_recipient_attempt = recipient.attempt();
@@ -96,6 +105,24 @@ absl::Status Messenger::SendMessage(uint32_t destination_id, std::string data,
     view_->RequestWatch();  // The recipient may have ended or moved.
     std::this_thread::sleep_for(retry_delay);
   }
+}
+
+absl::StatusOr<proto::MemberRecord> Messenger::WaitForRecipient(uint32_t destination_id,
+                                                                const WaitLimit& limit) {
+  const auto has_destination = [&](const ForkState& state) {
+    return state.members[destination_id].has_host() ||
+           CanNeverReceive(state.members[destination_id]);
+  };
+  FF_ASSIGN_OR_RETURN(const SharedForkState state, view_->WaitForState(has_destination, limit));
+  const proto::MemberRecord& recipient = state->members[destination_id];
+  const proto::MemberRecord& sender = state->members[identity_.member_id];
+  if (sender.attempt() > identity_.attempt || sender.state() == proto::MemberRecord::FAILED) {
+    return MakeGuestError(ESTALE, "this attempt is superseded or has been reported failed");
+  }
+  if (CanNeverReceive(recipient)) {
+    return MakeGuestError(EHOSTDOWN, absl::StrFormat("member %d has ended", destination_id));
+  }
+  return recipient;
 }
 
 absl::Status Messenger::CallDestination(const proto::HostReference& host,
@@ -114,13 +141,13 @@ absl::Status Messenger::ReceiveMessage(const WaitLimit& limit,
   std::unique_lock lock(mailbox_mutex_);
   while (true) {
     FF_RETURN_IF_ERROR(AddContext(WaitForMessage(lock, limit), "no message has arrived"));
-    const Message& oldest = *mailbox_.PeekMessage();
+    const MessageHeader& oldest = *mailbox_.PeekMessage();
     if (IsSourceConfirmed(oldest)) break;
     const absl::Status status = ConfirmSource(lock, oldest.source_id);
     FF_RETURN_IF_ERROR(
         absl::IsUnavailable(status) ? AddContext(limit.CheckLimit(), status.message()) : status);
   }
-  Message message = mailbox_.TakeMessage();
+  FF_ASSIGN_OR_RETURN(Message message, mailbox_.TakeMessage());
   is_delivering_ = true;
   lock.unlock();
   absl::Status status = deliver(message);
@@ -134,16 +161,28 @@ absl::Status Messenger::ReceiveMessage(const WaitLimit& limit,
 absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& request) {
   const uint32_t source_id = request.source().member_id();
   FF_RETURN_IF_ERROR(identity_.CheckMemberId(source_id));
-  Message message{source_id, request.source().attempt(), request.sequence_number(), request.data()};
+  const MessageHeader header{source_id, request.source().attempt(), request.sequence_number()};
   std::unique_lock lock(mailbox_mutex_);
-  const bool is_accepted =
-      request.is_space_probe()
-          ? mailbox_changed_.wait_for(lock, kSpaceProbeDuration,
-                                      [&] { return mailbox_.HasSpace(source_id); })
-          : mailbox_.AddMessage(std::move(message));
-  if (!is_accepted) return absl::ResourceExhaustedError("the mailbox is full");
-  if (!request.is_space_probe()) mailbox_changed_.notify_all();
-  return absl::OkStatus();
+  std::erase_if(transfer_grants_,
+                [&](const auto& entry) { return entry.second.expiry_time < header.arrival_time; });
+  if (transfer_grants_.erase(source_id) > 0 || !request.is_space_probe()) {
+    mailbox_changed_.notify_all();
+  }
+  const auto try_grant = [&] { return TryGrantTransfer(source_id, request.probed_size_bytes()); };
+  const bool is_accepted = request.is_space_probe()
+                               ? mailbox_changed_.wait_for(lock, kSpaceProbeDuration, try_grant)
+                               : mailbox_.AddMessage(header, request.data());
+  return is_accepted ? absl::OkStatus() : absl::ResourceExhaustedError("the mailbox is full");
+}
+
+bool Messenger::TryGrantTransfer(uint32_t source_id, uint64_t size_bytes) {
+  if (!mailbox_.HasSpace(source_id, size_bytes)) return false;
+  if (size_bytes <= kMaxEagerBytes) return true;
+  auto charge = inbound_account_.WaitForCharge(kTransferCopyCount * size_bytes,
+                                               {.deadline = TimePoint::min()});
+  if (!charge.ok()) return false;
+  transfer_grants_[source_id] = {*std::move(charge), Clock::now() + kGrantLifetime};
+  return true;
 }
 
 absl::Status Messenger::WaitForMessage(std::unique_lock<std::mutex>& lock, const WaitLimit& limit) {
@@ -162,8 +201,10 @@ absl::Status Messenger::WaitForMessage(std::unique_lock<std::mutex>& lock, const
 
 void Messenger::DropSupersededMessages() {
   const SharedForkState state = view_->GetState();
-  while (const Message* message = mailbox_.PeekMessage()) {
-    if (message->source_id >= state->members.size()) return;
+  // Each source needs one round at most.
+  for (size_t round = 0; round < state->members.size(); ++round) {
+    const MessageHeader* message = mailbox_.PeekMessage();
+    if (message == nullptr || message->source_id >= state->members.size()) return;
     const uint32_t current_attempt = state->members[message->source_id].attempt();
     if (message->source_attempt >= current_attempt) return;
     mailbox_.SupersedeAttempts(message->source_id, current_attempt);
@@ -173,7 +214,7 @@ void Messenger::DropSupersededMessages() {
 // The view cannot prove that an attempt is current: on the minority side of a partition, neither
 // host learns of its successor. A linearizable read that began after the message's arrival can, and
 // covers every earlier message of that source too. See journal/message-fencing.md.
-bool Messenger::IsSourceConfirmed(const Message& message) const {
+bool Messenger::IsSourceConfirmed(const MessageHeader& message) const {
   if (message.source_id == kParentId) return true;
   if (message.arrival_time < confirmation_times_[message.source_id]) return true;
   const SharedForkState state = view_->GetState();

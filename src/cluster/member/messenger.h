@@ -2,18 +2,18 @@
 #pragma once
 
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_context.h"
 #include "cluster/fork_view.h"
 #include "cluster/member/mailbox.h"
 #include "proto/control.pb.h"
 #include "store/fork_store.h"
 
 namespace flockfork {
-
-class ChannelPool;
 
 struct MemberIdentity {
   std::string fork_id;
@@ -29,13 +29,18 @@ struct MemberIdentity {
 // Both directions for one member attempt. Errors are guest errors. Thread-safe.
 class Messenger {
  public:
-  Messenger(ChannelPool& channels, ForkStore& forks, MemberIdentity identity,
-            std::shared_ptr<ForkView> view);
+  using PayloadReader = std::function<absl::StatusOr<std::string>()>;
+
+  Messenger(const ClusterContext& context, MemberIdentity identity, std::shared_ptr<ForkView> view);
 
   // Returns once the message is in the mailbox of the destination's current attempt. Waits while
   // that mailbox is full or the destination is being restarted. Returns -EHOSTDOWN once the
   // destination has failed or exited.
-  absl::Status SendMessage(uint32_t destination_id, std::string data, const WaitLimit& limit);
+  //
+  // `read_payload` returns the `size_bytes` of the message. It is called at most once, and for a
+  // large message only when the mailbox has space, so a blocked sender holds no memory here.
+  absl::Status SendMessage(uint32_t destination_id, uint64_t size_bytes,
+                           const PayloadReader& read_payload, const WaitLimit& limit);
 
   // Passes the oldest message to `deliver`. The message stays queued if that fails. A running
   // clone's message waits until the store has confirmed that its attempt is not superseded.
@@ -51,13 +56,22 @@ class Messenger {
     uint64_t last_sequence_number = 0;
   };
 
+  // Memory for a large message on its way here, from the probe until its arrival.
+  struct TransferGrant {
+    BufferAccount::Charge charge;
+    TimePoint expiry_time;
+  };
+
+  absl::StatusOr<proto::MemberRecord> WaitForRecipient(uint32_t destination_id,
+                                                       const WaitLimit& limit);
   absl::Status CallDestination(const proto::HostReference& host,
                                const proto::DeliverMessageRequest& request);
 
   // These require mailbox_mutex_, which `lock` holds.
   absl::Status WaitForMessage(std::unique_lock<std::mutex>& lock, const WaitLimit& limit);
+  bool TryGrantTransfer(uint32_t source_id, uint64_t size_bytes);
   void DropSupersededMessages();
-  bool IsSourceConfirmed(const Message& message) const;
+  bool IsSourceConfirmed(const MessageHeader& message) const;
   absl::Status ConfirmSource(std::unique_lock<std::mutex>& lock, uint32_t source_id);
 
   ChannelPool& channels_;
@@ -65,10 +79,13 @@ class Messenger {
   const MemberIdentity identity_;
   const std::shared_ptr<ForkView> view_;
   std::vector<Destination> destinations_;  // Indexed by member ID.
+  BufferAccount outbound_account_;
+  BufferAccount inbound_account_;
 
   std::mutex mailbox_mutex_;
   std::condition_variable mailbox_changed_;
   Mailbox mailbox_;
+  std::map<uint32_t, TransferGrant> transfer_grants_;  // By source ID.
   // Indexed by member ID: when the last successful read of its record began.
   std::vector<TimePoint> confirmation_times_;
   bool is_delivering_ = false;  // One delivery at a time keeps the order if one fails.

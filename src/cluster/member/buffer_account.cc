@@ -1,0 +1,59 @@
+#include "cluster/member/buffer_account.h"
+
+#include "base/page.h"
+#include "base/status.h"
+
+namespace flockfork {
+
+BufferAccount::Charge& BufferAccount::Charge::operator=(Charge&& other) noexcept {
+  std::swap(account_, other.account_);
+  std::swap(size_bytes_, other.size_bytes_);
+  return *this;
+}
+
+BufferAccount::Charge::~Charge() {
+  if (account_ == nullptr) return;
+  const std::lock_guard lock(account_->mutex_);
+  account_->SetUsedBytes(account_->used_bytes_ - size_bytes_, /*is_forced=*/true);
+  account_->charge_ended_.notify_all();
+}
+
+std::optional<BufferAccount::Charge> BufferAccount::TryCharge(uint64_t size_bytes) {
+  if (const std::lock_guard lock(mutex_);
+      !SetUsedBytes(used_bytes_ + size_bytes, /*is_forced=*/false)) {
+    return std::nullopt;
+  }
+  return Charge(*this, size_bytes);
+}
+
+absl::StatusOr<BufferAccount::Charge> BufferAccount::WaitForCharge(uint64_t size_bytes,
+                                                                   const WaitLimit& limit) {
+  std::unique_lock lock(mutex_);
+  FF_RETURN_IF_ERROR(limit.WaitUntil(charge_ended_, lock, [&] {
+    return SetUsedBytes(used_bytes_ + size_bytes, /*is_forced=*/used_bytes_ < kAllowanceBytes);
+  }));
+  return Charge(*this, size_bytes);
+}
+
+BufferAccount::Charge BufferAccount::ForceCharge(uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  SetUsedBytes(used_bytes_ + size_bytes, /*is_forced=*/true);
+  return {*this, size_bytes};
+}
+
+// Rounding down grants the allowance, and keeps small messages away from the host's lock.
+bool BufferAccount::SetUsedBytes(uint64_t used_bytes, bool is_forced) {
+  const uint64_t demand_bytes = RoundDown(used_bytes, kAllowanceBytes);
+  if (demand_bytes != RoundDown(used_bytes_, kAllowanceBytes)) {
+    const Resources demand{.memory_bytes = demand_bytes, .buffer_bytes = demand_bytes};
+    if (is_forced) {
+      allocation_.ForceResize(demand);
+    } else if (!allocation_.Resize(demand).ok()) {
+      return false;
+    }
+  }
+  used_bytes_ = used_bytes;
+  return true;
+}
+
+}  // namespace flockfork
