@@ -39,7 +39,11 @@ class LocalPool:
     def __init__(self, directory: Path, flockfork_path: Path = FLOCKFORK_PATH) -> None:
         self.directory = directory
         self.flockfork_path = flockfork_path
-        self.environment = {**os.environ, "FLOCKFORK_POOL": str(directory)}
+        self.environment = {
+            **os.environ,
+            "FLOCKFORK_POOL": str(directory),
+            "PYTHONPATH": str(flockfork_path.parent.parent / "lib/python3/dist-packages"),
+        }
         self._processes: list[subprocess.Popen[Any]] = []
 
     def start_pool(

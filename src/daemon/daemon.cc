@@ -7,8 +7,11 @@
 
 #include "admin/admin_server.h"
 #include "base/clone_userfaultfds.h"
+#include "base/machine.h"
+#include "base/procfs.h"
 #include "base/random.h"
 #include "base/service_notification.h"
+#include "base/text_file.h"
 #include "base/unix_server.h"
 #include "cluster/host/control_service.h"
 #include "daemon/guest_session.h"
@@ -32,6 +35,21 @@ sigset_t PrepareProcess() {
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   return stop_signals;
+}
+
+// The daemon's death would end every clone of the host. CloneNamespace resets the score of clones,
+// and a snapshot inherits that of its guest.
+void ProtectFromOomKiller() {
+  if (const absl::Status status = WriteTextFile("/proc/self/oom_score_adj", "-900"); !status.ok()) {
+    spdlog::info("cannot lower oom_score_adj, which needs CAP_SYS_RESOURCE: {}", status.ToString());
+  }
+}
+
+// MemAvailable includes the cache and the spare memory, because both are marked MADV_FREE.
+uint64_t ReadAvailableMemoryBytes() {
+  const std::string text = ReadTextFile("/proc/meminfo").value_or("");
+  const absl::string_view available_kib = FindField(text, "MemAvailable");
+  return available_kib.empty() ? GetPhysicalMemoryBytes() : ParseNumber(available_kib) << 10;
 }
 
 proto::HostRecord DescribeThisHost(const DaemonConfig& config) {
@@ -88,6 +106,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   }
   FF_RETURN_IF_ERROR(CheckPinRingSupport());
   const sigset_t stop_signals = PrepareProcess();
+  ProtectFromOomKiller();
   if (std::error_code error; !create_directories(config.runtime_directory, error) && error) {
     return absl::ErrnoToStatus(error.value(), "creating " + config.runtime_directory.string());
   }
@@ -111,7 +130,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
       {config.memory_limit_bytes, config.max_clone_count, config.max_fork_count,
        /*buffer_bytes=*/config.memory_limit_bytes / 8},
       [&pager](uint64_t total_bytes) { pager->ReserveMemory(total_bytes); },
-      [&pager] { return GetObtainableBytes(*pager); });
+      ReadAvailableMemoryBytes);
   const ClusterContext context{config, this_host, admission,       *channels, forks,
                                hosts,  *registry, *data_directory, *pager,    results};
   ForkTable table(context);

@@ -1,13 +1,6 @@
 #include "daemon/pager_setup.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
-
 #include <limits>
-
-#include "base/machine.h"
-#include "base/procfs.h"
-#include "base/text_file.h"
 
 namespace flockfork {
 namespace {
@@ -55,15 +48,6 @@ PagerOptions MakePagerOptions(const DaemonConfig& config) {
           .memory_limit_bytes = config.memory_limit_bytes,
           .spare_limit_bytes = config.cache.spare_limit_bytes,
           .is_huge_page_collapse_enabled = config.is_huge_page_collapse_enabled};
-}
-
-uint64_t GetObtainableBytes(const Pager& pager) {
-  const std::string text = ReadTextFile("/proc/meminfo").value_or("");
-  uint64_t available_kib = 0;
-  if (!absl::SimpleAtoi(absl::StripSuffix(FindField(text, "MemAvailable"), "kB"), &available_kib)) {
-    return GetPhysicalMemoryBytes();
-  }
-  return (available_kib << 10) + pager.GetStoredBytes() + pager.GetSpareBytes();
 }
 
 std::vector<MetricFamily> CollectPagerMetrics(const Pager& pager) {

@@ -11,7 +11,4 @@ PagerOptions MakePagerOptions(const DaemonConfig& config);
 
 std::vector<prometheus::MetricFamily> CollectPagerMetrics(const Pager& pager);
 
-// Returns the machine's available memory plus what `pager` holds.
-uint64_t GetObtainableBytes(const Pager& pager);
-
 }  // namespace flockfork

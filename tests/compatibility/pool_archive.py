@@ -13,7 +13,7 @@ import zlib
 from pathlib import Path
 from typing import Any
 
-from local_pool import BUILD_DIRECTORY, LocalPool, wait_until
+from local_pool import LocalPool, wait_until
 from scripted_fork import ScriptedFork
 
 HOST_COUNT = 4
@@ -96,7 +96,6 @@ def run_forks(pool: LocalPool) -> list[str]:
     fork.parent.communicate()
     fork_ids.append(fork.fork_id)
 
-    pool.environment["PYTHONPATH"] = str(BUILD_DIRECTORY / "lib/python3/dist-packages")
     fork_ids.append(pool.run_command("run", "--", sys.executable, "-c", GUEST).stdout.strip())
     wait_until(lambda: {pool.read_json("inspect", id)["phase"] for id in fork_ids} == {"finished"})
     return fork_ids

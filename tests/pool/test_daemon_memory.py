@@ -1,8 +1,12 @@
 """The memory that guests can make a daemon use, and its accounting."""
 
+import errno
+import os
+import subprocess
 import sys
+from pathlib import Path
 
-from local_pool import BUILD_DIRECTORY
+from local_pool import wait_until
 from scripted_fork import LONG_TIMEOUT_MS, ScriptedFork
 
 MEMORY_LIMIT_MIB = 256
@@ -20,6 +24,10 @@ with flockfork.fork(1, timeout=60) as cluster:
     else:
         list(ThreadPoolExecutor(32).map(lambda _: cluster.send_message(1, data), range(32)))
 assert all(ThreadPoolExecutor(32).map(lambda _: cluster.read_result(1) == data, range(32)))
+"""
+OOM_SCORE_SCRIPT = """
+import flockfork
+print(*flockfork.map(lambda path: int(open(path).read()), ["/proc/self/oom_score_adj"], timeout=60))
 """
 
 
@@ -49,6 +57,33 @@ def test_concurrent_senders_stay_within_the_memory_limit(create_pool):
 
 def test_concurrent_calls_stay_within_the_memory_limit(create_pool):
     pool = create_pool(2, settings={"memory_limit_mib": MEMORY_LIMIT_MIB})
-    pool.environment["PYTHONPATH"] = str(BUILD_DIRECTORY / "lib/python3/dist-packages")
     pool.run_command("run", "--", sys.executable, "-c", CONCURRENT_CALLS_SCRIPT)
     assert pool.read_peak_memory_mib("host0") < MEMORY_LIMIT_MIB
+
+
+def test_admission_does_not_add_the_cache_to_the_available_memory(create_pool, tmp_path):
+    pool = create_pool(2, disk_mib=16)  # This option gives the pool its own mount namespace.
+    fork = ScriptedFork(pool, 1, image_mib=64)
+    fork.post_command(1, "verify 0 /")
+    assert fork.join_clones() == 1
+    wait_until(lambda: fork.inspect_fork()["phase"] == "finished")
+
+    namespace = f"/proc/{pool.get_daemon_pid('host1')}/ns/mnt"
+    assert not os.path.samefile(namespace, "/proc/self/ns/mnt")
+    (tmp_path / "meminfo").write_text("MemAvailable:   4096 kB\n")
+    mount_command = ["mount", "--bind", tmp_path / "meminfo", "/proc/meminfo"]
+    subprocess.run(["nsenter", f"--mount={namespace}", *mount_command], check=True)
+    refused = ScriptedFork(pool, 1, timeout_ms=2000)
+    assert refused.status == -errno.EAGAIN
+    assert "MiB needed, 4 MiB free" in refused.text
+
+
+def test_daemon_lowers_its_oom_score_and_clones_do_not_inherit_it(create_pool):
+    pool = create_pool(2)
+    score_path = Path(f"/proc/{pool.get_daemon_pid('host1')}/oom_score_adj")
+    if subprocess.run(["choom", "-n", "-900", "true"], capture_output=True).returncode == 0:
+        assert score_path.read_text() == "-900\n"
+    else:  # A container can lack CAP_SYS_RESOURCE.
+        assert "cannot lower oom_score_adj" in pool.read_daemon_log("host1")
+        score_path.write_text("123")
+    assert pool.run_command("run", "--", sys.executable, "-c", OOM_SCORE_SCRIPT).stdout == "0\n"

@@ -6,7 +6,6 @@ import textwrap
 from pathlib import Path
 
 import pytest
-from local_pool import BUILD_DIRECTORY
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "python" / "read_depth.py"
 GENOME_PATH = "/usr/share/doc/ragout/examples/H.Pylori/references/G27.fasta.gz"
@@ -30,10 +29,8 @@ def expect_error(error_type, text=""):
 
 @pytest.fixture
 def run_python(shared_pool):
-    package_directory = BUILD_DIRECTORY / "lib" / "python3" / "dist-packages"
-    environment = shared_pool.environment | {"PYTHONPATH": str(package_directory)}
     return lambda *arguments: shared_pool.run_command(
-        "run", "--", sys.executable, *arguments, env=environment
+        "run", "--", sys.executable, *arguments
     ).stdout
 
 

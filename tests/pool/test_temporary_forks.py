@@ -5,7 +5,7 @@ import signal
 import sys
 
 import pytest
-from local_pool import BUILD_DIRECTORY, wait_until
+from local_pool import wait_until
 
 # Clone 1 commits at once, and clone 2 once the file sys.argv[1] exists, with 1 / its content.
 SCRIPT = """
@@ -29,7 +29,6 @@ sys.stdin.read()
 @pytest.mark.parametrize("outcome", ["list", "ZeroDivisionError", "KeyboardInterrupt", ""])
 def test_python_map_deletes_its_results(create_pool, tmp_path, outcome):
     pool = create_pool(3)
-    pool.environment["PYTHONPATH"] = str(BUILD_DIRECTORY / "lib/python3/dist-packages")
     parent = pool.start_command(
         "run", "--", sys.executable, "-c", SCRIPT, tmp_path / "divisor",
         preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
