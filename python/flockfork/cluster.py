@@ -15,6 +15,7 @@ from types import TracebackType
 from typing import IO, NoReturn
 
 from ._buffers import Buffer, borrow_buffer
+from ._fork_hooks import Hook, collect_fork_hooks, run_fork_hooks
 from ._interpreter import prefetch_interpreter
 from ._library import ForkOptions, MemberRecord, check_result, convert_to_uint32, library
 from .errors import CloneFailedError
@@ -200,13 +201,14 @@ def fork_with_flags(
     )
     _flush_standard_streams()  # Each clone would write the buffered text again.
     prefetch_interpreter()
+    fork_hooks = collect_fork_hooks()
     handle = ctypes.c_void_p()
     result = library.ff_fork_with_flags(options, flags, handle)
     if result != -errno.EINVAL:
         release_scratch_buffers()
     cluster = Cluster(handle, check_result(result))
     if cluster.is_clone:
-        _run_clone_hooks(cluster.member_id)
+        _run_clone_hooks(cluster.member_id, fork_hooks)
     return cluster
 
 
@@ -215,10 +217,9 @@ def register_clone_hook(hook: Callable[[int], object]) -> None:
     _clone_hooks.append(hook)
 
 
-def _run_clone_hooks(clone_id: int) -> None:
+def _run_clone_hooks(clone_id: int, fork_hooks: list[Hook]) -> None:
     try:
-        if "random" in sys.modules:
-            sys.modules["random"].seed()  # As after os.fork().
+        run_fork_hooks(fork_hooks)
         for hook in _clone_hooks:
             hook(clone_id)
     except BaseException as error:  # It must not reach the parent's exception handlers.

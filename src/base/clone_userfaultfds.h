@@ -37,7 +37,8 @@ struct CloneUserfaultfds {
   // An io_uring that never gets a request. The clone has an inaccessible mapping of it, but no
   // descriptor.
   UniqueFd pin_ring;
-  SpliceHelper splice_helper;  // Valid only if the restore was asked for it.
+  SpliceHelper splice_helper;    // Valid only if the restore was asked for it.
+  bool has_idle_leader = false;  // Whether the thread group leader runs none of the program.
 };
 
 // The empty memfd behind the two pages of the fork barrier. A nested fork omits them by this name.

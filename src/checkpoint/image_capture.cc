@@ -60,8 +60,10 @@ absl::Status ImageCapture::OpenMappedFiles() {
   return absl::OkStatus();
 }
 
-absl::Status ImageCapture::ListFilesAndMappings() {
+absl::Status ImageCapture::ListFilesAndMappings(pid_t caller_tid) {
   FF_RETURN_IF_ERROR(CheckProcessConfinement(request_.guest.pid));
+  // Namespaces belong to a thread, and the leader of a clone never changes its own.
+  if (caller_tid != request_.guest.pid) FF_RETURN_IF_ERROR(CheckProcessConfinement(caller_tid));
   FF_RETURN_IF_ERROR(DescribeProcessAttributes(request_.guest.pid, descriptor_));
   files_.emplace(request_.guest, hello_.connection_fd, memory_files_, budget_, *image_);
   FF_RETURN_IF_ERROR(files_->ListFiles());
@@ -104,7 +106,8 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
   if (!has_all_memory) return absl::OkStatus();
   FF_RETURN_IF_ERROR(untouched_ranges.status());
 
-  FF_RETURN_IF_ERROR(DescribeLayout(snapshot, untouched_ranges->Unite(scratch_ranges_)));
+  const RangeSet hinted_ranges = scratch_ranges_.Unite(FindWipedRanges(mappings_.GetMappings()));
+  FF_RETURN_IF_ERROR(DescribeLayout(snapshot, untouched_ranges->Unite(hinted_ranges)));
   descriptor_.set_format_version(kDescriptorFormatVersion);
   FF_ASSIGN_OR_RETURN(*descriptor_.mutable_platform(), GetGuestPlatform(request_.guest.pid));
   is_complete_ = true;

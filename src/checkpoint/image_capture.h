@@ -23,7 +23,7 @@ class ImageCapture {
   absl::Status OpenMappedFiles();
 
   // While no thread runs the guest's program. Threads may be in a ThreadQuery.
-  absl::Status ListFilesAndMappings();
+  absl::Status ListFilesAndMappings(pid_t caller_tid);
 
   // While all threads are stopped: copies what fork(2) does not freeze, and describes the open
   // files.

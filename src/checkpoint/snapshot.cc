@@ -84,7 +84,7 @@ absl::Status CaptureAttempt::TraceGuest() {
   FF_ASSIGN_OR_RETURN(auto snapshot, ForkAndResume(*threads));
   pause_duration_ = Clock::now() - pause_start;
 
-  threads->MoveDescriptions(capture_->GetDescriptor());
+  FF_RETURN_IF_ERROR(threads->MoveDescriptions(capture_->GetDescriptor()));
   PostStep(&ImageCapture::DescribeImage, std::move(snapshot));
   return absl::OkStatus();
 }
@@ -95,8 +95,8 @@ absl::Status CaptureAttempt::StopAndCapture(GuestThreads& threads) {
     return DescribeAgentState(request_.guest.pid, request_.connection_fd, request_.deadline,
                               capture_->GetDescriptor());
   };
-  FF_RETURN_IF_ERROR(
-      threads.QueryThreads(use_agent, [&] { PostStep(&ImageCapture::ListFilesAndMappings); }));
+  FF_RETURN_IF_ERROR(threads.QueryThreads(
+      use_agent, [&] { PostStep(&ImageCapture::ListFilesAndMappings, threads.GetCallerTid()); }));
   PostStep(&ImageCapture::CaptureUnfrozenState);
   return WaitForSteps();
 }

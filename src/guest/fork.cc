@@ -12,6 +12,7 @@
 #include "guest/atomic_list.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
+#include "guest/fork_handlers.h"
 #include "guest/hints.h"
 #include "guest/last_error.h"
 
@@ -34,21 +35,23 @@ struct CloneHook {
 AtomicList<CloneHook> clone_hooks;
 
 // Admits one ff_fork call at a time, because each stops all other threads. The forking thread holds
-// the lock in the parent and in the clones alike. The lock word is the holder's PID, so a fork(2)
-// child, which lacks the holding thread, sees a foreign PID and takes the lock over.
+// the lock in the parent and in the clones alike.
 class ForkLock {
  public:
   ForkLock() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_); }
   ForkLock(const ForkLock&) = delete;
   ForkLock& operator=(const ForkLock&) = delete;
   ~ForkLock() {
-    if (is_held_) holder_pid = 0;
+    if (is_held_) is_locked = false;
     pthread_setcancelstate(cancel_state_, nullptr);
   }
 
+  // A fork(2) child lacks the thread that holds the lock.
+  static void ResetInChild() { is_locked = false; }
+
   int Acquire(Deadline deadline) {
     const uint32_t clone_depth = GetCloneDepth();
-    while (holder_pid.exchange(getpid()) == getpid()) {
+    while (is_locked.exchange(true)) {
       if (deadline.HasExpired()) {
         return SetLastError(-ETIMEDOUT, "ff_fork: timed out behind another thread's ff_fork");
       }
@@ -60,10 +63,14 @@ class ForkLock {
   }
 
  private:
-  static inline std::atomic<pid_t> holder_pid = 0;
+  static inline std::atomic<bool> is_locked = false;
   bool is_held_ = false;
   int cancel_state_ = 0;
 };
+
+[[gnu::constructor]] void RegisterForkLockReset() {
+  pthread_atfork(nullptr, nullptr, ForkLock::ResetInChild);
+}
 
 // Keeps signal handlers, which are user code, from running in a clone that may never be listed.
 class ScopedSignalMask {
@@ -211,11 +218,14 @@ extern "C" int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags
   // Allocated first, because nothing may fail after the commit.
   MallocPtr<ff_cluster> handle = AllocateZeroed<ff_cluster>();
   if (!handle) return SetLastError(-ENOMEM, "ff_fork: no memory for the handle");
+  ForkHandlers fork_handlers;
+  if (const int error = fork_handlers.CollectHandlers(); error != 0) return error;
 
   if (const int error = ForkExchange(*options, flags).Run(*handle); error != 0) return error;
   const uint32_t member_id = handle->grant.member_id;
   *cluster = handle.release();
   if (member_id != 0) {
+    fork_handlers.RunInClone();
     clone_hooks.VisitOldestFirst([&](CloneHook hook) { hook.function(member_id, hook.context); });
   }
   return static_cast<int>(member_id);

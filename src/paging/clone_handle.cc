@@ -44,7 +44,7 @@ bool IsWaitingInMremap(const std::string& thread_path) {
 }  // namespace
 
 absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd,
-                                              const SpliceHelper& helper) {
+                                              const CloneUserfaultfds& userfaultfds) {
   CloneHandle handle;
   handle.pid_ = pid;
   FF_ASSIGN_OR_RETURN(handle.pidfd_, OpenPidfd(pid));
@@ -55,7 +55,8 @@ absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd,
   handle.inner_pid_ = ParseInnerTid(status_text);
   handle.kill_pidfd_.Reset(fcntl(kill_pidfd, F_DUPFD_CLOEXEC, 0));
   if (!handle.kill_pidfd_.IsValid()) return MakeErrnoError("dup(kill_pidfd=%d)", kill_pidfd);
-  if (helper.IsValid()) {
+  handle.has_idle_leader_ = userfaultfds.has_idle_leader;
+  if (const SpliceHelper& helper = userfaultfds.splice_helper; helper.IsValid()) {
     handle.helper_pidfd_.Reset(fcntl(helper.pidfd.Get(), F_DUPFD_CLOEXEC, 0));
     if (!handle.helper_pidfd_.IsValid()) return MakeErrnoError("duplicating a pidfd failed");
     handle.helper_inner_pid_ = helper.inner_pid;
@@ -97,12 +98,13 @@ absl::StatusOr<CloneHandle::ForkAdvice> CloneHandle::ReadForkAdvice(Processes pr
 
 bool CloneHandle::AreSingleThreaded(Processes processes) const {
   const auto paths = ListProcessPaths(processes);
-  return paths.ok() && std::ranges::all_of(*paths, [](const std::string& path) {
+  const nlink_t max_thread_count = processes == Processes::kClone && has_idle_leader_ ? 2 : 1;
+  return paths.ok() && std::ranges::all_of(*paths, [&](const std::string& path) {
            // The directory has two links of its own, and one for each thread.
            struct stat attributes {};
            if (stat(absl::StrCat("/proc/self/", path, "/task").c_str(), &attributes) != 0)
              return errno == ENOENT;
-           return attributes.st_nlink <= 3;
+           return attributes.st_nlink <= 2 + max_thread_count;
          });
 }
 

@@ -1,6 +1,7 @@
 // The init process of a clone's PID namespace: a static program without a C library, embedded in
 // the daemon. Its child has an almost empty address space, and becomes the guest.
 
+#include <fcntl.h>
 #include <linux/keyctl.h>
 #include <linux/sched.h>
 #include <poll.h>
@@ -47,12 +48,26 @@ void CreateNamespaces() {
   SendReport(Step::kTimeNamespace, 0);
 }
 
+// Makes the namespace number its next tasks from `pid` on. They would otherwise have the same IDs
+// in every clone.
+void SetLastPid(int32_t pid) {
+  char digits[10];
+  size_t start = sizeof digits;
+  for (; pid > 0; pid /= 10) digits[--start] = static_cast<char>('0' + pid % 10);
+  const int64_t fd = RequireSuccess(
+      Step::kLastPid, InvokeSyscall(SYS_open, "/proc/sys/kernel/ns_last_pid", O_WRONLY));
+  RequireSuccess(Step::kLastPid,
+                 InvokeSyscall(SYS_write, fd, digits + start, sizeof digits - start));
+  InvokeSyscall(SYS_close, fd);
+}
+
 int32_t CreateGuestProcess() {
   static int32_t pid;
   static clone_args arguments;
   if (InvokeSyscall(SYS_recvfrom, kSocketFd, &pid, sizeof pid, MSG_WAITALL) != sizeof pid) {
     ExitProcess(0);
   }
+  SetLastPid(pid);
   arguments.exit_signal = SIGCHLD;
   arguments.set_tid = reinterpret_cast<uint64_t>(&pid);
   arguments.set_tid_size = 1;

@@ -27,8 +27,8 @@ constexpr Duration kInitTimeout = 30s;
 
 constexpr const char* kStepNames[] = {
     "making the clone's mounts private", "mounting /proc for the clone",
-    "creating a time namespace", "creating a process with the parent's PID (check kernel.pid_max)",
-    "waiting for the guest"};
+    "creating a time namespace",         "writing kernel.ns_last_pid",
+    "creating the clone's process",      "waiting for the guest"};
 
 absl::Status CheckReport(const Report& report) {
   if (report.result >= 0) return absl::OkStatus();

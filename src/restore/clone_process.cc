@@ -15,6 +15,7 @@
 #include "restore/descriptor_validation.h"
 #include "restore/file_restore.h"
 #include "restore/memory_restore.h"
+#include "restore/process_id.h"
 #include "restore/process_restore.h"
 #include "restore/served_file_system.h"
 #include "restore/thread_restore.h"
@@ -25,7 +26,7 @@ namespace flockfork {
 // then holds the guest's threads stopped until the release. If that thread ends early for any
 // reason, PTRACE_O_EXITKILL kills the guest, so an unlisted clone never runs user code.
 struct CloneProcess::State {
-  absl::StatusOr<Restorer> StartRestorer(const RestoreRequest& request);
+  absl::StatusOr<Restorer> StartRestorer(const proto::Descriptor& descriptor, TimePoint deadline);
   absl::Status RestoreDescriptors(const RestoreRequest& request, Restorer& restorer,
                                   FdTable& fd_table);
   absl::StatusOr<std::vector<Tracee>> RebuildGuest(const RestoreRequest& request);
@@ -42,13 +43,14 @@ struct CloneProcess::State {
   std::jthread tracer;
 };
 
-absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const RestoreRequest& request) {
+absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const proto::Descriptor& descriptor,
+                                                            TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const auto process,
-                      clone_namespace->CreateGuestProcess(request.descriptor, request.deadline));
+                      clone_namespace->CreateGuestProcess(descriptor, deadline));
   pid = process.pid;
   FF_ASSIGN_OR_RETURN(guest_pidfd, OpenPidfd(process.pid));
   FF_ASSIGN_OR_RETURN(const Tracee leader, Tracee::Seize(process.pid, PTRACE_O_EXITKILL));
-  return Restorer::Install(leader, process.syscall_address, request.descriptor);
+  return Restorer::Install(leader, process.syscall_address, descriptor);
 }
 
 absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& request,
@@ -75,8 +77,9 @@ absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& reque
 
 absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
     const RestoreRequest& request) {
-  const proto::Descriptor& descriptor = request.descriptor;
-  FF_ASSIGN_OR_RETURN(Restorer restorer, StartRestorer(request));
+  proto::Descriptor descriptor = request.descriptor;
+  FF_RETURN_IF_ERROR(AssignProcessId(descriptor));
+  FF_ASSIGN_OR_RETURN(Restorer restorer, StartRestorer(descriptor, request.deadline));
   EnableKernelFeatures(descriptor, restorer.GetProgram());
   FF_ASSIGN_OR_RETURN(FdTable fd_table, FdTable::Create(restorer, clone_namespace->GetSocket(),
                                                         guest_pidfd.Get(), descriptor));

@@ -14,7 +14,14 @@ namespace flockfork::init_protocol {
 
 inline constexpr int kSocketFd = 0;
 
-enum class Step : int64_t { kPrivateMounts, kProcMount, kTimeNamespace, kGuestProcess, kGuestExit };
+enum class Step : int64_t {
+  kPrivateMounts,
+  kProcMount,
+  kTimeNamespace,
+  kLastPid,
+  kGuestProcess,
+  kGuestExit
+};
 
 struct Report {
   Step step;

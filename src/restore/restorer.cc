@@ -185,7 +185,8 @@ absl::StatusOr<int64_t> Restorer::Run() {
 void Restorer::AddCloneCall(uint64_t flags, pid_t inner_tid) {
   const clone_args arguments{
       .flags = flags | CLONE_PTRACE, .set_tid = PushValue(inner_tid), .set_tid_size = 1};
-  program_.AddCall("clone3", SYS_clone3, PushValue(arguments), sizeof arguments);
+  program_.AddCall("clone3 with a thread ID of the parent (check kernel.pid_max)", SYS_clone3,
+                   PushValue(arguments), sizeof arguments);
   ++unstarted_thread_count_;
 }
 

@@ -18,6 +18,7 @@
 #include "base/pidfd.h"
 #include "base/socket_pair.h"
 #include "restore/credential_restore.h"
+#include "restore/process_id.h"
 
 extern "C" const std::byte flockfork_splice_helper_start[], flockfork_splice_helper_end[];
 
@@ -56,12 +57,6 @@ absl::StatusOr<uint64_t> MapHelperPages(Restorer& restorer, FdTable& fd_table) {
   return address;
 }
 
-pid_t FindUnusedPid(const proto::Descriptor& descriptor) {
-  pid_t pid = 2;
-  while (std::ranges::count(descriptor.threads(), pid, &proto::Thread::tid) > 0) ++pid;
-  return pid;
-}
-
 // The helper gets exactly the guest's credentials. With more it would be a privilege of the guest,
 // and with others a different user could read the guest's memory through it.
 SyscallProgram MakeSetupProgram(const proto::Thread& guest, int socket_number, int pipe_number,
@@ -93,7 +88,7 @@ Syscall MakeSeccompCall(Restorer& restorer) {
 absl::StatusOr<SpliceHelper> StartSpliceHelper(const proto::Descriptor& descriptor,
                                                Restorer& restorer, FdTable& fd_table) {
   FF_ASSIGN_OR_RETURN(const uint64_t code_address, MapHelperPages(restorer, fd_table));
-  SpliceHelper helper{.inner_pid = FindUnusedPid(descriptor)};
+  SpliceHelper helper{.inner_pid = FindUnusedPid(descriptor, /*min_pid=*/2)};
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateSocketPair(SOCK_SEQPACKET));
   helper.socket = std::move(sockets.local);
   std::array<int, 2> fds{};

@@ -219,6 +219,23 @@ static void run_phase(void) {
   run_steps(kStepsPerPhase, /*child_depth=*/0);
 }
 
+/* Gives the parent the zeros that the next phase's new clone has in MADV_WIPEONFORK memory. */
+static void discard_wiped_mappings(void) {
+  FILE* file = fopen("/proc/self/smaps", "r");
+  char* start = NULL;
+  size_t size = 0;
+  for (char line[4096]; fgets(line, sizeof line, file) != NULL;) {
+    void* bounds[2];
+    if (sscanf(line, "%p-%p", &bounds[0], &bounds[1]) == 2) {
+      start = bounds[0];
+      size = (size_t)((char*)bounds[1] - start);
+    } else if (strncmp(line, "VmFlags:", 8) == 0 && strstr(line, " wf") != NULL) {
+      EXPECT(madvise(start, size, MADV_DONTNEED) == 0);
+    }
+  }
+  EXPECT(fclose(file) == 0);
+}
+
 /* Runs the remaining phases here and in a clone, which forks again after its first phase. */
 static void fork_and_run_phases(void) { /* NOLINT(misc-no-recursion) */
   ff_cluster* cluster = NULL;
@@ -227,7 +244,10 @@ static void fork_and_run_phases(void) { /* NOLINT(misc-no-recursion) */
     if (remaining_phase_count > 0) fork_and_run_phases();
     _exit(ff_commit_result(cluster, trace->steps, trace->step_count * sizeof(Step)) != 0);
   }
-  while (remaining_phase_count > 0) run_phase();
+  while (remaining_phase_count > 0) {
+    discard_wiped_mappings();
+    run_phase();
+  }
   compare_with_clone(cluster);
 }
 

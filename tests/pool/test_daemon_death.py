@@ -20,14 +20,14 @@ SETTINGS = {"standby": False, "transport.prefetch": False}
 
 
 def get_wait_channels(state_path):
-    """Returns the kernel function in which each process that maps `state_path` waits."""
+    """Returns the kernel function in which each thread that maps `state_path` waits."""
     channels = []
     for directory in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             if (directory / "comm").read_text().strip() != "blocked_reader":
                 continue
             if str(state_path) in (directory / "maps").read_text():
-                channels.append((directory / "wchan").read_text())
+                channels += [path.read_text() for path in directory.glob("task/*/wchan")]
     return channels
 
 

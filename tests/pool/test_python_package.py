@@ -147,6 +147,28 @@ def test_clones_reseed_and_run_hooks(run_script):
     """)
 
 
+def test_clones_run_at_fork_hooks_and_keep_their_threads(run_script):
+    run_script("""
+        import concurrent.futures
+        executor = concurrent.futures.ThreadPoolExecutor(1)
+        worker = executor.submit(threading.current_thread).result()
+        lock, generator, buffer = threading.Lock(), random.Random(1), [os.urandom(8)]
+        def reseed_and_unlock():
+            generator.seed()
+            lock.release()
+        os.register_at_fork(after_in_child=lambda: 1 / 0)
+        os.register_at_fork(before=lock.acquire, after_in_child=reseed_and_unlock)
+        os.register_at_fork(after_in_child=buffer.clear)
+        def generate_tokens(_):
+            assert worker.is_alive() and not lock.locked()
+            assert executor.submit(threading.current_thread).result() is worker
+            return generator.random(), buffer.pop() if buffer else os.urandom(8), tempfile.mktemp()
+        tempfile.mktemp()
+        rows = [*map_items(generate_tokens, range(3), clone_count=3), generate_tokens(None)]
+        assert len({token for row in rows for token in row}) == 12, rows
+    """)
+
+
 def test_map_keeps_order_and_inherits_unpicklable_state(run_script):
     run_script("""
         state = {"lock": threading.Lock(), "squares": [n * n for n in range(100_000)]}

@@ -32,11 +32,11 @@ static void verify(bool is_clone) {
     void* result = NULL;
     EXPECT(pthread_join(threads[index], &result) == 0 && result == &threads[index]);
   }
-  EXPECT(thread_value == getpid());
+  EXPECT(thread_value == gettid());
 }
 
 int main(void) {
-  thread_value = getpid();
+  thread_value = gettid();
   for (int index = 0; index < kThreadCount; ++index) {
     threads[index] = start_thread(compute, &threads[index]);
   }

@@ -11,6 +11,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "file_growth",
     "mapped_writers",
     "paged_shared_memory",
+    "random_generators",
     "refused_state",
     "remote_files",
     "standard_streams",
@@ -66,6 +67,14 @@ def run_program(pool, directory, name, *arguments):
 @pytest.mark.parametrize("name", sorted(set(PROGRAM_NAMES) - PROGRAMS_WITH_OWN_TEST))
 def test_state_survives_the_fork(shared_pool, tmp_path, name):
     run_program(shared_pool, tmp_path, name)
+
+
+@pytest.mark.parametrize("generator", ["openssl", "getpid", "atfork", "wipeonfork", "vdso"])
+def test_fork_safe_generator_never_repeats(shared_pool, tmp_path, generator):
+    run_program(shared_pool, tmp_path, "random_generators", generator)
+    tokens = (tmp_path / "tokens").read_text().split()
+    # The parent writes 2 tokens, and each of 4 clone IDs 10 with its attempts and descendants.
+    assert len(set(tokens)) == len(tokens) == 42
 
 
 def test_standard_streams_and_their_duplicates_go_to_the_log(shared_pool, tmp_path):

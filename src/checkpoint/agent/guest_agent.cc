@@ -7,7 +7,6 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/single_threaded.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -16,6 +15,7 @@
 #include "base/page.h"
 #include "base/socket_io.h"
 #include "checkpoint/agent/agent_protocol.h"
+#include "checkpoint/agent/leader_thread.h"
 #include "process/raw_syscall.h"
 
 extern "C" const char flockfork_syscall_trampoline[], flockfork_query_trampoline[],
@@ -122,7 +122,6 @@ int64_t CreateSnapshot(int socket_fd) {
 class PeerProcess {
  public:
   PeerProcess() {
-    if (__libc_single_threaded != 0) return;
     alignas(16) char stack[256];
     pid_ = std::max(0, clone([](void* /*argument*/) { return 0; }, stack + sizeof stack,
                              CLONE_VM | CLONE_FILES | CLONE_VFORK, nullptr));
@@ -205,13 +204,16 @@ void AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
 }
 
 // Not inlined: a clone overwrites this frame, and needs that of the caller intact.
-[[gnu::noinline]] int ServeCapture(int connection_fd, void** jump_buffer) {
+[[gnu::noinline]] int ServeCapture(int connection_fd, const LeaderThread& leader,
+                                   void** jump_buffer) {
   // This kind needs no privilege.
   UniqueFd userfaultfd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
   const PeerProcess peer;
   const MarkerPage marker;
   const agent_protocol::Hello hello{
       .tid = static_cast<int32_t>(InvokeSyscall(SYS_gettid)),
+      .leader_tid = leader.tid,
+      .main_tid = leader.main_tid,
       .connection_fd = connection_fd,
       .userfaultfd = userfaultfd.Get(),
       .peer_pid = peer.GetPid(),
@@ -237,15 +239,21 @@ void AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
 }  // namespace
 
 int RunCheckpointAgent(int connection_fd, AgentRole* role) {
+  const LeaderThread leader = StartLeaderThread();
   // The builtin needs no page of the C library, each of which would cost a clone a page fault.
   void* jump_buffer[5];
   if (__builtin_setjmp(jump_buffer) == 0) {
     *role = AgentRole::kParent;
-    return ServeCapture(connection_fd, jump_buffer);
+    const int error = ServeCapture(connection_fd, leader, jump_buffer);
+    if (leader.tid > 0) StopLeaderThread();
+    return error;
   }
+  // Before the report, because the other threads are stopped until then.
+  *leader.tid_address = static_cast<pid_t>(InvokeSyscall(SYS_getpid));
   const char report = agent_protocol::kCloneStarted;  // On the stack, which saves a page.
   const int64_t result = InvokeSyscall(SYS_sendto, connection_fd, &report, 1, MSG_NOSIGNAL);
   *role = AgentRole::kClone;  // After the report, because it can lie outside the resume pages.
+  RetainLeaderThread();
   return result < 0 ? static_cast<int>(result) : 0;
 }
 

@@ -29,10 +29,7 @@ bool IsOpenForWriting(pid_t pid, const ProcMapping& mapping) {
   return lstat(path.c_str(), &link) != 0 || (link.st_mode & S_IWUSR) != 0;
 }
 
-// MAP_DROPPABLE memory is wiped too, but the kernel may zero it at any time anyway.
-bool IsExcludedFromFork(const ProcMapping& mapping) {
-  return mapping.HasFlag("dc") || (mapping.HasFlag("wf") && !mapping.HasFlag("dp"));
-}
+bool IsExcludedFromFork(const ProcMapping& mapping) { return mapping.HasFlag("dc"); }
 
 // The kernel's tracing code is meaningless elsewhere, and each clone gets its own pin ring, fork
 // barrier and splice helper.
@@ -207,7 +204,10 @@ absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_fi
                                                 CopyBudget& budget) {
   for (GuestMapping& mapping : mappings_) {
     if (mapping.is_shared) mapping.memory_file_index = memory_files.FindIndex(*mapping.file);
-    if (mapping.memory_file_index.has_value() || mapping.IsKernelMapping()) continue;
+    if (mapping.memory_file_index.has_value() || mapping.IsKernelMapping() ||
+        mapping.IsWipedOnFork()) {
+      continue;
+    }
     if (CanChangeUnnoticed(mapping) || IsExcludedFromFork(mapping)) {
       FF_RETURN_IF_ERROR(CopyMapping(mapping, unfetched_ranges, budget));
     }

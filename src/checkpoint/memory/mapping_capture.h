@@ -21,6 +21,8 @@ struct GuestMapping : ProcMapping {
 
   // Returns the part of the mapping that can be accessed, which ends with its file.
   AddressRange GetBackedRange() const;
+  // MADV_WIPEONFORK or MAP_DROPPABLE.
+  bool IsWipedOnFork() const { return HasFlag("wf"); }
 };
 
 // Returns the one of the sorted `mappings` that contains `address`, or null.
@@ -38,8 +40,8 @@ class MappingCapture {
 
   // Call the next four functions during the pause, in this order.
 
-  // Without `reads_flags`, which walks the page tables, MADV_DONTFORK and MADV_WIPEONFORK go
-  // unnoticed. The agent's page at `marker_address` is left out.
+  // Without `reads_flags`, which walks the page tables, MADV_DONTFORK goes unnoticed. The agent's
+  // page at `marker_address` is left out.
   absl::Status ListMappings(bool reads_flags, uint64_t marker_address);
   // Refuses a mapping whose missing pages another process supplies. `clone_userfaultfd` is that of
   // InheritedMemory, or invalid.

@@ -122,6 +122,14 @@ absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappi
   return RangeSet(std::move(untouched_ranges));
 }
 
+RangeSet FindWipedRanges(std::span<const GuestMapping> mappings) {
+  std::vector<AddressRange> ranges;
+  for (const GuestMapping& mapping : mappings) {
+    if (mapping.IsWipedOnFork()) ranges.push_back(mapping.range);
+  }
+  return RangeSet(std::move(ranges));
+}
+
 void DescribeMemory(std::span<const GuestMapping> mappings,
                     const std::shared_ptr<SnapshotProcess>& snapshot, const RangeSet& zero_ranges,
                     const RangeSet& inherited_file_ranges, FrozenImage& image,

@@ -14,6 +14,9 @@ namespace flockfork {
 absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappings,
                                              pid_t snapshot_pid, const RangeSet& unfetched_ranges);
 
+// Returns the memory that fork(2) would zero in a child.
+RangeSet FindWipedRanges(std::span<const GuestMapping> mappings);
+
 // Adds `mappings` to `descriptor` and their contents, without `zero_ranges`, to `image`.
 // `inherited_file_ranges` are those of InheritedMemory.
 void DescribeMemory(std::span<const GuestMapping> mappings,

@@ -69,10 +69,26 @@ size_t ChooseTracerCount(size_t thread_count) {
   return 1 + std::min(thread_count / kMinThreadsPerTracer, limit);
 }
 
+// Returns false if `descriptor` has no thread `tid`.
+bool MoveThreadToFront(pid_t tid, proto::Descriptor& descriptor) {
+  auto& threads = *descriptor.mutable_threads();
+  const auto match =
+      std::find_if(threads.pointer_begin(), threads.pointer_end(),
+                   [tid](const proto::Thread* thread) { return thread->tid() == tid; });
+  if (match == threads.pointer_end()) return false;
+  std::rotate(threads.pointer_begin(), match, match + 1);
+  return true;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
     const PeerIdentity& guest, const agent_protocol::Hello& hello, TimePoint deadline) {
+  if (hello.leader_tid < 0) {
+    return absl::ResourceExhaustedError(
+        absl::StrCat("the guest could not start a thread: ",
+                     std::strerror(static_cast<int>(-int64_t{hello.leader_tid}))));
+  }
   FF_ASSIGN_OR_RETURN(const pid_t tid, FindThread(guest.pid, hello.tid));
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
   FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
@@ -81,8 +97,6 @@ absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
   std::unique_ptr<GuestThreads> threads(
       new GuestThreads(guest, hello, caller, deadline, ChooseTracerCount(thread_count)));
   FF_ASSIGN_OR_RETURN(threads->daemon_confinement_, ReadDaemonConfinement());
-  FF_ASSIGN_OR_RETURN(const std::string leader_text, ReadProcFile(guest.pid, "status"));
-  threads->leader_inner_tid_ = ParseInnerTid(leader_text);
   return threads;
 }
 
@@ -98,8 +112,8 @@ void GuestThreads::ResumeThreads() {
 
 absl::Status GuestThreads::AttachOtherThreads() {
   FF_ASSIGN_OR_RETURN(std::vector<int> tids, ListProcDirectory(guest_.pid, "task"));
-  if (tids.size() > kMaxThreadCount) {
-    return MakeRefusal("the process has %d threads, and the limit is %d", tids.size(),
+  if (tids.size() > kMaxThreadCount + 1) {
+    return MakeRefusal("the process has %d threads, and the limit is %d", tids.size() - 1,
                        kMaxThreadCount);
   }
   absl::flat_hash_set<pid_t> known_tids = {caller_.GetTid()};
@@ -288,16 +302,22 @@ absl::Status GuestThreads::VerifyOtherSecurebits() {
   });
 }
 
-void GuestThreads::MoveDescriptions(proto::Descriptor& descriptor) {
+absl::Status GuestThreads::MoveDescriptions(proto::Descriptor& descriptor) {
   descriptor.mutable_pending_signals()->Swap(&shared_pending_signals_);
   descriptor.set_calling_tid(hello_.tid);
   for (Shard& shard : shards_) {
     for (proto::Thread& description : shard.descriptions) {
-      const bool is_leader = description.tid() == leader_inner_tid_;
       *descriptor.add_threads() = std::move(description);
-      if (is_leader) descriptor.mutable_threads()->SwapElements(0, descriptor.threads_size() - 1);
     }
   }
+  // The leader blocks all signals, and the kernel then prefers the thread that was created next.
+  const bool has_main_thread = MoveThreadToFront(hello_.main_tid, descriptor);
+  if (hello_.leader_tid == hello_.tid || !MoveThreadToFront(hello_.leader_tid, descriptor)) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("leader_tid=%d is not an idle thread of the guest", hello_.leader_tid));
+  }
+  if (has_main_thread) descriptor.mutable_threads(0)->set_name(descriptor.threads(1).name());
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

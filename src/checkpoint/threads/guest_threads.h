@@ -24,6 +24,8 @@ class GuestThreads {
                                                               TimePoint deadline);
   ~GuestThreads() { ResumeThreads(); }
 
+  pid_t GetCallerTid() const { return caller_.GetTid(); }
+
   // Call these in order.
 
   // Attaches without stopping, which shortens the pause. A signal stops its thread from then on.
@@ -44,7 +46,7 @@ class GuestThreads {
   // Resumes every thread that is still stopped.
   void ResumeThreads();
   // Adds the threads and the pending signals to `descriptor`.
-  void MoveDescriptions(proto::Descriptor& descriptor);
+  absl::Status MoveDescriptions(proto::Descriptor& descriptor);
 
  private:
   // The threads of one tracer. The calling thread is the last of shard 0.
@@ -81,7 +83,6 @@ class GuestThreads {
   PeerIdentity guest_;
   agent_protocol::Hello hello_;
   Tracee caller_;
-  pid_t leader_inner_tid_ = 0;
   TimePoint deadline_;
   DaemonConfinement daemon_confinement_;
   google::protobuf::RepeatedPtrField<std::string> shared_pending_signals_;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+
+#include "guest/malloc_ptr.h"
+
+namespace flockfork::guest {
+
+// The handlers of pthread_atfork(3), by which random generators detect a fork. See
+// journal/fork-detection.md.
+class ForkHandlers {
+ public:
+  // In the parent, so that clones fetch none of the pages that the search reads. Returns 0 or
+  // -ENOMEM.
+  int CollectHandlers();
+
+  // Runs the prepare handlers and then the child handlers, in the order of fork(2).
+  void RunInClone() const;
+
+ private:
+  struct Handler {
+    void (*prepare)();
+    void (*child)();
+    bool requires_single_thread;
+  };
+
+  MallocPtr<Handler> handlers_;
+  size_t handler_count_ = 0;
+};
+
+}  // namespace flockfork::guest

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/status.h"
+#include "proto/descriptor.pb.h"
+
+namespace flockfork {
+
+// Returns the first ID from `min_pid` on that no thread of `descriptor` has.
+pid_t FindUnusedPid(const proto::Descriptor& descriptor, pid_t min_pid);
+
+// Gives the leader thread, and so the process, a random ID that no thread of the parent has. Random
+// generators detect a fork by that change, and some mix the ID into their output.
+absl::Status AssignProcessId(proto::Descriptor& descriptor);
+
+}  // namespace flockfork

@@ -1,0 +1,37 @@
+/* Clones run the handlers of pthread_atfork in the order of fork(2), and the parent runs none.
+ * While other threads exist, a clone omits those that prepare a module with threads for a fork. */
+#include "state.h"
+
+enum { kCounterHandlerCount = 100 }; /* Above the C library's preallocated capacity. */
+static char calls[16];
+static const char* expected_calls;
+static int child_call_count;
+
+static void prepare_first(void) { strcat(calls, "A"); }
+static void prepare_second(void) { strcat(calls, "B"); }
+static void finish_first(void) { strcat(calls, "a"); }
+static void finish_second(void) { strcat(calls, "b"); }
+static void finish_in_parent(void) { strcat(calls, "p"); }
+static void record_any_step(void) { strcat(calls, "x"); }
+static void count_child_call(void) { ++child_call_count; }
+
+static void verify(bool is_clone) {
+  EXPECT(strcmp(calls, is_clone ? expected_calls : "") == 0);
+  EXPECT(child_call_count == (is_clone ? kCounterHandlerCount : 0));
+}
+
+static void* wait_for_signal(void* argument) { return pause() == 0 ? argument : NULL; }
+
+int main(void) {
+  pthread_atfork(prepare_first, finish_in_parent, finish_first);
+  pthread_atfork(prepare_second, finish_in_parent, finish_second);
+  pthread_atfork(record_any_step, record_any_step, record_any_step);
+  for (int index = 0; index < kCounterHandlerCount; ++index) {
+    pthread_atfork(NULL, NULL, count_child_call);
+  }
+  expected_calls = "xBAabx";
+  fork_and_verify(verify);
+  start_thread(wait_for_signal, NULL);
+  expected_calls = "xx";
+  fork_and_verify(verify);
+}
