@@ -1,5 +1,6 @@
 #include <arpa/inet.h>
 
+#include "base/fd_wait.h"
 #include "base/unique_fd.h"
 #include "deployment/certificates.h"
 #include "doctor/diagnosis.h"
@@ -7,7 +8,7 @@
 namespace flockfork {
 namespace {
 
-constexpr timeval kConnectTimeout = {.tv_sec = 2};
+constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kRenewalPeriod = 30 * 24h;
 
 sockaddr_in MakeSocketAddress(const std::string& address, int port) {
@@ -24,15 +25,20 @@ absl::Status CheckAddressIsLocal(const std::string& address) {
   return absl::OkStatus();
 }
 
+// A blocking connect(2) with a timeout fails with EINTR even without a signal handler.
 absl::Status CheckReachable(const EtcdEndpoint& endpoint) {
-  const UniqueFd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  setsockopt(probe.Get(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
+  const UniqueFd probe(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_in address = MakeSocketAddress(endpoint.address, endpoint.port);
-  if (connect(probe.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) {
-    return absl::OkStatus();
+  if (connect(probe.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+      errno != EINPROGRESS) {
+    return MakeErrnoError("cannot connect");
   }
-  if (errno == EINPROGRESS) errno = ETIMEDOUT;
-  return MakeErrnoError("cannot connect");
+  int error = ETIMEDOUT;
+  if (WaitForFdEvents(probe.Get(), POLLOUT, Clock::now() + kConnectTimeout)) {
+    socklen_t size_bytes = sizeof error;
+    getsockopt(probe.Get(), SOL_SOCKET, SO_ERROR, &error, &size_bytes);
+  }
+  return absl::ErrnoToStatus(error, "cannot connect");
 }
 
 absl::Status CheckFreeDiskSpace(const DaemonConfig& config) {

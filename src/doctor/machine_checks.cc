@@ -72,7 +72,7 @@ absl::Status CheckCloneNamespaces() {
   const auto pid = static_cast<pid_t>(syscall(SYS_clone3, &arguments, sizeof arguments));
   if (pid == 0) _exit(EXIT_SUCCESS);
   if (pid < 0) return MakeErrnoError("clone3 with new PID, time and mount namespaces failed");
-  waitpid(pid, nullptr, 0);
+  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
   return absl::OkStatus();
 }
 

@@ -43,7 +43,8 @@ absl::StatusOr<std::unique_ptr<PinnedPages>> PinnedPages::CreateOnDisk(
   std::unique_ptr<PinnedPages> pages(new PinnedPages(image));
   pages->file_.Reset(open(directory.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
   if (!pages->file_.IsValid() ||
-      fallocate(pages->file_.Get(), 0, 0, static_cast<off_t>(size_bytes)) != 0) {
+      TEMP_FAILURE_RETRY(fallocate(pages->file_.Get(), 0, 0, static_cast<off_t>(size_bytes))) !=
+          0) {
     return MakeErrnoError("cannot create a file of %d bytes in %s", size_bytes, directory.string());
   }
   return pages;

@@ -1,25 +1,14 @@
 #include "process/process_socket.h"
 
-#include <fcntl.h>
-#include <poll.h>
-
-#include <algorithm>
-
+#include "base/fd_wait.h"
 #include "base/socket_io.h"
 
 namespace flockfork {
 namespace {
 
 absl::Status WaitForEvent(int socket_fd, int16_t event, TimePoint deadline) {
-  while (true) {
-    const Duration remaining = std::clamp<Duration>(deadline - Clock::now(), 0s, 1h);
-    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(remaining);
-    pollfd entry{.fd = socket_fd, .events = event};
-    if (poll(&entry, 1, static_cast<int>(timeout.count())) > 0) return absl::OkStatus();
-    if (Clock::now() >= deadline) {
-      return absl::DeadlineExceededError("the process did not respond before the deadline");
-    }
-  }
+  if (WaitForFdEvents(socket_fd, event, deadline)) return absl::OkStatus();
+  return absl::DeadlineExceededError("the process did not respond before the deadline");
 }
 
 }  // namespace
