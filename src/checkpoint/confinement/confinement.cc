@@ -1,6 +1,8 @@
 #include "checkpoint/confinement/confinement.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <linux/capability.h>
 
@@ -101,13 +103,24 @@ absl::StatusOr<DaemonConfinement> ReadDaemonConfinement() {
                            ReadSecurityLabel(getpid())};
 }
 
+bool IsUnconfinedLabel(absl::string_view label) {
+  // AppArmor appends a newline, and before it the mode of every profile but its default one.
+  if (label == "unconfined\n" || absl::EndsWith(label, " (unconfined)\n")) return true;
+  // SELinux writes USER:ROLE:TYPE[:RANGE] and a null byte. A range of categories confines too.
+  if (!absl::ConsumeSuffix(&label, absl::string_view("\0", 1))) return false;
+  const std::vector<absl::string_view> fields = absl::StrSplit(label, absl::MaxSplits(':', 3));
+  return fields.size() >= 3 &&
+         (fields[2] == "unconfined_t" || fields[2] == "unconfined_service_t") &&
+         (fields.size() == 3 || fields[3] == "s0" || fields[3] == "s0-s0:c0.c1023");
+}
+
 absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text,
                                     const DaemonConfinement& daemon) {
   if (FindField(status_text, "Seccomp_filters") != daemon.seccomp_filter_count) {
     return MakeRefusal("thread %d has a seccomp filter, which its clone would lack", tid);
   }
   if (const std::string label = ReadSecurityLabel(tid);
-      label != daemon.security_label && !absl::StrContains(label, "unconfined")) {
+      label != daemon.security_label && !IsUnconfinedLabel(label)) {
     return MakeRefusal("thread %d has the security label %s, which its clone would lack", tid,
                        label);
   }

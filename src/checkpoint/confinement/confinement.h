@@ -26,6 +26,9 @@ struct DaemonConfinement {
 };
 absl::StatusOr<DaemonConfinement> ReadDaemonConfinement();
 
+// Whether `label`, the text of /proc/PID/attr/current, imposes no restriction.
+bool IsUnconfinedLabel(absl::string_view label);
+
 // These refuse a guest that is restricted in a way that its clone would not be.
 absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text,
                                     const DaemonConfinement& daemon);
