@@ -57,8 +57,27 @@ absl::StatusOr<uint64_t> MapHelperPages(Restorer& restorer, FdTable& fd_table) {
   return address;
 }
 
-// The helper gets exactly the guest's credentials. With more it would be a privilege of the guest,
-// and with others a different user could read the guest's memory through it.
+// The helper must never have more privileges than the guest, and no other user may read the guest's
+// memory through it. So it has the guest's credentials, unless the guest has privileges to drop.
+// Then it has none, and two different user IDs, both of which a tracer would need to have.
+proto::Credentials ChooseHelperCredentials(const proto::Credentials& guest) {
+  const auto is_constant = [](const auto& ids) {
+    return std::ranges::count(ids, ids[0]) == ids.size();
+  };
+  if (guest.permitted_capabilities() == 0 && is_constant(guest.user_ids()) &&
+      is_constant(guest.group_ids())) {
+    return guest;
+  }
+  constexpr uint32_t kNobodyId = 65534;
+  constexpr uint32_t kReservedId = 65533;
+  proto::Credentials credentials;
+  for (const uint32_t uid : {kNobodyId, kReservedId, kReservedId, kReservedId}) {
+    credentials.add_user_ids(uid);
+    credentials.add_group_ids(kNobodyId);
+  }
+  return credentials;
+}
+
 SyscallProgram MakeSetupProgram(const proto::Thread& guest, int socket_number, int pipe_number,
                                 Restorer& restorer) {
   SyscallProgram program;
@@ -69,10 +88,11 @@ SyscallProgram MakeSetupProgram(const proto::Thread& guest, int socket_number, i
   program.AddCall("PR_SET_NAME", SYS_prctl, PR_SET_NAME, restorer.PushString("ff-splice"));
   program.AddCall("setrlimit", SYS_setrlimit, RLIMIT_CORE, restorer.PushValue(rlimit{}));
   program.AddOptionalCall(SYS_setpriority, PRIO_PROCESS, 0, guest.nice());
-  AssumeIdentity(guest.credentials(), restorer, program);
+  const proto::Credentials credentials = ChooseHelperCredentials(guest.credentials());
+  AssumeIdentity(credentials, restorer, program);
   // The restore still runs as root in this address space. Its last step sets the guest's value.
   program.AddCall("PR_SET_DUMPABLE", SYS_prctl, PR_SET_DUMPABLE, 0);
-  DropPrivileges(guest.credentials(), restorer, program);
+  DropPrivileges(credentials, restorer, program);
   program.AddCall("PR_SET_NO_NEW_PRIVS", SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
   return program;
 }

@@ -37,6 +37,11 @@ def find_splice_helper(pool):
     return pid
 
 
+def read_process_status(pid):
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return {line.split(":")[0]: line.split()[1:] for line in lines}
+
+
 def test_clone_that_exits_right_after_delivery_leaves_its_host_warm(create_pool):
     pool = create_pool(2, settings={"standby": False})
     assert finish_fork(ScriptedFork(pool, 1, image_mib=IMAGE_MIB))["reused_bytes"] == 0
@@ -56,13 +61,22 @@ def test_splice_helper_is_confined_and_has_the_credentials_of_the_guest(create_p
     )
     assert parent.stdout.readline().startswith("1 ")
     pid = find_splice_helper(pool)
-    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    status = {line.split(":")[0]: line.split()[1:] for line in lines}
+    status = read_process_status(pid)
     assert status["Uid"] == status["Gid"] == [str(GUEST_UID)] * 4
     assert status["CapPrm"] == status["CapEff"] == ["0" * 16] and status["Groups"] == []
     assert (status["NoNewPrivs"], status["Seccomp"]) == (["1"], ["2"])
     assert os.getpriority(os.PRIO_PROCESS, pid) == os.getpriority(os.PRIO_PROCESS, parent.pid)
     assert sorted(os.listdir(f"/proc/{pid}/fd")) == ["0", "1"]
+
+
+def test_splice_helper_of_root_has_no_privilege_that_would_outlast_setuid(create_pool):
+    pool = create_pool(2, settings={"standby": False})
+    fork = ScriptedFork(pool, 1, image_mib=IMAGE_MIB)
+    status = read_process_status(find_splice_helper(pool))
+    assert "0" not in status["Uid"] + status["Gid"] and status["Groups"] == []
+    assert status["CapPrm"] == status["CapBnd"] == ["0" * 16]
+    assert len(set(status["Uid"][:3])) > 1  # No unprivileged process passes the ptrace check.
+    finish_fork(fork)
 
 
 def test_clone_survives_the_death_of_its_splice_helper(create_pool):
