@@ -9,6 +9,7 @@
 #include "checkpoint/process_capture.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/threads/futex_pages.h"
+#include "checkpoint/threads/thread_description.h"
 #include "process/limits.h"
 #include "process/platform.h"
 
@@ -120,6 +121,7 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
   DescribeMemory(mappings, snapshot, zero_ranges, inherited_file_ranges_, *image_, descriptor_);
   FF_RETURN_IF_ERROR(image_->CopySmallFiles());
   RemoveUnwritableFutexPages(mappings, descriptor_);
+  MoveThreadsToPortableInstructions(descriptor_);
 
   const auto translate = [&](const RangeSet& ranges) {
     return image_->TranslateRanges(ranges.Subtract(zero_ranges).GetRanges());

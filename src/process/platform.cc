@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/procfs.h"
+#include "process/vdso.h"
 #include "process/xsave_area.h"
 
 namespace flockfork {
@@ -98,12 +99,10 @@ std::string ReadCpuFlags() {
 std::string ComputeVdsoDigest() {
   const absl::StatusOr<std::vector<ProcMapping>> mappings = ReadMappings(getpid(), "maps");
   FF_CHECK(mappings.ok());
-  std::string contents;
+  std::string contents = RemoveVdsoCode(GetVdsoImage());
   for (const ProcMapping& mapping : *mappings) {
     if (!mapping.IsKernelMapping()) continue;
     absl::StrAppend(&contents, mapping.name, mapping.range.size_bytes);
-    if (mapping.name != "[vdso]") continue;
-    contents.append(reinterpret_cast<const char*>(mapping.range.address), mapping.range.size_bytes);
   }
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   SHA256(reinterpret_cast<const uint8_t*>(contents.data()), contents.size(),

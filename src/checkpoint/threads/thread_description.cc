@@ -5,11 +5,14 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
+#include <cstring>
+
 #include "base/procfs.h"
 #include "checkpoint/confinement/landlock.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/threads/futex_pages.h"
 #include "process/limits.h"
+#include "process/vdso.h"
 #include "process/xsave_area.h"
 
 namespace flockfork {
@@ -103,6 +106,21 @@ absl::Status DescribeThread(const StoppedThread& thread, const PeerIdentity& gue
   description.set_rseq_signature(thread.GetRseq().signature);
   // This comes last. It fails if an execve(2) has given the thread's ID to another program.
   return DescribeRegisters(thread, description);
+}
+
+void MoveThreadsToPortableInstructions(proto::Descriptor& descriptor) {
+  for (const proto::KernelMapping& mapping : descriptor.kernel_mappings()) {
+    if (mapping.name() != "[vdso]") continue;
+    for (proto::Thread& thread : *descriptor.mutable_threads()) {
+      user_regs_struct registers{};
+      std::memcpy(&registers, thread.registers().data(), sizeof registers);
+      // The kernel restarts a system call at a fixed distance from rip.
+      if (registers.orig_rax != kNoSyscall || registers.rip < mapping.address()) continue;
+      registers.rip = mapping.address() +
+                      FindPortableVdsoOffset(GetVdsoImage(), registers.rip - mapping.address());
+      thread.set_registers(&registers, sizeof registers);
+    }
+  }
 }
 
 }  // namespace flockfork

@@ -24,4 +24,8 @@ absl::Status AddPrivateState(const StoppedThread& thread, const PrivateThreadSta
 absl::Status DescribeThread(const StoppedThread& thread, const PeerIdentity& guest,
                             const DaemonConfinement& daemon, proto::Thread& description);
 
+// Moves each thread of `descriptor` out of the vDSO sequences that depend on the CPU model.
+// Requires the kernel mappings.
+void MoveThreadsToPortableInstructions(proto::Descriptor& descriptor);
+
 }  // namespace flockfork

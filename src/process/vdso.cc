@@ -1,0 +1,78 @@
+#include "process/vdso.h"
+
+#include <elf.h>
+#include <sys/auxv.h>
+
+#include "base/page.h"
+
+namespace flockfork {
+namespace {
+
+// The variants of the only patched sequence with several instructions are "rdtsc; nop",
+// "lfence; rdtsc" and "rdtscp; nop".
+constexpr std::string_view kLfence = "\x0f\xae\xe8";
+constexpr std::string_view kRdtsc = "\x0f\x31";
+constexpr std::string_view kNops[] = {"\x90", "\x66\x90", {"\x0f\x1f\x00", 3}};
+
+template <typename Header>
+Header ReadHeader(std::string_view bytes, size_t offset) {
+  Header header{};
+  bytes.copy(reinterpret_cast<char*>(&header), sizeof header, offset);
+  return header;
+}
+
+bool HasBuildId(std::string_view notes) {
+  for (size_t offset = 0; offset < notes.size();) {
+    const auto note = ReadHeader<Elf64_Nhdr>(notes, offset);
+    offset += sizeof note;
+    if (note.n_type == NT_GNU_BUILD_ID && notes.substr(offset).starts_with(ELF_NOTE_GNU)) {
+      return true;
+    }
+    offset +=
+        RoundUp(note.n_namesz, sizeof(Elf64_Word)) + RoundUp(note.n_descsz, sizeof(Elf64_Word));
+  }
+  return false;
+}
+
+size_t GetNopLength(std::string_view code) {
+  for (const std::string_view nop : kNops) {
+    if (code.starts_with(nop)) return nop.size();
+  }
+  return 0;
+}
+
+}  // namespace
+
+std::string_view GetVdsoImage() {
+  const auto* header = reinterpret_cast<const Elf64_Ehdr*>(getauxval(AT_SYSINFO_EHDR));
+  if (header == nullptr) return {};
+  // The section headers end the image.
+  return {reinterpret_cast<const char*>(header),
+          header->e_shoff + header->e_shnum * sizeof(Elf64_Shdr)};
+}
+
+std::string RemoveVdsoCode(std::string_view image) {
+  std::string bytes(image);
+  bool has_build_id = false;
+  const auto header = ReadHeader<Elf64_Ehdr>(image, 0);
+  for (size_t index = 0; index < header.e_shnum; ++index) {
+    const auto section = ReadHeader<Elf64_Shdr>(image, header.e_shoff + index * sizeof(Elf64_Shdr));
+    if (section.sh_type == SHT_NOTE) {
+      has_build_id |= HasBuildId(image.substr(section.sh_offset, section.sh_size));
+    } else if ((section.sh_flags & SHF_EXECINSTR) != 0) {
+      bytes.replace(section.sh_offset, section.sh_size, section.sh_size, '\0');
+    }
+  }
+  return has_build_id ? bytes : std::string(image);
+}
+
+size_t FindPortableVdsoOffset(std::string_view image, size_t offset) {
+  if (offset >= image.size()) return offset;
+  if (image.substr(0, offset).ends_with(kLfence) && image.substr(offset).starts_with(kRdtsc)) {
+    return offset - kLfence.size();
+  }
+  while (const size_t length = GetNopLength(image.substr(offset))) offset += length;
+  return offset;
+}
+
+}  // namespace flockfork
