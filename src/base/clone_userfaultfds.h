@@ -24,7 +24,8 @@ struct SpliceHelper {
   UniqueFd pipe;
 };
 
-// paging/userfaultfd_pins.h explains the barrier and the ring. Both userfaultfds are non-blocking.
+// paging/fault/userfaultfd_references.h explains the barrier and the ring. Both userfaultfds are
+// non-blocking.
 struct CloneUserfaultfds {
   static constexpr uint64_t kMemoryFeatures = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
                                               UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_UNMAP;

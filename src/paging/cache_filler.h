@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "paging/image_index.h"
+#include "paging/image/image_index.h"
 #include "paging/page_cache.h"
 #include "paging/page_runs.h"
 #include "paging/pager_context.h"

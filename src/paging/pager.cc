@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/status.h"
+#include "paging/image/receiving_generation.h"
 #include "paging/pager_context.h"
-#include "paging/receiving_generation.h"
 
 namespace flockfork {
 namespace {
@@ -68,7 +68,7 @@ absl::StatusOr<std::shared_ptr<Generation>> Pager::OpenGeneration(GenerationConf
 }
 
 uint64_t Pager::GetStoredBytes() const {
-  return context_->cache.GetTotalBytes() + context_->pinned_bytes;
+  return context_->cache.GetTotalBytes() + context_->saved_page_bytes;
 }
 
 uint64_t Pager::GetSpareBytes() const { return context_->spare_memory.GetSizeBytes(); }

@@ -18,7 +18,7 @@ struct PagerContext {
   PagingCounters counters;
   SpareMemory spare_memory{options.spare_limit_bytes, options.spare_lifetime};
   PageCache cache{/*limit_bytes=*/0, counters};
-  std::atomic<uint64_t> pinned_bytes = 0;  // The memory of all PinnedPages.
+  std::atomic<uint64_t> saved_page_bytes = 0;  // The memory of all SavedPages.
 };
 
 }  // namespace flockfork

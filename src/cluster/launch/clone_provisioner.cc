@@ -5,7 +5,7 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "config/daemon_config.h"
-#include "paging/resume_pages.h"
+#include "paging/image/resume_pages.h"
 #include "store/host_registry.h"
 
 namespace flockfork {

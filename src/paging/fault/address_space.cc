@@ -1,0 +1,255 @@
+#include "paging/fault/address_space.h"
+
+#include <array>
+#include <set>
+#include <utility>
+
+#include "base/status.h"
+
+namespace flockfork {
+namespace {
+
+// Never written, so its pages occupy no memory. It is not const, which would put it in the binary.
+std::array<std::byte, kHugePageSize> zero_bytes;
+
+AddressRange MakeRange(uint64_t start, uint64_t end) { return {start, end - start}; }
+
+}  // namespace
+
+AddressSpace::AddressSpace(UniqueFd userfaultfd, const ImageIndex& image, PagingCounters& counters)
+    : image_(image),
+      counters_(counters),
+      userfaultfd_(std::move(userfaultfd)),
+      tracker_(image.GetLayout()),
+      installed_pages_(image.GetAllPages().page_count),
+      faulted_blocks_(image.GetAllPages().page_count),
+      pending_faults_(counters) {}
+
+AddressSpace::AddressSpace(UniqueFd userfaultfd, const AddressSpace& parent)
+    : image_(parent.image_),
+      counters_(parent.counters_),
+      userfaultfd_(std::move(userfaultfd)),
+      tracker_(parent.tracker_),
+      is_tracking_lost_(parent.is_tracking_lost_),
+      installed_pages_(parent.installed_pages_),
+      faulted_blocks_(image_.GetAllPages().page_count),
+      pending_faults_(counters_) {}
+
+absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
+    absl::FunctionRef<bool()> has_one_thread) {
+  std::array<uffd_msg, 64> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const absl::MutexLock lock(&mutex_);
+  // A thread cannot exit before its event has been read, so both sides of the read are checked.
+  const bool has_event = userfaultfd_.ProbePage(kProbeAddress) == Outcome::kBusy;
+  bool is_ordered = has_event && tracker_.IsSettled() && has_one_thread();
+  // A move has two events. Between them, the caller can stop its thread with a MoveThrottle.
+  const size_t max_count = has_event && !is_ordered ? 1 : buffer.size();
+  FF_ASSIGN_OR_RETURN(const std::span<uffd_msg> batch,
+                      userfaultfd_.ReadMessages(std::span(buffer).first(max_count)));
+  is_ordered = is_ordered && has_one_thread();
+  Messages messages;
+  for (const uffd_msg& message : batch) {
+    messages.tracking_status.Update(CheckAmbiguousRegions(ApplyMessage(message, messages)));
+    if (is_ordered) tracker_.MergeLayers();
+  }
+  return messages;
+}
+
+absl::Status AddressSpace::CheckAmbiguousRegions(const std::vector<Region>& regions) {
+  const auto region = std::ranges::find_if(
+      regions, [&](const Region& candidate) { return HasMissingPages(candidate); });
+  if (region == regions.end()) return absl::OkStatus();
+  is_tracking_lost_ = true;
+  return absl::AbortedError(absl::StrFormat(
+      "threads remapped address %#x at the same time, before its pages had arrived, and the "
+      "kernel did not report in which order",
+      region->range.address));
+}
+
+// Returns the regions whose address has become ambiguous.
+std::vector<Region> AddressSpace::ApplyMessage(const uffd_msg& message, Messages& messages) {
+  switch (message.event) {
+    case UFFD_EVENT_PAGEFAULT:
+      messages.fault_addresses.push_back(RoundDown(message.arg.pagefault.address, kPageSize));
+      pending_faults_.Add(messages.fault_addresses.back(), Clock::now());
+      break;
+    case UFFD_EVENT_FORK:
+      ++counters_.tracked_forks;
+      messages.children.emplace_back(
+          new AddressSpace(UniqueFd(static_cast<int>(message.arg.fork.ufd)), *this));
+      break;
+    case UFFD_EVENT_REMAP:
+      return tracker_.HandleMove({message.arg.remap.from, message.arg.remap.len},
+                                 message.arg.remap.to);
+    case UFFD_EVENT_UNMAP:
+      return tracker_.HandleUnmap(MakeRange(message.arg.remove.start, message.arg.remove.end));
+    case UFFD_EVENT_REMOVE: {
+      const AddressRange range = MakeRange(message.arg.remove.start, message.arg.remove.end);
+      for (const Region& region : tracker_.FindInAllLayers(range)) {
+        if (region.kind == Region::Kind::kFile) installed_pages_.Erase(region.GetPages());
+      }
+      return tracker_.HandleDiscard(range);
+    }
+    default:
+      FF_CHECK(!"userfaultfd event that was not enabled");
+  }
+  return {};
+}
+
+bool AddressSpace::HasMissingPages(const Region& region) const {
+  if (!region.HasImagePages()) return false;
+  // The bytes of a file mapping are needed again after a discard.
+  return region.kind == Region::Kind::kFile ||
+         installed_pages_.Count(region.GetPages()) < image_.CountDataPages(region.GetPages());
+}
+
+absl::StatusOr<bool> AddressSpace::TrySettle() {
+  if (const absl::ReaderMutexLock lock(&mutex_); tracker_.IsSettled()) return true;
+  const absl::MutexLock lock(&mutex_);
+  if (userfaultfd_.ProbePage(kProbeAddress) == Outcome::kBusy) return false;
+  const std::vector<Region> ambiguous_regions =
+      tracker_.Settle([&](uint64_t address) -> std::optional<bool> {
+        const Outcome outcome = userfaultfd_.ProbePage(address);
+        if (outcome == Outcome::kBusy) return std::nullopt;
+        return outcome != Outcome::kNotRegistered;
+      });
+  FF_RETURN_IF_ERROR(CheckAmbiguousRegions(ambiguous_regions));
+  return tracker_.IsSettled();
+}
+
+bool AddressSpace::IsSettled() const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return CanFill();
+}
+
+bool AddressSpace::HasUnsettledMoves() const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return tracker_.HasUnsettledMoves();
+}
+
+AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {
+  const absl::ReaderMutexLock lock(&mutex_);
+  if (!CanFill()) return {Outcome::kBusy};
+  const uint64_t block_address = RoundDown(address, kHugePageSize);
+  const std::vector<Region> regions =
+      tracker_.GetRegions().FindByAddress({block_address, kHugePageSize});
+  const auto region = std::ranges::find_if(
+      regions, [&](const Region& candidate) { return address < candidate.range.GetEnd(); });
+
+  // Zeros are filled up to the bounds of the block, because a trapped fault costs about 100 us.
+  Outcome outcome{};
+  if (region == regions.end()) {
+    outcome = FillGrowth(MakeRange(address, block_address + kHugePageSize));
+  } else if (address < region->range.address) {
+    outcome = FillGrowth(MakeRange(address, region->range.address));
+  } else if (!region->HasImagePages()) {
+    outcome = userfaultfd_.ProbeAnonymousPage(address);
+    if (outcome == Outcome::kDone) outcome = Fill(region->range, nullptr);
+  } else {
+    const PageIndex page = region->ClipToAddresses({address, kPageSize}).first_page;
+    if (image_.IsData(page)) return {.needed_page = page};
+    outcome = FillZeroRecords(*region);
+  }
+  if (outcome == Outcome::kDone) ++counters_.zero_faults;
+  return {outcome};
+}
+
+AddressSpace::Outcome AddressSpace::InstallPages(ConstPageSpan pages) {
+  const absl::ReaderMutexLock lock(&mutex_);
+  if (!CanFill()) return Outcome::kBusy;
+  for (const Region& region : tracker_.GetRegions().FindByPage(pages.GetRange())) {
+    const Outcome outcome = Fill(region.range, pages.Slice(region.GetPages()).bytes.data());
+    if (outcome != Outcome::kDone) return outcome;
+    counters_.installed_pages += installed_pages_.Insert(region.GetPages());
+  }
+  return Outcome::kDone;
+}
+
+std::pair<AddressSpace::Outcome, uint64_t> AddressSpace::PrepareHugePage(PageIndex first_page) {
+  const absl::ReaderMutexLock lock(&mutex_);
+  if (!CanFill()) return {Outcome::kBusy, 0};
+  const std::vector<Region> regions =
+      tracker_.GetRegions().FindByPage({first_page, kPagesPerHugePage});
+  if (regions.size() != 1 || regions[0].range.size_bytes != kHugePageSize ||
+      regions[0].range.address % kHugePageSize != 0) {
+    return {Outcome::kNotRegistered, 0};
+  }
+  return {FillZeroRecords(regions[0]), regions[0].range.address};
+}
+
+void AddressSpace::Wipe(AddressRange range) {
+  const absl::MutexLock lock(&mutex_);
+  tracker_.Wipe(range);
+}
+
+void AddressSpace::RemoveUnmappedParts(std::span<const AddressRange> mappings) {
+  std::set<uint64_t> bounds;
+  for (const AddressRange mapping : mappings) bounds.insert({mapping.address, mapping.GetEnd()});
+  const absl::MutexLock lock(&mutex_);
+  // Between two adjacent bounds a region is omitted either entirely or not at all.
+  for (uint64_t start = 0; const uint64_t end : bounds) {
+    for (const Region& region :
+         tracker_.FindInAllLayers(MakeRange(std::exchange(start, end), end))) {
+      if (userfaultfd_.ProbePage(region.range.address) == Outcome::kNotRegistered) {
+        tracker_.Remove(region.range);
+      }
+    }
+  }
+}
+
+std::optional<uint64_t> AddressSpace::FindAddress(PageRange pages) const {
+  const std::vector<Region> regions = FindRegionsByPage(pages);
+  if (regions.empty() || regions[0].GetPages() != pages) return std::nullopt;
+  return regions[0].range.address;
+}
+
+std::vector<Region> AddressSpace::FindRegionsByPage(PageRange pages) const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return tracker_.GetRegions().FindByPage(pages);
+}
+
+std::vector<Region> AddressSpace::FindImageRegions(AddressRange range) const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  std::vector<Region> regions = tracker_.FindInAllLayers(range);
+  std::erase_if(regions, [](const Region& region) { return !region.HasImagePages(); });
+  return regions;
+}
+
+// Fills the pages of `region`, which is at most a block, that are zero by the image's records.
+AddressSpace::Outcome AddressSpace::FillZeroRecords(const Region& region) {
+  Outcome outcome = Outcome::kDone;
+  VisitRuns(
+      region.GetPages(), [&](PageIndex page) { return !image_.IsData(page); },
+      [&](PageRange run) {
+        if (outcome != Outcome::kDone) return;
+        // MADV_COLLAPSE refuses a registered block that maps the shared zero page.
+        const std::byte* source =
+            image_.IsInDenseBlock(run.first_page) ? zero_bytes.data() : nullptr;
+        outcome = Fill(region.ClipToPages(run).range, source);
+      });
+  return outcome;
+}
+
+// Fills the start of `range`, which is outside every region.
+AddressSpace::Outcome AddressSpace::FillGrowth(AddressRange range) {
+  const Outcome probe_outcome = userfaultfd_.ProbeAnonymousPage(range.address);
+  if (probe_outcome != Outcome::kDone) return probe_outcome;
+  const auto [outcome, done_bytes] = userfaultfd_.FillMappingWithZeros(range);
+  pending_faults_.Complete({range.address, done_bytes}, Clock::now());
+  return outcome;
+}
+
+// Skips unregistered pages, which MADV_DONTFORK leaves in a child without an event.
+AddressSpace::Outcome AddressSpace::Fill(AddressRange range, const std::byte* source) {
+  for (uint64_t offset = 0; offset < range.size_bytes; offset += kPageSize) {
+    const AddressRange remainder = MakeRange(range.address + offset, range.GetEnd());
+    const auto [outcome, done_bytes] =
+        userfaultfd_.Fill(remainder, source == nullptr ? nullptr : source + offset);
+    pending_faults_.Complete({remainder.address, done_bytes}, Clock::now());
+    if (outcome != Outcome::kNotRegistered) return outcome;
+    offset += done_bytes;
+  }
+  return Outcome::kDone;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "paging/counters.h"
+#include "paging/fault/mapping_tracker.h"
+#include "paging/fault/pending_faults.h"
+#include "paging/fault/userfaultfd.h"
+#include "paging/image/image_index.h"
+#include "paging/page_runs.h"
+#include "paging/page_set.h"
+
+namespace flockfork {
+
+// The memory of one process: a clone or one of its fork(2) descendants. Thread-safe.
+//
+// A late page never undoes a write, because UFFDIO_COPY skips resident pages. It never undoes a
+// discard or lands at a stale address either: the kernel refuses to fill pages until the event has
+// been read, and reading and applying events excludes looking up an address and filling it.
+class AddressSpace {
+ public:
+  using Outcome = Userfaultfd::Outcome;
+
+  struct Messages {
+    std::vector<uint64_t> fault_addresses;  // Already added to GetPendingFaults().
+    std::vector<std::shared_ptr<AddressSpace>> children;
+    // If not OK, the process must be killed.
+    absl::Status tracking_status;
+  };
+
+  struct FaultResolution {
+    Outcome outcome = Outcome::kDone;
+    std::optional<PageIndex> needed_page;  // The caller must install it.
+  };
+
+  AddressSpace(UniqueFd userfaultfd, const ImageIndex& image, PagingCounters& counters);
+
+  // Reads and applies a batch of messages. The events of a single thread are never ambiguous.
+  absl::StatusOr<Messages> ReadMessages(absl::FunctionRef<bool()> has_one_thread);
+
+  // Returns false while moves await reconciliation, which needs a moment without outstanding
+  // events. Until then the other methods return kBusy. After an error the process must be killed.
+  absl::StatusOr<bool> TrySettle();
+  // Whether all regions are known to be at their addresses.
+  bool IsSettled() const;
+  bool HasUnsettledMoves() const;
+
+  // Answers a fault on a zero page, or returns the image page that belongs at `address`.
+  FaultResolution ResolveFault(uint64_t address);
+
+  // Installs those of `pages` that still have an address and are not resident.
+  Outcome InstallPages(ConstPageSpan pages);
+
+  // If the 2 MiB block from `first_page` on is mapped contiguously at an aligned address, makes its
+  // zero pages resident, as MADV_COLLAPSE requires, and returns that address.
+  // Otherwise the outcome is kNotRegistered.
+  std::pair<Outcome, uint64_t> PrepareHugePage(PageIndex first_page);
+
+  void Wipe(AddressRange range);
+
+  // Forgets the regions that fork(2) has omitted from this child, which has not run yet.
+  // `mappings` must include the parent's MADV_DONTFORK mappings. Others do no harm.
+  void RemoveUnmappedParts(std::span<const AddressRange> mappings);
+
+  // Returns the address of `pages` if they are mapped contiguously.
+  std::optional<uint64_t> FindAddress(PageRange pages) const;
+
+  // Returns the parts of the regions that hold `pages`, in the order of their pages.
+  std::vector<Region> FindRegionsByPage(PageRange pages) const;
+
+  // Returns the regions with image pages in `range`, in no particular order.
+  std::vector<Region> FindImageRegions(AddressRange range) const;
+
+  const Userfaultfd& GetUserfaultfd() const { return userfaultfd_; }
+  PendingFaults& GetPendingFaults() { return pending_faults_; }
+
+  // The pages that have been installed at some time. They may have been modified or discarded.
+  const PageSet& GetInstalledPages() const { return installed_pages_; }
+
+  // The first pages of the 2 MiB blocks in which the process has waited for a page.
+  PageSet& GetFaultedBlocks() { return faulted_blocks_; }
+
+ private:
+  AddressSpace(UniqueFd userfaultfd, const AddressSpace& parent);
+
+  // These require `mutex_`.
+  bool CanFill() const { return tracker_.IsSettled() && !is_tracking_lost_; }
+  std::vector<Region> ApplyMessage(const uffd_msg& message, Messages& messages);
+  absl::Status CheckAmbiguousRegions(const std::vector<Region>& regions);
+  bool HasMissingPages(const Region& region) const;
+  Outcome FillZeroRecords(const Region& region);
+  Outcome FillGrowth(AddressRange range);
+  Outcome Fill(AddressRange range, const std::byte* source);
+
+  const ImageIndex& image_;
+  PagingCounters& counters_;
+  const Userfaultfd userfaultfd_;
+  mutable absl::Mutex mutex_;
+  MappingTracker tracker_;
+  bool is_tracking_lost_ = false;
+  PageSet installed_pages_;
+  PageSet faulted_blocks_;
+  PendingFaults pending_faults_;
+};
+
+}  // namespace flockfork

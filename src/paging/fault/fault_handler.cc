@@ -1,0 +1,318 @@
+#include "paging/fault/fault_handler.h"
+
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+#include "base/userfaultfd_requests.h"
+
+namespace flockfork {
+namespace {
+
+// The kernel refuses to fill pages until the thread that raised an event has run again, and sends
+// no notification when it has.
+constexpr Duration kBusyRetryInterval = 100us;
+constexpr Duration kMaxDeliveryDelay = 100ms;
+
+constexpr Duration kMaxSettleDelay = 5s;
+
+constexpr Duration kFaultRetryInterval = 50ms;
+constexpr Duration kIdleTimerInterval = 250ms;
+
+absl::Status CheckFaultOutcome(Userfaultfd::Outcome outcome, uint64_t address) {
+  if (outcome == Userfaultfd::Outcome::kFileMapping) {
+    return absl::UnimplementedError(absl::StrFormat(
+        "mremap(2) extended a file mapping to address %#x, and the image lacks those bytes; map "
+        "the whole file before ff_fork",
+        address));
+  }
+  if (outcome == Userfaultfd::Outcome::kSharedMemory) {
+    return absl::UnimplementedError(absl::StrFormat(
+        "mremap(2) exposed unfetched shared memory at address %#x; keep a descriptor of the "
+        "memory open across ff_fork",
+        address));
+  }
+  if (outcome != Userfaultfd::Outcome::kFailed) return absl::OkStatus();
+  return absl::InternalError(MakeErrnoError("cannot fill address %#x", address).message());
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<FaultHandler>> FaultHandler::Create(Dependencies dependencies,
+                                                                   CloneUserfaultfds userfaultfds,
+                                                                   CloneHandle clone) {
+  UniqueFd stop_event(eventfd(0, EFD_CLOEXEC));
+  if (!stop_event.IsValid()) return MakeErrnoError("eventfd");
+  FF_ASSIGN_OR_RETURN(UserfaultfdReferences references,
+                      UserfaultfdReferences::Create(
+                          std::move(userfaultfds.pin_ring), std::move(userfaultfds.fork_barrier),
+                          dependencies.context.options.max_descendant_count + 1));
+  std::unique_ptr<FaultHandler> handler(
+      new FaultHandler(std::move(dependencies), std::move(userfaultfds), std::move(references),
+                       std::move(clone), std::move(stop_event)));
+  FF_RETURN_IF_ERROR(handler->references_.AddReference(handler->clone_space_->GetUserfaultfd()));
+  return handler;
+}
+
+FaultHandler::FaultHandler(Dependencies dependencies, CloneUserfaultfds userfaultfds,
+                           UserfaultfdReferences references, CloneHandle clone, UniqueFd stop_event)
+    : dependencies_(std::move(dependencies)),
+      references_(std::move(references)),
+      clone_(std::move(clone)),
+      stop_event_(std::move(stop_event)),
+      clone_space_(std::make_shared<AddressSpace>(
+          std::move(userfaultfds.memory), dependencies_.image, dependencies_.context.counters)),
+      address_spaces_{clone_space_},
+      sharer_(std::move(userfaultfds.splice_helper), dependencies_.image, *clone_space_,
+              dependencies_.cache_filler),
+      finisher_(dependencies_.image, *clone_space_, clone_, sharer_, dependencies_.context) {}
+
+FaultHandler::~FaultHandler() {
+  clone_.Kill();
+  thread_.request_stop();
+  eventfd_write(stop_event_.Get(), 1);
+}
+
+void FaultHandler::Start() {
+  thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), kFaultThreadName);
+    if (const absl::Status status = RunEventLoop(stop_token); !status.ok()) {
+      dependencies_.on_failure(status);
+      clone_.Kill();
+    }
+  });
+}
+
+void FaultHandler::DeliverPages(ConstPageSpan pages) {
+  const TimePoint deadline = Clock::now() + kMaxDeliveryDelay;
+  const PageRange range = pages.GetRange();
+  const PageIndex first_block = RoundDown(range.first_page, kPagesPerHugePage);
+  for (const auto& address_space : GetAddressSpaces()) {
+    if (address_space != clone_space_ &&
+        address_space->GetFaultedBlocks().Count({first_block, range.GetEnd() - first_block}) == 0) {
+      continue;
+    }
+    while (InstallPages(*address_space, pages) == Outcome::kBusy && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kBusyRetryInterval);
+    }
+  }
+}
+
+bool FaultHandler::ReadInstalledPages(MutablePageSpan destination) const {
+  const PageRange range = destination.GetRange();
+  if (clone_space_->GetInstalledPages().Count(range) < range.page_count) return false;
+  const std::optional<uint64_t> address = clone_space_->FindAddress(range);
+  return address.has_value() && clone_.ReadMemory(*address, destination.bytes);
+}
+
+absl::StatusOr<std::shared_ptr<AddressSpace>> FaultHandler::FindAddressSpace(
+    uint64_t marker_address) const {
+  AddressSpaces matches = GetAddressSpaces();
+  std::erase_if(matches, [&](const auto& address_space) {
+    return !RegisterWithUserfaultfd(address_space->GetUserfaultfd().GetFd(),
+                                    {marker_address, kPageSize});
+  });
+  if (matches.empty()) return nullptr;
+  // A paused process raises no event, so the handler's thread settles it soon.
+  const TimePoint deadline = Clock::now() + kMaxSettleDelay;
+  while (matches.size() == 1 && Clock::now() < deadline) {
+    if (matches.front()->IsSettled()) return matches.front();
+    std::this_thread::sleep_for(kBusyRetryInterval);
+  }
+  return absl::AbortedError(absl::StrFormat(
+      "the process with the marker at %#x forked or remapped memory during ff_fork; call it again",
+      marker_address));
+}
+
+FaultHandler::AddressSpaces FaultHandler::GetAddressSpaces() const {
+  const std::lock_guard lock(mutex_);
+  return address_spaces_;
+}
+
+FaultHandler::Outcome FaultHandler::InstallPages(AddressSpace& address_space, ConstPageSpan pages) {
+  const Outcome outcome = address_space.InstallPages(pages);
+  if (outcome == Outcome::kDone && &address_space == clone_space_.get()) {
+    finisher_.HandleInstalledPages(pages.GetRange());
+  }
+  return outcome;
+}
+
+absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
+  TimePoint retry_time;
+  while (!stop_token.stop_requested()) {
+    if (const TimePoint now = Clock::now(); now >= retry_time) {
+      retry_time = now + kFaultRetryInterval;
+      RemoveExitedDescendants();
+      FF_RETURN_IF_ERROR(RetryPendingFaults(now));
+      finisher_.SubmitDueBlocks();
+      sharer_.CheckClone(clone_);
+      dependencies_.on_timer();
+    }
+    Duration timeout = kIdleTimerInterval;
+    for (const auto& address_space : GetAddressSpaces()) {
+      FF_ASSIGN_OR_RETURN(const bool is_settled, address_space->TrySettle());
+      if (!is_settled) timeout = kBusyRetryInterval;
+      if (!address_space->GetPendingFaults().IsEmpty()) {
+        timeout = std::min(timeout, kFaultRetryInterval);
+      }
+    }
+    if (!move_throttle_.IsIdle()) {
+      move_throttle_.ResumeThreads(
+          std::ranges::none_of(GetAddressSpaces(), &AddressSpace::HasUnsettledMoves), Clock::now());
+      timeout = kBusyRetryInterval;
+    }
+    for (Fault& fault : std::exchange(unhandled_faults_, {})) {
+      const Outcome outcome = HandleFault(*fault.address_space, fault.address);
+      FF_RETURN_IF_ERROR(CheckFaultOutcome(outcome, fault.address));
+      if (outcome != Outcome::kBusy) continue;
+      unhandled_faults_.push_back(std::move(fault));
+      timeout = kBusyRetryInterval;
+    }
+    FF_RETURN_IF_ERROR(WaitAndReadMessages(timeout));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status FaultHandler::WaitAndReadMessages(Duration timeout) {
+  const AddressSpaces address_spaces = GetAddressSpaces();
+  std::vector<pollfd> descriptors;
+  descriptors.reserve(address_spaces.size() + 2);
+  for (const auto& address_space : address_spaces) {
+    descriptors.push_back({.fd = address_space->GetUserfaultfd().GetFd(), .events = POLLIN});
+  }
+  descriptors.push_back({.fd = references_.GetBarrierEventFd(), .events = POLLIN});
+  descriptors.push_back({.fd = stop_event_.Get(), .events = POLLIN});
+  const timespec interval{.tv_nsec = std::chrono::nanoseconds(timeout).count()};
+  if (ppoll(descriptors.data(), descriptors.size(), &interval, nullptr) <= 0) {
+    return absl::OkStatus();
+  }
+  for (size_t index = 0; index < address_spaces.size(); ++index) {
+    if (descriptors[index].revents != 0) FF_RETURN_IF_ERROR(ReadMessages(address_spaces[index]));
+  }
+  return descriptors[address_spaces.size()].revents != 0 ? references_.ReleaseForks()
+                                                         : absl::OkStatus();
+}
+
+absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& address_space) {
+  if (address_space->HasUnsettledMoves()) {
+    move_throttle_.StopThreads(clone_.ListThreadsInMremap(GetProcesses(*address_space)),
+                               Clock::now());
+  }
+  const auto has_one_thread = [&] {
+    return clone_.AreSingleThreaded(GetProcesses(*address_space));
+  };
+  FF_ASSIGN_OR_RETURN(const AddressSpace::Messages messages,
+                      address_space->ReadMessages(has_one_thread));
+  for (const uint64_t address : messages.fault_addresses) {
+    unhandled_faults_.push_back({address_space, address});
+  }
+  FF_RETURN_IF_ERROR(messages.tracking_status);
+  if (messages.children.empty()) return absl::OkStatus();
+  return AddChildren(*address_space, messages.children);
+}
+
+// The children's forks wait at the barrier, and a failure leaves them there.
+absl::Status FaultHandler::AddChildren(const AddressSpace& parent, const AddressSpaces& children) {
+  const size_t max_count = dependencies_.context.options.max_descendant_count;
+  const auto exceeds_limit = [&] {
+    return GetAddressSpaces().size() - 1 + children.size() > max_count;
+  };
+  if (exceeds_limit()) RemoveExitedDescendants();
+  if (exceeds_limit()) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "the clone has more than %d fork(2) descendants that share its image", max_count));
+  }
+  FF_RETURN_IF_ERROR(ApplyForkAdvice(parent, children));
+  for (const auto& child : children)
+    FF_RETURN_IF_ERROR(references_.AddReference(child->GetUserfaultfd()));
+  const std::lock_guard lock(mutex_);
+  address_spaces_.insert(address_spaces_.end(), children.begin(), children.end());
+  return absl::OkStatus();
+}
+
+// A fork event does not name its process, so an address space may be that of any descendant.
+CloneHandle::Processes FaultHandler::GetProcesses(const AddressSpace& address_space) const {
+  return &address_space == clone_space_.get() ? CloneHandle::Processes::kClone
+                                              : CloneHandle::Processes::kDescendants;
+}
+
+absl::Status FaultHandler::ApplyForkAdvice(const AddressSpace& parent,
+                                           const AddressSpaces& children) const {
+  FF_ASSIGN_OR_RETURN(const CloneHandle::ForkAdvice advice,
+                      clone_.ReadForkAdvice(GetProcesses(parent)));
+  for (const AddressRange range : advice.wiped_ranges) {
+    if (&parent == clone_space_.get()) {
+      for (const auto& child : children) child->Wipe(range);
+    } else if (!parent.FindImageRegions(range).empty()) {
+      return absl::UnimplementedError(
+          "a child of the clone forked after MADV_WIPEONFORK on inherited memory; "
+          "give that advice in the clone itself");
+    }
+  }
+  for (const auto& child : children) child->RemoveUnmappedParts(advice.omitted_ranges);
+  return absl::OkStatus();
+}
+
+FaultHandler::Outcome FaultHandler::HandleFault(AddressSpace& address_space, uint64_t address) {
+  PendingFaults& pending_faults = address_space.GetPendingFaults();
+  if (!pending_faults.Contains(address)) return Outcome::kDone;
+  const AddressSpace::FaultResolution resolution = address_space.ResolveFault(address);
+  Outcome outcome = resolution.outcome;
+  if (!resolution.needed_page.has_value()) return outcome;
+
+  const PageIndex page = *resolution.needed_page;
+  PageProvider& provider = dependencies_.provider;
+  address_space.GetFaultedBlocks().Insert({RoundDown(page, kPagesPerHugePage), 1});
+  // A page counts as received only after its delivery, which would have completed the fault.
+  if (provider.HasReceived(page) && pending_faults.Contains(address)) {
+    const auto is_needed = [&](PageIndex neighbor) {
+      return neighbor == page || (provider.HasReceived(neighbor) &&
+                                  !address_space.GetInstalledPages().Contains(neighbor));
+    };
+    const auto install = [&](ConstPageSpan pages) {
+      if (outcome == Outcome::kDone) outcome = InstallPages(address_space, pages);
+    };
+    VisitRuns(GetAlignedRange(page, kBatchPageCount), is_needed,
+              [&](PageRange run) { provider.LoadPages(run, install); });
+  }
+  if (outcome == Outcome::kDone && pending_faults.Contains(address)) provider.RequestPage(page);
+  return outcome;
+}
+
+absl::Status FaultHandler::RetryPendingFaults(TimePoint now) {
+  for (const auto& address_space : GetAddressSpaces()) {
+    const PendingFaults::Retry retry =
+        address_space->GetPendingFaults().PrepareRetry(now, kFaultRetryInterval);
+    if (retry.longest_wait >= dependencies_.context.options.source_timeout) {
+      ++dependencies_.context.counters.source_timeouts;
+      return absl::UnavailableError(
+          absl::StrFormat("page source lost: the page at %#x did not arrive within %d ms",
+                          retry.longest_waiting_address,
+                          ToMicroseconds(dependencies_.context.options.source_timeout) / 1000));
+    }
+    for (const uint64_t address : retry.addresses) {
+      address_space->GetUserfaultfd().Wake({address, kPageSize});
+    }
+  }
+  return absl::OkStatus();
+}
+
+// userfaultfd reports neither exit nor execve.
+void FaultHandler::RemoveExitedDescendants() {
+  AddressSpaces address_spaces = GetAddressSpaces();
+  std::erase_if(address_spaces, [&](const auto& address_space) {
+    const Userfaultfd& userfaultfd = address_space->GetUserfaultfd();
+    if (address_space == clone_space_ || IsAddressSpaceAlive(userfaultfd.GetFd())) return false;
+    references_.RemoveReference(userfaultfd);
+    return true;
+  });
+  references_.RemoveExitedBarriers();
+  const std::lock_guard lock(mutex_);
+  address_spaces_.swap(address_spaces);
+}
+
+}  // namespace flockfork

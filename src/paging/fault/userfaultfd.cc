@@ -1,0 +1,141 @@
+#include "paging/fault/userfaultfd.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+
+namespace flockfork {
+namespace {
+
+// Returns the number of bytes filled, or a negative errno value if the first page failed.
+int64_t FillWithinMapping(int fd, AddressRange range, const std::byte* source) {
+  if (source == nullptr) {
+    uffdio_zeropage request{.range = {range.address, range.size_bytes}};
+    if (ioctl(fd, UFFDIO_ZEROPAGE, &request) != 0 && request.zeropage <= 0) return -errno;
+    return request.zeropage;
+  }
+  uffdio_copy request{
+      .dst = range.address, .src = reinterpret_cast<uint64_t>(source), .len = range.size_bytes};
+  if (ioctl(fd, UFFDIO_COPY, &request) != 0 && request.copy <= 0) return -errno;
+  return request.copy;
+}
+
+// UFFDIO_CONTINUE checks, in this order, for an outstanding event, a live address space and a
+// registered mapping, and then rejects anonymous memory with EINVAL. In shared memory it maps
+// the page, or fails with EFAULT at a hole or with EEXIST. Returns the errno value, or 0.
+int ProbeWithContinue(int fd, uint64_t address) {
+  uffdio_continue request{.range = {address, kPageSize}};
+  return ioctl(fd, UFFDIO_CONTINUE, &request) == 0 ? 0 : errno;
+}
+
+// `error_number` is a result of ProbeWithContinue.
+bool IsSharedMemoryResult(int error_number) {
+  return error_number == 0 || error_number == EFAULT || error_number == EEXIST;
+}
+
+Userfaultfd::Outcome ConvertError(int fd, int64_t error_number) {
+  switch (error_number) {
+    case EAGAIN:
+      return Userfaultfd::Outcome::kBusy;
+    case ENOENT:
+      // A move that starts during the request also gives ENOENT, before its event has been read.
+      return ProbeWithContinue(fd, kProbeAddress) == EAGAIN ? Userfaultfd::Outcome::kBusy
+                                                            : Userfaultfd::Outcome::kNotRegistered;
+    case ESRCH:
+      return Userfaultfd::Outcome::kProcessExited;
+    default:
+      errno = static_cast<int>(error_number);
+      return Userfaultfd::Outcome::kFailed;
+  }
+}
+
+}  // namespace
+
+bool IsAddressSpaceAlive(int fd) {
+  // EAGAIN does not outlast the address space: a killed thread withdraws its outstanding event.
+  return ProbeWithContinue(fd, kProbeAddress) != ESRCH;
+}
+
+Userfaultfd::Userfaultfd(UniqueFd fd) : fd_(std::move(fd)) {
+  // A fork event's descriptor has the flags of its parent at creation; poll(2) needs O_NONBLOCK.
+  fcntl(fd_.Get(), F_SETFL, O_NONBLOCK);
+  fcntl(fd_.Get(), F_SETFD, FD_CLOEXEC);
+}
+
+absl::StatusOr<std::span<uffd_msg>> Userfaultfd::ReadMessages(std::span<uffd_msg> buffer) const {
+  const ssize_t size_bytes = read(fd_.Get(), buffer.data(), buffer.size_bytes());
+  if (size_bytes >= 0) return buffer.first(size_bytes / sizeof(uffd_msg));
+  if (errno == EAGAIN || errno == EINTR) return buffer.first(0);
+  return MakeErrnoError("read(userfaultfd=%d)", fd_.Get());
+}
+
+Userfaultfd::FillResult Userfaultfd::Fill(AddressRange range, const std::byte* source) const {
+  uint64_t done_bytes = 0;
+  uint64_t step_bytes = range.size_bytes;
+  // Another process that fills a page of shared memory wakes only its own faults.
+  bool has_skipped_page = false;
+  const absl::Cleanup wake_skipped_pages = [&] {
+    if (has_skipped_page) Wake({range.address, done_bytes});
+  };
+  while (done_bytes < range.size_bytes) {
+    step_bytes = std::min(step_bytes, range.size_bytes - done_bytes);
+    const int64_t result = FillWithinMapping(fd_.Get(), {range.address + done_bytes, step_bytes},
+                                             source == nullptr ? nullptr : source + done_bytes);
+    if (result > 0) {
+      done_bytes += result;
+      step_bytes *= 2;
+    } else if (result == -EEXIST) {
+      has_skipped_page = true;
+      done_bytes += kPageSize;
+    } else if (result == -ENOENT && step_bytes > kPageSize) {
+      // One request cannot span mappings, and mprotect splits them without an event.
+      step_bytes = RoundUp(step_bytes / 2, kPageSize);
+    } else {
+      return {ConvertError(fd_.Get(), -result), done_bytes};
+    }
+  }
+  return {Outcome::kDone, done_bytes};
+}
+
+Userfaultfd::FillResult Userfaultfd::FillMappingWithZeros(AddressRange range) const {
+  // A request fails with ENOENT if it extends beyond its mapping.
+  int64_t result = 0;
+  while ((result = FillWithinMapping(fd_.Get(), range, nullptr)) == -ENOENT &&
+         range.size_bytes > kPageSize) {
+    range.size_bytes = RoundUp(range.size_bytes / 2, kPageSize);
+  }
+  if (result == -EEXIST) return {Outcome::kDone, kPageSize};
+  if (result < 0) return {ConvertError(fd_.Get(), -result), 0};
+  return {Outcome::kDone, static_cast<uint64_t>(result)};
+}
+
+void Userfaultfd::Wake(AddressRange range) const {
+  uffdio_range request{range.address, range.size_bytes};
+  ioctl(fd_.Get(), UFFDIO_WAKE, &request);
+}
+
+Userfaultfd::Outcome Userfaultfd::ProbePage(uint64_t address) const {
+  const int error_number = ProbeWithContinue(fd_.Get(), address);
+  const bool is_registered = error_number == EINVAL || IsSharedMemoryResult(error_number);
+  return is_registered ? Outcome::kDone : ConvertError(fd_.Get(), error_number);
+}
+
+Userfaultfd::Outcome Userfaultfd::ProbeAnonymousPage(uint64_t address) const {
+  const int error_number = ProbeWithContinue(fd_.Get(), address);
+  if (IsSharedMemoryResult(error_number)) return Outcome::kSharedMemory;
+  if (error_number != EINVAL) return ConvertError(fd_.Get(), error_number);
+  // Removing write protection succeeds only with kFileMappingRegisterMode. An unmapped page gives
+  // ENOENT too, but the page was registered just now, and its removal raises an event.
+  uffdio_writeprotect request{.range = {address, kPageSize},
+                              .mode = UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
+  if (ioctl(fd_.Get(), UFFDIO_WRITEPROTECT, &request) == 0) return Outcome::kFileMapping;
+  const Outcome outcome = ConvertError(fd_.Get(), errno);
+  return outcome == Outcome::kNotRegistered ? Outcome::kDone : outcome;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <vector>
+
+#include "base/time.h"
+#include "paging/image/image_index.h"
+#include "paging/page_runs.h"
+
+namespace flockfork {
+
+// Collects the pages of one PageSource::ReadPages call as they arrive, so that the call does not
+// depend on the cache keeping them. Thread-safe.
+class BlockingRead {
+ public:
+  // Fills the pages of `destination` that are not data with zeros.
+  BlockingRead(const ImageIndex& image, MutablePageSpan destination);
+
+  // Takes those of `pages` that the read needs.
+  void DeliverPages(ConstPageSpan pages);
+
+  bool IsMissing(PageIndex page) const;
+
+  // Waits up to `timeout` for all pages, and returns how many are missing.
+  uint64_t WaitForPages(Duration timeout);
+
+ private:
+  const MutablePageSpan destination_;
+  mutable std::mutex mutex_;
+  std::condition_variable is_complete_;
+  std::vector<bool> is_missing_;
+  uint64_t missing_count_ = 0;
+};
+
+}  // namespace flockfork
