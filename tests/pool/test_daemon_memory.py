@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from local_pool import wait_until
 from scripted_fork import LONG_TIMEOUT_MS, ScriptedFork
 
@@ -78,6 +79,7 @@ def test_admission_does_not_add_the_cache_to_the_available_memory(create_pool, t
     assert "MiB needed, 4 MiB free" in refused.text
 
 
+@pytest.mark.emulated
 def test_daemon_lowers_its_oom_score_and_clones_do_not_inherit_it(create_pool):
     pool = create_pool(2)
     score_path = Path(f"/proc/{pool.get_daemon_pid('host1')}/oom_score_adj")
