@@ -52,8 +52,8 @@ absl::Status RunExchange(int socket_fd, const Request& request, Duration accept_
 AdminClient::AdminClient(std::vector<std::string> socket_paths)
     : socket_paths_(std::move(socket_paths)) {}
 
-absl::Status AdminClient::Call(const Request& request, const ResponseHandler& handle,
-                               TimePoint deadline) const {
+absl::Status AdminClient::CallDaemon(const Request& request, const ResponseHandler& handle,
+                                     TimePoint deadline) const {
   absl::Status handler_status;
   const auto record_status = [&](proto::AdminResponse& response) {
     return handler_status = handle ? handle(response) : absl::OkStatus();
@@ -92,16 +92,17 @@ absl::StatusOr<std::vector<proto::HostStatus>> AdminClient::ListHosts(TimePoint 
     hosts.assign(response.hosts().begin(), response.hosts().end());
     return absl::OkStatus();
   };
-  FF_RETURN_IF_ERROR(Call(MakeRequest(Request::LIST_HOSTS), keep_hosts, deadline));
+  FF_RETURN_IF_ERROR(CallDaemon(MakeRequest(Request::LIST_HOSTS), keep_hosts, deadline));
   return hosts;
 }
 
 absl::StatusOr<std::vector<proto::ForkSummary>> AdminClient::ListForks() const {
   std::vector<proto::ForkSummary> forks;
-  FF_RETURN_IF_ERROR(Call(MakeRequest(Request::LIST_FORKS), [&](proto::AdminResponse& response) {
-    forks.assign(response.forks().begin(), response.forks().end());
-    return absl::OkStatus();
-  }));
+  FF_RETURN_IF_ERROR(
+      CallDaemon(MakeRequest(Request::LIST_FORKS), [&](proto::AdminResponse& response) {
+        forks.assign(response.forks().begin(), response.forks().end());
+        return absl::OkStatus();
+      }));
   return forks;
 }
 
@@ -114,7 +115,7 @@ absl::StatusOr<proto::ForkDetails> AdminClient::InspectFork(const std::string& f
     fork.Swap(response.mutable_fork());
     return absl::OkStatus();
   };
-  FF_RETURN_IF_ERROR(Call(request, keep_fork));
+  FF_RETURN_IF_ERROR(CallDaemon(request, keep_fork));
   return fork;
 }
 
@@ -134,7 +135,7 @@ absl::StatusOr<proto::ForkDetails> AdminClient::WaitForFork(const std::string& f
       return absl::DeadlineExceededError(absl::StrCat("fork ", fork_id, " is still running"));
     }
     const absl::Status status =
-        Call(MakeRequest(Request::WATCH_FORK, fork_id), keep_fork, deadline);
+        CallDaemon(MakeRequest(Request::WATCH_FORK, fork_id), keep_fork, deadline);
     if (status.ok()) continue;
     if (!absl::IsUnavailable(status)) return status;
     std::this_thread::sleep_until(std::min(deadline, Clock::now() + kWaitRetryDelay));
@@ -159,7 +160,7 @@ absl::Status AdminClient::ReadEncodedResult(const std::string& fork_id, uint32_t
 }
 
 absl::Status AdminClient::MarkCollected(const std::string& fork_id, uint32_t clone_id) const {
-  return Call(MakeRequest(Request::MARK_COLLECTED, fork_id, clone_id));
+  return CallDaemon(MakeRequest(Request::MARK_COLLECTED, fork_id, clone_id));
 }
 
 absl::Status AdminClient::ReadLog(const std::string& fork_id, uint32_t clone_id, uint32_t attempt,
@@ -170,22 +171,22 @@ absl::Status AdminClient::ReadLog(const std::string& fork_id, uint32_t clone_id,
 }
 
 absl::Status AdminClient::KillFork(const std::string& fork_id) const {
-  return Call(MakeRequest(Request::KILL_FORK, fork_id));
+  return CallDaemon(MakeRequest(Request::KILL_FORK, fork_id));
 }
 
 absl::Status AdminClient::RemoveFork(const std::string& fork_id) const {
-  return Call(MakeRequest(Request::REMOVE_FORK, fork_id));
+  return CallDaemon(MakeRequest(Request::REMOVE_FORK, fork_id));
 }
 
 absl::Status AdminClient::FreeResults(const std::string& fork_id) const {
-  return Call(MakeRequest(Request::FREE_RESULTS, fork_id));
+  return CallDaemon(MakeRequest(Request::FREE_RESULTS, fork_id));
 }
 
 absl::Status AdminClient::ChangeHost(Request::Operation operation,
                                      const std::string& host_name) const {
   Request request = MakeRequest(operation);
   request.set_host_name(host_name);
-  return Call(request);
+  return CallDaemon(request);
 }
 
 absl::Status AdminClient::ReadMetrics(const DataConsumer& consume) const {
@@ -193,7 +194,7 @@ absl::Status AdminClient::ReadMetrics(const DataConsumer& consume) const {
 }
 
 absl::Status AdminClient::ReadData(Request request, const ChunkConsumer& consume) const {
-  return Call(request, [&](proto::AdminResponse& response) -> absl::Status {
+  return CallDaemon(request, [&](proto::AdminResponse& response) -> absl::Status {
     const bool is_compressed = !response.compressed_data().empty();
     const std::string& data = is_compressed ? response.compressed_data() : response.data();
     if (data.empty()) return absl::OkStatus();

@@ -69,8 +69,8 @@ class AdminClient {
   using ResponseHandler = std::function<absl::Status(proto::AdminResponse&)>;
 
   // `handle` may advance `request`, which the next daemon receives after a failure.
-  absl::Status Call(const proto::AdminRequest& request, const ResponseHandler& handle = {},
-                    TimePoint deadline = TimePoint::max()) const;
+  absl::Status CallDaemon(const proto::AdminRequest& request, const ResponseHandler& handle = {},
+                          TimePoint deadline = TimePoint::max()) const;
   absl::Status ReadData(proto::AdminRequest request, const ChunkConsumer& consume) const;
 
   std::vector<std::string> socket_paths_;

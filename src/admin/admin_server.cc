@@ -26,7 +26,7 @@ absl::StatusOr<std::unique_ptr<AdminServer>> AdminServer::Start(const HostContex
   const auto serve = [&owned = *parts](UniqueFd connection, const PeerIdentity& peer) {
     AdminSession(owned.context, owned.options.paging_metrics, connection.Get(), peer,
                  owned.stop_source.get_token())
-        .Serve();
+        .ServeRequest();
   };
   FF_ASSIGN_OR_RETURN(parts->socket_server, UnixServer::Start(options.socket_path, serve));
   parts->janitor = std::make_unique<Janitor>(context, options.retention);

@@ -54,8 +54,9 @@ class AdminServerTest : public AdminFixture {
     request.set_clone_id(1);
     request.set_host_name("host1");
     EXPECT_OK(SendFrame(client_end.Get(), request));
-    const std::jthread session(
-        [&] { AdminSession(GetContext(0), {}, server_end.Get(), {.uid = uid}, {}).Serve(); });
+    const std::jthread session([&] {
+      AdminSession(GetContext(0), {}, server_end.Get(), {.uid = uid}, {}).ServeRequest();
+    });
     proto::AdminResponse merged;
     for (proto::AdminResponse response; !merged.is_last(); merged.MergeFrom(response)) {
       FF_CHECK(ReceiveFrame(client_end.Get(), response, SIZE_MAX, 60s).ok());

@@ -36,7 +36,7 @@ std::string GetAttemptHost(const proto::MemberRecord& clone, uint32_t attempt) {
 
 }  // namespace
 
-void AdminSession::Serve() {
+void AdminSession::ServeRequest() {
   const std::stop_callback unblock(stop_token_, [this] { shutdown(connection_fd_, SHUT_RDWR); });
   const absl::Status status = HandleRequest();
   proto::AdminResponse response;
@@ -197,8 +197,9 @@ absl::Status AdminSession::SendResult() {
                                                request_.clone_id(), request_.fork_id()));
   }
   return context_.MakeReplicaClient().ReadResult(
-      MakeStoredResult(request_.fork_id(), request_.clone_id(), clone.result()), request_.offset(),
-      request_.size(), std::bind_front(SendDataFrame, connection_fd_), stop_token_);
+      MakeResultReference(request_.fork_id(), request_.clone_id(), clone.result()),
+      request_.offset(), request_.size(), std::bind_front(SendDataFrame, connection_fd_),
+      stop_token_);
 }
 
 absl::Status AdminSession::SendLog() {

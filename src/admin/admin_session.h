@@ -21,7 +21,7 @@ class AdminSession {
         stop_token_(std::move(stop_token)),
         store_(context.etcd) {}
 
-  void Serve();
+  void ServeRequest();
 
  private:
   // Returns true to end the loop of FollowFork.

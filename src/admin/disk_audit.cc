@@ -135,7 +135,7 @@ absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica) {
     }
     // If etcd has lost the move of the result to this host, the listed replicas no longer exist.
     const absl::Status read_status = context_.MakeReplicaClient().ReadResult(
-        MakeStoredResult(fork_id, clone_id, result), /*offset=*/0, /*size=*/1,
+        MakeResultReference(fork_id, clone_id, result), /*offset=*/0, /*size=*/1,
         [](auto&&...) { return absl::OkStatus(); });
     if (!read_status.ok()) return absl::OkStatus();
   }

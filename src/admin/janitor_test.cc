@@ -157,7 +157,7 @@ TEST_F(JanitorTest, AuditMovesAReplicaThatItsDiskCannotHold) {
 TEST_F(JanitorTest, AuditDeletesOnlyFilesThatNoRecordCanReferTo) {
   CreateFork(MakeTestRecord("f", 1));
   const std::string other_text = "from a superseded attempt";
-  const proto::ResultRecord uncommitted = GetValue(StoreResult(MakeTextReader(other_text)));
+  const proto::ResultRecord uncommitted = GetValue(ReplicateResult(MakeTextReader(other_text)));
   AgeFiles(1);
   ASSERT_OK(AuditDisk(1));
   EXPECT_TRUE(fs::exists(GetReplicaPath(1, uncommitted)));
@@ -176,14 +176,14 @@ TEST_F(JanitorTest, AuditDeletesOnlyFilesThatNoRecordCanReferTo) {
 
 TEST_F(JanitorTest, AuditQuarantinesTheFilesOfAForkWithoutRecordOrTombstone) {
   ASSERT_OK(AuditDisk(1));
-  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
   ASSERT_OK(AuditDisk(1));
   EXPECT_TRUE(IsQuarantined(1, record));
 }
 
 TEST_F(JanitorTest, ReplicaWhoseCommitIsNotInTheLedgerSurvivesTheAuditAndTheRemoval) {
   CreateFork(MakeTestRecord("f", 1));
-  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
   ForkState state = GetValue(store_.FailRunningClones("f", "lost", GetTestDeadline()));
   ASSERT_OK(AuditDisk(1));
   EXPECT_TRUE(IsQuarantined(1, record));
@@ -198,13 +198,13 @@ TEST_F(JanitorTest, ConfirmedReplicaSurvivesTheResultOfAnotherAttemptAndTheRemov
   CreateFork(MakeTestRecord("f", 1));
   const proto::ResultRecord confirmed = CommitResult();
   for (const int index : {1, 2}) ASSERT_OK(AuditDisk(index));
-  GetValue(StoreResult(MakeTextReader(text_)));  // A superseded attempt replaces both files.
+  GetValue(ReplicateResult(MakeTextReader(text_)));  // A superseded attempt replaces both files.
 
   // etcd loses the commit, and accepts that of another attempt.
   ForkState state = ReadFork();
   ASSERT_OK(catalog_.DeleteReplicaEntries(state, GetTestDeadline()));
   const std::string other_text = "from a superseded attempt";
-  *state.members[1].mutable_result() = GetValue(StoreResult(MakeTextReader(other_text)));
+  *state.members[1].mutable_result() = GetValue(ReplicateResult(MakeTextReader(other_text)));
   GetValue(store_.WriteMember("f", 1, state.members[1], state.member_revisions[1], 0,
                               GetTestDeadline()));
   AgeFiles(1);

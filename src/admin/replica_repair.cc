@@ -37,7 +37,7 @@ absl::Status ReplaceReplicaHost(const HostContext& context, const proto::CloneKe
                                                  .UpdateMember(key.fork_id(), key.clone_id(),
                                                                replace_host, GetEtcdDeadline()));
   context.MakeReplicaClient().ConfirmReplicas(
-      MakeStoredResult(key.fork_id(), key.clone_id(), state.members[key.clone_id()].result()),
+      MakeResultReference(key.fork_id(), key.clone_id(), state.members[key.clone_id()].result()),
       /*known_hosts=*/{});
   spdlog::info("fork_id={} clone_id={} replica moved from {} to {}", key.fork_id(), key.clone_id(),
                old_name, new_name);
@@ -54,16 +54,15 @@ absl::Status EvacuateReplica(const HostContext& context, const std::string& host
 
 }  // namespace
 
-absl::StatusOr<std::optional<proto::StoredResult>> ResolveReplicaEntry(const HostContext& context,
-                                                                       const std::string& host_name,
-                                                                       const ReplicaEntry& entry) {
+absl::StatusOr<std::optional<proto::ResultReference>> ResolveReplicaEntry(
+    const HostContext& context, const std::string& host_name, const ReplicaEntry& entry) {
   const auto fork =
       ForkStore(context.etcd).ReadMember(entry.fork_id, entry.clone_id, GetEtcdDeadline());
   if (!absl::IsNotFound(fork.status())) {
     FF_RETURN_IF_ERROR(fork.status());
     const proto::ResultRecord& record = fork->members[entry.clone_id].result();
     if (HasReplicaOn(record, host_name)) {
-      return MakeStoredResult(entry.fork_id, entry.clone_id, record);
+      return MakeResultReference(entry.fork_id, entry.clone_id, record);
     }
   }
   FF_RETURN_IF_ERROR(
@@ -72,7 +71,7 @@ absl::StatusOr<std::optional<proto::StoredResult>> ResolveReplicaEntry(const Hos
 }
 
 absl::Status MoveReplica(const HostContext& context, const std::string& host_name,
-                         const proto::StoredResult& result, const std::stop_token& stop_token) {
+                         const proto::ResultReference& result, const std::stop_token& stop_token) {
   FF_ASSIGN_OR_RETURN(auto hosts, context.hosts.GetLiveHosts(GetEtcdDeadline()));
   const size_t source_count = std::erase_if(hosts, [&](const proto::HostRecord& record) {
     return HasReplicaOn(result.record(), record.host().name());

@@ -13,13 +13,12 @@ namespace flockfork {
 
 // Returns the result that `entry` refers to if its record lists `host_name`. Otherwise deletes the
 // stale entry and returns std::nullopt.
-absl::StatusOr<std::optional<proto::StoredResult>> ResolveReplicaEntry(const HostContext& context,
-                                                                       const std::string& host_name,
-                                                                       const ReplicaEntry& entry);
+absl::StatusOr<std::optional<proto::ResultReference>> ResolveReplicaEntry(
+    const HostContext& context, const std::string& host_name, const ReplicaEntry& entry);
 
 // Copies `result` to another host, which then replaces `host_name` in the ledger.
 absl::Status MoveReplica(const HostContext& context, const std::string& host_name,
-                         const proto::StoredResult& result, const std::stop_token& stop_token);
+                         const proto::ResultReference& result, const std::stop_token& stop_token);
 
 // Moves replicas away from hosts that are down or draining.
 class ReplicaRepair {

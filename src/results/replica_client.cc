@@ -73,7 +73,7 @@ class ConcurrentCalls {
 
 }  // namespace
 
-absl::Status ReplicaClient::ReadResult(const proto::StoredResult& result, uint64_t offset,
+absl::Status ReplicaClient::ReadResult(const proto::ResultReference& result, uint64_t offset,
                                        uint64_t size, const ChunkConsumer& consume,
                                        const std::stop_token& stop_token) {
   const proto::ResultRecord& record = result.record();
@@ -140,18 +140,18 @@ absl::Status ReplicaClient::ReadReplica(const std::string& host_name,
   return stub.status();
 }
 
-absl::Status ReplicaClient::RestoreLocalReplica(const proto::StoredResult& result,
+absl::Status ReplicaClient::RestoreLocalReplica(const proto::ResultReference& result,
                                                 const std::function<absl::Status()>& on_progress,
                                                 const std::stop_token& stop_token) {
   const uint64_t size_bytes = result.record().size_bytes();
   FF_ASSIGN_OR_RETURN(auto writer, ReplicaWriter::Create(directory_, result.key(), size_bytes));
   // A read from offset 0 yields whole chunks, also across a change of replica.
   const auto append = [&](EncodedChunk chunk) {
-    FF_RETURN_IF_ERROR(writer.Append(chunk));
+    FF_RETURN_IF_ERROR(writer.AppendChunk(chunk));
     return on_progress();
   };
   FF_RETURN_IF_ERROR(ReadResult(result, 0, size_bytes, append, stop_token));
-  FF_ASSIGN_OR_RETURN(const proto::ResultRecord record, writer.Commit());
+  FF_ASSIGN_OR_RETURN(const proto::ResultRecord record, writer.CommitReplica());
   if (record.digest() != result.record().digest()) {
     return absl::DataLossError("the copy of the result has the wrong digest");
   }
@@ -160,7 +160,7 @@ absl::Status ReplicaClient::RestoreLocalReplica(const proto::StoredResult& resul
 }
 
 absl::Status ReplicaClient::CopyReplica(const proto::HostReference& target,
-                                        const proto::StoredResult& result,
+                                        const proto::ResultReference& result,
                                         const std::stop_token& stop_token) {
   TimedStream stream(MakeStub(target), &Stub::PrepareAsyncCopyReplica, stop_token);
   FF_RETURN_IF_ERROR(stream.Write(result, kReplicaResponseTimeout));
@@ -189,7 +189,7 @@ void ReplicaClient::DeleteFiles(const std::set<std::string>& host_names,
   }
 }
 
-void ReplicaClient::ConfirmReplicas(const proto::StoredResult& result,
+void ReplicaClient::ConfirmReplicas(const proto::ResultReference& result,
                                     const std::vector<proto::HostReference>& known_hosts) const {
   ConcurrentCalls calls;
   for (const std::string& name : result.record().replica_hosts()) {

@@ -38,22 +38,22 @@ class ReplicaClient {
   // Passes up to `size` verified bytes from `offset` on to `consume`, and moves to the other
   // replica if one fails. Errors are those of ResultService::ReadResult, and of `consume`
   // unchanged.
-  absl::Status ReadResult(const proto::StoredResult& result, uint64_t offset, uint64_t size,
+  absl::Status ReadResult(const proto::ResultReference& result, uint64_t offset, uint64_t size,
                           const ChunkConsumer& consume, const std::stop_token& stop_token = {});
 
   // Writes this host's replica from those that `result` lists, and calls `on_progress` after each
   // chunk. An existing replica is replaced, and its intact chunks are used.
-  absl::Status RestoreLocalReplica(const proto::StoredResult& result,
+  absl::Status RestoreLocalReplica(const proto::ResultReference& result,
                                    const std::function<absl::Status()>& on_progress,
                                    const std::stop_token& stop_token = {});
 
   // Makes `target` run RestoreLocalReplica, and waits for it.
-  absl::Status CopyReplica(const proto::HostReference& target, const proto::StoredResult& result,
+  absl::Status CopyReplica(const proto::HostReference& target, const proto::ResultReference& result,
                            const std::stop_token& stop_token);
 
   // Marks the replicas of `result`, which the ledger lists, as confirmed. `known_hosts` saves reads
   // of addresses from etcd. A host that misses the request sets the mark in its next disk audit.
-  void ConfirmReplicas(const proto::StoredResult& result,
+  void ConfirmReplicas(const proto::ResultReference& result,
                        const std::vector<proto::HostReference>& known_hosts) const;
 
   // Passes the log from request.offset() to its current end to `consume`.

@@ -40,9 +40,9 @@ bool IsReplicaObsolete(const proto::ForkTombstone& tombstone, uint32_t clone_id,
          file.name.starts_with(GetReplicaFileName(clone_id, prefix->second));
 }
 
-proto::StoredResult MakeStoredResult(const std::string& fork_id, uint32_t clone_id,
-                                     proto::ResultRecord record) {
-  proto::StoredResult result;
+proto::ResultReference MakeResultReference(const std::string& fork_id, uint32_t clone_id,
+                                           proto::ResultRecord record) {
+  proto::ResultReference result;
   result.mutable_key()->set_fork_id(fork_id);
   result.mutable_key()->set_clone_id(clone_id);
   *result.mutable_record() = std::move(record);
@@ -62,12 +62,12 @@ ReplicaWriter::ReplicaWriter(const DataDirectory& directory, proto::CloneKey key
   FF_CHECK(EVP_DigestInit_ex(digest_.get(), EVP_sha256(), nullptr) == 1);
 }
 
-absl::Status ReplicaWriter::Append(EncodedChunk chunk) {
+absl::Status ReplicaWriter::AppendChunk(EncodedChunk chunk) {
   FF_ASSIGN_OR_RETURN(const auto bytes, decoder_.Decode(chunk));
-  return Append(chunk, bytes);
+  return AppendChunk(chunk, bytes);
 }
 
-absl::Status ReplicaWriter::Append(EncodedChunk chunk, std::span<const std::byte> bytes) {
+absl::Status ReplicaWriter::AppendChunk(EncodedChunk chunk, std::span<const std::byte> bytes) {
   if (bytes.empty() || bytes.size() > kChunkBytes || size_bytes_ % kChunkBytes != 0) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "cannot append %d bytes to a replica of %d bytes", bytes.size(), size_bytes_));
@@ -84,7 +84,7 @@ absl::Status ReplicaWriter::Append(EncodedChunk chunk, std::span<const std::byte
     checksums = ComputeChecksums(chunk_index, bytes);
     format_version_ = ReplicaHeader::kCompressedVersion;
   }
-  // Commit appends the table of chunks.
+  // CommitReplica appends the table of chunks.
   const uint64_t table_bytes = std::span(chunk_end_offsets_).size_bytes();
   FF_RETURN_IF_ERROR(directory_->WriteWithinLimit(
       GetSizeWithChecksums(bytes.size()) + table_bytes,
@@ -99,7 +99,7 @@ absl::Status ReplicaWriter::Append(EncodedChunk chunk, std::span<const std::byte
   return absl::OkStatus();
 }
 
-absl::StatusOr<proto::ResultRecord> ReplicaWriter::Commit() {
+absl::StatusOr<proto::ResultRecord> ReplicaWriter::CommitReplica() {
   std::array<unsigned char, sizeof(ReplicaHeader::digest)> digest{};
   FF_CHECK(EVP_DigestUpdate(digest_.get(), &size_bytes_, sizeof size_bytes_) == 1);
   FF_CHECK(EVP_DigestFinal_ex(digest_.get(), digest.data(), nullptr) == 1);
@@ -122,13 +122,14 @@ absl::StatusOr<proto::ResultRecord> ReplicaWriter::Commit() {
   return record;
 }
 
-absl::Status ConfirmReplicaFile(const DataDirectory& directory, const proto::StoredResult& result) {
+absl::Status ConfirmReplicaFile(const DataDirectory& directory,
+                                const proto::ResultReference& result) {
   return directory.ConfirmFile(
       result.key().fork_id(),
       GetReplicaFileName(result.key().clone_id(), result.record().digest()));
 }
 
-absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::StoredResult& result,
+absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,
                              uint64_t offset, uint64_t size, const ChunkConsumer& consume) {
   const uint64_t result_bytes = result.record().size_bytes();
   if (offset > result_bytes || size > result_bytes - offset) {

@@ -26,10 +26,10 @@ std::optional<uint32_t> ParseReplicaFileName(const std::string& file_name);
 bool IsReplicaObsolete(const proto::ForkTombstone& tombstone, uint32_t clone_id,
                        const DataDirectory::Entry& file);
 
-proto::StoredResult MakeStoredResult(const std::string& fork_id, uint32_t clone_id,
-                                     proto::ResultRecord record);
+proto::ResultReference MakeResultReference(const std::string& fork_id, uint32_t clone_id,
+                                           proto::ResultRecord record);
 
-// Leaves no file unless Commit succeeds. After an error the writer must be discarded.
+// Leaves no file unless CommitReplica succeeds. After an error the writer must be discarded.
 class ReplicaWriter {
  public:
   // Returns ResourceExhausted unless the disk has room for `min_size_bytes`.
@@ -38,11 +38,11 @@ class ReplicaWriter {
 
   // `chunk` must decode to kChunkBytes, or to at least one byte if it is the last. Returns
   // ResourceExhausted if it would leave less than min_free_disk_mib.
-  absl::Status Append(EncodedChunk chunk);
+  absl::Status AppendChunk(EncodedChunk chunk);
   // For a caller that has the decoded `bytes` of `chunk` already.
-  absl::Status Append(EncodedChunk chunk, std::span<const std::byte> bytes);
+  absl::Status AppendChunk(EncodedChunk chunk, std::span<const std::byte> bytes);
   // Returns the size and the digest once the file and its name are durable.
-  absl::StatusOr<proto::ResultRecord> Commit();
+  absl::StatusOr<proto::ResultRecord> CommitReplica();
 
  private:
   ReplicaWriter(const DataDirectory& directory, proto::CloneKey key, TemporaryFile file);
@@ -59,13 +59,14 @@ class ReplicaWriter {
 };
 
 // See DataDirectory::ConfirmFile.
-absl::Status ConfirmReplicaFile(const DataDirectory& directory, const proto::StoredResult& result);
+absl::Status ConfirmReplicaFile(const DataDirectory& directory,
+                                const proto::ResultReference& result);
 
 // Passes bytes [offset, offset + size) of this host's replica of `result` to `consume`, in verified
 // chunks. Those that the range covers whole keep their stored encoding. The range must lie within
 // the result; an empty one checks only the header and the file size. A missing or corrupt replica
 // gives DataLoss and a damage report.
-absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::StoredResult& result,
+absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,
                              uint64_t offset, uint64_t size, const ChunkConsumer& consume);
 
 }  // namespace flockfork

@@ -22,19 +22,19 @@ std::string MakeRandomBases(size_t size) {
 
 class ReplicaFileTest : public ::testing::Test {
  protected:
-  proto::StoredResult WriteReplica(const std::string& text, bool should_compress = true) {
+  proto::ResultReference WriteReplica(const std::string& text, bool should_compress = true) {
     auto writer =
-        GetValue(ReplicaWriter::Create(*directory_, MakeStoredResult("f", 1, {}).key(), 0));
+        GetValue(ReplicaWriter::Create(*directory_, MakeResultReference("f", 1, {}).key(), 0));
     for (size_t offset = 0; offset < text.size(); offset += kChunkBytes) {
       const std::string chunk = text.substr(offset, kChunkBytes);
       const auto bytes = std::as_bytes(std::span(chunk));
       EXPECT_OK(
-          writer.Append(should_compress ? ChunkEncoder().Encode(bytes) : EncodedChunk{bytes}));
+          writer.AppendChunk(should_compress ? ChunkEncoder().Encode(bytes) : EncodedChunk{bytes}));
     }
-    return MakeStoredResult("f", 1, GetValue(writer.Commit()));
+    return MakeResultReference("f", 1, GetValue(writer.CommitReplica()));
   }
 
-  absl::StatusOr<std::string> ReadRange(const proto::StoredResult& result, size_t offset,
+  absl::StatusOr<std::string> ReadRange(const proto::ResultReference& result, size_t offset,
                                         size_t size) {
     std::string text;
     const auto append = [&](std::span<const std::byte> bytes) {
@@ -47,7 +47,7 @@ class ReplicaFileTest : public ::testing::Test {
   }
 
   // Reads the range between each pair of `offsets`.
-  void ExpectRangesMatch(const proto::StoredResult& result, const std::string& text,
+  void ExpectRangesMatch(const proto::ResultReference& result, const std::string& text,
                          const std::vector<size_t>& offsets) {
     for (const size_t start : offsets) {
       for (const size_t end : offsets) {
@@ -59,7 +59,7 @@ class ReplicaFileTest : public ::testing::Test {
     }
   }
 
-  fs::path GetPath(const proto::StoredResult& result) const {
+  fs::path GetPath(const proto::ResultReference& result) const {
     return path_ / "forks/f" / GetReplicaFileName(1, result.record().digest());
   }
 
@@ -70,7 +70,7 @@ class ReplicaFileTest : public ::testing::Test {
 
 TEST_F(ReplicaFileTest, ReadsEveryRangeBetweenBlockAndChunkBoundaries) {
   const std::string text = MakeRandomBytes(2 * kChunkBytes + 5);
-  const proto::StoredResult result = WriteReplica(text);
+  const proto::ResultReference result = WriteReplica(text);
   const std::vector<size_t> offsets = {
       0, 1, kReplicaBlockBytes - 1, kReplicaBlockBytes, kChunkBytes, kChunkBytes + 1, text.size()};
   ExpectRangesMatch(result, text, offsets);
@@ -80,7 +80,7 @@ TEST_F(ReplicaFileTest, ReadsEveryRangeBetweenBlockAndChunkBoundaries) {
 TEST_F(ReplicaFileTest, ReadsRangesOfCompressedAndRawChunks) {
   const std::string text =
       MakeRandomBases(kChunkBytes) + MakeRandomBytes(kChunkBytes) + MakeRandomBases(100'000);
-  const proto::StoredResult result = WriteReplica(text);
+  const proto::ResultReference result = WriteReplica(text);
   EXPECT_LT(fs::file_size(GetPath(result)), kChunkBytes * 3 / 2);
   const std::vector<size_t> offsets = {0, 1, kChunkBytes, 2 * kChunkBytes + 1, text.size()};
   ExpectRangesMatch(result, text, offsets);
@@ -94,7 +94,7 @@ TEST_F(ReplicaFileTest, DigestDoesNotDependOnCompression) {
 
 TEST_F(ReplicaFileTest, DetectsDamageToCompressedFile) {
   const std::string text = MakeRandomBases(kChunkBytes + 100'000);
-  const proto::StoredResult result = WriteReplica(text);
+  const proto::ResultReference result = WriteReplica(text);
   const std::string intact_bytes = GetValue(ReadTextFile(GetPath(result)));
   const size_t table_offset = intact_bytes.size() - 2 * sizeof(uint64_t);
   const auto overwrite = [&](size_t offset, const std::string& bytes) {
@@ -136,7 +136,7 @@ TEST_F(ReplicaFileTest, DetectsAFlippedBitInEachPartOfTheFile) {
   const std::string text = MakeRandomBytes(kReplicaBlockBytes + 100);
   const size_t file_size = fs::file_size(GetPath(WriteReplica(text)));
   for (const size_t offset : {0UL, 8UL, 16UL, 30UL, 56UL, 56 + kReplicaBlockBytes, file_size - 9}) {
-    const proto::StoredResult result = WriteReplica(text);
+    const proto::ResultReference result = WriteReplica(text);
     FlipFileByte(GetPath(result), offset);
     EXPECT_EQ(ReadRange(result, 0, text.size()).status().code(), absl::StatusCode::kDataLoss)
         << "offset=" << offset;
@@ -145,7 +145,7 @@ TEST_F(ReplicaFileTest, DetectsAFlippedBitInEachPartOfTheFile) {
 }
 
 TEST_F(ReplicaFileTest, DetectsTruncationAndAZeroedBlock) {
-  const proto::StoredResult result = WriteReplica(MakeRandomBytes(kReplicaBlockBytes));
+  const proto::ResultReference result = WriteReplica(MakeRandomBytes(kReplicaBlockBytes));
   const size_t file_size = fs::file_size(GetPath(result));
   fs::resize_file(GetPath(result), 56);
   EXPECT_EQ(ReadRange(result, 0, 1).status().code(), absl::StatusCode::kDataLoss);
@@ -203,7 +203,7 @@ TEST_F(ReplicaFileTest, DataDirectoryNamesAFullDiskAndAnotherFormatVersion) {
 
 TEST_F(ReplicaFileTest, DataDirectoryOfVersion1IsUpgradedWithItsReplicas) {
   const std::string text = MakeRandomBases(kChunkBytes + 1);
-  const proto::StoredResult result = WriteReplica(text, /*should_compress=*/false);
+  const proto::ResultReference result = WriteReplica(text, /*should_compress=*/false);
   ASSERT_OK(WriteTextFile(path_ / "format-version", "1\n"));
   directory_ = GetValue(DataDirectory::Open(path_, 0));
   EXPECT_EQ(GetValue(ReadTextFile(path_ / "format-version")), "2\n");

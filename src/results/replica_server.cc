@@ -41,15 +41,15 @@ absl::Status ReceiveReplica(const DataDirectory& directory,
   while (true) {
     FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
     if (!request.has_chunk()) break;
-    FF_RETURN_IF_ERROR(writer.Append(ViewChunk(request.chunk())));
+    FF_RETURN_IF_ERROR(writer.AppendChunk(ViewChunk(request.chunk())));
   }
-  FF_ASSIGN_OR_RETURN(const proto::ResultRecord record, writer.Commit());
+  FF_ASSIGN_OR_RETURN(const proto::ResultRecord record, writer.CommitReplica());
   return SendResponse(stream, record);
 }
 
 absl::Status FetchReplica(ReplicaClient& client,
-                          Stream<proto::StoredResult, proto::ResultRecord>& stream) {
-  proto::StoredResult result;
+                          Stream<proto::ResultReference, proto::ResultRecord>& stream) {
+  proto::ResultReference result;
   FF_RETURN_IF_ERROR(ReceiveRequest(stream, result));
   FF_RETURN_IF_ERROR(SendResponse(stream));
   return client.RestoreLocalReplica(result, [&] { return SendResponse(stream); });
@@ -104,13 +104,13 @@ grpc::Status ReplicaServer::WriteReplica(
   return ToGrpcStatus(ReceiveReplica(directory_, *stream));
 }
 
-grpc::Status ReplicaServer::CopyReplica(grpc::ServerContext* /*context*/,
-                                        Stream<proto::StoredResult, proto::ResultRecord>* stream) {
+grpc::Status ReplicaServer::CopyReplica(
+    grpc::ServerContext* /*context*/, Stream<proto::ResultReference, proto::ResultRecord>* stream) {
   return ToGrpcStatus(FetchReplica(client_, *stream));
 }
 
 grpc::Status ReplicaServer::ConfirmReplica(grpc::ServerContext* /*context*/,
-                                           const proto::StoredResult* result,
+                                           const proto::ResultReference* result,
                                            proto::EmptyReplicaResponse* /*response*/) {
   return ToGrpcStatus(ConfirmReplicaFile(directory_, *result));
 }

@@ -20,8 +20,8 @@ class ReplicaServer : public proto::ReplicaServiceV1::Service {
       grpc::ServerContext* context,
       Stream<proto::WriteReplicaRequest, proto::ResultRecord>* stream) override;
   grpc::Status CopyReplica(grpc::ServerContext* context,
-                           Stream<proto::StoredResult, proto::ResultRecord>* stream) override;
-  grpc::Status ConfirmReplica(grpc::ServerContext* context, const proto::StoredResult* result,
+                           Stream<proto::ResultReference, proto::ResultRecord>* stream) override;
+  grpc::Status ConfirmReplica(grpc::ServerContext* context, const proto::ResultReference* result,
                               proto::EmptyReplicaResponse* response) override;
   grpc::Status ReadReplica(grpc::ServerContext* context,
                            Stream<proto::ReadReplicaRequest, proto::Chunk>* stream) override;

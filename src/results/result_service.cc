@@ -59,15 +59,15 @@ grpc::Service& ResultService::GetRpcService() { return parts_->server; }
 
 const ReplicaClient& ResultService::GetReplicaClient() const { return parts_->client; }
 
-absl::StatusOr<proto::ResultRecord> ResultService::StoreResult(
+absl::StatusOr<proto::ResultRecord> ResultService::ReplicateResult(
     const std::string& fork_id, uint32_t clone_id, uint32_t attempt, const ResultReader& read,
     const CandidateSource& get_candidates, const std::stop_token& stop_token) {
   ResultUpload upload(
-      MakeStoredResult(fork_id, clone_id, {}).key(), parts_->host_name, parts_->directory,
+      MakeResultReference(fork_id, clone_id, {}).key(), parts_->host_name, parts_->directory,
       parts_->client,
       [&](CandidateScope scope) { return parts_->ListCandidates(get_candidates(), scope); },
       stop_token);
-  FF_ASSIGN_OR_RETURN(proto::ResultRecord record, upload.Run(read));
+  FF_ASSIGN_OR_RETURN(proto::ResultRecord record, upload.UploadResult(read));
   record.set_attempt(attempt);
   return record;
 }
@@ -81,8 +81,9 @@ absl::StatusOr<size_t> ResultService::ReadResult(const std::string& fork_id, uin
     total_bytes += bytes.size();
     return absl::OkStatus();
   };
-  FF_RETURN_IF_ERROR(parts_->client.ReadResult(MakeStoredResult(fork_id, clone_id, result), offset,
-                                               destination.size(), CreateDecodingConsumer(append)));
+  FF_RETURN_IF_ERROR(parts_->client.ReadResult(MakeResultReference(fork_id, clone_id, result),
+                                               offset, destination.size(),
+                                               CreateDecodingConsumer(append)));
   return total_bytes;
 }
 

@@ -39,10 +39,10 @@ class ResultService {
   // the first that work among `get_candidates`, then among the pool's other hosts. While one
   // replica exists it retries until `stop_token` is triggered, or for 60 s if every host refuses.
   // Errors of `read` are returned unchanged.
-  absl::StatusOr<proto::ResultRecord> StoreResult(const std::string& fork_id, uint32_t clone_id,
-                                                  uint32_t attempt, const ResultReader& read,
-                                                  const CandidateSource& get_candidates,
-                                                  const std::stop_token& stop_token);
+  absl::StatusOr<proto::ResultRecord> ReplicateResult(const std::string& fork_id, uint32_t clone_id,
+                                                      uint32_t attempt, const ResultReader& read,
+                                                      const CandidateSource& get_candidates,
+                                                      const std::stop_token& stop_token);
 
   // Reads like pread(2), but is short only at the end of the result. Verifies checksums and falls
   // back to the other replica. Returns Unavailable if no replica is reachable, DataLoss if all are

@@ -39,7 +39,7 @@ class ResultServiceTest : public TestPool {
 TEST_F(ResultServiceTest, StoresResultsOfEverySizeClassOnTwoHosts) {
   for (const std::string& text :
        {std::string(), std::string("x"), std::string(kChunkBytes, 'A'), text_}) {
-    const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text)));
+    const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text)));
     EXPECT_THAT(record.replica_hosts(), ElementsAre("host1", "host2"));
     EXPECT_EQ(record.size_bytes(), text.size());
     for (const int index : {0, 1, 2}) EXPECT_TRUE(GetValue(ReadResult(index, record)) == text);
@@ -47,7 +47,7 @@ TEST_F(ResultServiceTest, StoresResultsOfEverySizeClassOnTwoHosts) {
 }
 
 TEST_F(ResultServiceTest, ReadsLikePread) {
-  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
   std::string buffer(100, '\0');
   const auto read_at = [&](size_t offset) {
     const auto bytes = std::as_writable_bytes(std::span(buffer));
@@ -60,7 +60,7 @@ TEST_F(ResultServiceTest, ReadsLikePread) {
 }
 
 TEST_F(ResultServiceTest, ReadsFromEitherReplicaAndNamesBothWhenBothAreDown) {
-  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
   StopHost(1);
   EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
   StopHost(2);
@@ -72,7 +72,7 @@ TEST_F(ResultServiceTest, ReadsFromEitherReplicaAndNamesBothWhenBothAreDown) {
 }
 
 TEST_F(ResultServiceTest, ReadsFromAHostWhoseLeaseHasEnded) {
-  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
   StopHost(1);
   GetHost(2).registry->Withdraw();
   ASSERT_TRUE(
@@ -81,7 +81,7 @@ TEST_F(ResultServiceTest, ReadsFromAHostWhoseLeaseHasEnded) {
 }
 
 TEST_F(ResultServiceTest, CombinesReplicasThatAreCorruptInDifferentChunks) {
-  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
   FlipFileByte(GetReplicaPath(1, record), kChunkBytes * 3 / 2);
   FlipFileByte(GetReplicaPath(2, record), kChunkBytes * 7 / 2);
   EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
@@ -91,7 +91,7 @@ TEST_F(ResultServiceTest, CombinesReplicasThatAreCorruptInDifferentChunks) {
 
 TEST_F(ResultServiceTest, CopiesCompressedResultWhenTheReplicaHostIsLost) {
   const std::string text(9 * kChunkBytes + 17, 'A');
-  const proto::ResultRecord record = GetValue(StoreResult(
+  const proto::ResultRecord record = GetValue(ReplicateResult(
       [&, read = MakeTextReader(text), call_count = 0](std::span<std::byte> buffer) mutable {
         if (++call_count == kFaultCallIndex) StopHost(2);
         return read(buffer);
@@ -103,7 +103,7 @@ TEST_F(ResultServiceTest, CopiesCompressedResultWhenTheReplicaHostIsLost) {
 }
 
 TEST_F(ResultServiceTest, UsesAnotherHostWhenTheReplicaHostDiesInMidStream) {
-  const proto::ResultRecord record = GetValue(StoreResult(MakeFaultyReader([&] {
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeFaultyReader([&] {
     StopHost(2);
     return absl::OkStatus();
   })));
@@ -113,20 +113,20 @@ TEST_F(ResultServiceTest, UsesAnotherHostWhenTheReplicaHostDiesInMidStream) {
 }
 
 TEST_F(ResultServiceTest, UsesTwoOtherHostsWhenTheLocalDiskFails) {
-  const proto::ResultRecord record = GetValue(StoreResult(MakeFaultyReader([&] {
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeFaultyReader([&] {
     BreakDisk(1);
     return absl::OkStatus();
   })));
   EXPECT_THAT(record.replica_hosts(), ElementsAre("host2", "host3"));
   EXPECT_TRUE(GetValue(ReadResult(3, record)) == text_);
-  EXPECT_THAT(GetValue(StoreResult(MakeTextReader(text_))).replica_hosts(),
+  EXPECT_THAT(GetValue(ReplicateResult(MakeTextReader(text_))).replica_hosts(),
               ElementsAre("host2", "host3"));
 }
 
 TEST_F(ResultServiceTest, UsesAHostOutsideTheForkWhenNoCandidateWorks) {
   BreakDisk(2);
   BreakDisk(3);
-  EXPECT_THAT(GetValue(StoreResult(MakeTextReader(text_))).replica_hosts(),
+  EXPECT_THAT(GetValue(ReplicateResult(MakeTextReader(text_))).replica_hosts(),
               ElementsAre("host1", "host0"));
 }
 
@@ -137,13 +137,13 @@ TEST_F(ResultServiceTest, NeverAcknowledgesASingleReplica) {
     EXPECT_TRUE(WaitUntil([&] { return fs::exists(GetDataPath(1) / "forks/f"); }));
     stop_source.request_stop();
   });
-  EXPECT_EQ(StoreResult(MakeTextReader(text_), stop_source.get_token()).status().code(),
+  EXPECT_EQ(ReplicateResult(MakeTextReader(text_), stop_source.get_token()).status().code(),
             StatusCode::kCancelled);
 }
 
 TEST_F(ResultServiceTest, BrokenInputLeavesNoFile) {
   const absl::Status error = absl::AbortedError("the guest has exited");
-  EXPECT_EQ(StoreResult(MakeFaultyReader([&] { return error; })).status(), error);
+  EXPECT_EQ(ReplicateResult(MakeFaultyReader([&] { return error; })).status(), error);
   for (const int index : {1, 2}) {
     EXPECT_TRUE(WaitUntil([&] { return fs::is_empty(GetDataPath(index) / "temporary"); }));
     EXPECT_TRUE(fs::is_empty(GetDataPath(index) / "forks"));
@@ -151,7 +151,7 @@ TEST_F(ResultServiceTest, BrokenInputLeavesNoFile) {
 }
 
 TEST_F(ResultServiceTest, HostWithoutThePoolsCertificateCannotJoinOrDeleteFiles) {
-  const proto::ResultRecord record = GetValue(StoreResult(MakeTextReader(text_)));
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
   const TemporaryDirectory directory;
   TlsFiles files = IssueTestCertificate(directory.GetPath());
   // It trusts the pool too, so that only the servers' checks stand in its way.

@@ -18,7 +18,7 @@ class ResultUpload::Destination {
 
   const std::string& GetHostName() const { return host_name_; }
   // `bytes` is the decoded form of `chunk`.
-  virtual absl::Status Append(EncodedChunk chunk, std::span<const std::byte> bytes) = 0;
+  virtual absl::Status AppendChunk(EncodedChunk chunk, std::span<const std::byte> bytes) = 0;
   // Two steps, so that both hosts fsync at the same time.
   virtual absl::Status StartCommit() = 0;
   virtual absl::StatusOr<proto::ResultRecord> FinishCommit() = 0;
@@ -39,11 +39,11 @@ class LocalDestination : public ResultUpload::Destination {
   LocalDestination(std::string host_name, ReplicaWriter writer)
       : Destination(std::move(host_name)), writer_(std::move(writer)) {}
 
-  absl::Status Append(EncodedChunk chunk, std::span<const std::byte> bytes) override {
-    return writer_.Append(chunk, bytes);
+  absl::Status AppendChunk(EncodedChunk chunk, std::span<const std::byte> bytes) override {
+    return writer_.AppendChunk(chunk, bytes);
   }
   absl::Status StartCommit() override { return absl::OkStatus(); }
-  absl::StatusOr<proto::ResultRecord> FinishCommit() override { return writer_.Commit(); }
+  absl::StatusOr<proto::ResultRecord> FinishCommit() override { return writer_.CommitReplica(); }
 
  private:
   ReplicaWriter writer_;
@@ -64,7 +64,7 @@ class RemoteDestination : public ResultUpload::Destination {
     return ReadResponse(kReplicaResponseTimeout).status();
   }
 
-  absl::Status Append(EncodedChunk chunk, std::span<const std::byte> /*bytes*/) override {
+  absl::Status AppendChunk(EncodedChunk chunk, std::span<const std::byte> /*bytes*/) override {
     CopyChunk(chunk, *request_.mutable_chunk());
     return stream_.Write(request_, kReplicaProgressTimeout);
   }
@@ -114,7 +114,7 @@ ResultUpload::ResultUpload(proto::CloneKey key, std::string host_name,
 
 ResultUpload::~ResultUpload() = default;
 
-absl::StatusOr<proto::ResultRecord> ResultUpload::Run(const ResultReader& read) {
+absl::StatusOr<proto::ResultRecord> ResultUpload::UploadResult(const ResultReader& read) {
   FF_RETURN_IF_ERROR(StreamInput(read));
   FF_RETURN_IF_ERROR(CommitDestinations());
   if (result_.record().replica_hosts_size() < kReplicaCount) {
@@ -126,7 +126,7 @@ absl::StatusOr<proto::ResultRecord> ResultUpload::Run(const ResultReader& read) 
 absl::Status ResultUpload::StreamInput(const ResultReader& read) {
   EncodingPipeline pipeline([this](EncodedChunk chunk, std::span<const std::byte> bytes) {
     return ApplyToDestinations(
-        [&](Destination& destination) { return destination.Append(chunk, bytes); });
+        [&](Destination& destination) { return destination.AppendChunk(chunk, bytes); });
   });
   while (true) {
     FF_ASSIGN_OR_RETURN(const auto bytes, FillBuffer(read, pipeline.GetBuffer()));

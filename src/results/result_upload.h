@@ -19,7 +19,7 @@ inline constexpr int kReplicaCount = 2;
 enum class CandidateScope { kFork, kPool };
 using HostSource = std::function<std::vector<proto::HostReference>(CandidateScope)>;
 
-// One call of ResultService::StoreResult.
+// One call of ResultService::ReplicateResult.
 //
 // The input can be read only once, so it streams to two hosts at the same time. If one of them
 // fails, the stream continues to the other, and a third host then copies from that one.
@@ -31,7 +31,7 @@ class ResultUpload {
   ~ResultUpload();
 
   // Returns the size, the digest and the replica hosts.
-  absl::StatusOr<proto::ResultRecord> Run(const ResultReader& read);
+  absl::StatusOr<proto::ResultRecord> UploadResult(const ResultReader& read);
 
   class Destination;
 
@@ -45,7 +45,7 @@ class ResultUpload {
   absl::Status AddMissingReplica();
   void RecordFailure(const std::string& host_name, const absl::Status& status);
 
-  proto::StoredResult result_;
+  proto::ResultReference result_;
   std::string host_name_;
   const DataDirectory& directory_;
   ReplicaClient& client_;

@@ -77,7 +77,7 @@ absl::StatusOr<std::unique_ptr<EtcdClient>> EtcdClient::Create(
 EtcdClient::EtcdClient()
     : selection_(GenerateRandom<uint32_t>()), watcher_(std::make_unique<EtcdWatcher>(*this)) {}
 
-EtcdClient::~EtcdClient() { watcher_->Stop(); }
+EtcdClient::~EtcdClient() { watcher_->StopThread(); }
 
 absl::StatusOr<etcd::RangeResponse> EtcdClient::ReadRange(const etcd::RangeRequest& request,
                                                           TimePoint deadline) {
@@ -172,7 +172,8 @@ absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) 
                    "); check that a majority of its members runs with the pool's certificates"));
 }
 
-bool EtcdClient::NoteRevision(const etcd::ResponseHeader& header, int64_t expected_revision) {
+bool EtcdClient::UpdateKnownRevision(const etcd::ResponseHeader& header,
+                                     int64_t expected_revision) {
   int64_t known_revision = known_revision_;
   while (known_revision < header.revision() &&
          !known_revision_.compare_exchange_weak(known_revision, header.revision())) {
@@ -182,7 +183,7 @@ bool EtcdClient::NoteRevision(const etcd::ResponseHeader& header, int64_t expect
 
 absl::Status EtcdClient::CheckForRollback(const etcd::ResponseHeader& header,
                                           int64_t expected_revision) {
-  if (!NoteRevision(header, expected_revision) && !is_rolled_back_.exchange(true)) {
+  if (!UpdateKnownRevision(header, expected_revision) && !is_rolled_back_.exchange(true)) {
     spdlog::critical("{}: its revision was {} and is now {}", kRollbackMessage, expected_revision,
                      header.revision());
     on_rollback_();

@@ -70,7 +70,7 @@ class EtcdClient {
   // Repeats `call` until it succeeds, fails permanently or `deadline` passes.
   absl::Status CallWithFailover(TimePoint deadline, const Call& call);
   // Returns false if `header` is older than `expected_revision`.
-  bool NoteRevision(const etcd::ResponseHeader& header, int64_t expected_revision);
+  bool UpdateKnownRevision(const etcd::ResponseHeader& header, int64_t expected_revision);
   absl::Status CheckForRollback(const etcd::ResponseHeader& header, int64_t expected_revision);
 
   // The member in use is member number GetSelection() modulo the member count.

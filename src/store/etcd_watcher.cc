@@ -70,7 +70,7 @@ class EtcdWatcher::Stream {
   }
 
   // Returns when the call breaks, the client selects another member, or the watcher stops.
-  void Run() {
+  void ServeWatches() {
     while (!is_broken_ && !watcher_.is_stopping_ && client_.GetSelection() == selection_) {
       UpdateWatches();
       StartOperations();
@@ -227,7 +227,7 @@ std::unique_ptr<EtcdWatch> EtcdWatcher::WatchPrefix(std::string prefix, WatchCal
   return std::make_unique<EtcdWatch>(*this, std::move(registration));
 }
 
-void EtcdWatcher::Stop() {
+void EtcdWatcher::StopThread() {
   is_stopping_ = true;
   WakeThread();
   if (thread_.joinable()) thread_.join();
@@ -253,7 +253,7 @@ void EtcdWatcher::RunThread() {
       continue;
     }
     const TimePoint earliest_reconnect_time = Clock::now() + kReconnectDelay;
-    Stream(*this).Run();
+    Stream(*this).ServeWatches();
     std::this_thread::sleep_until(earliest_reconnect_time);
   }
 }

@@ -48,7 +48,7 @@ class EtcdWatcher {
   class Stream;
   using Registrations = std::map<int64_t, std::shared_ptr<Registration>>;  // Keyed by watch ID.
 
-  void Stop();
+  void StopThread();
   void WakeThread();
   void RunThread();
   // Returns the tag of the next completed operation, or null after a wake-up or at `deadline`.

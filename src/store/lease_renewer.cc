@@ -26,7 +26,7 @@ absl::Status LeaseRenewer::RenewLease(int64_t lease_id) {
     }
     // A backup includes the leases. A renewal is not linearizable, so a read has to decide whether
     // the member only lags.
-    if (!client_.NoteRevision(response->header(), expected_revision)) {
+    if (!client_.UpdateKnownRevision(response->header(), expected_revision)) {
       client_.ReadRange(MakeKeyRead("/"), Clock::now() + kStatusTimeout).IgnoreError();
     }
     if (response->ttl_seconds() <= 0) return absl::NotFoundError("the lease has expired");

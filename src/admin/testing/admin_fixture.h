@@ -27,7 +27,7 @@ class AdminFixture : public TestPool {
   proto::ResultRecord CommitResult() {
     proto::MemberRecord clone = ReadFork().members[1];
     clone.set_state(proto::MemberRecord::SUCCEEDED);
-    *clone.mutable_result() = GetValue(StoreResult(MakeTextReader(text_)));
+    *clone.mutable_result() = GetValue(ReplicateResult(MakeTextReader(text_)));
     GetValue(store_.WriteMember("f", 1, clone, 0, 0, GetTestDeadline()));
     return clone.result();
   }

@@ -127,7 +127,7 @@ absl::Status LocalMember::CommitResult(const ResultReader& read) {
 absl::StatusOr<proto::ResultRecord> LocalMember::StoreResult(const ResultReader& read) {
   const std::stop_token stop_token = commit_stop_source_.get_token();
   if (stop_token.stop_requested()) return absl::CancelledError("the attempt has ended");
-  auto result = context_.results.StoreResult(
+  auto result = context_.results.ReplicateResult(
       identity_.fork_id, identity_.member_id, identity_.attempt, read,
       [this] { return ListReplicaHosts(); }, stop_token);
   if (absl::IsResourceExhausted(result.status())) {
@@ -149,7 +149,7 @@ absl::Status LocalMember::RecordResult(const proto::ResultRecord& result) {
     if (status.ok()) {
       has_committed_ = true;
       context_.results.GetReplicaClient().ConfirmReplicas(
-          MakeStoredResult(identity_.fork_id, identity_.member_id, result), ListReplicaHosts());
+          MakeResultReference(identity_.fork_id, identity_.member_id, result), ListReplicaHosts());
     }
     if (!absl::IsUnavailable(status)) return status;
   }

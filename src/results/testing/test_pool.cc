@@ -80,13 +80,13 @@ std::filesystem::path TestPool::GetReplicaPath(int index, const proto::ResultRec
   return GetDataPath(index) / "forks/f" / GetReplicaFileName(1, record.digest());
 }
 
-absl::StatusOr<proto::ResultRecord> TestPool::StoreResult(const ResultReader& read,
-                                                          const std::stop_token& stop_token) {
+absl::StatusOr<proto::ResultRecord> TestPool::ReplicateResult(const ResultReader& read,
+                                                              const std::stop_token& stop_token) {
   std::vector<proto::HostReference> candidates;
   for (const int index : {1, 2, 3}) {
     if (hosts_[index] != nullptr) candidates.push_back(hosts_[index]->registry->GetHost());
   }
-  return GetHost(1).results->StoreResult(
+  return GetHost(1).results->ReplicateResult(
       "f", /*clone_id=*/1, /*attempt=*/1, read, [&] { return candidates; }, stop_token);
 }
 

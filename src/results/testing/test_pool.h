@@ -47,8 +47,8 @@ class TestPool : public ::testing::Test {
   std::filesystem::path GetReplicaPath(int index, const proto::ResultRecord& record) const;
 
   // Stores the result of clone 1 of fork "f" from host1, with candidates host2 and host3.
-  absl::StatusOr<proto::ResultRecord> StoreResult(const ResultReader& read,
-                                                  const std::stop_token& stop_token = {});
+  absl::StatusOr<proto::ResultRecord> ReplicateResult(const ResultReader& read,
+                                                      const std::stop_token& stop_token = {});
   // Reads that result through host `index`.
   absl::StatusOr<std::string> ReadResult(int index, const proto::ResultRecord& record);
 
