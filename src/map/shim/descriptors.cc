@@ -37,12 +37,6 @@ absl::StatusOr<UniqueFd> OpenNullDevice() {
   return fd;
 }
 
-absl::StatusOr<Pipe> CreatePipe() {
-  std::array<int, 2> fds{};
-  if (pipe2(fds.data(), O_CLOEXEC) != 0) return MakeErrnoError("pipe2 failed");
-  return Pipe{UniqueFd(fds[0]), UniqueFd(fds[1])};
-}
-
 absl::Status ReplaceDescriptor(int target_fd, int source_fd) {
   const bool is_close_on_exec = (fcntl(target_fd, F_GETFD) & FD_CLOEXEC) != 0;
   if (dup3(source_fd, target_fd, is_close_on_exec ? O_CLOEXEC : 0) < 0) {

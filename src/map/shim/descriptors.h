@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/pipe.h"
 #include "base/status.h"
 #include "base/unique_fd.h"
 
@@ -16,11 +17,6 @@ struct FileId {
   uint64_t inode = 0;
 
   bool operator==(const FileId&) const = default;
-};
-
-struct Pipe {
-  UniqueFd read_end;
-  UniqueFd write_end;
 };
 
 // Returns std::nullopt if `fd` is not open.
@@ -34,9 +30,6 @@ absl::StatusOr<std::vector<int>> ListDescriptors();
 
 // Opens /dev/null for reading, with FD_CLOEXEC.
 absl::StatusOr<UniqueFd> OpenNullDevice();
-
-// Both ends have FD_CLOEXEC.
-absl::StatusOr<Pipe> CreatePipe();
 
 // Like dup2, but keeps the FD_CLOEXEC flag of `target_fd`.
 absl::Status ReplaceDescriptor(int target_fd, int source_fd);
