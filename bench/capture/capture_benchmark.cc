@@ -73,7 +73,7 @@ absl::StatusOr<std::string> RunClone(const std::shared_ptr<Snapshot>& snapshot, 
     return absl::OkStatus();
   };
   const TimePoint start = Clock::now();
-  FF_ASSIGN_OR_RETURN(const auto clone, CloneProcess::CreateShell());
+  FF_ASSIGN_OR_RETURN(const auto clone, CloneProcess::CreateNamespaces());
   const TimePoint restore_start = Clock::now();
   FF_RETURN_IF_ERROR(clone->Restore({snapshot->GetDescriptor(), STDERR_FILENO, STDERR_FILENO,
                                      Clock::now() + 1min, attach_pager, snapshot}));
@@ -83,7 +83,7 @@ absl::StatusOr<std::string> RunClone(const std::shared_ptr<Snapshot>& snapshot, 
   FF_RETURN_IF_ERROR(clone->Release(std::as_bytes(std::span(&reply, 1))));
   const int wait_status = clone->WaitForExit();
   return absl::StrFormat(
-      R"("shell_ms": %.2f, "restore_ms": %.2f, "wait_status": %d, "restore_misses": %d, "misses": %s)",
+      R"("namespaces_ms": %.2f, "restore_ms": %.2f, "wait_status": %d, "restore_misses": %d, "misses": %s)",
       ToMilliseconds(restore_start - start), ToMilliseconds(restore_end - restore_start),
       wait_status, restore_miss_count, CountByMapping(pager->GetMissedAddresses(), parent_pid));
 }

@@ -62,6 +62,8 @@ enum class Operation : uint32_t {
   // Clone only. offset is the descriptor of a seccomp listener. Payload: the rules, each a
   // FileRuleKind and a NUL-terminated string.
   kForbidFileOutput = 13,
+  // Sent at the end of exit(3) by a parent with an open handle. offset is the exit status.
+  kReportExit = 14,
 };
 
 enum class FileRuleKind : char { kTemporaryDirectory = 'T', kLogPattern = 'L', kAdvice = 'A' };

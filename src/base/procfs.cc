@@ -122,6 +122,12 @@ uint64_t ParseNumber(absl::string_view word, int base) {
   return is_negative ? -value : value;
 }
 
+uint64_t ParseStatField(absl::string_view stat_text, size_t field_number) {
+  // The second field, the name, can contain spaces.
+  const auto words = SplitWords(stat_text.substr(stat_text.rfind(')') + 1));
+  return ParseNumber(GetWord(words, field_number - 3));
+}
+
 pid_t ParseInnerTid(absl::string_view status_text) {
   const std::vector<absl::string_view> ids = SplitWords(FindField(status_text, "NSpid"));
   return ids.empty() ? 0 : static_cast<pid_t>(ParseNumber(ids.back()));

@@ -33,6 +33,9 @@ absl::string_view FindField(absl::string_view text, absl::string_view key);
 // Returns the number at the start of `word`, or 0. A negative number wraps around.
 uint64_t ParseNumber(absl::string_view word, int base = 10);
 
+// Returns a numeric field of a "stat" file. `field_number` is as in proc_pid_stat(5), and above 3.
+uint64_t ParseStatField(absl::string_view stat_text, size_t field_number);
+
 // Returns a thread's ID in its own PID namespace, from the text of its status file.
 pid_t ParseInnerTid(absl::string_view status_text);
 

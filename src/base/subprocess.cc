@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <cstring>
 
 #include "base/text_file.h"
 #include "base/unique_fd.h"
@@ -91,6 +92,13 @@ absl::Status ExecuteProgram(const std::vector<std::string>& arguments) {
 int GetExitStatus(const absl::Status& error) {
   if (!error.GetPayload(kExecutionErrorPayload).has_value()) return EXIT_FAILURE;
   return absl::IsNotFound(error) ? kNotFoundExitStatus : kNotExecutableExitStatus;
+}
+
+std::string DescribeWaitStatus(int wait_status) {
+  if (WIFEXITED(wait_status)) return absl::StrCat("exited with status ", WEXITSTATUS(wait_status));
+  const char* description = sigdescr_np(WTERMSIG(wait_status));
+  return absl::StrFormat("terminated by signal %d (%s)", WTERMSIG(wait_status),
+                         description != nullptr ? description : "real-time signal");
 }
 
 }  // namespace flockfork

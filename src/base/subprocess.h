@@ -26,4 +26,7 @@ absl::Status ExecuteProgram(const std::vector<std::string>& arguments);
 // ExecuteProgram did not find the program, 126 if it could not execute it, and otherwise 1.
 int GetExitStatus(const absl::Status& error);
 
+// Returns a text such as "exited with status 2" for a wait(2) status.
+std::string DescribeWaitStatus(int wait_status);
+
 }  // namespace flockfork

@@ -9,15 +9,20 @@ flockfork_list_sources(sources test_sources EXCLUDE ${agent_sources})
 flockfork_add_library(checkpoint SOURCES ${sources} LIBRARIES ff_process)
 
 flockfork_add_test(checkpoint SOURCES ${test_sources} LIBRARIES ff_checkpoint)
-if(FLOCKFORK_BUILD_TESTS)
+
+# Builds `source` as a program that runs the agent. The test NAME_test gets it as TEST_GUEST_PATH.
+function(flockfork_add_agent_guest name source)
+  set(guest ${name}_test_guest)
+  add_executable(${guest} ${source})
   # A sanitizer's shadow memory would exceed the limits of a forkable process.
-  add_executable(checkpoint_test_guest testing/test_guest.cc)
-  target_compile_options(checkpoint_test_guest PRIVATE -fno-sanitize=all)
-  target_link_options(checkpoint_test_guest PRIVATE -fno-sanitize=all)
-  target_link_libraries(checkpoint_test_guest PRIVATE ff_guest_agent Threads::Threads)
-  set_target_properties(checkpoint_test_guest PROPERTIES
-    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  add_dependencies(checkpoint_test checkpoint_test_guest)
-  target_compile_definitions(checkpoint_test PRIVATE
-    TEST_GUEST_PATH="$<TARGET_FILE:checkpoint_test_guest>")
+  target_compile_options(${guest} PRIVATE -fno-sanitize=all)
+  target_link_options(${guest} PRIVATE -fno-sanitize=all)
+  target_link_libraries(${guest} PRIVATE ff_guest_agent Threads::Threads)
+  set_target_properties(${guest} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  add_dependencies(${name}_test ${guest})
+  target_compile_definitions(${name}_test PRIVATE TEST_GUEST_PATH="$<TARGET_FILE:${guest}>")
+endfunction()
+
+if(FLOCKFORK_BUILD_TESTS)
+  flockfork_add_agent_guest(checkpoint testing/test_guest.cc)
 endif()

@@ -124,9 +124,7 @@ absl::Status DescribeResourceLimits(pid_t pid, proto::Descriptor& descriptor) {
 
 absl::Status DescribeAddressSpace(pid_t pid, proto::AddressSpace& space) {
   FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(pid, "stat"));
-  // Fields are numbered as in proc_pid_stat(5). The second, the name, can contain spaces.
-  const auto words = SplitWords(absl::string_view(text).substr(text.rfind(')') + 1));
-  const auto get_field = [&](size_t number) { return ParseNumber(GetWord(words, number - 3)); };
+  const auto get_field = [&](size_t number) { return ParseStatField(text, number); };
   space.set_start_code(get_field(26));
   space.set_end_code(get_field(27));
   space.set_start_stack(get_field(28));

@@ -4,7 +4,7 @@ flockfork_add_library(guest_error
 
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
 file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
-list(FILTER library_sources EXCLUDE REGEX "_test\\.cc$")
+list(FILTER library_sources EXCLUDE REGEX "_test\\.cc$|/testing/")
 list(REMOVE_ITEM library_sources guest_error.cc)
 flockfork_add_library(cluster
   SOURCES ${library_sources}
@@ -12,3 +12,6 @@ flockfork_add_library(cluster
             ff_restore ff_results ff_rpc ff_store)
 flockfork_add_test(cluster
   SOURCES ${test_sources} LIBRARIES ff_cluster ff_paging_testing ff_store_testing)
+if(FLOCKFORK_BUILD_TESTS)
+  flockfork_add_agent_guest(cluster host/testing/echo_guest.cc)
+endif()

@@ -22,40 +22,41 @@ void ForkView::RequestWatch() {
 }
 
 void ForkView::ApplyState(ForkState state) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (state.revision < state_->revision) return;
   if (state.record_revision != 0)
     existence_revision_ = std::min(existence_revision_, state.revision);
   state.is_removed = state.record_revision == 0 && state.revision >= existence_revision_;
   CopyNewerMembers(*state_, state);
   state_ = std::make_shared<ForkState>(std::move(state));
-  changed_.notify_all();
+  changed_.NotifyAll();
 }
 
 void ForkView::ApplyMembers(const ForkState& state) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   ForkState merged = *state_;
   CopyNewerMembers(state, merged);
   state_ = std::make_shared<ForkState>(std::move(merged));
-  changed_.notify_all();
+  changed_.NotifyAll();
 }
 
 void ForkView::NoteExistence(int64_t revision) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   existence_revision_ = std::min(existence_revision_, revision);
 }
 
 SharedForkState ForkView::GetState() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return state_;
 }
 
 absl::StatusOr<SharedForkState> ForkView::WaitForState(
     const std::function<bool(const ForkState&)>& predicate, const WaitLimit& limit) const {
-  std::unique_lock lock(mutex_);
-  FF_RETURN_IF_ERROR(limit.WaitUntil(changed_, lock, [&] {
-    return state_->is_removed || (state_->IsCommitted() && predicate(*state_));
-  }));
+  const absl::MutexLock lock(&mutex_);
+  while (!state_->is_removed && !(state_->IsCommitted() && predicate(*state_))) {
+    FF_RETURN_IF_ERROR(limit.CheckLimit());
+    changed_.WaitUntil(mutex_, limit.GetNextCheckTime());
+  }
   if (state_->is_removed) return absl::NotFoundError("the fork has been removed");
   return state_;
 }

@@ -3,12 +3,11 @@
 #include <absl/status/statusor.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/condition_variable.h"
 #include "cluster/member/wait_limit.h"
 #include "store/fork_state.h"
 
@@ -48,10 +47,10 @@ class ForkView {
  private:
   const std::function<void()> on_watch_request_;
   std::atomic<bool> is_watch_requested_ = false;
-  mutable std::mutex mutex_;
-  mutable std::condition_variable changed_;
-  int64_t existence_revision_ = INT64_MAX;
-  SharedForkState state_ = std::make_shared<ForkState>();
+  mutable absl::Mutex mutex_;
+  mutable ConditionVariable changed_;
+  int64_t existence_revision_ ABSL_GUARDED_BY(mutex_) = INT64_MAX;
+  SharedForkState state_ ABSL_GUARDED_BY(mutex_) = std::make_shared<ForkState>();
 };
 
 }  // namespace flockfork

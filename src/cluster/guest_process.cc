@@ -4,12 +4,15 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include <array>
 #include <fstream>
 
+#include "base/pidfd.h"
 #include "base/procfs.h"
-#include "base/status.h"
+#include "base/text_file.h"
+#include "cluster/guest_error.h"
 
 namespace flockfork {
 namespace {
@@ -23,6 +26,35 @@ struct PidfdInfo {
   int32_t exit_code = 0;
 };
 constexpr auto kPidfdGetInfo = _IOWR(0xFF, 11, PidfdInfo);
+constexpr int kPeerPidfdOption = 77;  // SO_PEERPIDFD of Linux 6.5.
+
+// Field numbers of proc_pid_stat(5).
+constexpr size_t kStartTimeField = 22;
+constexpr size_t kExitCodeField = 52;
+
+absl::Status MakeExitedError(pid_t pid) {
+  return MakeGuestError(
+      EPERM, absl::StrFormat("process %d, which opened the connection, has exited", pid));
+}
+
+absl::StatusOr<UniqueFd> OpenPeerPidfd(int socket_fd, const PeerIdentity& peer) {
+  int peer_pidfd = -1;
+  socklen_t size = sizeof peer_pidfd;
+  if (getsockopt(socket_fd, SOL_SOCKET, kPeerPidfdOption, &peer_pidfd, &size) == 0) {
+    return UniqueFd(peer_pidfd);
+  }
+  if (errno == ESRCH || errno == EINVAL) return MakeExitedError(peer.pid);
+  if (errno != ENOPROTOOPT) return MakeErrnoError("getsockopt(SO_PEERPIDFD) failed");
+
+  // The PID may have been reused while the connection waited for accept(2). That gains nothing if
+  // the connection's user controls the new process anyway.
+  FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(peer.pid));
+  FF_ASSIGN_OR_RETURN(const std::string status, ReadProcFile(peer.pid, "status"));
+  for (const absl::string_view uid : SplitWords(FindField(status, "Uid"))) {
+    if (peer.MayAccess(ParseNumber(uid))) return pidfd;
+  }
+  return MakeExitedError(peer.pid);
+}
 
 std::string ReadCommand(pid_t pid) {
   std::string arguments(200, '\0');
@@ -37,7 +69,25 @@ std::string ReadCommand(pid_t pid) {
 
 }  // namespace
 
-absl::StatusOr<GuestSummary> SummarizeGuest(pid_t pid) {
+absl::StatusOr<GuestProcess> GuestProcess::OpenPeer(int socket_fd, const PeerIdentity& peer) {
+  FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPeerPidfd(socket_fd, peer));
+  return GuestProcess(peer, std::move(pidfd));
+}
+
+absl::Status GuestProcess::CheckIsRunning() const {
+  return HasProcessExited(GetPidfd()) ? MakeExitedError(pid) : absl::OkStatus();
+}
+
+bool GuestProcess::IsSameProcess(const GuestProcess& other) const {
+  return pid == other.pid && CheckIsRunning().ok() && other.CheckIsRunning().ok();
+}
+
+std::vector<ino_t> GuestProcess::ListNamespaces() const {
+  auto namespaces = ListPidNamespaces(pid);
+  return namespaces.ok() && CheckIsRunning().ok() ? *std::move(namespaces) : std::vector<ino_t>();
+}
+
+absl::StatusOr<GuestSummary> GuestProcess::ReadSummary() const {
   FF_ASSIGN_OR_RETURN(const std::string status, ReadProcFile(pid, "status"));
   GuestSummary summary{.name = std::string(FindField(status, "Name")), .command = ReadCommand(pid)};
   for (const char* key : {"VmRSS", "VmSwap"}) {
@@ -46,18 +96,27 @@ absl::StatusOr<GuestSummary> SummarizeGuest(pid_t pid) {
       summary.memory_bytes += kibibytes << 10;
     }
   }
+  FF_RETURN_IF_ERROR(CheckIsRunning());
   return summary;
 }
 
-std::optional<int> ReadExitStatus(pid_t pid, int pidfd) {
-  // A zombie's status is the last field of its stat file. The ioctl answers once it is reaped.
-  const auto stat = ReadProcFile(pid, "stat");
-  if (PidfdInfo info;
-      ioctl(pidfd, kPidfdGetInfo, &info) == 0 && (info.mask & PidfdInfo::kExitMask) != 0) {
-    return info.exit_code;
+absl::StatusOr<std::string> GuestProcess::ReadStartId() const {
+  FF_ASSIGN_OR_RETURN(const std::string boot_id, ReadTextFile("/proc/sys/kernel/random/boot_id"));
+  FF_ASSIGN_OR_RETURN(const std::string stat, ReadProcFile(pid, "stat"));
+  FF_RETURN_IF_ERROR(CheckIsRunning());
+  return absl::StrCat(absl::StripAsciiWhitespace(boot_id), "/",
+                      ParseStatField(stat, kStartTimeField));
+}
+
+std::optional<int> GuestProcess::ReadExitStatus() const {
+  // Signal 0 succeeds until the process is reaped, and until then `pid` names its zombie.
+  if (const auto stat = ReadProcFile(pid, "stat");
+      stat.ok() && syscall(SYS_pidfd_send_signal, GetPidfd(), 0, nullptr, 0) == 0) {
+    return static_cast<int>(ParseStatField(*stat, kExitCodeField));
   }
-  if (int status = 0; stat.ok() && absl::SimpleAtoi(stat->substr(stat->rfind(' ') + 1), &status)) {
-    return status;
+  if (PidfdInfo info;
+      ioctl(GetPidfd(), kPidfdGetInfo, &info) == 0 && (info.mask & PidfdInfo::kExitMask) != 0) {
+    return info.exit_code;
   }
   return std::nullopt;
 }

@@ -4,8 +4,13 @@
 #include <absl/status/statusor.h>
 #include <sys/types.h>
 
+#include <memory>
 #include <optional>
 #include <string>
+#include <vector>
+
+#include "base/peer_identity.h"
+#include "base/unique_fd.h"
 
 namespace flockfork {
 
@@ -15,10 +20,34 @@ struct GuestSummary {
   uint64_t memory_bytes = 0;  // Resident and swapped.
 };
 
-absl::StatusOr<GuestSummary> SummarizeGuest(pid_t pid);
+// The process that opened a guest connection. A connection can outlive its process, and the kernel
+// then reuses `pid`. So whatever is looked up by `pid` belongs to this process only if
+// CheckIsRunning succeeds afterwards. Immutable.
+class GuestProcess : public PeerIdentity {
+ public:
+  // `peer` is the result of GetPeerIdentity(socket_fd).
+  static absl::StatusOr<GuestProcess> OpenPeer(int socket_fd, const PeerIdentity& peer);
 
-// Returns the wait(2) status of another process's child that has exited. It is unknown once the
-// process is reaped, on kernels before 6.15.
-std::optional<int> ReadExitStatus(pid_t pid, int pidfd);
+  int GetPidfd() const { return pidfd_->Get(); }
+  absl::Status CheckIsRunning() const;
+  // Returns false once either has exited.
+  bool IsSameProcess(const GuestProcess& other) const;
+
+  // Returns the result of ListPidNamespaces, or nothing if the process has exited.
+  std::vector<ino_t> ListNamespaces() const;
+  absl::StatusOr<GuestSummary> ReadSummary() const;
+  // Returns the boot ID and the start time, which together with `pid` identify the process in
+  // records that outlive the daemon.
+  absl::StatusOr<std::string> ReadStartId() const;
+  // Returns the wait(2) status of the exited process. Before Linux 6.15, it is unknown once the
+  // process is reaped.
+  std::optional<int> ReadExitStatus() const;
+
+ private:
+  GuestProcess(const PeerIdentity& peer, UniqueFd pidfd)
+      : PeerIdentity(peer), pidfd_(std::make_shared<UniqueFd>(std::move(pidfd))) {}
+
+  std::shared_ptr<const UniqueFd> pidfd_;
+};
 
 }  // namespace flockfork

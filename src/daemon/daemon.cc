@@ -152,7 +152,6 @@ absl::Status RunDaemon(const DaemonConfig& config) {
 
     spdlog::info("host={} is ready at {}:{}", config.host_name, config.address,
                  config.control_port);
-    RaisePriorityWhileIdle();
     NotifyServiceReady();
     int signal_number = 0;
     sigwait(&stop_signals, &signal_number);

@@ -51,17 +51,19 @@ bool GuestConnection::IsClosedByGuest() const {
   return poll(&event, 1, /*timeout=*/0) > 0;
 }
 
-absl::StatusOr<guest_protocol::Request> GuestConnection::ReceiveRequest() {
+absl::StatusOr<guest_protocol::Request> GuestConnection::ReceiveRequest(Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
   // The version alone first, since a request of another version may be shorter.
   guest_protocol::Request request;
-  FF_RETURN_IF_ERROR(ReceiveBytes(AsWritableBytes(request.version)));
+  FF_RETURN_IF_ERROR(ReceiveRequestBytes(AsWritableBytes(request.version), deadline));
   if (request.version != guest_protocol::kVersion) {
     return MakeGuestError(
         EPROTO, absl::StrFormat("libflockfork speaks guest protocol version %d and flockforkd "
                                 "version %d; install both from one release",
                                 request.version, guest_protocol::kVersion));
   }
-  FF_RETURN_IF_ERROR(ReceiveBytes(AsWritableBytes(request).subspan(sizeof request.version)));
+  FF_RETURN_IF_ERROR(
+      ReceiveRequestBytes(AsWritableBytes(request).subspan(sizeof request.version), deadline));
 
   const std::string_view fork_id(request.fork_id, strnlen(request.fork_id, sizeof request.fork_id));
   const auto is_id_character = [](char byte) { return absl::ascii_isxdigit(byte) || byte == '-'; };
@@ -120,6 +122,31 @@ absl::StatusOr<size_t> GuestConnection::ReceiveResultBytes(std::span<std::byte> 
   FF_RETURN_IF_ERROR(ReceiveBytes(buffer.first(size_bytes)));
   remaining_bytes_ -= size_bytes;
   return size_bytes;
+}
+
+absl::Status GuestConnection::ReceiveRequestBytes(std::span<std::byte> destination,
+                                                  TimePoint deadline) {
+  while (!destination.empty()) {
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    // Bytes that were queued before the shutdown stay readable, so a request that the guest could
+    // send is served.
+    if (timeout <= 0ms) {
+      shutdown(socket_.Get(), SHUT_RD);
+      if (ReceiveBytes(destination).ok()) break;
+      return absl::DeadlineExceededError("the request did not arrive before the timeout");
+    }
+    const ssize_t size_bytes =
+        recv(socket_.Get(), destination.data(), destination.size(), MSG_DONTWAIT);
+    if (size_bytes > 0) {
+      destination = destination.subspan(size_bytes);
+    } else if (size_bytes < 0 && errno == EAGAIN) {
+      pollfd event{.fd = socket_.Get(), .events = POLLIN};
+      poll(&event, 1, static_cast<int>(timeout.count()));
+    } else {
+      return MakeGuestError(ECONNRESET, "the request is incomplete");
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status GuestConnection::ReceiveBytes(std::span<std::byte> destination) {

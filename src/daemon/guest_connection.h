@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/guest_protocol.h"
+#include "base/time.h"
 #include "base/unique_fd.h"
 #include "cluster/launch/fork_request.h"
 
@@ -21,8 +22,10 @@ class GuestConnection {
   int GetFd() const { return socket_.Get(); }
   bool IsClosedByGuest() const;
 
-  // Call first. The result has the current version and a terminated, well-formed fork_id.
-  absl::StatusOr<guest_protocol::Request> ReceiveRequest();
+  // Call first. The result has the current version and a terminated, well-formed fork_id. Returns
+  // DeadlineExceeded if the request is incomplete after `timeout`; the guest's next write then
+  // fails.
+  absl::StatusOr<guest_protocol::Request> ReceiveRequest(Duration timeout = 10s);
 
   // The size that ReceiveMessage will return, or -EMSGSIZE.
   absl::StatusOr<uint64_t> GetMessageSize() const;
@@ -37,6 +40,7 @@ class GuestConnection {
   void SendError(const absl::Status& status, int64_t value = 0);
 
  private:
+  absl::Status ReceiveRequestBytes(std::span<std::byte> destination, TimePoint deadline);
   absl::Status ReceiveBytes(std::span<std::byte> destination);
   absl::Status Send(guest_protocol::Reply reply, std::span<const std::byte> payload);
 

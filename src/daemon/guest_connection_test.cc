@@ -38,6 +38,23 @@ TEST(GuestConnectionTest, NamesBothVersionsOfAMismatch) {
               testing::HasSubstr("version 7 and flockforkd version 1"));
 }
 
+TEST(GuestConnectionTest, IncompleteRequestTimesOutAndCannotBeCompletedLater) {
+  const Request request;
+  for (const size_t sent_bytes : {size_t{0}, sizeof request - 1}) {
+    std::array<int, 2> fds{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, fds.data()), 0);
+    GuestConnection connection{UniqueFd(fds[0])};
+    const UniqueFd guest(fds[1]);
+    ASSERT_EQ(SendAll(guest.Get(), &request, sent_bytes), 0);
+    EXPECT_TRUE(absl::IsDeadlineExceeded(connection.ReceiveRequest(10ms).status()));
+    EXPECT_EQ(SendAll(guest.Get(), &request, sizeof request), -EPIPE);
+  }
+}
+
+TEST(GuestConnectionTest, RequestThatIsQueuedAtTheTimeoutIsServed) {
+  EXPECT_EQ(ConnectGuest(Request{}).ReceiveRequest(0ms).status(), absl::OkStatus());
+}
+
 TEST(GuestConnectionTest, RejectsAForkIdThatCouldNameAnotherKey) {
   EXPECT_EQ(
       GetGuestErrorNumber(ConnectGuest(Request{.fork_id = "../hosts"}).ReceiveRequest().status()),

@@ -2,7 +2,6 @@
 
 #include <flockfork.h>
 
-#include "base/pidfd.h"
 #include "base/status.h"
 #include "cluster/file_guard/file_output_guard.h"
 #include "cluster/file_guard/log_file_record.h"
@@ -22,7 +21,7 @@ std::span<const std::byte> AsBytes(const Value& value) {
 
 class GuestSession {
  public:
-  GuestSession(const ClusterContext& context, ForkTable& table, const PeerIdentity& guest,
+  GuestSession(const ClusterContext& context, ForkTable& table, const GuestProcess& guest,
                GuestConnection& connection, const guest_protocol::Request& request)
       : context_(context),
         table_(table),
@@ -45,6 +44,7 @@ class GuestSession {
     if (request_.operation == Operation::kFork) return ServeFork();
     if (request_.operation == Operation::kResolveFork) return ServeResolveFork();
     if (request_.operation == Operation::kPrefetchMemory) return ServePrefetch();
+    if (request_.operation == Operation::kReportExit) return ServeReportExit();
     FF_ASSIGN_OR_RETURN(const std::shared_ptr<LocalMember> member, FindCaller());
     switch (request_.operation) {
       case Operation::kGetMember:
@@ -106,8 +106,15 @@ class GuestSession {
 
   absl::Status ServePrefetch() {
     if (const auto attempt = FindCallerAttempt()) {
-      attempt->GetMemory().Prefetch(
+      attempt->GetProcess().GetMemory().Prefetch(
           {request_.offset, std::min(request_.capacity, UINT64_MAX - request_.offset)});
+    }
+    return connection_.SendReply();
+  }
+
+  absl::Status ServeReportExit() {
+    for (const auto& participant : table_.ListForks()) {
+      participant->NoteParentExitStatus(guest_, static_cast<uint8_t>(request_.offset));
     }
     return connection_.SendReply();
   }
@@ -121,6 +128,7 @@ class GuestSession {
     FF_ASSIGN_OR_RETURN(
         FileOutputGuard guard,
         FileOutputGuard::Create(guest_.pid, static_cast<int>(request_.offset), std::move(policy)));
+    FF_RETURN_IF_ERROR(guest_.CheckIsRunning());
     FF_RETURN_IF_ERROR(connection_.SendReply());
     absl::Status status = guard.ServeNotifications();
     const bool is_retriable = status.ok();
@@ -133,8 +141,8 @@ class GuestSession {
 
   // Returns null unless the caller is a clone.
   std::shared_ptr<CloneAttempt> FindCallerAttempt() {
-    std::shared_ptr<CloneAttempt> attempt = table_.FindEnclosingAttempt(guest_.pid);
-    return attempt && attempt->GetPid() == guest_.pid ? attempt : nullptr;
+    std::shared_ptr<CloneAttempt> attempt = table_.FindEnclosingAttempt(guest_);
+    return attempt && attempt->GetProcess().IsSameProcess(guest_) ? attempt : nullptr;
   }
 
   // Returns the fork's record if the caller is its parent.
@@ -142,7 +150,9 @@ class GuestSession {
     FF_ASSIGN_OR_RETURN(ForkState state,
                         context_.forks.ReadMember(request_.fork_id, kParentId, GetStoreDeadline()));
     const proto::ForkRecord& record = state.record;
+    FF_ASSIGN_OR_RETURN(const std::string start_id, guest_.ReadStartId());
     if (!guest_.MayAccess(record.owner_uid()) || record.parent_pid() != guest_.pid ||
+        (!record.parent_start_id().empty() && record.parent_start_id() != start_id) ||
         record.parent_host().name() != context_.this_host.name()) {
       return MakeGuestError(EPERM,
                             absl::StrFormat("process %d is not a member of fork %s; a handle works "
@@ -154,17 +164,16 @@ class GuestSession {
 
   absl::StatusOr<std::shared_ptr<LocalMember>> FindCaller() {
     if (const auto participant = table_.FindFork(request_.fork_id)) {
-      if (auto member = participant->FindMemberByPid(guest_.pid)) return member;
+      if (auto member = participant->FindMemberByProcess(guest_)) return member;
     }
     // A parent survives a restart of its daemon, and can still collect its results.
     FF_ASSIGN_OR_RETURN(const ForkState state, ReadOwnFork());
     if (!state.IsCommitted()) return MakeGuestError(EINVAL, "the fork is not committed");
-    FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(guest_.pid));
     MemberIdentity identity = GetParentIdentity(state.record);
     identity.is_recovered = true;
-    const ForkParticipant::Pin participant = table_.JoinFork(request_.fork_id);
-    participant->AttachParent(guest_.pid, std::move(pidfd), identity);
-    if (auto member = participant->FindMemberByPid(guest_.pid)) return member;
+    const ForkParticipant::Reference participant = table_.JoinFork(request_.fork_id);
+    participant->AttachParent(guest_, identity);
+    if (auto member = participant->FindMemberByProcess(guest_)) return member;
     return MakeGuestError(EINVAL, "the handle is closed");
   }
 
@@ -230,7 +239,7 @@ class GuestSession {
 
   const ClusterContext& context_;
   ForkTable& table_;
-  const PeerIdentity& guest_;
+  const GuestProcess& guest_;
   GuestConnection& connection_;
   const guest_protocol::Request& request_;
   WaitLimit limit_;
@@ -239,12 +248,15 @@ class GuestSession {
 
 }  // namespace
 
-void ServeGuestCall(const ClusterContext& context, ForkTable& table, const PeerIdentity& guest,
+void ServeGuestCall(const ClusterContext& context, ForkTable& table, const PeerIdentity& peer,
                     GuestConnection& connection) {
+  const absl::StatusOr<GuestProcess> guest = GuestProcess::OpenPeer(connection.GetFd(), peer);
+  if (!guest.ok()) return connection.SendError(guest.status());
   const absl::StatusOr<guest_protocol::Request> request = connection.ReceiveRequest();
   if (request.ok()) {
-    GuestSession(context, table, guest, connection, *request).ServeCall();
-  } else {
+    GuestSession(context, table, *guest, connection, *request).ServeCall();
+  } else if (!absl::IsDeadlineExceeded(request.status())) {
+    // Without a reply, a guest that was stopped past the timeout connects again.
     connection.SendError(request.status());
   }
 }

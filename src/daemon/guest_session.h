@@ -7,7 +7,7 @@
 namespace flockfork {
 
 // Serves the one API call on `connection`, on the calling thread.
-void ServeGuestCall(const ClusterContext& context, ForkTable& table, const PeerIdentity& guest,
+void ServeGuestCall(const ClusterContext& context, ForkTable& table, const PeerIdentity& peer,
                     GuestConnection& connection);
 
 }  // namespace flockfork

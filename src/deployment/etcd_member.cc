@@ -10,7 +10,6 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/session_priority.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
 
@@ -239,7 +238,10 @@ absl::Status ExecuteEtcdMember(const DaemonConfig& config) {
   FF_RETURN_IF_ERROR(RecordDirectoryIdentity(config));
   // A member that waits for a CPU behind clones lets healthy hosts' leases expire. Best effort.
   setpriority(PRIO_PROCESS, 0, kEtcdNiceValue);
-  SetOwnSessionNiceValue(kEtcdNiceValue);
+  // With the kernel's automatic grouping, a nice value counts only within its session.
+  if (getsid(0) == getpid()) {
+    WriteTextFile("/proc/self/autogroup", absl::StrCat(kEtcdNiceValue)).IgnoreError();
+  }
   return ExecuteProgram(command);
 }
 

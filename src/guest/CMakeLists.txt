@@ -5,7 +5,7 @@ set(guest_compile_options -fno-exceptions -fno-rtti -fno-threadsafe-statics)
 
 add_library(flockfork SHARED
   cluster_calls.cc cluster_handle.cc daemon_connection.cc file_output.cc fork.cc hints.cc
-  fork_handlers.cc last_error.cc)
+  exit_report.cc fork_handlers.cc last_error.cc)
 target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
   PRIVATE ${PROJECT_SOURCE_DIR}/src)
@@ -15,7 +15,8 @@ target_link_libraries(flockfork PRIVATE ff_guest_agent)
 target_link_options(flockfork PRIVATE
   LINKER:-z,now LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(flockfork PROPERTIES SOVERSION 0)
-# The leader thread of a clone executes this library, so dlclose must not unmap it.
+# The leader thread of a clone and an exit handler execute this library, so dlclose must not
+# unmap it.
 target_link_options(flockfork PRIVATE LINKER:-z,nodelete)
 
 configure_file(flockfork.pc.in flockfork.pc @ONLY)

@@ -6,6 +6,7 @@
 
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
+#include "guest/exit_report.h"
 #include "guest/last_error.h"
 #include "guest/malloc_ptr.h"
 
@@ -255,6 +256,7 @@ void ff_close_cluster(ff_cluster* cluster) {
   if (handle && IsOwnedByThisProcess(*handle) && handle->grant.member_id == 0) {
     // Best effort: the daemon also ends the membership when the parent exits.
     AttemptCall(*handle, {.operation = Operation::kCloseCluster}, Deadline(kReplyGraceMs));
+    NoteParentHandleClosed();
   }
 }
 

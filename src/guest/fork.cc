@@ -12,6 +12,7 @@
 #include "guest/atomic_list.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
+#include "guest/exit_report.h"
 #include "guest/fork_handlers.h"
 #include "guest/hints.h"
 #include "guest/last_error.h"
@@ -196,6 +197,7 @@ class ForkExchange {
       error = connection_.Open(resolve_request);
       if (error == 0) error = connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_);
     }
+    if (error == 0) NoteParentHandleOpened();
     return error;
   }
 

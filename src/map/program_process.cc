@@ -90,9 +90,4 @@ absl::StatusOr<std::string> ProgramProcess::ReadOutput(uint64_t offset) const {
   return text;
 }
 
-std::string DescribeWaitStatus(int wait_status) {
-  if (WIFEXITED(wait_status)) return absl::StrCat("exited with status ", WEXITSTATUS(wait_status));
-  return absl::StrCat("was killed by signal ", WTERMSIG(wait_status));
-}
-
 }  // namespace flockfork

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "base/unique_fd.h"
 #include "map/shim_config.h"
 
@@ -45,8 +46,5 @@ class ProgramProcess {
   pid_t pid_ = 0;
   UniqueFd stdout_file_;
 };
-
-// Returns a text such as "exited with status 2".
-std::string DescribeWaitStatus(int wait_status);
 
 }  // namespace flockfork

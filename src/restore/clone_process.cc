@@ -70,7 +70,7 @@ absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& reque
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
   connection = std::move(sockets.local);
   return RestoreFiles(request.descriptor,
-                      {request.stdout_fd, request.stderr_fd, sockets.remote.Get(),
+                      {request.stdin_fd, request.stdout_fd, request.stderr_fd, sockets.remote.Get(),
                        request.served_files.get(), open_served_file},
                       restorer, fd_table);
 }
@@ -146,7 +146,7 @@ CloneProcess::CloneProcess(std::unique_ptr<State> state) : state_(std::move(stat
 
 CloneProcess::~CloneProcess() { Kill(); }
 
-absl::StatusOr<std::unique_ptr<CloneProcess>> CloneProcess::CreateShell() {
+absl::StatusOr<std::unique_ptr<CloneProcess>> CloneProcess::CreateNamespaces() {
   auto state = std::make_unique<State>();
   state->release_event.Reset(eventfd(0, EFD_CLOEXEC));
   if (!state->release_event.IsValid()) return MakeErrnoError("eventfd failed");

@@ -30,6 +30,9 @@ struct RestoreRequest {
   // If set, receives the error of a failed read, on another thread and before the kill.
   std::function<void(absl::Status)> on_read_failure;
   bool needs_splice_helper = false;  // See CloneUserfaultfds.
+  // Replaces a standard input that stays with the parent: a pipe, socket or terminal. By default,
+  // reads of that fail. Not owned.
+  int stdin_fd = -1;
 };
 
 // One attempt of a clone, in its own PID, time and mount namespaces. The methods may be called
@@ -38,7 +41,7 @@ struct RestoreRequest {
 class CloneProcess {
  public:
   // Creates the namespaces, which do not depend on the descriptor.
-  static absl::StatusOr<std::unique_ptr<CloneProcess>> CreateShell();
+  static absl::StatusOr<std::unique_ptr<CloneProcess>> CreateNamespaces();
 
   // Ends every process of the namespace and waits for them. Until then, descendants of the guest,
   // such as the snapshot of a nested fork, outlive it.

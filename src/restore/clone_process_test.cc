@@ -39,7 +39,7 @@ absl::Status RestoreUntilPager(CloneProcess& clone) {
 }
 
 TEST(CloneProcessTest, FailedRestoreKillsTheClone) {
-  const auto clone = CloneProcess::CreateShell().value();
+  const auto clone = CloneProcess::CreateNamespaces().value();
   EXPECT_EQ(RestoreUntilPager(*clone), absl::CancelledError("reached the pager"));
   EXPECT_EQ(clone->WaitForExit(), SIGKILL);
 }
@@ -51,7 +51,7 @@ TEST(CloneProcessTest, DeadlineEndsARestoreThatWaitsForAPage) {
       descriptor.layout().memory_extents(0).address());
   *descriptor.add_threads() = descriptor.threads(0);
   descriptor.mutable_threads(1)->set_tid(descriptor.threads(0).tid() + 1);
-  const auto clone = CloneProcess::CreateShell().value();
+  const auto clone = CloneProcess::CreateNamespaces().value();
   CloneUserfaultfds userfaultfds;
   const auto attach_pager = [&](CloneUserfaultfds fds, pid_t, int) {
     userfaultfds = std::move(fds);
@@ -68,7 +68,7 @@ TEST(CloneProcessTest, DeadlineEndsARestoreThatWaitsForAPage) {
 
 TEST(CloneProcessTest, KillAtAnyInstantFailsOnlyTheRestore) {
   for (int index = 0; index < 100; ++index) {
-    const auto clone = CloneProcess::CreateShell().value();
+    const auto clone = CloneProcess::CreateNamespaces().value();
     const std::jthread killer([&] {
       std::this_thread::sleep_for((index - 10) * 20us);
       clone->Kill();

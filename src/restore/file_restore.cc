@@ -172,6 +172,7 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateEndpoint(OpenFile::Endpoint endpoin
       return std::move(sockets.remote);
     }
     default:
+      if (host_files_.stdin_fd >= 0) return DuplicateFd(host_files_.stdin_fd);
       // With access mode 3, reads fail with EBADF instead of reporting a false end of the input.
       return CheckCreated(open("/dev/null", O_ACCMODE | O_CLOEXEC), "opening /dev/null");
   }

@@ -9,6 +9,7 @@ namespace flockfork {
 
 // What the clone's host supplies. No descriptor is owned.
 struct HostFiles {
+  int stdin_fd = -1;  // Optional.
   int stdout_fd = -1;
   int stderr_fd = -1;
   int connection_fd = -1;

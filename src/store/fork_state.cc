@@ -9,6 +9,11 @@ bool ForkState::IsCommitted() const {
          record.phase() == proto::ForkRecord::FINISHED;
 }
 
+bool ForkState::HasEnded() const {
+  return is_removed || record.phase() == proto::ForkRecord::ABORTED ||
+         record.phase() == proto::ForkRecord::FINISHED;
+}
+
 size_t ForkState::CountClones(proto::MemberRecord::State state) const {
   if (members.empty()) return 0;
   return std::count_if(

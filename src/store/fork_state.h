@@ -24,6 +24,8 @@ struct ForkState {
 
   // True if the fork was committed, whether or not it has finished since.
   bool IsCommitted() const;
+  // True if the fork is aborted, finished or removed.
+  bool HasEnded() const;
   size_t CountClones(proto::MemberRecord::State state) const;
   // RUNNING until every clone is final, then SUCCEEDED if all succeeded. FAILED if aborted.
   proto::ForkSummary::State GetOverallState() const;

@@ -1,25 +1,7 @@
 /* A parent exits after a line on standard input, with a message in its mailbox. A process of
  * another user then gets its PID, and must not receive the message. The test stops etcd before that
  * line, so that the daemon cannot record the exit. */
-#include <errno.h>
-#include <linux/sched.h>
-#include <sched.h>
-#include <signal.h>
-#include <sys/syscall.h>
-
-#include "expect.h"
-
-/* Like fork(2), but waits until `pid` is free and gives it to the child. */
-static pid_t fork_with_pid(pid_t pid) {
-  struct clone_args arguments = {
-      .exit_signal = SIGCHLD, .set_tid = (uintptr_t)&pid, .set_tid_size = 1};
-  pid_t result = 0;
-  while ((result = (pid_t)syscall(SYS_clone3, &arguments, sizeof arguments)) < 0) {
-    EXPECT(errno == EEXIST);
-    sched_yield();
-  }
-  return result;
-}
+#include "fork_with_pid.h"
 
 int main(void) {
   ff_cluster* cluster = NULL;

@@ -1,6 +1,5 @@
 """The control plane while hosts and etcd members fail."""
 
-import contextlib
 import errno
 from pathlib import Path
 
@@ -56,23 +55,13 @@ def test_fenced_attempt_cannot_commit_when_its_host_returns(create_pool):
     assert fork.call_parent("read 1") == (6, "second")
 
 
-def test_cpu_priority_is_raised_for_etcd_and_for_daemons_without_a_running_clone(create_pool):
-    def read_session_nice_value(pid):
+def test_cpu_priority_is_raised_for_etcd_only(shared_pool):
+    def read_session_nice_value(host):
+        pid = shared_pool.get_daemon_pid(host)
         return int(Path(f"/proc/{pid}/autogroup").read_text().split()[-1])
 
-    pool = create_pool(2)
-    assert read_session_nice_value(pool.get_daemon_pid("store0")) == -20
-    fork = ScriptedFork(pool, 1)
-    assert fork.status == 1
-    pids = [pool.get_daemon_pid("host1")]
-    for children_path in Path(f"/proc/{pids[0]}/task").glob("*/children"):
-        with contextlib.suppress(OSError):  # The thread has ended.
-            pids += children_path.read_text().split()
-    assert len(pids) > 1
-    wait_until(lambda: not any(map(read_session_nice_value, pids)))
-    wait_until(lambda: read_session_nice_value(pool.get_daemon_pid("host0")) == -10)
-    assert fork.call_parent("kill 0") == (0, "")
-    wait_until(lambda: read_session_nice_value(pids[0]) == -10)
+    assert read_session_nice_value("store0") == -20
+    assert read_session_nice_value("host0") == 0
 
 
 def test_clone_survives_the_expiry_of_every_lease(create_pool):

@@ -5,7 +5,6 @@
 
 #include "base/status.h"
 #include "cluster/placement/placement.h"
-#include "cluster/start_priority.h"
 
 namespace flockfork {
 namespace {
@@ -106,7 +105,6 @@ void CallTree::StartForwarder(const proto::HostReference& forwarder,
 absl::Status ForwardCalls(ChannelPool& channels, const proto::ForwardCallsRequest& request,
                           grpc::ServerContext& context,
                           grpc::ServerWriter<proto::ForwardCallsReply>& writer) {
-  const SessionPriorityBoost priority_boost(kCoordinatorNiceValue);
   const TimePoint deadline = FromGrpcDeadline(context.raw_deadline());
   proto::ForwardCallsReply reply;
   TimePoint write_time = TimePoint::max();

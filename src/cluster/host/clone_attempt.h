@@ -1,86 +1,74 @@
-// One attempt of a clone on this host, from its empty shell to the record of its exit.
+// One attempt of a clone on this host, from its empty namespaces to the record of its exit.
 #pragma once
 
-#include <condition_variable>
+#include <absl/synchronization/mutex.h>
+
 #include <memory>
-#include <mutex>
 #include <optional>
 
 #include "cluster/cluster_context.h"
-#include "cluster/fork_image.h"
+#include "cluster/host/restored_process.h"
 #include "cluster/member/local_member.h"
 #include "cluster/member/member_rules.h"
-#include "cluster/start_priority.h"
-#include "restore/clone_process.h"
 #include "results/clone_log.h"
 
 namespace flockfork {
 
-// Restore, Release and Supervise are called once each, in this order. The other methods are
-// thread-safe, and valid after Release; Kill is valid at any time.
+// A RestoredProcess that is a member of its fork, and so has a log, a result and a record.
+//
+// RestoreProcess, AssignMember, ReleaseProcess and WaitAndRecordExit are called once each, in this
+// order. The other methods are thread-safe, and valid after AssignMember; Kill is at any time.
 class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
  public:
-  static absl::StatusOr<std::shared_ptr<CloneAttempt>> CreateShell(const ClusterContext& context,
-                                                                   const std::string& fork_id);
-  CloneAttempt(const ClusterContext& context, std::unique_ptr<CloneProcess> process,
-               std::unique_ptr<CloneLog> log);
-  ~CloneAttempt();
+  // Creates the log and the namespaces, which do not depend on the image.
+  static absl::StatusOr<std::shared_ptr<CloneAttempt>> Create(const ClusterContext& context,
+                                                              const std::string& fork_id);
+  CloneAttempt(const ClusterContext& context, std::unique_ptr<RestoredProcess> process,
+               std::unique_ptr<CloneLog> log)
+      : context_(context), log_(std::move(log)), process_(std::move(process)) {}
 
-  // Succeeds only if the page transport works on this host. `resume_pages` may be empty.
-  absl::Status Restore(std::shared_ptr<const ForkImage> image, const std::string& resume_pages,
-                       TimePoint deadline);
+  // See RestoredProcess::RestoreImage.
+  absl::Status RestoreProcess(std::shared_ptr<const ForkImage> image,
+                              const std::string& resume_pages, TimePoint deadline);
+  void AssignMember(std::shared_ptr<LocalMember> member);
+  // Lets the clone return from ff_fork as its member. WaitAndRecordExit reports a failure.
+  void ReleaseProcess();
+  // Also commits standard output if that is the result. Retries the store until it succeeds.
+  void WaitAndRecordExit();
 
-  // Lets the clone return from ff_fork as `member`. Supervise reports a failure.
-  void Release(std::shared_ptr<LocalMember> member);
-
-  // Waits for the exit, commits standard output if that is the result, and records the outcome.
-  // Retries the store until it succeeds.
-  void Supervise();
-
-  // Ends the raised CPU priority of the clone and of this daemon, unless Release was too recent for
-  // ff_fork to have returned. Call it periodically after Release. Not thread-safe.
-  void EndPriorityBoostIfDue();
-  bool IsPriorityBoosted() const { return daemon_boost_.has_value(); }
-
-  // Ends the processes. The first reason given becomes the attempt's outcome.
+  // Ends the processes without waiting. The first reason given becomes the attempt's outcome.
   void Kill(AttemptOutcome outcome);
 
-  const std::shared_ptr<LocalMember>& GetMember() const { return member_; }
-  CloneMemory& GetMemory() const { return *memory_; }
-  pid_t GetPid() const { return process_->GetPid(); }
-  // True if `pid` is the clone or another process in its PID namespace.
-  bool ContainsProcess(pid_t pid) const;
+  std::shared_ptr<LocalMember> GetMember() const;
+  const RestoredProcess& GetProcess() const { return *process_; }
 
   // Keeps the clone's namespace and paging alive after its exit until the result is destroyed. The
   // snapshot of a fork from this clone needs both.
   std::shared_ptr<void> HoldNamespace();
 
  private:
-  absl::Status WaitForServer(TimePoint deadline);
+  void NoteFailure(AttemptOutcome outcome);
   AttemptOutcome WaitForOutcome();
+  bool IsNamespaceHeld() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return hold_count_ > 0 && !kill_outcome_;
+  }
+  void WaitForNamespaceHolds(const AttemptOutcome& outcome);
   absl::StatusOr<size_t> ReadStandardOutput(std::span<std::byte> buffer);
   void RecordOutcome(const AttemptOutcome& outcome, bool has_exited);
 
   const ClusterContext& context_;
   const std::unique_ptr<CloneLog> log_;
-  std::shared_ptr<const ForkImage> image_;
-  std::shared_ptr<LocalMember> member_;
   UniqueFd stdout_pipe_;  // The read end, if standard output is the result.
   int64_t started_unix_us_ = 0;
-  TimePoint release_time_;
-  std::optional<SessionPriorityBoost> daemon_boost_;
-  std::optional<RunningCloneScope> running_scope_;
-  std::optional<SessionPriority> clone_priority_;
-  ino_t pid_namespace_inode_ = 0;
 
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::optional<AttemptOutcome> kill_outcome_;
-  int hold_count_ = 0;
+  mutable absl::Mutex mutex_;
+  absl::CondVar changed_;
+  std::shared_ptr<LocalMember> member_ ABSL_GUARDED_BY(mutex_);
+  std::optional<AttemptOutcome> kill_outcome_ ABSL_GUARDED_BY(mutex_);
+  int hold_count_ ABSL_GUARDED_BY(mutex_) = 0;
 
-  // Last, because their threads use the members above until they are destroyed.
-  std::unique_ptr<CloneProcess> process_;
-  std::unique_ptr<CloneMemory> memory_;
+  // Last, because its threads use the members above until it is destroyed.
+  const std::unique_ptr<RestoredProcess> process_;
 };
 
 }  // namespace flockfork

@@ -22,7 +22,7 @@ grpc::Status ControlService::CheckHeader(const proto::CallHeader& header) const 
 grpc::Status ControlService::Dispatch(
     const proto::CallHeader& header, const std::function<absl::Status(ForkParticipant&)>& handler) {
   if (grpc::Status status = CheckHeader(header); !status.ok()) return status;
-  const ForkParticipant::Pin participant = table_.JoinFork(header.fork_id());
+  const ForkParticipant::Reference participant = table_.JoinFork(header.fork_id());
   const absl::Status epoch_status = participant->CheckEpoch(header.epoch());
   return ToGrpcStatus(epoch_status.ok() ? handler(*participant) : epoch_status);
 }
@@ -105,9 +105,12 @@ grpc::Status ControlService::ReadPagingSummary(grpc::ServerContext* /*call*/,
                                                const proto::ReadPagingSummaryRequest* request,
                                                proto::PagingSummary* reply) {
   const auto participant = table_.FindFork(request->fork_id());
-  const auto attempt = participant ? participant->FindAttempt(request->clone()) : nullptr;
+  const proto::MemberAttempt& clone = request->clone();
+  const auto attempt =
+      participant ? participant->GetAttempts().FindAttempt(clone.member_id(), clone.attempt())
+                  : nullptr;
   if (attempt == nullptr) return {grpc::NOT_FOUND, "the attempt does not run on this host"};
-  *reply = attempt->GetMemory().GetSummary();
+  *reply = attempt->GetProcess().GetMemory().GetSummary();
   return grpc::Status::OK;
 }
 

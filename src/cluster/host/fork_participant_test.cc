@@ -5,57 +5,13 @@
 
 #include <array>
 
-#include "config/daemon_config.h"
-#include "paging/testing/test_host.h"
+#include "cluster/host/testing/host_fixture.h"
 #include "restore/test_descriptor.h"
-#include "results/data_directory.h"
-#include "results/result_service.h"
-#include "store/fork_store.h"
-#include "store/host_directory.h"
-#include "store/host_registry.h"
-#include "store/testing/test_etcd.h"
 
 namespace flockfork {
 namespace {
 
-proto::HostRecord MakeHostRecord() {
-  proto::HostRecord record;
-  record.mutable_host()->set_name("host1");
-  record.mutable_host()->set_address("127.0.0.1");
-  record.mutable_host()->set_page_port(FakeTransport::kEndpoint.port);
-  return record;
-}
-
-proto::GenerationSpec MakeGenerationSpec(const proto::Descriptor& descriptor) {
-  proto::GenerationSpec spec;
-  spec.mutable_generation_id()->resize(sizeof GenerationSecret::id);
-  spec.mutable_generation_key()->resize(sizeof GenerationSecret::key);
-  spec.set_serialized_descriptor(descriptor.SerializeAsString());
-  spec.set_owner_uid(descriptor.uid());
-  return spec;
-}
-
-class ForkParticipantTest : public testing::Test {
- protected:
-  TestEtcd etcd_;
-  TemporaryDirectory directory_;
-  TestHost host_{{.is_reuse_enabled = false}};
-  const DaemonConfig config_{};
-  const std::unique_ptr<DataDirectory> data_directory_ =
-      DataDirectory::Open(directory_.GetPath(), /*min_free_bytes=*/0).value();
-  const std::unique_ptr<HostRegistry> registry_ =
-      HostRegistry::Register(etcd_.GetClient(), MakeHostRecord(), Clock::now() + 1min).value();
-  const proto::HostReference& this_host_ = registry_->GetHost();
-  ForkStore forks_{etcd_.GetClient()};
-  HostDirectory hosts_{etcd_.GetClient()};
-  ResultService results_{this_host_, *data_directory_, etcd_.GetChannels(), hosts_};
-  Admission admission_{{UINT64_MAX, /*clone_count=*/1, /*fork_count=*/1},
-                       [](uint64_t) {},
-                       [] { return UINT64_MAX / 2; }};
-  const ClusterContext context_{config_,          this_host_, admission_, etcd_.GetChannels(),
-                                forks_,           hosts_,     *registry_, *data_directory_,
-                                host_.GetPager(), results_};
-};
+using ForkParticipantTest = HostFixture;
 
 TEST_F(ForkParticipantTest, RestoreWithAnOlderGroupKeepsTheCopyOfANewStandby) {
   const proto::Descriptor descriptor = MakeTestDescriptor();

@@ -1,38 +1,54 @@
 #include "cluster/host/fork_table.h"
 
+#include <pthread.h>
+
 #include <thread>
 
 namespace flockfork {
 
-ForkParticipant::Pin ForkTable::JoinFork(const std::string& fork_id) {
-  std::unique_lock lock(mutex_);
+ForkTable::~ForkTable() {
+  const absl::MutexLock lock(&mutex_);
+  while (!participants_.empty()) participant_ended_.Wait(&mutex_);
+}
+
+ForkParticipant::Reference ForkTable::JoinFork(const std::string& fork_id) {
+  const absl::MutexLock lock(&mutex_);
   // A participant that is ending still has the generation open, so its successor has to wait.
   while (participants_.contains(fork_id)) {
-    if (auto pin = participants_[fork_id]->AcquirePin()) return pin;
-    participant_ended_.wait(lock);
+    if (auto reference = participants_[fork_id]->AcquireReference()) return reference;
+    participant_ended_.Wait(&mutex_);
   }
   auto participant = std::make_shared<ForkParticipant>(context_, fork_id);
-  ForkParticipant::Pin pin = participant->AcquirePin();
+  ForkParticipant::Reference reference = participant->AcquireReference();
   std::thread([this, fork_id, participant] {
-    participant->Run();
-    const std::lock_guard erase_lock(mutex_);
+    pthread_setname_np(pthread_self(), "ff-participant");
+    participant->RunUntilEnd();
+    const absl::MutexLock erase_lock(&mutex_);
     participants_.erase(fork_id);
-    participant_ended_.notify_all();
+    participant_ended_.SignalAll();
   }).detach();
   participants_[fork_id] = std::move(participant);
-  return pin;
+  return reference;
 }
 
 std::shared_ptr<ForkParticipant> ForkTable::FindFork(const std::string& fork_id) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   const auto entry = participants_.find(fork_id);
   return entry == participants_.end() ? nullptr : entry->second;
 }
 
-std::shared_ptr<CloneAttempt> ForkTable::FindEnclosingAttempt(pid_t pid) const {
-  const std::lock_guard lock(mutex_);
-  for (const auto& [fork_id, participant] : participants_) {
-    if (auto attempt = participant->FindEnclosingAttempt(pid)) return attempt;
+std::vector<std::shared_ptr<ForkParticipant>> ForkTable::ListForks() const {
+  std::vector<std::shared_ptr<ForkParticipant>> participants;
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [fork_id, participant] : participants_) participants.push_back(participant);
+  return participants;
+}
+
+std::shared_ptr<CloneAttempt> ForkTable::FindEnclosingAttempt(const GuestProcess& guest) const {
+  const std::vector<ino_t> pid_namespaces = guest.ListNamespaces();
+  for (const auto& participant : ListForks()) {
+    auto attempt = participant->GetAttempts().FindEnclosingAttempt(pid_namespaces);
+    if (attempt != nullptr) return attempt;
   }
   return nullptr;
 }

@@ -1,32 +1,36 @@
 #pragma once
 
-#include <condition_variable>
+#include <absl/synchronization/mutex.h>
+
 #include <map>
-#include <mutex>
 #include <string>
+#include <vector>
 
 #include "cluster/host/fork_participant.h"
 
 namespace flockfork {
 
-// The forks in which this host takes part. Thread-safe. Must live until the process exits.
+// The forks in which this host takes part. Thread-safe.
 class ForkTable {
  public:
   explicit ForkTable(const ClusterContext& context) : context_(context) {}
+  // Waits until every participant has ended.
+  ~ForkTable();
 
   // Starts the participant if there is none.
-  ForkParticipant::Pin JoinFork(const std::string& fork_id);
+  ForkParticipant::Reference JoinFork(const std::string& fork_id);
   // Returns null if there is none.
   std::shared_ptr<ForkParticipant> FindFork(const std::string& fork_id) const;
+  std::vector<std::shared_ptr<ForkParticipant>> ListForks() const;
 
-  // Returns the attempt in whose PID namespace `pid` runs, or null.
-  std::shared_ptr<CloneAttempt> FindEnclosingAttempt(pid_t pid) const;
+  // Returns the attempt in whose PID namespace `guest` runs, or null.
+  std::shared_ptr<CloneAttempt> FindEnclosingAttempt(const GuestProcess& guest) const;
 
  private:
   const ClusterContext& context_;
-  mutable std::mutex mutex_;
-  std::condition_variable participant_ended_;
-  std::map<std::string, std::shared_ptr<ForkParticipant>> participants_;
+  mutable absl::Mutex mutex_;
+  absl::CondVar participant_ended_;
+  std::map<std::string, std::shared_ptr<ForkParticipant>> participants_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

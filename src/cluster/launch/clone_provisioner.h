@@ -11,7 +11,6 @@
 #include "cluster/fork_image.h"
 #include "cluster/launch/host_selector.h"
 #include "cluster/placement/live_placement.h"
-#include "cluster/start_priority.h"
 
 namespace flockfork {
 
@@ -67,7 +66,6 @@ class CloneProvisioner final : private HostSelectorIo {
   void CancelReservation(const HostReservation& reservation) override;
   void AbandonCalls() override;
 
-  const SessionPriorityBoost priority_boost_{kCoordinatorNiceValue};
   const ClusterContext& context_;
   const ProvisioningRequest request_;
   HostSelector selector_;

@@ -6,7 +6,6 @@
 #include <future>
 #include <thread>
 
-#include "base/pidfd.h"
 #include "base/random.h"
 #include "base/status.h"
 #include "cluster/guest_error.h"
@@ -38,7 +37,7 @@ uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest) {
 
 }  // namespace
 
-ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const PeerIdentity& guest,
+ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const GuestProcess& guest,
                        ForkRequest request)
     : context_(context),
       table_(table),
@@ -99,9 +98,9 @@ absl::StatusOr<MemberIdentity> ForkLaunch::RunSequence(const GuestChannel& chann
 }
 
 absl::Status ForkLaunch::InspectGuest() {
-  enclosing_attempt_ = table_.FindEnclosingAttempt(guest_.pid);
-  FF_ASSIGN_OR_RETURN(const GuestSummary summary, SummarizeGuest(guest_.pid));
-  FF_ASSIGN_OR_RETURN(guest_pidfd_, OpenPidfd(guest_.pid));
+  enclosing_attempt_ = table_.FindEnclosingAttempt(guest_);
+  FF_ASSIGN_OR_RETURN(const GuestSummary summary, guest_.ReadSummary());
+  FF_ASSIGN_OR_RETURN(*record_.mutable_parent_start_id(), guest_.ReadStartId());
   record_.set_command(summary.command);
   memory_bytes_ = summary.memory_bytes;
   affinity_key_ = ComputeAffinityKey(guest_.uid, summary);
@@ -118,10 +117,11 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   if (enclosing_attempt_ != nullptr) {
     namespace_hold_ = enclosing_attempt_->HoldNamespace();
     request.describe_inherited_memory = [attempt = enclosing_attempt_](uint64_t marker_address) {
-      return attempt->GetMemory().DescribeProcess(marker_address);
+      return attempt->GetProcess().GetMemory().DescribeProcess(marker_address);
     };
   }
   auto snapshot = Snapshot::Capture(request);
+  if (absl::Status status = guest_.CheckIsRunning(); !status.ok()) snapshot = std::move(status);
   has_capture_failed_ = !snapshot.ok();
   return snapshot;
 }
@@ -207,9 +207,9 @@ absl::StatusOr<ForkState> ForkLaunch::CommitMembers(std::span<const proto::HostR
 }
 
 MemberIdentity ForkLaunch::StartCoordinator(ForkState state) {
-  const ForkParticipant::Pin participant = table_.JoinFork(GetForkId());
+  const ForkParticipant::Reference participant = table_.JoinFork(GetForkId());
   const MemberIdentity identity = GetParentIdentity(record_);
-  participant->AttachParent(guest_.pid, std::move(guest_pidfd_), identity);
+  participant->AttachParent(guest_, identity);
   participant->AdoptFork({std::move(state), image_, std::move(namespace_hold_), call_time_});
 
   GetMetrics().forks_committed.Increment();

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "base/peer_identity.h"
 #include "checkpoint/snapshot.h"
 #include "cluster/guest_process.h"
 #include "cluster/host/fork_table.h"
@@ -26,7 +25,7 @@ class ForkLaunch {
     std::function<absl::Status()> announce_commit;
   };
 
-  ForkLaunch(const ClusterContext& context, ForkTable& table, const PeerIdentity& guest,
+  ForkLaunch(const ClusterContext& context, ForkTable& table, const GuestProcess& guest,
              ForkRequest request);
 
   const std::string& GetForkId() const { return record_.fork_id(); }
@@ -53,7 +52,7 @@ class ForkLaunch {
 
   const ClusterContext& context_;
   ForkTable& table_;
-  const PeerIdentity guest_;
+  const GuestProcess guest_;
   const ForkRequest request_;
   const TimePoint call_time_ = Clock::now();
   const TimePoint deadline_;
@@ -61,7 +60,6 @@ class ForkLaunch {
   std::string timeline_;  // The time of each completed step since the call, for the log.
   proto::ForkRecord record_;
   int64_t record_revision_ = 0;
-  UniqueFd guest_pidfd_;
   uint64_t memory_bytes_ = 0;
   uint64_t affinity_key_ = 0;
   std::shared_ptr<CloneAttempt> enclosing_attempt_;  // Set if the guest is a clone.

@@ -1,10 +1,7 @@
 #include "cluster/member/member_rules.h"
 
-#include <sys/wait.h>
-
-#include <cstring>
-
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "cluster/guest_error.h"
 
 namespace flockfork {
@@ -79,14 +76,8 @@ BarrierState GetBarrierState(std::span<const MemberRecord> members, uint64_t bar
   return state;
 }
 
-std::string DescribeWaitStatus(int wait_status) {
-  if (WIFSIGNALED(wait_status)) {
-    const char* description = sigdescr_np(WTERMSIG(wait_status));
-    return absl::StrFormat("terminated by signal %d (%s)", WTERMSIG(wait_status),
-                           description != nullptr ? description : "real-time signal");
-  }
-  if (WEXITSTATUS(wait_status) == 0) return "";
-  return absl::StrFormat("exited with status %d", WEXITSTATUS(wait_status));
+std::string GetFailureReason(int wait_status) {
+  return wait_status == 0 ? "" : DescribeWaitStatus(wait_status);
 }
 
 }  // namespace flockfork

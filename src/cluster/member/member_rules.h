@@ -55,6 +55,6 @@ struct BarrierState {
 BarrierState GetBarrierState(std::span<const proto::MemberRecord> members, uint64_t barrier_number);
 
 // Returns the failure reason for a wait(2) status; empty for exit status 0.
-std::string DescribeWaitStatus(int wait_status);
+std::string GetFailureReason(int wait_status);
 
 }  // namespace flockfork

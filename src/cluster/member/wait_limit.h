@@ -23,13 +23,15 @@ struct WaitLimit {
     return absl::OkStatus();
   }
 
+  TimePoint GetNextCheckTime() const { return std::min(deadline, Clock::now() + 250ms); }
+
   // Waits on `condition` until `predicate`, which is evaluated at least once, holds.
   template <typename Predicate>
   absl::Status WaitUntil(std::condition_variable& condition, std::unique_lock<std::mutex>& lock,
                          Predicate predicate) const {
     while (!predicate()) {
       if (absl::Status status = CheckLimit(); !status.ok()) return status;
-      condition.wait_until(lock, std::min(deadline, Clock::now() + 250ms));
+      condition.wait_until(lock, GetNextCheckTime());
     }
     return absl::OkStatus();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -24,6 +25,9 @@ class FakeSession final : public Session {
   // While paused, requests are queued but not answered.
   void SetPaused(bool is_paused);
 
+  // Makes UpdateGroup call `hook`. Must not run concurrently with it.
+  void SetGroupUpdateHook(std::function<void()> hook) { on_group_update_ = std::move(hook); }
+
   bool IsRequested(PageIndex page) const;
   bool WasSent(PageIndex page) const;
   uint64_t GetSentPageCount() const;
@@ -32,7 +36,7 @@ class FakeSession final : public Session {
   void RequestPage(PageIndex page) override { PrefetchPages({page, 1}); }
   void PrefetchPages(PageRange range) override;
   void ForgetPages(PageRange range) override;
-  void UpdateGroup(PeerGroup /*group*/) override {}
+  void UpdateGroup(PeerGroup /*group*/) override { on_group_update_(); }
   bool IsComplete() const override;
   bool WaitForServer(Duration /*timeout*/) const override { return true; }
   std::optional<PageDigest> GetPageDigest(PageIndex page) const override;
@@ -51,6 +55,7 @@ class FakeSession final : public Session {
 
   const SessionConfig config_;
   const std::shared_ptr<PageSource> source_;
+  std::function<void()> on_group_update_ = [] {};
   mutable std::mutex mutex_;
   std::condition_variable_any has_requests_;
   std::vector<Page> pages_;

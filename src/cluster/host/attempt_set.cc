@@ -1,0 +1,72 @@
+#include "cluster/host/attempt_set.h"
+
+#include <pthread.h>
+
+#include <thread>
+
+namespace flockfork {
+
+void AttemptSet::StartAttempt(std::shared_ptr<CloneAttempt> attempt,
+                              std::shared_ptr<LocalMember> member, std::shared_ptr<void> owner) {
+  attempt->AssignMember(std::move(member));
+  {
+    // Before the release, so that the clone's first call finds its member.
+    const absl::MutexLock lock(&mutex_);
+    attempts_.push_back(attempt);
+  }
+  attempt->ReleaseProcess();
+  std::thread([this, attempt = std::move(attempt), owner = std::move(owner)]() mutable {
+    pthread_setname_np(pthread_self(), "ff-attempt");
+    RunAttempt(std::move(attempt));
+  }).detach();
+}
+
+void AttemptSet::RunAttempt(std::shared_ptr<CloneAttempt> attempt) {
+  attempt->WaitAndRecordExit();
+  {
+    const absl::MutexLock lock(&mutex_);
+    std::erase(attempts_, attempt);
+  }
+  attempt.reset();
+  allocation_.RemoveClone();
+}
+
+void AttemptSet::KillFencedAttempts(const ForkState& state) const {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& attempt : attempts_) {
+    const MemberIdentity& identity = attempt->GetMember()->GetIdentity();
+    if (state.is_removed ||
+        (state.IsCommitted() &&
+         IsFenced(state.record, state.members[identity.member_id], identity.attempt))) {
+      attempt->Kill({kKilledReason});
+    }
+  }
+}
+
+bool AttemptSet::IsEmpty() const {
+  const absl::MutexLock lock(&mutex_);
+  return attempts_.empty();
+}
+
+std::shared_ptr<CloneAttempt> AttemptSet::FindAttempt(uint32_t clone_id,
+                                                      uint32_t attempt_number) const {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& attempt : attempts_) {
+    const MemberIdentity& identity = attempt->GetMember()->GetIdentity();
+    if (identity.member_id == clone_id && identity.attempt == attempt_number) return attempt;
+  }
+  return nullptr;
+}
+
+std::shared_ptr<CloneAttempt> AttemptSet::FindEnclosingAttempt(
+    std::span<const ino_t> pid_namespaces) const {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& attempt : attempts_) {
+    if (std::ranges::count(pid_namespaces, attempt->GetProcess().GetPidNamespace()) > 0) {
+      return attempt;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <absl/synchronization/mutex.h>
+
+#include <functional>
+
+#include "cluster/host/admission.h"
+
+namespace flockfork {
+
+// What one fork keeps on this host.
+struct ForkUsage {
+  enum class StandbyCopy { kNone, kInMemory, kOnDisk };
+
+  bool IsStandby() const { return standby_copy != StandbyCopy::kNone; }
+
+  uint64_t image_bytes = 0;
+  uint32_t clone_count = 0;  // Reserved, or released and not yet recorded as exited.
+  StandbyCopy standby_copy = StandbyCopy::kNone;
+  bool has_snapshot = false;
+};
+
+// Keeps one fork's share of the host's capacity equal to its usage. Thread-safe.
+class ForkAllocation {
+ public:
+  using Mutation = absl::FunctionRef<void(ForkUsage&)>;
+
+  // `on_change` must not block.
+  ForkAllocation(Admission& admission, std::function<void()> on_change)
+      : on_change_(std::move(on_change)), allocation_(admission) {}
+
+  // Does not wait for an update in progress.
+  ForkUsage GetUsage() const;
+
+  // These three can wait for cache eviction. TryUpdateUsage changes nothing if the host is short.
+  absl::Status TryUpdateUsage(Mutation mutate);
+  void ForceUpdateUsage(Mutation mutate);
+  void RemoveClone();
+
+ private:
+  void SetUsage(const ForkUsage& usage) ABSL_EXCLUSIVE_LOCKS_REQUIRED(operation_mutex_);
+
+  const std::function<void()> on_change_;
+  absl::Mutex operation_mutex_;
+  Admission::Allocation allocation_ ABSL_GUARDED_BY(operation_mutex_);
+  mutable absl::Mutex mutex_ ABSL_ACQUIRED_AFTER(operation_mutex_);
+  ForkUsage usage_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace flockfork

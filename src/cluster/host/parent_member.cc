@@ -1,0 +1,93 @@
+#include "cluster/host/parent_member.h"
+
+#include <poll.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/wait.h>
+
+#include "base/status.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kStepIntervalMs = 200;
+
+// The fork is committed, so a failure must not end the parent's membership.
+UniqueFd CreateCloseEvent(const std::string& fork_id) {
+  UniqueFd event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!event.IsValid()) {
+    spdlog::warn("fork_id={} polls the parent's handle every {} ms: {}", fork_id, kStepIntervalMs,
+                 MakeErrnoError("eventfd failed").ToString());
+  }
+  return event;
+}
+
+}  // namespace
+
+ParentMember::ParentMember(const ClusterContext& context, GuestProcess process,
+                           const MemberIdentity& identity, std::shared_ptr<ForkView> view,
+                           std::function<void()> on_end)
+    : context_(context),
+      process_(std::move(process)),
+      member_(std::make_shared<LocalMember>(context, identity, /*stdout_is_result=*/false,
+                                            std::move(view))),
+      on_end_(std::move(on_end)),
+      close_event_(CreateCloseEvent(identity.fork_id)),
+      thread_(std::bind_front(&ParentMember::RecordProgressUntilEnd, this)) {}
+
+void ParentMember::CloseHandle() {
+  const absl::MutexLock lock(&mutex_);
+  is_closed_ = true;
+  if (close_event_.IsValid()) eventfd_write(close_event_.Get(), 1);
+}
+
+void ParentMember::NoteExitStatus(int exit_status) {
+  const absl::MutexLock lock(&mutex_);
+  reported_wait_status_ = W_EXITCODE(exit_status, 0);
+}
+
+void ParentMember::RecordProgressUntilEnd(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "ff-parent");
+  std::array<pollfd, 2> events{{{.fd = close_event_.Get(), .events = POLLIN},
+                                {.fd = process_.GetPidfd(), .events = POLLIN}}};
+  std::optional<AttemptOutcome> outcome;
+  while (!stop_token.stop_requested()) {
+    poll(events.data(), outcome ? 0 : events.size(), kStepIntervalMs);
+    if (!outcome) outcome = DetermineOutcome();
+    if (absl::IsUnavailable(member_->RecordCollectedResults())) continue;
+    if (outcome && !absl::IsUnavailable(RecordEnd(*outcome))) break;
+  }
+  has_ended_ = true;
+  on_end_();
+}
+
+std::optional<AttemptOutcome> ParentMember::DetermineOutcome() const {
+  // First, so that a close or a report that precedes the exit is seen below.
+  const bool has_exited = !process_.CheckIsRunning().ok();
+  std::optional<int> wait_status = has_exited ? process_.ReadExitStatus() : std::nullopt;
+  const absl::MutexLock lock(&mutex_);
+  if (is_closed_) return AttemptOutcome{};
+  if (!has_exited) return std::nullopt;
+  if (!wait_status) wait_status = reported_wait_status_;
+  return AttemptOutcome{wait_status ? GetFailureReason(*wait_status)
+                                    : "ended without ff_close_cluster or exit(3); Linux before "
+                                      "6.15 does not keep the exit status",
+                        /*is_retriable=*/false};
+}
+
+absl::Status ParentMember::RecordEnd(const AttemptOutcome& outcome) {
+  if (absl::Status status = member_->EndForkIfTemporary(); absl::IsUnavailable(status)) {
+    return status;
+  }
+  const auto end_parent = [&](const proto::ForkRecord& fork, proto::MemberRecord& parent) {
+    if (parent.has_exited()) return false;
+    EndAttempt(fork, outcome, GetUnixMicroseconds(), parent);
+    return true;
+  };
+  return context_.forks
+      .UpdateMember(member_->GetIdentity().fork_id, kParentId, end_parent, Clock::now() + 1s)
+      .status();
+}
+
+}  // namespace flockfork

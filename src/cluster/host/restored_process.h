@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "cluster/fork_image.h"
+#include "cluster/guest_process.h"
+#include "restore/clone_process.h"
+
+namespace flockfork {
+
+// One process of a generation on this host, with its namespaces and its paging. It has no member
+// ID, log or record, and a host can run any number of them from one ForkImage.
+//
+// RestoreImage, ReleaseThreads and WaitForExit are called once each, in this order. The getters are
+// thread-safe after RestoreImage has succeeded, and KillNamespace is at any time.
+class RestoredProcess {
+ public:
+  struct Options {
+    // As in RestoreRequest. Not owned, and needed only during RestoreImage.
+    int stdin_fd = -1;
+    int stdout_fd = -1;
+    int stderr_fd = -1;
+    TimePoint deadline;
+    // Precedes the kill for a page or a served file that cannot be read. Must not block.
+    std::function<void(absl::Status)> on_paging_failure;
+  };
+
+  // Creates the namespaces, which do not depend on the image.
+  static absl::StatusOr<std::unique_ptr<RestoredProcess>> CreateNamespaces();
+  // Ends every process of the namespace and waits for them.
+  ~RestoredProcess() { KillNamespace(); }
+
+  // Returns once the process waits inside ff_fork. Succeeds only if its pages can arrive.
+  // `resume_pages` is a result of EncodeResumePages, or empty.
+  absl::Status RestoreImage(std::shared_ptr<const ForkImage> image, const Options& options,
+                            const std::string& resume_pages = {});
+  // Lets the process return from ff_fork, with `reply` as the daemon's answer.
+  absl::Status ReleaseThreads(std::span<const std::byte> reply) { return process_->Release(reply); }
+  // Returns the wait(2) status. Descendants of the process keep running and paging.
+  int WaitForExit() { return process_->WaitForExit(); }
+  // Ends the process and its descendants without waiting.
+  void KillNamespace() { process_->Kill(); }
+
+  // Returns false once either has exited.
+  bool IsSameProcess(const GuestProcess& guest) const;
+  // Returns an inode number, which the kernel does not reuse while this object exists.
+  ino_t GetPidNamespace() const { return pid_namespace_inode_; }
+  CloneMemory& GetMemory() const { return *memory_; }
+
+ private:
+  explicit RestoredProcess(std::unique_ptr<CloneProcess> process) : process_(std::move(process)) {}
+
+  absl::Status WaitForServer(TimePoint deadline);
+
+  std::shared_ptr<const ForkImage> image_;
+  ino_t pid_namespace_inode_ = 0;
+  const std::unique_ptr<CloneProcess> process_;
+  std::unique_ptr<CloneMemory> memory_;
+};
+
+}  // namespace flockfork

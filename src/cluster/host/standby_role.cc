@@ -1,0 +1,82 @@
+#include "cluster/host/standby_role.h"
+
+#include "base/status.h"
+#include "cluster/coordinator/server_roster.h"
+#include "store/fork_store.h"
+
+namespace flockfork {
+namespace {
+
+using StandbyCopy = ForkUsage::StandbyCopy;
+
+// A prepared standby that the record does not list within this time leaves.
+constexpr Duration kListingTimeout = 5s;
+constexpr Duration kStepInterval = 200ms;
+
+}  // namespace
+
+absl::Status StandbyRole::PrepareStandby(const proto::PrepareStandbyRequest& request,
+                                         bool has_running_clone) {
+  const absl::MutexLock operation_lock(&operation_mutex_);
+  const auto admit_copy = [&](StandbyCopy copy) {
+    return allocation_.TryUpdateUsage([&](ForkUsage& usage) {
+      usage.image_bytes = std::max(usage.image_bytes, request.generation().memory_bytes());
+      if (!usage.IsStandby()) usage.standby_copy = copy;
+    });
+  };
+  const StandbyCopy previous_copy = allocation_.GetUsage().standby_copy;
+  absl::Status status = admit_copy(StandbyCopy::kInMemory);
+  const bool starts_disk_copy = absl::IsResourceExhausted(status) && has_running_clone;
+  FF_RETURN_IF_ERROR(starts_disk_copy ? admit_copy(StandbyCopy::kOnDisk) : status);
+
+  status = image_.OpenImageAsStandby(request.generation(), request.group(), starts_disk_copy);
+  if (!status.ok()) {
+    allocation_.ForceUpdateUsage([&](ForkUsage& usage) { usage.standby_copy = previous_copy; });
+    return status;
+  }
+  listing_deadline_ = Clock::now() + kListingTimeout;
+  view_.RequestWatch();
+  thread_.RequestStep();
+  return absl::OkStatus();
+}
+
+void StandbyRole::NotifyStateChange(const ForkState& state) {
+  if (allocation_.GetUsage().IsStandby() || IsCopyUnrecorded(state.record)) thread_.RequestStep();
+}
+
+TimePoint StandbyRole::RunStep() {
+  const SharedForkState state = view_.GetState();
+  const bool is_unrecorded = IsCopyUnrecorded(state->record);
+  if (is_unrecorded) RecordCopyIfComplete(state->record.fork_id());
+  EndRoleIfUnlisted();
+  const bool is_active = is_unrecorded || allocation_.GetUsage().IsStandby();
+  return is_active ? Clock::now() + kStepInterval : TimePoint::max();
+}
+
+bool StandbyRole::IsCopyUnrecorded(const proto::ForkRecord& record) const {
+  return record.phase() == proto::ForkRecord::COMMITTED &&
+         IsListedServer(record, context_.this_host) && !HasCompleteCopy(record, context_.this_host);
+}
+
+void StandbyRole::RecordCopyIfComplete(const std::string& fork_id) {
+  const std::shared_ptr<const ForkImage> image = image_.GetImage();
+  if (image == nullptr || !image->generation->IsComplete()) return;
+  const auto add_this_host = [this](proto::ForkRecord& record) {
+    if (!IsCopyUnrecorded(record)) return false;
+    record.add_complete_server_names(context_.this_host.name());
+    return true;
+  };
+  context_.forks.UpdateRecord(fork_id, add_this_host, Clock::now() + 1s).IgnoreError();
+}
+
+void StandbyRole::EndRoleIfUnlisted() {
+  const absl::MutexLock operation_lock(&operation_mutex_);
+  const SharedForkState state = view_.GetState();
+  const bool is_needed = !state->HasEnded() && (IsListedServer(state->record, context_.this_host) ||
+                                                Clock::now() < listing_deadline_);
+  if (is_needed || !allocation_.GetUsage().IsStandby()) return;
+  image_.EndStandby();
+  allocation_.ForceUpdateUsage([](ForkUsage& usage) { usage.standby_copy = StandbyCopy::kNone; });
+}
+
+}  // namespace flockfork

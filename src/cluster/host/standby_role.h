@@ -1,0 +1,39 @@
+#pragma once
+
+#include "cluster/host/local_image.h"
+
+namespace flockfork {
+
+// This host as a standby memory server of one fork. Its thread records the complete copy in etcd,
+// and ends the role once the fork's record does not list this host. Thread-safe.
+class StandbyRole {
+ public:
+  StandbyRole(const ClusterContext& context, ForkView& view, ForkAllocation& allocation,
+              LocalImage& image)
+      : context_(context), view_(view), allocation_(allocation), image_(image) {}
+
+  // With `has_running_clone`, a copy that does not fit in memory goes to the disk.
+  absl::Status PrepareStandby(const proto::PrepareStandbyRequest& request, bool has_running_clone);
+
+  // Does not block.
+  void NotifyStateChange(const ForkState& state);
+  void StopThread() { thread_.StopThread(); }
+
+ private:
+  TimePoint RunStep();
+  bool IsCopyUnrecorded(const proto::ForkRecord& record) const;
+  void RecordCopyIfComplete(const std::string& fork_id);
+  void EndRoleIfUnlisted();
+
+  const ClusterContext& context_;
+  ForkView& view_;
+  ForkAllocation& allocation_;
+  LocalImage& image_;
+
+  absl::Mutex operation_mutex_;  // Also serializes the changes of ForkUsage::standby_copy.
+  TimePoint listing_deadline_ ABSL_GUARDED_BY(operation_mutex_);
+
+  StepThread thread_{"ff-standby", [this] { return RunStep(); }};
+};
+
+}  // namespace flockfork
