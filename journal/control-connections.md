@@ -23,7 +23,7 @@ for start latency.
 | One thread | 221–406, 222–287 | 227–236, 177–237 |
 | Up to 8 threads (`ChannelPool::StartConnecting`) | 144–145, 1,038–1,085 | 128–153, 243–292 |
 | One thread, with `openssl_overrides.cc` | 140–200, 143–199 | 143–206, 140–203 |
-| Both (chosen) | 59–65, 269–280 | 99–141, 176–182 |
+| Both (chosen at first) | 59–65, 269–280 | 99–141, 176–182 |
 
 Threads alone were a wrong guess: eight gave a third less time for four times the processor time,
 because the decoders hold global locks. In an earlier run they gave almost nothing (211–264 ms against
@@ -69,3 +69,22 @@ that started before etcd would have hit this.
 - At 1% loss, a third of cold 16-clone forks started after 1.2 s because of one lost SYN, and most others
   lost 200 ms to TCP's minimum retransmission timeout. The timeout is now 50 ms. The 1 s for a SYN has no
   socket option, so a slow reservation for which no spare host exists connects a second time.
+
+## Removing the OpenSSL overrides
+
+With the call tree, a coordinator makes few of a fork's handshakes before the start. So the overrides
+were measured again, alternately with and without them, on 32 cores at a load average of 37 to 79.
+
+| | With | Without |
+|---|---|---|
+| Client's CPU time per handshake, one thread, ms; six runs of `connection_cost` | 1.6–2.8 | 3.3–4.4 |
+| The same with up to 8 threads | 2.2–3.7 | 5.3–14.2 |
+| Start latency of a new pool's first fork, ms | 214, 262, 377, 324, 355 | 287, 306, 296, 293, 275 |
+| Of the second fork, on open connections | 106, 119, 149, 124, 197 | 99, 95, 180, 152, 142 |
+| CPU time of all daemons for the first fork, s | 6.6, 6.1, 6.9, 6.0, 6.4 | 7.2, 7.2, 7.5, 7.5, 6.3 |
+
+The last three rows are from `bench/fork_benchmark.py --workload none --clones 64 --index-mib 4 --forks 2`.
+The overrides still halve a handshake, which saves each host about 13 ms of CPU time in a first fork. The
+noise hides any gain in start latency below about 70 ms; a quiet cluster was not measured. That does not
+justify redefining a cryptographic library's functions, so they moved to
+`experiments/control_connections/openssl_overrides.cc`. Servers issue session tickets again.

@@ -33,7 +33,7 @@ class ChannelPool {
   std::shared_ptr<grpc::Channel> GetChannel(const proto::HostReference& host);
 
   // Starts connecting to those of `hosts` that have no connection, on several cores and last host
-  // first. Does not block. A connection costs about 2 ms of processor time, which a thread that
+  // first. Does not block. A connection costs about 4 ms of processor time, which a thread that
   // calls many new hosts would otherwise spend one after another.
   void StartConnecting(std::span<const proto::HostReference> hosts);
 
