@@ -155,7 +155,8 @@ it took 268 and 177 ms against 1,156 and 1,275 ms. The three changes were not ti
 
 `MADV_DONTFORK` and `MADV_WIPEONFORK` are visible only in smaps, which inspects every resident page.
 The first attempt therefore pauses without smaps. If the snapshot then lacks a mapping or has a wiped
-one, the capture is repeated with smaps inside the pause.
+one, the capture is repeated with smaps inside the pause. (Wiped memory was later left wiped; see
+[fork-detection.md](fork-detection.md).)
 
 Wrong guess: that reading the snapshot's smaps after the pause would be cheap. The kernel also walks
 a large mapping twice when its entry overflows the read buffer. Now the snapshot marks all but the

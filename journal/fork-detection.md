@@ -1,0 +1,71 @@
+# Letting random generators detect the fork
+
+## Problem
+
+`RAND_bytes` returned the same bytes in all clones, although it is safe after `fork(2)`. OpenSSL compares
+`getpid()` with the value at its last seeding, and a clone had its parent's process ID. It also had the
+contents of `MADV_WIPEONFORK` memory, and ran no fork handler.
+
+`tests/state/random_generators.c` draws 42 tokens across clones, attempts, nested forks and child
+processes. Release 0.3.0 gave 23 distinct ones with OpenSSL, `getpid`, `pthread_atfork` and
+`MADV_WIPEONFORK`. The guess that the vDSO's `getrandom` was already safe was wrong: it gave 34.
+A clone has `MADV_WIPEONFORK` memory in place of `MAP_DROPPABLE`, which a nested fork copied.
+
+## The process ID
+
+The main thread's ID is the process ID, and mutexes and write locks record thread IDs.
+
+| Option | Verdict |
+|---|---|
+| Keep the ID, and reseed known libraries | Misses statically linked copies and all other libraries |
+| Interpose `getpid` | Has no effect if libflockfork is loaded by `dlopen`, and `kill(getpid())` would fail |
+| Give the main thread the new ID, as `fork(2)` does | It loses the locks that it holds. If another thread forks, those can be the dynamic linker's |
+| The same, but keep glibc's copy of the old ID | Breaks robust and priority-inheriting mutexes, `pthread_kill` and `setuid` |
+| A new leader thread that exits at once | Empties `/proc/self` |
+| A new leader that the restorer creates | Costs the parent nothing, but glibc does not know it, so it stays root after `setuid`. A seccomp filter of its own would make `SECCOMP_FILTER_FLAG_TSYNC` fail |
+| **A POSIX thread of the parent becomes the leader** | Chosen |
+
+Only the last was built. The ID is drawn at each restore, so attempts and several processes of one
+generation differ too. `ns_last_pid` is set to it, or the children of all clones would be numbered from 2.
+
+Three things had relied on the main thread being the leader:
+
+- A process ends with its last thread. The leader sleeps until the thread that forked exits, and then
+  polls until it is alone.
+- The pager resolves an `mremap` at once in a process with one thread, so it does not count the leader.
+- Namespaces were checked on the leader only. They are now checked on the calling thread too.
+
+Cost for a parent with one thread and 64 MiB, from `capture_benchmark`. Each value is the median of
+nine forks; the builds alternated, at a load average of 44 on 32 cores.
+
+| | 0.3.0 | With the leader |
+|---|---|---|
+| Pause, ms | 1.88, 1.78, 1.95 | 2.24, 1.93, 2.03 |
+| Restore, ms | 2.21, 2.35, 2.44 | 3.71, 3.37, 3.30 |
+| Descriptor, bytes | 5,416 | 7,395 |
+| Startup pages | 199 | 211 |
+
+glibc also treats such a parent and its clones as multi-threaded from then on, so `malloc` and stdio take
+their locks. That was not measured.
+
+## Fork handlers
+
+Neither glibc nor CPython can run its handlers without a real `fork(2)`, which discards the other threads.
+Interposing `__register_atfork` misses everything if libflockfork is loaded late. So both lists are found
+by a marker: in the C library's data segment, and through `gc.get_referrers`.
+
+A clone runs the prepare and the child handlers one after the other, and the parent runs none. Prepare
+handlers in the parent would hold the allocator's locks during the whole fork.
+
+A child handler may assume that the other threads are gone, and nothing distinguishes a generator's
+handler from a thread pool's:
+
+| Rule while other threads exist | Verdict |
+|---|---|
+| Run none | A program with any background thread would repeat its random values |
+| Run all | Allocators and OpenMP runtimes would reinitialize locks that live threads use |
+| Skip modules that have a frame on another thread's stack | Depends on timing |
+| Skip modules that can start threads | Skips a plain generator in any program that calls `pthread_create` |
+| **Skip those only if they have a separate prepare handler** | Chosen. A generator needs only a notification, while a module that discards threads has to stop them first |
+
+In Python the standard library's hooks other than that of `random` are skipped, and all others run.
