@@ -16,8 +16,13 @@ constexpr uint64_t kMinCatchUpPageCount = 64;
 
 void BulkFetcher::StartCatchUp() {
   stage_ = Stage::kHelper;
-  unicast_sweep_.reset();
+  CancelUnicastSweep();
   next_unicast_sweep_time_ = context_.now;
+}
+
+void BulkFetcher::CancelUnicastSweep() {
+  if (unicast_sweep_) unicast_sweep_->CancelRequests();
+  unicast_sweep_.reset();
 }
 
 void BulkFetcher::HandleReply(const proto::PullReply& reply) {
@@ -69,7 +74,7 @@ void BulkFetcher::PollUnicastSweep(const SourceView& sources, Wakeup& wakeup) {
   if (plan)
     plan->is_offer = unicast_sweep_ ? unicast_sweep_->GetPlan().is_offer && intake_.IsCacheUseful()
                                     : !has_swept_offers_ && intake_.IsCacheUseful();
-  if (unicast_sweep_ && unicast_sweep_->GetPlan() != plan) unicast_sweep_.reset();
+  if (unicast_sweep_ && unicast_sweep_->GetPlan() != plan) CancelUnicastSweep();
   if (!unicast_sweep_) {
     // A page whose offer is still being looked up would be left out of the sweep for data.
     if (!plan || (has_swept_offers_ && intake_.HasFillingPages()) ||

@@ -26,6 +26,7 @@ class BulkFetcher {
  private:
   enum class Stage { kHelper, kServer, kCaughtUp };
 
+  void CancelUnicastSweep();
   void PollGroupSweep(const SourceView& sources, Wakeup& wakeup);
   void PollUnicastSweep(const SourceView& sources, Wakeup& wakeup);
   std::optional<PageSweep::Plan> PlanUnicastSweep(const SourceView& sources) const;

@@ -63,7 +63,7 @@ void FaultTracker::RequestPage(PageIndex page, Fault& fault, const SourceView& s
   fault.is_cacheable = sources.stream != nullptr && intake_.IsCacheable(page);
   if (!sources.server && !sources.is_server_lost) return;
   // A host that is behind would otherwise take a good part of its pages from the server one by one.
-  fault.is_waiting_for_helper = fault.request_count == 0 && sources.helper &&
+  fault.is_waiting_for_helper = fault.request_count % 2 == 0 && sources.helper &&
                                 (sources.stream == nullptr || sources.is_catching_up);
   ++(fault.request_count++ == 0 ? context_.counters.requested_pages
                                 : context_.counters.request_retries);

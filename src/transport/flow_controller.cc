@@ -6,6 +6,7 @@
 #include <limits>
 #include <utility>
 
+#include "transport/median.h"
 #include "transport/timing.h"
 
 namespace flockfork {
@@ -23,12 +24,20 @@ constexpr uint64_t kMaxWindowGrowthBytes = 64 << 20;
 // time of an undelayed block and its feedback, plus this.
 constexpr Duration kFlightAllowance = 20ms;
 constexpr uint64_t kMinGroupFlightWindowBytes = 3 << 20;
+// On a slow link, that minimum is only what is sent in this time.
+constexpr Duration kMinGroupFlightDuration = 125ms;
 // A single receiver is often one that has been removed for its slow link, where the start loses
 // the whole window.
-constexpr uint64_t kMinSingleFlightWindowBytes = 768 << 10;
+constexpr uint64_t kMinFlightWindowBytes = 256 << 10;
 // A minority cannot lower the rate below this share of what the majority has sustained.
 constexpr double kMinMajorityRateShare = 0.7;
-constexpr double kStalledRateShare = 0.25;
+// The rate does not follow a degraded member, which stays only while it receives this share.
+constexpr double kMinDegradedRateShare = 0.85;
+// A member that is short of CPU finishes no sooner outside the group, so it is charged only while
+// it holds the stream under this share of its rate.
+constexpr double kMinCpuLimitedRateShare = 0.25;
+// A longer interval means that the sender itself did not run.
+constexpr Duration kMaxAssessmentInterval = 100ms;
 constexpr Duration kMaxLaggingDuration = 600ms;
 // The short timeout applies only to a member for which the others are waiting.
 constexpr Duration kBlockingSilenceTimeout = 400ms;
@@ -37,6 +46,16 @@ constexpr Duration kSilenceTimeout = 3s;
 // show in the delay.
 constexpr double kShortfallRateShare = 0.7;
 constexpr uint32_t kMinShortfallCount = 4;
+// Repairs are clocked by feedback: each report allows kRepairBytesPerFeedback, and each byte that
+// has arrived kRepairBytesPerReceivedByte. They therefore cannot exceed a small multiple of the
+// link.
+constexpr uint64_t kRepairBytesPerFeedback = 4 << 10;
+constexpr uint64_t kRepairBytesPerReceivedByte = 2;
+// A member is up to date while it lacks at most the sum of these of what the median member has.
+constexpr Duration kMaxLagDuration = 100ms;
+constexpr uint64_t kMaxLagBytes = 256 << 10;
+// A shorter queue, such as a burst from one relay, does not show the majority's capacity.
+constexpr uint32_t kMinMajorityQueueIntervalCount = 3;
 constexpr uint64_t kRateSampleBytes = 128 << 10;
 
 bool IsLessCongested(const RateSample& left, const RateSample& right) {
@@ -62,7 +81,8 @@ void FlowController::AddMember(Endpoint endpoint, Sequence start_sequence, TimeP
             .cumulative_sequence = start_sequence,
             .end_sequence = start_sequence,
             .start_bytes = log_.GetOffset(start_sequence).wire_bytes,
-            .feedback_time = now};
+            .feedback_time = now,
+            .up_to_date_time = now};
   UpdateMemberLimit(member);
   UpdateGroupLimit();
 }
@@ -70,7 +90,8 @@ void FlowController::AddMember(Endpoint endpoint, Sequence start_sequence, TimeP
 void FlowController::RemoveMember(Endpoint endpoint) {
   const auto member = members_.find(endpoint);
   if (member == members_.end()) return;
-  if (member->second.lagging_duration >= kMaxLaggingDuration) {
+  if (member->second.lagging_duration >= kMaxLaggingDuration ||
+      delay_budgets_.IsExhausted(endpoint)) {
     rate_controller_.RaiseRate(0.9 * majority_rate_);
   }
   members_.erase(member);
@@ -83,6 +104,11 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   if (entry == members_.end()) return;
   MemberProgress& member = entry->second;
   if (!member.IsFeedbackCurrent(feedback, log_)) return;
+  const uint64_t unique_bytes =
+      std::max(member.unique_bytes, feedback.received_bytes() - feedback.duplicate_bytes());
+  member.outstanding_repair_bytes -= std::min(
+      member.outstanding_repair_bytes,
+      kRepairBytesPerFeedback + kRepairBytesPerReceivedByte * (unique_bytes - member.unique_bytes));
   if (feedback.has_queue_delay_us()) {
     member.queue_delay = std::chrono::microseconds(feedback.queue_delay_us());
     rate_controller_.AddRoundTripTime(
@@ -90,7 +116,8 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
     member.min_queue_delay =
         std::min(member.queue_delay, member.min_queue_delay.value_or(Duration::max()));
     const SentBlock* newest_block = log_.FindBlock(feedback.end_sequence() - 1);
-    if (newest_block != nullptr && feedback.end_sequence() > member.end_sequence) {
+    if (newest_block != nullptr && feedback.end_sequence() > member.end_sequence &&
+        !member.is_degraded) {
       const Duration sample = std::min(now - newest_block->send_time, 2 * feedback_delay_ + 1ms);
       feedback_delay_ += (sample - feedback_delay_) / static_cast<int64_t>(4 + members_.size());
     }
@@ -100,7 +127,7 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   member.cumulative_sequence = feedback.cumulative_sequence();
   member.end_sequence = feedback.end_sequence();
   member.backlog_bytes = feedback.backlog_bytes();
-  member.unique_bytes = feedback.received_bytes() - feedback.duplicate_bytes();
+  member.unique_bytes = unique_bytes;
   member.feedback_time = now;
   member.competition = {feedback.competitor_count(), feedback.competitor_rate()};
   member.rate_meter.HandleFeedback(feedback, GetControlInterval() * 2 / 3);
@@ -120,33 +147,35 @@ void FlowController::CheckStartOvershoot(TimePoint now) {
 }
 
 void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
-  UpdateWindowLag(local);
   // Repairs are part of what a member should receive only if it is the only one.
   const double group_rate = members_.size() == 1 ? local.sent_rate : local.received_rate;
   const double expected_rate = std::min(group_rate, previous_sent_rate_);
   previous_sent_rate_ = group_rate;
   std::vector<MemberSample> samples;
+  size_t reference_count = 0;
   for (auto& [endpoint, member] : members_) {
+    if (!member.is_degraded) ++reference_count;
     member.is_too_slow = false;
+    member.lagging_duration -= std::min(member.lagging_duration, local.interval);
     if (HasRecentArrival(member, now))
       samples.emplace_back(TakeSample(member, local, expected_rate), &member);
   }
+  std::vector<MemberSample> reference_samples = samples;
+  std::erase_if(reference_samples, [](const auto& sample) { return sample.second->is_degraded; });
   // Without the majority's feedback, as when multicast has stopped, the rate has no basis on which
   // to change.
-  if (samples.empty() || 2 * samples.size() < members_.size()) return;
-  std::ranges::sort(samples, IsLessCongested, &MemberSample::first);
-  // The lower median, so that one of two members can be found slow.
-  const size_t median_index = (samples.size() - 1) / 2;
-  RateSample majority = samples[median_index].first;
-  std::ranges::sort(samples, std::greater(),
-                    [](const MemberSample& sample) { return sample.first.received_rate; });
-  majority.received_rate = samples[median_index].first.received_rate;
-  const RateSample slowest = FindSlowestMember(samples, majority);
+  if (reference_samples.empty() || 2 * reference_samples.size() < reference_count) return;
+  RateSample majority = FindMedian(
+      reference_samples, [](const auto& sample) { return sample.first; }, IsLessCongested);
+  majority.received_rate = FindMedian(
+      reference_samples, [](const auto& sample) { return sample.first.received_rate; },
+      std::greater());
+  const MemberSample slowest = FindSlowestMember(samples, majority);
   rate_controller_.UpdateJitter(majority);
   // The start ignores the minority, to learn what the majority can take.
-  rate_controller_.Update(rate_controller_.IsStarting() ? majority : slowest);
+  rate_controller_.Update(rate_controller_.IsStarting() ? majority : slowest.first);
   UpdateMajorityRate(majority, slowest);
-  LogInterval(majority, slowest);
+  LogInterval(majority, slowest.first);
 }
 
 void FlowController::LogInterval(const RateSample& majority, const RateSample& slowest) const {
@@ -191,11 +220,12 @@ RateSample FlowController::TakeSample(MemberProgress& member, const RateSample& 
                                           &Competition::stream_count)};
 }
 
-RateSample FlowController::FindSlowestMember(std::span<const MemberSample> samples,
-                                             const RateSample& majority) {
-  congestion_delay_ = majority.queue_delay + 2 * rate_controller_.GetDelayTarget() + 2ms;
+FlowController::MemberSample FlowController::FindSlowestMember(
+    std::span<const MemberSample> samples, const RateSample& majority) {
+  const Duration congestion_delay =
+      majority.queue_delay + 2 * rate_controller_.GetDelayTarget() + 2ms;
   const double min_rate = kMinMajorityRateShare * std::max(majority_rate_, majority.received_rate);
-  RateSample slowest = majority;
+  MemberSample slowest(majority, nullptr);
   for (auto [sample, member] : samples) {
     // Among many members one always has a passing queue, so the slowest is judged for longer.
     auto& delays = member->earlier_queue_delays;
@@ -203,10 +233,13 @@ RateSample FlowController::FindSlowestMember(std::span<const MemberSample> sampl
     delays[0] = std::exchange(member->min_queue_delay, std::nullopt).value_or(sample.queue_delay);
     sample.queue_delay = std::ranges::min(delays);
     sample.received_rate = member->rate_meter.GetMeanRate();
-    const bool is_congested = sample.queue_delay > congestion_delay_ ||
+    const bool is_congested = sample.queue_delay > congestion_delay ||
                               (sample.is_overflowing && !majority.is_overflowing);
-    if (!is_congested || sample.received_rate >= min_rate) {
-      slowest = std::max(slowest, sample, IsLessCongested);
+    if (!is_congested ||
+        sample.received_rate >=
+            (member->is_degraded ? kMinDegradedRateShare * majority.received_rate : min_rate)) {
+      if (!member->is_degraded && IsLessCongested(slowest.first, sample))
+        slowest = {sample, member};
     } else if (sample.received_rate > 0) {
       // A much slower link leaves no doubt, and every repair for the member is wasted.
       member->is_too_slow = true;
@@ -216,18 +249,28 @@ RateSample FlowController::FindSlowestMember(std::span<const MemberSample> sampl
   return slowest;
 }
 
-void FlowController::UpdateMajorityRate(const RateSample& majority, const RateSample& slowest) {
+void FlowController::UpdateMajorityRate(const RateSample& majority, const MemberSample& slowest) {
   const Duration target = rate_controller_.GetDelayTarget();
   const double sustained_rate = std::min({majority.sent_rate, majority.received_rate, GetRate()});
-  if (majority.queue_delay > target / 2 || majority.is_overflowing ||
-      majority.competition.stream_count > 0) {
-    majority_rate_ = std::min(majority_rate_, GetRate());
+  const bool has_queue = majority.queue_delay > target / 2 || majority.is_overflowing;
+  majority_queue_interval_count_ = has_queue ? majority_queue_interval_count_ + 1 : 0;
+  if (has_queue || majority.competition.stream_count > 0) {
+    if (majority.competition.stream_count > 0) {
+      majority_rate_ = std::min(majority_rate_, GetRate());
+    } else if (majority_queue_interval_count_ >= kMinMajorityQueueIntervalCount) {
+      majority_rate_ += (std::max(majority.received_rate, GetRate() / 2) - majority_rate_) / 4;
+    }
     minority_limit_duration_ = {};
     return;
   }
   majority_rate_ = std::max(majority_rate_, sustained_rate);
   rate_controller_.RaiseRate(kMinMajorityRateShare * majority_rate_);
-  if (slowest.queue_delay > target / 2) minority_limit_duration_ += majority.interval;
+  const auto& [sample, member] = slowest;
+  if (member != nullptr && (sample.queue_delay > target / 2 || sample.is_overflowing)) {
+    minority_limit_duration_ += majority.interval;
+    member->rate_limit_delay +=
+        FromSeconds(ToSeconds(majority.interval) * std::max(0.0, 1 - GetRate() / majority_rate_));
+  }
   if (minority_limit_duration_ > majority_probe_interval_) {
     minority_limit_duration_ = {};
     majority_probe_interval_ *= 2;
@@ -235,36 +278,62 @@ void FlowController::UpdateMajorityRate(const RateSample& majority, const RateSa
   }
 }
 
-void FlowController::UpdateWindowLag(const RateSample& local) {
-  const Duration interval = local.interval;
-  // A member that is short of CPU finishes no sooner outside the group, so it is removed only if it
-  // costs the others most of their rate.
-  const bool is_stalled =
-      local.sent_rate < kStalledRateShare * std::min(majority_rate_, GetRate()) ||
-      local.sent_rate == 0;
-  const size_t roomy_count = std::ranges::count_if(members_, [&](const auto& entry) {
-    return HasRoom(entry.second, backlog_window_bytes_ / 2);
-  });
+void FlowController::AssessMembers(bool has_waiting_blocks, TimePoint now) {
+  const Duration elapsed_time = now - std::exchange(assessment_time_, now);
+  const uint64_t end_bytes = log_.GetEndOffset().wire_bytes;
+  const uint64_t sent_bytes = end_bytes - std::exchange(assessed_bytes_, end_bytes);
+  delay_budgets_.RefillBudgets(elapsed_time);
+  if (members_.empty()) return;
+
+  const uint64_t median_bytes = FindMedianDeliveredBytes();
+  const uint64_t max_lag_bytes =
+      kMaxLagBytes + static_cast<uint64_t>(GetRate() * ToSeconds(kMaxLagDuration));
+  // Loss that affects all members is nobody's fault.
+  const uint64_t free_repair_bytes =
+      2 * FindMedian(members_, [](const auto& entry) { return entry.second.repair_bytes; });
+  const bool is_majority_waiting = IsMajorityWaiting(now);
   for (auto& [endpoint, member] : members_) {
-    if (is_stalled && 2 * roomy_count >= members_.size() &&
-        !HasRoom(member, backlog_window_bytes_ / 8)) {
-      member.lagging_duration += interval;
-    } else {
-      member.lagging_duration -= std::min(member.lagging_duration, interval);
+    if (member.GetDeliveredBytes() + max_lag_bytes >= median_bytes) member.up_to_date_time = now;
+    const uint64_t charged_bytes =
+        std::clamp(free_repair_bytes, member.charged_repair_bytes, member.repair_bytes);
+    member.charged_repair_bytes = member.repair_bytes;
+    Duration delay = std::exchange(member.rate_limit_delay, {}) +
+                     GetTransmissionTime(member.repair_bytes - charged_bytes, GetUnhinderedRate());
+    if (is_majority_waiting && !HasRoom(member, backlog_window_bytes_ / 8)) {
+      delay =
+          ComputeWindowDelay(member, std::min(elapsed_time, kMaxAssessmentInterval), sent_bytes);
     }
+    if (has_waiting_blocks && delay != Duration{}) delay_budgets_.ChargeDelay(endpoint, delay);
   }
 }
 
-std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
-  const size_t responsive_count = std::ranges::count_if(members_, [&](const auto& entry) {
+Duration FlowController::ComputeWindowDelay(const MemberProgress& member, Duration elapsed_time,
+                                            uint64_t sent_bytes) const {
+  const double rate = GetUnhinderedRate();
+  // Only losses close the log window before the backlog window.
+  const bool is_short_of_cpu =
+      member.limit.wire_bytes > log_.GetEndOffset().wire_bytes + backlog_window_bytes_ / 8 &&
+      !member.is_degraded;
+  return elapsed_time -
+         GetTransmissionTime(sent_bytes, is_short_of_cpu ? kMinCpuLimitedRateShare * rate : rate);
+}
+
+double FlowController::GetUnhinderedRate() const { return std::max(majority_rate_, GetRate()); }
+
+bool FlowController::IsMajorityWaiting(TimePoint now) const {
+  const size_t waiting_count = std::ranges::count_if(members_, [&](const auto& entry) {
     return GetSilence(entry.second, now) < kBlockingSilenceTimeout / 2 &&
-           HasRoom(entry.second, backlog_window_bytes_ / 8);
+           HasRoom(entry.second, backlog_window_bytes_ / 4);
   });
-  const bool is_majority_waiting = 2 * responsive_count >= members_.size();
+  return 2 * waiting_count >= members_.size();
+}
+
+std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
+  const bool is_majority_waiting = IsMajorityWaiting(now);
   std::vector<Endpoint> endpoints;
   for (const auto& [endpoint, member] : members_) {
     const bool is_blocking = is_majority_waiting && !HasRoom(member, 0);
-    if (member.lagging_duration >= kMaxLaggingDuration ||
+    if (member.lagging_duration >= kMaxLaggingDuration || delay_budgets_.IsExhausted(endpoint) ||
         GetSilence(member, now) > (is_blocking ? kBlockingSilenceTimeout : kSilenceTimeout)) {
       endpoints.push_back(endpoint);
     }
@@ -278,14 +347,17 @@ bool FlowController::HasRoom(const MemberProgress& member, uint64_t room_bytes) 
          member.limit.backlog_bytes > end.backlog_bytes + room_bytes;
 }
 
-bool FlowController::ShouldRepair(Endpoint endpoint, TimePoint now) const {
+bool FlowController::ShouldRepair(Endpoint endpoint) const {
   const auto entry = members_.find(endpoint);
-  if (entry == members_.end()) return false;
-  const MemberProgress& member = entry->second;
-  // The verdict takes three control intervals, in which repairs would fill the sender's uplink.
-  const bool is_link_full = member.is_too_slow || (member.queue_delay > congestion_delay_ &&
-                                                   member.rate_meter.GetRate() < GetRate() / 2);
-  return !is_link_full || now - member.arrival_report_time > 2 * GetControlInterval();
+  return entry != members_.end() &&
+         entry->second.outstanding_repair_bytes < GetFlightWindowBytes() / 2;
+}
+
+void FlowController::RecordRepair(Endpoint requester, size_t size_bytes) {
+  const auto entry = members_.find(requester);
+  if (entry == members_.end()) return;
+  entry->second.repair_bytes += size_bytes;
+  entry->second.outstanding_repair_bytes += size_bytes;
 }
 
 Duration FlowController::GetSilence(const MemberProgress& member, TimePoint now) const {
@@ -325,17 +397,17 @@ void FlowController::UpdateGroupLimit() {
   flight_limit_bytes_ = kUnlimited;
   stable_sequence_ = log_.GetEndSequence();
   if (members_.empty()) return;
-  std::vector<uint64_t> delivered_bytes;
-  delivered_bytes.reserve(members_.size());
   for (const auto& [endpoint, member] : members_) {
-    delivered_bytes.push_back(member.start_bytes + member.unique_bytes);
     limit_.wire_bytes = std::min(limit_.wire_bytes, member.limit.wire_bytes);
     limit_.backlog_bytes = std::min(limit_.backlog_bytes, member.limit.backlog_bytes);
     stable_sequence_ = std::min(stable_sequence_, member.cumulative_sequence);
   }
-  const auto median = delivered_bytes.begin() + std::ssize(delivered_bytes) / 2;
-  std::ranges::nth_element(delivered_bytes, median);
-  flight_limit_bytes_ = *median + GetFlightWindowBytes();
+  flight_limit_bytes_ = FindMedianDeliveredBytes() + GetFlightWindowBytes();
+}
+
+uint64_t FlowController::FindMedianDeliveredBytes() const {
+  return FindMedian(
+      members_, [](const auto& entry) { return entry.second.GetDeliveredBytes(); }, std::greater());
 }
 
 uint64_t FlowController::GetFlightWindowBytes() const {
@@ -343,8 +415,11 @@ uint64_t FlowController::GetFlightWindowBytes() const {
                              GetFeedbackInterval(members_.size());
   const double size_bytes =
       rate_controller_.GetPeakReceivedRate() * ToSeconds(2 * loop_time + kFlightAllowance);
-  return std::max(static_cast<uint64_t>(size_bytes),
-                  members_.size() > 1 ? kMinGroupFlightWindowBytes : kMinSingleFlightWindowBytes);
+  const uint64_t min_group_bytes =
+      std::min(kMinGroupFlightWindowBytes,
+               static_cast<uint64_t>(GetSharedLinkRate() * ToSeconds(kMinGroupFlightDuration)));
+  return std::max({static_cast<uint64_t>(size_bytes), kMinFlightWindowBytes,
+                   members_.size() > 1 ? min_group_bytes : 0});
 }
 
 bool FlowController::HasRecentArrival(const MemberProgress& member, TimePoint now) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "proto/transport.pb.h"
+#include "transport/delay_budget.h"
 #include "transport/member_progress.h"
 #include "transport/peer_group.h"
 #include "transport/rate_controller.h"
@@ -32,6 +33,9 @@ class FlowController {
   // Ignores feedback from other hosts and from an earlier membership.
   void HandleFeedback(Endpoint endpoint, const proto::StreamFeedback& feedback, TimePoint now);
 
+  void SetDegraded(Endpoint member, bool is_degraded) {
+    members_.at(member).is_degraded = is_degraded;
+  }
   // The time that a relay takes to forward one block, or zero.
   void SetRelayDuration(Duration duration) { relay_duration_ = duration; }
 
@@ -39,12 +43,17 @@ class FlowController {
   // received rate the rate of what it has sent to all members.
   void UpdateRate(const RateSample& local, TimePoint now);
 
+  // Compares each member with the median, and charges it for the time that the others have lost
+  // since the last call. That needs no feedback from the member, and no control interval.
+  void AssessMembers(bool has_waiting_blocks, TimePoint now);
+
   // Members that hold the others back, because they are too slow or do not answer. One that is
   // merely late stays, since removing it would add a transfer to hosts that may be overloaded.
   std::vector<Endpoint> FindFailedMembers(TimePoint now) const;
 
-  // Whether `endpoint` is a member whose link has room for retransmissions.
-  bool ShouldRepair(Endpoint endpoint, TimePoint now) const;
+  // Whether `endpoint` is a member that has confirmed enough of its earlier retransmissions.
+  bool ShouldRepair(Endpoint endpoint) const;
+  void RecordRepair(Endpoint requester, size_t size_bytes);
 
   // For how long `member` has owed feedback.
   Duration GetSilence(const MemberProgress& member, TimePoint now) const;
@@ -69,13 +78,20 @@ class FlowController {
 
   void UpdateMemberLimit(MemberProgress& member) const;
   void UpdateGroupLimit();
+  uint64_t FindMedianDeliveredBytes() const;
   uint64_t GetFlightWindowBytes() const;
   bool HasRoom(const MemberProgress& member, uint64_t room_bytes) const;
-  void UpdateWindowLag(const RateSample& local);
+  bool IsMajorityWaiting(TimePoint now) const;
+  // The part of `elapsed_time` that the stream, which has advanced by `sent_bytes`, has lost to the
+  // windows of `member`.
+  Duration ComputeWindowDelay(const MemberProgress& member, Duration elapsed_time,
+                              uint64_t sent_bytes) const;
+  // What the stream would carry without a slow minority.
+  double GetUnhinderedRate() const;
   RateSample TakeSample(MemberProgress& member, const RateSample& local, double expected_rate);
   // Returns the most congested member that is not too slow to follow, and counts the others' lag.
-  RateSample FindSlowestMember(std::span<const MemberSample> samples, const RateSample& majority);
-  void UpdateMajorityRate(const RateSample& majority, const RateSample& slowest);
+  MemberSample FindSlowestMember(std::span<const MemberSample> samples, const RateSample& majority);
+  void UpdateMajorityRate(const RateSample& majority, const MemberSample& slowest);
   void LogInterval(const RateSample& majority, const RateSample& slowest) const;
   void CheckStartOvershoot(TimePoint now);
   bool HasRecentArrival(const MemberProgress& member, TimePoint now) const;
@@ -85,6 +101,10 @@ class FlowController {
   const uint64_t log_window_bytes_;
   RateController rate_controller_;
   MemberMap members_;
+  DelayBudgets delay_budgets_;
+  // As of the last AssessMembers.
+  TimePoint assessment_time_;
+  uint64_t assessed_bytes_ = 0;
   StreamOffset limit_;  // The lowest of the members'.
   uint64_t flight_limit_bytes_ = 0;
   Duration relay_duration_{};
@@ -92,9 +112,8 @@ class FlowController {
   Duration feedback_delay_ = 2ms;
   // The highest rate that the majority has sustained since it was last congested.
   double majority_rate_ = 0;
+  uint32_t majority_queue_interval_count_ = 0;  // Consecutive ones.
   double previous_sent_rate_ = 0;
-  // A member with a longer queue is more congested than the majority.
-  Duration congestion_delay_ = Duration::max();
   // For how long a minority has set the rate, and after how long the majority is probed again.
   Duration minority_limit_duration_{};
   Duration majority_probe_interval_ = 500ms;

@@ -28,10 +28,12 @@ GroupClient::GroupClient(PeerContext& context, Endpoint server, const SenderId& 
           std::max(kSiblingBurstCount, kSiblingBurstBytes / context.GetMaxDatagramBytes()))),
       sibling_request_budget_(max_sibling_request_budget_) {}
 
-bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement) {
+bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement,
+                                     TimePoint arrival_time) {
   if (announcement.number() < announcement_number_) return false;
   announcement_number_ = announcement.number();
   announcement_time_ = context_.now;
+  server_offset_us_ = ToWireTime(arrival_time) - announcement.send_time_us();
   is_status_due_ = true;
   helper_.reset();
   if (announcement.helper() != 0) helper_ = DecodeEndpoint(announcement.helper());
@@ -59,6 +61,9 @@ std::optional<ByteBuffer> GroupClient::HandleDatagram(const InboundDatagram& dat
   if (!result.new_fragment) return std::nullopt;
   sibling_request_budget_ =
       std::min(sibling_request_budget_ + kSiblingRequestsPerDatagram, max_sibling_request_budget_);
+  if (datagram.source == server_ && !datagram.header.hop.IsRepair()) {
+    server_offset_us_ = ToWireTime(datagram.arrival_time) - datagram.header.hop.send_time_us;
+  }
   if (datagram.is_multicast) ++multicast_datagram_count_;
   history_.Trim(result.new_fragment->GetStableSequence(datagram.header.sequence));
   lossless_bytes_ = datagram.header.hop.IsRepair() ? 0 : lossless_bytes_ + datagram.bytes.size();
@@ -114,6 +119,8 @@ void GroupClient::Poll(const proto::ReceiverStatus& status, uint64_t backlog_byt
     report.mutable_feedback()->set_competitor_count(competition.stream_count);
     report.mutable_feedback()->set_competitor_rate(static_cast<float>(competition.max_rate));
   }
+  report.set_number(++status_count_);
+  report.set_echo_time_us(ToWireTime(context_.now) - server_offset_us_);
   report.set_roster_version(roster_replica_.GetVersion());
   report.set_multicast_datagram_count(multicast_datagram_count_);
   report.set_forward_backlog_bytes(forwarder_.GetBacklogBytes());

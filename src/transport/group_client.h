@@ -16,7 +16,7 @@ class GroupClient {
   GroupClient(PeerContext& context, Endpoint server, const SenderId& stream_id);
 
   // Returns true if the host has just learned that the group has pages that it was not sent.
-  bool HandleAnnouncement(const proto::Announcement& announcement);
+  bool HandleAnnouncement(const proto::Announcement& announcement, TimePoint arrival_time);
   // Returns the block that `datagram` completes, if any.
   std::optional<ByteBuffer> HandleDatagram(const InboundDatagram& datagram);
   void HandleStreamProbe(const proto::StreamProbe& probe);
@@ -35,6 +35,8 @@ class GroupClient {
   std::optional<Endpoint> GetHelper() const { return helper_; }
   // Whether the server has removed this host from the group.
   bool IsRemoved() const { return is_removed_; }
+  // Whether the host has blocks to forward as a relay.
+  bool IsForwarding() const { return forwarder_.GetBacklogBytes() > 0; }
   // Null unless the host is a member.
   const StreamReceiver* GetStream() const { return stream_ ? &*stream_ : nullptr; }
 
@@ -61,6 +63,9 @@ class GroupClient {
   // How many more datagrams may be requested from siblings, which answer without pacing.
   double sibling_request_budget_;
   uint32_t multicast_datagram_count_ = 0;
+  uint32_t status_count_ = 0;
+  // Arrival time minus send time of the last datagram from the server itself.
+  uint32_t server_offset_us_ = 0;
   bool is_status_due_ = true;
 };
 

@@ -21,7 +21,7 @@ class GroupClientTest : public testing::Test {
     RosterLog roster;
     for (const Endpoint member : {kMember, kSibling}) roster.ToggleMember(member);
     roster.WriteUpdate(/*known_version=*/0, *announcement.mutable_roster_update());
-    client_.HandleAnnouncement(announcement);
+    client_.HandleAnnouncement(announcement, TimePoint{});
   }
 
   // Returns the sequence of the block's only datagram.

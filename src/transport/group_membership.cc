@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "transport/median.h"
+
 namespace flockfork {
 namespace {
 
@@ -19,6 +21,11 @@ constexpr Duration kAnnouncementIntervalPerHost = 100us;
 constexpr Duration kAnnouncementRetryInterval = 20ms;
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kHostTimeout = 5s;
+// A helper whose path is degraded for less than this may only have filled its own uplink.
+constexpr Duration kMaxHelperDegradation = 500ms;
+// A healthy member's round trip can exceed the others' by this, plus a burst of repairs.
+constexpr Duration kMinRoundTripTolerance = 20ms;
+constexpr size_t kToleratedBurstBytes = 256 << 10;
 
 bool IsCold(const proto::ReceiverStatus& status) {
   return !status.has_cached_pages() || status.reused_page_count() < status.offered_page_count() / 2;
@@ -51,6 +58,7 @@ void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatu
   HostState& host = hosts_[endpoint];
   host.status = status;
   host.status_time = context_.now;
+  host.path.HandleStatus(status, context_.now);
   if (IsMember(endpoint)) {
     stream_.HandleFeedback(endpoint, status.feedback());
     multicast_detector_.HandleReport(endpoint, status.multicast_datagram_count());
@@ -88,6 +96,10 @@ bool GroupMembership::IsMember(Endpoint endpoint) const {
   return stream_.GetFlowController().GetMembers().contains(endpoint);
 }
 
+bool GroupMembership::IsDegraded(Endpoint member) const {
+  return stream_.GetFlowController().GetMembers().at(member).is_degraded;
+}
+
 RejoinPolicy::Traffic GroupMembership::GetTraffic(const HostState& host) const {
   return {host.status.received_bytes(), stream_.GetLog().GetEndOffset().wire_bytes};
 }
@@ -113,6 +125,7 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   if (!first_join_time_) first_join_time_ = context_.now;
   last_join_time_ = context_.now;
   HandleRosterChange(endpoint);
+  if (host.rejoin_policy.HasBeenRemoved()) SelectDegradedMembers();
   if (HasMissedPages(endpoint)) AssignHelpers();
   // Before the first block, every member is announced the complete roster.
   if (is_assembled_) Announce(endpoint, host);
@@ -135,7 +148,9 @@ void GroupMembership::HandleRosterChange(Endpoint endpoint) {
     host.is_announcement_due = has_due_announcement_ = true;
     max_datagram_bytes = std::min<size_t>(max_datagram_bytes, host.status.max_datagram_bytes());
   }
-  stream_.SetMaxDatagramBytes(context_.GetDatagramBytes(max_datagram_bytes));
+  max_datagram_bytes = context_.GetDatagramBytes(max_datagram_bytes);
+  stream_.SetMaxDatagramBytes(max_datagram_bytes);
+  multicast_detector_.SetProbeBytes(max_datagram_bytes);
 }
 
 void GroupMembership::Poll(Wakeup& wakeup) {
@@ -165,8 +180,9 @@ void GroupMembership::UpdateAssembly(Wakeup& wakeup) {
 
 void GroupMembership::CheckHosts() {
   check_time_ = context_.now;
-  for (const Endpoint endpoint : stream_.GetFlowController().FindFailedMembers(context_.now)) {
-    const FlowController& flow_controller = stream_.GetFlowController();
+  FlowController& flow_controller = stream_.GetFlowController();
+  flow_controller.AssessMembers(!stream_.GetPipeline().IsEmpty(), context_.now);
+  for (const Endpoint endpoint : flow_controller.FindFailedMembers(context_.now)) {
     const MemberProgress& member = flow_controller.GetMembers().at(endpoint);
     spdlog::info(
         "receiver {} is slow or unresponsive, and leaves the group until it has caught up: "
@@ -177,7 +193,9 @@ void GroupMembership::CheckHosts() {
         member.rate_meter.GetMeanRate() / 1e6, flow_controller.GetRate() / 1e6);
     ++context_.counters.slow_receivers;
     HostState& host = hosts_.at(endpoint);
-    host.rejoin_policy.HandleFailure(member.is_too_slow, GetTraffic(host), context_.now);
+    host.path.MarkDegraded(context_.now);
+    host.rejoin_policy.HandleFailure(member.is_too_slow, member.up_to_date_time, GetTraffic(host),
+                                     context_.now);
     RemoveMember(endpoint);
   }
   for (auto entry = hosts_.begin(); entry != hosts_.end();) {
@@ -186,7 +204,42 @@ void GroupMembership::CheckHosts() {
     if (is_silent) RemoveMember(endpoint);
     entry = is_silent && !host.is_listed ? hosts_.erase(entry) : std::next(entry);
   }
+  SelectDegradedMembers();
   AssignHelpers();
+}
+
+void GroupMembership::SelectDegradedMembers() {
+  if (GetRoster().empty()) return;
+  const auto find_median = [&](auto PathQuality::*field) {
+    return FindMedian(GetRoster(),
+                      [&](Endpoint member) { return hosts_.at(member).path.GetQuality().*field; });
+  };
+  const PathQuality median{find_median(&PathQuality::round_trip_time),
+                           find_median(&PathQuality::status_loss_fraction)};
+  const Duration tolerance = GetRoundTripTolerance();
+  std::vector<std::pair<TimePoint, Endpoint>> end_times;
+  for (const Endpoint member : GetRoster()) {
+    PathMonitor& path = hosts_.at(member).path;
+    path.CompareWithMedian(median, tolerance, context_.now);
+    end_times.emplace_back(path.GetDegradedEndTime(), member);
+  }
+  std::ranges::sort(end_times, std::greater());
+  for (size_t rank = 0; const auto& [end_time, member] : end_times) {
+    stream_.GetFlowController().SetDegraded(
+        member, 2 * ++rank <= end_times.size() && context_.now < end_time);
+  }
+}
+
+Duration GroupMembership::GetRoundTripTolerance() const {
+  FlowController& flow_controller = stream_.GetFlowController();
+  // Of two relays, a slow one delays half of the stream, whose rate then falls until the queue is
+  // short. A wrong verdict costs nothing, because the other one can forward everything.
+  if (GetRoster().size() == 2 && !IsMulticast() && !IsDegraded(GetRoster()[0]) &&
+      !IsDegraded(GetRoster()[1])) {
+    return flow_controller.GetRateController().GetDelayTarget();
+  }
+  return kMinRoundTripTolerance +
+         GetTransmissionTime(kToleratedBurstBytes, flow_controller.GetSharedLinkRate());
 }
 
 void GroupMembership::AssignHelpers() {
@@ -197,7 +250,9 @@ void GroupMembership::AssignHelpers() {
     helper.helped_count += host.status.is_catching_up() ? 1 : 0;
   };
   const auto has_helper = [&](const HostState& host) {
-    return host.helper && IsMember(*host.helper);
+    return host.helper && IsMember(*host.helper) &&
+           (!IsDegraded(*host.helper) || hosts_.at(*host.helper).path.GetDegradedEndTime() <
+                                             context_.now + kMaxHelperDegradation);
   };
   for (const auto& [endpoint, host] : hosts_) {
     if (IsAlive(host) && has_helper(host)) count_assignment(host);
@@ -223,7 +278,7 @@ std::optional<Endpoint> GroupMembership::SelectHelper(Endpoint endpoint) const {
   };
   std::optional<std::pair<decltype(get_rank(endpoint)), Endpoint>> best;
   for (const Endpoint candidate : GetRoster()) {
-    if (candidate == endpoint) continue;
+    if (candidate == endpoint || IsDegraded(candidate)) continue;
     const std::pair ranked(get_rank(candidate), candidate);
     if (!best || ranked < *best) best = ranked;
   }
@@ -258,6 +313,7 @@ void GroupMembership::Announce(Endpoint endpoint, HostState& host) {
   proto::Announcement& announcement = *message.mutable_announcement();
   announcement.set_stream_id(EncodeSenderId(stream_.GetLog().GetStreamId()));
   announcement.set_number(++announcement_count_);
+  announcement.set_send_time_us(ToWireTime(context_.now));
   announcement.set_stable_sequence(stream_.GetLog().GetBeginSequence());
   announcement.set_is_removed(host.rejoin_policy.IsRemoved());
   announcement.set_has_missed_pages(HasMissedPages(endpoint));

@@ -7,6 +7,7 @@
 
 #include "transport/multicast_detector.h"
 #include "transport/offer_policy.h"
+#include "transport/path_monitor.h"
 #include "transport/rejoin_policy.h"
 #include "transport/roster.h"
 #include "transport/stream_sender.h"
@@ -21,6 +22,7 @@ struct HostState {
   bool is_announcement_due = true;
   TimePoint announcement_time;
 
+  PathMonitor path;
   RejoinPolicy rejoin_policy;
   std::optional<Endpoint> helper;
   // The hosts whose helper this one is, and those of them that are catching up.
@@ -52,12 +54,15 @@ class GroupMembership {
 
  private:
   bool IsMember(Endpoint endpoint) const;
+  bool IsDegraded(Endpoint member) const;
   RejoinPolicy::Traffic GetTraffic(const HostState& host) const;
   bool MayJoin(const HostState& host) const;
   void AddMember(Endpoint endpoint, HostState& host);
   void EraseMember(Endpoint endpoint);
   void HandleRosterChange(Endpoint endpoint);
   void CheckHosts();
+  void SelectDegradedMembers();
+  Duration GetRoundTripTolerance() const;
   void AssignHelpers();
   std::optional<Endpoint> SelectHelper(Endpoint endpoint) const;
   bool IsAlive(const HostState& host) const;

@@ -10,6 +10,9 @@ namespace {
 constexpr uint64_t kRetainedStartBytes = 4 << 20;
 // The largest burst that a relay may be asked to send at once.
 constexpr size_t kMaxUnpacedBytes = 640 << 10;
+// While the group needs the link, unicast replies to removed and degraded hosts may take this
+// share.
+constexpr double kMaxUnicastRateShare = 0.01;
 
 }  // namespace
 
@@ -46,6 +49,13 @@ PageList GroupServer::HandleFaultRequest(Endpoint receiver, const proto::FaultRe
         missed_pages.push_back(page);
       }
     }
+  }
+  if (IsBusy() && (fault.position == nullptr || members.at(receiver).is_degraded)) {
+    const Duration interval = GetTransmissionTime(
+        kPageSize, kMaxUnicastRateShare * stream_.GetFlowController().GetRate());
+    std::erase_if(missed_pages, [&](PageIndex /*page*/) {
+      return !unicast_bucket_.TakeToken(interval, context_.now);
+    });
   }
   return missed_pages;
 }
@@ -111,8 +121,12 @@ void GroupServer::SendRepair(const Repair& repair) {
     SendDirectly(repair.datagrams, Route::kRepair);
   } else if (repair.is_for_group) {
     if (relay) relay_selector_.RecordFailure(*relay, repair.block->first_sequence);
-    SendToRelay(relay_selector_.SelectRepairRelay(size_bytes, repair.requester), repair.datagrams,
-                Route::kForwardRepair, repair.requester);
+    const Endpoint new_relay = relay_selector_.SelectRepairRelay(size_bytes, repair.requester);
+    SendToRelay(new_relay, repair.datagrams, Route::kForwardRepair, repair.requester);
+    // Another member may have the datagrams, and then does not forward them.
+    if (new_relay != repair.requester) {
+      context_.SendDatagrams(repair.requester, repair.datagrams, {.route = Route::kRepair});
+    }
   } else if (repair.requester == relay) {
     // What the relay misses, the other members miss too.
     SendToRelay(*relay, repair.datagrams, Route::kForwardRepair, std::nullopt);

@@ -15,7 +15,7 @@ class GroupServer final : private StreamSender::Delegate {
  public:
   explicit GroupServer(PeerContext& context);
 
-  // Returns the requested pages that the group stream will not deliver to `receiver`.
+  // Returns the requested pages that `receiver` is to be sent by unicast.
   PageList HandleFaultRequest(Endpoint receiver, const proto::FaultRequest& request);
   // `request` has the scope GROUP.
   void HandlePullRequest(Endpoint receiver, const proto::PullRequest& request);
@@ -45,6 +45,7 @@ class GroupServer final : private StreamSender::Delegate {
   GroupMembership membership_;
   PageScheduler scheduler_;
   RelaySelector relay_selector_;
+  TokenBucket unicast_bucket_{128};
   bool is_started_ = false;
 };
 

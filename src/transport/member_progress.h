@@ -32,6 +32,7 @@ class ReceivedRateMeter {
 struct MemberProgress {
   // False if `feedback` is from an earlier membership, has been overtaken, or is impossible.
   bool IsFeedbackCurrent(const proto::StreamFeedback& feedback, const StreamLog& log) const;
+  uint64_t GetDeliveredBytes() const { return start_bytes + unique_bytes; }
 
   Sequence start_sequence = 0;
   Sequence cumulative_sequence = 0;
@@ -52,12 +53,24 @@ struct MemberProgress {
   std::array<Duration, 3> earlier_queue_delays{};
   Competition competition;
   ReceivedRateMeter rate_meter;
+  // When it last had nearly as much of the stream as the median member.
+  TimePoint up_to_date_time;
+  // Whether its link is much worse than the others'. At most half of the members are degraded.
+  bool is_degraded = false;
+
+  // Retransmitted at its request: in total, the part that its delay budget has been charged for,
+  // and the part that its feedback has yet to make up for.
+  uint64_t repair_bytes = 0;
+  uint64_t charged_repair_bytes = 0;
+  uint64_t outstanding_repair_bytes = 0;
+  // What the others have lost to its lower rate since the budgets were last charged.
+  Duration rate_limit_delay{};
 
   // Consecutive control intervals in which it received much less than was sent.
   uint32_t shortfall_count = 0;
   // Whether its link was congested, and too slow to follow, in the last control interval.
   bool is_too_slow = false;
-  // For how long it has been congested, or has closed the window, while most members have not.
+  // For how long it has been too slow, weighted by the evidence.
   Duration lagging_duration{};
 };
 

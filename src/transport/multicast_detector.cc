@@ -57,7 +57,7 @@ bool MulticastDetector::ReachesOnlySomeMembers() const {
 void MulticastDetector::SendProbe() {
   proto::ControlMessage message;
   message.mutable_multicast_probe();
-  context_.SendMessage(kMulticastDestination, message);
+  context_.SendMessage(kMulticastDestination, message, probe_bytes_);
   probe_time_ = context_.now;
   has_new_member_ = false;
 }

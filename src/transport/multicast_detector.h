@@ -22,6 +22,8 @@ class MulticastDetector {
   void HandleReport(Endpoint endpoint, uint32_t multicast_datagram_count);
   // Probes more often while `is_stream_active`.
   void Poll(bool is_stream_active, Wakeup& wakeup);
+  // The size of the stream's datagrams. A network may deliver only smaller ones by multicast.
+  void SetProbeBytes(size_t size_bytes) { probe_bytes_ = size_bytes; }
 
   bool IsMulticast() const { return is_multicast_; }
   bool ReachesOnlySomeMembers() const;
@@ -40,6 +42,7 @@ class MulticastDetector {
   absl::flat_hash_map<Endpoint, Member> members_;
   bool is_multicast_;
   bool has_new_member_ = false;
+  size_t probe_bytes_ = kMinDatagramBytes;
   uint64_t probe_count_ = 0;  // Of periodic probes.
   TimePoint periodic_probe_time_;
   TimePoint probe_time_;

@@ -47,6 +47,14 @@ std::optional<PageSweep::Outcome> PageSweep::Poll(Wakeup& wakeup) {
   return std::nullopt;
 }
 
+void PageSweep::CancelRequests() {
+  if (requests_.empty()) return;
+  proto::ControlMessage& message = requests_.back().message;
+  message.mutable_pull_request()->set_oldest_request_id(message.pull_request().request_id() + 1);
+  message.mutable_pull_request()->clear_bitmap();
+  context_.SendMessage(plan_.source, message);
+}
+
 bool PageSweep::AddRequest() {
   const uint64_t word_count =
       DivideRoundingUp(context_.config.image.page_count, PageBitmap::kWordBits);

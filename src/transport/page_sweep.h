@@ -32,6 +32,9 @@ class PageSweep {
   // Returns the outcome once the sweep has ended.
   std::optional<Outcome> Poll(Wakeup& wakeup);
 
+  // Tells the source to drop the unfinished requests, which it otherwise does after a timeout.
+  void CancelRequests();
+
   const Plan& GetPlan() const { return plan_; }
   uint64_t GetReceivedPageCount() const { return received_page_count_; }
 

@@ -64,10 +64,11 @@ void Peer::HandleDatagram(const InboundDatagram& datagram) {
   if (std::exchange(incarnation->second, datagram.header.sender_id) != datagram.header.sender_id) {
     HandleDeparture(sender);
   }
-  HandleMessage(sender, *message);
+  HandleMessage(sender, *message, datagram.arrival_time);
 }
 
-void Peer::HandleMessage(Endpoint sender, const proto::ControlMessage& message) {
+void Peer::HandleMessage(Endpoint sender, const proto::ControlMessage& message,
+                         TimePoint arrival_time) {
   const auto unicast_sender = unicast_senders_.find(sender);
   StreamSender* unicast_stream =
       unicast_sender != unicast_senders_.end() ? &unicast_sender->second->GetStream() : nullptr;
@@ -99,7 +100,7 @@ void Peer::HandleMessage(Endpoint sender, const proto::ControlMessage& message) 
     default:
       break;
   }
-  if (receiver_) receiver_->HandleMessage(sender, message);
+  if (receiver_) receiver_->HandleMessage(sender, message, arrival_time);
 }
 
 void Peer::HandleFaultRequest(Endpoint sender, const proto::FaultRequest& request) {
@@ -148,7 +149,11 @@ TimePoint Peer::Poll() {
     absl::erase_if(unicast_senders_, [](const auto& entry) { return entry.second->IsExpired(); });
   }
   const bool is_group_busy = server_ && server_->IsBusy();
-  for (const auto& [receiver, sender] : unicast_senders_) sender->Poll(is_group_busy, wakeup);
+  for (const auto& [receiver, sender] : unicast_senders_) {
+    // All members wait for what this host forwards, and only one host for a unicast stream.
+    sender->GetStream().SetPaused(receiver_ && receiver_->IsForwarding());
+    sender->Poll(is_group_busy, wakeup);
+  }
   return wakeup.GetTime();
 }
 

@@ -49,7 +49,7 @@ class Peer {
   const TransportCounters& GetCounters() const { return context_.counters; }
 
  private:
-  void HandleMessage(Endpoint sender, const proto::ControlMessage& message);
+  void HandleMessage(Endpoint sender, const proto::ControlMessage& message, TimePoint arrival_time);
   void HandleFaultRequest(Endpoint sender, const proto::FaultRequest& request);
   void HandlePullRequest(Endpoint sender, const proto::PullRequest& request);
   void HandleDeparture(Endpoint host);

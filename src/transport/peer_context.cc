@@ -38,15 +38,22 @@ PeerContext::PeerContext(const TransportOptions& options, SessionConfig config, 
       shared_pages(this->config.image.page_count),
       control_cipher_(this->config.secret, DatagramKind::kControl, io.GenerateSenderId()) {}
 
-void PeerContext::SendMessage(Endpoint destination, proto::ControlMessage& message) {
+void PeerContext::SendMessage(Endpoint destination, proto::ControlMessage& message,
+                              size_t padded_bytes) {
   if (control_sequence_ == std::numeric_limits<Sequence>::max()) {
     control_cipher_ = DatagramCipher(config.secret, DatagramKind::kControl, io.GenerateSenderId());
     control_sequence_ = 0;
   }
   message.set_sender(EncodeEndpoint(GetEndpoint()));
   message.set_receiver(EncodeEndpoint(destination));
+  if (padded_bytes > 0) {
+    std::string& padding = *message.mutable_padding();
+    padding.resize(padded_bytes);
+    const size_t other_bytes = kDatagramOverheadBytes + message.ByteSizeLong() - padding.size();
+    padding.resize(padded_bytes - other_bytes);
+  }
   Bytes datagram(kDatagramOverheadBytes + message.ByteSizeLong());
-  FF_CHECK(datagram.size() <= kMinDatagramBytes);
+  FF_CHECK(datagram.size() <= std::max(kMinDatagramBytes, padded_bytes));
   message.SerializeWithCachedSizesToArray(
       reinterpret_cast<uint8_t*>(DatagramCipher::GetPayload(datagram).data()));
   control_cipher_.Seal(control_sequence_++, datagram);

@@ -47,7 +47,8 @@ class PeerContext {
   // `options.mtu` and `options.endpoint` must be the actual values.
   PeerContext(const TransportOptions& options, SessionConfig config, PeerIo& io, TimePoint now);
 
-  void SendMessage(Endpoint destination, proto::ControlMessage& message);
+  // If `padded_bytes` is not 0, it is the size of the datagram, and at least kMinDatagramBytes.
+  void SendMessage(Endpoint destination, proto::ControlMessage& message, size_t padded_bytes = 0);
 
   // Writes `hop` to each of `datagrams` and sends them in as few batches as possible.
   void SendDatagrams(Endpoint destination, std::span<const StoredDatagram> datagrams,

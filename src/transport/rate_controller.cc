@@ -88,7 +88,7 @@ void RateController::RecordRates(const RateSample& sample) {
 
 void RateController::HandleTransmission(size_t size_bytes, bool is_uplink_full,
                                         Duration control_interval) {
-  const double max_capacity = kMaxStartLead * std::max(peak_received_rate_, kInitialRate);
+  const double max_capacity = kMaxStartLead * std::max(peak_received_rate_, GetAssumedRate());
   if (!is_starting_ || had_queue_ || capacity_ >= std::min(max_capacity, kMaxRate)) return;
   const Duration time = GetTransmissionTime(size_bytes, rate_);
   const Duration doubling_time = kDoublingIntervalCount * control_interval;
@@ -111,8 +111,10 @@ Duration RateController::GetJitterAllowance() const {
                               kMaxJitterAllowance);
 }
 
+double RateController::GetAssumedRate() const { return has_found_limit_ ? kMinRate : kInitialRate; }
+
 double RateController::GetCapacityLimit() const {
-  return std::max(kMaxLead * peak_received_rate_, kInitialRate);
+  return std::max(kMaxLead * peak_received_rate_, GetAssumedRate());
 }
 
 void RateController::UpdateCapacity(const RateSample& sample) {

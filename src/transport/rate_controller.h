@@ -70,6 +70,8 @@ class RateController {
   void UpdateCapacity(const RateSample& sample);
   void ProbeCapacity();
   void StartDrain(const RateSample& sample);
+  // What the links are taken to carry without a measurement.
+  double GetAssumedRate() const;
   double GetCapacityLimit() const;
   bool IsStalled() const { return stall_count_ > 0; }
   void RecordRates(const RateSample& sample);

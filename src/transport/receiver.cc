@@ -47,9 +47,10 @@ void Receiver::SetServing(bool is_serving) {
   is_serving_ = is_serving;
 }
 
-void Receiver::HandleMessage(Endpoint sender, const proto::ControlMessage& message) {
+void Receiver::HandleMessage(Endpoint sender, const proto::ControlMessage& message,
+                             TimePoint arrival_time) {
   if (message.has_announcement()) {
-    HandleAnnouncement(sender, message.announcement());
+    HandleAnnouncement(sender, message.announcement(), arrival_time);
   } else if (message.has_fault_miss()) {
     fault_tracker_.HandleMiss(message.fault_miss());
   } else if (message.has_pull_reply()) {
@@ -78,7 +79,8 @@ void Receiver::HandleMessage(Endpoint sender, const proto::ControlMessage& messa
   }
 }
 
-void Receiver::HandleAnnouncement(Endpoint server, const proto::Announcement& announcement) {
+void Receiver::HandleAnnouncement(Endpoint server, const proto::Announcement& announcement,
+                                  TimePoint arrival_time) {
   if (!ShouldFollow(server)) return;
   const SenderId stream_id = DecodeSenderId(announcement.stream_id());
   if (!group_client_ || group_client_->GetStreamId() != stream_id) {
@@ -86,7 +88,7 @@ void Receiver::HandleAnnouncement(Endpoint server, const proto::Announcement& an
     group_client_.emplace(context_, server, stream_id);
   }
   const bool was_member = group_client_->GetStream() != nullptr;
-  if (group_client_->HandleAnnouncement(announcement)) bulk_fetcher_.StartCatchUp();
+  if (group_client_->HandleAnnouncement(announcement, arrival_time)) bulk_fetcher_.StartCatchUp();
   if (was_member != (group_client_->GetStream() != nullptr)) fault_tracker_.RestartRequests();
 }
 

@@ -22,7 +22,7 @@ class Receiver {
   // While this host serves, it follows no other server and gets pages from siblings only.
   void SetServing(bool is_serving);
 
-  void HandleMessage(Endpoint sender, const proto::ControlMessage& message);
+  void HandleMessage(Endpoint sender, const proto::ControlMessage& message, TimePoint arrival_time);
   void HandleStreamDatagram(const InboundDatagram& datagram);
   void Poll(Wakeup& wakeup);
   void SendLeaveNotice();
@@ -31,6 +31,7 @@ class Receiver {
   bool HasReachedServer() const {
     return group_client_ && (group_client_->GetStream() != nullptr || group_client_->IsRemoved());
   }
+  bool IsForwarding() const { return group_client_ && group_client_->IsForwarding(); }
   PageIntake& GetIntake() { return intake_; }
   const PageIntake& GetIntake() const { return intake_; }
 
@@ -40,7 +41,8 @@ class Receiver {
     StreamReceiver receiver;
   };
 
-  void HandleAnnouncement(Endpoint server, const proto::Announcement& announcement);
+  void HandleAnnouncement(Endpoint server, const proto::Announcement& announcement,
+                          TimePoint arrival_time);
   bool ShouldFollow(Endpoint server) const;
   void HandleUnicastDatagram(const InboundDatagram& datagram);
   UnicastStream& AddUnicastStream(UnicastStream stream);

@@ -22,8 +22,9 @@ void RejoinPolicy::HandleJoin(TimePoint now) {
   failure_time_.reset();
 }
 
-void RejoinPolicy::HandleFailure(bool is_link_slow, Traffic traffic, TimePoint now) {
-  const bool has_kept_up = now - join_time_ > kStableMembershipDuration;
+void RejoinPolicy::HandleFailure(bool is_link_slow, TimePoint up_to_date_time, Traffic traffic,
+                                 TimePoint now) {
+  const bool has_kept_up = up_to_date_time - join_time_ > kStableMembershipDuration;
   if (has_kept_up) removal_count_ = 0;
   if (has_kept_up || (removal_count_ == 0 && !is_link_slow)) {
     early_join_deadline_ = now + kEarlyJoinPeriod;

@@ -20,8 +20,8 @@ class RejoinPolicy {
   };
 
   void HandleJoin(TimePoint now);
-  // Precedes HandleRemoval if the cause is that the host did not keep up.
-  void HandleFailure(bool is_link_slow, Traffic traffic, TimePoint now);
+  // Precedes HandleRemoval if the cause is that the host has not kept up since `up_to_date_time`.
+  void HandleFailure(bool is_link_slow, TimePoint up_to_date_time, Traffic traffic, TimePoint now);
   void HandleRemoval(TimePoint now);
 
   // `traffic` is absent while the stream is idle.

@@ -37,6 +37,8 @@ class RelaySelector {
     TimePoint suspension_end_time;
   };
 
+  // Whether `endpoint` is a member whose path is not degraded.
+  bool CanForward(Endpoint endpoint) const;
   // Returns the time that `endpoint` needs to forward `size_bytes`.
   Duration AssignBytes(Endpoint endpoint, size_t size_bytes);
   Endpoint FindLeastLoadedMember();

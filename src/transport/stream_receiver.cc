@@ -22,6 +22,7 @@ constexpr Duration kMaxRetryInterval = 100ms;
 constexpr int kMaxRangesPerRequest = 80;
 // Bounds the burst with which siblings answer one scan.
 constexpr size_t kMaxRequestedBytesPerScan = 128 << 10;
+constexpr Duration kOtherRelayTimeout = 100ms;
 constexpr Duration kAbandonTimeout = 3s;
 
 }  // namespace
@@ -33,6 +34,7 @@ StreamReceiver::StreamReceiver(PeerContext& context, DatagramKind kind, const Se
       start_sequence_(start_sequence),
       ordered_end_sequence_(start_sequence),
       gaps_(start_sequence),
+      delay_sample_time_(context.now),
       reordering_(kind == DatagramKind::kGroupStream ? 10ms : 1ms),
       last_scan_time_(context.now),
       last_arrival_time_(context.now) {}
@@ -133,6 +135,9 @@ void StreamReceiver::CloseGap(const InboundDatagram& datagram) {
   // In the group stream, repairs and datagrams for this host as a relay have taken other paths.
   if (hop.route <= Route::kEarly || datagram.header.kind == DatagramKind::kUnicastStream) {
     delay_meter_.AddSample(hop.send_time_us, datagram.arrival_time);
+    delay_sample_time_ = context_.now;
+  } else if (!hop.IsRepair()) {
+    relay_delay_meter_.AddSample(hop.send_time_us, datagram.arrival_time);
   }
 }
 
@@ -259,9 +264,13 @@ bool StreamReceiver::IsFeedbackDue(uint64_t backlog_bytes, Duration interval,
 
 void StreamReceiver::WriteFeedback(uint64_t backlog_bytes, proto::StreamFeedback& feedback) {
   WritePosition(feedback);
+  const auto relay_delay_us = relay_delay_meter_.TakeMinDelayUs();
   if (const auto delay_us = delay_meter_.TakeMinDelayUs()) {
     feedback.set_queue_delay_us(*delay_us);
     feedback.set_echo_time_us(delay_meter_.GetEchoTimeUs(context_.now));
+  } else if (relay_delay_us && context_.now - delay_sample_time_ > kOtherRelayTimeout) {
+    feedback.set_queue_delay_us(*relay_delay_us);
+    feedback.set_echo_time_us(relay_delay_meter_.GetEchoTimeUs(context_.now));
   }
   feedback.set_received_bytes(received_bytes_);
   feedback.set_duplicate_bytes(duplicate_bytes_);

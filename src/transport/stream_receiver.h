@@ -96,6 +96,10 @@ class StreamReceiver {
   BlockMap partial_blocks_;
 
   QueueDelayMeter delay_meter_;
+  // For the datagrams that this host is to forward. It counts only while the host is the only
+  // relay.
+  QueueDelayMeter relay_delay_meter_;
+  TimePoint delay_sample_time_;  // Of `delay_meter_`.
   // By how much an original has recently been overtaken. Relays reorder whole blocks.
   Duration reordering_;
   TimeoutEstimator repair_timeout_{5ms, 4ms};

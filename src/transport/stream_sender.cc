@@ -45,7 +45,7 @@ void StreamSender::Poll(Wakeup& wakeup) {
   }
   if (!std::exchange(was_busy_, IsBusy())) interval_ = {.start_time = context_.now};
   while (SendNext(wakeup)) FillPipeline();
-  is_idle_ = pipeline_.IsEmpty() && repair_queue_.IsEmpty();
+  is_idle_ = (is_paused_ || pipeline_.IsEmpty()) && repair_queue_.IsEmpty();
 
   if (IsBusy() && wakeup.IsDue(interval_.start_time + flow_controller_.GetControlInterval())) {
     EndControlInterval();
@@ -73,11 +73,13 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
     interval_.urgent_bytes += sent_bytes;
     return true;
   }
-  const bool has_block = priority && flow_controller_.IsWindowOpen(/*is_urgent=*/false);
+  const bool has_block =
+      priority && !is_paused_ && flow_controller_.IsWindowOpen(/*is_urgent=*/false);
   if (!has_block && repair_queue_.IsEmpty()) {
     if (!flow_controller_.IsWindowOpen(/*is_urgent=*/false)) {
       interval_.is_window_limited = true;
-    } else if (pipeline_.GetBlockCount(Priority::kBulk) > 0 && wakeup.IsDue(pacer_.GetSendTime())) {
+    } else if (!is_paused_ && pipeline_.GetBlockCount(Priority::kBulk) > 0 &&
+               wakeup.IsDue(pacer_.GetSendTime())) {
       cpu_wait_start_time_ = context_.now;
     }
     return false;
@@ -91,12 +93,13 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   const bool is_repair_due = !has_block || 2 * interval_.repair_bytes <= interval_.paced_bytes;
   if (const std::optional<Repair> repair =
           is_repair_due ? repair_queue_.Pop(context_.now) : std::nullopt) {
-    // The requester may have been found congested, or been removed, since it asked.
-    if (!repair->is_for_group && !flow_controller_.ShouldRepair(repair->requester, context_.now)) {
+    // The requester may have used up its repair window, or been removed, since it asked.
+    if (!repair->is_for_group && !flow_controller_.ShouldRepair(repair->requester)) {
       return true;
     }
     delegate_.SendRepair(*repair);
     sent_bytes = GetTotalBytes(repair->datagrams);
+    flow_controller_.RecordRepair(repair->requester, sent_bytes);
     context_.counters.repair_bytes += sent_bytes;
     interval_.repair_bytes += sent_bytes;
   } else {
@@ -186,7 +189,7 @@ void StreamSender::HandleFeedback(Endpoint receiver, const proto::StreamFeedback
 
 void StreamSender::HandleRepairRequest(Endpoint receiver, const proto::RepairRequest& request) {
   if (DecodeSenderId(request.stream_id()) != log_.GetStreamId() ||
-      !flow_controller_.ShouldRepair(receiver, context_.now)) {
+      !flow_controller_.ShouldRepair(receiver)) {
     return;
   }
   // Receivers that ask their siblings first rarely ask the sender for a datagram that others have.
@@ -206,7 +209,7 @@ void StreamSender::RepairOverdueBlock(Endpoint receiver, Sequence sequence) {
   const SentBlock* block = log_.FindBlock(sequence);
   // Larger blocks are left to the probes. Relays and hosts that lack CPU can hold them for long.
   if (block == nullptr || GetTotalBytes(block->datagrams) >= 2 * kPageSize ||
-      !flow_controller_.ShouldRepair(receiver, context_.now) ||
+      !flow_controller_.ShouldRepair(receiver) ||
       context_.now - block->send_time < GetFlightTime()) {
     return;
   }

@@ -46,6 +46,8 @@ class StreamSender {
 
   void SetMaxDatagramBytes(size_t size_bytes) { max_datagram_bytes_ = size_bytes; }
   void SetRelayed(bool is_relayed) { is_relayed_ = is_relayed; }
+  // A paused stream sends only urgent blocks and repairs.
+  void SetPaused(bool is_paused) { is_paused_ = is_paused; }
   // Whether paced blocks are queued or have just been sent.
   bool IsBusy() const;
   // Whether the stream is still at the pages for which ff_fork waits. Their blocks are small, so
@@ -90,6 +92,7 @@ class StreamSender {
   size_t max_datagram_bytes_ = kMinDatagramBytes;
 
   bool is_relayed_ = false;
+  bool is_paused_ = false;
   bool is_idle_ = true;
   bool was_busy_ = false;
   std::optional<TimePoint> cpu_wait_start_time_;

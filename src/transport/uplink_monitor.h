@@ -32,15 +32,21 @@ class UplinkMonitor {
     const bool is_long =
         queue_bytes > kMaxBatchBytes &&
         GetTransmissionTime(queue_bytes, link_rate) > context_.options.queue_delay_target * 3 / 2;
+    if (long_queue_count_ == 0) long_queue_start_time_ = context_.now;
     long_queue_count_ = is_long ? long_queue_count_ + 1 : 0;
   }
 
   // A thread that wakes late sends a burst, so a queue counts only before two successive bursts.
-  bool IsFull() const { return long_queue_count_ >= 2; }
+  // One that the lower rate has not drained in time is not this sender's, or is left to feedback.
+  bool IsFull() const {
+    constexpr Duration kMaxDrainTime = 100ms;
+    return long_queue_count_ >= 2 && sample_time_ - long_queue_start_time_ < kMaxDrainTime;
+  }
 
  private:
   const PeerContext& context_;
   TimePoint sample_time_;
+  TimePoint long_queue_start_time_;
   uint32_t long_queue_count_ = 0;
 };
 

@@ -1,9 +1,12 @@
 """A host whose link cannot keep up with the page stream."""
 
 import json
+import math
 import subprocess
 from pathlib import Path
 
+import pytest
+from link_schedules import MAX_COPIES_PER_CLONE, LinkChange, Schedule, run_schedule
 from local_pool import BUILD_DIRECTORY, wait_until
 
 BENCHMARK_PATH = Path(__file__).parents[2] / "bench" / "fork_benchmark.py"
@@ -21,3 +24,14 @@ def test_removed_host_rejoins_the_group_before_it_has_caught_up(create_pool):
         output, _ = benchmark.communicate(timeout=300)
     assert json.loads(output)["is_verified"]
     assert "rejoins the group: is_catching_up=true" in pool.read_daemon_log("host0")
+
+
+@pytest.mark.parametrize("transport", ["multicast", "relay"])
+def test_healthy_clones_finish_while_one_link_stays_at_5_mbit(create_pool, transport):
+    pool = create_pool(5, transport=transport, link_mbit=1000)
+    # The slow host would need over 300 s for the image.
+    change = LinkChange(seconds=0.3, host_index=2, kind="rate", value=5)
+    schedule = Schedule(transport, clone_count=4, link_mbit=1000, image_mib=256, changes=(change,))
+    figures = run_schedule(pool, schedule, timeout_seconds=60)
+    assert math.isfinite(figures.finish_seconds)
+    assert figures.copies_per_clone <= MAX_COPIES_PER_CLONE

@@ -299,6 +299,14 @@ TEST(MulticastFailureTest, SlowPortThatFillsTheSendQueueDoesNotSlowTheOthers) {
   EXPECT_LE(figures.finish_time, figures.wire_time + 0.3);
 }
 
+TEST(MulticastFailureTest, UsesTheRelayIfOnlySmallMulticastDatagramsArrive) {
+  Scenario scenario{.clone_count = 4, .image_mib = 16, .timeout = 5s};
+  scenario.simulation.max_multicast_datagram_bytes = 1472;
+  const Figures figures = RunScenario(scenario);
+  EXPECT_TRUE(figures.is_finished);
+  EXPECT_LE(figures.server_copies, 1.05);
+}
+
 TEST(MulticastFailureTest, ChangesToTheRelayWithinOneSecond) {
   Scenario scenario{.clone_count = 8, .image_mib = 48, .is_multicast_dropped = true};
   scenario.simulation.link.bytes_per_second = 25e6;

@@ -32,6 +32,8 @@ void AddNetworkOptions(CLI::App& app, SimulationConfig& config) {
   AddMilliseconds(app, "--delay-ms", link.delay);
   AddMilliseconds(app, "--queue-ms", link.queue_limit);
   AddMilliseconds(app, "--scheduling-delay-ms", config.scheduling_delay);
+  app.add_option("--min-queue-bytes", link.min_queue_bytes);
+  app.add_flag("--charge-queues", link.is_queue_charged_to_sender);
   app.add_option("--loss", link.loss_fraction);
   app.add_option("--loss-burst-length", link.mean_loss_burst_length);
   app.add_option("--duplication", link.duplicate_fraction);
@@ -100,6 +102,19 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
   app.add_flag("--repair-slow-link", scenario.is_slow_link_repaired);
   app.add_flag("--drop-multicast", scenario.is_multicast_dropped);
   app.add_flag("--kill-server", scenario.is_server_killed);
+  app.add_flag("--finished-clones-leave", scenario.do_finished_clones_leave);
+  app.add_option_function<std::vector<std::string>>(
+      "--link-changes",
+      [&](const std::vector<std::string>& values) {
+        for (const std::string& value : values) {
+          const std::optional<LinkChange> change = ParseLinkChange(value);
+          if (!change || change->host > scenario.clone_count) {
+            throw CLI::ConversionError(value, "--link-changes");
+          }
+          scenario.link_changes.push_back(*change);
+        }
+      },
+      "Each is TIME_MS:HOST:KIND:VALUE, see link_change.h");
 }
 
 nlohmann::ordered_json FormatCounters(const TransportCounters& counters) {
@@ -116,8 +131,9 @@ nlohmann::ordered_json FormatFigures(const Figures& figures) {
           {"wire_time_s", round(figures.wire_time)},
           {"finish_w", round(figures.finish_time / figures.wire_time)},
           {"first_fork_finish_w", round(figures.first_finish_time / figures.wire_time)},
-          {"last_clone_finish_w", round(figures.disturbed_finish_time / figures.wire_time)},
+          {"disturbed_finish_w", round(figures.disturbed_finish_time / figures.wire_time)},
           {"server_copies", round(figures.server_copies)},
+          {"total_sent_copies", round(figures.total_sent_copies)},
           {"standby_copies", round(figures.standby_copies)},
           {"sends_per_page", round(figures.sends_per_page)},
           {"median_received", round(figures.median_received_bytes)},

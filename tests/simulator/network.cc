@@ -1,5 +1,9 @@
 #include "network.h"
 
+#include <algorithm>
+#include <array>
+#include <utility>
+
 #include "transport/timing.h"
 
 namespace flockfork::simulator {
@@ -14,25 +18,49 @@ void Network::Send(size_t source, std::span<const size_t> destinations, bool is_
                    std::span<const std::byte> bytes, size_t datagram_size) {
   Port& port = ports_[source];
   if (!port.is_connected) return;
-  const auto batch = std::make_shared<const Batch>(
+  const auto batch = std::make_shared<Batch>(
       Batch{source, is_multicast, Bytes(bytes.begin(), bytes.end()), datagram_size});
-  const std::optional<TimePoint> departure_time = Enqueue(*batch, port.link, port.uplink_idle_time);
-  if (!departure_time) return;
-  port.sent_bytes += batch->GetFrameBytes();
-  const TimePoint arrival_time = AddSendJitter(port, *departure_time) + port.link.delay;
+  for (size_t index = 0; index * datagram_size < bytes.size(); ++index) {
+    batch->lost_datagrams[index] = Draw(port.link.send_loss_fraction);
+  }
+  const auto cross_switch = [this, batch,
+                             hosts = std::vector(destinations.begin(), destinations.end())] {
+    CrossSwitch(hosts, batch);
+  };
+  if (EnqueueBatch(port, port.uplink, {batch->GetFrameBytes(), cross_switch})) {
+    port.sent_bytes += batch->GetFrameBytes();
+  }
+}
+
+void Network::CrossSwitch(std::span<const size_t> destinations,
+                          const std::shared_ptr<const Batch>& batch) {
+  Port& port = ports_[batch->source];
+  const TimePoint arrival_time = AddSendJitter(port, events_.GetTime()) + port.link.delay;
+  const auto charged_host = std::ranges::find_if(
+      destinations, [&](size_t host) { return ports_[host].link.is_queue_charged_to_sender; });
   for (const size_t destination : destinations) {
-    events_.Schedule(arrival_time,
-                     [this, destination, batch] { EnterDownlink(destination, batch); });
+    const bool is_charged = charged_host != destinations.end() && destination == *charged_host;
+    events_.Schedule(arrival_time + ports_[destination].link.receive_delay,
+                     [=, this] { EnterDownlink(destination, batch, is_charged); });
   }
 }
 
 size_t Network::GetSendQueueBytes(size_t host) const {
   const Port& port = ports_[host];
-  const auto get_seconds = [&](TimePoint idle_time) {
-    return std::max(0.0, ToSeconds(idle_time - events_.GetTime()));
+  return GetQueueBytes(port, port.uplink) + port.charged_bytes;
+}
+
+void Network::SetLink(size_t host, const LinkConfig& link) {
+  Port& port = ports_[host];
+  const auto get_unsent_bytes = [&](Queue& queue) {
+    return std::pair(&queue, GetQueueBytes(port, queue) - queue.size_bytes);
   };
-  return static_cast<size_t>(get_seconds(port.uplink_idle_time) * port.link.bytes_per_second +
-                             get_seconds(port.charged_idle_time) * port.charged_bytes_per_second);
+  const std::array transmissions = {get_unsent_bytes(port.uplink), get_unsent_bytes(port.downlink)};
+  port.link = link;
+  for (const auto& [queue, unsent_bytes] : transmissions) {
+    queue->idle_time = events_.GetTime() + GetTransmissionTime(unsent_bytes, GetRate(port, *queue));
+    ServeQueue(port, *queue);
+  }
 }
 
 TimePoint Network::AddSendJitter(Port& port, TimePoint departure_time) {
@@ -45,37 +73,70 @@ TimePoint Network::AddSendJitter(Port& port, TimePoint departure_time) {
   return port.last_departure_time;
 }
 
-// A batch leaves at the start of its transmission time, as it does from a token bucket.
-std::optional<TimePoint> Network::Enqueue(const Batch& batch, const LinkConfig& link,
-                                          TimePoint& idle_time) {
-  const TimePoint departure_time = std::max(idle_time, events_.GetTime());
-  if (departure_time - events_.GetTime() > link.queue_limit) return std::nullopt;
-  idle_time = departure_time + GetTransmissionTime(batch.GetFrameBytes(), link.bytes_per_second);
-  return departure_time;
+double Network::GetRate(const Port& port, const Queue& queue) {
+  return &queue == &port.uplink ? port.link.GetUplinkRate() : port.link.bytes_per_second;
 }
 
-void Network::EnterDownlink(size_t destination, const std::shared_ptr<const Batch>& batch) {
-  Port& port = ports_[destination];
-  std::optional<TimePoint> time = Enqueue(*batch, port.link, port.downlink_idle_time);
-  if (!time || !port.is_connected) return;
-  port.received_bytes += batch->GetFrameBytes();
-  if (batch->is_multicast && port.link.is_queue_charged_to_sender) {
-    ports_[batch->source].charged_idle_time = port.downlink_idle_time;
-    ports_[batch->source].charged_bytes_per_second = port.link.bytes_per_second;
+size_t Network::GetQueueBytes(const Port& port, const Queue& queue) const {
+  const double busy_time = std::max(0.0, ToSeconds(queue.idle_time - events_.GetTime()));
+  return queue.size_bytes + static_cast<size_t>(busy_time * GetRate(port, queue));
+}
+
+bool Network::EnqueueBatch(Port& port, Queue& queue, Queue::Entry entry) {
+  const auto limit_bytes =
+      static_cast<size_t>(ToSeconds(port.link.queue_limit) * GetRate(port, queue));
+  if (GetQueueBytes(port, queue) > std::max(limit_bytes, port.link.min_queue_bytes)) return false;
+  queue.size_bytes += entry.size_bytes;
+  queue.entries.push_back(std::move(entry));
+  ServeQueue(port, queue);
+  return true;
+}
+
+// A batch leaves at the start of its transmission time, as it does from a token bucket.
+void Network::ServeQueue(Port& port, Queue& queue) {
+  const TimePoint now = events_.GetTime();
+  if (!queue.entries.empty() && queue.idle_time <= now) {
+    const Queue::Entry entry = std::move(queue.entries.front());
+    queue.entries.pop_front();
+    queue.size_bytes -= entry.size_bytes;
+    queue.idle_time = now + GetTransmissionTime(entry.size_bytes, GetRate(port, queue));
+    entry.handle_departure();
   }
-  if (Draw(port.link.reorder_fraction)) *time += std::chrono::microseconds(random_() % 10000);
-  events_.Schedule(*time, [this, destination, batch] { Deliver(destination, batch); });
+  if (queue.entries.empty() || queue.service_time == queue.idle_time) return;
+  queue.service_time = queue.idle_time;
+  events_.Schedule(queue.service_time, [this, &port, &queue] { ServeQueue(port, queue); });
+}
+
+void Network::EnterDownlink(size_t destination, const std::shared_ptr<const Batch>& batch,
+                            bool is_charged) {
+  Port& port = ports_[destination];
+  const size_t charged_bytes = is_charged ? batch->GetFrameBytes() : 0;
+  const auto schedule_delivery = [=, this] {
+    ports_[batch->source].charged_bytes -= charged_bytes;
+    TimePoint time = events_.GetTime();
+    if (Draw(ports_[destination].link.reorder_fraction))
+      time += std::chrono::microseconds(random_() % 10000);
+    events_.Schedule(time, [this, destination, batch] { Deliver(destination, batch); });
+  };
+  ports_[batch->source].charged_bytes += charged_bytes;
+  if (port.is_connected &&
+      EnqueueBatch(port, port.downlink, {batch->GetFrameBytes(), schedule_delivery})) {
+    port.received_bytes += batch->GetFrameBytes();
+  } else {
+    ports_[batch->source].charged_bytes -= charged_bytes;
+  }
 }
 
 void Network::Deliver(size_t destination, const std::shared_ptr<const Batch>& batch) {
   Port& port = ports_[destination];
   const std::shared_ptr<const Bytes> buffer(batch, &batch->bytes);
   std::vector<SharedDatagram> datagrams;
+  size_t index = 0;
   for (std::span<const std::byte> bytes = *buffer; !bytes.empty();) {
     const SharedDatagram datagram{buffer,
                                   bytes.first(std::min(bytes.size(), batch->datagram_size))};
     bytes = bytes.subspan(datagram.bytes.size());
-    if (DrawLoss(port)) continue;
+    if (batch->lost_datagrams[index++] || DrawLoss(port)) continue;
     datagrams.insert(datagrams.end(), Draw(port.link.duplicate_fraction) ? 2 : 1, datagram);
   }
   port.receive(batch->source, datagrams, batch->is_multicast);

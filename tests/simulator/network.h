@@ -1,8 +1,11 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <random>
 #include <span>
 #include <vector>
@@ -13,14 +16,22 @@
 namespace flockfork::simulator {
 
 struct LinkConfig {
-  double bytes_per_second = 125e6;  // In each direction.
+  double GetUplinkRate() const { return uplink_bytes_per_second.value_or(bytes_per_second); }
+
+  double bytes_per_second = 125e6;  // In each direction, unless the uplink has its own rate.
+  std::optional<double> uplink_bytes_per_second;
+  // A queue holds the larger of these two.
   Duration queue_limit = 30ms;
-  Duration delay = 100us;  // One way, between any two hosts.
+  size_t min_queue_bytes = 0;
+  // One way: the sender's `delay` plus the receiver's `receive_delay`.
+  Duration delay = 100us;
+  Duration receive_delay{};
+  double send_loss_fraction = 0;  // All receivers lose the same datagrams.
   // What a host sends is late by a random time of up to this, whatever the load, as it is behind a
   // tunnel that waits for a core.
   Duration max_send_jitter{};
-  // Whether multicast that waits in the downlink's queue still counts as the sender's send queue,
-  // as it does for one port of a Linux bridge.
+  // Whether a batch that waits in the downlink's queue still counts as the sender's send queue. On
+  // a Linux bridge that holds for unicast, and for multicast at one of the ports.
   bool is_queue_charged_to_sender = false;
   // The following apply independently at each receiver.
   double loss_fraction = 0;
@@ -41,17 +52,28 @@ class Network {
   using Receiver = std::function<void(size_t source, std::span<const SharedDatagram> datagrams,
                                       bool is_multicast)>;
 
+  // One direction of a link.
+  struct Queue {
+    struct Entry {
+      size_t size_bytes = 0;
+      std::function<void()> handle_departure;
+    };
+
+    std::deque<Entry> entries;
+    size_t size_bytes = 0;
+    TimePoint idle_time;     // When the last departed batch has been transmitted.
+    TimePoint service_time;  // Of the last scheduled ServeQueue.
+  };
+
   struct Port {
     LinkConfig link;
     Receiver receive;
     bool is_connected = true;
     uint64_t sent_bytes = 0;
     uint64_t received_bytes = 0;
-    TimePoint uplink_idle_time;
-    TimePoint downlink_idle_time;
-    // When the last multicast of this host leaves a queue that is charged to it.
-    TimePoint charged_idle_time;
-    double charged_bytes_per_second = 0;
+    Queue uplink;
+    Queue downlink;
+    size_t charged_bytes = 0;  // In other hosts' downlink queues.
     Duration send_jitter{};
     TimePoint jitter_change_time;
     TimePoint last_departure_time;
@@ -68,6 +90,8 @@ class Network {
   // What SIOCOUTQ would return on `host`.
   size_t GetSendQueueBytes(size_t host) const;
   Port& GetPort(size_t host) { return ports_[host]; }
+  // Unlike an assignment to Port::link, this also applies to the transmissions in progress.
+  void SetLink(size_t host, const LinkConfig& link);
 
  private:
   struct Batch {
@@ -75,15 +99,20 @@ class Network {
     bool is_multicast;
     Bytes bytes;
     size_t datagram_size;
+    std::bitset<kMaxBatchDatagramCount> lost_datagrams;  // On the uplink.
 
     size_t GetFrameBytes() const;
   };
 
-  // Returns when `batch` leaves the queue, or std::nullopt if the queue is full.
-  std::optional<TimePoint> Enqueue(const Batch& batch, const LinkConfig& link,
-                                   TimePoint& idle_time);
+  static double GetRate(const Port& port, const Queue& queue);
+  size_t GetQueueBytes(const Port& port, const Queue& queue) const;
+  // Returns false if `queue` is full.
+  bool EnqueueBatch(Port& port, Queue& queue, Queue::Entry entry);
+  void ServeQueue(Port& port, Queue& queue);
+  void CrossSwitch(std::span<const size_t> destinations, const std::shared_ptr<const Batch>& batch);
   TimePoint AddSendJitter(Port& port, TimePoint departure_time);
-  void EnterDownlink(size_t destination, const std::shared_ptr<const Batch>& batch);
+  void EnterDownlink(size_t destination, const std::shared_ptr<const Batch>& batch,
+                     bool is_charged);
   void Deliver(size_t destination, const std::shared_ptr<const Batch>& batch);
   bool DrawLoss(Port& port);
   bool Draw(double probability);

@@ -1,5 +1,8 @@
 #include "scenario.h"
 
+#include <absl/strings/str_format.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <numeric>
 #include <vector>
@@ -34,6 +37,7 @@ class ScenarioRun {
   explicit ScenarioRun(const Scenario& scenario)
       : scenario_(scenario),
         page_count_((scenario.image_mib << 20) / kPageSize),
+        disturbed_hosts_(scenario.ListDisturbedHosts()),
         simulation_(GetSimulationConfig(scenario)),
         forks_(scenario.fork_count) {}
 
@@ -50,7 +54,19 @@ class ScenarioRun {
       ScheduleDip(host);
     }
     simulation_.ScheduleAt(scenario_.event_time, [this] { Disturb(); });
-    const bool is_finished = simulation_.RunUntil([&] { return IsFinished(); }, scenario_.timeout);
+    for (const LinkChange& change : scenario_.link_changes) {
+      simulation_.ScheduleAt(change.time, [this, &change] {
+        if (!link_reset_time_) ApplyLinkChange(change, scenario_.simulation.link, simulation_);
+      });
+    }
+    if (spdlog::should_log(spdlog::level::debug)) LogProgress();
+    if (scenario_.link_reset_timeout) {
+      RunClones(disturbed_hosts_, *scenario_.link_reset_timeout);
+      link_reset_time_ = simulation_.GetElapsedTime();
+      for (const size_t host : disturbed_hosts_)
+        simulation_.SetLink(host, scenario_.simulation.link);
+    }
+    const bool is_finished = RunClones({}, scenario_.timeout - simulation_.GetElapsedTime());
     simulation_.RunFor(scenario_.linger_duration);
     Figures figures = ComputeFigures();
     figures.is_finished = is_finished;
@@ -153,17 +169,57 @@ class ScenarioRun {
     if (scenario_.is_server_killed) simulation_.PauseHost(forks_[0].server->GetHost(), 24h);
   }
 
-  bool IsFinished() const {
-    return std::ranges::all_of(forks_, [](const ForkRun& run) {
-      return run.server != nullptr && std::ranges::all_of(run.clones, [](const Participant* clone) {
-               return clone->GetFinishTime().has_value();
+  // Returns whether all clones outside `ignored_hosts` have finished within `timeout`.
+  bool RunClones(const std::set<size_t>& ignored_hosts, Duration timeout) {
+    const auto is_fork_finished = [&](const ForkRun& run) {
+      return run.server != nullptr && std::ranges::all_of(run.clones, [&](Participant* clone) {
+               return clone->GetFinishTime() || ignored_hosts.contains(clone->GetHost());
              });
-    });
+    };
+    return simulation_.RunUntil(
+        [&] {
+          if (scenario_.do_finished_clones_leave) CloseFinishedSessions();
+          return std::ranges::all_of(forks_, is_fork_finished);
+        },
+        timeout);
   }
 
-  std::span<Participant* const> GetUndisturbedClones(const ForkRun& run) const {
-    const bool is_disturbed = scenario_.slow_rate_fraction || scenario_.pause_duration;
-    return std::span(run.clones).first(run.clones.size() - (is_disturbed ? 1 : 0));
+  // Repeats every 100 ms.
+  void LogProgress() {
+    std::string text;
+    for (const Participant* clone : forks_[0].clones) {
+      const TransportCounters& counters = clone->GetPeer().GetCounters();
+      absl::StrAppendFormat(&text, " %d/%d", clone->GetPages().GetSize() * kPageSize >> 20,
+                            counters.sent_bytes >> 20);
+    }
+    spdlog::debug("time={:.1f} s, present/sent MiB:{}", ToSeconds(simulation_.GetElapsedTime()),
+                  text);
+    simulation_.ScheduleAt(simulation_.GetElapsedTime() + 100ms, [this] { LogProgress(); });
+  }
+
+  void CloseFinishedSessions() {
+    for (const ForkRun& run : forks_) {
+      for (Participant* clone : run.clones) {
+        if (clone->GetFinishTime() && clone->IsOpen()) clone->Close();
+      }
+    }
+  }
+
+  std::vector<Participant*> SelectClones(const ForkRun& run, bool is_disturbed) const {
+    std::vector<Participant*> clones = run.clones;
+    std::erase_if(clones, [&](const Participant* clone) {
+      return disturbed_hosts_.contains(clone->GetHost()) != is_disturbed;
+    });
+    return clones;
+  }
+
+  static uint64_t SumSentBytes(const ForkRun& run) {
+    uint64_t sent_bytes = run.server->GetPeer().GetCounters().sent_bytes;
+    if (run.standby != nullptr) sent_bytes += run.standby->GetPeer().GetCounters().sent_bytes;
+    for (const Participant* clone : run.clones) {
+      sent_bytes += clone->GetPeer().GetCounters().sent_bytes;
+    }
+    return sent_bytes;
   }
 
   double GetFinishTime(const ForkRun& run, std::span<Participant* const> clones) const {
@@ -184,16 +240,18 @@ class ScenarioRun {
     std::vector<double> finish_times;
     finish_times.reserve(forks_.size());
     for (const ForkRun& fork : forks_) {
-      finish_times.push_back(GetFinishTime(fork, GetUndisturbedClones(fork)));
+      finish_times.push_back(GetFinishTime(fork, SelectClones(fork, /*is_disturbed=*/false)));
     }
     Figures figures{
-        .wire_time = static_cast<double>(page_count_ * kPageSize) /
-                     scenario_.simulation.link.bytes_per_second,
+        .wire_time = scenario_.GetWireTime(),
         .first_finish_time = std::ranges::min(finish_times),
         .finish_time = std::ranges::max(finish_times),
-        .disturbed_finish_time = GetFinishTime(run, std::span(run.clones).last(1)),
+        .disturbed_finish_time = GetFinishTime(run, SelectClones(run, /*is_disturbed=*/true)),
+        .link_reset_time = ToSeconds(link_reset_time_.value_or(Duration{})),
         .server_copies = ToImageFraction(counters.group_payload_bytes +
                                          counters.unicast_payload_bytes + counters.repair_bytes),
+        .server_sent_copies = ToImageFraction(counters.sent_bytes),
+        .total_sent_copies = ToImageFraction(SumSentBytes(run)),
         .standby_copies = ToImageFraction(counters.standby_payload_bytes),
         .p99_fault_latency = ToSeconds(FindQuantile(run.clones[0]->GetFaultLatencies(), 0.99)),
         .is_standby_complete = run.standby != nullptr && run.standby->GetPeer().IsComplete(),
@@ -201,7 +259,7 @@ class ScenarioRun {
     figures.sends_per_page =
         figures.server_copies / ToImageFraction(run.clones[0]->GetPages().GetSize() * kPageSize);
     std::vector<uint64_t> received_bytes;
-    for (const Participant* clone : GetUndisturbedClones(run)) {
+    for (const Participant* clone : SelectClones(run, /*is_disturbed=*/false)) {
       received_bytes.push_back(simulation_.GetPort(clone->GetHost()).received_bytes);
       AddCloneFigures(*clone, figures);
     }
@@ -225,11 +283,24 @@ class ScenarioRun {
 
   const Scenario& scenario_;
   uint64_t page_count_;
+  std::set<size_t> disturbed_hosts_;
+  std::optional<Duration> link_reset_time_;
   Simulation simulation_;
   std::vector<ForkRun> forks_;
 };
 
 }  // namespace
+
+double Scenario::GetWireTime() const {
+  return static_cast<double>(image_mib << 20) / simulation.link.bytes_per_second;
+}
+
+std::set<size_t> Scenario::ListDisturbedHosts() const {
+  std::set<size_t> hosts;
+  if (slow_rate_fraction || pause_duration) hosts.insert(clone_count - 1);
+  for (const LinkChange& change : link_changes) hosts.insert(change.host);
+  return hosts;
+}
 
 Figures RunScenario(const Scenario& scenario) { return ScenarioRun(scenario).Run(); }
 

@@ -3,7 +3,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
+#include <vector>
 
+#include "link_change.h"
 #include "simulation.h"
 
 namespace flockfork::simulator {
@@ -19,6 +22,10 @@ enum class Workload {
 };
 
 struct Scenario {
+  // In seconds: the image's size over the rate of an unchanged link.
+  double GetWireTime() const;
+  std::set<size_t> ListDisturbedHosts() const;
+
   // `host_count` is derived.
   SimulationConfig simulation;
   size_t clone_count = 16;
@@ -33,6 +40,8 @@ struct Scenario {
   Duration open_interval{};
   // The standby is on a host without a clone.
   bool has_standby = false;
+  // Whether a clone's host closes its session when the clone has finished.
+  bool do_finished_clones_leave = false;
   // How long the simulation continues after the last clone has finished.
   Duration linger_duration{};
   Duration timeout = 60s;
@@ -53,7 +62,12 @@ struct Scenario {
   std::optional<Duration> mean_dip_interval;
   Duration mean_dip_duration = 200ms;
 
-  // The last clone is the disturbed one.
+  // Hosts 0 to clone_count - 1 run the clones, and the next one is the standby.
+  std::vector<LinkChange> link_changes;
+  // If set, the changes end once the undisturbed clones have finished, or after this long.
+  std::optional<Duration> link_reset_timeout;
+
+  // The following disturb the last clone.
   std::optional<double> slow_rate_fraction;
   bool is_slow_queue_charged_to_sender = false;
   // The following happen at `event_time`.
@@ -72,7 +86,11 @@ struct Figures {
   double first_finish_time = 0;
   double finish_time = 0;
   double disturbed_finish_time = 0;
+  double link_reset_time = 0;
   double server_copies = 0;
+  // With headers, control messages and what the network has dropped.
+  double server_sent_copies = 0;
+  double total_sent_copies = 0;
   double standby_copies = 0;
   double median_received_bytes = 0;
   // The highest among the undisturbed clones' hosts.

@@ -129,7 +129,8 @@ void Participant::SendBatch(Endpoint destination, std::span<const std::byte> dat
   if (!is_multicast) {
     const size_t host = Simulation::GetHost(destination);
     if (host < simulation_.hosts_.size()) hosts.push_back(host);
-  } else if (simulation_.config_.has_multicast) {
+  } else if (simulation_.config_.has_multicast &&
+             datagram_size <= simulation_.config_.max_multicast_datagram_bytes) {
     for (const Participant& other : simulation_.participants_) {
       if (other.tag_ == tag_ && other.is_open_ && other.is_in_multicast_group_) {
         hosts.push_back(other.host_);
@@ -222,9 +223,10 @@ Simulation::Simulation(const SimulationConfig& config)
     hosts_[index].clock_offset = std::chrono::microseconds(random_() % 10'000'000'000);
     network_.GetPort(index).receive = [this, index](size_t source, auto datagrams,
                                                     bool is_multicast) {
-      if (datagrams.empty() || events_.GetTime() < hosts_[index].resume_time) return;
+      const Host& host = hosts_[index];
+      if (datagrams.empty() || (events_.GetTime() < host.resume_time && !host.is_buffering)) return;
       const GenerationTag tag = ParseDatagramHeader(datagrams[0].bytes).value().generation_tag;
-      for (Participant* participant : hosts_[index].participants) {
+      for (Participant* participant : host.participants) {
         if (participant->GetTag() == tag) {
           participant->ReceiveDatagrams(source, datagrams, is_multicast);
         }
@@ -255,7 +257,8 @@ void Simulation::ScheduleAt(Duration time, absl::AnyInvocable<void()> function) 
   events_.Schedule(EventQueue::kStartTime + time, std::move(function));
 }
 
-void Simulation::PauseHost(size_t host, Duration duration) {
+void Simulation::PauseHost(size_t host, Duration duration, bool is_buffering) {
+  hosts_[host].is_buffering = is_buffering;
   hosts_[host].resume_time = events_.GetTime() + duration;
 }
 

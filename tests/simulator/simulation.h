@@ -32,6 +32,7 @@ struct SimulationConfig {
   LinkConfig link;
   TransportOptions options{.mtu = 9000};
   bool has_multicast = true;
+  size_t max_multicast_datagram_bytes = kMaxBatchBytes;  // The network drops larger ones.
   // The mean of an exponentially distributed delay before a host handles a wake-up.
   Duration scheduling_delay{};
   // If absent, the I/O thread takes no time.
@@ -78,6 +79,7 @@ class Participant final : private PeerIo, private PageStore {
   const Peer& GetPeer() const { return peer_; }
   size_t GetHost() const { return host_; }
   GenerationTag GetTag() const { return tag_; }
+  bool IsOpen() const { return is_open_; }
   bool IsInMulticastGroup() const { return is_in_multicast_group_; }
   const PageBitmap& GetPages() const { return pages_; }
   // Measured from the start of the simulation.
@@ -138,8 +140,10 @@ class Simulation {
 
   // Schedules `function` at `time` from the start.
   void ScheduleAt(Duration time, absl::AnyInvocable<void()> function);
-  // A paused host runs nothing, and the datagrams that arrive for it are dropped.
-  void PauseHost(size_t host, Duration duration);
+  // A paused host runs nothing, and the datagrams that arrive for it are dropped unless
+  // `is_buffering`.
+  void PauseHost(size_t host, Duration duration, bool is_buffering = false);
+  void SetLink(size_t host, const LinkConfig& link) { network_.SetLink(host, link); }
   void SetMulticastEnabled(bool is_enabled) { config_.has_multicast = is_enabled; }
 
   // Returns false if `is_done` has not become true within `timeout`.
@@ -159,6 +163,7 @@ class Simulation {
     // Clocks differ by an arbitrary offset, as they do between machines.
     Duration clock_offset;
     TimePoint resume_time;
+    bool is_buffering = false;  // Until `resume_time`.
     TimePoint wakeup_time;
     HostLinkUsage link_usage;
     std::vector<Participant*> participants;

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "proto/transport.pb.h"
+
+namespace flockfork {
+
+struct PathQuality {
+  // Between the server and the host, without a relay and without the time in the host's socket.
+  Duration round_trip_time{};
+  double status_loss_fraction = 0;
+};
+
+// Finds out from a host's status messages whether its link is much worse than the others'. The
+// host's progress cannot show that: if a relay's uplink is degraded, the other members lack data.
+class PathMonitor {
+ public:
+  void HandleStatus(const proto::ReceiverStatus& status, TimePoint now);
+  // Marks the path as degraded if it exceeds twice the members' `median` by a tolerance.
+  void CompareWithMedian(const PathQuality& median, Duration round_trip_tolerance, TimePoint now);
+  void MarkDegraded(TimePoint now);
+
+  const PathQuality& GetQuality() const { return quality_; }
+  // The path counts as degraded until then.
+  TimePoint GetDegradedEndTime() const { return symptom_time_ + backoff_; }
+
+ private:
+  void CountLostStatuses(uint32_t status_number);
+
+  PathQuality quality_;
+  Duration last_round_trip_time_{};
+  uint32_t status_number_ = 0;
+  TimePoint symptom_time_;
+  // A slow link shows no symptom without load, so each new trial waits longer.
+  Duration backoff_{};
+};
+
+}  // namespace flockfork

@@ -1,0 +1,59 @@
+// Checks the liveness bounds for a range of seeds. Prints each violation, and then for each figure
+// the run that came closest to its bound.
+#include <absl/strings/str_format.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "liveness.h"
+
+namespace flockfork::simulator {
+namespace {
+
+void PrintFigure(const char* label, const BoundedFigure& figure, uint64_t seed) {
+  absl::PrintF("%s %s=%.3f bound=%.3f %s\n", label, figure.name, figure.value, figure.bound,
+               DescribeScenario(DrawLivenessScenario(seed)));
+  std::fflush(stdout);
+}
+
+int CheckSeeds(int argc, char** argv) {
+  CLI::App app("Simulates forks whose links change at random, and checks the liveness bounds.");
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  int verbosity = 0;
+  app.add_option("--first-seed", first_seed);
+  app.add_option("--seeds", seed_count, "The number of consecutive seeds");
+  app.add_flag("-v,--verbose", verbosity, "Print every figure. Twice: log each control interval");
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(verbosity > 1 ? spdlog::level::debug : spdlog::level::warn);
+
+  std::map<std::string, std::pair<BoundedFigure, uint64_t>> worst_runs;
+  uint64_t violation_count = 0;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    for (const BoundedFigure& figure : MeasureLiveness(DrawLivenessScenario(seed))) {
+      if (!figure.IsWithinBound()) {
+        ++violation_count;
+        PrintFigure("violation", figure, seed);
+      } else if (verbosity > 0) {
+        PrintFigure("passed", figure, seed);
+      }
+      auto& worst = worst_runs.try_emplace(figure.name, figure, seed).first->second;
+      if (figure.value / figure.bound > worst.first.value / worst.first.bound) {
+        worst = {figure, seed};
+      }
+    }
+  }
+  for (const auto& [name, worst] : worst_runs) PrintFigure("worst", worst.first, worst.second);
+  absl::PrintF("seeds=%d violations=%d\n", seed_count, violation_count);
+  return violation_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace flockfork::simulator
+
+// NOLINTNEXTLINE(bugprone-exception-escape)
+int main(int argc, char** argv) { return flockfork::simulator::CheckSeeds(argc, argv); }
