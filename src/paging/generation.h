@@ -34,6 +34,10 @@ class Generation : public PageSource {
   // A host that finds itself in `group.servers` becomes a standby and completes its copy.
   virtual void UpdateGroup(PeerGroup group) = 0;
 
+  // Declares that no host with the whole image is left or can return, which shortens the source
+  // timeout and adds `reason` to its error. An empty `reason` undoes that. Never blocks.
+  virtual void SetSourceLossReason(const std::string& reason) = 0;
+
   // Makes a host that is about to become a standby keep its copy in an unnamed file in `directory`
   // instead of in memory. Returns ResourceExhausted unless that leaves `min_free_bytes` free.
   virtual absl::Status StartStandbyCopyOnDisk(const std::filesystem::path& directory,

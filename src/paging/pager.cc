@@ -21,6 +21,7 @@ class SnapshotGeneration final : public Generation {
   }
 
   void UpdateGroup(PeerGroup group) override { session_->UpdateGroup(std::move(group)); }
+  void SetSourceLossReason(const std::string& /*reason*/) override {}
 
   absl::Status StartStandbyCopyOnDisk(const std::filesystem::path& /*directory*/,
                                       uint64_t /*min_free_bytes*/) override {

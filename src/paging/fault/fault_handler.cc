@@ -287,12 +287,12 @@ absl::Status FaultHandler::RetryPendingFaults(TimePoint now) {
   for (const auto& address_space : GetAddressSpaces()) {
     const PendingFaults::Retry retry =
         address_space->GetPendingFaults().PrepareRetry(now, kFaultRetryInterval);
-    if (retry.longest_wait >= dependencies_.context.options.source_timeout) {
+    absl::Status status = dependencies_.provider.GetSourceTimeout().CheckWaitDuration(
+        retry.longest_wait,
+        [&] { return absl::StrFormat("the page at %#x", retry.longest_waiting_address); });
+    if (!status.ok()) {
       ++dependencies_.context.counters.source_timeouts;
-      return absl::UnavailableError(
-          absl::StrFormat("page source lost: the page at %#x did not arrive within %d ms",
-                          retry.longest_waiting_address,
-                          ToMicroseconds(dependencies_.context.options.source_timeout) / 1000));
+      return status;
     }
     for (const uint64_t address : retry.addresses) {
       address_space->GetUserfaultfd().Wake({address, kPageSize});

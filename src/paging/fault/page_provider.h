@@ -4,6 +4,7 @@
 
 #include "base/page.h"
 #include "paging/page_runs.h"
+#include "paging/source_timeout.h"
 
 namespace flockfork {
 
@@ -21,6 +22,8 @@ class PageProvider {
 
   // Asks the page source. The page arrives later, through FaultHandler::DeliverPages.
   virtual void RequestPage(PageIndex page) = 0;
+
+  virtual SourceTimeout& GetSourceTimeout() = 0;
 };
 
 }  // namespace flockfork

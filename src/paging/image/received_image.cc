@@ -126,8 +126,8 @@ absl::Status ReceivedImage::ReadPages(MutablePageSpan destination) {
 
   // Intervals are counted instead of elapsed time, so that a pause of this host does not count.
   Duration time_without_progress{};
-  for (uint64_t missing_count = UINT64_MAX;
-       time_without_progress < context_.options.source_timeout;) {
+  absl::Status status;
+  for (uint64_t missing_count = UINT64_MAX; status.ok();) {
     RequestMissingPages(range, read);
     const uint64_t earlier_count =
         std::exchange(missing_count, read.WaitForPages(kReadRetryInterval));
@@ -137,11 +137,12 @@ absl::Status ReceivedImage::ReadPages(MutablePageSpan destination) {
     }
     time_without_progress =
         missing_count < earlier_count ? Duration{} : time_without_progress + kReadRetryInterval;
+    status = source_timeout_.CheckWaitDuration(time_without_progress, [&] {
+      return absl::StrFormat("file pages [%d, %d)", range.first_page, range.GetEnd());
+    });
   }
   ++context_.counters.source_timeouts;
-  return absl::UnavailableError(absl::StrFormat(
-      "page source lost: file pages [%d, %d) did not arrive within %d ms", range.first_page,
-      range.GetEnd(), ToMicroseconds(context_.options.source_timeout) / 1000));
+  return status;
 }
 
 uint64_t ReceivedImage::AcceptPages(ConstPageSpan pages) {

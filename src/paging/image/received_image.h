@@ -51,6 +51,7 @@ class ReceivedImage final : public PageStore, public PageProvider {
   bool HasReceived(PageIndex page) const override { return received_pages_.Contains(page); }
   void LoadPages(PageRange batch, absl::FunctionRef<void(ConstPageSpan)> consume) override;
   void RequestPage(PageIndex page) override { session_.load()->RequestPage(page); }
+  SourceTimeout& GetSourceTimeout() override { return source_timeout_; }
 
   void PrefetchPages(PageRange range) { session_.load()->PrefetchPages(range); }
 
@@ -108,6 +109,7 @@ class ReceivedImage final : public PageStore, public PageProvider {
   const std::unique_ptr<PageCache::Handle> cache_handle_;
   CacheFiller cache_filler_;
   std::atomic<Session*> session_ = nullptr;
+  SourceTimeout source_timeout_{context_.options.source_timeout};
 
   // Never cleared: a page can be forgotten while the transport still passes it to StorePages.
   PageSet received_pages_;

@@ -25,6 +25,9 @@ class ReceivingGeneration final : public Generation,
 
   absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override;
   void UpdateGroup(PeerGroup group) override;
+  void SetSourceLossReason(const std::string& reason) override {
+    image_->GetSourceTimeout().SetLossReason(reason);
+  }
   absl::Status StartStandbyCopyOnDisk(const std::filesystem::path& directory,
                                       uint64_t min_free_bytes) override;
   bool IsComplete() const override;
