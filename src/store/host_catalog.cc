@@ -13,6 +13,9 @@
 namespace flockfork {
 namespace {
 
+// Far longer than a fork can be without a coordinator before the janitor ends it.
+constexpr std::chrono::seconds kShutdownKeyTtl = 10min;
+
 absl::Status MakeHostNotFoundError(const std::string& host_name) {
   return absl::NotFoundError(
       absl::StrCat("the pool has no host \"", host_name, "\"; `flockfork hosts` lists its hosts"));
@@ -66,6 +69,11 @@ absl::Status HostCatalog::CheckFormatVersion(TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
   if (result.response.succeeded()) return absl::OkStatus();
   return DecodeRecord<proto::PoolRecord>(GetFirstEntry(result.response, 0)).status();
+}
+
+absl::Status HostCatalog::RecordShutdown(const proto::HostReference& host, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const int64_t lease_id, etcd_.GrantLease(kShutdownKeyTtl, deadline));
+  return RunOperations(etcd_, {MakePut(GetShutdownKey(host), "", lease_id)}, deadline).status();
 }
 
 absl::Status HostCatalog::PublishHost(proto::HostRecord record, int64_t lease_id,

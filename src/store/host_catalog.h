@@ -24,6 +24,9 @@ class HostCatalog {
   // Returns FailedPrecondition if the pool has another format version. The first caller sets it.
   absl::Status CheckFormatVersion(TimePoint deadline);
 
+  // Records for 10 minutes that this incarnation of `host` ends by an orderly shutdown.
+  absl::Status RecordShutdown(const proto::HostReference& host, TimePoint deadline);
+
   // Lists the host under `lease_id`, with the is_draining flag of its previous run.
   absl::Status PublishHost(proto::HostRecord record, int64_t lease_id, TimePoint deadline);
 

@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "store/etcd_watcher.h"
 #include "store/host_catalog.h"
@@ -48,20 +49,26 @@ class HostDirectory::View {
     return entry->second.host();
   }
 
-  bool IsKnownDown(const proto::HostReference& host, int64_t min_revision) {
+  HostStatus GetHostStatus(const proto::HostReference& host, int64_t min_revision) {
     const std::lock_guard lock(mutex_);
     KeepWatching();
-    if (revision_ == 0) return false;
+    if (revision_ == 0) return HostStatus::kUp;
     const auto entry = hosts_.find(host.name());
     if (entry != hosts_.end() && entry->second.host().incarnation() == host.incarnation()) {
-      return false;
+      return HostStatus::kUp;
     }
+    if (shutdown_keys_.contains(GetShutdownKey(host))) return HostStatus::kShutDown;
     // Only the first revision asked for counts, or a busy fork's could outrun every snapshot.
     const auto [suspect, is_new] =
         suspects_[host.name()].try_emplace(host.incarnation(), min_revision);
-    if (revision_ >= std::min(min_revision, suspect->second)) return true;
-    if (is_new) watch_->RequestSnapshot();
-    return false;
+    if (revision_ < std::min(min_revision, suspect->second)) {
+      if (is_new) watch_->RequestSnapshot();
+      return HostStatus::kUp;
+    }
+    // A daemon at another address can take the name of one that is merely partitioned.
+    const bool is_replaced =
+        entry != hosts_.end() && entry->second.host().address() == host.address();
+    return is_replaced ? HostStatus::kCrashed : HostStatus::kLeaseExpired;
   }
 
   Subscription Subscribe(std::function<void()> on_change) {
@@ -115,7 +122,10 @@ class HostDirectory::View {
       return;
     }
     if (update.IsHeartbeat()) return;
-    if (update.is_snapshot) hosts_.clear();
+    if (update.is_snapshot) {
+      hosts_.clear();
+      shutdown_keys_.clear();
+    }
     for (const etcd::Event& event : update.events) ApplyEvent(event);
     revision_ = update.revision;
     const auto subscribers = subscribers_;
@@ -130,6 +140,11 @@ class HostDirectory::View {
   void ApplyEvent(const etcd::Event& event) {
     if (event.entry().key().starts_with(kPlatformPrefix)) {
       platforms_[event.entry().key()] = event.entry().value();
+      return;
+    }
+    if (event.entry().key().starts_with(kShutdownPrefix)) {
+      shutdown_keys_.erase(event.entry().key());
+      if (event.type() != etcd::Event::DELETE) shutdown_keys_.insert(event.entry().key());
       return;
     }
     const std::string name = event.entry().key().substr(std::strlen(kLiveHostPrefix));
@@ -152,6 +167,7 @@ class HostDirectory::View {
   std::map<std::string, proto::HostRecord> hosts_;
   std::map<std::string, std::string> platforms_;  // Keyed by etcd key.
   int64_t revision_ = 0;                          // 0 until the first snapshot.
+  std::set<std::string> shutdown_keys_;
   // By host name and incarnation: the revision from which an absence from hosts_ means "down".
   std::map<std::string, std::map<uint64_t, int64_t>> suspects_;
   std::list<std::shared_ptr<Subscriber>> subscribers_;
@@ -178,8 +194,8 @@ absl::StatusOr<proto::HostReference> HostDirectory::FindKnownHost(const std::str
   return HostCatalog(etcd_).FindHost(name, deadline);
 }
 
-bool HostDirectory::IsKnownDown(const proto::HostReference& host, int64_t min_revision) {
-  return view_->IsKnownDown(host, min_revision);
+HostStatus HostDirectory::GetHostStatus(const proto::HostReference& host, int64_t min_revision) {
+  return view_->GetHostStatus(host, min_revision);
 }
 
 HostDirectory::Subscription HostDirectory::Subscribe(std::function<void()> on_change) {

@@ -10,6 +10,7 @@
 
 #include "proto/records.pb.h"
 #include "store/etcd_client.h"
+#include "store/host_status.h"
 
 namespace flockfork {
 
@@ -33,10 +34,10 @@ class HostDirectory {
   // Reads the address of a host that may be down from etcd.
   absl::StatusOr<proto::HostReference> FindKnownHost(const std::string& name, TimePoint deadline);
 
-  // True if `host` has no lease or has restarted, in a view at least as new as `min_revision`: the
-  // revision of the record that names `host`. Never blocks. If the view is too old to tell, returns
-  // false, refreshes the view and then notifies the subscribers.
-  bool IsKnownDown(const proto::HostReference& host, int64_t min_revision);
+  // Returns the status of `host` in a view at least as new as `min_revision`: the revision of the
+  // record that names `host`. Never blocks. If the view is too old to tell, returns kUp, refreshes
+  // the view and then notifies the subscribers.
+  HostStatus GetHostStatus(const proto::HostReference& host, int64_t min_revision);
 
   // Calls `on_change` on the watch thread after each change of the view. It must not block.
   [[nodiscard]] Subscription Subscribe(std::function<void()> on_change);

@@ -18,6 +18,7 @@ constexpr Duration kRenewalInterval = 1s;
 // leader is waking its threads, which a batch pays once.
 constexpr Duration kRenewalBatchInterval = 200ms;
 constexpr int kRenewalNiceness = -15;
+constexpr Duration kShutdownRecordTimeout = 3s;  // Covers an election in etcd.
 constexpr Duration kRevokeTimeout = 500ms;
 
 TimePoint GetNextRenewalTime() {
@@ -50,6 +51,10 @@ bool HostRegistry::HasLease() const { return Clock::now() - last_renewal_time_.l
 
 void HostRegistry::Withdraw() {
   if (!renewal_thread_.joinable()) return;
+  // While the lease is still renewed, so that no coordinator takes the shutdown for a crash.
+  const absl::Status status =
+      HostCatalog(etcd_).RecordShutdown(GetHost(), Clock::now() + kShutdownRecordTimeout);
+  if (!status.ok()) spdlog::warn("recording the shutdown in etcd failed: {}", status.ToString());
   renewal_thread_.request_stop();
   renewal_thread_.join();
   etcd_.RevokeLease(lease_id_, Clock::now() + kRevokeTimeout).IgnoreError();

@@ -25,7 +25,8 @@ class HostRegistry {
                                                                 TimePoint deadline);
   ~HostRegistry() { Withdraw(); }
 
-  // Revokes the lease, so that the pool sees at once that the host is down. Not thread-safe.
+  // Records an orderly shutdown and revokes the lease, so that the pool sees at once that this
+  // incarnation is down and will not return. Not thread-safe.
   void Withdraw();
 
   const proto::HostReference& GetHost() const { return record_.host(); }

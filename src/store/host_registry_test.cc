@@ -77,21 +77,32 @@ TEST_F(HostRegistryTest, DrainSurvivesARestart) {
 }
 
 TEST_F(HostRegistryTest, PreviousIncarnationIsDownEvenIfOnlyOtherKeysChange) {
-  const proto::HostReference previous = GetValue(Register(1))->GetHost();
   const auto registry = GetValue(Register(2));
+  proto::HostReference previous = registry->GetHost();
+  previous.set_incarnation(1);
   // Each query names a revision that no event of the hosts' watch will ever reach.
   EXPECT_TRUE(WaitUntil([&] {
     GetValue(RunOperations(etcd_.GetClient(), {MakePut("/other", "")}, deadline_));
-    return directory_.IsKnownDown(previous, GetRevision());
+    return directory_.GetHostStatus(previous, GetRevision()) == HostStatus::kCrashed;
   }));
-  EXPECT_FALSE(directory_.IsKnownDown(registry->GetHost(), GetRevision()));
+  EXPECT_EQ(directory_.GetHostStatus(registry->GetHost(), GetRevision()), HostStatus::kUp);
+  previous.set_address("10.0.0.2");
+  EXPECT_EQ(directory_.GetHostStatus(previous, GetRevision()), HostStatus::kLeaseExpired);
+}
+
+TEST_F(HostRegistryTest, OrderlyShutdownIsKnownAfterLaterRestarts) {
+  const proto::HostReference first = GetValue(Register(1))->GetHost();
+  GetValue(Register(2));
+  const auto registry = GetValue(Register(3));
+  ASSERT_OK(directory_.GetLiveHosts(deadline_).status());
+  EXPECT_EQ(directory_.GetHostStatus(first, GetRevision()), HostStatus::kShutDown);
 }
 
 TEST_F(HostRegistryTest, HostIsNotDownInAViewOlderThanTheRecordThatNamesIt) {
   ASSERT_OK(directory_.GetLiveHosts(deadline_).status());
   proto::HostReference host;
   host.set_name("host0");
-  EXPECT_FALSE(directory_.IsKnownDown(host, GetRevision() + 1));
+  EXPECT_EQ(directory_.GetHostStatus(host, GetRevision() + 1), HostStatus::kUp);
 }
 
 TEST_F(HostRegistryTest, RefusesANameThatAnotherAddressUses) {

@@ -6,6 +6,10 @@
 
 namespace flockfork {
 
+std::string GetShutdownKey(const proto::HostReference& host) {
+  return absl::StrFormat("%s%s/%016x", kShutdownPrefix, host.name(), host.incarnation());
+}
+
 std::string GetForkPrefix(const std::string& fork_id) {
   return absl::StrCat("/flockfork/forks/", fork_id, "/");
 }

@@ -14,17 +14,19 @@ inline constexpr uint32_t kStoreFormatVersion = 1;
 
 inline constexpr char kPoolKey[] = "/flockfork/pool";
 inline constexpr char kJanitorKey[] = "/flockfork/janitor";
-// One watch on kDirectoryPrefix covers the next two.
+// One watch on kDirectoryPrefix covers the next three.
 inline constexpr char kDirectoryPrefix[] = "/flockfork/directory/";
 inline constexpr char kLiveHostPrefix[] = "/flockfork/directory/hosts/";
 // A platform is ten times the size of the rest of a HostRecord, and most hosts have the same one.
 // So a stored HostRecord holds only the rest of the platform's key.
 inline constexpr char kPlatformPrefix[] = "/flockfork/directory/platforms/";
+inline constexpr char kShutdownPrefix[] = "/flockfork/directory/shutdowns/";
 inline constexpr char kKnownHostPrefix[] = "/flockfork/known-hosts/";
 inline constexpr char kSummaryPrefix[] = "/flockfork/summaries/";
 inline constexpr char kTombstonePrefix[] = "/flockfork/tombstones/";
 inline constexpr char kActiveForkPrefix[] = "/flockfork/active-forks/";
 
+std::string GetShutdownKey(const proto::HostReference& host);
 std::string GetForkPrefix(const std::string& fork_id);
 std::string GetRecordKey(const std::string& fork_id);
 std::string GetCoordinatorKey(const std::string& fork_id);

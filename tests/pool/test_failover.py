@@ -1,11 +1,19 @@
 """The control plane while hosts and etcd members fail."""
 
 import errno
+import os
+import signal
 from pathlib import Path
 
 import pytest
 from local_pool import wait_until
 from scripted_fork import FAILED, LONG_TIMEOUT_MS, ScriptedFork
+
+# By whether the shutdown was orderly.
+DAEMON_EXIT_CAUSES = {
+    True: "its daemon was shut down",
+    False: "its daemon has restarted without an orderly shutdown",
+}
 
 
 def verify_in_all_clones(fork, gate_path):
@@ -26,6 +34,11 @@ def wait_for_standby(fork, excluded_hosts=()):
     return wait_until(find_servers)
 
 
+def shut_down_daemon(pool, host):
+    os.kill(pool.get_daemon_pid(host), signal.SIGTERM)
+    wait_until(lambda: pool.get_daemon_pid(host) is None)
+
+
 @pytest.mark.parametrize("action", ["kill", "kill-daemon", "pause", "isolate"])
 def test_clone_of_a_lost_host_restarts_elsewhere(create_pool, action):
     pool = create_pool(4)
@@ -38,6 +51,26 @@ def test_clone_of_a_lost_host_restarts_elsewhere(create_pool, action):
     assert member["host"] not in (lost_host, "host0", fork.get_member(2)["host"])
     assert member["earlier_attempts"][0]["host"] == lost_host
     assert fork.call_clone(2, "attempt 0") == (1, "")
+
+
+def test_rolling_restart_of_daemons_costs_no_attempt(create_pool):
+    pool = create_pool(3)
+    fork = ScriptedFork(pool, 1, max_attempts=2)
+    expected_reasons = []
+    for attempt in range(1, 6):
+        assert fork.call_clone(1, "attempt 0") == (attempt, "")
+        host = fork.get_member(1)["host"]
+        is_orderly = attempt != 3
+        if is_orderly:
+            shut_down_daemon(pool, host)
+        pool.inject_fault(host, "restart")
+        expected_reasons.append(f"host {host} lost: {DAEMON_EXIT_CAUSES[is_orderly]}")
+        fork.wait_for_attempt(1, attempt + 1)
+    fork.post_command(1, "exit 7")
+    assert fork.join_clones() == 0
+    member = fork.get_member(1)
+    assert [earlier["failure_reason"] for earlier in member["earlier_attempts"]] == expected_reasons
+    assert member["failure_reason"] == "exited with status 7"
 
 
 def test_fenced_attempt_cannot_commit_when_its_host_returns(create_pool):
@@ -136,6 +169,40 @@ def test_clones_fail_when_the_only_copy_of_a_page_is_lost(create_pool):
     assert pool.run_command("wait", fork.fork_id, "--timeout", 60, check=False).returncode == 1
     for member in fork.inspect_fork()["members"]:
         assert member["failure_reason"].startswith("page source lost")
+
+
+@pytest.mark.parametrize("is_orderly", [True, False])
+def test_clones_do_not_wait_for_a_memory_server_whose_daemon_has_exited(create_pool, is_orderly):
+    pool = create_pool(4, settings={"standby": False, "source_timeout_seconds": 3600})
+    fork = ScriptedFork(pool, 2, image_mib=64)
+    gate_path = pool.directory / "gate"
+    verify_in_all_clones(fork, gate_path)
+    if is_orderly:
+        shut_down_daemon(pool, "host0")
+    else:
+        pool.inject_fault("host0", "restart")
+    gate_path.touch()
+    assert pool.run_command("wait", fork.fork_id, "--timeout", 60, check=False).returncode == 1
+    cause = f"the last memory server was host0, and {DAEMON_EXIT_CAUSES[is_orderly]}"
+    for member in fork.inspect_fork()["members"]:
+        assert member["failure_reason"].startswith("page source lost")
+        assert member["failure_reason"].endswith(cause)
+
+
+def test_clones_that_need_no_further_page_outlive_the_last_memory_server(create_pool, tmp_path):
+    pool = create_pool(4, settings={"standby": False, "source_timeout_seconds": 2})
+    gate_path = pool.directory / "gate"
+    parent = pool.start_guest("resident_clones", gate_path, host="host0")
+    fork_id = parent.stdout.readline().strip()
+    pool.inject_fault("host0", "restart")
+    wait_until(lambda: pool.read_json("inspect", fork_id)["memory_servers"] == [])
+    # The parent fails 5 s later, which exceeds source_timeout_seconds.
+    hosts = [member["host"] for member in pool.read_json("inspect", fork_id)["members"]]
+    wait_until(lambda: any("member_id=0" in pool.read_daemon_log(host) for host in hosts))
+    gate_path.touch()
+    pool.run_command("wait", fork_id, "--timeout", 60)
+    pool.run_command("results", fork_id, "--output-directory", tmp_path)
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["finished"] * 2
 
 
 def test_clone_fails_when_no_host_can_restart_it(create_pool):

@@ -23,7 +23,10 @@ struct ControlClient::StreamingCall : Call {
   bool is_finishing = false;
 };
 
-ControlClient::~ControlClient() { CancelCalls(); }
+ControlClient::~ControlClient() {
+  CancelCalls();
+  while (is_interrupt_pending_) Poll(TimePoint::max());
+}
 
 void ControlClient::StartForwardCalls(const proto::HostReference& host,
                                       proto::ForwardCallsRequest& request, TimePoint deadline,
@@ -51,10 +54,18 @@ void ControlClient::Poll(TimePoint deadline) {
   bool is_ok = false;
   while (queue_.AsyncNext(&tag, &is_ok, ToGrpcDeadline(deadline)) ==
          grpc::CompletionQueue::GOT_EVENT) {
-    auto* const call = static_cast<Call*>(tag);
-    if (call->HandleCompletion(is_ok)) calls_.erase(call);
+    if (tag == &interrupt_) {
+      is_interrupt_pending_ = false;
+    } else if (auto* const call = static_cast<Call*>(tag); call->HandleCompletion(is_ok)) {
+      calls_.erase(call);
+    }
     deadline = Clock::now();
   }
+}
+
+void ControlClient::InterruptPoll() {
+  if (is_interrupt_pending_.exchange(true)) return;
+  interrupt_.Set(&queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC), &interrupt_);
 }
 
 void ControlClient::Drain() {

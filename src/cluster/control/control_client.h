@@ -2,8 +2,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <grpcpp/alarm.h>
 #include <grpcpp/grpcpp.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -16,7 +18,8 @@ namespace flockfork {
 
 inline constexpr uint32_t kControlProtocolVersion = 4;
 
-// Makes the calls of one coordinator epoch. Callbacks run inside Poll and Drain. Not thread-safe.
+// Makes the calls of one fork. Callbacks run inside Poll and Drain. Only InterruptPoll is
+// thread-safe.
 class ControlClient {
  public:
   using Stub = proto::Control::Stub;
@@ -31,6 +34,10 @@ class ControlClient {
   ControlClient(const ControlClient&) = delete;
   ControlClient& operator=(const ControlClient&) = delete;
   ~ControlClient();
+
+  // The coordinator's epoch in the headers of calls.
+  uint64_t GetEpoch() const { return epoch_; }
+  void SetEpoch(uint64_t epoch) { epoch_ = epoch; }
 
   using CallId = uint64_t;
 
@@ -62,6 +69,8 @@ class ControlClient {
 
   // Waits until a call has finished or `deadline` passes, and runs the callbacks that are due.
   void Poll(TimePoint deadline);
+  // Makes the current or next Poll return. Never blocks.
+  void InterruptPoll();
   // Waits for every call.
   void Drain();
   // Ends the calls in progress without running their callbacks.
@@ -104,9 +113,11 @@ class ControlClient {
 
   ChannelPool& channels_;
   const std::string fork_id_;
-  const uint64_t epoch_;
+  uint64_t epoch_;
   CallId last_call_id_ = 0;
   grpc::CompletionQueue queue_;
+  grpc::Alarm interrupt_;
+  std::atomic<bool> is_interrupt_pending_ = false;
   absl::flat_hash_set<std::unique_ptr<Call>> calls_;
 };
 

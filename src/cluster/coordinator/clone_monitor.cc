@@ -1,28 +1,26 @@
 #include "cluster/coordinator/clone_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/status.h"
 #include "cluster/control/state_update.h"
-#include "config/daemon_config.h"
-#include "store/host_directory.h"
-#include "store/host_registry.h"
 
 namespace flockfork {
 namespace {
 
-constexpr Duration kCallInterval = 1s;
-constexpr Duration kFirstCallWait = 1s;
-constexpr Duration kForwardedCallWait = 100ms;
-// A host without a lease is lost once it has been silent for this multiple of the median answer
-// latency, so that an overloaded pool does not restart healthy clones.
-constexpr int kSilencePerLatency = 4;
-constexpr Duration kMinSilenceTimeout = 1s;
+constexpr Duration kHeartbeatInterval = 1s;
+constexpr Duration kReleaseWaitTimeout = 1s;
+constexpr Duration kForwarderTimeout = 100ms;
+// A host without a lease is lost once a call has been unanswered for this multiple of the median
+// response latency, so that an overloaded pool does not restart healthy clones.
+constexpr int kResponseTimeoutPerLatency = 4;
+constexpr Duration kMinResponseTimeout = 1s;
 // A new etcd leader restarts every lease, so for a time a lease says nothing about its host. This
-// multiple of the silence timeout then decides alone.
-constexpr int kSilenceFactorAfterElection = 3;
-// A host that has a lease or answers, but not both, is given up after this time. The exception is
-// a released clone on a silent host with a lease, which needs no coordinator to finish.
+// multiple of the response timeout then decides alone.
+constexpr int kTimeoutFactorAfterElection = 3;
+// A host that has a lease or answers, but not both, is lost after this time. The exception is a
+// released clone on an unresponsive host with a lease, which needs no coordinator to finish.
 constexpr Duration kSuspicionTimeout = 10s;
 
 // Returns the revision of the last change that hosts need at once: a kill, a new memory server, or
@@ -40,35 +38,39 @@ int64_t FindUrgentRevision(const ForkState& state) {
 
 }  // namespace
 
-std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState& state) {
-  client_.Poll(Clock::now());
-  const std::vector<uint32_t> first_call_ids = StartDueCalls(state);
-  initial_silences_.clear();
-  const auto is_pending = [this](uint32_t id) { return observations_[id].is_call_pending; };
-  const auto wait_for_first_calls = [&](TimePoint deadline) {
-    while (std::ranges::any_of(first_call_ids, is_pending) && Clock::now() < deadline) {
-      client_.Poll(deadline);
-    }
-  };
-  const TimePoint start_time = Clock::now();
-  wait_for_first_calls(start_time + kForwardedCallWait);
-  for (const uint32_t clone_id : first_call_ids) observations_[clone_id].call->CallDirectly();
-  wait_for_first_calls(start_time + kFirstCallWait);
+std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState& state,
+                                                                 TimePoint now) {
+  if (now >= bypass_time_) {
+    io_.BypassForwarders();
+    bypass_time_ = TimePoint::max();
+  }
+  ReleaseClones(state, now);
+  SendHeartbeats(state, now);
+  earlier_calls_.clear();
 
-  const Duration silence_timeout = GetSilenceTimeout();
+  const Duration response_timeout = GetResponseTimeout(now);
   std::vector<LostAttempt> lost_attempts;
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
     const proto::MemberRecord& clone = state.members[clone_id];
-    if (clone.has_exited()) continue;
-    if (IsFenced(state.record, clone, clone.attempt()) &&
-        !GetObservation(state, clone_id).is_released) {
+    Observation& observation = GetObservation(state, clone_id);
+    if (clone.has_exited() || observation.IsReleasing(now)) continue;
+    if (IsFenced(state.record, clone, clone.attempt()) && !observation.is_released) {
       lost_attempts.push_back({clone_id, {kKilledReason}});
-    } else if (const auto cause = FindLossCause(state, clone_id, silence_timeout)) {
-      lost_attempts.push_back(
-          {clone_id, {absl::StrFormat("host %s lost: %s", clone.host().name(), *cause)}});
+    } else if (clone.has_host()) {
+      const HostStatus host_status = GetMemberHostStatus(io_, state, clone_id);
+      if (const auto cause = FindLossCause(observation, host_status, response_timeout, now)) {
+        lost_attempts.push_back({clone_id,
+                                 {.failure_reason = DescribeHostLoss(clone.host(), *cause),
+                                  .is_preempted = host_status == HostStatus::kShutDown}});
+      }
     }
   }
   return lost_attempts;
+}
+
+bool CloneMonitor::IsReleasing(TimePoint now) const {
+  return std::ranges::any_of(observations_,
+                             [now](const auto& entry) { return entry.second.IsReleasing(now); });
 }
 
 CloneMonitor::Observation& CloneMonitor::GetObservation(const ForkState& state, uint32_t clone_id) {
@@ -76,141 +78,159 @@ CloneMonitor::Observation& CloneMonitor::GetObservation(const ForkState& state, 
   const uint32_t attempt = state.members[clone_id].attempt();
   if (observation.attempt == attempt) return observation;
   observation = {.attempt = attempt};
-  const auto silence = initial_silences_.find(state.members[clone_id].host().name());
-  if (silence != initial_silences_.end()) observation.silent_since = silence->second;
+  const auto call = earlier_calls_.find(state.members[clone_id].host().name());
+  if (call != earlier_calls_.end()) observation.unanswered_since = call->second;
   return observation;
 }
 
-std::vector<uint32_t> CloneMonitor::StartDueCalls(const ForkState& state) {
-  const int64_t urgent_revision = FindUrgentRevision(state);
-  const std::string serialized_record = state.record.SerializeAsString();
-  const auto make_state_update = [&](int64_t known_revision) {
-    proto::ForkStateUpdate update = EncodeStateUpdate(state, serialized_record, known_revision);
-    update.set_has_lease(context_.registry.HasLease());
-    return update;
-  };
-  const auto make_shared_request = [&] {
-    proto::ReleaseCloneRequest request;
-    request.set_clone_count(state.members.size() - 1);
-    *request.mutable_state_update() = make_state_update(/*known_revision=*/0);
-    return request;
-  };
-  const auto make_tree = [this] {
-    return CallTree(client_, context_.config.min_tree_clone_count,
-                    Clock::now() + kSuspicionTimeout);
-  };
-  CallTree first_calls = make_tree();
-  std::vector<uint32_t> first_call_ids;
+CloneMonitor::Observation* CloneMonitor::FindCallableClone(const ForkState& state,
+                                                           uint32_t clone_id, TimePoint now) {
+  const proto::MemberRecord& clone = state.members[clone_id];
+  if (clone.has_exited() || !clone.has_host()) return nullptr;
+  Observation& observation = GetObservation(state, clone_id);
+  return observation.is_call_pending || now < observation.retry_time ? nullptr : &observation;
+}
+
+void CloneMonitor::ReleaseClones(const ForkState& state, TimePoint now) {
+  std::vector<CoordinatorIo::ReleaseCall> first_calls;
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
     const proto::MemberRecord& clone = state.members[clone_id];
-    if (clone.has_exited() || !clone.has_host()) continue;
-    const Observation& observation = GetObservation(state, clone_id);
-    const bool is_due = observation.is_released
-                            ? Clock::now() >= observation.next_call_time ||
-                                  observation.forwarded_revision < urgent_revision
-                            : !IsFenced(state.record, clone, clone.attempt());
-    if (!is_due || observation.is_call_pending) continue;
-    if (observation.is_released) {
-      proto::HeartbeatRequest request;
-      request.mutable_clone()->set_member_id(clone_id);
-      request.mutable_clone()->set_attempt(observation.attempt);
-      *request.mutable_state_update() = make_state_update(observation.forwarded_revision);
-      client_.StartCall(clone.host(), &ControlClient::Stub::AsyncSendHeartbeat, request,
-                        Clock::now() + kSuspicionTimeout, TrackCall(state, clone_id));
+    Observation* const observation = FindCallableClone(state, clone_id, now);
+    if (observation == nullptr || observation->is_released ||
+        IsFenced(state.record, clone, clone.attempt())) {
       continue;
     }
-    if (!observation.silent_since) {
-      first_call_ids.push_back(clone_id);
-      AddCall(first_calls, state, clone_id);
-      continue;
+    const bool is_first_call = !observation->unanswered_since;
+    CoordinatorIo::ReleaseCall call{.host = clone.host(),
+                                    .on_finish = TrackCall(*observation, state.revision, now)};
+    call.request.set_clone_id(clone_id);
+    call.request.set_attempt(clone.attempt());
+    call.request.set_assignment_revision(
+        std::max(state.record_revision, state.member_revisions[clone_id]));
+    if (is_first_call) {
+      observation->release_wait_deadline = now + kReleaseWaitTimeout;
+      first_calls.push_back(std::move(call));
+    } else {
+      // Alone and thus direct, so that a missing response is never the fault of a forwarder.
+      StartReleaseCalls(state, {std::move(call)}, now);
     }
-    // Alone and thus direct, because silence has to be the host's own.
-    CallTree repeated_call = make_tree();
-    AddCall(repeated_call, state, clone_id);
-    repeated_call.Start(make_shared_request());
   }
-  if (!first_call_ids.empty()) first_calls.Start(make_shared_request());
-  return first_call_ids;
+  if (first_calls.empty()) return;
+  StartReleaseCalls(state, std::move(first_calls), now);
+  bypass_time_ = std::min(bypass_time_, now + kForwarderTimeout);
 }
 
-void CloneMonitor::AddCall(CallTree& tree, const ForkState& state, uint32_t clone_id) {
-  proto::ReleaseCloneRequest request;
-  request.set_clone_id(clone_id);
-  request.set_attempt(state.members[clone_id].attempt());
-  request.set_assignment_revision(
-      std::max(state.record_revision, state.member_revisions[clone_id]));
-  observations_[clone_id].call = tree.AddCall(state.members[clone_id].host(), kReleaseClone,
-                                              request, TrackCall(state, clone_id));
+void CloneMonitor::StartReleaseCalls(const ForkState& state,
+                                     std::vector<CoordinatorIo::ReleaseCall> calls, TimePoint now) {
+  proto::ReleaseCloneRequest shared_request;
+  shared_request.set_clone_count(state.members.size() - 1);
+  *shared_request.mutable_state_update() = MakeStateUpdate(state, /*known_revision=*/0);
+  io_.ReleaseClones(shared_request, std::move(calls), now + kSuspicionTimeout);
 }
 
-ControlClient::Callback<proto::EmptyReply> CloneMonitor::TrackCall(const ForkState& state,
-                                                                   uint32_t clone_id) {
-  const TimePoint start_time = Clock::now();
-  Observation& observation = observations_[clone_id];
+void CloneMonitor::SendHeartbeats(const ForkState& state, TimePoint now) {
+  const int64_t urgent_revision = FindUrgentRevision(state);
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    Observation* const observation = FindCallableClone(state, clone_id, now);
+    if (observation == nullptr || !observation->is_released ||
+        (now < observation->last_call_time + kHeartbeatInterval &&
+         observation->acknowledged_revision >= urgent_revision)) {
+      continue;
+    }
+    proto::HeartbeatRequest request;
+    request.mutable_clone()->set_member_id(clone_id);
+    request.mutable_clone()->set_attempt(observation->attempt);
+    *request.mutable_state_update() = MakeStateUpdate(state, observation->acknowledged_revision);
+    io_.SendHeartbeat(state.members[clone_id].host(), std::move(request), now + kSuspicionTimeout,
+                      TrackCall(*observation, state.revision, now));
+  }
+}
+
+proto::ForkStateUpdate CloneMonitor::MakeStateUpdate(const ForkState& state,
+                                                     int64_t known_revision) {
+  if (std::exchange(serialized_record_revision_, state.record_revision) != state.record_revision) {
+    serialized_record_ = state.record.SerializeAsString();
+  }
+  proto::ForkStateUpdate update = EncodeStateUpdate(state, serialized_record_, known_revision);
+  update.set_has_lease(io_.HasLease());
+  return update;
+}
+
+CoordinatorIo::StatusCallback CloneMonitor::TrackCall(Observation& observation, int64_t revision,
+                                                      TimePoint start_time) {
   observation.is_call_pending = true;
-  observation.next_call_time = start_time + kCallInterval;
-  if (!observation.silent_since) observation.silent_since = start_time;
-
-  return [this, &observation, start_time, attempt = observation.attempt, revision = state.revision](
-             const absl::Status& status, const proto::EmptyReply&) {
+  observation.last_call_time = start_time;
+  if (!observation.unanswered_since) observation.unanswered_since = start_time;
+  return [this, &observation, attempt = observation.attempt, revision](const absl::Status& status,
+                                                                       TimePoint now) {
     if (observation.attempt != attempt) return;
     observation.is_call_pending = false;
-    if (absl::IsNotFound(status)) observation.refusal = std::string(status.message());
-    if (!status.ok()) return;
-    if (!std::exchange(observation.is_released, true) && attempt == 1) {
-      last_initial_release_time_ = Clock::now();
+    observation.release_wait_deadline = {};
+    if (!status.ok()) {
+      if (absl::IsNotFound(status)) observation.refusal = std::string(status.message());
+      observation.retry_time = observation.last_call_time + kCoordinatorPollInterval;
+      return;
     }
-    observation.forwarded_revision = revision;
-    observation.answer_latency = Clock::now() - start_time;
-    observation.silent_since.reset();
+    if (!std::exchange(observation.is_released, true) && attempt == 1) {
+      last_initial_release_time_ = now;
+    }
+    observation.acknowledged_revision = revision;
+    observation.response_latency = now - observation.last_call_time;
+    observation.unanswered_since.reset();
   };
 }
 
-Duration CloneMonitor::GetSilenceTimeout() const {
+Duration CloneMonitor::GetResponseTimeout(TimePoint now) const {
   std::vector<Duration> latencies{Duration::zero()};
   for (const auto& [clone_id, observation] : observations_) {
     // The next call is overdue for a clone that has exited.
-    if (observation.is_released && Clock::now() < observation.next_call_time + kSuspicionTimeout) {
-      latencies.push_back(observation.answer_latency);
+    if (observation.is_released &&
+        now < observation.last_call_time + kHeartbeatInterval + kSuspicionTimeout) {
+      latencies.push_back(observation.response_latency);
     }
   }
   const auto median = latencies.begin() + std::ssize(latencies) / 2;
   std::ranges::nth_element(latencies, median);
-  return std::clamp(kSilencePerLatency * *median, kMinSilenceTimeout, kSuspicionTimeout);
+  return std::clamp(kResponseTimeoutPerLatency * *median, kMinResponseTimeout, kSuspicionTimeout);
 }
 
-std::optional<std::string> CloneMonitor::FindLossCause(const ForkState& state, uint32_t clone_id,
-                                                       Duration silence_timeout) {
-  if (!state.members[clone_id].has_host()) return std::nullopt;
-  Observation& observation = GetObservation(state, clone_id);
+std::optional<std::string> CloneMonitor::FindLossCause(Observation& observation,
+                                                       HostStatus host_status,
+                                                       Duration response_timeout,
+                                                       TimePoint now) const {
+  if (HasDaemonExited(host_status)) return DescribeHostStatus(host_status);
   if (observation.refusal) return observation.refusal;
 
-  const TimePoint now = Clock::now();
-  const TimePoint silent_since = observation.silent_since.value_or(now);
-  if (IsMemberHostDown(context_.hosts, state, clone_id)) {
+  const TimePoint unanswered_since = observation.unanswered_since.value_or(now);
+  const Duration unanswered_duration = now - unanswered_since;
+  if (host_status == HostStatus::kLeaseExpired) {
     if (!observation.unleased_since) observation.unleased_since = now;
-    if (now - silent_since >= silence_timeout ||
+    if (unanswered_duration >= response_timeout ||
         now - *observation.unleased_since >= kSuspicionTimeout) {
-      return "its lease expired";
+      return DescribeHostStatus(host_status);
     }
     return std::nullopt;
   }
   observation.unleased_since.reset();
-  const bool is_lease_in_doubt =
-      context_.registry.GetLastElectionTime() > silent_since - kCallInterval;
-  if ((is_lease_in_doubt && now - silent_since >= kSilenceFactorAfterElection * silence_timeout) ||
-      (!observation.is_released && now - silent_since >= kSuspicionTimeout)) {
+  const bool may_lease_be_extended =
+      io_.GetLastElectionTime() > unanswered_since - kHeartbeatInterval;
+  if ((may_lease_be_extended &&
+       unanswered_duration >= kTimeoutFactorAfterElection * response_timeout) ||
+      (!observation.is_released && unanswered_duration >= kSuspicionTimeout)) {
     return "it does not answer";
   }
   return std::nullopt;
 }
 
-bool IsMemberHostDown(HostDirectory& hosts, const ForkState& state, uint32_t member_id) {
+HostStatus GetMemberHostStatus(CoordinatorIo& io, const ForkState& state, uint32_t member_id) {
   // Barriers rewrite the member key often, but only a restart changes its host.
   const proto::MemberRecord& member = state.members[member_id];
-  return hosts.IsKnownDown(member.host(), member.attempt() == 1
-                                              ? state.record_revision
-                                              : state.member_revisions[member_id]);
+  return io.GetHostStatus(member.host(), member.attempt() == 1 ? state.record_revision
+                                                               : state.member_revisions[member_id]);
+}
+
+std::string DescribeHostLoss(const proto::HostReference& host, const std::string& cause) {
+  return absl::StrFormat("host %s lost: %s", host.name(), cause);
 }
 
 }  // namespace flockfork

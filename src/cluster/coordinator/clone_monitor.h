@@ -1,15 +1,13 @@
-// The coordinator's calls to the hosts of its clones, and its verdict on lost attempts.
+// The coordinator's calls to the hosts of its clones, and its detection of lost attempts.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <vector>
 
-#include "cluster/cluster_context.h"
-#include "cluster/control/call_tree.h"
+#include "cluster/coordinator/coordinator_io.h"
 #include "cluster/coordinator/host_prober.h"
 #include "cluster/member/member_rules.h"
-#include "store/fork_state.h"
 
 namespace flockfork {
 
@@ -22,51 +20,65 @@ class CloneMonitor {
     AttemptOutcome outcome;
   };
 
-  CloneMonitor(const ClusterContext& context, const std::string& fork_id, uint64_t epoch,
-               HostSilences initial_silences)
-      : context_(context),
-        initial_silences_(std::move(initial_silences)),
-        client_(context.channels, fork_id, epoch) {}
+  // `earlier_calls` were made before a takeover, and count towards the response timeout.
+  CloneMonitor(CoordinatorIo& io, UnansweredCallTimes earlier_calls)
+      : io_(io), earlier_calls_(std::move(earlier_calls)) {}
 
-  // Starts the calls that are due, and returns the attempts of `state` that must end. Waits only
-  // for first calls, for at most 1 s.
-  std::vector<LostAttempt> CheckClones(const ForkState& state);
+  // Starts the calls that are due, and returns the attempts of `state` that must end.
+  std::vector<LostAttempt> CheckClones(const ForkState& state, TimePoint now);
 
-  // When the last answer to a first call for an attempt number 1 arrived.
+  // When CheckClones must run to bypass slow forwarders, or TimePoint::max().
+  TimePoint GetBypassTime() const { return bypass_time_; }
+  // True while the first ReleaseClone of some attempt is unanswered, for at most 1 s.
+  bool IsReleasing(TimePoint now) const;
+  // When the last release of an attempt number 1 was confirmed.
   TimePoint GetLastInitialReleaseTime() const { return last_initial_release_time_; }
 
  private:
   // What is known about the current attempt of one clone.
   struct Observation {
+    bool IsReleasing(TimePoint now) const { return now < release_wait_deadline; }
+
     uint32_t attempt = 0;
     bool is_released = false;
     bool is_call_pending = false;
-    std::shared_ptr<TreeCall> call;  // The latest one.
-    TimePoint next_call_time;
-    int64_t forwarded_revision = 0;  // The host has the state of this revision.
-    Duration answer_latency{};
-    std::optional<TimePoint> silent_since;  // The start of the oldest unanswered call.
+    TimePoint last_call_time;
+    TimePoint retry_time;
+    TimePoint release_wait_deadline;
+    int64_t acknowledged_revision = 0;  // The host has the state of this revision.
+    Duration response_latency{};
+    std::optional<TimePoint> unanswered_since;  // The start time of the oldest unanswered call.
     std::optional<TimePoint> unleased_since;
     std::optional<std::string> refusal;  // Why the host can never run the attempt.
   };
 
   Observation& GetObservation(const ForkState& state, uint32_t clone_id);
-  // Returns the clones that were called for the first time.
-  std::vector<uint32_t> StartDueCalls(const ForkState& state);
-  void AddCall(CallTree& tree, const ForkState& state, uint32_t clone_id);
-  ControlClient::Callback<proto::EmptyReply> TrackCall(const ForkState& state, uint32_t clone_id);
-  Duration GetSilenceTimeout() const;
-  std::optional<std::string> FindLossCause(const ForkState& state, uint32_t clone_id,
-                                           Duration silence_timeout);
+  // Returns null unless the clone's host can be called now.
+  Observation* FindCallableClone(const ForkState& state, uint32_t clone_id, TimePoint now);
+  void ReleaseClones(const ForkState& state, TimePoint now);
+  void StartReleaseCalls(const ForkState& state, std::vector<CoordinatorIo::ReleaseCall> calls,
+                         TimePoint now);
+  void SendHeartbeats(const ForkState& state, TimePoint now);
+  proto::ForkStateUpdate MakeStateUpdate(const ForkState& state, int64_t known_revision);
+  CoordinatorIo::StatusCallback TrackCall(Observation& observation, int64_t revision,
+                                          TimePoint start_time);
 
-  const ClusterContext& context_;
-  HostSilences initial_silences_;                 // Empty after the first CheckClones.
+  Duration GetResponseTimeout(TimePoint now) const;
+  std::optional<std::string> FindLossCause(Observation& observation, HostStatus host_status,
+                                           Duration response_timeout, TimePoint now) const;
+
+  CoordinatorIo& io_;
+  UnansweredCallTimes earlier_calls_;             // Empty after the first CheckClones.
   std::map<uint32_t, Observation> observations_;  // By clone ID.
+  TimePoint bypass_time_ = TimePoint::max();
   TimePoint last_initial_release_time_;
-  ControlClient client_;  // Last, because its callbacks refer to the members above.
+  std::string serialized_record_;
+  int64_t serialized_record_revision_ = 0;
 };
 
-// True if the host of `member_id` has no lease or has restarted.
-bool IsMemberHostDown(HostDirectory& hosts, const ForkState& state, uint32_t member_id);
+HostStatus GetMemberHostStatus(CoordinatorIo& io, const ForkState& state, uint32_t member_id);
+
+// Returns the failure reason of an attempt whose `host` was lost because of `cause`.
+std::string DescribeHostLoss(const proto::HostReference& host, const std::string& cause);
 
 }  // namespace flockfork

@@ -1,69 +1,44 @@
 // Drives a committed fork to its end: releases clones, restarts lost ones and keeps a standby.
 #pragma once
 
-#include <map>
-#include <memory>
 #include <optional>
-#include <string>
-#include <vector>
 
-#include "cluster/cluster_context.h"
 #include "cluster/coordinator/clone_monitor.h"
-#include "cluster/coordinator/server_roster.h"
-#include "cluster/fork_image.h"
-#include "cluster/fork_view.h"
-#include "cluster/member/member_rules.h"
-#include "cluster/placement/placement.h"
-#include "store/host_directory.h"
+#include "cluster/coordinator/coordinator_io.h"
+#include "cluster/coordinator/record_writer.h"
+#include "cluster/coordinator/restart_scheduler.h"
+#include "cluster/coordinator/standby_selector.h"
 
 namespace flockfork {
 
-// The coordinator of one epoch. It keeps no state that a successor would need: each step compares
-// the records with the hosts and repairs the difference. Every write is conditional on the fork
-// record that names this epoch. Not thread-safe.
+// The coordinator of one epoch, free of threads, sockets and clocks. It keeps no state that a
+// successor would need: each Poll compares the records with the hosts, and starts the operations
+// that repair the difference. Every write is conditional on the fork record that names this epoch.
+// Not thread-safe. See journal/coordinator-state-machines.md.
 class Coordinator {
  public:
-  // `call_time` is that of ff_fork, known only to the first coordinator. `silences` were
-  // observed before a takeover. `on_host_change` must cause another step, and must not block.
-  Coordinator(const ClusterContext& context, std::shared_ptr<const ForkImage> image, ForkView& view,
-              const proto::ForkRecord& record, std::optional<TimePoint> call_time,
-              HostSilences silences, std::function<void()> on_host_change);
+  // `earlier_calls` were made before a takeover.
+  Coordinator(CoordinatorOptions options, CoordinatorIo& io, UnansweredCallTimes earlier_calls)
+      : options_(std::move(options)), io_(io), monitor_(io, std::move(earlier_calls)) {}
+  Coordinator(const Coordinator&) = delete;
+  Coordinator& operator=(const Coordinator&) = delete;
 
-  uint64_t GetEpoch() const { return epoch_; }
-
-  // Call after each change of the view, and at least twice per second.
-  void RunStep();
+  // Call after each change of the records or the hosts, and after callbacks of CoordinatorIo.
+  // `state` must be COMMITTED and name this epoch. Returns the time of the next call if no event
+  // comes first.
+  TimePoint Poll(const ForkState& state, TimePoint now);
 
  private:
-  // Returns false if the view no longer names this epoch.
-  bool RefreshState();
+  void CheckParent(const ForkState& state, TimePoint now);
+  void UpdateRecord(const ForkState& state, TimePoint now);
 
-  void CheckClones();
-  void CheckParent();
-  void RestartClones();
-  std::vector<uint32_t> ListUnplacedClones();
-  PlacementRequest MakeRestartPlacement(const std::vector<uint32_t>& clone_ids) const;
-  void FailOverdueClones(const std::vector<uint32_t>& clone_ids, const absl::Status& cause);
-  absl::Status AssignHost(uint32_t clone_id, const proto::HostReference& host);
-  void EndAttemptOf(uint32_t member_id, const AttemptOutcome& outcome);
-  absl::Status WriteMember(uint32_t member_id, const proto::MemberRecord& member);
-
-  void UpdateRecord();
-
-  const ClusterContext& context_;
-  const std::shared_ptr<const ForkImage> image_;
-  ForkView& view_;
-  const std::string fork_id_;
-  const uint64_t epoch_;
-  const std::optional<TimePoint> call_time_;
-  const HostDirectory::Subscription host_subscription_;
-
-  SharedForkState state_;
-  std::optional<TimePoint> parent_down_since_;
-  std::map<std::pair<uint32_t, uint32_t>, TimePoint> unplaced_since_;  // By clone ID and attempt.
-  TimePoint next_restart_time_;
+  const CoordinatorOptions options_;
+  CoordinatorIo& io_;
   CloneMonitor monitor_;
-  ServerRoster servers_;
+  RecordWriter writer_{io_};
+  RestartScheduler restarts_{options_, io_, writer_};
+  StandbySelector standbys_{options_, io_};
+  std::optional<TimePoint> parent_down_since_;
 };
 
 }  // namespace flockfork

@@ -1,24 +1,79 @@
 #include "cluster/coordinator/coordinator_driver.h"
 
-namespace flockfork {
+#include <pthread.h>
 
-TimePoint CoordinatorDriver::RunStep() {
-  constexpr Duration kStepInterval = 200ms;
-  const SharedForkState state = view_->GetState();
-  const proto::ForkRecord& record = state->record;
-  if (state->HasEnded()) return TimePoint::max();
-  if (!state->has_coordinator || !IsSameHost(record.coordinator(), context_.this_host)) {
-    coordinator_.reset();
-    succession_.RunStep(*state);
-    return Clock::now() + kStepInterval;
+#include "cluster/coordinator/coordinator.h"
+#include "cluster/coordinator/pool_coordinator_io.h"
+#include "cluster/coordinator/takeover_monitor.h"
+#include "cluster/placement/live_placement.h"
+#include "config/daemon_config.h"
+#include "store/host_directory.h"
+
+namespace flockfork {
+namespace {
+
+bool NeedsCoordinator(const ForkState& state) {
+  return !state.is_removed && state.record.phase() == proto::ForkRecord::COMMITTED;
+}
+
+}  // namespace
+
+CoordinatorDriver::CoordinatorDriver(const ClusterContext& context, const std::string& fork_id,
+                                     std::shared_ptr<const ForkImage> image,
+                                     std::shared_ptr<ForkView> view,
+                                     std::optional<TimePoint> call_time)
+    : context_(context),
+      image_(std::move(image)),
+      view_(std::move(view)),
+      call_time_(call_time),
+      io_(std::make_unique<PoolCoordinatorIo>(context, fork_id, image_, view_)),
+      thread_(std::bind_front(&CoordinatorDriver::RunStateMachines, this)) {}
+
+CoordinatorDriver::~CoordinatorDriver() {
+  thread_.request_stop();
+  io_->RequestPoll();
+}
+
+void CoordinatorDriver::NotifyStateChange() { io_->RequestPoll(); }
+
+void CoordinatorDriver::RunStateMachines(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "ff-coordinator");
+  TakeoverMonitor takeover_monitor(context_.this_host, *io_);
+  while (!stop_token.stop_requested()) {
+    const SharedForkState state = view_->GetState();
+    if (IsCoordinator(*state)) {
+      CoordinateEpoch(state->record, takeover_monitor, stop_token);
+    } else if (NeedsCoordinator(*state)) {
+      io_->WaitForEvents(takeover_monitor.Poll(*state, Clock::now()));
+    } else {
+      io_->WaitForEvents(TimePoint::max());
+    }
   }
-  if (coordinator_ == nullptr || coordinator_->GetEpoch() != record.epoch()) {
-    coordinator_ = std::make_unique<Coordinator>(
-        context_, image_, *view_, record, record.epoch() == 1 ? call_time_ : std::nullopt,
-        succession_.TakeSilences(), [this] { thread_.RequestStep(); });
+}
+
+void CoordinatorDriver::CoordinateEpoch(const proto::ForkRecord& record,
+                                        TakeoverMonitor& takeover_monitor,
+                                        const std::stop_token& stop_token) {
+  io_->ResetOperations(record.epoch());
+  const HostDirectory::Subscription subscription =
+      context_.hosts.Subscribe([this] { io_->RequestPoll(); });
+  Coordinator coordinator({.this_host = context_.this_host,
+                           .placement = MakePlacementRequest(*image_, record),
+                           .is_standby_enabled = context_.config.is_standby_enabled,
+                           .restart_timeout = context_.config.restart_timeout,
+                           .call_time = record.epoch() == 1 ? call_time_ : std::nullopt},
+                          *io_, takeover_monitor.StopMonitoring());
+  while (!stop_token.stop_requested()) {
+    const SharedForkState state = view_->GetState();
+    if (!IsCoordinator(*state) || state->record.epoch() != record.epoch()) break;
+    io_->WaitForEvents(coordinator.Poll(*state, Clock::now()));
   }
-  coordinator_->RunStep();
-  return Clock::now() + kStepInterval;
+  io_->ResetOperations(/*epoch=*/0);
+}
+
+bool CoordinatorDriver::IsCoordinator(const ForkState& state) const {
+  return NeedsCoordinator(state) && state.has_coordinator &&
+         IsSameHost(state.record.coordinator(), context_.this_host);
 }
 
 }  // namespace flockfork

@@ -1,39 +1,47 @@
+// Runs one host's part in the coordination of one fork.
 #pragma once
 
 #include <memory>
 #include <optional>
+#include <thread>
 
-#include "base/step_thread.h"
-#include "cluster/coordinator/coordinator.h"
-#include "cluster/coordinator/succession.h"
+#include "cluster/cluster_context.h"
+#include "cluster/fork_image.h"
+#include "cluster/fork_view.h"
 
 namespace flockfork {
 
-// On a thread of its own, coordinates a committed fork while its record names this host, and
-// otherwise decides when to take over. Thread-safe; only the destructor blocks.
+class PoolCoordinatorIo;
+class TakeoverMonitor;
+
+// Owns the thread that polls a Coordinator while the fork record names this host, and a
+// TakeoverMonitor otherwise. That thread waits for nothing but events. Thread-safe.
 class CoordinatorDriver {
  public:
-  // `call_time` is that of ff_fork, known only on the parent's host.
-  CoordinatorDriver(const ClusterContext& context, std::shared_ptr<const ForkImage> image,
-                    std::shared_ptr<ForkView> view, std::optional<TimePoint> call_time)
-      : context_(context), image_(std::move(image)), view_(std::move(view)), call_time_(call_time) {
-    thread_.RequestStep();
-  }
-  ~CoordinatorDriver() { thread_.StopThread(); }
+  // Does not block, and `view` may be in any state. `call_time` is that of ff_fork, known only on
+  // the parent's host.
+  CoordinatorDriver(const ClusterContext& context, const std::string& fork_id,
+                    std::shared_ptr<const ForkImage> image, std::shared_ptr<ForkView> view,
+                    std::optional<TimePoint> call_time);
+  // Waits for store writes in progress.
+  ~CoordinatorDriver();
 
-  void NotifyStateChange() { thread_.RequestStep(); }
+  // Call after each ForkView::ApplyState. Never blocks.
+  void NotifyStateChange();
 
  private:
-  TimePoint RunStep();
+  void RunStateMachines(const std::stop_token& stop_token);
+  // Returns once this host no longer coordinates the epoch of `record`.
+  void CoordinateEpoch(const proto::ForkRecord& record, TakeoverMonitor& takeover_monitor,
+                       const std::stop_token& stop_token);
+  bool IsCoordinator(const ForkState& state) const;
 
   const ClusterContext& context_;
   const std::shared_ptr<const ForkImage> image_;
   const std::shared_ptr<ForkView> view_;
   const std::optional<TimePoint> call_time_;
-  // Outlives coordinator_, which requests steps until it is destroyed.
-  StepThread thread_{"ff-coordinator", [this] { return RunStep(); }};
-  std::unique_ptr<Coordinator> coordinator_;
-  Succession succession_{context_, *view_};
+  const std::unique_ptr<PoolCoordinatorIo> io_;
+  std::jthread thread_;  // Last, because it uses the members above.
 };
 
 }  // namespace flockfork

@@ -8,32 +8,29 @@ constexpr Duration kCallTimeout = 10s;
 
 }  // namespace
 
-Duration HostProber::ProbeHost(const proto::HostReference& host) {
-  client_.Poll(Clock::now());
-  const TimePoint now = Clock::now();
-  Probe& probe = probes_[host.name()];
-  if (!probe.is_call_pending && now >= probe.next_call_time) {
-    probe.is_call_pending = true;
-    probe.next_call_time = now + kMinCallInterval;
-    if (!probe.silent_since) probe.silent_since = now;
-    proto::PingRequest request;
-    client_.StartCall(host, &ControlClient::Stub::AsyncPing, request, now + kCallTimeout,
-                      [&probe](const absl::Status& status, const proto::EmptyReply&) {
-                        probe.is_call_pending = false;
-                        if (!status.ok()) return;
-                        probe.has_answered = true;
-                        probe.silent_since.reset();
-                      });
+HostProber::ProbeResult HostProber::ProbeHost(const proto::HostReference& host, TimePoint now) {
+  std::shared_ptr<Probe>& probe = probes_[host.name()];
+  if (probe == nullptr) probe = std::make_shared<Probe>();
+  if (!probe->is_call_pending && now >= probe->next_call_time) {
+    probe->is_call_pending = true;
+    probe->next_call_time = now + kMinCallInterval;
+    if (!probe->unanswered_since) probe->unanswered_since = now;
+    io_.PingHost(host, now + kCallTimeout, [probe](const absl::Status& status, TimePoint) {
+      probe->is_call_pending = false;
+      if (!status.ok()) return;
+      probe->has_answered = true;
+      probe->unanswered_since.reset();
+    });
   }
-  return now - probe.silent_since.value_or(now);
+  return {now - probe->unanswered_since.value_or(now), probe->has_answered};
 }
 
-HostSilences HostProber::GetSilences() const {
-  HostSilences silences;
+UnansweredCallTimes HostProber::GetUnansweredCallTimes() const {
+  UnansweredCallTimes call_times;
   for (const auto& [host_name, probe] : probes_) {
-    if (probe.silent_since) silences.emplace(host_name, *probe.silent_since);
+    if (probe->unanswered_since) call_times.emplace(host_name, *probe->unanswered_since);
   }
-  return silences;
+  return call_times;
 }
 
 }  // namespace flockfork

@@ -1,41 +1,43 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
-#include "cluster/control/control_client.h"
+#include "cluster/coordinator/coordinator_io.h"
 
 namespace flockfork {
 
-// By host name: the start of the oldest call that the host has not answered.
-using HostSilences = std::map<std::string, TimePoint>;
+// By host name: the start time of the oldest call that the host has not answered.
+using UnansweredCallTimes = std::map<std::string, TimePoint>;
 
-// Finds out which hosts answer. Never blocks. Not thread-safe.
+// Finds out which hosts answer pings. Not thread-safe.
 class HostProber {
  public:
-  HostProber(ChannelPool& channels, const std::string& fork_id)
-      : client_(channels, fork_id, /*epoch=*/0) {}
+  struct ProbeResult {
+    Duration unanswered_duration{};  // The age of the oldest unanswered ping.
+    bool has_answered = false;       // Any ping since the last ClearProbes.
+  };
 
-  // Calls `host` unless a call is in progress or has just begun, and returns for how long the host
-  // has been silent.
-  Duration ProbeHost(const proto::HostReference& host);
-  // True if `host` has answered any call. Call ProbeHost first.
-  bool HasAnswered(const proto::HostReference& host) const {
-    return probes_.at(host.name()).has_answered;
-  }
-  HostSilences GetSilences() const;
+  explicit HostProber(CoordinatorIo& io) : io_(io) {}
+
+  // Pings `host` unless a ping is in progress or has just begun.
+  ProbeResult ProbeHost(const proto::HostReference& host, TimePoint now);
+  UnansweredCallTimes GetUnansweredCallTimes() const;
+  // Pings in progress have no effect afterwards.
+  void ClearProbes() { probes_.clear(); }
 
  private:
   struct Probe {
     bool is_call_pending = false;
     bool has_answered = false;
     TimePoint next_call_time;
-    std::optional<TimePoint> silent_since;
+    std::optional<TimePoint> unanswered_since;
   };
 
-  std::map<std::string, Probe> probes_;  // By host name.
-  ControlClient client_;                 // Last, because its callbacks refer to probes_.
+  CoordinatorIo& io_;
+  std::map<std::string, std::shared_ptr<Probe>> probes_;  // By host name.
 };
 
 }  // namespace flockfork

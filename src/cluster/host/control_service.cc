@@ -14,7 +14,8 @@ grpc::Status ControlService::CheckHeader(const proto::CallHeader& header) const 
                             header.protocol_version(), kControlProtocolVersion)};
   }
   if (header.host_incarnation() != context_.this_host.incarnation()) {
-    return {grpc::NOT_FOUND, "its daemon has restarted"};
+    // Not NOT_FOUND: only the store shows whether the previous daemon was shut down or crashed.
+    return {grpc::FAILED_PRECONDITION, "its daemon has restarted"};
   }
   return grpc::Status::OK;
 }

@@ -63,8 +63,8 @@ void ForkParticipant::UpdateCoordinatorDriver(const ForkState& state) {
   if (!state.IsCommitted() || state.HasEnded()) {
     ended_driver = std::move(coordinator_driver_);
   } else if (auto image = image_.GetImage(); image != nullptr && coordinator_driver_ == nullptr) {
-    coordinator_driver_ =
-        std::make_unique<CoordinatorDriver>(context_, std::move(image), view_, call_time_);
+    coordinator_driver_ = std::make_unique<CoordinatorDriver>(context_, fork_id_, std::move(image),
+                                                              view_, call_time_);
   }
 }
 

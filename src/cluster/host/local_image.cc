@@ -66,10 +66,12 @@ void LocalImage::ApplyGroup(const ForkImage& image, proto::PageGroup group) {
 
 TimePoint LocalImage::ApplyRecordedGroup() {
   const absl::MutexLock operation_lock(&operation_mutex_);
-  if (!has_state_changed_.exchange(false)) return TimePoint::max();
+  const bool has_state_changed = has_state_changed_.exchange(false);
   const std::shared_ptr<const ForkImage> image = GetImage();
   const SharedForkState state = view_.GetState();
-  if (image != nullptr && state->record.phase() == proto::ForkRecord::COMMITTED) {
+  if (image == nullptr) return TimePoint::max();
+  image->generation->SetSourceLossReason(state->record.source_loss_reason());
+  if (has_state_changed && state->record.phase() == proto::ForkRecord::COMMITTED) {
     proto::PageGroup group = GetPageGroup(*state);
     if (allocation_.GetUsage().clone_count > 0) *group.add_receivers() = context_.this_host;
     ApplyGroup(*image, std::move(group));

@@ -1,7 +1,7 @@
 #include "cluster/host/standby_role.h"
 
 #include "base/status.h"
-#include "cluster/coordinator/server_roster.h"
+#include "cluster/coordinator/memory_servers.h"
 #include "store/fork_store.h"
 
 namespace flockfork {

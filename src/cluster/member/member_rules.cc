@@ -8,6 +8,17 @@ namespace flockfork {
 
 using proto::MemberRecord;
 
+namespace {
+
+bool HasAttemptLeft(const proto::ForkRecord& fork, const MemberRecord& member, bool is_preempted) {
+  if (fork.max_attempts() <= 1 || member.attempt() >= guest_protocol::kMaxAttempts) return false;
+  const auto preemption_count =
+      std::ranges::count_if(member.earlier_attempts(), &proto::EarlierAttempt::is_preempted);
+  return is_preempted || member.attempt() - preemption_count < fork.max_attempts();
+}
+
+}  // namespace
+
 bool IsFenced(const proto::ForkRecord& fork, const MemberRecord& member, uint32_t attempt) {
   if (fork.is_killed() || member.attempt() > attempt) return true;
   return member.attempt() == attempt &&
@@ -22,10 +33,11 @@ void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, in
   }
   const bool has_failed = !outcome.failure_reason.empty();
   if (has_failed && outcome.is_retriable && !fork.is_killed() &&
-      member.attempt() < fork.max_attempts()) {
+      HasAttemptLeft(fork, member, outcome.is_preempted)) {
     proto::EarlierAttempt& earlier = *member.add_earlier_attempts();
     earlier.set_host_name(member.host().name());
     earlier.set_failure_reason(outcome.failure_reason);
+    earlier.set_is_preempted(outcome.is_preempted);
     earlier.set_started_unix_us(member.started_unix_us());
     earlier.set_ended_unix_us(now_unix_us);
     member.set_attempt(member.attempt() + 1);

@@ -31,10 +31,12 @@ bool IsFenced(const proto::ForkRecord& fork, const proto::MemberRecord& member, 
 struct AttemptOutcome {
   std::string failure_reason;  // Empty for exit status 0.
   bool is_retriable = true;
+  bool is_preempted = false;  // By an orderly shutdown of its daemon.
 };
 
 // Applies the end of the current attempt. A final state never changes. A running member succeeds,
-// moves to its next attempt without a host, or fails if no attempt remains.
+// moves to its next attempt without a host, or fails if no attempt remains. Preempted attempts do
+// not count against max_attempts, unless that is 1, which promises that no clone starts twice.
 void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, int64_t now_unix_us,
                 proto::MemberRecord& member);
 

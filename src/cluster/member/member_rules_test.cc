@@ -43,6 +43,30 @@ TEST_F(MemberRulesTest, RestartsUntilAttemptsAreExhaustedAndKeepsEachReason) {
   EXPECT_EQ(member_.earlier_attempts(0).host_name(), "host1");
 }
 
+TEST_F(MemberRulesTest, PreemptedAttemptsDoNotCountAgainstMaxAttempts) {
+  for (const bool is_preempted : {true, true, false, true}) {
+    EndAttempt(fork_, {.failure_reason = "ended", .is_preempted = is_preempted}, 1, member_);
+    ASSERT_FALSE(IsFinal(member_));
+  }
+  EndAttempt(fork_, {"second crash"}, 1, member_);
+  EXPECT_EQ(member_.state(), MemberRecord::FAILED);
+  EXPECT_EQ(member_.attempt(), 5);
+}
+
+TEST_F(MemberRulesTest, PreemptedCloneWithOneAttemptNeverStartsTwice) {
+  fork_.set_max_attempts(1);
+  EndAttempt(fork_, {.failure_reason = "shutdown", .is_preempted = true}, 1, member_);
+  EXPECT_EQ(member_.state(), MemberRecord::FAILED);
+}
+
+TEST_F(MemberRulesTest, PreemptionsEndAtTheAttemptLimit) {
+  for (uint32_t attempt = 1; attempt <= guest_protocol::kMaxAttempts; ++attempt) {
+    ASSERT_FALSE(IsFinal(member_));
+    EndAttempt(fork_, {.failure_reason = "shutdown", .is_preempted = true}, 1, member_);
+  }
+  EXPECT_EQ(member_.state(), MemberRecord::FAILED);
+}
+
 TEST_F(MemberRulesTest, OutdatedRecordDoesNotFenceANewerAttempt) {
   EXPECT_FALSE(IsFenced(fork_, member_, 2));
 }

@@ -1,0 +1,253 @@
+#include "cluster/coordinator/pool_coordinator_io.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/status.h"
+#include "cluster/launch/clone_provisioner.h"
+#include "cluster/member/member_rules.h"
+#include "config/daemon_config.h"
+#include "metrics/metrics.h"
+#include "store/fork_store.h"
+#include "store/host_directory.h"
+#include "store/host_registry.h"
+
+namespace flockfork {
+namespace {
+
+using Stub = ControlClient::Stub;
+
+constexpr Duration kRankingTimeout = 1s;
+constexpr Duration kTakeoverWriteTimeout = 1s;
+
+}  // namespace
+
+PoolCoordinatorIo::PoolCoordinatorIo(const ClusterContext& context, const std::string& fork_id,
+                                     std::shared_ptr<const ForkImage> image,
+                                     std::shared_ptr<ForkView> view)
+    : context_(context),
+      fork_id_(fork_id),
+      image_(std::move(image)),
+      view_(std::move(view)),
+      client_(context.channels, fork_id, /*epoch=*/0) {}
+
+PoolCoordinatorIo::~PoolCoordinatorIo() { ResetOperations(/*epoch=*/0); }
+
+void PoolCoordinatorIo::ResetOperations(uint64_t epoch) {
+  std::exchange(stop_source_, {}).request_stop();
+  FinishRestart(/*unused_hosts=*/{});  // A successor can still release the restored clones.
+  tree_calls_.clear();
+  client_.CancelCalls();
+  client_.SetEpoch(epoch);
+}
+
+void PoolCoordinatorIo::WaitForEvents(TimePoint deadline) {
+  // At least once, so that no response that has arrived is taken for a timeout.
+  do {
+    client_.Poll(is_poll_requested_ ? Clock::now() : deadline);
+  } while (!is_poll_requested_.exchange(false) && Clock::now() < deadline);
+
+  std::vector<std::function<void()>> events;
+  {
+    const absl::MutexLock lock(&mutex_);
+    events.swap(worker_events_);
+  }
+  for (const auto& run_event : events) run_event();
+}
+
+void PoolCoordinatorIo::RequestPoll() {
+  if (!is_poll_requested_.exchange(true)) client_.InterruptPoll();
+}
+
+template <typename Result>
+std::function<void(Result)> PoolCoordinatorIo::MakeWorkerCallback(Callback<Result> on_finish) {
+  return [this, on_finish = std::move(on_finish), token = stop_source_.get_token()](Result result) {
+    {
+      const absl::MutexLock lock(&mutex_);
+      worker_events_.push_back([on_finish, token, result = std::move(result)] {
+        if (!token.stop_requested()) on_finish(result, Clock::now());
+      });
+    }
+    RequestPoll();
+  };
+}
+
+template <typename Result, typename Operation>
+void PoolCoordinatorIo::RunOnWorker(Operation operation, Callback<Result> on_finish) {
+  StartWorker([operation = std::move(operation), report_result = MakeWorkerCallback(std::move(
+                                                     on_finish))] { report_result(operation()); });
+}
+
+void PoolCoordinatorIo::StartWorker(std::function<void()> run) {
+  std::erase_if(workers_, [](const std::future<void>& worker) {
+    return worker.wait_for(0s) == std::future_status::ready;
+  });
+  workers_.push_back(std::async(std::launch::async, [run = std::move(run)]() noexcept { run(); }));
+}
+
+ControlClient::Callback<proto::EmptyReply> PoolCoordinatorIo::MakeCallCallback(
+    StatusCallback on_finish, bool polls_after_success) {
+  return [this, on_finish = std::move(on_finish), polls_after_success](const absl::Status& status,
+                                                                       const proto::EmptyReply&) {
+    on_finish(status, Clock::now());
+    if (polls_after_success || !status.ok()) is_poll_requested_ = true;
+  };
+}
+
+HostStatus PoolCoordinatorIo::GetHostStatus(const proto::HostReference& host,
+                                            int64_t min_revision) {
+  return context_.hosts.GetHostStatus(host, min_revision);
+}
+
+bool PoolCoordinatorIo::HasLease() const { return context_.registry.HasLease(); }
+
+TimePoint PoolCoordinatorIo::GetLastElectionTime() const {
+  return context_.registry.GetLastElectionTime();
+}
+
+void PoolCoordinatorIo::ReleaseClones(const proto::ReleaseCloneRequest& shared_request,
+                                      std::vector<ReleaseCall> calls, TimePoint deadline) {
+  CallTree tree(client_, context_.config.min_tree_clone_count, deadline);
+  for (ReleaseCall& call : calls) {
+    auto tree_call =
+        tree.AddCall(call.host, kReleaseClone, call.request,
+                     MakeCallCallback(std::move(call.on_finish), /*polls_after_success=*/true));
+    if (calls.size() > 1) tree_calls_.push_back(std::move(tree_call));
+  }
+  tree.Start(shared_request);
+}
+
+void PoolCoordinatorIo::BypassForwarders() {
+  for (const auto& call : std::exchange(tree_calls_, {})) call->CallDirectly();
+}
+
+// A Poll for each response would make the cost of a round of heartbeats quadratic.
+void PoolCoordinatorIo::SendHeartbeat(const proto::HostReference& host,
+                                      proto::HeartbeatRequest request, TimePoint deadline,
+                                      StatusCallback on_finish) {
+  client_.StartCall(host, &Stub::AsyncSendHeartbeat, request, deadline,
+                    MakeCallCallback(std::move(on_finish), /*polls_after_success=*/false));
+}
+
+void PoolCoordinatorIo::PingHost(const proto::HostReference& host, TimePoint deadline,
+                                 StatusCallback on_finish) {
+  proto::PingRequest request;
+  client_.StartCall(host, &Stub::AsyncPing, request, deadline,
+                    MakeCallCallback(std::move(on_finish), /*polls_after_success=*/false));
+}
+
+void PoolCoordinatorIo::PrepareStandby(const proto::HostReference& host, proto::PageGroup group,
+                                       TimePoint deadline, StatusCallback on_finish) {
+  proto::PrepareStandbyRequest request;
+  *request.mutable_generation() = image_->spec;
+  *request.mutable_group() = std::move(group);
+  const auto log_and_finish = [this, host_name = host.name(), on_finish = std::move(on_finish)](
+                                  const absl::Status& status, TimePoint now) {
+    if (!status.ok()) {
+      spdlog::info("fork_id={} host={} cannot be the standby: {}", fork_id_, host_name,
+                   status.ToString());
+    }
+    on_finish(status, now);
+  };
+  client_.StartCall(host, &Stub::AsyncPrepareStandby, request, deadline,
+                    MakeCallCallback(log_and_finish, /*polls_after_success=*/true));
+}
+
+void PoolCoordinatorIo::RankLiveHosts(PlacementRequest request,
+                                      Callback<absl::StatusOr<Placement>> on_finish) {
+  auto rank_hosts = [this, request = std::move(request)] {
+    return PlaceOnLiveHosts(context_, request, Clock::now() + kRankingTimeout);
+  };
+  RunOnWorker(std::move(rank_hosts), std::move(on_finish));
+}
+
+void PoolCoordinatorIo::StartRestart(RestartRequest request,
+                                     Callback<absl::StatusOr<HostList>> on_finish) {
+  const ProvisioningRequest provisioning{
+      .fork_id = fork_id_,
+      .epoch = client_.GetEpoch(),
+      .clone_count = request.clone_count,
+      .min_clone_count = 1,
+      .memory_bytes = image_->spec.memory_bytes(),
+      .placement = request.placement,
+      .deadline = request.deadline,
+      .is_cancelled = [token = stop_source_.get_token()] { return token.stop_requested(); }};
+  StartWorker([this, provisioning, request = std::move(request),
+               unused_hosts = unused_hosts_.emplace().get_future().share(),
+               report_result = MakeWorkerCallback(std::move(on_finish))] {
+    CloneProvisioner provisioner(context_, provisioning);
+    const auto hosts = provisioner.RestoreClones(*image_, request.group, request.known_revision);
+    report_result(hosts);
+    for (const proto::HostReference& host : hosts.value_or(HostList())) {
+      if (std::ranges::none_of(unused_hosts.get(), std::bind_front(IsSameHost, host))) {
+        provisioner.KeepReservation(host);
+      }
+    }
+  });
+}
+
+void PoolCoordinatorIo::FinishRestart(HostList unused_hosts) {
+  if (unused_hosts_) unused_hosts_->set_value(std::move(unused_hosts));
+  unused_hosts_.reset();
+}
+
+void PoolCoordinatorIo::WriteMember(const ForkState& state, MemberWrite write,
+                                    StatusCallback on_finish) {
+  const int64_t member_revision = state.member_revisions[write.member_id];
+  auto write_member = [this, member_revision, record_revision = state.record_revision,
+                       write = std::move(write)]() -> absl::Status {
+    const auto& [member_id, member, end_reason] = write;
+    ForkState written;
+    written.members.resize(member_id + 1);
+    written.member_revisions.resize(member_id + 1);
+    written.members.back() = member;
+    FF_ASSIGN_OR_RETURN(written.member_revisions.back(),
+                        context_.forks.WriteMember(fork_id_, member_id, member, member_revision,
+                                                   record_revision, GetStoreDeadline()));
+    if (end_reason) {
+      const uint32_t attempt = member.attempt() - (member.has_exited() ? 0 : 1);
+      spdlog::warn("fork_id={} member_id={} attempt={} is fenced: {}", fork_id_, member_id, attempt,
+                   *end_reason);
+    } else {
+      GetMetrics().clone_restarts.Increment();
+      spdlog::info("fork_id={} clone_id={} attempt={} restarts on host={}", fork_id_, member_id,
+                   member.attempt(), member.host().name());
+    }
+    view_->ApplyMembers(written);
+    return absl::OkStatus();
+  };
+  RunOnWorker(std::move(write_member), std::move(on_finish));
+}
+
+void PoolCoordinatorIo::WriteRecord(const ForkState& state, proto::ForkRecord record,
+                                    StatusCallback on_finish) {
+  const bool is_start_new = state.record.start_us() == 0 && record.start_us() > 0;
+  auto write_record = [this, is_start_new, revision = state.record_revision,
+                       record = std::move(record)]() -> absl::Status {
+    FF_RETURN_IF_ERROR(
+        context_.forks.WriteRecord(record, revision, /*lease_id=*/0, GetStoreDeadline()).status());
+    if (is_start_new) {
+      GetMetrics().start_latency_seconds.Observe(static_cast<double>(record.start_us()) / 1e6);
+    }
+    return absl::OkStatus();
+  };
+  RunOnWorker(std::move(write_record), std::move(on_finish));
+}
+
+void PoolCoordinatorIo::WriteTakeover(const ForkState& state, proto::ForkRecord record,
+                                      StatusCallback on_finish) {
+  view_->RequestWatch();  // It also reports the effect of a write whose outcome is unknown.
+  auto write_takeover = [this, previous_name = state.record.coordinator().name(),
+                         revision = state.record_revision,
+                         record = std::move(record)]() -> absl::Status {
+    const int64_t lease_id = context_.registry.GetLeaseId();
+    const TimePoint deadline = Clock::now() + kTakeoverWriteTimeout;
+    FF_RETURN_IF_ERROR(context_.forks.WriteRecord(record, revision, lease_id, deadline).status());
+    GetMetrics().coordinator_takeovers.Increment();
+    spdlog::warn("fork_id={} epoch={} this host takes over from host={}", fork_id_, record.epoch(),
+                 previous_name);
+    return absl::OkStatus();
+  };
+  RunOnWorker(std::move(write_takeover), std::move(on_finish));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,106 @@
+#include "cluster/coordinator/restart_scheduler.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "cluster/fork_image.h"
+#include "paging/source_timeout.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kRestoreTimeout = 3s;
+constexpr Duration kAssignmentTimeout = 3s;
+constexpr Duration kRoundRetryDelay = 250ms;
+
+}  // namespace
+
+void RestartScheduler::RecordRoundOutcome(const ForkState& state, TimePoint now) {
+  if (!assignments_.empty()) WriteAssignments(state, now);
+  if (!restore_status_.ok()) FailOverdueClones(state, now);
+}
+
+void RestartScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
+  if (IsRoundActive()) return;
+  std::erase_if(unplaced_since_, [&](const auto& entry) { return !NeedsHost(state, entry.first); });
+  bool is_due = restore_status_.ok() || now >= restore_end_time_ + kRoundRetryDelay;
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    const AttemptId id{clone_id, state.members[clone_id].attempt()};
+    if (NeedsHost(state, id) && unplaced_since_.try_emplace(id, now).second) is_due = true;
+  }
+  if (unplaced_since_.empty() || !is_due) return;
+
+  is_restoring_ = true;
+  restore_status_ = absl::OkStatus();
+  io_.StartRestart(
+      {.clone_count = static_cast<uint32_t>(unplaced_since_.size()),
+       .placement = MakeRestartPlacement(state),
+       .group = GetPageGroup(state),
+       .known_revision = std::max(state.revision, std::ranges::max(state.member_revisions)),
+       .deadline = now + kRestoreTimeout},
+      std::bind_front(&RestartScheduler::HandleRestoreOutcome, this));
+}
+
+bool RestartScheduler::NeedsHost(const ForkState& state, AttemptId id) {
+  const proto::MemberRecord& clone = state.members[id.clone_id];
+  return clone.attempt() == id.attempt && !clone.has_host() && !IsFinal(clone) &&
+         !state.record.is_killed();
+}
+
+void RestartScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::HostList>& hosts,
+                                            TimePoint now) {
+  is_restoring_ = false;
+  restore_status_ = hosts.status();
+  restore_end_time_ = now;
+  if (!hosts.ok()) return;
+  FF_CHECK(!hosts->empty() && hosts->size() <= unplaced_since_.size());
+  auto unplaced = unplaced_since_.begin();
+  for (const proto::HostReference& host : *hosts) assignments_.emplace((unplaced++)->first, host);
+}
+
+PlacementRequest RestartScheduler::MakeRestartPlacement(const ForkState& state) const {
+  PlacementRequest placement = options_.placement;
+  const proto::PageGroup group = GetPageGroup(state);
+  for (const auto& host : group.receivers()) placement.excluded_hosts.insert(host.name());
+  for (const auto& [id, start_time] : unplaced_since_) {
+    for (const auto& earlier : state.members[id.clone_id].earlier_attempts()) {
+      placement.last_resort_hosts.insert(earlier.host_name());
+    }
+  }
+  return placement;
+}
+
+void RestartScheduler::WriteAssignments(const ForkState& state, TimePoint now) {
+  bool is_complete = true;
+  CoordinatorIo::HostList unused_hosts;
+  for (const auto& [id, host] : assignments_) {
+    if (!NeedsHost(state, id)) {
+      if (!IsSameHost(state.members[id.clone_id].host(), host)) unused_hosts.push_back(host);
+    } else if (now < restore_end_time_ + kAssignmentTimeout) {
+      writer_.WriteAssignment(state, id.clone_id, host, now);
+      is_complete = false;
+    }
+  }
+  if (!is_complete) return;
+  // A reservation whose assignment timed out is kept, because the write may still take effect.
+  io_.FinishRestart(std::move(unused_hosts));
+  assignments_.clear();
+}
+
+void RestartScheduler::FailOverdueClones(const ForkState& state, TimePoint now) {
+  Duration timeout = options_.restart_timeout;
+  std::string reason = absl::StrCat("no host could restart the clone: ", restore_status_.message());
+  // Hosts had capacity, and their restores got no pages from the siblings.
+  if (!state.record.source_loss_reason().empty() && absl::IsDeadlineExceeded(restore_status_)) {
+    timeout = std::min(timeout, SourceTimeout::kAfterSourceLoss);
+    reason = absl::StrCat("page source lost: no host could restart the clone; ",
+                          state.record.source_loss_reason());
+  }
+  for (const auto& [id, start_time] : unplaced_since_) {
+    if (NeedsHost(state, id) && restore_end_time_ - start_time > timeout) {
+      writer_.WriteAttemptEnd(state, id.clone_id, {reason, /*is_retriable=*/false}, now);
+    }
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,49 @@
+// Finds new hosts for the clones that have none.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/coordinator/coordinator_io.h"
+#include "cluster/coordinator/record_writer.h"
+
+namespace flockfork {
+
+// Works in rounds: it restores one clone for each unplaced ID, and then assigns the IDs to those
+// hosts in the store. A clone fails if a round fails after its restart timeout. Not thread-safe.
+class RestartScheduler {
+ public:
+  RestartScheduler(const CoordinatorOptions& options, CoordinatorIo& io, RecordWriter& writer)
+      : options_(options), io_(io), writer_(writer) {}
+
+  // Requests the writes that result from the latest round.
+  void RecordRoundOutcome(const ForkState& state, TimePoint now);
+  void StartRoundIfDue(const ForkState& state, TimePoint now);
+  bool IsRoundActive() const { return is_restoring_ || !assignments_.empty(); }
+
+ private:
+  struct AttemptId {
+    auto operator<=>(const AttemptId&) const = default;
+
+    uint32_t clone_id = 0;
+    uint32_t attempt = 0;
+  };
+
+  static bool NeedsHost(const ForkState& state, AttemptId id);
+  void HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::HostList>& hosts, TimePoint now);
+  PlacementRequest MakeRestartPlacement(const ForkState& state) const;
+  void WriteAssignments(const ForkState& state, TimePoint now);
+  void FailOverdueClones(const ForkState& state, TimePoint now);
+
+  const CoordinatorOptions& options_;
+  CoordinatorIo& io_;
+  RecordWriter& writer_;
+
+  std::map<AttemptId, TimePoint> unplaced_since_;  // The attempts of the latest round.
+  bool is_restoring_ = false;
+  absl::Status restore_status_;
+  TimePoint restore_end_time_;
+  std::map<AttemptId, proto::HostReference> assignments_;
+};
+
+}  // namespace flockfork
