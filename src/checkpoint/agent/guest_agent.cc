@@ -199,8 +199,21 @@ void AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
   }
 }
 
-[[noreturn, gnu::noinline]] void ResumeInClone(void** jump_buffer) {
-  __builtin_longjmp(jump_buffer, 1);
+struct AgentContext {
+  int connection_fd = -1;
+  LeaderThread leader;
+  void* jump_buffer[5] = {};
+  volatile int64_t report_result = 0;  // Written between the setjmp and the longjmp.
+};
+
+// Until its report, a clone has only the resume pages: the code next to this function, the stack
+// and the threads' control data. So this calls nothing. The other threads are still stopped.
+[[noreturn, gnu::noinline, gnu::flatten]] void ResumeInClone(AgentContext& context) {
+  *context.leader.tid_address = static_cast<pid_t>(InvokeSyscall(SYS_getpid));
+  const char report = agent_protocol::kCloneStarted;
+  context.report_result =
+      InvokeSyscall(SYS_sendto, context.connection_fd, &report, 1, MSG_NOSIGNAL);
+  __builtin_longjmp(context.jump_buffer, 1);
 }
 
 // Not inlined: a clone overwrites this frame, and needs that of the caller intact.
