@@ -25,8 +25,9 @@ Profiles now list what is known to be right, so a gap in them costs a check and 
 are still needed: `bwa mem` breaks ties by ordinal, which is valid and would fail the check. The command
 evaluates them on `/proc/PID/cmdline` of the process that connects, so wrappers and `sh -c` need no parsing.
 
-Three things are refused by structure, because a sample can miss them or cannot run: a placeholder that the
-forked process gets twice, an unread pipe from another process, and an open of the input by a clone's child.
+Two things are refused by structure, because no sample can run: an unread pipe from another process, and an open
+of the input by a clone's child. A repeated placeholder was a third, which refused the correct `paste {} {}`. The
+sample's duplicates show an all-against-all comparison, so now only a sample without output refuses it untested.
 
 ## Where the sample runs
 
@@ -59,6 +60,28 @@ Untuned trials: `blastn -outfmt 6`, `hisat2 -p2` and `bwa bwasw` pass on simulat
 - A size chosen from the measured speed would suit slow programs, but the verdict would depend on load.
 - Times and host names differ without any cut. After a difference all three runs are repeated, and the fields
   that vary between equal runs are ignored. Ignoring whole lines would hide an ordinal next to a time.
+
+## Read limits
+
+68 commands were compared with plain runs, most on 30,000 reads with three clones. Eleven ended with status 0 and
+other records, and each had a limit above the sample's 4,500 records: `head`, `tail`, `sed Nq`, `awk 'NR<=N'`,
+`islice`, `grep -m`, `seqtk sample`, `bowtie2 -u` and `STAR --readMapNumber`. No single measure finds all.
+
+| Measure | Finds | Misses |
+|---|---|---|
+| The program must reach its last record. Before, records counted as read once they were in the pipe of 1 MiB | A limit below the slice size | A limit between the slice size and the input size; a stop inside the program's last buffer |
+| The sample grows beyond the numbers in unlisted arguments | Limits of up to about 100,000 short reads, in any program | Limits in script files. An unrelated number costs up to 32 times the check's time |
+| Profiles name read limit options | Limits of any size | Unknown programs |
+
+## The parent's temporary files
+
+A Python script with a `TemporaryDirectory` failed, because the first clone to exit deleted the directory.
+
+| Option | Verdict |
+|---|---|
+| A seccomp filter makes every deletion in a sample's clone succeed without effect | Not built. It leaks the clone's own files, and the job's clones still race |
+| The daemon's file guard decides | Not built. It would change `ff_forbid_file_output` for all callers, and nobody would delete the files |
+| The shim passes the deletion of an entry that is older than the clone to the parent | Chosen. A child process such as `rm` still deletes at once |
 
 ## A clone's child on another host
 

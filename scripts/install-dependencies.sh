@@ -8,7 +8,7 @@ set -euo pipefail
 
 build_packages=(
   cmake dpkg-dev file g++ make ninja-build pkg-config python3
-  libabsl-dev libcli11-dev libfuse3-dev libgmock-dev libgrpc++-dev libgtest-dev
+  libabsl-dev libarchive-dev libcli11-dev libfuse3-dev libgmock-dev libgrpc++-dev libgtest-dev
   libipsec-mb-dev libisal-dev liblz4-dev libminimap2-dev libprotobuf-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
   protobuf-compiler protobuf-compiler-grpc zlib1g-dev
@@ -19,7 +19,7 @@ test_packages=(
   python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star samtools tabix udpcast uftp
   e2fsprogs kmod qemu-system-x86
-  git patchelf
+  git lz4 patchelf zstd
 )
 
 case "${1-}" in

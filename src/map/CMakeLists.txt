@@ -1,5 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(archive REQUIRED IMPORTED_TARGET libarchive)
 
 # The code that the command and the shim share.
 set(common_sources
@@ -9,10 +10,11 @@ flockfork_add_library(map_common
   SOURCES ${common_sources} LIBRARIES ff_base nlohmann_json::nlohmann_json PkgConfig::isal)
 
 flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} shim)
-flockfork_add_library(map SOURCES ${command_sources} LIBRARIES ff_admin_client ff_map_common)
+flockfork_add_library(map
+  SOURCES ${command_sources} LIBRARIES ff_admin_client ff_map_common PkgConfig::archive)
 
 add_library(flockfork_map MODULE
-  shim/descriptors.cc shim/interposers.cc shim/output_guard.cc
+  shim/deferred_removals.cc shim/descriptors.cc shim/interposers.cc shim/output_guard.cc
   shim/parent_channel.cc shim/parent_relay.cc shim/pipe_guard.cc shim/shim.cc
   shim/shared_segments.cc shim/slice_feeder.cc)
 target_link_libraries(flockfork_map PRIVATE ff_map_common flockfork)

@@ -1,7 +1,7 @@
 // The protocol between `flockfork map` and the preload shim.
 //
 // Each call is one connection to the command's Unix socket, with one Request and one Reply. A clone
-// sends the same bytes as messages. The parent answers kReadInput and kRemoveSharedSegment itself
+// sends the same bytes as messages. The parent answers kReadInput and the two removals itself
 // and relays the others. Every request is idempotent, so a clone repeats it until a reply arrives.
 // Integers are little-endian.
 #pragma once
@@ -44,6 +44,8 @@ enum class Operation : uint32_t {
   kGetSamples = 9,
   // The parent removes its System V shared memory segment with the ID `value`.
   kRemoveSharedSegment = 10,
+  // Once the job is complete, the parent removes the path `text` if it has the inode `value`.
+  kRemoveFile = 11,
 };
 
 struct Request {

@@ -174,6 +174,7 @@ absl::Status ControlServer::ServeConnection(UniqueFd connection) {
 
 absl::StatusOr<ProcessDescription> ControlServer::DescribePeer(int connection_fd) const {
   FF_ASSIGN_OR_RETURN(const PeerIdentity peer, GetPeerIdentity(connection_fd));
+  state_.UpdateProgress([&peer](JobProgress& progress) { progress.program_pids.insert(peer.pid); });
   return DescribeProcess(peer.pid, shim_inputs_);
 }
 

@@ -47,6 +47,7 @@ struct JobProgress {
   ProcessDescription parent_process;  // Set at the fork point.
   bool is_parent_ready = false;       // The parent waits to be told what to fork.
   std::string sample_fork_id;         // The split check's fork, until it is removed.
+  std::set<pid_t> program_pids;       // The processes that have asked for their policy.
   std::string fork_id;
   bool has_fork_failed = false;
   std::optional<int> program_wait_status;

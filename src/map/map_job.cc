@@ -14,6 +14,7 @@
 #include "map/command_template.h"
 #include "map/control_server.h"
 #include "map/job/sample_forks.h"
+#include "map/job/segment_cleanup.h"
 #include "map/job/split_check.h"
 #include "map/job_report.h"
 #include "map/output/output_file.h"
@@ -179,13 +180,16 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     if (options_.allow_split_dependence || state_.GetSliceCount() == 1) return absl::OkStatus();
     const ProcessDescription parent =
         state_.ReadProgress([](const JobProgress& progress) { return progress.parent_process; });
-    FF_RETURN_IF_ERROR(CheckInputsAreUsedOnce(parent));
     if (IsVouchedCommand(parent, options_.profile_options)) return absl::OkStatus();
+    const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);
     FF_RETURN_IF_ERROR(CheckSplitIndependence(
         std::bind_front(&MapJob::ReadSample, this),
         {.run_samples = std::bind_front(&SampleForks::RunSamples, &sample_forks_),
          .merge_outputs = std::bind_front(&MapJob::MergeSampleOutputs, this),
-         .suspected_cause = DescribeNamedFiles(parent)}));
+         .suspected_cause = repeated_input.value_or(DescribeNamedFiles(parent)),
+         .has_repeated_input = repeated_input.has_value(),
+         .read_limit_option = FindReadLimitOption(parent, options_.profile_options),
+         .possible_limits = ListUnknownNumbers(parent, options_.profile_options)}));
     RecordTime(&JobTimeline::split_check_end);
     return absl::OkStatus();
   }
@@ -261,6 +265,10 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     const std::string fork_id = GetForkId();
     const absl::Status kill_status = fork_id.empty() ? absl::OkStatus() : client_.KillFork(fork_id);
     program_.KillProcesses();
+    // The killed program cannot run its cleanup, and a segment may be only partly loaded.
+    RemoveCreatedSegments(
+        state_.ReadProgress([](const JobProgress& progress) { return progress.program_pids; }),
+        start_time_);
     if (fork_id.empty()) return error;
     return {error.code(),
             absl::StrFormat("%s\nThe clones of fork %s %s. `flockfork logs` shows their logs, and "
@@ -275,6 +283,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   const ExpandedCommand command_;
   const AdminClient client_;
   const std::vector<InputFile> inputs_;
+  const std::time_t start_time_ = std::time(nullptr);
   OutputFile output_;
   JobState state_;
   ControlServer server_;

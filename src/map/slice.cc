@@ -18,7 +18,8 @@ absl::Status ReadSlice(const std::string& path, const RawReader& read_raw, const
   while (true) {
     FF_ASSIGN_OR_RETURN(const bool has_record, reader.FindRecord());
     if (!has_record || record_count == slice.record_count) break;
-    if (text.size() >= kBatchBytes) {
+    const bool is_last_record = record_count + 1 == slice.record_count;
+    if (text.size() >= kBatchBytes || (is_last_record && !text.empty())) {
       FF_RETURN_IF_ERROR(consume(text, record_count));
       text.clear();
     }

@@ -27,6 +27,7 @@ using SliceTextConsumer = std::function<absl::Status(std::string_view text, uint
 
 // Passes the normalized text of `slice` to `consume`. The last call follows a check that the
 // records ended where the planner saw them end. `path` is used in errors.
+// The last call of `consume` gets only the last record.
 absl::Status ReadSlice(const std::string& path, const RawReader& read_raw, const Slice& slice,
                        const SliceTextConsumer& consume);
 

@@ -299,7 +299,9 @@ os.{function_name}(file.name, "lost.txt")
 )
 def test_unusable_command_fails_without_output(shared_pool, tmp_path, command, expected_text):
     job = MapJob(tmp_path, command, (READS[0] * 30,))
-    result = job.run_map(shared_pool, "--max-attempts=1", "--allow-split-dependence", check=False)
+    # The split check would refuse head before it gets a slice.
+    options = ["--allow-split-dependence"] if command[0] == "head" else []
+    result = job.run_map(shared_pool, "--max-attempts=1", *options, check=False)
     assert result.returncode == 1 and expected_text in result.stderr
     job.assert_no_output_remains()
 

@@ -29,6 +29,20 @@ def create_job(directory, statement, wrapper_script='"$@"'):
     return MapJob(directory, command, READS)
 
 
+def run_and_list_segments(pool, job):
+    """Returns the result of the job, with the table of the remaining segments as its stdout."""
+    # Without its own IPC namespace, the parent would share its segments with the clones' hosts.
+    wrapper = ["unshare", "--ipc", "sh", "-c", 'trap "ipcs -m" EXIT; "$@"', "sh"]
+    return subprocess.run(
+        [*wrapper, pool.flockfork_path, *job.format_arguments()],
+        cwd=job.directory,
+        env=pool.environment,
+        capture_output=True,
+        text=True,
+        timeout=120,
+    )
+
+
 @pytest.mark.parametrize(
     ("command", "expected_message"),
     [
@@ -88,14 +102,37 @@ def test_star_shared_genome_remains_only_if_requested(
     shared_pool, tmp_path, star_command, mode, expected_count
 ):
     job = MapJob(tmp_path, [*star_command, "--genomeLoad", mode], READS)
-    # Without its own IPC namespace, the parent would share its segments with the clones' hosts.
-    wrapper = ["unshare", "--ipc", "sh", "-c", '"$@" && ipcs -m', "sh"]
-    segment_table = subprocess.check_output(
-        [*wrapper, shared_pool.flockfork_path, *job.format_arguments()],
-        cwd=tmp_path,
-        env=shared_pool.environment,
-        text=True,
-        timeout=120,
-    )
-    assert segment_table.count("\n0x") == expected_count
+    result = run_and_list_segments(shared_pool, job)
+    assert result.returncode == 0, result.stderr
+    assert result.stdout.count("\n0x") == expected_count
     assert sum(not line.startswith("@") for line in job.read_output_lines()) >= READ_COUNT
+
+
+def test_refused_job_removes_only_the_segments_of_its_program(shared_pool, tmp_path, star_command):
+    arguments = ["--genomeLoad", "LoadAndRemove", "--outSAMreadID", "Number"]
+    wrapper = ["sh", "-c", 'ipcmk --shmem 54321 >&2; "$@"', "sh"]
+    job = MapJob(tmp_path, wrapper + star_command + arguments, READS)
+    result = run_and_list_segments(shared_pool, job)
+    assert result.returncode == 1 and "depends on where the input is cut" in result.stderr
+    assert result.stdout.count("\n0x") == 1 and " 54321 " in result.stdout
+
+
+def test_temporary_files_of_the_parent_are_removed_after_the_last_clone(shared_pool, tmp_path):
+    script = """
+import os, pathlib, sys, tempfile
+with tempfile.TemporaryDirectory() as directory:
+    table_path = pathlib.Path(directory, "table")
+    table_path.write_text("N")
+    reads = open(sys.argv[1]).read()
+    print(reads.replace("A", table_path.read_text()), end="")
+    _, own_path = tempfile.mkstemp()
+    os.remove(own_path)
+    assert not os.path.exists(own_path)
+"""
+    temporary_directory = tmp_path / "temporary"
+    temporary_directory.mkdir()
+    command = ["env", f"TMPDIR={temporary_directory}", sys.executable, "-c", script, "{}"]
+    job = MapJob(tmp_path, command, READS)
+    job.run_map(shared_pool, "--max-attempts=1")
+    assert job.output_path.read_text() == "".join(READS[0]).replace("A", "N")
+    assert not list(temporary_directory.iterdir())

@@ -32,6 +32,10 @@ def assert_refusal(pool, job, *expected_texts, options=()):
     job.assert_no_output_remains()
 
 
+def generate_short_records(record_count):
+    return ([f">read{index}\nACGT\n" for index in range(record_count)],)
+
+
 def has_run_split_check(job):
     return "split_check_end" in job.read_report()["elapsed_seconds"]
 
@@ -104,6 +108,43 @@ def test_sample_grows_if_a_filter_selects_none_of_it(shared_pool, tmp_path):
     assert job.read_output_lines() == ["C"] * 3
 
 
+@pytest.mark.parametrize(
+    "command",
+    [["head", "-n20000", "{}"], ["tail", "-20000", "{}"], ["awk", "NR<=20000", "{}"]],
+)
+def test_sample_grows_beyond_a_limit_that_no_slice_reaches(shared_pool, tmp_path, command):
+    job = MapJob(tmp_path, command, generate_short_records(15_000))
+    assert_refusal(shared_pool, job, SPLIT_REFUSAL)
+
+
+def test_program_that_leaves_records_in_its_pipe_fails(shared_pool, tmp_path):
+    (tmp_path / "limit.sed").write_text("20000q")
+    job = MapJob(tmp_path, ["sed", "-f", "limit.sed", "{}"], generate_short_records(90_000))
+    assert_refusal(shared_pool, job, "exited before it had read all")
+
+
+@pytest.mark.parametrize(
+    "name, option",
+    [("bowtie2", "-u500000"), ("bowtie2", "--upto=500000"), ("STAR", "--readMapNumber 500000")],
+)
+def test_read_limit_beyond_every_sample_is_refused(
+    shared_pool, tmp_path, index_directory, name, option
+):
+    command = get_aligner_command(name, index_directory) + option.split()
+    job = MapJob(tmp_path, command, generate_short_records(100_000))
+    assert_refusal(shared_pool, job, f"`{option}` limits the number of reads")
+
+
+@pytest.mark.parametrize("tag", ["SO:coordinate", "SO:queryname"])
+def test_order_counts_if_the_header_declares_one(shared_pool, tmp_path, tag):
+    script = f"print('@HD\\t{tag}'); sys.stdout.writelines(FUNCTION(open(sys.argv[1])))"
+    job = MapJob(tmp_path, get_python_command(script.replace("FUNCTION", "sorted")), READS)
+    assert_refusal(shared_pool, job, f"SAM header declares {tag}")
+    job.command = get_python_command(script.replace("FUNCTION", "list"))
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == job.run_standalone()
+
+
 def test_header_that_counts_reads_is_refused(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["awk", "END { print NR }", "{}"], READS)
     assert_refusal(shared_pool, job, SPLIT_REFUSAL, options=["--header-lines=1"])
@@ -130,6 +171,7 @@ sys.stdout.writelines(executor.map(str.lower, open(sys.argv[1])))
     "command",
     [
         ["sort", "{}"],
+        ["paste", "{}", "{}"],
         ["awk", 'NR % 4 == 2 { printf "%s", $0 }', "{}"],
         get_python_command("print(*dict.fromkeys(list(open(sys.argv[1]))[::4]), sep='', end='')"),
         # Fails on a name that is not in the input.
@@ -149,6 +191,18 @@ def test_gzip_output_is_compared_as_text(shared_pool, tmp_path):
     job = MapJob(tmp_path, get_python_command(script), READS)
     job.run_map(shared_pool, "--header-lines=0")
     assert gzip.decompress(job.output_path.read_bytes()).decode() == "".join(READS[0])
+
+
+@pytest.mark.parametrize("compressor", ["bzip2", "lz4", "xz", "zstd"])
+def test_other_compressed_output_is_compared_as_text(shared_pool, tmp_path, compressor):
+    script = """import subprocess
+subprocess.run([sys.argv[2], "-c"], input=open(sys.argv[1]).read() + sys.argv[3], text=True)"""
+    job = MapJob(tmp_path, get_python_command(script, compressor, "footer\n"), READS)
+    assert_refusal(shared_pool, job, SPLIT_REFUSAL, "footer")
+    job.command[-1] = ""
+    job.run_map(shared_pool)
+    text = subprocess.check_output([compressor, "-dc"], input=job.output_path.read_bytes())
+    assert text.decode() == "".join(READS[0])
 
 
 def test_field_that_varies_between_runs_is_ignored_and_hides_no_ordinal(shared_pool, tmp_path):
@@ -196,6 +250,8 @@ def test_vouched_command_is_not_checked(shared_pool, tmp_path, index_directory, 
     "name, extra_arguments",
     [
         ("minimap2", "--max-chain-skip 20"),
+        ("minimap2", "--max-chain-skip 20 {1}"),
+        ("bowtie2", "--upto 1000000"),
         ("bowtie2", "--sam-no-qname-trunc"),
         ("STAR", "--readQualityScoreBase 33"),
         ("kraken2", "--output /dev/stdout"),
@@ -214,7 +270,6 @@ def test_unlisted_aligner_option_passes_check(
 @pytest.mark.parametrize(
     "name, extra_arguments, expected_text",
     [
-        ("minimap2", "{}", "minimap2 gets {} more than once"),
         ("bowtie2", "--skip 10", SPLIT_REFUSAL),
         ("kraken2", "--report /dev/stdout --output -", SPLIT_REFUSAL),
         ("STAR", "--outSAMreadID Number", SPLIT_REFUSAL),
@@ -236,9 +291,17 @@ def test_star_list_of_inputs_is_refused_with_its_cause(shared_pool, tmp_path):
     assert_refusal(shared_pool, job, "comma-separated list")
 
 
-def test_all_against_all_is_refused_inside_a_script(shared_pool, tmp_path):
-    job = MapJob(tmp_path, ["sh", "-c", 'minimap2 -x ava-ont "$0" "$0"', "{}"], READS)
+@pytest.mark.parametrize("options", ["-x ava-ont", "-x sr -X"])
+def test_all_against_all_is_refused_inside_a_script(shared_pool, tmp_path, options):
+    job = MapJob(tmp_path, ["sh", "-c", f'minimap2 {options} "$0" "$0"', "{}"], READS)
     assert_refusal(shared_pool, job, "minimap2 gets {} more than once")
+
+
+def test_bwa_mem_can_name_standard_output(shared_pool, tmp_path, index_directory):
+    command = get_aligner_command("bwa", index_directory) + ["-o", "/dev/stdout"]
+    job = MapJob(tmp_path, command, READS)
+    job.run_map(shared_pool)
+    job.assert_slices_equal_standalone_runs()
 
 
 def test_bwa_samse_is_refused_with_its_second_input(shared_pool, tmp_path, index_directory):

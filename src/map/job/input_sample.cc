@@ -100,7 +100,8 @@ absl::StatusOr<std::optional<InputSample>> ReadInputSample(std::span<RecordReade
   if (records.boundary_indexes.empty()) return std::nullopt;
   const size_t cut_index = SelectCutIndex(records.boundary_indexes);
   const std::string_view name_suffix = records.has_repeated_names ? "" : kDuplicateNameSuffix;
-  InputSample sample{.is_whole_input = records.is_whole_input};
+  InputSample sample{.record_count = records.inputs[0].size(),
+                     .is_whole_input = records.is_whole_input};
   for (const std::span<const SampledRecord> input : records.inputs) {
     std::string& first_part = sample.first_part.emplace_back();
     std::string& second_part = sample.second_part.emplace_back();

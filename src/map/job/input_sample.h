@@ -15,6 +15,7 @@ struct InputSample {
   // The records of first_part again, for a program that relates equal or similar reads to each
   // other. They have new names, unless the input itself repeats names.
   InputTexts duplicates;
+  size_t record_count = 0;  // Of both parts, in each input.
   bool is_whole_input = false;
 };
 

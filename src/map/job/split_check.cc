@@ -1,17 +1,20 @@
 #include "map/job/split_check.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 
-#include "map/input/input_decoder.h"
 #include "map/job/output_comparison.h"
+#include "map/job/output_decoder.h"
 
 namespace flockfork {
 namespace {
 
 constexpr size_t kMaxExcerptBytes = 160;
 constexpr size_t kLargeSampleFactor = 32;
+// The line count of 100,000 FASTQ records, which a large sample exceeds with its duplicates.
+constexpr uint64_t kMaxTestableLimit = 400'000;
 
 struct MergedOutputs {
   std::string whole;
@@ -24,26 +27,10 @@ InputTexts ConcatenateTexts(InputTexts texts, const InputTexts& later_texts) {
   return texts;
 }
 
-// Concatenated gzip streams are equivalent to one stream of the same text.
-absl::StatusOr<std::string> DecompressOutput(const std::string& output) {
-  if (!output.starts_with("\x1f\x8b")) return output;
-  InputDecoder decoder(
-      [&output](uint64_t offset, std::span<char> buffer) {
-        return output.copy(buffer.data(), buffer.size(), offset);
-      },
-      {});
-  std::string text;
-  while (true) {
-    FF_ASSIGN_OR_RETURN(const InputDecoder::Block block, decoder.ReadBlock());
-    if (block.text.empty()) return text;
-    text += block.text;
-  }
-}
-
 absl::StatusOr<std::string> MergeToText(const CheckedProgram& program,
                                         std::span<const std::string> outputs) {
   FF_ASSIGN_OR_RETURN(const std::string output, program.merge_outputs(outputs));
-  return DecompressOutput(output).value_or(output);
+  return DecompressOutput(output);
 }
 
 absl::StatusOr<MergedOutputs> RunWholeAndSplit(const CheckedProgram& program,
@@ -52,9 +39,12 @@ absl::StatusOr<MergedOutputs> RunWholeAndSplit(const CheckedProgram& program,
   const std::vector<InputTexts> runs = {ConcatenateTexts(first_part, second_part), first_part,
                                         second_part};
   FF_ASSIGN_OR_RETURN(const std::vector<std::string> outputs, program.run_samples(runs));
-  MergedOutputs merged_outputs{.is_informative = outputs[0] != outputs[1]};
+  MergedOutputs merged_outputs;
   FF_ASSIGN_OR_RETURN(merged_outputs.whole, MergeToText(program, std::span(outputs).first(1)));
   FF_ASSIGN_OR_RETURN(merged_outputs.split, MergeToText(program, std::span(outputs).subspan(1)));
+  FF_ASSIGN_OR_RETURN(const std::string first_part_text,
+                      MergeToText(program, std::span(outputs).subspan(1, 1)));
+  merged_outputs.is_informative = merged_outputs.whole != first_part_text;
   return merged_outputs;
 }
 
@@ -89,8 +79,24 @@ absl::Status MakeRefusal(const CheckedProgram& program, absl::string_view summar
                          absl::string_view details) {
   return absl::FailedPreconditionError(absl::StrCat(
       summary, program.suspected_cause.empty() ? "" : "; ", program.suspected_cause, "\n", details,
-      "\nWhat needs all reads, such as counting, numbering or deduplication, belongs after "
-      "flockfork map. --allow-split-dependence runs the command without this check."));
+      "\nWhat needs all reads, such as counting, sorting or deduplication, belongs after "
+      "flockfork map. --header-lines N keeps one copy of a header. "
+      "--allow-split-dependence runs the command without this check."));
+}
+
+// Takes outputs that have the same lines. Returns their is_informative.
+absl::StatusOr<bool> CheckDeclaredOrder(const MergedOutputs& outputs) {
+  const std::string first_line = outputs.whole.substr(0, outputs.whole.find('\n'));
+  for (const char* tag : {"SO:coordinate", "SO:queryname", "GO:reference", "SS:unsorted:"}) {
+    if (first_line.starts_with("@HD\t") && absl::StrContains(first_line, tag) &&
+        outputs.whole != outputs.split) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the program's SAM header declares %s, but each slice would be sorted separately; write "
+          "unsorted output, and pipe --output - into samtools sort",
+          tag));
+    }
+  }
+  return outputs.is_informative;
 }
 
 // Returns false if the outputs agree only because the program wrote nothing for the records.
@@ -112,7 +118,7 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
   FF_RETURN_IF_ERROR(outputs.status());
   OutputComparator comparator;
   const std::string exact_difference = DescribeFirstDifference(comparator, *outputs);
-  if (exact_difference.empty()) return outputs->is_informative;
+  if (exact_difference.empty()) return CheckDeclaredOrder(*outputs);
 
   FF_ASSIGN_OR_RETURN(const MergedOutputs repeated_outputs,
                       RunWholeAndSplit(program, sample.first_part, second_part));
@@ -124,23 +130,48 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
                        exact_difference);
   }
   const std::string difference = DescribeFirstDifference(comparator, *outputs);
-  if (difference.empty()) return outputs->is_informative;
+  if (difference.empty()) return CheckDeclaredOrder(*outputs);
   return MakeRefusal(program, "the program's output depends on where the input is cut", difference);
+}
+
+// Returns whether a larger sample could reach a limit that `sample` does not.
+bool IsBelowPossibleLimit(const InputSample& sample, const CheckedProgram& program) {
+  return !program.read_limit_option.empty() ||
+         std::ranges::any_of(program.possible_limits, [&sample](uint64_t limit) {
+           return limit >= sample.record_count && limit <= kMaxTestableLimit;
+         });
 }
 
 }  // namespace
 
 absl::Status CheckSplitIndependence(const SampleReader& read_sample,
                                     const CheckedProgram& program) {
-  // A filter that selects no record of the small sample shows nothing, or fails as grep does.
   absl::StatusOr<bool> is_conclusive;
-  for (const size_t size_factor : {size_t{1}, kLargeSampleFactor}) {
+  size_t size_factor = 1;
+  while (true) {
     FF_ASSIGN_OR_RETURN(const std::optional<InputSample> sample, read_sample(size_factor));
     if (!sample.has_value()) return absl::OkStatus();
+    const bool can_grow = !sample->is_whole_input && size_factor < kLargeSampleFactor;
+    if (can_grow && IsBelowPossibleLimit(*sample, program)) {
+      size_factor *= 2;
+      continue;
+    }
+    if (!program.read_limit_option.empty() && !sample->is_whole_input) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "`%s` limits the number of reads, and would apply to each slice; select the reads before "
+          "flockfork map, or pass --allow-split-dependence",
+          program.read_limit_option));
+    }
     is_conclusive = CheckSample(*sample, program);
+    // A filter that selects no record of a small sample shows nothing, or fails as grep does.
     const bool needs_larger_sample =
         is_conclusive.ok() ? !*is_conclusive : absl::IsAborted(is_conclusive.status());
-    if (!needs_larger_sample || sample->is_whole_input) break;
+    if (!needs_larger_sample || !can_grow) break;
+    size_factor = kLargeSampleFactor;
+  }
+  if (is_conclusive.ok() && !*is_conclusive && program.has_repeated_input) {
+    return MakeRefusal(program, "the program's output may depend on where the input is cut",
+                       "The program wrote nothing for a sample of the input.");
   }
   return is_conclusive.status();
 }

@@ -22,6 +22,12 @@ struct CheckedProgram {
   std::function<absl::StatusOr<std::string>(std::span<const std::string> outputs)> merge_outputs;
   // Part of the error if not empty: what in the command may be the cause.
   std::string suspected_cause;
+  // Such a program probably compares reads, so a sample without output does not pass.
+  bool has_repeated_input = false;
+  // If not empty, only a sample that is the whole input can pass.
+  std::string read_limit_option;
+  // Numbers that may limit the count of records or lines. The sample grows beyond them if it can.
+  std::vector<uint64_t> possible_limits;
 };
 
 // Calls ReadInputSample at the start of the input.
@@ -29,6 +35,7 @@ using SampleReader = std::function<absl::StatusOr<std::optional<InputSample>>(si
 
 // Runs a sample whole and in two parts. Fails, with the first difference, if the outputs differ in
 // more than the order of their lines and the fields that vary between runs on the same input.
+// The order counts too if a SAM header declares one.
 absl::Status CheckSplitIndependence(const SampleReader& read_sample, const CheckedProgram& program);
 
 }  // namespace flockfork

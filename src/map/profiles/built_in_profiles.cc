@@ -2,6 +2,8 @@
 
 namespace flockfork {
 
+constexpr char kUptoOption[] = "@(-u*([0-9])|--?(q)upto?(=*))";
+
 // journal/map-fork-points.md has the system call traces behind the fork points.
 std::span<const ProgramProfile> GetBuiltInProfiles() {
   // Never destroyed, because the job's threads may run while the command exits.
@@ -9,7 +11,8 @@ std::span<const ProgramProfile> GetBuiltInProfiles() {
       {.process_pattern = "bwa?(-mem2*)",
        .policy = {.stdout_advice = "remove -o"},
        .options = {"-+([15aCjMpPqSuVY])", "-*([15aCjMpPqSuVY])[ABcdDEGhHIkKLmNOQrRsTtUvwWxXyz] *",
-                   "-*([15aCjMpPqSuVY])[ABcdDEGhHIkKLmNOQrRsTtUvwWxXyz]?*"},
+                   "-*([15aCjMpPqSuVY])[ABcdDEGhHIkKLmNOQrRsTtUvwWxXyz]?*",
+                   "-[fo] /dev/@(stdout|fd/1)", "--"},
        .vouched_commands = {"mem PATH {1}", "mem PATH {[12]} {[12]}"},
        .reference_operand_count = 2},
 
@@ -44,7 +47,12 @@ std::span<const ProgramProfile> GetBuiltInProfiles() {
                    "--@(wrapper|index|threads|seed|rg|rg-id|trim5|trim3|trim-to|minins|maxins) *",
                    "--@(ma|mp|np|rdg|rfg|score-min|n-ceil|dpad|gbar) *", "--@(index|threads)=*"},
        .vouched_commands = {"-U {1}", "{1}", "--interleaved {1}", "-[12] {[12]} -[12] {[12]}"},
-       .reference_operand_count = 0},
+       .reference_operand_count = 0,
+       .read_limit_options = {kUptoOption}},
+
+      {.process_pattern = "@(bowtie|hisat2)-align-*", .read_limit_options = {kUptoOption}},
+
+      {.process_pattern = "seqtk", .read_limit_options = {"sample"}},
 
       {.process_pattern = "STAR*",
        .policy = {.input_policy = InputPolicy::kForkAtRead,
@@ -66,7 +74,8 @@ std::span<const ProgramProfile> GetBuiltInProfiles() {
                             "that filter needs the junctions of all reads; remove --outFilterType"},
                            {"--readFilesIn *,*",
                             "STAR reads a comma-separated list in a child process; separate mate "
-                            "files with a space, and concatenate lanes into one --input"}}},
+                            "files with a space, and concatenate lanes into one --input"}},
+       .read_limit_options = {"--readMapNumber [0-9]*"}},
 
       {.process_pattern = "cat", .vouched_commands = {"{1}"}},
 

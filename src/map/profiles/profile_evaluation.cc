@@ -1,8 +1,10 @@
 #include "map/profiles/profile_evaluation.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "map/profiles/argument_pattern.h"
 #include "map/profiles/named_files.h"
@@ -40,17 +42,27 @@ absl::Status CheckNamedReads(const ProgramProfile& profile, const ProcessDescrip
   return absl::OkStatus();
 }
 
+// Returns the first run of `arguments` that matches `pattern`, or an empty string.
+std::string FindArguments(const std::string& pattern, std::span<const std::string> arguments) {
+  for (; !arguments.empty(); arguments = arguments.subspan(1)) {
+    const size_t match_count = MatchLeadingArguments(pattern, arguments);
+    if (match_count > 0) return absl::StrJoin(arguments.first(match_count), " ");
+  }
+  return "";
+}
+
 absl::Status CheckRefusedOptions(const ProgramProfile& profile,
                                  std::span<const std::string> arguments) {
-  for (; !arguments.empty(); arguments = arguments.subspan(1)) {
-    for (const RefusedOption& option : profile.refused_options) {
-      const size_t match_count = MatchLeadingArguments(option.pattern, arguments);
-      if (match_count == 0) continue;
-      return absl::InvalidArgumentError(absl::StrCat(
-          absl::StrJoin(arguments.first(match_count), " "), " is not supported: ", option.reason));
-    }
+  for (const RefusedOption& option : profile.refused_options) {
+    const std::string text = FindArguments(option.pattern, arguments);
+    if (text.empty()) continue;
+    return absl::InvalidArgumentError(absl::StrCat(text, " is not supported: ", option.reason));
   }
   return absl::OkStatus();
+}
+
+bool IsIdentifierCharacter(char character) {
+  return absl::ascii_isalnum(character) || character == '_';
 }
 
 }  // namespace
@@ -87,16 +99,43 @@ bool IsVouchedCommand(const ProcessDescription& process, const ProfileOptions& o
   });
 }
 
-absl::Status CheckInputsAreUsedOnce(const ProcessDescription& process) {
+std::optional<std::string> DescribeRepeatedInput(const ProcessDescription& process) {
   const std::vector<std::string> items = SplitArgumentLists(process.arguments);
   const int64_t first_count = std::ranges::count(items, "{1}");
   const int64_t second_count = std::ranges::count(items, "{2}");
-  if (first_count <= 1 && second_count <= 1) return absl::OkStatus();
+  if (first_count <= 1 && second_count <= 1) return std::nullopt;
   const char* first_placeholder = second_count == 0 ? "{}" : "{1}";
-  return absl::InvalidArgumentError(absl::StrFormat(
+  return absl::StrFormat(
       "%s gets %s more than once, so each slice would be combined only with itself; write the "
-      "file's path where the program needs all of it, or pass --allow-split-dependence",
-      process.command_name, first_count > 1 ? first_placeholder : "{2}"));
+      "file's path where the program needs all of it",
+      process.command_name, first_count > 1 ? first_placeholder : "{2}");
+}
+
+std::string FindReadLimitOption(const ProcessDescription& process, const ProfileOptions& options) {
+  const ProgramProfile profile = FindProfile(process, options);
+  for (const std::string& pattern : profile.read_limit_options) {
+    if (std::string text = FindArguments(pattern, process.arguments); !text.empty()) return text;
+  }
+  return "";
+}
+
+std::vector<uint64_t> ListUnknownNumbers(const ProcessDescription& process,
+                                         const ProfileOptions& options) {
+  const ProgramProfile profile = FindProfile(process, options);
+  std::vector<uint64_t> numbers;
+  for (const std::string& argument : RemoveMatchingArguments(profile.options, process.arguments)) {
+    if (std::error_code error; exists(process.working_directory / argument, error)) continue;
+    for (size_t index = 0; index < argument.size(); ++index) {
+      if (index > 0 && IsIdentifierCharacter(argument[index - 1]) &&
+          !(index == 2 && IsOption(argument))) {
+        continue;  // Inside a number or a name such as SRR1234, but not after the -n of -n1234.
+      }
+      uint64_t number = 0;
+      std::from_chars(argument.data() + index, argument.data() + argument.size(), number);
+      if (number > 0) numbers.push_back(number);
+    }
+  }
+  return numbers;
 }
 
 }  // namespace flockfork

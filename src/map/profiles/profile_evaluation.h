@@ -31,7 +31,16 @@ absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& proc
 // Returns whether a profile vouches for the executable and for every argument of `process`.
 bool IsVouchedCommand(const ProcessDescription& process, const ProfileOptions& options);
 
-// Fails if the arguments of `process` have the same input twice.
-absl::Status CheckInputsAreUsedOnce(const ProcessDescription& process);
+// Returns the cause and the remedy of a failed split check if `process` gets one input twice.
+std::optional<std::string> DescribeRepeatedInput(const ProcessDescription& process);
+
+// Returns the arguments of `process` that match the read_limit_options of its profile, or an empty
+// string.
+std::string FindReadLimitOption(const ProcessDescription& process, const ProfileOptions& options);
+
+// Returns the integers in those arguments of `process` that are neither paths nor options that its
+// profile lists. That includes the text of an inline script.
+std::vector<uint64_t> ListUnknownNumbers(const ProcessDescription& process,
+                                         const ProfileOptions& options);
 
 }  // namespace flockfork

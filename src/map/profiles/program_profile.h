@@ -1,5 +1,5 @@
 // What `flockfork map` knows about particular programs. A profile is plain data. It selects the
-// fork point, saves the split check and explains refusals; a program without one is as safe.
+// fork point, saves the split check and explains refusals.
 #pragma once
 
 #include <optional>
@@ -27,6 +27,8 @@ struct ProgramProfile {
   // If set, only this many leading operands can be references. A later sequence file holds reads.
   std::optional<size_t> reference_operand_count;
   std::vector<RefusedOption> refused_options;
+  // Options that limit the number of reads. The limit can exceed every sample of the split check.
+  std::vector<std::string> read_limit_options;
 };
 
 std::span<const ProgramProfile> GetBuiltInProfiles();

@@ -8,6 +8,7 @@
 #include "map/input/input_decoder.h"
 #include "map/input/input_file.h"
 #include "map/request_scheduler.h"
+#include "map/shim/deferred_removals.h"
 #include "map/shim/shared_segments.h"
 #include "map/shim/shim_thread.h"
 
@@ -75,8 +76,10 @@ class RequestRelay {
       SendInputBlock(request);
     } else if (request.operation == Operation::kRemoveSharedSegment) {
       RemoveSharedSegment(static_cast<int>(request.value));
-      const Reply reply{request.request_id};
-      ff_send_message(cluster_, request.clone_id, &reply, sizeof reply);
+      SendEmptyReply(request);
+    } else if (request.operation == Operation::kRemoveFile) {
+      ScheduleFileRemoval(request.value, request.GetText());
+      SendEmptyReply(request);
     } else if (const auto reply = map_protocol::CallCommand(config_.socket_path, request);
                reply.ok()) {
       ff_send_message(cluster_, request.clone_id, reply->data(), reply->size());
@@ -84,6 +87,11 @@ class RequestRelay {
     const std::scoped_lock lock(mutex_);
     scheduler_.FinishRequest(request.clone_id);
     StartRequests();
+  }
+
+  void SendEmptyReply(const Request& request) {
+    const Reply reply{request.request_id};
+    ff_send_message(cluster_, request.clone_id, &reply, sizeof reply);
   }
 
   void SendInputBlock(const Request& request) {
@@ -138,6 +146,7 @@ void RunParentRelay(ff_cluster* cluster, const ShimConfig& config) {
   request.SetText(ff_get_fork_id(cluster));
   const bool is_complete = map_protocol::CallCommand(config.socket_path, request).ok();
   if (!is_complete) ff_kill_clones(cluster);
+  RemoveScheduledFiles();
   WaitForSnapshotDetachment();
   // Not exit(3): the program's buffers and exit handlers belong to the clones.
   _exit(is_complete ? EXIT_SUCCESS : EXIT_FAILURE);

@@ -12,6 +12,7 @@
 #include "base/text_file.h"
 #include "map/control_protocol.h"
 #include "map/shim/clone_marker.h"
+#include "map/shim/deferred_removals.h"
 #include "map/shim/output_guard.h"
 #include "map/shim/parent_relay.h"
 #include "map/shim/pipe_guard.h"
@@ -225,7 +226,12 @@ absl::Status Shim::ForkProgram() {
   pthread_atfork([] { GetInstance()->feeder_.load()->LockWriteEnds(); },
                  [] { GetInstance()->feeder_.load()->UnlockWriteEnds(); },
                  [] { GetInstance()->feeder_.load()->CloseWriteEndsInChild(); });
-  RedirectSharedSegments(std::bind_front(&SliceFeeder::RequestSegmentRemoval, feeder_.load()));
+  RedirectSharedSegments([this](int segment_id) {
+    return feeder_.load()->RequestRemoval(map_protocol::Operation::kRemoveSharedSegment, segment_id,
+                                          /*path=*/"");
+  });
+  RedirectFileRemovals(std::bind_front(&SliceFeeder::RequestRemoval, feeder_.load(),
+                                       map_protocol::Operation::kRemoveFile));
   FF_RETURN_IF_ERROR(ForbidFileOutput(policy_, cluster));
   return ReplacePlaceholdersWithSlices();
 }

@@ -1,9 +1,12 @@
 #include "map/shim/slice_feeder.h"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 
 #include "base/file_io.h"
 #include "base/time.h"
@@ -19,11 +22,24 @@ constexpr int kPipeBytes = 1 << 20;  // The default of fs.pipe-max-size.
 constexpr Duration kMinSlicePollInterval = 10ms;
 constexpr Duration kMaxSlicePollInterval = 200ms;
 constexpr Duration kProgressInterval = 1s;
+constexpr int kDrainPollIntervalMs = 2;
 
 // Returns Cancelled if the program has closed the pipe, as it may after detecting the format.
 absl::Status WriteToProgram(int write_fd, std::string_view text) {
   const bool is_written = WriteFully(write_fd, std::as_bytes(std::span(text))).ok();
   return is_written ? absl::OkStatus() : absl::CancelledError();
+}
+
+// Waits until the program has begun to read the last `record_bytes` of the pipe. Returns Cancelled
+// if it closes the pipe before. It may skip the rest of a record whose header is all it needs.
+absl::Status WaitUntilRecordIsReached(int write_fd, size_t record_bytes) {
+  pollfd entry{.fd = write_fd};
+  int unread_bytes = 0;
+  while (ioctl(write_fd, FIONREAD, &unread_bytes) == 0 && unread_bytes > 0 &&
+         std::cmp_greater_equal(unread_bytes, record_bytes)) {
+    if (poll(&entry, 1, kDrainPollIntervalMs) > 0) return absl::CancelledError();
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -43,10 +59,11 @@ absl::StatusOr<UniqueFd> SliceFeeder::OpenSlice(uint32_t input_index) {
   return std::move(pipe.read_end);
 }
 
-absl::Status SliceFeeder::RequestSegmentRemoval(int segment_id) {
+absl::Status SliceFeeder::RequestRemoval(Operation operation, uint64_t value,
+                                         const std::string& path) {
   if (!sample_.empty()) return absl::OkStatus();  // The job's own clones repeat the request.
-  const map_protocol::Request request{.operation = Operation::kRemoveSharedSegment,
-                                      .value = static_cast<uint64_t>(segment_id)};
+  map_protocol::Request request{.operation = operation, .value = value};
+  request.SetText(path);
   return channel_.CallCommand(request).status();
 }
 
@@ -111,6 +128,8 @@ absl::Status SliceFeeder::FeedSlice(uint32_t input_index, int write_fd) {
     // program need not wait for the end of its second mate file.
     const size_t split_index = std::max<size_t>(text.size(), 1) - 1;
     FF_RETURN_IF_ERROR(WriteToProgram(write_fd, text.substr(0, split_index)));
+    // The pipe can hold thousands of records that a program with a read limit never reads.
+    if (is_last) FF_RETURN_IF_ERROR(WaitUntilRecordIsReached(write_fd, split_index));
     FF_RETURN_IF_ERROR(channel_
                            .CallCommand({.operation = Operation::kReportProgress,
                                          .input_index = input_index,

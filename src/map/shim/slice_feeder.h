@@ -27,7 +27,9 @@ class SliceFeeder {
   // which has to produce the header.
   absl::StatusOr<UniqueFd> OpenSlice(uint32_t input_index);
 
-  absl::Status RequestSegmentRemoval(int segment_id);
+  // Sends kRemoveSharedSegment or kRemoveFile to the parent.
+  absl::Status RequestRemoval(map_protocol::Operation operation, uint64_t value,
+                              const std::string& path);
 
   // Makes the command fail with `error`, and ends the clone.
   [[noreturn]] void ReportFailureAndExit(const absl::Status& error);

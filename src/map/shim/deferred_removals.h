@@ -1,0 +1,25 @@
+// Files and directories that the program created before its fork point, and deletes in a clone. On
+// a shared file system, other clones and later attempts still need them. So the shim replaces
+// unlink(2), rmdir(2) and remove(3) for an entry that is older than the clone: the call succeeds,
+// and the parent removes the entry when the job is complete.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/status.h"
+
+namespace flockfork {
+
+// Called in each clone. `request_removal` has to reach ScheduleFileRemoval in the parent.
+void RedirectFileRemovals(
+    std::function<absl::Status(uint64_t inode, const std::string& path)> request_removal);
+
+// Thread-safe.
+void ScheduleFileRemoval(uint64_t inode, const std::string& path);
+
+// Skips a path that names another inode on this host, and a directory that is not empty.
+void RemoveScheduledFiles();
+
+}  // namespace flockfork
