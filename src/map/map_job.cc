@@ -9,7 +9,6 @@
 #include <memory>
 #include <thread>
 
-#include "base/text_file.h"
 #include "map/clone_watcher.h"
 #include "map/command_template.h"
 #include "map/control_server.h"
@@ -18,6 +17,7 @@
 #include "map/job/split_check.h"
 #include "map/job_report.h"
 #include "map/output/output_file.h"
+#include "map/output/output_path.h"
 #include "map/output/result_collector.h"
 #include "map/output/stale_logs.h"
 #include "map/profiles/named_files.h"
@@ -35,6 +35,40 @@ sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers) {
   sigemptyset(&signals);
   for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
   return signals;
+}
+
+absl::Status WriteReport(const std::string& path, const std::string& text) {
+  FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::Create(path));
+  absl::Status status = file.Write(text);
+  if (status.ok()) status = file.Commit();
+  if (!status.ok()) file.Discard();
+  return status;
+}
+
+// Returns whether both paths name one regular file, which need not exist yet.
+bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& other_path) {
+  std::error_code error;
+  if (exists(path, error))
+    return is_regular_file(path, error) && equivalent(path, other_path, error);
+  const absl::StatusOr<std::filesystem::path> real_path = ResolveOutputPath(path);
+  return real_path.ok() && real_path == ResolveOutputPath(other_path);
+}
+
+absl::Status CheckPathsAreDistinct(const MapOptions& options) {
+  const bool has_report_file = !options.report_path.empty() && options.report_path != "-";
+  for (const std::string& path : options.input_paths) {
+    if (IsSameFile(path, options.output_path)) {
+      return absl::InvalidArgumentError(absl::StrCat("--output would overwrite the input ", path));
+    }
+    if (has_report_file && IsSameFile(path, options.report_path)) {
+      return absl::InvalidArgumentError(absl::StrCat("--report would overwrite the input ", path));
+    }
+  }
+  if (has_report_file && IsSameFile(options.report_path, options.output_path)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--report would overwrite the output ", options.output_path));
+  }
+  return absl::OkStatus();
 }
 
 // Each blocking activity has a thread, which shares ownership of the job and reports to state_. The
@@ -253,7 +287,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     }
     RecordTime(&JobTimeline::end);
     if (options_.report_path.empty()) return absl::OkStatus();
-    return WriteTextFile(options_.report_path, state_.ReadProgress(FormatJobReport));
+    return WriteReport(options_.report_path, state_.ReadProgress(FormatJobReport));
   }
 
   // Returns `error` with what the user needs to know about the fork.
@@ -301,10 +335,8 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   for (const std::string& path : options.input_paths) {
     FF_ASSIGN_OR_RETURN(InputFile input, InputFile::Open(path));
     inputs.push_back(std::move(input));
-    if (std::error_code error; std::filesystem::equivalent(path, options.output_path, error)) {
-      return absl::InvalidArgumentError(absl::StrCat("--output would overwrite the input ", path));
-    }
   }
+  FF_RETURN_IF_ERROR(CheckPathsAreDistinct(options));
   FF_ASSIGN_OR_RETURN(const ExpandedCommand command,
                       ExpandCommand(options.command, options.input_paths));
   FF_ASSIGN_OR_RETURN(

@@ -306,6 +306,23 @@ def test_unusable_command_fails_without_output(shared_pool, tmp_path, command, e
     job.assert_no_output_remains()
 
 
+@pytest.mark.parametrize("report_path, role", [("./reads1", "input"), ("./output", "output")])
+def test_report_cannot_overwrite_input_or_output(shared_pool, tmp_path, report_path, role):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    arguments = [word.replace("report.json", report_path) for word in job.format_arguments()]
+    result = shared_pool.run_command(*arguments, cwd=tmp_path, check=False)
+    assert result.returncode == 1 and f"--report would overwrite the {role}" in result.stderr
+    job.assert_no_output_remains()
+
+
+def test_report_extends_a_file_that_is_open_for_appending(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    arguments = [word.replace("report.json", "/dev/stdout") for word in job.format_arguments()]
+    wrapper = ["sh", "-c", 'echo earlier >log; "$@" >>log', "sh", shared_pool.flockfork_path]
+    subprocess.check_call(wrapper + arguments, cwd=tmp_path, env=shared_pool.environment)
+    assert (tmp_path / "log").read_text().startswith("earlier\n{")
+
+
 def test_unequal_mate_files_leave_earlier_output_unchanged(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["paste", "{1}", "{2}"], (MATES[0], MATES[1][:-1]))
     job.output_path.write_text("earlier output")

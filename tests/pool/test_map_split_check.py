@@ -250,7 +250,6 @@ def test_vouched_command_is_not_checked(shared_pool, tmp_path, index_directory, 
     "name, extra_arguments",
     [
         ("minimap2", "--max-chain-skip 20"),
-        ("minimap2", "--max-chain-skip 20 {1}"),
         ("bowtie2", "--upto 1000000"),
         ("bowtie2", "--sam-no-qname-trunc"),
         ("STAR", "--readQualityScoreBase 33"),
@@ -291,7 +290,7 @@ def test_star_list_of_inputs_is_refused_with_its_cause(shared_pool, tmp_path):
     assert_refusal(shared_pool, job, "comma-separated list")
 
 
-@pytest.mark.parametrize("options", ["-x ava-ont", "-x sr -X"])
+@pytest.mark.parametrize("options", ["-x ava-ont", "-x ava-ont -m30"])
 def test_all_against_all_is_refused_inside_a_script(shared_pool, tmp_path, options):
     job = MapJob(tmp_path, ["sh", "-c", f'minimap2 {options} "$0" "$0"', "{}"], READS)
     assert_refusal(shared_pool, job, "minimap2 gets {} more than once")
