@@ -35,6 +35,9 @@ Three things had relied on the main thread being the leader:
 - The pager resolves an `mremap` at once in a process with one thread, so it does not count the leader.
 - Namespaces were checked on the leader only. They are now checked on the calling thread too.
 
+The larger agent also moved its report to another page than its entry point, so the commit waited for a
+page. That had depended on the linker's layout all along. The entry point now sends the report itself.
+
 Cost for a parent with one thread and 64 MiB, from `capture_benchmark`. Each value is the median of
 nine forks; the builds alternated, at a load average of 44 on 32 cores.
 

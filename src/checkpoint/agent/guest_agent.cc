@@ -217,16 +217,16 @@ struct AgentContext {
 }
 
 // Not inlined: a clone overwrites this frame, and needs that of the caller intact.
-[[gnu::noinline]] int ServeCapture(int connection_fd, const LeaderThread& leader,
-                                   void** jump_buffer) {
+[[gnu::noinline]] int ServeCapture(AgentContext& context) {
+  const int connection_fd = context.connection_fd;
   // This kind needs no privilege.
   UniqueFd userfaultfd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
   const PeerProcess peer;
   const MarkerPage marker;
   const agent_protocol::Hello hello{
       .tid = static_cast<int32_t>(InvokeSyscall(SYS_gettid)),
-      .leader_tid = leader.tid,
-      .main_tid = leader.main_tid,
+      .leader_tid = context.leader.tid,
+      .main_tid = context.leader.main_tid,
       .connection_fd = connection_fd,
       .userfaultfd = userfaultfd.Get(),
       .peer_pid = peer.GetPid(),
@@ -235,7 +235,7 @@ struct AgentContext {
                       reinterpret_cast<uint64_t>(flockfork_query_trampoline),
                       reinterpret_cast<uint64_t>(flockfork_query_trampoline_end)},
       .resume_address = reinterpret_cast<uint64_t>(&ResumeInClone),
-      .resume_argument = reinterpret_cast<uint64_t>(jump_buffer),
+      .resume_argument = reinterpret_cast<uint64_t>(&context),
       .resume_stack_pointer = reinterpret_cast<uint64_t>(__builtin_frame_address(0)) - 8};
   SendMessage(connection_fd, agent_protocol::kVersion);
   SendMessage(connection_fd, hello);
@@ -252,22 +252,17 @@ struct AgentContext {
 }  // namespace
 
 int RunCheckpointAgent(int connection_fd, AgentRole* role) {
-  const LeaderThread leader = StartLeaderThread();
+  AgentContext context{.connection_fd = connection_fd, .leader = StartLeaderThread()};
   // The builtin needs no page of the C library, each of which would cost a clone a page fault.
-  void* jump_buffer[5];
-  if (__builtin_setjmp(jump_buffer) == 0) {
+  if (__builtin_setjmp(context.jump_buffer) == 0) {
     *role = AgentRole::kParent;
-    const int error = ServeCapture(connection_fd, leader, jump_buffer);
-    if (leader.tid > 0) StopLeaderThread();
+    const int error = ServeCapture(context);
+    if (context.leader.tid > 0) StopLeaderThread();
     return error;
   }
-  // Before the report, because the other threads are stopped until then.
-  *leader.tid_address = static_cast<pid_t>(InvokeSyscall(SYS_getpid));
-  const char report = agent_protocol::kCloneStarted;  // On the stack, which saves a page.
-  const int64_t result = InvokeSyscall(SYS_sendto, connection_fd, &report, 1, MSG_NOSIGNAL);
-  *role = AgentRole::kClone;  // After the report, because it can lie outside the resume pages.
+  *role = AgentRole::kClone;
   RetainLeaderThread();
-  return result < 0 ? static_cast<int>(result) : 0;
+  return context.report_result < 0 ? static_cast<int>(context.report_result) : 0;
 }
 
 }  // namespace flockfork
