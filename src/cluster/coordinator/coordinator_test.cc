@@ -80,6 +80,19 @@ TEST_F(CoordinatorTest, FinishesTheForkAfterTheLastExit) {
   EXPECT_EQ(io_.state.record.phase(), proto::ForkRecord::FINISHED);
 }
 
+TEST_F(CoordinatorTest, WritesOfTheRecordAndOfMembersNeverOverlap) {
+  options_.is_standby_enabled = true;
+  io_.blocked_operations = {"write record"};
+  AdvanceTime(0s);
+  io_.host_statuses = {{"host1", HostStatus::kCrashed}, {"host3", HostStatus::kCrashed}};
+  AdvanceTime(1s);
+  EXPECT_EQ(io_.CountOperations("write member"), 0);
+  io_.blocked_operations = {"write member"};
+  AdvanceTime(1s);
+  EXPECT_EQ(io_.CountOperations("write member"), 1);
+  EXPECT_EQ(io_.CountOperations("write record"), 1);
+}
+
 TEST_F(CoordinatorTest, FailsTheParentOnlyAfterItsGracePeriod) {
   options_.this_host = MakeTestHost(1);
   for (const HostStatus status :
