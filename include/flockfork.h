@@ -27,7 +27,8 @@ typedef struct ff_cluster ff_cluster;
 typedef struct {
   uint32_t clone_count;     /* At most 256 start, each on its own host, never the parent's. */
   uint32_t min_clone_count; /* The fork succeeds with this many clones. Default: clone_count. */
-  uint32_t max_attempts;    /* Starts per clone ID, counting the first. Default: 3. */
+  uint32_t max_attempts;    /* Starts per clone ID, counting the first. Default: 3. Above 1, those
+                             * that an orderly shutdown of their daemon ends are not counted. */
   uint32_t timeout_ms;      /* Time allowed for ff_fork. Default: 5000. */
 } ff_fork_options;
 
