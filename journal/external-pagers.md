@@ -16,8 +16,9 @@ tests that once on its own memory. If the test fails, or the guest cannot create
 pause reads smaps.
 
 In a clone all inherited memory is registered, so the question becomes whose registration it is.
-Registering a page again with the pager's own userfaultfd changes nothing, and gives `EBUSY` for
-another's. Two cheaper ideas were wrong. "Ours overlaps an image region" would refuse a mapping that
+Registering a page again with the pager's own userfaultfd changes nothing if the mode is the same
+(`debian-kernel.md`), and gives `EBUSY` for another's.
+Two cheaper ideas were wrong. "Ours overlaps an image region" would refuse a mapping that
 grew and was then split. Serving the pages through the snapshot is safe only until the other pager
 exits, after which the snapshot reads zeros.
 

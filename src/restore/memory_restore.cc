@@ -50,13 +50,16 @@ absl::Status ClearAddressSpace(const proto::Descriptor& descriptor, Restorer& re
 // A hole in the file is an unfetched page, so nothing else may create or fill one. The seal makes
 // MADV_REMOVE fail, which userfaultfd reports like MADV_DONTNEED, and the advice keeps khugepaged
 // out. See journal/shared-memory.md.
-void AddPagedSharedMapping(const proto::Mapping& mapping, Restorer& restorer, FdTable& fd_table) {
+void AddPagedSharedMapping(proto::Mapping mapping, Restorer& restorer, FdTable& fd_table) {
+  // The guest can override the advice, and Linux 6.1 then fills holes when it collapses pages. It
+  // does not if address and offset differ modulo 2 MiB, as they do after an aligned move too.
+  mapping.set_file_offset((mapping.address() % kHugePageSize == kPageSize ? 2 : 1) * kPageSize);
   const uint64_t size_bytes = mapping.page_count() * kPageSize;
   SyscallProgram& program = restorer.GetProgram();
   program.AddCall("memfd_create", SYS_memfd_create, restorer.PushString("flockfork"),
                   MFD_ALLOW_SEALING);
   const int fd = fd_table.AllocateNumber();
-  program.AddCall("ftruncate", SYS_ftruncate, fd, size_bytes);
+  program.AddCall("ftruncate", SYS_ftruncate, fd, mapping.file_offset() + size_bytes);
   AddMappingCalls(mapping, fd, program);
   program.AddOptionalCall(SYS_madvise, mapping.address(), size_bytes, MADV_NOHUGEPAGE);
   program.AddCall("F_ADD_SEALS", SYS_fcntl, fd, F_ADD_SEALS, F_SEAL_FUTURE_WRITE);

@@ -1,4 +1,5 @@
-/* Pages that are swapped out in the parent are not zero pages. Prints whether they were swapped. */
+/* Pages that are swapped out in the parent, or in a clone that forks, are not zero pages. Prints
+ * how many of the parent's were swapped. */
 #include <stdint.h>
 
 #include "state.h"
@@ -21,10 +22,34 @@ static void overwrite_memory(void) {
   for (int index = 0; index < kMappingCount; ++index) fill_pattern(mappings[index], kSize, 9);
 }
 
-static void verify(void) {
+static void swap_out_memory(size_t size) {
   for (int index = 0; index < kMappingCount; ++index) {
-    EXPECT(has_pattern(mappings[index], kSize, index));
+    EXPECT(madvise(mappings[index], size, MADV_PAGEOUT) == 0);
   }
+}
+
+static void verify_prefixes(size_t size) {
+  for (int index = 0; index < kMappingCount; ++index) {
+    EXPECT(has_pattern(mappings[index], size, index));
+  }
+}
+
+static void verify(void) { verify_prefixes(kSize); }
+
+static void verify_fork_from_clone(void) {
+  ff_cluster* cluster = NULL;
+  if (fork_clones(1, &cluster) == 0) {
+    expect_clones_succeed(cluster);
+    return;
+  }
+  for (int index = 0; index < kMappingCount; ++index) {
+    fill_pattern(mappings[index], kMebibyte, index);
+  }
+  swap_out_memory(kMebibyte);
+  EXPECT(count_swapped_pages(mappings[kPrivate]) > 0);
+  if (fork_clones(1, &cluster) == 0) expect_clones_succeed(cluster);
+  verify_prefixes(kMebibyte);
+  exit(0);
 }
 
 int main(void) {
@@ -33,11 +58,10 @@ int main(void) {
     fill_pattern(mappings[index], kSize, index);
   }
   EXPECT(madvise(mappings[kOmittedFromFork], kSize, MADV_DONTFORK) == 0);
-  for (int index = 0; index < kMappingCount; ++index) {
-    EXPECT(madvise(mappings[index], kSize, MADV_PAGEOUT) == 0);
-  }
+  swap_out_memory(kSize);
   const size_t private_count = count_swapped_pages(mappings[kPrivate]);
   const size_t omitted_count = count_swapped_pages(mappings[kOmittedFromFork]);
   fork_change_and_verify(overwrite_memory, verify);
+  verify_fork_from_clone();
   printf("swapped pages: %zu %zu\n", private_count, omitted_count);
 }

@@ -6,14 +6,21 @@ from pathlib import Path
 import pytest
 from local_pool import BUILD_DIRECTORY
 
+pytestmark = pytest.mark.emulated
+
+# Only the clone's own faults fetch pages.
+ON_DEMAND_SETTINGS = {"standby": False, "transport.prefetch": False, "cache.enabled": False}
 PROGRAMS_WITH_OWN_TEST = {
     "changed_files",
+    "changing_threads",
+    "collapsed_memory",
     "file_growth",
     "mapped_writers",
     "paged_shared_memory",
     "random_generators",
     "refused_state",
     "remote_files",
+    "shrinking_move",
     "standard_streams",
     "swapped_memory",
 }
@@ -77,6 +84,11 @@ def test_fork_safe_generator_never_repeats(shared_pool, tmp_path, generator):
     assert len(set(tokens)) == len(tokens) == 42
 
 
+@pytest.mark.emulated_parallel
+def test_threads_start_and_exit_during_the_fork(shared_pool, tmp_path):
+    run_program(shared_pool, tmp_path, "changing_threads")
+
+
 def test_standard_streams_and_their_duplicates_go_to_the_log(shared_pool, tmp_path):
     fork_id = run_program(shared_pool, tmp_path, "standard_streams").strip()
     log = shared_pool.run_command("logs", fork_id, 1).stdout
@@ -136,9 +148,18 @@ def test_file_bytes_outside_the_image_are_never_zeros(shared_pool, tmp_path, cas
 
 @pytest.mark.parametrize("variant", ["clone", "child", "forking"])
 def test_realloc_loop_beside_another_thread_is_not_ambiguous(create_pool, variant):
-    settings = {"standby": False, "transport.prefetch": False, "cache.enabled": False}
-    pool = create_pool(2, settings=settings)
+    pool = create_pool(2, settings=ON_DEMAND_SETTINGS)
     pool.run_guest("concurrent_realloc", 1, "reserve", "running", variant)
+
+
+def test_shrinking_move_keeps_the_neighbors_of_its_destination(create_pool, tmp_path):
+    pool = create_pool(2, settings=ON_DEMAND_SETTINGS)
+    for caller in ("clone", "thread", "orphan"):
+        run_program(pool, tmp_path, "shrinking_move", caller)
+
+
+def test_collapse_into_huge_pages_keeps_unfetched_pages(create_pool, tmp_path):
+    run_program(create_pool(2, settings=ON_DEMAND_SETTINGS), tmp_path, "collapsed_memory")
 
 
 def test_paged_shared_memory_stays_shared(shared_pool, tmp_path):
@@ -156,8 +177,9 @@ def test_stalled_file_server_fails_the_fork(shared_pool, tmp_path):
     run_program(shared_pool, tmp_path, "second_fork")
 
 
-def test_swapped_pages_are_not_zero_pages(shared_pool, tmp_path):
-    if len(Path("/proc/swaps").read_text().splitlines()) < 2:
-        pytest.skip("this machine has no swap space")
-    output = run_program(shared_pool, tmp_path, "swapped_memory")
+@pytest.mark.emulated_only
+def test_swapped_pages_are_not_zero_pages(create_pool, tmp_path):
+    # The kernel cannot split a huge page of a clone, to swap it out, while the cache shares it.
+    pool = create_pool(4, settings={"cache.enabled": False})
+    output = run_program(pool, tmp_path, "swapped_memory")
     assert re.search(r"swapped pages: [1-9]\d* [1-9]", output), output

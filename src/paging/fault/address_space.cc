@@ -14,6 +14,10 @@ std::array<std::byte, kHugePageSize> zero_bytes;
 
 AddressRange MakeRange(uint64_t start, uint64_t end) { return {start, end - start}; }
 
+AddressRange GetRemovedRange(const uffd_msg& message) {
+  return MakeRange(message.arg.remove.start, message.arg.remove.end);
+}
+
 }  // namespace
 
 AddressSpace::AddressSpace(UniqueFd userfaultfd, const ImageIndex& image, PagingCounters& counters)
@@ -36,21 +40,35 @@ AddressSpace::AddressSpace(UniqueFd userfaultfd, const AddressSpace& parent)
       pending_faults_(counters_) {}
 
 absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
-    absl::FunctionRef<bool()> has_one_thread) {
+    absl::FunctionRef<bool()> has_one_thread,
+    absl::FunctionRef<ShrinkingMoves()> list_shrinking_moves) {
   std::array<uffd_msg, 64> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const absl::MutexLock lock(&mutex_);
   // A thread cannot exit before its event has been read, so both sides of the read are checked.
   const bool has_event = userfaultfd_.ProbePage(kProbeAddress) == Outcome::kBusy;
-  bool is_ordered = has_event && tracker_.IsSettled() && has_one_thread();
-  // A move has two events. Between them, the caller can stop its thread with a MoveThrottle.
-  const size_t max_count = has_event && !is_ordered ? 1 : buffer.size();
+  bool is_ordered = has_event && (tracker_.IsSettled() || has_ordered_move_) && has_one_thread();
+  // A move has two events. Between them, its thread can be inspected, and stopped by MoveThrottle.
+  const size_t max_count = has_event ? 1 : buffer.size();
+  const ShrinkingMoves shrinking_moves =
+      has_event && tracker_.HasUnsettledMoves() ? list_shrinking_moves() : ShrinkingMoves();
   FF_ASSIGN_OR_RETURN(const std::span<uffd_msg> batch,
                       userfaultfd_.ReadMessages(std::span(buffer).first(max_count)));
   is_ordered = is_ordered && has_one_thread();
   Messages messages;
   for (const uffd_msg& message : batch) {
-    messages.tracking_status.Update(CheckAmbiguousRegions(ApplyMessage(message, messages)));
+    if (message.event == UFFD_EVENT_PAGEFAULT) {
+      messages.fault_addresses.push_back(RoundDown(message.arg.pagefault.address, kPageSize));
+      pending_faults_.Add(messages.fault_addresses.back(), Clock::now());
+      continue;
+    }
+    if (message.event == UFFD_EVENT_UNMAP) {
+      messages.tracking_status.Update(CheckAmbiguousRegions(
+          tracker_.CorrectMoveSize(GetRemovedRange(message), shrinking_moves)));
+    }
     if (is_ordered) tracker_.MergeLayers();
+    messages.tracking_status.Update(CheckAmbiguousRegions(ApplyEvent(message, messages)));
+    has_ordered_move_ = is_ordered && message.event == UFFD_EVENT_REMAP;
+    if (is_ordered && !has_ordered_move_) tracker_.MergeLayers();
   }
   return messages;
 }
@@ -67,12 +85,8 @@ absl::Status AddressSpace::CheckAmbiguousRegions(const std::vector<Region>& regi
 }
 
 // Returns the regions whose address has become ambiguous.
-std::vector<Region> AddressSpace::ApplyMessage(const uffd_msg& message, Messages& messages) {
+std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& messages) {
   switch (message.event) {
-    case UFFD_EVENT_PAGEFAULT:
-      messages.fault_addresses.push_back(RoundDown(message.arg.pagefault.address, kPageSize));
-      pending_faults_.Add(messages.fault_addresses.back(), Clock::now());
-      break;
     case UFFD_EVENT_FORK:
       ++counters_.tracked_forks;
       messages.children.emplace_back(
@@ -82,9 +96,9 @@ std::vector<Region> AddressSpace::ApplyMessage(const uffd_msg& message, Messages
       return tracker_.HandleMove({message.arg.remap.from, message.arg.remap.len},
                                  message.arg.remap.to);
     case UFFD_EVENT_UNMAP:
-      return tracker_.HandleUnmap(MakeRange(message.arg.remove.start, message.arg.remove.end));
+      return tracker_.HandleUnmap(GetRemovedRange(message));
     case UFFD_EVENT_REMOVE: {
-      const AddressRange range = MakeRange(message.arg.remove.start, message.arg.remove.end);
+      const AddressRange range = GetRemovedRange(message);
       for (const Region& region : tracker_.FindInAllLayers(range)) {
         if (region.kind == Region::Kind::kFile) installed_pages_.Erase(region.GetPages());
       }
@@ -122,9 +136,9 @@ bool AddressSpace::IsSettled() const {
   return CanFill();
 }
 
-bool AddressSpace::HasUnsettledMoves() const {
+bool AddressSpace::HasUnorderedMoves() const {
   const absl::ReaderMutexLock lock(&mutex_);
-  return tracker_.HasUnsettledMoves();
+  return tracker_.HasUnsettledMoves() && !has_ordered_move_;
 }
 
 AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {

@@ -44,14 +44,16 @@ class AddressSpace {
   AddressSpace(UniqueFd userfaultfd, const ImageIndex& image, PagingCounters& counters);
 
   // Reads and applies a batch of messages. The events of a single thread are never ambiguous.
-  absl::StatusOr<Messages> ReadMessages(absl::FunctionRef<bool()> has_one_thread);
+  absl::StatusOr<Messages> ReadMessages(absl::FunctionRef<bool()> has_one_thread,
+                                        absl::FunctionRef<ShrinkingMoves()> list_shrinking_moves);
 
   // Returns false while moves await reconciliation, which needs a moment without outstanding
   // events. Until then the other methods return kBusy. After an error the process must be killed.
   absl::StatusOr<bool> TrySettle();
   // Whether all regions are known to be at their addresses.
   bool IsSettled() const;
-  bool HasUnsettledMoves() const;
+  // Whether moves await reconciliation whose order among the other events is unknown.
+  bool HasUnorderedMoves() const;
 
   // Answers a fault on a zero page, or returns the image page that belongs at `address`.
   FaultResolution ResolveFault(uint64_t address);
@@ -93,7 +95,7 @@ class AddressSpace {
 
   // These require `mutex_`.
   bool CanFill() const { return tracker_.IsSettled() && !is_tracking_lost_; }
-  std::vector<Region> ApplyMessage(const uffd_msg& message, Messages& messages);
+  std::vector<Region> ApplyEvent(const uffd_msg& message, Messages& messages);
   absl::Status CheckAmbiguousRegions(const std::vector<Region>& regions);
   bool HasMissingPages(const Region& region) const;
   Outcome FillZeroRecords(const Region& region);
@@ -105,6 +107,8 @@ class AddressSpace {
   const Userfaultfd userfaultfd_;
   mutable absl::Mutex mutex_;
   MappingTracker tracker_;
+  // The only unsettled event is a single thread's move, whose size its next event can correct.
+  bool has_ordered_move_ = false;
   bool is_tracking_lost_ = false;
   PageSet installed_pages_;
   PageSet faulted_blocks_;

@@ -1,13 +1,16 @@
 #include "paging/fault/clone_handle.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <linux/kcmp.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/pidfd.h"
 #include "base/procfs.h"
@@ -39,6 +42,20 @@ bool IsWaitingInMremap(const std::string& thread_path) {
   // The first read waits for a thread that is about to sleep, whose wchan would still be empty.
   return ParseNumber(read_file("syscall")) == SYS_mremap &&
          read_file("wchan").starts_with("userfaultfd_event_wait");
+}
+
+// `syscall_text` is the content of a thread's file "syscall".
+std::optional<ShrinkingMove> ParseShrinkingMove(absl::string_view syscall_text) {
+  if (ParseNumber(syscall_text) != SYS_mremap) return std::nullopt;
+  const std::vector<absl::string_view> words = SplitWords(syscall_text);
+  const auto get_argument = [&](size_t index) {
+    return ParseNumber(absl::StripPrefix(GetWord(words, 1 + index), "0x"), 16);
+  };
+  const uint64_t old_size_bytes = RoundUp(get_argument(1), kPageSize);
+  const uint64_t new_size_bytes = RoundUp(get_argument(2), kPageSize);
+  if ((get_argument(3) & MREMAP_FIXED) == 0 || new_size_bytes >= old_size_bytes)
+    return std::nullopt;
+  return ShrinkingMove{{get_argument(0), old_size_bytes}, {get_argument(4), new_size_bytes}};
 }
 
 }  // namespace
@@ -125,6 +142,24 @@ std::vector<pid_t> CloneHandle::ListThreadsInMremap(Processes processes) const {
     }
   }
   return tids;
+}
+
+ShrinkingMoves CloneHandle::ListShrinkingMoves(Processes processes) const {
+  const auto paths = ListProcessPaths(processes);
+  if (!paths.ok()) return {};
+  ShrinkingMoves moves{.is_complete = true};
+  for (const std::string& path : *paths) {
+    const auto tids = ListProcDirectory(getpid(), path + "/task");
+    if (!tids.ok() && !absl::IsNotFound(tids.status())) moves.is_complete = false;
+    for (const int tid : tids.value_or(std::vector<int>())) {
+      const auto text = ReadProcFile(getpid(), absl::StrCat(path, "/task/", tid, "/syscall"));
+      if (text.ok() ? text->starts_with("running") : !absl::IsNotFound(text.status())) {
+        moves.is_complete = false;
+      }
+      if (const auto call = ParseShrinkingMove(text.value_or(""))) moves.calls.push_back(*call);
+    }
+  }
+  return moves;
 }
 
 absl::StatusOr<std::vector<std::string>> CloneHandle::ListProcessPaths(Processes processes) const {

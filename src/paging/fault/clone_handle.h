@@ -11,6 +11,7 @@
 #include "base/clone_userfaultfds.h"
 #include "base/page.h"
 #include "base/unique_fd.h"
+#include "paging/fault/shrinking_moves.h"
 
 namespace flockfork {
 
@@ -49,6 +50,7 @@ class CloneHandle {
   // Returns the threads that wait in mremap(2) for their event to be read, with their IDs in the
   // daemon's PID namespace. Descendants whose parent has exited are missing.
   std::vector<pid_t> ListThreadsInMremap(Processes processes) const;
+  ShrinkingMoves ListShrinkingMoves(Processes processes) const;
 
  private:
   CloneHandle() = default;

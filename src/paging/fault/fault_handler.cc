@@ -162,7 +162,7 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
     }
     if (!move_throttle_.IsIdle()) {
       move_throttle_.ResumeThreads(
-          std::ranges::none_of(GetAddressSpaces(), &AddressSpace::HasUnsettledMoves), Clock::now());
+          std::ranges::none_of(GetAddressSpaces(), &AddressSpace::HasUnorderedMoves), Clock::now());
       timeout = kBusyRetryInterval;
     }
     for (Fault& fault : std::exchange(unhandled_faults_, {})) {
@@ -198,15 +198,18 @@ absl::Status FaultHandler::WaitAndReadMessages(Duration timeout) {
 }
 
 absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& address_space) {
-  if (address_space->HasUnsettledMoves()) {
+  if (address_space->HasUnorderedMoves()) {
     move_throttle_.StopThreads(clone_.ListThreadsInMremap(GetProcesses(*address_space)),
                                Clock::now());
   }
   const auto has_one_thread = [&] {
     return clone_.AreSingleThreaded(GetProcesses(*address_space));
   };
+  const auto list_shrinking_moves = [&] {
+    return clone_.ListShrinkingMoves(GetProcesses(*address_space));
+  };
   FF_ASSIGN_OR_RETURN(const AddressSpace::Messages messages,
-                      address_space->ReadMessages(has_one_thread));
+                      address_space->ReadMessages(has_one_thread, list_shrinking_moves));
   for (const uint64_t address : messages.fault_addresses) {
     unhandled_faults_.push_back({address_space, address});
   }

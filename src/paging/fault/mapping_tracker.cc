@@ -11,6 +11,11 @@ bool Overlap(AddressRange left, AddressRange right) {
   return left.address < right.GetEnd() && right.address < left.GetEnd();
 }
 
+bool IsProperPrefixOrSuffix(AddressRange part, AddressRange whole) {
+  return part.size_bytes < whole.size_bytes &&
+         (part.address == whole.address || part.GetEnd() == whole.GetEnd());
+}
+
 void Append(const std::vector<Region>& regions, std::vector<Region>& destination) {
   destination.insert(destination.end(), regions.begin(), regions.end());
 }
@@ -28,9 +33,11 @@ MappingTracker::MappingTracker(const proto::ImageLayout& layout) : layers_(1) {
 
 std::vector<Region> MappingTracker::HandleMove(AddressRange source, uint64_t destination_address) {
   std::vector<Region> ambiguous_regions = FindAmbiguousRegions(source, /*is_move=*/true);
-  const Departure& departure = RemoveOldest(source, /*is_move=*/true);
+  Departure& departure = RemoveOldest(source, /*is_move=*/true);
+  departure.destination = {destination_address, source.size_bytes};
+  departure.destination_layer_index = layers_.size();
   RegionTable& layer = layers_.emplace_back();
-  layer.Assign({.range = {destination_address, source.size_bytes}});
+  layer.Assign({.range = departure.destination});
   for (Region region : departure.regions) {
     region.range.address += destination_address - source.address;
     layer.Assign(region);
@@ -49,6 +56,38 @@ std::vector<Region> MappingTracker::HandleUnmap(AddressRange range) {
   }
   std::vector<Region> ambiguous_regions = FindAmbiguousRegions(range, /*is_move=*/false);
   RemoveOldest(range, /*is_move=*/false);
+  return ambiguous_regions;
+}
+
+std::vector<Region> MappingTracker::CorrectMoveSize(AddressRange range,
+                                                    const ShrinkingMoves& moves) {
+  const auto move = std::find_if(departures_.rbegin(), departures_.rend(), [&](const auto& other) {
+    return other.is_unmap_expected && IsProperPrefixOrSuffix(range, other.range);
+  });
+  if (move == departures_.rend()) return {};
+  const auto has_later_move = [&](AddressRange Departure::*side, AddressRange bounds) {
+    return std::any_of(departures_.rbegin(), move, [&](const Departure& later) {
+      return later.is_move && Overlap(later.*side, bounds);
+    });
+  };
+  const bool is_prefix = range.address == move->range.address;
+  const AddressRange kept_range{move->destination.address,
+                                is_prefix ? range.size_bytes : range.address - move->range.address};
+  if (std::ranges::none_of(moves.calls, [&](const ShrinkingMove& call) {
+        return call.source == move->range && call.destination == kept_range;
+      })) {
+    if (moves.is_complete || has_later_move(&Departure::destination, range)) return {};
+    return FindInAllLayers(move->destination);
+  }
+  const AddressRange excess_range{kept_range.GetEnd(),
+                                  move->destination.GetEnd() - kept_range.GetEnd()};
+  // Another thread's move may have taken along regions that never were at its source.
+  std::vector<Region> ambiguous_regions;
+  if (has_later_move(&Departure::range, excess_range)) ambiguous_regions = move->regions;
+  layers_[move->destination_layer_index].Extract(excess_range);
+  move->destination = kept_range;
+  move->range.size_bytes = kept_range.size_bytes;
+  if (!is_prefix) departures_.push_back({.range = range, .is_unmap_expected = true});
   return ambiguous_regions;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "paging/fault/region_table.h"
+#include "paging/fault/shrinking_moves.h"
 #include "proto/image.pb.h"
 
 namespace flockfork {
@@ -31,6 +32,12 @@ class MappingTracker {
   [[nodiscard]] std::vector<Region> HandleMove(AddressRange source, uint64_t destination_address);
   [[nodiscard]] std::vector<Region> HandleUnmap(AddressRange range);
   [[nodiscard]] std::vector<Region> HandleDiscard(AddressRange range);
+
+  // Linux 6.1 reports a shrinking move with its old size, and then unmaps the source in up to two
+  // parts. MREMAP_DONTUNMAP and munmap raise the same events, so only `moves` can tell. Call this
+  // before HandleUnmap(range), and before merging the move, to correct the move's size.
+  [[nodiscard]] std::vector<Region> CorrectMoveSize(AddressRange range,
+                                                    const ShrinkingMoves& moves);
 
   // Turns `range` into zeros whatever its kind, as MADV_WIPEONFORK does in a child.
   void Wipe(AddressRange range);
@@ -60,6 +67,8 @@ class MappingTracker {
     AddressRange range;
     bool is_move = false;
     bool is_unmap_expected = false;
+    AddressRange destination;  // Of a move, as is the next field.
+    size_t destination_layer_index = 0;
     std::vector<Region> regions;        // What it removed, in ascending order.
     std::vector<Region> moved_regions;  // Those of `regions` that came from a newer layer.
     // What it left in newer layers at the addresses of `regions`, each with the layer's index.

@@ -98,6 +98,26 @@ TEST_F(MappingTrackerTest, MoveWithoutAnUnmapEventHidesNoLaterUnmap) {
   EXPECT_THAT(SettleAndFind({30, 10}, /*is_mapped=*/false), IsEmpty());
 }
 
+TEST_F(MappingTrackerTest, ShrinkingMoveKeepsWhatFollowsItsDestination) {
+  const ShrinkingMoves moves{.calls = {{kSecond, MakeRange(10, 4)}}};
+  EXPECT_THAT(tracker_.HandleUnmap(MakeRange(10, 4)), IsEmpty());
+  EXPECT_THAT(tracker_.HandleMove(kSecond, kFirst.address), IsEmpty());
+  for (const AddressRange range : {MakeRange(34, 6), MakeRange(30, 4)}) {
+    EXPECT_THAT(tracker_.CorrectMoveSize(range, moves), IsEmpty());
+    EXPECT_THAT(tracker_.HandleUnmap(range), IsEmpty());
+  }
+  EXPECT_THAT(SettleAndFind({10, 30}), ElementsAre(MakeImageRegion(MakeRange(14, 16), 14),
+                                                   MakeImageRegion(MakeRange(10, 4), 30)));
+}
+
+TEST_F(MappingTrackerTest, PartialUnmapOfASourceIsAmbiguousUnlessAllCallsAreKnown) {
+  EXPECT_THAT(tracker_.HandleMove(kSecond, kOutside.address), IsEmpty());
+  EXPECT_THAT(tracker_.CorrectMoveSize(MakeRange(34, 6), {.is_complete = false}),
+              ElementsAre(MakeImageRegion(kOutside, 30)));
+  EXPECT_THAT(tracker_.CorrectMoveSize(MakeRange(34, 6), {.is_complete = true}), IsEmpty());
+  EXPECT_THAT(SettleAndFind({30, 10}), ElementsAre(MakeImageRegion(kOutside, 30)));
+}
+
 TEST_F(MappingTrackerTest, OneUnmapOfOldAndMovedRegionsRemovesBoth) {
   EXPECT_THAT(tracker_.HandleMove(kFirst, kOutside.address), IsEmpty());
   EXPECT_THAT(tracker_.HandleUnmap(kFirst), IsEmpty());
