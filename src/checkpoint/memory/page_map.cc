@@ -70,6 +70,12 @@ absl::StatusOr<std::vector<AddressRange>> PageMap::ReadPopulatedRanges(AddressRa
       return absl::UnavailableError(
           absl::StrFormat("reading the page map at address %#x failed", address));
     }
+    // The entries of an untouched reservation are all equal, which memcmp finds fastest.
+    if ((entries.front() & kPresentOrSwappedBits) == 0 &&
+        std::equal(entries.begin() + 1, entries.end(), entries.begin())) {
+      address += entries.size() * kPageSize;
+      continue;
+    }
     for (const uint64_t entry : entries) {
       if ((entry & kPresentOrSwappedBits) != 0) AppendRange(ranges, {address, kPageSize});
       address += kPageSize;
