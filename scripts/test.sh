@@ -3,13 +3,13 @@
 #
 # Usage: scripts/test.sh [STAGE...]
 #
-# The stages are lint, unit, sanitize, fuzz and pool; the default is all of them. Every selected
-# stage runs even if an earlier one fails. The tests need root, and use sudo otherwise.
+# The stages are lint, unit, sanitize, fuzz, pool and emulated; the default is all of them. Every
+# selected stage runs even if an earlier one fails. The tests need root, and use sudo otherwise.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/job-count.sh
 
-readonly ALL_STAGES=(lint unit sanitize fuzz pool)
+readonly ALL_STAGES=(lint unit sanitize fuzz pool emulated)
 readonly FUZZ_SECONDS=10
 
 # Runs a command as root, and gives the files that it leaves in build directory $1 to the caller.
@@ -63,6 +63,8 @@ run_pool_stage() {
   run_as_root build env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -p no:cacheprovider \
     --numprocesses $((FLOCKFORK_JOB_COUNT / 6)) --durations 10
 }
+
+run_emulated_stage() { scripts/emulator/run-tests.sh; }
 
 stages=("$@")
 ((${#stages[@]} > 0)) || stages=("${ALL_STAGES[@]}")

@@ -38,6 +38,7 @@ cp /command /modprobe run
 echo /run/modprobe >proc/sys/kernel/modprobe
 hostname localhost
 ip link set lo up
+ulimit -H -n 524288 # As under systemd.
 
 # Under chroot the kernel would refuse to create user namespaces.
 export PATH=/usr/local/bin:/usr/sbin:/usr/bin HOME=/tmp LANG=C.UTF-8 FLOCKFORK_EMULATED=1

@@ -4,7 +4,9 @@
 #
 # Usage: scripts/emulator/run.sh [OPTION VALUE]... COMMAND [ARGUMENT...]
 #
-#   --cores COUNT            Default: 4, or fewer if the machine has fewer
+#   --cores COUNT            Default: 1. With one core, each instruction takes 1 ns of the emulated
+#                            clock, so timeouts hold however slow the emulator is. More cores run
+#                            in parallel, and their clock at about an eighth of the real one
 #   --memory-mib SIZE        Default: 3072. The swap space has the same size
 #   --huge-pages MODE        always (the default, as in Debian), madvise or never
 #   --timeout-seconds COUNT  Default: 1800
@@ -19,7 +21,7 @@ script_directory=$(realpath "$(dirname "$0")")
 checkout_directory=$(realpath "$script_directory/../..")
 kernel_directory=$checkout_directory/.cache/debian-kernel
 
-core_count=$(($(nproc) < 4 ? $(nproc) : 4))
+core_count=1
 memory_mib=3072
 huge_page_mode=always
 timeout_seconds=1800
@@ -71,17 +73,25 @@ cd "$work_directory"
 (umask 077 && truncate --size "${memory_mib}M" swap.img && truncate --size 64G tmp.img)
 /sbin/mkfs.ext4 -q -O sparse_super2 -E lazy_itable_init,lazy_journal_init,num_backup_sb=0 tmp.img
 
+accelerator_options=(-accel tcg -icount shift=0)
+clock_parameters=tsc=reliable
+if ((core_count > 1)); then
+  accelerator_options=(-accel "tcg,thread=multi")
+  # An overstated TSC frequency slows the clock by about as much as emulation slows the cores.
+  clock_parameters+=" tsc_early_khz=20000000"
+fi
+
 # QEMU opens its output by name, which would truncate a file and fails for a socket.
 exec {output_fd}> >(cat)
 output_pid=$!
-# Five-level page tables would make each emulated TLB miss slower. With SMAP, QEMU 7.2 raises a
-# kernel fault for iretq in user mode.
+# Five-level page tables and byte-wise string instructions are slow to emulate. With SMAP, QEMU 7.2
+# raises a kernel fault for iretq in user mode.
 timeout --foreground --verbose "$timeout_seconds" qemu-system-x86_64 \
   -nodefaults -nic none -display none -no-reboot \
-  -accel tcg,thread=multi -cpu max,la57=off,smap=off -smp "$core_count" -m "$memory_mib" \
+  "${accelerator_options[@]}" -cpu max,la57=off,erms=off,smap=off -smp "$core_count" -m "$memory_mib" \
   -kernel "$kernel_directory/boot/vmlinuz-$kernel_release" -initrd initramfs.cpio \
   -append "console=ttyS0 loglevel=5 oops=panic panic=-1 mitigations=off no_timer_check \
-    tsc=reliable cryptomgr.notests transparent_hugepage=$huge_page_mode" \
+    $clock_parameters cryptomgr.notests transparent_hugepage=$huge_page_mode" \
   -virtfs local,path=/,mount_tag=machine,security_model=none,readonly=on,multidevs=remap \
   -drive file=tmp.img,format=raw,if=virtio,cache=unsafe \
   -drive file=swap.img,format=raw,if=virtio,cache=unsafe \

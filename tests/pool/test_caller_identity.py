@@ -6,25 +6,26 @@ import signal
 import pytest
 from local_pool import wait_until
 
-pytestmark = pytest.mark.emulated
-
 
 def read_parent_outcome(pool, fork_id):
     wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "finished")
     return pool.run_command("logs", fork_id).stdout
 
 
-@pytest.mark.parametrize("uid", [0, 54321])
+# Before Linux 6.5, a PID that is reused before accept(2) is detected only for another user.
+@pytest.mark.parametrize("uid", [0, pytest.param(54321, marks=pytest.mark.emulated)])
 def test_connection_of_an_exited_process_is_not_that_of_a_member_with_its_pid(shared_pool, uid):
     shared_pool.run_guest("stale_connection", uid)
 
 
+@pytest.mark.emulated
 def test_process_with_the_pid_and_user_of_an_exited_parent_is_not_that_parent(shared_pool):
     guest = shared_pool.start_guest("reused_parent_pid")
     assert guest.wait(timeout=120) == 0, guest.stderr.read()
     assert guest.stdout.readline() == "refused\n"
 
 
+@pytest.mark.emulated
 @pytest.mark.parametrize(
     ("ending", "expected"),
     [("0", "succeeded"), ("3", "failed exited with status 3"), ("crash_at_exit", "failed")],
@@ -35,6 +36,7 @@ def test_parent_that_exits_with_an_open_handle_has_its_exit_status(shared_pool, 
     assert expected in read_parent_outcome(shared_pool, fork_id)
 
 
+@pytest.mark.emulated
 def test_crashed_parent_that_is_reaped_before_its_daemon_runs_has_failed(create_pool):
     pool = create_pool(2)
     parent = pool.start_guest("parent_exit", "crash")

@@ -12,6 +12,8 @@ from pathlib import Path
 import pytest
 from local_pool import wait_until
 
+pytestmark = pytest.mark.emulated
+
 CLONE_COUNT = 4
 KILL_COUNT = int(os.environ.get("FLOCKFORK_KILL_COUNT", 8))
 CLONE_HOSTS = ",".join(f"host{index + 1}" for index in range(CLONE_COUNT))

@@ -8,6 +8,8 @@ import random
 
 import pytest
 
+pytestmark = pytest.mark.emulated
+
 SEED_COUNT = int(os.environ.get("FLOCKFORK_SEED_COUNT", 3))
 FILE_BYTES = 32 << 20
 # Only the clone's own faults fetch pages.

@@ -1,0 +1,83 @@
+#!/usr/bin/env bash
+# The emulated stage: runs the tests that depend on the kernel on Debian's own, with swap space,
+# once for each mode of transparent huge pages. Needs a finished build.
+#
+# Usage: scripts/emulator/run-tests.sh [MODE...]
+#
+# The default modes are always and madvise. Each emulator's output is kept in build/emulated.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+source scripts/job-count.sh
+
+readonly UNIT_TEST_NAMES=(paging_test checkpoint_test restore_test)
+readonly PYTEST=(/usr/bin/python3 -B -m pytest -p no:cacheprovider -p no:xdist)
+readonly EMULATOR_MEMORY_KIB=3000000
+readonly LOG_DIRECTORY=build/emulated
+
+huge_page_modes=("$@")
+((${#huge_page_modes[@]} > 0)) || huge_page_modes=(always madvise)
+
+emulator_count=$(($(awk '/^MemTotal:/ { print $2 }' /proc/meminfo) / EMULATOR_MEMORY_KIB))
+((emulator_count <= FLOCKFORK_JOB_COUNT)) || emulator_count=$FLOCKFORK_JOB_COUNT
+((emulator_count > 0)) || emulator_count=1
+shard_count=$((emulator_count / ${#huge_page_modes[@]} - ${#UNIT_TEST_NAMES[@]}))
+# Fewer shards could each exceed the emulator's timeout.
+((shard_count >= 4)) || shard_count=4
+
+# Waits until at most $1 emulators run.
+wait_for_job_count() {
+  while (($(jobs -pr | wc --lines) > $1)); do wait -n || true; done
+}
+
+# Waits for a free emulator, and runs a command there in the background. $1 is the mode of huge
+# pages, and $2 names the log, whose suffix becomes .passed or .failed.
+start_job() {
+  local log_path=$LOG_DIRECTORY/$1-$2
+  wait_for_job_count $((emulator_count - 1))
+  (
+    SECONDS=0 outcome=passed
+    scripts/emulator/run.sh --huge-pages "$1" "${@:3}" &>"$log_path" || outcome=failed
+    mv "$log_path" "$log_path.$outcome"
+    echo "$2 with huge pages at $1: $outcome in $SECONDS s"
+  ) &
+}
+
+# Prints the IDs of the tests that match the marker expression $1.
+list_tests() {
+  local output
+  output=$(FLOCKFORK_EMULATED=1 "${PYTEST[@]}" --collect-only --quiet -m "$1") ||
+    { echo "$output" >&2 && return 1; }
+  grep :: <<<"$output"
+}
+
+scripts/emulator/run.sh uname --kernel-name --kernel-release --kernel-version
+test_ids=$(list_tests "(emulated or emulated_only) and not emulated_parallel")
+parallel_test_ids=$(list_tests emulated_parallel)
+rm -rf "$LOG_DIRECTORY"
+mkdir "$LOG_DIRECTORY"
+
+for mode in "${huge_page_modes[@]}"; do
+  for ((shard_number = 1; shard_number <= shard_count; ++shard_number)); do
+    mapfile -t shard_ids < <(sed --quiet "$shard_number~${shard_count}p" <<<"$test_ids")
+    ((${#shard_ids[@]} > 0)) || break
+    start_job "$mode" "shard$shard_number" "${PYTEST[@]}" --verbose --durations 5 "${shard_ids[@]}"
+  done
+done
+for mode in "${huge_page_modes[@]}"; do
+  for name in "${UNIT_TEST_NAMES[@]}"; do start_job "$mode" "$name" "build/tests/$name"; done
+done
+mapfile -t shard_ids <<<"$parallel_test_ids"
+core_count=$((FLOCKFORK_JOB_COUNT < 4 ? FLOCKFORK_JOB_COUNT : 4))
+for mode in "${huge_page_modes[@]}"; do
+  # This clock does not count instructions, so each emulated core needs a real one.
+  wait_for_job_count $((FLOCKFORK_JOB_COUNT > 2 * core_count ? FLOCKFORK_JOB_COUNT - 2 * core_count : 0))
+  start_job "$mode" parallel --cores "$core_count" "${PYTEST[@]}" --verbose "${shard_ids[@]}"
+done
+wait
+
+mapfile -t failed_logs < <(find "$LOG_DIRECTORY" -type f -not -name '*.passed')
+if ((${#failed_logs[@]} > 0)); then
+  tail --verbose --lines=+1 "${failed_logs[@]}"
+  echo "$0: failed: ${failed_logs[*]}" >&2
+  exit 1
+fi
