@@ -49,6 +49,7 @@ Neither shortcut was built: `mincore` misses swapped pages, and `smaps` counts o
 - With SMAP, QEMU 7.2 reads the stack of a user-mode `iretq` as the supervisor, and the kernel panics.
 - On one core, `changing_threads` had not ended after 7 real minutes, nor reached its timeout on the emulated clock. Its
   threads switch without a pause. It runs on parallel cores instead, which its races need anyway. On the real clock
-  it then exceeded its 120 s in one of two runs, so `tsc_early_khz` slows that clock too.
+  it then exceeded its 120 s in one of two runs, so `tsc_early_khz` slows that clock too. In that run one fork
+  took 110 s and the next 7 s. The guest gets a signal every 500 us, which may have starved it; that is not proven.
 - The stage takes 6 minutes on 32 cores that other work shares. Its shards take 166 to 360 s, so a shared queue of tests
   would save about a quarter.
