@@ -3,6 +3,8 @@ project(Flockfork VERSION 0.3.0 LANGUAGES C CXX ASM)
 
 option(FLOCKFORK_BUILD_TESTS "Build unit tests and test guests" ON)
 option(FLOCKFORK_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(FLOCKFORK_SANITIZE_THREADS "Build with ThreadSanitizer; needs Clang" OFF)
+option(FLOCKFORK_PRECOMPILE_HEADERS "Precompile the headers of libraries; needs Clang" OFF)
 option(FLOCKFORK_FUZZ "Instrument for libFuzzer and link the fuzzers; needs Clang" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -20,10 +22,15 @@ set(CMAKE_INSTALL_RPATH "$ORIGIN/../lib")
 set(CMAKE_BUILD_RPATH_USE_ORIGIN ON)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Werror=thread-safety>)
 add_link_options(LINKER:--as-needed)
 if(FLOCKFORK_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)
+endif()
+if(FLOCKFORK_SANITIZE_THREADS)
+  add_compile_options(-fsanitize=thread)
+  add_link_options(-fsanitize=thread)
 endif()
 if(FLOCKFORK_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
@@ -40,6 +47,7 @@ if(FLOCKFORK_BUILD_TESTS)
   enable_testing()
 endif()
 
+include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 file(GLOB component_lists CONFIGURE_DEPENDS

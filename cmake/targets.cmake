@@ -22,6 +22,7 @@ function(flockfork_add_library name)
   target_include_directories(ff_${name} PUBLIC
     ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(ff_${name} PUBLIC ${arg_LIBRARIES})
+  flockfork_use_precompiled_headers(ff_${name})
 endfunction()
 
 # flockfork_add_test(NAME SOURCES ... [LIBRARIES ...] [SHARD_COUNT N]) defines the GoogleTest program
@@ -34,6 +35,7 @@ function(flockfork_add_test name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "SHARD_COUNT" "SOURCES;LIBRARIES")
   add_executable(${name}_test ${arg_SOURCES})
   target_link_libraries(${name}_test PRIVATE ${arg_LIBRARIES} GTest::gmock GTest::gtest_main)
+  flockfork_use_precompiled_headers(${name}_test)
   set_target_properties(${name}_test PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   add_dependencies(unit_tests ${name}_test)

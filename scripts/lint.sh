@@ -34,6 +34,8 @@ run_linter clang-format clang-format --dry-run --Werror < <(list_files '.*\.(c|c
 run_linter shellcheck shellcheck --external-sources < <(list_files '.*(\.sh|\.ci/run|debian/p[a-z]*)')
 echo "--- dependencies"
 scripts/check_dependencies.py || failed_linters+=(dependencies)
+run_linter mutexes scripts/check_mutexes.py \
+  < <(list_files '.*\.(cc|h)' | grep -Ev '^(\./)?experiments/')
 run_linter flake8 /usr/bin/python3 -m flake8 < <(list_files '.*\.py')
 run_linter mypy /usr/bin/python3 -m mypy < <(list_files '.*\.py' | grep -Ev '(^|/)test_[^/]*$')
 # Code under experiments/ is not part of the build, so it has no compilation command.

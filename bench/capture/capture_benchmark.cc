@@ -11,6 +11,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/deadlock_detection.h"
 #include "base/guest_protocol.h"
 #include "base/pidfd.h"
 #include "base/procfs.h"
@@ -131,6 +132,7 @@ void ServeConnection(UniqueFd connection, const PeerIdentity& guest) {
 }  // namespace flockfork
 
 int main(int argument_count, char** arguments) {
+  flockfork::DisableDeadlockDetection();
   const std::string socket_path = absl::StrCat("/tmp/flockfork-capture-", getpid(), ".sock");
   const auto server = flockfork::UnixServer::Start(socket_path, flockfork::ServeConnection);
   setenv(flockfork::guest_protocol::kSocketPathVariable, socket_path.c_str(), 1);

@@ -37,7 +37,7 @@ DirectPager::DirectPager(UniqueFd userfaultfd, Snapshot& snapshot)
 }
 
 std::vector<uint64_t> DirectPager::GetMissedAddresses() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return missed_addresses_;
 }
 
@@ -61,7 +61,7 @@ void DirectPager::ServeFault(uint64_t address) {
     const PageIndex page = extent.first_page() + (address - extent.address()) / kPageSize;
     FF_CHECK(snapshot_.ReadPages(page, bytes).ok());
     if (!ContainsPage(layout.startup_runs(), page) && !ContainsPage(layout.zero_runs(), page)) {
-      const std::lock_guard lock(mutex_);
+      const absl::MutexLock lock(&mutex_);
       missed_addresses_.push_back(address);
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <mutex>
+#include <absl/synchronization/mutex.h>
+
 #include <thread>
 #include <vector>
 
@@ -25,8 +26,8 @@ class DirectPager {
 
   UniqueFd userfaultfd_;
   Snapshot& snapshot_;
-  mutable std::mutex mutex_;
-  std::vector<uint64_t> missed_addresses_;
+  mutable absl::Mutex mutex_;
+  std::vector<uint64_t> missed_addresses_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 

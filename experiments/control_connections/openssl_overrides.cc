@@ -4,12 +4,12 @@
 // OpenSSL 3.0 needs about 0.4 ms to decode any key or certificate, and holds global locks
 // meanwhile. These definitions take precedence over those in the shared libraries and call them.
 // Verification is unchanged. See journal/control-connections.md.
+#include <absl/synchronization/mutex.h>
 #include <dlfcn.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
 #include <map>
-#include <mutex>
 #include <string>
 
 namespace {
@@ -37,7 +37,7 @@ class CachingPemReader {
     char* data = nullptr;
     const auto size = static_cast<size_t>(BIO_get_mem_data(input, &data));
     std::string text(data, size);
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     Entry& entry = entries_[text];
     if (entry.object != nullptr) {
       BIO_read(input, text.data(), entry.consumed_bytes);
@@ -57,8 +57,8 @@ class CachingPemReader {
 
   PemReader<Object> read_;
   int (*add_reference_)(Object*);
-  std::mutex mutex_;
-  std::map<std::string, Entry> entries_;
+  absl::Mutex mutex_;
+  std::map<std::string, Entry> entries_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace

@@ -1,13 +1,13 @@
 #include "admin/admin_session.h"
 
+#include <absl/synchronization/mutex.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
-
-#include <condition_variable>
 
 #include "admin/framing.h"
 #include "admin/host_listing.h"
 #include "admin/live_paging.h"
+#include "base/condition_variable.h"
 #include "base/sleep.h"
 #include "results/replica_file.h"
 #include "results/result_removal.h"
@@ -33,6 +33,27 @@ std::string GetAttemptHost(const proto::MemberRecord& clone, uint32_t attempt) {
   }
   return attempt == clone.attempt() ? clone.host().name() : "";
 }
+
+// The revision that a watch has reported last. Thread-safe.
+class LatestRevision {
+ public:
+  void SetRevision(int64_t revision) {
+    const absl::MutexLock lock(&mutex_);
+    revision_ = revision;
+    changed_.NotifyOne();
+  }
+
+  void WaitUntilAbove(int64_t revision, TimePoint deadline, const std::stop_token& stop_token) {
+    const absl::MutexLock lock(&mutex_);
+    changed_.WaitUntil(mutex_, deadline, stop_token,
+                       [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return revision_ > revision; });
+  }
+
+ private:
+  absl::Mutex mutex_;
+  ConditionVariable changed_;
+  int64_t revision_ ABSL_GUARDED_BY(mutex_) = 0;
+};
 
 }  // namespace
 
@@ -128,9 +149,7 @@ absl::Status AdminSession::CheckOwner(const proto::ForkRecord& record) const {
 // The watch only signals changes. A read, unlike a watch, fails if this host is cut off, which
 // sends the client to another daemon.
 absl::Status AdminSession::FollowFork(const ForkVisitor& visit) {
-  std::mutex mutex;
-  std::condition_variable_any changed;
-  int64_t latest_revision = 0;
+  LatestRevision latest_revision;
   std::unique_ptr<ForkWatch> watch;
   do {
     FF_ASSIGN_OR_RETURN(const ForkState state, ReadFork());
@@ -138,15 +157,11 @@ absl::Status AdminSession::FollowFork(const ForkVisitor& visit) {
     if (is_done) return absl::OkStatus();
     if (watch == nullptr) {
       watch = store_.WatchFork(request_.fork_id(), [&](const ForkState& latest) {
-        const std::lock_guard lock(mutex);
-        latest_revision = latest.revision;
-        changed.notify_one();
+        latest_revision.SetRevision(latest.revision);
       });
     }
     SleepUnlessStopped(kMinReadInterval, stop_token_);
-    std::unique_lock lock(mutex);
-    changed.wait_for(lock, stop_token_, kMaxReadInterval,
-                     [&] { return latest_revision > state.revision; });
+    latest_revision.WaitUntilAbove(state.revision, Clock::now() + kMaxReadInterval, stop_token_);
   } while (!stop_token_.stop_requested());
   return absl::UnavailableError("flockforkd is stopping");
 }

@@ -8,7 +8,7 @@
 
 namespace flockfork {
 
-absl::Status CheckPinRingSupport() {
+absl::Status CheckIoUringSupport() {
   io_uring_params parameters{};
   const UniqueFd ring(static_cast<int>(syscall(SYS_io_uring_setup, /*entries=*/1, &parameters)));
   if (ring.IsValid()) return absl::OkStatus();

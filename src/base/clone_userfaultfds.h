@@ -37,7 +37,7 @@ struct CloneUserfaultfds {
   UniqueFd fork_barrier;
   // An io_uring that never gets a request. The clone has an inaccessible mapping of it, but no
   // descriptor.
-  UniqueFd pin_ring;
+  UniqueFd reference_ring;
   SpliceHelper splice_helper;    // Valid only if the restore was asked for it.
   bool has_idle_leader = false;  // Whether the thread group leader runs none of the program.
 };
@@ -52,6 +52,6 @@ inline constexpr char kSpliceHelperFileName[] = "flockfork-splice-helper";
 inline constexpr char kFaultThreadName[] = "ff-faults";
 
 // Fails if this process cannot create an io_uring. The message names the fix.
-absl::Status CheckPinRingSupport();
+absl::Status CheckIoUringSupport();
 
 }  // namespace flockfork

@@ -28,11 +28,11 @@ void DenyIoUringSetup() {
   ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
 }
 
-TEST(PinRingSupportTest, NamesTheSettingIfIoUringIsDenied) {
+TEST(IoUringSupportTest, NamesTheSettingIfIoUringIsDenied) {
   std::thread([] {
-    EXPECT_EQ(CheckPinRingSupport(), absl::OkStatus());
+    EXPECT_EQ(CheckIoUringSupport(), absl::OkStatus());
     DenyIoUringSetup();
-    EXPECT_THAT(std::string(CheckPinRingSupport().message()),
+    EXPECT_THAT(std::string(CheckIoUringSupport().message()),
                 testing::HasSubstr("kernel.io_uring_disabled must be 0 or 1"));
   }).join();
 }

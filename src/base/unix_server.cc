@@ -35,8 +35,9 @@ UnixServer::UnixServer(UniqueFd listener, Handler handler)
 UnixServer::~UnixServer() {
   shutdown(listener_.Get(), SHUT_RDWR);  // Makes accept4 fail with EINVAL.
   accept_thread_.join();
-  std::unique_lock lock(mutex_);
-  connection_ended_.wait(lock, [this] { return connection_counts_.empty(); });
+  const absl::MutexLock lock(&mutex_);
+  connection_ended_.WaitForCondition(
+      mutex_, [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return connection_counts_.empty(); });
 }
 
 void UnixServer::AcceptConnections() {
@@ -49,7 +50,7 @@ void UnixServer::AcceptConnections() {
     }
     const absl::StatusOr<PeerIdentity> peer = GetPeerIdentity(connection.Get());
     if (!peer.ok()) continue;
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     if (connection_counts_[peer->uid] == kMaxConnectionsPerUser) continue;
     ++connection_counts_[peer->uid];
     std::thread(&UnixServer::ServeConnection, this, std::move(connection), *peer).detach();
@@ -58,9 +59,9 @@ void UnixServer::AcceptConnections() {
 
 void UnixServer::ServeConnection(UniqueFd connection, const PeerIdentity& peer) {
   handler_(std::move(connection), peer);
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (--connection_counts_[peer.uid] == 0) connection_counts_.erase(peer.uid);
-  connection_ended_.notify_all();
+  connection_ended_.NotifyAll();
 }
 
 }  // namespace flockfork

@@ -2,15 +2,15 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 
-#include <condition_variable>
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <thread>
 
+#include "base/condition_variable.h"
 #include "base/peer_identity.h"
 #include "base/unique_fd.h"
 
@@ -38,9 +38,9 @@ class UnixServer {
 
   const UniqueFd listener_;
   const Handler handler_;
-  std::mutex mutex_;
-  std::condition_variable connection_ended_;
-  std::map<uid_t, size_t> connection_counts_;
+  absl::Mutex mutex_;
+  ConditionVariable connection_ended_;
+  std::map<uid_t, size_t> connection_counts_ ABSL_GUARDED_BY(mutex_);
   std::thread accept_thread_;
 };
 

@@ -1,10 +1,12 @@
 #include "checkpoint/blocking_worker.h"
 
-#include <condition_variable>
+#include <absl/synchronization/mutex.h>
+
 #include <deque>
 #include <map>
-#include <mutex>
 #include <thread>
+
+#include "base/condition_variable.h"
 
 namespace flockfork {
 namespace {
@@ -21,19 +23,19 @@ class AbandonedWorkers {
 
   // `state` expires when the thread ends.
   void AddWorker(uid_t uid, std::weak_ptr<void> state) {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     states_.emplace(uid, std::move(state));
   }
 
   size_t CountWorkers(uid_t uid) {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     std::erase_if(states_, [](const auto& entry) { return entry.second.expired(); });
     return states_.count(uid);
   }
 
  private:
-  std::mutex mutex_;
-  std::multimap<uid_t, std::weak_ptr<void>> states_;
+  absl::Mutex mutex_;
+  std::multimap<uid_t, std::weak_ptr<void>> states_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace
@@ -41,27 +43,29 @@ class AbandonedWorkers {
 struct BlockingWorker::State {
   void RunCalls();
 
-  std::mutex mutex;
-  std::condition_variable changed;
-  std::deque<std::function<absl::Status()>> calls;  // The first one stays while it runs.
-  absl::Status status;
-  bool is_closed = false;
+  absl::Mutex mutex;
+  ConditionVariable changed;
+  std::deque<std::function<absl::Status()>> calls
+      ABSL_GUARDED_BY(mutex);  // The first one stays while it runs.
+  absl::Status status ABSL_GUARDED_BY(mutex);
+  bool is_closed ABSL_GUARDED_BY(mutex) = false;
 };
 
 void BlockingWorker::State::RunCalls() {
-  std::unique_lock lock(mutex);
+  const absl::MutexLock lock(&mutex);
   while (true) {
-    changed.wait(lock, [this] { return !calls.empty() || is_closed; });
+    changed.WaitForCondition(
+        mutex, [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex) { return !calls.empty() || is_closed; });
     if (calls.empty()) return;
     std::function<absl::Status()> call = std::exchange(calls.front(), nullptr);
     const bool is_skipped = !status.ok() || is_closed;
-    lock.unlock();
+    mutex.Unlock();
     const absl::Status result = is_skipped ? absl::OkStatus() : call();
     call = nullptr;  // Closing a file can block too.
-    lock.lock();
+    mutex.Lock();
     status.Update(result);
     calls.pop_front();
-    if (calls.empty()) changed.notify_all();
+    if (calls.empty()) changed.NotifyAll();
   }
 }
 
@@ -78,21 +82,23 @@ absl::StatusOr<std::unique_ptr<BlockingWorker>> BlockingWorker::Start(uid_t uid)
 }
 
 BlockingWorker::~BlockingWorker() {
-  const std::lock_guard lock(state_->mutex);
+  const absl::MutexLock lock(&state_->mutex);
   state_->is_closed = true;
-  state_->changed.notify_all();
+  state_->changed.NotifyAll();
   if (!state_->calls.empty()) AbandonedWorkers::GetInstance().AddWorker(uid_, state_);
 }
 
 void BlockingWorker::PostCall(std::function<absl::Status()> call) {
-  const std::lock_guard lock(state_->mutex);
+  const absl::MutexLock lock(&state_->mutex);
   state_->calls.push_back(std::move(call));
-  state_->changed.notify_all();
+  state_->changed.NotifyAll();
 }
 
 absl::Status BlockingWorker::WaitForCalls(TimePoint deadline) {
-  std::unique_lock lock(state_->mutex);
-  if (state_->changed.wait_until(lock, deadline, [this] { return state_->calls.empty(); })) {
+  const absl::MutexLock lock(&state_->mutex);
+  if (state_->changed.WaitUntil(
+          state_->mutex, deadline,
+          [this]() ABSL_SHARED_LOCKS_REQUIRED(state_->mutex) { return state_->calls.empty(); })) {
     return state_->status;
   }
   return absl::DeadlineExceededError(

@@ -1,9 +1,9 @@
 #include "checkpoint/blocking_worker.h"
 
-#include <absl/synchronization/notification.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <latch>
 #include <thread>
 
 #include "checkpoint/files/checked_source.h"
@@ -15,13 +15,13 @@ class StalledSource : public ByteSource {
  public:
   absl::Status ReadBytes(uint64_t /*offset*/, std::span<std::byte> destination) override {
     ++read_count;
-    may_answer.WaitForNotification();
+    may_answer.wait();
     destination[0] = std::byte{7};
     return absl::OkStatus();
   }
 
   std::atomic<int> read_count = 0;
-  absl::Notification may_answer;
+  std::latch may_answer{1};
 };
 
 bool RetryUntilOk(const std::function<absl::Status()>& call) {
@@ -45,21 +45,21 @@ TEST(BlockingWorkerTest, SkipsTheCallsAfterAnError) {
 }
 
 TEST(BlockingWorkerTest, LimitsTheAbandonedWorkersOfEachUser) {
-  const auto may_return = std::make_shared<absl::Notification>();
+  const auto may_return = std::make_shared<std::latch>(1);
   for (int index = 0; index < 64; ++index) {
-    const auto has_started = std::make_shared<absl::Notification>();
+    const auto has_started = std::make_shared<std::latch>(1);
     const auto worker = BlockingWorker::Start(/*uid=*/1).value();
     worker->PostCall([has_started, may_return] {
-      has_started->Notify();
-      may_return->WaitForNotification();
+      has_started->count_down();
+      may_return->wait();
       return absl::OkStatus();
     });
-    has_started->WaitForNotification();
+    has_started->wait();
     ASSERT_TRUE(absl::IsDeadlineExceeded(worker->WaitForCalls(Clock::now())));
   }
   EXPECT_TRUE(absl::IsResourceExhausted(BlockingWorker::Start(/*uid=*/1).status()));
   EXPECT_EQ(BlockingWorker::Start(/*uid=*/2).status(), absl::OkStatus());
-  may_return->Notify();
+  may_return->count_down();
   EXPECT_TRUE(RetryUntilOk([] { return BlockingWorker::Start(/*uid=*/1).status(); }));
 }
 
@@ -74,7 +74,7 @@ TEST(BlockingWorkerTest, TimedSourceStartsNoReadWhileOneIsStalled) {
   }));
   EXPECT_TRUE(absl::IsUnavailable(read_byte()));
   EXPECT_EQ(stalled->read_count, 1);
-  stalled->may_answer.Notify();
+  stalled->may_answer.count_down();
   EXPECT_TRUE(RetryUntilOk(read_byte));
   EXPECT_EQ(byte, std::byte{7});
 }

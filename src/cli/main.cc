@@ -1,6 +1,7 @@
 #include <exception>
 #include <iostream>
 
+#include "base/deadlock_detection.h"
 #include "cli/command.h"
 
 namespace flockfork {
@@ -30,6 +31,7 @@ int RunCommandLine(int argument_count, char** arguments) {
 }  // namespace flockfork
 
 int main(int argument_count, char** arguments) {
+  flockfork::DisableDeadlockDetection();
   try {
     return flockfork::RunCommandLine(argument_count, arguments);
   } catch (const std::exception& error) {  // From std::filesystem and the JSON library.

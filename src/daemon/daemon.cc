@@ -104,7 +104,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
         "flockforkd needs root to trace guests, create namespaces and use userfaultfd; start it "
         "with sudo or through its systemd unit");
   }
-  FF_RETURN_IF_ERROR(CheckPinRingSupport());
+  FF_RETURN_IF_ERROR(CheckIoUringSupport());
   const sigset_t stop_signals = PrepareProcess();
   ProtectFromOomKiller();
   if (std::error_code error; !create_directories(config.runtime_directory, error) && error) {

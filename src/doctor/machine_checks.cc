@@ -113,7 +113,7 @@ std::vector<Diagnosis> DiagnoseMachine() {
        "Run flockforkd, `flockfork local` and this check as root; a container must be privileged."},
       {"userfaultfd", CheckUserfaultfd(),
        "Run as root on a kernel with CONFIG_USERFAULTFD, without a seccomp filter that denies it."},
-      {"io_uring", CheckPinRingSupport(),
+      {"io_uring", CheckIoUringSupport(),
        "Run as root on a kernel with CONFIG_IO_URING, and set kernel.io_uring_disabled to 0 or 1."},
       {"namespaces for clones", CheckCloneNamespaces(),
        "Run as root on a kernel with CONFIG_PID_NS and CONFIG_TIME_NS."},

@@ -1,14 +1,15 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <array>
-#include <condition_variable>
 #include <cstdint>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/condition_variable.h"
 #include "base/status.h"
 #include "base/time.h"
 #include "map/profiles/process_description.h"
@@ -59,27 +60,28 @@ struct JobProgress {
 // The JobProgress that the threads of `flockfork map` share. Thread-safe.
 class JobState {
  public:
-  explicit JobState(uint32_t slice_count) { progress_.slices.resize(slice_count); }
+  explicit JobState(uint32_t slice_count) : slice_count_(slice_count) {
+    progress_.slices.resize(slice_count);
+  }
 
-  // The count is constant, so it needs no lock.
-  size_t GetSliceCount() const { return progress_.slices.size(); }
+  size_t GetSliceCount() const { return slice_count_; }
 
   template <typename Function>
   auto ReadProgress(Function function) const {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     return function(progress_);
   }
 
   template <typename Function>
   void UpdateProgress(Function function) {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     function(progress_);
-    changed_.notify_all();
+    changed_.NotifyAll();
   }
 
   // Wakes no waiting thread, since only the progress bar and the report read this count.
   void RecordMergedBytes(uint32_t clone_id, uint64_t byte_count) {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     progress_.slices.at(clone_id - 1).merged_bytes += byte_count;
   }
 
@@ -91,22 +93,27 @@ class JobState {
   // Returns false if `predicate` is still false at `deadline`.
   template <typename Predicate>
   bool WaitUntil(TimePoint deadline, Predicate predicate) const {
-    std::unique_lock lock(mutex_);
-    return changed_.wait_until(lock, deadline, [&] { return predicate(progress_); });
+    const absl::MutexLock lock(&mutex_);
+    return changed_.WaitUntil(mutex_, deadline, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+      return predicate(progress_);
+    });
   }
 
   // Waits for `predicate` or an error, and returns the error.
   template <typename Predicate>
   absl::Status WaitForProgress(Predicate predicate) const {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return !progress_.error.ok() || predicate(progress_); });
+    const absl::MutexLock lock(&mutex_);
+    changed_.WaitForCondition(mutex_, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+      return !progress_.error.ok() || predicate(progress_);
+    });
     return progress_.error;
   }
 
  private:
-  mutable std::mutex mutex_;
-  mutable std::condition_variable changed_;
-  JobProgress progress_;
+  const size_t slice_count_;
+  mutable absl::Mutex mutex_;
+  mutable ConditionVariable changed_;
+  JobProgress progress_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

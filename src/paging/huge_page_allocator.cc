@@ -15,14 +15,14 @@ constexpr size_t kMappingBytes = size_t{1} << 30;
 
 void HugePageDeleter::operator()(std::byte* bytes) const {
   madvise(bytes, kHugePageSize, MADV_DONTNEED);
-  const std::lock_guard lock(allocator->mutex_);
+  const absl::MutexLock lock(&allocator->mutex_);
   allocator->free_pages_.push_back(bytes);
 }
 
 void MarkReclaimable(const HugePage& page) { madvise(page.get(), kHugePageSize, MADV_FREE); }
 
 HugePage HugePageAllocator::Allocate() {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (free_pages_.empty()) {
     auto mapping = AnonymousMapping::Create(kMappingBytes, page_size_);
     if (!mapping.ok()) return nullptr;

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <cstddef>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "base/anonymous_mapping.h"
@@ -38,9 +39,9 @@ class HugePageAllocator {
   friend HugePageDeleter;
 
   const PageSize page_size_;
-  std::mutex mutex_;
-  std::vector<AnonymousMapping> mappings_;
-  std::vector<std::byte*> free_pages_;
+  absl::Mutex mutex_;
+  std::vector<AnonymousMapping> mappings_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::byte*> free_pages_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

@@ -51,7 +51,7 @@ PageCache::Handle::Handle(PageCache& cache, std::shared_ptr<Partition> partition
 PageCache::Handle::~Handle() {
   if (partition_->is_private) ClearPartition();
   CopySharedPages();
-  const std::lock_guard lock(cache_.mutex_);
+  const absl::MutexLock lock(&cache_.mutex_);
   for (const auto& chunk : open_chunks_) {
     partition_->unfilled_chunks.push_back(chunk);
     cache_.MakeEvictable(*chunk);
@@ -60,7 +60,7 @@ PageCache::Handle::~Handle() {
 
 void PageCache::Handle::Insert(std::span<const std::byte> pages,
                                std::span<const PageDigest> digests, Retention retention) {
-  std::unique_lock lock(cache_.mutex_);
+  const absl::MutexLock lock(&cache_.mutex_);
   std::vector<size_t> new_indexes;
   for (size_t index = 0; index < digests.size(); ++index) {
     if (!FindIntact(digests[index], &pages[index * kPageSize])) {
@@ -74,11 +74,11 @@ void PageCache::Handle::Insert(std::span<const std::byte> pages,
         remainder.first(std::min<size_t>(remainder.size(), kPagesPerHugePage - chunk->page_count));
     remainder = remainder.subspan(part.size());
 
-    lock.unlock();
+    cache_.mutex_.Unlock();
     for (size_t slot = chunk->page_count; const size_t index : part) {
       std::memcpy(chunk->GetPage(slot++), &pages[index * kPageSize], kPageSize);
     }
-    lock.lock();
+    cache_.mutex_.Lock();
 
     copied_page_count_ += part.size();
     for (const size_t index : part) {
@@ -98,7 +98,7 @@ std::weak_ptr<SharedPages> PageCache::Handle::InsertShared(UniqueFd socket,
   // The kernel assigns the lowest free number, so this leaves half of the descriptors to others.
   const bool are_descriptors_scarce = socket.Get() >= getdtablesize() / 2;
   const auto pages = std::make_shared<SharedPages>(std::move(socket));
-  std::unique_lock lock(cache_.mutex_);
+  absl::ReleasableMutexLock lock(&cache_.mutex_);
   const std::shared_ptr<Chunk> chunk = AddChunk({.shared_pages = pages}, retention);
   if (chunk == nullptr) return {};
   for (const PageDigest& digest : digests) partition_->index.Prefetch(digest);
@@ -108,7 +108,7 @@ std::weak_ptr<SharedPages> PageCache::Handle::InsertShared(UniqueFd socket,
   cache_.MakeEvictable(*chunk);
   cache_.counters_.shared_pages += digests.size();
   if (are_descriptors_scarce) {
-    lock.unlock();
+    lock.Release();
     cache_.CopySharedChunk(chunk);
   } else {
     shared_chunks_.push_back(chunk);
@@ -117,7 +117,7 @@ std::weak_ptr<SharedPages> PageCache::Handle::InsertShared(UniqueFd socket,
 }
 
 void PageCache::Handle::CopySharedPages() {
-  const std::lock_guard lock(cache_.mutex_);
+  const absl::MutexLock lock(&cache_.mutex_);
   for (std::weak_ptr<Chunk>& chunk : std::exchange(shared_chunks_, {})) {
     cache_.copy_worker_.Submit(
         [&cache = cache_, chunk = std::move(chunk)] { cache.CopySharedChunk(chunk); },
@@ -136,7 +136,7 @@ void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std:
     size_t page_count;
   };
   std::vector<Run> runs;
-  std::unique_lock lock(cache_.mutex_);
+  absl::ReleasableMutexLock lock(&cache_.mutex_);
   for (const PageDigest& digest : digests) partition_->index.Prefetch(digest);
   for (size_t index = 0; index < digests.size(); ++index) {
     const std::optional<CacheIndex::Slot> slot = partition_->index.Find(digests[index]);
@@ -150,7 +150,8 @@ void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std:
     }
     ++runs.back().page_count;
   }
-  lock.unlock();
+  lock.Release();
+
   std::ranges::fill(is_found, false);
   for (const Run& run : runs) {
     const auto bytes = pages.subspan(run.first_index * kPageSize, run.page_count * kPageSize);
@@ -167,7 +168,7 @@ void PageCache::Handle::Read(std::span<const PageDigest> digests, std::span<std:
 void PageCache::Handle::ClearPartition() {
   // Destroyed after the lock is released, because freeing gigabytes takes milliseconds.
   std::vector<std::shared_ptr<Chunk>> chunks;
-  const std::lock_guard lock(cache_.mutex_);
+  const absl::MutexLock lock(&cache_.mutex_);
   open_chunks_.clear();
   chunks = std::exchange(partition_->chunks, {});
   for (const auto& chunk : chunks) {
@@ -178,7 +179,7 @@ void PageCache::Handle::ClearPartition() {
 }
 
 bool PageCache::Handle::IsEmpty() const {
-  const std::lock_guard lock(cache_.mutex_);
+  const absl::MutexLock lock(&cache_.mutex_);
   return partition_->GetSizeBytes() == 0;
 }
 
@@ -232,7 +233,7 @@ PageCache::PageCache(uint64_t limit_bytes, PagingCounters& counters)
 PageCache::~PageCache() = default;
 
 std::unique_ptr<PageCache::Handle> PageCache::OpenHandle(std::optional<uid_t> owner_uid) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   std::shared_ptr<Partition> private_partition;
   std::shared_ptr<Partition>& partition =
       owner_uid.has_value() ? user_partitions_[*owner_uid] : private_partition;
@@ -244,18 +245,18 @@ std::unique_ptr<PageCache::Handle> PageCache::OpenHandle(std::optional<uid_t> ow
 }
 
 void PageCache::SetLimit(uint64_t limit_bytes) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   limit_bytes_ = limit_bytes;
   EnforceLimit();
 }
 
 uint64_t PageCache::GetLimit() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return limit_bytes_;
 }
 
 uint64_t PageCache::GetTotalBytes() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return chunk_count_ * kHugePageSize;
 }
 
@@ -267,7 +268,7 @@ void PageCache::CopySharedChunk(const std::weak_ptr<Chunk>& weak_chunk) {
   std::shared_ptr<SharedPages> shared_pages = chunk->shared_pages;
   if (!shared_pages->ReadBytes(0, {memory.get(), chunk->page_count * kPageSize})) return;
   MarkReclaimable(memory);
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   chunk->memory = std::move(memory);
   chunk->shared_pages.reset();
   counters_.late_cached_pages += chunk->page_count;

@@ -1,12 +1,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/synchronization/mutex.h>
 #include <sys/types.h>
 
 #include <cstdint>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -64,18 +64,21 @@ class PageCache {
 
    private:
     void ClearPartition();
-    bool FindIntact(const PageDigest& digest, const std::byte* page);
-    std::shared_ptr<Chunk> TakeOpenChunk(Retention retention);
+    bool FindIntact(const PageDigest& digest, const std::byte* page)
+        ABSL_EXCLUSIVE_LOCKS_REQUIRED(cache_.mutex_);
+    std::shared_ptr<Chunk> TakeOpenChunk(Retention retention)
+        ABSL_EXCLUSIVE_LOCKS_REQUIRED(cache_.mutex_);
     // Returns null if there is no room.
-    std::shared_ptr<Chunk> AddChunk(Chunk content, Retention retention);
+    std::shared_ptr<Chunk> AddChunk(Chunk content, Retention retention)
+        ABSL_EXCLUSIVE_LOCKS_REQUIRED(cache_.mutex_);
 
     PageCache& cache_;
     std::shared_ptr<Partition> partition_;
-    // Guarded by the cache's mutex. A writer takes a chunk out of the list, so that page faults on
+    // A writer takes a chunk out of the list, so that page faults on
     // new chunks run in parallel.
-    std::vector<std::shared_ptr<Chunk>> open_chunks_;
-    std::vector<std::weak_ptr<Chunk>> shared_chunks_;
-    uint64_t copied_page_count_ = 0;
+    std::vector<std::shared_ptr<Chunk>> open_chunks_ ABSL_GUARDED_BY(cache_.mutex_);
+    std::vector<std::weak_ptr<Chunk>> shared_chunks_ ABSL_GUARDED_BY(cache_.mutex_);
+    uint64_t copied_page_count_ ABSL_GUARDED_BY(cache_.mutex_) = 0;
   };
 
   PageCache(uint64_t limit_bytes, PagingCounters& counters);
@@ -99,20 +102,19 @@ class PageCache {
  private:
   void CopySharedChunk(const std::weak_ptr<Chunk>& weak_chunk);
 
-  // These require `mutex_`.
-  void MarkUsed(Chunk& chunk);
-  void MakeEvictable(Chunk& chunk);
-  void EnforceLimit();
-  void EvictOldest();
+  void MarkUsed(Chunk& chunk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void MakeEvictable(Chunk& chunk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EnforceLimit() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EvictOldest() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   PagingCounters& counters_;
   HugePageAllocator allocator_;
   HugePageAllocator small_page_allocator_{PageSize::kSmall};
-  mutable std::mutex mutex_;
-  uint64_t limit_bytes_;
-  uint64_t chunk_count_ = 0;
-  std::list<Chunk*> evictable_chunks_;  // Least recently used first.
-  absl::flat_hash_map<uid_t, std::shared_ptr<Partition>> user_partitions_;
+  mutable absl::Mutex mutex_;
+  uint64_t limit_bytes_ ABSL_GUARDED_BY(mutex_);
+  uint64_t chunk_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::list<Chunk*> evictable_chunks_ ABSL_GUARDED_BY(mutex_);  // Least recently used first.
+  absl::flat_hash_map<uid_t, std::shared_ptr<Partition>> user_partitions_ ABSL_GUARDED_BY(mutex_);
   WorkerPool copy_worker_{"ff-page-cache", /*max_thread_count=*/1};
 };
 

@@ -59,7 +59,7 @@ absl::StatusOr<UniqueFd> SpliceOwnPages(std::span<const AddressRange> ranges) {
 }
 
 bool SharedPages::ReadBytes(size_t offset, std::span<std::byte> destination) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   const auto peek_offset = static_cast<int>(offset);
   return setsockopt(socket_.Get(), SOL_SOCKET, SO_PEEK_OFF, &peek_offset, sizeof(int)) == 0 &&
          recv(socket_.Get(), destination.data(), destination.size(), MSG_PEEK) ==
@@ -67,7 +67,7 @@ bool SharedPages::ReadBytes(size_t offset, std::span<std::byte> destination) {
 }
 
 void SharedPages::RenewReferences(absl::FunctionRef<absl::StatusOr<UniqueFd>()> splice_again) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   socket_.Reset();
   socket_ = splice_again().value_or(UniqueFd());
 }

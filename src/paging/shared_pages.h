@@ -3,8 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 
-#include <mutex>
 #include <span>
 #include <utility>
 
@@ -38,8 +38,8 @@ class SharedPages {
   void RenewReferences(absl::FunctionRef<absl::StatusOr<UniqueFd>()> splice_again);
 
  private:
-  std::mutex mutex_;
-  UniqueFd socket_;
+  absl::Mutex mutex_;
+  UniqueFd socket_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

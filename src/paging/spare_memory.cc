@@ -36,17 +36,17 @@ SpareMemory::SpareMemory(uint64_t limit_bytes, Duration lifetime)
 
 void SpareMemory::Retain(uint64_t size_bytes) {
   if (size_bytes < kHugePageSize || max_page_count_ == 0) return;
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   pending_page_count_ += size_bytes / kHugePageSize;
   expiry_time_ = Clock::now() + lifetime_;
-  has_changed_.notify_one();
+  has_changed_.NotifyOne();
   if (std::exchange(is_thread_running_, true)) return;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { MaintainPages(stop_token); });
 }
 
 void SpareMemory::Release(uint64_t size_bytes) {
   std::vector<HugePage> freed_pages;  // Freed after the lock is released.
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   for (; released_bytes_ < size_bytes && !huge_pages_.empty(); released_bytes_ += kHugePageSize) {
     freed_pages.push_back(std::move(huge_pages_.back()));
     huge_pages_.pop_back();
@@ -60,22 +60,24 @@ void SpareMemory::Release(uint64_t size_bytes) {
 }
 
 uint64_t SpareMemory::GetSizeBytes() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return huge_pages_.size() * kHugePageSize;
 }
 
 void SpareMemory::MaintainPages(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "ff-spare");
   std::vector<HugePage> expired_pages;  // Freed after the lock is released.
-  std::unique_lock lock(mutex_);
-  const auto has_pending_pages = [&] { return pending_page_count_ > 0; };
-  while (has_changed_.wait_until(lock, stop_token, TimePoint(expiry_time_), has_pending_pages) &&
+  const absl::MutexLock lock(&mutex_);
+  const auto has_pending_pages = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return pending_page_count_ > 0;
+  };
+  while (has_changed_.WaitUntil(mutex_, expiry_time_, stop_token, has_pending_pages) &&
          !stop_token.stop_requested()) {
     --pending_page_count_;
     const bool has_room = huge_pages_.size() < max_page_count_;
-    lock.unlock();
+    mutex_.Unlock();
     HugePage page = has_room ? AllocateResidentPage(allocator_) : nullptr;
-    lock.lock();
+    mutex_.Lock();
     if (page != nullptr) {
       huge_pages_.push_back(std::move(page));
     } else {

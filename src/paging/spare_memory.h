@@ -1,11 +1,12 @@
 #pragma once
 
-#include <condition_variable>
+#include <absl/synchronization/mutex.h>
+
 #include <cstdint>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/condition_variable.h"
 #include "base/time.h"
 #include "paging/huge_page_allocator.h"
 
@@ -36,15 +37,16 @@ class SpareMemory {
 
   const uint64_t max_page_count_;
   const Duration lifetime_;
-  mutable std::mutex mutex_;
-  std::condition_variable_any has_changed_;
+  mutable absl::Mutex mutex_;
+  ConditionVariable has_changed_;
   HugePageAllocator allocator_;
-  std::vector<HugePage> huge_pages_;
-  uint64_t pending_page_count_ = 0;  // Yet to be allocated.
-  uint64_t released_bytes_ = 0;      // Freed, and not yet claimed by a call of Release.
-  TimePoint expiry_time_;
-  bool is_thread_running_ = false;
-  std::jthread thread_;
+  std::vector<HugePage> huge_pages_ ABSL_GUARDED_BY(mutex_);
+  uint64_t pending_page_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Yet to be allocated.
+  uint64_t released_bytes_ ABSL_GUARDED_BY(mutex_) =
+      0;  // Freed, and not yet claimed by a call of Release.
+  TimePoint expiry_time_ ABSL_GUARDED_BY(mutex_);
+  bool is_thread_running_ ABSL_GUARDED_BY(mutex_) = false;
+  std::jthread thread_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

@@ -52,7 +52,7 @@ struct SpawnArguments {
 };
 
 // Runs in the daemon's memory, like a child of vfork(2).
-[[gnu::no_sanitize("address")]] int ExecuteInit(void* opaque_arguments) {
+__attribute__((no_sanitize("address", "thread"))) int ExecuteInit(void* opaque_arguments) {
   auto& arguments = *static_cast<SpawnArguments*>(opaque_arguments);
   static const char* const kArgumentList[] = {"ff-init", nullptr};
   InvokeSyscall(SYS_dup2, arguments.socket_fd, init_protocol::kSocketFd);

@@ -119,7 +119,7 @@ absl::StatusOr<uint64_t> MapSealedPages(int number, uint64_t size_bytes, Restore
 }
 
 // The clone creates the ring, because one cannot be sent through a socket.
-absl::StatusOr<UniqueFd> CreatePinRing(Restorer& restorer, FdTable& fd_table) {
+absl::StatusOr<UniqueFd> CreateReferenceRing(Restorer& restorer, FdTable& fd_table) {
   restorer.GetProgram().AddCall("io_uring_setup (kernel.io_uring_disabled must not be 2)",
                                 SYS_io_uring_setup,
                                 /*entries=*/1, restorer.PushValue(io_uring_params{}));
@@ -143,7 +143,7 @@ absl::StatusOr<CloneUserfaultfds> CreateCloneUserfaultfds(Restorer& restorer, Fd
                       TakeUserfaultfd(barrier_number, UFFD_FEATURE_EVENT_FORK, fd_table));
   FF_RETURN_IF_ERROR(RegisterRange(fds.memory, {address, kPageSize}));
   FF_RETURN_IF_ERROR(RegisterRange(fds.fork_barrier, {address + kPageSize, kPageSize}));
-  FF_ASSIGN_OR_RETURN(fds.pin_ring, CreatePinRing(restorer, fd_table));
+  FF_ASSIGN_OR_RETURN(fds.reference_ring, CreateReferenceRing(restorer, fd_table));
   return fds;
 }
 

@@ -1,6 +1,7 @@
 #include "restore/served_file_system.h"
 
 #define FUSE_USE_VERSION 35
+#include <absl/synchronization/mutex.h>
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
 #include <poll.h>
@@ -8,11 +9,11 @@
 #include <sys/mount.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <future>
 #include <map>
 #include <thread>
 
+#include "base/condition_variable.h"
 #include "base/procfs.h"
 #include "process/kernel_time.h"
 
@@ -29,24 +30,26 @@ class Executor {
     std::packaged_task<absl::Status()> task(std::move(function));
     std::future<absl::Status> result = task.get_future();
     {
-      const std::lock_guard lock(mutex_);
+      const absl::MutexLock lock(&mutex_);
       task_ = std::move(task);
     }
-    task_added_.notify_one();
+    task_added_.NotifyOne();
     return result.get();
   }
 
  private:
   void ServeTasks(const std::stop_token& stop_token) {
-    std::unique_lock lock(mutex_);
-    while (task_added_.wait(lock, stop_token, [this] { return task_.valid(); })) {
+    const absl::MutexLock lock(&mutex_);
+    while (task_added_.WaitUntil(
+        mutex_, TimePoint::max(), stop_token,
+        [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return task_.valid(); })) {
       std::exchange(task_, {})();
     }
   }
 
-  std::mutex mutex_;
-  std::condition_variable_any task_added_;
-  std::packaged_task<absl::Status()> task_;
+  absl::Mutex mutex_;
+  ConditionVariable task_added_;
+  std::packaged_task<absl::Status()> task_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_{[this](const std::stop_token& stop_token) { ServeTasks(stop_token); }};
 };
 

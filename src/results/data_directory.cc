@@ -163,7 +163,7 @@ absl::Status DataDirectory::PublishFile(const TemporaryFile& file, const std::st
                                         const std::string& file_name) const {
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
   FF_RETURN_IF_ERROR(CreateDirectory(fork_path));
-  const std::lock_guard lock(confirmation_mutex_);
+  const absl::MutexLock lock(&confirmation_mutex_);
   if (IsConfirmed(fork_path / file_name) &&
       (fchmod(file.GetFd(), S_IRUSR) != 0 || fsync(file.GetFd()) != 0)) {
     return MakeErrnoError("cannot make %s read-only", file.GetPath().string());
@@ -174,11 +174,11 @@ absl::Status DataDirectory::PublishFile(const TemporaryFile& file, const std::st
 absl::Status DataDirectory::ConfirmFile(const std::string& fork_id,
                                         const std::string& file_name) const {
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
-  std::unique_lock lock(confirmation_mutex_);
+  absl::ReleasableMutexLock lock(&confirmation_mutex_);
   if (IsConfirmed(fork_path / file_name)) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const UniqueFd file, OpenFile(fork_id, file_name));
   if (fchmod(file.Get(), S_IRUSR) != 0) return MakeErrnoError("cannot chmod %s", file_name);
-  lock.unlock();
+  lock.Release();
   return fsync(file.Get()) == 0 ? absl::OkStatus() : MakeErrnoError("cannot fsync %s", file_name);
 }
 
@@ -225,12 +225,12 @@ absl::Status DataDirectory::QuarantineFile(const std::string& fork_id,
 }
 
 void DataDirectory::ReportDamage(FileKey file) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (damaged_files_.size() < kMaxDamageReports) damaged_files_.insert(std::move(file));
 }
 
 std::set<DataDirectory::FileKey> DataDirectory::TakeDamageReports() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return std::exchange(damaged_files_, {});
 }
 

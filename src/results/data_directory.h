@@ -2,11 +2,11 @@
 
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 
 #include <atomic>
 #include <filesystem>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
@@ -87,9 +87,9 @@ class DataDirectory {
   UniqueFd lock_;
   uint64_t min_free_bytes_;
   mutable std::atomic<uint64_t> pending_write_bytes_ = 0;
-  mutable std::mutex confirmation_mutex_;  // Orders ConfirmFile and PublishFile.
-  mutable std::mutex mutex_;
-  mutable std::set<FileKey> damaged_files_;
+  mutable absl::Mutex confirmation_mutex_;  // Guards no data. Orders ConfirmFile and PublishFile.
+  mutable absl::Mutex mutex_;
+  mutable std::set<FileKey> damaged_files_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

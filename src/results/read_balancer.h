@@ -1,9 +1,9 @@
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/synchronization/mutex.h>
 
 #include <algorithm>
-#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
@@ -17,18 +17,20 @@ class ReadBalancer {
   // Sorts `host_names`, which must not be empty, by their numbers of reads in progress. Counts one
   // more for the first until the result is destroyed.
   auto StartRead(std::vector<std::string>& host_names) {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     std::ranges::stable_sort(host_names, {},
-                             [this](const std::string& name) { return active_hosts_.count(name); });
+                             [this](const std::string& name) ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+                               return active_hosts_.count(name);
+                             });
     return absl::MakeCleanup([this, entry = active_hosts_.insert(host_names.front())] {
-      const std::scoped_lock cleanup_lock(mutex_);
+      const absl::MutexLock cleanup_lock(&mutex_);
       active_hosts_.erase(entry);
     });
   }
 
  private:
-  std::mutex mutex_;
-  std::multiset<std::string> active_hosts_;  // One entry for each read.
+  absl::Mutex mutex_;
+  std::multiset<std::string> active_hosts_ ABSL_GUARDED_BY(mutex_);  // One entry for each read.
 };
 
 }  // namespace flockfork

@@ -94,7 +94,7 @@ ChannelPool::ChannelPool(const grpc::SslCredentialsOptions& pem)
 
 std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const proto::HostReference& host) {
   const std::string endpoint = GetControlEndpoint(host);
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (channels_.size() == kMaxCachedChannels && !channels_.contains(endpoint)) {
     channels_.erase(std::ranges::min_element(
         channels_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
@@ -125,14 +125,14 @@ void ChannelPool::StartConnecting(std::span<const proto::HostReference> hosts) {
 
 bool ChannelPool::DropConnectingChannel(const proto::HostReference& host) {
   if (GetChannel(host)->GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_CONNECTING) return false;
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   channels_.erase(GetControlEndpoint(host));
   return true;
 }
 
 void ChannelPool::CloseIdleChannels() {
   const TimePoint idle_time = Clock::now() - kIdleTimeout;
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   absl::erase_if(channels_,
                  [idle_time](const auto& entry) { return entry.second.last_use_time < idle_time; });
 }

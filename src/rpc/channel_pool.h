@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/grpcpp.h>
 
 #include <memory>
-#include <mutex>
 #include <span>
 #include <string>
 
@@ -63,8 +63,9 @@ class ChannelPool {
 
   std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;
   std::shared_ptr<grpc::ServerCredentials> server_credentials_;
-  std::mutex mutex_;
-  absl::flat_hash_map<std::string, CachedChannel> channels_;  // Keyed by ADDRESS:PORT.
+  absl::Mutex mutex_;
+  absl::flat_hash_map<std::string, CachedChannel> channels_
+      ABSL_GUARDED_BY(mutex_);  // Keyed by ADDRESS:PORT.
 };
 
 }  // namespace flockfork

@@ -1,6 +1,5 @@
 #include "rpc/grpc_runtime.h"
 
-#include <absl/synchronization/mutex.h>
 #include <grpc/support/cpu.h>
 #include <grpc/support/log.h>
 #include <malloc.h>
@@ -9,6 +8,7 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
+#include "base/deadlock_detection.h"
 #include "base/status.h"
 
 namespace {
@@ -45,8 +45,7 @@ void ConfigureGrpcRuntime() {
   // A burst of server threads creates up to eight arenas for each core, and malloc_trim does not
   // release their tops.
   mallopt(M_ARENA_MAX, kMaxMallocArenas);
-  // Debian builds Abseil with this debugging aid, which takes a global lock for each of gRPC's.
-  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  DisableDeadlockDetection();
   gpr_set_log_function([](gpr_log_func_args* entry) {
     spdlog::log(
         entry->severity == GPR_LOG_SEVERITY_ERROR ? spdlog::level::warn : spdlog::level::info,

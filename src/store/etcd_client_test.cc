@@ -1,5 +1,6 @@
 #include "store/etcd_client.h"
 
+#include <absl/synchronization/mutex.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
@@ -29,14 +30,14 @@ class Mirror {
 
   [[nodiscard]] bool WaitForValues(const Values& expected) {
     return WaitUntil([&] {
-      const std::lock_guard lock(mutex_);
+      const absl::MutexLock lock(&mutex_);
       return revision_ != 0 && values_ == expected;
     });
   }
 
  private:
   void Apply(const WatchUpdate& update) {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     EXPECT_GE(update.revision, std::exchange(revision_, update.revision));
     if (update.is_snapshot) values_.clear();
     for (const etcd::Event& event : update.events) {
@@ -45,9 +46,9 @@ class Mirror {
     }
   }
 
-  std::mutex mutex_;
-  Values values_;
-  int64_t revision_ = 0;
+  absl::Mutex mutex_;
+  Values values_ ABSL_GUARDED_BY(mutex_);
+  int64_t revision_ ABSL_GUARDED_BY(mutex_) = 0;
   std::unique_ptr<EtcdWatch> watch_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "proto/etcd.grpc.pb.h"
 #include "rpc/status.h"
+#include "store/cancelable_callback.h"
 #include "store/etcd_requests.h"
 
 namespace flockfork {
@@ -21,12 +22,13 @@ constexpr Duration kMaxDeliveryDelay = 100ms;
 }  // namespace
 
 struct EtcdWatcher::Registration {
+  explicit Registration(WatchCallback function) : callback(std::move(function)) {}
+
   // Delivers `pending`, which is a heartbeat if it has no events.
   void DeliverUpdate() {
     const WatchUpdate update = std::exchange(pending, {.revision = pending.revision});
-    const std::lock_guard lock(callback_mutex);
     const TimePoint start_time = Clock::now();
-    if (!is_canceled) callback(update);
+    callback.RunUnlessCanceled(update);
     if (update.is_snapshot || update.IsHeartbeat()) return;
     const TimePoint end_time = Clock::now();
     next_delivery_time =
@@ -35,9 +37,7 @@ struct EtcdWatcher::Registration {
 
   int64_t watch_id = 0;
   std::string prefix;
-  WatchCallback callback;
-  std::recursive_mutex callback_mutex;  // A callback may destroy its own watch.
-  bool is_canceled = false;
+  CancelableCallback<const WatchUpdate&> callback;
   std::atomic<bool> needs_snapshot = true;
   // Only the watcher's thread uses these two.
   WatchUpdate pending;
@@ -214,11 +214,10 @@ class EtcdWatcher::Stream {
 };
 
 std::unique_ptr<EtcdWatch> EtcdWatcher::WatchPrefix(std::string prefix, WatchCallback callback) {
-  auto registration = std::make_shared<Registration>();
+  auto registration = std::make_shared<Registration>(std::move(callback));
   registration->prefix = std::move(prefix);
-  registration->callback = std::move(callback);
   {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     registration->watch_id = next_watch_id_++;
     registrations_.emplace(registration->watch_id, registration);
     if (!thread_.joinable()) thread_ = std::thread(&EtcdWatcher::RunThread, this);
@@ -239,7 +238,7 @@ void EtcdWatcher::StopThread() {
 }
 
 void EtcdWatcher::WakeThread() {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (wake_alarm_ != nullptr) return;
   wake_alarm_ = std::make_unique<grpc::Alarm>();
   wake_alarm_->Set(&queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC), &wake_alarm_);
@@ -262,13 +261,13 @@ void* EtcdWatcher::WaitForEvent(bool& succeeded, TimePoint deadline) {
   void* tag = nullptr;
   queue_.AsyncNext(&tag, &succeeded, ToGrpcDeadline(deadline));
   if (tag != &wake_alarm_) return tag;
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   wake_alarm_.reset();
   return nullptr;
 }
 
 EtcdWatcher::Registrations EtcdWatcher::GetRegistrations() {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return registrations_;
 }
 
@@ -276,12 +275,9 @@ EtcdWatch::EtcdWatch(EtcdWatcher& watcher, std::shared_ptr<EtcdWatcher::Registra
     : watcher_(watcher), registration_(std::move(registration)) {}
 
 EtcdWatch::~EtcdWatch() {
+  registration_->callback.CancelCalls();
   {
-    const std::lock_guard lock(registration_->callback_mutex);
-    registration_->is_canceled = true;
-  }
-  {
-    const std::lock_guard lock(watcher_.mutex_);
+    const absl::MutexLock lock(&watcher_.mutex_);
     watcher_.registrations_.erase(registration_->watch_id);
   }
   watcher_.WakeThread();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/alarm.h>
 #include <grpcpp/completion_queue.h>
 
@@ -7,7 +8,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
@@ -57,10 +57,11 @@ class EtcdWatcher {
 
   EtcdClient& client_;
   grpc::CompletionQueue queue_;
-  std::mutex mutex_;
-  Registrations registrations_;
-  int64_t next_watch_id_ = 1;
-  std::unique_ptr<grpc::Alarm> wake_alarm_;  // Set while a wake-up is in queue_.
+  absl::Mutex mutex_;
+  Registrations registrations_ ABSL_GUARDED_BY(mutex_);
+  int64_t next_watch_id_ ABSL_GUARDED_BY(mutex_) = 1;
+  std::unique_ptr<grpc::Alarm> wake_alarm_
+      ABSL_GUARDED_BY(mutex_);  // Set while a wake-up is in queue_.
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;  // Starts with the first watch.
 };

@@ -1,5 +1,6 @@
 #include "store/fork_store.h"
 
+#include <absl/synchronization/mutex.h>
 #include <gmock/gmock.h>
 
 #include "base/parallel.h"
@@ -150,24 +151,28 @@ TEST_F(ForkStoreTest, ListingsFollowThePhase) {
 }
 
 TEST_F(ForkStoreTest, WatchReportsCreationChangeAndRemoval) {
-  std::mutex mutex;
-  ForkState latest;
+  struct {
+    absl::Mutex mutex;
+    ForkState state ABSL_GUARDED_BY(mutex);
+  } observed;
   const auto watch = store_.WatchFork("f", [&](const ForkState& state) {
-    const std::lock_guard lock(mutex);
-    latest = state;
+    const absl::MutexLock lock(&observed.mutex);
+    observed.state = state;
   });
-  const auto wait_for_state = [&](const std::function<bool()>& predicate) {
+  const auto wait_for_state = [&](const std::function<bool(const ForkState&)>& predicate) {
     return WaitUntil([&] {
-      const std::lock_guard lock(mutex);
-      return predicate();
+      const absl::MutexLock lock(&observed.mutex);
+      return predicate(observed.state);
     });
   };
-  ASSERT_TRUE(wait_for_state([&] { return latest.revision != 0 && !latest.is_removed; }));
+  ASSERT_TRUE(wait_for_state(
+      [](const ForkState& latest) { return latest.revision != 0 && !latest.is_removed; }));
   CreateFork(MakeTestRecord("f", 2));
   ASSERT_OK(store_.WriteMember("f", 2, MakeSucceededClone(), 0, 0, deadline_).status());
-  ASSERT_TRUE(wait_for_state([&] { return latest.CountClones(MemberRecord::SUCCEEDED) == 1; }));
+  ASSERT_TRUE(wait_for_state(
+      [](const ForkState& latest) { return latest.CountClones(MemberRecord::SUCCEEDED) == 1; }));
   GetValue(catalog_.DeleteFork(ReadFork(), deadline_));
-  EXPECT_TRUE(wait_for_state([&] { return latest.is_removed; }));
+  EXPECT_TRUE(wait_for_state([](const ForkState& latest) { return latest.is_removed; }));
   const auto entries = GetValue(ReadAllEntries(etcd_.GetClient(), "/", deadline_));
   ASSERT_EQ(entries.size(), 1);
   EXPECT_EQ(entries[0].key(), "/flockfork/tombstones/f");

@@ -1,13 +1,14 @@
 #include "store/host_directory.h"
 
+#include <absl/synchronization/mutex.h>
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
 #include <list>
 #include <map>
-#include <mutex>
 #include <set>
 
+#include "base/condition_variable.h"
+#include "store/cancelable_callback.h"
 #include "store/etcd_watcher.h"
 #include "store/host_catalog.h"
 #include "store/schema.h"
@@ -25,14 +26,14 @@ class HostDirectory::View {
   explicit View(EtcdClient& etcd) : etcd_(etcd) {}
 
   ~View() {
-    std::unique_lock lock(mutex_);
+    absl::ReleasableMutexLock lock(&mutex_);
     const std::unique_ptr<EtcdWatch> watch = std::move(watch_);
-    lock.unlock();  // The watch's destructor waits for ApplyUpdate.
+    lock.Release();  // The watch's destructor waits for ApplyUpdate.
   }
 
   absl::StatusOr<std::vector<proto::HostRecord>> GetLiveHosts(TimePoint deadline) {
-    std::unique_lock lock(mutex_);
-    FF_RETURN_IF_ERROR(WaitForSnapshot(lock, deadline));
+    const absl::MutexLock lock(&mutex_);
+    FF_RETURN_IF_ERROR(WaitForSnapshot(deadline));
     std::vector<proto::HostRecord> records;
     records.reserve(hosts_.size());
     for (const auto& [name, record] : hosts_) {
@@ -42,15 +43,15 @@ class HostDirectory::View {
   }
 
   absl::StatusOr<proto::HostReference> FindLiveHost(const std::string& name, TimePoint deadline) {
-    std::unique_lock lock(mutex_);
-    FF_RETURN_IF_ERROR(WaitForSnapshot(lock, deadline));
+    const absl::MutexLock lock(&mutex_);
+    FF_RETURN_IF_ERROR(WaitForSnapshot(deadline));
     const auto entry = hosts_.find(name);
     if (entry == hosts_.end()) return absl::UnavailableError("host " + name + " is down");
     return entry->second.host();
   }
 
   HostStatus GetHostStatus(const proto::HostReference& host, int64_t min_revision) {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     KeepWatching();
     if (revision_ == 0) return HostStatus::kUp;
     const auto entry = hosts_.find(host.name());
@@ -72,39 +73,34 @@ class HostDirectory::View {
   }
 
   Subscription Subscribe(std::function<void()> on_change) {
-    auto subscriber = std::make_shared<Subscriber>();
-    subscriber->on_change = std::move(on_change);
-    const std::lock_guard lock(mutex_);
+    auto subscriber = std::make_shared<Subscriber>(std::move(on_change));
+    const absl::MutexLock lock(&mutex_);
     KeepWatching();
     subscribers_.push_back(subscriber);
     return {subscriber.get(), [this, subscriber](void*) { Unsubscribe(subscriber); }};
   }
 
  private:
-  struct Subscriber {
-    std::function<void()> on_change;
-    std::recursive_mutex callback_mutex;  // A callback may end its own subscription.
-    bool is_canceled = false;
-  };
+  using Subscriber = CancelableCallback<>;
 
   void Unsubscribe(const std::shared_ptr<Subscriber>& subscriber) {
-    const std::lock_guard callback_lock(subscriber->callback_mutex);
-    subscriber->is_canceled = true;
-    const std::lock_guard lock(mutex_);
+    subscriber->CancelCalls();
+    const absl::MutexLock lock(&mutex_);
     subscribers_.remove(subscriber);
   }
 
-  void KeepWatching() {
+  void KeepWatching() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     last_use_time_ = Clock::now();
     if (watch_ != nullptr) return;
     watch_ =
         etcd_.GetWatcher().WatchPrefix(kDirectoryPrefix, std::bind_front(&View::ApplyUpdate, this));
   }
 
-  absl::Status WaitForSnapshot(std::unique_lock<std::mutex>& lock, TimePoint deadline) {
+  absl::Status WaitForSnapshot(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     KeepWatching();
     ++waiter_count_;
-    const bool has_snapshot = updated_.wait_until(lock, deadline, [&] { return revision_ != 0; });
+    const bool has_snapshot = updated_.WaitUntil(
+        mutex_, deadline, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return revision_ != 0; });
     --waiter_count_;
     if (has_snapshot) return absl::OkStatus();
     return absl::UnavailableError(
@@ -113,7 +109,7 @@ class HostDirectory::View {
   }
 
   void ApplyUpdate(const WatchUpdate& update) {
-    std::unique_lock lock(mutex_);
+    absl::ReleasableMutexLock lock(&mutex_);
     if (subscribers_.empty() && waiter_count_ == 0 && Clock::now() - last_use_time_ > kLingerTime) {
       watch_.reset();
       hosts_.clear();
@@ -129,15 +125,12 @@ class HostDirectory::View {
     for (const etcd::Event& event : update.events) ApplyEvent(event);
     revision_ = update.revision;
     const auto subscribers = subscribers_;
-    lock.unlock();
-    updated_.notify_all();
-    for (const auto& subscriber : subscribers) {
-      const std::lock_guard callback_lock(subscriber->callback_mutex);
-      if (!subscriber->is_canceled) subscriber->on_change();
-    }
+    lock.Release();
+    updated_.NotifyAll();
+    for (const auto& subscriber : subscribers) subscriber->RunUnlessCanceled();
   }
 
-  void ApplyEvent(const etcd::Event& event) {
+  void ApplyEvent(const etcd::Event& event) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (event.entry().key().starts_with(kPlatformPrefix)) {
       platforms_[event.entry().key()] = event.entry().value();
       return;
@@ -162,18 +155,18 @@ class HostDirectory::View {
   }
 
   EtcdClient& etcd_;
-  std::mutex mutex_;
-  std::condition_variable updated_;
-  std::map<std::string, proto::HostRecord> hosts_;
-  std::map<std::string, std::string> platforms_;  // Keyed by etcd key.
-  int64_t revision_ = 0;                          // 0 until the first snapshot.
-  std::set<std::string> shutdown_keys_;
+  absl::Mutex mutex_;
+  ConditionVariable updated_;
+  std::map<std::string, proto::HostRecord> hosts_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::string> platforms_ ABSL_GUARDED_BY(mutex_);  // Keyed by etcd key.
+  int64_t revision_ ABSL_GUARDED_BY(mutex_) = 0;  // 0 until the first snapshot.
+  std::set<std::string> shutdown_keys_ ABSL_GUARDED_BY(mutex_);
   // By host name and incarnation: the revision from which an absence from hosts_ means "down".
-  std::map<std::string, std::map<uint64_t, int64_t>> suspects_;
-  std::list<std::shared_ptr<Subscriber>> subscribers_;
-  int waiter_count_ = 0;
-  TimePoint last_use_time_;
-  std::unique_ptr<EtcdWatch> watch_;
+  std::map<std::string, std::map<uint64_t, int64_t>> suspects_ ABSL_GUARDED_BY(mutex_);
+  std::list<std::shared_ptr<Subscriber>> subscribers_ ABSL_GUARDED_BY(mutex_);
+  int waiter_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  TimePoint last_use_time_ ABSL_GUARDED_BY(mutex_);
+  std::unique_ptr<EtcdWatch> watch_ ABSL_GUARDED_BY(mutex_);
 };
 
 HostDirectory::HostDirectory(EtcdClient& etcd) : etcd_(etcd), view_(std::make_unique<View>(etcd)) {}

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/synchronization/mutex.h>
 
 #include <array>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -18,7 +18,7 @@ namespace flockfork {
 class DigestTable {
  public:
   void Store(std::span<const PageIndex> pages, std::span<const PageDigest> digests) {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     for (size_t index = 0; index < pages.size(); ++index) {
       std::unique_ptr<Chunk>& chunk = chunks_[pages[index] / kChunkPageCount];
       if (chunk == nullptr) chunk = std::make_unique<Chunk>();
@@ -28,7 +28,7 @@ class DigestTable {
 
   // Returns std::nullopt unless the digests of all `pages` are known.
   std::optional<std::vector<PageDigest>> Find(std::span<const PageIndex> pages) const {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     std::vector<PageDigest> digests;
     digests.reserve(pages.size());
     for (const PageIndex page : pages) {
@@ -45,8 +45,8 @@ class DigestTable {
   static constexpr size_t kChunkPageCount = 512;
   using Chunk = std::array<PageDigest, kChunkPageCount>;  // An unknown digest is all zeros.
 
-  mutable std::mutex mutex_;
-  absl::flat_hash_map<uint64_t, std::unique_ptr<Chunk>> chunks_;
+  mutable absl::Mutex mutex_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Chunk>> chunks_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

@@ -52,15 +52,15 @@ EventLoop::~EventLoop() {
 }
 
 void EventLoop::Post(Function function, bool is_urgent) {
-  std::unique_lock lock(mutex_);
+  absl::ReleasableMutexLock lock(&mutex_);
   posted_functions_.push_back(std::move(function));
   has_urgent_function_ |= is_urgent;
   const bool needs_signal = std::exchange(needs_signal_, false);
-  lock.unlock();
+  lock.Release();
   if (needs_signal) {
     eventfd_write(event_fd_.Get(), 1);
   } else if (is_urgent) {
-    pause_end_.notify_one();
+    pause_end_.NotifyOne();
   }
 }
 
@@ -107,9 +107,11 @@ void EventLoop::Run(const std::stop_token& stop_token) {
 }
 
 TimePoint EventLoop::Pause(const Schedule& schedule) {
-  std::unique_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (Clock::now() < schedule.earliest_time) {
-    pause_end_.wait_until(lock, schedule.earliest_time, [this] { return has_urgent_function_; });
+    pause_end_.WaitUntil(mutex_, schedule.earliest_time,
+                         [this]()
+                             ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return has_urgent_function_; });
   }
   needs_signal_ = posted_functions_.empty();
   return needs_signal_ ? schedule.deadline : TimePoint{};
@@ -117,7 +119,7 @@ TimePoint EventLoop::Pause(const Schedule& schedule) {
 
 void EventLoop::RunPostedFunctions() {
   {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     running_functions_.swap(posted_functions_);
     has_urgent_function_ = false;
     needs_signal_ = false;

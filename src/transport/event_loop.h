@@ -3,13 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/any_invocable.h>
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 
-#include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/condition_variable.h"
 #include "base/time.h"
 #include "base/unique_fd.h"
 
@@ -54,13 +54,13 @@ class EventLoop {
   absl::flat_hash_map<int, Function> readers_;
   std::vector<Function> running_functions_;
 
-  std::mutex mutex_;
-  std::vector<Function> posted_functions_;
-  bool has_urgent_function_ = false;
-  std::condition_variable pause_end_;
+  absl::Mutex mutex_;
+  std::vector<Function> posted_functions_ ABSL_GUARDED_BY(mutex_);
+  bool has_urgent_function_ ABSL_GUARDED_BY(mutex_) = false;
+  ConditionVariable pause_end_;
   // While the thread is awake it will find new functions by itself, so posting needs no system
   // call.
-  bool needs_signal_ = false;
+  bool needs_signal_ ABSL_GUARDED_BY(mutex_) = false;
 
   std::jthread thread_;
 };

@@ -1,16 +1,16 @@
 // Runs transports on the loopback interface, with real sockets and threads.
 #include "transport/transport.h"
 
+#include <absl/synchronization/mutex.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <poll.h>
 
 #include <atomic>
-#include <condition_variable>
-#include <mutex>
 #include <random>
 #include <thread>
 
+#include "base/condition_variable.h"
 #include "base/random.h"
 #include "transport/datagram.h"
 #include "transport/udp_socket.h"
@@ -57,14 +57,14 @@ class MemoryStore final : public PageStore {
   void StorePages(PageIndex first_page, std::span<const std::byte> pages,
                   std::span<const PageDigest> digests) override {
     EXPECT_EQ(digests.back(), ComputePageDigest(pages.last(kPageSize)));
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     std::ranges::copy(pages, &bytes_[first_page * kPageSize]);
     for (size_t index = 0; index < digests.size(); ++index) is_stored_[first_page + index] = true;
-    has_new_page_.notify_all();
+    has_new_page_.NotifyAll();
   }
 
   bool ReadStoredPage(PageIndex page, std::span<std::byte> destination) override {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     std::memcpy(destination.data(), &bytes_[page * kPageSize], kPageSize);
     return is_stored_[page];
   }
@@ -74,19 +74,22 @@ class MemoryStore final : public PageStore {
 
   // Faults on every page in order, and returns the image, or no bytes after a timeout.
   Bytes ReadImage(Session& session) {
-    std::unique_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     for (PageIndex page = 0; page < kPageCount; ++page) {
       if (!is_stored_[page]) session.RequestPage(page);
-      if (!has_new_page_.wait_for(lock, kTimeout, [&] { return is_stored_[page]; })) return {};
+      if (!has_new_page_.WaitUntil(
+              mutex_, Clock::now() + kTimeout,
+              [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return is_stored_[page]; }))
+        return {};
     }
     return bytes_;
   }
 
  private:
-  std::mutex mutex_;
-  std::condition_variable has_new_page_;
-  Bytes bytes_ = Bytes(kPageCount * kPageSize);
-  std::vector<bool> is_stored_ = std::vector<bool>(kPageCount);
+  absl::Mutex mutex_;
+  ConditionVariable has_new_page_;
+  Bytes bytes_ ABSL_GUARDED_BY(mutex_) = Bytes(kPageCount * kPageSize);
+  std::vector<bool> is_stored_ ABSL_GUARDED_BY(mutex_) = std::vector<bool>(kPageCount);
 };
 
 template <typename Predicate>

@@ -17,64 +17,66 @@ constexpr Duration kMaxQueueDelay = 2ms;
 
 WorkerPool::~WorkerPool() {
   {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     is_stopping_ = true;
   }
   // No thread changes the lists from here on.
-  for (Worker& worker : idle_workers_) worker.wakeup->notify_one();
+  for (Worker& worker : idle_workers_) worker.wakeup->NotifyOne();
   idle_workers_.clear();
   running_workers_.clear();
 }
 
 void WorkerPool::Submit(absl::AnyInvocable<void()> function, bool is_urgent) {
   const TimePoint now = Clock::now();
-  std::unique_lock lock(mutex_);
+  std::shared_ptr<ConditionVariable> wakeup;
+  absl::ReleasableMutexLock lock(&mutex_);
   (is_urgent ? urgent_functions_ : functions_).push_back({std::move(function), now});
   // Otherwise the running threads wake others as needed, which spares the caller that cost.
   if (is_urgent || running_workers_.empty() ||
       now - functions_.front().submit_time > kMaxQueueDelay) {
-    WakeWorker(std::move(lock));
+    wakeup = ActivateWorker();
   }
+  lock.Release();
+  if (wakeup != nullptr) wakeup->NotifyOne();
 }
 
-void WorkerPool::WakeWorker(std::unique_lock<std::mutex> lock) {
-  if (running_workers_.size() == max_thread_count_) return;
+std::shared_ptr<ConditionVariable> WorkerPool::ActivateWorker() {
+  if (running_workers_.size() == max_thread_count_) return nullptr;
   if (idle_workers_.empty()) {
     ended_workers_.clear();
     const auto worker = running_workers_.emplace(running_workers_.end());
     worker->thread = std::jthread([this, worker] { RunWorker(worker); });
-    return;
+    return nullptr;
   }
   running_workers_.splice(running_workers_.end(), idle_workers_, std::prev(idle_workers_.end()));
   running_workers_.back().is_idle = false;
-  const std::shared_ptr<std::condition_variable> wakeup = running_workers_.back().wakeup;
-  lock.unlock();  // The thread would otherwise wake only to wait for the lock.
-  wakeup->notify_one();
+  return running_workers_.back().wakeup;
 }
 
 void WorkerPool::RunWorker(std::list<Worker>::iterator self) {
   pthread_setname_np(pthread_self(), thread_name_);
   // A thread inherits the priority of the thread that submitted work, which may be raised.
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + nice_offset_);
-  std::unique_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   while (!is_stopping_) {
     auto& functions = urgent_functions_.empty() ? functions_ : urgent_functions_;
     if (!functions.empty()) {
       absl::AnyInvocable<void()> function = std::move(functions.front().function);
       functions.pop_front();
-      if (functions_.size() >= running_workers_.size() * kQueuedFunctionsPerThread) {
-        WakeWorker(std::move(lock));
-      } else {
-        lock.unlock();
-      }
+      const bool has_backlog =
+          functions_.size() >= running_workers_.size() * kQueuedFunctionsPerThread;
+      const auto wakeup = has_backlog ? ActivateWorker() : nullptr;
+      mutex_.Unlock();
+      if (wakeup != nullptr) wakeup->NotifyOne();
       std::exchange(function, nullptr)();
-      lock = std::unique_lock(mutex_);
+      mutex_.Lock();
       continue;
     }
     self->is_idle = true;
     idle_workers_.splice(idle_workers_.end(), running_workers_, self);
-    if (!self->wakeup->wait_for(lock, kIdleTimeout,
-                                [&] { return is_stopping_ || !self->is_idle; })) {
+    if (!self->wakeup->WaitUntil(
+            mutex_, Clock::now() + kIdleTimeout,
+            [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return is_stopping_ || !self->is_idle; })) {
       ended_workers_.splice(ended_workers_.end(), idle_workers_, self);
       return;
     }

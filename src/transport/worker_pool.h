@@ -1,15 +1,15 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <absl/synchronization/mutex.h>
 
-#include <condition_variable>
 #include <cstddef>
 #include <deque>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <thread>
 
+#include "base/condition_variable.h"
 #include "base/time.h"
 
 namespace flockfork {
@@ -31,7 +31,7 @@ class WorkerPool {
  private:
   struct Worker {
     // Shared, because it is notified without the lock.
-    std::shared_ptr<std::condition_variable> wakeup = std::make_shared<std::condition_variable>();
+    std::shared_ptr<ConditionVariable> wakeup = std::make_shared<ConditionVariable>();
     bool is_idle = false;
     std::jthread thread;
   };
@@ -40,21 +40,22 @@ class WorkerPool {
     TimePoint submit_time;
   };
 
-  // Wakes or starts one more thread, unless all are running. Releases `lock`.
-  void WakeWorker(std::unique_lock<std::mutex> lock);
+  // Adds a running thread, unless all are running. If that thread was idle, returns what the caller
+  // must notify after releasing `mutex_`: it would otherwise wake only to wait for the lock.
+  std::shared_ptr<ConditionVariable> ActivateWorker() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RunWorker(std::list<Worker>::iterator self);
 
   const char* thread_name_;
   const size_t max_thread_count_;
   const int nice_offset_;
-  std::mutex mutex_;
-  std::deque<QueuedFunction> urgent_functions_;
-  std::deque<QueuedFunction> functions_;
-  bool is_stopping_ = false;
-  std::list<Worker> running_workers_;
+  absl::Mutex mutex_;
+  std::deque<QueuedFunction> urgent_functions_ ABSL_GUARDED_BY(mutex_);
+  std::deque<QueuedFunction> functions_ ABSL_GUARDED_BY(mutex_);
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  std::list<Worker> running_workers_ ABSL_GUARDED_BY(mutex_);
   // The last one is woken first: its data is in the CPU's cache, and the others can time out.
-  std::list<Worker> idle_workers_;
-  std::list<Worker> ended_workers_;
+  std::list<Worker> idle_workers_ ABSL_GUARDED_BY(mutex_);
+  std::list<Worker> ended_workers_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

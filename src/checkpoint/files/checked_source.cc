@@ -1,7 +1,8 @@
 #include "checkpoint/files/checked_source.h"
 
+#include <absl/synchronization/mutex.h>
+
 #include <algorithm>
-#include <mutex>
 #include <vector>
 
 #include "checkpoint/blocking_worker.h"
@@ -43,14 +44,14 @@ class TimedSource : public ByteSource {
     absl::Status status = worker->WaitForCalls(Clock::now() + timeout_);
     if (status.ok()) std::ranges::copy(*buffer, destination.begin());
     if (!absl::IsDeadlineExceeded(status)) return status;
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     abandoned_buffer_ = buffer;
     return MakeStallError();
   }
 
  private:
   bool IsStalled() {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     return !abandoned_buffer_.expired();
   }
 
@@ -62,8 +63,8 @@ class TimedSource : public ByteSource {
   const std::string path_;
   const uid_t uid_;
   const Duration timeout_;
-  std::mutex mutex_;
-  std::weak_ptr<void> abandoned_buffer_;  // Expires when its read returns.
+  absl::Mutex mutex_;
+  std::weak_ptr<void> abandoned_buffer_ ABSL_GUARDED_BY(mutex_);  // Expires when its read returns.
 };
 
 }  // namespace

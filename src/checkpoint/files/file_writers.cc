@@ -87,7 +87,7 @@ uint32_t WriterWatch::ReadEvents() const {
 // The kernel queues IN_OPEN before open(2) returns, and IN_CLOSE_WRITE before the writer stops
 // counting. So after each IN_OPEN, a writer appears in the lease probe or in the next events.
 bool WriterWatch::HasSeenWriter() {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   while (!has_seen_writer_) {
     const uint32_t mask = ReadEvents();
     if (mask == 0) break;

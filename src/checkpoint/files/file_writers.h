@@ -1,8 +1,9 @@
 // Finds the writes that a file's timestamps do not show. journal/file-changes.md has the argument.
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <memory>
-#include <mutex>
 
 #include "base/unique_fd.h"
 
@@ -40,8 +41,8 @@ class WriterWatch {
 
   const int fd_;
   const UniqueFd events_;
-  std::mutex mutex_;
-  bool has_seen_writer_ = false;
+  absl::Mutex mutex_;
+  bool has_seen_writer_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace flockfork

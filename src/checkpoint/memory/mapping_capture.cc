@@ -31,8 +31,8 @@ bool IsOpenForWriting(pid_t pid, const ProcMapping& mapping) {
 
 bool IsExcludedFromFork(const ProcMapping& mapping) { return mapping.HasFlag("dc"); }
 
-// The kernel's tracing code is meaningless elsewhere, and each clone gets its own pin ring, fork
-// barrier and splice helper.
+// The kernel's tracing code is meaningless elsewhere, and each clone gets its own reference ring,
+// fork barrier and splice helper.
 bool IsIgnored(const ProcMapping& mapping) {
   return mapping.name == "[uprobes]" || absl::StrContains(mapping.name, kSpliceHelperFileName) ||
          (mapping.protection == PROT_NONE &&

@@ -46,7 +46,10 @@ SnapshotProcess::~SnapshotProcess() {
 absl::Status SnapshotProcess::Open(const PeerIdentity& guest, const proto::Descriptor& descriptor,
                                    bool is_clone, TimePoint deadline) {
   populate_timeout_ = is_clone ? kClonePopulateTimeout : kPopulateTimeout;
-  FF_ASSIGN_OR_RETURN(pid_, IdentifyAgent(socket_.Get(), deadline));
+  {
+    const absl::MutexLock lock(&socket_mutex_);
+    FF_ASSIGN_OR_RETURN(pid_, IdentifyAgent(socket_.Get(), deadline));
+  }
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(pid_));
   FF_ASSIGN_OR_RETURN(memory_, OpenProcFile(pid_, "mem", O_RDONLY));
   FF_RETURN_IF_ERROR(CheckSnapshotIdentity(guest, descriptor, pid_));
@@ -56,7 +59,7 @@ absl::Status SnapshotProcess::Open(const PeerIdentity& guest, const proto::Descr
 }
 
 absl::Status SnapshotProcess::CheckAlive(TimePoint deadline) {
-  const std::lock_guard lock(socket_mutex_);
+  const absl::MutexLock lock(&socket_mutex_);
   FF_ASSIGN_OR_RETURN(const pid_t pid, IdentifyAgent(socket_.Get(), deadline));
   if (pid != pid_) return absl::InvalidArgumentError("the snapshot process was replaced");
   return absl::OkStatus();
@@ -66,7 +69,7 @@ absl::Status SnapshotProcess::CheckAlive(TimePoint deadline) {
 // are read from a child of the snapshot that inherits just the start of each large mapping.
 absl::StatusOr<std::vector<ProcMapping>> SnapshotProcess::ReadMappingFlags(
     std::span<const AddressRange> large_ranges, TimePoint deadline) {
-  const std::lock_guard lock(socket_mutex_);
+  const absl::MutexLock lock(&socket_mutex_);
   for (const AddressRange& range : large_ranges) {
     const uint64_t start = RoundUp(range.address + 1, kHugePageSize);  // Splits no huge page.
     const agent_protocol::Command command{Opcode::kExcludeFromProbe, start, range.GetEnd() - start};
@@ -80,7 +83,7 @@ absl::StatusOr<std::vector<ProcMapping>> SnapshotProcess::ReadMappingFlags(
 }
 
 absl::Status SnapshotProcess::Populate(AddressRange range) {
-  const std::lock_guard lock(socket_mutex_);
+  const absl::MutexLock lock(&socket_mutex_);
   const absl::StatusOr<int64_t> error =
       CallAgent<int64_t>(socket_.Get(), {Opcode::kPopulate, range.address, range.size_bytes},
                          Clock::now() + populate_timeout_);

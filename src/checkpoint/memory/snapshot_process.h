@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <memory>
-#include <mutex>
 
 #include "base/peer_identity.h"
 #include "base/procfs.h"
@@ -43,8 +44,8 @@ class SnapshotProcess : public ByteSource {
 
   absl::Status Populate(AddressRange range);
 
-  std::mutex socket_mutex_;
-  UniqueFd socket_;
+  absl::Mutex socket_mutex_;
+  UniqueFd socket_ ABSL_GUARDED_BY(socket_mutex_);
   pid_t pid_ = 0;
   UniqueFd pidfd_;
   UniqueFd memory_;

@@ -26,38 +26,40 @@ TracerGroup::TracerGroup(size_t tracer_count) {
 }
 
 TracerGroup::~TracerGroup() {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   task_ = nullptr;
   ++task_sequence_;
-  task_started_.notify_all();
+  task_started_.NotifyAll();
 }
 
 absl::Status TracerGroup::RunTask(const Task& task) {
-  std::unique_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   task_ = &task;
   ++task_sequence_;
   running_count_ = workers_.size();
   status_ = absl::OkStatus();
-  lock.unlock();
-  task_started_.notify_all();
+  mutex_.Unlock();
+  task_started_.NotifyAll();
   absl::Status status = task(0);
-  lock.lock();
-  task_finished_.wait(lock, [this] { return running_count_ == 0; });
+  mutex_.Lock();
+  task_finished_.WaitForCondition(
+      mutex_, [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return running_count_ == 0; });
   status.Update(status_);
   return status;
 }
 
 void TracerGroup::ServeTasks(size_t tracer_index) {
-  std::unique_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   for (uint64_t sequence = 1;; ++sequence) {
-    task_started_.wait(lock, [&] { return task_sequence_ == sequence; });
+    task_started_.WaitForCondition(
+        mutex_, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return task_sequence_ == sequence; });
     const Task* task = task_;
     if (task == nullptr) return;
-    lock.unlock();
+    mutex_.Unlock();
     const absl::Status status = (*task)(tracer_index);
-    lock.lock();
+    mutex_.Lock();
     status_.Update(status);
-    if (--running_count_ == 0) task_finished_.notify_one();
+    if (--running_count_ == 0) task_finished_.NotifyOne();
   }
 }
 

@@ -1,12 +1,13 @@
 #pragma once
 
-#include <condition_variable>
+#include <absl/synchronization/mutex.h>
+
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/condition_variable.h"
 #include "base/status.h"
 
 namespace flockfork {
@@ -39,13 +40,13 @@ class TracerGroup {
  private:
   void ServeTasks(size_t tracer_index);
 
-  std::mutex mutex_;
-  std::condition_variable task_started_;
-  std::condition_variable task_finished_;
-  const Task* task_ = nullptr;  // Null ends the workers.
-  uint64_t task_sequence_ = 0;
-  size_t running_count_ = 0;
-  absl::Status status_;
+  absl::Mutex mutex_;
+  ConditionVariable task_started_;
+  ConditionVariable task_finished_;
+  const Task* task_ ABSL_GUARDED_BY(mutex_) = nullptr;  // Null ends the workers.
+  uint64_t task_sequence_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  absl::Status status_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::unique_ptr<TracerThread>> workers_;
 };
 

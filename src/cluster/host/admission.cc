@@ -5,7 +5,7 @@
 namespace flockfork {
 
 absl::Status Admission::Allocation::Resize(const Resources& demand) {
-  const std::lock_guard lock(admission_.mutex_);
+  const absl::MutexLock lock(&admission_.mutex_);
   if (demand.memory_bytes > resources_.memory_bytes) admission_.MeasureForeignBytes();
   FF_RETURN_IF_ERROR(CheckCapacity(demand));
   ApplyDemand(demand);
@@ -13,7 +13,7 @@ absl::Status Admission::Allocation::Resize(const Resources& demand) {
 }
 
 void Admission::Allocation::ForceResize(const Resources& demand) {
-  const std::lock_guard lock(admission_.mutex_);
+  const absl::MutexLock lock(&admission_.mutex_);
   ApplyDemand(demand);
 }
 
@@ -66,7 +66,7 @@ void Admission::MeasureForeignBytes() {
 }
 
 Resources Admission::GetUsage() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return usage_;
 }
 

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <mutex>
 
 namespace flockfork {
 
@@ -38,8 +38,9 @@ class Admission {
     void ForceResize(const Resources& demand);
 
    private:
-    absl::Status CheckCapacity(const Resources& demand) const;
-    void ApplyDemand(const Resources& demand);
+    absl::Status CheckCapacity(const Resources& demand) const
+        ABSL_EXCLUSIVE_LOCKS_REQUIRED(admission_.mutex_);
+    void ApplyDemand(const Resources& demand) ABSL_EXCLUSIVE_LOCKS_REQUIRED(admission_.mutex_);
 
     Admission& admission_;
     Resources resources_;
@@ -58,14 +59,15 @@ class Admission {
   Resources GetUsage() const;
 
  private:
-  void MeasureForeignBytes();
+  void MeasureForeignBytes() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const Resources capacity_;
   const std::function<void(uint64_t)> on_memory_change_;
   const std::function<uint64_t()> get_obtainable_bytes_;
-  mutable std::mutex mutex_;
-  Resources usage_;
-  uint64_t foreign_bytes_ = 0;  // Of the capacity, held by other processes at the last admission.
+  mutable absl::Mutex mutex_;
+  Resources usage_ ABSL_GUARDED_BY(mutex_);
+  uint64_t foreign_bytes_ ABSL_GUARDED_BY(mutex_) =
+      0;  // Of the capacity, held by other processes at the last admission.
 };
 
 }  // namespace flockfork

@@ -94,7 +94,7 @@ void CloneAttempt::WaitForNamespaceHolds(const AttemptOutcome& outcome) {
   }
   RecordOutcome(outcome, /*has_exited=*/false);
   const absl::MutexLock lock(&mutex_);
-  while (IsNamespaceHeld()) changed_.Wait(&mutex_);
+  while (IsNamespaceHeld()) changed_.WaitUntil(mutex_, TimePoint::max());
 }
 
 AttemptOutcome CloneAttempt::WaitForOutcome() {
@@ -158,7 +158,7 @@ void CloneAttempt::Kill(AttemptOutcome outcome) {
 void CloneAttempt::NoteFailure(AttemptOutcome outcome) {
   const absl::MutexLock lock(&mutex_);
   if (!kill_outcome_) kill_outcome_ = std::move(outcome);
-  changed_.SignalAll();
+  changed_.NotifyAll();
   if (member_ != nullptr) member_->CancelCommit();
 }
 
@@ -168,7 +168,7 @@ std::shared_ptr<void> CloneAttempt::HoldNamespace() {
   return {nullptr, [self = shared_from_this()](void*) {
             const absl::MutexLock release_lock(&self->mutex_);
             --self->hold_count_;
-            self->changed_.SignalAll();
+            self->changed_.NotifyAll();
           }};
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/condition_variable.h"
 #include "cluster/cluster_context.h"
 #include "cluster/host/restored_process.h"
 #include "cluster/member/local_member.h"
@@ -62,7 +63,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   int64_t started_unix_us_ = 0;
 
   mutable absl::Mutex mutex_;
-  absl::CondVar changed_;
+  ConditionVariable changed_;
   std::shared_ptr<LocalMember> member_ ABSL_GUARDED_BY(mutex_);
   std::optional<AttemptOutcome> kill_outcome_ ABSL_GUARDED_BY(mutex_);
   int hold_count_ ABSL_GUARDED_BY(mutex_) = 0;

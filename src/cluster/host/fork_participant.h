@@ -83,7 +83,8 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   ReservationSlot reservation_{context_, fork_id_, *view_, allocation_, image_};
   AttemptSet attempts_{allocation_};
 
-  absl::Mutex release_mutex_;  // Held while an attempt moves from reservation_ to attempts_.
+  // Held while an attempt moves from reservation_ to attempts_.
+  absl::Mutex release_mutex_;  // Guards no data.
   mutable absl::Mutex mutex_ ABSL_ACQUIRED_AFTER(release_mutex_);
   int reference_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_ending_ ABSL_GUARDED_BY(mutex_) = false;

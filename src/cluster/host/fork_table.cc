@@ -8,7 +8,7 @@ namespace flockfork {
 
 ForkTable::~ForkTable() {
   const absl::MutexLock lock(&mutex_);
-  while (!participants_.empty()) participant_ended_.Wait(&mutex_);
+  while (thread_count_ > 0) participant_ended_.WaitUntil(mutex_, TimePoint::max());
 }
 
 ForkParticipant::Reference ForkTable::JoinFork(const std::string& fork_id) {
@@ -16,16 +16,21 @@ ForkParticipant::Reference ForkTable::JoinFork(const std::string& fork_id) {
   // A participant that is ending still has the generation open, so its successor has to wait.
   while (participants_.contains(fork_id)) {
     if (auto reference = participants_[fork_id]->AcquireReference()) return reference;
-    participant_ended_.Wait(&mutex_);
+    participant_ended_.WaitUntil(mutex_, TimePoint::max());
   }
   auto participant = std::make_shared<ForkParticipant>(context_, fork_id);
   ForkParticipant::Reference reference = participant->AcquireReference();
-  std::thread([this, fork_id, participant] {
+  ++thread_count_;
+  std::thread([this, fork_id, participant]() mutable {
     pthread_setname_np(pthread_self(), "ff-participant");
     participant->RunUntilEnd();
     const absl::MutexLock erase_lock(&mutex_);
     participants_.erase(fork_id);
-    participant_ended_.SignalAll();
+    participant_ended_.NotifyAll();
+    mutex_.Unlock();
+    participant.reset();  // Its destructor uses context_, so ~ForkTable must wait for it.
+    mutex_.Lock();
+    if (--thread_count_ == 0) participant_ended_.NotifyAll();
   }).detach();
   participants_[fork_id] = std::move(participant);
   return reference;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/condition_variable.h"
 #include "cluster/host/fork_participant.h"
 
 namespace flockfork {
@@ -29,7 +30,8 @@ class ForkTable {
  private:
   const ClusterContext& context_;
   mutable absl::Mutex mutex_;
-  absl::CondVar participant_ended_;
+  ConditionVariable participant_ended_;
+  int thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::map<std::string, std::shared_ptr<ForkParticipant>> participants_ ABSL_GUARDED_BY(mutex_);
 };
 

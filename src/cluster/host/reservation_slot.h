@@ -64,7 +64,8 @@ class ReservationSlot {
   ForkAllocation& allocation_;
   LocalImage& image_;
 
-  absl::Mutex operation_mutex_;  // Makes a change of the reservation and its allocation atomic.
+  // Makes a change of the reservation and its allocation atomic.
+  absl::Mutex operation_mutex_;  // Guards no data.
   absl::Mutex mutex_ ABSL_ACQUIRED_AFTER(operation_mutex_);
   // A ReserveClone below it was delayed by its forwarder.
   uint64_t min_reservation_id_ ABSL_GUARDED_BY(mutex_) = 0;

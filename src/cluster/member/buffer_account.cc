@@ -13,13 +13,13 @@ BufferAccount::Charge& BufferAccount::Charge::operator=(Charge&& other) noexcept
 
 BufferAccount::Charge::~Charge() {
   if (account_ == nullptr) return;
-  const std::lock_guard lock(account_->mutex_);
+  const absl::MutexLock lock(&account_->mutex_);
   account_->SetUsedBytes(account_->used_bytes_ - size_bytes_, /*is_forced=*/true);
-  account_->charge_ended_.notify_all();
+  account_->charge_ended_.NotifyAll();
 }
 
 std::optional<BufferAccount::Charge> BufferAccount::TryCharge(uint64_t size_bytes) {
-  if (const std::lock_guard lock(mutex_);
+  if (const absl::MutexLock lock(&mutex_);
       !SetUsedBytes(used_bytes_ + size_bytes, /*is_forced=*/false)) {
     return std::nullopt;
   }
@@ -28,15 +28,16 @@ std::optional<BufferAccount::Charge> BufferAccount::TryCharge(uint64_t size_byte
 
 absl::StatusOr<BufferAccount::Charge> BufferAccount::WaitForCharge(uint64_t size_bytes,
                                                                    const WaitLimit& limit) {
-  std::unique_lock lock(mutex_);
-  FF_RETURN_IF_ERROR(limit.WaitUntil(charge_ended_, lock, [&] {
-    return SetUsedBytes(used_bytes_ + size_bytes, /*is_forced=*/used_bytes_ < kAllowanceBytes);
-  }));
+  const absl::MutexLock lock(&mutex_);
+  FF_RETURN_IF_ERROR(
+      limit.WaitUntil(charge_ended_, mutex_, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+        return SetUsedBytes(used_bytes_ + size_bytes, /*is_forced=*/used_bytes_ < kAllowanceBytes);
+      }));
   return Charge(*this, size_bytes);
 }
 
 BufferAccount::Charge BufferAccount::ForceCharge(uint64_t size_bytes) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   SetUsedBytes(used_bytes_ + size_bytes, /*is_forced=*/true);
   return {*this, size_bytes};
 }

@@ -1,11 +1,12 @@
 // Bounds the daemon's memory that holds a guest's data.
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
+#include <absl/synchronization/mutex.h>
+
 #include <optional>
 #include <utility>
 
+#include "base/condition_variable.h"
 #include "cluster/host/admission.h"
 #include "cluster/member/wait_limit.h"
 
@@ -42,13 +43,13 @@ class BufferAccount {
   Charge ForceCharge(uint64_t size_bytes);
 
  private:
-  // Requires mutex_. Returns false, without effect, if the host is short and `is_forced` is false.
-  bool SetUsedBytes(uint64_t used_bytes, bool is_forced);
+  // Returns false, without effect, if the host is short and `is_forced` is false.
+  bool SetUsedBytes(uint64_t used_bytes, bool is_forced) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  std::mutex mutex_;
-  std::condition_variable charge_ended_;
-  uint64_t used_bytes_ = 0;
-  Admission::Allocation allocation_;
+  absl::Mutex mutex_;
+  ConditionVariable charge_ended_;
+  uint64_t used_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  Admission::Allocation allocation_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

@@ -1,5 +1,6 @@
 #include "cluster/member/local_member.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -60,8 +61,19 @@ absl::Status LocalMember::UpdateRecord(const ForkStore::MemberMutation& mutate,
 
 absl::Status LocalMember::WaitBarrier(const WaitLimit& limit,
                                       const std::function<absl::Status()>& send_reply) {
-  std::unique_lock lock(barrier_mutex_, std::try_to_lock);
-  while (!lock.owns_lock() && !lock.try_lock_for(10ms)) FF_RETURN_IF_ERROR(limit.CheckLimit());
+  {
+    const absl::MutexLock lock(&barrier_mutex_);
+    const auto is_idle = [this]() ABSL_SHARED_LOCKS_REQUIRED(barrier_mutex_) {
+      return !has_barrier_call_;
+    };
+    FF_RETURN_IF_ERROR(limit.WaitUntil(barrier_call_ended_, barrier_mutex_, is_idle));
+    has_barrier_call_ = true;
+  }
+  const absl::Cleanup end_call = [this] {
+    const absl::MutexLock lock(&barrier_mutex_);
+    has_barrier_call_ = false;
+    barrier_call_ended_.NotifyAll();
+  };
 
   view_->RequestWatch();
   const uint64_t number = next_barrier_number_;
@@ -116,7 +128,7 @@ absl::Status LocalMember::CommitResult(const ResultReader& read) {
     return MakeGuestError(EINVAL, "the result of this fork is each clone's standard output");
   }
   // Replicas are named by attempt, so a second call must not store while the first may succeed.
-  const std::lock_guard lock(commit_mutex_);
+  const absl::MutexLock lock(&commit_mutex_);
   if (has_committed_) {
     return MakeGuestError(EALREADY, "this clone ID has already committed its result");
   }
@@ -209,7 +221,7 @@ absl::Status LocalMember::FetchResult(uint32_t clone_id, uint64_t offset, size_t
 void LocalMember::TrackCollection(uint32_t clone_id, const proto::ResultRecord& result,
                                   uint64_t offset, size_t size_bytes) {
   if (identity_.member_id != kParentId || result.is_collected()) return;
-  const std::lock_guard lock(collection_mutex_);
+  const absl::MutexLock lock(&collection_mutex_);
   uint64_t& prefix_bytes = read_prefix_bytes_[clone_id];
   if (offset > prefix_bytes) return;
   prefix_bytes = std::max(prefix_bytes, offset + size_bytes);
@@ -217,14 +229,14 @@ void LocalMember::TrackCollection(uint32_t clone_id, const proto::ResultRecord& 
 }
 
 absl::Status LocalMember::RecordCollectedResults() {
-  std::unique_lock lock(collection_mutex_);
+  absl::ReleasableMutexLock lock(&collection_mutex_);
   std::set<uint32_t> clone_ids = std::exchange(collected_clone_ids_, {});
-  lock.unlock();
+  lock.Release();
   if (clone_ids.empty()) return absl::OkStatus();
   absl::Status status =
       context_.forks.MarkResultsCollected(identity_.fork_id, clone_ids, Clock::now() + 1s);
   if (absl::IsUnavailable(status)) {
-    lock.lock();
+    const absl::MutexLock retry_lock(&collection_mutex_);
     collected_clone_ids_.merge(clone_ids);
   }
   return status;

@@ -1,14 +1,16 @@
 // The calls of flockfork.h, as the daemon serves them for one member attempt on this host.
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <atomic>
-#include <mutex>
 #include <set>
 #include <span>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "base/condition_variable.h"
 #include "cluster/cluster_context.h"
 #include "cluster/fork_view.h"
 #include "cluster/member/messenger.h"
@@ -76,16 +78,19 @@ class LocalMember {
   Messenger messenger_;
   BufferAccount read_account_;
 
-  std::timed_mutex barrier_mutex_;
-  uint64_t next_barrier_number_ = 1;
+  absl::Mutex barrier_mutex_;
+  ConditionVariable barrier_call_ended_;
+  bool has_barrier_call_ ABSL_GUARDED_BY(barrier_mutex_) = false;
+  uint64_t next_barrier_number_ = 1;  // Belongs to the thread that has set has_barrier_call_.
 
-  std::mutex commit_mutex_;
+  absl::Mutex commit_mutex_;  // Guards no data. Held for a whole commit.
   std::atomic<bool> has_committed_ = false;
   std::stop_source commit_stop_source_;
 
-  std::mutex collection_mutex_;
-  std::map<uint32_t, uint64_t> read_prefix_bytes_;  // By clone ID.
-  std::set<uint32_t> collected_clone_ids_;          // Not yet recorded.
+  absl::Mutex collection_mutex_;
+  std::map<uint32_t, uint64_t> read_prefix_bytes_
+      ABSL_GUARDED_BY(collection_mutex_);                                      // By clone ID.
+  std::set<uint32_t> collected_clone_ids_ ABSL_GUARDED_BY(collection_mutex_);  // Not yet recorded.
 };
 
 }  // namespace flockfork

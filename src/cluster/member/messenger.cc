@@ -52,7 +52,7 @@ absl::Status Messenger::SendMessage(uint32_t destination_id, uint64_t size_bytes
                                     const PayloadReader& read_payload, const WaitLimit& limit) {
   FF_RETURN_IF_ERROR(identity_.CheckMemberId(destination_id));
   Destination& destination = destinations_[destination_id];
-  const std::lock_guard lock(destination.mutex);
+  const absl::MutexLock lock(&destination.mutex);
 
   const bool is_eager = size_bytes <= kMaxEagerBytes;
   BufferAccount::Charge charge;
@@ -138,23 +138,23 @@ absl::Status Messenger::CallDestination(const proto::HostReference& host,
 
 absl::Status Messenger::ReceiveMessage(const WaitLimit& limit,
                                        const std::function<absl::Status(const Message&)>& deliver) {
-  std::unique_lock lock(mailbox_mutex_);
+  const absl::MutexLock lock(&mailbox_mutex_);
   while (true) {
-    FF_RETURN_IF_ERROR(AddContext(WaitForMessage(lock, limit), "no message has arrived"));
+    FF_RETURN_IF_ERROR(AddContext(WaitForMessage(limit), "no message has arrived"));
     const MessageHeader& oldest = *mailbox_.PeekMessage();
     if (IsSourceConfirmed(oldest)) break;
-    const absl::Status status = ConfirmSource(lock, oldest.source_id);
+    const absl::Status status = ConfirmSource(oldest.source_id);
     FF_RETURN_IF_ERROR(
         absl::IsUnavailable(status) ? AddContext(limit.CheckLimit(), status.message()) : status);
   }
   FF_ASSIGN_OR_RETURN(Message message, mailbox_.TakeMessage());
   is_delivering_ = true;
-  lock.unlock();
+  mailbox_mutex_.Unlock();
   absl::Status status = deliver(message);
-  lock.lock();
+  mailbox_mutex_.Lock();
   is_delivering_ = false;
   if (!status.ok()) mailbox_.ReturnMessage(std::move(message));
-  mailbox_changed_.notify_all();
+  mailbox_changed_.NotifyAll();
   return status;
 }
 
@@ -162,15 +162,18 @@ absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& reques
   const uint32_t source_id = request.source().member_id();
   FF_RETURN_IF_ERROR(identity_.CheckMemberId(source_id));
   const MessageHeader header{source_id, request.source().attempt(), request.sequence_number()};
-  std::unique_lock lock(mailbox_mutex_);
+  const absl::MutexLock lock(&mailbox_mutex_);
   std::erase_if(transfer_grants_,
                 [&](const auto& entry) { return entry.second.expiry_time < header.arrival_time; });
   if (transfer_grants_.erase(source_id) > 0 || !request.is_space_probe()) {
-    mailbox_changed_.notify_all();
+    mailbox_changed_.NotifyAll();
   }
-  const auto try_grant = [&] { return TryGrantTransfer(source_id, request.probed_size_bytes()); };
+  const auto try_grant = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_) {
+    return TryGrantTransfer(source_id, request.probed_size_bytes());
+  };
   const bool is_accepted = request.is_space_probe()
-                               ? mailbox_changed_.wait_for(lock, kSpaceProbeDuration, try_grant)
+                               ? mailbox_changed_.WaitUntil(
+                                     mailbox_mutex_, Clock::now() + kSpaceProbeDuration, try_grant)
                                : mailbox_.AddMessage(header, request.data());
   return is_accepted ? absl::OkStatus() : absl::ResourceExhaustedError("the mailbox is full");
 }
@@ -185,15 +188,17 @@ bool Messenger::TryGrantTransfer(uint32_t source_id, uint64_t size_bytes) {
   return true;
 }
 
-absl::Status Messenger::WaitForMessage(std::unique_lock<std::mutex>& lock, const WaitLimit& limit) {
-  const auto has_message = [this] {
+absl::Status Messenger::WaitForMessage(const WaitLimit& limit) {
+  const auto has_message = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_) {
     DropSupersededMessages();
     return !is_delivering_ && mailbox_.PeekMessage() != nullptr;
   };
-  absl::Status arrival = limit.WaitUntil(mailbox_changed_, lock, has_message);
+  absl::Status arrival = limit.WaitUntil(mailbox_changed_, mailbox_mutex_, has_message);
   // Another thread's delivery is no reason to time out while messages are queued.
   if (absl::IsDeadlineExceeded(arrival) && is_delivering_) {
-    mailbox_changed_.wait_for(lock, 1s, [this] { return !is_delivering_; });
+    mailbox_changed_.WaitUntil(
+        mailbox_mutex_, Clock::now() + 1s,
+        [this]() ABSL_SHARED_LOCKS_REQUIRED(mailbox_mutex_) { return !is_delivering_; });
     if (has_message()) arrival = absl::OkStatus();
   }
   return arrival;
@@ -223,15 +228,15 @@ bool Messenger::IsSourceConfirmed(const MessageHeader& message) const {
   return IsFinal(source) && source.attempt() == message.source_attempt;
 }
 
-absl::Status Messenger::ConfirmSource(std::unique_lock<std::mutex>& lock, uint32_t source_id) {
+absl::Status Messenger::ConfirmSource(uint32_t source_id) {
   // The parent usually hears from all clones. A clone reads less, since there are many of them.
   const bool confirms_all = identity_.member_id == kParentId;
   const TimePoint start_time = Clock::now();
   const TimePoint deadline = start_time + kConfirmationTimeout;
-  lock.unlock();
+  mailbox_mutex_.Unlock();
   const auto state = confirms_all ? forks_.ReadFork(identity_.fork_id, deadline)
                                   : forks_.ReadMember(identity_.fork_id, source_id, deadline);
-  lock.lock();
+  mailbox_mutex_.Lock();
   FF_RETURN_IF_ERROR(state.status());
   for (uint32_t clone_id = 1; clone_id <= identity_.clone_count; ++clone_id) {
     if (!confirms_all && clone_id != source_id) continue;

@@ -1,12 +1,13 @@
 // Messages between the members of one fork, sent directly from daemon to daemon.
 #pragma once
 
-#include <condition_variable>
+#include <absl/synchronization/mutex.h>
+
 #include <map>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/condition_variable.h"
 #include "cluster/cluster_context.h"
 #include "cluster/fork_view.h"
 #include "cluster/member/mailbox.h"
@@ -52,8 +53,8 @@ class Messenger {
 
  private:
   struct Destination {
-    std::mutex mutex;  // Held for a whole send, which keeps messages in order.
-    uint64_t last_sequence_number = 0;
+    absl::Mutex mutex;  // Held for a whole send, which keeps messages in order.
+    uint64_t last_sequence_number ABSL_GUARDED_BY(mutex) = 0;
   };
 
   // Memory for a large message on its way here, from the probe until its arrival.
@@ -67,12 +68,13 @@ class Messenger {
   absl::Status CallDestination(const proto::HostReference& host,
                                const proto::DeliverMessageRequest& request);
 
-  // These require mailbox_mutex_, which `lock` holds.
-  absl::Status WaitForMessage(std::unique_lock<std::mutex>& lock, const WaitLimit& limit);
-  bool TryGrantTransfer(uint32_t source_id, uint64_t size_bytes);
-  void DropSupersededMessages();
-  bool IsSourceConfirmed(const MessageHeader& message) const;
-  absl::Status ConfirmSource(std::unique_lock<std::mutex>& lock, uint32_t source_id);
+  absl::Status WaitForMessage(const WaitLimit& limit) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_);
+  bool TryGrantTransfer(uint32_t source_id, uint64_t size_bytes)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_);
+  void DropSupersededMessages() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_);
+  bool IsSourceConfirmed(const MessageHeader& message) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_);
+  absl::Status ConfirmSource(uint32_t source_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_);
 
   ChannelPool& channels_;
   ForkStore& forks_;
@@ -82,13 +84,15 @@ class Messenger {
   BufferAccount outbound_account_;
   BufferAccount inbound_account_;
 
-  std::mutex mailbox_mutex_;
-  std::condition_variable mailbox_changed_;
-  Mailbox mailbox_;
-  std::map<uint32_t, TransferGrant> transfer_grants_;  // By source ID.
+  absl::Mutex mailbox_mutex_;
+  ConditionVariable mailbox_changed_;
+  Mailbox mailbox_ ABSL_GUARDED_BY(mailbox_mutex_);
+  std::map<uint32_t, TransferGrant> transfer_grants_
+      ABSL_GUARDED_BY(mailbox_mutex_);  // By source ID.
   // Indexed by member ID: when the last successful read of its record began.
-  std::vector<TimePoint> confirmation_times_;
-  bool is_delivering_ = false;  // One delivery at a time keeps the order if one fails.
+  std::vector<TimePoint> confirmation_times_ ABSL_GUARDED_BY(mailbox_mutex_);
+  bool is_delivering_ ABSL_GUARDED_BY(mailbox_mutex_) =
+      false;  // One delivery at a time keeps the order if one fails.
 };
 
 }  // namespace flockfork

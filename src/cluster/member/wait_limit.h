@@ -2,10 +2,9 @@
 
 #include <absl/status/status.h>
 
-#include <condition_variable>
 #include <functional>
-#include <mutex>
 
+#include "base/condition_variable.h"
 #include "base/time.h"
 
 namespace flockfork {
@@ -27,11 +26,12 @@ struct WaitLimit {
 
   // Waits on `condition` until `predicate`, which is evaluated at least once, holds.
   template <typename Predicate>
-  absl::Status WaitUntil(std::condition_variable& condition, std::unique_lock<std::mutex>& lock,
-                         Predicate predicate) const {
+  absl::Status WaitUntil(ConditionVariable& condition, absl::Mutex& mutex,
+                         Predicate predicate) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     while (!predicate()) {
       if (absl::Status status = CheckLimit(); !status.ok()) return status;
-      condition.wait_until(lock, GetNextCheckTime());
+      condition.WaitUntil(mutex, GetNextCheckTime());
     }
     return absl::OkStatus();
   }

@@ -1,8 +1,9 @@
 #include "map/output/result_collector.h"
 
+#include <absl/synchronization/mutex.h>
+
 #include <algorithm>
 #include <future>
-#include <mutex>
 
 #include "base/machine.h"
 #include "base/parallel.h"
@@ -26,14 +27,14 @@ class ResultCollector {
   absl::Status MergeChunks(const BufferAllocator& allocate_buffer) {
     ChunkDecoder decoder;
     while (true) {
-      std::unique_lock lock(mutex_);
+      absl::ReleasableMutexLock lock(&mutex_);
       FF_RETURN_IF_ERROR(read_status_);
       const absl::StatusOr<std::optional<OutputChunk>> next_chunk = prefetcher_.ReadChunk();
       read_status_ = next_chunk.status();
       if (!next_chunk.ok() || !next_chunk->has_value()) return read_status_;
       std::promise<absl::Status> merge;
       std::future<absl::Status> previous_merge = std::exchange(last_merge_, merge.get_future());
-      lock.unlock();
+      lock.Release();
 
       const OutputChunk& chunk = **next_chunk;
       const auto bytes = decoder.Decode({chunk.data, chunk.is_compressed}, allocate_buffer);
@@ -56,10 +57,11 @@ class ResultCollector {
 
   JobState& state_;
   OutputMerger& merger_;
-  std::mutex mutex_;  // Guards the members below.
-  ResultPrefetcher prefetcher_;
-  absl::Status read_status_;
-  std::future<absl::Status> last_merge_;  // Of the chunk that was read last.
+  absl::Mutex mutex_;
+  ResultPrefetcher prefetcher_ ABSL_GUARDED_BY(mutex_);
+  absl::Status read_status_ ABSL_GUARDED_BY(mutex_);
+  std::future<absl::Status> last_merge_
+      ABSL_GUARDED_BY(mutex_);  // Of the chunk that was read last.
 };
 
 }  // namespace

@@ -6,9 +6,9 @@
 
 #include <atomic>
 #include <map>
-#include <mutex>
 
 #include "map/shim/descriptors.h"
+#include "map/shim/guest_mutex.h"
 
 namespace flockfork {
 
@@ -24,9 +24,9 @@ namespace {
 struct DeferredRemovals {
   std::function<absl::Status(uint64_t, const std::string&)> request_removal;
   timespec clone_start_time{};
-  std::mutex mutex;
+  GuestMutex mutex;
   // In descending order, a directory follows its entries.
-  std::map<std::string, uint64_t, std::greater<>> inodes_by_path;
+  std::map<std::string, uint64_t, std::greater<>> inodes_by_path ABSL_GUARDED_BY(mutex);
 };
 
 // Set last, in clones. Not in DeferredRemovals, because unlink must not allocate in a signal
@@ -68,12 +68,12 @@ void RedirectFileRemovals(
 }
 
 void ScheduleFileRemoval(uint64_t inode, const std::string& path) {
-  const std::scoped_lock lock(GetRemovals().mutex);
+  const GuestMutexLock lock(&GetRemovals().mutex);
   GetRemovals().inodes_by_path[path] = inode;
 }
 
 void RemoveScheduledFiles() {
-  const std::scoped_lock lock(GetRemovals().mutex);
+  const GuestMutexLock lock(&GetRemovals().mutex);
   for (const auto& [path, inode] : GetRemovals().inodes_by_path) {
     struct stat status {};
     if (lstat(path.c_str(), &status) == 0 && status.st_ino == inode) InterposeRemove(path.c_str());

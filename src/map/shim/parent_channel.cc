@@ -37,7 +37,7 @@ std::optional<size_t> ParentChannel::ReceivePayload(uint64_t request_id, std::sp
 
 absl::StatusOr<size_t> ParentChannel::CallCommand(map_protocol::Request request,
                                                   std::span<char> payload) {
-  const std::scoped_lock lock(mutex_);
+  const GuestMutexLock lock(&mutex_);
   request.request_id = GenerateRandom<uint64_t>();
   while (true) {
     if (ff_send_message(cluster_, kParentId, &request, sizeof request) >= 0) {

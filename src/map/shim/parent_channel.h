@@ -1,12 +1,12 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "flockfork.h"
 #include "map/control_protocol.h"
+#include "map/shim/guest_mutex.h"
 
 namespace flockfork {
 
@@ -20,11 +20,12 @@ class ParentChannel {
   absl::StatusOr<size_t> CallCommand(map_protocol::Request request, std::span<char> payload = {});
 
  private:
-  std::optional<size_t> ReceivePayload(uint64_t request_id, std::span<char> payload);
+  std::optional<size_t> ReceivePayload(uint64_t request_id, std::span<char> payload)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   ff_cluster* cluster_;
-  std::mutex mutex_;  // Held for a whole call, because a member has only one message queue.
-  std::vector<char> message_;
+  GuestMutex mutex_;  // Held for a whole call, because a member has only one message queue.
+  std::vector<char> message_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

@@ -1,7 +1,6 @@
 #include "map/shim/parent_relay.h"
 
 #include <csignal>
-#include <mutex>
 #include <vector>
 
 #include "map/control_protocol.h"
@@ -9,6 +8,7 @@
 #include "map/input/input_file.h"
 #include "map/request_scheduler.h"
 #include "map/shim/deferred_removals.h"
+#include "map/shim/guest_mutex.h"
 #include "map/shim/shared_segments.h"
 #include "map/shim/shim_thread.h"
 
@@ -56,15 +56,15 @@ class RequestRelay {
             absl::StrCat("the parent can no longer serve the input: ", ff_get_last_error())));
       }
       request.clone_id = source_id;
-      const std::scoped_lock lock(mutex_);
+      const GuestMutexLock lock(&mutex_);
       if (result >= 0) scheduler_.AddRequest(request);
       StartRequests();
     }
   }
 
  private:
-  // Needs mutex_. Each request gets a thread, because a send to a dead clone blocks.
-  void StartRequests() {
+  // Each request gets a thread, because a send to a dead clone blocks.
+  void StartRequests() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     for (const Request& request : scheduler_.StartRequests(Clock::now())) {
       StartShimThread([this, request] { AnswerRequest(request); });
     }
@@ -84,7 +84,7 @@ class RequestRelay {
                reply.ok()) {
       ff_send_message(cluster_, request.clone_id, reply->data(), reply->size());
     }
-    const std::scoped_lock lock(mutex_);
+    const GuestMutexLock lock(&mutex_);
     scheduler_.FinishRequest(request.clone_id);
     StartRequests();
   }
@@ -104,13 +104,13 @@ class RequestRelay {
     const Reply reply{request.request_id, *byte_count};
     std::memcpy(message.data(), &reply, sizeof reply);
     ff_send_message(cluster_, request.clone_id, message.data(), sizeof reply + *byte_count);
-    const std::scoped_lock lock(mutex_);
+    const GuestMutexLock lock(&mutex_);
     free_buffers_.push_back(std::move(message));
   }
 
   // Buffers are reused, because the page faults of a new one cost more than filling it.
   std::vector<char> TakeBuffer() {
-    const std::scoped_lock lock(mutex_);
+    const GuestMutexLock lock(&mutex_);
     if (free_buffers_.empty()) return std::vector<char>(sizeof(Reply) + kRawBlockBytes);
     std::vector<char> buffer = std::move(free_buffers_.back());
     free_buffers_.pop_back();
@@ -129,9 +129,9 @@ class RequestRelay {
   ff_cluster* cluster_;
   const ShimConfig& config_;
   std::vector<InputFile> inputs_;
-  std::mutex mutex_;
-  RequestScheduler scheduler_;
-  std::vector<std::vector<char>> free_buffers_;
+  GuestMutex mutex_;
+  RequestScheduler scheduler_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::vector<char>> free_buffers_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace

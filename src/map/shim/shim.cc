@@ -69,14 +69,14 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
 
 void Shim::InterceptRead(int fd) {
   if (!has_placeholders_) return;
-  const std::scoped_lock lock(mutex_);
+  const GuestMutexLock lock(&mutex_);
   if (FindPlaceholder(fd) == nullptr) return;
   if (const absl::Status status = ForkProgram(); !status.ok()) ReportFailureAndExit(status);
 }
 
 bool Shim::IsPlaceholder(int fd) {
   if (!has_placeholders_) return false;
-  const std::scoped_lock lock(mutex_);
+  const GuestMutexLock lock(&mutex_);
   return FindPlaceholder(fd) != nullptr;
 }
 
@@ -110,7 +110,7 @@ absl::StatusOr<UniqueFd> Shim::OpenReplacement(int directory_fd, const char* pat
 }
 
 absl::StatusOr<UniqueFd> Shim::OpenInput(uint32_t input_index) {
-  const std::scoped_lock lock(mutex_);
+  const GuestMutexLock lock(&mutex_);
   if (clone_pid_ == 0) {
     FF_RETURN_IF_ERROR(FetchPolicy());
     switch (policy_.input_policy) {

@@ -2,11 +2,11 @@
 
 #include <atomic>
 #include <cstdint>
-#include <mutex>
 #include <optional>
 #include <vector>
 
 #include "map/shim/descriptors.h"
+#include "map/shim/guest_mutex.h"
 #include "map/shim/slice_feeder.h"
 #include "map/shim_config.h"
 
@@ -39,27 +39,28 @@ class Shim {
 
   explicit Shim(ShimConfig config);
 
-  absl::Status FetchPolicy();
+  absl::Status FetchPolicy() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<uint32_t> FindInput(int directory_fd, const char* path) const;
   absl::StatusOr<UniqueFd> OpenReplacement(int directory_fd, const char* path, int flags);
   absl::StatusOr<UniqueFd> OpenInput(uint32_t input_index);
-  absl::StatusOr<UniqueFd> CreatePlaceholder(uint32_t input_index);
-  Placeholder* FindPlaceholder(int fd);
-  absl::Status DetachPlaceholders();
-  absl::Status ReplacePlaceholdersWithSlices();
+  absl::StatusOr<UniqueFd> CreatePlaceholder(uint32_t input_index)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Placeholder* FindPlaceholder(int fd) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status DetachPlaceholders() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status ReplacePlaceholdersWithSlices() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::StatusOr<ff_cluster*> ForkOnRequest(InputTexts& sample) const;
-  absl::Status ForkProgram();
+  absl::Status ForkProgram() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[noreturn]] void ReportFailureAndExit(const absl::Status& error);
 
   const ShimConfig config_;
   // Held during the fork, and for ever in the parent, so that other threads wait for their slices.
-  std::mutex mutex_;
-  bool has_policy_ = false;
-  ProcessPolicy policy_;
-  std::vector<Placeholder> placeholders_;
+  GuestMutex mutex_;
+  bool has_policy_ ABSL_GUARDED_BY(mutex_) = false;
+  ProcessPolicy policy_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Placeholder> placeholders_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_placeholders_ = false;
   std::atomic<SliceFeeder*> feeder_ = nullptr;  // Set in clones.
-  pid_t clone_pid_;  // Not 0 in a clone and in every process that it starts.
+  std::atomic<pid_t> clone_pid_;  // Not 0 in a clone and in every process that it starts.
 };
 
 }  // namespace flockfork

@@ -45,14 +45,14 @@ absl::Status WaitUntilRecordIsReached(int write_fd, size_t record_bytes) {
 }  // namespace
 
 absl::StatusOr<UniqueFd> SliceFeeder::OpenSlice(uint32_t input_index) {
-  const std::scoped_lock lock(mutex_);
+  const GuestMutexLock lock(&mutex_);
   FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
   fcntl(pipe.write_end.Get(), F_SETPIPE_SZ, kPipeBytes);  // A smaller pipe is only slower.
   const int write_fd = *write_fds_.insert(pipe.write_end.Release()).first;
   StartShimThread([this, input_index, write_fd] {
     const absl::Status status = FeedSlice(input_index, write_fd);
     if (!status.ok() && !absl::IsCancelled(status)) map_protocol::PrintErrorAndExit(status);
-    const std::scoped_lock thread_lock(mutex_);
+    const GuestMutexLock thread_lock(&mutex_);
     write_fds_.erase(write_fd);
     close(write_fd);
   });
@@ -76,7 +76,7 @@ void SliceFeeder::ReportFailureAndExit(const absl::Status& error) {
 
 void SliceFeeder::CloseWriteEndsInChild() {
   for (const int write_fd : std::exchange(write_fds_, {})) close(write_fd);
-  mutex_.unlock();
+  mutex_.Unlock();
 }
 
 absl::StatusOr<Slice> SliceFeeder::FetchSlice(uint32_t input_index) {

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <set>
 
 #include "flockfork.h"
+#include "map/shim/guest_mutex.h"
 #include "map/shim/parent_channel.h"
 #include "map/shim_config.h"
 #include "map/slice.h"
@@ -36,9 +36,9 @@ class SliceFeeder {
 
   // The handlers of pthread_atfork. A child must not keep the write ends open, or the program
   // would never see the end of its slice.
-  void LockWriteEnds() { mutex_.lock(); }
-  void UnlockWriteEnds() { mutex_.unlock(); }
-  void CloseWriteEndsInChild();
+  void LockWriteEnds() ABSL_NO_THREAD_SAFETY_ANALYSIS { mutex_.Lock(); }
+  void UnlockWriteEnds() ABSL_NO_THREAD_SAFETY_ANALYSIS { mutex_.Unlock(); }
+  void CloseWriteEndsInChild() ABSL_NO_THREAD_SAFETY_ANALYSIS;
 
  private:
   absl::StatusOr<Slice> FetchSlice(uint32_t input_index);
@@ -49,8 +49,8 @@ class SliceFeeder {
   ParentChannel channel_;
   const uint32_t clone_id_;
   const InputTexts sample_;
-  std::mutex mutex_;
-  std::set<int> write_fds_;
+  GuestMutex mutex_;
+  std::set<int> write_fds_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

@@ -75,7 +75,8 @@ absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
 
 absl::Status AddressSpace::CheckAmbiguousRegions(const std::vector<Region>& regions) {
   const auto region = std::ranges::find_if(
-      regions, [&](const Region& candidate) { return HasMissingPages(candidate); });
+      regions, [&](const Region& candidate)
+                   ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return HasMissingPages(candidate); });
   if (region == regions.end()) return absl::OkStatus();
   is_tracking_lost_ = true;
   return absl::AbortedError(absl::StrFormat(
@@ -235,6 +236,7 @@ AddressSpace::Outcome AddressSpace::FillZeroRecords(const Region& region) {
   VisitRuns(
       region.GetPages(), [&](PageIndex page) { return !image_.IsData(page); },
       [&](PageRange run) {
+        mutex_.AssertReaderHeld();
         if (outcome != Outcome::kDone) return;
         // MADV_COLLAPSE refuses a registered block that maps the shared zero page.
         const std::byte* source =

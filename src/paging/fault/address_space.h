@@ -93,23 +93,26 @@ class AddressSpace {
  private:
   AddressSpace(UniqueFd userfaultfd, const AddressSpace& parent);
 
-  // These require `mutex_`.
-  bool CanFill() const { return tracker_.IsSettled() && !is_tracking_lost_; }
-  std::vector<Region> ApplyEvent(const uffd_msg& message, Messages& messages);
-  absl::Status CheckAmbiguousRegions(const std::vector<Region>& regions);
-  bool HasMissingPages(const Region& region) const;
-  Outcome FillZeroRecords(const Region& region);
-  Outcome FillGrowth(AddressRange range);
-  Outcome Fill(AddressRange range, const std::byte* source);
+  bool CanFill() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return tracker_.IsSettled() && !is_tracking_lost_;
+  }
+  std::vector<Region> ApplyEvent(const uffd_msg& message, Messages& messages)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status CheckAmbiguousRegions(const std::vector<Region>& regions)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasMissingPages(const Region& region) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  Outcome FillZeroRecords(const Region& region) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  Outcome FillGrowth(AddressRange range) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  Outcome Fill(AddressRange range, const std::byte* source) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
 
   const ImageIndex& image_;
   PagingCounters& counters_;
   const Userfaultfd userfaultfd_;
   mutable absl::Mutex mutex_;
-  MappingTracker tracker_;
+  MappingTracker tracker_ ABSL_GUARDED_BY(mutex_);
   // The only unsettled event is a single thread's move, whose size its next event can correct.
-  bool has_ordered_move_ = false;
-  bool is_tracking_lost_ = false;
+  bool has_ordered_move_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_tracking_lost_ ABSL_GUARDED_BY(mutex_) = false;
   PageSet installed_pages_;
   PageSet faulted_blocks_;
   PendingFaults pending_faults_;

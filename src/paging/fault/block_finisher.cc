@@ -42,7 +42,7 @@ void BlockFinisher::HandleInstalledPages(PageRange range) {
 }
 
 void BlockFinisher::QueueBlock(PageRange block) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   // The clone may unmap a block while it waits, so its small pages are shared in the meantime.
   const bool has_backlog = complete_count_++ > finished_count_ + 1;
   if (has_backlog || !IsCollapseDue()) {
@@ -56,7 +56,7 @@ bool BlockFinisher::IsCollapseDue() const {
 }
 
 void BlockFinisher::SubmitDueBlocks() {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (!IsCollapseDue()) return;
   for (const PageRange block : std::exchange(queued_blocks_, {})) {
     worker_.Submit([this, block] { FinishBlock(block); }, /*is_urgent=*/false);

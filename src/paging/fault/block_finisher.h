@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <atomic>
-#include <mutex>
 #include <vector>
 
 #include "paging/fault/address_space.h"
@@ -36,7 +37,7 @@ class BlockFinisher {
   void FinishSharing();
 
  private:
-  bool IsCollapseDue() const;  // Requires `mutex_`.
+  bool IsCollapseDue() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void QueueBlock(PageRange block);
   void FinishBlock(PageRange block);
   void CollapseBlock(PageIndex first_page);
@@ -54,9 +55,9 @@ class BlockFinisher {
   std::atomic<bool> is_collapse_enabled_;
   std::atomic<uint64_t> collapsed_count_ = 0;
   std::atomic<uint64_t> finished_count_ = 0;
-  std::mutex mutex_;
-  uint64_t complete_count_ = 0;
-  std::vector<PageRange> queued_blocks_;
+  absl::Mutex mutex_;
+  uint64_t complete_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<PageRange> queued_blocks_ ABSL_GUARDED_BY(mutex_);
   // More threads would only queue for the clone's mmap lock, and keep UFFDIO_COPY from it. The
   // thread outranks those that install: each block that waits for it takes 2 MiB of new memory.
   WorkerPool worker_{"ff-blocks", /*max_thread_count=*/1, /*nice_offset=*/-8};

@@ -47,10 +47,11 @@ absl::StatusOr<std::unique_ptr<FaultHandler>> FaultHandler::Create(Dependencies 
                                                                    CloneHandle clone) {
   UniqueFd stop_event(eventfd(0, EFD_CLOEXEC));
   if (!stop_event.IsValid()) return MakeErrnoError("eventfd");
-  FF_ASSIGN_OR_RETURN(UserfaultfdReferences references,
-                      UserfaultfdReferences::Create(
-                          std::move(userfaultfds.pin_ring), std::move(userfaultfds.fork_barrier),
-                          dependencies.context.options.max_descendant_count + 1));
+  FF_ASSIGN_OR_RETURN(
+      UserfaultfdReferences references,
+      UserfaultfdReferences::Create(std::move(userfaultfds.reference_ring),
+                                    std::move(userfaultfds.fork_barrier),
+                                    dependencies.context.options.max_descendant_count + 1));
   std::unique_ptr<FaultHandler> handler(
       new FaultHandler(std::move(dependencies), std::move(userfaultfds), std::move(references),
                        std::move(clone), std::move(stop_event)));
@@ -129,7 +130,7 @@ absl::StatusOr<std::shared_ptr<AddressSpace>> FaultHandler::FindAddressSpace(
 }
 
 FaultHandler::AddressSpaces FaultHandler::GetAddressSpaces() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return address_spaces_;
 }
 
@@ -232,7 +233,7 @@ absl::Status FaultHandler::AddChildren(const AddressSpace& parent, const Address
   FF_RETURN_IF_ERROR(ApplyForkAdvice(parent, children));
   for (const auto& child : children)
     FF_RETURN_IF_ERROR(references_.AddReference(child->GetUserfaultfd()));
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   address_spaces_.insert(address_spaces_.end(), children.begin(), children.end());
   return absl::OkStatus();
 }
@@ -314,7 +315,7 @@ void FaultHandler::RemoveExitedDescendants() {
     return true;
   });
   references_.RemoveExitedBarriers();
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   address_spaces_.swap(address_spaces);
 }
 

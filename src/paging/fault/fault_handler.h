@@ -1,10 +1,10 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -89,8 +89,8 @@ class FaultHandler {
   const CloneHandle clone_;
   const UniqueFd stop_event_;
   const std::shared_ptr<AddressSpace> clone_space_;
-  mutable std::mutex mutex_;
-  AddressSpaces address_spaces_;  // The clone's comes first. Guarded by `mutex_`.
+  mutable absl::Mutex mutex_;
+  AddressSpaces address_spaces_ ABSL_GUARDED_BY(mutex_);  // The clone's comes first.
   std::vector<Fault> unhandled_faults_;
   BlockSharer sharer_;
   BlockFinisher finisher_;

@@ -596,7 +596,7 @@ TEST_F(FaultHandlerTest, KillsABlockedCloneAfterTheSourceTimeout) {
   fork.StartClone([&] { read_count += IsZero(GetTestPage(1), 1) ? 1 : 2; });
   EXPECT_EQ(fork.WaitForFailure(),
             absl::UnavailableError(
-                "page source lost: the page at 0x200000001000 did not arrive within 200 ms"));
+                "page source lost: the page at 0x551000001000 did not arrive within 200 ms"));
   EXPECT_EQ(fork.GetClone().WaitForExit(), SIGKILL);
   EXPECT_EQ(read_count, 0);
 }

@@ -11,7 +11,7 @@ constexpr Duration kMaxRefaultDelay = 1s;
 }  // namespace
 
 void PendingFaults::Add(uint64_t address, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (faults_.empty()) stall_start_time_ = now;
   const auto [entry, is_new] = faults_.try_emplace(address, Fault{now, now});
   entry->second.is_raised = true;
@@ -21,7 +21,7 @@ void PendingFaults::Add(uint64_t address, TimePoint now) {
 }
 
 void PendingFaults::Complete(AddressRange range, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   auto entry = faults_.lower_bound(range.address);
   while (entry != faults_.end() && entry->first < range.GetEnd()) {
     counters_.fault_latency.Record(std::max(now - entry->second.start_time, Duration::zero()));
@@ -30,17 +30,17 @@ void PendingFaults::Complete(AddressRange range, TimePoint now) {
 }
 
 bool PendingFaults::Contains(uint64_t address) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return faults_.contains(address);
 }
 
 bool PendingFaults::IsEmpty() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return faults_.empty();
 }
 
 PendingFaults::Retry PendingFaults::PrepareRetry(TimePoint now, Duration min_age) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   Retry retry;
   for (auto entry = faults_.begin(); entry != faults_.end();) {
     auto& [address, fault] = *entry;
@@ -63,12 +63,12 @@ PendingFaults::Retry PendingFaults::PrepareRetry(TimePoint now, Duration min_age
 }
 
 uint64_t PendingFaults::GetFaultCount() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return fault_count_;
 }
 
 Duration PendingFaults::GetStallTime(TimePoint now) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return faults_.empty() ? stall_time_ : stall_time_ + (now - stall_start_time_);
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <cstdint>
 #include <map>
-#include <mutex>
 #include <vector>
 
 #include "base/page.h"
@@ -49,14 +50,15 @@ class PendingFaults {
   };
   using FaultMap = std::map<uint64_t, Fault>;
 
-  FaultMap::iterator Erase(FaultMap::iterator entry, TimePoint now);
+  FaultMap::iterator Erase(FaultMap::iterator entry, TimePoint now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   PagingCounters& counters_;
-  mutable std::mutex mutex_;
-  FaultMap faults_;
-  uint64_t fault_count_ = 0;
-  TimePoint stall_start_time_;
-  Duration stall_time_{};
+  mutable absl::Mutex mutex_;
+  FaultMap faults_ ABSL_GUARDED_BY(mutex_);
+  uint64_t fault_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  TimePoint stall_start_time_ ABSL_GUARDED_BY(mutex_);
+  Duration stall_time_ ABSL_GUARDED_BY(mutex_){};
 };
 
 }  // namespace flockfork

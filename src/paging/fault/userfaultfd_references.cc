@@ -20,11 +20,11 @@ constexpr size_t kSlotsPerProcess = 2;  // Its memory and its fork barrier.
 
 }  // namespace
 
-absl::StatusOr<UserfaultfdReferences> UserfaultfdReferences::Create(UniqueFd pin_ring,
+absl::StatusOr<UserfaultfdReferences> UserfaultfdReferences::Create(UniqueFd reference_ring,
                                                                     UniqueFd fork_barrier,
                                                                     size_t max_process_count) {
   UserfaultfdReferences references;
-  references.ring_ = std::move(pin_ring);
+  references.ring_ = std::move(reference_ring);
   // The kernel limits the table to RLIMIT_NOFILE, which also limits what there is to reference.
   const size_t slot_count = std::min<size_t>(kSlotsPerProcess * max_process_count, getdtablesize());
   const std::vector<int> fds(slot_count, kEmptySlot);

@@ -26,7 +26,8 @@ class UserfaultfdReferences {
  public:
   // See CloneUserfaultfds. `max_process_count` bounds the address spaces that are referenced at
   // once.
-  static absl::StatusOr<UserfaultfdReferences> Create(UniqueFd pin_ring, UniqueFd fork_barrier,
+  static absl::StatusOr<UserfaultfdReferences> Create(UniqueFd reference_ring,
+                                                      UniqueFd fork_barrier,
                                                       size_t max_process_count);
 
   // The reference outlasts this object.

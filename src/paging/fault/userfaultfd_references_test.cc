@@ -81,7 +81,7 @@ TEST(UserfaultfdReferencesTest, ForkWaitsWhileTheChildHasNoReference) {
   CloneUserfaultfds fds = clone.TakeUserfaultfds();
   const Userfaultfd memory(std::move(fds.memory));
   UserfaultfdReferences references =
-      UserfaultfdReferences::Create(std::move(fds.pin_ring), std::move(fds.fork_barrier), 2)
+      UserfaultfdReferences::Create(std::move(fds.reference_ring), std::move(fds.fork_barrier), 2)
           .value();
   clone.Release();
   ASSERT_TRUE(WaitUntil([&] { return IsReadable(memory.GetFd()); }));

@@ -88,7 +88,7 @@ proto::PagingSummary AttachedClone::GetSummary() const {
   summary.set_fault_count(clone_space_->GetPendingFaults().GetFaultCount());
   summary.set_received_bytes(image_->GetFetchedBytes());
   summary.set_reused_bytes(image_->GetReusedBytes());
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   summary.mutable_samples()->Add(samples_.begin(), samples_.end());
   *summary.add_samples() = TakeSample();
   return summary;
@@ -105,7 +105,7 @@ proto::PagingSummary::Sample AttachedClone::TakeSample() const {
 
 void AttachedClone::RecordSample() {
   const proto::PagingSummary::Sample sample = TakeSample();
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (!samples_.empty()) {
     const proto::PagingSummary::Sample& last = samples_.back();
     if (sample.elapsed_ms() < last.elapsed_ms() + sample_interval_ms_ ||

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <thread>
 
 #include "paging/clone_memory.h"
@@ -38,9 +38,9 @@ class AttachedClone final : public CloneMemory {
 
   const std::shared_ptr<ReceivedImage> image_;
   const TimePoint start_time_ = Clock::now();
-  mutable std::mutex mutex_;
-  std::vector<proto::PagingSummary::Sample> samples_;  // Guarded by `mutex_`.
-  uint32_t sample_interval_ms_ = 50;
+  mutable absl::Mutex mutex_;
+  std::vector<proto::PagingSummary::Sample> samples_ ABSL_GUARDED_BY(mutex_);
+  uint32_t sample_interval_ms_ ABSL_GUARDED_BY(mutex_) = 50;
   AddressSpace* clone_space_ = nullptr;  // Stays valid while `handler_` stops its thread.
   std::unique_ptr<FaultHandler> handler_;
   std::jthread copy_thread_;

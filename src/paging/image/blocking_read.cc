@@ -16,23 +16,24 @@ BlockingRead::BlockingRead(const ImageIndex& image, MutablePageSpan destination)
 
 void BlockingRead::DeliverPages(ConstPageSpan pages) {
   const PageRange range = IntersectRanges(pages.GetRange(), destination_.GetRange());
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
     if (!is_missing_[page - destination_.first_page]) continue;
     std::ranges::copy(pages.Slice({page, 1}).bytes, destination_.Slice({page, 1}).bytes.begin());
     is_missing_[page - destination_.first_page] = false;
-    if (--missing_count_ == 0) is_complete_.notify_all();
+    if (--missing_count_ == 0) is_complete_.NotifyAll();
   }
 }
 
 bool BlockingRead::IsMissing(PageIndex page) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return is_missing_[page - destination_.first_page];
 }
 
 uint64_t BlockingRead::WaitForPages(Duration timeout) {
-  std::unique_lock lock(mutex_);
-  is_complete_.wait_for(lock, timeout, [&] { return missing_count_ == 0; });
+  const absl::MutexLock lock(&mutex_);
+  is_complete_.WaitUntil(mutex_, Clock::now() + timeout,
+                         [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return missing_count_ == 0; });
   return missing_count_;
 }
 

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
+#include <absl/synchronization/mutex.h>
+
 #include <vector>
 
+#include "base/condition_variable.h"
 #include "base/time.h"
 #include "paging/image/image_index.h"
 #include "paging/page_runs.h"
@@ -27,10 +28,10 @@ class BlockingRead {
 
  private:
   const MutablePageSpan destination_;
-  mutable std::mutex mutex_;
-  std::condition_variable is_complete_;
-  std::vector<bool> is_missing_;
-  uint64_t missing_count_ = 0;
+  mutable absl::Mutex mutex_;
+  ConditionVariable is_complete_;
+  std::vector<bool> is_missing_ ABSL_GUARDED_BY(mutex_);
+  uint64_t missing_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace flockfork

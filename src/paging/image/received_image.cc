@@ -20,6 +20,7 @@ absl::StatusOr<std::unique_ptr<ReceivedImage>> ReceivedImage::Create(proto::Imag
                                                                      uid_t owner_uid,
                                                                      PagerContext& context) {
   std::unique_ptr<ReceivedImage> image(new ReceivedImage(std::move(layout), owner_uid, context));
+  const absl::MutexLock lock(&image->mutex_);
   // Clearing a huge page can take milliseconds, for which ff_fork would wait.
   FF_ASSIGN_OR_RETURN(image->early_pages_,
                       SavedPages::CreateInMemory(image->image_, PageSize::kSmall, context));
@@ -160,23 +161,26 @@ uint64_t ReceivedImage::AcceptPages(ConstPageSpan pages) {
 }
 
 void ReceivedImage::ShareStandbyBlocks(PageRange range) {
+  const SavedPages& copy = *standby_copy_;
   VisitBlocks(range, [&](PageRange block) {
     if (session_ == nullptr || received_pages_.Count(block) < image_.CountDataPages(block)) return;
-    cache_filler_.ShareBlock(block, [&] { return standby_copy_->SpliceDataPages(block); });
+    cache_filler_.ShareBlock(block, [&] { return copy.SpliceDataPages(block); });
   });
 }
 
 void ReceivedImage::SaveForFirstClone(ConstPageSpan pages) {
+  SavedPages& early_pages = *early_pages_;
   VisitRuns(
       pages.GetRange(), [&](PageIndex page) { return !image_.IsFilePage(page); },
-      [&](PageRange run) { early_pages_->Insert(pages.Slice(run)).IgnoreError(); });
+      [&](PageRange run) { early_pages.Insert(pages.Slice(run)).IgnoreError(); });
 }
 
 void ReceivedImage::SaveForStandby(ConstPageSpan pages) {
+  SavedPages& copy = *standby_copy_;
   VisitRuns(
       pages.GetRange(), [&](PageIndex page) { return !image_.IsExcludedFromStandby(page); },
       [&](PageRange run) {
-        const absl::Status status = standby_copy_->Insert(pages.Slice(run));
+        const absl::Status status = copy.Insert(pages.Slice(run));
         if (!status.ok() && !has_save_failed_.exchange(true)) {
           spdlog::warn("the standby's copy stays incomplete: {}", status.ToString());
         }

@@ -86,12 +86,11 @@ class ReceivedImage final : public PageStore, public PageProvider {
   // Returns the number of pages that had not been received before.
   uint64_t AcceptPages(ConstPageSpan pages);
 
-  // These require `mutex_`.
-  void SaveForFirstClone(ConstPageSpan pages);
-  void SaveForStandby(ConstPageSpan pages);
-  void ShareStandbyBlocks(PageRange range);
-  bool ReadSavedPage(MutablePageSpan destination) const;
-  bool ReadFromClone(MutablePageSpan destination) const;
+  void SaveForFirstClone(ConstPageSpan pages) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  void SaveForStandby(ConstPageSpan pages) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  void ShareStandbyBlocks(PageRange range) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  bool ReadSavedPage(MutablePageSpan destination) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  bool ReadFromClone(MutablePageSpan destination) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
 
   // Forgets the pages of `range` that have no verified copy.
   void LoadVerifiedPages(PageRange range, VerifiedPageConsumer consume);
@@ -121,12 +120,12 @@ class ReceivedImage final : public PageStore, public PageProvider {
   // Shared for the whole delivery of a page, so that a new handler or standby finds each page
   // either in `received_pages_` or delivered to it.
   mutable absl::Mutex mutex_;
-  std::vector<FaultHandler*> handlers_;
-  std::vector<BlockingRead*> reads_;
-  std::unique_ptr<SavedPages> standby_copy_;
+  std::vector<FaultHandler*> handlers_ ABSL_GUARDED_BY(mutex_);
+  std::vector<BlockingRead*> reads_ ABSL_GUARDED_BY(mutex_);
+  std::unique_ptr<SavedPages> standby_copy_ ABSL_GUARDED_BY(mutex_);
   // The pages that arrived before the first clone was attached, until that clone has them.
-  std::unique_ptr<SavedPages> early_pages_;
-  bool is_first_clone_expected_ = true;
+  std::unique_ptr<SavedPages> early_pages_ ABSL_GUARDED_BY(mutex_);
+  bool is_first_clone_expected_ ABSL_GUARDED_BY(mutex_) = true;
 };
 
 }  // namespace flockfork

@@ -23,6 +23,7 @@ absl::StatusOr<std::shared_ptr<Generation>> ReceivingGeneration::Open(Generation
     FF_ASSIGN_OR_RETURN(auto copy,
                         SavedPages::CreateInMemory(image.GetIndex(), PageSize::kHuge, context));
     image.SetStandbyCopy(std::move(copy));
+    const absl::MutexLock lock(&generation->mutex_);
     generation->is_standby_ = true;
     generation->are_earlier_pages_saved_ = true;
   }
@@ -42,7 +43,7 @@ absl::Status ReceivingGeneration::ReadPages(PageIndex first_page,
 }
 
 void ReceivingGeneration::UpdateGroup(PeerGroup group) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   if (is_standby_ && !IsServer(group)) {
     ReplaceStandbyCopy(nullptr);
   } else if (!is_standby_ && IsServer(group)) {
@@ -60,7 +61,7 @@ absl::Status ReceivingGeneration::StartStandbyCopyOnDisk(const std::filesystem::
                                                          uint64_t min_free_bytes) {
   FF_ASSIGN_OR_RETURN(auto copy,
                       SavedPages::CreateOnDisk(image_->GetIndex(), directory, min_free_bytes));
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   ReplaceStandbyCopy(std::move(copy));
   return absl::OkStatus();
 }

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <thread>
 
 #include "paging/generation.h"
@@ -43,17 +43,17 @@ class ReceivingGeneration final : public Generation,
 
   bool IsServer(const PeerGroup& group) const;
 
-  // Ends the standby role if `copy` is null. Requires `mutex_`.
-  void ReplaceStandbyCopy(std::unique_ptr<SavedPages> copy);
+  // Ends the standby role if `copy` is null.
+  void ReplaceStandbyCopy(std::unique_ptr<SavedPages> copy) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const Endpoint endpoint_;
   PagerContext& context_;
   const std::unique_ptr<ReceivedImage> image_;
   std::unique_ptr<Session> session_;
   std::atomic<bool> are_earlier_pages_saved_ = false;
-  std::mutex mutex_;
-  bool is_standby_ = false;
-  std::jthread save_thread_;
+  absl::Mutex mutex_;
+  bool is_standby_ ABSL_GUARDED_BY(mutex_) = false;
+  std::jthread save_thread_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

@@ -79,7 +79,7 @@ absl::Status SavedPages::AppendRun(ConstPageSpan run) {
     FF_RETURN_IF_ERROR(WriteSlots(extent.first_page, run.Slice(part)));
     remainder = {part.GetEnd(), remainder.page_count - part.page_count};
     if (part.page_count == extent.page_count) continue;
-    const std::lock_guard lock(extent_mutex_);
+    const absl::MutexLock lock(&extent_mutex_);
     open_extents_.push_back(
         {extent.first_page + part.page_count, extent.page_count - part.page_count});
   }
@@ -87,7 +87,7 @@ absl::Status SavedPages::AppendRun(ConstPageSpan run) {
 }
 
 PageRange SavedPages::TakeExtent() {
-  const std::lock_guard lock(extent_mutex_);
+  const absl::MutexLock lock(&extent_mutex_);
   if (open_extents_.empty()) return {extent_count_++ * kPagesPerHugePage, kPagesPerHugePage};
   const PageRange extent = open_extents_.back();
   open_extents_.pop_back();

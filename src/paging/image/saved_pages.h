@@ -1,12 +1,12 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -66,9 +66,9 @@ class SavedPages {
   std::atomic<uint64_t> used_slot_count_ = 0;
   // Each writer appends to an extent of slots of its own, so that their page faults run in
   // parallel.
-  std::mutex extent_mutex_;
-  std::vector<PageRange> open_extents_;  // Their unused slots.
-  uint64_t extent_count_ = 0;
+  absl::Mutex extent_mutex_;
+  std::vector<PageRange> open_extents_ ABSL_GUARDED_BY(extent_mutex_);  // Their unused slots.
+  uint64_t extent_count_ ABSL_GUARDED_BY(extent_mutex_) = 0;
   // For each page, its slot plus one once its bytes are there. Accessed atomically.
   SparseArray<uint32_t> slots_;
 };

@@ -20,7 +20,7 @@ FakeSession::FakeSession(SessionConfig config, std::shared_ptr<PageSource> sourc
 
 void FakeSession::SendPages(PageRange range) {
   const auto is_missing = [&](PageIndex page) {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     return pages_[page].is_missing;
   };
   VisitBatches(range, [&](PageRange batch) {
@@ -29,58 +29,60 @@ void FakeSession::SendPages(PageRange range) {
 }
 
 void FakeSession::SetPaused(bool is_paused) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   is_paused_ = is_paused;
-  has_requests_.notify_one();
+  has_requests_.NotifyOne();
 }
 
 bool FakeSession::IsRequested(PageIndex page) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return requests_.contains(page);
 }
 
 bool FakeSession::WasSent(PageIndex page) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return pages_[page].was_sent;
 }
 
 uint64_t FakeSession::GetSentPageCount() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return sent_page_count_;
 }
 
 void FakeSession::PrefetchPages(PageRange range) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
     if (pages_[page].is_missing) requests_.insert(page);
   }
-  has_requests_.notify_one();
+  has_requests_.NotifyOne();
 }
 
 void FakeSession::ForgetPages(PageRange range) {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   for (Page& page : std::span(pages_).subspan(range.first_page, range.page_count)) {
     page.is_missing = page.is_data;
   }
 }
 
 bool FakeSession::IsComplete() const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return std::ranges::none_of(pages_, &Page::is_missing);
 }
 
 std::optional<PageDigest> FakeSession::GetPageDigest(PageIndex page) const {
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return pages_[page].digest;
 }
 
 void FakeSession::AnswerRequests(const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
-  while (has_requests_.wait(lock, stop_token, [&] { return !is_paused_ && !requests_.empty(); })) {
+  const absl::MutexLock lock(&mutex_);
+  while (has_requests_.WaitUntil(
+      mutex_, TimePoint::max(), stop_token,
+      [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !is_paused_ && !requests_.empty(); })) {
     const PageIndex page = requests_.extract(requests_.begin()).value();
-    lock.unlock();
+    mutex_.Unlock();
     SendPages({page, 1});
-    lock.lock();
+    mutex_.Lock();
   }
 }
 
@@ -91,7 +93,7 @@ void FakeSession::SendRun(PageRange run) {
   ComputePageDigests(bytes, digests);
 
   {
-    const std::lock_guard lock(mutex_);
+    const absl::MutexLock lock(&mutex_);
     for (size_t offset = 0; offset < run.page_count; ++offset) {
       pages_[run.first_page + offset].digest = digests[offset];
     }
@@ -110,7 +112,7 @@ void FakeSession::SendRun(PageRange run) {
                                   std::span(digests).subspan(part.first_page, part.page_count));
       });
 
-  const std::lock_guard lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   for (size_t offset = 0; offset < run.page_count; ++offset) {
     Page& page = pages_[run.first_page + offset];
     page.is_missing = false;

@@ -1,14 +1,15 @@
 #pragma once
 
-#include <condition_variable>
+#include <absl/synchronization/mutex.h>
+
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <thread>
 #include <vector>
 
+#include "base/condition_variable.h"
 #include "transport/transport.h"
 
 namespace flockfork {
@@ -56,12 +57,12 @@ class FakeSession final : public Session {
   const SessionConfig config_;
   const std::shared_ptr<PageSource> source_;
   std::function<void()> on_group_update_ = [] {};
-  mutable std::mutex mutex_;
-  std::condition_variable_any has_requests_;
-  std::vector<Page> pages_;
-  std::set<PageIndex> requests_;
-  uint64_t sent_page_count_ = 0;
-  bool is_paused_ = false;
+  mutable absl::Mutex mutex_;
+  ConditionVariable has_requests_;
+  std::vector<Page> pages_ ABSL_GUARDED_BY(mutex_);
+  std::set<PageIndex> requests_ ABSL_GUARDED_BY(mutex_);
+  uint64_t sent_page_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_paused_ ABSL_GUARDED_BY(mutex_) = false;
   std::jthread thread_;
 };
 

@@ -52,7 +52,7 @@ CloneUserfaultfds MapAndRegister(uint64_t page_count, int mapping_flags) {
 
 // Stands in for the helper that a restore starts. It shares its thread-local storage with the
 // clone.
-[[gnu::no_sanitize("address", "thread")]] int ServeSpliceRequests(void* argument) {
+__attribute__((no_sanitize("address", "thread"))) int ServeSpliceRequests(void* argument) {
   const auto [socket_fd, pipe_fd] = *static_cast<std::array<int, 2>*>(argument);
   for (iovec range{}; syscall(SYS_read, socket_fd, &range, sizeof range) == sizeof range;) {
     const int64_t result = syscall(SYS_vmsplice, pipe_fd, &range, 1, SPLICE_F_NONBLOCK);
@@ -77,7 +77,7 @@ void StartSpliceHelper(SpliceHelper& helper) {
 
 // Returns once the parent has duplicated `fds`.
 void PassToParent(int connection_fd, const CloneUserfaultfds& fds) {
-  const std::array numbers = {fds.memory.Get(), fds.fork_barrier.Get(), fds.pin_ring.Get(),
+  const std::array numbers = {fds.memory.Get(), fds.fork_barrier.Get(), fds.reference_ring.Get(),
                               fds.splice_helper.socket.Get(), fds.splice_helper.pipe.Get()};
   char token = 0;
   FF_CHECK(SendAll(connection_fd, numbers.data(), sizeof numbers) == 0);

@@ -12,7 +12,7 @@
 namespace flockfork {
 
 // The address of image page 0 in a test clone. Free in a process with or without sanitizers.
-inline constexpr uint64_t kTestImageAddress = 0x2000'0000'0000;
+inline constexpr uint64_t kTestImageAddress = 0x5510'0000'0000;
 
 // An image in memory with one extent at kTestImageAddress. No two words are equal or zero.
 class TestImage : public PageSource {

@@ -1,0 +1,69 @@
+// Adapts ThreadSanitizer to Debian's uninstrumented libraries. CMakeLists.txt passes --wrap to the
+// linker for each symbol that is defined here. See journal/thread-safety.md.
+
+#include <sanitizer/tsan_interface.h>
+#include <sys/types.h>
+
+namespace {
+
+using MutexMethod = void(void* mutex);
+
+void AnnotateLock(MutexMethod* lock, void* mutex, unsigned flags) {
+  __tsan_mutex_pre_lock(mutex, flags);
+  lock(mutex);
+  __tsan_mutex_post_lock(mutex, flags, /*recursion=*/0);
+}
+
+void AnnotateUnlock(MutexMethod* unlock, void* mutex, unsigned flags) {
+  __tsan_mutex_pre_unlock(mutex, flags);
+  unlock(mutex);
+  __tsan_mutex_post_unlock(mutex, flags);
+}
+
+}  // namespace
+
+extern "C" {
+
+// The annotations that absl::Mutex has in an instrumented build. gRPC's internal mutexes get none,
+// because they would order all threads that make calls, and so hide races between them.
+MutexMethod __real__ZN4absl7debian35Mutex4LockEv;
+void __wrap__ZN4absl7debian35Mutex4LockEv(void* mutex) {
+  AnnotateLock(__real__ZN4absl7debian35Mutex4LockEv, mutex, 0);
+}
+
+MutexMethod __real__ZN4absl7debian35Mutex6UnlockEv;
+void __wrap__ZN4absl7debian35Mutex6UnlockEv(void* mutex) {
+  AnnotateUnlock(__real__ZN4absl7debian35Mutex6UnlockEv, mutex, 0);
+}
+
+MutexMethod __real__ZN4absl7debian35Mutex10ReaderLockEv;
+void __wrap__ZN4absl7debian35Mutex10ReaderLockEv(void* mutex) {
+  AnnotateLock(__real__ZN4absl7debian35Mutex10ReaderLockEv, mutex, __tsan_mutex_read_lock);
+}
+
+MutexMethod __real__ZN4absl7debian35Mutex12ReaderUnlockEv;
+void __wrap__ZN4absl7debian35Mutex12ReaderUnlockEv(void* mutex) {
+  AnnotateUnlock(__real__ZN4absl7debian35Mutex12ReaderUnlockEv, mutex, __tsan_mutex_read_lock);
+}
+
+// The only member of absl::ReleasableMutexLock is the pointer to its mutex.
+void __wrap__ZN4absl7debian319ReleasableMutexLock7ReleaseEv(void** mutex) {
+  AnnotateUnlock(__real__ZN4absl7debian35Mutex6UnlockEv, *mutex, 0);
+  *mutex = nullptr;
+}
+
+MutexMethod __real__ZN4absl7debian35MutexD1Ev;
+void __wrap__ZN4absl7debian35MutexD1Ev(void* mutex) {
+  __real__ZN4absl7debian35MutexD1Ev(mutex);
+  __tsan_mutex_destroy(mutex, __tsan_mutex_not_static);
+}
+
+// ThreadSanitizer's interceptor treats every clone(2) as a fork(2), which with CLONE_VM corrupts
+// its state in the parent.
+int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
+int __wrap_clone(int (*function)(void*), void* stack, int flags, void* argument,
+                 pid_t* parent_tid) {
+  return __clone(function, stack, flags, argument, parent_tid);
+}
+
+}  // extern "C"
