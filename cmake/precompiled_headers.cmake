@@ -1,4 +1,4 @@
-# FLOCKFORK_PRECOMPILE_HEADERS shortens a Clang build by about a third (journal/test-suite-cost.md).
+# FLOCKFORK_PRECOMPILE_HEADERS shortens a Clang build by about 40% (journal/test-suite-cost.md).
 # It is off by default because it hides missing includes, and has no effect with a compiler launcher
 # because ccache would stop caching. Turn it on for cold builds, as scripts/test.sh does.
 if(FLOCKFORK_PRECOMPILE_HEADERS AND NOT CMAKE_CXX_COMPILER_LAUNCHER)

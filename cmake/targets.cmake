@@ -38,6 +38,9 @@ function(flockfork_add_test name)
   flockfork_use_precompiled_headers(${name}_test)
   set_target_properties(${name}_test PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  if(FLOCKFORK_SANITIZE_THREADS AND name MATCHES "^(config|doctor|guest|report|simulator)$")
+    return()  # These have one thread, or are guests.
+  endif()
   add_dependencies(unit_tests ${name}_test)
   if(NOT arg_SHARD_COUNT)
     add_test(NAME ${name} COMMAND ${name}_test)

@@ -45,5 +45,9 @@ CPU seconds for one file, on a loaded machine:
   process, during most of which the other core was idle.
 - Delayed template parsing was expected to speed up clang-tidy, and did not.
 - Lower optimization for tests would save about a fifth of their 341 s.
-- Not tried: precompiled headers. Parsing is half of the build, so they are the next step if the limit
-  comes close. They need extra settings with ccache, and clang-tidy cannot read GCC's.
+- **Chosen: one precompiled header for the three Clang builds.** Every 24th file of the ThreadSanitizer
+  build, 16 in all, took 65.4 CPU seconds without it and 37.8 with it, in one run. That whole build takes
+  about 1,020 CPU seconds on a loaded machine, and its tests 90 s on 32 cores. The header is off under a
+  compiler launcher, because ccache needs extra settings for it.
+- Not tried: a precompiled header for the GCC build, which clang-tidy cannot read, and one build for
+  sanitizers and fuzzers, which would add coverage hooks to the simulator's tests.

@@ -3,14 +3,29 @@
 #
 # Usage: scripts/test.sh [STAGE...]
 #
-# The stages are lint, unit, sanitize, fuzz, pool and emulated; the default is all of them. Every
-# selected stage runs even if an earlier one fails. The tests need root, and use sudo otherwise.
+# The stages are lint, unit, sanitize, fuzz, pool, threads and emulated; the default is all of them.
+# Every selected stage runs even if an earlier one fails. The tests need root, and use sudo otherwise.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/job-count.sh
 
-readonly ALL_STAGES=(lint unit sanitize fuzz pool emulated)
+readonly ALL_STAGES=(lint unit sanitize fuzz pool threads emulated)
 readonly FUZZ_SECONDS=10
+# Debian's modules belong to /usr/bin/python3, which need not be the python3 in PATH. Each worker
+# runs a pool of several daemons. Root must leave no cache files in the user's checkout.
+readonly PYTEST_COMMAND=(env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest
+  -p no:cacheprovider --numprocesses $((FLOCKFORK_JOB_COUNT / 6)) --durations 10)
+readonly THREAD_SANITIZER_POOL_TESTS=(
+  tests/pool/test_failover.py::test_clone_of_a_lost_host_restarts_elsewhere
+  tests/pool/test_failover.py::test_fork_survives_two_successive_memory_servers
+  tests/pool/test_guest_api.py::test_two_threads_fork_at_once
+  tests/pool/test_map.py::test_input_of_several_blocks_reaches_program_normalized
+  tests/pool/test_map.py::test_slices_equal_standalone_runs_after_host_is_killed
+  tests/pool/test_membership.py
+  tests/pool/test_results.py::test_corrupt_replica_is_never_returned_and_is_restored
+  tests/pool/test_reuse.py::test_clone_that_exits_right_after_delivery_leaves_its_host_warm
+  tests/promises/test_random_faults.py
+)
 
 # Runs a command as root, and gives the files that it leaves in build directory $1 to the caller.
 run_as_root() {
@@ -25,8 +40,9 @@ run_as_root() {
   return "$exit_status"
 }
 
+# Runs the tests of build directory $1. Further arguments are a command that wraps CTest.
 run_unit_tests() {
-  run_as_root "$1" ctest --test-dir "$1" --parallel "$FLOCKFORK_JOB_COUNT" --timeout 900 \
+  run_as_root "$1" "${@:2}" ctest --test-dir "$1" --parallel "$FLOCKFORK_JOB_COUNT" --timeout 900 \
     --output-on-failure --no-tests=error
 }
 
@@ -34,21 +50,21 @@ run_lint_stage() { scripts/lint.sh; }
 
 run_unit_stage() { run_unit_tests build; }
 
-# Builds target $2 in directory $1 with ASan, UBSan and the remaining CMake options. Clang compiles
-# instrumented code in two thirds of GCC's time.
-build_with_sanitizers() {
-  FLOCKFORK_BUILD_DIRECTORY=$1 scripts/build.sh "${@:2}" -DFLOCKFORK_SANITIZE=ON \
+# Builds target $2 in directory $1 with the remaining CMake options. Clang compiles instrumented
+# code in two thirds of GCC's time.
+build_instrumented() {
+  FLOCKFORK_BUILD_DIRECTORY=$1 scripts/build.sh "${@:2}" -DFLOCKFORK_PRECOMPILE_HEADERS=ON \
     -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
     -DCMAKE_BUILD_TYPE=Debug '-DCMAKE_C_FLAGS_DEBUG=-O1 -g1' '-DCMAKE_CXX_FLAGS_DEBUG=-O1 -g1'
 }
 
 run_sanitize_stage() {
-  build_with_sanitizers build-sanitize unit_tests
+  build_instrumented build-sanitize unit_tests -DFLOCKFORK_SANITIZE=ON
   run_unit_tests build-sanitize
 }
 
 run_fuzz_stage() {
-  build_with_sanitizers build-fuzz fuzzers -DFLOCKFORK_FUZZ=ON
+  build_instrumented build-fuzz fuzzers -DFLOCKFORK_SANITIZE=ON -DFLOCKFORK_FUZZ=ON
   for fuzzer in build-fuzz/fuzzers/*_fuzzer; do
     echo "--- $fuzzer"
     "$fuzzer" -max_total_time="$FUZZ_SECONDS" -verbosity=0 -print_final_stats=1 -print_funcs=0 \
@@ -57,11 +73,13 @@ run_fuzz_stage() {
   done
 }
 
-run_pool_stage() {
-  # Debian's modules belong to /usr/bin/python3, which need not be the python3 in PATH. Each worker
-  # runs a pool of several daemons. Root must leave no cache files in the user's checkout.
-  run_as_root build env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -p no:cacheprovider \
-    --numprocesses $((FLOCKFORK_JOB_COUNT / 6)) --durations 10
+run_pool_stage() { run_as_root build "${PYTEST_COMMAND[@]}"; }
+
+run_threads_stage() {
+  build_instrumented build-threads thread_sanitizer_programs -DFLOCKFORK_SANITIZE_THREADS=ON
+  run_unit_tests build-threads scripts/thread-sanitizer/run.sh
+  run_as_root build-threads scripts/thread-sanitizer/run.sh "${PYTEST_COMMAND[@]}" \
+    "${THREAD_SANITIZER_POOL_TESTS[@]}"
 }
 
 run_emulated_stage() { scripts/emulator/run-tests.sh; }

@@ -17,8 +17,10 @@ report_directory=$(mktemp --directory)
 trap 'rm -rf "$report_directory"' EXIT
 chmod 1777 "$report_directory"
 install --mode=644 scripts/thread-sanitizer/suppressions.txt "$report_directory"
+# The clones of paging's tests start threads after fork(2). A daemon exits without joining its own.
 export TSAN_OPTIONS="log_path=$report_directory/report second_deadlock_stack=1
-  suppressions=$report_directory/suppressions.txt atexit_sleep_ms=0 die_after_fork=0"
+  suppressions=$report_directory/suppressions.txt atexit_sleep_ms=0
+  die_after_fork=0 report_thread_leaks=0"
 
 exit_status=0
 "$@" || exit_status=$?
