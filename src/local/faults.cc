@@ -48,10 +48,11 @@ absl::Status ResumeNode(const RunningPool& pool, const Node& node) {
   return SetFlags<false, &NodeState::is_paused>(pool, node);
 }
 
-absl::Status KillDaemon(const RunningPool& pool, const Node& node) {
+template <int signal_number>
+absl::Status EndDaemon(const RunningPool& pool, const Node& node) {
   FF_ASSIGN_OR_RETURN(const pid_t pid, pool.GetDaemonPid(node));
   if (pid == 0) return absl::OkStatus();
-  kill(pid, SIGKILL);
+  kill(pid, signal_number);
   return WaitForProcessExit(pid);
 }
 
@@ -62,9 +63,11 @@ absl::Status KillNode(const RunningPool& pool, const Node& node) {
 }
 
 absl::Status RestartNode(const RunningPool& pool, const Node& node) {
-  FF_RETURN_IF_ERROR(KillDaemon(pool, node));
-  FF_RETURN_IF_ERROR(ResumeNode(pool, node));
   FF_ASSIGN_OR_RETURN(const NodeState state, ReadNodeState(node));
+  // etcd's own shutdown can wait for its peers.
+  const bool is_orderly = !state.is_paused && !node.is_store;
+  FF_RETURN_IF_ERROR(is_orderly ? EndDaemon<SIGTERM>(pool, node) : EndDaemon<SIGKILL>(pool, node));
+  FF_RETURN_IF_ERROR(ResumeNode(pool, node));
   const bool is_isolated = state.IsIsolated();
   absl::Status status = StartDaemons(pool, {node}, is_isolated ? 0s : kRestartTimeout);
   if (!absl::IsDeadlineExceeded(status)) return status;
@@ -111,7 +114,7 @@ constexpr auto kMulticast = &NodeState::is_multicast_blocked;
 
 constexpr auto kFaultActions = std::to_array<FaultAction>({
     {"kill", "End every process of the host", KillNode},
-    {"kill-daemon", "End flockforkd alone", KillDaemon},
+    {"kill-daemon", "End flockforkd alone", EndDaemon<SIGKILL>},
     {"restart", "Start the daemon, after ending one that runs", RestartNode},
     {"wipe", "Kill, erase the data directory, and restart", WipeNode},
     {"pause", "Stop every process of the host", PauseNode},

@@ -61,8 +61,8 @@ def test_rolling_restart_of_daemons_costs_no_attempt(create_pool):
         assert fork.call_clone(1, "attempt 0") == (attempt, "")
         host = fork.get_member(1)["host"]
         is_orderly = attempt != 3
-        if is_orderly:
-            shut_down_daemon(pool, host)
+        if not is_orderly:
+            pool.inject_fault(host, "kill-daemon")
         pool.inject_fault(host, "restart")
         expected_reasons.append(f"host {host} lost: {DAEMON_EXIT_CAUSES[is_orderly]}")
         fork.wait_for_attempt(1, attempt + 1)
@@ -180,6 +180,7 @@ def test_clones_do_not_wait_for_a_memory_server_whose_daemon_has_exited(create_p
     if is_orderly:
         shut_down_daemon(pool, "host0")
     else:
+        pool.inject_fault("host0", "kill-daemon")
         pool.inject_fault("host0", "restart")
     gate_path.touch()
     assert pool.run_command("wait", fork.fork_id, "--timeout", 60, check=False).returncode == 1
@@ -194,6 +195,7 @@ def test_clones_that_need_no_further_page_outlive_the_last_memory_server(create_
     gate_path = pool.directory / "gate"
     parent = pool.start_guest("resident_clones", gate_path, host="host0")
     fork_id = parent.stdout.readline().strip()
+    pool.inject_fault("host0", "kill-daemon")
     pool.inject_fault("host0", "restart")
     wait_until(lambda: pool.read_json("inspect", fork_id)["memory_servers"] == [])
     # The parent fails 5 s later, which exceeds source_timeout_seconds.

@@ -110,6 +110,7 @@ def test_report_of_a_superseded_attempt_deletes_no_result_of_its_successor(creat
     wait_until(lambda: fork.get_member(1).get("paging"))
     assert fork.get_member(1)["attempt"] == 1
 
+    pool.inject_fault(",".join(replica_hosts), "kill-daemon")
     pool.inject_fault(",".join(replica_hosts), "restart")
     for host in replica_hosts:
         data_directory = pool.get_data_directory(host)
