@@ -15,8 +15,8 @@ Found by reading `fs/userfaultfd.c`, `mm/userfaultfd.c`, `mremap.c`, `madvise.c`
 | Collapsing shared memory fills its holes even if it is registered | Zeros after the guest's `MADV_HUGEPAGE` and `MADV_COLLAPSE` | The file offset is misaligned, which rules out huge pages | `collapsed_memory` |
 
 The last fix fails if the guest first moves the mapping to the one address in 512 that matches the offset. The kernel
-chooses such an address itself if `shmem_enabled` is not `never`. Failing the attempt at such a move needs the
-image to mark shared extents, and is not built.
+chooses such an address itself if `shmem_enabled` is not `never`. The image therefore records each shared
+extent's file offset, and before Linux 6.4 such a move fails the attempt (`moved_shared_memory`).
 
 ### Shrinking moves
 

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "base/paged_shared_memory.h"
 #include "base/userfaultfd_requests.h"
 #include "process/limits.h"
 #include "process/range_set.h"
@@ -51,9 +52,8 @@ absl::Status ClearAddressSpace(const proto::Descriptor& descriptor, Restorer& re
 // MADV_REMOVE fail, which userfaultfd reports like MADV_DONTNEED, and the advice keeps khugepaged
 // out. See journal/shared-memory.md.
 void AddPagedSharedMapping(proto::Mapping mapping, Restorer& restorer, FdTable& fd_table) {
-  // The guest can override the advice, and Linux 6.1 then fills holes when it collapses pages. It
-  // does not if address and offset differ modulo 2 MiB, as they do after an aligned move too.
-  mapping.set_file_offset((mapping.address() % kHugePageSize == kPageSize ? 2 : 1) * kPageSize);
+  // The guest can override the advice, but not the offset.
+  mapping.set_file_offset(GetPagedSharedFileOffset(mapping.address()));
   const uint64_t size_bytes = mapping.page_count() * kPageSize;
   SyscallProgram& program = restorer.GetProgram();
   program.AddCall("memfd_create", SYS_memfd_create, restorer.PushString("flockfork"),

@@ -16,6 +16,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "collapsed_memory",
     "file_growth",
     "mapped_writers",
+    "moved_shared_memory",
     "paged_shared_memory",
     "random_generators",
     "refused_state",
@@ -159,7 +160,9 @@ def test_shrinking_move_keeps_the_neighbors_of_its_destination(create_pool, tmp_
 
 
 def test_collapse_into_huge_pages_keeps_unfetched_pages(create_pool, tmp_path):
-    run_program(create_pool(2, settings=ON_DEMAND_SETTINGS), tmp_path, "collapsed_memory")
+    pool = create_pool(2, settings=ON_DEMAND_SETTINGS)
+    for name in ("collapsed_memory", "moved_shared_memory"):
+        run_program(pool, tmp_path, name)
 
 
 def test_paged_shared_memory_stays_shared(shared_pool, tmp_path):

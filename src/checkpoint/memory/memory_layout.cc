@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/paged_shared_memory.h"
 #include "checkpoint/files/checked_source.h"
 #include "checkpoint/memory/page_map.h"
 
@@ -161,6 +162,10 @@ void DescribeMemory(std::span<const GuestMapping> mappings,
       extent.set_address(range.address);
       extent.set_page_count(range.size_bytes / kPageSize);
       extent.set_is_file_backed(HasFileContents(mapping) || NeedsFileSubstitute(mapping));
+      if (mapping.is_writable_object) {
+        extent.set_shared_file_offset(GetPagedSharedFileOffset(mapping.range.address) +
+                                      range.address - mapping.range.address);
+      }
       image.AddMemory(std::move(source), std::move(extent));
     }
   }

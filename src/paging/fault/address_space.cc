@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "base/paged_shared_memory.h"
 #include "base/status.h"
 
 namespace flockfork {
@@ -66,6 +67,10 @@ absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
           tracker_.CorrectMoveSize(GetRemovedRange(message), shrinking_moves)));
     }
     if (is_ordered) tracker_.MergeLayers();
+    if (message.event == UFFD_EVENT_REMAP) {
+      messages.tracking_status.Update(CheckSharedMemoryMove(
+          {message.arg.remap.from, message.arg.remap.len}, message.arg.remap.to));
+    }
     messages.tracking_status.Update(CheckAmbiguousRegions(ApplyEvent(message, messages)));
     has_ordered_move_ = is_ordered && message.event == UFFD_EVENT_REMAP;
     if (is_ordered && !has_ordered_move_) tracker_.MergeLayers();
@@ -83,6 +88,25 @@ absl::Status AddressSpace::CheckAmbiguousRegions(const std::vector<Region>& regi
       "threads remapped address %#x at the same time, before its pages had arrived, and the "
       "kernel did not report in which order",
       region->range.address));
+}
+
+absl::Status AddressSpace::CheckSharedMemoryMove(AddressRange source, uint64_t destination) {
+  for (const proto::MemoryExtent& extent : image_.GetLayout().memory_extents()) {
+    if (extent.shared_file_offset() == 0 || !CanCollapseFillRegisteredHoles()) continue;
+    for (const Region& region : tracker_.FindInAllLayers(source)) {
+      const uint64_t page_index = region.first_page - extent.first_page();
+      if (page_index >= extent.page_count() || !HasMissingPages(region)) continue;
+      const uint64_t address = destination + (region.range.address - source.address);
+      const uint64_t file_offset = extent.shared_file_offset() + page_index * kPageSize;
+      if ((address - file_offset) % kHugePageSize != 0) continue;
+      is_tracking_lost_ = true;
+      return absl::AbortedError(absl::StrFormat(
+          "mremap moved shared memory to address %#x, where a kernel before Linux 6.4 can replace "
+          "its unfetched pages with zeros",
+          address));
+    }
+  }
+  return absl::OkStatus();
 }
 
 // Returns the regions whose address has become ambiguous.

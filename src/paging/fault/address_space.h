@@ -98,6 +98,8 @@ class AddressSpace {
   }
   std::vector<Region> ApplyEvent(const uffd_msg& message, Messages& messages)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status CheckSharedMemoryMove(AddressRange source, uint64_t destination)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status CheckAmbiguousRegions(const std::vector<Region>& regions)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool HasMissingPages(const Region& region) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
