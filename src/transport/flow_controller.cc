@@ -83,6 +83,7 @@ void FlowController::AddMember(Endpoint endpoint, Sequence start_sequence, TimeP
             .start_bytes = log_.GetOffset(start_sequence).wire_bytes,
             .feedback_time = now,
             .up_to_date_time = now};
+  has_had_several_members_ |= members_.size() > 1;
   UpdateMemberLimit(member);
   UpdateGroupLimit();
 }
@@ -106,6 +107,9 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
   if (!member.IsFeedbackCurrent(feedback, log_)) return;
   const uint64_t unique_bytes =
       std::max(member.unique_bytes, feedback.received_bytes() - feedback.duplicate_bytes());
+  // The window may have shrunk.
+  member.outstanding_repair_bytes =
+      std::min(member.outstanding_repair_bytes, GetRepairWindowBytes(member) + kMaxBatchBytes);
   member.outstanding_repair_bytes -= std::min(
       member.outstanding_repair_bytes,
       kRepairBytesPerFeedback + kRepairBytesPerReceivedByte * (unique_bytes - member.unique_bytes));
@@ -269,7 +273,8 @@ void FlowController::UpdateMajorityRate(const RateSample& majority, const Member
   if (member != nullptr && (sample.queue_delay > target / 2 || sample.is_overflowing)) {
     minority_limit_duration_ += majority.interval;
     member->rate_limit_delay +=
-        FromSeconds(ToSeconds(majority.interval) * std::max(0.0, 1 - GetRate() / majority_rate_));
+        FromSeconds(ToSeconds(majority.interval) *
+                    std::max(0.0, 1 - std::min(GetRate(), previous_sent_rate_) / majority_rate_));
   }
   if (minority_limit_duration_ > majority_probe_interval_) {
     minority_limit_duration_ = {};
@@ -299,7 +304,11 @@ void FlowController::AssessMembers(bool has_waiting_blocks, TimePoint now) {
     member.charged_repair_bytes = member.repair_bytes;
     Duration delay = std::exchange(member.rate_limit_delay, {}) +
                      GetTransmissionTime(member.repair_bytes - charged_bytes, GetUnhinderedRate());
-    if (is_majority_waiting && !HasRoom(member, backlog_window_bytes_ / 8)) {
+    // Such a member also takes repairs from its siblings' uplinks, which the sender cannot see.
+    if (member.is_degraded && HasRecentArrival(member, now) &&
+        (delay > Duration{} || member.up_to_date_time < now)) {
+      delay = std::max(delay, std::min(elapsed_time, kMaxAssessmentInterval));
+    } else if (is_majority_waiting && !HasRoom(member, backlog_window_bytes_ / 8)) {
       delay =
           ComputeWindowDelay(member, std::min(elapsed_time, kMaxAssessmentInterval), sent_bytes);
     }
@@ -350,14 +359,25 @@ bool FlowController::HasRoom(const MemberProgress& member, uint64_t room_bytes) 
 bool FlowController::ShouldRepair(Endpoint endpoint) const {
   const auto entry = members_.find(endpoint);
   return entry != members_.end() &&
-         entry->second.outstanding_repair_bytes < GetFlightWindowBytes() / 2;
+         entry->second.outstanding_repair_bytes < GetRepairWindowBytes(entry->second);
 }
 
-void FlowController::RecordRepair(Endpoint requester, size_t size_bytes) {
+void FlowController::RecordRepair(Endpoint requester, std::optional<Endpoint> relay,
+                                  size_t size_bytes) {
   const auto entry = members_.find(requester);
   if (entry == members_.end()) return;
-  entry->second.repair_bytes += size_bytes;
   entry->second.outstanding_repair_bytes += size_bytes;
+  const auto relay_entry = members_.find(relay.value_or(requester));
+  if (relay_entry == members_.end()) return;
+  (relay_entry->second.is_degraded ? relay_entry : entry)->second.repair_bytes += size_bytes;
+}
+
+Sequence FlowController::GetHealthyStableSequence() const {
+  Sequence sequence = log_.GetEndSequence();
+  for (const auto& [endpoint, member] : members_) {
+    if (!member.is_degraded) sequence = std::min(sequence, member.cumulative_sequence);
+  }
+  return sequence;
 }
 
 Duration FlowController::GetSilence(const MemberProgress& member, TimePoint now) const {
@@ -419,7 +439,11 @@ uint64_t FlowController::GetFlightWindowBytes() const {
       std::min(kMinGroupFlightWindowBytes,
                static_cast<uint64_t>(GetSharedLinkRate() * ToSeconds(kMinGroupFlightDuration)));
   return std::max({static_cast<uint64_t>(size_bytes), kMinFlightWindowBytes,
-                   members_.size() > 1 ? min_group_bytes : 0});
+                   has_had_several_members_ ? min_group_bytes : 0});
+}
+
+uint64_t FlowController::GetRepairWindowBytes(const MemberProgress& member) const {
+  return member.is_degraded ? kMinFlightWindowBytes : GetFlightWindowBytes() / 2;
 }
 
 bool FlowController::HasRecentArrival(const MemberProgress& member, TimePoint now) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -53,7 +54,8 @@ class FlowController {
 
   // Whether `endpoint` is a member that has confirmed enough of its earlier retransmissions.
   bool ShouldRepair(Endpoint endpoint) const;
-  void RecordRepair(Endpoint requester, size_t size_bytes);
+  // `relay` was to forward the original, and is taken for the cause if it is degraded or removed.
+  void RecordRepair(Endpoint requester, std::optional<Endpoint> relay, size_t size_bytes);
 
   // For how long `member` has owed feedback.
   Duration GetSilence(const MemberProgress& member, TimePoint now) const;
@@ -62,7 +64,10 @@ class FlowController {
   bool IsWindowOpen(bool is_urgent) const;
   // Whether every member has received and processed everything.
   bool IsSettled(const MemberProgress& member) const;
+  // Every member has the datagrams below this one.
   Sequence GetStableSequence() const { return stable_sequence_; }
+  // The same without the degraded members.
+  Sequence GetHealthyStableSequence() const;
   // The time from sending a block until feedback about it arrives.
   Duration GetFeedbackDelay() const { return feedback_delay_; }
   Duration GetControlInterval() const;
@@ -80,6 +85,7 @@ class FlowController {
   void UpdateGroupLimit();
   uint64_t FindMedianDeliveredBytes() const;
   uint64_t GetFlightWindowBytes() const;
+  uint64_t GetRepairWindowBytes(const MemberProgress& member) const;
   bool HasRoom(const MemberProgress& member, uint64_t room_bytes) const;
   bool IsMajorityWaiting(TimePoint now) const;
   // The part of `elapsed_time` that the stream, which has advanced by `sent_bytes`, has lost to the
@@ -101,6 +107,7 @@ class FlowController {
   const uint64_t log_window_bytes_;
   RateController rate_controller_;
   MemberMap members_;
+  bool has_had_several_members_ = false;
   DelayBudgets delay_budgets_;
   // As of the last AssessMembers.
   TimePoint assessment_time_;

@@ -21,11 +21,15 @@ constexpr Duration kAnnouncementIntervalPerHost = 100us;
 constexpr Duration kAnnouncementRetryInterval = 20ms;
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kHostTimeout = 5s;
+constexpr size_t kMaxSmallGroupSize = 4;
+// Within this time, a host that has rejoined with a slow link falls behind again.
+constexpr Duration kRejoinDegradedDuration = 400ms;
 // A helper whose path is degraded for less than this may only have filled its own uplink.
 constexpr Duration kMaxHelperDegradation = 500ms;
 // A healthy member's round trip can exceed the others' by this, plus a burst of repairs.
 constexpr Duration kMinRoundTripTolerance = 20ms;
 constexpr size_t kToleratedBurstBytes = 256 << 10;
+constexpr Duration kSilenceTolerance = 100ms;
 
 bool IsCold(const proto::ReceiverStatus& status) {
   return !status.has_cached_pages() || status.reused_page_count() < status.offered_page_count() / 2;
@@ -100,6 +104,11 @@ bool GroupMembership::IsDegraded(Endpoint member) const {
   return stream_.GetFlowController().GetMembers().at(member).is_degraded;
 }
 
+bool GroupMembership::CanHelp(Endpoint endpoint) const {
+  return IsMember(endpoint) &&
+         hosts_.at(endpoint).path.GetDegradedEndTime() < context_.now + kMaxHelperDegradation;
+}
+
 RejoinPolicy::Traffic GroupMembership::GetTraffic(const HostState& host) const {
   return {host.status.received_bytes(), stream_.GetLog().GetEndOffset().wire_bytes};
 }
@@ -119,6 +128,7 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
     spdlog::info("receiver {} rejoins the group: is_catching_up={}", FormatEndpoint(endpoint),
                  host.status.is_catching_up());
   }
+  if (host.rejoin_policy.HasFailed()) host.path.MarkDegraded(context_.now, kRejoinDegradedDuration);
   host.rejoin_policy.HandleJoin(context_.now);
   multicast_detector_.AddMember(endpoint);
   offer_policy_.UpdateMember(endpoint, host.status);
@@ -193,7 +203,6 @@ void GroupMembership::CheckHosts() {
         member.rate_meter.GetMeanRate() / 1e6, flow_controller.GetRate() / 1e6);
     ++context_.counters.slow_receivers;
     HostState& host = hosts_.at(endpoint);
-    host.path.MarkDegraded(context_.now);
     host.rejoin_policy.HandleFailure(member.is_too_slow, member.up_to_date_time, GetTraffic(host),
                                      context_.now);
     RemoveMember(endpoint);
@@ -208,19 +217,35 @@ void GroupMembership::CheckHosts() {
   AssignHelpers();
 }
 
+// Removed hosts count too, since the only member may be the one with the degraded path.
+PathQuality GroupMembership::FindMedianPathQuality() const {
+  std::vector<PathQuality> qualities;
+  for (const auto& [endpoint, host] : hosts_) {
+    if (IsAlive(host) || IsMember(endpoint)) qualities.push_back(host.path.GetQuality());
+  }
+  return {FindMedian(qualities, [](const auto& quality) { return quality.round_trip_time; }),
+          FindMedian(qualities, [](const auto& quality) { return quality.status_loss_fraction; })};
+}
+
 void GroupMembership::SelectDegradedMembers() {
-  if (GetRoster().empty()) return;
-  const auto find_median = [&](auto PathQuality::*field) {
-    return FindMedian(GetRoster(),
-                      [&](Endpoint member) { return hosts_.at(member).path.GetQuality().*field; });
-  };
-  const PathQuality median{find_median(&PathQuality::round_trip_time),
-                           find_median(&PathQuality::status_loss_fraction)};
+  const FlowController& flow_controller = stream_.GetFlowController();
+  const auto& members = flow_controller.GetMembers();
+  if (members.empty()) return;
+  const PathQuality median = FindMedianPathQuality();
   const Duration tolerance = GetRoundTripTolerance();
+  const Duration max_silence = kSilenceTolerance + GetFeedbackInterval(members.size()) +
+                               2 * FindMedian(members, [&](const auto& entry) {
+                                 return flow_controller.GetSilence(entry.second, context_.now);
+                               });
   std::vector<std::pair<TimePoint, Endpoint>> end_times;
-  for (const Endpoint member : GetRoster()) {
+  for (const auto& [member, progress] : members) {
     PathMonitor& path = hosts_.at(member).path;
     path.CompareWithMedian(median, tolerance, context_.now);
+    // Lag alone is no symptom, because its cause can be another member that is a relay.
+    if (flow_controller.GetSilence(progress, context_.now) > max_silence ||
+        (progress.is_degraded && progress.up_to_date_time < check_time_)) {
+      path.MarkDegraded(context_.now);
+    }
     end_times.emplace_back(path.GetDegradedEndTime(), member);
   }
   std::ranges::sort(end_times, std::greater());
@@ -232,10 +257,10 @@ void GroupMembership::SelectDegradedMembers() {
 
 Duration GroupMembership::GetRoundTripTolerance() const {
   FlowController& flow_controller = stream_.GetFlowController();
-  // Of two relays, a slow one delays half of the stream, whose rate then falls until the queue is
-  // short. A wrong verdict costs nothing, because the other one can forward everything.
-  if (GetRoster().size() == 2 && !IsMulticast() && !IsDegraded(GetRoster()[0]) &&
-      !IsDegraded(GetRoster()[1])) {
+  // Among few relays, a slow one delays much of the stream, whose rate then falls until the queue
+  // is short. One wrong verdict costs nothing, because one relay is spare.
+  if (GetRoster().size() <= kMaxSmallGroupSize && !IsMulticast() &&
+      std::ranges::none_of(GetRoster(), [&](Endpoint member) { return IsDegraded(member); })) {
     return flow_controller.GetRateController().GetDelayTarget();
   }
   return kMinRoundTripTolerance +
@@ -250,9 +275,7 @@ void GroupMembership::AssignHelpers() {
     helper.helped_count += host.status.is_catching_up() ? 1 : 0;
   };
   const auto has_helper = [&](const HostState& host) {
-    return host.helper && IsMember(*host.helper) &&
-           (!IsDegraded(*host.helper) || hosts_.at(*host.helper).path.GetDegradedEndTime() <
-                                             context_.now + kMaxHelperDegradation);
+    return host.helper && CanHelp(*host.helper);
   };
   for (const auto& [endpoint, host] : hosts_) {
     if (IsAlive(host) && has_helper(host)) count_assignment(host);
@@ -273,12 +296,13 @@ void GroupMembership::AssignHelpers() {
 std::optional<Endpoint> GroupMembership::SelectHelper(Endpoint endpoint) const {
   const auto get_rank = [&](Endpoint candidate) {
     const HostState& host = hosts_.at(candidate);
-    return std::tuple(host.status.is_catching_up(), IsCold(host.status), host.assigned_count,
+    return std::tuple(host.status.is_catching_up(), IsCold(host.status), IsDegraded(candidate),
+                      host.assigned_count,
                       !absl::c_linear_search(context_.config.group.servers, candidate));
   };
   std::optional<std::pair<decltype(get_rank(endpoint)), Endpoint>> best;
   for (const Endpoint candidate : GetRoster()) {
-    if (candidate == endpoint || IsDegraded(candidate)) continue;
+    if (candidate == endpoint || !CanHelp(candidate)) continue;
     const std::pair ranked(get_rank(candidate), candidate);
     if (!best || ranked < *best) best = ranked;
   }

@@ -55,12 +55,14 @@ class GroupMembership {
  private:
   bool IsMember(Endpoint endpoint) const;
   bool IsDegraded(Endpoint member) const;
+  bool CanHelp(Endpoint endpoint) const;
   RejoinPolicy::Traffic GetTraffic(const HostState& host) const;
   bool MayJoin(const HostState& host) const;
   void AddMember(Endpoint endpoint, HostState& host);
   void EraseMember(Endpoint endpoint);
   void HandleRosterChange(Endpoint endpoint);
   void CheckHosts();
+  PathQuality FindMedianPathQuality() const;
   void SelectDegradedMembers();
   Duration GetRoundTripTolerance() const;
   void AssignHelpers();

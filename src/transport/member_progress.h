@@ -58,10 +58,10 @@ struct MemberProgress {
   // Whether its link is much worse than the others'. At most half of the members are degraded.
   bool is_degraded = false;
 
-  // Retransmitted at its request: in total, the part that its delay budget has been charged for,
-  // and the part that its feedback has yet to make up for.
+  // The retransmissions that it has caused, and the part of them that has been assessed.
   uint64_t repair_bytes = 0;
   uint64_t charged_repair_bytes = 0;
+  // Retransmitted at its request, and not yet made up for by its feedback.
   uint64_t outstanding_repair_bytes = 0;
   // What the others have lost to its lower rate since the budgets were last charged.
   Duration rate_limit_delay{};

@@ -50,7 +50,7 @@ void PathMonitor::CompareWithMedian(const PathQuality& median, Duration round_tr
   }
 }
 
-void PathMonitor::MarkDegraded(TimePoint now) {
+void PathMonitor::MarkDegraded(TimePoint now, Duration min_duration) {
   if (now > GetDegradedEndTime() + kTrialDuration) {
     backoff_ = kMinBackoff;
   } else if (now > GetDegradedEndTime()) {
@@ -58,7 +58,7 @@ void PathMonitor::MarkDegraded(TimePoint now) {
   } else {
     backoff_ += now - symptom_time_;
   }
-  backoff_ = std::min(backoff_, kMaxBackoff);
+  backoff_ = std::clamp(backoff_, min_duration, kMaxBackoff);
   symptom_time_ = now;
 }
 

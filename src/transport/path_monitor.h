@@ -20,7 +20,7 @@ class PathMonitor {
   void HandleStatus(const proto::ReceiverStatus& status, TimePoint now);
   // Marks the path as degraded if it exceeds twice the members' `median` by a tolerance.
   void CompareWithMedian(const PathQuality& median, Duration round_trip_tolerance, TimePoint now);
-  void MarkDegraded(TimePoint now);
+  void MarkDegraded(TimePoint now, Duration min_duration = {});
 
   const PathQuality& GetQuality() const { return quality_; }
   // The path counts as degraded until then.

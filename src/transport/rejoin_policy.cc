@@ -11,7 +11,9 @@ constexpr uint32_t kMaxBackoffExponent = 5;
 constexpr Duration kEarlyJoinPeriod = 2s;
 constexpr Duration kStableMembershipDuration = 1s;
 // One pair of hosts may carry only a part of what all relays together deliver.
-constexpr uint64_t kMaxStreamBytesPerHostByte = 3;
+constexpr double kFirstRetryRateShare = 1.0 / 3;
+// Each failed attempt costs the other members time, so later ones need better evidence.
+constexpr double kLaterRetryRateShare = 0.85;
 
 }  // namespace
 
@@ -52,10 +54,11 @@ Duration RejoinPolicy::ApplyBackoff(Duration delay) const {
 }
 
 bool RejoinPolicy::IsRetryDue(Traffic traffic, TimePoint now) const {
+  const double min_host_bytes =
+      (removal_count_ > 1 ? kLaterRetryRateShare : kFirstRetryRateShare) *
+      static_cast<double>(traffic.stream_bytes - failure_traffic_.stream_bytes);
   return failure_time_ && now - *failure_time_ >= ApplyBackoff(kMinRetryDelay) &&
-         traffic.host_bytes >=
-             failure_traffic_.host_bytes + (traffic.stream_bytes - failure_traffic_.stream_bytes) /
-                                               kMaxStreamBytesPerHostByte;
+         traffic.host_bytes >= failure_traffic_.host_bytes + static_cast<uint64_t>(min_host_bytes);
 }
 
 }  // namespace flockfork

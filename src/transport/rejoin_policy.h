@@ -28,6 +28,8 @@ class RejoinPolicy {
   bool MayJoin(const proto::ReceiverStatus& status, std::optional<Traffic> traffic,
                TimePoint now) const;
   bool IsRemoved() const { return earliest_join_time_.has_value(); }
+  // Whether it is removed because it did not keep up.
+  bool HasFailed() const { return failure_time_.has_value(); }
   bool HasBeenRemoved() const { return removal_count_ > 0; }
 
  private:

@@ -13,6 +13,8 @@ constexpr size_t kMaxUrgentRepairBytes = 16 << 10;
 constexpr double kMinSpeedup = 1.04;
 constexpr double kSpeedupPerBlock = 0.1;
 constexpr double kMaxSpeedup = 2;
+// A relay that overflowed its own uplink would lose blocks, and appear to have a degraded path.
+constexpr double kLastingQueueSpeedup = 0.9;
 constexpr double kMinRate = 250e3;
 
 Route GetRoute(const HopHeader& received_hop, size_t roster_index) {
@@ -110,7 +112,8 @@ double RelayForwarder::GetForwardRate(const Job& job) const {
       static_cast<double>(kMaxBatchBytes * std::max<size_t>(1, job.roster->size()));
   const double speedup =
       std::clamp(kMinSpeedup + kSpeedupPerBlock * (block_count - 1), kMinSpeedup, kMaxSpeedup);
-  return std::max(stream_rate_, kMinRate) * speedup;
+  return std::max(stream_rate_, kMinRate) *
+         (uplink_.HasLongQueue() && !uplink_.IsFull() ? kLastingQueueSpeedup : speedup);
 }
 
 }  // namespace flockfork

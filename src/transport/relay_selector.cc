@@ -80,12 +80,12 @@ Endpoint RelaySelector::FindLeastLoadedMember() {
   const std::vector<Endpoint>& roster = membership_.GetRoster();
   const bool do_suspensions_apply =
       std::ranges::count_if(roster, is_suspended) <= std::max<int64_t>(1, std::ssize(roster) / 4);
-  std::optional<std::tuple<bool, TimePoint, Endpoint>> best;
+  std::optional<std::tuple<bool, bool, TimePoint, Endpoint>> best;
   for (const auto& [endpoint, progress] : flow_controller_.GetMembers()) {
     TimePoint idle_time = relays_[endpoint].idle_time;
     const HostState& host = membership_.GetHost(endpoint);
-    const bool is_failing = progress.is_degraded || IsUnresponsive(endpoint, progress) ||
-                            (do_suspensions_apply && is_suspended(endpoint));
+    const bool is_failing =
+        progress.is_degraded || (do_suspensions_apply && is_suspended(endpoint));
     const bool is_overloaded = progress.lagging_duration > 100ms ||
                                progress.backlog_bytes > kMaxStoreBacklogBytes ||
                                host.status.forward_backlog_bytes() > max_backlog_bytes;
@@ -94,7 +94,7 @@ Endpoint RelaySelector::FindLeastLoadedMember() {
       idle_time =
           std::max(idle_time, context_.now) + (is_overloaded ? kOverloadPenalty : kHelperPenalty);
     }
-    const std::tuple rank(is_failing, idle_time, endpoint);
+    const std::tuple rank(IsUnresponsive(endpoint, progress), is_failing, idle_time, endpoint);
     if (!best || rank < *best) best = rank;
   }
   return std::get<Endpoint>(best.value());

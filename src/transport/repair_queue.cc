@@ -14,9 +14,9 @@ void RepairQueue::Request(Sequence sequence, Endpoint requester, Duration flight
   }
 }
 
-std::optional<Repair> RepairQueue::Pop(TimePoint now) {
-  if (IsEmpty()) return std::nullopt;
-  auto entry = waiting_requesters_.begin();
+Repair RepairQueue::Pop(Sequence priority_sequence, TimePoint now) {
+  auto entry = waiting_requesters_.lower_bound(priority_sequence);
+  if (entry == waiting_requesters_.end()) entry = waiting_requesters_.begin();
   const Sequence first_sequence = entry->first;
   Repair repair{.block = log_.FindBlock(first_sequence),
                 .requester = entry->second.front(),

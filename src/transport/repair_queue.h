@@ -29,8 +29,9 @@ class RepairQueue {
   // No effect if the log lacks `sequence`, or if it was sent to all less than `flight_time` ago.
   void Request(Sequence sequence, Endpoint requester, Duration flight_time, TimePoint now);
 
-  // Returns consecutive datagrams of one block with the same destination.
-  std::optional<Repair> Pop(TimePoint now);
+  // Returns consecutive datagrams of one block with the same destination. Those below
+  // `priority_sequence` come last. The queue must not be empty.
+  Repair Pop(Sequence priority_sequence, TimePoint now);
 
   // Must follow each StreamLog::Trim.
   void Trim();

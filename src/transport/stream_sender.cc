@@ -91,15 +91,16 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
   size_t sent_bytes = 0;
   // Repairs for one member must not starve the others of blocks.
   const bool is_repair_due = !has_block || 2 * interval_.repair_bytes <= interval_.paced_bytes;
-  if (const std::optional<Repair> repair =
-          is_repair_due ? repair_queue_.Pop(context_.now) : std::nullopt) {
+  if (is_repair_due && !repair_queue_.IsEmpty()) {
+    const Repair repair =
+        repair_queue_.Pop(flow_controller_.GetHealthyStableSequence(), context_.now);
     // The requester may have used up its repair window, or been removed, since it asked.
-    if (!repair->is_for_group && !flow_controller_.ShouldRepair(repair->requester)) {
+    if (!repair.is_for_group && !flow_controller_.ShouldRepair(repair.requester)) {
       return true;
     }
-    delegate_.SendRepair(*repair);
-    sent_bytes = GetTotalBytes(repair->datagrams);
-    flow_controller_.RecordRepair(repair->requester, sent_bytes);
+    delegate_.SendRepair(repair);
+    sent_bytes = GetTotalBytes(repair.datagrams);
+    flow_controller_.RecordRepair(repair.requester, repair.block->relay, sent_bytes);
     context_.counters.repair_bytes += sent_bytes;
     interval_.repair_bytes += sent_bytes;
   } else {
@@ -133,8 +134,10 @@ size_t StreamSender::SendNextBlock() {
 void StreamSender::EndControlInterval() {
   const Duration duration = context_.now - interval_.start_time;
   flow_controller_.SetRelayDuration(GetRelayDuration());
-  // Urgent blocks are not paced, so a queue that they cause says nothing about the rate.
-  if (interval_.paced_bytes >= interval_.urgent_bytes) {
+  // Urgent blocks are not paced, so a queue that they cause says nothing about the rate. Those of a
+  // unicast stream have no limit, however, and would keep a low rate from ever rising.
+  if (interval_.paced_bytes >= interval_.urgent_bytes ||
+      (kind_ == DatagramKind::kUnicastStream && interval_.paced_bytes > 0)) {
     const auto sent_bytes = static_cast<double>(interval_.paced_bytes + interval_.urgent_bytes);
     const Competition competition =
         kind_ == DatagramKind::kGroupStream

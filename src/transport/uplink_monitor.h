@@ -37,10 +37,13 @@ class UplinkMonitor {
   }
 
   // A thread that wakes late sends a burst, so a queue counts only before two successive bursts.
-  // One that the lower rate has not drained in time is not this sender's, or is left to feedback.
+  bool HasLongQueue() const { return long_queue_count_ >= 2; }
+
+  // A queue that the lower rate has not drained in time is not this sender's, or is left to
+  // feedback.
   bool IsFull() const {
     constexpr Duration kMaxDrainTime = 100ms;
-    return long_queue_count_ >= 2 && sample_time_ - long_queue_start_time_ < kMaxDrainTime;
+    return HasLongQueue() && sample_time_ - long_queue_start_time_ < kMaxDrainTime;
   }
 
  private:
