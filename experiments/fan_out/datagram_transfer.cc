@@ -9,7 +9,7 @@
 
 #include "parity_code.h"
 #include "transfer.h"
-#include "transport/udp_socket.h"
+#include "transport/runtime/udp_socket.h"
 
 namespace flockfork::fan_out {
 namespace {

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/status.h"
-#include "transport/datagram.h"
 #include "transport/timing.h"
+#include "transport/wire/datagram.h"
 
 namespace flockfork::fan_out {
 

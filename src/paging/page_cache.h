@@ -15,7 +15,7 @@
 #include "paging/huge_page_allocator.h"
 #include "paging/shared_pages.h"
 #include "transport/page_digest.h"
-#include "transport/worker_pool.h"
+#include "transport/runtime/worker_pool.h"
 
 namespace flockfork {
 

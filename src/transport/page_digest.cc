@@ -4,7 +4,7 @@
 
 #include "base/page.h"
 #include "base/status.h"
-#include "transport/crypto_manager.h"
+#include "transport/wire/crypto_manager.h"
 
 namespace flockfork {
 namespace {

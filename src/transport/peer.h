@@ -6,10 +6,10 @@
 #include <memory>
 #include <optional>
 
-#include "transport/control_inbox.h"
-#include "transport/group_server.h"
-#include "transport/receiver.h"
-#include "transport/unicast_sender.h"
+#include "transport/receiver/receiver.h"
+#include "transport/sender/group_server.h"
+#include "transport/sender/unicast_sender.h"
+#include "transport/wire/control_inbox.h"
 
 namespace flockfork {
 

@@ -9,11 +9,11 @@
 #include "base/time.h"
 #include "proto/transport.pb.h"
 #include "transport/counters.h"
-#include "transport/datagram.h"
 #include "transport/digest_table.h"
 #include "transport/page_bitmap.h"
 #include "transport/peer_io.h"
 #include "transport/transport.h"
+#include "transport/wire/datagram.h"
 
 namespace flockfork {
 

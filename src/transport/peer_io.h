@@ -5,9 +5,9 @@
 #include <cstddef>
 #include <span>
 
-#include "transport/datagram.h"
-#include "transport/link_usage.h"
+#include "transport/congestion/link_usage.h"
 #include "transport/peer_group.h"
+#include "transport/wire/datagram.h"
 
 namespace flockfork {
 

@@ -12,12 +12,12 @@
 #include "base/machine.h"
 #include "base/random.h"
 #include "base/status.h"
-#include "transport/crypto_manager.h"
-#include "transport/event_loop.h"
 #include "transport/peer.h"
-#include "transport/udp_socket.h"
-#include "transport/wakeup_moderator.h"
-#include "transport/worker_pool.h"
+#include "transport/runtime/event_loop.h"
+#include "transport/runtime/udp_socket.h"
+#include "transport/runtime/wakeup_moderator.h"
+#include "transport/runtime/worker_pool.h"
+#include "transport/wire/crypto_manager.h"
 
 namespace flockfork {
 namespace {

@@ -12,8 +12,8 @@
 
 #include "base/condition_variable.h"
 #include "base/random.h"
-#include "transport/datagram.h"
-#include "transport/udp_socket.h"
+#include "transport/runtime/udp_socket.h"
+#include "transport/wire/datagram.h"
 
 namespace flockfork {
 namespace {

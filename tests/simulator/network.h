@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "event_queue.h"
-#include "transport/datagram.h"
+#include "transport/wire/datagram.h"
 
 namespace flockfork::simulator {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/page_source.h"
-#include "transport/bytes.h"
+#include "transport/wire/bytes.h"
 
 namespace flockfork::simulator {
 

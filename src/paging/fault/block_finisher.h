@@ -11,7 +11,7 @@
 #include "paging/image/image_index.h"
 #include "paging/page_set.h"
 #include "paging/pager_context.h"
-#include "transport/worker_pool.h"
+#include "transport/runtime/worker_pool.h"
 
 namespace flockfork {
 

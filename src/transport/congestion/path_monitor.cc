@@ -1,0 +1,65 @@
+#include "transport/congestion/path_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "transport/timing.h"
+
+namespace flockfork {
+namespace {
+
+constexpr double kLossDecay = 0.97;  // For each status message.
+// A status number further back shows that the host has started to count again.
+constexpr uint32_t kMaxReorderingCount = 64;
+constexpr double kLossTolerance = 0.1;
+
+constexpr Duration kMinBackoff = 100ms;
+constexpr Duration kMaxBackoff = 30s;
+constexpr int kBackoffFactor = 4;
+// After a trial of this length, the backoff starts again from its minimum.
+constexpr Duration kTrialDuration = 2s;
+
+}  // namespace
+
+void PathMonitor::HandleStatus(const proto::ReceiverStatus& status, TimePoint now) {
+  if (status.number() == 0) return;
+  CountLostStatuses(status.number());
+  const Duration time = std::chrono::microseconds(
+      std::max(0, static_cast<int32_t>(ToWireTime(now) - status.echo_time_us())));
+  // A single late message is no symptom.
+  quality_.round_trip_time = std::min(time, std::exchange(last_round_trip_time_, time));
+}
+
+void PathMonitor::CountLostStatuses(uint32_t status_number) {
+  if (status_number > status_number_) {
+    const uint32_t lost_count = status_number - status_number_ - 1;
+    double& fraction = quality_.status_loss_fraction;
+    fraction = kLossDecay * (1 - (1 - fraction) * std::pow(kLossDecay, lost_count));
+  } else if (status_number_ - status_number <= kMaxReorderingCount) {
+    return;
+  }
+  status_number_ = status_number;
+}
+
+void PathMonitor::CompareWithMedian(const PathQuality& median, Duration round_trip_tolerance,
+                                    TimePoint now) {
+  if (quality_.round_trip_time > 2 * median.round_trip_time + round_trip_tolerance ||
+      quality_.status_loss_fraction > 2 * median.status_loss_fraction + kLossTolerance) {
+    MarkDegraded(now);
+  }
+}
+
+void PathMonitor::MarkDegraded(TimePoint now, Duration min_duration) {
+  if (now > GetDegradedEndTime() + kTrialDuration) {
+    backoff_ = kMinBackoff;
+  } else if (now > GetDegradedEndTime()) {
+    backoff_ *= kBackoffFactor;
+  } else {
+    backoff_ += now - symptom_time_;
+  }
+  backoff_ = std::clamp(backoff_, min_duration, kMaxBackoff);
+  symptom_time_ = now;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,157 @@
+#include "transport/receiver/group_client.h"
+
+#include <algorithm>
+
+#include "transport/congestion/flow_controller.h"
+
+namespace flockfork {
+namespace {
+
+// The history costs a copy of each datagram, so it pauses once this much has needed no repair.
+constexpr uint64_t kMaxLosslessHistoryBytes = 16 << 20;
+constexpr Duration kReorderingPerMember = 750us;
+// Heavier loss is congestion, which siblings would worsen, or is common to all members.
+constexpr double kSiblingRequestsPerDatagram = 0.4;
+// A burst of losses may have this many datagrams or bytes, whichever is more.
+constexpr size_t kSiblingBurstCount = 128;
+constexpr size_t kSiblingBurstBytes = 1 << 20;
+
+}  // namespace
+
+GroupClient::GroupClient(PeerContext& context, Endpoint server, const SenderId& stream_id)
+    : context_(context),
+      server_(server),
+      stream_id_(stream_id),
+      announcement_time_(context.now),
+      forwarder_(context),
+      max_sibling_request_budget_(static_cast<double>(
+          std::max(kSiblingBurstCount, kSiblingBurstBytes / context.GetMaxDatagramBytes()))),
+      sibling_request_budget_(max_sibling_request_budget_) {}
+
+bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement,
+                                     TimePoint arrival_time) {
+  if (announcement.number() < announcement_number_) return false;
+  announcement_number_ = announcement.number();
+  announcement_time_ = context_.now;
+  server_offset_us_ = ToWireTime(arrival_time) - announcement.send_time_us();
+  is_status_due_ = true;
+  helper_.reset();
+  if (announcement.helper() != 0) helper_ = DecodeEndpoint(announcement.helper());
+  history_.Trim(announcement.stable_sequence());
+
+  const bool was_removed = std::exchange(is_removed_, announcement.is_removed());
+  if (!announcement.has_start_sequence()) {
+    stream_.reset();
+    history_ = {};
+    return is_removed_ && !was_removed;
+  }
+  roster_replica_.ApplyUpdate(announcement.roster_update());
+  if (stream_ && stream_->GetStartSequence() == announcement.start_sequence()) return false;
+  stream_.emplace(context_, DatagramKind::kGroupStream, stream_id_, announcement.start_sequence());
+  // Relays let blocks of different sizes overtake each other, the more so in a large group.
+  stream_->RecordReordering(announcement.member_count() * kReorderingPerMember);
+  history_ = {};
+  multicast_datagram_count_ = 0;
+  return announcement.has_missed_pages();
+}
+
+std::optional<ByteBuffer> GroupClient::HandleDatagram(const InboundDatagram& datagram) {
+  if (!stream_) return std::nullopt;
+  StreamReceiver::Result result = stream_->HandleDatagram(datagram);
+  if (!result.new_fragment) return std::nullopt;
+  sibling_request_budget_ =
+      std::min(sibling_request_budget_ + kSiblingRequestsPerDatagram, max_sibling_request_budget_);
+  if (datagram.source == server_ && !datagram.header.hop.IsRepair()) {
+    server_offset_us_ = ToWireTime(datagram.arrival_time) - datagram.header.hop.send_time_us;
+  }
+  if (datagram.is_multicast) ++multicast_datagram_count_;
+  history_.Trim(result.new_fragment->GetStableSequence(datagram.header.sequence));
+  lossless_bytes_ = datagram.header.hop.IsRepair() ? 0 : lossless_bytes_ + datagram.bytes.size();
+  if (IsSiblingRepairEnabled() && lossless_bytes_ < kMaxLosslessHistoryBytes) {
+    history_.Add(datagram.header.sequence, datagram.bytes);
+  }
+  forwarder_.AddDatagram(datagram, *result.new_fragment, result.completed_block.has_value(),
+                         GetRoster());
+  if (result.completed_block)
+    context_.io.GetLinkUsage().downlink.RecordBytes(stream_id_, result.completed_block->size(),
+                                                    context_.now);
+  return std::move(result.completed_block);
+}
+
+void GroupClient::HandleStreamProbe(const proto::StreamProbe& probe) {
+  if (stream_ && DecodeSenderId(probe.stream_id()) == stream_id_) {
+    stream_->HandleProbe(probe.end_sequence());
+  }
+}
+
+void GroupClient::HandleMulticastProbe() {
+  if (multicast_datagram_count_++ == 0) is_status_due_ = true;
+}
+
+void GroupClient::HandleRepairRequest(Endpoint sibling, const proto::RepairRequest& request) {
+  lossless_bytes_ = 0;
+  const std::vector<StoredDatagram> datagrams = history_.FindDatagrams(request);
+  context_.SendDatagrams(sibling, datagrams, {.route = Route::kRepair});
+  context_.counters.repair_bytes += GetTotalBytes(datagrams);
+}
+
+void GroupClient::Poll(const proto::ReceiverStatus& status, uint64_t backlog_bytes,
+                       Wakeup& wakeup) {
+  forwarder_.Poll(wakeup);
+  if (stream_) {
+    stream_->RequestRepairs(
+        [&](std::optional<Endpoint> block_source, uint32_t attempt_count, uint32_t datagram_count) {
+          return SelectRepairSource(block_source, attempt_count, datagram_count);
+        },
+        wakeup);
+    is_status_due_ |=
+        stream_->IsFeedbackDue(backlog_bytes, GetFeedbackInterval(GetRoster()->size()), wakeup);
+  }
+  if (!std::exchange(is_status_due_, false)) return;
+
+  proto::ControlMessage message;
+  proto::ReceiverStatus& report = *message.mutable_status();
+  report = status;
+  if (stream_) {
+    stream_->WriteFeedback(backlog_bytes, *report.mutable_feedback());
+    const Competition competition =
+        context_.io.GetLinkUsage().downlink.GetCompetition(stream_id_, context_.now);
+    report.mutable_feedback()->set_competitor_count(competition.stream_count);
+    report.mutable_feedback()->set_competitor_rate(static_cast<float>(competition.max_rate));
+  }
+  report.set_number(++status_count_);
+  report.set_echo_time_us(ToWireTime(context_.now) - server_offset_us_);
+  report.set_roster_version(roster_replica_.GetVersion());
+  report.set_multicast_datagram_count(multicast_datagram_count_);
+  report.set_forward_backlog_bytes(forwarder_.GetBacklogBytes());
+  context_.SendMessage(server_, message);
+}
+
+TimePoint GroupClient::GetContactTime() const {
+  return stream_ ? std::max(announcement_time_, stream_->GetLastArrivalTime()) : announcement_time_;
+}
+
+Endpoint GroupClient::SelectRepairSource(std::optional<Endpoint> block_source,
+                                         uint32_t attempt_count, uint32_t datagram_count) {
+  if (!IsSiblingRepairEnabled() || block_source == server_ ||
+      sibling_request_budget_ < datagram_count)
+    return server_;
+  const uint32_t sibling_attempt_count =
+      std::min<uint32_t>(kSiblingAttemptCount, GetRoster()->size() - 1);
+  // After the first attempts the server and the siblings alternate, as either may be unreachable.
+  if (attempt_count >= sibling_attempt_count && (attempt_count - sibling_attempt_count) % 2 == 0) {
+    return server_;
+  }
+  sibling_request_budget_ -= datagram_count;
+  if (attempt_count == 0 && block_source) return *block_source;
+  const size_t index = context_.random() % GetRoster()->size();
+  const Endpoint sibling = (*GetRoster())[index];
+  return sibling != context_.GetEndpoint() ? sibling
+                                           : (*GetRoster())[(index + 1) % GetRoster()->size()];
+}
+
+bool GroupClient::IsSiblingRepairEnabled() const {
+  return context_.options.repair_source == RepairSource::kSiblings && GetRoster()->size() > 1;
+}
+
+}  // namespace flockfork

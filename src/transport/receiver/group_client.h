@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "transport/receiver/datagram_history.h"
+#include "transport/receiver/relay_forwarder.h"
+#include "transport/receiver/stream_receiver.h"
+
+namespace flockfork {
+
+// A host's side of one server's group stream: follows the announcements, receives, relays and
+// repairs while it is a member, and reports its status.
+class GroupClient {
+ public:
+  GroupClient(PeerContext& context, Endpoint server, const SenderId& stream_id);
+
+  // Returns true if the host has just learned that the group has pages that it was not sent.
+  bool HandleAnnouncement(const proto::Announcement& announcement, TimePoint arrival_time);
+  // Returns the block that `datagram` completes, if any.
+  std::optional<ByteBuffer> HandleDatagram(const InboundDatagram& datagram);
+  void HandleStreamProbe(const proto::StreamProbe& probe);
+  void HandleMulticastProbe();
+  void HandleRepairRequest(Endpoint sibling, const proto::RepairRequest& request);
+
+  // `status` has the fields that do not concern the stream.
+  void Poll(const proto::ReceiverStatus& status, uint64_t backlog_bytes, Wakeup& wakeup);
+  // Makes the next Poll send the status.
+  void ScheduleStatus() { is_status_due_ = true; }
+
+  Endpoint GetServer() const { return server_; }
+  const SenderId& GetStreamId() const { return stream_id_; }
+  // When the server was last heard from.
+  TimePoint GetContactTime() const;
+  std::optional<Endpoint> GetHelper() const { return helper_; }
+  // Whether the server has removed this host from the group.
+  bool IsRemoved() const { return is_removed_; }
+  // Whether the host has blocks to forward as a relay.
+  bool IsForwarding() const { return forwarder_.GetBacklogBytes() > 0; }
+  // Null unless the host is a member.
+  const StreamReceiver* GetStream() const { return stream_ ? &*stream_ : nullptr; }
+
+ private:
+  Endpoint SelectRepairSource(std::optional<Endpoint> block_source, uint32_t attempt_count,
+                              uint32_t datagram_count);
+  bool IsSiblingRepairEnabled() const;
+  const Roster& GetRoster() const { return roster_replica_.GetRoster(); }
+
+  PeerContext& context_;
+  Endpoint server_;
+  SenderId stream_id_;
+  uint64_t announcement_number_ = 0;
+  TimePoint announcement_time_;
+  std::optional<Endpoint> helper_;
+  bool is_removed_ = false;
+
+  RosterReplica roster_replica_;
+  std::optional<StreamReceiver> stream_;
+  DatagramHistory history_;
+  uint64_t lossless_bytes_ = 0;  // Received since the last repair, or a sibling's request for one.
+  RelayForwarder forwarder_;
+  const double max_sibling_request_budget_;
+  // How many more datagrams may be requested from siblings, which answer without pacing.
+  double sibling_request_budget_;
+  uint32_t multicast_datagram_count_ = 0;
+  uint32_t status_count_ = 0;
+  // Arrival time minus send time of the last datagram from the server itself.
+  uint32_t server_offset_us_ = 0;
+  bool is_status_due_ = true;
+};
+
+}  // namespace flockfork

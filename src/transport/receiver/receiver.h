@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "transport/receiver/bulk_fetcher.h"
+#include "transport/receiver/fault_tracker.h"
+#include "transport/receiver/group_client.h"
+#include "transport/receiver/page_intake.h"
+
+namespace flockfork {
+
+// The role of every host but the one with the snapshot: finds the server, and gets pages from it
+// and from siblings.
+class Receiver {
+ public:
+  explicit Receiver(PeerContext& context);
+
+  void RequestPage(PageIndex page) { fault_tracker_.AddFault(page); }
+  void HandleGroupUpdate();
+  // While this host serves, it follows no other server and gets pages from siblings only.
+  void SetServing(bool is_serving);
+
+  void HandleMessage(Endpoint sender, const proto::ControlMessage& message, TimePoint arrival_time);
+  void HandleStreamDatagram(const InboundDatagram& datagram);
+  void Poll(Wakeup& wakeup);
+  void SendLeaveNotice();
+
+  // A server announces a membership or a removal only to a host that it has heard from.
+  bool HasReachedServer() const {
+    return group_client_ && (group_client_->GetStream() != nullptr || group_client_->IsRemoved());
+  }
+  bool IsForwarding() const { return group_client_ && group_client_->IsForwarding(); }
+  PageIntake& GetIntake() { return intake_; }
+  const PageIntake& GetIntake() const { return intake_; }
+
+ private:
+  struct UnicastStream {
+    Endpoint source;
+    StreamReceiver receiver;
+  };
+
+  void HandleAnnouncement(Endpoint server, const proto::Announcement& announcement,
+                          TimePoint arrival_time);
+  bool ShouldFollow(Endpoint server) const;
+  void HandleUnicastDatagram(const InboundDatagram& datagram);
+  UnicastStream& AddUnicastStream(UnicastStream stream);
+  // Returns whether a clone was blocked on a page of `block`.
+  bool HandleBlock(ByteBuffer block, DatagramKind stream_kind);
+
+  SourceView GetSources(Wakeup& wakeup) const;
+  proto::ReceiverStatus GetStatus() const;
+  void SearchForServer(Wakeup& wakeup);
+  void PollUnicastStreams(Wakeup& wakeup);
+  void UpdateMulticastMembership();
+
+  PeerContext& context_;
+  PageIntake intake_;
+  FaultTracker fault_tracker_;
+  BulkFetcher bulk_fetcher_;
+  std::optional<GroupClient> group_client_;
+  std::map<SenderId, UnicastStream> unicast_streams_;
+
+  std::vector<Endpoint> siblings_;
+  bool is_standby_ = false;
+  bool is_serving_ = false;
+  bool is_multicast_member_ = false;
+  bool has_multicast_probe_ = false;  // From before the first announcement.
+  bool is_catch_up_reported_ = false;
+  TimePoint open_time_;
+  TimePoint next_search_time_;
+  Duration search_interval_ = 2ms;
+  // Faults of a member that needed a unicast reply, since the last catch-up.
+  uint32_t missed_fault_count_ = 0;
+};
+
+}  // namespace flockfork

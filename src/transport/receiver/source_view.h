@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "transport/peer_group.h"
+#include "transport/receiver/stream_receiver.h"
+
+namespace flockfork {
+
+// The hosts from which a receiver can get pages at this moment.
+struct SourceView {
+  // Absent before the first announcement, after a server has gone silent, and on a standby that
+  // has taken over.
+  std::optional<Endpoint> server;
+  // Set if there is no server, and none is to be expected soon.
+  bool is_server_lost = false;
+  // The group stream. Null unless this host is a member.
+  const StreamReceiver* stream = nullptr;
+  std::optional<Endpoint> helper;
+  bool is_catching_up = false;
+  // All other hosts of the group.
+  std::span<const Endpoint> siblings;
+  bool is_standby = false;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "transport/options.h"
+#include "transport/wire/block.h"
+
+namespace flockfork {
+
+// Selects the encoding of each block of a stream. It compresses harder while the link is the
+// bottleneck and less while the sender's CPU is, and only samples data that does not compress. See
+// journal/page-compression.md.
+class CompressionPolicy {
+ public:
+  explicit CompressionPolicy(Compression mode) : mode_(mode) {}
+
+  Encoding SelectEncoding();
+
+  // Reports the result for a block for which SelectEncoding returned `encoding`.
+  void RecordBlock(Encoding encoding, size_t page_count, size_t encoded_bytes);
+
+  // Reports the share of the last control interval, from 0 to 1, in which the link was idle because
+  // the next block was still being prepared.
+  void RecordCpuWait(double time_share);
+
+  // The expected encoded size of a page in the next block of `encoding`.
+  size_t EstimatePageBytes(Encoding encoding) const;
+
+ private:
+  Compression mode_;
+  // 0 is no compression, 1 is LZ4 and 2 is zstd. Blocks alternate to reach values in between.
+  double effort_ = 2;
+  double rounding_error_ = 0;
+  double lz4_ratio_ = 1;
+  double zstd_ratio_ = 1;
+  // Blocks to send uncompressed: before the next sample, and after the next failed one.
+  uint32_t remaining_skip_count_ = 0;
+  uint32_t next_skip_count_ = 0;
+};
+
+}  // namespace flockfork

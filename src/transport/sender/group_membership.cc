@@ -1,0 +1,357 @@
+#include "transport/sender/group_membership.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "transport/congestion/median.h"
+
+namespace flockfork {
+namespace {
+
+// Receivers open a generation at different times, and all need its first pages. The stream waits
+// for as long as they keep joining, because each late one would need a copy of its own.
+constexpr Duration kAssemblyIdleTimeout = 30ms;
+constexpr Duration kAssemblyTimeout = 1s;
+// Changes within an interval share one round of announcements.
+constexpr Duration kMinAnnouncementInterval = 4ms;
+constexpr Duration kAnnouncementIntervalPerHost = 100us;
+constexpr Duration kAnnouncementRetryInterval = 20ms;
+constexpr Duration kCheckInterval = 10ms;
+constexpr Duration kHostTimeout = 5s;
+constexpr size_t kMaxSmallGroupSize = 4;
+// Within this time, a host that has rejoined with a slow link falls behind again.
+constexpr Duration kRejoinDegradedDuration = 400ms;
+// A helper whose path is degraded for less than this may only have filled its own uplink.
+constexpr Duration kMaxHelperDegradation = 500ms;
+// A healthy member's round trip can exceed the others' by this, plus a burst of repairs.
+constexpr Duration kMinRoundTripTolerance = 20ms;
+constexpr size_t kToleratedBurstBytes = 256 << 10;
+constexpr Duration kSilenceTolerance = 100ms;
+
+bool IsCold(const proto::ReceiverStatus& status) {
+  return !status.has_cached_pages() || status.reused_page_count() < status.offered_page_count() / 2;
+}
+
+}  // namespace
+
+GroupMembership::GroupMembership(PeerContext& context, StreamSender& stream)
+    : context_(context),
+      stream_(stream),
+      multicast_detector_(context),
+      offer_policy_(context.data_pages.GetSize()),
+      has_predecessor_(context.shared_pages.GetSize() > 0) {
+  HandleGroupUpdate();
+}
+
+void GroupMembership::HandleGroupUpdate() {
+  const PeerGroup& group = context_.config.group;
+  for (auto& [endpoint, host] : hosts_) host.is_listed = false;
+  for (const std::vector<Endpoint>* endpoints : {&group.servers, &group.receivers}) {
+    for (const Endpoint endpoint : *endpoints) {
+      if (endpoint != context_.GetEndpoint()) hosts_[endpoint].is_listed = true;
+    }
+  }
+  has_due_announcement_ = true;
+}
+
+void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatus& status) {
+  if (!hosts_.contains(endpoint) && hosts_.size() >= kMaxGroupSize) return;
+  HostState& host = hosts_[endpoint];
+  host.status = status;
+  host.status_time = context_.now;
+  host.path.HandleStatus(status, context_.now);
+  if (IsMember(endpoint)) {
+    stream_.HandleFeedback(endpoint, status.feedback());
+    multicast_detector_.HandleReport(endpoint, status.multicast_datagram_count());
+    offer_policy_.UpdateMember(endpoint, status);
+  } else if (MayJoin(host)) {
+    AddMember(endpoint, host);
+    return;
+  }
+  const bool is_current = IsMember(endpoint) ? status.has_feedback() && status.roster_version() ==
+                                                                            roster_log_.GetVersion()
+                                             : !status.has_feedback();
+  if (!is_current && context_.now - host.announcement_time > kAnnouncementRetryInterval) {
+    host.is_announcement_due = has_due_announcement_ = true;
+  }
+}
+
+void GroupMembership::HandleDeparture(Endpoint endpoint) {
+  const auto host = hosts_.find(endpoint);
+  if (host == hosts_.end()) return;
+  EraseMember(endpoint);
+  host->second = {.is_listed = host->second.is_listed, .is_announcement_due = false};
+  AssignHelpers();
+}
+
+void GroupMembership::RemoveMember(Endpoint endpoint) {
+  if (!IsMember(endpoint)) return;
+  HostState& host = hosts_.at(endpoint);
+  host.rejoin_policy.HandleRemoval(context_.now);
+  host.is_announcement_due = has_due_announcement_ = true;
+  EraseMember(endpoint);
+  AssignHelpers();
+}
+
+bool GroupMembership::IsMember(Endpoint endpoint) const {
+  return stream_.GetFlowController().GetMembers().contains(endpoint);
+}
+
+bool GroupMembership::IsDegraded(Endpoint member) const {
+  return stream_.GetFlowController().GetMembers().at(member).is_degraded;
+}
+
+bool GroupMembership::CanHelp(Endpoint endpoint) const {
+  return IsMember(endpoint) &&
+         hosts_.at(endpoint).path.GetDegradedEndTime() < context_.now + kMaxHelperDegradation;
+}
+
+RejoinPolicy::Traffic GroupMembership::GetTraffic(const HostState& host) const {
+  return {host.status.received_bytes(), stream_.GetLog().GetEndOffset().wire_bytes};
+}
+
+bool GroupMembership::MayJoin(const HostState& host) const {
+  const auto traffic = stream_.IsBusy() ? std::optional(GetTraffic(host)) : std::nullopt;
+  return host.rejoin_policy.MayJoin(host.status, traffic, context_.now);
+}
+
+void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
+  // While the log still has the whole stream, repairs are the quickest way to catch up.
+  const StreamLog& log = stream_.GetLog();
+  const bool is_from_start = log.GetBeginSequence() == 0 && !host.rejoin_policy.HasBeenRemoved();
+  stream_.GetFlowController().AddMember(endpoint, is_from_start ? 0 : log.GetEndSequence(),
+                                        context_.now);
+  if (host.rejoin_policy.IsRemoved()) {
+    spdlog::info("receiver {} rejoins the group: is_catching_up={}", FormatEndpoint(endpoint),
+                 host.status.is_catching_up());
+  }
+  if (host.rejoin_policy.HasFailed()) host.path.MarkDegraded(context_.now, kRejoinDegradedDuration);
+  host.rejoin_policy.HandleJoin(context_.now);
+  multicast_detector_.AddMember(endpoint);
+  offer_policy_.UpdateMember(endpoint, host.status);
+  if (!first_join_time_) first_join_time_ = context_.now;
+  last_join_time_ = context_.now;
+  HandleRosterChange(endpoint);
+  if (host.rejoin_policy.HasBeenRemoved()) SelectDegradedMembers();
+  if (HasMissedPages(endpoint)) AssignHelpers();
+  // Before the first block, every member is announced the complete roster.
+  if (is_assembled_) Announce(endpoint, host);
+}
+
+void GroupMembership::EraseMember(Endpoint endpoint) {
+  if (!IsMember(endpoint)) return;
+  stream_.GetFlowController().RemoveMember(endpoint);
+  multicast_detector_.RemoveMember(endpoint);
+  offer_policy_.RemoveMember(endpoint);
+  HandleRosterChange(endpoint);
+}
+
+void GroupMembership::HandleRosterChange(Endpoint endpoint) {
+  roster_log_.ToggleMember(endpoint);
+  if (GetRoster().empty()) return;
+  size_t max_datagram_bytes = kMaxBatchBytes;
+  for (const Endpoint member : GetRoster()) {
+    HostState& host = hosts_.at(member);
+    host.is_announcement_due = has_due_announcement_ = true;
+    max_datagram_bytes = std::min<size_t>(max_datagram_bytes, host.status.max_datagram_bytes());
+  }
+  max_datagram_bytes = context_.GetDatagramBytes(max_datagram_bytes);
+  stream_.SetMaxDatagramBytes(max_datagram_bytes);
+  multicast_detector_.SetProbeBytes(max_datagram_bytes);
+}
+
+void GroupMembership::Poll(Wakeup& wakeup) {
+  const FlowController& flow_controller = stream_.GetFlowController();
+  const bool is_active = flow_controller.GetStableSequence() < stream_.GetLog().GetEndSequence();
+  multicast_detector_.Poll(is_active, wakeup);
+  if (wakeup.IsDue(check_time_ + (is_active ? kCheckInterval : kHeartbeatInterval))) CheckHosts();
+  UpdateAssembly(wakeup);
+  if (wakeup.IsPeriodDue(next_heartbeat_time_, kHeartbeatInterval)) {
+    for (auto& [endpoint, host] : hosts_) Announce(endpoint, host);
+  }
+  if (is_assembled_ && has_due_announcement_ && wakeup.IsDue(next_announcement_time_)) {
+    SendDueAnnouncements();
+  }
+}
+
+void GroupMembership::UpdateAssembly(Wakeup& wakeup) {
+  if (is_assembled_ || !first_join_time_) return;
+  const bool have_all_joined = std::ranges::all_of(
+      context_.config.group.receivers,
+      [&](Endpoint endpoint) { return endpoint == context_.GetEndpoint() || IsMember(endpoint); });
+  // Multicast that has reached the first members will probably reach the last within a round trip.
+  is_assembled_ = (have_all_joined && !multicast_detector_.ReachesOnlySomeMembers()) ||
+                  wakeup.IsDue(std::min(last_join_time_ + kAssemblyIdleTimeout,
+                                        *first_join_time_ + kAssemblyTimeout));
+}
+
+void GroupMembership::CheckHosts() {
+  check_time_ = context_.now;
+  FlowController& flow_controller = stream_.GetFlowController();
+  flow_controller.AssessMembers(!stream_.GetPipeline().IsEmpty(), context_.now);
+  for (const Endpoint endpoint : flow_controller.FindFailedMembers(context_.now)) {
+    const MemberProgress& member = flow_controller.GetMembers().at(endpoint);
+    spdlog::info(
+        "receiver {} is slow or unresponsive, and leaves the group until it has caught up: "
+        "silence_ms={} queue_delay_ms={} backlog_kib={} received={:.1f} of {:.1f} MB/s",
+        FormatEndpoint(endpoint),
+        ToMicroseconds(flow_controller.GetSilence(member, context_.now)) / 1000,
+        ToMicroseconds(member.queue_delay) / 1000, member.backlog_bytes >> 10,
+        member.rate_meter.GetMeanRate() / 1e6, flow_controller.GetRate() / 1e6);
+    ++context_.counters.slow_receivers;
+    HostState& host = hosts_.at(endpoint);
+    host.rejoin_policy.HandleFailure(member.is_too_slow, member.up_to_date_time, GetTraffic(host),
+                                     context_.now);
+    RemoveMember(endpoint);
+  }
+  for (auto entry = hosts_.begin(); entry != hosts_.end();) {
+    const auto& [endpoint, host] = *entry;
+    const bool is_silent = !IsAlive(host);
+    if (is_silent) RemoveMember(endpoint);
+    entry = is_silent && !host.is_listed ? hosts_.erase(entry) : std::next(entry);
+  }
+  SelectDegradedMembers();
+  AssignHelpers();
+}
+
+// Removed hosts count too, since the only member may be the one with the degraded path.
+PathQuality GroupMembership::FindMedianPathQuality() const {
+  std::vector<PathQuality> qualities;
+  for (const auto& [endpoint, host] : hosts_) {
+    if (IsAlive(host) || IsMember(endpoint)) qualities.push_back(host.path.GetQuality());
+  }
+  return {FindMedian(qualities, [](const auto& quality) { return quality.round_trip_time; }),
+          FindMedian(qualities, [](const auto& quality) { return quality.status_loss_fraction; })};
+}
+
+void GroupMembership::SelectDegradedMembers() {
+  const FlowController& flow_controller = stream_.GetFlowController();
+  const auto& members = flow_controller.GetMembers();
+  if (members.empty()) return;
+  const PathQuality median = FindMedianPathQuality();
+  const Duration tolerance = GetRoundTripTolerance();
+  const Duration max_silence = kSilenceTolerance + GetFeedbackInterval(members.size()) +
+                               2 * FindMedian(members, [&](const auto& entry) {
+                                 return flow_controller.GetSilence(entry.second, context_.now);
+                               });
+  std::vector<std::pair<TimePoint, Endpoint>> end_times;
+  for (const auto& [member, progress] : members) {
+    PathMonitor& path = hosts_.at(member).path;
+    path.CompareWithMedian(median, tolerance, context_.now);
+    // Lag alone is no symptom, because its cause can be another member that is a relay.
+    if (flow_controller.GetSilence(progress, context_.now) > max_silence ||
+        (progress.is_degraded && progress.up_to_date_time < check_time_)) {
+      path.MarkDegraded(context_.now);
+    }
+    end_times.emplace_back(path.GetDegradedEndTime(), member);
+  }
+  std::ranges::sort(end_times, std::greater());
+  for (size_t rank = 0; const auto& [end_time, member] : end_times) {
+    stream_.GetFlowController().SetDegraded(
+        member, 2 * ++rank <= end_times.size() && context_.now < end_time);
+  }
+}
+
+Duration GroupMembership::GetRoundTripTolerance() const {
+  FlowController& flow_controller = stream_.GetFlowController();
+  // Among few relays, a slow one delays much of the stream, whose rate then falls until the queue
+  // is short. One wrong verdict costs nothing, because one relay is spare.
+  if (GetRoster().size() <= kMaxSmallGroupSize && !IsMulticast() &&
+      std::ranges::none_of(GetRoster(), [&](Endpoint member) { return IsDegraded(member); })) {
+    return flow_controller.GetRateController().GetDelayTarget();
+  }
+  return kMinRoundTripTolerance +
+         GetTransmissionTime(kToleratedBurstBytes, flow_controller.GetSharedLinkRate());
+}
+
+void GroupMembership::AssignHelpers() {
+  for (auto& [endpoint, host] : hosts_) host.assigned_count = host.helped_count = 0;
+  const auto count_assignment = [&](const HostState& host) {
+    HostState& helper = hosts_.at(host.helper.value());
+    ++helper.assigned_count;
+    helper.helped_count += host.status.is_catching_up() ? 1 : 0;
+  };
+  const auto has_helper = [&](const HostState& host) {
+    return host.helper && CanHelp(*host.helper);
+  };
+  for (const auto& [endpoint, host] : hosts_) {
+    if (IsAlive(host) && has_helper(host)) count_assignment(host);
+  }
+  for (auto& [endpoint, host] : hosts_) {
+    if (!IsAlive(host) || has_helper(host)) continue;
+    // A host may forget pages at any time, so even one that has missed none may need a helper.
+    const bool is_needed = HasMissedPages(endpoint) || host.status.is_catching_up();
+    const std::optional<Endpoint> helper = is_needed ? SelectHelper(endpoint) : std::nullopt;
+    if (helper != host.helper) host.is_announcement_due = has_due_announcement_ = true;
+    host.helper = helper;
+    if (helper) count_assignment(host);
+  }
+}
+
+// Prefers members that have the most pages, then idle ones, then standbys, which keep all pages
+// unmodified and outlive the other receivers.
+std::optional<Endpoint> GroupMembership::SelectHelper(Endpoint endpoint) const {
+  const auto get_rank = [&](Endpoint candidate) {
+    const HostState& host = hosts_.at(candidate);
+    return std::tuple(host.status.is_catching_up(), IsCold(host.status), IsDegraded(candidate),
+                      host.assigned_count,
+                      !absl::c_linear_search(context_.config.group.servers, candidate));
+  };
+  std::optional<std::pair<decltype(get_rank(endpoint)), Endpoint>> best;
+  for (const Endpoint candidate : GetRoster()) {
+    if (candidate == endpoint || !CanHelp(candidate)) continue;
+    const std::pair ranked(get_rank(candidate), candidate);
+    if (!best || ranked < *best) best = ranked;
+  }
+  return best ? std::optional(best->second) : std::nullopt;
+}
+
+bool GroupMembership::IsAlive(const HostState& host) const {
+  return host.status_time && context_.now - *host.status_time <= kHostTimeout;
+}
+
+bool GroupMembership::HasMissedPages(Endpoint endpoint) const {
+  const auto& members = stream_.GetFlowController().GetMembers();
+  const auto member = members.find(endpoint);
+  return has_predecessor_ || member == members.end() || member->second.start_sequence > 0;
+}
+
+void GroupMembership::SendDueAnnouncements() {
+  Duration interval{};
+  for (auto& [endpoint, host] : hosts_) {
+    if (!host.is_announcement_due) continue;
+    Announce(endpoint, host);
+    interval += kAnnouncementIntervalPerHost;
+  }
+  has_due_announcement_ = false;
+  next_announcement_time_ = context_.now + std::max(kMinAnnouncementInterval, interval);
+}
+
+void GroupMembership::Announce(Endpoint endpoint, HostState& host) {
+  host.is_announcement_due = false;
+  host.announcement_time = context_.now;
+  proto::ControlMessage message;
+  proto::Announcement& announcement = *message.mutable_announcement();
+  announcement.set_stream_id(EncodeSenderId(stream_.GetLog().GetStreamId()));
+  announcement.set_number(++announcement_count_);
+  announcement.set_send_time_us(ToWireTime(context_.now));
+  announcement.set_stable_sequence(stream_.GetLog().GetBeginSequence());
+  announcement.set_is_removed(host.rejoin_policy.IsRemoved());
+  announcement.set_has_missed_pages(HasMissedPages(endpoint));
+  if (host.helper) announcement.set_helper(EncodeEndpoint(*host.helper));
+  if (!IsMember(endpoint)) return context_.SendMessage(endpoint, message);
+
+  announcement.set_start_sequence(
+      stream_.GetFlowController().GetMembers().at(endpoint).start_sequence);
+  announcement.set_member_count(GetRoster().size());
+  uint32_t roster_version = host.status.roster_version();
+  do {
+    roster_version = roster_log_.WriteUpdate(roster_version, *announcement.mutable_roster_update());
+    context_.SendMessage(endpoint, message);
+  } while (roster_version != roster_log_.GetVersion());
+}
+
+}  // namespace flockfork

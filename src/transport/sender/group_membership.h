@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "transport/congestion/path_monitor.h"
+#include "transport/sender/multicast_detector.h"
+#include "transport/sender/offer_policy.h"
+#include "transport/sender/rejoin_policy.h"
+#include "transport/sender/stream_sender.h"
+#include "transport/wire/roster.h"
+
+namespace flockfork {
+
+// The server's record of a host.
+struct HostState {
+  proto::ReceiverStatus status;
+  std::optional<TimePoint> status_time;
+  bool is_listed = false;  // In the PeerGroup.
+  bool is_announcement_due = true;
+  TimePoint announcement_time;
+
+  PathMonitor path;
+  RejoinPolicy rejoin_policy;
+  std::optional<Endpoint> helper;
+  // The hosts whose helper this one is, and those of them that are catching up.
+  uint32_t assigned_count = 0;
+  uint32_t helped_count = 0;
+};
+
+// The server's side of group membership: admits the hosts that report to it, removes slow and
+// unresponsive ones, gives each host that has missed pages a helper, and announces the result.
+class GroupMembership {
+ public:
+  GroupMembership(PeerContext& context, StreamSender& stream);
+
+  void HandleGroupUpdate();
+  void HandleStatus(Endpoint endpoint, const proto::ReceiverStatus& status);
+  // Forgets a host that has closed or restarted its session.
+  void HandleDeparture(Endpoint endpoint);
+  // The host catches up from a helper, and then joins again.
+  void RemoveMember(Endpoint endpoint);
+  void Poll(Wakeup& wakeup);
+
+  // Whether the listed receivers have joined, or have had time to.
+  bool IsAssembled() const { return is_assembled_; }
+  bool IsMulticast() const { return multicast_detector_.IsMulticast(); }
+  OfferPolicy& GetOfferPolicy() { return offer_policy_; }
+  // The members in ascending order.
+  const std::vector<Endpoint>& GetRoster() const { return roster_log_.GetMembers(); }
+  const HostState& GetHost(Endpoint member) const { return hosts_.at(member); }
+
+ private:
+  bool IsMember(Endpoint endpoint) const;
+  bool IsDegraded(Endpoint member) const;
+  bool CanHelp(Endpoint endpoint) const;
+  RejoinPolicy::Traffic GetTraffic(const HostState& host) const;
+  bool MayJoin(const HostState& host) const;
+  void AddMember(Endpoint endpoint, HostState& host);
+  void EraseMember(Endpoint endpoint);
+  void HandleRosterChange(Endpoint endpoint);
+  void CheckHosts();
+  PathQuality FindMedianPathQuality() const;
+  void SelectDegradedMembers();
+  Duration GetRoundTripTolerance() const;
+  void AssignHelpers();
+  std::optional<Endpoint> SelectHelper(Endpoint endpoint) const;
+  bool IsAlive(const HostState& host) const;
+  bool HasMissedPages(Endpoint endpoint) const;
+  void UpdateAssembly(Wakeup& wakeup);
+  void SendDueAnnouncements();
+  void Announce(Endpoint endpoint, HostState& host);
+
+  PeerContext& context_;
+  StreamSender& stream_;
+  MulticastDetector multicast_detector_;
+  OfferPolicy offer_policy_;
+  const bool has_predecessor_;
+  absl::btree_map<Endpoint, HostState> hosts_;
+  RosterLog roster_log_;
+
+  bool is_assembled_ = false;
+  std::optional<TimePoint> first_join_time_;
+  TimePoint last_join_time_;
+  bool has_due_announcement_ = true;
+  uint64_t announcement_count_ = 0;
+  TimePoint next_announcement_time_;
+  TimePoint next_heartbeat_time_;
+  TimePoint check_time_;
+};
+
+}  // namespace flockfork

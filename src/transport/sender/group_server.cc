@@ -1,0 +1,172 @@
+#include "transport/sender/group_server.h"
+
+#include <algorithm>
+
+namespace flockfork {
+namespace {
+
+// The log is not trimmed below this size, so that a host that joins soon after the others can still
+// get the startup pages as repairs.
+constexpr uint64_t kRetainedStartBytes = 4 << 20;
+// The largest burst that a relay may be asked to send at once.
+constexpr size_t kMaxUnpacedBytes = 640 << 10;
+// While the group needs the link, unicast replies to removed and degraded hosts may take this
+// share.
+constexpr double kMaxUnicastRateShare = 0.01;
+
+}  // namespace
+
+GroupServer::GroupServer(PeerContext& context)
+    : context_(context),
+      stream_(context, DatagramKind::kGroupStream, *this),
+      membership_(context, stream_),
+      scheduler_(context, stream_, membership_.GetOfferPolicy()),
+      relay_selector_(context, membership_, stream_.GetFlowController()) {}
+
+PageList GroupServer::HandleFaultRequest(Endpoint receiver, const proto::FaultRequest& request) {
+  const auto& members = stream_.GetFlowController().GetMembers();
+  PageScheduler::Fault fault{.receiver = receiver};
+  proto::StreamFeedback position = request.position();
+  if (const auto member = members.find(receiver); member != members.end()) {
+    if (DecodeSenderId(position.stream_id()) != stream_.GetLog().GetStreamId() ||
+        position.start_sequence() != member->second.start_sequence) {
+      // The announcement of its membership has not reached the receiver yet.
+      position.set_cumulative_sequence(member->second.start_sequence);
+      position.set_end_sequence(member->second.start_sequence);
+    }
+    fault.position = &position;
+  }
+
+  PageList missed_pages;
+  for (const auto* pages : {&request.pages(), &request.cacheable_pages()}) {
+    fault.is_cacheable = pages == &request.cacheable_pages();
+    for (const PageIndex page : *pages) {
+      fault.page = page;
+      const PageScheduler::FaultResult result = scheduler_.HandleFault(fault);
+      if (result == PageScheduler::FaultResult::kMerged) ++context_.counters.merged_requests;
+      if (result == PageScheduler::FaultResult::kMissed ||
+          result == PageScheduler::FaultResult::kUnavailable) {
+        missed_pages.push_back(page);
+      }
+    }
+  }
+  if (IsBusy() && (fault.position == nullptr || members.at(receiver).is_degraded)) {
+    const Duration interval = GetTransmissionTime(
+        kPageSize, kMaxUnicastRateShare * stream_.GetFlowController().GetRate());
+    std::erase_if(missed_pages, [&](PageIndex /*page*/) {
+      return !unicast_bucket_.TakeToken(interval, context_.now);
+    });
+  }
+  return missed_pages;
+}
+
+void GroupServer::HandlePullRequest(Endpoint receiver, const proto::PullRequest& request) {
+  proto::ControlMessage message;
+  proto::PullReply& reply = *message.mutable_pull_reply();
+  reply.set_request_id(request.request_id());
+  reply.set_state(proto::PullReply::DONE);
+  const FlowController& flow_controller = stream_.GetFlowController();
+  const auto is_settled = [&](Endpoint member) {
+    return flow_controller.IsSettled(flow_controller.GetMembers().at(member));
+  };
+  const PageList pages = scheduler_.ListUnscheduledPages(request);
+  switch (membership_.GetOfferPolicy().HandleMisses(receiver, scheduler_.CountOfferedPages(pages),
+                                                    is_settled)) {
+    case OfferPolicy::MissAction::kSendToGroup:
+      for (const PageIndex page : pages) scheduler_.QueuePage(page);
+      break;
+    case OfferPolicy::MissAction::kRemoveMember:
+      membership_.RemoveMember(receiver);
+      break;
+    case OfferPolicy::MissAction::kDefer:
+      reply.set_state(proto::PullReply::DEFERRED);
+      break;
+  }
+  context_.SendMessage(receiver, message);
+}
+
+void GroupServer::Poll(Wakeup& wakeup) {
+  membership_.Poll(wakeup);
+  if (!membership_.IsAssembled()) return;
+  if (!std::exchange(is_started_, true)) scheduler_.QueueInitialPages();
+  if (stream_.GetLog().GetEndOffset().wire_bytes > kRetainedStartBytes) stream_.TrimLog();
+  stream_.SetRelayed(IsRelayed());
+  // Pages that were sent to nobody would have to be unicast to each host that joins later.
+  if (!membership_.GetRoster().empty()) stream_.Poll(wakeup);
+}
+
+void GroupServer::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
+  const BlockOrder& order = prepared.order;
+  scheduler_.HandleSentBlock(order, block.GetEndSequence());
+  const size_t size_bytes = GetTotalBytes(block.datagrams);
+  const bool is_relayed = IsRelayed();
+  if (is_relayed) {
+    const bool is_urgent = order.priority == Priority::kUrgent;
+    block.relay =
+        relay_selector_.SelectRelay(size_bytes, is_urgent ? order.blocked_receiver : std::nullopt);
+    SendToRelay(*block.relay, block.datagrams, is_urgent ? Route::kForwardUrgent : Route::kForward,
+                order.blocked_receiver);
+  } else {
+    SendDirectly(block.datagrams, Route::kDeliver);
+  }
+  const size_t copy_count =
+      is_relayed || membership_.IsMulticast() ? 1 : membership_.GetRoster().size();
+  context_.counters.group_payload_bytes += copy_count * prepared.encoded.size();
+}
+
+void GroupServer::SendRepair(const Repair& repair) {
+  const size_t size_bytes = GetTotalBytes(repair.datagrams);
+  const std::optional<Endpoint> relay = repair.block->relay;
+  if (repair.is_for_group && !IsRelayed()) {
+    SendDirectly(repair.datagrams, Route::kRepair);
+  } else if (repair.is_for_group) {
+    if (relay) relay_selector_.RecordFailure(*relay, repair.block->first_sequence);
+    const Endpoint new_relay = relay_selector_.SelectRepairRelay(size_bytes, repair.requester);
+    SendToRelay(new_relay, repair.datagrams, Route::kForwardRepair, repair.requester);
+    // Another member may have the datagrams, and then does not forward them.
+    if (new_relay != repair.requester) {
+      context_.SendDatagrams(repair.requester, repair.datagrams, {.route = Route::kRepair});
+    }
+  } else if (repair.requester == relay) {
+    // What the relay misses, the other members miss too.
+    SendToRelay(*relay, repair.datagrams, Route::kForwardRepair, std::nullopt);
+  } else {
+    context_.SendDatagrams(repair.requester, repair.datagrams, {.route = Route::kRepair});
+  }
+}
+
+bool GroupServer::IsRelayed() const {
+  return membership_.GetRoster().size() > 1 && !membership_.IsMulticast() &&
+         context_.options.fan_out != FanOut::kUnicast;
+}
+
+void GroupServer::SendDirectly(std::span<const StoredDatagram> datagrams, Route route) {
+  const HopHeader hop{.route = route, .send_time_us = ToWireTime(context_.now)};
+  const std::vector<Endpoint>& roster = membership_.GetRoster();
+  if (membership_.IsMulticast() && roster.size() > 1) {
+    context_.SendDatagrams(kMulticastDestination, datagrams, hop);
+    return;
+  }
+  for (const Endpoint member : roster) context_.SendDatagrams(member, datagrams, hop);
+}
+
+void GroupServer::SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams,
+                              Route route, std::optional<Endpoint> blocked_receiver) {
+  const std::vector<Endpoint>& roster = membership_.GetRoster();
+  const bool is_latency_bound =
+      stream_.IsInStartupPhase() || (route == Route::kForwardUrgent && !stream_.IsBusy());
+  const bool is_paced =
+      !is_latency_bound || GetTotalBytes(datagrams) * roster.size() > kMaxUnpacedBytes;
+  HopHeader hop{.route = route,
+                .rate = is_paced ? stream_.GetFlowController().GetLinkRate() : 0,
+                .send_time_us = ToWireTime(context_.now)};
+  if (blocked_receiver) {
+    const auto entry = std::ranges::lower_bound(roster, *blocked_receiver);
+    if (entry != roster.end() && *entry == *blocked_receiver) {
+      hop.first_receiver = entry - roster.begin();
+    }
+  }
+  context_.SendDatagrams(relay, datagrams, hop);
+}
+
+}  // namespace flockfork

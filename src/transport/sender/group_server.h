@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "transport/sender/group_membership.h"
+#include "transport/sender/page_scheduler.h"
+#include "transport/sender/relay_selector.h"
+#include "transport/sender/stream_sender.h"
+
+namespace flockfork {
+
+// The role of the one host that serves a generation: sends the group stream by multicast or relay.
+class GroupServer final : private StreamSender::Delegate {
+ public:
+  explicit GroupServer(PeerContext& context);
+
+  // Returns the requested pages that `receiver` is to be sent by unicast.
+  PageList HandleFaultRequest(Endpoint receiver, const proto::FaultRequest& request);
+  // `request` has the scope GROUP.
+  void HandlePullRequest(Endpoint receiver, const proto::PullRequest& request);
+  void Poll(Wakeup& wakeup);
+
+  // Whether the group stream needs the link.
+  bool IsBusy() const { return !membership_.GetRoster().empty() && stream_.IsBusy(); }
+  GroupMembership& GetMembership() { return membership_; }
+  StreamSender& GetStream() { return stream_; }
+
+ private:
+  bool SubmitBulkBlock() override { return scheduler_.SubmitBulkBlock(); }
+  void HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) override {
+    scheduler_.HandleFailedPages(order, failed_pages);
+  }
+  void SendBlock(const PreparedBlock& prepared, SentBlock& block) override;
+  void SendRepair(const Repair& repair) override;
+
+  bool IsRelayed() const;
+  // Sends to the multicast group or to each member.
+  void SendDirectly(std::span<const StoredDatagram> datagrams, Route route);
+  void SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams, Route route,
+                   std::optional<Endpoint> blocked_receiver);
+
+  PeerContext& context_;
+  StreamSender stream_;
+  GroupMembership membership_;
+  PageScheduler scheduler_;
+  RelaySelector relay_selector_;
+  TokenBucket unicast_bucket_{128};
+  bool is_started_ = false;
+};
+
+}  // namespace flockfork

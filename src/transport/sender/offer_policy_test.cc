@@ -1,0 +1,86 @@
+#include "transport/sender/offer_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace flockfork {
+namespace {
+
+using MissAction = OfferPolicy::MissAction;
+
+constexpr uint16_t kMemberCount = 8;
+constexpr uint32_t kOfferedCount = 20'000;
+
+class OfferPolicyTest : public testing::Test {
+ protected:
+  OfferPolicyTest() {
+    ReportFromAll(/*offered_count=*/0, /*reused_count=*/0);
+    policy_.RecordOffer(kOfferedCount);
+  }
+
+  void Report(uint16_t member_index, uint32_t offered_count, uint32_t reused_count) {
+    proto::ReceiverStatus status;
+    status.set_has_cached_pages(true);
+    status.set_offered_page_count(offered_count);
+    status.set_reused_page_count(reused_count);
+    policy_.UpdateMember({.port = member_index}, status);
+  }
+
+  void ReportFromAll(uint32_t offered_count, uint32_t reused_count) {
+    for (uint16_t index = 0; index < kMemberCount; ++index) {
+      Report(index, offered_count, reused_count);
+    }
+  }
+
+  MissAction HandleMissesOfFirstMember(uint64_t page_count, bool is_settled = false) {
+    return policy_.HandleMisses({.port = 0}, page_count, [&](Endpoint) { return is_settled; });
+  }
+
+  OfferPolicy policy_{/*data_page_count=*/100'000};
+};
+
+TEST_F(OfferPolicyTest, StopsOfferingAfterMissesAndResumesAfterAProbeHits) {
+  EXPECT_TRUE(policy_.ShouldOfferNext());
+  ReportFromAll(kOfferedCount, /*reused_count=*/0);
+  EXPECT_FALSE(policy_.ShouldOfferNext());
+  policy_.RecordUnofferedPages(8192);
+  EXPECT_TRUE(policy_.ShouldOfferNext());
+  policy_.RecordOffer(512);
+  EXPECT_FALSE(policy_.ShouldOfferNext());
+  ReportFromAll(kOfferedCount + 512, /*reused_count=*/512);
+  EXPECT_TRUE(policy_.AreOffersUseful());
+}
+
+TEST_F(OfferPolicyTest, DefersMissesUntilMostMembersHaveReportedThem) {
+  Report(0, kOfferedCount, /*reused_count=*/0);
+  EXPECT_EQ(HandleMissesOfFirstMember(8000), MissAction::kDefer);
+  ReportFromAll(kOfferedCount, /*reused_count=*/0);
+  EXPECT_EQ(HandleMissesOfFirstMember(8000), MissAction::kSendToGroup);
+}
+
+TEST_F(OfferPolicyTest, RemovesAPartlyWarmMemberOnceTheAllowanceIsUsed) {
+  Report(0, kOfferedCount, /*reused_count=*/kOfferedCount - 6000);
+  ReportFromAll(kOfferedCount, /*reused_count=*/kOfferedCount);
+  EXPECT_EQ(HandleMissesOfFirstMember(3000), MissAction::kSendToGroup);
+  EXPECT_EQ(HandleMissesOfFirstMember(3000), MissAction::kRemoveMember);
+}
+
+TEST_F(OfferPolicyTest, KeepsAColdMemberIfTheOthersAreOnlyPartlyWarm) {
+  Report(0, kOfferedCount, /*reused_count=*/0);
+  ReportFromAll(kOfferedCount, /*reused_count=*/kOfferedCount * 2 / 3);
+  EXPECT_EQ(HandleMissesOfFirstMember(8000, /*is_settled=*/true), MissAction::kSendToGroup);
+}
+
+TEST_F(OfferPolicyTest, StopsOfferingWhenMembersLackDifferentPages) {
+  ReportFromAll(kOfferedCount, /*reused_count=*/kOfferedCount - 4000);
+  for (uint16_t index = 0; index < 4; ++index) {
+    EXPECT_TRUE(policy_.AreOffersUseful());
+    EXPECT_EQ(policy_.HandleMisses({.port = index}, 4000, [](Endpoint) { return true; }),
+              MissAction::kSendToGroup);
+  }
+  EXPECT_FALSE(policy_.AreOffersUseful());
+  ReportFromAll(kOfferedCount + 512, /*reused_count=*/kOfferedCount - 4000 + 512);
+  EXPECT_TRUE(policy_.AreOffersUseful());
+}
+
+}  // namespace
+}  // namespace flockfork

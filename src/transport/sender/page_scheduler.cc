@@ -1,0 +1,196 @@
+#include "transport/sender/page_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "transport/wire/pull_request.h"
+
+namespace flockfork {
+namespace {
+
+// Single pages cost a datagram at every receiver. When a dense scan makes all receivers fault all
+// the time, only this share of the stream goes to them; the other replies are whole blocks.
+constexpr double kSinglePageShare = 0.02;
+// A blocked receiver gets its page before the others do, so its next fault does not wait for them.
+// Beyond this share replies are paced, or many faulting threads would overload the relays.
+constexpr double kUrgentRateShare = 0.3;
+// A block for a random fault has only this many pages from there on, and the rest from the oldest
+// chunk. Chunks then become complete, and huge pages, during the transfer instead of at its end.
+constexpr size_t kNearPageCount = 2;
+// Further requests are dropped, and their receivers repeat them.
+constexpr size_t kMaxReplyCount = 384;
+// Offers run ahead of the data that they cause, without taking the workers from it.
+constexpr uint32_t kBulkBlocksPerOffer = 8;
+
+}  // namespace
+
+PageScheduler::PageScheduler(PeerContext& context, StreamSender& stream, OfferPolicy& offer_policy)
+    : context_(context),
+      stream_(stream),
+      offer_policy_(offer_policy),
+      prefetch_policy_(context.config.image.page_count),
+      data_queue_(context.config.image.page_count),
+      offer_queue_(context.config.image.page_count),
+      sent_pages_(context.shared_pages),
+      offered_pages_(context.config.image.page_count),
+      end_sequences_(context.config.image.page_count) {}
+
+PageScheduler::FaultResult PageScheduler::HandleFault(const Fault& fault) {
+  const PageIndex page = fault.page;
+  if (!context_.HasPage(page)) return FaultResult::kUnavailable;
+  if (context_.options.is_prefetch_enabled) {
+    for (const uint64_t chunk_index : prefetch_policy_.HandleFault(page)) {
+      for (const PageIndex chunk_page :
+           context_.data_pages.ListPages(GetChunkRange(chunk_index), kChunkPageCount)) {
+        if (!offered_pages_.Contains(chunk_page)) QueuePage(chunk_page);
+      }
+    }
+  }
+  if (offer_policy_.AreOffersUseful() && fault.position == nullptr) {
+    // The members may not need the data, so they are only offered the page.
+    if (!offered_pages_.Contains(page)) QueuePage(page);
+    return FaultResult::kMissed;
+  }
+  const bool is_offer = fault.is_cacheable && offer_policy_.AreOffersUseful();
+  if (sent_pages_.Contains(page) || (is_offer && offered_pages_.Contains(page))) {
+    return HandleFaultOnScheduledPage(fault);
+  }
+  SubmitFaultReply(fault, is_offer && !data_queue_.Contains(page));
+  return fault.position != nullptr ? FaultResult::kScheduled : FaultResult::kMissed;
+}
+
+// The request carries the receiver's position at the time that it was sent, so no timer is needed
+// to tell a page that is in flight from one that the receiver has missed or dropped.
+PageScheduler::FaultResult PageScheduler::HandleFaultOnScheduledPage(const Fault& fault) {
+  const Sequence end_sequence = end_sequences_[fault.page];
+  if (fault.position == nullptr || end_sequence <= fault.position->cumulative_sequence()) {
+    return FaultResult::kMissed;
+  }
+  if (end_sequence == kInPipeline) {
+    stream_.GetPipeline().Promote(fault.page, fault.receiver);
+  } else if (end_sequence > fault.position->end_sequence()) {
+    // No later datagram has shown the receiver a gap, so it would not ask for a repair itself.
+    stream_.RepairOverdueBlock(fault.receiver, end_sequence - 1);
+  }
+  return FaultResult::kMerged;
+}
+
+void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
+  BlockOrder order{.pages = {fault.page},
+                   .encoding = is_offer ? Encoding::kOffer : Encoding::kRaw,
+                   .priority = Priority::kUrgent,
+                   .blocked_receiver = fault.receiver};
+  const bool skips_offer = !offer_policy_.AreOffersUseful() && offer_queue_.Contains(fault.page);
+  PageQueue& queue = is_offer || skips_offer ? offer_queue_ : data_queue_;
+  const BlockPipeline& pipeline = stream_.GetPipeline();
+  if (pipeline.GetBlockCount(Priority::kUrgent) + pipeline.GetBlockCount(Priority::kFault) >=
+      kMaxReplyCount)
+    return;
+  const bool is_prefetched = queue.Contains(fault.page);
+  if (is_prefetched && is_offer) {
+    // A whole chunk, which its receivers can then turn into a huge page at once.
+    order.pages = queue.Pop(kChunkPageCount, GetChunkRange(fault.page / kChunkPageCount));
+    order.priority = Priority::kFault;
+  } else if (is_prefetched && single_page_credit_ < 1) {
+    size_t page_count = 0;
+    std::tie(order.encoding, page_count) = stream_.PlanDataBlock();
+    const bool is_sequential = fault.page > 0 && sent_pages_.Contains(fault.page - 1);
+    const size_t near_count = is_sequential ? page_count : std::min(page_count, kNearPageCount);
+    order.pages = queue.Pop(page_count, {fault.page, near_count});
+    order.priority = Priority::kFault;
+  } else {
+    if (is_prefetched) --single_page_credit_;
+    const double urgent_rate = kUrgentRateShare * stream_.GetFlowController().GetRate();
+    if (!urgent_bucket_.TakeToken(GetTransmissionTime(kPageSize, urgent_rate), context_.now)) {
+      order.priority = Priority::kFault;
+    }
+  }
+  Submit(std::move(order));
+}
+
+PageList PageScheduler::ListUnscheduledPages(const proto::PullRequest& request) const {
+  return ListPulledPages(request, [&](uint64_t word_index) {
+    return ~sent_pages_.GetWord(word_index) & ~data_queue_.GetPages().GetWord(word_index);
+  });
+}
+
+uint64_t PageScheduler::CountOfferedPages(const PageList& pages) const {
+  return std::ranges::count_if(pages,
+                               [&](PageIndex page) { return offered_pages_.Contains(page); });
+}
+
+void PageScheduler::QueueInitialPages() {
+  const ImageShape& image = context_.config.image;
+  const auto queue_ranges = [this](const std::vector<PageRange>& ranges) {
+    for (const PageRange& range : ranges) {
+      for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) QueuePage(page);
+    }
+  };
+  if (context_.options.is_startup_push_enabled) {
+    queue_ranges(image.constant_startup_ranges);
+    for (const PageRange& range : image.startup_ranges) {
+      for (const PageIndex page : context_.data_pages.ListPages(range, range.page_count)) {
+        if (context_.HasPage(page) && !sent_pages_.Contains(page) && !offer_queue_.Contains(page))
+          data_queue_.Push(page);
+      }
+    }
+  }
+  queue_ranges(image.prefetch_ranges);
+}
+
+void PageScheduler::QueuePage(PageIndex page) {
+  if (!context_.HasPage(page) || sent_pages_.Contains(page) || data_queue_.Contains(page)) return;
+  const bool may_be_cached = offer_policy_.HasCachingMember() && !offered_pages_.Contains(page);
+  (may_be_cached ? offer_queue_ : data_queue_).Push(page);
+}
+
+bool PageScheduler::SubmitBulkBlock() {
+  const bool is_offer_due = data_queue_.IsEmpty() || bulk_block_count_++ % kBulkBlocksPerOffer == 0;
+  if (is_offer_due && !offer_queue_.IsEmpty() && offer_policy_.ShouldOfferNext()) {
+    Submit({.pages = offer_queue_.Pop(kMaxOfferPageCount), .encoding = Encoding::kOffer});
+    return true;
+  }
+  PageQueue& queue = data_queue_.IsEmpty() ? offer_queue_ : data_queue_;
+  if (queue.IsEmpty()) return false;
+  const auto [encoding, page_count] = stream_.PlanDataBlock();
+  Submit({.pages = queue.Pop(page_count), .encoding = encoding});
+  return true;
+}
+
+void PageScheduler::Submit(BlockOrder order) {
+  const bool is_offer = order.encoding == Encoding::kOffer;
+  if (is_offer) {
+    offer_policy_.RecordOffer(order.pages.size());
+  } else {
+    offer_policy_.RecordUnofferedPages(order.pages.size() - CountOfferedPages(order.pages));
+    const double credit = kSinglePageShare * static_cast<double>(order.pages.size());
+    single_page_credit_ = std::min(single_page_credit_ + credit, kMaxSinglePageCredit);
+  }
+  for (const PageIndex page : order.pages) {
+    offer_queue_.Erase(page);
+    if (!is_offer) data_queue_.Erase(page);
+    (is_offer ? offered_pages_ : sent_pages_).Insert(page);
+    end_sequences_[page] = kInPipeline;
+  }
+  order.is_shared = true;
+  stream_.GetPipeline().Submit(std::move(order));
+}
+
+void PageScheduler::HandleFailedPages(const BlockOrder& order, const PageList& pages) {
+  for (const PageIndex page : pages) {
+    (order.encoding == Encoding::kOffer ? offered_pages_ : sent_pages_).Erase(page);
+    end_sequences_[page] = 0;
+  }
+}
+
+void PageScheduler::HandleSentBlock(const BlockOrder& order, Sequence end_sequence) {
+  for (const PageIndex page : order.pages) {
+    context_.shared_pages.Insert(page);
+    // An offer that follows its page's submission as data must not stand in for that data.
+    if (order.encoding != Encoding::kOffer || !sent_pages_.Contains(page)) {
+      end_sequences_[page] = end_sequence;
+    }
+  }
+}
+
+}  // namespace flockfork

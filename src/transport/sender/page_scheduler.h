@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <vector>
+
+#include "base/sparse_array.h"
+#include "transport/congestion/token_bucket.h"
+#include "transport/sender/offer_policy.h"
+#include "transport/sender/page_queue.h"
+#include "transport/sender/prefetch_policy.h"
+#include "transport/sender/stream_sender.h"
+
+namespace flockfork {
+
+// Decides which pages the group is sent, in which order, and whether as data or as an offer. Each
+// page is sent at most once in each form.
+class PageScheduler {
+ public:
+  enum class FaultResult {
+    kScheduled,    // This request put the page on the group stream.
+    kMerged,       // The stream will deliver the page to the requester.
+    kMissed,       // The requester needs a copy of its own.
+    kUnavailable,  // This host does not have the page.
+  };
+
+  struct Fault {
+    Endpoint receiver;
+    PageIndex page = 0;
+    bool is_cacheable = false;
+    // Null unless the receiver is a member of the stream.
+    const proto::StreamFeedback* position = nullptr;
+  };
+
+  // Pages that are in `context.shared_pages` count as sent by an earlier server.
+  PageScheduler(PeerContext& context, StreamSender& stream, OfferPolicy& offer_policy);
+
+  FaultResult HandleFault(const Fault& fault);
+  // Returns the pages of `request` that have not been sent or queued as data.
+  PageList ListUnscheduledPages(const proto::PullRequest& request) const;
+  uint64_t CountOfferedPages(const PageList& pages) const;
+  // Queues `page` as an offer if a member may have cached it, and otherwise as data.
+  void QueuePage(PageIndex page);
+  // Schedules the image's startup and prefetch ranges.
+  void QueueInitialPages();
+
+  // The scheduler's part of StreamSender::Delegate.
+  bool SubmitBulkBlock();
+  void HandleFailedPages(const BlockOrder& order, const PageList& pages);
+  void HandleSentBlock(const BlockOrder& order, Sequence end_sequence);
+
+ private:
+  static constexpr Sequence kInPipeline = std::numeric_limits<Sequence>::max();
+  static constexpr double kMaxSinglePageCredit = 32;
+
+  FaultResult HandleFaultOnScheduledPage(const Fault& fault);
+  void SubmitFaultReply(const Fault& fault, bool is_offer);
+  void Submit(BlockOrder order);
+
+  PeerContext& context_;
+  StreamSender& stream_;
+  OfferPolicy& offer_policy_;
+  PrefetchPolicy prefetch_policy_;
+
+  PageQueue data_queue_;
+  PageQueue offer_queue_;  // Its pages are sent as data while offers are not useful.
+  uint32_t bulk_block_count_ = 0;
+  // Submitted to the pipeline in that form.
+  PageBitmap sent_pages_;
+  PageBitmap offered_pages_;
+  // For each such page, the end of its newest block in the stream, or kInPipeline.
+  SparseArray<Sequence> end_sequences_;
+
+  // How many faults in prefetched chunks may be answered with a single page. It grows with the
+  // pages that are sent, and not with time, because a stream that lacks CPU is far below its rate.
+  double single_page_credit_ = kMaxSinglePageCredit;
+  TokenBucket urgent_bucket_{128};
+};
+
+}  // namespace flockfork

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+#include "transport/wire/block.h"
+#include "transport/wire/datagram.h"
+#include "transport/wire/fragment.h"
+
+namespace flockfork {
+
+// A receiver's memory for a block, in the unit of StreamFeedback.backlog_bytes. An offer takes
+// little, so a warm host that is briefly slow does not hold back the others' offers.
+inline uint64_t ComputeBacklogBytes(Encoding encoding, size_t page_count) {
+  return page_count * (encoding == Encoding::kOffer ? 4 * sizeof(PageDigest) : kPageSize);
+}
+
+// The totals of all blocks before a point in a stream.
+struct StreamOffset {
+  uint64_t wire_bytes = 0;
+  uint64_t backlog_bytes = 0;
+};
+
+struct SentBlock {
+  Sequence first_sequence = 0;
+  ByteBuffer buffer;
+  std::vector<StoredDatagram> datagrams;  // In `buffer`.
+  StreamOffset offset;
+  TimePoint send_time;
+  std::optional<Endpoint> relay;
+
+  Sequence GetEndSequence() const { return first_sequence + datagrams.size(); }
+};
+
+// Cuts blocks into sealed datagrams, and keeps those until every receiver has them.
+class StreamLog {
+ public:
+  explicit StreamLog(DatagramCipher cipher) : cipher_(std::move(cipher)) {}
+
+  // The result is valid until it is trimmed.
+  SentBlock& Append(std::span<const std::byte> block, uint64_t backlog_bytes,
+                    size_t max_datagram_bytes, TimePoint now);
+
+  // Discards the blocks that end at or before `sequence`.
+  void Trim(Sequence sequence);
+
+  // Returns null if `sequence` has been trimmed or has not been sent.
+  const SentBlock* FindBlock(Sequence sequence) const;
+
+  // The offset of the block that has `sequence`, or of the nearest end of the log.
+  StreamOffset GetOffset(Sequence sequence) const;
+
+  Sequence GetBeginSequence() const;
+  Sequence GetEndSequence() const { return end_sequence_; }
+  StreamOffset GetEndOffset() const { return end_offset_; }
+  const SenderId& GetStreamId() const { return cipher_.GetSenderId(); }
+
+ private:
+  ByteBuffer AllocateBuffer(size_t size_bytes);
+
+  DatagramCipher cipher_;
+  std::deque<SentBlock> blocks_;
+  // Trimmed large buffers. One acknowledgment frees megabytes, which malloc would return to the
+  // kernel and fault in again.
+  std::vector<ByteBuffer> spare_buffers_;
+  Sequence end_sequence_ = 0;
+  StreamOffset end_offset_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <optional>
+
+#include "transport/congestion/flow_controller.h"
+#include "transport/congestion/uplink_monitor.h"
+#include "transport/sender/block_pipeline.h"
+#include "transport/sender/repair_queue.h"
+#include "transport/sender/stream_log.h"
+#include "transport/timing.h"
+
+namespace flockfork {
+
+// Delivers blocks reliably to the members of one stream, which is the group or a single receiver.
+// It decides when to send, and its delegate decides what and by which route.
+class StreamSender {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+
+    // Submits one bulk block and returns true, or returns false if no pages are waiting.
+    virtual bool SubmitBulkBlock() = 0;
+    // See BlockPipeline::PreparedCallback.
+    virtual void HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) = 0;
+    virtual void SendBlock(const PreparedBlock& prepared, SentBlock& block) = 0;
+    virtual void SendRepair(const Repair& repair) = 0;
+  };
+
+  StreamSender(PeerContext& context, DatagramKind kind, Delegate& delegate);
+
+  // Sends what is due.
+  void Poll(Wakeup& wakeup);
+
+  // Selects the encoding of the next data block, and the page count that fills it.
+  std::pair<Encoding, size_t> PlanDataBlock();
+
+  void HandleFeedback(Endpoint receiver, const proto::StreamFeedback& feedback);
+  void HandleRepairRequest(Endpoint receiver, const proto::RepairRequest& request);
+  // Retransmits the block that has `sequence`, if it is a single page and cannot still be in
+  // flight.
+  void RepairOverdueBlock(Endpoint receiver, Sequence sequence);
+
+  // Discards the datagrams that every member has.
+  void TrimLog();
+
+  void SetMaxDatagramBytes(size_t size_bytes) { max_datagram_bytes_ = size_bytes; }
+  void SetRelayed(bool is_relayed) { is_relayed_ = is_relayed; }
+  // A paused stream sends only urgent blocks and repairs.
+  void SetPaused(bool is_paused) { is_paused_ = is_paused; }
+  // Whether paced blocks are queued or have just been sent.
+  bool IsBusy() const;
+  // Whether the stream is still at the pages for which ff_fork waits. Their blocks are small, so
+  // that many relays forward them at once.
+  bool IsInStartupPhase() const;
+
+  BlockPipeline& GetPipeline() { return pipeline_; }
+  FlowController& GetFlowController() { return flow_controller_; }
+  const FlowController& GetFlowController() const { return flow_controller_; }
+  const StreamLog& GetLog() const { return log_; }
+
+ private:
+  // What the stream did in the current control interval.
+  struct IntervalStatistics {
+    TimePoint start_time;
+    uint64_t paced_bytes = 0;
+    uint64_t repair_bytes = 0;  // Part of `paced_bytes`.
+    uint64_t urgent_bytes = 0;
+    Duration cpu_wait{};
+    bool is_window_limited = false;
+  };
+
+  void FillPipeline();
+  // Sends one block or repair, or returns false.
+  bool SendNext(Wakeup& wakeup);
+  size_t SendNextBlock();
+  void EndControlInterval();
+  void ProbeLaggingMembers(Wakeup& wakeup);
+  size_t GetBlockBytes() const;
+  Duration GetRelayDuration() const;
+  Duration GetFlightTime() const;
+
+  PeerContext& context_;
+  DatagramKind kind_;
+  Delegate& delegate_;
+  StreamLog log_;
+  FlowController flow_controller_;
+  RepairQueue repair_queue_;
+  BlockPipeline pipeline_;
+  Pacer pacer_;
+  UplinkMonitor uplink_;
+  size_t max_datagram_bytes_ = kMinDatagramBytes;
+
+  bool is_relayed_ = false;
+  bool is_paused_ = false;
+  bool is_idle_ = true;
+  bool was_busy_ = false;
+  std::optional<TimePoint> cpu_wait_start_time_;
+  IntervalStatistics interval_;
+  TimePoint last_block_time_;
+  TimePoint last_paced_time_;
+  TimePoint next_probe_time_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "transport/sender/stream_sender.h"
+
+namespace flockfork {
+
+// Serves one receiver's faults and pull requests over a stream of its own. Every host can do this,
+// from the snapshot or from its store.
+class UnicastSender final : private StreamSender::Delegate {
+ public:
+  UnicastSender(PeerContext& context, Endpoint receiver, size_t receiver_max_datagram_bytes);
+
+  // Sends `page`, or a FaultMiss if this host cannot.
+  void ServeFault(PageIndex page);
+  void HandlePullRequest(const proto::PullRequest& request);
+
+  // While `is_group_busy`, background pulls are deferred.
+  void Poll(bool is_group_busy, Wakeup& wakeup);
+
+  // Whether the receiver has stopped answering, or has not asked for anything for a long time.
+  bool IsExpired() const;
+
+  StreamSender& GetStream() { return stream_; }
+
+ private:
+  struct Pull {
+    // Drops the pages that have not been submitted. The receiver may ask for them again.
+    void Defer();
+
+    proto::PullReply reply;
+    bool is_background = false;
+    bool is_shared = false;
+    bool is_offer = false;
+    std::deque<PageIndex> waiting_pages;
+    size_t unsent_block_count = 0;
+    Sequence end_sequence = 0;
+  };
+
+  bool SubmitBulkBlock() override;
+  void HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) override;
+  void SendBlock(const PreparedBlock& prepared, SentBlock& block) override;
+  void SendRepair(const Repair& repair) override;
+
+  Pull* FindPull(uint64_t request_id);
+  void FinishPulls(bool is_group_busy);
+  void SendReply(const proto::PullReply& reply);
+  void SendFaultMiss(PageIndex page);
+
+  PeerContext& context_;
+  Endpoint receiver_;
+  StreamSender stream_;
+  std::deque<Pull> pulls_;
+  // Answers a repeated request whose reply was lost.
+  std::deque<proto::PullReply> recent_replies_;
+  // The stream delivers these, so a repeated request for one needs no answer.
+  absl::flat_hash_set<PageIndex> faulted_pages_;
+  TimePoint last_request_time_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,54 @@
+// A block is the unit that is read, compressed and installed at once: a list of pages, their
+// digests and, unless it is an offer, their bytes. A stream carries it in one or more fragments.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "transport/page_bitmap.h"
+#include "transport/page_digest.h"
+#include "transport/wire/byte_buffer.h"
+#include "transport/wire/bytes.h"
+
+namespace flockfork {
+
+inline constexpr size_t kMaxDataBlockPageCount = 64;
+inline constexpr size_t kMaxOfferPageCount = 512;
+inline constexpr size_t kMaxBlockBytes = kMaxDataBlockPageCount * (kPageSize + 64);
+
+enum class Encoding : uint8_t {
+  kRaw,
+  kLz4,
+  kZstd,
+  kOffer,  // Digests only.
+};
+
+struct Block {
+  Encoding encoding = Encoding::kRaw;
+  // Whether the pages are among those sent to the whole group, even if this copy is a unicast.
+  bool is_shared = false;
+  PageList pages;
+  std::vector<PageDigest> digests;
+  std::span<const std::byte> payload;
+};
+
+// Returns an empty buffer with room for any encoding of `page_count` pages.
+ByteBuffer AllocateBlockBuffer(Encoding encoding, size_t page_count);
+
+// Serializes `block`, whose payload is the uncompressed pages, to an empty `buffer`. Raw pages that
+// are in its spare bytes already are not copied. Falls back to Encoding::kRaw if compression does
+// not reduce the size.
+ByteBuffer EncodeBlock(const Block& block, ByteBuffer buffer);
+
+// Returns std::nullopt unless `encoded` is well-formed and its pages are below `image_page_count`.
+// The result's payload points into `encoded`.
+std::optional<Block> ParseBlock(std::span<const std::byte> encoded, uint64_t image_page_count);
+
+// Returns the pages of a parsed data block, which are in its payload or in `buffer`, or
+// std::nullopt if the payload does not decompress to exactly their size.
+std::optional<std::span<const std::byte>> DecodePages(const Block& block, Bytes& buffer);
+
+}  // namespace flockfork

@@ -1,0 +1,127 @@
+// The format of a datagram, and its encryption. docs/protocol.md has the field layout.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "transport/peer_group.h"
+#include "transport/wire/byte_buffer.h"
+#include "transport/wire/bytes.h"
+
+struct gcm_key_data;
+
+namespace flockfork {
+
+inline constexpr uint8_t kProtocolVersion = 2;
+inline constexpr size_t kDatagramHeaderBytes = 32;
+inline constexpr size_t kAuthenticationTagBytes = 16;
+inline constexpr size_t kDatagramOverheadBytes = kDatagramHeaderBytes + kAuthenticationTagBytes;
+inline constexpr size_t kIpAndUdpHeaderBytes = 28;
+inline constexpr size_t kMinMtu = 1280;
+// Every path carries a datagram of this size, and no control message is larger.
+inline constexpr size_t kMinDatagramBytes = kMinMtu - kIpAndUdpHeaderBytes;
+// The limits of one segmented send (UDP_SEGMENT).
+inline constexpr size_t kMaxBatchBytes = 65000;
+inline constexpr size_t kMaxBatchDatagramCount = 64;
+
+// Random, and used for one key: a host's control messages in one session, or one stream.
+using SenderId = std::array<std::byte, 12>;
+using Sequence = uint32_t;
+// Above the datagram count of a sender's window.
+inline constexpr Sequence kMaxWindowDatagramCount = 1 << 17;
+// The first 40 bits of a hash of the generation ID. It only selects the key to try.
+using GenerationTag = uint64_t;
+
+enum class DatagramKind : uint8_t { kControl, kGroupStream, kUnicastStream };
+
+enum class Route : uint8_t {
+  kDeliver,
+  kEarly,    // A relay has sent it ahead of earlier datagrams, which are therefore not overdue.
+  kRepair,   // A retransmission.
+  kForward,  // The receiver is the relay, and forwards it to the other members.
+  kForwardUrgent,  // The same, ahead of the relay's queue.
+  kForwardRepair,  // The same for a retransmission.
+};
+
+// The fields that each hop rewrites. They are not authenticated: like the IP header they affect
+// when and where a datagram arrives, and never what a receiver accepts.
+struct HopHeader {
+  static constexpr uint16_t kNoReceiver = 0xffff;
+
+  Route route = Route::kDeliver;
+  // For a relay: the roster index of a member that is blocked on this datagram.
+  uint16_t first_receiver = kNoReceiver;
+  // For a relay: the stream's rate in bytes per second, or 0 to forward without pacing.
+  double rate = 0;
+  // The sender's clock at transmission, plus the time spent in a relay. Wraps around.
+  uint32_t send_time_us = 0;
+
+  bool IsRepair() const { return route == Route::kRepair || route == Route::kForwardRepair; }
+  bool IsForwarded() const { return route >= Route::kForward; }
+};
+
+struct DatagramHeader {
+  HopHeader hop;
+  DatagramKind kind = DatagramKind::kControl;
+  GenerationTag generation_tag = 0;
+  SenderId sender_id{};
+  Sequence sequence = 0;
+};
+
+GenerationTag ComputeGenerationTag(const GenerationSecret& secret);
+
+// Returns std::nullopt if `datagram` is too short, of another version, or has an unknown
+// enumerator.
+std::optional<DatagramHeader> ParseDatagramHeader(std::span<const std::byte> datagram);
+
+void WriteHopHeader(const HopHeader& hop, std::span<std::byte> datagram);
+
+// AES-256-GCM under the key of one sender in one generation. The nonce is the sequence number.
+class DatagramCipher {
+ public:
+  DatagramCipher(const GenerationSecret& secret, DatagramKind kind, const SenderId& sender_id);
+
+  // Encrypts `plaintext` to the end of the payload of `datagram`, and writes the header and the
+  // tag. The payload before it is only authenticated. `plaintext` may be in that position already.
+  // No `sequence` may be sealed twice.
+  void Seal(Sequence sequence, std::span<const std::byte> plaintext,
+            std::span<std::byte> datagram) const;
+  // The same for a plaintext that is the whole payload.
+  void Seal(Sequence sequence, std::span<std::byte> datagram) const {
+    Seal(sequence, GetPayload(datagram), datagram);
+  }
+
+  // Decrypts the end of the payload to `plaintext`, which has the size that was sealed. Returns
+  // false, and leaves `plaintext` unspecified, if authentication fails. ParseDatagramHeader must
+  // have accepted `datagram`.
+  [[nodiscard]] bool Open(std::span<const std::byte> datagram,
+                          std::span<std::byte> plaintext) const;
+  // The same for a plaintext that is the whole payload, to whose size `plaintext` is set.
+  [[nodiscard]] bool Open(std::span<const std::byte> datagram, Bytes& plaintext) const {
+    plaintext.resize(GetPayload(datagram).size());
+    return Open(datagram, std::span(plaintext));
+  }
+
+  const SenderId& GetSenderId() const { return sender_id_; }
+
+  template <typename Datagram>
+  static auto GetPayload(Datagram&& datagram) -> decltype(std::span(datagram)) {
+    return std::span(datagram).subspan(kDatagramHeaderBytes,
+                                       datagram.size() - kDatagramOverheadBytes);
+  }
+
+ private:
+  DatagramKind kind_;
+  GenerationTag generation_tag_;
+  SenderId sender_id_;
+  std::shared_ptr<gcm_key_data> key_;
+};
+
+// A sealed datagram that a host keeps to send it, each time with a new hop header.
+using StoredDatagram = std::span<std::byte>;
+
+}  // namespace flockfork
