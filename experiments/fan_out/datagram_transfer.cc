@@ -63,7 +63,7 @@ class DatagramTransfer final : public Transfer {
     while (wakeup.IsDue(pacer_.GetSendTime()) &&
            (!repairs_.empty() || !queue_.empty() || QueueNextBlock())) {
       std::deque<Transmission>& queue = repairs_.empty() ? queue_ : repairs_;
-      pacer_.Charge(SendRows(queue.front()), options_.GetSendRate(), Clock::now());
+      pacer_.ChargeBytes(SendRows(queue.front()), options_.GetSendRate(), Clock::now());
       queue.pop_front();
     }
     std::vector<pollfd> descriptors;

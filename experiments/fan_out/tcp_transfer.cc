@@ -41,7 +41,7 @@ class TcpTransfer final : public Transfer {
 
   void RunStep() override {
     Wakeup wakeup(Clock::now());
-    wakeup.Request(Clock::now() + 2ms);
+    wakeup.RequestWakeup(Clock::now() + 2ms);
     if (options_.host_index == 0) SendBlocks(wakeup);
     std::array<epoll_event, 64> events;
     const timespec timeout{0, std::max(wakeup.GetTime() - Clock::now(), Duration{}).count()};
@@ -86,7 +86,7 @@ class TcpTransfer final : public Transfer {
       std::memcpy(GetUnit(header.block).data(), &header, sizeof header);
       SealUnit(header.block, GetUnit(header.block).subspan(sizeof header));
       ForwardBlock(header.block);
-      if (is_paced) pacer_.Charge(unit_bytes_, options_.GetSendRate(), Clock::now());
+      if (is_paced) pacer_.ChargeBytes(unit_bytes_, options_.GetSendRate(), Clock::now());
     }
   }
 

@@ -96,12 +96,12 @@ class Transfer {
 
  protected:
   void SealUnit(Sequence sequence, std::span<std::byte> unit) const {
-    cipher_.Seal(sequence, unit);
+    cipher_.SealDatagram(sequence, unit);
   }
 
   void VerifyUnit(Sequence sequence, std::span<const std::byte> unit) {
     FF_CHECK(ParseDatagramHeader(unit).value().sequence == sequence);
-    FF_CHECK(cipher_.Open(unit, plaintext_));
+    FF_CHECK(cipher_.OpenDatagram(unit, plaintext_));
   }
 
   void RecordCompleteBlock(uint32_t send_time_us) {

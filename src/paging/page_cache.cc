@@ -119,7 +119,7 @@ std::weak_ptr<SharedPages> PageCache::Handle::InsertShared(UniqueFd socket,
 void PageCache::Handle::CopySharedPages() {
   const absl::MutexLock lock(&cache_.mutex_);
   for (std::weak_ptr<Chunk>& chunk : std::exchange(shared_chunks_, {})) {
-    cache_.copy_worker_.Submit(
+    cache_.copy_worker_.SubmitFunction(
         [&cache = cache_, chunk = std::move(chunk)] { cache.CopySharedChunk(chunk); },
         /*is_urgent=*/false);
   }

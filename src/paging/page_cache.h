@@ -96,7 +96,7 @@ class PageCache {
 
   // Runs `function` in the background, once the copies that have been started are finished.
   void RunAfterCopies(absl::AnyInvocable<void()> function) {
-    copy_worker_.Submit(std::move(function), /*is_urgent=*/false);
+    copy_worker_.SubmitFunction(std::move(function), /*is_urgent=*/false);
   }
 
  private:

@@ -17,7 +17,7 @@ namespace flockfork {
 // The server's digests of an image's pages, as far as they are known. Thread-safe.
 class DigestTable {
  public:
-  void Store(std::span<const PageIndex> pages, std::span<const PageDigest> digests) {
+  void InsertDigests(std::span<const PageIndex> pages, std::span<const PageDigest> digests) {
     const absl::MutexLock lock(&mutex_);
     for (size_t index = 0; index < pages.size(); ++index) {
       std::unique_ptr<Chunk>& chunk = chunks_[pages[index] / kChunkPageCount];
@@ -27,7 +27,7 @@ class DigestTable {
   }
 
   // Returns std::nullopt unless the digests of all `pages` are known.
-  std::optional<std::vector<PageDigest>> Find(std::span<const PageIndex> pages) const {
+  std::optional<std::vector<PageDigest>> FindDigests(std::span<const PageIndex> pages) const {
     const absl::MutexLock lock(&mutex_);
     std::vector<PageDigest> digests;
     digests.reserve(pages.size());

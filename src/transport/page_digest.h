@@ -10,7 +10,7 @@ namespace flockfork {
 // SHA-256 of one page's bytes, independent of its index and generation.
 using PageDigest = std::array<uint8_t, 32>;
 
-// Stores the digest of each page of `pages` in `digests`, which has one element for each page.
+// Writes the digest of each page of `pages` to `digests`, which has one element for each page.
 // Thread-safe.
 void ComputePageDigests(std::span<const std::byte> pages, std::span<PageDigest> digests);
 

@@ -18,7 +18,7 @@ constexpr uint32_t kMaxReadFailureCount = 8;
 
 Peer::Peer(const TransportOptions& options, SessionConfig config, PeerIo& io, TimePoint now)
     : context_(options, std::move(config), io, now),
-      inbox_(context_),
+      message_reader_(context_),
       predecessor_contact_time_(now) {
   if (context_.config.snapshot == nullptr) receiver_.emplace(context_);
   Wakeup wakeup(now);
@@ -30,11 +30,11 @@ void Peer::RequestPage(PageIndex page) {
 }
 
 void Peer::PrefetchPages(PageRange range) {
-  if (receiver_) receiver_->GetIntake().AddNeededPages(ClipToImage(range));
+  if (receiver_) receiver_->GetPageTracker().AddNeededPages(ClipToImage(range));
 }
 
 void Peer::ForgetPages(PageRange range) {
-  if (receiver_) receiver_->GetIntake().ForgetPages(ClipToImage(range));
+  if (receiver_) receiver_->GetPageTracker().ForgetPages(ClipToImage(range));
 }
 
 void Peer::UpdateGroup(PeerGroup group) {
@@ -56,7 +56,7 @@ void Peer::HandleDatagram(const InboundDatagram& datagram) {
     }
     return;
   }
-  const auto message = inbox_.Open(datagram.header, datagram.bytes);
+  const auto message = message_reader_.ReadMessage(datagram.header, datagram.bytes);
   if (!message) return;
   const Endpoint sender = DecodeEndpoint(message->sender());
   if (sender == context_.GetEndpoint() || sender == kMulticastDestination) return;
@@ -139,11 +139,11 @@ UnicastSender* Peer::GetUnicastSender(Endpoint receiver, size_t max_datagram_byt
   return sender.get();
 }
 
-TimePoint Peer::Poll() {
+TimePoint Peer::RunDueActions() {
   Wakeup wakeup(context_.now);
   UpdateServerRole(wakeup);
-  if (server_) server_->Poll(wakeup);
-  if (receiver_) receiver_->Poll(wakeup);
+  if (server_) server_->RunDueActions(wakeup);
+  if (receiver_) receiver_->RunDueActions(wakeup);
   if (!unicast_senders_.empty() &&
       wakeup.IsPeriodDue(next_expiry_check_time_, kHeartbeatInterval)) {
     absl::erase_if(unicast_senders_, [](const auto& entry) { return entry.second->IsExpired(); });
@@ -152,12 +152,12 @@ TimePoint Peer::Poll() {
   for (const auto& [receiver, sender] : unicast_senders_) {
     // All members wait for what this host forwards, and only one host for a unicast stream.
     sender->GetStream().SetPaused(receiver_ && receiver_->IsForwarding());
-    sender->Poll(is_group_busy, wakeup);
+    sender->RunDueActions(is_group_busy, wakeup);
   }
   return wakeup.GetTime();
 }
 
-void Peer::Close() {
+void Peer::LeaveGroup() {
   if (receiver_) receiver_->SendLeaveNotice();
 }
 
@@ -191,7 +191,7 @@ void Peer::UpdateServerRole(Wakeup& wakeup) {
   if (receiver_) {
     ++context_.counters.takeovers;
     spdlog::info("taking over as memory server, with {} of {} pages",
-                 context_.stored_pages.GetSize(), context_.data_pages.GetSize());
+                 context_.present_pages.GetSize(), context_.data_pages.GetSize());
   }
 }
 

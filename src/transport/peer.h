@@ -9,13 +9,13 @@
 #include "transport/receiver/receiver.h"
 #include "transport/sender/group_server.h"
 #include "transport/sender/unicast_sender.h"
-#include "transport/wire/control_inbox.h"
+#include "transport/wire/control_message_reader.h"
 
 namespace flockfork {
 
 // The whole protocol for one host in one generation, free of threads, sockets and clocks. The
-// caller sets the time, passes events, and then calls Poll. Not thread-safe. It must outlive the
-// tasks that it submits, whose `finish` functions are events too.
+// caller sets the time, passes events, and then calls RunDueActions. Not thread-safe. It must
+// outlive the tasks that it submits, whose `finish` functions are events too.
 class Peer {
  public:
   Peer(const TransportOptions& options, SessionConfig config, PeerIo& io, TimePoint now);
@@ -36,12 +36,12 @@ class Peer {
   void HandleDatagram(const InboundDatagram& datagram);
 
   // Sends what is due, and returns the time of the next call if no event comes first.
-  TimePoint Poll();
+  TimePoint RunDueActions();
 
   // Tells the server that this host is leaving, which spares it a timeout.
-  void Close();
+  void LeaveGroup();
 
-  bool IsComplete() const { return !receiver_ || receiver_->GetIntake().IsComplete(); }
+  bool IsComplete() const { return !receiver_ || receiver_->GetPageTracker().IsComplete(); }
   bool HasReachedServer() const { return receiver_ && receiver_->HasReachedServer(); }
   bool IsServing() const { return server_.has_value(); }
   // Thread-safe.
@@ -62,7 +62,7 @@ class Peer {
   void UpdateServerRole(Wakeup& wakeup);
 
   PeerContext context_;
-  ControlInbox inbox_;
+  ControlMessageReader message_reader_;
   std::optional<Receiver> receiver_;
   std::optional<GroupServer> server_;
   absl::btree_map<Endpoint, std::unique_ptr<UnicastSender>> unicast_senders_;

@@ -10,7 +10,7 @@ namespace flockfork {
 namespace {
 
 // The number of leading `datagrams` that one segmented send can carry.
-size_t CountBatch(std::span<const StoredDatagram> datagrams) {
+size_t CountBatch(std::span<const SealedDatagram> datagrams) {
   const size_t datagram_size = datagrams[0].size();
   const size_t max_count =
       std::min({datagrams.size(), kMaxBatchDatagramCount, kMaxBatchBytes / datagram_size});
@@ -34,7 +34,7 @@ PeerContext::PeerContext(const TransportOptions& options, SessionConfig config, 
       input_time(now),
       random(EncodeEndpoint(options.endpoint)),
       data_pages(this->config.image.page_count, this->config.image.data_ranges),
-      stored_pages(this->config.image.page_count),
+      present_pages(this->config.image.page_count),
       shared_pages(this->config.image.page_count),
       control_cipher_(this->config.secret, DatagramKind::kControl, io.GenerateSenderId()) {}
 
@@ -56,16 +56,16 @@ void PeerContext::SendMessage(Endpoint destination, proto::ControlMessage& messa
   FF_CHECK(datagram.size() <= std::max(kMinDatagramBytes, padded_bytes));
   message.SerializeWithCachedSizesToArray(
       reinterpret_cast<uint8_t*>(DatagramCipher::GetPayload(datagram).data()));
-  control_cipher_.Seal(control_sequence_++, datagram);
+  control_cipher_.SealDatagram(control_sequence_++, datagram);
   counters.sent_bytes += datagram.size();
   io.SendBatch(destination, datagram, datagram.size());
 }
 
-void PeerContext::SendDatagrams(Endpoint destination, std::span<const StoredDatagram> datagrams,
+void PeerContext::SendDatagrams(Endpoint destination, std::span<const SealedDatagram> datagrams,
                                 const HopHeader& hop) {
   while (!datagrams.empty()) {
     const auto batch = datagrams.first(CountBatch(datagrams));
-    for (const StoredDatagram& datagram : batch) WriteHopHeader(hop, datagram);
+    for (const SealedDatagram& datagram : batch) WriteHopHeader(hop, datagram);
     const size_t batch_bytes = GetTotalBytes(batch);
     counters.sent_bytes += batch_bytes;
     io.SendBatch(destination, {batch[0].data(), batch_bytes}, batch[0].size());
@@ -82,12 +82,12 @@ size_t PeerContext::GetDatagramBytes(size_t peer_max_bytes) const {
 }
 
 bool PeerContext::HasPage(PageIndex page) const {
-  return (config.snapshot != nullptr ? data_pages : stored_pages).Contains(page);
+  return (config.snapshot != nullptr ? data_pages : present_pages).Contains(page);
 }
 
-size_t GetTotalBytes(std::span<const StoredDatagram> datagrams) {
+size_t GetTotalBytes(std::span<const SealedDatagram> datagrams) {
   size_t total_bytes = 0;
-  for (const StoredDatagram& datagram : datagrams) total_bytes += datagram.size();
+  for (const SealedDatagram& datagram : datagrams) total_bytes += datagram.size();
   return total_bytes;
 }
 

@@ -41,7 +41,7 @@ inline SenderId DecodeSenderId(const std::string& value) {
 }
 
 // The state that all roles of one host in one generation share. Only `config.snapshot`,
-// `config.store` and `digests` may be used on worker threads.
+// `config.sink` and `digests` may be used on worker threads.
 class PeerContext {
  public:
   // `options.mtu` and `options.endpoint` must be the actual values.
@@ -51,7 +51,7 @@ class PeerContext {
   void SendMessage(Endpoint destination, proto::ControlMessage& message, size_t padded_bytes = 0);
 
   // Writes `hop` to each of `datagrams` and sends them in as few batches as possible.
-  void SendDatagrams(Endpoint destination, std::span<const StoredDatagram> datagrams,
+  void SendDatagrams(Endpoint destination, std::span<const SealedDatagram> datagrams,
                      const HopHeader& hop);
 
   Endpoint GetEndpoint() const { return options.endpoint; }
@@ -72,8 +72,8 @@ class PeerContext {
   std::minstd_rand random;
 
   const PageBitmap data_pages;
-  // Passed to the store and not forgotten. Empty on the host with the snapshot.
-  PageBitmap stored_pages;
+  // Passed to the sink and not forgotten. Empty on the host with the snapshot.
+  PageBitmap present_pages;
   // Known to have been sent or offered to the group.
   PageBitmap shared_pages;
   DigestTable digests;
@@ -87,6 +87,6 @@ class PeerContext {
   Sequence control_sequence_ = 0;
 };
 
-size_t GetTotalBytes(std::span<const StoredDatagram> datagrams);
+size_t GetTotalBytes(std::span<const SealedDatagram> datagrams);
 
 }  // namespace flockfork

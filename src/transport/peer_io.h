@@ -17,8 +17,8 @@ inline constexpr Endpoint kMulticastDestination{};
 // Work that is too slow for the thread that runs the protocol, or that may block.
 struct Task {
   // The kinds have separate threads: reading the snapshot of a clone can wait for a page that a
-  // store task delivers.
-  enum class Kind { kRead, kStore };
+  // sink task delivers.
+  enum class Kind { kRead, kWrite };
 
   Kind kind = Kind::kRead;
   bool is_urgent = false;
@@ -29,7 +29,7 @@ struct Task {
 };
 
 // Every effect that the protocol has on the world. The daemon and the simulator implement it. No
-// method blocks or calls back.
+// method frames or calls back.
 class PeerIo {
  public:
   virtual ~PeerIo() = default;

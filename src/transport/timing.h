@@ -37,7 +37,7 @@ class Wakeup {
   // Returns true if `deadline` has passed, and otherwise requests a wake-up at it.
   bool IsDue(TimePoint deadline) {
     if (deadline <= now_) return true;
-    Request(deadline);
+    RequestWakeup(deadline);
     return false;
   }
 
@@ -45,11 +45,11 @@ class Wakeup {
   bool IsPeriodDue(TimePoint& deadline, Duration interval) {
     if (!IsDue(deadline)) return false;
     deadline = now_ + interval;
-    Request(deadline);
+    RequestWakeup(deadline);
     return true;
   }
 
-  void Request(TimePoint time) { time_ = std::min(time_, time); }
+  void RequestWakeup(TimePoint time) { time_ = std::min(time_, time); }
   TimePoint GetTime() const { return time_; }
 
  private:
@@ -117,7 +117,7 @@ class Pacer {
   void ResumeAfterIdle(TimePoint now) { send_time_ = std::max(send_time_, now); }
 
   // Accounts for a transmission, which may be early if it is urgent.
-  void Charge(size_t size_bytes, double bytes_per_second, TimePoint now) {
+  void ChargeBytes(size_t size_bytes, double bytes_per_second, TimePoint now) {
     // The credit lets a thread that was woken late keep the average rate.
     constexpr size_t kBurstBytes = 512 << 10;
     constexpr Duration kMaxDebt = 5ms;

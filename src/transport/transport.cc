@@ -32,7 +32,7 @@ constexpr size_t kMinChargedBytes = 1 << 10;
 uint32_t GetMulticastAddress(GenerationTag tag) { return 0xef400000 | (tag & 0x3fffff); }
 
 // By default glibc returns free memory to the kernel in units of 128 KiB, so the buffers of
-// successive blocks would be unmapped and faulted in again all the time.
+// successive frames would be unmapped and faulted in again all the time.
 void ConfigureAllocator() {
   // NOLINTBEGIN(concurrency-mt-unsafe): glibc's mallopt locks the main arena.
   mallopt(M_TRIM_THRESHOLD, 4 << 20);
@@ -41,8 +41,8 @@ void ConfigureAllocator() {
 }
 
 absl::Status ValidateConfig(const SessionConfig& config) {
-  if ((config.snapshot == nullptr) == (config.store == nullptr)) {
-    return absl::InvalidArgumentError("exactly one of snapshot and store must be set");
+  if ((config.snapshot == nullptr) == (config.sink == nullptr)) {
+    return absl::InvalidArgumentError("exactly one of snapshot and sink must be set");
   }
   const ImageShape& image = config.image;
   if (image.page_count > kMaxImagePageCount) {
@@ -72,7 +72,7 @@ class UdpTransport final : public Transport {
   UdpTransport(const TransportOptions& options, UdpSocket socket)
       : options_(options), socket_(std::move(socket)) {}
 
-  absl::Status Start();
+  absl::Status StartIoThread();
   absl::StatusOr<std::unique_ptr<Session>> OpenSession(SessionConfig config) override;
   Endpoint GetEndpoint() const override { return options_.endpoint; }
   TransportCounters GetCounters() const override;
@@ -105,9 +105,9 @@ class UdpSession final : public Session, private PeerIo {
         peer_(transport.options_, std::move(config), *this, Clock::now()) {}
 
   ~UdpSession() override {
-    GetLoop().RunAndWait([this] { Unregister(); });
+    GetLoop().RunAndWait([this] { UnregisterSession(); });
     read_workers_.reset();
-    store_workers_.reset();
+    write_workers_.reset();
     // Functions that the workers have posted refer to this object.
     GetLoop().RunAndWait([] {});
   }
@@ -136,7 +136,7 @@ class UdpSession final : public Session, private PeerIo {
   }
 
   std::optional<PageDigest> GetPageDigest(PageIndex page) const override {
-    const auto digests = peer_.GetDigests().Find({&page, 1});
+    const auto digests = peer_.GetDigests().FindDigests({&page, 1});
     return digests ? std::optional(digests->front()) : std::nullopt;
   }
 
@@ -147,7 +147,7 @@ class UdpSession final : public Session, private PeerIo {
   }
 
   // The remaining public methods are for the loop's thread.
-  bool Register() {
+  bool RegisterSession() {
     is_registered_ = transport_.sessions_.try_emplace(tag_, this).second;
     return is_registered_;
   }
@@ -159,10 +159,10 @@ class UdpSession final : public Session, private PeerIo {
     return peer_;
   }
 
-  TimePoint Poll(TimePoint input_time) {
+  TimePoint RunDueActions(TimePoint input_time) {
     const TimePoint now = Clock::now();
     if (poll_time_ > now) return poll_time_;
-    poll_time_ = BeginEvent(now, now - input_time).Poll();
+    poll_time_ = BeginEvent(now, now - input_time).RunDueActions();
     if (!server_reached_.HasBeenNotified() && peer_.HasReachedServer()) server_reached_.Notify();
     return poll_time_;
   }
@@ -174,16 +174,16 @@ class UdpSession final : public Session, private PeerIo {
 
   template <typename Event>
   void PostEvent(Event event, bool is_urgent = true) {
-    GetLoop().Post(
+    GetLoop().PostFunction(
         [this, event = std::move(event)]() mutable {
           if (is_registered_) event(BeginEvent(Clock::now()));
         },
         is_urgent);
   }
 
-  void Unregister() {
+  void UnregisterSession() {
     if (!std::exchange(is_registered_, false)) return;
-    peer_.Close();
+    peer_.LeaveGroup();
     SetMulticastMembership(false);
     transport_.counters_ += peer_.GetCounters();
     transport_.sessions_.erase(tag_);
@@ -219,12 +219,12 @@ class UdpSession final : public Session, private PeerIo {
   }
 
   void SubmitTask(Task task) override {
-    WorkerPool& workers = task.kind == Task::Kind::kRead ? *read_workers_ : *store_workers_;
+    WorkerPool& workers = task.kind == Task::Kind::kRead ? *read_workers_ : *write_workers_;
     const bool is_urgent = task.is_urgent;
-    workers.Submit(
+    workers.SubmitFunction(
         [this, task = std::move(task)]() mutable {
           task.run();
-          // A stored page has woken its clone already, whereas one that was read has yet to be
+          // A written page has woken its clone already, whereas one that was read has yet to be
           // sent.
           const bool is_reply = task.is_urgent && task.kind == Task::Kind::kRead;
           PostEvent([task = std::move(task)](Peer& /*peer*/) mutable { task.finish(); }, is_reply);
@@ -246,10 +246,10 @@ class UdpSession final : public Session, private PeerIo {
   absl::Notification server_reached_;
   std::optional<UdpSocket> multicast_socket_;
   std::optional<WorkerPool> read_workers_{std::in_place, "ff-page-read", GetWorkerCount()};
-  std::optional<WorkerPool> store_workers_{std::in_place, "ff-page-store", GetWorkerCount()};
+  std::optional<WorkerPool> write_workers_{std::in_place, "ff-page-write", GetWorkerCount()};
 };
 
-absl::Status UdpTransport::Start() {
+absl::Status UdpTransport::StartIoThread() {
   FF_ASSIGN_OR_RETURN(loop_, EventLoop::Create("ff-transport", [this](TimePoint start_time) {
                         return PollSessions(start_time);
                       }));
@@ -262,7 +262,7 @@ absl::StatusOr<std::unique_ptr<Session>> UdpTransport::OpenSession(SessionConfig
   FF_RETURN_IF_ERROR(ValidateConfig(config));
   auto session = std::make_unique<UdpSession>(*this, std::move(config));
   bool is_registered = false;
-  loop_->RunAndWait([&] { is_registered = session->Register(); });
+  loop_->RunAndWait([&] { is_registered = session->RegisterSession(); });
   if (!is_registered) return absl::AlreadyExistsError("the generation is open on this host");
   return session;
 }
@@ -322,7 +322,7 @@ EventLoop::Schedule UdpTransport::PollSessions(TimePoint start_time) {
   EventLoop::Schedule schedule{.earliest_time = moderator_.EndTurn(start_time)};
   if (std::exchange(unread_time_, kNever) != kNever) schedule.earliest_time = {};
   for (const auto& [tag, session] : sessions_) {
-    schedule.deadline = std::min(schedule.deadline, session->Poll(input_time));
+    schedule.deadline = std::min(schedule.deadline, session->RunDueActions(input_time));
   }
   return schedule;
 }
@@ -344,7 +344,7 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::Create(const TransportOpti
         actual_options.mtu, kMinMtu));
   }
   auto transport = std::make_unique<UdpTransport>(actual_options, std::move(socket));
-  FF_RETURN_IF_ERROR(transport->Start());
+  FF_RETURN_IF_ERROR(transport->StartIoThread());
   return transport;
 }
 

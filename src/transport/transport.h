@@ -12,7 +12,7 @@
 #include "base/time.h"
 #include "transport/counters.h"
 #include "transport/options.h"
-#include "transport/page_store.h"
+#include "transport/page_sink.h"
 #include "transport/peer_group.h"
 
 namespace flockfork {
@@ -38,30 +38,30 @@ struct SessionConfig {
   // Exactly one of these two is set. The host with the snapshot receives nothing, so a clone on it
   // reads `snapshot` directly. ReadPages is called from several threads and may block.
   std::shared_ptr<PageSource> snapshot;
-  PageStore* store = nullptr;  // Must outlive the session.
-  // Whether PageStore::FillFromCache can succeed, so that digests are worth sending before pages.
+  PageSink* sink = nullptr;  // Must outlive the session.
+  // Whether PageSink::FillFromCache can succeed, so that digests are worth sending before pages.
   bool has_cached_pages = false;
 };
 
 // One host's part in one generation. Thread-safe. Only WaitForServer waits for the network.
-// The destructor leaves the group, and waits for running calls to the PageStore and the PageSource.
+// The destructor leaves the group, and waits for running calls to the PageSink and the PageSource.
 class Session {
  public:
   virtual ~Session() = default;
 
-  // Reports a blocking fault. The request is repeated until the page has been passed to the store.
+  // Reports a blocking fault. The request is repeated until the page has been passed to the sink.
   // No effect if it has been passed already, or is outside ImageShape::data_ranges.
   virtual void RequestPage(PageIndex page) = 0;
 
   // Fetches the missing data pages of `range` at bulk priority.
   virtual void PrefetchPages(PageRange range) = 0;
 
-  // Reports that the store no longer has the pages of `range`, so that they can be fetched again.
+  // Reports that the sink no longer has the pages of `range`, so that they can be fetched again.
   // A standby fetches them by itself.
   virtual void ForgetPages(PageRange range) = 0;
 
   // A host that is in `group.servers` completes its copy and serves if those before it do not. Its
-  // store must then keep every page unmodified.
+  // sink must then keep every page unmodified.
   virtual void UpdateGroup(PeerGroup group) = 0;
 
   // Whether the host has every data page outside ImageShape::standby_excluded_ranges.
@@ -71,7 +71,7 @@ class Session {
   // false after `timeout`.
   virtual bool WaitForServer(Duration timeout) const = 0;
 
-  // The server's digest of a page that has been passed to the store.
+  // The server's digest of a page that has been passed to the sink.
   virtual std::optional<PageDigest> GetPageDigest(PageIndex page) const = 0;
 
   virtual TransportCounters GetCounters() const = 0;

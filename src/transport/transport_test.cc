@@ -52,21 +52,21 @@ class MemoryImage final : public PageSource {
   Bytes bytes_;
 };
 
-class MemoryStore final : public PageStore {
+class MemorySink final : public PageSink {
  public:
-  void StorePages(PageIndex first_page, std::span<const std::byte> pages,
+  void WritePages(PageIndex first_page, std::span<const std::byte> pages,
                   std::span<const PageDigest> digests) override {
     EXPECT_EQ(digests.back(), ComputePageDigest(pages.last(kPageSize)));
     const absl::MutexLock lock(&mutex_);
     std::ranges::copy(pages, &bytes_[first_page * kPageSize]);
-    for (size_t index = 0; index < digests.size(); ++index) is_stored_[first_page + index] = true;
+    for (size_t index = 0; index < digests.size(); ++index) is_present_[first_page + index] = true;
     has_new_page_.NotifyAll();
   }
 
-  bool ReadStoredPage(PageIndex page, std::span<std::byte> destination) override {
+  bool ReadPresentPage(PageIndex page, std::span<std::byte> destination) override {
     const absl::MutexLock lock(&mutex_);
     std::memcpy(destination.data(), &bytes_[page * kPageSize], kPageSize);
-    return is_stored_[page];
+    return is_present_[page];
   }
 
   void FillFromCache(PageIndex /*first_page*/, std::span<const PageDigest> /*digests*/,
@@ -76,10 +76,10 @@ class MemoryStore final : public PageStore {
   Bytes ReadImage(Session& session) {
     const absl::MutexLock lock(&mutex_);
     for (PageIndex page = 0; page < kPageCount; ++page) {
-      if (!is_stored_[page]) session.RequestPage(page);
+      if (!is_present_[page]) session.RequestPage(page);
       if (!has_new_page_.WaitUntil(
               mutex_, Clock::now() + kTimeout,
-              [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return is_stored_[page]; }))
+              [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return is_present_[page]; }))
         return {};
     }
     return bytes_;
@@ -89,7 +89,7 @@ class MemoryStore final : public PageStore {
   absl::Mutex mutex_;
   ConditionVariable has_new_page_;
   Bytes bytes_ ABSL_GUARDED_BY(mutex_) = Bytes(kPageCount * kPageSize);
-  std::vector<bool> is_stored_ ABSL_GUARDED_BY(mutex_) = std::vector<bool>(kPageCount);
+  std::vector<bool> is_present_ ABSL_GUARDED_BY(mutex_) = std::vector<bool>(kPageCount);
 };
 
 template <typename Predicate>
@@ -107,7 +107,7 @@ class TransportTest : public testing::Test {
  protected:
   struct Host {
     std::unique_ptr<Transport> transport;
-    MemoryStore store;
+    MemorySink sink;
     std::unique_ptr<Session> session;
   };
 
@@ -128,7 +128,7 @@ class TransportTest : public testing::Test {
             .image = {.page_count = kPageCount, .data_ranges = {{0, kPageCount}}},
             .group = group_,
             .snapshot = host_index == 0 ? image_ : nullptr,
-            .store = host_index == 0 ? nullptr : &hosts_[host_index].store};
+            .sink = host_index == 0 ? nullptr : &hosts_[host_index].sink};
   }
 
   void OpenSession(size_t host_index) {
@@ -137,7 +137,7 @@ class TransportTest : public testing::Test {
   }
 
   bool ReadsImage(size_t host_index) {
-    return hosts_[host_index].store.ReadImage(*hosts_[host_index].session) == image_->GetBytes();
+    return hosts_[host_index].sink.ReadImage(*hosts_[host_index].session) == image_->GetBytes();
   }
 
   GenerationSecret secret_ = GenerateRandom<GenerationSecret>();
@@ -192,7 +192,8 @@ TEST_F(TransportTest, CountsAndDropsInvalidDatagrams) {
   Bytes forged = replayed;
   forged[kDatagramHeaderBytes] ^= std::byte{1};
   Bytes foreign = replayed;
-  DatagramCipher(GenerateRandom<GenerationSecret>(), DatagramKind::kControl, {}).Seal(0, foreign);
+  DatagramCipher(GenerateRandom<GenerationSecret>(), DatagramKind::kControl, {})
+      .SealDatagram(0, foreign);
   Bytes truncated(replayed.begin(), replayed.begin() + kDatagramHeaderBytes);
 
   Transport& transport = *hosts_[1].transport;

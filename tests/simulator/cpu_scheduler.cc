@@ -19,9 +19,10 @@ void CpuScheduler::SubmitJob(Thread& thread, Job job) {
 
 void CpuScheduler::DispatchThreads() {
   for (; idle_core_count_ > 0 && !run_queue_.empty(); --idle_core_count_, run_queue_.pop_front()) {
-    events_.Schedule(events_.GetTime() + kContextSwitchTime, [this, thread = run_queue_.front()] {
-      RunThread(*thread, events_.GetTime() + kTimeSlice);
-    });
+    events_.ScheduleEvent(events_.GetTime() + kContextSwitchTime,
+                          [this, thread = run_queue_.front()] {
+                            RunThread(*thread, events_.GetTime() + kTimeSlice);
+                          });
   }
 }
 
@@ -29,8 +30,8 @@ void CpuScheduler::RunThread(Thread& thread, TimePoint slice_end_time) {
   if (!thread.jobs.empty() && events_.GetTime() < slice_end_time) {
     Job job = std::move(thread.jobs.front());
     thread.jobs.pop_front();
-    events_.Schedule(events_.GetTime() + job(),
-                     [this, &thread, slice_end_time] { RunThread(thread, slice_end_time); });
+    events_.ScheduleEvent(events_.GetTime() + job(),
+                          [this, &thread, slice_end_time] { RunThread(thread, slice_end_time); });
     return;
   }
   thread.is_runnable = !thread.jobs.empty();

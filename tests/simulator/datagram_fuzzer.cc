@@ -10,11 +10,11 @@ namespace {
 constexpr uint64_t kPageCount = 8;
 constexpr size_t kHostCount = 4;
 
-void DecodeBlock(std::span<const std::byte> bytes) {
+void DecodeFrame(std::span<const std::byte> bytes) {
   FragmentHeader::Parse(bytes);
   Bytes buffer;
-  const std::optional<Block> block = ParseBlock(bytes, kPageCount);
-  if (block && block->encoding != Encoding::kOffer) DecodePages(*block, buffer);
+  const std::optional<Frame> frame = ParseFrame(bytes, kPageCount);
+  if (frame && frame->encoding != Encoding::kOffer) DecodePages(*frame, buffer);
 }
 
 // Returns no bytes unless `bytes` is a control message.
@@ -27,7 +27,7 @@ Bytes SealMessage(const Fork& fork, std::span<const std::byte> bytes, size_t sou
   Bytes datagram(kDatagramOverheadBytes + message.ByteSizeLong());
   message.SerializeWithCachedSizesToArray(
       reinterpret_cast<uint8_t*>(DatagramCipher::GetPayload(datagram).data()));
-  DatagramCipher(fork.secret, DatagramKind::kControl, {}).Seal(sequence, datagram);
+  DatagramCipher(fork.secret, DatagramKind::kControl, {}).SealDatagram(sequence, datagram);
   return datagram;
 }
 
@@ -49,13 +49,13 @@ void RunInput(std::span<const std::byte> input) {
   hosts.back()->StartClone({0, 1, 2, 3, 4, 5});
 
   for (Sequence sequence = 0; input.size() > 4 && sequence < 16; ++sequence) {
-    simulation.RunFor(LoadInteger(TakeBytes(input, 1)) * Duration(200us));
-    const uint64_t flags = LoadInteger(TakeBytes(input, 1));
+    simulation.RunFor(ReadLittleEndian(TakeBytes(input, 1)) * Duration(200us));
+    const uint64_t flags = ReadLittleEndian(TakeBytes(input, 1));
     const size_t source = flags % kHostCount;
     const size_t target = flags / kHostCount % kHostCount;
     const bool is_sealed = flags < 0xc0;
-    const auto bytes = TakeBytes(input, LoadInteger(TakeBytes(input, 2)) % kMinDatagramBytes);
-    DecodeBlock(bytes);
+    const auto bytes = TakeBytes(input, ReadLittleEndian(TakeBytes(input, 2)) % kMinDatagramBytes);
+    DecodeFrame(bytes);
     const auto datagram =
         std::make_shared<Bytes>(is_sealed ? SealMessage(fork, bytes, source, target, sequence)
                                           : Bytes(bytes.begin(), bytes.end()));

@@ -1,5 +1,5 @@
 // The targets of page distribution in simulated time, which is exact, on both fan-outs. The
-// simulated stores verify every byte.
+// simulated sinks verify every byte.
 #include <gtest/gtest.h>
 
 #include "scenario.h"
@@ -108,7 +108,7 @@ TEST_P(DistributionTest, FaultsDoNotQueueBehindPrefetch) {
   EXPECT_LE(RunToCompletion().p99_fault_latency, 0.005);
 }
 
-// Blocks then have their largest number of fragments.
+// Frames then have their largest number of fragments.
 TEST_P(DistributionTest, RepairsLossOnAFastLinkWithTheSmallestMtu) {
   GetLink().bytes_per_second = 1.25e9;
   GetLink().loss_fraction = 0.01;

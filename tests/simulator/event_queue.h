@@ -17,7 +17,7 @@ class EventQueue {
   // Far from zero, because state machines use a zero time point for "long ago".
   static constexpr TimePoint kStartTime = TimePoint{} + 1h;
 
-  void Schedule(TimePoint time, absl::AnyInvocable<void()> function) {
+  void ScheduleEvent(TimePoint time, absl::AnyInvocable<void()> function) {
     events_.push_back({std::max(time, now_), event_count_++, std::move(function)});
     std::push_heap(events_.begin(), events_.end(), IsLater);
   }

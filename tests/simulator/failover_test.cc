@@ -112,7 +112,7 @@ TEST_P(FailoverTest, HostThatReopensTheGenerationGetsEveryPageAgain) {
   ASSERT_TRUE(ReadPages(*clones_[0], ListPages(0, kPageCount)));
   // Its leave notice is lost.
   simulation_.GetPort(2).is_connected = false;
-  clones_[0]->Close();
+  clones_[0]->LeaveGroup();
   simulation_.GetPort(2).is_connected = true;
   EXPECT_TRUE(ReadPages(simulation_.OpenSession(2, fork_), ListPages(0, kPageCount), 1s));
 }
@@ -139,7 +139,7 @@ TEST_P(FailoverTest, StartupPagesArriveWithoutARequest) {
   }
 }
 
-TEST_P(FailoverTest, RandomFaultsCompleteChunksDuringTheTransfer) {
+TEST_P(FailoverTest, RandomFaultsCompleteBlocksDuringTheTransfer) {
   OpenFork({kServerHost}, {1, 2, 3, 4, 5, 6});
   for (Participant* clone : clones_) {
     PageList pages = ListPages(0, kPageCount);
@@ -150,9 +150,9 @@ TEST_P(FailoverTest, RandomFaultsCompleteChunksDuringTheTransfer) {
   ASSERT_TRUE(
       simulation_.RunUntil([&] { return pages.GetSize() >= kPageCount * 3 / 4; }, kTimeout));
   uint64_t complete_page_count = 0;
-  for (uint64_t index = 0; index < kPageCount / kChunkPageCount; ++index) {
-    const size_t page_count = pages.ListPages(GetChunkRange(index), kChunkPageCount).size();
-    if (page_count == kChunkPageCount) complete_page_count += page_count;
+  for (uint64_t index = 0; index < kPageCount / kBlockPageCount; ++index) {
+    const size_t page_count = pages.ListPages(GetBlockRange(index), kBlockPageCount).size();
+    if (page_count == kBlockPageCount) complete_page_count += page_count;
   }
   EXPECT_GE(complete_page_count, kPageCount / 3);
 }
@@ -194,8 +194,8 @@ TEST_P(FailoverTest, EveryCloneFinishesAfterRandomPausesAndPartitions) {
         simulation_.RunUntil([&] { return std::ranges::all_of(clones_, is_finished); }, 12s))
         << "round=" << round;
     simulation_.RunFor(7s);
-    server_->Close();
-    for (Participant* clone : clones_) clone->Close();
+    server_->LeaveGroup();
+    for (Participant* clone : clones_) clone->LeaveGroup();
   }
 }
 

@@ -29,7 +29,7 @@ class LinkDropTest : public testing::TestWithParam<std::tuple<bool, double>> {};
 INSTANTIATE_TEST_SUITE_P(FanOutAndRate, LinkDropTest,
                          testing::Combine(testing::Bool(), testing::Values(3, 5)));
 
-// At these rates a queue of 256 KiB delivers a block too rarely for a rate measurement, and too
+// At these rates a queue of 256 KiB delivers a frame too rarely for a rate measurement, and too
 // often for the member to be silent.
 TEST_P(LinkDropTest, CostsTheHealthyClonesAtMostTwoSeconds) {
   const auto [has_multicast, link_mbit] = GetParam();

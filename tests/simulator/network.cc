@@ -8,27 +8,27 @@
 
 namespace flockfork::simulator {
 
-size_t Network::Batch::GetFrameBytes() const {
+size_t Network::Batch::GetWireBytes() const {
   constexpr size_t kEthernetHeaderBytes = 14;
   return bytes.size() + DivideRoundingUp(bytes.size(), datagram_size) *
                             (kIpAndUdpHeaderBytes + kEthernetHeaderBytes);
 }
 
-void Network::Send(size_t source, std::span<const size_t> destinations, bool is_multicast,
-                   std::span<const std::byte> bytes, size_t datagram_size) {
+void Network::SendBatch(size_t source, std::span<const size_t> destinations, bool is_multicast,
+                        std::span<const std::byte> bytes, size_t datagram_size) {
   Port& port = ports_[source];
   if (!port.is_connected) return;
   const auto batch = std::make_shared<Batch>(
       Batch{source, is_multicast, Bytes(bytes.begin(), bytes.end()), datagram_size});
   for (size_t index = 0; index * datagram_size < bytes.size(); ++index) {
-    batch->lost_datagrams[index] = Draw(port.link.send_loss_fraction);
+    batch->lost_datagrams[index] = DrawBool(port.link.send_loss_fraction);
   }
   const auto cross_switch = [this, batch,
                              hosts = std::vector(destinations.begin(), destinations.end())] {
     CrossSwitch(hosts, batch);
   };
-  if (EnqueueBatch(port, port.uplink, {batch->GetFrameBytes(), cross_switch})) {
-    port.sent_bytes += batch->GetFrameBytes();
+  if (EnqueueBatch(port, port.uplink, {batch->GetWireBytes(), cross_switch})) {
+    port.sent_bytes += batch->GetWireBytes();
   }
 }
 
@@ -40,8 +40,8 @@ void Network::CrossSwitch(std::span<const size_t> destinations,
       destinations, [&](size_t host) { return ports_[host].link.is_queue_charged_to_sender; });
   for (const size_t destination : destinations) {
     const bool is_charged = charged_host != destinations.end() && destination == *charged_host;
-    events_.Schedule(arrival_time + ports_[destination].link.receive_delay,
-                     [=, this] { EnterDownlink(destination, batch, is_charged); });
+    events_.ScheduleEvent(arrival_time + ports_[destination].link.receive_delay,
+                          [=, this] { EnterDownlink(destination, batch, is_charged); });
   }
 }
 
@@ -104,30 +104,30 @@ void Network::ServeQueue(Port& port, Queue& queue) {
   }
   if (queue.entries.empty() || queue.service_time == queue.idle_time) return;
   queue.service_time = queue.idle_time;
-  events_.Schedule(queue.service_time, [this, &port, &queue] { ServeQueue(port, queue); });
+  events_.ScheduleEvent(queue.service_time, [this, &port, &queue] { ServeQueue(port, queue); });
 }
 
 void Network::EnterDownlink(size_t destination, const std::shared_ptr<const Batch>& batch,
                             bool is_charged) {
   Port& port = ports_[destination];
-  const size_t charged_bytes = is_charged ? batch->GetFrameBytes() : 0;
+  const size_t charged_bytes = is_charged ? batch->GetWireBytes() : 0;
   const auto schedule_delivery = [=, this] {
     ports_[batch->source].charged_bytes -= charged_bytes;
     TimePoint time = events_.GetTime();
-    if (Draw(ports_[destination].link.reorder_fraction))
+    if (DrawBool(ports_[destination].link.reorder_fraction))
       time += std::chrono::microseconds(random_() % 10000);
-    events_.Schedule(time, [this, destination, batch] { Deliver(destination, batch); });
+    events_.ScheduleEvent(time, [this, destination, batch] { DeliverBatch(destination, batch); });
   };
   ports_[batch->source].charged_bytes += charged_bytes;
   if (port.is_connected &&
-      EnqueueBatch(port, port.downlink, {batch->GetFrameBytes(), schedule_delivery})) {
-    port.received_bytes += batch->GetFrameBytes();
+      EnqueueBatch(port, port.downlink, {batch->GetWireBytes(), schedule_delivery})) {
+    port.received_bytes += batch->GetWireBytes();
   } else {
     ports_[batch->source].charged_bytes -= charged_bytes;
   }
 }
 
-void Network::Deliver(size_t destination, const std::shared_ptr<const Batch>& batch) {
+void Network::DeliverBatch(size_t destination, const std::shared_ptr<const Batch>& batch) {
   Port& port = ports_[destination];
   const std::shared_ptr<const Bytes> buffer(batch, &batch->bytes);
   std::vector<SharedDatagram> datagrams;
@@ -137,7 +137,7 @@ void Network::Deliver(size_t destination, const std::shared_ptr<const Batch>& ba
                                   bytes.first(std::min(bytes.size(), batch->datagram_size))};
     bytes = bytes.subspan(datagram.bytes.size());
     if (batch->lost_datagrams[index++] || DrawLoss(port)) continue;
-    datagrams.insert(datagrams.end(), Draw(port.link.duplicate_fraction) ? 2 : 1, datagram);
+    datagrams.insert(datagrams.end(), DrawBool(port.link.duplicate_fraction) ? 2 : 1, datagram);
   }
   port.receive(batch->source, datagrams, batch->is_multicast);
 }
@@ -145,15 +145,16 @@ void Network::Deliver(size_t destination, const std::shared_ptr<const Batch>& ba
 // A two-state Markov chain with the configured loss fraction and mean burst length.
 bool Network::DrawLoss(Port& port) {
   const LinkConfig& link = port.link;
-  if (link.mean_loss_burst_length <= 1) return Draw(link.loss_fraction);
+  if (link.mean_loss_burst_length <= 1) return DrawBool(link.loss_fraction);
   const double end_probability = 1 / link.mean_loss_burst_length;
   port.is_in_loss_burst =
-      port.is_in_loss_burst ? !Draw(end_probability)
-                            : Draw(end_probability * link.loss_fraction / (1 - link.loss_fraction));
+      port.is_in_loss_burst
+          ? !DrawBool(end_probability)
+          : DrawBool(end_probability * link.loss_fraction / (1 - link.loss_fraction));
   return port.is_in_loss_burst;
 }
 
-bool Network::Draw(double probability) {
+bool Network::DrawBool(double probability) {
   return probability > 0 && std::bernoulli_distribution(probability)(random_);
 }
 

@@ -84,8 +84,8 @@ class Network {
       : events_(events), ports_(host_count, Port{.link = link}), random_(seed) {}
 
   // The batch crosses the source's uplink once, and the downlink of each of `destinations`.
-  void Send(size_t source, std::span<const size_t> destinations, bool is_multicast,
-            std::span<const std::byte> bytes, size_t datagram_size);
+  void SendBatch(size_t source, std::span<const size_t> destinations, bool is_multicast,
+                 std::span<const std::byte> bytes, size_t datagram_size);
 
   // What SIOCOUTQ would return on `host`.
   size_t GetSendQueueBytes(size_t host) const;
@@ -101,7 +101,7 @@ class Network {
     size_t datagram_size;
     std::bitset<kMaxBatchDatagramCount> lost_datagrams;  // On the uplink.
 
-    size_t GetFrameBytes() const;
+    size_t GetWireBytes() const;
   };
 
   static double GetRate(const Port& port, const Queue& queue);
@@ -113,9 +113,9 @@ class Network {
   TimePoint AddSendJitter(Port& port, TimePoint departure_time);
   void EnterDownlink(size_t destination, const std::shared_ptr<const Batch>& batch,
                      bool is_charged);
-  void Deliver(size_t destination, const std::shared_ptr<const Batch>& batch);
+  void DeliverBatch(size_t destination, const std::shared_ptr<const Batch>& batch);
   bool DrawLoss(Port& port);
-  bool Draw(double probability);
+  bool DrawBool(double probability);
 
   EventQueue& events_;
   std::vector<Port> ports_;

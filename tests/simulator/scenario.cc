@@ -41,7 +41,7 @@ class ScenarioRun {
         simulation_(GetSimulationConfig(scenario)),
         forks_(scenario.fork_count) {}
 
-  Figures Run() {
+  Figures RunForks() {
     for (size_t index = 0; index < forks_.size(); ++index) {
       simulation_.ScheduleAt(index * scenario_.fork_interval, [this, index] { StartFork(index); });
     }
@@ -53,7 +53,7 @@ class ScenarioRun {
     for (size_t host = 0; scenario_.mean_dip_interval && host < scenario_.clone_count; ++host) {
       ScheduleDip(host);
     }
-    simulation_.ScheduleAt(scenario_.event_time, [this] { Disturb(); });
+    simulation_.ScheduleAt(scenario_.event_time, [this] { InjectEvents(); });
     for (const LinkChange& change : scenario_.link_changes) {
       simulation_.ScheduleAt(change.time, [this, &change] {
         if (!link_reset_time_) ApplyLinkChange(change, scenario_.simulation.link, simulation_);
@@ -160,7 +160,7 @@ class ScenarioRun {
     });
   }
 
-  void Disturb() {
+  void InjectEvents() {
     if (scenario_.is_slow_link_repaired) {
       simulation_.GetPort(GetLastClone()).link = scenario_.simulation.link;
     }
@@ -200,7 +200,7 @@ class ScenarioRun {
   void CloseFinishedSessions() {
     for (const ForkRun& run : forks_) {
       for (Participant* clone : run.clones) {
-        if (clone->GetFinishTime() && clone->IsOpen()) clone->Close();
+        if (clone->GetFinishTime() && clone->IsOpen()) clone->LeaveGroup();
       }
     }
   }
@@ -273,8 +273,8 @@ class ScenarioRun {
     figures.clone_counters += counters;
     raise(figures.duplicate_fraction, static_cast<double>(counters.duplicate_bytes) /
                                           static_cast<double>(counters.received_bytes));
-    raise(figures.end_game_fraction, 1 - ToSeconds(FindQuantile(clone.GetStoreTimes(), 0.9)) /
-                                             ToSeconds(FindQuantile(clone.GetStoreTimes(), 1)));
+    raise(figures.end_game_fraction, 1 - ToSeconds(FindQuantile(clone.GetArrivalTimes(), 0.9)) /
+                                             ToSeconds(FindQuantile(clone.GetArrivalTimes(), 1)));
     const PageList upper_pages =
         clone.GetPages().ListPages({page_count_ / 2, page_count_ / 2}, page_count_);
     raise(figures.upper_half_fraction, 2 * ToImageFraction(upper_pages.size() * kPageSize));
@@ -302,6 +302,6 @@ std::set<size_t> Scenario::ListDisturbedHosts() const {
   return hosts;
 }
 
-Figures RunScenario(const Scenario& scenario) { return ScenarioRun(scenario).Run(); }
+Figures RunScenario(const Scenario& scenario) { return ScenarioRun(scenario).RunForks(); }
 
 }  // namespace flockfork::simulator

@@ -36,7 +36,7 @@ Participant::Participant(Simulation& simulation, size_t host, const Fork& fork,
              .image = fork.shape,
              .group = fork.group,
              .snapshot = config.has_snapshot ? fork.image : nullptr,
-             .store = config.has_snapshot ? nullptr : static_cast<PageStore*>(this),
+             .sink = config.has_snapshot ? nullptr : static_cast<PageSink*>(this),
              .has_cached_pages = config.cached_fraction.has_value()},
             *this, simulation.GetHostTime(host)) {
   SchedulePoll(simulation.events_.GetTime());
@@ -74,8 +74,8 @@ void Participant::DropPages() {
   RunEvent([](Peer& peer) { peer.ForgetPages({0, kMaxImagePageCount}); });
 }
 
-void Participant::Close() {
-  RunEvent([](Peer& peer) { peer.Close(); });
+void Participant::LeaveGroup() {
+  RunEvent([](Peer& peer) { peer.LeaveGroup(); });
   is_open_ = false;
   std::erase(simulation_.hosts_[host_].participants, this);
 }
@@ -94,7 +94,7 @@ void Participant::SchedulePoll(TimePoint time) {
     if (poll_time_ != time || !is_open_) return;
     poll_time_ = kNever;
     peer_.SetTime(simulation_.GetHostTime(host_));
-    const TimePoint next_time = peer_.Poll();
+    const TimePoint next_time = peer_.RunDueActions();
     if (next_time != kNever) SchedulePoll(next_time - simulation_.hosts_[host_].clock_offset);
   });
 }
@@ -138,7 +138,7 @@ void Participant::SendBatch(Endpoint destination, std::span<const std::byte> dat
     }
   }
   simulation_.ChargeBatch(datagrams.size());
-  simulation_.network_.Send(host_, hosts, is_multicast, datagrams, datagram_size);
+  simulation_.network_.SendBatch(host_, hosts, is_multicast, datagrams, datagram_size);
 }
 
 size_t Participant::GetSendQueueBytes() const {
@@ -178,7 +178,7 @@ SenderId Participant::GenerateSenderId() {
 
 HostLinkUsage& Participant::GetLinkUsage() { return simulation_.hosts_[host_].link_usage; }
 
-void Participant::StorePages(PageIndex first_page, std::span<const std::byte> pages,
+void Participant::WritePages(PageIndex first_page, std::span<const std::byte> pages,
                              std::span<const PageDigest> digests) {
   for (size_t index = 0; index < digests.size(); ++index) {
     FF_CHECK(image_->IsPageEqual(first_page + index, pages.subspan(index * kPageSize, kPageSize)));
@@ -186,7 +186,7 @@ void Participant::StorePages(PageIndex first_page, std::span<const std::byte> pa
   }
 }
 
-bool Participant::ReadStoredPage(PageIndex page, std::span<std::byte> destination) {
+bool Participant::ReadPresentPage(PageIndex page, std::span<std::byte> destination) {
   if (!pages_.Contains(page) || !image_->ReadPages(page, destination).ok()) return false;
   if (IsInSubset(page + host_, config_.modified_fraction)) destination.back() ^= std::byte{1};
   return true;
@@ -203,7 +203,7 @@ void Participant::FillFromCache(PageIndex first_page, std::span<const PageDigest
 }
 
 void Participant::AddPage(PageIndex page) {
-  if (pages_.Insert(page)) store_times_.push_back(simulation_.GetElapsedTime());
+  if (pages_.Insert(page)) arrival_times_.push_back(simulation_.GetElapsedTime());
   if (!fault_time_ || accesses_[access_index_] != page) return;
   const TimePoint now = simulation_.events_.GetTime();
   fault_latencies_.push_back(now - *fault_time_);
@@ -254,7 +254,7 @@ Participant& Simulation::OpenSession(size_t host, const Fork& fork,
 }
 
 void Simulation::ScheduleAt(Duration time, absl::AnyInvocable<void()> function) {
-  events_.Schedule(EventQueue::kStartTime + time, std::move(function));
+  events_.ScheduleEvent(EventQueue::kStartTime + time, std::move(function));
 }
 
 void Simulation::PauseHost(size_t host, Duration duration, bool is_buffering) {
@@ -273,13 +273,13 @@ bool Simulation::RunUntil(const std::function<bool()>& is_done, Duration timeout
 
 void Simulation::RunFor(Duration duration) {
   const TimePoint deadline = events_.GetTime() + duration;
-  events_.Schedule(deadline, [] {});
+  events_.ScheduleEvent(deadline, [] {});
   while (events_.RunNext(deadline)) {
   }
 }
 
 void Simulation::ScheduleOnHost(size_t host, TimePoint time, absl::AnyInvocable<void()> function) {
-  events_.Schedule(time, [this, host, function = std::move(function)]() mutable {
+  events_.ScheduleEvent(time, [this, host, function = std::move(function)]() mutable {
     Host& state = hosts_[host];
     const TimePoint now = events_.GetTime();
     if (now > state.wakeup_time && config_.scheduling_delay > Duration{}) {

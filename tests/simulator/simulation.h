@@ -48,8 +48,8 @@ struct Fork {
   std::shared_ptr<SyntheticImage> image;
 };
 
-// One host's session in one fork, with a store that verifies every page and a model of a clone.
-class Participant final : private PeerIo, private PageStore {
+// One host's session in one fork, with a sink that verifies every page and a model of a clone.
+class Participant final : private PeerIo, private PageSink {
  public:
   struct Config {
     bool has_snapshot = false;
@@ -59,7 +59,7 @@ class Participant final : private PeerIo, private PageStore {
     PageIndex cache_offset = 0;  // Hosts with different offsets have different pages.
     // Such a cache also has all pages below this one, like the libraries of a real image.
     PageIndex common_page_count = 0;
-    // The store returns modified bytes for this fraction of the pages.
+    // The sink returns modified bytes for this fraction of the pages.
     double modified_fraction = 0;
   };
 
@@ -67,9 +67,9 @@ class Participant final : private PeerIo, private PageStore {
 
   // The clone reads `pages` in order, and blocks on each one that is missing.
   void StartClone(PageList pages, Duration time_per_page = 300ns);
-  // The store drops all pages.
+  // The sink drops all pages.
   void DropPages();
-  void Close();
+  void LeaveGroup();
 
   // Passes an event to the peer, and polls it afterwards.
   void RunEvent(absl::AnyInvocable<void(Peer&)> event);
@@ -84,8 +84,8 @@ class Participant final : private PeerIo, private PageStore {
   const PageBitmap& GetPages() const { return pages_; }
   // Measured from the start of the simulation.
   std::optional<Duration> GetFinishTime() const { return finish_time_; }
-  // When the store had 1, 2, 3... pages.
-  const std::vector<Duration>& GetStoreTimes() const { return store_times_; }
+  // When the sink had 1, 2, 3... pages.
+  const std::vector<Duration>& GetArrivalTimes() const { return arrival_times_; }
   const std::vector<Duration>& GetFaultLatencies() const { return fault_latencies_; }
 
  private:
@@ -97,9 +97,9 @@ class Participant final : private PeerIo, private PageStore {
   SenderId GenerateSenderId() override;
   HostLinkUsage& GetLinkUsage() override;
 
-  void StorePages(PageIndex first_page, std::span<const std::byte> pages,
+  void WritePages(PageIndex first_page, std::span<const std::byte> pages,
                   std::span<const PageDigest> digests) override;
-  bool ReadStoredPage(PageIndex page, std::span<std::byte> destination) override;
+  bool ReadPresentPage(PageIndex page, std::span<std::byte> destination) override;
   void FillFromCache(PageIndex first_page, std::span<const PageDigest> digests,
                      std::span<bool> is_filled) override;
 
@@ -117,7 +117,7 @@ class Participant final : private PeerIo, private PageStore {
   TimePoint poll_time_ = kNever;
   TimePoint worker_idle_time_;
   PageBitmap pages_;
-  std::vector<Duration> store_times_;
+  std::vector<Duration> arrival_times_;
 
   PageList accesses_;
   size_t access_index_ = 0;

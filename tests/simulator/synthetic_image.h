@@ -24,7 +24,7 @@ class SyntheticImage final : public PageSource {
 
   absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override {
     for (PageIndex page = first_page; !destination.empty(); ++page) {
-      StoreInteger(destination.first(sizeof page), page);
+      WriteLittleEndian(destination.first(sizeof page), page);
       std::memcpy(&destination[sizeof page], GetBody(page), kBodyBytes);
       destination = destination.subspan(kPageSize);
     }
@@ -32,12 +32,12 @@ class SyntheticImage final : public PageSource {
   }
 
   bool IsPageEqual(PageIndex page, std::span<const std::byte> bytes) const {
-    return LoadInteger(bytes.first(sizeof page)) == page &&
+    return ReadLittleEndian(bytes.first(sizeof page)) == page &&
            std::memcmp(&bytes[sizeof page], GetBody(page), kBodyBytes) == 0;
   }
 
  private:
-  // Pages repeat their bodies only at a distance that no block spans.
+  // Pages repeat their bodies only at a distance that no frame spans.
   static constexpr size_t kBodyCount = 521;
   static constexpr size_t kBodyBytes = kPageSize - sizeof(PageIndex);
 

@@ -36,7 +36,7 @@ TEST_F(ForkParticipantTest, RestoreWithAnOlderGroupKeepsTheCopyOfANewStandby) {
 
   const PageIndex page = descriptor.layout().memory_extents(0).first_page();
   std::array<std::byte, kPageSize> bytes{};
-  ASSERT_TRUE(session.GetStore().ReadStoredPage(page, bytes));
+  ASSERT_TRUE(session.GetSink().ReadPresentPage(page, bytes));
   EXPECT_TRUE(image->Matches(bytes.data(), {page, 1}));
 }
 

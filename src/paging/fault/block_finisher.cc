@@ -46,7 +46,7 @@ void BlockFinisher::QueueBlock(PageRange block) {
   // The clone may unmap a block while it waits, so its small pages are shared in the meantime.
   const bool has_backlog = complete_count_++ > finished_count_ + 1;
   if (has_backlog || !IsCollapseDue()) {
-    worker_.Submit([this, block] { sharer_.ShareBlock(block); }, /*is_urgent=*/true);
+    worker_.SubmitFunction([this, block] { sharer_.ShareBlock(block); }, /*is_urgent=*/true);
   }
   queued_blocks_.push_back(block);
 }
@@ -59,7 +59,7 @@ void BlockFinisher::SubmitDueBlocks() {
   const absl::MutexLock lock(&mutex_);
   if (!IsCollapseDue()) return;
   for (const PageRange block : std::exchange(queued_blocks_, {})) {
-    worker_.Submit([this, block] { FinishBlock(block); }, /*is_urgent=*/false);
+    worker_.SubmitFunction([this, block] { FinishBlock(block); }, /*is_urgent=*/false);
   }
 }
 
@@ -68,7 +68,7 @@ void BlockFinisher::FinishSharing() {
   if (!sharer_.HasHelper()) return;
   std::packaged_task<void()> marker([] {});
   const std::future<void> completion = marker.get_future();
-  worker_.Submit(std::move(marker), /*is_urgent=*/false);
+  worker_.SubmitFunction(std::move(marker), /*is_urgent=*/false);
   completion.wait();
 }
 

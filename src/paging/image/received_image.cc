@@ -36,14 +36,14 @@ ReceivedImage::ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, PagerCo
                     [this](PageRange range) { return GetDigests(range); }),
       received_pages_(image_.GetAllPages().page_count) {}
 
-void ReceivedImage::StorePages(PageIndex first_page, std::span<const std::byte> pages,
+void ReceivedImage::WritePages(PageIndex first_page, std::span<const std::byte> pages,
                                std::span<const PageDigest> digests) {
   const bool is_deferred = cache_filler_.DeferPages(first_page, digests);
   fetched_page_count_ += AcceptPages({first_page, pages});
   if (!is_deferred) cache_filler_.CopyPages({first_page, pages}, digests);
 }
 
-bool ReceivedImage::ReadStoredPage(PageIndex page, std::span<std::byte> destination) {
+bool ReceivedImage::ReadPresentPage(PageIndex page, std::span<std::byte> destination) {
   const Session* session = session_;
   if (session == nullptr) return false;
   const std::optional<PageDigest> digest = session->GetPageDigest(page);

@@ -27,7 +27,7 @@ namespace flockfork {
 // does any host until its first clone has the page, and the reuse cache keeps it. A page that is
 // needed again comes from one of those or from a clone's memory, in each case only if it matches
 // the server's digest, and otherwise from the network. See journal/page-landing.md.
-class ReceivedImage final : public PageStore, public PageProvider {
+class ReceivedImage final : public PageSink, public PageProvider {
  public:
   static absl::StatusOr<std::unique_ptr<ReceivedImage>> Create(proto::ImageLayout layout,
                                                                uid_t owner_uid,
@@ -40,10 +40,10 @@ class ReceivedImage final : public PageStore, public PageProvider {
   void SetSession(Session* session) { session_ = session; }
   bool WaitForServer(Duration timeout) const { return session_.load()->WaitForServer(timeout); }
 
-  // PageStore:
-  void StorePages(PageIndex first_page, std::span<const std::byte> pages,
+  // PageSink:
+  void WritePages(PageIndex first_page, std::span<const std::byte> pages,
                   std::span<const PageDigest> digests) override;
-  bool ReadStoredPage(PageIndex page, std::span<std::byte> destination) override;
+  bool ReadPresentPage(PageIndex page, std::span<std::byte> destination) override;
   void FillFromCache(PageIndex first_page, std::span<const PageDigest> digests,
                      std::span<bool> is_filled) override;
 
@@ -110,7 +110,7 @@ class ReceivedImage final : public PageStore, public PageProvider {
   std::atomic<Session*> session_ = nullptr;
   SourceTimeout source_timeout_{context_.options.source_timeout};
 
-  // Never cleared: a page can be forgotten while the transport still passes it to StorePages.
+  // Never cleared: a page can be forgotten while the transport still passes it to WritePages.
   PageSet received_pages_;
   std::atomic<uint64_t> fetched_page_count_ = 0;
   std::atomic<uint64_t> reused_page_count_ = 0;

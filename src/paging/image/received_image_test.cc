@@ -63,7 +63,7 @@ class ReceivedImageTest : public testing::Test {
 
   bool CanServePage(const TestFork& fork, PageIndex page) const {
     std::array<std::byte, kPageSize> bytes{};
-    return fork.GetSession().GetStore().ReadStoredPage(page, bytes) &&
+    return fork.GetSession().GetSink().ReadPresentPage(page, bytes) &&
            image_->Matches(bytes.data(), {page, 1});
   }
 

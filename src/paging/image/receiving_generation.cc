@@ -31,7 +31,7 @@ absl::StatusOr<std::shared_ptr<Generation>> ReceivingGeneration::Open(Generation
                       transport.OpenSession({.secret = config.secret,
                                              .image = image.GetIndex().GetShape(),
                                              .group = std::move(config.group),
-                                             .store = &image,
+                                             .sink = &image,
                                              .has_cached_pages = image.HasCachedPages()}));
   image.SetSession(generation->session_.get());
   return generation;

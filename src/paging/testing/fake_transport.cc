@@ -101,15 +101,15 @@ void FakeSession::SendRun(PageRange run) {
 
   std::array<bool, kBatchPageCount> is_filled{};
   if (config_.has_cached_pages) {
-    config_.store->FillFromCache(run.first_page, digests,
-                                 std::span(is_filled).first(digests.size()));
+    config_.sink->FillFromCache(run.first_page, digests,
+                                std::span(is_filled).first(digests.size()));
   }
   VisitRuns(
       {0, run.page_count}, [&](size_t offset) { return !is_filled[offset]; },
       [&](PageRange part) {
-        config_.store->StorePages(run.first_page + part.first_page,
-                                  ConstPageSpan{0, bytes}.Slice(part).bytes,
-                                  std::span(digests).subspan(part.first_page, part.page_count));
+        config_.sink->WritePages(run.first_page + part.first_page,
+                                 ConstPageSpan{0, bytes}.Slice(part).bytes,
+                                 std::span(digests).subspan(part.first_page, part.page_count));
       });
 
   const absl::MutexLock lock(&mutex_);

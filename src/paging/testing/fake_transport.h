@@ -32,7 +32,7 @@ class FakeSession final : public Session {
   bool IsRequested(PageIndex page) const;
   bool WasSent(PageIndex page) const;
   uint64_t GetSentPageCount() const;
-  PageStore& GetStore() const { return *config_.store; }
+  PageSink& GetSink() const { return *config_.sink; }
 
   void RequestPage(PageIndex page) override { PrefetchPages({page, 1}); }
   void PrefetchPages(PageRange range) override;

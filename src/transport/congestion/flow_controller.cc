@@ -21,7 +21,7 @@ constexpr uint64_t kImageBytesPerWindowByte = 200;
 constexpr uint64_t kMaxWindowGrowthBytes = 64 << 20;
 // Hosts that lack CPU queue datagrams in their sockets and relays, where the queueing delay does
 // not show them. So the data in flight to the median member is limited to what arrives in twice the
-// time of an undelayed block and its feedback, plus this.
+// time of an undelayed frame and its feedback, plus this.
 constexpr Duration kFlightAllowance = 20ms;
 constexpr uint64_t kMinGroupFlightWindowBytes = 3 << 20;
 // On a slow link, that minimum is only what is sent in this time.
@@ -119,10 +119,10 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
         std::chrono::microseconds(ToWireTime(now) - feedback.echo_time_us()));
     member.min_queue_delay =
         std::min(member.queue_delay, member.min_queue_delay.value_or(Duration::max()));
-    const SentBlock* newest_block = log_.FindBlock(feedback.end_sequence() - 1);
-    if (newest_block != nullptr && feedback.end_sequence() > member.end_sequence &&
+    const SentFrame* newest_frame = log_.FindFrame(feedback.end_sequence() - 1);
+    if (newest_frame != nullptr && feedback.end_sequence() > member.end_sequence &&
         !member.is_degraded) {
-      const Duration sample = std::min(now - newest_block->send_time, 2 * feedback_delay_ + 1ms);
+      const Duration sample = std::min(now - newest_frame->send_time, 2 * feedback_delay_ + 1ms);
       feedback_delay_ += (sample - feedback_delay_) / static_cast<int64_t>(4 + members_.size());
     }
   }
@@ -177,14 +177,14 @@ void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
   const MemberSample slowest = FindSlowestMember(samples, majority);
   rate_controller_.UpdateJitter(majority);
   // The start ignores the minority, to learn what the majority can take.
-  rate_controller_.Update(rate_controller_.IsStarting() ? majority : slowest.first);
+  rate_controller_.UpdateRate(rate_controller_.IsStarting() ? majority : slowest.first);
   UpdateMajorityRate(majority, slowest);
   LogInterval(majority, slowest.first);
 }
 
 void FlowController::LogInterval(const RateSample& majority, const RateSample& slowest) const {
   const StreamOffset end = log_.GetEndOffset();
-  const auto get_room = [](uint64_t limit, uint64_t used) {
+  const auto get_free_kib = [](uint64_t limit, uint64_t used) {
     return (limit - std::min(limit, used)) >> 10;
   };
   spdlog::debug(
@@ -197,8 +197,9 @@ void FlowController::LogInterval(const RateSample& majority, const RateSample& s
       ToMicroseconds(slowest.queue_delay), ToMicroseconds(rate_controller_.GetDelayTarget()),
       ToMicroseconds(rate_controller_.GetJitterAllowance()), majority.is_window_limited,
       slowest.competition.stream_count, rate_controller_.IsStarting(),
-      get_room(flight_limit_bytes_, end.wire_bytes), get_room(limit_.wire_bytes, end.wire_bytes),
-      get_room(limit_.backlog_bytes, end.backlog_bytes));
+      get_free_kib(flight_limit_bytes_, end.wire_bytes),
+      get_free_kib(limit_.wire_bytes, end.wire_bytes),
+      get_free_kib(limit_.backlog_bytes, end.backlog_bytes));
 }
 
 RateSample FlowController::TakeSample(MemberProgress& member, const RateSample& local,
@@ -279,11 +280,11 @@ void FlowController::UpdateMajorityRate(const RateSample& majority, const Member
   if (minority_limit_duration_ > majority_probe_interval_) {
     minority_limit_duration_ = {};
     majority_probe_interval_ *= 2;
-    rate_controller_.Restart();
+    rate_controller_.RepeatStart();
   }
 }
 
-void FlowController::AssessMembers(bool has_waiting_blocks, TimePoint now) {
+void FlowController::AssessMembers(bool has_waiting_frames, TimePoint now) {
   const Duration elapsed_time = now - std::exchange(assessment_time_, now);
   const uint64_t end_bytes = log_.GetEndOffset().wire_bytes;
   const uint64_t sent_bytes = end_bytes - std::exchange(assessed_bytes_, end_bytes);
@@ -308,11 +309,11 @@ void FlowController::AssessMembers(bool has_waiting_blocks, TimePoint now) {
     if (member.is_degraded && HasRecentArrival(member, now) &&
         (delay > Duration{} || member.up_to_date_time < now)) {
       delay = std::max(delay, std::min(elapsed_time, kMaxAssessmentInterval));
-    } else if (is_majority_waiting && !HasRoom(member, backlog_window_bytes_ / 8)) {
+    } else if (is_majority_waiting && !HasWindowSpace(member, backlog_window_bytes_ / 8)) {
       delay =
           ComputeWindowDelay(member, std::min(elapsed_time, kMaxAssessmentInterval), sent_bytes);
     }
-    if (has_waiting_blocks && delay != Duration{}) delay_budgets_.ChargeDelay(endpoint, delay);
+    if (has_waiting_frames && delay != Duration{}) delay_budgets_.ChargeDelay(endpoint, delay);
   }
 }
 
@@ -332,7 +333,7 @@ double FlowController::GetUnhinderedRate() const { return std::max(majority_rate
 bool FlowController::IsMajorityWaiting(TimePoint now) const {
   const size_t waiting_count = std::ranges::count_if(members_, [&](const auto& entry) {
     return GetSilence(entry.second, now) < kBlockingSilenceTimeout / 2 &&
-           HasRoom(entry.second, backlog_window_bytes_ / 4);
+           HasWindowSpace(entry.second, backlog_window_bytes_ / 4);
   });
   return 2 * waiting_count >= members_.size();
 }
@@ -341,7 +342,7 @@ std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
   const bool is_majority_waiting = IsMajorityWaiting(now);
   std::vector<Endpoint> endpoints;
   for (const auto& [endpoint, member] : members_) {
-    const bool is_blocking = is_majority_waiting && !HasRoom(member, 0);
+    const bool is_blocking = is_majority_waiting && !HasWindowSpace(member, 0);
     if (member.lagging_duration >= kMaxLaggingDuration || delay_budgets_.IsExhausted(endpoint) ||
         GetSilence(member, now) > (is_blocking ? kBlockingSilenceTimeout : kSilenceTimeout)) {
       endpoints.push_back(endpoint);
@@ -350,10 +351,10 @@ std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
   return endpoints;
 }
 
-bool FlowController::HasRoom(const MemberProgress& member, uint64_t room_bytes) const {
+bool FlowController::HasWindowSpace(const MemberProgress& member, uint64_t free_bytes) const {
   const StreamOffset end = log_.GetEndOffset();
-  return member.limit.wire_bytes > end.wire_bytes + room_bytes &&
-         member.limit.backlog_bytes > end.backlog_bytes + room_bytes;
+  return member.limit.wire_bytes > end.wire_bytes + free_bytes &&
+         member.limit.backlog_bytes > end.backlog_bytes + free_bytes;
 }
 
 bool FlowController::ShouldRepair(Endpoint endpoint) const {
@@ -381,10 +382,10 @@ Sequence FlowController::GetHealthyStableSequence() const {
 }
 
 Duration FlowController::GetSilence(const MemberProgress& member, TimePoint now) const {
-  if (IsSettled(member)) return {};
-  const SentBlock* oldest_block = log_.FindBlock(member.cumulative_sequence);
-  if (oldest_block == nullptr) return now - member.feedback_time;
-  return now - std::max(member.feedback_time, oldest_block->send_time);
+  if (HasProcessedStream(member)) return {};
+  const SentFrame* oldest_frame = log_.FindFrame(member.cumulative_sequence);
+  if (oldest_frame == nullptr) return now - member.feedback_time;
+  return now - std::max(member.feedback_time, oldest_frame->send_time);
 }
 
 bool FlowController::IsWindowOpen(bool is_urgent) const {
@@ -394,7 +395,7 @@ bool FlowController::IsWindowOpen(bool is_urgent) const {
          end.backlog_bytes < limit_.backlog_bytes + slack_bytes;
 }
 
-bool FlowController::IsSettled(const MemberProgress& member) const {
+bool FlowController::HasProcessedStream(const MemberProgress& member) const {
   return member.cumulative_sequence == log_.GetEndSequence() && member.backlog_bytes == 0;
 }
 

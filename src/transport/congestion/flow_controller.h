@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "proto/transport.pb.h"
-#include "transport/congestion/delay_budget.h"
+#include "transport/congestion/delay_budgets.h"
 #include "transport/congestion/member_progress.h"
 #include "transport/congestion/rate_controller.h"
 #include "transport/peer_group.h"
@@ -37,7 +37,7 @@ class FlowController {
   void SetDegraded(Endpoint member, bool is_degraded) {
     members_.at(member).is_degraded = is_degraded;
   }
-  // The time that a relay takes to forward one block, or zero.
+  // The time that a relay takes to forward one frame, or zero.
   void SetRelayDuration(Duration duration) { relay_duration_ = duration; }
 
   // Ends a control interval. `local` has what the sender has observed itself, and as its
@@ -46,7 +46,7 @@ class FlowController {
 
   // Compares each member with the median, and charges it for the time that the others have lost
   // since the last call. That needs no feedback from the member, and no control interval.
-  void AssessMembers(bool has_waiting_blocks, TimePoint now);
+  void AssessMembers(bool has_waiting_frames, TimePoint now);
 
   // Members that hold the others back, because they are too slow or do not answer. One that is
   // merely late stays, since removing it would add a transfer to hosts that may be overloaded.
@@ -60,15 +60,15 @@ class FlowController {
   // For how long `member` has owed feedback.
   Duration GetSilence(const MemberProgress& member, TimePoint now) const;
 
-  // Whether every member has room for another block. Urgent ones may exceed the backlog limit.
+  // Whether every member has room for another frame. Urgent ones may exceed the backlog limit.
   bool IsWindowOpen(bool is_urgent) const;
   // Whether every member has received and processed everything.
-  bool IsSettled(const MemberProgress& member) const;
+  bool HasProcessedStream(const MemberProgress& member) const;
   // Every member has the datagrams below this one.
   Sequence GetStableSequence() const { return stable_sequence_; }
   // The same without the degraded members.
   Sequence GetHealthyStableSequence() const;
-  // The time from sending a block until feedback about it arrives.
+  // The time from sending a frame until feedback about it arrives.
   Duration GetFeedbackDelay() const { return feedback_delay_; }
   Duration GetControlInterval() const;
 
@@ -86,7 +86,7 @@ class FlowController {
   uint64_t FindMedianDeliveredBytes() const;
   uint64_t GetFlightWindowBytes() const;
   uint64_t GetRepairWindowBytes(const MemberProgress& member) const;
-  bool HasRoom(const MemberProgress& member, uint64_t room_bytes) const;
+  bool HasWindowSpace(const MemberProgress& member, uint64_t free_bytes) const;
   bool IsMajorityWaiting(TimePoint now) const;
   // The part of `elapsed_time` that the stream, which has advanced by `sent_bytes`, has lost to the
   // windows of `member`.

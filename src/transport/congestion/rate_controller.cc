@@ -40,7 +40,7 @@ constexpr double kCompetitorCountDecay = 0.98;
 
 }  // namespace
 
-void RateController::Update(RateSample sample) {
+void RateController::UpdateRate(RateSample sample) {
   RecordRates(sample);
   sample.queue_delay -= std::min(sample.queue_delay, GetJitterAllowance());
   UpdateCapacity(sample);

@@ -36,7 +36,7 @@ class RateController {
   // Together they end a control interval. `majority` is of the median member, and `sample` of the
   // one that the rate is to follow.
   void UpdateJitter(const RateSample& majority);
-  void Update(RateSample sample);
+  void UpdateRate(RateSample sample);
   // Accounts for a paced transmission.
   void HandleTransmission(size_t size_bytes, bool is_uplink_full, Duration control_interval);
 
@@ -51,7 +51,7 @@ class RateController {
   void RaiseRate(double min_rate);
   // The start raises the rate exponentially until a queue appears. Aborting it undoes the growth
   // since then.
-  void Restart() { is_starting_ = true; }
+  void RepeatStart() { is_starting_ = true; }
   void AbortStart();
 
   double GetRate() const { return rate_; }

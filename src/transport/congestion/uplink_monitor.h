@@ -18,11 +18,11 @@ class UplinkMonitor {
  public:
   explicit UplinkMonitor(const PeerContext& context) : context_(context) {}
 
-  // Like Pacer::Charge, at a lower rate if the uplink is full.
+  // Like Pacer::ChargeBytes, at a lower rate if the uplink is full.
   void ChargePacer(Pacer& pacer, size_t size_bytes, double rate) const {
     constexpr double kFullUplinkRateShare = 0.6;
     if (IsFull()) pacer.ResumeAfterIdle(context_.now);
-    pacer.Charge(size_bytes, IsFull() ? kFullUplinkRateShare * rate : rate, context_.now);
+    pacer.ChargeBytes(size_bytes, IsFull() ? kFullUplinkRateShare * rate : rate, context_.now);
   }
 
   // Must precede each transmission. `link_rate` is in bytes per second.

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "transport/receiver/page_intake.h"
-#include "transport/receiver/page_sweep.h"
+#include "transport/receiver/page_tracker.h"
+#include "transport/receiver/pull_pass.h"
 #include "transport/receiver/source_view.h"
 
 namespace flockfork {
@@ -12,7 +12,8 @@ namespace flockfork {
 // the host has missed, and the rest of a standby's copy.
 class BulkFetcher {
  public:
-  BulkFetcher(PeerContext& context, PageIntake& intake) : context_(context), intake_(intake) {}
+  BulkFetcher(PeerContext& context, PageTracker& page_tracker)
+      : context_(context), page_tracker_(page_tracker) {}
 
   // Fetches the missing pages that the group has been sent: from the helper, then from the server.
   void StartCatchUp();
@@ -21,32 +22,32 @@ class BulkFetcher {
   bool IsCaughtUp() const { return stage_ == Stage::kCaughtUp; }
 
   void HandleReply(const proto::PullReply& reply);
-  void Poll(const SourceView& sources, Wakeup& wakeup);
+  void RunDueActions(const SourceView& sources, Wakeup& wakeup);
 
  private:
   enum class Stage { kHelper, kServer, kCaughtUp };
 
-  void CancelUnicastSweep();
-  void PollGroupSweep(const SourceView& sources, Wakeup& wakeup);
-  void PollUnicastSweep(const SourceView& sources, Wakeup& wakeup);
-  std::optional<PageSweep::Plan> PlanUnicastSweep(const SourceView& sources) const;
-  // Advances the stage, and returns the delay before the next sweep.
-  Duration FinishUnicastSweep(const SourceView& sources, PageSweep::Outcome outcome);
+  void CancelUnicastPass();
+  void PollGroupPass(const SourceView& sources, Wakeup& wakeup);
+  void PollUnicastPass(const SourceView& sources, Wakeup& wakeup);
+  std::optional<PullPass::Plan> PlanUnicastPass(const SourceView& sources) const;
+  // Advances the stage, and returns the delay before the next pass.
+  Duration FinishUnicastPass(const SourceView& sources, PullPass::Outcome outcome);
 
   PeerContext& context_;
-  PageIntake& intake_;
+  PageTracker& page_tracker_;
 
   // Asks the server to send needed pages to the group.
-  std::optional<PageSweep> group_sweep_;
-  TimePoint next_group_sweep_time_;
+  std::optional<PullPass> group_pass_;
+  TimePoint next_group_pass_time_;
 
-  std::optional<PageSweep> unicast_sweep_;
-  TimePoint next_unicast_sweep_time_;
+  std::optional<PullPass> unicast_pass_;
+  TimePoint next_unicast_pass_time_;
   Stage stage_ = Stage::kCaughtUp;
-  // With a useful cache, a sweep for digests precedes each sweep for data.
-  bool has_swept_offers_ = false;
-  // How many siblings have been swept since the server was lost.
-  size_t swept_sibling_count_ = 0;
+  // With a useful cache, a pass for digests precedes each pass for data.
+  bool has_pulled_offers_ = false;
+  // How many siblings have been queried since the server was lost.
+  size_t queried_sibling_count_ = 0;
 };
 
 }  // namespace flockfork

@@ -10,8 +10,9 @@ constexpr size_t kMaxRepairCount = 128;
 
 }  // namespace
 
-void DatagramHistory::Add(Sequence sequence, std::span<const std::byte> datagram) {
-  if (sequence >= kMaxWindowDatagramCount) Trim(sequence - kMaxWindowDatagramCount);
+void DatagramHistory::AddDatagram(Sequence sequence, std::span<const std::byte> datagram) {
+  if (sequence >= kMaxWindowDatagramCount)
+    DiscardDatagramsBefore(sequence - kMaxWindowDatagramCount);
   if (sequence < first_sequence_) return;
   if (chunks_.empty() || chunks_.back().bytes.GetSpareBytes().size() < datagram.size()) AddChunk();
   Chunk& chunk = chunks_.back();
@@ -25,7 +26,7 @@ void DatagramHistory::Add(Sequence sequence, std::span<const std::byte> datagram
   chunk.max_sequence = std::max(chunk.max_sequence, sequence);
 }
 
-void DatagramHistory::Trim(Sequence sequence) {
+void DatagramHistory::DiscardDatagramsBefore(Sequence sequence) {
   if (sequence <= first_sequence_) return;
   const size_t count = std::min<size_t>(sequence - first_sequence_, locations_.size());
   locations_.erase(locations_.begin(), locations_.begin() + static_cast<ptrdiff_t>(count));
@@ -33,8 +34,8 @@ void DatagramHistory::Trim(Sequence sequence) {
   while (!chunks_.empty() && chunks_.front().max_sequence < sequence) DiscardOldestChunk();
 }
 
-std::vector<StoredDatagram> DatagramHistory::FindDatagrams(const proto::RepairRequest& request) {
-  std::vector<StoredDatagram> datagrams;
+std::vector<SealedDatagram> DatagramHistory::FindDatagrams(const proto::RepairRequest& request) {
+  std::vector<SealedDatagram> datagrams;
   for (const proto::SequenceRange& range : request.ranges()) {
     const uint64_t end =
         std::min(uint64_t{range.first()} + range.count(), first_sequence_ + locations_.size());

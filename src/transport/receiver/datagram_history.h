@@ -18,13 +18,13 @@ class DatagramHistory {
   static constexpr size_t kMaxBytes = 16 << 20;
 
   // Copies `datagram`, unless `sequence` has been trimmed.
-  void Add(Sequence sequence, std::span<const std::byte> datagram);
+  void AddDatagram(Sequence sequence, std::span<const std::byte> datagram);
 
   // Discards the datagrams below `sequence`.
-  void Trim(Sequence sequence);
+  void DiscardDatagramsBefore(Sequence sequence);
 
   // Returns those of the requested datagrams that are present. Valid until the next change.
-  std::vector<StoredDatagram> FindDatagrams(const proto::RepairRequest& request);
+  std::vector<SealedDatagram> FindDatagrams(const proto::RepairRequest& request);
 
  private:
   static constexpr size_t kChunkBytes = 256 << 10;

@@ -12,8 +12,8 @@ constexpr size_t kDatagramBytes = 32 << 10;
 
 void AddDatagram(DatagramHistory& history, Sequence sequence) {
   Bytes datagram(kDatagramBytes);
-  StoreInteger(std::span(datagram).last(4), sequence);
-  history.Add(sequence, datagram);
+  WriteLittleEndian(std::span(datagram).last(4), sequence);
+  history.AddDatagram(sequence, datagram);
 }
 
 // Returns the sequence numbers in the contents of the datagrams that are found.
@@ -23,8 +23,8 @@ std::vector<Sequence> FindSequences(DatagramHistory& history, Sequence first, ui
   range.set_first(first);
   range.set_count(count);
   std::vector<Sequence> sequences;
-  for (const StoredDatagram datagram : history.FindDatagrams(request)) {
-    sequences.push_back(LoadInteger(datagram.last(4)));
+  for (const SealedDatagram datagram : history.FindDatagrams(request)) {
+    sequences.push_back(ReadLittleEndian(datagram.last(4)));
   }
   return sequences;
 }
@@ -42,7 +42,7 @@ TEST(DatagramHistoryTest, TrimKeepsALaterDatagramThatArrivedFirst) {
   DatagramHistory history;
   AddDatagram(history, 100);
   for (Sequence sequence = 0; sequence < 50; ++sequence) AddDatagram(history, sequence);
-  history.Trim(49);
+  history.DiscardDatagramsBefore(49);
   AddDatagram(history, 48);
   EXPECT_THAT(FindSequences(history, 0, 200), ElementsAre(49, 100));
 }

@@ -13,7 +13,7 @@ constexpr size_t kSiblingsPerSearch = 16;
 }  // namespace
 
 void FaultTracker::AddFault(PageIndex page) {
-  if (intake_.IsMissing(page)) faults_.try_emplace(page, Fault{.start_time = context_.now});
+  if (page_tracker_.IsMissing(page)) faults_.try_emplace(page, Fault{.start_time = context_.now});
 }
 
 void FaultTracker::HandleMiss(const proto::FaultMiss& miss) {
@@ -29,22 +29,23 @@ void FaultTracker::RestartRequests() {
   for (auto& [page, fault] : faults_) fault = {.start_time = context_.now};
 }
 
-void FaultTracker::Poll(const SourceView& sources, Wakeup& wakeup) {
+void FaultTracker::RunDueActions(const SourceView& sources, Wakeup& wakeup) {
   RequestMap requests;
   size_t requested_count = 0;
   for (auto entry = faults_.begin(); entry != faults_.end();) {
     auto& [page, fault] = *entry;
-    if (!intake_.IsMissing(page)) {
+    if (!page_tracker_.IsMissing(page)) {
       if (fault.request_count > 0) {
         timeout_.AddSample(std::min(context_.now - fault.start_time, timeout_.GetTimeout(1)));
       }
       entry = faults_.erase(entry);
       continue;
     }
-    const bool is_cache_miss = fault.is_cacheable && !intake_.IsCacheable(page);
-    if (!intake_.IsFilling(page) && (is_cache_miss || wakeup.IsDue(fault.next_request_time))) {
+    const bool is_cache_miss = fault.is_cacheable && !page_tracker_.IsCacheable(page);
+    if (!page_tracker_.IsFilling(page) &&
+        (is_cache_miss || wakeup.IsDue(fault.next_request_time))) {
       if (++requested_count <= kMaxPagesPerRequest) RequestPage(page, fault, sources, requests);
-      wakeup.Request(fault.next_request_time);
+      wakeup.RequestWakeup(fault.next_request_time);
     }
     ++entry;
   }
@@ -60,7 +61,7 @@ void FaultTracker::Poll(const SourceView& sources, Wakeup& wakeup) {
 void FaultTracker::RequestPage(PageIndex page, Fault& fault, const SourceView& sources,
                                RequestMap& requests) {
   fault.next_request_time = context_.now + timeout_.GetTimeout(fault.request_count);
-  fault.is_cacheable = sources.stream != nullptr && intake_.IsCacheable(page);
+  fault.is_cacheable = sources.stream != nullptr && page_tracker_.IsCacheable(page);
   if (!sources.server && !sources.is_server_lost) return;
   // A host that is behind would otherwise take a good part of its pages from the server one by one.
   fault.is_waiting_for_helper = fault.request_count % 2 == 0 && sources.helper &&

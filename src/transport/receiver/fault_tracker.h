@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "transport/receiver/page_intake.h"
+#include "transport/receiver/page_tracker.h"
 #include "transport/receiver/source_view.h"
 #include "transport/timing.h"
 
@@ -11,15 +11,15 @@ namespace flockfork {
 // Requests the pages on which a clone is blocked, and repeats the requests until they arrive.
 class FaultTracker {
  public:
-  FaultTracker(PeerContext& context, const PageIntake& intake)
-      : context_(context), intake_(intake) {}
+  FaultTracker(PeerContext& context, const PageTracker& page_tracker)
+      : context_(context), page_tracker_(page_tracker) {}
 
   void AddFault(PageIndex page);
   bool HasFault(PageIndex page) const { return faults_.contains(page); }
   void HandleMiss(const proto::FaultMiss& miss);
   // Makes every request due now, because it has a new destination.
   void RestartRequests();
-  void Poll(const SourceView& sources, Wakeup& wakeup);
+  void RunDueActions(const SourceView& sources, Wakeup& wakeup);
 
  private:
   struct Fault {
@@ -34,7 +34,7 @@ class FaultTracker {
   void RequestPage(PageIndex page, Fault& fault, const SourceView& sources, RequestMap& requests);
 
   PeerContext& context_;
-  const PageIntake& intake_;
+  const PageTracker& page_tracker_;
   absl::btree_map<PageIndex, Fault> faults_;
   TimeoutEstimator timeout_{4ms, 8ms};
   size_t next_sibling_index_ = 0;

@@ -37,7 +37,7 @@ bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement,
   is_status_due_ = true;
   helper_.reset();
   if (announcement.helper() != 0) helper_ = DecodeEndpoint(announcement.helper());
-  history_.Trim(announcement.stable_sequence());
+  history_.DiscardDatagramsBefore(announcement.stable_sequence());
 
   const bool was_removed = std::exchange(is_removed_, announcement.is_removed());
   if (!announcement.has_start_sequence()) {
@@ -45,10 +45,10 @@ bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement,
     history_ = {};
     return is_removed_ && !was_removed;
   }
-  roster_replica_.ApplyUpdate(announcement.roster_update());
+  member_list_replica_.ApplyUpdate(announcement.member_list_update());
   if (stream_ && stream_->GetStartSequence() == announcement.start_sequence()) return false;
   stream_.emplace(context_, DatagramKind::kGroupStream, stream_id_, announcement.start_sequence());
-  // Relays let blocks of different sizes overtake each other, the more so in a large group.
+  // Relays let frames of different sizes overtake each other, the more so in a large group.
   stream_->RecordReordering(announcement.member_count() * kReorderingPerMember);
   history_ = {};
   multicast_datagram_count_ = 0;
@@ -65,17 +65,17 @@ std::optional<ByteBuffer> GroupClient::HandleDatagram(const InboundDatagram& dat
     server_offset_us_ = ToWireTime(datagram.arrival_time) - datagram.header.hop.send_time_us;
   }
   if (datagram.is_multicast) ++multicast_datagram_count_;
-  history_.Trim(result.new_fragment->GetStableSequence(datagram.header.sequence));
+  history_.DiscardDatagramsBefore(result.new_fragment->GetStableSequence(datagram.header.sequence));
   lossless_bytes_ = datagram.header.hop.IsRepair() ? 0 : lossless_bytes_ + datagram.bytes.size();
   if (IsSiblingRepairEnabled() && lossless_bytes_ < kMaxLosslessHistoryBytes) {
-    history_.Add(datagram.header.sequence, datagram.bytes);
+    history_.AddDatagram(datagram.header.sequence, datagram.bytes);
   }
-  forwarder_.AddDatagram(datagram, *result.new_fragment, result.completed_block.has_value(),
-                         GetRoster());
-  if (result.completed_block)
-    context_.io.GetLinkUsage().downlink.RecordBytes(stream_id_, result.completed_block->size(),
+  forwarder_.AddDatagram(datagram, *result.new_fragment, result.completed_frame.has_value(),
+                         GetMemberList());
+  if (result.completed_frame)
+    context_.io.GetLinkUsage().downlink.RecordBytes(stream_id_, result.completed_frame->size(),
                                                     context_.now);
-  return std::move(result.completed_block);
+  return std::move(result.completed_frame);
 }
 
 void GroupClient::HandleStreamProbe(const proto::StreamProbe& probe) {
@@ -90,22 +90,22 @@ void GroupClient::HandleMulticastProbe() {
 
 void GroupClient::HandleRepairRequest(Endpoint sibling, const proto::RepairRequest& request) {
   lossless_bytes_ = 0;
-  const std::vector<StoredDatagram> datagrams = history_.FindDatagrams(request);
+  const std::vector<SealedDatagram> datagrams = history_.FindDatagrams(request);
   context_.SendDatagrams(sibling, datagrams, {.route = Route::kRepair});
   context_.counters.repair_bytes += GetTotalBytes(datagrams);
 }
 
-void GroupClient::Poll(const proto::ReceiverStatus& status, uint64_t backlog_bytes,
-                       Wakeup& wakeup) {
-  forwarder_.Poll(wakeup);
+void GroupClient::RunDueActions(const proto::ReceiverStatus& status, uint64_t backlog_bytes,
+                                Wakeup& wakeup) {
+  forwarder_.RunDueActions(wakeup);
   if (stream_) {
     stream_->RequestRepairs(
-        [&](std::optional<Endpoint> block_source, uint32_t attempt_count, uint32_t datagram_count) {
-          return SelectRepairSource(block_source, attempt_count, datagram_count);
+        [&](std::optional<Endpoint> frame_source, uint32_t attempt_count, uint32_t datagram_count) {
+          return SelectRepairSource(frame_source, attempt_count, datagram_count);
         },
         wakeup);
     is_status_due_ |=
-        stream_->IsFeedbackDue(backlog_bytes, GetFeedbackInterval(GetRoster()->size()), wakeup);
+        stream_->IsFeedbackDue(backlog_bytes, GetFeedbackInterval(GetMemberList()->size()), wakeup);
   }
   if (!std::exchange(is_status_due_, false)) return;
 
@@ -121,7 +121,7 @@ void GroupClient::Poll(const proto::ReceiverStatus& status, uint64_t backlog_byt
   }
   report.set_number(++status_count_);
   report.set_echo_time_us(ToWireTime(context_.now) - server_offset_us_);
-  report.set_roster_version(roster_replica_.GetVersion());
+  report.set_member_list_version(member_list_replica_.GetVersion());
   report.set_multicast_datagram_count(multicast_datagram_count_);
   report.set_forward_backlog_bytes(forwarder_.GetBacklogBytes());
   context_.SendMessage(server_, message);
@@ -131,27 +131,28 @@ TimePoint GroupClient::GetContactTime() const {
   return stream_ ? std::max(announcement_time_, stream_->GetLastArrivalTime()) : announcement_time_;
 }
 
-Endpoint GroupClient::SelectRepairSource(std::optional<Endpoint> block_source,
+Endpoint GroupClient::SelectRepairSource(std::optional<Endpoint> frame_source,
                                          uint32_t attempt_count, uint32_t datagram_count) {
-  if (!IsSiblingRepairEnabled() || block_source == server_ ||
+  if (!IsSiblingRepairEnabled() || frame_source == server_ ||
       sibling_request_budget_ < datagram_count)
     return server_;
   const uint32_t sibling_attempt_count =
-      std::min<uint32_t>(kSiblingAttemptCount, GetRoster()->size() - 1);
+      std::min<uint32_t>(kSiblingAttemptCount, GetMemberList()->size() - 1);
   // After the first attempts the server and the siblings alternate, as either may be unreachable.
   if (attempt_count >= sibling_attempt_count && (attempt_count - sibling_attempt_count) % 2 == 0) {
     return server_;
   }
   sibling_request_budget_ -= datagram_count;
-  if (attempt_count == 0 && block_source) return *block_source;
-  const size_t index = context_.random() % GetRoster()->size();
-  const Endpoint sibling = (*GetRoster())[index];
-  return sibling != context_.GetEndpoint() ? sibling
-                                           : (*GetRoster())[(index + 1) % GetRoster()->size()];
+  if (attempt_count == 0 && frame_source) return *frame_source;
+  const size_t index = context_.random() % GetMemberList()->size();
+  const Endpoint sibling = (*GetMemberList())[index];
+  return sibling != context_.GetEndpoint()
+             ? sibling
+             : (*GetMemberList())[(index + 1) % GetMemberList()->size()];
 }
 
 bool GroupClient::IsSiblingRepairEnabled() const {
-  return context_.options.repair_source == RepairSource::kSiblings && GetRoster()->size() > 1;
+  return context_.options.repair_source == RepairSource::kSiblings && GetMemberList()->size() > 1;
 }
 
 }  // namespace flockfork

@@ -17,15 +17,15 @@ class GroupClient {
 
   // Returns true if the host has just learned that the group has pages that it was not sent.
   bool HandleAnnouncement(const proto::Announcement& announcement, TimePoint arrival_time);
-  // Returns the block that `datagram` completes, if any.
+  // Returns the frame that `datagram` completes, if any.
   std::optional<ByteBuffer> HandleDatagram(const InboundDatagram& datagram);
   void HandleStreamProbe(const proto::StreamProbe& probe);
   void HandleMulticastProbe();
   void HandleRepairRequest(Endpoint sibling, const proto::RepairRequest& request);
 
   // `status` has the fields that do not concern the stream.
-  void Poll(const proto::ReceiverStatus& status, uint64_t backlog_bytes, Wakeup& wakeup);
-  // Makes the next Poll send the status.
+  void RunDueActions(const proto::ReceiverStatus& status, uint64_t backlog_bytes, Wakeup& wakeup);
+  // Makes the next RunDueActions send the status.
   void ScheduleStatus() { is_status_due_ = true; }
 
   Endpoint GetServer() const { return server_; }
@@ -35,16 +35,16 @@ class GroupClient {
   std::optional<Endpoint> GetHelper() const { return helper_; }
   // Whether the server has removed this host from the group.
   bool IsRemoved() const { return is_removed_; }
-  // Whether the host has blocks to forward as a relay.
+  // Whether the host has frames to forward as a relay.
   bool IsForwarding() const { return forwarder_.GetBacklogBytes() > 0; }
   // Null unless the host is a member.
   const StreamReceiver* GetStream() const { return stream_ ? &*stream_ : nullptr; }
 
  private:
-  Endpoint SelectRepairSource(std::optional<Endpoint> block_source, uint32_t attempt_count,
+  Endpoint SelectRepairSource(std::optional<Endpoint> frame_source, uint32_t attempt_count,
                               uint32_t datagram_count);
   bool IsSiblingRepairEnabled() const;
-  const Roster& GetRoster() const { return roster_replica_.GetRoster(); }
+  const MemberList& GetMemberList() const { return member_list_replica_.GetMemberList(); }
 
   PeerContext& context_;
   Endpoint server_;
@@ -54,7 +54,7 @@ class GroupClient {
   std::optional<Endpoint> helper_;
   bool is_removed_ = false;
 
-  RosterReplica roster_replica_;
+  MemberListReplica member_list_replica_;
   std::optional<StreamReceiver> stream_;
   DatagramHistory history_;
   uint64_t lossless_bytes_ = 0;  // Received since the last repair, or a sibling's request for one.

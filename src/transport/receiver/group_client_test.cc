@@ -11,26 +11,26 @@ namespace {
 constexpr Endpoint kServer{1, 1};
 constexpr Endpoint kMember{2, 1};
 constexpr Endpoint kSibling{3, 1};
-constexpr size_t kBlockBytes = 60'000;
+constexpr size_t kFrameBytes = 60'000;
 
 class GroupClientTest : public testing::Test {
  protected:
   GroupClientTest() {
     proto::Announcement announcement;
     announcement.set_start_sequence(0);
-    RosterLog roster;
-    for (const Endpoint member : {kMember, kSibling}) roster.ToggleMember(member);
-    roster.WriteUpdate(/*known_version=*/0, *announcement.mutable_roster_update());
+    MemberListLog member_list;
+    for (const Endpoint member : {kMember, kSibling}) member_list.ToggleMember(member);
+    member_list.WriteUpdate(/*known_version=*/0, *announcement.mutable_member_list_update());
     client_.HandleAnnouncement(announcement, TimePoint{});
   }
 
-  // Returns the sequence of the block's only datagram.
-  Sequence ReceiveBlock() {
-    const SentBlock& block = log_.Append(Bytes(kBlockBytes), 0, kMaxBatchBytes, context_.now);
-    const StoredDatagram bytes = block.datagrams.at(0);
+  // Returns the sequence of the frame's only datagram.
+  Sequence ReceiveFrame() {
+    const SentFrame& frame = log_.Append(Bytes(kFrameBytes), 0, kMaxBatchBytes, context_.now);
+    const SealedDatagram bytes = frame.datagrams.at(0);
     EXPECT_TRUE(
         client_.HandleDatagram({.header = ParseDatagramHeader(bytes).value(), .bytes = bytes}));
-    return block.first_sequence;
+    return frame.first_sequence;
   }
 
   bool CanRepair(Sequence sequence) {
@@ -49,10 +49,10 @@ class GroupClientTest : public testing::Test {
 };
 
 TEST_F(GroupClientTest, HistoryPausesWithoutLossAndResumesAtASiblingsRequest) {
-  EXPECT_TRUE(CanRepair(ReceiveBlock()));
-  for (size_t size_bytes = 0; size_bytes < 16 << 20; size_bytes += kBlockBytes) ReceiveBlock();
-  EXPECT_FALSE(CanRepair(ReceiveBlock()));
-  EXPECT_TRUE(CanRepair(ReceiveBlock()));
+  EXPECT_TRUE(CanRepair(ReceiveFrame()));
+  for (size_t size_bytes = 0; size_bytes < 16 << 20; size_bytes += kFrameBytes) ReceiveFrame();
+  EXPECT_FALSE(CanRepair(ReceiveFrame()));
+  EXPECT_TRUE(CanRepair(ReceiveFrame()));
 }
 
 }  // namespace

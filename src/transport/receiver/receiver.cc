@@ -13,16 +13,16 @@ namespace {
 constexpr Duration kServerTimeout = 3 * kHeartbeatInterval + 50ms;
 constexpr Duration kMaxSearchInterval = 100ms;
 constexpr size_t kMaxUnicastStreamCount = 256;
-// This many faults on pages that the group had been sent show that the store has dropped pages.
+// This many faults on pages that the group had been sent show that the sink has dropped pages.
 constexpr uint32_t kCatchUpFaultCount = 16;
 
 }  // namespace
 
 Receiver::Receiver(PeerContext& context)
     : context_(context),
-      intake_(context),
-      fault_tracker_(context, intake_),
-      bulk_fetcher_(context, intake_),
+      page_tracker_(context),
+      fault_tracker_(context, page_tracker_),
+      bulk_fetcher_(context, page_tracker_),
       open_time_(context.now) {
   HandleGroupUpdate();
 }
@@ -35,7 +35,7 @@ void Receiver::HandleGroupUpdate() {
     if (!absl::c_linear_search(siblings_, server)) siblings_.push_back(server);
   }
   std::erase(siblings_, context_.GetEndpoint());
-  // If all hosts swept their siblings in the same order, they would all load the same one.
+  // If all hosts queried their siblings in the same order, they would all load the same one.
   std::ranges::shuffle(siblings_, context_.random);
 }
 
@@ -107,8 +107,8 @@ void Receiver::HandleStreamDatagram(const InboundDatagram& datagram) {
     HandleUnicastDatagram(datagram);
   } else if (!group_client_ || group_client_->GetStreamId() != datagram.header.sender_id) {
     ++context_.counters.foreign_datagrams;
-  } else if (std::optional<ByteBuffer> block = group_client_->HandleDatagram(datagram)) {
-    HandleBlock(*std::move(block), DatagramKind::kGroupStream);
+  } else if (std::optional<ByteBuffer> frame = group_client_->HandleDatagram(datagram)) {
+    HandleFrame(*std::move(frame), DatagramKind::kGroupStream);
   }
 }
 
@@ -122,8 +122,8 @@ void Receiver::HandleUnicastDatagram(const InboundDatagram& datagram) {
     result = stream.receiver.HandleDatagram(datagram);
     if (result.is_authentic) AddUnicastStream(std::move(stream));
   }
-  if (!result.completed_block ||
-      !HandleBlock(*std::move(result.completed_block), DatagramKind::kUnicastStream))
+  if (!result.completed_frame ||
+      !HandleFrame(*std::move(result.completed_frame), DatagramKind::kUnicastStream))
     return;
   if (bulk_fetcher_.IsCaughtUp() && ++missed_fault_count_ >= kCatchUpFaultCount) {
     missed_fault_count_ = 0;
@@ -142,23 +142,23 @@ Receiver::UnicastStream& Receiver::AddUnicastStream(UnicastStream stream) {
   return unicast_streams_.emplace(stream_id, std::move(stream)).first->second;
 }
 
-bool Receiver::HandleBlock(ByteBuffer block, DatagramKind stream_kind) {
-  return intake_.HandleBlock(std::move(block), stream_kind,
-                             [&](PageIndex page) { return fault_tracker_.HasFault(page); });
+bool Receiver::HandleFrame(ByteBuffer frame, DatagramKind stream_kind) {
+  return page_tracker_.HandleFrame(std::move(frame), stream_kind,
+                                   [&](PageIndex page) { return fault_tracker_.HasFault(page); });
 }
 
-void Receiver::Poll(Wakeup& wakeup) {
+void Receiver::RunDueActions(Wakeup& wakeup) {
   UpdateMulticastMembership();
   const SourceView sources = GetSources(wakeup);
   if (!sources.server && !is_serving_) SearchForServer(wakeup);
-  fault_tracker_.Poll(sources, wakeup);
-  bulk_fetcher_.Poll(sources, wakeup);
+  fault_tracker_.RunDueActions(sources, wakeup);
+  bulk_fetcher_.RunDueActions(sources, wakeup);
   if (group_client_) {
     if (std::exchange(is_catch_up_reported_, bulk_fetcher_.IsCatchingUp()) !=
         bulk_fetcher_.IsCatchingUp()) {
       group_client_->ScheduleStatus();
     }
-    group_client_->Poll(GetStatus(), intake_.GetBacklogBytes(), wakeup);
+    group_client_->RunDueActions(GetStatus(), page_tracker_.GetBacklogBytes(), wakeup);
   }
   PollUnicastStreams(wakeup);
 }
@@ -191,8 +191,8 @@ proto::ReceiverStatus Receiver::GetStatus() const {
   proto::ReceiverStatus status;
   status.set_max_datagram_bytes(context_.GetMaxDatagramBytes());
   status.set_has_cached_pages(context_.config.has_cached_pages);
-  status.set_offered_page_count(intake_.GetGroupOfferCounts().offered_count);
-  status.set_reused_page_count(intake_.GetGroupOfferCounts().reused_count);
+  status.set_offered_page_count(page_tracker_.GetGroupOfferCounts().offered_count);
+  status.set_reused_page_count(page_tracker_.GetGroupOfferCounts().reused_count);
   status.set_received_bytes(context_.counters.received_bytes);
   status.set_is_catching_up(bulk_fetcher_.IsCatchingUp());
   return status;
@@ -216,10 +216,10 @@ void Receiver::PollUnicastStreams(Wakeup& wakeup) {
     stream.receiver.RequestRepairs([&](auto&&... /*unused*/) { return source; }, wakeup);
     // A backlog that the group stream causes is no news for a source that has stopped sending.
     const bool is_recent = context_.now - stream.receiver.GetLastArrivalTime() < kHeartbeatInterval;
-    if (is_recent &&
-        stream.receiver.IsFeedbackDue(intake_.GetBacklogBytes(), GetFeedbackInterval(1), wakeup)) {
+    if (is_recent && stream.receiver.IsFeedbackDue(page_tracker_.GetBacklogBytes(),
+                                                   GetFeedbackInterval(1), wakeup)) {
       proto::ControlMessage message;
-      stream.receiver.WriteFeedback(intake_.GetBacklogBytes(), *message.mutable_feedback());
+      stream.receiver.WriteFeedback(page_tracker_.GetBacklogBytes(), *message.mutable_feedback());
       context_.SendMessage(source, message);
     }
   }

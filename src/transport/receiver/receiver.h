@@ -7,7 +7,7 @@
 #include "transport/receiver/bulk_fetcher.h"
 #include "transport/receiver/fault_tracker.h"
 #include "transport/receiver/group_client.h"
-#include "transport/receiver/page_intake.h"
+#include "transport/receiver/page_tracker.h"
 
 namespace flockfork {
 
@@ -24,7 +24,7 @@ class Receiver {
 
   void HandleMessage(Endpoint sender, const proto::ControlMessage& message, TimePoint arrival_time);
   void HandleStreamDatagram(const InboundDatagram& datagram);
-  void Poll(Wakeup& wakeup);
+  void RunDueActions(Wakeup& wakeup);
   void SendLeaveNotice();
 
   // A server announces a membership or a removal only to a host that it has heard from.
@@ -32,8 +32,8 @@ class Receiver {
     return group_client_ && (group_client_->GetStream() != nullptr || group_client_->IsRemoved());
   }
   bool IsForwarding() const { return group_client_ && group_client_->IsForwarding(); }
-  PageIntake& GetIntake() { return intake_; }
-  const PageIntake& GetIntake() const { return intake_; }
+  PageTracker& GetPageTracker() { return page_tracker_; }
+  const PageTracker& GetPageTracker() const { return page_tracker_; }
 
  private:
   struct UnicastStream {
@@ -46,8 +46,8 @@ class Receiver {
   bool ShouldFollow(Endpoint server) const;
   void HandleUnicastDatagram(const InboundDatagram& datagram);
   UnicastStream& AddUnicastStream(UnicastStream stream);
-  // Returns whether a clone was blocked on a page of `block`.
-  bool HandleBlock(ByteBuffer block, DatagramKind stream_kind);
+  // Returns whether a clone was blocked on a page of `frame`.
+  bool HandleFrame(ByteBuffer frame, DatagramKind stream_kind);
 
   SourceView GetSources(Wakeup& wakeup) const;
   proto::ReceiverStatus GetStatus() const;
@@ -56,7 +56,7 @@ class Receiver {
   void UpdateMulticastMembership();
 
   PeerContext& context_;
-  PageIntake intake_;
+  PageTracker page_tracker_;
   FaultTracker fault_tracker_;
   BulkFetcher bulk_fetcher_;
   std::optional<GroupClient> group_client_;

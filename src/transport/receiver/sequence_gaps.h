@@ -19,7 +19,7 @@ struct Gap {
   uint32_t attempt_count = 0;
 };
 
-// The missing datagrams of a stream, as ranges. On the relay a block can arrive thousands of
+// The missing datagrams of a stream, as ranges. On the relay a frame can arrive thousands of
 // datagrams early, and the cost of a scan must not depend on that number.
 class SequenceGaps {
  public:

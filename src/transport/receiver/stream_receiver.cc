@@ -8,13 +8,13 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kMinScanInterval = 1ms;
-// A block that this much of the stream has overtaken counts as lost, however late others have been.
+// A frame that this much of the stream has overtaken counts as lost, however late others have been.
 // The sender's window would close before a later repair arrives.
 constexpr size_t kMaxReorderingBytes = 16 << 20;
 constexpr Duration kMaxReordering = 1s;
 constexpr Duration kMaxEarlyArrival = 1s;
 constexpr Duration kMinReorderingDecayTime = 500ms;
-// The fragments of a block travel back to back.
+// The fragments of a frame travel back to back.
 constexpr Duration kFragmentTimeout = 2ms;
 // A sibling that lacks a datagram does not answer, so the first attempts must be short.
 constexpr Duration kMaxRepairTimeout = 25ms;
@@ -49,42 +49,43 @@ StreamReceiver::Result StreamReceiver::HandleDatagram(const InboundDatagram& dat
   }
   if (!gaps_.IsMissing(sequence)) return {.is_authentic = HandleDuplicate(datagram, *fragment)};
   const auto entry = OpenFragment(datagram, *fragment);
-  if (entry == partial_blocks_.end()) return {};
+  if (entry == partial_frames_.end()) return {};
   CountArrival(datagram);
   CloseGap(datagram);
-  has_news_ = true;
+  has_unreported_change_ = true;
   last_arrival_time_ = context_.now;
 
   Result result{.is_authentic = true, .new_fragment = fragment};
   if (--entry->second.missing_count > 0) {
     AwaitFragments(datagram, fragment->index + 1 == fragment->count, entry->second);
   } else {
-    result.completed_block = std::move(entry->second.bytes);
-    partial_blocks_.erase(entry);
+    result.completed_frame = std::move(entry->second.bytes);
+    partial_frames_.erase(entry);
   }
   return result;
 }
 
 // A forged datagram writes only to the position of a missing fragment, and changes no other state.
-StreamReceiver::BlockMap::iterator StreamReceiver::OpenFragment(const InboundDatagram& datagram,
+StreamReceiver::FrameMap::iterator StreamReceiver::OpenFragment(const InboundDatagram& datagram,
                                                                 const FragmentHeader& fragment) {
   const Sequence first_sequence = datagram.header.sequence - fragment.index;
-  const auto [entry, is_new] = partial_blocks_.try_emplace(first_sequence);
-  PartialBlock& block = entry->second;
+  const auto [entry, is_new] = partial_frames_.try_emplace(first_sequence);
+  PartialFrame& frame = entry->second;
   if (is_new) {
-    block = {.bytes = ByteBuffer(fragment.block_bytes),
+    frame = {.bytes = ByteBuffer(fragment.frame_bytes),
              .fragment_count = fragment.count,
              .missing_count = fragment.count};
-    block.bytes.Resize(fragment.block_bytes);
-  } else if (block.bytes.size() != fragment.block_bytes || block.fragment_count != fragment.count) {
+    frame.bytes.Resize(fragment.frame_bytes);
+  } else if (frame.bytes.size() != fragment.frame_bytes || frame.fragment_count != fragment.count) {
     ++context_.counters.malformed_datagrams;
-    return partial_blocks_.end();
+    return partial_frames_.end();
   }
-  if (!cipher_.Open(datagram.bytes,
-                    std::span(block.bytes).subspan(fragment.GetOffset(), fragment.GetLength()))) {
+  if (!cipher_.OpenDatagram(
+          datagram.bytes,
+          std::span(frame.bytes).subspan(fragment.GetOffset(), fragment.GetLength()))) {
     ++context_.counters.forged_datagrams;
-    if (is_new) partial_blocks_.erase(entry);
-    return partial_blocks_.end();
+    if (is_new) partial_frames_.erase(entry);
+    return partial_frames_.end();
   }
   if (is_new) {
     const TimePoint due_time = context_.now + kMaxEarlyArrival;
@@ -97,7 +98,7 @@ StreamReceiver::BlockMap::iterator StreamReceiver::OpenFragment(const InboundDat
 
 bool StreamReceiver::HandleDuplicate(const InboundDatagram& datagram,
                                      const FragmentHeader& fragment) {
-  if (!cipher_.Open(datagram.bytes, ByteBuffer(fragment.GetLength()).GetSpareBytes())) {
+  if (!cipher_.OpenDatagram(datagram.bytes, ByteBuffer(fragment.GetLength()).GetSpareBytes())) {
     ++context_.counters.forged_datagrams;
     return false;
   }
@@ -142,12 +143,12 @@ void StreamReceiver::CloseGap(const InboundDatagram& datagram) {
 }
 
 void StreamReceiver::AwaitFragments(const InboundDatagram& datagram, bool is_last_fragment,
-                                    PartialBlock& block) {
-  // A repair can overtake its block, so only an original shows that the rest is overdue.
+                                    PartialFrame& frame) {
+  // A repair can overtake its frame, so only an original shows that the rest is overdue.
   if (datagram.header.hop.IsRepair()) return;
-  block.request_time = context_.now + (is_last_fragment ? Duration{} : kFragmentTimeout);
-  if (!datagram.is_multicast) block.source = datagram.source;
-  next_scan_time_ = std::min(next_scan_time_, *block.request_time);
+  frame.request_time = context_.now + (is_last_fragment ? Duration{} : kFragmentTimeout);
+  if (!datagram.is_multicast) frame.source = datagram.source;
+  next_scan_time_ = std::min(next_scan_time_, *frame.request_time);
 }
 
 void StreamReceiver::AdvanceOrderedEnd(Sequence sequence) {
@@ -181,7 +182,7 @@ void StreamReceiver::HandleProbe(Sequence end_sequence) {
   if (std::exchange(probed_bytes_, received_bytes_) == received_bytes_) {
     next_scan_time_ = silent_probe_time_ = context_.now;
   }
-  has_news_ = true;
+  has_unreported_change_ = true;
   last_arrival_time_ = context_.now;
 }
 
@@ -205,15 +206,15 @@ void StreamReceiver::RequestRepairs(RepairSourceSelector select_source, Wakeup& 
                        kMaxRangesPerRequest);
   for (auto entry = gaps.begin(); entry != gaps.end(); ++entry) {
     const Sequence first = entry->second.first;
-    const PartialBlock* block = FindPartialBlock(first);
-    if (remaining_count > 0 && GetRequestTime(entry->second, block) <= context_.input_time) {
+    const PartialFrame* frame = FindPartialFrame(first);
+    if (remaining_count > 0 && GetRequestTime(entry->second, frame) <= context_.input_time) {
       const Sequence count = std::min(entry->first - first, remaining_count);
       gaps_.SplitGap(first + count);
       entry = gaps.find(first + count);
-      const Endpoint source = select_source(block != nullptr ? block->source : std::nullopt,
+      const Endpoint source = select_source(frame != nullptr ? frame->source : std::nullopt,
                                             entry->second.attempt_count, count);
-      // If every attempt for a late block were made, the sender's window would close first.
-      const bool is_retry_slow = block == nullptr && reordering_ / 2 > 2 * kMaxRepairTimeout;
+      // If every attempt for a late frame were made, the sender's window would close first.
+      const bool is_retry_slow = frame == nullptr && reordering_ / 2 > 2 * kMaxRepairTimeout;
       entry->second.attempt_count += is_retry_slow ? kSiblingAttemptCount : 1;
       proto::SequenceRange& range = *messages[source].mutable_repair_request()->add_ranges();
       range.set_first(first);
@@ -222,30 +223,30 @@ void StreamReceiver::RequestRepairs(RepairSourceSelector select_source, Wakeup& 
       remaining_count -= count;
       context_.counters.repair_requests += count;
     }
-    next_scan_time_ = std::min(next_scan_time_, GetRequestTime(entry->second, block));
+    next_scan_time_ = std::min(next_scan_time_, GetRequestTime(entry->second, frame));
   }
   for (auto& [source, message] : messages) {
     message.mutable_repair_request()->set_stream_id(EncodeSenderId(GetStreamId()));
     context_.SendMessage(source, message);
   }
-  wakeup.Request(std::max(next_scan_time_, now + kMinScanInterval));
+  wakeup.RequestWakeup(std::max(next_scan_time_, now + kMinScanInterval));
 }
 
-const StreamReceiver::PartialBlock* StreamReceiver::FindPartialBlock(Sequence sequence) const {
-  auto entry = partial_blocks_.upper_bound(sequence);
-  if (entry == partial_blocks_.begin()) return nullptr;
+const StreamReceiver::PartialFrame* StreamReceiver::FindPartialFrame(Sequence sequence) const {
+  auto entry = partial_frames_.upper_bound(sequence);
+  if (entry == partial_frames_.begin()) return nullptr;
   --entry;
   return sequence - entry->first < entry->second.fragment_count ? &entry->second : nullptr;
 }
 
-TimePoint StreamReceiver::GetRequestTime(const Gap& gap, const PartialBlock* block) const {
+TimePoint StreamReceiver::GetRequestTime(const Gap& gap, const PartialFrame* frame) const {
   if (std::max(gap.due_time, gap.request_time) < silent_probe_time_) return silent_probe_time_;
   const std::optional<TimePoint> fragment_time =
-      block != nullptr ? block->request_time : std::nullopt;
+      frame != nullptr ? frame->request_time : std::nullopt;
   if (gap.attempt_count == 0) {
     return fragment_time.value_or(gap.due_time + reordering_ * 5 / 4 + kFragmentTimeout);
   }
-  // A block of which no original has arrived may be waiting in a relay that lacks CPU.
+  // A frame of which no original has arrived may be waiting in a relay that lacks CPU.
   const Duration timeout =
       std::max(GetRepairTimeout(), fragment_time ? Duration{} : reordering_ / 2);
   const Duration backoff = GetRepairTimeout() * (1 << std::min(gap.attempt_count / 2, 8U));
@@ -258,7 +259,7 @@ Duration StreamReceiver::GetRepairTimeout() const {
 
 bool StreamReceiver::IsFeedbackDue(uint64_t backlog_bytes, Duration interval,
                                    Wakeup& wakeup) const {
-  return (has_news_ || backlog_bytes != reported_backlog_bytes_) &&
+  return (has_unreported_change_ || backlog_bytes != reported_backlog_bytes_) &&
          wakeup.IsDue(feedback_time_ + interval);
 }
 
@@ -276,7 +277,7 @@ void StreamReceiver::WriteFeedback(uint64_t backlog_bytes, proto::StreamFeedback
   feedback.set_duplicate_bytes(duplicate_bytes_);
   feedback.set_arrival_time_us(arrival_time_us_);
   feedback.set_backlog_bytes(backlog_bytes);
-  has_news_ = false;
+  has_unreported_change_ = false;
   reported_backlog_bytes_ = backlog_bytes;
   feedback_time_ = context_.now;
 }

@@ -26,20 +26,20 @@ struct InboundDatagram {
   bool is_multicast = false;
 };
 
-// Receives one stream: authenticates its datagrams, reassembles blocks, detects losses and requests
-// their repair. Blocks are delivered as soon as they are complete, in any order.
+// Receives one stream: authenticates its datagrams, reassembles frames, detects losses and requests
+// their repair. Frames are delivered as soon as they are complete, in any order.
 class StreamReceiver {
  public:
   struct Result {
     bool is_authentic = false;
     std::optional<FragmentHeader> new_fragment;  // Absent for a duplicate.
-    std::optional<ByteBuffer> completed_block;
+    std::optional<ByteBuffer> completed_frame;
   };
 
-  // Given the host from which the rest of their block came, if any did, and the number of earlier
+  // Given the host from which the rest of their frame came, if any did, and the number of earlier
   // requests, returns the host to ask for `datagram_count` consecutive datagrams.
   using RepairSourceSelector = absl::FunctionRef<Endpoint(
-      std::optional<Endpoint> block_source, uint32_t attempt_count, uint32_t datagram_count)>;
+      std::optional<Endpoint> frame_source, uint32_t attempt_count, uint32_t datagram_count)>;
 
   StreamReceiver(PeerContext& context, DatagramKind kind, const SenderId& stream_id,
                  Sequence start_sequence);
@@ -61,7 +61,7 @@ class StreamReceiver {
   TimePoint GetLastArrivalTime() const { return last_arrival_time_; }
 
  private:
-  struct PartialBlock {
+  struct PartialFrame {
     ByteBuffer bytes;
     uint32_t fragment_count = 0;
     uint32_t missing_count = 0;
@@ -70,20 +70,20 @@ class StreamReceiver {
     std::optional<TimePoint> request_time;
   };
 
-  using BlockMap = absl::btree_map<Sequence, PartialBlock>;  // By first sequence number.
+  using FrameMap = absl::btree_map<Sequence, PartialFrame>;  // By first sequence number.
 
-  // Decrypts a missing fragment into its block. Returns the end of the map if it is invalid.
-  BlockMap::iterator OpenFragment(const InboundDatagram& datagram, const FragmentHeader& fragment);
+  // Decrypts a missing fragment into its frame. Returns the end of the map if it is invalid.
+  FrameMap::iterator OpenFragment(const InboundDatagram& datagram, const FragmentHeader& fragment);
   // Returns whether `datagram` is authentic.
   bool HandleDuplicate(const InboundDatagram& datagram, const FragmentHeader& fragment);
   void CountArrival(const InboundDatagram& datagram);
   void CloseGap(const InboundDatagram& datagram);
-  void AwaitFragments(const InboundDatagram& datagram, bool is_last_fragment, PartialBlock& block);
+  void AwaitFragments(const InboundDatagram& datagram, bool is_last_fragment, PartialFrame& frame);
   // Marks the missing datagrams below `sequence` as due now.
   void AdvanceOrderedEnd(Sequence sequence);
   bool IsInWindow(uint64_t sequence) const;
-  const PartialBlock* FindPartialBlock(Sequence sequence) const;
-  TimePoint GetRequestTime(const Gap& gap, const PartialBlock* block) const;
+  const PartialFrame* FindPartialFrame(Sequence sequence) const;
+  TimePoint GetRequestTime(const Gap& gap, const PartialFrame* frame) const;
 
   Duration GetRepairTimeout() const;
 
@@ -91,16 +91,16 @@ class StreamReceiver {
   DatagramCipher cipher_;
   Sequence start_sequence_;
   Sequence ordered_end_sequence_;  // The end of the datagrams that did not come early.
-  // No range crosses the boundary of a partial block.
+  // No range crosses the boundary of a partial frame.
   SequenceGaps gaps_;
-  BlockMap partial_blocks_;
+  FrameMap partial_frames_;
 
   QueueDelayMeter delay_meter_;
   // For the datagrams that this host is to forward. It counts only while the host is the only
   // relay.
   QueueDelayMeter relay_delay_meter_;
   TimePoint delay_sample_time_;  // Of `delay_meter_`.
-  // By how much an original has recently been overtaken. Relays reorder whole blocks.
+  // By how much an original has recently been overtaken. Relays reorder whole frames.
   Duration reordering_;
   TimeoutEstimator repair_timeout_{5ms, 4ms};
   TimePoint next_scan_time_;
@@ -113,7 +113,7 @@ class StreamReceiver {
   uint64_t probed_bytes_ = 0;  // `received_bytes_` at the last probe.
   uint64_t duplicate_bytes_ = 0;
   uint32_t arrival_time_us_ = 0;
-  bool has_news_ = false;
+  bool has_unreported_change_ = false;
   uint64_t reported_backlog_bytes_ = 0;
   TimePoint feedback_time_;
 };

@@ -22,14 +22,14 @@ class StreamReceiverTest : public testing::Test {
  protected:
   StreamReceiverTest() {
     std::minstd_rand random;
-    std::ranges::generate(block_, [&] { return static_cast<std::byte>(random()); });
+    std::ranges::generate(frame_, [&] { return static_cast<std::byte>(random()); });
   }
 
-  std::span<const StoredDatagram> SealBlock() {
-    return log_.Append(block_, /*backlog_bytes=*/0, kMinDatagramBytes, context_.now).datagrams;
+  std::span<const SealedDatagram> SealFrame() {
+    return log_.Append(frame_, /*backlog_bytes=*/0, kMinDatagramBytes, context_.now).datagrams;
   }
 
-  StreamReceiver::Result Deliver(std::span<const std::byte> datagram) {
+  StreamReceiver::Result DeliverDatagram(std::span<const std::byte> datagram) {
     return receiver_.HandleDatagram({.header = ParseDatagramHeader(datagram).value(),
                                      .bytes = datagram,
                                      .source = kSender,
@@ -43,7 +43,7 @@ class StreamReceiverTest : public testing::Test {
     std::vector<uint32_t> counts;
     Wakeup wakeup(context_.now);
     receiver_.RequestRepairs(
-        [&](auto /*block_source*/, auto /*attempt_count*/, uint32_t datagram_count) {
+        [&](auto /*frame_source*/, auto /*attempt_count*/, uint32_t datagram_count) {
           counts.push_back(datagram_count);
           return kSender;
         },
@@ -51,63 +51,63 @@ class StreamReceiverTest : public testing::Test {
     return counts;
   }
 
-  Bytes block_ = Bytes(kFragmentCount * (kMinDatagramBytes - kFragmentOverheadBytes) - 3);
+  Bytes frame_ = Bytes(kFragmentCount * (kMinDatagramBytes - kFragmentOverheadBytes) - 3);
   RecordingPeerIo io_;
   PeerContext context_{{.mtu = kMinMtu}, {}, io_, TimePoint{} + 1h};
   StreamLog log_{DatagramCipher({}, DatagramKind::kGroupStream, kStreamId)};
   StreamReceiver receiver_{context_, DatagramKind::kGroupStream, kStreamId, 0};
 };
 
-TEST_F(StreamReceiverTest, CorruptedDatagramsLeaveNoTraceInTheBlock) {
-  const auto datagrams = SealBlock();
-  std::optional<ByteBuffer> block;
+TEST_F(StreamReceiverTest, CorruptedDatagramsLeaveNoTraceInTheFrame) {
+  const auto datagrams = SealFrame();
+  std::optional<ByteBuffer> frame;
   for (const size_t index : {3, 0, 4, 1, 2}) {
     // Every fragment is corrupted in every authenticated byte, before and after its arrival.
-    for (const StoredDatagram original : datagrams) {
+    for (const SealedDatagram original : datagrams) {
       for (size_t offset = kDatagramHeaderBytes - 4; offset < original.size(); ++offset) {
         Bytes corrupted(original.begin(), original.end());
         corrupted[offset] ^= std::byte{1};
-        ASSERT_FALSE(Deliver(corrupted).is_authentic) << "offset=" << offset;
+        ASSERT_FALSE(DeliverDatagram(corrupted).is_authentic) << "offset=" << offset;
       }
     }
-    block = Deliver(datagrams[index]).completed_block;
+    frame = DeliverDatagram(datagrams[index]).completed_frame;
   }
-  ASSERT_TRUE(block.has_value());
-  EXPECT_TRUE(block && std::ranges::equal(*block, block_));
+  ASSERT_TRUE(frame.has_value());
+  EXPECT_TRUE(frame && std::ranges::equal(*frame, frame_));
   EXPECT_THAT(CollectRequests(2s), IsEmpty());
 }
 
 TEST_F(StreamReceiverTest, RequestsEachMissingRangeOnce) {
-  const auto first_block = SealBlock();
-  SealBlock();
-  SealBlock();
-  const auto last_block = SealBlock();
-  for (const StoredDatagram datagram : {first_block[0], first_block[3], last_block[1]}) {
-    EXPECT_TRUE(Deliver(datagram).new_fragment);
-    EXPECT_FALSE(Deliver(datagram).new_fragment);
+  const auto first_frame = SealFrame();
+  SealFrame();
+  SealFrame();
+  const auto last_frame = SealFrame();
+  for (const SealedDatagram datagram : {first_frame[0], first_frame[3], last_frame[1]}) {
+    EXPECT_TRUE(DeliverDatagram(datagram).new_fragment);
+    EXPECT_FALSE(DeliverDatagram(datagram).new_fragment);
   }
   EXPECT_THAT(CollectRequests(100ms), ElementsAre(2, 1, 2 * kFragmentCount, 1, 3));
   EXPECT_THAT(CollectRequests(1ms), IsEmpty());
 }
 
 TEST_F(StreamReceiverTest, RequestsNothingWhileEarlierInputIsUnread) {
-  Deliver(SealBlock()[0]);
+  DeliverDatagram(SealFrame()[0]);
   EXPECT_THAT(CollectRequests(100ms, /*input_delay=*/100ms), IsEmpty());
   EXPECT_THAT(CollectRequests(1ms), ElementsAre(kFragmentCount - 1));
 }
 
 TEST_F(StreamReceiverTest, FragmentsCarryTheStartOfTheSendersLog) {
-  SealBlock();
-  SealBlock();
-  log_.Trim(kFragmentCount);
-  const auto fragment = Deliver(SealBlock()[2]).new_fragment;
+  SealFrame();
+  SealFrame();
+  log_.DiscardDatagramsBefore(kFragmentCount);
+  const auto fragment = DeliverDatagram(SealFrame()[2]).new_fragment;
   EXPECT_EQ(fragment.value_or(FragmentHeader{}).GetStableSequence(2 * kFragmentCount + 2),
             kFragmentCount);
 }
 
-TEST_F(StreamReceiverTest, SecondProbeWithoutAnArrivalEndsTheWaitForALateBlock) {
-  for (const StoredDatagram datagram : SealBlock()) Deliver(datagram);
-  SealBlock();
+TEST_F(StreamReceiverTest, SecondProbeWithoutAnArrivalEndsTheWaitForALateFrame) {
+  for (const SealedDatagram datagram : SealFrame()) DeliverDatagram(datagram);
+  SealFrame();
   receiver_.RecordReordering(500ms);
   receiver_.HandleProbe(log_.GetEndSequence());
   EXPECT_THAT(CollectRequests(30ms), IsEmpty());

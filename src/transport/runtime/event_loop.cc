@@ -43,15 +43,15 @@ EventLoop::EventLoop(UniqueFd epoll_fd, UniqueFd event_fd, PollFunction poll)
     eventfd_t count = 0;
     eventfd_read(event_fd_.Get(), &count);
   });
-  thread_ = std::jthread([this](const std::stop_token& stop_token) { Run(stop_token); });
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { RunLoop(stop_token); });
 }
 
 EventLoop::~EventLoop() {
   thread_.request_stop();
-  Post([] {});
+  PostFunction([] {});
 }
 
-void EventLoop::Post(Function function, bool is_urgent) {
+void EventLoop::PostFunction(Function function, bool is_urgent) {
   absl::ReleasableMutexLock lock(&mutex_);
   posted_functions_.push_back(std::move(function));
   has_urgent_function_ |= is_urgent;
@@ -67,7 +67,7 @@ void EventLoop::Post(Function function, bool is_urgent) {
 void EventLoop::RunAndWait(Function function) {
   std::packaged_task<void()> task(std::move(function));
   std::future<void> result = task.get_future();
-  Post(std::move(task));
+  PostFunction(std::move(task));
   result.get();
 }
 
@@ -82,13 +82,13 @@ void EventLoop::UnwatchDescriptor(int fd) {
   readers_.erase(fd);
 }
 
-void EventLoop::Run(const std::stop_token& stop_token) {
+void EventLoop::RunLoop(const std::stop_token& stop_token) {
   // Other hosts wait for what this thread forwards, and it does little work for each wake-up.
   // Without the privilege, the call fails and the thread is merely later.
   setpriority(PRIO_PROCESS, gettid(), kNiceValue);
   Schedule schedule;
   while (!stop_token.stop_requested()) {
-    const TimePoint deadline = Pause(schedule);
+    const TimePoint deadline = PauseLoop(schedule);
     std::array<epoll_event, 32> events{};
     const timespec timeout = GetTimeout(deadline);
     const int event_count =
@@ -106,7 +106,7 @@ void EventLoop::Run(const std::stop_token& stop_token) {
   }
 }
 
-TimePoint EventLoop::Pause(const Schedule& schedule) {
+TimePoint EventLoop::PauseLoop(const Schedule& schedule) {
   const absl::MutexLock lock(&mutex_);
   if (Clock::now() < schedule.earliest_time) {
     pause_end_.WaitUntil(mutex_, schedule.earliest_time,

@@ -33,7 +33,7 @@ class EventLoop {
   ~EventLoop();
 
   // Thread-safe. Functions run on the loop's thread, in the order of the calls.
-  void Post(Function function, bool is_urgent = true);
+  void PostFunction(Function function, bool is_urgent = true);
   // The same, and waits until `function` has run. Not for the loop's own thread.
   void RunAndWait(Function function);
 
@@ -43,9 +43,9 @@ class EventLoop {
 
  private:
   EventLoop(UniqueFd epoll_fd, UniqueFd event_fd, PollFunction poll);
-  void Run(const std::stop_token& stop_token);
+  void RunLoop(const std::stop_token& stop_token);
   // Waits until `schedule` allows the next turn, and returns the deadline of that turn.
-  TimePoint Pause(const Schedule& schedule);
+  TimePoint PauseLoop(const Schedule& schedule);
   void RunPostedFunctions();
 
   UniqueFd epoll_fd_;

@@ -18,7 +18,7 @@ TEST(EventLoopTest, UrgentFunctionEndsAPauseAndRunsAfterEarlierOnes) {
                     }).value();
   std::vector<int> order;
   loop->RunAndWait([&] { order.push_back(1); });
-  loop->Post([&] { order.push_back(2); }, /*is_urgent=*/false);
+  loop->PostFunction([&] { order.push_back(2); }, /*is_urgent=*/false);
   loop->RunAndWait([&] { order.push_back(3); });
   EXPECT_EQ(order, std::vector({1, 2, 3}));
 }
@@ -64,7 +64,7 @@ TEST(WorkerPoolTest, UrgentFunctionRunsWhileAnotherBlocks) {
   std::atomic<int> finished_count = 0;
   {
     WorkerPool workers("test-worker", 2);
-    workers.Submit(
+    workers.SubmitFunction(
         [&] {
           has_started.count_down();
           is_released.wait();
@@ -72,7 +72,7 @@ TEST(WorkerPoolTest, UrgentFunctionRunsWhileAnotherBlocks) {
         },
         /*is_urgent=*/false);
     has_started.wait();
-    workers.Submit(
+    workers.SubmitFunction(
         [&] {
           is_released.count_down();
           ++finished_count;

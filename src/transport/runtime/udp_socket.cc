@@ -67,7 +67,7 @@ void ReadControlMessages(msghdr& message, std::chrono::system_clock::time_point 
 
 }  // namespace
 
-absl::StatusOr<UdpSocket> UdpSocket::Open(Endpoint endpoint, bool is_address_shared) {
+absl::StatusOr<UdpSocket> UdpSocket::CreateSocket(Endpoint endpoint, bool is_address_shared) {
   UniqueFd owned_fd(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int fd = owned_fd.Get();
   if (fd < 0) return MakeErrnoError("creating a UDP socket failed");
@@ -84,7 +84,7 @@ absl::StatusOr<UdpSocket> UdpSocket::Open(Endpoint endpoint, bool is_address_sha
 }
 
 absl::StatusOr<UdpSocket> UdpSocket::Bind(Endpoint endpoint) {
-  FF_ASSIGN_OR_RETURN(UdpSocket socket, Open(endpoint, /*is_address_shared=*/false));
+  FF_ASSIGN_OR_RETURN(UdpSocket socket, CreateSocket(endpoint, /*is_address_shared=*/false));
   const int fd = socket.GetFd();
   FF_RETURN_IF_ERROR(SetBufferSize(fd, SO_SNDBUFFORCE, SO_SNDBUF, kSendBufferBytes));
   // A router before a link with a smaller MTU then fragments datagrams instead of dropping them.
@@ -96,7 +96,7 @@ absl::StatusOr<UdpSocket> UdpSocket::Bind(Endpoint endpoint) {
 }
 
 absl::StatusOr<UdpSocket> UdpSocket::JoinGroup(Endpoint group, uint32_t interface_address) {
-  FF_ASSIGN_OR_RETURN(UdpSocket socket, Open(group, /*is_address_shared=*/true));
+  FF_ASSIGN_OR_RETURN(UdpSocket socket, CreateSocket(group, /*is_address_shared=*/true));
   const ip_mreq membership{.imr_multiaddr = {htonl(group.ipv4_address)},
                            .imr_interface = {htonl(interface_address)}};
   FF_RETURN_IF_ERROR(SetOption(socket.GetFd(), IPPROTO_IP, IP_ADD_MEMBERSHIP, membership));

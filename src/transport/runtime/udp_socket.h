@@ -45,7 +45,7 @@ class UdpSocket {
 
  private:
   explicit UdpSocket(UniqueFd fd) : fd_(std::move(fd)) {}
-  static absl::StatusOr<UdpSocket> Open(Endpoint endpoint, bool is_address_shared);
+  static absl::StatusOr<UdpSocket> CreateSocket(Endpoint endpoint, bool is_address_shared);
   // Returns false, with errno set, on failure.
   bool SendMessage(Endpoint destination, std::span<const std::byte> bytes, size_t datagram_size);
 

@@ -10,8 +10,8 @@
 namespace flockfork {
 
 // Spaces the turns of the I/O thread during a transfer, as a network card moderates interrupts. In
-// a virtual machine a wake-up costs as much as decrypting a block, and without moderation each
-// block causes four. See journal/page-cpu-cost.md.
+// a virtual machine a wake-up costs as much as decrypting a frame, and without moderation each
+// frame causes four. See journal/page-cpu-cost.md.
 class WakeupModerator {
  public:
   // Counts bytes that were sent or received.

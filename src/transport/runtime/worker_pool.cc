@@ -26,7 +26,7 @@ WorkerPool::~WorkerPool() {
   running_workers_.clear();
 }
 
-void WorkerPool::Submit(absl::AnyInvocable<void()> function, bool is_urgent) {
+void WorkerPool::SubmitFunction(absl::AnyInvocable<void()> function, bool is_urgent) {
   const TimePoint now = Clock::now();
   std::shared_ptr<ConditionVariable> wakeup;
   absl::ReleasableMutexLock lock(&mutex_);

@@ -26,7 +26,7 @@ class WorkerPool {
   // Waits for the running functions, and discards the others.
   ~WorkerPool();
 
-  void Submit(absl::AnyInvocable<void()> function, bool is_urgent);
+  void SubmitFunction(absl::AnyInvocable<void()> function, bool is_urgent);
 
  private:
   struct Worker {

@@ -27,14 +27,14 @@ Encoding CompressionPolicy::SelectEncoding() {
   return static_cast<Encoding>(level);
 }
 
-void CompressionPolicy::RecordBlock(Encoding encoding, size_t page_count, size_t encoded_bytes) {
+void CompressionPolicy::RecordFrame(Encoding encoding, size_t page_count, size_t encoded_bytes) {
   if (encoding != Encoding::kLz4 && encoding != Encoding::kZstd) return;
   const double ratio = std::min(
       1.0, static_cast<double>(encoded_bytes) / static_cast<double>(page_count * kPageSize));
   double& mean_ratio = encoding == Encoding::kLz4 ? lz4_ratio_ : zstd_ratio_;
   mean_ratio += (ratio - mean_ratio) / 8;
   next_skip_count_ = ratio > kMaxUsefulRatio ? std::min(next_skip_count_ + 1, kMaxSkipCount) : 0;
-  // Isolated incompressible blocks in a compressible image skip nothing.
+  // Isolated incompressible frames in a compressible image skip nothing.
   remaining_skip_count_ = next_skip_count_ < 4 ? 0 : next_skip_count_;
 }
 
@@ -43,7 +43,7 @@ void CompressionPolicy::RecordCpuWait(double time_share) {
 }
 
 size_t CompressionPolicy::EstimatePageBytes(Encoding encoding) const {
-  // The margin keeps most compressed blocks within the size that their page count was chosen for.
+  // The margin keeps most compressed frames within the size that their page count was chosen for.
   constexpr double kMargin = 1.1;
   double ratio = 1;
   if (encoding == Encoding::kLz4) ratio = std::min(1.0, lz4_ratio_ * kMargin);

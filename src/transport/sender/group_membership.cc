@@ -71,9 +71,10 @@ void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatu
     AddMember(endpoint, host);
     return;
   }
-  const bool is_current = IsMember(endpoint) ? status.has_feedback() && status.roster_version() ==
-                                                                            roster_log_.GetVersion()
-                                             : !status.has_feedback();
+  const bool is_current =
+      IsMember(endpoint)
+          ? status.has_feedback() && status.member_list_version() == member_list_log_.GetVersion()
+          : !status.has_feedback();
   if (!is_current && context_.now - host.announcement_time > kAnnouncementRetryInterval) {
     host.is_announcement_due = has_due_announcement_ = true;
   }
@@ -134,11 +135,11 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   offer_policy_.UpdateMember(endpoint, host.status);
   if (!first_join_time_) first_join_time_ = context_.now;
   last_join_time_ = context_.now;
-  HandleRosterChange(endpoint);
+  HandleMemberListChange(endpoint);
   if (host.rejoin_policy.HasBeenRemoved()) SelectDegradedMembers();
   if (HasMissedPages(endpoint)) AssignHelpers();
-  // Before the first block, every member is announced the complete roster.
-  if (is_assembled_) Announce(endpoint, host);
+  // Before the first frame, every member is announced the complete member list.
+  if (is_assembled_) SendAnnouncement(endpoint, host);
 }
 
 void GroupMembership::EraseMember(Endpoint endpoint) {
@@ -146,14 +147,14 @@ void GroupMembership::EraseMember(Endpoint endpoint) {
   stream_.GetFlowController().RemoveMember(endpoint);
   multicast_detector_.RemoveMember(endpoint);
   offer_policy_.RemoveMember(endpoint);
-  HandleRosterChange(endpoint);
+  HandleMemberListChange(endpoint);
 }
 
-void GroupMembership::HandleRosterChange(Endpoint endpoint) {
-  roster_log_.ToggleMember(endpoint);
-  if (GetRoster().empty()) return;
+void GroupMembership::HandleMemberListChange(Endpoint endpoint) {
+  member_list_log_.ToggleMember(endpoint);
+  if (GetMemberList().empty()) return;
   size_t max_datagram_bytes = kMaxBatchBytes;
-  for (const Endpoint member : GetRoster()) {
+  for (const Endpoint member : GetMemberList()) {
     HostState& host = hosts_.at(member);
     host.is_announcement_due = has_due_announcement_ = true;
     max_datagram_bytes = std::min<size_t>(max_datagram_bytes, host.status.max_datagram_bytes());
@@ -163,14 +164,14 @@ void GroupMembership::HandleRosterChange(Endpoint endpoint) {
   multicast_detector_.SetProbeBytes(max_datagram_bytes);
 }
 
-void GroupMembership::Poll(Wakeup& wakeup) {
+void GroupMembership::RunDueActions(Wakeup& wakeup) {
   const FlowController& flow_controller = stream_.GetFlowController();
   const bool is_active = flow_controller.GetStableSequence() < stream_.GetLog().GetEndSequence();
-  multicast_detector_.Poll(is_active, wakeup);
+  multicast_detector_.RunDueActions(is_active, wakeup);
   if (wakeup.IsDue(check_time_ + (is_active ? kCheckInterval : kHeartbeatInterval))) CheckHosts();
   UpdateAssembly(wakeup);
   if (wakeup.IsPeriodDue(next_heartbeat_time_, kHeartbeatInterval)) {
-    for (auto& [endpoint, host] : hosts_) Announce(endpoint, host);
+    for (auto& [endpoint, host] : hosts_) SendAnnouncement(endpoint, host);
   }
   if (is_assembled_ && has_due_announcement_ && wakeup.IsDue(next_announcement_time_)) {
     SendDueAnnouncements();
@@ -259,8 +260,8 @@ Duration GroupMembership::GetRoundTripTolerance() const {
   FlowController& flow_controller = stream_.GetFlowController();
   // Among few relays, a slow one delays much of the stream, whose rate then falls until the queue
   // is short. One wrong verdict costs nothing, because one relay is spare.
-  if (GetRoster().size() <= kMaxSmallGroupSize && !IsMulticast() &&
-      std::ranges::none_of(GetRoster(), [&](Endpoint member) { return IsDegraded(member); })) {
+  if (GetMemberList().size() <= kMaxSmallGroupSize && !IsMulticast() &&
+      std::ranges::none_of(GetMemberList(), [&](Endpoint member) { return IsDegraded(member); })) {
     return flow_controller.GetRateController().GetDelayTarget();
   }
   return kMinRoundTripTolerance +
@@ -301,7 +302,7 @@ std::optional<Endpoint> GroupMembership::SelectHelper(Endpoint endpoint) const {
                       !absl::c_linear_search(context_.config.group.servers, candidate));
   };
   std::optional<std::pair<decltype(get_rank(endpoint)), Endpoint>> best;
-  for (const Endpoint candidate : GetRoster()) {
+  for (const Endpoint candidate : GetMemberList()) {
     if (candidate == endpoint || !CanHelp(candidate)) continue;
     const std::pair ranked(get_rank(candidate), candidate);
     if (!best || ranked < *best) best = ranked;
@@ -323,14 +324,14 @@ void GroupMembership::SendDueAnnouncements() {
   Duration interval{};
   for (auto& [endpoint, host] : hosts_) {
     if (!host.is_announcement_due) continue;
-    Announce(endpoint, host);
+    SendAnnouncement(endpoint, host);
     interval += kAnnouncementIntervalPerHost;
   }
   has_due_announcement_ = false;
   next_announcement_time_ = context_.now + std::max(kMinAnnouncementInterval, interval);
 }
 
-void GroupMembership::Announce(Endpoint endpoint, HostState& host) {
+void GroupMembership::SendAnnouncement(Endpoint endpoint, HostState& host) {
   host.is_announcement_due = false;
   host.announcement_time = context_.now;
   proto::ControlMessage message;
@@ -346,12 +347,13 @@ void GroupMembership::Announce(Endpoint endpoint, HostState& host) {
 
   announcement.set_start_sequence(
       stream_.GetFlowController().GetMembers().at(endpoint).start_sequence);
-  announcement.set_member_count(GetRoster().size());
-  uint32_t roster_version = host.status.roster_version();
+  announcement.set_member_count(GetMemberList().size());
+  uint32_t member_list_version = host.status.member_list_version();
   do {
-    roster_version = roster_log_.WriteUpdate(roster_version, *announcement.mutable_roster_update());
+    member_list_version = member_list_log_.WriteUpdate(member_list_version,
+                                                       *announcement.mutable_member_list_update());
     context_.SendMessage(endpoint, message);
-  } while (roster_version != roster_log_.GetVersion());
+  } while (member_list_version != member_list_log_.GetVersion());
 }
 
 }  // namespace flockfork

@@ -10,7 +10,7 @@
 #include "transport/sender/offer_policy.h"
 #include "transport/sender/rejoin_policy.h"
 #include "transport/sender/stream_sender.h"
-#include "transport/wire/roster.h"
+#include "transport/wire/member_list.h"
 
 namespace flockfork {
 
@@ -42,14 +42,14 @@ class GroupMembership {
   void HandleDeparture(Endpoint endpoint);
   // The host catches up from a helper, and then joins again.
   void RemoveMember(Endpoint endpoint);
-  void Poll(Wakeup& wakeup);
+  void RunDueActions(Wakeup& wakeup);
 
   // Whether the listed receivers have joined, or have had time to.
   bool IsAssembled() const { return is_assembled_; }
   bool IsMulticast() const { return multicast_detector_.IsMulticast(); }
   OfferPolicy& GetOfferPolicy() { return offer_policy_; }
   // The members in ascending order.
-  const std::vector<Endpoint>& GetRoster() const { return roster_log_.GetMembers(); }
+  const std::vector<Endpoint>& GetMemberList() const { return member_list_log_.GetMembers(); }
   const HostState& GetHost(Endpoint member) const { return hosts_.at(member); }
 
  private:
@@ -60,7 +60,7 @@ class GroupMembership {
   bool MayJoin(const HostState& host) const;
   void AddMember(Endpoint endpoint, HostState& host);
   void EraseMember(Endpoint endpoint);
-  void HandleRosterChange(Endpoint endpoint);
+  void HandleMemberListChange(Endpoint endpoint);
   void CheckHosts();
   PathQuality FindMedianPathQuality() const;
   void SelectDegradedMembers();
@@ -71,7 +71,7 @@ class GroupMembership {
   bool HasMissedPages(Endpoint endpoint) const;
   void UpdateAssembly(Wakeup& wakeup);
   void SendDueAnnouncements();
-  void Announce(Endpoint endpoint, HostState& host);
+  void SendAnnouncement(Endpoint endpoint, HostState& host);
 
   PeerContext& context_;
   StreamSender& stream_;
@@ -79,7 +79,7 @@ class GroupMembership {
   OfferPolicy offer_policy_;
   const bool has_predecessor_;
   absl::btree_map<Endpoint, HostState> hosts_;
-  RosterLog roster_log_;
+  MemberListLog member_list_log_;
 
   bool is_assembled_ = false;
   std::optional<TimePoint> first_join_time_;

@@ -66,12 +66,12 @@ void GroupServer::HandlePullRequest(Endpoint receiver, const proto::PullRequest&
   reply.set_request_id(request.request_id());
   reply.set_state(proto::PullReply::DONE);
   const FlowController& flow_controller = stream_.GetFlowController();
-  const auto is_settled = [&](Endpoint member) {
-    return flow_controller.IsSettled(flow_controller.GetMembers().at(member));
+  const auto has_processed_stream = [&](Endpoint member) {
+    return flow_controller.HasProcessedStream(flow_controller.GetMembers().at(member));
   };
   const PageList pages = scheduler_.ListUnscheduledPages(request);
   switch (membership_.GetOfferPolicy().HandleMisses(receiver, scheduler_.CountOfferedPages(pages),
-                                                    is_settled)) {
+                                                    has_processed_stream)) {
     case OfferPolicy::MissAction::kSendToGroup:
       for (const PageIndex page : pages) scheduler_.QueuePage(page);
       break;
@@ -85,42 +85,42 @@ void GroupServer::HandlePullRequest(Endpoint receiver, const proto::PullRequest&
   context_.SendMessage(receiver, message);
 }
 
-void GroupServer::Poll(Wakeup& wakeup) {
-  membership_.Poll(wakeup);
+void GroupServer::RunDueActions(Wakeup& wakeup) {
+  membership_.RunDueActions(wakeup);
   if (!membership_.IsAssembled()) return;
   if (!std::exchange(is_started_, true)) scheduler_.QueueInitialPages();
   if (stream_.GetLog().GetEndOffset().wire_bytes > kRetainedStartBytes) stream_.TrimLog();
   stream_.SetRelayed(IsRelayed());
   // Pages that were sent to nobody would have to be unicast to each host that joins later.
-  if (!membership_.GetRoster().empty()) stream_.Poll(wakeup);
+  if (!membership_.GetMemberList().empty()) stream_.RunDueActions(wakeup);
 }
 
-void GroupServer::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
-  const BlockOrder& order = prepared.order;
-  scheduler_.HandleSentBlock(order, block.GetEndSequence());
-  const size_t size_bytes = GetTotalBytes(block.datagrams);
+void GroupServer::SendFrame(const PreparedFrame& prepared, SentFrame& frame) {
+  const FrameOrder& order = prepared.order;
+  scheduler_.HandleSentFrame(order, frame.GetEndSequence());
+  const size_t size_bytes = GetTotalBytes(frame.datagrams);
   const bool is_relayed = IsRelayed();
   if (is_relayed) {
     const bool is_urgent = order.priority == Priority::kUrgent;
-    block.relay =
+    frame.relay =
         relay_selector_.SelectRelay(size_bytes, is_urgent ? order.blocked_receiver : std::nullopt);
-    SendToRelay(*block.relay, block.datagrams, is_urgent ? Route::kForwardUrgent : Route::kForward,
+    SendToRelay(*frame.relay, frame.datagrams, is_urgent ? Route::kForwardUrgent : Route::kForward,
                 order.blocked_receiver);
   } else {
-    SendDirectly(block.datagrams, Route::kDeliver);
+    SendDirectly(frame.datagrams, Route::kDeliver);
   }
   const size_t copy_count =
-      is_relayed || membership_.IsMulticast() ? 1 : membership_.GetRoster().size();
+      is_relayed || membership_.IsMulticast() ? 1 : membership_.GetMemberList().size();
   context_.counters.group_payload_bytes += copy_count * prepared.encoded.size();
 }
 
 void GroupServer::SendRepair(const Repair& repair) {
   const size_t size_bytes = GetTotalBytes(repair.datagrams);
-  const std::optional<Endpoint> relay = repair.block->relay;
+  const std::optional<Endpoint> relay = repair.frame->relay;
   if (repair.is_for_group && !IsRelayed()) {
     SendDirectly(repair.datagrams, Route::kRepair);
   } else if (repair.is_for_group) {
-    if (relay) relay_selector_.RecordFailure(*relay, repair.block->first_sequence);
+    if (relay) relay_selector_.RecordFailure(*relay, repair.frame->first_sequence);
     const Endpoint new_relay = relay_selector_.SelectRepairRelay(size_bytes, repair.requester);
     SendToRelay(new_relay, repair.datagrams, Route::kForwardRepair, repair.requester);
     // Another member may have the datagrams, and then does not forward them.
@@ -136,34 +136,34 @@ void GroupServer::SendRepair(const Repair& repair) {
 }
 
 bool GroupServer::IsRelayed() const {
-  return membership_.GetRoster().size() > 1 && !membership_.IsMulticast() &&
+  return membership_.GetMemberList().size() > 1 && !membership_.IsMulticast() &&
          context_.options.fan_out != FanOut::kUnicast;
 }
 
-void GroupServer::SendDirectly(std::span<const StoredDatagram> datagrams, Route route) {
+void GroupServer::SendDirectly(std::span<const SealedDatagram> datagrams, Route route) {
   const HopHeader hop{.route = route, .send_time_us = ToWireTime(context_.now)};
-  const std::vector<Endpoint>& roster = membership_.GetRoster();
-  if (membership_.IsMulticast() && roster.size() > 1) {
+  const std::vector<Endpoint>& member_list = membership_.GetMemberList();
+  if (membership_.IsMulticast() && member_list.size() > 1) {
     context_.SendDatagrams(kMulticastDestination, datagrams, hop);
     return;
   }
-  for (const Endpoint member : roster) context_.SendDatagrams(member, datagrams, hop);
+  for (const Endpoint member : member_list) context_.SendDatagrams(member, datagrams, hop);
 }
 
-void GroupServer::SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams,
+void GroupServer::SendToRelay(Endpoint relay, std::span<const SealedDatagram> datagrams,
                               Route route, std::optional<Endpoint> blocked_receiver) {
-  const std::vector<Endpoint>& roster = membership_.GetRoster();
+  const std::vector<Endpoint>& member_list = membership_.GetMemberList();
   const bool is_latency_bound =
       stream_.IsInStartupPhase() || (route == Route::kForwardUrgent && !stream_.IsBusy());
   const bool is_paced =
-      !is_latency_bound || GetTotalBytes(datagrams) * roster.size() > kMaxUnpacedBytes;
+      !is_latency_bound || GetTotalBytes(datagrams) * member_list.size() > kMaxUnpacedBytes;
   HopHeader hop{.route = route,
                 .rate = is_paced ? stream_.GetFlowController().GetLinkRate() : 0,
                 .send_time_us = ToWireTime(context_.now)};
   if (blocked_receiver) {
-    const auto entry = std::ranges::lower_bound(roster, *blocked_receiver);
-    if (entry != roster.end() && *entry == *blocked_receiver) {
-      hop.first_receiver = entry - roster.begin();
+    const auto entry = std::ranges::lower_bound(member_list, *blocked_receiver);
+    if (entry != member_list.end() && *entry == *blocked_receiver) {
+      hop.first_receiver = entry - member_list.begin();
     }
   }
   context_.SendDatagrams(relay, datagrams, hop);

@@ -19,25 +19,25 @@ class GroupServer final : private StreamSender::Delegate {
   PageList HandleFaultRequest(Endpoint receiver, const proto::FaultRequest& request);
   // `request` has the scope GROUP.
   void HandlePullRequest(Endpoint receiver, const proto::PullRequest& request);
-  void Poll(Wakeup& wakeup);
+  void RunDueActions(Wakeup& wakeup);
 
   // Whether the group stream needs the link.
-  bool IsBusy() const { return !membership_.GetRoster().empty() && stream_.IsBusy(); }
+  bool IsBusy() const { return !membership_.GetMemberList().empty() && stream_.IsBusy(); }
   GroupMembership& GetMembership() { return membership_; }
   StreamSender& GetStream() { return stream_; }
 
  private:
-  bool SubmitBulkBlock() override { return scheduler_.SubmitBulkBlock(); }
-  void HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) override {
+  bool SubmitBulkFrame() override { return scheduler_.SubmitBulkFrame(); }
+  void HandlePreparedFrame(const FrameOrder& order, const PageList& failed_pages) override {
     scheduler_.HandleFailedPages(order, failed_pages);
   }
-  void SendBlock(const PreparedBlock& prepared, SentBlock& block) override;
+  void SendFrame(const PreparedFrame& prepared, SentFrame& frame) override;
   void SendRepair(const Repair& repair) override;
 
   bool IsRelayed() const;
   // Sends to the multicast group or to each member.
-  void SendDirectly(std::span<const StoredDatagram> datagrams, Route route);
-  void SendToRelay(Endpoint relay, std::span<const StoredDatagram> datagrams, Route route,
+  void SendDirectly(std::span<const SealedDatagram> datagrams, Route route);
+  void SendToRelay(Endpoint relay, std::span<const SealedDatagram> datagrams, Route route,
                    std::optional<Endpoint> blocked_receiver);
 
   PeerContext& context_;

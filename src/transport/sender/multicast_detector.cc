@@ -36,12 +36,12 @@ void MulticastDetector::HandleReport(Endpoint endpoint, uint32_t multicast_datag
   if (member.is_reached != was_reached) UpdateFanOut();
 }
 
-void MulticastDetector::Poll(bool is_stream_active, Wakeup& wakeup) {
+void MulticastDetector::RunDueActions(bool is_stream_active, Wakeup& wakeup) {
   if (context_.options.fan_out != FanOut::kAuto || members_.empty()) return;
   const Duration interval = is_stream_active ? kActiveProbeInterval : kHeartbeatInterval;
   if (wakeup.IsDue(periodic_probe_time_ + interval)) {
     periodic_probe_time_ = context_.now;
-    wakeup.Request(context_.now + interval);
+    wakeup.RequestWakeup(context_.now + interval);
     ++probe_count_;
     SendProbe();
   } else if (has_new_member_ && wakeup.IsDue(probe_time_ + kJoinProbeInterval)) {

@@ -21,7 +21,7 @@ class MulticastDetector {
   void RemoveMember(Endpoint endpoint);
   void HandleReport(Endpoint endpoint, uint32_t multicast_datagram_count);
   // Probes more often while `is_stream_active`.
-  void Poll(bool is_stream_active, Wakeup& wakeup);
+  void RunDueActions(bool is_stream_active, Wakeup& wakeup);
   // The size of the stream's datagrams. A network may deliver only smaller ones by multicast.
   void SetProbeBytes(size_t size_bytes) { probe_bytes_ = size_bytes; }
 

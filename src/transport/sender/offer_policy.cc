@@ -86,15 +86,15 @@ bool OfferPolicy::ShouldOfferNext() const {
   return AreOffersUseful() || (HasCachingMember() && unoffered_count_ >= kProbeIntervalPageCount);
 }
 
-OfferPolicy::MissAction OfferPolicy::HandleMisses(Endpoint member, uint64_t page_count,
-                                                  absl::FunctionRef<bool(Endpoint)> is_settled) {
-  const MissAction action = SelectMissAction(member, page_count, is_settled);
+OfferPolicy::MissAction OfferPolicy::HandleMisses(
+    Endpoint member, uint64_t page_count, absl::FunctionRef<bool(Endpoint)> has_processed_stream) {
+  const MissAction action = SelectMissAction(member, page_count, has_processed_stream);
   if (action == MissAction::kSendToGroup) recent_sent_count_ += page_count;
   return action;
 }
 
 OfferPolicy::MissAction OfferPolicy::SelectMissAction(
-    Endpoint member, uint64_t page_count, absl::FunctionRef<bool(Endpoint)> is_settled) {
+    Endpoint member, uint64_t page_count, absl::FunctionRef<bool(Endpoint)> has_processed_stream) {
   const auto entry = members_.find(member);
   if (entry == members_.end()) return MissAction::kDefer;
   if (page_count == 0 || HasSentOfferedPages(kMaxSentShareForRemoval))
@@ -113,7 +113,7 @@ OfferPolicy::MissAction OfferPolicy::SelectMissAction(
       ++equally_cold_count;
     } else if (kMaxMissCountRatio * (miss_count + unreported_count) + allowance_page_count_ <
                    own_miss_count ||
-               is_settled(endpoint)) {
+               has_processed_stream(endpoint)) {
       ++warmer_count;
     }
   }

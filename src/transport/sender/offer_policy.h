@@ -44,14 +44,14 @@ class OfferPolicy {
   // Whether recent offers have saved enough data to be worth a second read and a request.
   bool AreOffersUseful() const;
 
-  // Returns whether the next bulk block should be an offer. While offers are not useful, a few are
+  // Returns whether the next bulk frame should be an offer. While offers are not useful, a few are
   // still made, to detect a cached part of the image.
   bool ShouldOfferNext() const;
 
-  // `member` asks for `page_count` offered pages that are not scheduled as data. `is_settled` tells
-  // whether a member has processed the whole stream.
+  // `member` asks for `page_count` offered pages that are not scheduled as data.
+  // `has_processed_stream` tells whether a member has processed the whole stream.
   MissAction HandleMisses(Endpoint member, uint64_t page_count,
-                          absl::FunctionRef<bool(Endpoint)> is_settled);
+                          absl::FunctionRef<bool(Endpoint)> has_processed_stream);
 
  private:
   struct Member {
@@ -61,7 +61,7 @@ class OfferPolicy {
 
   void AddSample(OfferCounts sample);
   MissAction SelectMissAction(Endpoint member, uint64_t page_count,
-                              absl::FunctionRef<bool(Endpoint)> is_settled);
+                              absl::FunctionRef<bool(Endpoint)> has_processed_stream);
 
   // Whether the group has been sent more than `fraction` of the recent offers as data.
   bool HasSentOfferedPages(double fraction) const;

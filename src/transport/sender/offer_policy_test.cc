@@ -17,7 +17,7 @@ class OfferPolicyTest : public testing::Test {
     policy_.RecordOffer(kOfferedCount);
   }
 
-  void Report(uint16_t member_index, uint32_t offered_count, uint32_t reused_count) {
+  void ReportCounts(uint16_t member_index, uint32_t offered_count, uint32_t reused_count) {
     proto::ReceiverStatus status;
     status.set_has_cached_pages(true);
     status.set_offered_page_count(offered_count);
@@ -27,12 +27,13 @@ class OfferPolicyTest : public testing::Test {
 
   void ReportFromAll(uint32_t offered_count, uint32_t reused_count) {
     for (uint16_t index = 0; index < kMemberCount; ++index) {
-      Report(index, offered_count, reused_count);
+      ReportCounts(index, offered_count, reused_count);
     }
   }
 
-  MissAction HandleMissesOfFirstMember(uint64_t page_count, bool is_settled = false) {
-    return policy_.HandleMisses({.port = 0}, page_count, [&](Endpoint) { return is_settled; });
+  MissAction HandleMissesOfFirstMember(uint64_t page_count, bool has_processed_stream = false) {
+    return policy_.HandleMisses({.port = 0}, page_count,
+                                [&](Endpoint) { return has_processed_stream; });
   }
 
   OfferPolicy policy_{/*data_page_count=*/100'000};
@@ -51,23 +52,24 @@ TEST_F(OfferPolicyTest, StopsOfferingAfterMissesAndResumesAfterAProbeHits) {
 }
 
 TEST_F(OfferPolicyTest, DefersMissesUntilMostMembersHaveReportedThem) {
-  Report(0, kOfferedCount, /*reused_count=*/0);
+  ReportCounts(0, kOfferedCount, /*reused_count=*/0);
   EXPECT_EQ(HandleMissesOfFirstMember(8000), MissAction::kDefer);
   ReportFromAll(kOfferedCount, /*reused_count=*/0);
   EXPECT_EQ(HandleMissesOfFirstMember(8000), MissAction::kSendToGroup);
 }
 
 TEST_F(OfferPolicyTest, RemovesAPartlyWarmMemberOnceTheAllowanceIsUsed) {
-  Report(0, kOfferedCount, /*reused_count=*/kOfferedCount - 6000);
+  ReportCounts(0, kOfferedCount, /*reused_count=*/kOfferedCount - 6000);
   ReportFromAll(kOfferedCount, /*reused_count=*/kOfferedCount);
   EXPECT_EQ(HandleMissesOfFirstMember(3000), MissAction::kSendToGroup);
   EXPECT_EQ(HandleMissesOfFirstMember(3000), MissAction::kRemoveMember);
 }
 
 TEST_F(OfferPolicyTest, KeepsAColdMemberIfTheOthersAreOnlyPartlyWarm) {
-  Report(0, kOfferedCount, /*reused_count=*/0);
+  ReportCounts(0, kOfferedCount, /*reused_count=*/0);
   ReportFromAll(kOfferedCount, /*reused_count=*/kOfferedCount * 2 / 3);
-  EXPECT_EQ(HandleMissesOfFirstMember(8000, /*is_settled=*/true), MissAction::kSendToGroup);
+  EXPECT_EQ(HandleMissesOfFirstMember(8000, /*has_processed_stream=*/true),
+            MissAction::kSendToGroup);
 }
 
 TEST_F(OfferPolicyTest, StopsOfferingWhenMembersLackDifferentPages) {

@@ -10,30 +10,30 @@
 
 namespace flockfork {
 
-// A set of pages that wait for transmission, served chunk by chunk in order of arrival.
+// A set of pages that wait for transmission, served block by block in order of arrival.
 class PageQueue {
  public:
   explicit PageQueue(uint64_t page_count)
-      : pages_(page_count), is_chunk_queued_(DivideRoundingUp(page_count, kChunkPageCount)) {}
+      : pages_(page_count), is_block_queued_(DivideRoundingUp(page_count, kBlockPageCount)) {}
 
   void Push(PageIndex page) {
-    const uint64_t chunk_index = page / kChunkPageCount;
+    const uint64_t block_index = page / kBlockPageCount;
     pages_.Insert(page);
-    if (!is_chunk_queued_[chunk_index]) chunk_indices_.push_back(chunk_index);
-    is_chunk_queued_[chunk_index] = true;
+    if (!is_block_queued_[block_index]) block_indices_.push_back(block_index);
+    is_block_queued_[block_index] = true;
   }
 
-  // Removes `max_count` pages, or all: first those in `first_range`, and then the oldest. Blocks
-  // are filled across chunks because relays space a stream evenly only if its blocks have equal
+  // Removes `max_count` pages, or all: first those in `first_range`, and then the oldest. Frames
+  // are filled across blocks because relays space a stream evenly only if its frames have equal
   // sizes.
   PageList Pop(size_t max_count, PageRange first_range = {}) {
     PageList pages;
     MovePages(first_range, max_count, pages);
-    while (pages.size() < max_count && !chunk_indices_.empty()) {
-      MovePages(GetChunkRange(chunk_indices_.front()), max_count, pages);
+    while (pages.size() < max_count && !block_indices_.empty()) {
+      MovePages(GetBlockRange(block_indices_.front()), max_count, pages);
       if (pages.size() == max_count) break;
-      is_chunk_queued_[chunk_indices_.front()] = false;
-      chunk_indices_.pop_front();
+      is_block_queued_[block_indices_.front()] = false;
+      block_indices_.pop_front();
     }
     std::ranges::sort(pages);
     return pages;
@@ -53,8 +53,8 @@ class PageQueue {
   }
 
   PageBitmap pages_;
-  std::deque<uint64_t> chunk_indices_;
-  std::vector<bool> is_chunk_queued_;
+  std::deque<uint64_t> block_indices_;
+  std::vector<bool> is_block_queued_;
 };
 
 }  // namespace flockfork

@@ -9,18 +9,18 @@ namespace flockfork {
 namespace {
 
 // Single pages cost a datagram at every receiver. When a dense scan makes all receivers fault all
-// the time, only this share of the stream goes to them; the other replies are whole blocks.
+// the time, only this share of the stream goes to them; the other replies are whole frames.
 constexpr double kSinglePageShare = 0.02;
 // A blocked receiver gets its page before the others do, so its next fault does not wait for them.
 // Beyond this share replies are paced, or many faulting threads would overload the relays.
 constexpr double kUrgentRateShare = 0.3;
-// A block for a random fault has only this many pages from there on, and the rest from the oldest
-// chunk. Chunks then become complete, and huge pages, during the transfer instead of at its end.
+// A frame for a random fault has only this many pages from there on, and the rest from the oldest
+// block. Blocks then become complete, and huge pages, during the transfer instead of at its end.
 constexpr size_t kNearPageCount = 2;
 // Further requests are dropped, and their receivers repeat them.
 constexpr size_t kMaxReplyCount = 384;
 // Offers run ahead of the data that they cause, without taking the workers from it.
-constexpr uint32_t kBulkBlocksPerOffer = 8;
+constexpr uint32_t kBulkFramesPerOffer = 8;
 
 }  // namespace
 
@@ -39,10 +39,10 @@ PageScheduler::FaultResult PageScheduler::HandleFault(const Fault& fault) {
   const PageIndex page = fault.page;
   if (!context_.HasPage(page)) return FaultResult::kUnavailable;
   if (context_.options.is_prefetch_enabled) {
-    for (const uint64_t chunk_index : prefetch_policy_.HandleFault(page)) {
-      for (const PageIndex chunk_page :
-           context_.data_pages.ListPages(GetChunkRange(chunk_index), kChunkPageCount)) {
-        if (!offered_pages_.Contains(chunk_page)) QueuePage(chunk_page);
+    for (const uint64_t block_index : prefetch_policy_.HandleFault(page)) {
+      for (const PageIndex block_page :
+           context_.data_pages.ListPages(GetBlockRange(block_index), kBlockPageCount)) {
+        if (!offered_pages_.Contains(block_page)) QueuePage(block_page);
       }
     }
   }
@@ -67,33 +67,33 @@ PageScheduler::FaultResult PageScheduler::HandleFaultOnScheduledPage(const Fault
     return FaultResult::kMissed;
   }
   if (end_sequence == kInPipeline) {
-    stream_.GetPipeline().Promote(fault.page, fault.receiver);
+    stream_.GetPipeline().PromotePage(fault.page, fault.receiver);
   } else if (end_sequence > fault.position->end_sequence()) {
     // No later datagram has shown the receiver a gap, so it would not ask for a repair itself.
-    stream_.RepairOverdueBlock(fault.receiver, end_sequence - 1);
+    stream_.RepairOverdueFrame(fault.receiver, end_sequence - 1);
   }
   return FaultResult::kMerged;
 }
 
 void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
-  BlockOrder order{.pages = {fault.page},
+  FrameOrder order{.pages = {fault.page},
                    .encoding = is_offer ? Encoding::kOffer : Encoding::kRaw,
                    .priority = Priority::kUrgent,
                    .blocked_receiver = fault.receiver};
   const bool skips_offer = !offer_policy_.AreOffersUseful() && offer_queue_.Contains(fault.page);
   PageQueue& queue = is_offer || skips_offer ? offer_queue_ : data_queue_;
-  const BlockPipeline& pipeline = stream_.GetPipeline();
-  if (pipeline.GetBlockCount(Priority::kUrgent) + pipeline.GetBlockCount(Priority::kFault) >=
+  const FramePipeline& pipeline = stream_.GetPipeline();
+  if (pipeline.GetFrameCount(Priority::kUrgent) + pipeline.GetFrameCount(Priority::kFault) >=
       kMaxReplyCount)
     return;
   const bool is_prefetched = queue.Contains(fault.page);
   if (is_prefetched && is_offer) {
-    // A whole chunk, which its receivers can then turn into a huge page at once.
-    order.pages = queue.Pop(kChunkPageCount, GetChunkRange(fault.page / kChunkPageCount));
+    // A whole block, which its receivers can then turn into a huge page at once.
+    order.pages = queue.Pop(kBlockPageCount, GetBlockRange(fault.page / kBlockPageCount));
     order.priority = Priority::kFault;
   } else if (is_prefetched && single_page_credit_ < 1) {
     size_t page_count = 0;
-    std::tie(order.encoding, page_count) = stream_.PlanDataBlock();
+    std::tie(order.encoding, page_count) = stream_.PlanDataFrame();
     const bool is_sequential = fault.page > 0 && sent_pages_.Contains(fault.page - 1);
     const size_t near_count = is_sequential ? page_count : std::min(page_count, kNearPageCount);
     order.pages = queue.Pop(page_count, {fault.page, near_count});
@@ -105,7 +105,7 @@ void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
       order.priority = Priority::kFault;
     }
   }
-  Submit(std::move(order));
+  SubmitFrame(std::move(order));
 }
 
 PageList PageScheduler::ListUnscheduledPages(const proto::PullRequest& request) const {
@@ -144,20 +144,20 @@ void PageScheduler::QueuePage(PageIndex page) {
   (may_be_cached ? offer_queue_ : data_queue_).Push(page);
 }
 
-bool PageScheduler::SubmitBulkBlock() {
-  const bool is_offer_due = data_queue_.IsEmpty() || bulk_block_count_++ % kBulkBlocksPerOffer == 0;
+bool PageScheduler::SubmitBulkFrame() {
+  const bool is_offer_due = data_queue_.IsEmpty() || bulk_frame_count_++ % kBulkFramesPerOffer == 0;
   if (is_offer_due && !offer_queue_.IsEmpty() && offer_policy_.ShouldOfferNext()) {
-    Submit({.pages = offer_queue_.Pop(kMaxOfferPageCount), .encoding = Encoding::kOffer});
+    SubmitFrame({.pages = offer_queue_.Pop(kMaxOfferPageCount), .encoding = Encoding::kOffer});
     return true;
   }
   PageQueue& queue = data_queue_.IsEmpty() ? offer_queue_ : data_queue_;
   if (queue.IsEmpty()) return false;
-  const auto [encoding, page_count] = stream_.PlanDataBlock();
-  Submit({.pages = queue.Pop(page_count), .encoding = encoding});
+  const auto [encoding, page_count] = stream_.PlanDataFrame();
+  SubmitFrame({.pages = queue.Pop(page_count), .encoding = encoding});
   return true;
 }
 
-void PageScheduler::Submit(BlockOrder order) {
+void PageScheduler::SubmitFrame(FrameOrder order) {
   const bool is_offer = order.encoding == Encoding::kOffer;
   if (is_offer) {
     offer_policy_.RecordOffer(order.pages.size());
@@ -173,17 +173,17 @@ void PageScheduler::Submit(BlockOrder order) {
     end_sequences_[page] = kInPipeline;
   }
   order.is_shared = true;
-  stream_.GetPipeline().Submit(std::move(order));
+  stream_.GetPipeline().SubmitFrame(std::move(order));
 }
 
-void PageScheduler::HandleFailedPages(const BlockOrder& order, const PageList& pages) {
+void PageScheduler::HandleFailedPages(const FrameOrder& order, const PageList& pages) {
   for (const PageIndex page : pages) {
     (order.encoding == Encoding::kOffer ? offered_pages_ : sent_pages_).Erase(page);
     end_sequences_[page] = 0;
   }
 }
 
-void PageScheduler::HandleSentBlock(const BlockOrder& order, Sequence end_sequence) {
+void PageScheduler::HandleSentFrame(const FrameOrder& order, Sequence end_sequence) {
   for (const PageIndex page : order.pages) {
     context_.shared_pages.Insert(page);
     // An offer that follows its page's submission as data must not stand in for that data.

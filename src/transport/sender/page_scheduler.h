@@ -46,9 +46,9 @@ class PageScheduler {
   void QueueInitialPages();
 
   // The scheduler's part of StreamSender::Delegate.
-  bool SubmitBulkBlock();
-  void HandleFailedPages(const BlockOrder& order, const PageList& pages);
-  void HandleSentBlock(const BlockOrder& order, Sequence end_sequence);
+  bool SubmitBulkFrame();
+  void HandleFailedPages(const FrameOrder& order, const PageList& pages);
+  void HandleSentFrame(const FrameOrder& order, Sequence end_sequence);
 
  private:
   static constexpr Sequence kInPipeline = std::numeric_limits<Sequence>::max();
@@ -56,7 +56,7 @@ class PageScheduler {
 
   FaultResult HandleFaultOnScheduledPage(const Fault& fault);
   void SubmitFaultReply(const Fault& fault, bool is_offer);
-  void Submit(BlockOrder order);
+  void SubmitFrame(FrameOrder order);
 
   PeerContext& context_;
   StreamSender& stream_;
@@ -65,14 +65,14 @@ class PageScheduler {
 
   PageQueue data_queue_;
   PageQueue offer_queue_;  // Its pages are sent as data while offers are not useful.
-  uint32_t bulk_block_count_ = 0;
+  uint32_t bulk_frame_count_ = 0;
   // Submitted to the pipeline in that form.
   PageBitmap sent_pages_;
   PageBitmap offered_pages_;
-  // For each such page, the end of its newest block in the stream, or kInPipeline.
+  // For each such page, the end of its newest frame in the stream, or kInPipeline.
   SparseArray<Sequence> end_sequences_;
 
-  // How many faults in prefetched chunks may be answered with a single page. It grows with the
+  // How many faults in prefetched blocks may be answered with a single page. It grows with the
   // pages that are sent, and not with time, because a stream that lacks CPU is far below its rate.
   double single_page_credit_ = kMaxSinglePageCredit;
   TokenBucket urgent_bucket_{128};

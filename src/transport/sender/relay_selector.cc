@@ -17,9 +17,9 @@ constexpr Duration kOverloadPenalty = 100ms;
 constexpr double kReservedUplinkCount = 0.3;
 constexpr Duration kHelperPenalty = 10ms;
 constexpr Duration kMinSilenceTimeout = 20ms;
-// A member whose store falls behind is short of CPU, which forwarding would take from it.
-constexpr size_t kMaxStoreBacklogBytes = 6 << 20;
-constexpr size_t kMaxForwardBacklogBlockCount = 3;
+// A member whose sink falls behind is short of CPU, which forwarding would take from it.
+constexpr size_t kMaxSinkBacklogBytes = 6 << 20;
+constexpr size_t kMaxForwardBacklogFrameCount = 3;
 
 }  // namespace
 
@@ -38,7 +38,7 @@ Endpoint RelaySelector::SelectRelay(size_t size_bytes, std::optional<Endpoint> u
 
 Endpoint RelaySelector::SelectRepairRelay(size_t size_bytes, Endpoint requester) {
   const Duration max_backlog = GetTransmissionTime(
-      kMaxBatchBytes * 3 / 2 * membership_.GetRoster().size(), flow_controller_.GetRate());
+      kMaxBatchBytes * 3 / 2 * membership_.GetMemberList().size(), flow_controller_.GetRate());
   const bool is_direct =
       CanForward(requester) && relays_[requester].idle_time <= context_.now + max_backlog;
   const Endpoint endpoint = is_direct ? requester : FindLeastLoadedMember();
@@ -53,7 +53,7 @@ bool RelaySelector::CanForward(Endpoint endpoint) const {
 
 Duration RelaySelector::AssignBytes(Endpoint endpoint, size_t size_bytes) {
   const double copy_count =
-      static_cast<double>(membership_.GetRoster().size() - 1) + kReservedUplinkCount;
+      static_cast<double>(membership_.GetMemberList().size() - 1) + kReservedUplinkCount;
   const Duration forward_time =
       GetTransmissionTime(size_bytes, flow_controller_.GetRate() / copy_count);
   TimePoint& idle_time = relays_[endpoint].idle_time;
@@ -72,14 +72,14 @@ void RelaySelector::RecordFailure(Endpoint relay, Sequence first_sequence) {
 
 Endpoint RelaySelector::FindLeastLoadedMember() {
   const size_t max_backlog_bytes =
-      kMaxForwardBacklogBlockCount * kMaxBatchBytes * membership_.GetRoster().size();
+      kMaxForwardBacklogFrameCount * kMaxBatchBytes * membership_.GetMemberList().size();
   const auto is_suspended = [&](Endpoint member) {
     return context_.now < relays_[member].suspension_end_time;
   };
-  // Many relays lose blocks at once only to congestion, and the others could not carry their share.
-  const std::vector<Endpoint>& roster = membership_.GetRoster();
-  const bool do_suspensions_apply =
-      std::ranges::count_if(roster, is_suspended) <= std::max<int64_t>(1, std::ssize(roster) / 4);
+  // Many relays lose frames at once only to congestion, and the others could not carry their share.
+  const std::vector<Endpoint>& member_list = membership_.GetMemberList();
+  const bool do_suspensions_apply = std::ranges::count_if(member_list, is_suspended) <=
+                                    std::max<int64_t>(1, std::ssize(member_list) / 4);
   std::optional<std::tuple<bool, bool, TimePoint, Endpoint>> best;
   for (const auto& [endpoint, progress] : flow_controller_.GetMembers()) {
     TimePoint idle_time = relays_[endpoint].idle_time;
@@ -87,7 +87,7 @@ Endpoint RelaySelector::FindLeastLoadedMember() {
     const bool is_failing =
         progress.is_degraded || (do_suspensions_apply && is_suspended(endpoint));
     const bool is_overloaded = progress.lagging_duration > 100ms ||
-                               progress.backlog_bytes > kMaxStoreBacklogBytes ||
+                               progress.backlog_bytes > kMaxSinkBacklogBytes ||
                                host.status.forward_backlog_bytes() > max_backlog_bytes;
     // A penalty, and not an exclusion, because the remaining members cannot take any load.
     if (is_overloaded || host.helped_count > 0) {

@@ -17,14 +17,14 @@ class RelaySelector {
       : context_(context), membership_(membership), flow_controller_(flow_controller) {}
 
   // Returns the member that is to forward `size_bytes`. That is `urgent_receiver` if it is not
-  // still forwarding its previous page, which saves it a hop. The roster must not be empty.
+  // still forwarding its previous page, which saves it a hop. The member list must not be empty.
   Endpoint SelectRelay(size_t size_bytes, std::optional<Endpoint> urgent_receiver);
 
   // The same for a retransmission. A relay forwards only what is new to it, so `requester` is the
   // choice unless it is far behind.
   Endpoint SelectRepairRelay(size_t size_bytes, Endpoint requester);
 
-  // Reports that the members did not get the block with `first_sequence` from `relay`.
+  // Reports that the members did not get the frame with `first_sequence` from `relay`.
   void RecordFailure(Endpoint relay, Sequence first_sequence);
 
  private:

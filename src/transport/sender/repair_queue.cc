@@ -4,9 +4,9 @@
 
 namespace flockfork {
 
-void RepairQueue::Request(Sequence sequence, Endpoint requester, Duration flight_time,
-                          TimePoint now) {
-  if (log_.FindBlock(sequence) == nullptr) return;
+void RepairQueue::AddRequest(Sequence sequence, Endpoint requester, Duration flight_time,
+                             TimePoint now) {
+  if (log_.FindFrame(sequence) == nullptr) return;
   History& history = histories_[sequence];
   if (history.group_send_time && now - *history.group_send_time < flight_time) return;
   for (Requesters* requesters : {&history.requesters, &waiting_requesters_[sequence]}) {
@@ -14,16 +14,16 @@ void RepairQueue::Request(Sequence sequence, Endpoint requester, Duration flight
   }
 }
 
-Repair RepairQueue::Pop(Sequence priority_sequence, TimePoint now) {
+Repair RepairQueue::PopRepair(Sequence priority_sequence, TimePoint now) {
   auto entry = waiting_requesters_.lower_bound(priority_sequence);
   if (entry == waiting_requesters_.end()) entry = waiting_requesters_.begin();
   const Sequence first_sequence = entry->first;
-  Repair repair{.block = log_.FindBlock(first_sequence),
+  Repair repair{.frame = log_.FindFrame(first_sequence),
                 .requester = entry->second.front(),
                 .is_for_group = IsForGroup(first_sequence)};
   Sequence sequence = first_sequence;
   for (; entry != waiting_requesters_.end() && entry->first == sequence &&
-         sequence < repair.block->GetEndSequence() && IsForGroup(sequence) == repair.is_for_group;
+         sequence < repair.frame->GetEndSequence() && IsForGroup(sequence) == repair.is_for_group;
        ++sequence) {
     Requesters& requesters = entry->second;
     if (repair.is_for_group) {
@@ -39,12 +39,12 @@ Repair RepairQueue::Pop(Sequence priority_sequence, TimePoint now) {
     entry = requesters.empty() ? waiting_requesters_.erase(entry) : std::next(entry);
   }
   repair.datagrams =
-      std::span(repair.block->datagrams)
-          .subspan(first_sequence - repair.block->first_sequence, sequence - first_sequence);
+      std::span(repair.frame->datagrams)
+          .subspan(first_sequence - repair.frame->first_sequence, sequence - first_sequence);
   return repair;
 }
 
-void RepairQueue::Trim() {
+void RepairQueue::DiscardObsoleteRequests() {
   const Sequence begin = log_.GetBeginSequence();
   waiting_requesters_.erase(waiting_requesters_.begin(), waiting_requesters_.lower_bound(begin));
   histories_.erase(histories_.begin(), histories_.lower_bound(begin));

@@ -11,8 +11,8 @@
 namespace flockfork {
 
 struct Repair {
-  const SentBlock* block = nullptr;
-  std::span<const StoredDatagram> datagrams;
+  const SentFrame* frame = nullptr;
+  std::span<const SealedDatagram> datagrams;
   Endpoint requester;
   // Whether so many receivers miss the datagrams that they should be sent to all.
   bool is_for_group = false;
@@ -27,14 +27,14 @@ class RepairQueue {
   void SetGroupRequesterCount(size_t count) { group_requester_count_ = count; }
 
   // No effect if the log lacks `sequence`, or if it was sent to all less than `flight_time` ago.
-  void Request(Sequence sequence, Endpoint requester, Duration flight_time, TimePoint now);
+  void AddRequest(Sequence sequence, Endpoint requester, Duration flight_time, TimePoint now);
 
-  // Returns consecutive datagrams of one block with the same destination. Those below
+  // Returns consecutive datagrams of one frame with the same destination. Those below
   // `priority_sequence` come last. The queue must not be empty.
-  Repair Pop(Sequence priority_sequence, TimePoint now);
+  Repair PopRepair(Sequence priority_sequence, TimePoint now);
 
-  // Must follow each StreamLog::Trim.
-  void Trim();
+  // Must follow each StreamLog::DiscardDatagramsBefore.
+  void DiscardObsoleteRequests();
 
   bool IsEmpty() const { return waiting_requesters_.empty(); }
 

@@ -8,29 +8,29 @@
 namespace flockfork {
 namespace {
 
-// Holds the datagrams of any block. Only a fast link has blocks of more than half of that.
-constexpr size_t kLargeBufferBytes = kMaxBlockBytes * 17 / 16;
+// Holds the datagrams of any frame. Only a fast link has frames of more than half of that.
+constexpr size_t kLargeBufferBytes = kMaxFrameBytes * 17 / 16;
 
 }  // namespace
 
-SentBlock& StreamLog::Append(std::span<const std::byte> block, uint64_t backlog_bytes,
+SentFrame& StreamLog::Append(std::span<const std::byte> frame, uint64_t backlog_bytes,
                              size_t max_datagram_bytes, TimePoint now) {
-  const size_t count = DivideRoundingUp(block.size(), max_datagram_bytes - kFragmentOverheadBytes);
+  const size_t count = DivideRoundingUp(frame.size(), max_datagram_bytes - kFragmentOverheadBytes);
   FF_CHECK(count <= std::numeric_limits<Sequence>::max() - end_sequence_);
   FragmentHeader fragment{.count = static_cast<uint32_t>(count),
-                          .block_bytes = static_cast<uint32_t>(block.size()),
+                          .frame_bytes = static_cast<uint32_t>(frame.size()),
                           .unacknowledged_count = end_sequence_ - GetBeginSequence()};
-  SentBlock& sent = blocks_.emplace_back(
-      SentBlock{.first_sequence = end_sequence_,
-                .buffer = AllocateBuffer(block.size() + count * kFragmentOverheadBytes),
+  SentFrame& sent = frames_.emplace_back(
+      SentFrame{.first_sequence = end_sequence_,
+                .buffer = AllocateBuffer(frame.size() + count * kFragmentOverheadBytes),
                 .offset = end_offset_,
                 .send_time = now});
   sent.datagrams.reserve(count);
   for (; fragment.index < count; ++fragment.index) {
-    const auto plaintext = block.subspan(fragment.GetOffset(), fragment.GetLength());
-    const StoredDatagram datagram = sent.buffer.Extend(kFragmentOverheadBytes + plaintext.size());
+    const auto plaintext = frame.subspan(fragment.GetOffset(), fragment.GetLength());
+    const SealedDatagram datagram = sent.buffer.Extend(kFragmentOverheadBytes + plaintext.size());
     fragment.Write(DatagramCipher::GetPayload(datagram));
-    cipher_.Seal(end_sequence_++, plaintext, datagram);
+    cipher_.SealDatagram(end_sequence_++, plaintext, datagram);
     sent.datagrams.push_back(datagram);
   }
   end_offset_.wire_bytes += sent.buffer.size();
@@ -38,12 +38,12 @@ SentBlock& StreamLog::Append(std::span<const std::byte> block, uint64_t backlog_
   return sent;
 }
 
-void StreamLog::Trim(Sequence sequence) {
-  for (; !blocks_.empty() && blocks_.front().GetEndSequence() <= sequence; blocks_.pop_front()) {
-    ByteBuffer& buffer = blocks_.front().buffer;
+void StreamLog::DiscardDatagramsBefore(Sequence sequence) {
+  for (; !frames_.empty() && frames_.front().GetEndSequence() <= sequence; frames_.pop_front()) {
+    ByteBuffer& buffer = frames_.front().buffer;
     if (buffer.GetCapacity() == kLargeBufferBytes) spare_buffers_.push_back(std::move(buffer));
   }
-  if (blocks_.empty()) spare_buffers_.clear();
+  if (frames_.empty()) spare_buffers_.clear();
 }
 
 ByteBuffer StreamLog::AllocateBuffer(size_t size_bytes) {
@@ -55,18 +55,18 @@ ByteBuffer StreamLog::AllocateBuffer(size_t size_bytes) {
   return buffer;
 }
 
-const SentBlock* StreamLog::FindBlock(Sequence sequence) const {
+const SentFrame* StreamLog::FindFrame(Sequence sequence) const {
   if (sequence < GetBeginSequence() || sequence >= end_sequence_) return nullptr;
-  return &*std::prev(std::ranges::upper_bound(blocks_, sequence, {}, &SentBlock::first_sequence));
+  return &*std::prev(std::ranges::upper_bound(frames_, sequence, {}, &SentFrame::first_sequence));
 }
 
 StreamOffset StreamLog::GetOffset(Sequence sequence) const {
-  const SentBlock* block = FindBlock(std::max(sequence, GetBeginSequence()));
-  return block != nullptr ? block->offset : end_offset_;
+  const SentFrame* frame = FindFrame(std::max(sequence, GetBeginSequence()));
+  return frame != nullptr ? frame->offset : end_offset_;
 }
 
 Sequence StreamLog::GetBeginSequence() const {
-  return blocks_.empty() ? end_sequence_ : blocks_.front().first_sequence;
+  return frames_.empty() ? end_sequence_ : frames_.front().first_sequence;
 }
 
 }  // namespace flockfork

@@ -7,28 +7,28 @@
 #include <vector>
 
 #include "base/time.h"
-#include "transport/wire/block.h"
 #include "transport/wire/datagram.h"
 #include "transport/wire/fragment.h"
+#include "transport/wire/frame.h"
 
 namespace flockfork {
 
-// A receiver's memory for a block, in the unit of StreamFeedback.backlog_bytes. An offer takes
+// A receiver's memory for a frame, in the unit of StreamFeedback.backlog_bytes. An offer takes
 // little, so a warm host that is briefly slow does not hold back the others' offers.
 inline uint64_t ComputeBacklogBytes(Encoding encoding, size_t page_count) {
   return page_count * (encoding == Encoding::kOffer ? 4 * sizeof(PageDigest) : kPageSize);
 }
 
-// The totals of all blocks before a point in a stream.
+// The totals of all frames before a point in a stream.
 struct StreamOffset {
   uint64_t wire_bytes = 0;
   uint64_t backlog_bytes = 0;
 };
 
-struct SentBlock {
+struct SentFrame {
   Sequence first_sequence = 0;
   ByteBuffer buffer;
-  std::vector<StoredDatagram> datagrams;  // In `buffer`.
+  std::vector<SealedDatagram> datagrams;  // In `buffer`.
   StreamOffset offset;
   TimePoint send_time;
   std::optional<Endpoint> relay;
@@ -36,22 +36,22 @@ struct SentBlock {
   Sequence GetEndSequence() const { return first_sequence + datagrams.size(); }
 };
 
-// Cuts blocks into sealed datagrams, and keeps those until every receiver has them.
+// Cuts frames into sealed datagrams, and keeps those until every receiver has them.
 class StreamLog {
  public:
   explicit StreamLog(DatagramCipher cipher) : cipher_(std::move(cipher)) {}
 
   // The result is valid until it is trimmed.
-  SentBlock& Append(std::span<const std::byte> block, uint64_t backlog_bytes,
+  SentFrame& Append(std::span<const std::byte> frame, uint64_t backlog_bytes,
                     size_t max_datagram_bytes, TimePoint now);
 
-  // Discards the blocks that end at or before `sequence`.
-  void Trim(Sequence sequence);
+  // Discards the frames that end at or before `sequence`.
+  void DiscardDatagramsBefore(Sequence sequence);
 
   // Returns null if `sequence` has been trimmed or has not been sent.
-  const SentBlock* FindBlock(Sequence sequence) const;
+  const SentFrame* FindFrame(Sequence sequence) const;
 
-  // The offset of the block that has `sequence`, or of the nearest end of the log.
+  // The offset of the frame that has `sequence`, or of the nearest end of the log.
   StreamOffset GetOffset(Sequence sequence) const;
 
   Sequence GetBeginSequence() const;
@@ -63,7 +63,7 @@ class StreamLog {
   ByteBuffer AllocateBuffer(size_t size_bytes);
 
   DatagramCipher cipher_;
-  std::deque<SentBlock> blocks_;
+  std::deque<SentFrame> frames_;
   // Trimmed large buffers. One acknowledgment frees megabytes, which malloc would return to the
   // kernel and fault in again.
   std::vector<ByteBuffer> spare_buffers_;

@@ -4,14 +4,14 @@
 
 #include "transport/congestion/flow_controller.h"
 #include "transport/congestion/uplink_monitor.h"
-#include "transport/sender/block_pipeline.h"
+#include "transport/sender/frame_pipeline.h"
 #include "transport/sender/repair_queue.h"
 #include "transport/sender/stream_log.h"
 #include "transport/timing.h"
 
 namespace flockfork {
 
-// Delivers blocks reliably to the members of one stream, which is the group or a single receiver.
+// Delivers frames reliably to the members of one stream, which is the group or a single receiver.
 // It decides when to send, and its delegate decides what and by which route.
 class StreamSender {
  public:
@@ -19,42 +19,42 @@ class StreamSender {
    public:
     virtual ~Delegate() = default;
 
-    // Submits one bulk block and returns true, or returns false if no pages are waiting.
-    virtual bool SubmitBulkBlock() = 0;
-    // See BlockPipeline::PreparedCallback.
-    virtual void HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) = 0;
-    virtual void SendBlock(const PreparedBlock& prepared, SentBlock& block) = 0;
+    // Submits one bulk frame and returns true, or returns false if no pages are waiting.
+    virtual bool SubmitBulkFrame() = 0;
+    // See FramePipeline::PreparedCallback.
+    virtual void HandlePreparedFrame(const FrameOrder& order, const PageList& failed_pages) = 0;
+    virtual void SendFrame(const PreparedFrame& prepared, SentFrame& frame) = 0;
     virtual void SendRepair(const Repair& repair) = 0;
   };
 
   StreamSender(PeerContext& context, DatagramKind kind, Delegate& delegate);
 
   // Sends what is due.
-  void Poll(Wakeup& wakeup);
+  void RunDueActions(Wakeup& wakeup);
 
-  // Selects the encoding of the next data block, and the page count that fills it.
-  std::pair<Encoding, size_t> PlanDataBlock();
+  // Selects the encoding of the next data frame, and the page count that fills it.
+  std::pair<Encoding, size_t> PlanDataFrame();
 
   void HandleFeedback(Endpoint receiver, const proto::StreamFeedback& feedback);
   void HandleRepairRequest(Endpoint receiver, const proto::RepairRequest& request);
-  // Retransmits the block that has `sequence`, if it is a single page and cannot still be in
+  // Retransmits the frame that has `sequence`, if it is a single page and cannot still be in
   // flight.
-  void RepairOverdueBlock(Endpoint receiver, Sequence sequence);
+  void RepairOverdueFrame(Endpoint receiver, Sequence sequence);
 
   // Discards the datagrams that every member has.
   void TrimLog();
 
   void SetMaxDatagramBytes(size_t size_bytes) { max_datagram_bytes_ = size_bytes; }
   void SetRelayed(bool is_relayed) { is_relayed_ = is_relayed; }
-  // A paused stream sends only urgent blocks and repairs.
+  // A paused stream sends only urgent frames and repairs.
   void SetPaused(bool is_paused) { is_paused_ = is_paused; }
-  // Whether paced blocks are queued or have just been sent.
+  // Whether paced frames are queued or have just been sent.
   bool IsBusy() const;
-  // Whether the stream is still at the pages for which ff_fork waits. Their blocks are small, so
+  // Whether the stream is still at the pages for which ff_fork waits. Their frames are small, so
   // that many relays forward them at once.
   bool IsInStartupPhase() const;
 
-  BlockPipeline& GetPipeline() { return pipeline_; }
+  FramePipeline& GetPipeline() { return pipeline_; }
   FlowController& GetFlowController() { return flow_controller_; }
   const FlowController& GetFlowController() const { return flow_controller_; }
   const StreamLog& GetLog() const { return log_; }
@@ -71,12 +71,12 @@ class StreamSender {
   };
 
   void FillPipeline();
-  // Sends one block or repair, or returns false.
+  // Sends one frame or repair, or returns false.
   bool SendNext(Wakeup& wakeup);
-  size_t SendNextBlock();
+  size_t SendNextFrame();
   void EndControlInterval();
   void ProbeLaggingMembers(Wakeup& wakeup);
-  size_t GetBlockBytes() const;
+  size_t GetFrameBytes() const;
   Duration GetRelayDuration() const;
   Duration GetFlightTime() const;
 
@@ -86,7 +86,7 @@ class StreamSender {
   StreamLog log_;
   FlowController flow_controller_;
   RepairQueue repair_queue_;
-  BlockPipeline pipeline_;
+  FramePipeline pipeline_;
   Pacer pacer_;
   UplinkMonitor uplink_;
   size_t max_datagram_bytes_ = kMinDatagramBytes;
@@ -97,7 +97,7 @@ class StreamSender {
   bool was_busy_ = false;
   std::optional<TimePoint> cpu_wait_start_time_;
   IntervalStatistics interval_;
-  TimePoint last_block_time_;
+  TimePoint last_frame_time_;
   TimePoint last_paced_time_;
   TimePoint next_probe_time_;
 };

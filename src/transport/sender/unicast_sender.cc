@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxPullCount = 8;
 constexpr size_t kMaxRecentReplyCount = 16;
-constexpr size_t kMaxUrgentBlockCount = 512;
+constexpr size_t kMaxUrgentFrameCount = 512;
 constexpr size_t kMaxFaultedPageCount = 4096;
 // A receiver repeats its unfinished pulls, unless it has turned to another source.
 constexpr Duration kPullTimeout = 1s;
@@ -18,7 +18,7 @@ constexpr Duration kIdleTimeout = 10s;
 
 }  // namespace
 
-void UnicastSender::Pull::Defer() {
+void UnicastSender::Pull::DeferWaitingPages() {
   if (waiting_pages.empty()) return;
   waiting_pages.clear();
   reply.set_state(proto::PullReply::DEFERRED);
@@ -40,8 +40,8 @@ void UnicastSender::ServeFault(PageIndex page) {
     SendFaultMiss(page);
     return;
   }
-  BlockPipeline& pipeline = stream_.GetPipeline();
-  if (pipeline.GetBlockCount(Priority::kUrgent) >= kMaxUrgentBlockCount) return;
+  FramePipeline& pipeline = stream_.GetPipeline();
+  if (pipeline.GetFrameCount(Priority::kUrgent) >= kMaxUrgentFrameCount) return;
   if (!faulted_pages_.insert(page).second) {
     ++context_.counters.merged_requests;
     return;
@@ -51,15 +51,15 @@ void UnicastSender::ServeFault(PageIndex page) {
         std::equal_range(pull.waiting_pages.begin(), pull.waiting_pages.end(), page);
     pull.waiting_pages.erase(begin, end);
   }
-  pipeline.Submit({.pages = {page},
-                   .priority = Priority::kUrgent,
-                   .is_shared = context_.shared_pages.Contains(page)});
+  pipeline.SubmitFrame({.pages = {page},
+                        .priority = Priority::kUrgent,
+                        .is_shared = context_.shared_pages.Contains(page)});
 }
 
 void UnicastSender::HandlePullRequest(const proto::PullRequest& request) {
   last_request_time_ = context_.now;
   for (Pull& pull : pulls_) {
-    if (pull.reply.request_id() < request.oldest_request_id()) pull.Defer();
+    if (pull.reply.request_id() < request.oldest_request_id()) pull.DeferWaitingPages();
   }
   if (const Pull* pull = FindPull(request.request_id())) return SendReply(pull->reply);
   for (const proto::PullReply& reply : recent_replies_) {
@@ -80,10 +80,10 @@ void UnicastSender::HandlePullRequest(const proto::PullRequest& request) {
   }
 }
 
-void UnicastSender::Poll(bool is_group_busy, Wakeup& wakeup) {
+void UnicastSender::RunDueActions(bool is_group_busy, Wakeup& wakeup) {
   FinishPulls(is_group_busy);
   stream_.TrimLog();
-  stream_.Poll(wakeup);
+  stream_.RunDueActions(wakeup);
   const bool is_delivered =
       stream_.GetPipeline().IsEmpty() &&
       stream_.GetLog().GetBeginSequence() == stream_.GetLog().GetEndSequence();
@@ -96,51 +96,51 @@ bool UnicastSender::IsExpired() const {
          !stream_.GetFlowController().FindFailedMembers(context_.now).empty();
 }
 
-bool UnicastSender::SubmitBulkBlock() {
+bool UnicastSender::SubmitBulkFrame() {
   const auto pull = std::ranges::find_if(
       pulls_, [](const Pull& candidate) { return !candidate.waiting_pages.empty(); });
   if (pull == pulls_.end()) return false;
   const auto [encoding, page_count] =
-      pull->is_offer ? std::pair(Encoding::kOffer, kMaxOfferPageCount) : stream_.PlanDataBlock();
+      pull->is_offer ? std::pair(Encoding::kOffer, kMaxOfferPageCount) : stream_.PlanDataFrame();
   auto& pages = pull->waiting_pages;
   const auto end = pages.begin() + static_cast<ptrdiff_t>(std::min(page_count, pages.size()));
   const Competition competition = context_.io.GetLinkUsage().downlink.GetCompetition(
       stream_.GetLog().GetStreamId(), context_.now);
   stream_.GetFlowController().GetRateController().SetBackground(pull->is_background &&
                                                                 competition.stream_count > 0);
-  stream_.GetPipeline().Submit({.pages = {pages.begin(), end},
-                                .encoding = encoding,
-                                .is_shared = pull->is_shared,
-                                .request_id = pull->reply.request_id()});
+  stream_.GetPipeline().SubmitFrame({.pages = {pages.begin(), end},
+                                     .encoding = encoding,
+                                     .is_shared = pull->is_shared,
+                                     .request_id = pull->reply.request_id()});
   pages.erase(pages.begin(), end);
-  ++pull->unsent_block_count;
+  ++pull->unsent_frame_count;
   return true;
 }
 
-void UnicastSender::HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) {
+void UnicastSender::HandlePreparedFrame(const FrameOrder& order, const PageList& failed_pages) {
   if (order.priority == Priority::kUrgent) {
     for (const PageIndex page : failed_pages) {
       faulted_pages_.erase(page);
       SendFaultMiss(page);
     }
   } else if (order.pages.empty()) {
-    --FindPull(order.request_id)->unsent_block_count;
+    --FindPull(order.request_id)->unsent_frame_count;
   }
 }
 
-void UnicastSender::SendBlock(const PreparedBlock& prepared, SentBlock& block) {
+void UnicastSender::SendFrame(const PreparedFrame& prepared, SentFrame& frame) {
   bool is_for_standby = false;
   if (prepared.order.priority != Priority::kUrgent) {
     Pull& pull = *FindPull(prepared.order.request_id);
-    --pull.unsent_block_count;
-    pull.end_sequence = block.GetEndSequence();
+    --pull.unsent_frame_count;
+    pull.end_sequence = frame.GetEndSequence();
     pull.reply.set_sent_page_count(pull.reply.sent_page_count() + prepared.order.pages.size());
     is_for_standby = !pull.is_shared;
   }
   TransportCounters& counters = context_.counters;
   (is_for_standby ? counters.standby_payload_bytes : counters.unicast_payload_bytes) +=
       prepared.encoded.size();
-  context_.SendDatagrams(receiver_, block.datagrams, {.send_time_us = ToWireTime(context_.now)});
+  context_.SendDatagrams(receiver_, frame.datagrams, {.send_time_us = ToWireTime(context_.now)});
 }
 
 void UnicastSender::SendRepair(const Repair& repair) {
@@ -154,12 +154,12 @@ UnicastSender::Pull* UnicastSender::FindPull(uint64_t request_id) {
   return pull != pulls_.end() ? &*pull : nullptr;
 }
 
-// A pull is finished once the receiver has acknowledged its last block.
+// A pull is finished once the receiver has acknowledged its last frame.
 void UnicastSender::FinishPulls(bool is_group_busy) {
   const bool is_abandoned = context_.now - last_request_time_ > kPullTimeout;
   for (auto pull = pulls_.begin(); pull != pulls_.end();) {
-    if (is_abandoned || (is_group_busy && pull->is_background)) pull->Defer();
-    if (!pull->waiting_pages.empty() || pull->unsent_block_count > 0 ||
+    if (is_abandoned || (is_group_busy && pull->is_background)) pull->DeferWaitingPages();
+    if (!pull->waiting_pages.empty() || pull->unsent_frame_count > 0 ||
         pull->end_sequence > stream_.GetFlowController().GetStableSequence()) {
       ++pull;
       continue;

@@ -9,7 +9,7 @@
 namespace flockfork {
 
 // Serves one receiver's faults and pull requests over a stream of its own. Every host can do this,
-// from the snapshot or from its store.
+// from the snapshot or from its sink.
 class UnicastSender final : private StreamSender::Delegate {
  public:
   UnicastSender(PeerContext& context, Endpoint receiver, size_t receiver_max_datagram_bytes);
@@ -19,7 +19,7 @@ class UnicastSender final : private StreamSender::Delegate {
   void HandlePullRequest(const proto::PullRequest& request);
 
   // While `is_group_busy`, background pulls are deferred.
-  void Poll(bool is_group_busy, Wakeup& wakeup);
+  void RunDueActions(bool is_group_busy, Wakeup& wakeup);
 
   // Whether the receiver has stopped answering, or has not asked for anything for a long time.
   bool IsExpired() const;
@@ -29,20 +29,20 @@ class UnicastSender final : private StreamSender::Delegate {
  private:
   struct Pull {
     // Drops the pages that have not been submitted. The receiver may ask for them again.
-    void Defer();
+    void DeferWaitingPages();
 
     proto::PullReply reply;
     bool is_background = false;
     bool is_shared = false;
     bool is_offer = false;
     std::deque<PageIndex> waiting_pages;
-    size_t unsent_block_count = 0;
+    size_t unsent_frame_count = 0;
     Sequence end_sequence = 0;
   };
 
-  bool SubmitBulkBlock() override;
-  void HandlePreparedBlock(const BlockOrder& order, const PageList& failed_pages) override;
-  void SendBlock(const PreparedBlock& prepared, SentBlock& block) override;
+  bool SubmitBulkFrame() override;
+  void HandlePreparedFrame(const FrameOrder& order, const PageList& failed_pages) override;
+  void SendFrame(const PreparedFrame& prepared, SentFrame& frame) override;
   void SendRepair(const Repair& repair) override;
 
   Pull* FindPull(uint64_t request_id);

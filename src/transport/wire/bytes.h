@@ -15,14 +15,14 @@ static_assert(std::endian::native == std::endian::little);
 using Bytes = std::vector<std::byte>;
 
 // `field` has at most 8 bytes.
-inline uint64_t LoadInteger(std::span<const std::byte> field) {
+inline uint64_t ReadLittleEndian(std::span<const std::byte> field) {
   uint64_t value = 0;
   std::memcpy(&value, field.data(), field.size());
   return value;
 }
 
-// Stores as many low bytes of `value` as `field` has.
-inline void StoreInteger(std::span<std::byte> field, uint64_t value) {
+// Writes as many low bytes of `value` as `field` has.
+inline void WriteLittleEndian(std::span<std::byte> field, uint64_t value) {
   std::memcpy(field.data(), &value, field.size());
 }
 
@@ -30,7 +30,7 @@ inline void AppendBytes(Bytes& buffer, std::span<const std::byte> bytes) {
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
 }
 
-inline void AppendInteger(Bytes& buffer, uint64_t value, size_t size) {
+inline void AppendLittleEndian(Bytes& buffer, uint64_t value, size_t size) {
   AppendBytes(buffer, std::as_bytes(std::span(&value, 1)).first(size));
 }
 

@@ -23,11 +23,11 @@ struct Field {
   std::span<Byte> GetBytes(std::span<Byte> datagram) const {
     return datagram.subspan(offset, size);
   }
-  uint64_t Load(std::span<const std::byte> datagram) const {
-    return LoadInteger(GetBytes(datagram));
+  uint64_t ReadValue(std::span<const std::byte> datagram) const {
+    return ReadLittleEndian(GetBytes(datagram));
   }
-  void Store(std::span<std::byte> datagram, uint64_t value) const {
-    StoreInteger(GetBytes(datagram), value);
+  void WriteValue(std::span<std::byte> datagram, uint64_t value) const {
+    WriteLittleEndian(GetBytes(datagram), value);
   }
 };
 
@@ -57,8 +57,8 @@ std::array<uint8_t, 32> DeriveKey(GenerationSecret secret, DatagramKind kind,
   constexpr std::string_view kLabel = "flockfork datagram";
   Bytes info;
   AppendBytes(info, std::as_bytes(std::span(kLabel)));
-  AppendInteger(info, kProtocolVersion, 1);
-  AppendInteger(info, static_cast<uint8_t>(kind), 1);
+  AppendLittleEndian(info, kProtocolVersion, 1);
+  AppendLittleEndian(info, static_cast<uint8_t>(kind), 1);
   AppendBytes(info, sender_id);
 
   static EVP_KDF* const kHkdf = EVP_KDF_fetch(nullptr, "HKDF", nullptr);
@@ -76,7 +76,7 @@ std::array<uint8_t, 32> DeriveKey(GenerationSecret secret, DatagramKind kind,
   return key;
 }
 
-// Another core has last used a block's plaintext, and AES-GCM has few of its cache misses in flight
+// Another core has last used a frame's plaintext, and AES-GCM has few of its cache misses in flight
 // at once. See journal/page-cpu-cost.md.
 void PrefetchBytes(std::span<const std::byte> input, const std::byte* output) {
   constexpr size_t kCacheLineBytes = 64;
@@ -112,21 +112,22 @@ void RunGcm(aes_gcm_enc_dec_t function, const gcm_key_data& key,
 GenerationTag ComputeGenerationTag(const GenerationSecret& secret) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(secret.id.data(), secret.id.size(), digest.data());
-  return LoadInteger(std::as_bytes(std::span(digest)).first(kGenerationTag.size));
+  return ReadLittleEndian(std::as_bytes(std::span(digest)).first(kGenerationTag.size));
 }
 
 std::optional<DatagramHeader> ParseDatagramHeader(std::span<const std::byte> datagram) {
-  if (datagram.size() <= kDatagramOverheadBytes || kVersion.Load(datagram) != kProtocolVersion) {
+  if (datagram.size() <= kDatagramOverheadBytes ||
+      kVersion.ReadValue(datagram) != kProtocolVersion) {
     return std::nullopt;
   }
   DatagramHeader header{
-      .hop = {.route = static_cast<Route>(kRoute.Load(datagram)),
-              .first_receiver = static_cast<uint16_t>(kFirstReceiver.Load(datagram)),
-              .rate = static_cast<double>(kRate.Load(datagram)) * kRateUnit,
-              .send_time_us = static_cast<uint32_t>(kSendTime.Load(datagram))},
-      .kind = static_cast<DatagramKind>(kKind.Load(datagram)),
-      .generation_tag = kGenerationTag.Load(datagram),
-      .sequence = static_cast<Sequence>(kSequence.Load(datagram))};
+      .hop = {.route = static_cast<Route>(kRoute.ReadValue(datagram)),
+              .first_receiver = static_cast<uint16_t>(kFirstReceiver.ReadValue(datagram)),
+              .rate = static_cast<double>(kRate.ReadValue(datagram)) * kRateUnit,
+              .send_time_us = static_cast<uint32_t>(kSendTime.ReadValue(datagram))},
+      .kind = static_cast<DatagramKind>(kKind.ReadValue(datagram)),
+      .generation_tag = kGenerationTag.ReadValue(datagram),
+      .sequence = static_cast<Sequence>(kSequence.ReadValue(datagram))};
   std::ranges::copy(kSenderId.GetBytes(datagram), header.sender_id.begin());
   if (header.hop.route > Route::kForwardRepair || header.kind > DatagramKind::kUnicastStream) {
     return std::nullopt;
@@ -135,10 +136,11 @@ std::optional<DatagramHeader> ParseDatagramHeader(std::span<const std::byte> dat
 }
 
 void WriteHopHeader(const HopHeader& hop, std::span<std::byte> datagram) {
-  kRoute.Store(datagram, static_cast<uint8_t>(hop.route));
-  kFirstReceiver.Store(datagram, hop.first_receiver);
-  kRate.Store(datagram, std::min<uint64_t>(static_cast<uint64_t>(hop.rate / kRateUnit), 0xffff));
-  kSendTime.Store(datagram, hop.send_time_us);
+  kRoute.WriteValue(datagram, static_cast<uint8_t>(hop.route));
+  kFirstReceiver.WriteValue(datagram, hop.first_receiver);
+  kRate.WriteValue(datagram,
+                   std::min<uint64_t>(static_cast<uint64_t>(hop.rate / kRateUnit), 0xffff));
+  kSendTime.WriteValue(datagram, hop.send_time_us);
 }
 
 DatagramCipher::DatagramCipher(const GenerationSecret& secret, DatagramKind kind,
@@ -150,21 +152,21 @@ DatagramCipher::DatagramCipher(const GenerationSecret& secret, DatagramKind kind
   IMB_AES256_GCM_PRE(GetGcmManager(), DeriveKey(secret, kind, sender_id).data(), key_.get());
 }
 
-void DatagramCipher::Seal(Sequence sequence, std::span<const std::byte> plaintext,
-                          std::span<std::byte> datagram) const {
-  kVersion.Store(datagram, kProtocolVersion);
+void DatagramCipher::SealDatagram(Sequence sequence, std::span<const std::byte> plaintext,
+                                  std::span<std::byte> datagram) const {
+  kVersion.WriteValue(datagram, kProtocolVersion);
   WriteHopHeader({}, datagram);
-  kKind.Store(datagram, static_cast<uint8_t>(kind_));
-  kGenerationTag.Store(datagram, generation_tag_);
+  kKind.WriteValue(datagram, static_cast<uint8_t>(kind_));
+  kGenerationTag.WriteValue(datagram, generation_tag_);
   std::ranges::copy(sender_id_, kSenderId.GetBytes(datagram).begin());
-  kSequence.Store(datagram, sequence);
+  kSequence.WriteValue(datagram, sequence);
   RunGcm(GetGcmManager()->gcm256_enc, *key_, datagram, plaintext,
          GetPayload(datagram).last(plaintext.size()).data(),
          datagram.last(kAuthenticationTagBytes).data());
 }
 
-bool DatagramCipher::Open(std::span<const std::byte> datagram,
-                          std::span<std::byte> plaintext) const {
+bool DatagramCipher::OpenDatagram(std::span<const std::byte> datagram,
+                                  std::span<std::byte> plaintext) const {
   std::array<std::byte, kAuthenticationTagBytes> expected_tag{};
   RunGcm(GetGcmManager()->gcm256_dec, *key_, datagram, GetPayload(datagram).last(plaintext.size()),
          plaintext.data(), expected_tag.data());

@@ -53,7 +53,7 @@ struct HopHeader {
   static constexpr uint16_t kNoReceiver = 0xffff;
 
   Route route = Route::kDeliver;
-  // For a relay: the roster index of a member that is blocked on this datagram.
+  // For a relay: the member list index of a member that is blocked on this datagram.
   uint16_t first_receiver = kNoReceiver;
   // For a relay: the stream's rate in bytes per second, or 0 to forward without pacing.
   double rate = 0;
@@ -88,22 +88,22 @@ class DatagramCipher {
   // Encrypts `plaintext` to the end of the payload of `datagram`, and writes the header and the
   // tag. The payload before it is only authenticated. `plaintext` may be in that position already.
   // No `sequence` may be sealed twice.
-  void Seal(Sequence sequence, std::span<const std::byte> plaintext,
-            std::span<std::byte> datagram) const;
+  void SealDatagram(Sequence sequence, std::span<const std::byte> plaintext,
+                    std::span<std::byte> datagram) const;
   // The same for a plaintext that is the whole payload.
-  void Seal(Sequence sequence, std::span<std::byte> datagram) const {
-    Seal(sequence, GetPayload(datagram), datagram);
+  void SealDatagram(Sequence sequence, std::span<std::byte> datagram) const {
+    SealDatagram(sequence, GetPayload(datagram), datagram);
   }
 
   // Decrypts the end of the payload to `plaintext`, which has the size that was sealed. Returns
   // false, and leaves `plaintext` unspecified, if authentication fails. ParseDatagramHeader must
   // have accepted `datagram`.
-  [[nodiscard]] bool Open(std::span<const std::byte> datagram,
-                          std::span<std::byte> plaintext) const;
+  [[nodiscard]] bool OpenDatagram(std::span<const std::byte> datagram,
+                                  std::span<std::byte> plaintext) const;
   // The same for a plaintext that is the whole payload, to whose size `plaintext` is set.
-  [[nodiscard]] bool Open(std::span<const std::byte> datagram, Bytes& plaintext) const {
+  [[nodiscard]] bool OpenDatagram(std::span<const std::byte> datagram, Bytes& plaintext) const {
     plaintext.resize(GetPayload(datagram).size());
-    return Open(datagram, std::span(plaintext));
+    return OpenDatagram(datagram, std::span(plaintext));
   }
 
   const SenderId& GetSenderId() const { return sender_id_; }
@@ -122,6 +122,6 @@ class DatagramCipher {
 };
 
 // A sealed datagram that a host keeps to send it, each time with a new hop header.
-using StoredDatagram = std::span<std::byte>;
+using SealedDatagram = std::span<std::byte>;
 
 }  // namespace flockfork

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "transport/wire/control_inbox.h"
+#include "transport/wire/control_message_reader.h"
 
 namespace flockfork {
 namespace {
@@ -14,7 +14,7 @@ constexpr size_t kPayloadBytes = 100;
 
 Bytes SealDatagram(const DatagramCipher& cipher, Sequence sequence) {
   Bytes datagram(kDatagramOverheadBytes + kPayloadBytes, std::byte{0x5a});
-  cipher.Seal(sequence, datagram);
+  cipher.SealDatagram(sequence, datagram);
   return datagram;
 }
 
@@ -31,7 +31,7 @@ TEST(DatagramTest, SurvivesAChangeOfTheHopHeader) {
   EXPECT_EQ(header.sender_id, kSenderId);
   EXPECT_EQ(header.sequence, 77);
   Bytes plaintext;
-  ASSERT_TRUE(cipher.Open(datagram, plaintext));
+  ASSERT_TRUE(cipher.OpenDatagram(datagram, plaintext));
   EXPECT_EQ(plaintext, Bytes(kPayloadBytes, std::byte{0x5a}));
 }
 
@@ -42,9 +42,9 @@ TEST(DatagramTest, RejectsEveryOtherChangeAndEveryTruncation) {
   for (size_t index = kHopHeaderBytes; index < original.size(); ++index) {
     Bytes datagram = original;
     datagram[index] ^= std::byte{1};
-    EXPECT_FALSE(cipher.Open(datagram, plaintext)) << "index=" << index;
+    EXPECT_FALSE(cipher.OpenDatagram(datagram, plaintext)) << "index=" << index;
     const auto truncated = std::span(original).first(index);
-    EXPECT_FALSE(ParseDatagramHeader(truncated) && cipher.Open(truncated, plaintext));
+    EXPECT_FALSE(ParseDatagramHeader(truncated) && cipher.OpenDatagram(truncated, plaintext));
   }
 }
 
@@ -64,7 +64,7 @@ TEST(DatagramTest, KeyDependsOnGenerationKindAndSender) {
            DatagramCipher(kSecret, DatagramKind::kGroupStream, kSenderId),
            DatagramCipher(kSecret, DatagramKind::kControl, {}),
        }) {
-    EXPECT_FALSE(cipher.Open(datagram, plaintext));
+    EXPECT_FALSE(cipher.OpenDatagram(datagram, plaintext));
   }
 }
 
@@ -79,10 +79,10 @@ TEST(DatagramTest, EqualPlaintextsHaveDifferentCiphertexts) {
 TEST(ReplayWindowTest, AcceptsEachSequenceNumberOnceInAnyOrder) {
   ReplayWindow window;
   for (const Sequence sequence : {5, 3, 4, 100'000, 99'000}) {
-    EXPECT_TRUE(window.Accept(sequence)) << sequence;
-    EXPECT_FALSE(window.Accept(sequence)) << sequence;
+    EXPECT_TRUE(window.AcceptSequence(sequence)) << sequence;
+    EXPECT_FALSE(window.AcceptSequence(sequence)) << sequence;
   }
-  EXPECT_FALSE(window.Accept(5));
+  EXPECT_FALSE(window.AcceptSequence(5));
 }
 
 }  // namespace

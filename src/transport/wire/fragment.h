@@ -1,4 +1,4 @@
-// A stream cuts each block into fragments, one for each datagram.
+// A stream cuts each frame into fragments, one for each datagram.
 #pragma once
 
 #include <algorithm>
@@ -13,7 +13,7 @@
 namespace flockfork {
 
 // The start of a stream datagram's payload. It is authenticated and not encrypted, so that the rest
-// can be decrypted straight into its block. All fragments of a block but the last have the same
+// can be decrypted straight into its frame. All fragments of a frame but the last have the same
 // size, and they have consecutive sequence numbers.
 struct FragmentHeader {
   static constexpr size_t kSize = 7;
@@ -21,18 +21,18 @@ struct FragmentHeader {
 
   uint32_t index = 0;
   uint32_t count = 0;
-  uint32_t block_bytes = 0;
-  // How many datagrams before the block some member may lack. Saturates at kUnknownCount.
+  uint32_t frame_bytes = 0;
+  // How many datagrams before the frame some member may lack. Saturates at kUnknownCount.
   uint32_t unacknowledged_count = kUnknownCount;
 
   // Returns std::nullopt unless the header is consistent with the size of `payload`.
   static std::optional<FragmentHeader> Parse(std::span<const std::byte> payload);
   void Write(std::span<std::byte> payload) const;
 
-  // The position of the fragment in the block.
-  size_t GetOffset() const { return index * DivideRoundingUp(block_bytes, count); }
+  // The position of the fragment in the frame.
+  size_t GetOffset() const { return index * DivideRoundingUp(frame_bytes, count); }
   size_t GetLength() const {
-    return std::min(DivideRoundingUp(block_bytes, count), block_bytes - GetOffset());
+    return std::min(DivideRoundingUp(frame_bytes, count), frame_bytes - GetOffset());
   }
 
   // Given the fragment's `sequence`, returns one below which every member has every datagram.

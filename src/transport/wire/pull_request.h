@@ -26,7 +26,7 @@ inline PageList ListPulledPages(const proto::PullRequest& request,
   const auto bitmap = std::as_bytes(std::span(request.bitmap()));
   for (size_t index = 0; index < bitmap.size() / sizeof(uint64_t); ++index) {
     const uint64_t word_index = request.first_page() / PageBitmap::kWordBits + index;
-    uint64_t word = LoadInteger(bitmap.subspan(index * sizeof word, sizeof word));
+    uint64_t word = ReadLittleEndian(bitmap.subspan(index * sizeof word, sizeof word));
     for (word &= get_filter_word(word_index); word != 0; word &= word - 1) {
       pages.push_back(word_index * PageBitmap::kWordBits + std::countr_zero(word));
     }

@@ -1,4 +1,4 @@
-#include "transport/sender/block_pipeline.h"
+#include "transport/sender/frame_pipeline.h"
 
 #include <spdlog/spdlog.h>
 
@@ -8,38 +8,38 @@
 namespace flockfork {
 namespace {
 
-// A bulk block gets a turn after this many fault replies, of which a single page counts as two.
+// A bulk frame gets a turn after this many fault replies, of which a single page counts as two.
 constexpr size_t kMaxFaultTurnCount = 4;
 constexpr size_t kTurnsPerSinglePage = 2;
 
 void AppendPages(std::span<const PageIndex> pages, std::span<const PageDigest> digests,
-                 Block& block) {
-  block.pages.insert(block.pages.end(), pages.begin(), pages.end());
-  block.digests.insert(block.digests.end(), digests.begin(), digests.end());
+                 Frame& frame) {
+  frame.pages.insert(frame.pages.end(), pages.begin(), pages.end());
+  frame.digests.insert(frame.digests.end(), digests.begin(), digests.end());
 }
 
 }  // namespace
 
 // The part of an order's processing that runs on a worker thread.
-struct BlockPipeline::Preparation {
-  PreparedBlock block;
+struct FramePipeline::Preparation {
+  PreparedFrame frame;
   PageList failed_pages;
   uint64_t mismatch_count = 0;
   absl::Status read_status;
 
-  void Run(PeerContext& context) {
-    const BlockOrder& order = block.order;
-    ByteBuffer encoded = AllocateBlockBuffer(order.encoding, order.pages.size());
-    // Raw pages are read into their block. An offer is hashed in slices, which stay in the cache.
-    thread_local ByteBuffer scratch(kMaxDataBlockPageCount * kPageSize);
+  void PrepareFrame(PeerContext& context) {
+    const FrameOrder& order = frame.order;
+    ByteBuffer encoded = AllocateFrameBuffer(order.encoding, order.pages.size());
+    // Raw pages are read into their frame. An offer is hashed in slices, which stay in the cache.
+    thread_local ByteBuffer scratch(kMaxDataFramePageCount * kPageSize);
     const std::span<std::byte> buffer =
         (order.encoding == Encoding::kRaw ? encoded : scratch).GetSpareBytes();
-    Block content{.encoding = order.encoding, .is_shared = order.is_shared};
-    for (std::span<const PageIndex> pages = block.order.pages; !pages.empty();) {
-      const auto slice = pages.first(std::min(pages.size(), kMaxDataBlockPageCount));
+    Frame content{.encoding = order.encoding, .is_shared = order.is_shared};
+    for (std::span<const PageIndex> pages = frame.order.pages; !pages.empty();) {
+      const auto slice = pages.first(std::min(pages.size(), kMaxDataFramePageCount));
       // An offer needs no page whose digest is known.
       const auto digests =
-          order.encoding == Encoding::kOffer ? context.digests.Find(slice) : std::nullopt;
+          order.encoding == Encoding::kOffer ? context.digests.FindDigests(slice) : std::nullopt;
       if (digests) {
         AppendPages(slice, *digests, content);
       } else if (context.config.snapshot != nullptr) {
@@ -52,13 +52,13 @@ struct BlockPipeline::Preparation {
     if (content.encoding != Encoding::kOffer) {
       content.payload = buffer.first(content.pages.size() * kPageSize);
     }
-    if (!content.pages.empty()) block.encoded = EncodeBlock(content, std::move(encoded));
-    block.order.pages = std::move(content.pages);
+    if (!content.pages.empty()) frame.encoded = EncodeFrame(content, std::move(encoded));
+    frame.order.pages = std::move(content.pages);
   }
 
   // Reads `pages` to the start of `buffer`, and appends them and their digests to `content`.
   void ReadSnapshot(PeerContext& context, std::span<const PageIndex> pages,
-                    std::span<std::byte> buffer, Block& content) {
+                    std::span<std::byte> buffer, Frame& content) {
     ForEachRun(pages, [&](PageRange run, size_t index) {
       read_status.Update(context.config.snapshot->ReadPages(
           run.first_page, buffer.subspan(index * kPageSize, run.page_count * kPageSize)));
@@ -67,28 +67,28 @@ struct BlockPipeline::Preparation {
       failed_pages.insert(failed_pages.end(), pages.begin(), pages.end());
       return;
     }
-    auto digests = context.digests.Find(pages);
+    auto digests = context.digests.FindDigests(pages);
     if (!digests) {
       ComputePageDigests(buffer.first(pages.size() * kPageSize), digests.emplace(pages.size()));
-      context.digests.Store(pages, *digests);
+      context.digests.InsertDigests(pages, *digests);
     }
     AppendPages(pages, *digests, content);
   }
 
-  // The same for those of `pages` that the store has unmodified.
+  // The same for those of `pages` that the sink has unmodified.
   void ReadStore(PeerContext& context, std::span<const PageIndex> pages,
-                 std::span<std::byte> buffer, Block& content) {
+                 std::span<std::byte> buffer, Frame& content) {
     const auto get_slot = [&](size_t index) {
       return buffer.subspan(index * kPageSize, kPageSize);
     };
     PageList read_pages;
     for (const PageIndex page : pages) {
-      const bool is_read = context.config.store->ReadStoredPage(page, get_slot(read_pages.size()));
+      const bool is_read = context.config.sink->ReadPresentPage(page, get_slot(read_pages.size()));
       (is_read ? read_pages : failed_pages).push_back(page);
     }
     std::vector<PageDigest> digests(read_pages.size());
     ComputePageDigests(buffer.first(read_pages.size() * kPageSize), digests);
-    const auto expected_digests = context.digests.Find(read_pages);
+    const auto expected_digests = context.digests.FindDigests(read_pages);
     size_t kept_count = 0;
     for (size_t index = 0; index < read_pages.size(); ++index) {
       if (!expected_digests || digests[index] != (*expected_digests)[index]) {
@@ -104,28 +104,28 @@ struct BlockPipeline::Preparation {
   }
 };
 
-BlockPipeline::BlockPipeline(PeerContext& context, PreparedCallback on_prepared)
+FramePipeline::FramePipeline(PeerContext& context, PreparedCallback on_prepared)
     : context_(context),
       on_prepared_(std::move(on_prepared)),
       compression_policy_(context.options.compression) {}
 
-void BlockPipeline::Submit(BlockOrder order) {
+void FramePipeline::SubmitFrame(FrameOrder order) {
   ++GetLane(order.priority).running_count;
   Task task{.kind = Task::Kind::kRead,
             .is_urgent = order.priority == Priority::kUrgent,
             .size_bytes = order.pages.size() * kPageSize};
   const auto preparation = std::make_shared<Preparation>();
-  preparation->block.order = std::move(order);
-  task.run = [preparation, &context = context_] { preparation->Run(context); };
+  preparation->frame.order = std::move(order);
+  task.run = [preparation, &context = context_] { preparation->PrepareFrame(context); };
   task.finish = [preparation, weak_self = std::weak_ptr(self_)] {
     if (const auto self = weak_self.lock()) (*self)->FinishPreparation(*preparation);
   };
   context_.io.SubmitTask(std::move(task));
 }
 
-void BlockPipeline::FinishPreparation(Preparation& preparation) {
-  PreparedBlock& block = preparation.block;
-  Lane& lane = GetLane(block.order.priority);
+void FramePipeline::FinishPreparation(Preparation& preparation) {
+  PreparedFrame& frame = preparation.frame;
+  Lane& lane = GetLane(frame.order.priority);
   --lane.running_count;
   context_.counters.digest_mismatches += preparation.mismatch_count;
   if (preparation.read_status.ok()) {
@@ -133,54 +133,54 @@ void BlockPipeline::FinishPreparation(Preparation& preparation) {
   } else if (context_.read_failure_count++ == 0) {
     spdlog::warn("reading the snapshot failed: {}", preparation.read_status.ToString());
   }
-  on_prepared_(block.order, preparation.failed_pages);
-  if (block.order.pages.empty()) return;
-  compression_policy_.RecordBlock(block.order.encoding, block.order.pages.size(),
-                                  block.encoded.size());
-  lane.blocks.push_back(std::move(block));
+  on_prepared_(frame.order, preparation.failed_pages);
+  if (frame.order.pages.empty()) return;
+  compression_policy_.RecordFrame(frame.order.encoding, frame.order.pages.size(),
+                                  frame.encoded.size());
+  lane.frames.push_back(std::move(frame));
 }
 
-void BlockPipeline::Promote(PageIndex page, Endpoint blocked_receiver) {
-  std::deque<PreparedBlock>& bulk_blocks = GetLane(Priority::kBulk).blocks;
-  const auto block = std::ranges::find_if(bulk_blocks, [&](const PreparedBlock& candidate) {
+void FramePipeline::PromotePage(PageIndex page, Endpoint blocked_receiver) {
+  std::deque<PreparedFrame>& bulk_frames = GetLane(Priority::kBulk).frames;
+  const auto frame = std::ranges::find_if(bulk_frames, [&](const PreparedFrame& candidate) {
     return std::ranges::binary_search(candidate.order.pages, page);
   });
-  if (block == bulk_blocks.end()) return;
-  block->order.priority = Priority::kFault;
-  block->order.blocked_receiver = blocked_receiver;
-  GetLane(Priority::kFault).blocks.push_back(std::move(*block));
-  bulk_blocks.erase(block);
+  if (frame == bulk_frames.end()) return;
+  frame->order.priority = Priority::kFault;
+  frame->order.blocked_receiver = blocked_receiver;
+  GetLane(Priority::kFault).frames.push_back(std::move(*frame));
+  bulk_frames.erase(frame);
 }
 
-std::optional<Priority> BlockPipeline::GetNextPriority() const {
+std::optional<Priority> FramePipeline::GetNextPriority() const {
   const auto& [urgent, fault, bulk] = lanes_;
-  if (!urgent.blocks.empty()) return Priority::kUrgent;
-  // Endless faults must not starve the bulk data that would end them, and that completes chunks.
-  if (!bulk.blocks.empty() && (fault.blocks.empty() || fault_turn_count_ >= kMaxFaultTurnCount))
+  if (!urgent.frames.empty()) return Priority::kUrgent;
+  // Endless faults must not starve the bulk data that would end them, and that completes blocks.
+  if (!bulk.frames.empty() && (fault.frames.empty() || fault_turn_count_ >= kMaxFaultTurnCount))
     return Priority::kBulk;
-  return fault.blocks.empty() ? std::nullopt : std::optional(Priority::kFault);
+  return fault.frames.empty() ? std::nullopt : std::optional(Priority::kFault);
 }
 
-PreparedBlock BlockPipeline::Pop() {
-  std::deque<PreparedBlock>& blocks = GetLane(GetNextPriority().value_or(Priority::kBulk)).blocks;
-  PreparedBlock block = std::move(blocks.front());
-  blocks.pop_front();
-  if (block.order.priority == Priority::kBulk) {
+PreparedFrame FramePipeline::PopFrame() {
+  std::deque<PreparedFrame>& frames = GetLane(GetNextPriority().value_or(Priority::kBulk)).frames;
+  PreparedFrame frame = std::move(frames.front());
+  frames.pop_front();
+  if (frame.order.priority == Priority::kBulk) {
     fault_turn_count_ = 0;
-  } else if (block.order.priority == Priority::kFault) {
-    fault_turn_count_ += block.order.pages.size() == 1 ? kTurnsPerSinglePage : 1;
+  } else if (frame.order.priority == Priority::kFault) {
+    fault_turn_count_ += frame.order.pages.size() == 1 ? kTurnsPerSinglePage : 1;
   }
-  return block;
+  return frame;
 }
 
-size_t BlockPipeline::GetBlockCount(Priority priority) const {
+size_t FramePipeline::GetFrameCount(Priority priority) const {
   const Lane& lane = lanes_[static_cast<size_t>(priority)];
-  return lane.running_count + lane.blocks.size();
+  return lane.running_count + lane.frames.size();
 }
 
-bool BlockPipeline::IsEmpty() const {
+bool FramePipeline::IsEmpty() const {
   return std::ranges::all_of(
-      lanes_, [](const Lane& lane) { return lane.running_count == 0 && lane.blocks.empty(); });
+      lanes_, [](const Lane& lane) { return lane.running_count == 0 && lane.frames.empty(); });
 }
 
 }  // namespace flockfork

@@ -13,7 +13,7 @@ namespace flockfork {
 // Accepts each sequence number once. Numbers far below the highest one count as replays.
 class ReplayWindow {
  public:
-  bool Accept(Sequence sequence);
+  bool AcceptSequence(Sequence sequence);
 
  private:
   static constexpr size_t kSize = 4096;
@@ -23,14 +23,14 @@ class ReplayWindow {
 };
 
 // Authenticates and decodes control datagrams.
-class ControlInbox {
+class ControlMessageReader {
  public:
-  explicit ControlInbox(PeerContext& context) : context_(context) {}
+  explicit ControlMessageReader(PeerContext& context) : context_(context) {}
 
   // Returns std::nullopt, and increments a counter, unless `datagram` is authentic, new and
   // addressed to this host.
-  std::optional<proto::ControlMessage> Open(const DatagramHeader& header,
-                                            std::span<const std::byte> datagram);
+  std::optional<proto::ControlMessage> ReadMessage(const DatagramHeader& header,
+                                                   std::span<const std::byte> datagram);
 
  private:
   struct Sender {
@@ -40,7 +40,7 @@ class ControlInbox {
   };
 
   // Returns the sender after decrypting to `plaintext_`, or null if authentication fails.
-  Sender* Authenticate(const SenderId& sender_id, std::span<const std::byte> datagram);
+  Sender* AuthenticateDatagram(const SenderId& sender_id, std::span<const std::byte> datagram);
 
   PeerContext& context_;
   absl::flat_hash_map<SenderId, Sender> senders_;

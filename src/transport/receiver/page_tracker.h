@@ -7,17 +7,17 @@
 
 #include "transport/peer_context.h"
 #include "transport/sender/offer_policy.h"
-#include "transport/wire/block.h"
+#include "transport/wire/frame.h"
 
 namespace flockfork {
 
-// Passes received blocks to the store on worker threads, and tracks which pages the host has.
-class PageIntake {
+// Passes received frames to the sink on worker threads, and tracks which pages the host has.
+class PageTracker {
  public:
-  explicit PageIntake(PeerContext& context);
+  explicit PageTracker(PeerContext& context);
 
   // `is_blocking` tells whether a clone waits for a page. Returns whether one did.
-  bool HandleBlock(ByteBuffer encoded, DatagramKind stream_kind,
+  bool HandleFrame(ByteBuffer encoded, DatagramKind stream_kind,
                    absl::FunctionRef<bool(PageIndex)> is_blocking);
   void ForgetPages(PageRange range);
 
@@ -27,9 +27,9 @@ class PageIntake {
   // Missing pages that were hinted, or offered to the group and not in the cache.
   const PageBitmap& GetNeededPages() const { return needed_pages_; }
 
-  // Whether `page` has to be fetched: it is a data page that has not been passed to the store.
+  // Whether `page` has to be fetched: it is a data page that has not been passed to the sink.
   bool IsMissing(PageIndex page) const;
-  // Whether the store is looking for `page` in its cache.
+  // Whether the sink is looking for `page` in its cache.
   bool IsFilling(PageIndex page) const { return filling_pages_.Contains(page); }
   // Whether an offer of `page` is likely to make its data unnecessary.
   bool IsCacheable(PageIndex page) const {
@@ -42,7 +42,7 @@ class PageIntake {
   uint64_t GetMissingWord(uint64_t word_index) const;
   const PageBitmap& GetStandbyExcludedPages() const { return standby_excluded_pages_; }
 
-  bool IsComplete() const { return unstored_required_count_ == 0; }
+  bool IsComplete() const { return absent_required_count_ == 0; }
   uint64_t GetBacklogBytes() const { return backlog_bytes_; }
   // Of the group stream alone, whose offers are the same for all members.
   const OfferCounts& GetGroupOfferCounts() const { return group_offer_counts_; }
@@ -53,15 +53,15 @@ class PageIntake {
   void SubmitDelivery(const std::shared_ptr<Delivery>& delivery, bool is_urgent);
   void FinishDelivery(const Delivery& delivery);
   void FinishOffer(PageIndex page, DatagramKind stream_kind, bool is_filled);
-  void MarkStored(PageIndex page);
+  void MarkPagePresent(PageIndex page);
 
   PeerContext& context_;
   const PageBitmap standby_excluded_pages_;
-  PageBitmap arrived_pages_;  // Stored, or on their way to the store.
+  PageBitmap arrived_pages_;  // Present, or on their way to the sink.
   PageBitmap filling_pages_;
   PageBitmap offered_pages_;
   PageBitmap needed_pages_;
-  uint64_t unstored_required_count_ = 0;
+  uint64_t absent_required_count_ = 0;
   uint64_t backlog_bytes_ = 0;
   OfferCounts offer_counts_;
   OfferCounts group_offer_counts_;

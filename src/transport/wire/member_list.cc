@@ -1,4 +1,4 @@
-#include "transport/wire/roster.h"
+#include "transport/wire/member_list.h"
 
 #include <algorithm>
 #include <span>
@@ -25,7 +25,7 @@ void ToggleEntry(Endpoint endpoint, std::vector<Endpoint>& sorted_endpoints) {
 
 }  // namespace
 
-void RosterLog::ToggleMember(Endpoint endpoint) {
+void MemberListLog::ToggleMember(Endpoint endpoint) {
   ToggleEntry(endpoint, members_);
   changes_.push_back(endpoint);
   if (changes_.size() < members_.size() + kMaxObsoleteChangeCount) return;
@@ -33,13 +33,13 @@ void RosterLog::ToggleMember(Endpoint endpoint) {
   changes_ = members_;
 }
 
-uint32_t RosterLog::WriteUpdate(uint32_t known_version, proto::RosterUpdate& update) const {
+uint32_t MemberListLog::WriteUpdate(uint32_t known_version, proto::MemberListUpdate& update) const {
   const uint32_t base_version = std::clamp(known_version, empty_version_, GetVersion());
   const size_t change_count = std::min<size_t>(GetVersion() - base_version, kMaxChangesPerUpdate);
   Bytes encoded;
   for (const Endpoint entry :
        std::span(changes_).subspan(base_version - empty_version_, change_count)) {
-    AppendInteger(encoded, EncodeEndpoint(entry), kEntryBytes);
+    AppendLittleEndian(encoded, EncodeEndpoint(entry), kEntryBytes);
   }
   update.set_empty_version(empty_version_);
   update.set_base_version(base_version);
@@ -48,7 +48,7 @@ uint32_t RosterLog::WriteUpdate(uint32_t known_version, proto::RosterUpdate& upd
   return base_version + change_count;
 }
 
-void RosterReplica::ApplyUpdate(const proto::RosterUpdate& update) {
+void MemberListReplica::ApplyUpdate(const proto::MemberListUpdate& update) {
   const uint32_t old_version = version_;
   if (version_ < update.empty_version()) {
     members_.clear();
@@ -58,11 +58,11 @@ void RosterReplica::ApplyUpdate(const proto::RosterUpdate& update) {
   for (auto entries = std::as_bytes(std::span(update.changes())); entries.size() >= kEntryBytes;
        entries = entries.subspan(kEntryBytes)) {
     if (change_version++ != version_) continue;
-    ToggleEntry(DecodeEndpoint(LoadInteger(entries.first(kEntryBytes))), members_);
+    ToggleEntry(DecodeEndpoint(ReadLittleEndian(entries.first(kEntryBytes))), members_);
     ++version_;
   }
   if (version_ != old_version && version_ == update.latest_version()) {
-    roster_ = std::make_shared<std::vector<Endpoint>>(members_);
+    member_list_ = std::make_shared<std::vector<Endpoint>>(members_);
   }
 }
 

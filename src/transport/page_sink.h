@@ -11,22 +11,22 @@ namespace flockfork {
 // Where a host keeps the pages that it receives for one generation. The transport calls it from
 // several worker threads at once, never from its I/O thread. A call may block briefly, which slows
 // the sender, and may call the Session, but must not wait for another page to arrive.
-class PageStore {
+class PageSink {
  public:
-  virtual ~PageStore() = default;
+  virtual ~PageSink() = default;
 
   // Takes authenticated, consecutive pages and the digests that the server computed for them.
   // Most pages arrive unrequested. A page can arrive more than once, with the same bytes.
-  virtual void StorePages(PageIndex first_page, std::span<const std::byte> pages,
+  virtual void WritePages(PageIndex first_page, std::span<const std::byte> pages,
                           std::span<const PageDigest> digests) = 0;
 
-  // Copies a stored page to `destination` for another host, or returns false if there is no copy.
+  // Copies a present page to `destination` for another host, or returns false if there is no copy.
   // The copy may be one that a clone has modified: the transport sends only bytes that match the
   // server's digest.
-  virtual bool ReadStoredPage(PageIndex page, std::span<std::byte> destination) = 0;
+  virtual bool ReadPresentPage(PageIndex page, std::span<std::byte> destination) = 0;
 
-  // Offers the digests of consecutive pages. Stores each page for which the reuse cache has bytes
-  // with that digest, as StorePages would, and sets its element of `is_filled`, which starts as
+  // Offers the digests of consecutive pages. Writes each page for which the reuse cache has bytes
+  // with that digest, as WritePages would, and sets its element of `is_filled`, which starts as
   // all false. The transport fetches the others. Called only if SessionConfig::has_cached_pages.
   virtual void FillFromCache(PageIndex first_page, std::span<const PageDigest> digests,
                              std::span<bool> is_filled) = 0;

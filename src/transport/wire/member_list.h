@@ -12,17 +12,17 @@
 namespace flockfork {
 
 // The members in ascending order.
-using Roster = std::shared_ptr<const std::vector<Endpoint>>;
+using MemberList = std::shared_ptr<const std::vector<Endpoint>>;
 
 // The server's side. Each change has the next version.
-class RosterLog {
+class MemberListLog {
  public:
   // Adds `endpoint` if it is not a member, and otherwise removes it.
   void ToggleMember(Endpoint endpoint);
 
   // Writes as many of the changes after `known_version` as fit in one message, and returns the
   // version to which they lead.
-  uint32_t WriteUpdate(uint32_t known_version, proto::RosterUpdate& update) const;
+  uint32_t WriteUpdate(uint32_t known_version, proto::MemberListUpdate& update) const;
 
   uint32_t GetVersion() const { return empty_version_ + changes_.size(); }
   const std::vector<Endpoint>& GetMembers() const { return members_; }
@@ -35,19 +35,19 @@ class RosterLog {
 };
 
 // A member's side.
-class RosterReplica {
+class MemberListReplica {
  public:
   // Ignores changes that it has applied, and those that follow a lost update.
-  void ApplyUpdate(const proto::RosterUpdate& update);
+  void ApplyUpdate(const proto::MemberListUpdate& update);
 
   uint32_t GetVersion() const { return version_; }
   // The last list that was the server's latest when it was sent. Never null.
-  const Roster& GetRoster() const { return roster_; }
+  const MemberList& GetMemberList() const { return member_list_; }
 
  private:
   std::vector<Endpoint> members_;
   uint32_t version_ = 0;
-  Roster roster_ = std::make_shared<std::vector<Endpoint>>();
+  MemberList member_list_ = std::make_shared<std::vector<Endpoint>>();
 };
 
 }  // namespace flockfork

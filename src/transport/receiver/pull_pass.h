@@ -10,7 +10,7 @@
 namespace flockfork {
 
 // One pass over the image that asks one source for a set of pages, a few pull requests at a time.
-class PageSweep {
+class PullPass {
  public:
   struct Plan {
     Endpoint source;
@@ -24,13 +24,13 @@ class PageSweep {
   enum class Outcome { kDone, kDeferred, kUnreachable };
 
   // `get_word` gives the set, one PageBitmap word at a time, when its part is requested.
-  PageSweep(PeerContext& context, Plan plan, std::function<uint64_t(uint64_t)> get_word);
+  PullPass(PeerContext& context, Plan plan, std::function<uint64_t(uint64_t)> get_word);
 
   // Returns the request that `reply` completes, if any.
   std::optional<proto::PullRequest> HandleReply(const proto::PullReply& reply);
 
-  // Returns the outcome once the sweep has ended.
-  std::optional<Outcome> Poll(Wakeup& wakeup);
+  // Returns the outcome once the pass has ended.
+  std::optional<Outcome> RunDueActions(Wakeup& wakeup);
 
   // Tells the source to drop the unfinished requests, which it otherwise does after a timeout.
   void CancelRequests();

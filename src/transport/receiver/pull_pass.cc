@@ -1,4 +1,4 @@
-#include "transport/receiver/page_sweep.h"
+#include "transport/receiver/pull_pass.h"
 
 #include <algorithm>
 #include <utility>
@@ -16,10 +16,10 @@ constexpr Duration kSourceTimeout = 700ms;
 
 }  // namespace
 
-PageSweep::PageSweep(PeerContext& context, Plan plan, std::function<uint64_t(uint64_t)> get_word)
+PullPass::PullPass(PeerContext& context, Plan plan, std::function<uint64_t(uint64_t)> get_word)
     : context_(context), plan_(plan), get_word_(std::move(get_word)), reply_time_(context.now) {}
 
-std::optional<proto::PullRequest> PageSweep::HandleReply(const proto::PullReply& reply) {
+std::optional<proto::PullRequest> PullPass::HandleReply(const proto::PullReply& reply) {
   const auto request = std::ranges::find(requests_, reply.request_id(), [](const Request& entry) {
     return entry.message.pull_request().request_id();
   });
@@ -34,7 +34,7 @@ std::optional<proto::PullRequest> PageSweep::HandleReply(const proto::PullReply&
   return std::nullopt;
 }
 
-std::optional<PageSweep::Outcome> PageSweep::Poll(Wakeup& wakeup) {
+std::optional<PullPass::Outcome> PullPass::RunDueActions(Wakeup& wakeup) {
   while (!is_deferred_ && requests_.size() < kMaxRequestCount && AddRequest()) {
   }
   if (requests_.empty()) return is_deferred_ ? Outcome::kDeferred : Outcome::kDone;
@@ -47,7 +47,7 @@ std::optional<PageSweep::Outcome> PageSweep::Poll(Wakeup& wakeup) {
   return std::nullopt;
 }
 
-void PageSweep::CancelRequests() {
+void PullPass::CancelRequests() {
   if (requests_.empty()) return;
   proto::ControlMessage& message = requests_.back().message;
   message.mutable_pull_request()->set_oldest_request_id(message.pull_request().request_id() + 1);
@@ -55,7 +55,7 @@ void PageSweep::CancelRequests() {
   context_.SendMessage(plan_.source, message);
 }
 
-bool PageSweep::AddRequest() {
+bool PullPass::AddRequest() {
   const uint64_t word_count =
       DivideRoundingUp(context_.config.image.page_count, PageBitmap::kWordBits);
   while (next_word_index_ < word_count && get_word_(next_word_index_) == 0) ++next_word_index_;

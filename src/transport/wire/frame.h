@@ -1,4 +1,4 @@
-// A block is the unit that is read, compressed and installed at once: a list of pages, their
+// A frame is the unit that is read, compressed and installed at once: a list of pages, their
 // digests and, unless it is an offer, their bytes. A stream carries it in one or more fragments.
 #pragma once
 
@@ -15,9 +15,9 @@
 
 namespace flockfork {
 
-inline constexpr size_t kMaxDataBlockPageCount = 64;
+inline constexpr size_t kMaxDataFramePageCount = 64;
 inline constexpr size_t kMaxOfferPageCount = 512;
-inline constexpr size_t kMaxBlockBytes = kMaxDataBlockPageCount * (kPageSize + 64);
+inline constexpr size_t kMaxFrameBytes = kMaxDataFramePageCount * (kPageSize + 64);
 
 enum class Encoding : uint8_t {
   kRaw,
@@ -26,7 +26,7 @@ enum class Encoding : uint8_t {
   kOffer,  // Digests only.
 };
 
-struct Block {
+struct Frame {
   Encoding encoding = Encoding::kRaw;
   // Whether the pages are among those sent to the whole group, even if this copy is a unicast.
   bool is_shared = false;
@@ -36,19 +36,19 @@ struct Block {
 };
 
 // Returns an empty buffer with room for any encoding of `page_count` pages.
-ByteBuffer AllocateBlockBuffer(Encoding encoding, size_t page_count);
+ByteBuffer AllocateFrameBuffer(Encoding encoding, size_t page_count);
 
-// Serializes `block`, whose payload is the uncompressed pages, to an empty `buffer`. Raw pages that
+// Serializes `frame`, whose payload is the uncompressed pages, to an empty `buffer`. Raw pages that
 // are in its spare bytes already are not copied. Falls back to Encoding::kRaw if compression does
 // not reduce the size.
-ByteBuffer EncodeBlock(const Block& block, ByteBuffer buffer);
+ByteBuffer EncodeFrame(const Frame& frame, ByteBuffer buffer);
 
 // Returns std::nullopt unless `encoded` is well-formed and its pages are below `image_page_count`.
 // The result's payload points into `encoded`.
-std::optional<Block> ParseBlock(std::span<const std::byte> encoded, uint64_t image_page_count);
+std::optional<Frame> ParseFrame(std::span<const std::byte> encoded, uint64_t image_page_count);
 
-// Returns the pages of a parsed data block, which are in its payload or in `buffer`, or
+// Returns the pages of a parsed data frame, which are in its payload or in `buffer`, or
 // std::nullopt if the payload does not decompress to exactly their size.
-std::optional<std::span<const std::byte>> DecodePages(const Block& block, Bytes& buffer);
+std::optional<std::span<const std::byte>> DecodePages(const Frame& frame, Bytes& buffer);
 
 }  // namespace flockfork

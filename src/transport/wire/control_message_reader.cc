@@ -1,4 +1,4 @@
-#include "transport/wire/control_inbox.h"
+#include "transport/wire/control_message_reader.h"
 
 #include <algorithm>
 #include <utility>
@@ -10,7 +10,7 @@ constexpr size_t kMaxSenderCount = 4 * kMaxGroupSize;
 
 }  // namespace
 
-bool ReplayWindow::Accept(Sequence sequence) {
+bool ReplayWindow::AcceptSequence(Sequence sequence) {
   if (sequence + kSize < end_sequence_) return false;
   if (sequence >= end_sequence_ + kSize) end_sequence_ = sequence - kSize;
   for (; end_sequence_ <= sequence; ++end_sequence_) is_seen_.reset(end_sequence_ % kSize);
@@ -19,9 +19,9 @@ bool ReplayWindow::Accept(Sequence sequence) {
   return true;
 }
 
-std::optional<proto::ControlMessage> ControlInbox::Open(const DatagramHeader& header,
-                                                        std::span<const std::byte> datagram) {
-  Sender* sender = Authenticate(header.sender_id, datagram);
+std::optional<proto::ControlMessage> ControlMessageReader::ReadMessage(
+    const DatagramHeader& header, std::span<const std::byte> datagram) {
+  Sender* sender = AuthenticateDatagram(header.sender_id, datagram);
   if (sender == nullptr) {
     ++context_.counters.forged_datagrams;
     return std::nullopt;
@@ -34,7 +34,7 @@ std::optional<proto::ControlMessage> ControlInbox::Open(const DatagramHeader& he
   const Endpoint expected_receiver =
       message.has_multicast_probe() ? kMulticastDestination : context_.GetEndpoint();
   if (DecodeEndpoint(message.receiver()) != expected_receiver ||
-      !sender->replay_window.Accept(header.sequence)) {
+      !sender->replay_window.AcceptSequence(header.sequence)) {
     ++context_.counters.replayed_datagrams;
     return std::nullopt;
   }
@@ -42,13 +42,13 @@ std::optional<proto::ControlMessage> ControlInbox::Open(const DatagramHeader& he
   return message;
 }
 
-ControlInbox::Sender* ControlInbox::Authenticate(const SenderId& sender_id,
-                                                 std::span<const std::byte> datagram) {
+ControlMessageReader::Sender* ControlMessageReader::AuthenticateDatagram(
+    const SenderId& sender_id, std::span<const std::byte> datagram) {
   if (const auto known = senders_.find(sender_id); known != senders_.end()) {
-    return known->second.cipher.Open(datagram, plaintext_) ? &known->second : nullptr;
+    return known->second.cipher.OpenDatagram(datagram, plaintext_) ? &known->second : nullptr;
   }
   DatagramCipher cipher(context_.config.secret, DatagramKind::kControl, sender_id);
-  if (!cipher.Open(datagram, plaintext_)) return nullptr;
+  if (!cipher.OpenDatagram(datagram, plaintext_)) return nullptr;
   if (senders_.size() >= kMaxSenderCount) {
     senders_.erase(std::min_element(senders_.begin(), senders_.end(), [](auto& left, auto& right) {
       return left.second.last_use_time < right.second.last_use_time;

@@ -1,4 +1,4 @@
-#include "transport/wire/block.h"
+#include "transport/wire/frame.h"
 
 #include <gtest/gtest.h>
 
@@ -19,47 +19,47 @@ Bytes GeneratePages(size_t page_count, unsigned value_count) {
   return bytes;
 }
 
-Block CreateBlock(Encoding encoding, const Bytes& pages) {
-  Block block{.encoding = encoding, .pages = {3, 4, 99}, .payload = pages};
-  block.digests.resize(block.pages.size());
-  ComputePageDigests(pages, block.digests);
-  return block;
+Frame CreateFrame(Encoding encoding, const Bytes& pages) {
+  Frame frame{.encoding = encoding, .pages = {3, 4, 99}, .payload = pages};
+  frame.digests.resize(frame.pages.size());
+  ComputePageDigests(pages, frame.digests);
+  return frame;
 }
 
-ByteBuffer EncodeToNewBuffer(const Block& block) {
-  return EncodeBlock(block, AllocateBlockBuffer(block.encoding, block.pages.size()));
+ByteBuffer EncodeToNewBuffer(const Frame& frame) {
+  return EncodeFrame(frame, AllocateFrameBuffer(frame.encoding, frame.pages.size()));
 }
 
-TEST(BlockTest, DecodesToTheOriginalInEveryEncoding) {
+TEST(FrameTest, DecodesToTheOriginalInEveryEncoding) {
   const Bytes pages = GeneratePages(3, 2);
   for (const Encoding encoding : {Encoding::kRaw, Encoding::kLz4, Encoding::kZstd}) {
-    const Block original = CreateBlock(encoding, pages);
+    const Frame original = CreateFrame(encoding, pages);
     const ByteBuffer encoded = EncodeToNewBuffer(original);
-    const Block block = ParseBlock(encoded, kImagePageCount).value();
-    EXPECT_EQ(block.encoding, encoding);
-    EXPECT_EQ(block.pages, original.pages);
-    EXPECT_EQ(block.digests, original.digests);
+    const Frame frame = ParseFrame(encoded, kImagePageCount).value();
+    EXPECT_EQ(frame.encoding, encoding);
+    EXPECT_EQ(frame.pages, original.pages);
+    EXPECT_EQ(frame.digests, original.digests);
     Bytes buffer;
-    EXPECT_TRUE(std::ranges::equal(DecodePages(block, buffer).value(), pages));
+    EXPECT_TRUE(std::ranges::equal(DecodePages(frame, buffer).value(), pages));
   }
 }
 
-TEST(BlockTest, IncompressiblePagesAreSentRaw) {
-  const ByteBuffer encoded = EncodeToNewBuffer(CreateBlock(Encoding::kZstd, GeneratePages(3, 256)));
-  EXPECT_EQ(ParseBlock(encoded, kImagePageCount).value().encoding, Encoding::kRaw);
+TEST(FrameTest, IncompressiblePagesAreSentRaw) {
+  const ByteBuffer encoded = EncodeToNewBuffer(CreateFrame(Encoding::kZstd, GeneratePages(3, 256)));
+  EXPECT_EQ(ParseFrame(encoded, kImagePageCount).value().encoding, Encoding::kRaw);
 }
 
-TEST(BlockTest, RejectsAPageOutsideTheImage) {
-  EXPECT_FALSE(ParseBlock(EncodeToNewBuffer(CreateBlock(Encoding::kRaw, GeneratePages(3, 2))), 99));
+TEST(FrameTest, RejectsAPageOutsideTheImage) {
+  EXPECT_FALSE(ParseFrame(EncodeToNewBuffer(CreateFrame(Encoding::kRaw, GeneratePages(3, 2))), 99));
 }
 
-TEST(BlockTest, RejectsEveryTruncation) {
+TEST(FrameTest, RejectsEveryTruncation) {
   for (const Encoding encoding : {Encoding::kRaw, Encoding::kLz4, Encoding::kZstd}) {
-    const ByteBuffer encoded = EncodeToNewBuffer(CreateBlock(encoding, GeneratePages(3, 1)));
+    const ByteBuffer encoded = EncodeToNewBuffer(CreateFrame(encoding, GeneratePages(3, 1)));
     Bytes buffer;
     for (size_t size = 0; size < encoded.size(); ++size) {
-      const auto block = ParseBlock(std::span(encoded).first(size), kImagePageCount);
-      EXPECT_FALSE(block && DecodePages(*block, buffer)) << "size=" << size;
+      const auto frame = ParseFrame(std::span(encoded).first(size), kImagePageCount);
+      EXPECT_FALSE(frame && DecodePages(*frame, buffer)) << "size=" << size;
     }
   }
 }
@@ -79,12 +79,12 @@ TEST(PageDigestTest, BatchesOfEverySizeAgreeWithSinglePages) {
   }
 }
 
-// Returns how many of 1,000 blocks `policy` tries to compress.
-int CountCompressedBlocks(CompressionPolicy& policy, size_t encoded_page_bytes) {
+// Returns how many of 1,000 frames `policy` tries to compress.
+int CountCompressedFrames(CompressionPolicy& policy, size_t encoded_page_bytes) {
   int count = 0;
   for (int index = 0; index < 1000; ++index) {
     const Encoding encoding = policy.SelectEncoding();
-    policy.RecordBlock(encoding, 1, encoded_page_bytes);
+    policy.RecordFrame(encoding, 1, encoded_page_bytes);
     count += encoding != Encoding::kRaw ? 1 : 0;
   }
   return count;
@@ -92,14 +92,14 @@ int CountCompressedBlocks(CompressionPolicy& policy, size_t encoded_page_bytes) 
 
 TEST(CompressionPolicyTest, OnlySamplesIncompressibleDataAndThenRecovers) {
   CompressionPolicy policy(Compression::kAdaptive);
-  EXPECT_LT(CountCompressedBlocks(policy, kPageSize), 60);
-  EXPECT_GT(CountCompressedBlocks(policy, kPageSize / 2), 950);
+  EXPECT_LT(CountCompressedFrames(policy, kPageSize), 60);
+  EXPECT_GT(CountCompressedFrames(policy, kPageSize / 2), 950);
 }
 
 TEST(CompressionPolicyTest, StopsWhileTheLinkWaitsForTheCpuAndThenResumes) {
   CompressionPolicy policy(Compression::kAdaptive);
   for (int index = 0; index < 20; ++index) policy.RecordCpuWait(0.8);
-  EXPECT_EQ(CountCompressedBlocks(policy, kPageSize / 2), 0);
+  EXPECT_EQ(CountCompressedFrames(policy, kPageSize / 2), 0);
   for (int index = 0; index < 50; ++index) policy.RecordCpuWait(0);
   EXPECT_EQ(policy.SelectEncoding(), Encoding::kZstd);
 }
