@@ -6,11 +6,11 @@
 #include <span>
 #include <string>
 
+#include "base/page_set.h"
 #include "base/time.h"
 #include "proto/transport.pb.h"
 #include "transport/counters.h"
 #include "transport/digest_table.h"
-#include "transport/page_bitmap.h"
 #include "transport/peer_io.h"
 #include "transport/transport.h"
 #include "transport/wire/datagram.h"
@@ -71,11 +71,11 @@ class PeerContext {
   TransportCounters counters;
   std::minstd_rand random;
 
-  const PageBitmap data_pages;
+  const PageSet data_pages;
   // Passed to the sink and not forgotten. Empty on the host with the snapshot.
-  PageBitmap present_pages;
+  PageSet present_pages;
   // Known to have been sent or offered to the group.
-  PageBitmap shared_pages;
+  PageSet shared_pages;
   DigestTable digests;
   // Failures of the snapshot's ReadPages since its last success.
   uint32_t read_failure_count = 0;

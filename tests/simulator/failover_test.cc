@@ -146,7 +146,7 @@ TEST_P(FailoverTest, RandomFaultsCompleteBlocksDuringTheTransfer) {
     std::ranges::shuffle(pages, simulation_.GetRandom());
     clone->StartClone(pages);
   }
-  const PageBitmap& pages = clones_[0]->GetPages();
+  const PageSet& pages = clones_[0]->GetPages();
   ASSERT_TRUE(
       simulation_.RunUntil([&] { return pages.GetSize() >= kPageCount * 3 / 4; }, kTimeout));
   uint64_t complete_page_count = 0;

@@ -81,7 +81,7 @@ class Participant final : private PeerIo, private PageSink {
   GenerationTag GetTag() const { return tag_; }
   bool IsOpen() const { return is_open_; }
   bool IsInMulticastGroup() const { return is_in_multicast_group_; }
-  const PageBitmap& GetPages() const { return pages_; }
+  const PageSet& GetPages() const { return pages_; }
   // Measured from the start of the simulation.
   std::optional<Duration> GetFinishTime() const { return finish_time_; }
   // When the sink had 1, 2, 3... pages.
@@ -116,7 +116,7 @@ class Participant final : private PeerIo, private PageSink {
   bool is_in_multicast_group_ = false;
   TimePoint poll_time_ = kNever;
   TimePoint worker_idle_time_;
-  PageBitmap pages_;
+  PageSet pages_;
   std::vector<Duration> arrival_times_;
 
   PageList accesses_;

@@ -10,13 +10,13 @@
 #include <utility>
 #include <vector>
 
+#include "base/page_set.h"
 #include "paging/counters.h"
 #include "paging/fault/mapping_tracker.h"
 #include "paging/fault/pending_faults.h"
 #include "paging/fault/userfaultfd.h"
 #include "paging/image/image_index.h"
 #include "paging/page_runs.h"
-#include "paging/page_set.h"
 
 namespace flockfork {
 

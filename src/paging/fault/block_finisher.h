@@ -5,11 +5,11 @@
 #include <atomic>
 #include <vector>
 
+#include "base/page_set.h"
 #include "paging/fault/address_space.h"
 #include "paging/fault/block_sharer.h"
 #include "paging/fault/clone_handle.h"
 #include "paging/image/image_index.h"
-#include "paging/page_set.h"
 #include "paging/pager_context.h"
 #include "transport/runtime/worker_pool.h"
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "paging/page_set.h"
+#include "base/page_set.h"
 #include "proto/image.pb.h"
 #include "transport/transport.h"
 

@@ -53,8 +53,7 @@ PageTracker::PageTracker(PeerContext& context)
       filling_pages_(context.config.image.page_count),
       offered_pages_(context.config.image.page_count),
       needed_pages_(context.config.image.page_count) {
-  for (uint64_t index = 0; index * PageBitmap::kWordBits < context.config.image.page_count;
-       ++index) {
+  for (uint64_t index = 0; index * PageSet::kWordBits < context.config.image.page_count; ++index) {
     absent_required_count_ +=
         std::popcount(context.data_pages.GetWord(index) & ~standby_excluded_pages_.GetWord(index));
   }

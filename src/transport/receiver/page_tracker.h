@@ -25,7 +25,7 @@ class PageTracker {
   void AddNeededPages(PageRange range);
   void RemoveNeededPage(PageIndex page) { needed_pages_.Erase(page); }
   // Missing pages that were hinted, or offered to the group and not in the cache.
-  const PageBitmap& GetNeededPages() const { return needed_pages_; }
+  const PageSet& GetNeededPages() const { return needed_pages_; }
 
   // Whether `page` has to be fetched: it is a data page that has not been passed to the sink.
   bool IsMissing(PageIndex page) const;
@@ -37,10 +37,10 @@ class PageTracker {
   }
   bool IsCacheUseful() const;
   bool HasFillingPages() const { return filling_pages_.GetSize() > 0; }
-  const PageBitmap& GetOfferedPages() const { return offered_pages_; }
+  const PageSet& GetOfferedPages() const { return offered_pages_; }
   // The pages in one bitmap word that are missing and not being filled.
   uint64_t GetMissingWord(uint64_t word_index) const;
-  const PageBitmap& GetStandbyExcludedPages() const { return standby_excluded_pages_; }
+  const PageSet& GetStandbyExcludedPages() const { return standby_excluded_pages_; }
 
   bool IsComplete() const { return absent_required_count_ == 0; }
   uint64_t GetBacklogBytes() const { return backlog_bytes_; }
@@ -56,11 +56,11 @@ class PageTracker {
   void MarkPagePresent(PageIndex page);
 
   PeerContext& context_;
-  const PageBitmap standby_excluded_pages_;
-  PageBitmap arrived_pages_;  // Present, or on their way to the sink.
-  PageBitmap filling_pages_;
-  PageBitmap offered_pages_;
-  PageBitmap needed_pages_;
+  const PageSet standby_excluded_pages_;
+  PageSet arrived_pages_;  // Present, or on their way to the sink.
+  PageSet filling_pages_;
+  PageSet offered_pages_;
+  PageSet needed_pages_;
   uint64_t absent_required_count_ = 0;
   uint64_t backlog_bytes_ = 0;
   OfferCounts offer_counts_;

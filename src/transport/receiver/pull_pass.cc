@@ -57,7 +57,7 @@ void PullPass::CancelRequests() {
 
 bool PullPass::AddRequest() {
   const uint64_t word_count =
-      DivideRoundingUp(context_.config.image.page_count, PageBitmap::kWordBits);
+      DivideRoundingUp(context_.config.image.page_count, PageSet::kWordBits);
   while (next_word_index_ < word_count && get_word_(next_word_index_) == 0) ++next_word_index_;
   if (next_word_index_ >= word_count) return false;
   proto::PullRequest& request = *requests_.emplace_back().message.mutable_pull_request();

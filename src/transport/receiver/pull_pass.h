@@ -23,7 +23,7 @@ class PullPass {
 
   enum class Outcome { kDone, kDeferred, kUnreachable };
 
-  // `get_word` gives the set, one PageBitmap word at a time, when its part is requested.
+  // `get_word` gives the set, one PageSet word at a time, when its part is requested.
   PullPass(PeerContext& context, Plan plan, std::function<uint64_t(uint64_t)> get_word);
 
   // Returns the request that `reply` completes, if any.

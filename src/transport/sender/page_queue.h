@@ -4,7 +4,7 @@
 #include <deque>
 #include <vector>
 
-#include "transport/page_bitmap.h"
+#include "base/page_set.h"
 #include "transport/sender/prefetch_policy.h"
 #include "transport/wire/bytes.h"
 
@@ -42,7 +42,7 @@ class PageQueue {
   void Erase(PageIndex page) { pages_.Erase(page); }
   bool Contains(PageIndex page) const { return pages_.Contains(page); }
   bool IsEmpty() const { return pages_.GetSize() == 0; }
-  const PageBitmap& GetPages() const { return pages_; }
+  const PageSet& GetPages() const { return pages_; }
 
  private:
   void MovePages(PageRange range, size_t max_count, PageList& pages) {
@@ -52,7 +52,7 @@ class PageQueue {
     }
   }
 
-  PageBitmap pages_;
+  PageSet pages_;
   std::deque<uint64_t> block_indices_;
   std::vector<bool> is_block_queued_;
 };

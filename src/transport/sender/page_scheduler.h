@@ -67,8 +67,8 @@ class PageScheduler {
   PageQueue offer_queue_;  // Its pages are sent as data while offers are not useful.
   uint32_t bulk_frame_count_ = 0;
   // Submitted to the pipeline in that form.
-  PageBitmap sent_pages_;
-  PageBitmap offered_pages_;
+  PageSet sent_pages_;
+  PageSet offered_pages_;
   // For each such page, the end of its newest frame in the stream, or kInPipeline.
   SparseArray<Sequence> end_sequences_;
 

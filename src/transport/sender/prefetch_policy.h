@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/page.h"
-#include "transport/page_bitmap.h"
+#include "base/page_set.h"
 
 namespace flockfork {
 
@@ -35,7 +35,7 @@ class PrefetchPolicy {
   bool IsDense(uint64_t begin_index, uint64_t end_index) const;
   uint64_t GetReadAheadCount(uint64_t block_index) const;
 
-  PageBitmap faulted_pages_;
+  PageSet faulted_pages_;
   std::vector<Block> blocks_;
 };
 
