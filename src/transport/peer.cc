@@ -149,9 +149,10 @@ TimePoint Peer::RunDueActions() {
     absl::erase_if(unicast_senders_, [](const auto& entry) { return entry.second->IsExpired(); });
   }
   const bool is_group_busy = server_ && server_->IsBusy();
+  const bool is_uplink_needed =
+      !unicast_senders_.empty() && receiver_ && receiver_->NeedsUplink(wakeup);
   for (const auto& [receiver, sender] : unicast_senders_) {
-    // All members wait for what this host forwards, and only one host for a unicast stream.
-    sender->GetStream().SetPaused(receiver_ && receiver_->IsForwarding());
+    sender->GetStream().SetPaused(is_uplink_needed);
     sender->RunDueActions(is_group_busy, wakeup);
   }
   return wakeup.GetTime();

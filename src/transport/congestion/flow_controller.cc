@@ -51,9 +51,8 @@ constexpr uint32_t kMinShortfallCount = 4;
 // link.
 constexpr uint64_t kRepairBytesPerFeedback = 4 << 10;
 constexpr uint64_t kRepairBytesPerReceivedByte = 2;
-// A member is up to date while it lacks at most the sum of these of what the median member has.
+// A member lags if it is behind the median member by this, plus the flight window.
 constexpr Duration kMaxLagDuration = 100ms;
-constexpr uint64_t kMaxLagBytes = 256 << 10;
 // A shorter queue, such as a burst from one relay, does not show the majority's capacity.
 constexpr uint32_t kMinMajorityQueueIntervalCount = 3;
 constexpr uint64_t kRateSampleBytes = 128 << 10;
@@ -229,7 +228,8 @@ FlowController::MemberSample FlowController::FindSlowestMember(
     std::span<const MemberSample> samples, const RateSample& majority) {
   const Duration congestion_delay =
       majority.queue_delay + 2 * rate_controller_.GetDelayTarget() + 2ms;
-  const double min_rate = kMinMajorityRateShare * std::max(majority_rate_, majority.received_rate);
+  const double reference_rate = std::max(majority_rate_, majority.received_rate);
+  const double min_rate = kMinMajorityRateShare * reference_rate;
   MemberSample slowest(majority, nullptr);
   for (auto [sample, member] : samples) {
     // Among many members one always has a passing queue, so the slowest is judged for longer.
@@ -240,11 +240,12 @@ FlowController::MemberSample FlowController::FindSlowestMember(
     sample.received_rate = member->rate_meter.GetMeanRate();
     const bool is_congested = sample.queue_delay > congestion_delay ||
                               (sample.is_overflowing && !majority.is_overflowing);
-    if (!is_congested ||
-        sample.received_rate >=
-            (member->is_degraded ? kMinDegradedRateShare * majority.received_rate : min_rate)) {
-      if (!member->is_degraded && IsLessCongested(slowest.first, sample))
+    const double min_member_rate =
+        member->is_degraded ? kMinDegradedRateShare * reference_rate : min_rate;
+    if (!is_congested || sample.received_rate >= min_member_rate) {
+      if (!member->is_degraded && IsLessCongested(slowest.first, sample)) {
         slowest = {sample, member};
+      }
     } else if (sample.received_rate > 0) {
       // A much slower link leaves no doubt, and every repair for the member is wasted.
       member->is_too_slow = true;
@@ -293,13 +294,14 @@ void FlowController::AssessMembers(bool has_waiting_frames, TimePoint now) {
 
   const uint64_t median_bytes = FindMedianDeliveredBytes();
   const uint64_t max_lag_bytes =
-      kMaxLagBytes + static_cast<uint64_t>(GetRate() * ToSeconds(kMaxLagDuration));
+      GetFlightWindowBytes() + static_cast<uint64_t>(GetRate() * ToSeconds(kMaxLagDuration));
   // Loss that affects all members is nobody's fault.
   const uint64_t free_repair_bytes =
       2 * FindMedian(members_, [](const auto& entry) { return entry.second.repair_bytes; });
   const bool is_majority_waiting = IsMajorityWaiting(now);
   for (auto& [endpoint, member] : members_) {
-    if (member.GetDeliveredBytes() + max_lag_bytes >= median_bytes) member.up_to_date_time = now;
+    member.is_lagging = member.GetDeliveredBytes() + max_lag_bytes < median_bytes;
+    if (!member.is_lagging) member.up_to_date_time = now;
     const uint64_t charged_bytes =
         std::clamp(free_repair_bytes, member.charged_repair_bytes, member.repair_bytes);
     member.charged_repair_bytes = member.repair_bytes;

@@ -55,6 +55,7 @@ struct MemberProgress {
   ReceivedRateMeter rate_meter;
   // When it last had nearly as much of the stream as the median member.
   TimePoint up_to_date_time;
+  bool is_lagging = false;  // As of the last assessment.
   // Whether its link is much worse than the others'. At most half of the members are degraded.
   bool is_degraded = false;
 

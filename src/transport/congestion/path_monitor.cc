@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "transport/timing.h"
 
@@ -17,8 +16,9 @@ constexpr double kLossTolerance = 0.1;
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 30s;
 constexpr int kBackoffFactor = 4;
+constexpr int kBackoffPerSeverity = 100;
 // After a trial of this length, the backoff starts again from its minimum.
-constexpr Duration kTrialDuration = 2s;
+constexpr Duration kTrialDuration = 700ms;
 
 }  // namespace
 
@@ -27,8 +27,10 @@ void PathMonitor::HandleStatus(const proto::ReceiverStatus& status, TimePoint no
   CountLostStatuses(status.number());
   const Duration time = std::chrono::microseconds(
       std::max(0, static_cast<int32_t>(ToWireTime(now) - status.echo_time_us())));
-  // A single late message is no symptom.
-  quality_.round_trip_time = std::min(time, std::exchange(last_round_trip_time_, time));
+  std::shift_right(round_trip_times_.begin(), round_trip_times_.end(), 1);
+  round_trip_times_[0] = time;
+  // A passing queue is no symptom.
+  quality_.round_trip_time = std::ranges::min(round_trip_times_);
 }
 
 void PathMonitor::CountLostStatuses(uint32_t status_number) {
@@ -50,10 +52,15 @@ void PathMonitor::CompareWithMedian(const PathQuality& median, Duration round_tr
   }
 }
 
+double PathMonitor::GetSeverity() const {
+  return ToSeconds(quality_.round_trip_time + backoff_ / kBackoffPerSeverity) +
+         quality_.status_loss_fraction;
+}
+
 void PathMonitor::MarkDegraded(TimePoint now, Duration min_duration) {
-  if (now > GetDegradedEndTime() + kTrialDuration) {
+  if (!IsDegraded(now - kTrialDuration)) {
     backoff_ = kMinBackoff;
-  } else if (now > GetDegradedEndTime()) {
+  } else if (!IsDegraded(now)) {
     backoff_ *= kBackoffFactor;
   } else {
     backoff_ += now - symptom_time_;

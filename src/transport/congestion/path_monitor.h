@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/time.h"
@@ -23,14 +24,16 @@ class PathMonitor {
   void MarkDegraded(TimePoint now, Duration min_duration = {});
 
   const PathQuality& GetQuality() const { return quality_; }
-  // The path counts as degraded until then.
-  TimePoint GetDegradedEndTime() const { return symptom_time_ + backoff_; }
+  // Assumes that there is no further symptom until `time`.
+  bool IsDegraded(TimePoint time) const { return time < symptom_time_ + backoff_; }
+  // Orders degraded paths, mainly by their present symptoms.
+  double GetSeverity() const;
 
  private:
   void CountLostStatuses(uint32_t status_number);
 
   PathQuality quality_;
-  Duration last_round_trip_time_{};
+  std::array<Duration, 4> round_trip_times_{};  // The newest first.
   uint32_t status_number_ = 0;
   TimePoint symptom_time_;
   // A slow link shows no symptom without load, so each new trial waits longer.

@@ -15,6 +15,8 @@ constexpr double kSiblingRequestsPerDatagram = 0.4;
 // A burst of losses may have this many datagrams or bytes, whichever is more.
 constexpr size_t kSiblingBurstCount = 128;
 constexpr size_t kSiblingBurstBytes = 1 << 20;
+constexpr Duration kActiveStreamDuration = 100ms;
+constexpr Duration kSendQueuePollInterval = 500us;
 
 }  // namespace
 
@@ -125,6 +127,15 @@ void GroupClient::RunDueActions(const proto::ReceiverStatus& status, uint64_t ba
   report.set_multicast_datagram_count(multicast_datagram_count_);
   report.set_forward_backlog_bytes(forwarder_.GetBacklogBytes());
   context_.SendMessage(server_, message);
+}
+
+bool GroupClient::NeedsUplink(Wakeup& wakeup) const {
+  if (forwarder_.GetBacklogBytes() > 0) return true;
+  const bool is_queue_long = stream_ &&
+                             context_.now - stream_->GetLastArrivalTime() < kActiveStreamDuration &&
+                             context_.io.GetSendQueueBytes() > kMaxBatchBytes;
+  if (is_queue_long) wakeup.RequestWakeup(context_.now + kSendQueuePollInterval);
+  return is_queue_long;
 }
 
 TimePoint GroupClient::GetContactTime() const {

@@ -35,8 +35,9 @@ class GroupClient {
   std::optional<Endpoint> GetHelper() const { return helper_; }
   // Whether the server has removed this host from the group.
   bool IsRemoved() const { return is_removed_; }
-  // Whether the host has frames to forward as a relay.
-  bool IsForwarding() const { return forwarder_.GetBacklogBytes() > 0; }
+  // Whether the host's unicast streams must pause. Only one host waits for each of them, but all
+  // members wait for what this host forwards and reports.
+  bool NeedsUplink(Wakeup& wakeup) const;
   // Null unless the host is a member.
   const StreamReceiver* GetStream() const { return stream_ ? &*stream_ : nullptr; }
 

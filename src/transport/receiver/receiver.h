@@ -31,7 +31,9 @@ class Receiver {
   bool HasReachedServer() const {
     return group_client_ && (group_client_->GetStream() != nullptr || group_client_->IsRemoved());
   }
-  bool IsForwarding() const { return group_client_ && group_client_->IsForwarding(); }
+  bool NeedsUplink(Wakeup& wakeup) const {
+    return group_client_ && group_client_->NeedsUplink(wakeup);
+  }
   PageTracker& GetPageTracker() { return page_tracker_; }
   const PageTracker& GetPageTracker() const { return page_tracker_; }
 

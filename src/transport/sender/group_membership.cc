@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "transport/congestion/median.h"
+#include "transport/sender/degraded_members.h"
 
 namespace flockfork {
 namespace {
@@ -20,16 +20,10 @@ constexpr Duration kMinAnnouncementInterval = 4ms;
 constexpr Duration kAnnouncementIntervalPerHost = 100us;
 constexpr Duration kAnnouncementRetryInterval = 20ms;
 constexpr Duration kCheckInterval = 10ms;
-constexpr Duration kHostTimeout = 5s;
-constexpr size_t kMaxSmallGroupSize = 4;
 // Within this time, a host that has rejoined with a slow link falls behind again.
 constexpr Duration kRejoinDegradedDuration = 400ms;
 // A helper whose path is degraded for less than this may only have filled its own uplink.
 constexpr Duration kMaxHelperDegradation = 500ms;
-// A healthy member's round trip can exceed the others' by this, plus a burst of repairs.
-constexpr Duration kMinRoundTripTolerance = 20ms;
-constexpr size_t kToleratedBurstBytes = 256 << 10;
-constexpr Duration kSilenceTolerance = 100ms;
 
 bool IsCold(const proto::ReceiverStatus& status) {
   return !status.has_cached_pages() || status.reused_page_count() < status.offered_page_count() / 2;
@@ -107,7 +101,7 @@ bool GroupMembership::IsDegraded(Endpoint member) const {
 
 bool GroupMembership::CanHelp(Endpoint endpoint) const {
   return IsMember(endpoint) &&
-         hosts_.at(endpoint).path.GetDegradedEndTime() < context_.now + kMaxHelperDegradation;
+         !hosts_.at(endpoint).path.IsDegraded(context_.now + kMaxHelperDegradation);
 }
 
 RejoinPolicy::Traffic GroupMembership::GetTraffic(const HostState& host) const {
@@ -115,6 +109,11 @@ RejoinPolicy::Traffic GroupMembership::GetTraffic(const HostState& host) const {
 }
 
 bool GroupMembership::MayJoin(const HostState& host) const {
+  if (stream_.IsBusy() && host.rejoin_policy.HasFailed()) {
+    // A status without a number is from a host that does not hear the server.
+    if (host.status.number() == 0 || (host.helper && host.path.IsDegraded(context_.now)))
+      return false;
+  }
   const auto traffic = stream_.IsBusy() ? std::optional(GetTraffic(host)) : std::nullopt;
   return host.rejoin_policy.MayJoin(host.status, traffic, context_.now);
 }
@@ -136,9 +135,10 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   if (!first_join_time_) first_join_time_ = context_.now;
   last_join_time_ = context_.now;
   HandleMemberListChange(endpoint);
-  if (host.rejoin_policy.HasBeenRemoved()) SelectDegradedMembers();
+  if (host.rejoin_policy.HasBeenRemoved())
+    SelectDegradedMembers(hosts_, stream_.GetFlowController(), IsMulticast(), context_.now);
   if (HasMissedPages(endpoint)) AssignHelpers();
-  // Before the first frame, every member is announced the complete member list.
+  // Before the first frame, every member is sent the complete list.
   if (is_assembled_) SendAnnouncement(endpoint, host);
 }
 
@@ -210,62 +210,12 @@ void GroupMembership::CheckHosts() {
   }
   for (auto entry = hosts_.begin(); entry != hosts_.end();) {
     const auto& [endpoint, host] = *entry;
-    const bool is_silent = !IsAlive(host);
+    const bool is_silent = !host.IsAlive(context_.now);
     if (is_silent) RemoveMember(endpoint);
     entry = is_silent && !host.is_listed ? hosts_.erase(entry) : std::next(entry);
   }
-  SelectDegradedMembers();
+  SelectDegradedMembers(hosts_, stream_.GetFlowController(), IsMulticast(), context_.now);
   AssignHelpers();
-}
-
-// Removed hosts count too, since the only member may be the one with the degraded path.
-PathQuality GroupMembership::FindMedianPathQuality() const {
-  std::vector<PathQuality> qualities;
-  for (const auto& [endpoint, host] : hosts_) {
-    if (IsAlive(host) || IsMember(endpoint)) qualities.push_back(host.path.GetQuality());
-  }
-  return {FindMedian(qualities, [](const auto& quality) { return quality.round_trip_time; }),
-          FindMedian(qualities, [](const auto& quality) { return quality.status_loss_fraction; })};
-}
-
-void GroupMembership::SelectDegradedMembers() {
-  const FlowController& flow_controller = stream_.GetFlowController();
-  const auto& members = flow_controller.GetMembers();
-  if (members.empty()) return;
-  const PathQuality median = FindMedianPathQuality();
-  const Duration tolerance = GetRoundTripTolerance();
-  const Duration max_silence = kSilenceTolerance + GetFeedbackInterval(members.size()) +
-                               2 * FindMedian(members, [&](const auto& entry) {
-                                 return flow_controller.GetSilence(entry.second, context_.now);
-                               });
-  std::vector<std::pair<TimePoint, Endpoint>> end_times;
-  for (const auto& [member, progress] : members) {
-    PathMonitor& path = hosts_.at(member).path;
-    path.CompareWithMedian(median, tolerance, context_.now);
-    // Lag alone is no symptom, because its cause can be another member that is a relay.
-    if (flow_controller.GetSilence(progress, context_.now) > max_silence ||
-        (progress.is_degraded && progress.up_to_date_time < check_time_)) {
-      path.MarkDegraded(context_.now);
-    }
-    end_times.emplace_back(path.GetDegradedEndTime(), member);
-  }
-  std::ranges::sort(end_times, std::greater());
-  for (size_t rank = 0; const auto& [end_time, member] : end_times) {
-    stream_.GetFlowController().SetDegraded(
-        member, 2 * ++rank <= end_times.size() && context_.now < end_time);
-  }
-}
-
-Duration GroupMembership::GetRoundTripTolerance() const {
-  FlowController& flow_controller = stream_.GetFlowController();
-  // Among few relays, a slow one delays much of the stream, whose rate then falls until the queue
-  // is short. One wrong verdict costs nothing, because one relay is spare.
-  if (GetMemberList().size() <= kMaxSmallGroupSize && !IsMulticast() &&
-      std::ranges::none_of(GetMemberList(), [&](Endpoint member) { return IsDegraded(member); })) {
-    return flow_controller.GetRateController().GetDelayTarget();
-  }
-  return kMinRoundTripTolerance +
-         GetTransmissionTime(kToleratedBurstBytes, flow_controller.GetSharedLinkRate());
 }
 
 void GroupMembership::AssignHelpers() {
@@ -279,10 +229,10 @@ void GroupMembership::AssignHelpers() {
     return host.helper && CanHelp(*host.helper);
   };
   for (const auto& [endpoint, host] : hosts_) {
-    if (IsAlive(host) && has_helper(host)) count_assignment(host);
+    if (host.IsAlive(context_.now) && has_helper(host)) count_assignment(host);
   }
   for (auto& [endpoint, host] : hosts_) {
-    if (!IsAlive(host) || has_helper(host)) continue;
+    if (!host.IsAlive(context_.now) || has_helper(host)) continue;
     // A host may forget pages at any time, so even one that has missed none may need a helper.
     const bool is_needed = HasMissedPages(endpoint) || host.status.is_catching_up();
     const std::optional<Endpoint> helper = is_needed ? SelectHelper(endpoint) : std::nullopt;
@@ -308,10 +258,6 @@ std::optional<Endpoint> GroupMembership::SelectHelper(Endpoint endpoint) const {
     if (!best || ranked < *best) best = ranked;
   }
   return best ? std::optional(best->second) : std::nullopt;
-}
-
-bool GroupMembership::IsAlive(const HostState& host) const {
-  return host.status_time && context_.now - *host.status_time <= kHostTimeout;
 }
 
 bool GroupMembership::HasMissedPages(Endpoint endpoint) const {

@@ -1,34 +1,15 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <optional>
 #include <vector>
 
-#include "transport/congestion/path_monitor.h"
+#include "transport/sender/host_state.h"
 #include "transport/sender/multicast_detector.h"
 #include "transport/sender/offer_policy.h"
-#include "transport/sender/rejoin_policy.h"
 #include "transport/sender/stream_sender.h"
 #include "transport/wire/member_list.h"
 
 namespace flockfork {
-
-// The server's record of a host.
-struct HostState {
-  proto::ReceiverStatus status;
-  std::optional<TimePoint> status_time;
-  bool is_listed = false;  // In the PeerGroup.
-  bool is_announcement_due = true;
-  TimePoint announcement_time;
-
-  PathMonitor path;
-  RejoinPolicy rejoin_policy;
-  std::optional<Endpoint> helper;
-  // The hosts whose helper this one is, and those of them that are catching up.
-  uint32_t assigned_count = 0;
-  uint32_t helped_count = 0;
-};
 
 // The server's side of group membership: admits the hosts that report to it, removes slow and
 // unresponsive ones, gives each host that has missed pages a helper, and announces the result.
@@ -62,12 +43,8 @@ class GroupMembership {
   void EraseMember(Endpoint endpoint);
   void HandleMemberListChange(Endpoint endpoint);
   void CheckHosts();
-  PathQuality FindMedianPathQuality() const;
-  void SelectDegradedMembers();
-  Duration GetRoundTripTolerance() const;
   void AssignHelpers();
   std::optional<Endpoint> SelectHelper(Endpoint endpoint) const;
-  bool IsAlive(const HostState& host) const;
   bool HasMissedPages(Endpoint endpoint) const;
   void UpdateAssembly(Wakeup& wakeup);
   void SendDueAnnouncements();
@@ -78,7 +55,7 @@ class GroupMembership {
   MulticastDetector multicast_detector_;
   OfferPolicy offer_policy_;
   const bool has_predecessor_;
-  absl::btree_map<Endpoint, HostState> hosts_;
+  HostStateMap hosts_;
   MemberListLog member_list_log_;
 
   bool is_assembled_ = false;

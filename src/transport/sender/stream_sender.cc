@@ -45,7 +45,7 @@ void StreamSender::RunDueActions(Wakeup& wakeup) {
   }
   if (!std::exchange(was_busy_, IsBusy())) interval_ = {.start_time = context_.now};
   while (SendNext(wakeup)) FillPipeline();
-  is_idle_ = (is_paused_ || pipeline_.IsEmpty()) && repair_queue_.IsEmpty();
+  is_idle_ = is_paused_ || (pipeline_.IsEmpty() && repair_queue_.IsEmpty());
 
   if (IsBusy() && wakeup.IsDue(interval_.start_time + flow_controller_.GetControlInterval())) {
     EndControlInterval();
@@ -73,13 +73,12 @@ bool StreamSender::SendNext(Wakeup& wakeup) {
     interval_.urgent_bytes += sent_bytes;
     return true;
   }
-  const bool has_frame =
-      priority && !is_paused_ && flow_controller_.IsWindowOpen(/*is_urgent=*/false);
+  if (is_paused_) return false;
+  const bool has_frame = priority && flow_controller_.IsWindowOpen(/*is_urgent=*/false);
   if (!has_frame && repair_queue_.IsEmpty()) {
     if (!flow_controller_.IsWindowOpen(/*is_urgent=*/false)) {
       interval_.is_window_limited = true;
-    } else if (!is_paused_ && pipeline_.GetFrameCount(Priority::kBulk) > 0 &&
-               wakeup.IsDue(pacer_.GetSendTime())) {
+    } else if (pipeline_.GetFrameCount(Priority::kBulk) > 0 && wakeup.IsDue(pacer_.GetSendTime())) {
       cpu_wait_start_time_ = context_.now;
     }
     return false;

@@ -46,7 +46,7 @@ class StreamSender {
 
   void SetMaxDatagramBytes(size_t size_bytes) { max_datagram_bytes_ = size_bytes; }
   void SetRelayed(bool is_relayed) { is_relayed_ = is_relayed; }
-  // A paused stream sends only urgent frames and repairs.
+  // A paused stream sends only urgent frames.
   void SetPaused(bool is_paused) { is_paused_ = is_paused; }
   // Whether paced frames are queued or have just been sent.
   bool IsBusy() const;
