@@ -9,6 +9,25 @@
 #include "restore/descriptor_validation.h"
 
 namespace flockfork {
+namespace {
+
+absl::Status ValidateDelta(const proto::ImageDelta& delta, uint64_t page_count) {
+  for (const proto::ImageDelta::Base& base : delta.bases()) {
+    PageIndex end = 0;
+    for (const proto::ImageDelta::Run& run : base.equal_runs()) {
+      if (run.first_page() < end || run.first_page() > page_count ||
+          run.page_count() > page_count - run.first_page()) {
+        return absl::InvalidArgumentError(absl::StrCat(
+            "ImageDelta run with first_page=", run.first_page(), " page_count=", run.page_count(),
+            " is outside the pages [", end, ", ", page_count, ")"));
+      }
+      end = run.first_page() + run.page_count();
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
     Pager& pager, proto::GenerationSpec spec, const proto::PageGroup& group,
@@ -21,6 +40,7 @@ absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
     return absl::InvalidArgumentError("malformed GenerationSpec");
   }
   FF_RETURN_IF_ERROR(ValidateDescriptor(image->descriptor));
+  FF_RETURN_IF_ERROR(ValidateDelta(spec.delta(), image->descriptor.layout().page_count()));
   std::ranges::copy(spec.generation_id(), secret.id.begin());
   std::ranges::copy(spec.generation_key(), secret.key.begin());
 
@@ -28,6 +48,8 @@ absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
   config.secret = secret;
   config.layout = image->descriptor.layout();
   config.owner_uid = spec.owner_uid();
+  config.affinity_key = spec.affinity_key();
+  config.delta = spec.delta();
   config.group = ToPeerGroup(group);
   config.snapshot = std::move(snapshot);
   FF_ASSIGN_OR_RETURN(image->generation, pager.OpenGeneration(std::move(config)));

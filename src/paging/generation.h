@@ -19,6 +19,9 @@ struct GenerationConfig {
   GenerationSecret secret;
   proto::ImageLayout layout;  // Has passed ValidateDescriptor.
   uid_t owner_uid = 0;        // Selects the reuse cache.
+  uint64_t affinity_key = 0;  // Equal for the parents of one user that have loaded the same index.
+  // Its runs are sorted and lie within `layout`. Nothing has checked their base_first_page.
+  proto::ImageDelta delta;
   PeerGroup group;
   // Set only on the parent's host, where no clone can be attached.
   std::shared_ptr<PageSource> snapshot;
