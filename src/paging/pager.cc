@@ -68,6 +68,9 @@ absl::StatusOr<std::shared_ptr<Generation>> Pager::OpenGeneration(GenerationConf
   return std::make_shared<SnapshotGeneration>(std::move(config.snapshot), std::move(session));
 }
 
+// The chunk cache holds no whole images.
+std::vector<ResidentImage> Pager::ListImages() const { return {}; }
+
 uint64_t Pager::GetStoredBytes() const {
   return context_->cache.GetTotalBytes() + context_->saved_page_bytes;
 }

@@ -4,10 +4,12 @@
 #include <absl/status/statusor.h>
 
 #include <memory>
+#include <vector>
 
 #include "paging/counters.h"
 #include "paging/generation.h"
 #include "paging/options.h"
+#include "paging/resident_image.h"
 #include "transport/transport.h"
 
 namespace flockfork {
@@ -25,6 +27,9 @@ class Pager {
 
   // Returns AlreadyExists if the generation is open on this host.
   absl::StatusOr<std::shared_ptr<Generation>> OpenGeneration(GenerationConfig config);
+
+  // Returns this host's images, the most recently used first. Cheap enough to poll.
+  std::vector<ResidentImage> ListImages() const;
 
   // Returns the size of all caches, and of the standby copies in memory.
   uint64_t GetStoredBytes() const;
