@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "admin/framing.h"
-#include "base/socket_io.h"
 #include "base/status.h"
 
 namespace flockfork {
@@ -63,17 +62,13 @@ absl::Status AdminClient::CallDaemon(const Request& request, const ResponseHandl
   const size_t first_index = *preferred_index_;
   for (size_t step = 0; step < socket_paths_.size(); ++step) {
     const size_t index = (first_index + step) % socket_paths_.size();
-    UniqueFd connection;
-    if (const int error = ConnectUnixSocket(socket_paths_[index].c_str(), connection); error != 0) {
-      if (!status.ok()) continue;
-      status = absl::UnavailableError(absl::StrCat(
-          absl::ErrnoToStatus(-error, "no flockforkd listens on " + socket_paths_[index]).message(),
-          "; start it with `systemctl start flockforkd`, or set FLOCKFORK_POOL and run `flockfork "
-          "local up`"));
+    const absl::StatusOr<UniqueFd> connection = ConnectToDaemon(socket_paths_[index]);
+    if (!connection.ok()) {
+      status.Update(connection.status());
       continue;
     }
     const bool is_last = ++failure_count == kMaxFailedDaemons || step + 1 == socket_paths_.size();
-    status = RunExchange(connection.Get(), request,
+    status = RunExchange(connection->Get(), request,
                          is_last ? kWatchResponseTimeout : kAcceptTimeout, deadline, record_status);
     FF_RETURN_IF_ERROR(handler_status);
     if (!absl::IsUnavailable(status)) {
@@ -87,36 +82,22 @@ absl::Status AdminClient::CallDaemon(const Request& request, const ResponseHandl
 }
 
 absl::StatusOr<std::vector<proto::HostStatus>> AdminClient::ListHosts(TimePoint deadline) const {
-  std::vector<proto::HostStatus> hosts;
-  const auto keep_hosts = [&](proto::AdminResponse& response) {
-    hosts.assign(response.hosts().begin(), response.hosts().end());
-    return absl::OkStatus();
-  };
-  FF_RETURN_IF_ERROR(CallDaemon(MakeRequest(Request::LIST_HOSTS), keep_hosts, deadline));
-  return hosts;
+  FF_ASSIGN_OR_RETURN(const auto response,
+                      FetchResponse(MakeRequest(Request::LIST_HOSTS), deadline));
+  return std::vector(response.hosts().begin(), response.hosts().end());
 }
 
 absl::StatusOr<std::vector<proto::ForkSummary>> AdminClient::ListForks() const {
-  std::vector<proto::ForkSummary> forks;
-  FF_RETURN_IF_ERROR(
-      CallDaemon(MakeRequest(Request::LIST_FORKS), [&](proto::AdminResponse& response) {
-        forks.assign(response.forks().begin(), response.forks().end());
-        return absl::OkStatus();
-      }));
-  return forks;
+  FF_ASSIGN_OR_RETURN(const auto response, FetchResponse(MakeRequest(Request::LIST_FORKS)));
+  return std::vector(response.forks().begin(), response.forks().end());
 }
 
 absl::StatusOr<proto::ForkDetails> AdminClient::InspectFork(const std::string& fork_id,
                                                             uint32_t live_paging_count) const {
   Request request = MakeRequest(Request::INSPECT_FORK, fork_id);
   request.set_live_paging_count(live_paging_count);
-  proto::ForkDetails fork;
-  const auto keep_fork = [&](proto::AdminResponse& response) {
-    fork.Swap(response.mutable_fork());
-    return absl::OkStatus();
-  };
-  FF_RETURN_IF_ERROR(CallDaemon(request, keep_fork));
-  return fork;
+  FF_ASSIGN_OR_RETURN(proto::AdminResponse response, FetchResponse(request));
+  return std::move(*response.mutable_fork());
 }
 
 absl::StatusOr<proto::ForkDetails> AdminClient::WaitForFork(const std::string& fork_id,
@@ -191,6 +172,51 @@ absl::Status AdminClient::ChangeHost(Request::Operation operation,
 
 absl::Status AdminClient::ReadMetrics(const DataConsumer& consume) const {
   return ReadData(MakeRequest(Request::READ_METRICS), CreateDecodingConsumer(consume));
+}
+
+absl::StatusOr<std::vector<proto::ParentStatus>> AdminClient::ListParents() const {
+  FF_ASSIGN_OR_RETURN(const auto response, FetchResponse(MakeRequest(Request::LIST_PARENTS)));
+  return std::vector(response.parents().begin(), response.parents().end());
+}
+
+absl::StatusOr<std::string> AdminClient::CallParent(const std::string& name,
+                                                    const std::string& payload) const {
+  Request request = MakeRequest(Request::CALL_PARENT);
+  request.set_parent_name(name);
+  request.set_payload(payload);
+  FF_ASSIGN_OR_RETURN(proto::AdminResponse response, FetchResponse(request));
+  return std::move(*response.mutable_data());
+}
+
+absl::Status AdminClient::WriteProgress(const std::string& fork_id,
+                                        const proto::ReadProgress& progress) const {
+  Request request = MakeRequest(Request::WRITE_PROGRESS, fork_id);
+  *request.mutable_progress() = progress;
+  return CallDaemon(request);
+}
+
+absl::StatusOr<proto::ReadProgress> AdminClient::ReadProgress(const std::string& fork_id) const {
+  FF_ASSIGN_OR_RETURN(const auto response,
+                      FetchResponse(MakeRequest(Request::READ_PROGRESS, fork_id)));
+  return response.progress();
+}
+
+absl::StatusOr<std::vector<proto::TaskTimeline>> AdminClient::ReadTimelines(
+    const std::string& fork_id) const {
+  FF_ASSIGN_OR_RETURN(const auto response,
+                      FetchResponse(MakeRequest(Request::READ_TIMELINES, fork_id)));
+  return std::vector(response.timelines().begin(), response.timelines().end());
+}
+
+absl::StatusOr<proto::AdminResponse> AdminClient::FetchResponse(const Request& request,
+                                                                TimePoint deadline) const {
+  proto::AdminResponse latest_response;
+  const auto keep_response = [&](proto::AdminResponse& response) {
+    latest_response.Swap(&response);
+    return absl::OkStatus();
+  };
+  FF_RETURN_IF_ERROR(CallDaemon(request, keep_response, deadline));
+  return latest_response;
 }
 
 absl::Status AdminClient::ReadData(Request request, const ChunkConsumer& consume) const {

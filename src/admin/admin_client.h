@@ -65,12 +65,25 @@ class AdminClient {
                           const std::string& host_name) const;
   absl::Status ReadMetrics(const DataConsumer& consume) const;
 
+  absl::StatusOr<std::vector<proto::ParentStatus>> ListParents() const;
+  // Returns the answer of the caller's resident parent `name` to `payload`, without a time limit.
+  // Each daemon that is tried can deliver the call once.
+  absl::StatusOr<std::string> CallParent(const std::string& name, const std::string& payload) const;
+
+  absl::Status WriteProgress(const std::string& fork_id, const proto::ReadProgress& progress) const;
+  // Returns NotFound if none has been written.
+  absl::StatusOr<proto::ReadProgress> ReadProgress(const std::string& fork_id) const;
+  absl::StatusOr<std::vector<proto::TaskTimeline>> ReadTimelines(const std::string& fork_id) const;
+
  private:
   using ResponseHandler = std::function<absl::Status(proto::AdminResponse&)>;
 
   // `handle` may advance `request`, which the next daemon receives after a failure.
   absl::Status CallDaemon(const proto::AdminRequest& request, const ResponseHandler& handle = {},
                           TimePoint deadline = TimePoint::max()) const;
+  // For an operation that has one response with content.
+  absl::StatusOr<proto::AdminResponse> FetchResponse(const proto::AdminRequest& request,
+                                                     TimePoint deadline = TimePoint::max()) const;
   absl::Status ReadData(proto::AdminRequest request, const ChunkConsumer& consume) const;
 
   std::vector<std::string> socket_paths_;

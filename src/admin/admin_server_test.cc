@@ -77,6 +77,10 @@ TEST_F(AdminServerTest, AnotherUserCanNeitherSeeNorChangeAFork) {
         << Request::Operation_Name(operation);
     EXPECT_FALSE(response.has_fork() || !response.data().empty());
   }
+  for (const int operation :
+       {Request::WRITE_PROGRESS, Request::READ_PROGRESS, Request::READ_TIMELINES}) {
+    EXPECT_THAT(CallAsUser(other_uid, operation).error_message(), HasSubstr("permission denied"));
+  }
   EXPECT_EQ(CallAsUser(other_uid, Request::LIST_FORKS).forks_size(), 0);
   EXPECT_EQ(CallAsUser(/*uid=*/0, Request::LIST_FORKS).forks_size(), 1);
   EXPECT_FALSE(ReadFork().record.is_killed() || ReadResultRecord().is_collected());

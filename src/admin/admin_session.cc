@@ -7,20 +7,21 @@
 #include "admin/framing.h"
 #include "admin/host_listing.h"
 #include "admin/live_paging.h"
+#include "admin/parents/parent_directory.h"
+#include "admin/parents/parent_session.h"
 #include "base/condition_variable.h"
 #include "base/sleep.h"
 #include "results/replica_file.h"
 #include "results/result_removal.h"
 #include "store/fork_catalog.h"
 #include "store/host_catalog.h"
+#include "store/job_catalog.h"
 
 namespace flockfork {
 namespace {
 
 using Request = proto::AdminRequest;
 
-constexpr size_t kMaxRequestBytes = 4096;
-constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kMinReadInterval = 20ms;
 constexpr Duration kMaxReadInterval = 1s;
 // A kill request waits this long for the processes to end. A host that is cut off ends them later.
@@ -68,7 +69,9 @@ void AdminSession::ServeRequest() {
 }
 
 absl::Status AdminSession::HandleRequest() {
-  FF_RETURN_IF_ERROR(ReceiveFrame(connection_fd_, request_, kMaxRequestBytes, kRequestTimeout));
+  FF_RETURN_IF_ERROR(
+      ReceiveFrame(connection_fd_, request_, kMaxAdminRequestBytes, kAdminRequestTimeout));
+  request_.DiscardUnknownFields();  // Parts of a request are stored in etcd.
   if (request_.version() != kAdminProtocolVersion) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "this command uses admin protocol version %d, but flockforkd uses version %d; restart the "
@@ -120,6 +123,20 @@ absl::Status AdminSession::RunOperation() {
       const std::string text = FormatMetrics(paging_metrics_);
       return SendData(std::as_bytes(std::span(text)));
     }
+    case Request::SERVE_PARENT:
+      return RunParentSession(context_, connection_fd_, peer_, request_.parent());
+    case Request::LIST_PARENTS:
+      return SendParents();
+    case Request::CALL_PARENT:
+      return CallParent();
+    case Request::WRITE_PROGRESS:
+      FF_RETURN_IF_ERROR(CheckForkAccess());
+      return JobCatalog(context_.etcd)
+          .WriteProgress(request_.fork_id(), request_.progress(), GetEtcdDeadline());
+    case Request::READ_PROGRESS:
+      return SendProgress();
+    case Request::READ_TIMELINES:
+      return SendTimelines();
     default:
       return absl::UnimplementedError(absl::StrCat("unknown operation ", request_.operation()));
   }
@@ -137,6 +154,12 @@ absl::StatusOr<proto::MemberRecord> AdminSession::ReadClone() {
                                                          GetEtcdDeadline()));
   FF_RETURN_IF_ERROR(CheckOwner(state.record));
   return std::move(state.members[request_.clone_id()]);
+}
+
+absl::Status AdminSession::CheckForkAccess() {
+  FF_ASSIGN_OR_RETURN(const ForkState state,
+                      store_.ReadMember(request_.fork_id(), /*member_id=*/0, GetEtcdDeadline()));
+  return CheckOwner(state.record);
 }
 
 absl::Status AdminSession::CheckOwner(const proto::ForkRecord& record) const {
@@ -230,6 +253,42 @@ absl::Status AdminSession::SendLog() {
       host_name, request, std::bind_front(&AdminSession::SendData, this));
   if (absl::IsNotFound(status)) return absl::NotFoundError("the log is not on " + host_name);
   return status;
+}
+
+absl::Status AdminSession::SendParents() const {
+  FF_ASSIGN_OR_RETURN(const auto parents, ParentDirectory(context_).ListParents(peer_));
+  proto::AdminResponse response;
+  response.mutable_parents()->Assign(parents.begin(), parents.end());
+  return SendFrame(connection_fd_, response);
+}
+
+absl::Status AdminSession::CallParent() const {
+  proto::AdminResponse response;
+  // The empty responses also keep the client from timing out.
+  const auto is_canceled = [&] { return !SendFrame(connection_fd_, response).ok(); };
+  FF_ASSIGN_OR_RETURN(*response.mutable_data(),
+                      ParentDirectory(context_).CallParent(peer_.uid, request_.parent_name(),
+                                                           request_.payload(), is_canceled));
+  return SendFrame(connection_fd_, response);
+}
+
+absl::Status AdminSession::SendProgress() {
+  FF_RETURN_IF_ERROR(CheckForkAccess());
+  proto::AdminResponse response;
+  FF_ASSIGN_OR_RETURN(
+      *response.mutable_progress(),
+      JobCatalog(context_.etcd).ReadProgress(request_.fork_id(), GetEtcdDeadline()));
+  return SendFrame(connection_fd_, response);
+}
+
+absl::Status AdminSession::SendTimelines() {
+  FF_RETURN_IF_ERROR(CheckForkAccess());
+  FF_ASSIGN_OR_RETURN(
+      const auto timelines,
+      JobCatalog(context_.etcd).ReadTimelines(request_.fork_id(), GetEtcdDeadline()));
+  proto::AdminResponse response;
+  response.mutable_timelines()->Assign(timelines.begin(), timelines.end());
+  return SendFrame(connection_fd_, response);
 }
 
 absl::StatusOr<ForkState> AdminSession::KillFork() {

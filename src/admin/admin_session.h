@@ -30,9 +30,10 @@ class AdminSession {
   absl::Status HandleRequest();
   absl::Status RunOperation();
 
-  // Every access to a fork goes through one of these two, which check the owner.
+  // Every access to a fork goes through one of these three, which check the owner.
   absl::StatusOr<ForkState> ReadFork();
   absl::StatusOr<proto::MemberRecord> ReadClone();
+  absl::Status CheckForkAccess();
   absl::Status CheckOwner(const proto::ForkRecord& record) const;
   // Reads the fork now, after each change and once per second, until `visit` ends the loop.
   absl::Status FollowFork(const ForkVisitor& visit);
@@ -43,6 +44,10 @@ class AdminSession {
   absl::Status SendData(std::span<const std::byte> bytes) const;
   absl::Status SendResult();
   absl::Status SendLog();
+  absl::Status SendParents() const;
+  absl::Status CallParent() const;
+  absl::Status SendProgress();
+  absl::Status SendTimelines();
   absl::StatusOr<ForkState> KillFork();
   absl::Status ChangeHost();
 

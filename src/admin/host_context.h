@@ -14,6 +14,8 @@
 
 namespace flockfork {
 
+class ParentService;
+
 // The limit for each step of an administrative operation. It covers an election in etcd.
 inline TimePoint GetEtcdDeadline() { return Clock::now() + 5s; }
 
@@ -29,6 +31,7 @@ struct HostContext {
   HostRegistry& registry;
   HostDirectory& hosts;
   DataDirectory& data_directory;
+  ParentService& parents;
   std::shared_ptr<ReadBalancer> read_balancer = std::make_shared<ReadBalancer>();
 };
 

@@ -52,7 +52,8 @@ absl::Status InspectFork(const AdminClient& client, const ForkArguments& argumen
 absl::Status WriteReport(const AdminClient& client, const ForkArguments& arguments) {
   FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork,
                       client.InspectFork(arguments.fork_id, /*live_paging_count=*/UINT32_MAX));
-  const std::string html = RenderForkReport(fork, GetUnixMicroseconds());
+  FF_ASSIGN_OR_RETURN(const auto timelines, client.ReadTimelines(arguments.fork_id));
+  const std::string html = RenderForkReport(fork, timelines, GetUnixMicroseconds());
   if (arguments.output_path.empty() && isatty(STDOUT_FILENO) != 1) {
     return WriteFully(STDOUT_FILENO, std::as_bytes(std::span(html)));
   }

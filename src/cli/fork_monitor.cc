@@ -1,6 +1,7 @@
 #include "cli/fork_monitor.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/time/time.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -31,7 +32,14 @@ std::string SummarizeHosts(const std::vector<proto::HostStatus>& hosts) {
                          host_counts["draining"], host_counts["down"], clone_count);
 }
 
-Json DescribeProgress(const proto::ForkSummary& summary, const proto::ForkDetails& fork) {
+std::string FormatRemainingTime(const absl::StatusOr<proto::ReadProgress>& progress) {
+  if (!progress.ok() || !progress->has_remaining_seconds()) return "-";
+  return absl::FormatDuration(absl::Seconds(progress->remaining_seconds()));
+}
+
+// Only the forks of `flockfork map` have a `progress`.
+Json DescribeProgress(const proto::ForkSummary& summary, const proto::ForkDetails& fork,
+                      const absl::StatusOr<proto::ReadProgress>& progress) {
   std::map<proto::MemberRecord::State, int> clone_counts;
   int restart_count = 0;
   uint64_t delivered_bytes = 0;
@@ -53,6 +61,9 @@ Json DescribeProgress(const proto::ForkSummary& summary, const proto::ForkDetail
           {"restarts", restart_count},
           {"image_mib", record.image_bytes() >> 20},
           {"delivered_mib", delivered_bytes / std::max(reporting_count, 1U) >> 20},
+          {"reads", progress.ok() ? Json(progress->read_count()) : "-"},
+          {"reads_per_s", progress.ok() ? Json(progress->reads_per_second()) : "-"},
+          {"time_left", FormatRemainingTime(progress)},
           {"servers", absl::StrJoin(record.complete_server_names(), ",")},
           {"program", std::filesystem::path(summary.program()).filename()}};
 }
@@ -66,7 +77,7 @@ absl::Status PrintFrame(const AdminClient& client, const char* prefix) {
     const auto fork = client.InspectFork(summary.fork_id(), kSampledCloneCount);
     if (absl::IsNotFound(fork.status())) continue;
     FF_RETURN_IF_ERROR(fork.status());
-    rows.push_back(DescribeProgress(summary, *fork));
+    rows.push_back(DescribeProgress(summary, *fork, client.ReadProgress(summary.fork_id())));
   }
   std::cout << prefix << SummarizeHosts(hosts) << "; running forks: " << rows.size() << "\n\n";
   PrintListing(rows, /*is_json=*/false);

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "admin/admin_server.h"
+#include "admin/parents/parent_service.h"
 #include "base/clone_userfaultfds.h"
 #include "base/machine.h"
 #include "base/procfs.h"
@@ -135,13 +136,15 @@ absl::Status RunDaemon(const DaemonConfig& config) {
                                hosts,  *registry, *data_directory, *pager,    results};
   ForkTable table(context);
   ControlService control(context, table);
+  ParentService parents(this_host.incarnation(), [](uid_t, pid_t) { return 0; });
 
   const auto serve = [&]() -> absl::Status {
-    const auto admin_server = AdminServer::Start(
-        {*etcd, *channels, *registry, hosts, *data_directory}, MakeAdminOptions(config, *pager));
+    const auto admin_server =
+        AdminServer::Start({*etcd, *channels, *registry, hosts, *data_directory, parents},
+                           MakeAdminOptions(config, *pager));
     FF_RETURN_IF_ERROR(admin_server.status());
     const auto rpc_server = channels->StartServer(config.address, config.control_port,
-                                                  {&control, &results.GetRpcService()});
+                                                  {&control, &parents, &results.GetRpcService()});
     FF_RETURN_IF_ERROR(rpc_server.status());
     const auto guest_server = UnixServer::Start(config.GetGuestSocketPath(),
                                                 [&](UniqueFd socket, const PeerIdentity& guest) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "report/svg_chart.h"
+#include "report/task_chart.h"
 
 namespace flockfork {
 namespace {
@@ -35,10 +36,13 @@ i { display: inline-block; width: 0.8em; height: 0.8em; margin: 0 0.3em 0 0.8em;
 .grid { stroke: #8884; }
 .delivery { stroke: #0072b2; stroke-opacity: 0.55; stroke-width: 1.5; }
 .delivery:hover { stroke-opacity: 1; stroke-width: 3; }
-.starting { fill: #999; background: #999; }
+.task { stroke: Canvas; stroke-width: 0.6; shape-rendering: auto; }
+.repeated { fill: #0072b2; background: #0072b2; }
+.lost { fill: #e69f00; background: #e69f00; }
+.starting, .redundant { fill: #999; background: #999; }
 .running { fill: #56b4e9; background: #56b4e9; }
-.succeeded { fill: #009e73; background: #009e73; }
-.failed { fill: #d55e00; background: #d55e00; }
+.succeeded, .counted { fill: #009e73; background: #009e73; }
+.failed, .crashed { fill: #d55e00; background: #d55e00; }
 .stalled { fill: #f0e442; background: #f0e442; }
 )";
 
@@ -211,12 +215,13 @@ std::string RenderSections(const std::vector<Attempt>& attempts) {
 
 }  // namespace
 
-std::string RenderForkReport(const proto::ForkDetails& fork, int64_t now_unix_us) {
+std::string RenderForkReport(const proto::ForkDetails& fork,
+                             std::span<const proto::TaskTimeline> timelines, int64_t now_unix_us) {
   const proto::ForkRecord& record = fork.record();
   const std::vector<Attempt> attempts = ListAttempts(fork, now_unix_us);
   const std::string body =
       attempts.empty() ? "<p>No clone has started. " + EscapeHtml(record.abort_reason()) + "</p>\n"
-                       : RenderSections(attempts);
+                       : RenderTaskSection(record, timelines) + RenderSections(attempts);
   return absl::StrFormat(
       "<!DOCTYPE html>\n<html lang='en'>\n<meta charset='utf-8'>\n"
       "<meta name='viewport' content='width=device-width'>\n<title>Fork %1$s</title>\n"

@@ -85,6 +85,15 @@ absl::StatusOr<std::vector<etcd::KeyValue>> ReadAllEntries(EtcdClient& etcd,
   }
 }
 
+absl::StatusOr<bool> RunOperationIf(EtcdClient& etcd, etcd::Comparison condition,
+                                    etcd::Operation operation, TimePoint deadline) {
+  etcd::TxnRequest request;
+  *request.add_comparisons() = std::move(condition);
+  *request.add_on_success() = std::move(operation);
+  FF_ASSIGN_OR_RETURN(const auto result, etcd.RunTransaction(request, deadline));
+  return result.response.succeeded();
+}
+
 absl::StatusOr<std::vector<etcd::OperationResponse>> RunOperations(
     EtcdClient& etcd, std::vector<etcd::Operation> operations, TimePoint deadline) {
   std::vector<etcd::OperationResponse> responses;

@@ -37,6 +37,10 @@ absl::StatusOr<std::vector<etcd::KeyValue>> ReadAllEntries(EtcdClient& etcd,
                                                            const std::string& prefix,
                                                            TimePoint deadline);
 
+// Returns whether `condition` held, and so `operation` was run.
+absl::StatusOr<bool> RunOperationIf(EtcdClient& etcd, etcd::Comparison condition,
+                                    etcd::Operation operation, TimePoint deadline);
+
 // Runs `operations` in as few transactions as possible. Returns one response for each.
 absl::StatusOr<std::vector<etcd::OperationResponse>> RunOperations(
     EtcdClient& etcd, std::vector<etcd::Operation> operations, TimePoint deadline);

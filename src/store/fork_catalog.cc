@@ -27,12 +27,7 @@ proto::ForkTombstone MakeTombstone(const ForkState& state) {
 }
 
 absl::StatusOr<std::vector<proto::ForkSummary>> ForkCatalog::ListSummaries(TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const auto entries, ReadAllEntries(etcd_, kSummaryPrefix, deadline));
-  std::vector<proto::ForkSummary> summaries;
-  for (const etcd::KeyValue& entry : entries) {
-    FF_ASSIGN_OR_RETURN(summaries.emplace_back(), DecodeRecord<proto::ForkSummary>(entry));
-  }
-  return summaries;
+  return ReadAllRecords<proto::ForkSummary>(etcd_, kSummaryPrefix, deadline);
 }
 
 absl::StatusOr<std::vector<ForkState>> ForkCatalog::ReadActiveForks(TimePoint deadline) {
@@ -67,11 +62,12 @@ absl::StatusOr<proto::ForkTombstone> ForkCatalog::DeleteFork(const ForkState& st
   const std::string& fork_id = state.record.fork_id();
   proto::ForkTombstone tombstone = MakeTombstone(state);
   FF_RETURN_IF_ERROR(
-      RunOperations(etcd_,
-                    {MakePrefixDelete(GetForkPrefix(fork_id)), MakeDelete(kSummaryPrefix + fork_id),
-                     MakeDelete(kActiveForkPrefix + fork_id),
-                     MakePut(kTombstonePrefix + fork_id, EncodeRecord(tombstone))},
-                    deadline)
+      RunOperations(
+          etcd_,
+          {MakePrefixDelete(GetForkPrefix(fork_id)), MakeDelete(kSummaryPrefix + fork_id),
+           MakeDelete(kActiveForkPrefix + fork_id), MakePrefixDelete(GetJobPrefix(fork_id)),
+           MakePut(kTombstonePrefix + fork_id, EncodeRecord(tombstone))},
+          deadline)
           .status());
   // The hosts' disk audits delete any entries that remain.
   DeleteReplicaEntries(state, deadline).IgnoreError();
@@ -128,10 +124,8 @@ absl::StatusOr<std::vector<ReplicaEntry>> ForkCatalog::ListReplicas(const std::s
 absl::Status ForkCatalog::DeleteReplicaEntry(const std::string& host_name,
                                              const ReplicaEntry& entry, TimePoint deadline) {
   const std::string key = GetReplicaKey(host_name, entry.fork_id, entry.clone_id);
-  etcd::TxnRequest request;
-  *request.add_comparisons() = RequireRevision(key, entry.revision);
-  *request.add_on_success() = MakeDelete(key);
-  return etcd_.RunTransaction(request, deadline).status();
+  return RunOperationIf(etcd_, RequireRevision(key, entry.revision), MakeDelete(key), deadline)
+      .status();
 }
 
 }  // namespace flockfork

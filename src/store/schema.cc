@@ -24,6 +24,10 @@ std::string GetMemberKey(const std::string& fork_id, uint32_t member_id) {
   return absl::StrCat(GetForkPrefix(fork_id), "members/", member_id);
 }
 
+std::string GetJobPrefix(const std::string& fork_id) {
+  return absl::StrCat("/flockfork/jobs/", fork_id, "/");
+}
+
 std::string GetReplicaPrefix(const std::string& host_name) {
   return absl::StrCat("/flockfork/replicas/", host_name, "/");
 }

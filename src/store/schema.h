@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/status.h"
-#include "store/etcd_client.h"
+#include "store/etcd_requests.h"
 #include "store/fork_state.h"
 
 namespace flockfork {
@@ -31,6 +31,7 @@ std::string GetForkPrefix(const std::string& fork_id);
 std::string GetRecordKey(const std::string& fork_id);
 std::string GetCoordinatorKey(const std::string& fork_id);
 std::string GetMemberKey(const std::string& fork_id, uint32_t member_id);
+std::string GetJobPrefix(const std::string& fork_id);
 std::string GetReplicaPrefix(const std::string& host_name);
 std::string GetReplicaKey(const std::string& host_name, const std::string& fork_id,
                           uint32_t clone_id);
@@ -59,6 +60,17 @@ absl::StatusOr<Record> DecodeRecord(const etcd::KeyValue& entry) {
         entry.key(), record.format_version(), kStoreFormatVersion));
   }
   return record;
+}
+
+template <typename Record>
+absl::StatusOr<std::vector<Record>> ReadAllRecords(EtcdClient& etcd, const std::string& prefix,
+                                                   TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const auto entries, ReadAllEntries(etcd, prefix, deadline));
+  std::vector<Record> records;
+  for (const etcd::KeyValue& entry : entries) {
+    FF_ASSIGN_OR_RETURN(records.emplace_back(), DecodeRecord<Record>(entry));
+  }
+  return records;
 }
 
 // Accumulates the keys under one fork's prefix. Member keys are deleted only with the record, and a

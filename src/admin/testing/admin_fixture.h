@@ -3,6 +3,7 @@
 #include <string>
 
 #include "admin/host_context.h"
+#include "admin/parents/parent_service.h"
 #include "results/testing/test_pool.h"
 #include "store/fork_store.h"
 
@@ -13,7 +14,8 @@ class AdminFixture : public TestPool {
  protected:
   HostContext GetContext(int index) {
     TestHost& host = GetHost(index);
-    return {etcd_.GetClient(), etcd_.GetChannels(), *host.registry, host.hosts, *host.directory};
+    return {etcd_.GetClient(), etcd_.GetChannels(), *host.registry,
+            host.hosts,        *host.directory,     parents_};
   }
 
   ForkState ReadFork() { return GetValue(store_.ReadFork("f", GetTestDeadline())); }
@@ -42,6 +44,7 @@ class AdminFixture : public TestPool {
     GetValue(store_.UpdateRecord(fork_id, finish, GetTestDeadline()));
   }
 
+  ParentService parents_{/*incarnation=*/0, /*count_warm_hosts=*/{}};
   ForkStore store_{etcd_.GetClient()};
   const std::string text_ = MakeRandomBytes(2 * kChunkBytes + 17);
 };
