@@ -1,5 +1,5 @@
 flockfork_add_library(admin_client
-  SOURCES admin_client.cc framing.cc parents/parent_listener.cc
+  SOURCES admin_client.cc framing.cc parents/parent_listener.cc progress_publisher.cc
   LIBRARIES ff_admin_proto ff_base ff_chunk_codec)
 
 flockfork_add_library(admin
