@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "map/input/task_payload.h"
+
+namespace flockfork {
+
+// Consecutive records of one lane of the first input.
+struct LaneRange {
+  size_t lane_index = 0;
+  std::string path;
+  uint64_t first_record_index = 0;  // In the lane.
+  uint64_t record_count = 0;
+};
+
+struct InputTask {
+  uint64_t first_record_index = 0;  // Over all lanes.
+  uint64_t record_count = 0;        // In each input.
+  uint64_t base_count = 0;          // In all inputs.
+  std::vector<LaneRange> lane_ranges;
+  // The approximate share of the input up to the task's end. Unknown for a stream, until is_last.
+  std::optional<double> progress_fraction;
+  bool is_last = false;
+  TaskPayload payload;
+};
+
+// Returns text such as "records 1 to 64 of r1.fq.gz".
+std::string DescribeRecords(std::span<const LaneRange> lane_ranges);
+
+// Cuts one input or two mates into tasks, in one pass and with bounded memory. The cuts depend only
+// on the records and on the batch size. Not thread-safe.
+class TaskCutter {
+ public:
+  // Opens the lanes of each `--input` value and starts to read ahead. Waits for no writer.
+  static absl::StatusOr<std::unique_ptr<TaskCutter>> Open(std::span<const std::string> inputs);
+  virtual ~TaskCutter() = default;
+
+  // Makes tasks end only where the batches of `bwa mem -K base_count` end. 0 means no batches. Call
+  // it before the first CutTask or PeekTask.
+  virtual void SetBatchBaseCount(uint64_t base_count) = 0;
+
+  // Returns the next task. Must not be called after a task with is_last. An input without records
+  // has one empty task. A stop request makes the call fail with kCancelled; all errors are final.
+  virtual absl::StatusOr<InputTask> CutTask(const std::stop_token& stop_token) = 0;
+
+  // Returns the task that CutTask will return after `skipped_count` others. The pointer is valid
+  // until that call.
+  virtual absl::StatusOr<const InputTask*> PeekTask(size_t skipped_count,
+                                                    const std::stop_token& stop_token) = 0;
+};
+
+}  // namespace flockfork
