@@ -25,6 +25,10 @@ class ForkTableTest : public HostFixture {
 };
 
 TEST_F(ForkTableTest, ParticipantThatStartedWithoutFreeDescriptorsEnds) {
+  // UBSan needs a pipe for its first check of each dynamic type.
+  table_.JoinFork(kForkId).reset();
+  ASSERT_TRUE(WaitForEnd(kForkId));
+
   rlimit limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
   const rlimit exhausted_limit{3, limit.rlim_max};
