@@ -258,7 +258,9 @@ FlowController::MemberSample FlowController::FindSlowestMember(
 void FlowController::UpdateMajorityRate(const RateSample& majority, const MemberSample& slowest) {
   const Duration target = rate_controller_.GetDelayTarget();
   const double sustained_rate = std::min({majority.sent_rate, majority.received_rate, GetRate()});
-  const bool has_queue = majority.queue_delay > target / 2 || majority.is_overflowing;
+  // The queue of a slow relay also delays a part of what the others receive.
+  const bool has_queue = majority.queue_delay > std::max(target, slowest.first.queue_delay) / 2 ||
+                         majority.is_overflowing;
   majority_queue_interval_count_ = has_queue ? majority_queue_interval_count_ + 1 : 0;
   if (has_queue || majority.competition.stream_count > 0) {
     if (majority.competition.stream_count > 0) {
@@ -308,8 +310,10 @@ void FlowController::AssessMembers(bool has_waiting_frames, TimePoint now) {
     Duration delay = std::exchange(member.rate_limit_delay, {}) +
                      GetTransmissionTime(member.repair_bytes - charged_bytes, GetUnhinderedRate());
     // Such a member also takes repairs from its siblings' uplinks, which the sender cannot see.
+    const bool is_overflowing =
+        delay > Duration{} && member.queue_delay > 2 * rate_controller_.GetDelayTarget();
     if (member.is_degraded && HasRecentArrival(member, now) &&
-        (delay > Duration{} || member.up_to_date_time < now)) {
+        (is_overflowing || member.is_lagging)) {
       delay = std::max(delay, std::min(elapsed_time, kMaxAssessmentInterval));
     } else if (is_majority_waiting && !HasWindowSpace(member, backlog_window_bytes_ / 8)) {
       delay =

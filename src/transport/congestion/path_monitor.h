@@ -12,6 +12,8 @@ struct PathQuality {
   // Between the server and the host, without a relay and without the time in the host's socket.
   Duration round_trip_time{};
   double status_loss_fraction = 0;
+  // Of the datagrams that it is to forward. A relay holds each frame until they are repaired.
+  double relay_loss_fraction = 0;
 };
 
 // Finds out from a host's status messages whether its link is much worse than the others'. The
@@ -19,6 +21,8 @@ struct PathQuality {
 class PathMonitor {
  public:
   void HandleStatus(const proto::ReceiverStatus& status, TimePoint now);
+  // Counts datagrams that the host is sent as a relay.
+  void RecordRelayedDatagrams(size_t datagram_count, bool is_repair);
   // Marks the path as degraded if it exceeds twice the members' `median` by a tolerance.
   void CompareWithMedian(const PathQuality& median, Duration round_trip_tolerance, TimePoint now);
   void MarkDegraded(TimePoint now, Duration min_duration = {});
@@ -35,6 +39,9 @@ class PathMonitor {
   PathQuality quality_;
   std::array<Duration, 4> round_trip_times_{};  // The newest first.
   uint32_t status_number_ = 0;
+  // Both decay with each status.
+  double relayed_count_ = 0;
+  double relay_repair_count_ = 0;
   TimePoint symptom_time_;
   // A slow link shows no symptom without load, so each new trial waits longer.
   Duration backoff_{};

@@ -16,6 +16,7 @@ constexpr double kSiblingRequestsPerDatagram = 0.4;
 constexpr size_t kSiblingBurstCount = 128;
 constexpr size_t kSiblingBurstBytes = 1 << 20;
 constexpr Duration kActiveStreamDuration = 100ms;
+constexpr Duration kMaxSendQueueDuration = 1ms;
 constexpr Duration kSendQueuePollInterval = 500us;
 
 }  // namespace
@@ -131,9 +132,12 @@ void GroupClient::RunDueActions(const proto::ReceiverStatus& status, uint64_t ba
 
 bool GroupClient::NeedsUplink(Wakeup& wakeup) const {
   if (forwarder_.GetBacklogBytes() > 0) return true;
-  const bool is_queue_long = stream_ &&
-                             context_.now - stream_->GetLastArrivalTime() < kActiveStreamDuration &&
-                             context_.io.GetSendQueueBytes() > kMaxBatchBytes;
+  if (!stream_ || context_.now - stream_->GetLastArrivalTime() > kActiveStreamDuration)
+    return false;
+  const auto max_queue_bytes =
+      static_cast<size_t>(stream_->GetPeakRate() * ToSeconds(kMaxSendQueueDuration));
+  const bool is_queue_long =
+      context_.io.GetSendQueueBytes() > std::max(max_queue_bytes, context_.GetMaxDatagramBytes());
   if (is_queue_long) wakeup.RequestWakeup(context_.now + kSendQueuePollInterval);
   return is_queue_long;
 }

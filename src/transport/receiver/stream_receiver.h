@@ -58,6 +58,8 @@ class StreamReceiver {
 
   const SenderId& GetStreamId() const { return cipher_.GetSenderId(); }
   Sequence GetStartSequence() const { return start_sequence_; }
+  // In bytes per second.
+  double GetPeakRate() const { return peak_rate_meter_.GetRate(); }
   TimePoint GetLastArrivalTime() const { return last_arrival_time_; }
 
  private:

@@ -24,8 +24,12 @@ PathQuality FindMedianQuality(const HostStateMap& hosts, const FlowController& f
       qualities.push_back(host.path.GetQuality());
     }
   }
-  return {FindMedian(qualities, [](const auto& quality) { return quality.round_trip_time; }),
-          FindMedian(qualities, [](const auto& quality) { return quality.status_loss_fraction; })};
+  const auto find_median = [&](auto PathQuality::*field) {
+    return FindMedian(qualities, [&](const auto& quality) { return quality.*field; });
+  };
+  return {find_median(&PathQuality::round_trip_time),
+          find_median(&PathQuality::status_loss_fraction),
+          find_median(&PathQuality::relay_loss_fraction)};
 }
 
 void ComparePaths(HostStateMap& hosts, FlowController& flow_controller, bool is_multicast,

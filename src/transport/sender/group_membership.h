@@ -32,6 +32,7 @@ class GroupMembership {
   // The members in ascending order.
   const std::vector<Endpoint>& GetMemberList() const { return member_list_log_.GetMembers(); }
   const HostState& GetHost(Endpoint member) const { return hosts_.at(member); }
+  PathMonitor& GetPath(Endpoint member) { return hosts_.at(member).path; }
 
  private:
   bool IsMember(Endpoint endpoint) const;

@@ -104,6 +104,8 @@ void GroupServer::SendFrame(const PreparedFrame& prepared, SentFrame& frame) {
     const bool is_urgent = order.priority == Priority::kUrgent;
     frame.relay =
         relay_selector_.SelectRelay(size_bytes, is_urgent ? order.blocked_receiver : std::nullopt);
+    membership_.GetPath(*frame.relay)
+        .RecordRelayedDatagrams(frame.datagrams.size(), /*is_repair=*/false);
     SendToRelay(*frame.relay, frame.datagrams, is_urgent ? Route::kForwardUrgent : Route::kForward,
                 order.blocked_receiver);
   } else {
@@ -128,6 +130,7 @@ void GroupServer::SendRepair(const Repair& repair) {
       context_.SendDatagrams(repair.requester, repair.datagrams, {.route = Route::kRepair});
     }
   } else if (repair.requester == relay) {
+    membership_.GetPath(*relay).RecordRelayedDatagrams(repair.datagrams.size(), /*is_repair=*/true);
     // What the relay misses, the other members miss too.
     SendToRelay(*relay, repair.datagrams, Route::kForwardRepair, std::nullopt);
   } else {

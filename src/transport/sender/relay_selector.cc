@@ -40,7 +40,8 @@ Endpoint RelaySelector::SelectRepairRelay(size_t size_bytes, Endpoint requester)
   const Duration max_backlog = GetTransmissionTime(
       kMaxBatchBytes * 3 / 2 * membership_.GetMemberList().size(), flow_controller_.GetRate());
   const bool is_direct =
-      CanForward(requester) && relays_[requester].idle_time <= context_.now + max_backlog;
+      CanForward(requester) &&
+      relays_[requester].idle_time <= std::max(context_.now, virtual_time_) + max_backlog;
   const Endpoint endpoint = is_direct ? requester : FindLeastLoadedMember();
   AssignBytes(endpoint, size_bytes);
   return endpoint;
@@ -57,7 +58,7 @@ Duration RelaySelector::AssignBytes(Endpoint endpoint, size_t size_bytes) {
   const Duration forward_time =
       GetTransmissionTime(size_bytes, flow_controller_.GetRate() / copy_count);
   TimePoint& idle_time = relays_[endpoint].idle_time;
-  idle_time = std::max(idle_time, context_.now) + forward_time;
+  idle_time = std::max({idle_time, context_.now, virtual_time_}) + forward_time;
   return forward_time;
 }
 
@@ -97,7 +98,9 @@ Endpoint RelaySelector::FindLeastLoadedMember() {
     const std::tuple rank(IsUnresponsive(endpoint, progress), is_failing, idle_time, endpoint);
     if (!best || rank < *best) best = rank;
   }
-  return std::get<Endpoint>(best.value());
+  const Endpoint endpoint = std::get<Endpoint>(best.value());
+  virtual_time_ = std::max(virtual_time_, relays_[endpoint].idle_time);
+  return endpoint;
 }
 
 bool RelaySelector::IsUnresponsive(Endpoint endpoint, const MemberProgress& progress) const {

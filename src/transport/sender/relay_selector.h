@@ -48,6 +48,9 @@ class RelaySelector {
   const GroupMembership& membership_;
   const FlowController& flow_controller_;
   absl::flat_hash_map<Endpoint, Relay> relays_;
+  // As in fair queueing: the idle time of the last selected relay. A member that has not been a
+  // relay for a while starts from it, and is not given every frame until it has drawn level.
+  TimePoint virtual_time_;
 };
 
 }  // namespace flockfork
