@@ -102,3 +102,9 @@ dense scan, in which it is short of CPU time.
   but names the process by a PID that can be reused, and waits for a nested snapshot's missing pages. Not tried.
 - **On two-core machines** the I/O thread of a relay takes about 2 s per GB, of which checksums and the kernel's
   clearing of packet buffers take 0.6, against 4.5 s for the first touch and 4 s for the tunnel.
+
+## One page set
+
+The transport had a plain bitmap, and the pager an atomic one. Inserting or erasing one page takes 1.9 ns in the first and
+21 ns in the merged `PageSet`, which also keeps an atomic size (three alternating runs over 786,432 pages). At an estimated
+four to six changes per page that is 0.02 to 0.03 core-seconds per GB, which does not justify a second class.

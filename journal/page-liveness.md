@@ -1,0 +1,101 @@
+# Liveness beside a degraded link
+
+Older entries call the unit of a stream a block. It is now a frame.
+
+## Problem
+
+When one link fell from 1,000 to between 3 and 6 Mbit/s during a transfer, every healthy clone failed with
+`page source lost`. The server logged `log_room_kib=0` and kept sending 115 MB/s. Rates of 2 and of 7 Mbit/s passed.
+
+Three rules could remove a member. Each diagnosed one cause, and this member escaped all of them:
+
+| Rule | Why it did not apply |
+|---|---|
+| Congested and under 70% of the majority's rate | A batch of 64 KB arrived every 100 ms. The rate meter discards samples over 75 ms as idle time, so the rate was unknown |
+| Holds the stream under a quarter of its rate | The stream's rate included repairs, and the member's repairs filled the link |
+| Silent for 400 ms | It answered after every batch |
+
+The rule that withheld repairs from a full link had an exception for members without a recent arrival, which this one
+always was. The simulator had missed it because its queues were limited by time. With at least 256 KiB, as in a local
+pool, it failed in five of six runs at 3, 5 and 6 Mbit/s.
+
+## Design
+
+A fourth diagnosis would have left the next gap. The mechanisms instead bound each shared resource by its use:
+
+| Resource | Bound |
+|---|---|
+| Windows, rate and link time | A delay budget, charged by the clock for what the others lose. It outlasts a membership |
+| Repair bytes | A window that only feedback opens. It replaced the rule for a full link |
+| Relay stripe and helper duty | A comparison of the direct path with the median host's. Progress cannot serve: behind a slow uplink, the *others* lack data |
+| A member's uplink | Its unicast streams yield to forwarding and feedback |
+
+## What the random schedules found
+
+Each row adds to the one before. The changes within a row were made together, and not measured one by one.
+
+| Version | Seeds that violate a bound |
+|---|---|
+| Release 0.3.0 | 154 of 1,920 |
+| Budget, repair window, path check on stream feedback | 15 of 360 |
+| Round trip measured directly; degraded members left out of the majority; forwarding first; real queues in the simulator | 7 of 360 |
+| No floor of 25 MB/s under the capacity probe; smaller flight windows on slow links; helpers keep a share of the stripe | 4 of 420 |
+| The rule for a full link removed; abandoned pulls cancelled | 23 of 7,680 |
+| Silence is a symptom; healthy members' repairs first; unicast streams adapt despite faults; later rejoins need 85% of the rate | 24 of 20,000 |
+| Lag counts only beyond the flight window; unicast pauses behind a long send queue; no rejoin on a degraded path | 6 of 20,000 new seeds |
+| A relay's own losses are a symptom; fair queueing among relays; a slow relay's queue is not the majority's | 12 of 100,000 |
+
+**Wrong guess:** that excluding a suspect relay is harmless. N members need N - 1 uplinks, so a second exclusion
+overloads the rest, whose queues then make them suspects too. One run lost 32 s that way. Three causes fed the loop:
+
+- A helper's unicast stream started at 25 MB/s and filled its own uplink.
+- Members that do not relay always lag those that do, and lag prolonged the verdict.
+- A returning relay had the lowest modelled load, so it was given every frame until it overflowed.
+
+**Wrong guess:** that a stream's round-trip time describes the member's link. With two members, each sample passes the other one.
+
+Faults that were older than this work:
+
+- With many faults, a unicast stream ended no control interval, and stayed at 9 MB/s after its link had recovered to 2.3 Gbit/s.
+- On links under 200 Mbit/s, a false jitter estimate let the rate rise to 25 MB/s whatever arrived.
+- A repair for the group could go to a relay that already had it, and so forwarded nothing.
+- A relay that lost half of its input held each frame for repairs, and the others lost 2 to 3 s at 2 to 4 Gbit/s.
+
+Three bounds of the test were widened after runs had violated their first form. The server's copies went from 2 + D to
+2 (1 + D) for D degraded links, and all hosts' from 2 N to 2 (N + D), since such a host can lose its first copy. Recovery
+went from 3 W to (2 + D) W, since the server may be the only source for D hosts. The bounds on the healthy clones' time
+never changed.
+
+## Cost elsewhere
+
+Simulator, 1 Gbit/s, one seed each. Time in W on multicast and on the relay.
+
+| Scenario | Release 0.3.0 | Now |
+|---|---|---|
+| 16 clones, 128 MiB | 1.051, 1.072 | 1.053, 1.075 |
+| 64 clones, 64 MiB | 1.124, 1.311 | 1.126, 1.300 |
+| Four forks of 16 clones | 4.146, 4.316 | 4.147, 4.317 |
+| 32 clones on eight cores | 1.254, 1.956 | 1.244, 1.966 |
+| 5% loss | 1.127, 1.417 | 1.159, 1.359 |
+| Server jitter of 40 ms | 1.576, 1.730 | 1.684, 1.721 |
+| One of 32 links at a tenth | 1.067, 1.133 | 1.091, 1.138 |
+| Each of 32 links falls to a tenth for 200 ms every 2.5 s | 3.879, 2.622 | 1.824, 2.225 |
+
+## Real daemons
+
+`tests/link_schedules.py` ran 80 schedules on the version of the fifth row and 300 on the last, without a violation. So
+there was nothing new for the simulator to reproduce. The three largest losses were 0.86, 0.84 and 0.81 s, for which
+the simulator gives 0.29, 0.71 and 0.84 s.
+
+## Not solved
+
+All clones of these 12 seeds finish, and the traffic stays within its bounds. Nine of them have healthy links of at most 109 Mbit/s.
+
+| Seed | Lost time | What the trace shows |
+|---|---|---|
+| 96214 | 10.1 s | A healthy member that relays little is removed, and then receives almost nothing |
+| 77310 | 4.5 s | The rate falls while a member helps a host with a round trip of 1.8 s, and recovers slowly |
+| 97656 | 3.3 s | The healthy host is cold, and its only warm sibling has the slow link |
+| 53223 | 2.9 s | The stream is nearly idle until the cut member of two warm ones is removed, probably because cache misses wait for its report |
+| 44620, 47408, 59321, 70462, 76111, 88890, 92625 | 2.2 to 3.0 s | Not analysed |
+| 21549 | Finishes in 20.4 s instead of 15.8 | Not analysed |
