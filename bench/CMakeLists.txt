@@ -2,6 +2,8 @@ add_subdirectory(capture)
 add_subdirectory(guests)
 
 add_executable(simulate_qualities simulate_qualities.cc)
+add_executable(cut_benchmark cut_benchmark.cc)
+target_link_libraries(cut_benchmark PRIVATE ff_map_input)
 
 # What scripts/demo.sh needs, without the tests.
 add_custom_target(demo_programs)

@@ -2,14 +2,15 @@ find_package(nlohmann_json REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(archive REQUIRED IMPORTED_TARGET libarchive)
 
-# The code that the command and the shim share.
-set(common_sources
-  control_protocol.cc input/input_decoder.cc input/input_file.cc input/input_format.cc
-  input/line_reader.cc input/record_reader.cc request_scheduler.cc shim_config.cc slice.cc)
-flockfork_add_library(map_common
-  SOURCES ${common_sources} LIBRARIES ff_base nlohmann_json::nlohmann_json PkgConfig::isal)
+add_subdirectory(input)
 
-flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} shim)
+# The code that the command and the shim share.
+set(common_sources control_protocol.cc request_scheduler.cc shim_config.cc slice.cc)
+flockfork_add_library(map_common
+  SOURCES ${common_sources} LIBRARIES ff_map_input nlohmann_json::nlohmann_json)
+
+flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} input shim)
+list(FILTER test_sources EXCLUDE REGEX "^input/")
 flockfork_add_library(map
   SOURCES ${command_sources} LIBRARIES ff_admin_client ff_map_common PkgConfig::archive)
 

@@ -184,12 +184,10 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   }
 
   absl::StatusOr<std::optional<InputSample>> ReadSample(size_t size_factor) const {
-    std::vector<RecordReader> readers;
-    readers.reserve(inputs_.size());
-    for (const InputFile& input : inputs_) {
-      readers.emplace_back(input.GetPath(), std::bind_front(&InputFile::ReadAt, &input));
-    }
-    return ReadInputSample(readers, size_factor);
+    std::vector<std::string> paths;
+    for (const InputFile& input : inputs_) paths.push_back(input.GetPath());
+    FF_ASSIGN_OR_RETURN(const auto cutter, TaskCutter::Open(paths));
+    return ReadInputSample(*cutter, size_factor, {});
   }
 
   absl::StatusOr<std::string> MergeSampleOutputs(std::span<const std::string> outputs) const {

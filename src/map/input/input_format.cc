@@ -15,13 +15,12 @@ struct FormatSignature {
 };
 
 constexpr FormatSignature kSignatures[] = {
-    {"BZh", "compressed with bzip2", "bzip2 -dc"},
-    {"\x28\xb5\x2f\xfd", "compressed with zstd", "zstd -dc"},
-    {"\x50\x2a\x4d\x18", "compressed with zstd", "zstd -dc"},  // pzstd's skippable frame.
-    {"\xfd\x37zXZ", "compressed with xz", "xz -dc"},
+    {"BZh", "compressed with bzip2 and then again", "bzip2 -dc"},
+    {"\x28\xb5\x2f\xfd", "compressed with zstd and then again", "zstd -dc"},
+    {"\xfd\x37zXZ", "compressed with xz and then again", "xz -dc"},
     {"\x04\x22\x4d\x18", "compressed with lz4", "lz4 -dc"},
     {"\x1f\x9d", "compressed with compress(1)", "gzip -dc"},
-    {"\x1f\x8b", "compressed with gzip twice", "gzip -dc"},
+    {"\x1f\x8b", "compressed with gzip and then again", "gzip -dc"},
     {"PK\3\4", "a zip archive", "unzip"},
     {"ustar", "a tar archive", "tar -xf", 257},
     {"BAM\1", "BAM", "samtools fastq"},
@@ -38,10 +37,10 @@ constexpr FormatSignature kSignatures[] = {
 std::optional<std::string> DescribeUnsupportedFormat(std::string_view first_line) {
   for (const auto& [magic, description, converter, offset] : kSignatures) {
     if (first_line.substr(std::min(offset, first_line.size())).starts_with(magic)) {
-      return absl::StrCat(
-          "the file is ", description,
-          ", but the input must be FASTQ or FASTA, plain or gzip; convert it with `", converter,
-          "`");
+      return absl::StrCat("the file is ", description,
+                          ", but the input must be FASTQ or FASTA, plain or in gzip, zstd, bzip2 "
+                          "or xz; convert it with `",
+                          converter, "`");
     }
   }
   return std::nullopt;

@@ -42,6 +42,8 @@ class TaskCutter {
   static absl::StatusOr<std::unique_ptr<TaskCutter>> Open(std::span<const std::string> inputs);
   virtual ~TaskCutter() = default;
 
+  virtual size_t GetInputCount() const = 0;
+
   // Makes tasks end only where the batches of `bwa mem -K base_count` end. 0 means no batches. Call
   // it before the first CutTask or PeekTask.
   virtual void SetBatchBaseCount(uint64_t base_count) = 0;

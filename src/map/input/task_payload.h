@@ -1,13 +1,14 @@
 // The self-contained form in which a task's records travel to a worker.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "base/status.h"
+#include "map/input/shared_bytes.h"
 
 namespace flockfork {
 
@@ -18,6 +19,18 @@ struct TaskPayload {
 
   std::string JoinParts() const;
 };
+
+// Whole records of one lane, as a range of the text that gzip data inflates to.
+struct PayloadSegment {
+  std::string gzip_checkpoint;  // Empty if gzip_parts start with a member.
+  std::vector<SharedBytes> gzip_parts;
+  uint64_t skipped_bytes = 0;
+  uint64_t text_bytes = 0;
+};
+
+PayloadSegment CompressSegment(std::string_view text);
+
+TaskPayload EncodeTaskPayload(std::span<const std::vector<PayloadSegment>> segments_by_input);
 
 // Returns a payload that decodes to `texts`, one text of whole records for each input.
 TaskPayload EncodeTextPayload(std::span<const std::string> texts);

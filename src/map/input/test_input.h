@@ -1,6 +1,8 @@
 // Builds read files for tests.
 #pragma once
 
+#include <archive.h>
+#include <archive_entry.h>
 #include <sys/mman.h>
 #include <zlib.h>
 
@@ -10,8 +12,10 @@
 #include <string_view>
 
 #include "base/file_io.h"
+#include "base/unique_fd.h"
 #include "map/input/input_decoder.h"
 #include "map/input/input_file.h"
+#include "map/input/shared_bytes.h"
 
 namespace flockfork::test_input {
 
@@ -59,6 +63,46 @@ inline std::string CompressBgzf(std::string_view text, bool has_end_marker = tru
   const gz_header header{.extra = extra_field.data(), .extra_len = extra_field.size()};
   return CompressMembers(text, 65280, header) + (has_end_marker ? CompressMember("", header) : "");
 }
+
+// `filter_name` is "zstd", "bzip2" or "xz".
+inline std::string CompressWithFilter(const char* filter_name, std::string_view text) {
+  std::string bytes(2 * text.size() + 1024, '\0');
+  size_t byte_count = 0;
+  archive* const writer = archive_write_new();
+  archive_write_add_filter_by_name(writer, filter_name);
+  archive_write_set_options(writer, "compression-level=1");
+  archive_write_set_format_raw(writer);
+  archive_write_open_memory(writer, bytes.data(), bytes.size(), &byte_count);
+  archive_entry* const entry = archive_entry_new();
+  archive_entry_set_filetype(entry, AE_IFREG);
+  archive_write_header(writer, entry);
+  archive_entry_free(entry);
+  FF_CHECK(archive_write_data(writer, text.data(), text.size()) == std::ssize(text));
+  FF_CHECK(archive_write_free(writer) == ARCHIVE_OK);
+  bytes.resize(byte_count);
+  return bytes;
+}
+
+inline ChunkReader CreateChunkReader(std::string bytes, size_t chunk_bytes = kInputBlockBytes) {
+  return [file = ShareString(std::move(bytes)), chunk_bytes]() mutable {
+    SharedBytes chunk{file.bytes.substr(0, chunk_bytes), file.owner};
+    file.bytes.remove_prefix(chunk.bytes.size());
+    return chunk;
+  };
+}
+
+class MemoryFile {
+ public:
+  explicit MemoryFile(std::string_view bytes) { AppendBytes(bytes); }
+
+  void AppendBytes(std::string_view bytes) const {
+    FF_CHECK(WriteFully(fd_.Get(), std::as_bytes(std::span(bytes))).ok());
+  }
+  std::string GetPath() const { return absl::StrCat("/proc/self/fd/", fd_.Get()); }
+
+ private:
+  UniqueFd fd_{memfd_create("reads", 0)};
+};
 
 inline RawReader CreateStringReader(std::string bytes) {
   return [bytes = std::move(bytes)](uint64_t offset, std::span<char> buffer) {

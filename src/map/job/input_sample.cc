@@ -2,10 +2,11 @@
 
 #include <absl/strings/str_split.h>
 
+#include <deque>
 #include <map>
 #include <numeric>
 
-#include "map/input/mate_boundary.h"
+#include "map/input/cut_selector.h"
 
 namespace flockfork {
 namespace {
@@ -29,6 +30,34 @@ struct SampledRecords {
   bool is_whole_input = false;
 };
 
+// The normalized text of one input, which stays in the cutter for the job.
+class PeekedTaskSource : public TextSource {
+ public:
+  PeekedTaskSource(TaskCutter& cutter, size_t input_index, std::stop_token stop_token)
+      : cutter_(cutter), input_index_(input_index), stop_token_(std::move(stop_token)) {}
+
+  absl::StatusOr<std::string_view> ReadText() override {
+    if (has_ended_) return "";
+    const absl::StatusOr<const InputTask*> task = cutter_.PeekTask(task_index_++, stop_token_);
+    cutter_status_ = task.status();
+    FF_RETURN_IF_ERROR(cutter_status_);
+    has_ended_ = (*task)->is_last;
+    FF_ASSIGN_OR_RETURN(texts_, DecodeTaskPayload((*task)->payload.JoinParts()));
+    return texts_[input_index_];
+  }
+
+  const absl::Status& GetCutterStatus() const { return cutter_status_; }
+
+ private:
+  TaskCutter& cutter_;
+  size_t input_index_;
+  std::stop_token stop_token_;
+  size_t task_index_ = 0;
+  bool has_ended_ = false;
+  std::vector<std::string> texts_;
+  absl::Status cutter_status_;
+};
+
 // Keeps the cost of the check independent of the input, which can hold whole chromosomes.
 std::string ShortenRecord(const std::string& text) {
   std::string short_text;
@@ -40,42 +69,40 @@ std::string ShortenRecord(const std::string& text) {
   return short_text;
 }
 
-// Mate files of unequal length are the error of whoever reads the whole input.
-absl::StatusOr<bool> FindRecordInEachInput(std::span<RecordReader> readers) {
-  for (RecordReader& reader : readers) {
-    FF_ASSIGN_OR_RETURN(const bool has_record, reader.FindRecord());
+absl::StatusOr<bool> FindRecordInEachInput(std::span<RecordParser> parsers) {
+  for (RecordParser& parser : parsers) {
+    FF_ASSIGN_OR_RETURN(const bool has_record, parser.FindRecord());
     if (!has_record) return false;
   }
   return true;
 }
 
-absl::StatusOr<SampledRecords> ReadFirstRecords(std::span<RecordReader> readers,
+absl::StatusOr<SampledRecords> ReadFirstRecords(std::span<RecordParser> parsers,
                                                 size_t size_factor) {
   SampledRecords records;
-  records.inputs.resize(readers.size());
-  MateBoundaryTracker tracker;
+  records.inputs.resize(parsers.size());
+  MateTracker tracker;
   std::map<std::string, size_t> last_indexes_by_name;
   size_t byte_count = 0;
   size_t last_boundary_index = 0;
   while (true) {
-    FF_ASSIGN_OR_RETURN(const bool has_record, FindRecordInEachInput(readers));
+    FF_ASSIGN_OR_RETURN(const bool has_record, FindRecordInEachInput(parsers));
     records.is_whole_input = !has_record;
     if (!has_record) return records;
     const size_t record_index = records.inputs[0].size();
-    if (tracker.IsBoundary(readers[0])) {
+    if (tracker.AddRecord(parsers[0].GetRecordIndex(), parsers[0].GetTemplateName())) {
       const bool is_full = record_index >= size_factor * kMaxRecordCount ||
                            byte_count >= size_factor * kMaxSampleBytes;
       if (is_full && last_boundary_index > 0) return records;
       last_boundary_index = records.boundary_indexes.emplace_back(record_index);
     }
-    tracker.AddRecord(readers[0]);
     size_t& last_index =
-        last_indexes_by_name.emplace(readers[0].GetTemplateName(), record_index).first->second;
+        last_indexes_by_name.emplace(parsers[0].GetTemplateName(), record_index).first->second;
     records.has_repeated_names |= std::exchange(last_index, record_index) + 1 < record_index;
-    for (size_t input_index = 0; input_index < readers.size(); ++input_index) {
-      const size_t name_end_index = 1 + readers[input_index].GetTemplateName().size();
+    for (size_t input_index = 0; input_index < parsers.size(); ++input_index) {
+      const size_t name_end_index = 1 + parsers[input_index].GetTemplateName().size();
       std::string text;
-      FF_RETURN_IF_ERROR(readers[input_index].ReadRecord(&text));
+      FF_RETURN_IF_ERROR(parsers[input_index].ReadRecord(&text));
       if (record_index >= last_boundary_index + kMaxMateCount) continue;
       records.inputs[input_index].push_back({ShortenRecord(text), name_end_index});
       byte_count += records.inputs[input_index].back().text.size();
@@ -94,9 +121,17 @@ size_t SelectCutIndex(std::span<const size_t> boundary_indexes) {
 
 }  // namespace
 
-absl::StatusOr<std::optional<InputSample>> ReadInputSample(std::span<RecordReader> readers,
-                                                           size_t size_factor) {
-  FF_ASSIGN_OR_RETURN(const SampledRecords records, ReadFirstRecords(readers, size_factor));
+absl::StatusOr<std::optional<InputSample>> ReadInputSample(TaskCutter& cutter, size_t size_factor,
+                                                           const std::stop_token& stop_token) {
+  std::deque<PeekedTaskSource> sources;
+  std::vector<RecordParser> parsers;
+  for (size_t index = 0; index < cutter.GetInputCount(); ++index) {
+    parsers.emplace_back("sample", sources.emplace_back(cutter, index, stop_token));
+  }
+  absl::StatusOr<SampledRecords> result = ReadFirstRecords(parsers, size_factor);
+  // The cutter's error names the file and the record, and needs no context from a parser.
+  for (const PeekedTaskSource& source : sources) FF_RETURN_IF_ERROR(source.GetCutterStatus());
+  FF_ASSIGN_OR_RETURN(const SampledRecords records, std::move(result));
   if (records.boundary_indexes.empty()) return std::nullopt;
   const size_t cut_index = SelectCutIndex(records.boundary_indexes);
   const std::string_view name_suffix = records.has_repeated_names ? "" : kDuplicateNameSuffix;

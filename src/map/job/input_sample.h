@@ -1,9 +1,8 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
-#include "map/input/record_reader.h"
+#include "map/input/task_cutter.h"
 #include "map/shim_config.h"
 
 namespace flockfork {
@@ -19,9 +18,9 @@ struct InputSample {
   bool is_whole_input = false;
 };
 
-// Reads up to `size_factor` times 3,000 records or 1 MiB from one reader for each input. Shortens
-// sequences to 256 KiB. Returns std::nullopt if the input is too short to be cut.
-absl::StatusOr<std::optional<InputSample>> ReadInputSample(std::span<RecordReader> readers,
-                                                           size_t size_factor);
+// Peeks at up to `size_factor` times 3,000 records or 1 MiB. Shortens sequences to 256 KiB. Returns
+// std::nullopt if the input is too short to be cut.
+absl::StatusOr<std::optional<InputSample>> ReadInputSample(TaskCutter& cutter, size_t size_factor,
+                                                           const std::stop_token& stop_token);
 
 }  // namespace flockfork

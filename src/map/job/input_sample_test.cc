@@ -4,15 +4,16 @@
 
 #include <algorithm>
 
+#include "map/input/test_input.h"
+
 namespace flockfork {
 namespace {
 
 // Returns a sample without inputs if `text` cannot be cut.
 InputSample SampleText(const std::string& text) {
-  RecordReader reader("reads", [&text](uint64_t offset, std::span<char> buffer) {
-    return text.copy(buffer.data(), buffer.size(), offset);
-  });
-  return ReadInputSample({&reader, 1}, /*size_factor=*/1).value().value_or(InputSample{});
+  const test_input::MemoryFile file(text);
+  const auto cutter = TaskCutter::Open(std::vector{file.GetPath()}).value();
+  return ReadInputSample(*cutter, /*size_factor=*/1, {}).value().value_or(InputSample{});
 }
 
 std::string GenerateRecords(int record_count, size_t base_count) {

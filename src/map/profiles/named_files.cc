@@ -2,14 +2,14 @@
 
 #include <absl/strings/str_join.h>
 
-#include "map/input/input_file.h"
-#include "map/input/line_reader.h"
+#include "map/input/lane_decoder.h"
+#include "map/input/lane_file.h"
 #include "map/profiles/argument_pattern.h"
 
 namespace flockfork {
 namespace {
 
-SequenceFormat DetectFormatOfLines(LineReader& lines) {
+SequenceFormat DetectFormatOfLines(LineScanner& lines) {
   bool has_fastq_header = false;
   for (; const std::optional<std::string_view> line = lines.PeekLine(); lines.ConsumeLine()) {
     if (line->find('\0') != std::string_view::npos) break;
@@ -31,11 +31,12 @@ SequenceFormat DetectSequenceFormat(const std::filesystem::path& path) {
   // Opening a FIFO would release its writer.
   std::error_code error;
   if (!std::filesystem::is_regular_file(path, error)) return SequenceFormat::kNone;
-  if (MatchesGlob("*.f?(ast)q.@(bz2|lz4|xz|zst)", path)) return SequenceFormat::kFastq;
-  if (MatchesGlob("*.f?(ast)a.@(bz2|lz4|xz|zst)", path)) return SequenceFormat::kFasta;
-  const absl::StatusOr<InputFile> file = InputFile::Open(path);
+  if (MatchesGlob("*.f?(ast)q.lz4", path)) return SequenceFormat::kFastq;
+  if (MatchesGlob("*.f?(ast)a.lz4", path)) return SequenceFormat::kFasta;
+  const absl::StatusOr<std::unique_ptr<LaneFile>> file = OpenRegularLane(path);
   if (!file.ok()) return SequenceFormat::kNone;
-  LineReader lines(std::bind_front(&InputFile::ReadAt, &*file), {});
+  LaneDecoder decoder([&file] { return (*file)->ReadChunk({}); });
+  LineScanner lines(decoder);
   return DetectFormatOfLines(lines);
 }
 

@@ -10,7 +10,7 @@ namespace flockfork {
 
 enum class SequenceFormat { kNone, kFasta, kFastq };
 
-// Decides by content, and by name for compression formats other than gzip.
+// Decides by content, and by name for lz4.
 SequenceFormat DetectSequenceFormat(const std::filesystem::path& path);
 
 // Returns the cause and the remedy for a command that names the read file `path`.

@@ -1,7 +1,8 @@
-#include "map/input/record_reader.h"
+#include "map/input/record_parser.h"
 
 #include <gmock/gmock.h>
 
+#include "map/input/lane_decoder.h"
 #include "map/input/test_input.h"
 
 namespace flockfork {
@@ -13,17 +14,19 @@ using testing::HasSubstr;
 
 // Returns the normalized text, or the error message.
 std::string NormalizeFile(const std::string& bytes) {
-  RecordReader reader("reads", test_input::CreateStringReader(bytes));
+  LaneDecoder decoder(test_input::CreateChunkReader(bytes));
+  RecordParser parser("reads", decoder);
   std::string text;
   while (true) {
-    const absl::StatusOr<bool> has_record = reader.FindRecord();
+    if (parser.ReadNormalizedRecord(&text)) continue;
+    const absl::StatusOr<bool> has_record = parser.FindRecord();
     if (has_record.ok() && !*has_record) return text;
-    const absl::Status status = has_record.ok() ? reader.ReadRecord(&text) : has_record.status();
+    const absl::Status status = has_record.ok() ? parser.ReadRecord(&text) : has_record.status();
     if (!status.ok()) return std::string(status.message());
   }
 }
 
-TEST(RecordReaderTest, NormalizesFastq) {
+TEST(RecordParserTest, NormalizesFastq) {
   for (const char* bytes : {
            "@a x\nACGT\n+\n@III\n@b\nGG\n+\n+I\n",
            "@a x\nACGT\n+\n@III\n@b\nGG\n+\n+I",
@@ -36,11 +39,11 @@ TEST(RecordReaderTest, NormalizesFastq) {
   }
 }
 
-TEST(RecordReaderTest, NormalizesFasta) {
+TEST(RecordParserTest, NormalizesFasta) {
   EXPECT_EQ(NormalizeFile(">a\r\nAC\r\ngt\r\n\r\n>b\r\n>c\r\nT"), ">a\nAC\ngt\n>b\n>c\nT\n");
 }
 
-TEST(RecordReaderTest, KeepsTrailingSpaceOfHeaders) {
+TEST(RecordParserTest, KeepsTrailingSpaceOfHeaders) {
   EXPECT_EQ(NormalizeFile("@a x \t\r\nAC \r\n+a x \t\r\nII \r\n \r\n"),
             "@a x \t\nAC\n+a x \t\nII\n");
   EXPECT_EQ(NormalizeFile(" \n>a x \nAC \n\t\nGT\n"), ">a x \nAC\nGT\n");
@@ -54,7 +57,7 @@ std::string WrapText(const std::string& text, size_t line_bytes) {
   return lines;
 }
 
-TEST(RecordReaderTest, JoinsBasesAndQualityThatAreWrappedDifferently) {
+TEST(RecordParserTest, JoinsBasesAndQualityThatAreWrappedDifferently) {
   const std::string bases = "ACGTACGTACGT";
   for (const std::string quality : {"IIIIIIIIIIII", "@@@@@@++++++", "+@+@+@+@+@+@"}) {
     const std::string expected_record = absl::StrCat("@a\n", bases, "\n+\n", quality, "\n");
@@ -68,7 +71,7 @@ TEST(RecordReaderTest, JoinsBasesAndQualityThatAreWrappedDifferently) {
   }
 }
 
-TEST(RecordReaderTest, ShortQualityNeverAbsorbsLaterRecords) {
+TEST(RecordParserTest, ShortQualityNeverAbsorbsLaterRecords) {
   const std::string record = "@b\nACGT\n+\nIIII\n";
   for (size_t base_count = 4; base_count < 30; ++base_count) {
     EXPECT_EQ(NormalizeFile(absl::StrCat("@a\n", std::string(base_count, 'A'), "\n+\nIII\n", record,
@@ -77,13 +80,13 @@ TEST(RecordReaderTest, ShortQualityNeverAbsorbsLaterRecords) {
   }
 }
 
-TEST(RecordReaderTest, AcceptsCompleteRecordsInBgzfWithoutEndMarker) {
+TEST(RecordParserTest, AcceptsCompleteRecordsInBgzfWithoutEndMarker) {
   for (const std::string& text : {test_input::GenerateFastq(1000), std::string(">a\nAC\n")}) {
     EXPECT_TRUE(NormalizeFile(CompressBgzf(text, /*has_end_marker=*/false)) == text);
   }
 }
 
-TEST(RecordReaderTest, RejectsRecordThatIsCutBetweenBgzfMembers) {
+TEST(RecordParserTest, RejectsRecordThatIsCutBetweenBgzfMembers) {
   for (const std::string& text :
        {test_input::GenerateFastq(1000).substr(0, 65280), std::string(">a\nAC"),
         ">a\n" + WrapText(std::string(64200, 'A'), 60)}) {
@@ -93,30 +96,31 @@ TEST(RecordReaderTest, RejectsRecordThatIsCutBetweenBgzfMembers) {
   EXPECT_EQ(NormalizeFile(CompressBgzf(">a\nAC")), ">a\nAC\n");
 }
 
-TEST(RecordReaderTest, NamesUnsupportedFormats) {
-  EXPECT_THAT(NormalizeFile("BZh9"), HasSubstr("compressed with bzip2"));
-  EXPECT_THAT(NormalizeFile("\x28\xb5\x2f\xfd"), HasSubstr("`zstd -dc`"));
+TEST(RecordParserTest, NamesUnsupportedFormats) {
+  EXPECT_THAT(NormalizeFile(CompressMember("BZh9")), HasSubstr("compressed with bzip2"));
+  EXPECT_THAT(NormalizeFile("\x04\x22\x4d\x18"), HasSubstr("`lz4 -dc`"));
   EXPECT_THAT(NormalizeFile(CompressBgzf("BAM\1")), HasSubstr("is BAM"));
   EXPECT_THAT(NormalizeFile("@HD\tVN:1.6\n"), HasSubstr("is SAM"));
-  EXPECT_THAT(NormalizeFile(CompressMember(CompressMember(">a\n"))), HasSubstr("gzip twice"));
+  EXPECT_THAT(NormalizeFile(CompressMember(CompressMember(">a\n"))),
+              HasSubstr("gzip and then again"));
 }
 
-TEST(RecordReaderTest, KeepsEmptyReads) {
+TEST(RecordParserTest, KeepsEmptyReads) {
   EXPECT_EQ(NormalizeFile("@a\n\n+\n\n@b\n\n+\n\n"), "@a\n\n+\n\n@b\n\n+\n\n");
 }
 
-TEST(RecordReaderTest, AcceptsFilesWithoutRecords) {
+TEST(RecordParserTest, AcceptsFilesWithoutRecords) {
   EXPECT_EQ(NormalizeFile(""), "");
   EXPECT_EQ(NormalizeFile("\xef\xbb\xbf"), "");
   EXPECT_EQ(NormalizeFile(CompressMember("")), "");
 }
 
-TEST(RecordReaderTest, JoinsLinesThatAreLongerThanABlock) {
-  const std::string text = ">a\n" + std::string(3 * kRawBlockBytes, 'A') + "\n>b\nC\n";
+TEST(RecordParserTest, JoinsLinesThatAreLongerThanABlock) {
+  const std::string text = ">a\n" + std::string(3 * kInputBlockBytes, 'A') + "\n>b\nC\n";
   EXPECT_TRUE(NormalizeFile(text) == text);
 }
 
-TEST(RecordReaderTest, NamesFileAndRecordOfMalformedInput) {
+TEST(RecordParserTest, NamesFileAndRecordOfMalformedInput) {
   const std::string record = "@a\nAC\n+\nII\n";
   EXPECT_EQ(NormalizeFile(record + "@b\nAC"),
             "reads: record 2: the file is truncated before the '+' line");
@@ -131,11 +135,11 @@ TEST(RecordReaderTest, NamesFileAndRecordOfMalformedInput) {
   EXPECT_EQ(NormalizeFile(">a\rAC\r>b\rGT\r"),
             "reads: record 1: lines end with CR alone; convert them to LF or CRLF");
   EXPECT_EQ(NormalizeFile("ACGT"),
-            "reads: record 1: expected FASTQ ('@') or FASTA ('>'), plain or gzip, but the file "
+            "reads: record 1: expected FASTQ ('@') or FASTA ('>'), but the file "
             "starts with \"ACGT\"");
 }
 
-TEST(RecordReaderTest, NamesRecordAtWhichGzipIsTruncated) {
+TEST(RecordParserTest, NamesRecordAtWhichGzipIsTruncated) {
   const std::string bytes = CompressMember(">a\nAC\n>b\nGT\n>c\nA");
   EXPECT_EQ(NormalizeFile(bytes.substr(0, bytes.size() - 4)),
             "reads: record 3: the file is truncated: the gzip stream ends unexpectedly");

@@ -1,0 +1,7 @@
+flockfork_list_sources(input_sources input_test_sources)
+flockfork_add_library(map_input
+  SOURCES ${input_sources} LIBRARIES ff_base PkgConfig::archive PkgConfig::isal)
+
+find_package(ZLIB REQUIRED)
+flockfork_add_test(map_input SOURCES ${input_test_sources} LIBRARIES ff_map_input ZLIB::ZLIB)
+flockfork_add_fuzzer(task_payload SOURCES task_payload_fuzzer.cc LIBRARIES ff_map_input)

@@ -1,0 +1,90 @@
+#include "map/input/block_prefetcher.h"
+
+#include <pthread.h>
+
+namespace flockfork {
+namespace {
+
+// About 25 ms of inflating, which covers the time for which the consumer submits a task.
+constexpr size_t kMaxBlockCount = 96;
+constexpr size_t kCompressorThreadCount = 2;
+
+bool NeedsCompression(const absl::StatusOr<TextBlock>& block) {
+  return block.ok() && !block->text.bytes.empty() && block->gzip_checkpoint.empty() &&
+         block->gzip_parts.empty();
+}
+
+}  // namespace
+
+BlockPrefetcher::BlockPrefetcher(const LaneFiles& lanes) {
+  threads_.emplace_back(std::bind_front(&BlockPrefetcher::DecodeLanes, this, std::cref(lanes)));
+  for (size_t index = 0; index < kCompressorThreadCount; ++index) {
+    threads_.emplace_back(std::bind_front(&BlockPrefetcher::CompressBlocks, this));
+  }
+}
+
+absl::StatusOr<TextBlock> BlockPrefetcher::TakeBlock(const std::stop_token& stop_token) {
+  const absl::MutexLock lock(&mutex_);
+  const auto is_ready = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return !blocks_.empty() && !NeedsCompression(blocks_.front());
+  };
+  block_ready_.WaitUntil(mutex_, TimePoint::max(), stop_token, is_ready);
+  if (stop_token.stop_requested()) return absl::CancelledError("reading was cancelled");
+  absl::StatusOr<TextBlock> block = std::move(blocks_.front());
+  blocks_.pop_front();
+  space_available_.NotifyOne();
+  return block;
+}
+
+void BlockPrefetcher::DecodeLanes(const LaneFiles& lanes, const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "input-decode");
+  for (const std::unique_ptr<LaneFile>& lane : lanes) {
+    LaneDecoder decoder([&] { return lane->ReadChunk(stop_token); });
+    for (bool has_text = true; has_text;) {
+      absl::StatusOr<TextBlock> block = decoder.ReadBlock();
+      const bool has_failed = !block.ok();
+      has_text = block.ok() && !block->text.bytes.empty();
+      if (!AppendBlock(std::move(block), stop_token) || has_failed) return;
+    }
+  }
+}
+
+// Waits until there is space for a further block. Returns false after a stop request.
+bool BlockPrefetcher::AppendBlock(absl::StatusOr<TextBlock> block,
+                                  const std::stop_token& stop_token) {
+  const absl::MutexLock lock(&mutex_);
+  blocks_.push_back(std::move(block));
+  if (NeedsCompression(blocks_.back())) {
+    uncompressed_blocks_.push_back(&*blocks_.back());
+    compression_needed_.NotifyOne();
+  } else {
+    block_ready_.NotifyOne();
+  }
+  const auto has_space = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return blocks_.size() < kMaxBlockCount;
+  };
+  space_available_.WaitUntil(mutex_, TimePoint::max(), stop_token, has_space);
+  return !stop_token.stop_requested();
+}
+
+void BlockPrefetcher::CompressBlocks(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "input-compress");
+  const auto has_block = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return !uncompressed_blocks_.empty();
+  };
+  while (!stop_token.stop_requested()) {
+    TextBlock* block = nullptr;
+    {
+      const absl::MutexLock lock(&mutex_);
+      if (!compression_needed_.WaitUntil(mutex_, TimePoint::max(), stop_token, has_block)) return;
+      block = uncompressed_blocks_.front();
+      uncompressed_blocks_.pop_front();
+    }
+    SharedBytes member = ShareString(CompressWithGzip(block->text.bytes));
+    const absl::MutexLock lock(&mutex_);
+    block->gzip_parts.push_back(std::move(member));
+    block_ready_.NotifyOne();
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "map/input/shared_bytes.h"
+
+namespace flockfork {
+
+// The stored bytes of one lane, read once from start to end.
+class LaneFile {
+ public:
+  explicit LaneFile(std::string path) : path_(std::move(path)) {}
+  virtual ~LaneFile() = default;
+
+  // Works as a ChunkReader.
+  absl::StatusOr<SharedBytes> ReadChunk(const std::stop_token& stop_token);
+
+  // Returns std::nullopt for a stream.
+  virtual std::optional<uint64_t> GetSize() const = 0;
+  const std::string& GetPath() const { return path_; }
+
+ private:
+  // Returns 0 only at the end of the file.
+  virtual absl::StatusOr<size_t> ReadBytes(std::span<char> buffer,
+                                           const std::stop_token& stop_token) = 0;
+
+  std::string path_;
+};
+
+using LaneFiles = std::vector<std::unique_ptr<LaneFile>>;
+
+// Reads fail once the file has been modified.
+absl::StatusOr<std::unique_ptr<LaneFile>> OpenRegularLane(const std::string& path);
+
+// Opens the lanes of each `--input` value. The streams of two inputs refer to each other, so none
+// may be destroyed while another is being read.
+absl::StatusOr<std::vector<LaneFiles>> OpenInputLanes(std::span<const std::string> inputs);
+
+}  // namespace flockfork
