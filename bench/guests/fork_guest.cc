@@ -159,7 +159,8 @@ class ForkBenchmark {
   Json TimeResidentSlices(ff_cluster* cluster) {
     const auto time_slice = [&] { return MeasureSeconds([&] { workload_->RunSlice(cluster); }); };
     Json timings = {{"resident_seconds", time_slice()},
-                    {"huge_page_bytes", ReadMemoryStatistic("AnonHugePages")},
+                    {"huge_page_bytes",
+                     ReadMemoryStatistic("AnonHugePages") + ReadMemoryStatistic("ShmemPmdMapped")},
                     {"reference_huge_page_fraction", MoveToHugePages(workload_->GetIndexBlocks())}};
     for (int run_index = 0; run_index < kReferenceRunCount; ++run_index) {
       timings["reference_seconds"].push_back(time_slice());

@@ -60,7 +60,10 @@ std::vector<PageSpan> FindResidentBlocks() {
 
 double MoveToHugePages(std::span<const PageSpan> blocks) {
   for (const PageSpan block : blocks) ff_prefetch_memory(block.data(), block.size_bytes());
-  return static_cast<double>(std::ranges::count_if(blocks, CollapseBlock)) /
+  // Only the daemon can collapse a mapping of the host's image.
+  const size_t collapsed_count = std::ranges::count_if(blocks, CollapseBlock);
+  const size_t mapped_count = ReadMemoryStatistic("ShmemPmdMapped") / kHugePageSize;
+  return static_cast<double>(std::min(blocks.size(), collapsed_count + mapped_count)) /
          static_cast<double>(std::max<size_t>(blocks.size(), 1));
 }
 

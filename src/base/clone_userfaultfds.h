@@ -6,23 +6,12 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <vector>
 
+#include "base/page.h"
 #include "base/unique_fd.h"
 
 namespace flockfork {
-
-// A process that shares a clone's address space, because vmsplice(2) takes only the caller's own
-// pages. For each AddressRange that it receives on `socket`, it applies vmsplice to the other end
-// of `pipe` and replies with the int64_t result. The guest can falsify both.
-struct SpliceHelper {
-  bool IsValid() const { return pidfd.IsValid(); }
-
-  pid_t pid = 0;
-  pid_t inner_pid = 0;  // In the clone's PID namespace.
-  UniqueFd pidfd;
-  UniqueFd socket;
-  UniqueFd pipe;
-};
 
 // paging/fault/userfaultfd_references.h explains the barrier and the ring. Both userfaultfds are
 // non-blocking.
@@ -38,14 +27,13 @@ struct CloneUserfaultfds {
   // An io_uring that never gets a request. The clone has an inaccessible mapping of it, but no
   // descriptor.
   UniqueFd reference_ring;
-  SpliceHelper splice_helper;    // Valid only if the restore was asked for it.
+  // The ImageMapping::complete_ranges that were populated before the registration.
+  std::vector<AddressRange> populated_ranges;
   bool has_idle_leader = false;  // Whether the thread group leader runs none of the program.
 };
 
 // The empty memfd behind the two pages of the fork barrier. A nested fork omits them by this name.
 inline constexpr char kForkBarrierFileName[] = "flockfork-fork-barrier";
-// The same for the memfd behind the two pages of the splice helper.
-inline constexpr char kSpliceHelperFileName[] = "flockfork-splice-helper";
 
 // The threads that answer faults. One can trace a clone's thread for a moment after an mremap(2),
 // and a nested fork tells it from a debugger by this name.

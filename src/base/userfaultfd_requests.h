@@ -4,16 +4,18 @@
 
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 
+#include <cerrno>
 #include <cstdint>
 
 #include "base/page.h"
 
 namespace flockfork {
 
-// The registration of anonymous memory that stands for a file mapping in a clone. No page is ever
-// write-protected. The mode only marks the mapping: the kernel keeps it through growth, splits,
-// moves and fork(2), and never merges the mapping with one that lacks it.
+// The registration of a clone's shared memory, and of memory that stands for a file mapping. No
+// page is ever write-protected. The mode only marks the mapping: the kernel keeps it through
+// growth, splits, moves and fork(2), and never merges the mapping with one that lacks it.
 inline constexpr uint64_t kFileMappingRegisterMode =
     UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP;
 
@@ -30,6 +32,28 @@ inline bool RegisterWithUserfaultfd(int fd, AddressRange range,
                                     uint64_t mode = UFFDIO_REGISTER_MODE_MISSING) {
   uffdio_register request{.range = {range.address, range.size_bytes}, .mode = mode};
   return ioctl(fd, UFFDIO_REGISTER, &request) == 0;
+}
+
+inline uint64_t MapInaccessiblePage() {
+  return reinterpret_cast<uint64_t>(
+      mmap(nullptr, kPageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+}
+
+// Returns the errno value of a UFFDIO_COPY that cannot succeed, because its source is unreadable.
+// In the order of the kernel's checks, it is EAGAIN while an event is outstanding, ESRCH if the
+// address space has ended, ENOENT if no userfaultfd at all is registered at `address`, EINVAL if
+// the registration lacks UFFDIO_REGISTER_MODE_WP, and EFAULT or EEXIST if it has that mode.
+inline int ProbeRegistration(int fd, uint64_t address) {
+  static const uint64_t kSource = MapInaccessiblePage();
+  uffdio_copy request{
+      .dst = address, .src = kSource, .len = kPageSize, .mode = UFFDIO_COPY_MODE_WP};
+  ioctl(fd, UFFDIO_COPY, &request);
+  return errno;
+}
+
+// Returns whether a result of ProbeRegistration stands for kFileMappingRegisterMode.
+inline bool IsFileMappingProbeResult(int error_number) {
+  return error_number == EFAULT || error_number == EEXIST;
 }
 
 }  // namespace flockfork

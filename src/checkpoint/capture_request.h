@@ -21,6 +21,8 @@ struct CaptureRequest {
   // Set if the guest is a clone or a descendant of one; see CloneMemory::DescribeProcess. Called on
   // another thread while all the guest's threads are stopped. A copy can outlive the capture.
   std::function<absl::StatusOr<InheritedMemory>(uint64_t marker_address)> describe_inherited_memory;
+  // Whether the guest has inherited the seccomp filter of a restore, which its clones get anew.
+  bool has_collapse_filter = false;
   // Reads mapped files on network file systems on demand, instead of copying them during the pause.
   // Off because their timestamps can miss a write. Turn it on where nothing rewrites such files in
   // place. See journal/file-changes.md.

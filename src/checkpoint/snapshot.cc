@@ -74,7 +74,8 @@ absl::Status CaptureAttempt::CheckAgent() const {
 
 absl::Status CaptureAttempt::TraceGuest() {
   FF_ASSIGN_OR_RETURN(auto threads,
-                      GuestThreads::Attach(request_.guest, hello_, request_.deadline));
+                      GuestThreads::Attach(request_.guest, hello_, request_.has_collapse_filter,
+                                           request_.deadline));
   FF_RETURN_IF_ERROR(CheckAgent());
   FF_RETURN_IF_ERROR(WaitForSteps());
   FF_RETURN_IF_ERROR(threads->AttachOtherThreads());

@@ -50,6 +50,10 @@ absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
   config.owner_uid = spec.owner_uid();
   config.affinity_key = spec.affinity_key();
   config.delta = spec.delta();
+  for (const proto::Mapping& mapping : image->descriptor.mappings()) {
+    if (mapping.is_shared() || mapping.has_memory_file_index() || mapping.grows_down()) continue;
+    config.mappable_ranges.push_back({mapping.address(), mapping.page_count() * kPageSize});
+  }
   config.group = ToPeerGroup(group);
   config.snapshot = std::move(snapshot);
   FF_ASSIGN_OR_RETURN(image->generation, pager.OpenGeneration(std::move(config)));

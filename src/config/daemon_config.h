@@ -31,8 +31,7 @@ struct DaemonConfig {
 
   struct Cache {
     bool is_enabled = true;
-    uint64_t limit_bytes = 0;        // Default: half of memory_limit_bytes.
-    uint64_t spare_limit_bytes = 0;  // Default: limit_bytes if is_enabled, and otherwise 0.
+    uint64_t limit_bytes = 0;  // Default: memory_limit_bytes.
   };
 
   std::string host_name;  // Default: the kernel's host name.

@@ -37,12 +37,11 @@ TEST(DaemonConfigTest, FillsInDefaultsAndResolvesPaths) {
 
 TEST(DaemonConfigTest, ConvertsUnitsAndDerivesTheCacheLimit) {
   const auto config = ParseWithLines(
-      "memory_limit_mib = 8192\nsource_timeout_seconds = 1.5\n"
+      "memory_limit_mib = 8192\nsource_timeout_seconds = 1.5\n[cache]\nspare_limit_mib = 1\n"
       "[transport]\nfan_out = 'relay'\nprefetch = false\n[retention]\nmax_age_seconds = 60");
   ASSERT_TRUE(config.ok()) << config.status();
   EXPECT_EQ(config->memory_limit_bytes, uint64_t{8} << 30);
-  EXPECT_EQ(config->cache.limit_bytes, uint64_t{4} << 30);
-  EXPECT_EQ(config->cache.spare_limit_bytes, uint64_t{4} << 30);
+  EXPECT_EQ(config->cache.limit_bytes, uint64_t{8} << 30);
   EXPECT_EQ(config->source_timeout, 1500ms);
   EXPECT_EQ(config->retention, 1min);
   EXPECT_EQ(config->transport.fan_out, FanOut::kRelay);

@@ -47,12 +47,6 @@ void ProtectFromOomKiller() {
 }
 
 // MemAvailable includes the cache and the spare memory, because both are marked MADV_FREE.
-uint64_t ReadAvailableMemoryBytes() {
-  const std::string text = ReadTextFile("/proc/meminfo").value_or("");
-  const absl::string_view available_kib = FindField(text, "MemAvailable");
-  return available_kib.empty() ? GetPhysicalMemoryBytes() : ParseNumber(available_kib) << 10;
-}
-
 proto::HostRecord DescribeThisHost(const DaemonConfig& config) {
   proto::HostRecord record;
   proto::HostReference& host = *record.mutable_host();
@@ -131,7 +125,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
       {config.memory_limit_bytes, config.max_clone_count, config.max_fork_count,
        /*buffer_bytes=*/config.memory_limit_bytes / 8},
       [&pager](uint64_t total_bytes) { pager->ReserveMemory(total_bytes); },
-      ReadAvailableMemoryBytes);
+      [&pager] { return pager->MeasureObtainableBytes(); });
   const ClusterContext context{config, this_host, admission,       *channels, forks,
                                hosts,  *registry, *data_directory, *pager,    results};
   ForkTable table(context);

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "paging/store/available_memory.h"
+
 namespace flockfork {
 namespace {
 
@@ -46,7 +48,7 @@ PagerOptions MakePagerOptions(const DaemonConfig& config) {
           .is_reuse_enabled = config.cache.is_enabled,
           .cache_limit_bytes = config.cache.limit_bytes,
           .memory_limit_bytes = config.memory_limit_bytes,
-          .spare_limit_bytes = config.cache.spare_limit_bytes,
+          .read_available_bytes = ReadAvailableMemoryBytes,
           .is_huge_page_collapse_enabled = config.is_huge_page_collapse_enabled};
 }
 
@@ -61,10 +63,10 @@ std::vector<MetricFamily> CollectPagerMetrics(const Pager& pager) {
     families.push_back(MakeCounter("flockfork_transport_", field.name, field.description,
                                    transport.*field.member));
   }
-  families.push_back(MakeGauge("flockfork_paging_stored_bytes",
-                               "Memory of caches and standby copies", pager.GetStoredBytes()));
-  families.push_back(MakeGauge("flockfork_paging_spare_bytes", "Memory kept for later clones",
-                               pager.GetSpareBytes()));
+  families.push_back(
+      MakeGauge("flockfork_paging_stored_bytes", "Memory of all images", pager.GetStoredBytes()));
+  families.push_back(MakeGauge("flockfork_paging_idle_bytes",
+                               "Memory of images that no running fork uses", pager.GetIdleBytes()));
   return families;
 }
 

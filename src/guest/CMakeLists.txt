@@ -5,7 +5,7 @@ set(guest_compile_options -fno-exceptions -fno-rtti -fno-threadsafe-statics)
 
 add_library(flockfork SHARED
   cluster_calls.cc cluster_handle.cc daemon_connection.cc file_output.cc fork.cc hints.cc
-  exit_report.cc fork_handlers.cc last_error.cc)
+  exit_report.cc fork_handlers.cc image_advice.cc last_error.cc)
 target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
   PRIVATE ${PROJECT_SOURCE_DIR}/src)
@@ -18,6 +18,8 @@ set_target_properties(flockfork PROPERTIES SOVERSION 0)
 # The leader thread of a clone and an exit handler execute this library, so dlclose must not
 # unmap it.
 target_link_options(flockfork PRIVATE LINKER:-z,nodelete)
+# The library calls its own madvise even if it was loaded after the C library.
+target_link_options(flockfork PRIVATE LINKER:-Bsymbolic-functions)
 
 configure_file(flockfork.pc.in flockfork.pc @ONLY)
 write_basic_package_version_file(flockfork-config-version.cmake COMPATIBILITY SameMajorVersion)

@@ -29,10 +29,6 @@ class CloneMemory {
   // process must be paused. The result is empty if it is not served, as after execve(2).
   virtual absl::StatusOr<InheritedMemory> DescribeProcess(uint64_t marker_address) const = 0;
 
-  // Waits until the cache holds the clone's complete blocks. Call it once the clone has exited, and
-  // before its PID namespace is killed. Affects only the speed of later forks.
-  virtual void FinishCaching() = 0;
-
   virtual proto::PagingSummary GetSummary() const = 0;
 };
 

@@ -11,21 +11,20 @@
 namespace flockfork {
 
 // Every counter of paging: X(name, description). All of them only increase.
-#define FF_PAGING_COUNTERS(X)                                                           \
-  X(faults, "Page faults of clones and their descendants")                              \
-  X(zero_faults, "Faults answered by a zero record")                                    \
-  X(installed_pages, "Image pages made resident in a clone or its descendants")         \
-  X(refetched_pages, "Received pages of which no copy was left when one was needed")    \
-  X(tracked_forks, "fork(2) calls of clones and their descendants")                     \
-  X(collapsed_blocks, "2 MiB blocks of clones that became huge pages")                  \
-  X(collapse_failures, "Complete 2 MiB blocks that did not become huge pages")          \
-  X(source_timeouts, "Clones that failed because a page did not arrive")                \
-  X(cache_hits, "Offered pages filled from the reuse cache")                            \
-  X(cache_misses, "Offered pages that the reuse cache could not fill")                  \
-  X(cache_mismatches, "Cached pages that were reclaimed or did not match their digest") \
-  X(shared_pages, "Pages that the cache took from a clone or a standby without a copy") \
-  X(late_cached_pages, "Shared pages that the cache has copied since")                  \
-  X(evicted_pages, "Pages evicted from the cache")
+#define FF_PAGING_COUNTERS(X)                                                               \
+  X(faults, "Page faults of clones and their descendants")                                  \
+  X(zero_faults, "Faults answered by a zero record")                                        \
+  X(installed_pages, "Image pages made resident in a clone or its descendants")             \
+  X(refetched_pages, "Evicted pages of served files that were needed again")                \
+  X(tracked_forks, "fork(2) calls of clones and their descendants")                         \
+  X(collapsed_blocks, "2 MiB blocks of clones that became huge pages")                      \
+  X(collapse_failures, "Complete 2 MiB blocks that did not become huge pages")              \
+  X(source_timeouts, "Clones that failed because a page did not arrive")                    \
+  X(inherited_pages, "Pages that a repeat fork took from its parent's earlier image")       \
+  X(cache_hits, "Offered pages copied from another image")                                  \
+  X(cache_misses, "Offered pages that no other image had")                                  \
+  X(recycled_pages, "Pages of idle images that were freed after another image copied them") \
+  X(evicted_pages, "Pages evicted from images")
 
 // Time from reading a fault until its page is resident.
 struct FaultLatencyHistogram {

@@ -3,11 +3,13 @@
 #include <absl/status/statusor.h>
 #include <sys/types.h>
 
-#include <filesystem>
 #include <functional>
 #include <memory>
+#include <stop_token>
+#include <vector>
 
 #include "base/clone_userfaultfds.h"
+#include "base/image_mapping.h"
 #include "base/page_source.h"
 #include "paging/clone_memory.h"
 #include "proto/image.pb.h"
@@ -18,10 +20,12 @@ namespace flockfork {
 struct GenerationConfig {
   GenerationSecret secret;
   proto::ImageLayout layout;  // Has passed ValidateDescriptor.
-  uid_t owner_uid = 0;        // Selects the reuse cache.
+  uid_t owner_uid = 0;        // Only images of the same user supply pages.
   uint64_t affinity_key = 0;  // Equal for the parents of one user that have loaded the same index.
   // Its runs are sorted and lie within `layout`. Nothing has checked their base_first_page.
   proto::ImageDelta delta;
+  // The sorted mappings that a private mapping of the image file can stand for.
+  std::vector<AddressRange> mappable_ranges;
   PeerGroup group;
   // Set only on the parent's host, where no clone can be attached.
   std::shared_ptr<PageSource> snapshot;
@@ -34,23 +38,25 @@ struct GenerationConfig {
 // for the source timeout.
 class Generation : public PageSource {
  public:
-  // A host that finds itself in `group.servers` becomes a standby and completes its copy.
+  // A host that finds itself in `group.servers` becomes a standby and completes its image.
   virtual void UpdateGroup(PeerGroup group) = 0;
 
   // Declares that no host with the whole image is left or can return, which shortens the source
   // timeout and adds `reason` to its error. An empty `reason` undoes that. Never blocks.
   virtual void SetSourceLossReason(const std::string& reason) = 0;
 
-  // Makes a host that is about to become a standby keep its copy in an unnamed file in `directory`
-  // instead of in memory. Returns ResourceExhausted unless that leaves `min_free_bytes` free.
-  virtual absl::Status StartStandbyCopyOnDisk(const std::filesystem::path& directory,
-                                              uint64_t min_free_bytes) = 0;
+  // Like ReadPages, but returns Cancelled instead of waiting on after a stop request.
+  virtual absl::Status ReadPagesUntilStopped(PageIndex first_page, std::span<std::byte> destination,
+                                             const std::stop_token& stop_token) = 0;
+  absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) final {
+    return ReadPagesUntilStopped(first_page, destination, {});
+  }
 
   // Returns whether this host has the snapshot, or is a standby that holds the whole image.
   virtual bool IsComplete() const = 0;
 
-  // Returns whether the cache gains from a SpliceHelper in the clones of this generation.
-  virtual bool NeedsSpliceHelper() const = 0;
+  // Returns what a new process maps. The generation must stay open until that process has ended.
+  virtual ImageMapping DescribeImageMapping() const = 0;
 
   // Starts serving `userfaultfds`, with which the layout's memory extents are registered. `pid`
   // owns that memory, has run no guest code, and sees its own PID namespace in /proc. SIGKILL to

@@ -2,13 +2,14 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <span>
 
-#include "base/page.h"
+#include "base/page_set.h"
 
 namespace flockfork {
 
-// Pages are copied, verified and installed in batches of at most this size, which fits an L2 cache.
+// Pages are copied in batches of at most this size, which fits an L2 cache.
 inline constexpr uint64_t kBatchPageCount = 64;
 
 // The result is empty if the ranges are disjoint.
@@ -30,6 +31,30 @@ void VisitRuns(PageRange range, Predicate predicate, Visitor visit) {
     while (page < range.GetEnd() && predicate(page)) ++page;
     if (page > first_page) visit(PageRange{first_page, page - first_page});
   }
+}
+
+// Calls `visit(run, is_member)` for each maximal run of `range` inside or outside of `set`.
+template <typename Visitor>
+void PartitionRange(PageRange range, const PageSet& set, Visitor visit) {
+  for (PageIndex page = range.first_page; page < range.GetEnd();) {
+    const PageIndex first_page = page++;
+    const bool is_member = set.Contains(first_page);
+    for (uint64_t differences = 0; differences == 0 && page < range.GetEnd();) {
+      const uint64_t word = set.GetWord(page / PageSet::kWordBits);
+      differences = (is_member ? ~word : word) >> page % PageSet::kWordBits;
+      page = differences == 0 ? RoundUp(page + 1, PageSet::kWordBits)
+                              : page + std::countr_zero(differences);
+    }
+    visit(IntersectRanges(range, {first_page, page - first_page}), is_member);
+  }
+}
+
+// Calls `visit(run)` for each maximal run of `range` inside of `set`.
+template <typename Visitor>
+void VisitMemberRuns(PageRange range, const PageSet& set, Visitor visit) {
+  PartitionRange(range, set, [&](PageRange run, bool is_member) {
+    if (is_member) visit(run);
+  });
 }
 
 // Calls `visit(batch)` for each part of `range` between multiples of kBatchPageCount.

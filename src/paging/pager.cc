@@ -16,20 +16,16 @@ class SnapshotGeneration final : public Generation {
   SnapshotGeneration(std::shared_ptr<PageSource> snapshot, std::unique_ptr<Session> session)
       : snapshot_(std::move(snapshot)), session_(std::move(session)) {}
 
-  absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override {
+  absl::Status ReadPagesUntilStopped(PageIndex first_page, std::span<std::byte> destination,
+                                     const std::stop_token& /*stop_token*/) override {
     return snapshot_->ReadPages(first_page, destination);
   }
 
   void UpdateGroup(PeerGroup group) override { session_->UpdateGroup(std::move(group)); }
   void SetSourceLossReason(const std::string& /*reason*/) override {}
 
-  absl::Status StartStandbyCopyOnDisk(const std::filesystem::path& /*directory*/,
-                                      uint64_t /*min_free_bytes*/) override {
-    return absl::FailedPreconditionError("the parent's host cannot be the standby");
-  }
-
   bool IsComplete() const override { return true; }
-  bool NeedsSpliceHelper() const override { return false; }
+  ImageMapping DescribeImageMapping() const override { return {}; }
 
   absl::StatusOr<std::unique_ptr<CloneMemory>> AttachClone(
       CloneUserfaultfds /*userfaultfds*/, pid_t /*pid*/, int /*kill_pidfd*/,
@@ -50,9 +46,7 @@ absl::StatusOr<std::unique_ptr<Pager>> Pager::Create(const PagerOptions& options
 }
 
 Pager::Pager(const PagerOptions& options, std::unique_ptr<Transport> transport)
-    : context_(std::make_unique<PagerContext>(options)), transport_(std::move(transport)) {
-  ReserveMemory(0);
-}
+    : context_(std::make_unique<PagerContext>(options)), transport_(std::move(transport)) {}
 
 Pager::~Pager() = default;
 
@@ -68,26 +62,21 @@ absl::StatusOr<std::shared_ptr<Generation>> Pager::OpenGeneration(GenerationConf
   return std::make_shared<SnapshotGeneration>(std::move(config.snapshot), std::move(session));
 }
 
-// The chunk cache holds no whole images.
-std::vector<ResidentImage> Pager::ListImages() const { return {}; }
+std::vector<ResidentImage> Pager::ListImages() const { return context_->store.ListImages(); }
 
-uint64_t Pager::GetStoredBytes() const {
-  return context_->cache.GetTotalBytes() + context_->saved_page_bytes;
-}
+uint64_t Pager::GetStoredBytes() const { return context_->store.GetStoredBytes(); }
 
-uint64_t Pager::GetSpareBytes() const { return context_->spare_memory.GetSizeBytes(); }
+uint64_t Pager::GetIdleBytes() const { return context_->store.GetIdleBytes(); }
 
-void Pager::ReserveMemory(uint64_t total_bytes) {
-  const PagerOptions& options = context_->options;
-  const uint64_t unreserved_bytes =
-      options.memory_limit_bytes - std::min(options.memory_limit_bytes, total_bytes);
-  context_->cache.SetLimit(std::min(options.cache_limit_bytes, unreserved_bytes));
-}
+uint64_t Pager::MeasureObtainableBytes() { return context_->store.MeasureObtainableBytes(); }
 
-uint64_t Pager::EstimateMemory(uint64_t image_bytes, uint32_t copy_count) {
+void Pager::ReserveMemory(uint64_t total_bytes) { context_->store.ReserveMemory(total_bytes); }
+
+uint64_t Pager::EstimateMemory(uint64_t image_bytes) {
   constexpr uint64_t kBufferBytes = uint64_t{16} << 20;
-  // The image's digests, cache index and page tables take about 1.6% of its size.
-  return copy_count * image_bytes + image_bytes / 64 + kBufferBytes;
+  // The image's digests and page tables take about 1.6% of its size.
+  return image_bytes + image_bytes / 64 + kBufferBytes +
+         std::min(image_bytes, PagerOptions::kDefaultMaxCopiedBytes);
 }
 
 const PagingCounters& Pager::GetCounters() const { return context_->counters; }

@@ -16,7 +16,7 @@ namespace flockfork {
 
 struct PagerContext;
 
-// One host's transport and page cache. Thread-safe. Must outlive its generations.
+// One host's transport and images. Thread-safe. Must outlive its generations.
 class Pager {
  public:
   static absl::StatusOr<std::unique_ptr<Pager>> Create(const PagerOptions& options);
@@ -31,17 +31,18 @@ class Pager {
   // Returns this host's images, the most recently used first. Cheap enough to poll.
   std::vector<ResidentImage> ListImages() const;
 
-  // Returns the size of all caches, and of the standby copies in memory.
+  // Returns the memory of all images.
   uint64_t GetStoredBytes() const;
+  // Returns the part of that which belongs to no open generation, and so can be evicted.
+  uint64_t GetIdleBytes() const;
+  // Returns PagerOptions::read_available_bytes, which must be set, plus what eviction can add.
+  uint64_t MeasureObtainableBytes();
 
-  uint64_t GetSpareBytes() const;
-
-  // Sets the total memory that running forks need, and shrinks the cache to leave that much.
+  // Sets the memory that is in use for anything but images, and evicts to leave that much.
   void ReserveMemory(uint64_t total_bytes);
 
-  // Returns the memory that one fork needs on a host, without what its clone allocates later.
-  // `copy_count` counts its clone and a standby's copy in memory.
-  static uint64_t EstimateMemory(uint64_t image_bytes, uint32_t copy_count);
+  // Returns the memory that one fork needs on a host, without what its processes write later.
+  static uint64_t EstimateMemory(uint64_t image_bytes);
 
   Endpoint GetEndpoint() const { return transport_->GetEndpoint(); }
   TransportCounters GetTransportCounters() const { return transport_->GetCounters(); }

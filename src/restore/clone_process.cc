@@ -84,7 +84,7 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   FF_ASSIGN_OR_RETURN(FdTable fd_table, FdTable::Create(restorer, clone_namespace->GetSocket(),
                                                         guest_pidfd.Get(), descriptor));
   FF_ASSIGN_OR_RETURN(CloneUserfaultfds userfaultfds,
-                      RestoreMemory(descriptor, request.needs_splice_helper, restorer, fd_table));
+                      RestoreMemory(descriptor, request.image_mapping, restorer, fd_table));
   FF_RETURN_IF_ERROR(
       request.attach_pager(std::move(userfaultfds), pid, clone_namespace->GetInitPidfd()));
 

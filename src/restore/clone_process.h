@@ -8,6 +8,7 @@
 #include <span>
 
 #include "base/clone_userfaultfds.h"
+#include "base/image_mapping.h"
 #include "base/page_source.h"
 #include "base/time.h"
 #include "proto/descriptor.pb.h"
@@ -29,7 +30,7 @@ struct RestoreRequest {
   std::shared_ptr<PageSource> served_files;
   // If set, receives the error of a failed read, on another thread and before the kill.
   std::function<void(absl::Status)> on_read_failure;
-  bool needs_splice_helper = false;  // See CloneUserfaultfds.
+  ImageMapping image_mapping;  // By default, all memory is anonymous.
   // Replaces a standard input that stays with the parent: a pipe, socket or terminal. By default,
   // reads of that fail. Not owned.
   int stdin_fd = -1;

@@ -43,32 +43,4 @@ flockfork_restorer_start:
   syscall  // Must be last: the daemon reuses this instruction to unmap the restorer.
 flockfork_restorer_end:
 
-// The loop of the splice helper (base/clone_userfaultfds.h), whose socket is descriptor 0 and whose
-// pipe is 1. The page after its code is its buffer, and it needs no stack.
-  .globl flockfork_splice_helper_start, flockfork_splice_helper_end
-flockfork_splice_helper_start:
-1:
-  lea 1b+4096(%rip), %rsi
-  xor %edi, %edi
-  mov $16, %edx  // An AddressRange, which is laid out like an iovec.
-  mov $SYS_read, %eax
-  syscall
-  cmp $16, %rax
-  jne 2f
-  mov $1, %edi
-  mov $1, %edx
-  mov $2, %r10d  // SPLICE_F_NONBLOCK
-  mov $SYS_vmsplice, %eax
-  syscall
-  mov %rax, (%rsi)
-  xor %edi, %edi
-  mov $8, %edx
-  mov $SYS_write, %eax
-  syscall
-  jmp 1b
-2:
-  mov $SYS_exit, %eax
-  syscall
-flockfork_splice_helper_end:
-
   .section .note.GNU-stack, "", @progbits

@@ -12,7 +12,7 @@
 #include "base/userfaultfd_requests.h"
 #include "process/limits.h"
 #include "process/range_set.h"
-#include "restore/splice_helper.h"
+#include "restore/image_restore.h"
 
 namespace flockfork {
 namespace {
@@ -86,8 +86,11 @@ absl::Status RegisterRange(const UniqueFd& userfaultfd, AddressRange range,
                         range.size_bytes);
 }
 
-// A file mapping is registered as a whole, so that none of its pages reads zeros by default.
-absl::Status RegisterMemory(const UniqueFd& userfaultfd, const proto::Descriptor& descriptor) {
+// A file mapping is registered as a whole, so that none of its pages reads zeros by default. In
+// `image_ranges`, the pages that the image file has must fault too: they may not have arrived, or
+// may have been discarded.
+absl::Status RegisterMemory(const UniqueFd& userfaultfd, const proto::Descriptor& descriptor,
+                            const RangeSet& image_ranges) {
   std::vector<AddressRange> file_mappings;
   for (const proto::Mapping& mapping : descriptor.mappings()) {
     if (mapping.is_file_backed()) {
@@ -97,16 +100,23 @@ absl::Status RegisterMemory(const UniqueFd& userfaultfd, const proto::Descriptor
   std::vector<AddressRange> extents;
   for (const proto::MemoryExtent& extent : descriptor.layout().memory_extents()) {
     extents.push_back({extent.address(), extent.page_count() * kPageSize});
+    if (extent.shared_file_offset() != 0) file_mappings.push_back(extents.back());
   }
   const RangeSet file_ranges(std::move(file_mappings));
   const RangeSet other_ranges = RangeSet(std::move(extents)).Subtract(file_ranges);
-  for (const AddressRange& range : file_ranges.GetRanges()) {
-    FF_RETURN_IF_ERROR(RegisterRange(userfaultfd, range, kFileMappingRegisterMode));
-  }
-  for (const AddressRange& range : other_ranges.GetRanges()) {
-    FF_RETURN_IF_ERROR(RegisterRange(userfaultfd, range));
-  }
-  return absl::OkStatus();
+  const auto register_ranges = [&](const RangeSet& ranges, uint64_t mode) -> absl::Status {
+    for (const AddressRange& range : ranges.GetRanges()) {
+      for (const AddressRange& part : image_ranges.FindGaps(range)) {
+        FF_RETURN_IF_ERROR(RegisterRange(userfaultfd, part, mode));
+      }
+      for (const AddressRange& part : image_ranges.FindOverlaps(range)) {
+        FF_RETURN_IF_ERROR(RegisterRange(userfaultfd, part, mode | UFFDIO_REGISTER_MODE_MINOR));
+      }
+    }
+    return absl::OkStatus();
+  };
+  FF_RETURN_IF_ERROR(register_ranges(file_ranges, kFileMappingRegisterMode));
+  return register_ranges(other_ranges, UFFDIO_REGISTER_MODE_MISSING);
 }
 
 // Returns the address of an inaccessible mapping of the clone's descriptor `number`. From
@@ -162,7 +172,7 @@ void AddMappingCalls(const proto::Mapping& mapping, int fd, SyscallProgram& prog
 }
 
 absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descriptor,
-                                                bool needs_splice_helper, Restorer& restorer,
+                                                const ImageMapping& image, Restorer& restorer,
                                                 FdTable& fd_table) {
   FF_RETURN_IF_ERROR(ClearAddressSpace(descriptor, restorer));
   SyscallProgram& program = restorer.GetProgram();
@@ -175,15 +185,14 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
       AddMappingCalls(mapping, -1, program);
     }
   }
+  FF_RETURN_IF_ERROR(MapHostImage(descriptor, image, restorer, fd_table));
   FF_ASSIGN_OR_RETURN(CloneUserfaultfds fds, CreateCloneUserfaultfds(restorer, fd_table));
-  if (needs_splice_helper) {
-    FF_ASSIGN_OR_RETURN(fds.splice_helper, StartSpliceHelper(descriptor, restorer, fd_table));
-  }
+  fds.populated_ranges = image.complete_ranges;
   for (const proto::Mapping& mapping : descriptor.mappings()) {
     if (!mapping.has_memory_file_index()) continue;
     program.AddCall("munmap", SYS_munmap, mapping.address(), mapping.page_count() * kPageSize);
   }
-  FF_RETURN_IF_ERROR(RegisterMemory(fds.memory, descriptor));
+  FF_RETURN_IF_ERROR(RegisterMemory(fds.memory, descriptor, RangeSet(image.ranges)));
   return fds;
 }
 

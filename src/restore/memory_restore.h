@@ -1,14 +1,16 @@
 #pragma once
 
 #include "base/clone_userfaultfds.h"
+#include "base/image_mapping.h"
 #include "restore/fd_table.h"
 
 namespace flockfork {
 
-// Replaces the process's mappings with the descriptor's private ones, which stay empty, and moves
-// the vDSO. The layout's memory extents are registered with the result.
+// Replaces the process's mappings with the descriptor's private ones, which stay empty outside the
+// complete blocks of `image`, and moves the vDSO. The layout's memory extents are registered with
+// the result.
 absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descriptor,
-                                                bool needs_splice_helper, Restorer& restorer,
+                                                const ImageMapping& image, Restorer& restorer,
                                                 FdTable& fd_table);
 
 // Adds the calls that create `mapping`. `fd` is its memory file in the clone, or -1.

@@ -71,20 +71,6 @@ absl::StatusOr<Restorer> Restorer::Install(Tracee leader, uint64_t syscall_addre
   return restorer;
 }
 
-absl::Status Restorer::DetachLastThread(const SyscallProgram& program, const Syscall& last_call,
-                                        uint64_t address) {
-  const Tracee thread = threads_.back();
-  threads_.pop_back();
-  const ScopedSharedCore shared_core(thread.GetTid());
-  FF_ASSIGN_OR_RETURN(const uint64_t program_address, StartProgram(thread, program));
-  FF_RETURN_IF_ERROR(FinishProgram(thread, program, program_address).status());
-  FF_RETURN_IF_ERROR(InjectSyscall(thread, GetSyscallAddress(), last_call));
-  user_regs_struct registers = initial_registers_;
-  registers.rip = address;
-  FF_RETURN_IF_ERROR(thread.SetRegisters(registers));
-  return thread.Detach();
-}
-
 absl::Status Restorer::Uninstall() {
   const ScopedSharedCore shared_core(threads_.front().GetTid());
   return InjectSyscall(threads_.front(), GetSyscallAddress(),

@@ -82,11 +82,6 @@ class Restorer {
   // Runs programs[i] in GetThreads()[i], in parallel.
   absl::Status RunInThreads(const std::vector<SyscallProgram>& programs);
 
-  // Removes the last of GetThreads(), which must be a process of its own. It runs `program` and
-  // then `last_call`, which may forbid the restorer's own calls, and continues at `address`.
-  absl::Status DetachLastThread(const SyscallProgram& program, const Syscall& last_call,
-                                uint64_t address);
-
   // Unmaps the region. All threads stay stopped, and need new registers.
   absl::Status Uninstall();
 

@@ -24,6 +24,8 @@ void AddStateCalls(const proto::Thread& thread, pid_t pid, Restorer& restorer,
                   sizeof(robust_list_head));
   for (const uint64_t address : thread.futex_page_addresses()) {
     program.AddOptionalCall(SYS_madvise, address, kPageSize, MADV_POPULATE_READ);
+    // Only a private copy stays mapped when a write splits a huge page of the image file.
+    program.AddOptionalCall(SYS_madvise, address, kPageSize, MADV_POPULATE_WRITE);
   }
   if (thread.signal_stack_bytes() != 0) {
     const stack_t stack{.ss_sp = reinterpret_cast<void*>(thread.signal_stack_address()),

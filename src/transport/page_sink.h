@@ -21,11 +21,9 @@ class PageSink {
                           std::span<const PageDigest> digests) = 0;
 
   // Copies a present page to `destination` for another host, or returns false if there is no copy.
-  // The copy may be one that a clone has modified: the transport sends only bytes that match the
-  // server's digest.
   virtual bool ReadPresentPage(PageIndex page, std::span<std::byte> destination) = 0;
 
-  // Offers the digests of consecutive pages. Writes each page for which the reuse cache has bytes
+  // Offers the digests of consecutive pages. Writes each page for which the host has bytes
   // with that digest, as WritePages would, and sets its element of `is_filled`, which starts as
   // all false. The transport fetches the others. Called only if SessionConfig::has_cached_pages.
   virtual void FillFromCache(PageIndex first_page, std::span<const PageDigest> digests,

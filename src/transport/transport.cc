@@ -135,11 +135,6 @@ class UdpSession final : public Session, private PeerIo {
     return server_reached_.WaitForNotificationWithTimeout(absl::FromChrono(timeout));
   }
 
-  std::optional<PageDigest> GetPageDigest(PageIndex page) const override {
-    const auto digests = peer_.GetDigests().FindDigests({&page, 1});
-    return digests ? std::optional(digests->front()) : std::nullopt;
-  }
-
   TransportCounters GetCounters() const override {
     TransportCounters counters;
     GetLoop().RunAndWait([&] { counters = peer_.GetCounters(); });

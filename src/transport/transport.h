@@ -41,6 +41,8 @@ struct SessionConfig {
   PageSink* sink = nullptr;  // Must outlive the session.
   // Whether PageSink::FillFromCache can succeed, so that digests are worth sending before pages.
   bool has_cached_pages = false;
+  // The data pages that `sink` has from the start.
+  std::vector<PageRange> present_ranges;
 };
 
 // One host's part in one generation. Thread-safe. Only WaitForServer waits for the network.
@@ -70,9 +72,6 @@ class Session {
   // Returns true once datagrams have passed between this host and a server in both directions, or
   // false after `timeout`.
   virtual bool WaitForServer(Duration timeout) const = 0;
-
-  // The server's digest of a page that has been passed to the sink.
-  virtual std::optional<PageDigest> GetPageDigest(PageIndex page) const = 0;
 
   virtual TransportCounters GetCounters() const = 0;
 };

@@ -149,8 +149,6 @@ class TransportTest : public testing::Test {
 TEST_F(TransportTest, DeliversTheImageToEveryReceiver) {
   for (size_t index = 0; index < hosts_.size(); ++index) OpenSession(index);
   for (size_t index = 1; index < hosts_.size(); ++index) EXPECT_TRUE(ReadsImage(index)) << index;
-  EXPECT_EQ(hosts_[1].session->GetPageDigest(0),
-            ComputePageDigest(std::span(image_->GetBytes()).first(kPageSize)));
 }
 
 TEST_F(TransportTest, StandbyServesAfterTheSnapshotHasFailed) {

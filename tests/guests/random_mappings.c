@@ -1,7 +1,10 @@
 /* Applies the same random mapping calls, writes and fork(2)s in a parent, its clone and that
  * clone's clone, and compares every result and read. The parent's kernel is the reference.
  *
- * Usage: random_mappings private|shared|file SEED FORK_DEPTH PATH_OF_32_MIB_FILE [idle-thread]
+ * Usage: random_mappings KIND SEED FORK_DEPTH PATH_OF_32_MIB_FILE [idle-thread]
+ *
+ * KIND is private, dense, shared or file. Dense memory is private, and has so much data that a
+ * clone maps it from its host's image.
  *
  * With a second thread, the daemon cannot assume that mapping events arrive in order. */
 #include <err.h>
@@ -282,6 +285,9 @@ int main(int argument_count, char** arguments) {
   EXPECT(mmap(kBase, (size_t)kImagePageCount * kPageSize, PROT_READ | PROT_WRITE,
               flags | MAP_FIXED_NOREPLACE, fd, 0) == kBase);
   EXPECT(fd < 0 || close(fd) == 0);
+  if (strcmp(arguments[1], "dense") == 0) {
+    for (int64_t page = 0; page < kImagePageCount; ++page) access_page(page, page + 1);
+  }
   for (int index = 0; index < kClusterCount; ++index) cluster_pages[index] = create_cluster();
   trace = mmap(NULL, sizeof *trace, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   EXPECT(trace != MAP_FAILED && signal(SIGSEGV, leave_faulting_access) != SIG_ERR);

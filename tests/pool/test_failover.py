@@ -147,7 +147,7 @@ def test_standby_replaces_a_coordinator_that_keeps_its_lease_but_does_not_answer
     assert fork.get_member(2)["attempt"] == 1
 
 
-def test_standby_copy_goes_to_disk_when_only_the_clone_fits_in_memory(create_pool, tmp_path):
+def test_host_with_memory_for_one_image_runs_a_clone_and_is_the_standby(create_pool, tmp_path):
     pool = create_pool(3, settings={"memory_limit_mib": 128})
     fork = ScriptedFork(pool, 2, image_mib=64)
     gate_path = pool.directory / "gate"

@@ -16,11 +16,15 @@ FILE_BYTES = 32 << 20
 SETTINGS = {"standby": False, "transport.prefetch": False, "cache.enabled": False}
 
 
-@pytest.mark.parametrize("memory_kind", ["private", "shared", "file"])
-def test_mapping_calls_act_as_in_the_parent(create_pool, tmp_path, memory_kind):
+@pytest.mark.parametrize(
+    ("memory_kind", "has_standby"),
+    # A standby fetches every page, so that blocks become huge pages during the calls.
+    [("private", False), ("dense", False), ("dense", True), ("shared", False), ("file", False)],
+)
+def test_mapping_calls_act_as_in_the_parent(create_pool, tmp_path, memory_kind, has_standby):
     file_path = tmp_path / "file"
     file_path.write_bytes(random.Random(0).randbytes(FILE_BYTES))
-    pool = create_pool(3, settings=SETTINGS)
+    pool = create_pool(2 if has_standby else 3, settings=SETTINGS | {"standby": has_standby})
 
     def run_program(seed, fork_depth, *arguments):
         arguments = (memory_kind, seed, fork_depth, file_path, *arguments)

@@ -14,6 +14,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "changed_files",
     "changing_threads",
     "collapsed_memory",
+    "image_advice",
     "file_growth",
     "mapped_writers",
     "moved_shared_memory",

@@ -97,10 +97,11 @@ absl::Status CheckSnapshotIdentity(const PeerIdentity& guest, const proto::Descr
       guest.pid));
 }
 
-absl::StatusOr<DaemonConfinement> ReadDaemonConfinement() {
+absl::StatusOr<DaemonConfinement> ReadDaemonConfinement(bool has_collapse_filter) {
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(getpid(), "status"));
-  return DaemonConfinement{std::string(FindField(status_text, "Seccomp_filters")),
-                           ReadSecurityLabel(getpid())};
+  return DaemonConfinement{
+      ParseNumber(FindField(status_text, "Seccomp_filters")) + (has_collapse_filter ? 1 : 0),
+      ReadSecurityLabel(getpid())};
 }
 
 bool IsUnconfinedLabel(absl::string_view label) {
@@ -116,7 +117,7 @@ bool IsUnconfinedLabel(absl::string_view label) {
 
 absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text,
                                     const DaemonConfinement& daemon) {
-  if (FindField(status_text, "Seccomp_filters") != daemon.seccomp_filter_count) {
+  if (ParseNumber(FindField(status_text, "Seccomp_filters")) != daemon.seccomp_filter_count) {
     return MakeRefusal("thread %d has a seccomp filter, which its clone would lack", tid);
   }
   if (const std::string label = ReadSecurityLabel(tid);

@@ -21,10 +21,11 @@ absl::Status CheckSnapshotIdentity(const PeerIdentity& guest, const proto::Descr
 
 // The restrictions that a clone inherits from its daemon, such as those of a container.
 struct DaemonConfinement {
-  std::string seccomp_filter_count;
+  uint64_t seccomp_filter_count = 0;
   std::string security_label;
 };
-absl::StatusOr<DaemonConfinement> ReadDaemonConfinement();
+// `has_collapse_filter` is as in CaptureRequest.
+absl::StatusOr<DaemonConfinement> ReadDaemonConfinement(bool has_collapse_filter);
 
 // Whether `label`, the text of /proc/PID/attr/current, imposes no restriction.
 bool IsUnconfinedLabel(absl::string_view label);

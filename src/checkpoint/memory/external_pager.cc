@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/image_mapping.h"
 #include "base/pidfd.h"
 #include "base/time.h"
 #include "base/userfaultfd_requests.h"
@@ -20,21 +21,11 @@ namespace {
 constexpr Duration kBusyRetryInterval = 100us;
 constexpr int kMaxBusyRetryCount = 1000;
 
-uint64_t MapInaccessiblePage() {
-  return reinterpret_cast<uint64_t>(
-      mmap(nullptr, kPageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
-}
-
-// Returns the errno value of a UFFDIO_COPY that cannot succeed, because its source is unreadable.
-// It is ENOENT if no userfaultfd at all is registered at `address`, EINVAL if the registration
-// lacks UFFDIO_REGISTER_MODE_WP, and EFAULT or EEXIST if it has that mode.
+// Like ProbeRegistration, but waits for outstanding events.
 int ProbePage(int userfaultfd, uint64_t address) {
-  static const uint64_t kSource = MapInaccessiblePage();
-  uffdio_copy request{
-      .dst = address, .src = kSource, .len = kPageSize, .mode = UFFDIO_COPY_MODE_WP};
   for (int retry_count = 0;; ++retry_count) {
-    ioctl(userfaultfd, UFFDIO_COPY, &request);
-    if (errno != EAGAIN || retry_count == kMaxBusyRetryCount) return errno;
+    const int error_number = ProbeRegistration(userfaultfd, address);
+    if (error_number != EAGAIN || retry_count == kMaxBusyRetryCount) return error_number;
     std::this_thread::sleep_for(kBusyRetryInterval);
   }
 }
@@ -74,15 +65,15 @@ bool RegistrationProbe::MayBeRegistered(AddressRange mapping) const {
   return !userfaultfd_.IsValid() || ProbePage(userfaultfd_.Get(), mapping.address) != ENOENT;
 }
 
-bool IsPagedByFlockfork(AddressRange mapping, const UniqueFd& userfaultfd) {
+bool IsPagedByFlockfork(const ProcMapping& mapping, const UniqueFd& userfaultfd) {
   if (!userfaultfd.IsValid()) return false;
-  const int error_number = ProbePage(userfaultfd.Get(), mapping.address);
-  const bool is_file_mapping = error_number == EFAULT || error_number == EEXIST;
+  const int error_number = ProbePage(userfaultfd.Get(), mapping.range.address);
+  const bool is_file_mapping = IsFileMappingProbeResult(error_number);
   if (!is_file_mapping && error_number != EINVAL) return false;
   // Only a registration in the present mode changes nothing.
-  return RegisterWithUserfaultfd(
-      userfaultfd.Get(), {mapping.address, kPageSize},
-      is_file_mapping ? kFileMappingRegisterMode : UFFDIO_REGISTER_MODE_MISSING);
+  uint64_t mode = is_file_mapping ? kFileMappingRegisterMode : UFFDIO_REGISTER_MODE_MISSING;
+  if (mapping.name == kImageMappingName) mode |= UFFDIO_REGISTER_MODE_MINOR;
+  return RegisterWithUserfaultfd(userfaultfd.Get(), {mapping.range.address, kPageSize}, mode);
 }
 
 absl::Status CheckNoExternalPager(pid_t pid, std::span<const AddressRange> candidates) {

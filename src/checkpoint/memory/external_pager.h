@@ -25,7 +25,7 @@ class RegistrationProbe {
 
 // Whether `mapping` of a paused guest is registered with `userfaultfd`, which is that of
 // InheritedMemory, or invalid. Changes nothing.
-bool IsPagedByFlockfork(AddressRange mapping, const UniqueFd& userfaultfd);
+bool IsPagedByFlockfork(const ProcMapping& mapping, const UniqueFd& userfaultfd);
 
 // Refuses the fork if an external pager supplies one of `candidates`, which are sorted. Reads the
 // smaps of the paused process `pid` unless there is no candidate.

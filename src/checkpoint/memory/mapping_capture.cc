@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/clone_userfaultfds.h"
+#include "base/image_mapping.h"
 #include "checkpoint/memory/page_map.h"
 #include "checkpoint/refusal.h"
 #include "process/limits.h"
@@ -31,13 +32,12 @@ bool IsOpenForWriting(pid_t pid, const ProcMapping& mapping) {
 
 bool IsExcludedFromFork(const ProcMapping& mapping) { return mapping.HasFlag("dc"); }
 
-// The kernel's tracing code is meaningless elsewhere, and each clone gets its own reference ring,
-// fork barrier and splice helper.
+// The kernel's tracing code is meaningless elsewhere, and each clone gets its own reference ring
+// and fork barrier.
 bool IsIgnored(const ProcMapping& mapping) {
-  return mapping.name == "[uprobes]" || absl::StrContains(mapping.name, kSpliceHelperFileName) ||
-         (mapping.protection == PROT_NONE &&
-          (mapping.name == "anon_inode:[io_uring]" ||
-           absl::StrContains(mapping.name, kForkBarrierFileName)));
+  return mapping.name == "[uprobes]" || (mapping.protection == PROT_NONE &&
+                                         (mapping.name == "anon_inode:[io_uring]" ||
+                                          absl::StrContains(mapping.name, kForkBarrierFileName)));
 }
 
 // Reading shared memory from its file is faster, and allocates no page for a hole.
@@ -85,7 +85,9 @@ const GuestMapping* FindMapping(std::span<const GuestMapping> mappings, uint64_t
 
 absl::StatusOr<std::shared_ptr<SourceFile>> MappingCapture::OpenMappedFile(
     const ProcMapping& mapping) {
-  if (!mapping.IsFileBacked()) return nullptr;
+  if (!mapping.IsFileBacked() || (mapping.name == kImageMappingName && !mapping.is_shared)) {
+    return nullptr;
+  }
   std::shared_ptr<SourceFile>& file =
       files_[absl::StrCat(mapping.device, " ", mapping.inode, " ", mapping.name)];
   if (file != nullptr && file->CheckUnchanged(SourceFile::AttributeCache::kUse).ok()) return file;
@@ -144,7 +146,7 @@ absl::Status MappingCapture::CheckPagers(const RegistrationProbe& probe,
   std::vector<AddressRange> candidates;
   for (GuestMapping& mapping : mappings_) {
     if (!probe.MayBeRegistered(mapping.range)) continue;
-    mapping.is_paged_by_flockfork = IsPagedByFlockfork(mapping.range, clone_userfaultfd);
+    mapping.is_paged_by_flockfork = IsPagedByFlockfork(mapping, clone_userfaultfd);
     if (!mapping.is_paged_by_flockfork) candidates.push_back(mapping.range);
   }
   return CheckNoExternalPager(pid_, candidates);

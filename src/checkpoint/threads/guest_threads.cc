@@ -83,7 +83,8 @@ bool MoveThreadToFront(pid_t tid, proto::Descriptor& descriptor) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
-    const PeerIdentity& guest, const agent_protocol::Hello& hello, TimePoint deadline) {
+    const PeerIdentity& guest, const agent_protocol::Hello& hello, bool has_collapse_filter,
+    TimePoint deadline) {
   if (hello.leader_tid < 0) {
     return absl::ResourceExhaustedError(
         absl::StrCat("the guest could not start a thread: ",
@@ -96,7 +97,7 @@ absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
   FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest.pid));
   std::unique_ptr<GuestThreads> threads(
       new GuestThreads(guest, hello, caller, deadline, ChooseTracerCount(thread_count)));
-  FF_ASSIGN_OR_RETURN(threads->daemon_confinement_, ReadDaemonConfinement());
+  FF_ASSIGN_OR_RETURN(threads->daemon_confinement_, ReadDaemonConfinement(has_collapse_filter));
   return threads;
 }
 

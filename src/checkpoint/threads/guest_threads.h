@@ -21,6 +21,7 @@ class GuestThreads {
   // Attaches to the calling thread without stopping it. From then on an exec fails the capture.
   static absl::StatusOr<std::unique_ptr<GuestThreads>> Attach(const PeerIdentity& guest,
                                                               const agent_protocol::Hello& hello,
+                                                              bool has_collapse_filter,
                                                               TimePoint deadline);
   ~GuestThreads() { ResumeThreads(); }
 

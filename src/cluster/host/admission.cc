@@ -54,8 +54,10 @@ void Admission::Allocation::ApplyDemand(const Resources& demand) {
   usage.clone_count += demand.clone_count - previous.clone_count;
   usage.fork_count += demand.fork_count - previous.fork_count;
   usage.buffer_bytes += demand.buffer_bytes - previous.buffer_bytes;
+  usage.image_bytes += demand.image_bytes - previous.image_bytes;
   if (demand.memory_bytes != previous.memory_bytes) {
-    admission_.on_memory_change_(usage.memory_bytes + admission_.foreign_bytes_);
+    admission_.on_memory_change_(usage.memory_bytes - usage.image_bytes +
+                                 admission_.foreign_bytes_);
   }
 }
 

@@ -17,6 +17,9 @@ struct Resources {
   uint32_t fork_count = 0;
   // The part of memory_bytes that holds guests' data in the daemon. See BufferAccount.
   uint64_t buffer_bytes = 0;
+  // The part of memory_bytes for the fork's image. Idle images give way to it only as it grows,
+  // because it may take over their pages.
+  uint64_t image_bytes = 0;
 };
 
 // Thread-safe.
@@ -47,9 +50,9 @@ class Admission {
   };
 
   // `on_memory_change` receives, after each change and in order, the part of capacity.memory_bytes
-  // that is allocated or held by other processes. `get_obtainable_bytes` returns the memory that is
-  // free or that the kernel can reclaim, which accounts for those processes, such as a parent that
-  // is loading its index.
+  // that is allocated for anything but images, or held by other processes. `get_obtainable_bytes`
+  // returns the memory that is free or that the kernel or the pager can reclaim, which accounts for
+  // those processes, such as a parent that is loading its index.
   Admission(const Resources& capacity, std::function<void(uint64_t)> on_memory_change,
             std::function<uint64_t()> get_obtainable_bytes)
       : capacity_(capacity),

@@ -79,7 +79,6 @@ void CloneAttempt::WaitAndRecordExit() {
               outcome.failure_reason.empty() ? "success" : outcome.failure_reason);
 
   WaitForNamespaceHolds(outcome);
-  process_->GetMemory().FinishCaching();
   process_->KillNamespace();
   log_->Finish();
   RecordOutcome(outcome, /*has_exited=*/true);

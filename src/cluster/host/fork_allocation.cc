@@ -10,9 +10,10 @@ Resources ComputeDemand(const ForkUsage& usage) {
   // The snapshot shares the parent's memory, which no clone may be promised.
   if (usage.has_snapshot) return {usage.image_bytes, 0, 1};
   if (usage.clone_count == 0 && !usage.IsStandby()) return {};
-  const uint32_t copy_count = (usage.clone_count > 0 ? 1 : 0) +
-                              (usage.standby_copy == ForkUsage::StandbyCopy::kInMemory ? 1 : 0);
-  return {Pager::EstimateMemory(usage.image_bytes, copy_count), usage.clone_count, 1};
+  return {.memory_bytes = Pager::EstimateMemory(usage.image_bytes),
+          .clone_count = usage.clone_count,
+          .fork_count = 1,
+          .image_bytes = usage.image_bytes};
 }
 
 }  // namespace

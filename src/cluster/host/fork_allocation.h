@@ -11,13 +11,11 @@ namespace flockfork {
 
 // What one fork keeps on this host.
 struct ForkUsage {
-  enum class StandbyCopy { kNone, kInMemory, kOnDisk };
-
-  bool IsStandby() const { return standby_copy != StandbyCopy::kNone; }
+  bool IsStandby() const { return is_standby; }
 
   uint64_t image_bytes = 0;
   uint32_t clone_count = 0;  // Reserved, or released and not yet recorded as exited.
-  StandbyCopy standby_copy = StandbyCopy::kNone;
+  bool is_standby = false;
   bool has_snapshot = false;
 };
 
@@ -33,7 +31,7 @@ class ForkAllocation {
   // Does not wait for an update in progress.
   ForkUsage GetUsage() const;
 
-  // These three can wait for cache eviction. TryUpdateUsage changes nothing if the host is short.
+  // These three can wait for image eviction. TryUpdateUsage changes nothing if the host is short.
   absl::Status TryUpdateUsage(Mutation mutate);
   void ForceUpdateUsage(Mutation mutate);
   void RemoveClone();

@@ -39,7 +39,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   void CancelReservation(uint64_t id) { reservation_.CancelReservation(id); }
   void AbandonReservation(uint64_t id) { reservation_.AbandonReservation(id); }
   absl::Status PrepareStandby(const proto::PrepareStandbyRequest& request) {
-    return standby_.PrepareStandby(request, /*has_running_clone=*/!attempts_.IsEmpty());
+    return standby_.PrepareStandby(request);
   }
 
   // Makes this host the first coordinator of the fork that `state` describes at its commit.

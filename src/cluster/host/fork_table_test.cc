@@ -106,6 +106,8 @@ TEST_P(SlowStandbyTest, DelaysNeitherHeartbeatsNorFencing) {
   auto preparation = std::async(std::launch::async, [this] {
     proto::PrepareStandbyRequest request;
     *request.mutable_generation() = spec_;
+    // Admission evicts only if the standby needs more memory than the clone has reserved.
+    request.mutable_generation()->set_memory_bytes(admission_.GetUsage().memory_bytes);
     return table_.JoinFork(kForkId)->PrepareStandby(request);
   });
   EXPECT_TRUE(WaitUntil([this] { return has_blocked_.load(); }, 1min));

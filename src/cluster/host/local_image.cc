@@ -14,12 +14,8 @@ absl::Status LocalImage::OpenImage(const proto::GenerationSpec& spec,
 }
 
 absl::Status LocalImage::OpenImageAsStandby(const proto::GenerationSpec& spec,
-                                            const proto::PageGroup& group, bool starts_disk_copy) {
+                                            const proto::PageGroup& group) {
   const absl::MutexLock operation_lock(&operation_mutex_);
-  if (starts_disk_copy) {
-    FF_RETURN_IF_ERROR(GetImage()->generation->StartStandbyCopyOnDisk(
-        context_.config.data_directory, context_.config.min_free_disk_bytes));
-  }
   const bool was_standby = std::exchange(is_standby_, true);
   absl::Status status = OpenOrUpdateImage(spec, group);
   if (!status.ok()) is_standby_ = was_standby;
@@ -59,7 +55,7 @@ absl::Status LocalImage::OpenOrUpdateImage(const proto::GenerationSpec& spec,
 }
 
 void LocalImage::ApplyGroup(const ForkImage& image, proto::PageGroup group) {
-  // `group` can predate this host's standby role, and would then discard its copy.
+  // `group` can predate this host's standby role, and would then end it.
   if (is_standby_) *group.add_servers() = context_.this_host;
   image.generation->UpdateGroup(ToPeerGroup(group));
 }

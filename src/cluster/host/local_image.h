@@ -11,7 +11,7 @@
 namespace flockfork {
 
 // Opens one fork's generation on this host. Its thread keeps the page group equal to the fork's
-// records, which can create or free a standby's copy. Thread-safe.
+// records. Thread-safe.
 class LocalImage {
  public:
   LocalImage(const ClusterContext& context, const ForkView& view, const ForkAllocation& allocation)
@@ -20,10 +20,8 @@ class LocalImage {
   // These three can take time proportional to the image's size. If the image is open already, the
   // first two apply `group` to it.
   absl::Status OpenImage(const proto::GenerationSpec& spec, const proto::PageGroup& group);
-  // Also makes this host a server of every group until EndStandby. `starts_disk_copy` requires an
-  // open image.
-  absl::Status OpenImageAsStandby(const proto::GenerationSpec& spec, const proto::PageGroup& group,
-                                  bool starts_disk_copy);
+  // Also makes this host a server of every group until EndStandby.
+  absl::Status OpenImageAsStandby(const proto::GenerationSpec& spec, const proto::PageGroup& group);
   void EndStandby();
 
   // The following do not block. The image is null unless it is open.

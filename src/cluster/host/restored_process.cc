@@ -8,7 +8,27 @@ namespace {
 
 constexpr Duration kExitCheckInterval = 20ms;
 
+// One process's reads of served files.
+class StoppablePageSource final : public PageSource {
+ public:
+  StoppablePageSource(std::shared_ptr<Generation> generation, std::stop_token stop_token)
+      : generation_(std::move(generation)), stop_token_(std::move(stop_token)) {}
+
+  absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override {
+    return generation_->ReadPagesUntilStopped(first_page, destination, stop_token_);
+  }
+
+ private:
+  const std::shared_ptr<Generation> generation_;
+  const std::stop_token stop_token_;
+};
+
 }  // namespace
+
+RestoredProcess::~RestoredProcess() {
+  KillNamespace();
+  read_stop_source_.request_stop();  // A killed process cannot exit during a read of a served file.
+}
 
 absl::StatusOr<std::unique_ptr<RestoredProcess>> RestoredProcess::CreateNamespaces() {
   FF_ASSIGN_OR_RETURN(auto process, CloneProcess::CreateNamespaces());
@@ -26,15 +46,18 @@ absl::Status RestoredProcess::RestoreImage(std::shared_ptr<const ForkImage> imag
                                                         options.on_paging_failure));
     return resume_pages.empty() ? absl::OkStatus() : memory_->InstallResumePages(resume_pages);
   };
+  const ImageMapping image_mapping = image_->generation->DescribeImageMapping();
+  has_collapse_filter_ = !image_mapping.ranges.empty();
   FF_RETURN_IF_ERROR(process_->Restore({
       .descriptor = image_->descriptor,
       .stdout_fd = options.stdout_fd,
       .stderr_fd = options.stderr_fd,
       .deadline = options.deadline,
       .attach_pager = attach_pager,
-      .served_files = image_->generation,
+      .served_files =
+          std::make_shared<StoppablePageSource>(image_->generation, read_stop_source_.get_token()),
       .on_read_failure = options.on_paging_failure,
-      .needs_splice_helper = image_->generation->NeedsSpliceHelper(),
+      .image_mapping = image_mapping,
       .stdin_fd = options.stdin_fd,
   }));
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(process_->GetPid()));

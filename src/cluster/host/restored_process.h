@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 
 #include "cluster/fork_image.h"
@@ -31,7 +32,7 @@ class RestoredProcess {
   // Creates the namespaces, which do not depend on the image.
   static absl::StatusOr<std::unique_ptr<RestoredProcess>> CreateNamespaces();
   // Ends every process of the namespace and waits for them.
-  ~RestoredProcess() { KillNamespace(); }
+  ~RestoredProcess();
 
   // Returns once the process waits inside ff_fork. Succeeds only if its pages can arrive.
   // `resume_pages` is a result of EncodeResumePages, or empty.
@@ -49,6 +50,8 @@ class RestoredProcess {
   // Returns an inode number, which the kernel does not reuse while this object exists.
   ino_t GetPidNamespace() const { return pid_namespace_inode_; }
   CloneMemory& GetMemory() const { return *memory_; }
+  // Whether the restore has added the seccomp filter that a mapping of the image file needs.
+  bool HasCollapseFilter() const { return has_collapse_filter_; }
 
  private:
   explicit RestoredProcess(std::unique_ptr<CloneProcess> process) : process_(std::move(process)) {}
@@ -57,6 +60,8 @@ class RestoredProcess {
 
   std::shared_ptr<const ForkImage> image_;
   ino_t pid_namespace_inode_ = 0;
+  bool has_collapse_filter_ = false;
+  std::stop_source read_stop_source_;
   const std::unique_ptr<CloneProcess> process_;
   std::unique_ptr<CloneMemory> memory_;
 };

@@ -7,31 +7,22 @@
 namespace flockfork {
 namespace {
 
-using StandbyCopy = ForkUsage::StandbyCopy;
-
 // A prepared standby that the record does not list within this time leaves.
 constexpr Duration kListingTimeout = 5s;
 constexpr Duration kStepInterval = 200ms;
 
 }  // namespace
 
-absl::Status StandbyRole::PrepareStandby(const proto::PrepareStandbyRequest& request,
-                                         bool has_running_clone) {
+absl::Status StandbyRole::PrepareStandby(const proto::PrepareStandbyRequest& request) {
   const absl::MutexLock operation_lock(&operation_mutex_);
-  const auto admit_copy = [&](StandbyCopy copy) {
-    return allocation_.TryUpdateUsage([&](ForkUsage& usage) {
-      usage.image_bytes = std::max(usage.image_bytes, request.generation().memory_bytes());
-      if (!usage.IsStandby()) usage.standby_copy = copy;
-    });
-  };
-  const StandbyCopy previous_copy = allocation_.GetUsage().standby_copy;
-  absl::Status status = admit_copy(StandbyCopy::kInMemory);
-  const bool starts_disk_copy = absl::IsResourceExhausted(status) && has_running_clone;
-  FF_RETURN_IF_ERROR(starts_disk_copy ? admit_copy(StandbyCopy::kOnDisk) : status);
-
-  status = image_.OpenImageAsStandby(request.generation(), request.group(), starts_disk_copy);
+  const bool was_standby = allocation_.GetUsage().is_standby;
+  FF_RETURN_IF_ERROR(allocation_.TryUpdateUsage([&](ForkUsage& usage) {
+    usage.image_bytes = std::max(usage.image_bytes, request.generation().memory_bytes());
+    usage.is_standby = true;
+  }));
+  absl::Status status = image_.OpenImageAsStandby(request.generation(), request.group());
   if (!status.ok()) {
-    allocation_.ForceUpdateUsage([&](ForkUsage& usage) { usage.standby_copy = previous_copy; });
+    allocation_.ForceUpdateUsage([&](ForkUsage& usage) { usage.is_standby = was_standby; });
     return status;
   }
   listing_deadline_ = Clock::now() + kListingTimeout;
@@ -76,7 +67,7 @@ void StandbyRole::EndRoleIfUnlisted() {
                                                 Clock::now() < listing_deadline_);
   if (is_needed || !allocation_.GetUsage().IsStandby()) return;
   image_.EndStandby();
-  allocation_.ForceUpdateUsage([](ForkUsage& usage) { usage.standby_copy = StandbyCopy::kNone; });
+  allocation_.ForceUpdateUsage([](ForkUsage& usage) { usage.is_standby = false; });
 }
 
 }  // namespace flockfork

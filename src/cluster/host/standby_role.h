@@ -12,8 +12,7 @@ class StandbyRole {
               LocalImage& image)
       : context_(context), view_(view), allocation_(allocation), image_(image) {}
 
-  // With `has_running_clone`, a copy that does not fit in memory goes to the disk.
-  absl::Status PrepareStandby(const proto::PrepareStandbyRequest& request, bool has_running_clone);
+  absl::Status PrepareStandby(const proto::PrepareStandbyRequest& request);
 
   // Does not block.
   void NotifyStateChange(const ForkState& state);
@@ -30,7 +29,7 @@ class StandbyRole {
   ForkAllocation& allocation_;
   LocalImage& image_;
 
-  absl::Mutex operation_mutex_;  // Also serializes the changes of ForkUsage::standby_copy.
+  absl::Mutex operation_mutex_;  // Also serializes the changes of ForkUsage::is_standby.
   TimePoint listing_deadline_ ABSL_GUARDED_BY(operation_mutex_);
 
   StepThread thread_{"ff-standby", [this] { return RunStep(); }};

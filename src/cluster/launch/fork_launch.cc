@@ -116,6 +116,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
                          .trusts_file_timestamps = context_.config.trusts_file_timestamps};
   if (enclosing_attempt_ != nullptr) {
     namespace_hold_ = enclosing_attempt_->HoldNamespace();
+    request.has_collapse_filter = enclosing_attempt_->GetProcess().HasCollapseFilter();
     request.describe_inherited_memory = [attempt = enclosing_attempt_](uint64_t marker_address) {
       return attempt->GetProcess().GetMemory().DescribeProcess(marker_address);
     };

@@ -21,21 +21,31 @@ AddressRange GetRemovedRange(const uffd_msg& message) {
 
 }  // namespace
 
-AddressSpace::AddressSpace(UniqueFd userfaultfd, const ImageIndex& image, PagingCounters& counters)
-    : image_(image),
+AddressSpace::AddressSpace(UniqueFd userfaultfd, const HostImage& image,
+                           std::span<const AddressRange> populated_ranges, PagingCounters& counters)
+    : host_image_(image),
+      image_(image.GetIndex()),
       counters_(counters),
       userfaultfd_(std::move(userfaultfd)),
-      tracker_(image.GetLayout()),
-      installed_pages_(image.GetAllPages().page_count),
-      faulted_blocks_(image.GetAllPages().page_count),
-      pending_faults_(counters) {}
+      tracker_(image_.GetLayout()),
+      installed_pages_(image_.GetAllPages().page_count),
+      faulted_blocks_(image_.GetAllPages().page_count),
+      pending_faults_(counters) {
+  for (const AddressRange range : populated_ranges) {
+    for (const Region& region : tracker_.GetRegions().FindByAddress(range)) {
+      counters_.installed_pages += installed_pages_.Insert(region.GetPages());
+    }
+  }
+}
 
 AddressSpace::AddressSpace(UniqueFd userfaultfd, const AddressSpace& parent)
-    : image_(parent.image_),
+    : host_image_(parent.host_image_),
+      image_(parent.image_),
       counters_(parent.counters_),
       userfaultfd_(std::move(userfaultfd)),
       tracker_(parent.tracker_),
       is_tracking_lost_(parent.is_tracking_lost_),
+      converting_range_(parent.converting_range_),
       installed_pages_(parent.installed_pages_),
       faulted_blocks_(image_.GetAllPages().page_count),
       pending_faults_(counters_) {}
@@ -62,6 +72,9 @@ absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
       pending_faults_.Add(messages.fault_addresses.back(), Clock::now());
       continue;
     }
+    messages.tracking_status.Update(CheckRacedBlock(message));
+    // A single thread has one outstanding call, but a move can report an unmap first.
+    if (is_ordered && message.event != UFFD_EVENT_UNMAP) raced_block_address_ = 0;
     if (message.event == UFFD_EVENT_UNMAP) {
       messages.tracking_status.Update(CheckAmbiguousRegions(
           tracker_.CorrectMoveSize(GetRemovedRange(message), shrinking_moves)));
@@ -88,6 +101,24 @@ absl::Status AddressSpace::CheckAmbiguousRegions(const std::vector<Region>& regi
       "threads remapped address %#x at the same time, before its pages had arrived, and the "
       "kernel did not report in which order",
       region->range.address));
+}
+
+// A move or an unmap takes effect before its event. If that was just before a collapse, the huge
+// page may cover other bytes of the image file than those that the collapse was meant for.
+absl::Status AddressSpace::CheckRacedBlock(const uffd_msg& message) {
+  const uint64_t address = raced_block_address_;
+  const auto overlaps_block = [&](AddressRange range) {
+    return address != 0 && range.address < address + kHugePageSize && address < range.GetEnd();
+  };
+  const auto& move = message.arg.remap;
+  const bool is_affected =
+      message.event == UFFD_EVENT_REMAP
+          ? overlaps_block({move.from, move.len}) || overlaps_block({move.to, move.len})
+          : message.event == UFFD_EVENT_UNMAP && overlaps_block(GetRemovedRange(message));
+  if (!is_affected) return absl::OkStatus();
+  is_tracking_lost_ = true;
+  return absl::AbortedError(absl::StrFormat(
+      "a thread remapped address %#x at the instant at which it became a huge page", address));
 }
 
 absl::Status AddressSpace::CheckSharedMemoryMove(AddressRange source, uint64_t destination) {
@@ -118,9 +149,13 @@ std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& 
           new AddressSpace(UniqueFd(static_cast<int>(message.arg.fork.ufd)), *this));
       break;
     case UFFD_EVENT_REMAP:
+      if (message.arg.remap.to == kConversionAddress) {
+        converting_range_ = {message.arg.remap.from, message.arg.remap.len};
+      }
       return tracker_.HandleMove({message.arg.remap.from, message.arg.remap.len},
                                  message.arg.remap.to);
     case UFFD_EVENT_UNMAP:
+      if (GetRemovedRange(message) == converting_range_) converting_range_ = {};
       return tracker_.HandleUnmap(GetRemovedRange(message));
     case UFFD_EVENT_REMOVE: {
       const AddressRange range = GetRemovedRange(message);
@@ -137,15 +172,21 @@ std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& 
 
 bool AddressSpace::HasMissingPages(const Region& region) const {
   if (!region.HasImagePages()) return false;
-  // The bytes of a file mapping are needed again after a discard.
+  // The bytes of a file mapping are needed again after a discard, and those of the image file
+  // whenever the kernel has dropped their page table entries.
   return region.kind == Region::Kind::kFile ||
+         host_image_.GetMappedExtents().GetPages().Contains(region.first_page) ||
          installed_pages_.Count(region.GetPages()) < image_.CountDataPages(region.GetPages());
 }
 
 absl::StatusOr<bool> AddressSpace::TrySettle() {
-  if (const absl::ReaderMutexLock lock(&mutex_); tracker_.IsSettled()) return true;
+  if (const absl::ReaderMutexLock lock(&mutex_);
+      tracker_.IsSettled() && raced_block_address_ == 0) {
+    return true;
+  }
   const absl::MutexLock lock(&mutex_);
   if (userfaultfd_.ProbePage(kProbeAddress) == Outcome::kBusy) return false;
+  raced_block_address_ = 0;
   const std::vector<Region> ambiguous_regions =
       tracker_.Settle([&](uint64_t address) -> std::optional<bool> {
         const Outcome outcome = userfaultfd_.ProbePage(address);
@@ -168,7 +209,9 @@ bool AddressSpace::HasUnorderedMoves() const {
 
 AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {
   const absl::ReaderMutexLock lock(&mutex_);
-  if (!CanFill()) return {Outcome::kBusy};
+  if (!CanFill() || address - converting_range_.address < converting_range_.size_bytes) {
+    return {Outcome::kBusy};
+  }
   const uint64_t block_address = RoundDown(address, kHugePageSize);
   const std::vector<Region> regions =
       tracker_.GetRegions().FindByAddress({block_address, kHugePageSize});
@@ -197,23 +240,48 @@ AddressSpace::Outcome AddressSpace::InstallPages(ConstPageSpan pages) {
   const absl::ReaderMutexLock lock(&mutex_);
   if (!CanFill()) return Outcome::kBusy;
   for (const Region& region : tracker_.GetRegions().FindByPage(pages.GetRange())) {
-    const Outcome outcome = Fill(region.range, pages.Slice(region.GetPages()).bytes.data());
+    const Outcome outcome =
+        host_image_.AreInFile(region.GetPages())
+            ? FillRegisteredPages(
+                  region.range, [&](AddressRange part) { return userfaultfd_.MapImagePages(part); })
+            : Fill(region.range, pages.Slice(region.GetPages()).bytes.data());
     if (outcome != Outcome::kDone) return outcome;
     counters_.installed_pages += installed_pages_.Insert(region.GetPages());
   }
   return Outcome::kDone;
 }
 
-std::pair<AddressSpace::Outcome, uint64_t> AddressSpace::PrepareHugePage(PageIndex first_page) {
-  const absl::ReaderMutexLock lock(&mutex_);
-  if (!CanFill()) return {Outcome::kBusy, 0};
-  const std::vector<Region> regions =
-      tracker_.GetRegions().FindByPage({first_page, kPagesPerHugePage});
-  if (regions.size() != 1 || regions[0].range.size_bytes != kHugePageSize ||
-      regions[0].range.address % kHugePageSize != 0) {
-    return {Outcome::kNotRegistered, 0};
+std::pair<AddressSpace::Outcome, int> AddressSpace::CollapseBlock(PageRange block,
+                                                                  const CloneHandle& clone) {
+  uint64_t address = 0;
+  {
+    const absl::ReaderMutexLock lock(&mutex_);
+    if (!CanFill() || raced_block_address_ != 0) return {Outcome::kBusy, 0};
+    const std::vector<Region> regions = tracker_.GetRegions().FindByPage(block);
+    if (regions.size() != 1 || regions[0].range.size_bytes != kHugePageSize ||
+        regions[0].range.address % kHugePageSize != 0) {
+      return {Outcome::kNotRegistered, 0};
+    }
+    address = regions[0].range.address;
+    const PageSet& mapped_pages = host_image_.GetMappedExtents().GetPages();
+    const bool is_mapped = mapped_pages.Contains(block.first_page);
+    // Linux 6.1 collapses a mapping of a file only where the upper page tables exist.
+    const Outcome outcome = is_mapped ? userfaultfd_.MapImagePages({address, kPageSize}).outcome
+                                      : FillZeroRecords(regions[0]);
+    if (outcome != Outcome::kDone) return {outcome, 0};
+    if (mapped_pages.GetSize() > 0) {
+      // Collapsing a mapping of the image file would undo a discard. The lock keeps its event
+      // unread, and until then a discard has no effect.
+      const int error_number = clone.CollapseBlock(address);
+      if (error_number != 0) return {outcome, error_number};
+      if (userfaultfd_.ProbePage(address) == Outcome::kBusy && clone.MayMapImageBlock(address)) {
+        raced_block_address_ = address;
+      }
+      if (is_mapped) counters_.installed_pages += installed_pages_.Insert(block);
+      return {outcome, 0};
+    }
   }
-  return {FillZeroRecords(regions[0]), regions[0].range.address};
+  return {Outcome::kDone, clone.CollapseBlock(address)};
 }
 
 void AddressSpace::Wipe(AddressRange range) {
@@ -236,17 +304,6 @@ void AddressSpace::RemoveUnmappedParts(std::span<const AddressRange> mappings) {
   }
 }
 
-std::optional<uint64_t> AddressSpace::FindAddress(PageRange pages) const {
-  const std::vector<Region> regions = FindRegionsByPage(pages);
-  if (regions.empty() || regions[0].GetPages() != pages) return std::nullopt;
-  return regions[0].range.address;
-}
-
-std::vector<Region> AddressSpace::FindRegionsByPage(PageRange pages) const {
-  const absl::ReaderMutexLock lock(&mutex_);
-  return tracker_.GetRegions().FindByPage(pages);
-}
-
 std::vector<Region> AddressSpace::FindImageRegions(AddressRange range) const {
   const absl::ReaderMutexLock lock(&mutex_);
   std::vector<Region> regions = tracker_.FindInAllLayers(range);
@@ -264,7 +321,10 @@ AddressSpace::Outcome AddressSpace::FillZeroRecords(const Region& region) {
         if (outcome != Outcome::kDone) return;
         // MADV_COLLAPSE refuses a registered block that maps the shared zero page.
         const std::byte* source =
-            image_.IsInDenseBlock(run.first_page) ? zero_bytes.data() : nullptr;
+            image_.IsInDenseBlock(run.first_page) &&
+                    !host_image_.GetMappedExtents().GetPages().Contains(run.first_page)
+                ? zero_bytes.data()
+                : nullptr;
         outcome = Fill(region.ClipToPages(run).range, source);
       });
   return outcome;
@@ -272,6 +332,9 @@ AddressSpace::Outcome AddressSpace::FillZeroRecords(const Region& region) {
 
 // Fills the start of `range`, which is outside every region.
 AddressSpace::Outcome AddressSpace::FillGrowth(AddressRange range) {
+  if (converting_range_.address > range.address) {
+    range.size_bytes = std::min(range.size_bytes, converting_range_.address - range.address);
+  }
   const Outcome probe_outcome = userfaultfd_.ProbeAnonymousPage(range.address);
   if (probe_outcome != Outcome::kDone) return probe_outcome;
   const auto [outcome, done_bytes] = userfaultfd_.FillMappingWithZeros(range);
@@ -279,12 +342,19 @@ AddressSpace::Outcome AddressSpace::FillGrowth(AddressRange range) {
   return outcome;
 }
 
-// Skips unregistered pages, which MADV_DONTFORK leaves in a child without an event.
 AddressSpace::Outcome AddressSpace::Fill(AddressRange range, const std::byte* source) {
+  return FillRegisteredPages(range, [&](AddressRange part) {
+    return userfaultfd_.Fill(part,
+                             source == nullptr ? nullptr : source + (part.address - range.address));
+  });
+}
+
+// Skips unregistered pages, which MADV_DONTFORK leaves in a child without an event.
+AddressSpace::Outcome AddressSpace::FillRegisteredPages(
+    AddressRange range, absl::FunctionRef<Userfaultfd::FillResult(AddressRange)> fill) {
   for (uint64_t offset = 0; offset < range.size_bytes; offset += kPageSize) {
     const AddressRange remainder = MakeRange(range.address + offset, range.GetEnd());
-    const auto [outcome, done_bytes] =
-        userfaultfd_.Fill(remainder, source == nullptr ? nullptr : source + offset);
+    const auto [outcome, done_bytes] = fill(remainder);
     pending_faults_.Complete({remainder.address, done_bytes}, Clock::now());
     if (outcome != Outcome::kNotRegistered) return outcome;
     offset += done_bytes;

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 #include <absl/synchronization/mutex.h>
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <span>
@@ -12,11 +13,12 @@
 
 #include "base/page_set.h"
 #include "paging/counters.h"
+#include "paging/fault/clone_handle.h"
 #include "paging/fault/mapping_tracker.h"
 #include "paging/fault/pending_faults.h"
 #include "paging/fault/userfaultfd.h"
-#include "paging/image/image_index.h"
 #include "paging/page_runs.h"
+#include "paging/store/host_image.h"
 
 namespace flockfork {
 
@@ -41,7 +43,9 @@ class AddressSpace {
     std::optional<PageIndex> needed_page;  // The caller must install it.
   };
 
-  AddressSpace(UniqueFd userfaultfd, const ImageIndex& image, PagingCounters& counters);
+  // `populated_ranges` is as in CloneUserfaultfds.
+  AddressSpace(UniqueFd userfaultfd, const HostImage& image,
+               std::span<const AddressRange> populated_ranges, PagingCounters& counters);
 
   // Reads and applies a batch of messages. The events of a single thread are never ambiguous.
   absl::StatusOr<Messages> ReadMessages(absl::FunctionRef<bool()> has_one_thread,
@@ -58,13 +62,14 @@ class AddressSpace {
   // Answers a fault on a zero page, or returns the image page that belongs at `address`.
   FaultResolution ResolveFault(uint64_t address);
 
-  // Installs those of `pages` that still have an address and are not resident.
+  // Installs those of `pages` that still have an address and are not resident. Pages that are in
+  // the image file are mapped instead of copied.
   Outcome InstallPages(ConstPageSpan pages);
 
-  // If the 2 MiB block from `first_page` on is mapped contiguously at an aligned address, makes its
-  // zero pages resident, as MADV_COLLAPSE requires, and returns that address.
-  // Otherwise the outcome is kNotRegistered.
-  std::pair<Outcome, uint64_t> PrepareHugePage(PageIndex first_page);
+  // If the complete 2 MiB `block` is mapped contiguously at an aligned address, applies
+  // MADV_COLLAPSE to it and also returns 0 or the errno value. Otherwise the outcome is
+  // kNotRegistered. `clone` must be the process of this address space.
+  std::pair<Outcome, int> CollapseBlock(PageRange block, const CloneHandle& clone);
 
   void Wipe(AddressRange range);
 
@@ -72,19 +77,14 @@ class AddressSpace {
   // `mappings` must include the parent's MADV_DONTFORK mappings. Others do no harm.
   void RemoveUnmappedParts(std::span<const AddressRange> mappings);
 
-  // Returns the address of `pages` if they are mapped contiguously.
-  std::optional<uint64_t> FindAddress(PageRange pages) const;
-
-  // Returns the parts of the regions that hold `pages`, in the order of their pages.
-  std::vector<Region> FindRegionsByPage(PageRange pages) const;
-
   // Returns the regions with image pages in `range`, in no particular order.
   std::vector<Region> FindImageRegions(AddressRange range) const;
 
   const Userfaultfd& GetUserfaultfd() const { return userfaultfd_; }
   PendingFaults& GetPendingFaults() { return pending_faults_; }
 
-  // The pages that have been installed at some time. They may have been modified or discarded.
+  // The pages that have been installed at some time. They may have been modified or discarded,
+  // and the kernel can unmap a page of the image file at any time.
   const PageSet& GetInstalledPages() const { return installed_pages_; }
 
   // The first pages of the 2 MiB blocks in which the process has waited for a page.
@@ -102,11 +102,16 @@ class AddressSpace {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status CheckAmbiguousRegions(const std::vector<Region>& regions)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status CheckRacedBlock(const uffd_msg& message) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool HasMissingPages(const Region& region) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   Outcome FillZeroRecords(const Region& region) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   Outcome FillGrowth(AddressRange range) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   Outcome Fill(AddressRange range, const std::byte* source) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  Outcome FillRegisteredPages(AddressRange range,
+                              absl::FunctionRef<Userfaultfd::FillResult(AddressRange)> fill)
+      ABSL_SHARED_LOCKS_REQUIRED(mutex_);
 
+  const HostImage& host_image_;
   const ImageIndex& image_;
   PagingCounters& counters_;
   const Userfaultfd userfaultfd_;
@@ -115,6 +120,9 @@ class AddressSpace {
   // The only unsettled event is a single thread's move, whose size its next event can correct.
   bool has_ordered_move_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_tracking_lost_ ABSL_GUARDED_BY(mutex_) = false;
+  AddressRange converting_range_ ABSL_GUARDED_BY(mutex_);  // See kConversionAddress.
+  // The address of a block that was collapsed while an event was outstanding, or 0.
+  std::atomic<uint64_t> raced_block_address_ = 0;
   PageSet installed_pages_;
   PageSet faulted_blocks_;
   PendingFaults pending_faults_;

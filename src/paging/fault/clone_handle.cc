@@ -3,7 +3,6 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
 #include <fcntl.h>
-#include <linux/kcmp.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -12,14 +11,13 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/image_mapping.h"
 #include "base/pidfd.h"
 #include "base/procfs.h"
 #include "base/status.h"
 
 namespace flockfork {
 namespace {
-
-constexpr int kAdviceCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does not define.
 
 // `process_path` is relative to /proc/self. Returns no mappings if the process has exited.
 absl::StatusOr<std::vector<ProcMapping>> ReadProcessSmaps(const std::string& process_path) {
@@ -65,7 +63,6 @@ absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd,
   CloneHandle handle;
   handle.pid_ = pid;
   FF_ASSIGN_OR_RETURN(handle.pidfd_, OpenPidfd(pid));
-  FF_ASSIGN_OR_RETURN(handle.memory_fd_, OpenProcFile(pid, "mem", O_RDONLY));
   FF_ASSIGN_OR_RETURN(handle.task_directory_, OpenProcFile(pid, "task", O_PATH));
   FF_ASSIGN_OR_RETURN(handle.proc_directory_, OpenProcFile(pid, "root/proc", O_PATH));
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
@@ -73,20 +70,10 @@ absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd,
   handle.kill_pidfd_.Reset(fcntl(kill_pidfd, F_DUPFD_CLOEXEC, 0));
   if (!handle.kill_pidfd_.IsValid()) return MakeErrnoError("dup(kill_pidfd=%d)", kill_pidfd);
   handle.has_idle_leader_ = userfaultfds.has_idle_leader;
-  if (const SpliceHelper& helper = userfaultfds.splice_helper; helper.IsValid()) {
-    handle.helper_pidfd_.Reset(fcntl(helper.pidfd.Get(), F_DUPFD_CLOEXEC, 0));
-    if (!handle.helper_pidfd_.IsValid()) return MakeErrnoError("duplicating a pidfd failed");
-    handle.helper_inner_pid_ = helper.inner_pid;
-  }
   return handle;
 }
 
 void CloneHandle::Kill() const { KillProcess(kill_pidfd_.Get()); }
-
-bool CloneHandle::ReadMemory(uint64_t address, std::span<std::byte> destination) const {
-  return pread(memory_fd_.Get(), destination.data(), destination.size(),
-               static_cast<off_t>(address)) == std::ssize(destination);
-}
 
 int CloneHandle::CollapseBlock(uint64_t address) const {
   // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to the clone.
@@ -94,9 +81,12 @@ int CloneHandle::CollapseBlock(uint64_t address) const {
   return syscall(SYS_process_madvise, pidfd_.Get(), &block, 1, kAdviceCollapse, 0) < 0 ? errno : 0;
 }
 
-bool CloneHandle::HasOtherAddressSpace(pid_t pid) const {
-  // An exiting process has no address space, and then a read of its program's path fails.
-  return syscall(SYS_kcmp, pid_, pid, KCMP_VM, 0, 0) > 0 && ReadProcLink(pid_, "exe").ok();
+bool CloneHandle::MayMapImageBlock(uint64_t address) const {
+  const auto mappings = ReadMappings(pid_, "maps");
+  return !mappings.ok() || std::ranges::any_of(*mappings, [&](const ProcMapping& mapping) {
+    return mapping.name == kImageMappingName && mapping.range.address <= address &&
+           address + kHugePageSize <= mapping.range.GetEnd();
+  });
 }
 
 absl::StatusOr<CloneHandle::ForkAdvice> CloneHandle::ReadForkAdvice(Processes processes) const {
@@ -166,13 +156,10 @@ absl::StatusOr<std::vector<std::string>> CloneHandle::ListProcessPaths(Processes
   const std::string proc_path = absl::StrCat("fd/", proc_directory_.Get());
   if (processes == Processes::kClone) return std::vector{absl::StrCat(proc_path, "/", inner_pid_)};
   FF_ASSIGN_OR_RETURN(const std::vector<int> pids, ListProcDirectory(getpid(), proc_path));
-  // Once the helper has exited, a descendant can have its PID.
-  const int helper_pid = HasProcessExited(helper_pidfd_.Get()) ? 0 : helper_inner_pid_;
   std::vector<std::string> paths;
   for (const int pid : pids) {
     // Entries that are not processes are listed as 0.
-    if (pid != 0 && pid != inner_pid_ && pid != helper_pid)
-      paths.push_back(absl::StrCat(proc_path, "/", pid));
+    if (pid != 0 && pid != inner_pid_) paths.push_back(absl::StrCat(proc_path, "/", pid));
   }
   return paths;
 }

@@ -18,7 +18,7 @@ namespace flockfork {
 // Access from outside to a clone's processes. Thread-safe.
 class CloneHandle {
  public:
-  // The clone's first process, or all other processes of its PID namespace but the splice helper.
+  // The clone's first process, or all other processes of its PID namespace.
   enum class Processes { kClone, kDescendants };
 
   // The registered mappings that fork(2) does not copy. userfaultfd reports neither advice.
@@ -34,14 +34,11 @@ class CloneHandle {
   // Kills the clone's PID namespace.
   void Kill() const;
 
-  // Returns false, without raising a fault, if a page is not resident.
-  bool ReadMemory(uint64_t address, std::span<std::byte> destination) const;
-
   // Applies MADV_COLLAPSE to the 2 MiB at `address`. Returns 0 or an errno value.
   int CollapseBlock(uint64_t address) const;
 
-  // Returns whether the clone is running, and not in the address space of the process `pid`.
-  bool HasOtherAddressSpace(pid_t pid) const;
+  // Returns false unless the 2 MiB at `address` can be one huge page of the image file.
+  bool MayMapImageBlock(uint64_t address) const;
 
   absl::StatusOr<ForkAdvice> ReadForkAdvice(Processes processes) const;
   // Returns false if that is unknown.
@@ -59,15 +56,12 @@ class CloneHandle {
   absl::StatusOr<std::vector<std::string>> ListProcessPaths(Processes processes) const;
 
   UniqueFd pidfd_;
-  UniqueFd memory_fd_;
   UniqueFd kill_pidfd_;
   UniqueFd task_directory_;
   UniqueFd proc_directory_;  // The /proc of the clone's PID namespace.
   pid_t pid_ = 0;
   int inner_pid_ = 0;
   bool has_idle_leader_ = false;
-  UniqueFd helper_pidfd_;
-  int helper_inner_pid_ = 0;
 };
 
 }  // namespace flockfork

@@ -26,14 +26,9 @@ constexpr Duration kIdleTimerInterval = 250ms;
 absl::Status CheckFaultOutcome(Userfaultfd::Outcome outcome, uint64_t address) {
   if (outcome == Userfaultfd::Outcome::kFileMapping) {
     return absl::UnimplementedError(absl::StrFormat(
-        "mremap(2) extended a file mapping to address %#x, and the image lacks those bytes; map "
-        "the whole file before ff_fork",
-        address));
-  }
-  if (outcome == Userfaultfd::Outcome::kSharedMemory) {
-    return absl::UnimplementedError(absl::StrFormat(
-        "mremap(2) exposed unfetched shared memory at address %#x; keep a descriptor of the "
-        "memory open across ff_fork",
+        "mremap(2) extended a file mapping or exposed unfetched shared memory at address %#x, and "
+        "the image lacks those bytes; map the whole file before ff_fork, or keep a descriptor of "
+        "the shared memory open",
         address));
   }
   if (outcome != Userfaultfd::Outcome::kFailed) return absl::OkStatus();
@@ -66,11 +61,10 @@ FaultHandler::FaultHandler(Dependencies dependencies, CloneUserfaultfds userfaul
       clone_(std::move(clone)),
       stop_event_(std::move(stop_event)),
       clone_space_(std::make_shared<AddressSpace>(
-          std::move(userfaultfds.memory), dependencies_.image, dependencies_.context.counters)),
+          std::move(userfaultfds.memory), dependencies_.image, userfaultfds.populated_ranges,
+          dependencies_.context.counters)),
       address_spaces_{clone_space_},
-      sharer_(std::move(userfaultfds.splice_helper), dependencies_.image, *clone_space_,
-              dependencies_.cache_filler),
-      finisher_(dependencies_.image, *clone_space_, clone_, sharer_, dependencies_.context) {}
+      collapser_(dependencies_.image, *clone_space_, clone_, dependencies_.context) {}
 
 FaultHandler::~FaultHandler() {
   clone_.Kill();
@@ -92,8 +86,9 @@ void FaultHandler::DeliverPages(ConstPageSpan pages) {
   const TimePoint deadline = Clock::now() + kMaxDeliveryDelay;
   const PageRange range = pages.GetRange();
   const PageIndex first_block = RoundDown(range.first_page, kPagesPerHugePage);
+  const bool is_in_file = dependencies_.image.AreInFile(range);
   for (const auto& address_space : GetAddressSpaces()) {
-    if (address_space != clone_space_ &&
+    if ((is_in_file || address_space != clone_space_) &&
         address_space->GetFaultedBlocks().Count({first_block, range.GetEnd() - first_block}) == 0) {
       continue;
     }
@@ -101,13 +96,7 @@ void FaultHandler::DeliverPages(ConstPageSpan pages) {
       std::this_thread::sleep_for(kBusyRetryInterval);
     }
   }
-}
-
-bool FaultHandler::ReadInstalledPages(MutablePageSpan destination) const {
-  const PageRange range = destination.GetRange();
-  if (clone_space_->GetInstalledPages().Count(range) < range.page_count) return false;
-  const std::optional<uint64_t> address = clone_space_->FindAddress(range);
-  return address.has_value() && clone_.ReadMemory(*address, destination.bytes);
+  if (is_in_file) collapser_.HandleNewPages(range);
 }
 
 absl::StatusOr<std::shared_ptr<AddressSpace>> FaultHandler::FindAddressSpace(
@@ -137,7 +126,7 @@ FaultHandler::AddressSpaces FaultHandler::GetAddressSpaces() const {
 FaultHandler::Outcome FaultHandler::InstallPages(AddressSpace& address_space, ConstPageSpan pages) {
   const Outcome outcome = address_space.InstallPages(pages);
   if (outcome == Outcome::kDone && &address_space == clone_space_.get()) {
-    finisher_.HandleInstalledPages(pages.GetRange());
+    collapser_.HandleNewPages(pages.GetRange());
   }
   return outcome;
 }
@@ -149,8 +138,7 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
       retry_time = now + kFaultRetryInterval;
       RemoveExitedDescendants();
       FF_RETURN_IF_ERROR(RetryPendingFaults(now));
-      finisher_.SubmitDueBlocks();
-      sharer_.CheckClone(clone_);
+      collapser_.SubmitDueBlocks();
       dependencies_.on_timer();
     }
     Duration timeout = kIdleTimerInterval;
@@ -265,25 +253,36 @@ FaultHandler::Outcome FaultHandler::HandleFault(AddressSpace& address_space, uin
   PendingFaults& pending_faults = address_space.GetPendingFaults();
   if (!pending_faults.Contains(address)) return Outcome::kDone;
   const AddressSpace::FaultResolution resolution = address_space.ResolveFault(address);
-  Outcome outcome = resolution.outcome;
-  if (!resolution.needed_page.has_value()) return outcome;
+  if (!resolution.needed_page.has_value()) return resolution.outcome;
 
   const PageIndex page = *resolution.needed_page;
-  PageProvider& provider = dependencies_.provider;
-  address_space.GetFaultedBlocks().Insert({RoundDown(page, kPagesPerHugePage), 1});
-  // A page counts as received only after its delivery, which would have completed the fault.
-  if (provider.HasReceived(page) && pending_faults.Contains(address)) {
-    const auto is_needed = [&](PageIndex neighbor) {
-      return neighbor == page || (provider.HasReceived(neighbor) &&
-                                  !address_space.GetInstalledPages().Contains(neighbor));
-    };
-    const auto install = [&](ConstPageSpan pages) {
-      if (outcome == Outcome::kDone) outcome = InstallPages(address_space, pages);
-    };
-    VisitRuns(GetAlignedRange(page, kBatchPageCount), is_needed,
-              [&](PageRange run) { provider.LoadPages(run, install); });
+  // A page that becomes present after this is delivered to the address space.
+  address_space.GetFaultedBlocks().Insert(RoundDown(page, kPagesPerHugePage));
+  if (dependencies_.image.GetPresentPages().Contains(page)) {
+    return InstallNeighborhood(address_space, page);
   }
-  if (outcome == Outcome::kDone && pending_faults.Contains(address)) provider.RequestPage(page);
+  dependencies_.provider.RequestPage(page);
+  return Outcome::kDone;
+}
+
+// Installs the present `page` and those around it, because a trapped fault costs about 100 us.
+FaultHandler::Outcome FaultHandler::InstallNeighborhood(AddressSpace& address_space,
+                                                        PageIndex page) {
+  const HostImage& image = dependencies_.image;
+  const PageSet& installed_pages = address_space.GetInstalledPages();
+  const bool is_mapped = image.GetMappedExtents().GetPages().Contains(page);
+  // A write unmaps a whole huge page of the image file, and fork(2) copies no such mapping.
+  const bool was_block_unmapped = is_mapped && installed_pages.Contains(page);
+  const auto is_needed = [&](PageIndex neighbor) {
+    return !image.GetIndex().GetServedPages().Contains(neighbor) &&
+           (neighbor == page || was_block_unmapped || !installed_pages.Contains(neighbor));
+  };
+  Outcome outcome = Outcome::kDone;
+  const auto install = [&](ConstPageSpan pages) {
+    if (outcome == Outcome::kDone) outcome = InstallPages(address_space, pages);
+  };
+  VisitRuns(GetAlignedRange(page, is_mapped ? kPagesPerHugePage : kBatchPageCount), is_needed,
+            [&](PageRange run) { image.VisitMemoryPages(run, install); });
   return outcome;
 }
 

@@ -10,7 +10,7 @@
 
 #include "base/clone_userfaultfds.h"
 #include "paging/fault/address_space.h"
-#include "paging/fault/block_finisher.h"
+#include "paging/fault/block_collapser.h"
 #include "paging/fault/clone_handle.h"
 #include "paging/fault/move_throttle.h"
 #include "paging/fault/page_provider.h"
@@ -21,14 +21,14 @@ namespace flockfork {
 
 // Answers the faults of one clone and of its fork(2) descendants. Thread-safe.
 //
-// Every arriving page is installed in the clone at once. A descendant usually calls execve or exits
-// soon, so it gets only the 2 MiB blocks in which it has faulted.
+// An arriving page that needs a copy is installed in the clone at once, and a block of the image
+// file once it is complete. Any other page goes only to processes that have faulted in its 2 MiB
+// block: a descendant usually calls execve or exits soon.
 class FaultHandler {
  public:
   struct Dependencies {
-    const ImageIndex& image;
+    const HostImage& image;
     PageProvider& provider;
-    CacheFiller& cache_filler;
     PagerContext& context;
     std::function<void(absl::Status)> on_failure;
     std::function<void()> on_timer;  // Runs on the handler's thread at least four times a second.
@@ -47,15 +47,9 @@ class FaultHandler {
   // Installs `pages`. If the clone keeps changing its mappings they are left to later faults.
   void DeliverPages(ConstPageSpan pages);
 
-  // Copies the clone's current, possibly modified, bytes if all are resident and contiguous.
-  bool ReadInstalledPages(MutablePageSpan destination) const;
-
   // Returns the settled address space that has a page at `marker_address`, or null. See
   // CloneMemory.
   absl::StatusOr<std::shared_ptr<AddressSpace>> FindAddressSpace(uint64_t marker_address) const;
-
-  // See CloneMemory.
-  void FinishCaching() { finisher_.FinishSharing(); }
 
   AddressSpace& GetCloneSpace() const { return *clone_space_; }
 
@@ -81,6 +75,7 @@ class FaultHandler {
   CloneHandle::Processes GetProcesses(const AddressSpace& address_space) const;
   absl::Status ApplyForkAdvice(const AddressSpace& parent, const AddressSpaces& children) const;
   Outcome HandleFault(AddressSpace& address_space, uint64_t address);
+  Outcome InstallNeighborhood(AddressSpace& address_space, PageIndex page);
   absl::Status RetryPendingFaults(TimePoint now);
   void RemoveExitedDescendants();
 
@@ -92,8 +87,7 @@ class FaultHandler {
   mutable absl::Mutex mutex_;
   AddressSpaces address_spaces_ ABSL_GUARDED_BY(mutex_);  // The clone's comes first.
   std::vector<Fault> unhandled_faults_;
-  BlockSharer sharer_;
-  BlockFinisher finisher_;
+  BlockCollapser collapser_;
   MoveThrottle move_throttle_;
   std::jthread thread_;
 };

@@ -42,7 +42,8 @@ std::byte* RemapPages(void* memory, uint64_t page_count, uint64_t new_page_count
   return static_cast<std::byte*>(result);
 }
 
-class FaultHandlerTest : public testing::Test {
+// The parameter tells whether the clone maps the image file, or gets copies.
+class FaultHandlerTest : public testing::TestWithParam<bool> {
  protected:
   void CheckPages(PageRange range) const {
     FF_CHECK(image_->Matches(GetTestPage(range.first_page), range));
@@ -68,12 +69,19 @@ class FaultHandlerTest : public testing::Test {
     EXPECT_THAT(std::string(fork.WaitForFailure().message()), HasSubstr("extended a file mapping"));
   }
 
-  // Without reuse there is no second copy that could hide a tracking error.
-  TestHost host_{{.max_descendant_count = kMaxDescendantCount, .is_reuse_enabled = false}};
+  TestHost host_{{.max_descendant_count = kMaxDescendantCount,
+                  .max_copied_bytes = GetParam() ? 0 : UINT64_MAX}};
   std::shared_ptr<TestImage> image_ = std::make_shared<TestImage>(kPageCount);
 };
 
-TEST_F(FaultHandlerTest, FetchesOnlyTouchedPages) {
+// Behaviour that needs anonymous memory. In a real clone, stacks are never mapped from the image,
+// and libflockfork supplies the missing kinds of advice (tests/state/image_advice.c).
+using CopiedMemoryTest = FaultHandlerTest;
+
+INSTANTIATE_TEST_SUITE_P(IsMapped, FaultHandlerTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(IsMapped, CopiedMemoryTest, testing::Values(false));
+
+TEST_P(FaultHandlerTest, FetchesOnlyTouchedPages) {
   TestFork fork(host_, image_);
   EXPECT_EQ(fork.RunClone([&] { CheckPages({700, 3}); }), 0);
   EXPECT_TRUE(WaitUntil([&] { return fork.GetSession().GetSentPageCount() == 3; }));
@@ -81,29 +89,27 @@ TEST_F(FaultHandlerTest, FetchesOnlyTouchedPages) {
   EXPECT_EQ(fork.GetMemory().GetSummary().received_bytes(), 3 * kPageSize);
 }
 
-TEST_F(FaultHandlerTest, InstallsUnrequestedPagesWithoutAFault) {
+TEST_P(CopiedMemoryTest, InstallsUnrequestedPagesWithoutAFault) {
   TestFork fork(host_, image_);
   EXPECT_TRUE(fork.SendAndVerifyImage());
   EXPECT_EQ(host_.GetCounters().faults, 0);
-  EXPECT_EQ(host_.GetPager().GetStoredBytes(), 0);
 }
 
-TEST_F(FaultHandlerTest, KeepsPagesThatArriveBeforeTheClone) {
+TEST_P(FaultHandlerTest, KeepsPagesThatArriveBeforeTheClone) {
   host_.GetPager().ReserveMemory(UINT64_MAX);
   TestFork fork(host_, image_);
   fork.GetSession().SendPages(image_->GetAllPages());
   fork.GetSession().SetPaused(true);
   EXPECT_EQ(fork.RunClone([&] { CheckPages(image_->GetAllPages()); }), 0);
-  EXPECT_TRUE(WaitUntil([&] { return host_.GetPager().GetStoredBytes() == 0; }));
 }
 
-TEST_F(FaultHandlerTest, FetchesPagesAgainForARestartedClone) {
+TEST_P(FaultHandlerTest, RestartedCloneSeesNoWriteOfItsPredecessor) {
   TestFork fork(host_, image_);
   EXPECT_EQ(fork.RunClone([&] { std::memset(GetTestPage(0), 1, 100 * kPageSize); }), 0);
   EXPECT_EQ(fork.RunClone([&] { CheckPages({0, 200}); }), 0);
 }
 
-TEST_F(FaultHandlerTest, AnswersZeroRecordsWithoutTheSource) {
+TEST_P(FaultHandlerTest, AnswersZeroRecordsWithoutTheSource) {
   image_->AddZeroRun({5, 3});
   image_->AddZeroRun({600, 900});
   TestFork fork(host_, image_);
@@ -115,7 +121,7 @@ TEST_F(FaultHandlerTest, AnswersZeroRecordsWithoutTheSource) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, ZeroFillSparesNeighboringDataPages) {
+TEST_P(FaultHandlerTest, ZeroFillSparesNeighboringDataPages) {
   image_->AddZeroRun({5, 3});
   image_->AddZeroRun({600, 300});
   TestFork fork(host_, image_);
@@ -126,7 +132,7 @@ TEST_F(FaultHandlerTest, ZeroFillSparesNeighboringDataPages) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, SystemCallBlocksOnAMissingPage) {
+TEST_P(FaultHandlerTest, SystemCallBlocksOnAMissingPage) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
     std::array<int, 2> pipe_fds{};
@@ -139,7 +145,7 @@ TEST_F(FaultHandlerTest, SystemCallBlocksOnAMissingPage) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, InstallsAcrossMappingsThatMprotectSplit) {
+TEST_P(CopiedMemoryTest, InstallsAcrossMappingsThatMprotectSplit) {
   std::atomic<uint64_t>& step = CreateSharedCounter();
   TestFork fork(host_, image_);
   fork.StartClone([&] {
@@ -156,7 +162,7 @@ TEST_F(FaultHandlerTest, InstallsAcrossMappingsThatMprotectSplit) {
   EXPECT_EQ(host_.GetCounters().faults, 0);
 }
 
-TEST_F(FaultHandlerTest, LatePageUndoesNoWriteDiscardOrUnmap) {
+TEST_P(FaultHandlerTest, LatePageUndoesNoWriteDiscardOrUnmap) {
   std::atomic<uint64_t>& step = CreateSharedCounter();
   TestFork fork(host_, image_);
   fork.StartClone([&] {
@@ -179,7 +185,7 @@ TEST_F(FaultHandlerTest, LatePageUndoesNoWriteDiscardOrUnmap) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, DiscardsRaceWithArrivingPages) {
+TEST_P(FaultHandlerTest, DiscardsRaceWithArrivingPages) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
     for (PageIndex page = 0; page < kPageCount; page += 2) AdvisePages({page, 1}, MADV_DONTNEED);
@@ -195,13 +201,13 @@ TEST_F(FaultHandlerTest, DiscardsRaceWithArrivingPages) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, DiscardAndGrowthHaveAnonymousSemantics) {
+TEST_P(FaultHandlerTest, DiscardAndGrowthHaveAnonymousSemantics) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
     CheckPages({0, 4});
     AdvisePages({0, 8}, MADV_DONTNEED);
     FF_CHECK(IsZero(GetTestPage(0), 8));
-    AdvisePages({8, 8}, MADV_FREE);
+    AdvisePages({8, 8}, GetParam() ? MADV_DONTNEED : MADV_FREE);
     RemapPages(GetTestPage(0), kPageCount, 100, 0);
     RemapPages(GetTestPage(0), 100, 1500, 0);
     FF_CHECK(IsZero(GetTestPage(100), 1400));
@@ -210,7 +216,7 @@ TEST_F(FaultHandlerTest, DiscardAndGrowthHaveAnonymousSemantics) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, DiscardOfAFileMappingRestoresItsBytes) {
+TEST_P(FaultHandlerTest, DiscardOfAFileMappingRestoresItsBytes) {
   image_->GetLayout().mutable_memory_extents(0)->set_is_file_backed(true);
   TestFork fork(host_, image_);
   fork.StartClone([&] {
@@ -221,7 +227,7 @@ TEST_F(FaultHandlerTest, DiscardOfAFileMappingRestoresItsBytes) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, AccessToTheGrowthOfAFileMappingFailsTheClone) {
+TEST_P(FaultHandlerTest, AccessToTheGrowthOfAFileMappingFailsTheClone) {
   image_->GetLayout().mutable_memory_extents(0)->set_is_file_backed(true);
   for (const int move_count : {0, 1, 2}) {
     SCOPED_TRACE(move_count);
@@ -236,7 +242,7 @@ TEST_F(FaultHandlerTest, AccessToTheGrowthOfAFileMappingFailsTheClone) {
   }
 }
 
-TEST_F(FaultHandlerTest, AccessToDetachedGrowthOfAFileMappingFailsTheClone) {
+TEST_P(FaultHandlerTest, AccessToDetachedGrowthOfAFileMappingFailsTheClone) {
   image_->GetLayout().mutable_memory_extents(0)->set_is_file_backed(true);
   constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
   std::byte* const growth = GetTestPage(kPageCount);
@@ -281,7 +287,7 @@ TEST_F(FaultHandlerTest, AccessToDetachedGrowthOfAFileMappingFailsTheClone) {
   });
 }
 
-TEST_F(FaultHandlerTest, GrowthOfAFileMappingDoesNotMergeWithAnonymousMemory) {
+TEST_P(FaultHandlerTest, GrowthOfAFileMappingDoesNotMergeWithAnonymousMemory) {
   UseAlternatingExtents();
   ExpectFileGrowthFailure([&] {
     RemapPages(GetTestPage(24), 8, 16, 0);
@@ -291,7 +297,7 @@ TEST_F(FaultHandlerTest, GrowthOfAFileMappingDoesNotMergeWithAnonymousMemory) {
   });
 }
 
-TEST_F(FaultHandlerTest, DetachedAnonymousGrowthAboveAFileMappingReadsZeros) {
+TEST_P(FaultHandlerTest, DetachedAnonymousGrowthAboveAFileMappingReadsZeros) {
   UseAlternatingExtents();
   const auto grow_and_detach = [&] {
     UnmapPages({24, 8});
@@ -302,7 +308,7 @@ TEST_F(FaultHandlerTest, DetachedAnonymousGrowthAboveAFileMappingReadsZeros) {
   EXPECT_EQ(TestFork(host_, image_).RunClone(grow_and_detach), 0);
 }
 
-TEST_F(FaultHandlerTest, AnonymousGrowthReadsZerosAfterAFileMappingIsUnmapped) {
+TEST_P(CopiedMemoryTest, AnonymousGrowthReadsZerosAfterAFileMappingIsUnmapped) {
   UseAlternatingExtents();
   const auto grow_heap = [&] {
     UnmapPages({24, 8});
@@ -324,7 +330,7 @@ TEST_F(FaultHandlerTest, AnonymousGrowthReadsZerosAfterAFileMappingIsUnmapped) {
   EXPECT_EQ(TestFork(host_, image_).RunClone(grow_stack, MAP_GROWSDOWN), 0);
 }
 
-TEST_F(FaultHandlerTest, StackGrowthReadsZeros) {
+TEST_P(CopiedMemoryTest, StackGrowthReadsZeros) {
   image_ = std::make_shared<TestImage>(8);  // Well below RLIMIT_STACK.
   TestFork fork(host_, image_);
   const auto grow_stack = [&] {
@@ -335,7 +341,7 @@ TEST_F(FaultHandlerTest, StackGrowthReadsZeros) {
   EXPECT_EQ(fork.RunClone(grow_stack, MAP_GROWSDOWN), 0);
 }
 
-TEST_F(FaultHandlerTest, UnfetchedPagesFollowMremap) {
+TEST_P(FaultHandlerTest, UnfetchedPagesFollowMremap) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
     CheckPages({105, 2});
@@ -355,7 +361,7 @@ TEST_F(FaultHandlerTest, UnfetchedPagesFollowMremap) {
 
 // The kernel reuses each hole for the next move, often before it has reported the hole. If the
 // order of the calls cannot be recovered, the clone must fail.
-TEST_F(FaultHandlerTest, ConcurrentMovesNeverYieldWrongPages) {
+TEST_P(FaultHandlerTest, ConcurrentMovesNeverYieldWrongPages) {
   constexpr uint64_t kThreadCount = 8;
   constexpr uint64_t kPartPageCount = 4;
   std::atomic<uint64_t>& wrong_part_count = CreateSharedCounter();
@@ -387,7 +393,7 @@ TEST_F(FaultHandlerTest, ConcurrentMovesNeverYieldWrongPages) {
   }
 }
 
-TEST_F(FaultHandlerTest, ConsecutiveMovesAndGrowthOfOneThreadAreNeverAmbiguous) {
+TEST_P(FaultHandlerTest, ConsecutiveMovesAndGrowthOfOneThreadAreNeverAmbiguous) {
   const auto move_and_grow = [&] {
     constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
     for (PageIndex page = 0; page < 400; page += 8) {
@@ -409,7 +415,7 @@ TEST_F(FaultHandlerTest, ConsecutiveMovesAndGrowthOfOneThreadAreNeverAmbiguous) 
   EXPECT_EQ(fork.RunClone(run_in_both), 0);
 }
 
-TEST_F(FaultHandlerTest, DescendantsReadUnfetchedPages) {
+TEST_P(FaultHandlerTest, DescendantsReadUnfetchedPages) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
     RunInChild([&] {
@@ -426,7 +432,7 @@ TEST_F(FaultHandlerTest, DescendantsReadUnfetchedPages) {
   EXPECT_EQ(host_.GetCounters().tracked_forks, 2);
 }
 
-TEST_F(FaultHandlerTest, ChildDoesNotSeeLaterWritesOfTheClone) {
+TEST_P(FaultHandlerTest, ChildDoesNotSeeLaterWritesOfTheClone) {
   std::atomic<uint64_t>& step = CreateSharedCounter();
   TestFork fork(host_, image_);
   fork.StartClone([&] {
@@ -445,7 +451,7 @@ TEST_F(FaultHandlerTest, ChildDoesNotSeeLaterWritesOfTheClone) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, ChildSeesZerosInRangesThatItDoesNotInherit) {
+TEST_P(CopiedMemoryTest, ChildSeesZerosInRangesThatItDoesNotInherit) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
     CheckPages({10, 2});
@@ -463,7 +469,7 @@ TEST_F(FaultHandlerTest, ChildSeesZerosInRangesThatItDoesNotInherit) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, GrowthIntoTheGapOfADescendantsDontForkAdviceIsZero) {
+TEST_P(FaultHandlerTest, GrowthIntoTheGapOfADescendantsDontForkAdviceIsZero) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
     RunInChild([&] {
@@ -479,7 +485,7 @@ TEST_F(FaultHandlerTest, GrowthIntoTheGapOfADescendantsDontForkAdviceIsZero) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, DontForkAdviceOfOneDescendantDoesNotAffectAnother) {
+TEST_P(FaultHandlerTest, DontForkAdviceOfOneDescendantDoesNotAffectAnother) {
   std::atomic<uint64_t>& step = CreateSharedCounter();
   TestFork test_fork(host_, image_);
   test_fork.StartClone([&] {
@@ -501,7 +507,7 @@ TEST_F(FaultHandlerTest, DontForkAdviceOfOneDescendantDoesNotAffectAnother) {
   EXPECT_EQ(test_fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, FailsACloneWhoseChildForksAfterGivingForkAdvice) {
+TEST_P(CopiedMemoryTest, FailsACloneWhoseChildForksAfterGivingForkAdvice) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
     RunInChild([&] {
@@ -512,7 +518,7 @@ TEST_F(FaultHandlerTest, FailsACloneWhoseChildForksAfterGivingForkAdvice) {
   EXPECT_EQ(fork.WaitForFailure().code(), absl::StatusCode::kUnimplemented);
 }
 
-TEST_F(FaultHandlerTest, ExitedChildrenDoNotCountAgainstTheLimit) {
+TEST_P(FaultHandlerTest, ExitedChildrenDoNotCountAgainstTheLimit) {
   TestFork fork(host_, image_);
   fork.StartClone([&] {
     for (size_t index = 0; index <= kMaxDescendantCount; ++index) {
@@ -522,7 +528,7 @@ TEST_F(FaultHandlerTest, ExitedChildrenDoNotCountAgainstTheLimit) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, FailsACloneWithTooManyChildren) {
+TEST_P(FaultHandlerTest, FailsACloneWithTooManyChildren) {
   TestFork test_fork(host_, image_);
   test_fork.StartClone([&] {
     for (size_t index = 0; index <= kMaxDescendantCount && fork() > 0; ++index) {
@@ -535,7 +541,7 @@ TEST_F(FaultHandlerTest, FailsACloneWithTooManyChildren) {
   EXPECT_EQ(test_fork.GetClone().WaitForExit(), SIGKILL);
 }
 
-TEST_F(FaultHandlerTest, UnfetchedRangesExcludeZeroRecordsAndDiscards) {
+TEST_P(FaultHandlerTest, UnfetchedRangesExcludeZeroRecordsAndDiscards) {
   constexpr PageIndex kMarkerPage = 100'000;
   image_->AddZeroRun({10, 10});
   std::atomic<uint64_t>& step = CreateSharedCounter();
@@ -558,7 +564,7 @@ TEST_F(FaultHandlerTest, UnfetchedRangesExcludeZeroRecordsAndDiscards) {
       ElementsAre(make_range(0, 10), make_range(20, 10), make_range(5000, kPageCount - 40)));
 }
 
-TEST_F(FaultHandlerTest, PrefetchRequestsTheOverlappingPages) {
+TEST_P(FaultHandlerTest, PrefetchRequestsTheOverlappingPages) {
   TestFork fork(host_, image_);
   fork.GetSession().SetPaused(true);
   fork.AttachClone([] {});
@@ -569,7 +575,7 @@ TEST_F(FaultHandlerTest, PrefetchRequestsTheOverlappingPages) {
   }
 }
 
-TEST_F(FaultHandlerTest, CollapsesDenseBlocksIntoHugePages) {
+TEST_P(FaultHandlerTest, CollapsesDenseBlocksIntoHugePages) {
   image_->AddZeroRun({10, 20});
   image_->AddZeroRun({600, 300});
   TestFork fork(host_, image_);
@@ -580,7 +586,7 @@ TEST_F(FaultHandlerTest, CollapsesDenseBlocksIntoHugePages) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
-TEST_F(FaultHandlerTest, CollapsesAFileMappingIntoHugePages) {
+TEST_P(CopiedMemoryTest, CollapsesAFileMappingIntoHugePages) {
   image_->GetLayout().mutable_memory_extents(0)->set_is_file_backed(true);
   TestFork fork(host_, image_);
   fork.AttachClone([] {});
@@ -588,8 +594,8 @@ TEST_F(FaultHandlerTest, CollapsesAFileMappingIntoHugePages) {
   EXPECT_TRUE(WaitUntil([&] { return host_.GetCounters().collapsed_blocks == 4; }));
 }
 
-TEST_F(FaultHandlerTest, KillsABlockedCloneAfterTheSourceTimeout) {
-  TestHost host({.source_timeout = 200ms});
+TEST_P(FaultHandlerTest, KillsABlockedCloneAfterTheSourceTimeout) {
+  TestHost host({.source_timeout = 200ms, .max_copied_bytes = GetParam() ? 0 : UINT64_MAX});
   std::atomic<uint64_t>& read_count = CreateSharedCounter();
   TestFork fork(host, image_);
   fork.GetSession().SetPaused(true);
@@ -601,7 +607,7 @@ TEST_F(FaultHandlerTest, KillsABlockedCloneAfterTheSourceTimeout) {
   EXPECT_EQ(read_count, 0);
 }
 
-TEST_F(FaultHandlerTest, DetachKillsABlockedChildBeforeItCanReadZeros) {
+TEST_P(FaultHandlerTest, DetachKillsABlockedChildBeforeItCanReadZeros) {
   std::atomic<uint64_t>& read_count = CreateSharedCounter();
   TestFork fork(host_, image_);
   fork.GetSession().SetPaused(true);

@@ -24,10 +24,7 @@ void Append(const std::vector<Region>& regions, std::vector<Region>& destination
 
 MappingTracker::MappingTracker(const proto::ImageLayout& layout) : layers_(1) {
   for (const proto::MemoryExtent& extent : layout.memory_extents()) {
-    layers_.front().Assign(
-        {.range = {extent.address(), extent.page_count() * kPageSize},
-         .kind = extent.is_file_backed() ? Region::Kind::kFile : Region::Kind::kAnonymous,
-         .first_page = extent.first_page()});
+    layers_.front().Assign(Region::FromExtent(extent));
   }
 }
 

@@ -6,6 +6,12 @@
 
 namespace flockfork {
 
+Region Region::FromExtent(const proto::MemoryExtent& extent) {
+  return {.range = {extent.address(), extent.page_count() * kPageSize},
+          .kind = extent.is_file_backed() ? Kind::kFile : Kind::kAnonymous,
+          .first_page = extent.first_page()};
+}
+
 Region Region::ClipToAddresses(AddressRange bounds) const {
   const uint64_t address = std::max(range.address, bounds.address);
   const uint64_t end = std::min(range.GetEnd(), bounds.GetEnd());

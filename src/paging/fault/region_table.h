@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/page.h"
+#include "proto/image.pb.h"
 
 namespace flockfork {
 
@@ -15,6 +16,8 @@ struct Region {
     kFile,       // Image pages of a file mapping, which a discard brings back.
     kBlank,      // Discarded, or moved growth, within one mapping. Zeros if that is anonymous.
   };
+
+  static Region FromExtent(const proto::MemoryExtent& extent);
 
   AddressRange range;
   Kind kind = Kind::kBlank;

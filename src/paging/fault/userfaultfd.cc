@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "base/userfaultfd_requests.h"
 
 namespace flockfork {
 namespace {
@@ -25,26 +26,13 @@ int64_t FillWithinMapping(int fd, AddressRange range, const std::byte* source) {
   return request.copy;
 }
 
-// UFFDIO_CONTINUE checks, in this order, for an outstanding event, a live address space and a
-// registered mapping, and then rejects anonymous memory with EINVAL. In shared memory it maps
-// the page, or fails with EFAULT at a hole or with EEXIST. Returns the errno value, or 0.
-int ProbeWithContinue(int fd, uint64_t address) {
-  uffdio_continue request{.range = {address, kPageSize}};
-  return ioctl(fd, UFFDIO_CONTINUE, &request) == 0 ? 0 : errno;
-}
-
-// `error_number` is a result of ProbeWithContinue.
-bool IsSharedMemoryResult(int error_number) {
-  return error_number == 0 || error_number == EFAULT || error_number == EEXIST;
-}
-
 Userfaultfd::Outcome ConvertError(int fd, int64_t error_number) {
   switch (error_number) {
     case EAGAIN:
       return Userfaultfd::Outcome::kBusy;
     case ENOENT:
       // A move that starts during the request also gives ENOENT, before its event has been read.
-      return ProbeWithContinue(fd, kProbeAddress) == EAGAIN ? Userfaultfd::Outcome::kBusy
+      return ProbeRegistration(fd, kProbeAddress) == EAGAIN ? Userfaultfd::Outcome::kBusy
                                                             : Userfaultfd::Outcome::kNotRegistered;
     case ESRCH:
       return Userfaultfd::Outcome::kProcessExited;
@@ -58,7 +46,7 @@ Userfaultfd::Outcome ConvertError(int fd, int64_t error_number) {
 
 bool IsAddressSpaceAlive(int fd) {
   // EAGAIN does not outlast the address space: a killed thread withdraws its outstanding event.
-  return ProbeWithContinue(fd, kProbeAddress) != ESRCH;
+  return ProbeRegistration(fd, kProbeAddress) != ESRCH;
 }
 
 Userfaultfd::Userfaultfd(UniqueFd fd) : fd_(std::move(fd)) {
@@ -75,6 +63,22 @@ absl::StatusOr<std::span<uffd_msg>> Userfaultfd::ReadMessages(std::span<uffd_msg
 }
 
 Userfaultfd::FillResult Userfaultfd::Fill(AddressRange range, const std::byte* source) const {
+  return FillInSteps(range, [&](AddressRange step) {
+    return FillWithinMapping(fd_.Get(), step,
+                             source == nullptr ? nullptr : source + (step.address - range.address));
+  });
+}
+
+Userfaultfd::FillResult Userfaultfd::MapImagePages(AddressRange range) const {
+  return FillInSteps(range, [&](AddressRange step) -> int64_t {
+    uffdio_continue request{.range = {step.address, step.size_bytes}};
+    if (ioctl(fd_.Get(), UFFDIO_CONTINUE, &request) != 0 && request.mapped <= 0) return -errno;
+    return request.mapped;
+  });
+}
+
+Userfaultfd::FillResult Userfaultfd::FillInSteps(
+    AddressRange range, absl::FunctionRef<int64_t(AddressRange)> fill) const {
   uint64_t done_bytes = 0;
   uint64_t step_bytes = range.size_bytes;
   // Another process that fills a page of shared memory wakes only its own faults.
@@ -84,8 +88,7 @@ Userfaultfd::FillResult Userfaultfd::Fill(AddressRange range, const std::byte* s
   };
   while (done_bytes < range.size_bytes) {
     step_bytes = std::min(step_bytes, range.size_bytes - done_bytes);
-    const int64_t result = FillWithinMapping(fd_.Get(), {range.address + done_bytes, step_bytes},
-                                             source == nullptr ? nullptr : source + done_bytes);
+    const int64_t result = fill({range.address + done_bytes, step_bytes});
     if (result > 0) {
       done_bytes += result;
       step_bytes *= 2;
@@ -120,22 +123,15 @@ void Userfaultfd::Wake(AddressRange range) const {
 }
 
 Userfaultfd::Outcome Userfaultfd::ProbePage(uint64_t address) const {
-  const int error_number = ProbeWithContinue(fd_.Get(), address);
-  const bool is_registered = error_number == EINVAL || IsSharedMemoryResult(error_number);
+  const int error_number = ProbeRegistration(fd_.Get(), address);
+  const bool is_registered = error_number == EINVAL || IsFileMappingProbeResult(error_number);
   return is_registered ? Outcome::kDone : ConvertError(fd_.Get(), error_number);
 }
 
 Userfaultfd::Outcome Userfaultfd::ProbeAnonymousPage(uint64_t address) const {
-  const int error_number = ProbeWithContinue(fd_.Get(), address);
-  if (IsSharedMemoryResult(error_number)) return Outcome::kSharedMemory;
-  if (error_number != EINVAL) return ConvertError(fd_.Get(), error_number);
-  // Removing write protection succeeds only with kFileMappingRegisterMode. An unmapped page gives
-  // ENOENT too, but the page was registered just now, and its removal raises an event.
-  uffdio_writeprotect request{.range = {address, kPageSize},
-                              .mode = UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
-  if (ioctl(fd_.Get(), UFFDIO_WRITEPROTECT, &request) == 0) return Outcome::kFileMapping;
-  const Outcome outcome = ConvertError(fd_.Get(), errno);
-  return outcome == Outcome::kNotRegistered ? Outcome::kDone : outcome;
+  const int error_number = ProbeRegistration(fd_.Get(), address);
+  if (IsFileMappingProbeResult(error_number)) return Outcome::kFileMapping;
+  return error_number == EINVAL ? Outcome::kDone : ConvertError(fd_.Get(), error_number);
 }
 
 }  // namespace flockfork

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 #include <linux/userfaultfd.h>
 
@@ -26,9 +27,8 @@ class Userfaultfd {
     kBusy,           // An event is outstanding. Read it, then retry; see userfaultfd(2).
     kNotRegistered,  // The page is in no registered mapping.
     kProcessExited,
-    kFileMapping,   // The page stands for a byte range of a file, so it must not become zeros.
-    kSharedMemory,  // The same for a page of paged shared memory.
-    kFailed,        // errno has the cause.
+    kFileMapping,  // The page stands for a file or shared memory, so it must not become zeros.
+    kFailed,       // errno has the cause.
   };
 
   struct FillResult {
@@ -47,6 +47,9 @@ class Userfaultfd {
   // wakes its faults. Resident pages keep their contents. The range may span mappings.
   FillResult Fill(AddressRange range, const std::byte* source) const;
 
+  // Like Fill, with the pages that the mapped image file has at those addresses, without a copy.
+  FillResult MapImagePages(AddressRange range) const;
+
   // Makes a prefix of `range`, within one mapping, resident with zeros.
   FillResult FillMappingWithZeros(AddressRange range) const;
 
@@ -60,6 +63,9 @@ class Userfaultfd {
   Outcome ProbeAnonymousPage(uint64_t address) const;
 
  private:
+  // `fill` handles a range within one mapping. It returns a byte count or a negative errno value.
+  FillResult FillInSteps(AddressRange range, absl::FunctionRef<int64_t(AddressRange)> fill) const;
+
   UniqueFd fd_;
 };
 

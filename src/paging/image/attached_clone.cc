@@ -30,9 +30,9 @@ absl::StatusOr<std::unique_ptr<CloneMemory>> AttachedClone::Create(
   std::unique_ptr<AttachedClone> clone(new AttachedClone(std::move(image)));
   AttachedClone* self = clone.get();
   FF_ASSIGN_OR_RETURN(self->handler_,
-                      FaultHandler::Create({.image = self->image_->GetIndex(),
+                      FaultHandler::Create({.image = self->image_->GetHostImage(),
                                             .provider = *self->image_,
-                                            .cache_filler = self->image_->GetCacheFiller(),
+
                                             .context = context,
                                             .on_failure = std::move(on_failure),
                                             .on_timer = [self] { self->RecordSample(); }},
@@ -64,7 +64,7 @@ void AttachedClone::Prefetch(AddressRange range) {
 
 absl::Status AttachedClone::InstallResumePages(const std::string& encoded) {
   return DecodeResumePages(image_->GetIndex(), encoded,
-                           [this](ConstPageSpan page) { handler_->DeliverPages(page); });
+                           [this](ConstPageSpan page) { clone_space_->InstallPages(page); });
 }
 
 absl::StatusOr<InheritedMemory> AttachedClone::DescribeProcess(uint64_t marker_address) const {

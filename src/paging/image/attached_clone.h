@@ -27,7 +27,6 @@ class AttachedClone final : public CloneMemory {
   absl::Status InstallResumePages(const std::string& encoded) override;
   bool WaitForServer(Duration timeout) const override { return image_->WaitForServer(timeout); }
   absl::StatusOr<InheritedMemory> DescribeProcess(uint64_t marker_address) const override;
-  void FinishCaching() override { handler_->FinishCaching(); }
   proto::PagingSummary GetSummary() const override;
 
  private:

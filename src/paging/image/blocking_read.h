@@ -12,7 +12,7 @@
 namespace flockfork {
 
 // Collects the pages of one PageSource::ReadPages call as they arrive, so that the call does not
-// depend on the cache keeping them. Thread-safe.
+// depend on the image keeping them. Thread-safe.
 class BlockingRead {
  public:
   // Fills the pages of `destination` that are not data with zeros.

@@ -37,6 +37,12 @@ ImageIndex::ImageIndex(proto::ImageLayout layout)
   data_bytes_ = CountDataPages(GetAllPages()) * kPageSize;
 }
 
+uint64_t ImageIndex::CountMemoryPages(PageRange range) const {
+  uint64_t page_count = CountDataPages(range);
+  VisitMemberRuns(range, file_pages_, [&](PageRange run) { page_count -= CountDataPages(run); });
+  return page_count;
+}
+
 bool ImageIndex::IsInDenseBlock(PageIndex page) const {
   return CountDataPages(GetAlignedRange(page, kPagesPerHugePage)) >= kMinDensePageCount;
 }

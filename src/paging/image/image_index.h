@@ -20,7 +20,9 @@ class ImageIndex {
   bool IsData(PageIndex page) const { return data_pages_.Contains(page); }
   uint64_t CountDataPages(PageRange range) const { return data_pages_.Count(range); }
   uint64_t GetDataBytes() const { return data_bytes_; }
-  bool IsFilePage(PageIndex page) const { return file_pages_.Contains(page); }
+  // Counts the data pages outside served files.
+  uint64_t CountMemoryPages(PageRange range) const;
+  const PageSet& GetServedPages() const { return file_pages_; }
   bool IsExcludedFromStandby(PageIndex page) const { return excluded_pages_.Contains(page); }
 
   // Returns whether the 2 MiB block of `page` has so few zero pages that it is worth a huge page.

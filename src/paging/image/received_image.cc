@@ -1,12 +1,11 @@
 #include "paging/image/received_image.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
+#include "base/machine.h"
 #include "base/status.h"
 
 namespace flockfork {
@@ -14,114 +13,213 @@ namespace {
 
 constexpr Duration kReadRetryInterval = 50ms;
 
+// A block with this many pages is part of a sweep. It gets a huge page, and in a sequential sweep
+// so do the next blocks, in parallel: the first write to free memory of a VM can take 8 ms per
+// block.
+constexpr uint64_t kMinSweptPageCount = kPagesPerHugePage / 4;
+constexpr uint64_t kLookaheadBlockCount = 8;
+
+// Even a full host keeps this many blocks of served files, so that read-ahead is not lost.
+constexpr size_t kMinServedBlockCount = 4;
+
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<ReceivedImage>> ReceivedImage::Create(proto::ImageLayout layout,
-                                                                     uid_t owner_uid,
-                                                                     PagerContext& context) {
-  std::unique_ptr<ReceivedImage> image(new ReceivedImage(std::move(layout), owner_uid, context));
-  const absl::MutexLock lock(&image->mutex_);
-  // Clearing a huge page can take milliseconds, for which ff_fork would wait.
-  FF_ASSIGN_OR_RETURN(image->early_pages_,
-                      SavedPages::CreateInMemory(image->image_, PageSize::kSmall, context));
-  return image;
+ReceivedImage::ReceivedImage(ImageStore::OpenedImage opened_image, PagerContext& context)
+    : image_(std::move(opened_image.image)),
+      lenders_(std::move(opened_image.lenders)),
+      context_(context),
+      reused_page_count_(image_->GetPresentPages().GetSize()),
+      prepared_blocks_(GetIndex().GetAllPages().page_count),
+      swept_blocks_(GetIndex().GetAllPages().page_count),
+      expected_blocks_(GetIndex().GetAllPages().page_count),
+      preparation_pool_(std::make_unique<WorkerPool>(
+          "ff-huge-pages", std::min<size_t>(kLookaheadBlockCount, GetUsableCoreCount()))),
+      evicted_pages_(GetIndex().GetAllPages().page_count) {}
+
+ReceivedImage::~ReceivedImage() {
+  preparation_pool_.reset();
+  context_.store.CloseImage(*image_);
 }
 
-ReceivedImage::ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, PagerContext& context)
-    : image_(std::move(layout)),
-      context_(context),
-      cache_handle_(context.cache.OpenHandle(
-          context.options.is_reuse_enabled ? std::optional(owner_uid) : std::nullopt)),
-      cache_filler_(image_, *cache_handle_, context,
-                    [this](PageRange range) { return GetDigests(range); }),
-      received_pages_(image_.GetAllPages().page_count) {}
+void ReceivedImage::SetSession(Session* session) {
+  session_ = session;
+  // The changed pages of a repeat fork would each cost a round trip, and their blocks a huge page.
+  PageSet pages(GetIndex().GetAllPages().page_count);
+  VisitBlocks(GetIndex().GetAllPages(), [&](PageRange block) {
+    const uint64_t data_count = GetIndex().CountDataPages(block);
+    const uint64_t missing_count = data_count - image_->GetPresentPages().Count(block);
+    if (missing_count > 0 && missing_count <= data_count / 8) {
+      pages.Insert(IntersectRanges(block, GetIndex().GetAllPages()));
+    }
+  });
+  for (const PageRange run : pages.ListRuns()) PrefetchPages(run);
+}
 
 void ReceivedImage::WritePages(PageIndex first_page, std::span<const std::byte> pages,
                                std::span<const PageDigest> digests) {
-  const bool is_deferred = cache_filler_.DeferPages(first_page, digests);
-  fetched_page_count_ += AcceptPages({first_page, pages});
-  if (!is_deferred) cache_filler_.CopyPages({first_page, pages}, digests);
+  const PageRange range{first_page, digests.size()};
+  PrepareBlocks(range);
+  fetched_page_count_ += image_->WritePages({first_page, pages}, digests);
+  DeliverPages(range);
 }
 
 bool ReceivedImage::ReadPresentPage(PageIndex page, std::span<std::byte> destination) {
-  const Session* session = session_;
-  if (session == nullptr) return false;
-  const std::optional<PageDigest> digest = session->GetPageDigest(page);
-  if (!digest.has_value()) return false;
-  const absl::ReaderMutexLock lock(&mutex_);
-  bool is_found = ReadSavedPage({page, destination});
-  if (!is_found) cache_handle_->Read({&*digest, 1}, destination, {&is_found, 1});
-  return is_found || ReadFromClone({page, destination});
+  bool is_present = false;
+  image_->VisitPages({page, 1}, [&](ConstPageSpan source) {
+    std::ranges::copy(source.bytes, destination.begin());
+    is_present = true;
+  });
+  return is_present;
 }
 
 void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDigest> digests,
                                   std::span<bool> is_filled) {
-  for (size_t offset = 0; offset < digests.size(); offset += kBatchPageCount) {
-    const auto batch_digests =
-        digests.subspan(offset, std::min<size_t>(kBatchPageCount, digests.size() - offset));
-    VerifiedBatch batch(first_page + offset, batch_digests);
-    context_.counters.cache_mismatches += batch.FillFromCache(*cache_handle_);
-    batch.VisitVerifiedRuns([&](ConstPageSpan pages, std::span<const PageDigest> run_digests) {
-      cache_filler_.RecordReusedPages(pages.GetRange());
-      reused_page_count_ += AcceptPages(pages);
-      std::ranges::fill(is_filled.subspan(pages.first_page - first_page, run_digests.size()), true);
-    });
+  const PageRange range{first_page, digests.size()};
+  const PageSet& present_pages = image_->GetPresentPages();
+  PrepareBlocks(range);
+  for (const std::weak_ptr<HostImage>& weak_lender : lenders_) {
+    const std::shared_ptr<HostImage> lender = weak_lender.lock();
+    if (lender == nullptr || present_pages.Count(range) == range.page_count) continue;
+    reused_page_count_ += lender->LendPages(*image_, first_page, digests);
   }
-  const auto hit_count = static_cast<uint64_t>(std::ranges::count(is_filled, true));
+  uint64_t hit_count = 0;
+  VisitMemberRuns(range, present_pages, [&](PageRange run) {
+    std::ranges::fill(is_filled.subspan(run.first_page - first_page, run.page_count), true);
+    hit_count += run.page_count;
+  });
   context_.counters.cache_hits += hit_count;
-  context_.counters.cache_misses += digests.size() - hit_count;
+  context_.counters.cache_misses += range.page_count - hit_count;
+  DeliverPages(range);
 }
 
-void ReceivedImage::LoadPages(PageRange batch, absl::FunctionRef<void(ConstPageSpan)> consume) {
-  LoadVerifiedPages(batch,
-                    [&](ConstPageSpan pages, std::span<const PageDigest>) { consume(pages); });
+void ReceivedImage::PrepareBlocks(PageRange range) {
+  VisitBlocks(range, [&](PageRange block) {
+    const bool is_swept =
+        image_->GetPresentPages().Count(block) + IntersectRanges(block, range).page_count >=
+        kMinSweptPageCount;
+    if (is_swept && swept_blocks_.Insert(block.first_page)) PrepareNextBlocks(block);
+    if (is_swept || !image_->CanPromoteBlock(block) ||
+        expected_blocks_.Contains(block.first_page)) {
+      PrepareBlock(block);
+    }
+  });
+}
+
+void ReceivedImage::PrepareNextBlocks(PageRange block) {
+  const bool is_sequential = std::ranges::any_of(
+      recent_block_ends_,
+      [&](const std::atomic<PageIndex>& end) { return end == block.first_page; });
+  recent_block_ends_[swept_blocks_.GetSize() % recent_block_ends_.size()] = block.GetEnd();
+  for (uint64_t index = 0; is_sequential && index < kLookaheadBlockCount; ++index) {
+    block.first_page = block.GetEnd();
+    if (image_->CanPromoteBlock(block) && expected_blocks_.Insert(block.first_page)) {
+      preparation_pool_->SubmitFunction([this, block] { PrepareBlock(block); }, /*is_urgent=*/true);
+    }
+  }
+}
+
+void ReceivedImage::PrepareBlock(PageRange block) {
+  if (prepared_blocks_.Insert(block.first_page)) {
+    const bool has_room = context_.store.PrepareBlock();
+    if (GetIndex().GetServedPages().Count(block) > 0) EvictServedBlocks(block, has_room);
+  }
+  if (image_->CanPromoteBlock(block)) image_->PromoteBlock(block);
+}
+
+void ReceivedImage::EvictServedBlocks(PageRange new_block, bool has_room) {
+  const absl::MutexLock lock(&eviction_mutex_);
+  const size_t max_count =
+      std::max(kMinServedBlockCount, has_room ? context_.options.cache_limit_bytes / kHugePageSize
+                                              : served_blocks_.size() * 7 / 8);
+  const auto is_evictable = [this, is_standby = is_standby_](PageIndex page) {
+    return GetIndex().GetServedPages().Contains(page) &&
+           (!is_standby || GetIndex().IsExcludedFromStandby(page));
+  };
+  served_blocks_.push_back(new_block);
+  for (; served_blocks_.size() > max_count; served_blocks_.pop_front()) {
+    prepared_blocks_.Erase(served_blocks_.front().first_page);
+    VisitRuns(served_blocks_.front(), is_evictable, [&](PageRange run) {
+      evicted_pages_.Insert(run);
+      context_.counters.evicted_pages += image_->EvictPages(run);
+    });
+  }
+}
+
+void ReceivedImage::ForgetEvictedPages(PageRange range) {
+  VisitMemberRuns(range, evicted_pages_, [&](PageRange run) {
+    PartitionRange(run, image_->GetPresentPages(), [&](PageRange part, bool is_present) {
+      if (is_present) return;
+      context_.counters.refetched_pages += part.page_count;
+      session_.load()->ForgetPages(part);
+    });
+  });
+}
+
+void ReceivedImage::SetStandby(bool is_standby) {
+  const absl::MutexLock lock(&eviction_mutex_);
+  if (!std::exchange(is_standby_, is_standby) && is_standby) {
+    ForgetEvictedPages(GetIndex().GetAllPages());
+  }
+}
+
+bool ReceivedImage::IsStandby() const {
+  const absl::MutexLock lock(&eviction_mutex_);
+  return is_standby_;
+}
+
+// A handler or a read that is added later finds the pages present.
+void ReceivedImage::DeliverPages(PageRange range) {
+  VisitBlocks(range, [&](PageRange block) {
+    // Concurrent writers may each have found too few pages in PrepareBlocks.
+    if (image_->GetPresentPages().Count(block) >= kMinSweptPageCount) PrepareBlock(block);
+  });
+  const absl::ReaderMutexLock lock(&mutex_);
+  for (FaultHandler* handler : handlers_) DeliverToHandler(*handler, range);
+  for (BlockingRead* read : reads_) {
+    image_->VisitPages(range, [&](ConstPageSpan pages) { read->DeliverPages(pages); });
+  }
+}
+
+void ReceivedImage::DeliverToHandler(FaultHandler& handler, PageRange range) const {
+  PartitionRange(range, GetIndex().GetServedPages(), [&](PageRange part, bool is_served) {
+    if (is_served) return;
+    image_->VisitMemoryPages(part, [&](ConstPageSpan pages) { handler.DeliverPages(pages); });
+  });
 }
 
 void ReceivedImage::AddHandler(FaultHandler& handler) {
   const absl::MutexLock lock(&mutex_);
   handlers_.push_back(&handler);
-  is_first_clone_expected_ = false;
 }
 
 void ReceivedImage::RemoveHandler(FaultHandler& handler) {
   const absl::MutexLock lock(&mutex_);
   std::erase(handlers_, &handler);
-  if (handlers_.empty()) ++removed_handler_count_;
 }
 
-void ReceivedImage::DeliverEarlierPages(FaultHandler& handler, const std::stop_token& stop_token) {
-  const PageSet& installed_pages = handler.GetCloneSpace().GetInstalledPages();
-  VisitReceivedBatches(
-      stop_token,
-      [&](PageIndex page) { return !image_.IsFilePage(page) && !installed_pages.Contains(page); },
-      [&](ConstPageSpan pages, std::span<const PageDigest>) { handler.DeliverPages(pages); });
-  const absl::MutexLock lock(&mutex_);
-  early_pages_.reset();
+void ReceivedImage::DeliverEarlierPages(FaultHandler& handler,
+                                        const std::stop_token& stop_token) const {
+  // Pages that arrive from now on are delivered by DeliverPages.
+  const PageSet earlier_pages = image_->GetPresentPages();
+  const auto deliver_batch = [&](PageRange batch) {
+    if (!stop_token.stop_requested()) DeliverToHandler(handler, batch);
+  };
+  for (const PageRange run : earlier_pages.ListRuns()) {
+    PartitionRange(run, handler.GetCloneSpace().GetInstalledPages(),
+                   [&](PageRange part, bool is_installed) {
+                     if (!is_installed) VisitBatches(part, deliver_batch);
+                   });
+  }
 }
 
-void ReceivedImage::SetStandbyCopy(std::unique_ptr<SavedPages> copy) {
-  const absl::MutexLock lock(&mutex_);
-  standby_copy_.swap(copy);  // The old copy is freed after the lock is released.
-  has_save_failed_ = false;
-}
-
-void ReceivedImage::SaveEarlierPages(const std::stop_token& stop_token) {
-  VisitReceivedBatches(
-      stop_token, [&](PageIndex page) { return !image_.IsExcludedFromStandby(page); },
-      [&](ConstPageSpan pages, std::span<const PageDigest>) {
-        const absl::ReaderMutexLock lock(&mutex_);
-        SaveForStandby(pages);
-      });
-}
-
-absl::Status ReceivedImage::ReadPages(MutablePageSpan destination) {
+absl::Status ReceivedImage::ReadPages(MutablePageSpan destination,
+                                      const std::stop_token& stop_token) {
   const PageRange range = destination.GetRange();
-  if (range.GetEnd() > image_.GetAllPages().page_count) {
+  if (range.GetEnd() > GetIndex().GetAllPages().page_count) {
     return absl::OutOfRangeError(
         absl::StrFormat("pages [%d, %d) exceed the image", range.first_page, range.GetEnd()));
   }
-  BlockingRead read(image_, destination);
-  const uint64_t initial_removal_count = removed_handler_count_;
+  BlockingRead read(GetIndex(), destination);
   AddRead(read);
   const absl::Cleanup remove_read = [&] { RemoveRead(read); };
 
@@ -133,8 +231,8 @@ absl::Status ReceivedImage::ReadPages(MutablePageSpan destination) {
     const uint64_t earlier_count =
         std::exchange(missing_count, read.WaitForPages(kReadRetryInterval));
     if (missing_count == 0) return absl::OkStatus();
-    if (removed_handler_count_ != initial_removal_count) {
-      return absl::CancelledError("the clone that read the file has ended");
+    if (stop_token.stop_requested()) {
+      return absl::CancelledError("the process that read the file has ended");
     }
     time_without_progress =
         missing_count < earlier_count ? Duration{} : time_without_progress + kReadRetryInterval;
@@ -144,109 +242,6 @@ absl::Status ReceivedImage::ReadPages(MutablePageSpan destination) {
   }
   ++context_.counters.source_timeouts;
   return status;
-}
-
-uint64_t ReceivedImage::AcceptPages(ConstPageSpan pages) {
-  const absl::ReaderMutexLock lock(&mutex_);
-  for (FaultHandler* handler : handlers_) handler->DeliverPages(pages);
-  for (BlockingRead* read : reads_) read->DeliverPages(pages);
-  if (standby_copy_ != nullptr) {
-    SaveForStandby(pages);
-  } else if (is_first_clone_expected_) {
-    SaveForFirstClone(pages);
-  }
-  const uint64_t new_page_count = received_pages_.Insert(pages.GetRange());
-  if (standby_copy_ != nullptr) ShareStandbyBlocks(pages.GetRange());
-  return new_page_count;
-}
-
-void ReceivedImage::ShareStandbyBlocks(PageRange range) {
-  const SavedPages& copy = *standby_copy_;
-  VisitBlocks(range, [&](PageRange block) {
-    if (session_ == nullptr || received_pages_.Count(block) < image_.CountDataPages(block)) return;
-    cache_filler_.ShareBlock(block, [&] { return copy.SpliceDataPages(block); });
-  });
-}
-
-void ReceivedImage::SaveForFirstClone(ConstPageSpan pages) {
-  SavedPages& early_pages = *early_pages_;
-  VisitRuns(
-      pages.GetRange(), [&](PageIndex page) { return !image_.IsFilePage(page); },
-      [&](PageRange run) { early_pages.Insert(pages.Slice(run)).IgnoreError(); });
-}
-
-void ReceivedImage::SaveForStandby(ConstPageSpan pages) {
-  SavedPages& copy = *standby_copy_;
-  VisitRuns(
-      pages.GetRange(), [&](PageIndex page) { return !image_.IsExcludedFromStandby(page); },
-      [&](PageRange run) {
-        const absl::Status status = copy.Insert(pages.Slice(run));
-        if (!status.ok() && !has_save_failed_.exchange(true)) {
-          spdlog::warn("the standby's copy stays incomplete: {}", status.ToString());
-        }
-      });
-}
-
-bool ReceivedImage::ReadSavedPage(MutablePageSpan destination) const {
-  return std::ranges::any_of(
-      std::array{standby_copy_.get(), early_pages_.get()}, [&](const SavedPages* pages) {
-        return pages != nullptr && pages->ReadPage(destination.first_page, destination.bytes);
-      });
-}
-
-bool ReceivedImage::ReadFromClone(MutablePageSpan destination) const {
-  return std::ranges::any_of(handlers_, [&](const FaultHandler* handler) {
-    return handler->ReadInstalledPages(destination);
-  });
-}
-
-void ReceivedImage::LoadVerifiedPages(PageRange range, VerifiedPageConsumer consume) {
-  const std::vector<PageDigest> digests = GetDigests(range);
-  VerifiedBatch batch(range.first_page, digests);
-  context_.counters.cache_mismatches += batch.FillFromCache(*cache_handle_);
-  FillFromSavedPagesAndClones(batch);
-  batch.VisitVerifiedRuns(consume);
-  VisitRuns(
-      range, [&](PageIndex page) { return !batch.IsVerified(page); },
-      [&](PageRange run) {
-        context_.counters.refetched_pages += run.page_count;
-        session_.load()->ForgetPages(run);
-      });
-}
-
-std::vector<PageDigest> ReceivedImage::GetDigests(PageRange range) const {
-  std::vector<PageDigest> digests;
-  for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
-    // No page matches the all-zero digest.
-    digests.push_back(session_.load()->GetPageDigest(page).value_or(PageDigest{}));
-  }
-  return digests;
-}
-
-void ReceivedImage::FillFromSavedPagesAndClones(VerifiedBatch& batch) const {
-  batch.Fill([&](MutablePageSpan pages, std::span<const PageDigest>, std::span<bool> is_found) {
-    const absl::ReaderMutexLock lock(&mutex_);
-    // A saved page comes first, because the clone may have modified its own.
-    const bool is_read =
-        standby_copy_ == nullptr && early_pages_ == nullptr && ReadFromClone(pages);
-    for (size_t index = 0; index < is_found.size(); ++index) {
-      const MutablePageSpan page = pages.Slice({pages.first_page + index, 1});
-      is_found[index] = is_read || ReadSavedPage(page) || ReadFromClone(page);
-    }
-  });
-}
-
-void ReceivedImage::VisitReceivedBatches(const std::stop_token& stop_token,
-                                         absl::FunctionRef<bool(PageIndex)> is_needed,
-                                         VerifiedPageConsumer consume) {
-  // Pages that arrive from now on are delivered by AcceptPages.
-  const PageSet earlier_pages = received_pages_;
-  VisitBatches(image_.GetAllPages(), [&](PageRange batch) {
-    if (stop_token.stop_requested() || earlier_pages.Count(batch) == 0) return;
-    VisitRuns(
-        batch, [&](PageIndex page) { return earlier_pages.Contains(page) && is_needed(page); },
-        [&](PageRange run) { LoadVerifiedPages(run, consume); });
-  });
 }
 
 void ReceivedImage::AddRead(BlockingRead& read) {
@@ -260,16 +255,11 @@ void ReceivedImage::RemoveRead(BlockingRead& read) {
 }
 
 void ReceivedImage::RequestMissingPages(PageRange range, BlockingRead& read) {
-  VisitBatches(range, [&](PageRange batch) {
-    VisitRuns(
-        batch, [&](PageIndex page) { return HasReceived(page) && read.IsMissing(page); },
-        [&](PageRange run) {
-          LoadPages(run, [&](ConstPageSpan pages) { read.DeliverPages(pages); });
-        });
-  });
+  image_->VisitPages(range, [&](ConstPageSpan pages) { read.DeliverPages(pages); });
   VisitRuns(
       range, [&](PageIndex page) { return read.IsMissing(page); },
       [&](PageRange run) {
+        ForgetEvictedPages(run);
         RequestPage(run.first_page);
         PrefetchPages(run);
       });

@@ -3,41 +3,34 @@
 #include <absl/status/statusor.h>
 #include <absl/synchronization/mutex.h>
 
+#include <array>
 #include <atomic>
-#include <filesystem>
+#include <deque>
 #include <memory>
 #include <stop_token>
 #include <vector>
 
-#include "paging/cache_filler.h"
 #include "paging/fault/fault_handler.h"
 #include "paging/fault/page_provider.h"
 #include "paging/image/blocking_read.h"
-#include "paging/image/image_index.h"
-#include "paging/image/saved_pages.h"
-#include "paging/image/verified_batch.h"
 #include "paging/pager_context.h"
+#include "transport/runtime/worker_pool.h"
 #include "transport/transport.h"
 
 namespace flockfork {
 
-// The pages of one generation on a host without the snapshot. Thread-safe.
+// Connects an open HostImage to the transport and to the processes that wait for its pages.
+// Thread-safe.
 //
-// An arriving page goes straight into the attached clones. A standby saves an unmodified copy, as
-// does any host until its first clone has the page, and the reuse cache keeps it. A page that is
-// needed again comes from one of those or from a clone's memory, in each case only if it matches
-// the server's digest, and otherwise from the network. See journal/page-landing.md.
+// Pages of memory stay until the image is closed. Served files can exceed the host's memory, so
+// their oldest blocks are evicted, unless a standby must keep them.
 class ReceivedImage final : public PageSink, public PageProvider {
  public:
-  static absl::StatusOr<std::unique_ptr<ReceivedImage>> Create(proto::ImageLayout layout,
-                                                               uid_t owner_uid,
-                                                               PagerContext& context);
-
-  // Starts the cache's copies first, so that the standby's spare memory follows them.
-  ~ReceivedImage() override { cache_filler_.CopySharedPages(); }
+  ReceivedImage(ImageStore::OpenedImage opened_image, PagerContext& context);
+  ~ReceivedImage() override;
 
   // `session` must stay valid for as long as any method can run.
-  void SetSession(Session* session) { session_ = session; }
+  void SetSession(Session* session);
   bool WaitForServer(Duration timeout) const { return session_.load()->WaitForServer(timeout); }
 
   // PageSink:
@@ -48,8 +41,6 @@ class ReceivedImage final : public PageSink, public PageProvider {
                      std::span<bool> is_filled) override;
 
   // PageProvider:
-  bool HasReceived(PageIndex page) const override { return received_pages_.Contains(page); }
-  void LoadPages(PageRange batch, absl::FunctionRef<void(ConstPageSpan)> consume) override;
   void RequestPage(PageIndex page) override { session_.load()->RequestPage(page); }
   SourceTimeout& GetSourceTimeout() override { return source_timeout_; }
 
@@ -60,72 +51,57 @@ class ReceivedImage final : public PageSink, public PageProvider {
   void RemoveHandler(FaultHandler& handler);
 
   // Gives `handler` the pages that arrived before AddHandler.
-  void DeliverEarlierPages(FaultHandler& handler, const std::stop_token& stop_token);
+  void DeliverEarlierPages(FaultHandler& handler, const std::stop_token& stop_token) const;
 
-  // Saves the pages that arrive from now on in `copy`, or none if it is null. SaveEarlierPages adds
-  // the others.
-  void SetStandbyCopy(std::unique_ptr<SavedPages> copy);
-  void SaveEarlierPages(const std::stop_token& stop_token);
-  // Whether the standby's copy lacks a received page, because it could not be written.
-  bool HasSaveFailed() const { return has_save_failed_; }
+  // A standby keeps the pages of served files too, and fetches those again that it has evicted.
+  void SetStandby(bool is_standby);
+  bool IsStandby() const;
 
-  // See Generation.
-  absl::Status ReadPages(MutablePageSpan destination);
+  // See Generation::ReadPagesUntilStopped.
+  absl::Status ReadPages(MutablePageSpan destination, const std::stop_token& stop_token);
 
-  const ImageIndex& GetIndex() const { return image_; }
-  CacheFiller& GetCacheFiller() { return cache_filler_; }
-  bool HasCachedPages() const {
-    return context_.options.is_reuse_enabled && !cache_handle_->IsEmpty();
-  }
+  const HostImage& GetHostImage() const { return *image_; }
+  const ImageIndex& GetIndex() const { return image_->GetIndex(); }
+  bool HasLenders() const { return !lenders_.empty(); }
   uint64_t GetFetchedBytes() const { return fetched_page_count_ * kPageSize; }
   uint64_t GetReusedBytes() const { return reused_page_count_ * kPageSize; }
 
  private:
-  ReceivedImage(proto::ImageLayout layout, uid_t owner_uid, PagerContext& context);
+  void PrepareBlocks(PageRange range);
+  void PrepareNextBlocks(PageRange block);
+  void PrepareBlock(PageRange block);
+  void EvictServedBlocks(PageRange new_block, bool has_room);
+  void ForgetEvictedPages(PageRange range);
+  void DeliverPages(PageRange range);
+  void DeliverToHandler(FaultHandler& handler, PageRange range) const;
 
-  // Returns the number of pages that had not been received before.
-  uint64_t AcceptPages(ConstPageSpan pages);
-
-  void SaveForFirstClone(ConstPageSpan pages) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  void SaveForStandby(ConstPageSpan pages) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  void ShareStandbyBlocks(PageRange range) ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  bool ReadSavedPage(MutablePageSpan destination) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  bool ReadFromClone(MutablePageSpan destination) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-
-  // Forgets the pages of `range` that have no verified copy.
-  void LoadVerifiedPages(PageRange range, VerifiedPageConsumer consume);
-  std::vector<PageDigest> GetDigests(PageRange range) const;
-  void FillFromSavedPagesAndClones(VerifiedBatch& batch) const;
-  void VisitReceivedBatches(const std::stop_token& stop_token,
-                            absl::FunctionRef<bool(PageIndex)> is_needed,
-                            VerifiedPageConsumer consume);
   void AddRead(BlockingRead& read);
   void RemoveRead(BlockingRead& read);
   void RequestMissingPages(PageRange range, BlockingRead& read);
 
-  const ImageIndex image_;
+  const std::shared_ptr<HostImage> image_;
+  const std::vector<std::weak_ptr<HostImage>> lenders_;
   PagerContext& context_;
-  const std::unique_ptr<PageCache::Handle> cache_handle_;
-  CacheFiller cache_filler_;
   std::atomic<Session*> session_ = nullptr;
   SourceTimeout source_timeout_{context_.options.source_timeout};
-
-  // Never cleared: a page can be forgotten while the transport still passes it to WritePages.
-  PageSet received_pages_;
   std::atomic<uint64_t> fetched_page_count_ = 0;
-  std::atomic<uint64_t> reused_page_count_ = 0;
-  std::atomic<uint64_t> removed_handler_count_ = 0;
-  std::atomic<bool> has_save_failed_ = false;
+  std::atomic<uint64_t> reused_page_count_;
+  // These three hold the first pages of blocks.
+  PageSet prepared_blocks_;
+  PageSet swept_blocks_;
+  PageSet expected_blocks_;
+  std::array<std::atomic<PageIndex>, 16> recent_block_ends_{};  // Of the last swept blocks.
+  std::unique_ptr<WorkerPool> preparation_pool_;
 
-  // Shared for the whole delivery of a page, so that a new handler or standby finds each page
-  // either in `received_pages_` or delivered to it.
+  mutable absl::Mutex eviction_mutex_;
+  bool is_standby_ ABSL_GUARDED_BY(eviction_mutex_) = false;
+  std::deque<PageRange> served_blocks_ ABSL_GUARDED_BY(eviction_mutex_);  // Oldest first.
+  // Never cleared: a page can be forgotten while the transport still passes it to WritePages.
+  PageSet evicted_pages_;
+
   mutable absl::Mutex mutex_;
   std::vector<FaultHandler*> handlers_ ABSL_GUARDED_BY(mutex_);
   std::vector<BlockingRead*> reads_ ABSL_GUARDED_BY(mutex_);
-  std::unique_ptr<SavedPages> standby_copy_ ABSL_GUARDED_BY(mutex_);
-  // The pages that arrived before the first clone was attached, until that clone has them.
-  std::unique_ptr<SavedPages> early_pages_ ABSL_GUARDED_BY(mutex_);
-  bool is_first_clone_expected_ ABSL_GUARDED_BY(mutex_) = true;
 };
 
 }  // namespace flockfork

@@ -1,15 +1,12 @@
-// Reuse, the standby's copy, pages for siblings and blocking reads, through a fake transport.
+// Reuse, the standby, pages for siblings and blocking reads, through a fake transport.
 #include "paging/image/received_image.h"
 
-#include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
 #include <array>
 #include <future>
 
-#include "base/text_file.h"
 #include "paging/testing/test_host.h"
 
 namespace flockfork {
@@ -18,45 +15,15 @@ namespace {
 constexpr uint64_t kPageCount = 4 * kPagesPerHugePage;
 constexpr uint64_t kImageBytes = kPageCount * kPageSize;
 
-PeerGroup MakeStandbyGroup() { return {.servers = {Endpoint{}, FakeTransport::kEndpoint}}; }
-
-// Returns each AnonymousMapping, which holds the cache's chunks or the saved pages of a fork.
-std::vector<std::span<std::byte>> FindCacheMemory() {
-  std::vector<std::span<std::byte>> chunks;
-  std::span<std::byte> mapping;
-  const std::string smaps = ReadTextFile("/proc/self/smaps").value();
-  for (const std::string& line : std::vector<std::string>(absl::StrSplit(smaps, '\n'))) {
-    if (void* start = nullptr, *end = nullptr;
-        std::sscanf(line.c_str(), "%p-%p", &start, &end) == 2) {
-      mapping = {static_cast<std::byte*>(start), static_cast<std::byte*>(end)};
-    } else if (absl::StrContains(line, " dc ") && absl::StrContains(line, " dd ")) {
-      chunks.push_back(mapping);
-    }
-  }
-  return chunks;
-}
-
-void CorruptEveryCachedPage() {
-  for (const std::span<std::byte> memory : FindCacheMemory()) {
-    std::vector<unsigned char> is_resident(memory.size() / kPageSize);
-    ASSERT_EQ(mincore(memory.data(), memory.size(), is_resident.data()), 0);
-    for (size_t index = 0; index < is_resident.size(); ++index) {
-      if (is_resident[index] != 0) memory[index * kPageSize + 100] ^= std::byte{1};
-    }
-  }
-}
-
-void ReclaimCacheMemory() {
-  for (const std::span<std::byte> memory : FindCacheMemory()) {
-    ASSERT_EQ(madvise(memory.data(), memory.size(), MADV_PAGEOUT), 0);
-  }
+GenerationConfig MakeStandbyConfig() {
+  return {.group = {.servers = {Endpoint{}, FakeTransport::kEndpoint}}};
 }
 
 class ReceivedImageTest : public testing::Test {
  protected:
   // Runs a whole fork and returns the number of pages that crossed the network.
   static uint64_t RunFork(TestHost& host, const std::shared_ptr<TestImage>& image, uid_t uid = 0) {
-    TestFork fork(host, image, uid);
+    TestFork fork(host, image, {.owner_uid = uid});
     EXPECT_TRUE(fork.SendAndVerifyImage());
     return fork.GetSession().GetSentPageCount();
   }
@@ -73,7 +40,7 @@ class ReceivedImageTest : public testing::Test {
     }
   }
 
-  TestHost host_;
+  TestHost host_{{.max_copied_bytes = 0}};
   std::shared_ptr<TestImage> image_ = std::make_shared<TestImage>(kPageCount);
 };
 
@@ -83,7 +50,6 @@ TEST_F(ReceivedImageTest, ReusesEqualPagesAtOtherIndexes) {
   const std::span<std::byte> bytes = rotated->GetPages().bytes;
   std::rotate(bytes.begin(), bytes.begin() + 77 * kPageSize, bytes.end());
   EXPECT_EQ(RunFork(host_, rotated), 0);
-  EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes);
 }
 
 TEST_F(ReceivedImageTest, ReusesNoPageThatDiffersInOneByte) {
@@ -102,20 +68,6 @@ TEST_F(ReceivedImageTest, FetchesOnlyRewrittenPages) {
   EXPECT_EQ(RunFork(host_, image_), kPageCount / 128);
 }
 
-TEST_F(ReceivedImageTest, ReplacesEntriesThatWereCorruptedInPlace) {
-  RunFork(host_, image_);
-  CorruptEveryCachedPage();
-  EXPECT_EQ(RunFork(host_, image_), kPageCount);
-  EXPECT_EQ(host_.GetCounters().cache_mismatches, kPageCount);
-  EXPECT_EQ(RunFork(host_, image_), 0);
-}
-
-TEST_F(ReceivedImageTest, FetchesPagesThatTheKernelReclaimed) {
-  RunFork(host_, image_);
-  ReclaimCacheMemory();
-  EXPECT_GT(RunFork(host_, image_), 0);
-}
-
 TEST_F(ReceivedImageTest, SurvivesEvictionDuringAFork) {
   RunFork(host_, image_);
   TestFork fork(host_, image_);
@@ -128,50 +80,24 @@ TEST_F(ReceivedImageTest, SurvivesEvictionDuringAFork) {
   EXPECT_GE(host_.GetCounters().evicted_pages, kPageCount - kPagesPerHugePage);
 }
 
-TEST_F(ReceivedImageTest, CachesTheUnmodifiedPagesOfACloneThatUnmapsThemAndExits) {
-  TestHost host({.eager_cache_bytes = 0});
-  {
-    TestFork fork(host, image_);
-    fork.AttachClone([&] {
-      std::memset(GetTestPage(7), 1, kPageSize);
-      FF_CHECK(munmap(GetTestPage(0), kImageBytes) == 0);
-    });
-    fork.GetSession().SendPages(image_->GetAllPages());
-    fork.GetMemory().FinishCaching();
-    fork.GetClone().Release();
-    EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
-    EXPECT_EQ(host.GetCounters().shared_pages, kPageCount);
-  }
-  ASSERT_TRUE(WaitUntil([&] { return host.GetCounters().late_cached_pages == kPageCount; }));
-  EXPECT_EQ(RunFork(host, image_), 1);
-  ReclaimCacheMemory();
-  EXPECT_GT(RunFork(host, image_), 1);
+TEST_F(ReceivedImageTest, KeepsThePagesOfACloneThatOverwritesAndUnmapsThem) {
+  const auto overwrite_memory = [] {
+    std::memset(GetTestPage(0), 1, kImageBytes);
+    FF_CHECK(munmap(GetTestPage(0), kImageBytes) == 0);
+  };
+  EXPECT_EQ(TestFork(host_, image_).RunClone(overwrite_memory), 0);
+  EXPECT_EQ(RunFork(host_, image_), 0);
 }
 
-TEST_F(ReceivedImageTest, ReusesTheHugePagesOfARunningCloneWithoutCopyingThem) {
-  image_->AddZeroRun({10, 20});
-  TestHost host({.eager_cache_bytes = 0});
-  TestFork fork(host, image_);
-  fork.AttachClone([] {});
-  fork.GetSession().SendPages(image_->GetAllPages());
-  ASSERT_TRUE(WaitUntil([&] { return host.GetCounters().collapsed_blocks == 4; }));
-  EXPECT_EQ(RunFork(host, image_), 0);
-  EXPECT_EQ(host.GetCounters().late_cached_pages, 0);
-}
-
-TEST_F(ReceivedImageTest, CopiesSharedPagesOnceARunningCloneHasUnmappedThem) {
-  const auto image = std::make_shared<TestImage>(32 * kPagesPerHugePage);
-  const uint64_t page_count = image->GetAllPages().page_count;
-  TestHost host({.eager_cache_bytes = 0});
-  TestFork fork(host, image);
-  fork.AttachClone([&] {
-    FF_CHECK(munmap(GetTestPage(0), page_count * kPageSize) == 0);
-    pause();
-  });
-  fork.GetSession().SendPages(image->GetAllPages());
-  fork.GetMemory().FinishCaching();
-  fork.GetClone().Release();
-  EXPECT_TRUE(WaitUntil([&] { return host.GetCounters().late_cached_pages == page_count; }));
+TEST_F(ReceivedImageTest, NewParentNeedsNoMemoryForASecondImage) {
+  constexpr uint64_t kBlockCount = 128;
+  TestHost host({.memory_limit_bytes = kBlockCount * kHugePageSize * 9 / 8});
+  const auto image = std::make_shared<TestImage>(kBlockCount * kPagesPerHugePage);
+  RunFork(host, image);
+  const std::span<std::byte> bytes = image->GetPages().bytes;
+  std::memmove(bytes.data(), &bytes[77 * kPageSize], bytes.size() - 77 * kPageSize);
+  EXPECT_EQ(RunFork(host, image), 0);
+  EXPECT_EQ(host.GetPager().GetStoredBytes(), bytes.size());
 }
 
 TEST_F(ReceivedImageTest, SharesNoPageBetweenUsers) {
@@ -189,7 +115,7 @@ TEST_F(ReceivedImageTest, KeepsNothingWhenReuseIsOff) {
 }
 
 TEST_F(ReceivedImageTest, EvictsTheLeastRecentlyUsedImage) {
-  TestHost host({.cache_limit_bytes = 2 * kImageBytes});
+  TestHost host({.cache_limit_bytes = 2 * kImageBytes, .max_copied_bytes = 0});
   const auto second_image = std::make_shared<TestImage>(kPageCount, /*seed=*/2);
   RunFork(host, image_);
   RunFork(host, second_image);
@@ -200,7 +126,7 @@ TEST_F(ReceivedImageTest, EvictsTheLeastRecentlyUsedImage) {
   EXPECT_EQ(RunFork(host, second_image), kPageCount);
 }
 
-TEST_F(ReceivedImageTest, SmallForksFillTheSameChunk) {
+TEST_F(ReceivedImageTest, SmallImagesTakeOnlyTheirOwnSize) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     RunFork(host_, std::make_shared<TestImage>(kPagesPerHugePage / 4, seed));
   }
@@ -215,17 +141,16 @@ TEST_F(ReceivedImageTest, CacheShrinksForReservedMemory) {
   EXPECT_EQ(host.GetPager().GetStoredBytes(), kImageBytes / 2);
 }
 
-TEST_F(ReceivedImageTest, StandbyKeepsItsCopyDespiteWritesEvictionAndReclaim) {
+TEST_F(ReceivedImageTest, StandbyKeepsItsCopyDespiteWritesAndEviction) {
   RunFork(host_, image_);
   {
-    TestFork fork(host_, image_, 0, MakeStandbyGroup());
+    TestFork fork(host_, image_, MakeStandbyConfig());
     EXPECT_FALSE(fork.GetGeneration().IsComplete());
     fork.AttachClone([&] { std::memset(GetTestPage(0), 1, kImageBytes); });
     fork.GetSession().SendPages(image_->GetAllPages());
     fork.GetClone().Release();
     EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
     host_.GetPager().ReserveMemory(UINT64_MAX);
-    ReclaimCacheMemory();
     EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes);
     EXPECT_TRUE(fork.GetGeneration().IsComplete());
     ExpectCompleteCopy(fork);
@@ -233,7 +158,7 @@ TEST_F(ReceivedImageTest, StandbyKeepsItsCopyDespiteWritesEvictionAndReclaim) {
   EXPECT_EQ(host_.GetPager().GetStoredBytes(), 0);
 }
 
-TEST_F(ReceivedImageTest, NewStandbyFetchesOnlyPagesThatItsCloneModified) {
+TEST_F(ReceivedImageTest, HostWithAWholeImageIsAStandbyAtOnce) {
   TestHost host({.is_reuse_enabled = false});
   std::atomic<uint64_t>& step = CreateSharedCounter();
   TestFork fork(host, image_);
@@ -245,47 +170,14 @@ TEST_F(ReceivedImageTest, NewStandbyFetchesOnlyPagesThatItsCloneModified) {
   fork.GetSession().SendPages(image_->GetAllPages());
   fork.GetClone().Release();
   ASSERT_TRUE(WaitUntil([&] { return step == 1; }));
-  fork.GetGeneration().UpdateGroup(MakeStandbyGroup());
-  ASSERT_TRUE(WaitUntil([&] {
-    fork.GetSession().SendPages(image_->GetAllPages());
-    return fork.GetGeneration().IsComplete();
-  }));
+  fork.GetGeneration().UpdateGroup(MakeStandbyConfig().group);
+  EXPECT_TRUE(fork.GetGeneration().IsComplete());
   fork.DetachClone();
   ExpectCompleteCopy(fork);
-  EXPECT_EQ(fork.GetSession().GetSentPageCount(), kPageCount + 3);
+  EXPECT_EQ(fork.GetSession().GetSentPageCount(), kPageCount);
 }
 
-TEST_F(ReceivedImageTest, StandbyCopyOnDiskTakesNoMemory) {
-  TestHost host({.is_reuse_enabled = false});
-  TestFork fork(host, image_);
-  fork.AttachClone([] { std::memset(GetTestPage(0), 1, kImageBytes); });
-  fork.GetSession().SendPages({0, kPageCount / 2});
-  Generation& generation = fork.GetGeneration();
-  EXPECT_EQ(generation.StartStandbyCopyOnDisk(testing::TempDir(), UINT64_MAX / 2).code(),
-            absl::StatusCode::kResourceExhausted);
-  ASSERT_TRUE(generation.StartStandbyCopyOnDisk(testing::TempDir(), /*min_free_bytes=*/0).ok());
-  generation.UpdateGroup(MakeStandbyGroup());
-  fork.GetSession().SendPages(image_->GetAllPages());
-  ASSERT_TRUE(WaitUntil([&] { return generation.IsComplete(); }));
-  fork.GetClone().Release();
-  EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
-  fork.DetachClone();
-  EXPECT_EQ(host.GetPager().GetStoredBytes(), 0);
-  ExpectCompleteCopy(fork);
-}
-
-TEST_F(ReceivedImageTest, StandbyWithoutACloneSharesItsCopyWithTheCache) {
-  TestHost host({.eager_cache_bytes = 0});
-  {
-    const TestFork fork(host, image_, 0, MakeStandbyGroup());
-    fork.GetSession().SendPages({100, kPageCount - 100});
-    fork.GetSession().SendPages({0, 100});
-    EXPECT_EQ(host.GetCounters().shared_pages, kPageCount);
-  }
-  EXPECT_EQ(RunFork(host, image_), 0);
-}
-
-TEST_F(ReceivedImageTest, ServesSiblingsFromTheClonesMemory) {
+TEST_F(ReceivedImageTest, ServesSiblingsOnlyPresentPages) {
   TestHost host({.is_reuse_enabled = false});
   TestFork fork(host, image_);
   fork.AttachClone([] {});
@@ -306,6 +198,26 @@ TEST_F(ReceivedImageTest, ReadsFilePagesWithoutCacheSpace) {
   }
 }
 
+TEST_F(ReceivedImageTest, FullHostEvictsServedPagesUntilItBecomesAStandby) {
+  constexpr uint64_t kFilePageCount = 12 * kPagesPerHugePage;
+  image_ = std::make_shared<TestImage>(1 + kFilePageCount);
+  image_->AddFileExtent(kFilePageCount);
+  host_.GetPager().ReserveMemory(UINT64_MAX);
+  const TestFork fork(host_, image_);
+  fork.GetSession().SendPages(image_->GetAllPages());
+  EXPECT_LE(host_.GetPager().GetStoredBytes(), 4 * kHugePageSize);
+  EXPECT_TRUE(CanServePage(fork, 0));
+  EXPECT_FALSE(CanServePage(fork, 1));
+  std::array<std::byte, kPageSize> bytes{};
+  ASSERT_TRUE(fork.GetGeneration().ReadPages(1, bytes).ok());
+  EXPECT_TRUE(image_->Matches(bytes.data(), {1, 1}));
+
+  fork.GetGeneration().UpdateGroup(MakeStandbyConfig().group);
+  EXPECT_FALSE(fork.GetGeneration().IsComplete());
+  fork.GetSession().SendPages(image_->GetAllPages());
+  ExpectCompleteCopy(fork);
+}
+
 TEST_F(ReceivedImageTest, FileReadFailsAfterTheSourceTimeout) {
   TestHost host({.source_timeout = 100ms});
   image_->AddFileExtent(1);
@@ -319,15 +231,19 @@ TEST_F(ReceivedImageTest, FileReadFailsAfterTheSourceTimeout) {
             absl::StatusCode::kOutOfRange);
 }
 
-TEST_F(ReceivedImageTest, DetachCancelsAFileRead) {
+TEST_F(ReceivedImageTest, StopRequestCancelsAFileReadWhileOtherProcessesRun) {
   image_->AddFileExtent(1);
   TestFork fork(host_, image_);
   fork.GetSession().SetPaused(true);
   fork.AttachClone([] {});
   std::array<std::byte, kPageSize> bytes{};
-  auto status = std::async([&] { return fork.GetGeneration().ReadPages(kPageCount - 1, bytes); });
+  const std::stop_source stop_source;
+  auto status = std::async([&] {
+    return fork.GetGeneration().ReadPagesUntilStopped(kPageCount - 1, bytes,
+                                                      stop_source.get_token());
+  });
   ASSERT_TRUE(WaitUntil([&] { return fork.GetSession().IsRequested(kPageCount - 1); }));
-  fork.DetachClone();
+  stop_source.request_stop();
   EXPECT_EQ(status.get().code(), absl::StatusCode::kCancelled);
 }
 

@@ -15,6 +15,11 @@ FakeSession::FakeSession(SessionConfig config, std::shared_ptr<PageSource> sourc
     std::ranges::fill(std::span(pages_).subspan(range.first_page, range.page_count),
                       Page{.is_missing = true, .is_data = true});
   }
+  for (const PageRange range : config_.present_ranges) {
+    for (Page& page : std::span(pages_).subspan(range.first_page, range.page_count)) {
+      page.is_missing = false;
+    }
+  }
   thread_ = std::jthread([this](const std::stop_token& stop_token) { AnswerRequests(stop_token); });
 }
 
@@ -69,11 +74,6 @@ bool FakeSession::IsComplete() const {
   return std::ranges::none_of(pages_, &Page::is_missing);
 }
 
-std::optional<PageDigest> FakeSession::GetPageDigest(PageIndex page) const {
-  const absl::MutexLock lock(&mutex_);
-  return pages_[page].digest;
-}
-
 void FakeSession::AnswerRequests(const std::stop_token& stop_token) {
   const absl::MutexLock lock(&mutex_);
   while (has_requests_.WaitUntil(
@@ -91,13 +91,6 @@ void FakeSession::SendRun(PageRange run) {
   FF_CHECK(source_->ReadPages(run.first_page, bytes).ok());
   std::vector<PageDigest> digests(run.page_count);
   ComputePageDigests(bytes, digests);
-
-  {
-    const absl::MutexLock lock(&mutex_);
-    for (size_t offset = 0; offset < run.page_count; ++offset) {
-      pages_[run.first_page + offset].digest = digests[offset];
-    }
-  }
 
   std::array<bool, kBatchPageCount> is_filled{};
   if (config_.has_cached_pages) {

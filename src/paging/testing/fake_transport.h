@@ -4,7 +4,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <set>
 #include <thread>
 #include <vector>
@@ -40,7 +39,6 @@ class FakeSession final : public Session {
   void UpdateGroup(PeerGroup /*group*/) override { on_group_update_(); }
   bool IsComplete() const override;
   bool WaitForServer(Duration /*timeout*/) const override { return true; }
-  std::optional<PageDigest> GetPageDigest(PageIndex page) const override;
   TransportCounters GetCounters() const override { return {}; }
 
  private:
@@ -48,7 +46,6 @@ class FakeSession final : public Session {
     bool is_missing = false;
     bool is_data = false;
     bool was_sent = false;
-    std::optional<PageDigest> digest;
   };
 
   void AnswerRequests(const std::stop_token& stop_token);

@@ -1,6 +1,5 @@
 #include "paging/testing/test_clone.h"
 
-#include <absl/strings/str_cat.h>
 #include <fcntl.h>
 #include <linux/io_uring.h>
 #include <linux/userfaultfd.h>
@@ -8,13 +7,11 @@
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <array>
 
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "base/socket_io.h"
 #include "base/status.h"
 #include "base/userfaultfd_requests.h"
@@ -33,10 +30,20 @@ void RegisterPages(const UniqueFd& userfaultfd, const std::byte* start, uint64_t
                                    {reinterpret_cast<uint64_t>(start), page_count * kPageSize}));
 }
 
-CloneUserfaultfds MapAndRegister(uint64_t page_count, int mapping_flags) {
+void MapMemory(uint64_t page_count, int mapping_flags, const ImageMapping& image) {
   FF_CHECK(mmap(GetTestPage(0), page_count * kPageSize, PROT_READ | PROT_WRITE,
                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE | mapping_flags, -1,
                 0) == GetTestPage(0));
+  for (const AddressRange range : image.ranges) {
+    FF_CHECK(syscall(SYS_mmap, range.address, range.size_bytes, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_FIXED, image.fd, range.address) != -1);
+  }
+  for (const AddressRange range : image.complete_ranges) {
+    FF_CHECK(syscall(SYS_madvise, range.address, range.size_bytes, MADV_POPULATE_READ) == 0);
+  }
+}
+
+CloneUserfaultfds RegisterMemory(uint64_t page_count) {
   UniqueFd memory = CreateUserfaultfd(CloneUserfaultfds::kMemoryFeatures);
   RegisterPages(memory, GetTestPage(0), page_count);
   auto* barrier_pages = static_cast<std::byte*>(
@@ -50,55 +57,24 @@ CloneUserfaultfds MapAndRegister(uint64_t page_count, int mapping_flags) {
   return {std::move(memory), std::move(fork_barrier), std::move(ring)};
 }
 
-// Stands in for the helper that a restore starts. It shares its thread-local storage with the
-// clone.
-__attribute__((no_sanitize("address", "thread"))) int ServeSpliceRequests(void* argument) {
-  const auto [socket_fd, pipe_fd] = *static_cast<std::array<int, 2>*>(argument);
-  for (iovec range{}; syscall(SYS_read, socket_fd, &range, sizeof range) == sizeof range;) {
-    const int64_t result = syscall(SYS_vmsplice, pipe_fd, &range, 1, SPLICE_F_NONBLOCK);
-    syscall(SYS_write, socket_fd, &result, sizeof result);
-  }
-  return 0;
-}
-
-void StartSpliceHelper(SpliceHelper& helper) {
-  std::array<int, 2> sockets{};
-  std::array<int, 2> pipe_ends{};
-  FF_CHECK(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, sockets.data()) == 0 &&
-           pipe(pipe_ends.data()) == 0);
-  static std::array<int, 2> helper_fds;
-  alignas(16) static std::array<std::byte, 64 << 10> stack;
-  helper_fds = {sockets[1], pipe_ends[1]};
-  FF_CHECK(clone(ServeSpliceRequests, stack.end(), CLONE_VM, &helper_fds) > 0);
-  for (const int fd : helper_fds) close(fd);
-  helper.socket.Reset(sockets[0]);
-  helper.pipe.Reset(pipe_ends[0]);
-}
-
 // Returns once the parent has duplicated `fds`.
 void PassToParent(int connection_fd, const CloneUserfaultfds& fds) {
-  const std::array numbers = {fds.memory.Get(), fds.fork_barrier.Get(), fds.reference_ring.Get(),
-                              fds.splice_helper.socket.Get(), fds.splice_helper.pipe.Get()};
+  const std::array numbers = {fds.memory.Get(), fds.fork_barrier.Get(), fds.reference_ring.Get()};
   char token = 0;
   FF_CHECK(SendAll(connection_fd, numbers.data(), sizeof numbers) == 0);
   FF_CHECK(ReceiveAll(connection_fd, &token, 1) == 0);
 }
 
 [[noreturn]] void RunClone(int connection_fd, uint64_t page_count, int mapping_flags,
-                           bool has_splice_helper, const std::function<void()>& body) {
+                           const ImageMapping& image, const std::function<void()>& body) {
   constexpr int kConnectionFd = STDERR_FILENO + 1;
+  MapMemory(page_count, mapping_flags, image);
   dup2(connection_fd, kConnectionFd);
   close_range(kConnectionFd + 1, ~0U, 0);
   FF_CHECK(unshare(CLONE_NEWNS) == 0 &&
            mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) == 0);
   FF_CHECK(mount("proc", "/proc", "proc", 0, nullptr) == 0);
-  {
-    SpliceHelper helper;
-    if (has_splice_helper) StartSpliceHelper(helper);
-    CloneUserfaultfds fds = MapAndRegister(page_count, mapping_flags);
-    fds.splice_helper = std::move(helper);
-    PassToParent(kConnectionFd, fds);
-  }
+  PassToParent(kConnectionFd, RegisterMemory(page_count));
   char token = 0;
   FF_CHECK(SendAll(kConnectionFd, &token, 1) == 0);
   if (ReceiveAll(kConnectionFd, &token, 1) != 0) _exit(EXIT_FAILURE);
@@ -116,7 +92,7 @@ std::atomic<uint64_t>& CreateSharedCounter() {
 }
 
 TestClone::TestClone(uint64_t page_count, const std::function<void()>& body, int mapping_flags,
-                     bool has_splice_helper) {
+                     const ImageMapping& image) {
   std::array<int, 2> sockets{};
   FF_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) == 0);
   connection_.Reset(sockets[0]);
@@ -125,24 +101,18 @@ TestClone::TestClone(uint64_t page_count, const std::function<void()>& body, int
   const UniqueFd own_namespace(open("/proc/self/ns/pid", O_RDONLY | O_CLOEXEC));
   FF_CHECK(unshare(CLONE_NEWPID) == 0);
   pid_ = fork();
-  if (pid_ == 0)
-    RunClone(child_connection.Get(), page_count, mapping_flags, has_splice_helper, body);
+  if (pid_ == 0) RunClone(child_connection.Get(), page_count, mapping_flags, image, body);
   FF_CHECK(pid_ > 0 && setns(own_namespace.Get(), CLONE_NEWPID) == 0);
   child_connection.Reset();
   pidfd_ = OpenPidfd(pid_).value();
 
-  std::array<int, 5> numbers{};
+  std::array<int, 3> numbers{};
   FF_CHECK(ReceiveAll(connection_.Get(), numbers.data(), sizeof numbers) == 0);
   const auto duplicate = [&](int number) {
     return DuplicateRemoteFd(pidfd_.Get(), number).value();
   };
-  userfaultfds_ = {duplicate(numbers[0]), duplicate(numbers[1]), duplicate(numbers[2])};
-  if (has_splice_helper) {
-    const auto pid = static_cast<pid_t>(
-        ParseNumber(ReadProcFile(pid_, absl::StrCat("task/", pid_, "/children")).value()));
-    userfaultfds_.splice_helper = {pid, /*inner_pid=*/2, OpenPidfd(pid).value(),
-                                   duplicate(numbers[3]), duplicate(numbers[4])};
-  }
+  userfaultfds_ = {duplicate(numbers[0]), duplicate(numbers[1]), duplicate(numbers[2]),
+                   image.complete_ranges};
   // The reply follows once the child has closed its copies.
   char token = 0;
   FF_CHECK(SendAll(connection_.Get(), &token, 1) == 0);

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/clone_userfaultfds.h"
+#include "base/image_mapping.h"
 #include "base/page.h"
 #include "base/time.h"
 #include "base/unique_fd.h"
@@ -39,7 +40,7 @@ class TestClone {
  public:
   // After Release, the child runs `body` and exits with status 0. `body` checks with FF_CHECK.
   TestClone(uint64_t page_count, const std::function<void()>& body, int mapping_flags = 0,
-            bool has_splice_helper = false);
+            const ImageMapping& image = {});
   ~TestClone();
 
   CloneUserfaultfds TakeUserfaultfds() { return std::move(userfaultfds_); }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/random.h"
 #include "base/status.h"
 #include "base/userfaultfd_requests.h"
 #include "paging/pager.h"
@@ -35,15 +36,17 @@ class TestHost {
 // One generation on a TestHost, with at most one clone at a time.
 class TestFork {
  public:
-  TestFork(TestHost& host, const std::shared_ptr<TestImage>& image, uid_t owner_uid = 0,
-           PeerGroup group = {})
+  // `config` gets the layout of `image`, and a new generation ID unless it has one.
+  TestFork(TestHost& host, const std::shared_ptr<TestImage>& image, GenerationConfig config = {})
       : image_(image) {
     host.GetTransport().SetSource(image);
-    generation_ =
-        host.GetPager()
-            .OpenGeneration(
-                {.layout = image->GetLayout(), .owner_uid = owner_uid, .group = std::move(group)})
-            .value();
+    if (config.secret.id == GenerationSecret().id) {
+      config.secret.id = GenerateRandom<decltype(config.secret.id)>();
+    }
+    secret_ = config.secret;
+    config.layout = image->GetLayout();
+    config.mappable_ranges = {{0, kUserAddressLimit}};
+    generation_ = host.GetPager().OpenGeneration(std::move(config)).value();
     session_ = &host.GetTransport().GetLastSession();
   }
 
@@ -55,14 +58,15 @@ class TestFork {
     for (const proto::MemoryExtent& extent : image_->GetLayout().memory_extents()) {
       page_count += extent.page_count();
     }
-    clone_ = std::make_unique<TestClone>(page_count, body, mapping_flags,
-                                         generation_->NeedsSpliceHelper());
+    const ImageMapping mapping = generation_->DescribeImageMapping();
+    clone_ = std::make_unique<TestClone>(page_count, body, mapping_flags, mapping);
     CloneUserfaultfds userfaultfds = clone_->TakeUserfaultfds();
     for (const proto::MemoryExtent& extent : image_->GetLayout().memory_extents()) {
-      if (!extent.is_file_backed()) continue;
-      FF_CHECK(RegisterWithUserfaultfd(userfaultfds.memory.Get(),
-                                       {extent.address(), extent.page_count() * kPageSize},
-                                       kFileMappingRegisterMode));
+      const AddressRange range{extent.address(), extent.page_count() * kPageSize};
+      uint64_t mode =
+          extent.is_file_backed() ? kFileMappingRegisterMode : UFFDIO_REGISTER_MODE_MISSING;
+      if (std::ranges::count(mapping.ranges, range) > 0) mode |= UFFDIO_REGISTER_MODE_MINOR;
+      FF_CHECK(RegisterWithUserfaultfd(userfaultfds.memory.Get(), range, mode));
     }
     memory_ = generation_
                   ->AttachClone(std::move(userfaultfds), clone_->GetPid(), clone_->GetPidfd(),
@@ -92,6 +96,7 @@ class TestFork {
   void DetachClone() { memory_.reset(); }
   absl::Status WaitForFailure() { return failure_.get_future().get(); }
 
+  const GenerationSecret& GetSecret() const { return secret_; }
   Generation& GetGeneration() const { return *generation_; }
   FakeSession& GetSession() const { return *session_; }
   TestClone& GetClone() const { return *clone_; }
@@ -99,6 +104,7 @@ class TestFork {
 
  private:
   std::shared_ptr<TestImage> image_;
+  GenerationSecret secret_;
   std::shared_ptr<Generation> generation_;
   FakeSession* session_;
   std::promise<absl::Status> failure_;

@@ -49,13 +49,14 @@ PageTracker::PageTracker(PeerContext& context)
     : context_(context),
       standby_excluded_pages_(context.config.image.page_count,
                               context.config.image.standby_excluded_ranges),
-      arrived_pages_(context.config.image.page_count),
+      arrived_pages_(context.config.image.page_count, context.config.present_ranges),
       filling_pages_(context.config.image.page_count),
       offered_pages_(context.config.image.page_count),
       needed_pages_(context.config.image.page_count) {
+  for (const PageRange range : context.config.present_ranges) context.present_pages.Insert(range);
   for (uint64_t index = 0; index * PageSet::kWordBits < context.config.image.page_count; ++index) {
     absent_required_count_ +=
-        std::popcount(context.data_pages.GetWord(index) & ~standby_excluded_pages_.GetWord(index));
+        std::popcount(GetMissingWord(index) & ~standby_excluded_pages_.GetWord(index));
   }
 }
 

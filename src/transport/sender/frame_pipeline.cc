@@ -91,7 +91,8 @@ struct FramePipeline::Preparation {
     const auto expected_digests = context.digests.FindDigests(read_pages);
     size_t kept_count = 0;
     for (size_t index = 0; index < read_pages.size(); ++index) {
-      if (!expected_digests || digests[index] != (*expected_digests)[index]) {
+      // The pages of SessionConfig::present_ranges came with no digest in this session.
+      if (expected_digests && digests[index] != (*expected_digests)[index]) {
         ++mismatch_count;
         failed_pages.push_back(read_pages[index]);
         continue;

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
+
+#include <array>
+#include <memory>
+
+#include "base/page.h"
+#include "base/unique_fd.h"
+
+namespace flockfork {
+
+// Returns the root directory of a new tmpfs that is attached to no mount namespace. Unlike a memfd,
+// its files get huge pages whatever the system's shmem_enabled setting is, except for "deny".
+absl::StatusOr<UniqueFd> CreateImageFileSystem();
+
+// A sparse, unlinked tmpfs file whose offsets are guest addresses. Thread-safe.
+class ImageFile {
+ public:
+  // The growth of any mapping stays within the file, where userfaultfd can answer it.
+  static constexpr uint64_t kSizeBytes = uint64_t{1} << 48;
+
+  // `directory_fd` is a result of CreateImageFileSystem. Calls for it must not overlap.
+  static absl::StatusOr<std::shared_ptr<ImageFile>> Create(int directory_fd);
+
+  int GetWritableFd() const { return writable_fd_.Get(); }
+  int GetReadOnlyFd() const { return read_only_fd_.Get(); }
+  uint64_t GetAllocatedBytes() const;
+  void PunchHole(AddressRange range) const;
+
+  // Exclusive while the 2 MiB block at `offset` moves to a huge page, and shared while its small
+  // pages are read, written or mapped.
+  absl::Mutex& GetBlockMutex(uint64_t offset) const {
+    return block_mutexes_[offset / kHugePageSize % block_mutexes_.size()];
+  }
+
+ private:
+  mutable std::array<absl::Mutex, 256> block_mutexes_;
+  UniqueFd writable_fd_;
+  UniqueFd read_only_fd_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,352 @@
+#include "paging/store/image_store.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+
+namespace flockfork {
+namespace {
+
+// Each image takes descriptors and mappings of the daemon.
+constexpr size_t kMaxIdleImageCount = 32;
+// A page that is on no lender costs a lookup in each.
+constexpr size_t kMaxLenderCount = 4;
+
+// A block counts as lent before all its pages are, because some differ in each parent. Its eviction
+// waits for this many later blocks, by when the offers for the other pages have usually arrived.
+constexpr size_t kRetainedLentBlockCount = 64;
+constexpr size_t kRetainedLentBlockCountWhenFull = 4;
+
+// Available memory is checked again before other processes can have used it up at this rate.
+constexpr uint64_t kAllocatedBytesPerMillisecond = uint64_t{32} << 20;
+constexpr Duration kMinPressureInterval = 20ms;
+constexpr Duration kMaxPressureInterval = 1s;
+
+bool IsNearlyAll(uint64_t part, uint64_t whole) { return part >= whole - whole / 16; }
+
+// Returns the number of present pages of memory, and that of all its data pages.
+std::pair<uint64_t, uint64_t> CountMemoryPages(const HostImage& image) {
+  uint64_t present_count = 0;
+  for (const proto::MemoryExtent& extent : image.GetIndex().GetLayout().memory_extents()) {
+    present_count += image.GetPresentPages().Count({extent.first_page(), extent.page_count()});
+  }
+  return {present_count, image.GetIndex().CountMemoryPages(image.GetIndex().GetAllPages())};
+}
+
+// Each process gets its own copy of a page that a read-only file lacks, and no huge page around
+// it. Once a series of forks has accumulated many such pages, a new file is cheaper.
+bool IsFileWorthSharing(const HostImage& image, const HostImage& base,
+                        const proto::ImageDelta::Base& delta) {
+  const PageSet& huge_pages = base.GetMappedExtents().GetHugeBlockPages();
+  uint64_t intact_count = 0;
+  VisitBlocks(base.GetIndex().GetAllPages(), [&](PageRange block) {
+    if (base.GetCopiedPages().Count(block) == 0) intact_count += huge_pages.Count(block);
+  });
+  return IsNearlyAll(intact_count, huge_pages.GetSize()) &&
+         IsNearlyAll(image.CountInheritablePages(base, delta),
+                     image.GetMappedExtents().GetDataPageCount());
+}
+
+}  // namespace
+
+absl::StatusOr<ImageStore::OpenedImage> ImageStore::OpenImage(const GenerationConfig& config) {
+  Entry entry{.owner_uid = config.owner_uid,
+              .affinity_key = config.affinity_key,
+              .generation_id = {config.secret.id.begin(), config.secret.id.end()},
+              .is_repeat_fork = !config.delta.bases().empty()};
+  const absl::MutexLock lock(&mutex_);
+  const auto earlier = FindEntry(entry.owner_uid, entry.generation_id);
+  if (earlier != entries_.end() && earlier->is_open) {
+    return absl::AlreadyExistsError("the generation is open on this host");
+  }
+  if (earlier != entries_.end() && earlier->image->IsFileWritable() &&
+      earlier->image->GetIndex().GetLayout().SerializeAsString() ==
+          config.layout.SerializeAsString()) {
+    earlier->is_open = true;
+    entries_.splice(entries_.begin(), entries_, earlier);
+  } else {
+    FF_RETURN_IF_ERROR(CreateImage(config, entry));
+    if (earlier != entries_.end()) earlier->generation_id.clear();  // It remains a lender.
+    entries_.push_front(std::move(entry));
+  }
+  RemoveObsoleteImages();
+  return OpenedImage{entries_.front().image, SelectLenders(entries_.front())};
+}
+
+ImageStore::EntryIterator ImageStore::FindEntry(uid_t owner_uid, const std::string& generation_id) {
+  return std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.owner_uid == owner_uid && entry.generation_id == generation_id &&
+           !generation_id.empty();
+  });
+}
+
+absl::Status ImageStore::CreateImage(const GenerationConfig& config, Entry& entry) {
+  entry.image = std::make_shared<HostImage>(config.layout, config.mappable_ranges, options_);
+  entry.parent_number = entry.sequence_number = ++image_count_;
+  for (const proto::ImageDelta::Base& delta : config.delta.bases()) {
+    const auto base = FindEntry(entry.owner_uid, delta.generation_id());
+    if (base != entries_.end() && options_.is_reuse_enabled)
+      return DeriveImage(entry, *base, delta);
+  }
+  return AttachNewFile(entry);
+}
+
+absl::Status ImageStore::AttachNewFile(Entry& entry) {
+  if (entry.image->GetMappedExtents().GetPages().GetSize() > 0) {
+    if (!directory_.IsValid()) {
+      FF_ASSIGN_OR_RETURN(directory_, CreateImageFileSystem());
+    }
+    FF_ASSIGN_OR_RETURN(entry.file, ImageFile::Create(directory_.Get()));
+  }
+  return entry.image->AttachFile(entry.file, HostImage::FileAccess::kWritable);
+}
+
+absl::Status ImageStore::DeriveImage(Entry& entry, Entry& base,
+                                     const proto::ImageDelta::Base& delta) {
+  HostImage& image = *entry.image;
+  entry.parent_number = base.parent_number;
+  const std::vector<Entry*> sharers = ListFileSharers(base);
+  // A base that is mostly not proved equal may still have the pages, and is kept as a lender.
+  if (2 * image.CountInheritablePages(*base.image, delta) <=
+      base.image->GetPresentPages().GetSize() - base.image->GetCopiedPages().GetSize()) {
+    FF_RETURN_IF_ERROR(AttachNewFile(entry));
+  } else if (!base.is_open && std::ranges::none_of(sharers, &Entry::is_open)) {
+    FF_RETURN_IF_ERROR(image.AttachFile(base.file, HostImage::FileAccess::kWritable));
+    entry.file = std::move(base.file);
+    for (Entry* sharer : sharers) {
+      sharer->image->DetachFile();
+      sharer->is_superseded = true;
+    }
+  } else if (IsFileWorthSharing(image, *base.image, delta)) {
+    FF_RETURN_IF_ERROR(image.AttachFile(base.file, HostImage::FileAccess::kReadOnly));
+    entry.file = base.file;
+  } else {
+    return AttachNewFile(entry);
+  }
+  const bool has_all_equal_pages = image.InheritPages(*base.image, delta);
+  base.is_superseded =
+      has_all_equal_pages &&
+      CountMemoryPages(*base.image).first == base.image->GetPresentPages().GetSize() &&
+      (base.file == nullptr || base.file == entry.file);
+  counters_.inherited_pages += image.GetPresentPages().GetSize();
+  return absl::OkStatus();
+}
+
+std::vector<std::weak_ptr<HostImage>> ImageStore::SelectLenders(const Entry& borrower) const {
+  // The few pages that a repeat fork lacks are new, and offers would only delay them.
+  const HostImage& image = *borrower.image;
+  if (!options_.is_reuse_enabled ||
+      IsNearlyAll(image.GetPresentPages().GetSize() * kPageSize, image.GetIndex().GetDataBytes())) {
+    return {};
+  }
+  std::vector<std::weak_ptr<HostImage>> lenders;
+  for (const bool needs_same_key : {true, false}) {
+    for (const Entry& entry : entries_) {
+      // Two images that lent to each other would take their locks in both orders.
+      if (entry.sequence_number < borrower.sequence_number &&
+          entry.owner_uid == borrower.owner_uid &&
+          (entry.affinity_key == borrower.affinity_key) == needs_same_key &&
+          lenders.size() < kMaxLenderCount) {
+        lenders.push_back(entry.image);
+      }
+    }
+  }
+  return lenders;
+}
+
+std::vector<ImageStore::Entry*> ImageStore::ListFileSharers(const Entry& entry) {
+  std::vector<Entry*> sharers;
+  for (Entry& other : entries_) {
+    if (&other != &entry && other.file != nullptr && other.file == entry.file) {
+      sharers.push_back(&other);
+    }
+  }
+  return sharers;
+}
+
+void ImageStore::CloseImage(const HostImage& image) {
+  {
+    const absl::MutexLock lock(&mutex_);
+    const auto closed = std::ranges::find_if(
+        entries_, [&](const Entry& entry) { return entry.image.get() == &image; });
+    closed->is_open = false;
+    entries_.splice(entries_.begin(), entries_, closed);
+    for (Entry& entry : entries_) {
+      entry.is_superseded |= !options_.is_reuse_enabled;
+      entry.is_superseded |=
+          entry.parent_number == closed->parent_number &&
+          entry.sequence_number < closed->sequence_number &&
+          IsNearlyAll(image.GetPresentPages().GetSize(), entry.image->GetPresentPages().GetSize());
+      // The remainder of a lender whose memory has mostly gone to the closed image.
+      entry.is_superseded |= entry.affinity_key == closed->affinity_key &&
+                             entry.recycled_page_count > entry.image->GetPresentPages().GetSize();
+    }
+    RemoveObsoleteImages();
+    EnforceLimits();
+    if (entries_.empty()) return;
+  }
+  pressure_thread_.RequestStep();
+  index_thread_.RequestStep();
+}
+
+// Memory that a VM has just freed is still backed by its hypervisor. Writing to other free memory
+// takes up to ten times as long as the copy.
+bool ImageStore::PrepareBlock() {
+  const absl::MutexLock lock(&mutex_);
+  const bool is_full = MeasureUsage().total_bytes + options_.memory_limit_bytes / 8 >
+                       options_.memory_limit_bytes - reserved_bytes_;
+  for (Entry& entry : entries_) {
+    if (entry.is_open || (entry.is_repeat_fork && !is_full) || !ListFileSharers(entry).empty()) {
+      continue;
+    }
+    const uint64_t page_count = entry.image->EvictLentBlock(
+        is_full ? kRetainedLentBlockCountWhenFull : kRetainedLentBlockCount);
+    entry.recycled_page_count += page_count;
+    counters_.recycled_pages += page_count;
+    if (page_count > 0) break;
+  }
+  return EnforceLimits();
+}
+
+void ImageStore::ReserveMemory(uint64_t total_bytes) {
+  const absl::MutexLock lock(&mutex_);
+  reserved_bytes_ = std::min(total_bytes, options_.memory_limit_bytes);
+  EnforceLimits();
+}
+
+std::vector<ResidentImage> ImageStore::ListImages() const {
+  std::vector<ResidentImage> images;
+  const absl::MutexLock lock(&mutex_);
+  for (const Entry& entry : entries_) {
+    const auto [present_count, data_count] = CountMemoryPages(*entry.image);
+    images.push_back({.owner_uid = entry.owner_uid,
+                      .affinity_key = entry.affinity_key,
+                      .generation_id = entry.generation_id,
+                      .resident_bytes = present_count * kPageSize,
+                      .total_bytes = data_count * kPageSize,
+                      .is_complete = present_count == data_count,
+                      .is_in_use = entry.is_open});
+  }
+  return images;
+}
+
+uint64_t ImageStore::GetStoredBytes() const {
+  const absl::MutexLock lock(&mutex_);
+  return MeasureUsage().total_bytes;
+}
+
+uint64_t ImageStore::GetIdleBytes() const {
+  const absl::MutexLock lock(&mutex_);
+  return MeasureUsage().idle_bytes;
+}
+
+ImageStore::Usage ImageStore::MeasureUsage() const {
+  Usage usage;
+  absl::flat_hash_set<const ImageFile*> counted_files = {nullptr};
+  for (const bool is_open : {true, false}) {
+    for (const Entry& entry : entries_) {
+      if (entry.is_open != is_open) continue;
+      uint64_t size_bytes = entry.image->GetCopiedPages().GetSize() * kPageSize;
+      if (counted_files.insert(entry.file.get()).second) {
+        size_bytes += entry.file->GetAllocatedBytes();
+      }
+      usage.total_bytes += size_bytes;
+      if (!is_open) usage.idle_bytes += size_bytes;
+    }
+  }
+  return usage;
+}
+
+bool ImageStore::EnforceLimits() {
+  const Usage usage = MeasureUsage();
+  const uint64_t open_bytes = usage.total_bytes - usage.idle_bytes;
+  const uint64_t unreserved_bytes = options_.memory_limit_bytes - reserved_bytes_;
+  const uint64_t max_idle_bytes = std::min(
+      options_.cache_limit_bytes, unreserved_bytes - std::min(unreserved_bytes, open_bytes));
+  if (usage.idle_bytes > max_idle_bytes) EvictBytes(usage.idle_bytes - max_idle_bytes);
+  return open_bytes <= unreserved_bytes;
+}
+
+void ImageStore::EvictBytes(uint64_t size_bytes) {
+  const uint64_t initial_bytes = MeasureUsage().idle_bytes;
+  const uint64_t target_bytes = initial_bytes - std::min(initial_bytes, size_bytes);
+  while (MeasureUsage().idle_bytes > target_bytes) {
+    Entry& entry = *std::find_if(entries_.rbegin(), entries_.rend(),
+                                 [](const Entry& candidate) { return !candidate.is_open; });
+    HostImage& image = *entry.image;
+    // An image that shares its file can only be removed as a whole.
+    PageIndex end = ListFileSharers(entry).empty() ? image.GetIndex().GetAllPages().page_count : 0;
+    while (end > 0) {
+      const PageRange block = GetAlignedRange(end - 1, kPagesPerHugePage);
+      if (image.GetPresentPages().Count(block) > 0) {
+        if (MeasureUsage().idle_bytes <= target_bytes) return;
+        counters_.evicted_pages += image.EvictPages(block);
+      }
+      end = block.first_page;
+    }
+    counters_.evicted_pages += image.GetPresentPages().GetSize();
+    entry.is_superseded = true;
+    RemoveObsoleteImages();
+  }
+}
+
+void ImageStore::RemoveObsoleteImages() {
+  std::vector<Entry*> idle_entries;
+  for (Entry& entry : entries_) {
+    if (!entry.is_open && !entry.is_superseded) idle_entries.push_back(&entry);
+  }
+  if (idle_entries.size() > kMaxIdleImageCount) {
+    // The smallest of the older half, so that many small forks do not displace a large index.
+    const auto older_entries = std::span(idle_entries).subspan(kMaxIdleImageCount / 2);
+    std::ranges::min(older_entries, {}, [](const Entry* entry) {
+      return entry->image->GetPresentPages().GetSize();
+    })->is_superseded = true;
+  }
+  entries_.remove_if([](const Entry& entry) {
+    if (entry.is_open || (!entry.is_superseded && entry.image->GetPresentPages().GetSize() > 0)) {
+      return false;
+    }
+    entry.image->DetachFile();  // A borrower can still hold the image while the file changes.
+    return true;
+  });
+}
+
+uint64_t ImageStore::RelieveMemoryPressure() {
+  const uint64_t available_bytes = options_.read_available_bytes();
+  const uint64_t min_bytes = options_.memory_limit_bytes / 16;
+  if (available_bytes >= min_bytes) return available_bytes;
+  EvictBytes(min_bytes - available_bytes);
+  return options_.read_available_bytes();
+}
+
+uint64_t ImageStore::MeasureObtainableBytes() {
+  const absl::MutexLock lock(&mutex_);
+  const uint64_t available_bytes = RelieveMemoryPressure();
+  return available_bytes + MeasureUsage().idle_bytes;
+}
+
+TimePoint ImageStore::MonitorMemory() {
+  const absl::MutexLock lock(&mutex_);
+  if (options_.read_available_bytes == nullptr || MeasureUsage().idle_bytes == 0) {
+    return TimePoint::max();
+  }
+  const std::chrono::milliseconds interval(RelieveMemoryPressure() / kAllocatedBytesPerMillisecond);
+  return Clock::now() + std::clamp<Duration>(interval, kMinPressureInterval, kMaxPressureInterval);
+}
+
+TimePoint ImageStore::IndexIdleImages() const {
+  std::vector<std::shared_ptr<HostImage>> images;
+  {
+    const absl::MutexLock lock(&mutex_);
+    for (const Entry& entry : entries_) {
+      if (!entry.is_open && !entry.is_repeat_fork) images.push_back(entry.image);
+    }
+  }
+  for (const auto& image : images) image->UpdateDigestIndex();
+  return TimePoint::max();
+}
+
+}  // namespace flockfork

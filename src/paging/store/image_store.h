@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
+
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/step_thread.h"
+#include "paging/counters.h"
+#include "paging/generation.h"
+#include "paging/resident_image.h"
+#include "paging/store/host_image.h"
+
+namespace flockfork {
+
+// All images of one host. An image is open while its generation is, and idle afterwards. Only idle
+// images are evicted, and never by the kernel. Thread-safe.
+class ImageStore {
+ public:
+  struct OpenedImage {
+    std::shared_ptr<HostImage> image;
+    // Other images of the same user that may have pages with the same digests.
+    std::vector<std::weak_ptr<HostImage>> lenders;
+  };
+
+  ImageStore(const PagerOptions& options, PagingCounters& counters)
+      : options_(options), counters_(counters) {}
+
+  // Returns the image of the generation, with every page that `config.delta` finds on this host.
+  absl::StatusOr<OpenedImage> OpenImage(const GenerationConfig& config);
+  // Requires that no process maps `image` any more.
+  void CloseImage(const HostImage& image);
+
+  // Makes room for a new 2 MiB block of an open image. Call it on the thread that then writes the
+  // block, which thus gets the memory freed here. Returns false if the host stays over its limit.
+  bool PrepareBlock();
+
+  // See Pager.
+  void ReserveMemory(uint64_t total_bytes);
+  std::vector<ResidentImage> ListImages() const;
+  uint64_t GetStoredBytes() const;
+  uint64_t GetIdleBytes() const;
+  uint64_t MeasureObtainableBytes();
+
+ private:
+  struct Entry {
+    uid_t owner_uid = 0;
+    uint64_t affinity_key = 0;
+    std::string generation_id;
+    std::shared_ptr<HostImage> image;
+    std::shared_ptr<ImageFile> file;  // That of `image`.
+    bool is_open = true;
+    bool is_repeat_fork = false;  // Its parent has forked before, and so will probably fork again.
+    bool is_superseded = false;   // A later image has all of its pages that are still current.
+    uint64_t recycled_page_count = 0;
+    uint64_t parent_number = 0;  // Equal for images that deltas have connected.
+    uint64_t sequence_number = 0;
+  };
+  using EntryIterator = std::list<Entry>::iterator;
+  struct Usage {
+    uint64_t total_bytes = 0;
+    uint64_t idle_bytes = 0;
+  };
+
+  EntryIterator FindEntry(uid_t owner_uid, const std::string& generation_id)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status CreateImage(const GenerationConfig& config, Entry& entry)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status AttachNewFile(Entry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status DeriveImage(Entry& entry, Entry& base, const proto::ImageDelta::Base& delta)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::vector<std::weak_ptr<HostImage>> SelectLenders(const Entry& borrower) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns the other entries that use the file of `entry`.
+  std::vector<Entry*> ListFileSharers(const Entry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  Usage MeasureUsage() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool EnforceLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EvictBytes(uint64_t size_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RemoveObsoleteImages() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns the available memory, after evicting what is needed to keep a minimum of it.
+  uint64_t RelieveMemoryPressure() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  TimePoint MonitorMemory();
+  TimePoint IndexIdleImages() const;
+
+  const PagerOptions& options_;
+  PagingCounters& counters_;
+  mutable absl::Mutex mutex_;
+  UniqueFd directory_ ABSL_GUARDED_BY(mutex_);
+  std::list<Entry> entries_ ABSL_GUARDED_BY(mutex_);  // The most recently used first.
+  uint64_t image_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  StepThread pressure_thread_{"ff-pressure", [this] { return MonitorMemory(); }};
+  StepThread index_thread_{"ff-digest-index", [this] { return IndexIdleImages(); }};
+};
+
+}  // namespace flockfork
