@@ -9,7 +9,7 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 source scripts/job-count.sh
 
-readonly UNIT_TEST_NAMES=(paging_test checkpoint_test restore_test)
+readonly UNIT_TEST_NAMES=(paging_test checkpoint_test delta_test restore_test)
 readonly PYTEST=(/usr/bin/python3 -B -m pytest -p no:cacheprovider -p no:xdist)
 readonly EMULATOR_MEMORY_KIB=3000000
 readonly LOG_DIRECTORY=build/emulated

@@ -9,6 +9,10 @@ target_compile_options(ff_guest_agent PRIVATE
 flockfork_list_sources(sources test_sources EXCLUDE ${agent_sources})
 flockfork_add_library(checkpoint SOURCES ${sources} LIBRARIES ff_process)
 
+set(delta_test_sources ${test_sources})
+list(FILTER delta_test_sources INCLUDE REGEX ^delta/)
+list(REMOVE_ITEM test_sources ${delta_test_sources})
+flockfork_add_test(delta SOURCES ${delta_test_sources} LIBRARIES ff_checkpoint)
 flockfork_add_test(checkpoint SOURCES ${test_sources} LIBRARIES ff_checkpoint)
 
 # Builds `source` as a program that runs the agent. The test NAME_test gets it as TEST_GUEST_PATH.
@@ -26,4 +30,5 @@ endfunction()
 
 if(FLOCKFORK_BUILD_TESTS)
   flockfork_add_agent_guest(checkpoint testing/test_guest.cc)
+  flockfork_add_agent_guest(delta testing/changing_guest.cc)
 endif()

@@ -51,6 +51,7 @@ proto::FileContents FrozenImage::AddFile(ImageSource source, uint64_t size_bytes
   contents.set_first_page(layout_.page_count());
   contents.set_size_bytes(size_bytes);
   const PageRange pages{layout_.page_count(), RoundUp(size_bytes, kPageSize) / kPageSize};
+  if (size_bytes > 0 && source.version != nullptr) served_files_.push_back({pages, source.version});
   if (size_bytes > 0) segments_.push_back({pages, std::move(source)});
   AppendRun(*layout_.mutable_file_extents(), pages);
   layout_.set_page_count(pages.GetEnd());

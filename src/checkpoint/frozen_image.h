@@ -5,6 +5,7 @@
 
 #include "base/page_source.h"
 #include "checkpoint/byte_source.h"
+#include "checkpoint/files/file_version.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
@@ -14,6 +15,12 @@ struct ImageSource {
   std::shared_ptr<ByteSource> bytes;
   uint64_t offset = 0;
   bool is_data_file = false;  // The bytes depend on a file that the parent may want to rewrite.
+  std::shared_ptr<const FileVersion> version;  // Of a served file, if it has one.
+};
+
+struct ServedFile {
+  PageRange pages;
+  std::shared_ptr<const FileVersion> version;
 };
 
 // Assigns page indexes to a guest's files and memory, and reads pages. Once it is built, ReadPages
@@ -40,6 +47,8 @@ class FrozenImage : public PageSource {
   absl::Status CopySmallFiles();
 
   const proto::ImageLayout& GetLayout() const { return layout_; }
+  // Returns those that have a version, in the order of their pages.
+  const std::vector<ServedFile>& GetServedFiles() const { return served_files_; }
 
   absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override;
 
@@ -53,6 +62,7 @@ class FrozenImage : public PageSource {
   absl::Status ReadSegments(PageIndex first_page, std::span<std::byte> destination) const;
 
   std::vector<Segment> segments_;
+  std::vector<ServedFile> served_files_;
   proto::ImageLayout layout_;
   uint64_t standby_file_bytes_ = 0;
 };

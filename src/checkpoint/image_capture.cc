@@ -108,7 +108,11 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
   FF_RETURN_IF_ERROR(untouched_ranges.status());
 
   const RangeSet hinted_ranges = scratch_ranges_.Unite(FindWipedRanges(mappings_.GetMappings()));
-  FF_RETURN_IF_ERROR(DescribeLayout(snapshot, untouched_ranges->Unite(hinted_ranges)));
+  const RangeSet zero_ranges = untouched_ranges->Unite(hinted_ranges);
+  FF_RETURN_IF_ERROR(DescribeLayout(snapshot, zero_ranges));
+  FF_ASSIGN_OR_RETURN(
+      origins_, PageOrigins::Describe(snapshot, mappings_.GetMappings(), zero_ranges, *image_));
+  FF_RETURN_IF_ERROR(snapshot->CheckAlive(deadline));
   descriptor_.set_format_version(kDescriptorFormatVersion);
   FF_ASSIGN_OR_RETURN(*descriptor_.mutable_platform(), GetGuestPlatform(request_.guest.pid));
   is_complete_ = true;

@@ -5,6 +5,7 @@
 
 #include "checkpoint/agent/agent_protocol.h"
 #include "checkpoint/capture_request.h"
+#include "checkpoint/delta/page_origins.h"
 #include "checkpoint/files/file_capture.h"
 #include "checkpoint/frozen_image.h"
 #include "checkpoint/memory/mapping_capture.h"
@@ -37,6 +38,7 @@ class ImageCapture {
   Duration GetCopyDuration() const { return copy_duration_; }
   // Returns null unless DescribeImage has completed the image.
   std::unique_ptr<FrozenImage> TakeImage() { return is_complete_ ? std::move(image_) : nullptr; }
+  const std::shared_ptr<const PageOrigins>& GetOrigins() const { return origins_; }
 
  private:
   absl::Status DescribeLayout(const std::shared_ptr<SnapshotProcess>& snapshot,
@@ -52,6 +54,7 @@ class ImageCapture {
   RangeSet inherited_file_ranges_;
   proto::Descriptor descriptor_;
   std::unique_ptr<FrozenImage> image_ = std::make_unique<FrozenImage>();
+  std::shared_ptr<const PageOrigins> origins_;
   MemoryFileTable memory_files_;
   CopyBudget budget_;
   std::optional<FileCapture> files_;  // Holds the guest's files open, so only during the pause.

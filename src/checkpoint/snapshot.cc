@@ -134,7 +134,10 @@ absl::StatusOr<agent_protocol::Hello> ReceiveHello(const CaptureRequest& request
 }  // namespace
 
 Snapshot::Snapshot() = default;
-Snapshot::~Snapshot() = default;
+
+Snapshot::~Snapshot() {
+  if (origins_ != nullptr) origins_->ReleaseImage();
+}
 
 absl::StatusOr<std::unique_ptr<Snapshot>> Snapshot::Capture(const CaptureRequest& request) {
   const absl::Cleanup finish_agent = [&] {
@@ -158,6 +161,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> Snapshot::Capture(const CaptureRequest
     snapshot->copy_duration_ += capture.GetCopyDuration();
     snapshot->image_ = capture.TakeImage();
     if (snapshot->image_ == nullptr) continue;
+    snapshot->origins_ = capture.GetOrigins();
     snapshot->descriptor_ = std::move(capture.GetDescriptor());
     return snapshot;
   }

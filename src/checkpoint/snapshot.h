@@ -12,6 +12,7 @@
 namespace flockfork {
 
 class FrozenImage;
+class PageOrigins;
 
 // The frozen state of a guest. It outlives the guest, and ends with this object or the daemon.
 // Thread-safe.
@@ -30,6 +31,8 @@ class Snapshot : public PageSource {
   Duration GetPauseDuration() const { return pause_duration_; }
   // The part of the pause spent copying memory that fork(2) does not freeze.
   Duration GetCopyDuration() const { return copy_duration_; }
+  // A copy of the result retains the snapshot process after this object has ended.
+  const std::shared_ptr<const PageOrigins>& GetOrigins() const { return origins_; }
 
   // Padding and zero runs read as zeros. DataLoss is permanent: the snapshot process was killed,
   // or a file that backs the range has changed since the fork.
@@ -40,6 +43,7 @@ class Snapshot : public PageSource {
 
   proto::Descriptor descriptor_;
   std::unique_ptr<FrozenImage> image_;
+  std::shared_ptr<const PageOrigins> origins_;
   Duration pause_duration_{};
   Duration copy_duration_{};
 };

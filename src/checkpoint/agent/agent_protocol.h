@@ -48,6 +48,7 @@ enum class Opcode : uint64_t {
   kPopulate = 6,          // Makes the range readable and resident.
   kExcludeFromProbe = 7,  // Applies MADV_DONTFORK to the range.
   kForkProbe = 8,         // Creates an idle child, which lives until the next command.
+  kUnmap = 9,             // Unmaps the range. No answer.
 };
 
 struct Command {

@@ -75,6 +75,10 @@ int64_t ExecuteSnapshotCommand(const Command& command) {
   Command command;
   int64_t probe_pid = 0;
   while (InvokeSyscall(SYS_recvfrom, 0, &command, sizeof command, MSG_WAITALL) == sizeof command) {
+    if (command.opcode == Opcode::kUnmap) {
+      InvokeSyscall(SYS_munmap, command.argument, command.size_bytes);
+      continue;
+    }
     const int64_t answer = ExecuteSnapshotCommand(command);
     InvokeSyscall(SYS_sendto, 0, &answer, sizeof answer, MSG_NOSIGNAL);
     if (probe_pid > 0) {

@@ -144,7 +144,8 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
   }
   const uint64_t size_bytes = source_file->GetSize();
   ImageSource source{.bytes = MakeCheckedSource(source_file, source_file, guest_.uid),
-                     .is_data_file = true};
+                     .is_data_file = true,
+                     .version = source_file->GetVersion()};
   if (source_file->IsVolatile() && size_bytes > 0) {
     FF_RETURN_IF_ERROR(budget_.Charge(size_bytes, file.GetName()));
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(size_bytes));

@@ -23,11 +23,6 @@ constexpr int64_t kLocalTypes[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPE
 constexpr int64_t kImmutableTypes[] = {SQUASHFS_MAGIC, EROFS_SUPER_MAGIC_V1, ISOFS_SUPER_MAGIC};
 constexpr int64_t kInMemoryTypes[] = {TMPFS_MAGIC, HUGETLBFS_MAGIC, RAMFS_MAGIC};
 
-int64_t GetFileSystemType(int fd) {
-  struct statfs file_system {};
-  return fstatfs(fd, &file_system) == 0 ? file_system.f_type : 0;
-}
-
 // The kernel grants a read lease only if no process has the file open or mapped for writing. A
 // lease that is held would block other processes' opens. Returns 0 or an errno value.
 int ProbeReadLease(int fd) {
@@ -45,6 +40,11 @@ bool WriteBackDirtyPages(int fd) {
 }
 
 }  // namespace
+
+int64_t GetFileSystemType(int fd) {
+  struct statfs file_system {};
+  return fstatfs(fd, &file_system) == 0 ? file_system.f_type : 0;
+}
 
 FileSystemKind GetFileSystemKind(int fd) {
   const int64_t type = GetFileSystemType(fd);
@@ -77,22 +77,26 @@ std::unique_ptr<WriterWatch> WriterWatch::Create(int fd) {
   return std::unique_ptr<WriterWatch>(new WriterWatch(fd, std::move(events)));
 }
 
-uint32_t WriterWatch::ReadEvents() const {
-  uint32_t mask = 0;
+void WriterWatch::ReadEvents() {
   inotify_event event{};  // The events of a regular file have no name.
-  while (read(events_.Get(), &event, sizeof event) > 0) mask |= event.mask;
-  return mask;
+  while (read(events_.Get(), &event, sizeof event) > 0) {
+    (event.mask == IN_OPEN ? has_unprobed_open_ : has_seen_writer_) = true;
+  }
 }
 
 // The kernel queues IN_OPEN before open(2) returns, and IN_CLOSE_WRITE before the writer stops
 // counting. So after each IN_OPEN, a writer appears in the lease probe or in the next events.
 bool WriterWatch::HasSeenWriter() {
   const absl::MutexLock lock(&mutex_);
-  while (!has_seen_writer_) {
-    const uint32_t mask = ReadEvents();
-    if (mask == 0) break;
-    has_seen_writer_ = mask != IN_OPEN || ProbeReadLease(fd_) != 0;
+  for (ReadEvents(); !has_seen_writer_ && std::exchange(has_unprobed_open_, false); ReadEvents()) {
+    has_seen_writer_ = ProbeReadLease(fd_) != 0;
   }
+  return has_seen_writer_;
+}
+
+bool WriterWatch::HasSeenClosedWriter() {
+  const absl::MutexLock lock(&mutex_);
+  ReadEvents();
   return has_seen_writer_;
 }
 

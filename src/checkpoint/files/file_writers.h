@@ -16,6 +16,8 @@ enum class FileSystemKind {
   kOther,     // Such as NFS or FUSE. Timestamps can miss a write, and an access can block for ever.
 };
 
+// Returns the f_type of statfs(2), or 0.
+int64_t GetFileSystemType(int fd);
 FileSystemKind GetFileSystemKind(int fd);
 
 // Whether a process of this host may be able to write the file without opening it and without
@@ -26,23 +28,25 @@ bool MayHaveHiddenWriters(int fd, FileSystemKind kind, bool is_private_descripti
 // Detects that a process opens a file for writing. Thread-safe.
 class WriterWatch {
  public:
-  // Returns null at the limits of inotify(7). `fd` is a private description that outlives the
-  // watch.
+  // Returns null at the limits of inotify(7). `fd` is a private description that stays open for
+  // as long as HasSeenWriter is called.
   static std::unique_ptr<WriterWatch> Create(int fd);
 
   // Whether the file has been opened for writing since Create.
   bool HasSeenWriter();
+  // Like HasSeenWriter, but can miss a writer that still has the file open or mapped.
+  bool HasSeenClosedWriter();
 
  private:
   WriterWatch(int fd, UniqueFd events) : fd_(fd), events_(std::move(events)) {}
 
-  // Returns the union of the masks of the queued events.
-  uint32_t ReadEvents() const;
+  void ReadEvents() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const int fd_;
   const UniqueFd events_;
   absl::Mutex mutex_;
   bool has_seen_writer_ ABSL_GUARDED_BY(mutex_) = false;
+  bool has_unprobed_open_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace flockfork

@@ -1,6 +1,7 @@
 #include "checkpoint/files/source_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -63,6 +64,12 @@ absl::StatusOr<std::shared_ptr<SourceFile>> SourceFile::Open(int fd, std::string
     if (file->GetSize() >= kMinWatchedBytes) file->watch_ = WriterWatch::Create(file->GetFd());
     // A writer may have opened the file just before the watch began.
     file->is_volatile_ = file->watch_ == nullptr || may_have_writers();
+  }
+  // On hugetlbfs, the page map does not tell a migrating private page from a page of the file.
+  if (!file->is_volatile_ && !file->IsRemote() && is_reopened &&
+      GetFileSystemType(file->GetFd()) != HUGETLBFS_MAGIC) {
+    file->version_ =
+        FileVersion::Create(file->GetFd(), file->status_, file->file_system_kind_, file->watch_);
   }
   return file;
 }

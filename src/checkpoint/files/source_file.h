@@ -8,6 +8,7 @@
 
 #include "base/unique_fd.h"
 #include "checkpoint/byte_source.h"
+#include "checkpoint/files/file_version.h"
 #include "checkpoint/files/file_writers.h"
 #include "process/file_identity.h"
 
@@ -33,6 +34,8 @@ class SourceFile : public ByteSource {
   bool IsRemote() const { return file_system_kind_ == FileSystemKind::kOther; }
   // Whether the file is shared memory or a temporary file, whose contents nobody looks for later.
   bool IsMemoryObject() const;
+  // Returns null if a later capture could not prove that the contents are unchanged.
+  const std::shared_ptr<const FileVersion>& GetVersion() const { return version_; }
 
   // Only kBypass, which costs a round trip on a network file system, makes a read valid.
   enum class AttributeCache { kBypass, kUse };
@@ -53,7 +56,8 @@ class SourceFile : public ByteSource {
   struct stat status_ {};
   FileSystemKind file_system_kind_ = FileSystemKind::kOther;
   bool is_volatile_ = false;
-  std::unique_ptr<WriterWatch> watch_;  // Set if writes need not set the timestamps.
+  std::shared_ptr<WriterWatch> watch_;  // Set if writes need not set the timestamps.
+  std::shared_ptr<const FileVersion> version_;
 };
 
 }  // namespace flockfork

@@ -83,6 +83,14 @@ const GuestMapping* FindMapping(std::span<const GuestMapping> mappings, uint64_t
   return mapping != mappings.end() && mapping->range.address <= address ? &*mapping : nullptr;
 }
 
+absl::flat_hash_set<const SourceFile*> FindProgramFiles(std::span<const GuestMapping> mappings) {
+  absl::flat_hash_set<const SourceFile*> program_files;
+  for (const GuestMapping& mapping : mappings) {
+    if ((mapping.protection & PROT_EXEC) != 0) program_files.insert(mapping.file.get());
+  }
+  return program_files;
+}
+
 absl::StatusOr<std::shared_ptr<SourceFile>> MappingCapture::OpenMappedFile(
     const ProcMapping& mapping) {
   if (!mapping.IsFileBacked() || (mapping.name == kImageMappingName && !mapping.is_shared)) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -27,6 +29,9 @@ struct GuestMapping : ProcMapping {
 
 // Returns the one of the sorted `mappings` that contains `address`, or null.
 const GuestMapping* FindMapping(std::span<const GuestMapping> mappings, uint64_t address);
+
+// Returns the executable and the libraries.
+absl::flat_hash_set<const SourceFile*> FindProgramFiles(std::span<const GuestMapping> mappings);
 
 // Lists a guest's mappings, and copies those that fork(2) does not freeze.
 class MappingCapture {

@@ -1,6 +1,5 @@
 #include "checkpoint/memory/memory_layout.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -135,10 +134,7 @@ void DescribeMemory(std::span<const GuestMapping> mappings,
                     const std::shared_ptr<SnapshotProcess>& snapshot, const RangeSet& zero_ranges,
                     const RangeSet& inherited_file_ranges, FrozenImage& image,
                     proto::Descriptor& descriptor) {
-  absl::flat_hash_set<const SourceFile*> program_files;
-  for (const GuestMapping& mapping : mappings) {
-    if ((mapping.protection & PROT_EXEC) != 0) program_files.insert(mapping.file.get());
-  }
+  const auto program_files = FindProgramFiles(mappings);
   for (const GuestMapping& mapping : mappings) {
     if (mapping.IsKernelMapping()) {
       proto::KernelMapping& description = *descriptor.add_kernel_mappings();

@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <cstring>
 
 #include "base/procfs.h"
 #include "checkpoint/byte_source.h"
@@ -22,14 +23,11 @@ struct ScanArguments {
 };
 constexpr auto kPagemapScan = _IOWR('f', 16, ScanArguments);
 constexpr uint64_t kPresentOrSwappedCategories = (1 << 3) | (1 << 4);
-constexpr uint64_t kPresentOrSwappedBits = uint64_t{3} << 62;
+constexpr uint64_t kFileCategory = 1 << 2;
 
-void AppendRange(std::vector<AddressRange>& ranges, AddressRange range) {
-  if (!ranges.empty() && ranges.back().GetEnd() == range.address) {
-    ranges.back().size_bytes += range.size_bytes;
-  } else {
-    ranges.push_back(range);
-  }
+bool IsPopulated(PageMapEntry entry, PageFilter filter) {
+  return (entry.IsPresent() || entry.IsSwapped()) &&
+         (filter == PageFilter::kAll || !entry.IsFilePage());
 }
 
 }  // namespace
@@ -39,17 +37,23 @@ absl::StatusOr<PageMap> PageMap::Open(pid_t pid) {
   return PageMap(std::move(file));
 }
 
-absl::StatusOr<std::vector<AddressRange>> PageMap::FindPopulatedRanges(AddressRange range) const {
+absl::StatusOr<std::vector<AddressRange>> PageMap::FindPopulatedRanges(AddressRange range,
+                                                                       PageFilter filter) const {
   std::vector<AddressRange> ranges;
   std::array<ScanRegion, 512> regions;
+  const uint64_t excluded_categories = filter == PageFilter::kAll ? 0 : kFileCategory;
   for (uint64_t address = range.address; address < range.GetEnd();) {
     ScanArguments scan{.start = address,
                        .end = range.GetEnd(),
                        .regions = reinterpret_cast<uint64_t>(regions.data()),
                        .region_capacity = regions.size(),
+                       .inverted_categories = excluded_categories,
+                       .required_categories = excluded_categories,
                        .any_of_categories = kPresentOrSwappedCategories};
     const int region_count = ioctl(file_.Get(), kPagemapScan, &scan);
-    if (region_count < 0 && (errno == ENOTTY || errno == EINVAL)) return ReadPopulatedRanges(range);
+    if (region_count < 0 && (errno == ENOTTY || errno == EINVAL)) {
+      return ReadPopulatedRanges(range, filter);
+    }
     if (region_count < 0) return MakeErrnoError("PAGEMAP_SCAN(address=%#x) failed", address);
     for (const ScanRegion& region : std::span(regions).first(region_count)) {
       AppendRange(ranges, {region.start, region.end - region.start});
@@ -59,29 +63,35 @@ absl::StatusOr<std::vector<AddressRange>> PageMap::FindPopulatedRanges(AddressRa
   return ranges;
 }
 
-absl::StatusOr<std::vector<AddressRange>> PageMap::ReadPopulatedRanges(AddressRange range) const {
+absl::StatusOr<std::vector<AddressRange>> PageMap::ReadPopulatedRanges(AddressRange range,
+                                                                       PageFilter filter) const {
   std::vector<AddressRange> ranges;
-  std::array<uint64_t, 4096> buffer;
+  std::array<PageMapEntry, 4096> buffer;
   for (uint64_t address = range.address; address < range.GetEnd();) {
     const std::span entries(buffer.data(),
                             std::min(buffer.size(), (range.GetEnd() - address) / kPageSize));
-    if (ReadAvailableBytes(file_.Get(), address / kPageSize * sizeof(uint64_t),
-                           std::as_writable_bytes(entries)) != entries.size_bytes()) {
-      return absl::UnavailableError(
-          absl::StrFormat("reading the page map at address %#x failed", address));
-    }
+    FF_RETURN_IF_ERROR(ReadEntries(address, entries));
     // The entries of an untouched reservation are all equal, which memcmp finds fastest.
-    if ((entries.front() & kPresentOrSwappedBits) == 0 &&
-        std::equal(entries.begin() + 1, entries.end(), entries.begin())) {
+    if (!IsPopulated(entries.front(), filter) &&
+        std::memcmp(entries.data() + 1, entries.data(), entries.subspan(1).size_bytes()) == 0) {
       address += entries.size() * kPageSize;
       continue;
     }
-    for (const uint64_t entry : entries) {
-      if ((entry & kPresentOrSwappedBits) != 0) AppendRange(ranges, {address, kPageSize});
+    for (const PageMapEntry entry : entries) {
+      if (IsPopulated(entry, filter)) AppendRange(ranges, {address, kPageSize});
       address += kPageSize;
     }
   }
   return ranges;
+}
+
+absl::Status PageMap::ReadEntries(uint64_t address, std::span<PageMapEntry> entries) const {
+  if (ReadAvailableBytes(file_.Get(), address / kPageSize * sizeof(PageMapEntry),
+                         std::as_writable_bytes(entries)) == entries.size_bytes()) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(
+      absl::StrFormat("reading the page map at address %#x failed", address));
 }
 
 }  // namespace flockfork

@@ -82,6 +82,30 @@ absl::StatusOr<std::vector<ProcMapping>> SnapshotProcess::ReadMappingFlags(
   return ReadMappings(children.empty() ? pid_ : static_cast<pid_t>(ParseNumber(children)), "smaps");
 }
 
+void SnapshotProcess::MakeIdle(std::span<const AddressRange> released_ranges) {
+  if (!RaiseOomScore() || !SendUnmapCommands(released_ranges)) KillProcess(pidfd_.Get());
+}
+
+bool SnapshotProcess::RaiseOomScore() const {
+  constexpr std::string_view kMaxScore = "1000";
+  const absl::StatusOr<UniqueFd> file = OpenProcFile(pid_, "oom_score_adj", O_WRONLY);
+  return file.ok() && !HasProcessExited(pidfd_.Get()) &&
+         write(file->Get(), kMaxScore.data(), kMaxScore.size()) > 0;
+}
+
+bool SnapshotProcess::SendUnmapCommands(std::span<const AddressRange> ranges) {
+  std::vector<agent_protocol::Command> commands;
+  for (const AddressRange& range : ranges) {
+    commands.push_back({Opcode::kUnmap, range.address, range.size_bytes});
+  }
+  const auto bytes = std::as_bytes(std::span(commands));
+  if (!socket_mutex_.TryLock()) return false;  // An abandoned read holds it.
+  const ssize_t sent_bytes =
+      send(socket_.Get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  socket_mutex_.Unlock();
+  return sent_bytes == std::ssize(bytes);
+}
+
 absl::Status SnapshotProcess::Populate(AddressRange range) {
   const absl::MutexLock lock(&socket_mutex_);
   const absl::StatusOr<int64_t> error =

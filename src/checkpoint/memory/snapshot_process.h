@@ -35,6 +35,11 @@ class SnapshotProcess : public ByteSource {
   absl::StatusOr<std::vector<ProcMapping>> ReadMappingFlags(
       std::span<const AddressRange> large_ranges, TimePoint deadline);
 
+  // Prepares a process that serves no more pages for retention. It unmaps `released_ranges`, whose
+  // files would keep their locks and their space, and becomes the OOM killer's first choice. Kills
+  // the process if that fails. Never blocks.
+  void MakeIdle(std::span<const AddressRange> released_ranges);
+
   pid_t GetPid() const { return pid_; }
 
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
@@ -43,6 +48,8 @@ class SnapshotProcess : public ByteSource {
   explicit SnapshotProcess(UniqueFd socket) : socket_(std::move(socket)) {}
 
   absl::Status Populate(AddressRange range);
+  bool RaiseOomScore() const;
+  bool SendUnmapCommands(std::span<const AddressRange> ranges);
 
   absl::Mutex socket_mutex_;
   UniqueFd socket_ ABSL_GUARDED_BY(socket_mutex_);

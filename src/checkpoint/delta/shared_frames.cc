@@ -1,0 +1,126 @@
+#include "checkpoint/delta/shared_frames.h"
+
+#include <fcntl.h>
+#include <linux/kernel-page-flags.h>
+
+#include <array>
+
+#include "base/anonymous_mapping.h"
+#include "base/machine.h"
+#include "base/parallel.h"
+#include "checkpoint/byte_source.h"
+
+namespace flockfork {
+namespace {
+
+constexpr uint64_t kChunkBytes = 8 * kHugePageSize;
+constexpr uint64_t kMinBytesPerThread = uint64_t{128} << 20;
+constexpr uint64_t kMaxThreadCount = 8;
+
+// Higher swap types encode migration entries, poisoned pages and markers.
+constexpr uint64_t kSwapTypeMask = 31;
+constexpr uint64_t kMaxSwapDeviceType = 15;
+
+// A zero page proves nothing: it can replace a page that MADV_FREE let the kernel reclaim, after a
+// host has received that page's bytes.
+class ZeroFrames {
+ public:
+  static absl::StatusOr<ZeroFrames> Open() {
+    FF_ASSIGN_OR_RETURN(const auto mapping, AnonymousMapping::Create(kPageSize, PageSize::kSmall));
+    const volatile std::byte* const page = mapping.GetBytes().data();
+    [[maybe_unused]] const std::byte zero = *page;
+    FF_ASSIGN_OR_RETURN(const PageMap page_map, PageMap::Open(getpid()));
+    PageMapEntry entry;
+    FF_RETURN_IF_ERROR(page_map.ReadEntries(reinterpret_cast<uint64_t>(page), {&entry, 1}));
+    UniqueFd flags_file(open("/proc/kpageflags", O_RDONLY | O_CLOEXEC));
+    if (!flags_file.IsValid()) return MakeErrnoError("opening /proc/kpageflags failed");
+    return ZeroFrames(entry.GetFrame(), std::move(flags_file));
+  }
+
+  bool IsSmallZeroPage(PageMapEntry entry) const { return entry.GetFrame() == small_frame_; }
+
+  // The result holds for the whole 2 MiB block of `address`, whose page `entry` describes.
+  bool MayBeHugeZeroPage(uint64_t address, PageMapEntry entry) const {
+    const uint64_t frame = entry.GetFrame();
+    if (!entry.IsPresent() || (frame - address / kPageSize) % kPagesPerHugePage != 0) {
+      return false;
+    }
+    uint64_t flags = UINT64_MAX;
+    ReadAvailableBytes(flags_file_.Get(), frame * sizeof flags,
+                       std::as_writable_bytes(std::span(&flags, 1)));
+    return (flags >> KPF_ZERO_PAGE & 1) != 0;
+  }
+
+ private:
+  ZeroFrames(uint64_t small_frame, UniqueFd flags_file)
+      : small_frame_(small_frame), flags_file_(std::move(flags_file)) {}
+
+  uint64_t small_frame_;
+  UniqueFd flags_file_;
+};
+
+bool IdentifiesAnonymousPage(PageMapEntry entry, const ZeroFrames& zero_frames) {
+  if (entry.IsFilePage() || entry.GetFrame() == 0) return false;
+  if (entry.IsPresent()) return !zero_frames.IsSmallZeroPage(entry);
+  return entry.IsSwapped() && (entry.GetFrame() & kSwapTypeMask) <= kMaxSwapDeviceType;
+}
+
+absl::StatusOr<std::vector<AddressRange>> CompareChunk(const EntryReader& read_entries,
+                                                       const EntryReader& read_base_entries,
+                                                       AddressRange chunk,
+                                                       const ZeroFrames& zero_frames) {
+  // Between two reads, compaction or swap can free the base's frame and reuse it for the other
+  // process's page. So the base must have the frame both before and after the other has it.
+  const size_t page_count = chunk.size_bytes / kPageSize;
+  std::array<std::array<PageMapEntry, kChunkBytes / kPageSize>, 3> buffers;
+  const auto before = std::span(buffers[0]).first(page_count);
+  const auto entries = std::span(buffers[1]).first(page_count);
+  const auto after = std::span(buffers[2]).first(page_count);
+  FF_RETURN_IF_ERROR(read_base_entries(chunk.address, before));
+  FF_RETURN_IF_ERROR(read_entries(chunk.address, entries));
+  FF_RETURN_IF_ERROR(read_base_entries(chunk.address, after));
+
+  std::vector<AddressRange> shared_ranges;
+  bool is_zero_block = false;
+  for (size_t index = 0; index < page_count; ++index) {
+    const uint64_t address = chunk.address + index * kPageSize;
+    const PageMapEntry entry = entries[index];
+    if (index == 0 || address % kHugePageSize == 0) {
+      is_zero_block = zero_frames.MayBeHugeZeroPage(address, entry);
+    }
+    if (!is_zero_block && entry.HasSameLocation(before[index]) &&
+        entry.HasSameLocation(after[index]) && IdentifiesAnonymousPage(entry, zero_frames)) {
+      AppendRange(shared_ranges, {address, kPageSize});
+    }
+  }
+  return shared_ranges;
+}
+
+}  // namespace
+
+RangeSet FindSharedFrames(const EntryReader& read_entries, const EntryReader& read_base_entries,
+                          std::span<const AddressRange> ranges) {
+  const absl::StatusOr<ZeroFrames> zero_frames = ZeroFrames::Open();
+  if (!zero_frames.ok()) return {};
+  std::vector<AddressRange> chunks;
+  uint64_t total_bytes = 0;
+  for (const AddressRange& range : ranges) {
+    total_bytes += range.size_bytes;
+    for (uint64_t start = range.address; start < range.GetEnd(); start = chunks.back().GetEnd()) {
+      chunks.push_back({start, std::min(RoundUp(start + 1, kChunkBytes), range.GetEnd()) - start});
+    }
+  }
+  std::vector<absl::StatusOr<std::vector<AddressRange>>> results(chunks.size());
+  const auto thread_count =
+      std::min<uint64_t>({total_bytes / kMinBytesPerThread, kMaxThreadCount, GetUsableCoreCount()});
+  RunInParallel(chunks.size(), thread_count, [&](size_t index) {
+    results[index] = CompareChunk(read_entries, read_base_entries, chunks[index], *zero_frames);
+  });
+  std::vector<AddressRange> shared_ranges;
+  for (const auto& result : results) {
+    if (result.ok()) std::ranges::copy(*result, std::back_inserter(shared_ranges));
+  }
+  return RangeSet(std::move(shared_ranges));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,50 @@
+#include "checkpoint/delta/shared_frames.h"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+
+namespace flockfork {
+namespace {
+
+constexpr uint64_t kPresent = uint64_t{1} << 63;
+constexpr uint64_t kSwapped = uint64_t{1} << 62;
+constexpr uint64_t kFile = uint64_t{1} << 61;
+constexpr uint64_t kFrame = (uint64_t{1} << 40) + 1;
+
+// Each argument has a process's entry for one page at the time of each successive read.
+bool IsShared(const std::vector<uint64_t>& history, const std::vector<uint64_t>& base_history) {
+  size_t read_count = 0;
+  const auto make_reader = [&](const std::vector<uint64_t>& values) {
+    return [&](uint64_t /*address*/, std::span<PageMapEntry> entries) {
+      entries[0] = std::bit_cast<PageMapEntry>(values[std::min(read_count++, values.size() - 1)]);
+      return absl::OkStatus();
+    };
+  };
+  const AddressRange page{0, kPageSize};
+  return !FindSharedFrames(make_reader(history), make_reader(base_history), {&page, 1})
+              .GetRanges()
+              .empty();
+}
+
+TEST(SharedFramesTest, AcceptsOnlyAnonymousFramesAndSwapSlots) {
+  for (const uint64_t entry : {kPresent | kFrame, kSwapped | kFrame}) {
+    EXPECT_TRUE(IsShared({entry}, {entry}));
+  }
+  EXPECT_FALSE(IsShared({kPresent | kFrame}, {kSwapped | kFrame}));
+  constexpr uint64_t kMarker = kSwapped | 1 << 5 | 31;
+  for (const uint64_t entry : {uint64_t{0}, kPresent, kPresent | kFile | kFrame, kMarker}) {
+    EXPECT_FALSE(IsShared({entry}, {entry})) << std::hex << entry;
+  }
+}
+
+TEST(SharedFramesTest, RejectsAFrameThatIsReusedBetweenTheReads) {
+  constexpr uint64_t kReused = kPresent | kFrame;
+  constexpr uint64_t kEarlier = kReused + 1;
+  constexpr uint64_t kLater = kReused + 2;
+  EXPECT_FALSE(IsShared({kEarlier, kReused}, {kReused, kLater}));
+  EXPECT_FALSE(IsShared({kReused, kReused, kLater}, {kEarlier, kEarlier, kReused}));
+}
+
+}  // namespace
+}  // namespace flockfork
