@@ -82,7 +82,9 @@ Json DescribeHost(const proto::HostStatus& host) {
           {"served_fork_count", host.served_fork_count()},
           {"address", record.host().address()},
           {"core_count", record.core_count()},
-          {"memory_bytes", record.memory_bytes()}};
+          {"memory_bytes", record.memory_bytes()},
+          {"image_count", record.images().image_count()},
+          {"image_bytes", record.images().image_bytes()}};
 }
 
 Json DescribeForkSummary(const proto::ForkSummary& fork) {

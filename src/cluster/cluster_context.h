@@ -12,6 +12,7 @@ class ForkStore;
 class HostDirectory;
 class HostRegistry;
 class Pager;
+class ParentHistory;
 class ResultService;
 struct DaemonConfig;
 
@@ -29,6 +30,7 @@ struct ClusterContext {
   HostRegistry& registry;
   const DataDirectory& data_directory;
   Pager& pager;
+  ParentHistory& parent_history;
   ResultService& results;
 };
 

@@ -87,7 +87,7 @@ std::vector<ino_t> GuestProcess::ListNamespaces() const {
   return namespaces.ok() && CheckIsRunning().ok() ? *std::move(namespaces) : std::vector<ino_t>();
 }
 
-absl::StatusOr<GuestSummary> GuestProcess::ReadSummary() const {
+absl::StatusOr<GuestSummary> ReadGuestSummary(pid_t pid) {
   FF_ASSIGN_OR_RETURN(const std::string status, ReadProcFile(pid, "status"));
   GuestSummary summary{.name = std::string(FindField(status, "Name")), .command = ReadCommand(pid)};
   for (const char* key : {"VmRSS", "VmSwap"}) {
@@ -96,6 +96,11 @@ absl::StatusOr<GuestSummary> GuestProcess::ReadSummary() const {
       summary.memory_bytes += kibibytes << 10;
     }
   }
+  return summary;
+}
+
+absl::StatusOr<GuestSummary> GuestProcess::ReadSummary() const {
+  FF_ASSIGN_OR_RETURN(GuestSummary summary, ReadGuestSummary(pid));
   FF_RETURN_IF_ERROR(CheckIsRunning());
   return summary;
 }

@@ -20,6 +20,8 @@ struct GuestSummary {
   uint64_t memory_bytes = 0;  // Resident and swapped.
 };
 
+absl::StatusOr<GuestSummary> ReadGuestSummary(pid_t pid);
+
 // The process that opened a guest connection. A connection can outlive its process, and the kernel
 // then reuses `pid`. So whatever is looked up by `pid` belongs to this process only if
 // CheckIsRunning succeeds afterwards. Immutable.

@@ -15,6 +15,9 @@
 #include "base/text_file.h"
 #include "base/unix_server.h"
 #include "cluster/host/control_service.h"
+#include "cluster/launch/parent_history.h"
+#include "cluster/placement/image_publisher.h"
+#include "cluster/placement/live_placement.h"
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
 #include "process/platform.h"
@@ -121,16 +124,23 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   ForkStore forks(*etcd);
   HostDirectory hosts(*etcd);
   ResultService results(this_host, *data_directory, *channels, hosts);
+  ImagePublisher image_publisher(*etcd, *registry, [&pager] { return pager->ListImages(); });
   Admission admission(
       {config.memory_limit_bytes, config.max_clone_count, config.max_fork_count,
        /*buffer_bytes=*/config.memory_limit_bytes / 8},
-      [&pager](uint64_t total_bytes) { pager->ReserveMemory(total_bytes); },
+      [&](uint64_t total_bytes) {
+        pager->ReserveMemory(total_bytes);
+        image_publisher.RequestCheck();
+      },
       [&pager] { return pager->MeasureObtainableBytes(); });
-  const ClusterContext context{config, this_host, admission,       *channels, forks,
-                               hosts,  *registry, *data_directory, *pager,    results};
+  ParentHistory parent_history;
+  const ClusterContext context{config,    this_host,       admission, *channels,      forks,  hosts,
+                               *registry, *data_directory, *pager,    parent_history, results};
   ForkTable table(context);
   ControlService control(context, table);
-  ParentService parents(this_host.incarnation(), [](uid_t, pid_t) { return 0; });
+  ParentService parents(this_host.incarnation(), [&](uid_t uid, pid_t pid) {
+    return CountWarmHosts(context, uid, pid).value_or(0);
+  });
 
   const auto serve = [&]() -> absl::Status {
     const auto admin_server =

@@ -1,6 +1,6 @@
 #include "store/host_catalog.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/escaping.h>
 #include <openssl/sha.h>
 
@@ -109,25 +109,45 @@ absl::Status HostCatalog::PublishHost(proto::HostRecord record, int64_t lease_id
   }
 }
 
+absl::Status HostCatalog::PublishImages(const std::string& host_name, int64_t lease_id,
+                                        const proto::ResidentImages& images, TimePoint deadline) {
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
+    if (entries.live.lease_id() != lease_id) {
+      return absl::NotFoundError(
+          absl::StrCat("host ", host_name, " is not listed under lease_id=", lease_id));
+    }
+    FF_ASSIGN_OR_RETURN(auto record, DecodeRecord<proto::HostRecord>(entries.live));
+    *record.mutable_images() = images;
+    etcd::TxnRequest request = entries.StartUpdate(host_name);
+    *request.add_on_success() = MakePut(entries.live.key(), EncodeRecord(record), lease_id);
+    FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
+    if (result.response.succeeded()) return absl::OkStatus();
+  }
+}
+
 absl::StatusOr<std::vector<KnownHost>> HostCatalog::ListHosts(TimePoint deadline) {
-  etcd::RangeRequest live_read = MakePrefixRead(kLiveHostPrefix);
-  live_read.set_keys_only(true);
   FF_ASSIGN_OR_RETURN(const auto reads, RunOperations(etcd_,
-                                                      {MakeRead(live_read),
+                                                      {MakeRead(MakePrefixRead(kLiveHostPrefix)),
                                                        MakeRead(MakePrefixRead(kKnownHostPrefix)),
                                                        MakeRead(MakePrefixRead(kPlatformPrefix))},
                                                       deadline));
-  absl::flat_hash_set<std::string> live_keys;
-  for (const etcd::KeyValue& entry : reads.at(0).range().entries()) live_keys.insert(entry.key());
+  absl::flat_hash_map<std::string, const etcd::KeyValue*> live_entries;
+  for (const etcd::KeyValue& entry : reads.at(0).range().entries()) {
+    live_entries[entry.key()] = &entry;
+  }
   std::map<std::string, std::string> platforms;
   for (const etcd::KeyValue& entry : reads.at(2).range().entries())
     platforms[entry.key()] = entry.value();
   std::vector<KnownHost> hosts;
   for (const etcd::KeyValue& entry : reads.at(1).range().entries()) {
     KnownHost& host = hosts.emplace_back();
-    FF_ASSIGN_OR_RETURN(host.record, DecodeRecord<proto::HostRecord>(entry));
+    const std::string host_name = entry.key().substr(std::strlen(kKnownHostPrefix));
+    const etcd::KeyValue* live_entry = live_entries[kLiveHostPrefix + host_name];
+    host.is_up = live_entry != nullptr;
+    FF_ASSIGN_OR_RETURN(host.record,
+                        DecodeRecord<proto::HostRecord>(host.is_up ? *live_entry : entry));
     host.record.set_platform(platforms[kPlatformPrefix + host.record.platform()]);
-    host.is_up = live_keys.contains(kLiveHostPrefix + host.record.host().name());
   }
   return hosts;
 }
@@ -143,6 +163,8 @@ absl::Status HostCatalog::SetDraining(const std::string& host_name, bool is_drai
     etcd::TxnRequest request = entries.StartUpdate(host_name);
     *request.add_on_success() = MakePut(entries.known.key(), EncodeRecord(record));
     if (entries.live.mod_revision() != 0) {
+      FF_ASSIGN_OR_RETURN(record, DecodeRecord<proto::HostRecord>(entries.live));
+      record.set_is_draining(is_draining);
       *request.add_on_success() =
           MakePut(entries.live.key(), EncodeRecord(record), entries.live.lease_id());
     }

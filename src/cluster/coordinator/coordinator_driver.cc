@@ -58,7 +58,7 @@ void CoordinatorDriver::CoordinateEpoch(const proto::ForkRecord& record,
   const HostDirectory::Subscription subscription =
       context_.hosts.Subscribe([this] { io_->RequestPoll(); });
   Coordinator coordinator({.this_host = context_.this_host,
-                           .placement = MakePlacementRequest(*image_, record),
+                           .placement = MakePlacementRequest(context_, *image_, record),
                            .is_standby_enabled = context_.config.is_standby_enabled,
                            .restart_timeout = context_.config.restart_timeout,
                            .call_time = record.epoch() == 1 ? call_time_ : std::nullopt},

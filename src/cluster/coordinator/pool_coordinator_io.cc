@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "cluster/launch/clone_provisioner.h"
+#include "cluster/launch/parent_history.h"
 #include "cluster/member/member_rules.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
@@ -140,10 +141,12 @@ void PoolCoordinatorIo::PrepareStandby(const proto::HostReference& host, proto::
   proto::PrepareStandbyRequest request;
   *request.mutable_generation() = image_->spec;
   *request.mutable_group() = std::move(group);
-  const auto log_and_finish = [this, host_name = host.name(), on_finish = std::move(on_finish)](
+  const auto log_and_finish = [this, host, on_finish = std::move(on_finish)](
                                   const absl::Status& status, TimePoint now) {
-    if (!status.ok()) {
-      spdlog::info("fork_id={} host={} cannot be the standby: {}", fork_id_, host_name,
+    if (status.ok()) {
+      context_.parent_history.AddHosts(image_->spec.generation_id(), {&host, 1});
+    } else {
+      spdlog::info("fork_id={} host={} cannot be the standby: {}", fork_id_, host.name(),
                    status.ToString());
     }
     on_finish(status, now);

@@ -92,6 +92,7 @@ void StandbySelector::RankCandidates(const ForkState& state, const proto::ForkRe
   next_search_time_ = now + search_interval_;
 
   PlacementRequest request = options_.placement;
+  request.is_for_standby = true;
   for (const auto& server : record.memory_servers()) request.excluded_hosts.insert(server.name());
   // A clone's host is second best: its loss would take the standby and a clone together.
   const proto::PageGroup group = GetPageGroup(state);

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "base/status.h"
+#include "cluster/launch/parent_history.h"
 #include "config/daemon_config.h"
 #include "paging/image/resume_pages.h"
 #include "store/host_registry.h"
@@ -56,7 +57,9 @@ absl::StatusOr<std::vector<proto::HostReference>> CloneProvisioner::RestoreClone
         EncodeResumePages(ImageIndex(image.descriptor.layout()), *image.generation).value_or(""));
   }
   FF_RETURN_IF_ERROR(RunSelector(HostSelector::Stage::kRestored));
-  return selector_.GetRestoredHosts();
+  std::vector<proto::HostReference> hosts = selector_.GetRestoredHosts();
+  context_.parent_history.AddHosts(image.spec.generation_id(), hosts);
+  return hosts;
 }
 
 absl::Status CloneProvisioner::RunSelector(HostSelector::Stage goal) {

@@ -2,13 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include <bit>
 #include <future>
 #include <thread>
 
 #include "base/random.h"
 #include "base/status.h"
 #include "cluster/guest_error.h"
+#include "cluster/launch/parent_history.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "process/platform.h"
@@ -28,11 +28,12 @@ std::string GenerateRandomBytes() {
   return {bytes.begin(), bytes.end()};
 }
 
-// Parents that load one index with one program agree in name and, to within 1/16, in size.
-uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest) {
-  const int ignored_bit_count = std::max<int>(std::bit_width(guest.memory_bytes) - 5, 26);
-  return HashStably(absl::StrCat(uid, "/", guest.name, "/", ignored_bit_count, "/",
-                                 guest.memory_bytes >> ignored_bit_count));
+// Returns the size of the pages that equal those of the previous generation.
+uint64_t CountUnchangedBytes(const proto::ImageDelta& delta) {
+  if (delta.bases().empty()) return 0;
+  uint64_t page_count = 0;
+  for (const auto& run : delta.bases(0).equal_runs()) page_count += run.page_count();
+  return page_count * kPageSize;
 }
 
 }  // namespace
@@ -43,7 +44,8 @@ ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const Gu
       table_(table),
       guest_(guest),
       request_(std::move(request)),
-      deadline_(call_time_ + std::chrono::milliseconds(request_.arguments.timeout_ms)) {
+      deadline_(call_time_ + std::chrono::milliseconds(request_.arguments.timeout_ms)),
+      generation_id_(GenerateRandomBytes<sizeof GenerationSecret::id>()) {
   record_.set_created_unix_us(GetUnixMicroseconds());
   record_.set_fork_id(GenerateForkId(record_.created_unix_us()));
   record_.set_owner_uid(guest.uid);
@@ -124,12 +126,19 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   auto snapshot = Snapshot::Capture(request);
   if (absl::Status status = guest_.CheckIsRunning(); !status.ok()) snapshot = std::move(status);
   has_capture_failed_ = !snapshot.ok();
+  if (snapshot.ok()) {
+    const TimePoint start_time = Clock::now();
+    delta_ =
+        context_.parent_history.AddGeneration(guest_, generation_id_, (*snapshot)->GetOrigins());
+    delta_duration_ = Clock::now() - start_time;
+  }
   return snapshot;
 }
 
 absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones(
     const std::function<bool()>& is_abandoned) {
   PlacementRequest placement{.affinity_key = affinity_key_,
+                             .recent_hosts = context_.parent_history.ListRecentHosts(guest_),
                              .excluded_hosts = {context_.this_host.name()}};
   FF_ASSIGN_OR_RETURN(placement.platform, GetGuestPlatform(guest_.pid));
   // A drain lets running clones finish, which can include their own forks.
@@ -169,7 +178,7 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
   record_.set_image_bytes(CountImageBytes(descriptor.layout()));
 
   proto::GenerationSpec spec;
-  spec.set_generation_id(GenerateRandomBytes<sizeof GenerationSecret::id>());
+  spec.set_generation_id(generation_id_);
   spec.set_generation_key(GenerateRandomBytes<sizeof GenerationSecret::key>());
   spec.set_serialized_descriptor(descriptor.SerializeAsString());
   spec.set_owner_uid(guest_.uid);
@@ -177,6 +186,7 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
   // A clone that forks holds only the pages that it has fetched, and its clones may fetch more.
   spec.set_memory_bytes(std::max(memory_bytes_, record_.image_bytes()));
   spec.set_affinity_key(affinity_key_);
+  *spec.mutable_delta() = std::move(delta_);
   record_.set_descriptor_bytes(spec.serialized_descriptor().size());
 
   FF_ASSIGN_OR_RETURN(image_,
@@ -216,9 +226,12 @@ MemberIdentity ForkLaunch::StartCoordinator(ForkState state) {
   GetMetrics().forks_committed.Increment();
   GetMetrics().pause_seconds.Observe(static_cast<double>(record_.pause_us()) / 1e6);
   NoteStep("committed");
-  spdlog::info("fork_id={} committed clone_count={} uid={} image_bytes={} pause_us={}{}",
-               GetForkId(), record_.clone_hosts_size(), guest_.uid, record_.image_bytes(),
-               record_.pause_us(), timeline_);
+  spdlog::info(
+      "fork_id={} committed clone_count={} uid={} image_bytes={} unchanged_bytes={} delta_us={} "
+      "pause_us={}{}",
+      GetForkId(), record_.clone_hosts_size(), guest_.uid, record_.image_bytes(),
+      CountUnchangedBytes(image_->spec.delta()), ToMicroseconds(delta_duration_),
+      record_.pause_us(), timeline_);
   return identity;
 }
 

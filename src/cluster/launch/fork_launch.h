@@ -56,12 +56,15 @@ class ForkLaunch {
   const ForkRequest request_;
   const TimePoint call_time_ = Clock::now();
   const TimePoint deadline_;
+  const std::string generation_id_;
 
   std::string timeline_;  // The time of each completed step since the call, for the log.
   proto::ForkRecord record_;
   int64_t record_revision_ = 0;
   uint64_t memory_bytes_ = 0;
   uint64_t affinity_key_ = 0;
+  proto::ImageDelta delta_;
+  Duration delta_duration_{};
   std::shared_ptr<CloneAttempt> enclosing_attempt_;  // Set if the guest is a clone.
   std::shared_ptr<void> namespace_hold_;
   std::shared_ptr<const ForkImage> image_;

@@ -12,7 +12,7 @@ namespace flockfork {
 // Yields the hosts in order of preference until one declines. A decline suggests a concurrent fork
 // with the same ranking, which is about to take the next hosts too. The queue then draws at random
 // from the first equally loaded hosts, in a window that grows with the declines. So coordinators
-// diverge, and yet stay near the top of the ranking, where caches are warm. Not thread-safe.
+// diverge, and yet stay near the top of the ranking, where hosts are warm. Not thread-safe.
 class CandidateQueue {
  public:
   // Each decline costs a round trip, and an even load is only a preference. A host that is asked

@@ -1,6 +1,7 @@
 #include "cluster/placement/live_placement.h"
 
 #include "base/status.h"
+#include "cluster/launch/parent_history.h"
 #include "store/fork_store.h"
 #include "store/host_directory.h"
 
@@ -24,10 +25,20 @@ absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
   return RankHosts(live_hosts, clone_counts, request);
 }
 
-PlacementRequest MakePlacementRequest(const ForkImage& image, const proto::ForkRecord& record) {
+PlacementRequest MakePlacementRequest(const ClusterContext& context, const ForkImage& image,
+                                      const proto::ForkRecord& record) {
   return {.platform = image.descriptor.platform(),
           .affinity_key = image.spec.affinity_key(),
+          .recent_hosts = context.parent_history.ListRecentHosts(image.spec.generation_id()),
           .excluded_hosts = {record.parent_host().name()}};
+}
+
+absl::StatusOr<uint32_t> CountWarmHosts(const ClusterContext& context, uid_t uid, pid_t pid) {
+  FF_ASSIGN_OR_RETURN(const GuestSummary summary, ReadGuestSummary(pid));
+  FF_ASSIGN_OR_RETURN(const auto live_hosts, context.hosts.GetLiveHosts(GetStoreDeadline()));
+  auto warm_hosts = FindWarmHosts(live_hosts, ComputeAffinityKey(uid, summary));
+  warm_hosts.erase(context.this_host.name());
+  return warm_hosts.size();
 }
 
 }  // namespace flockfork

@@ -12,6 +12,10 @@ absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
                                            const PlacementRequest& request, TimePoint deadline);
 
 // Returns the constraints on any further host of a committed fork.
-PlacementRequest MakePlacementRequest(const ForkImage& image, const proto::ForkRecord& record);
+PlacementRequest MakePlacementRequest(const ClusterContext& context, const ForkImage& image,
+                                      const proto::ForkRecord& record);
+
+// Returns the number of other live hosts that would be warm for a fork of the local process `pid`.
+absl::StatusOr<uint32_t> CountWarmHosts(const ClusterContext& context, uid_t uid, pid_t pid);
 
 }  // namespace flockfork

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/guest_process.h"
 #include "proto/descriptor.pb.h"
 #include "proto/records.pb.h"
 
@@ -16,18 +17,30 @@ namespace flockfork {
 
 struct PlacementRequest {
   proto::Platform platform;
-  // Equal for forks that are likely to have equal pages. Among equally loaded hosts, forks with one
-  // key prefer the same ones, whose reuse caches are then warm, and different keys spread evenly.
+  // Equal for forks that are likely to have equal pages. Among otherwise equal hosts, forks with
+  // one key prefer the same ones, and different keys spread evenly.
   uint64_t affinity_key = 0;
+  // The incarnations of the hosts that have opened a recent generation of the same parent.
+  absl::flat_hash_set<uint64_t> recent_hosts;
   absl::flat_hash_set<std::string> excluded_hosts;
   absl::flat_hash_set<std::string> last_resort_hosts;
   bool is_refused_while_draining = false;  // Refers to the host that places the clones.
+  bool is_for_standby = false;             // A standby needs no cores, so warmth outranks load.
+};
+
+// What a host is expected to have of an image, from the most to the least.
+enum class Warmth {
+  kSameParent,
+  kSameIndex,
+  kUnreported,  // One of recent_hosts that has evicted the image, or has not published it yet.
+  kCold,
 };
 
 struct Candidate {
   proto::HostReference host;
   bool is_last_resort = false;
   uint32_t clone_count = 0;
+  Warmth warmth = Warmth::kCold;
   uint64_t affinity_rank = 0;
   // How many hosts in a row have declined the clone for which this one is asked.
   uint32_t prior_decline_count = 0;
@@ -42,6 +55,13 @@ struct Placement {
   std::vector<Candidate> candidates;  // In order of preference.
   HostRefusals refusals;              // Draining and incompatible hosts.
 };
+
+uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest);
+
+// Returns the names of the hosts whose image for `affinity_key` has at least half the size of the
+// largest one.
+absl::flat_hash_set<std::string> FindWarmHosts(std::span<const proto::HostRecord> live_hosts,
+                                               uint64_t affinity_key);
 
 // `clone_counts` is the estimated load by host name; a missing host is idle.
 Placement RankHosts(std::span<const proto::HostRecord> live_hosts,

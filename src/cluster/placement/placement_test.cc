@@ -40,6 +40,34 @@ TEST_F(PlacementTest, LoadOutranksAffinityAndLastResortOutranksLoad) {
   EXPECT_EQ(order[99], idle_order[1]);
 }
 
+TEST_F(PlacementTest, WarmthOutranksAffinityAndForAStandbyAlsoLoad) {
+  const auto add_image = [&](size_t host_index, uint64_t affinity_key, uint64_t resident_bytes) {
+    auto& index = *hosts_[host_index].mutable_images()->add_warm_indexes();
+    index.set_affinity_key(affinity_key);
+    index.set_resident_bytes(resident_bytes);
+  };
+  request_.affinity_key = 7;
+  for (const size_t host_index : {1, 2, 3}) add_image(host_index, 7, 1000);
+  add_image(5, 7, 499);
+  add_image(6, 8, 5000);
+  for (const size_t host_index : {1, 3, 4}) {
+    hosts_[host_index].mutable_host()->set_incarnation(host_index);
+    request_.recent_hosts.insert(host_index);
+  }
+  clone_counts_["host3"] = 1;
+  EXPECT_THAT(FindWarmHosts(hosts_, 7), testing::UnorderedElementsAre("host1", "host2", "host3"));
+  std::vector<std::string> order = RankNames();
+  EXPECT_EQ(order.back(), "host3");
+  order.resize(3);
+  EXPECT_THAT(order, testing::ElementsAre("host1", "host2", "host4"));
+
+  request_.is_for_standby = true;
+  request_.last_resort_hosts.insert("host1");
+  order = RankNames();
+  order.resize(3);
+  EXPECT_THAT(order, testing::ElementsAre("host3", "host2", "host4"));
+}
+
 TEST_F(PlacementTest, AffinityKeysSpreadOverAllHosts) {
   std::map<std::string, int> first_choice_counts;
   for (request_.affinity_key = 0; request_.affinity_key < 1500; ++request_.affinity_key) {

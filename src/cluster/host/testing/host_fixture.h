@@ -10,6 +10,7 @@
 #include "cluster/cluster_context.h"
 #include "cluster/fork_image.h"
 #include "cluster/host/admission.h"
+#include "cluster/launch/parent_history.h"
 #include "config/daemon_config.h"
 #include "paging/testing/test_host.h"
 #include "process/process_socket.h"
@@ -78,9 +79,10 @@ class HostFixture : public testing::Test {
   Admission admission_{{UINT64_MAX, /*clone_count=*/1, /*fork_count=*/1},
                        [this](uint64_t) { on_memory_change_(); },
                        [] { return UINT64_MAX / 2; }};
-  const ClusterContext context_{config_,          this_host_, admission_, etcd_.GetChannels(),
-                                forks_,           hosts_,     *registry_, *data_directory_,
-                                host_.GetPager(), results_};
+  ParentHistory parent_history_;
+  const ClusterContext context_{config_,          this_host_,      admission_, etcd_.GetChannels(),
+                                forks_,           hosts_,          *registry_, *data_directory_,
+                                host_.GetPager(), parent_history_, results_};
 };
 
 }  // namespace flockfork

@@ -1,0 +1,172 @@
+#include "cluster/launch/parent_history.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "checkpoint/delta/page_origins.h"
+#include "cluster/launch/memory_pressure.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kExpiryCheckInterval = 100ms;
+
+struct BaseGeneration {
+  std::string generation_id;
+  EqualRuns equal_runs;
+};
+
+struct GenerationHosts {
+  std::string generation_id;
+  std::vector<uint64_t> incarnations;
+};
+
+proto::ImageDelta EncodeDelta(std::span<const BaseGeneration> bases) {
+  proto::ImageDelta delta;
+  for (const BaseGeneration& base : bases) {
+    proto::ImageDelta::Base& encoded_base = *delta.add_bases();
+    encoded_base.set_generation_id(base.generation_id);
+    for (const EqualRun& run : base.equal_runs) {
+      proto::ImageDelta::Run& encoded_run = *encoded_base.add_equal_runs();
+      encoded_run.set_first_page(run.first_page);
+      encoded_run.set_base_first_page(run.base_first_page);
+      encoded_run.set_page_count(run.page_count);
+    }
+  }
+  return delta;
+}
+
+auto FindParent(auto& parents, const auto& key) {
+  return std::ranges::find_if(parents, [&](const auto& parent) { return parent.MatchesKey(key); });
+}
+
+absl::flat_hash_set<uint64_t> CollectHosts(const auto& parents, const auto& key) {
+  absl::flat_hash_set<uint64_t> incarnations;
+  if (const auto parent = FindParent(parents, key); parent != parents.end()) {
+    for (const GenerationHosts& generation : parent->generations) {
+      incarnations.insert(generation.incarnations.begin(), generation.incarnations.end());
+    }
+  }
+  return incarnations;
+}
+
+}  // namespace
+
+struct ParentHistory::RetainedGeneration {
+  // Returns the bases of a later generation.
+  std::vector<BaseGeneration> DescribeSuccessor(const PageOrigins& successor) const {
+    std::vector<BaseGeneration> successor_bases;
+    size_t remaining_run_count = kMaxRunCount;
+    const auto add_base = [&](const std::string& base_id, EqualRuns runs) {
+      KeepLongestRuns(runs, remaining_run_count);
+      if (runs.empty() || successor_bases.size() == kMaxBaseCount) return;
+      remaining_run_count -= runs.size();
+      successor_bases.push_back({base_id, std::move(runs)});
+    };
+    const EqualRuns runs = successor.FindEqualRuns(*origins);
+    add_base(generation_id, runs);
+    for (const BaseGeneration& base : bases) {
+      add_base(base.generation_id, ComposeRuns(runs, base.equal_runs));
+    }
+    return successor_bases;
+  }
+
+  bool HasExpired(const ParentHistoryOptions& options) const {
+    PageMapEntry entry;
+    return Clock::now() - fork_time > options.idle_timeout ||
+           !parent_page_map.ReadEntries(/*address=*/0, {&entry, 1}).ok() ||
+           IsUnderMemoryPressure(parent.pid, options.root_directory);
+  }
+
+  GuestProcess parent;
+  PageMap parent_page_map;  // Becomes unreadable at the parent's exit or execve(2).
+  std::string generation_id;
+  std::shared_ptr<const PageOrigins> origins;
+  std::vector<BaseGeneration> bases;
+  TimePoint fork_time = Clock::now();
+};
+
+struct ParentHistory::Parent {
+  bool MatchesKey(const GuestProcess& process) const {
+    return process.uid == retained->parent.uid && process.IsSameProcess(retained->parent);
+  }
+  bool MatchesKey(const std::string& generation_id) const {
+    return std::ranges::count(generations, generation_id, &GenerationHosts::generation_id) > 0;
+  }
+
+  std::shared_ptr<const RetainedGeneration> retained;
+  std::deque<GenerationHosts> generations;  // Newest first.
+};
+
+ParentHistory::ParentHistory(ParentHistoryOptions options)
+    : options_(std::move(options)),
+      thread_("ff-history", [this] { return RemoveExpiredParents(); }) {}
+
+ParentHistory::~ParentHistory() = default;
+
+proto::ImageDelta ParentHistory::AddGeneration(const GuestProcess& parent,
+                                               const std::string& generation_id,
+                                               std::shared_ptr<const PageOrigins> origins) {
+  absl::StatusOr<PageMap> parent_page_map = PageMap::Open(parent.pid);
+  if (!parent_page_map.ok() || !parent.CheckIsRunning().ok()) return {};
+  std::shared_ptr<const RetainedGeneration> previous;
+  {
+    const absl::MutexLock lock(&mutex_);
+    const auto entry = FindParent(parents_, parent);
+    if (entry != parents_.end()) previous = entry->retained;
+  }
+  std::vector<BaseGeneration> bases;
+  if (previous != nullptr) bases = previous->DescribeSuccessor(*origins);
+  proto::ImageDelta delta = EncodeDelta(bases);
+
+  const absl::MutexLock lock(&mutex_);
+  if (const auto entry = FindParent(parents_, parent); entry != parents_.end()) {
+    parents_.splice(parents_.begin(), parents_, entry);
+  } else {
+    parents_.emplace_front();
+  }
+  Parent& entry = parents_.front();
+  entry.retained = std::make_shared<RetainedGeneration>(RetainedGeneration{
+      parent, *std::move(parent_page_map), generation_id, std::move(origins), std::move(bases)});
+  entry.generations.push_front({generation_id});
+  if (entry.generations.size() > kMaxBaseCount) entry.generations.pop_back();
+  if (parents_.size() > options_.max_parent_count) parents_.pop_back();
+  thread_.RequestStep();
+  return delta;
+}
+
+void ParentHistory::AddHosts(const std::string& generation_id,
+                             std::span<const proto::HostReference> hosts) {
+  const absl::MutexLock lock(&mutex_);
+  const auto parent = FindParent(parents_, generation_id);
+  if (parent == parents_.end()) return;
+  GenerationHosts& generation =
+      *std::ranges::find(parent->generations, generation_id, &GenerationHosts::generation_id);
+  for (const auto& host : hosts) generation.incarnations.push_back(host.incarnation());
+}
+
+absl::flat_hash_set<uint64_t> ParentHistory::ListRecentHosts(const GuestProcess& parent) const {
+  const absl::MutexLock lock(&mutex_);
+  return CollectHosts(parents_, parent);
+}
+
+absl::flat_hash_set<uint64_t> ParentHistory::ListRecentHosts(
+    const std::string& generation_id) const {
+  const absl::MutexLock lock(&mutex_);
+  return CollectHosts(parents_, generation_id);
+}
+
+TimePoint ParentHistory::RemoveExpiredParents() {
+  std::vector<std::shared_ptr<const RetainedGeneration>> generations;
+  {
+    const absl::MutexLock lock(&mutex_);
+    for (const Parent& parent : parents_) generations.push_back(parent.retained);
+  }
+  std::erase_if(generations, [&](const auto& retained) { return !retained->HasExpired(options_); });
+  const absl::MutexLock lock(&mutex_);
+  parents_.remove_if(
+      [&](const Parent& parent) { return std::ranges::count(generations, parent.retained) > 0; });
+  return parents_.empty() ? TimePoint::max() : Clock::now() + kExpiryCheckInterval;
+}
+
+}  // namespace flockfork
