@@ -1,7 +1,7 @@
 // Compares the record reader of `flockfork map` with kseq, htslib's FASTQ parser, on one file.
 // Prints each variant's time and what it made of the file. See journal/map-read-parser.md.
 //
-// Usage: read_parsers FILE [isal|reader|kseq-isal|kseq-zlib]
+// Usage: read_parsers FILE [isal|reader|fast-path|kseq-isal|kseq-zlib]
 
 #include <kseq.h>
 #include <zlib.h>
@@ -9,21 +9,22 @@
 #include <iostream>
 
 #include "base/time.h"
-#include "map/input/input_file.h"
-#include "map/input/record_reader.h"
+#include "map/input/lane_decoder.h"
+#include "map/input/lane_file.h"
+#include "map/input/record_parser.h"
 
 namespace flockfork {
 namespace {
 
-using TextSource = std::function<int(char* buffer, int size)>;
+using KseqSource = std::function<int(char* buffer, int size)>;
 
-int ReadText(TextSource* source, void* buffer, int size) {
+int ReadText(KseqSource* source, void* buffer, int size) {
   return (*source)(static_cast<char*>(buffer), size);
 }
 
-KSEQ_INIT(TextSource*, ReadText)  // NOLINT
+KSEQ_INIT(KseqSource*, ReadText)  // NOLINT
 
-absl::StatusOr<uint64_t> CountWithKseq(TextSource source) {
+absl::StatusOr<uint64_t> CountWithKseq(KseqSource source) {
   kseq_t* parser = kseq_init(&source);
   uint64_t record_count = 0;
   int result = 0;
@@ -33,31 +34,39 @@ absl::StatusOr<uint64_t> CountWithKseq(TextSource source) {
   return absl::DataLossError(absl::StrFormat("record %d: error %d", record_count + 1, result));
 }
 
-absl::StatusOr<uint64_t> CountBytes(const InputFile& file) {
-  InputDecoder decoder(std::bind_front(&InputFile::ReadAt, &file), {});
-  while (true) {
-    FF_ASSIGN_OR_RETURN(const InputDecoder::Block block, decoder.ReadBlock());
-    if (block.text.empty()) return block.start->decoded_offset;
+LaneDecoder CreateDecoder(LaneFile& file) {
+  return LaneDecoder([&file] { return file.ReadChunk({}); });
+}
+
+absl::StatusOr<uint64_t> CountBytes(LaneFile& file) {
+  LaneDecoder decoder = CreateDecoder(file);
+  for (uint64_t byte_count = 0;;) {
+    FF_ASSIGN_OR_RETURN(const std::string_view text, decoder.ReadText());
+    if (text.empty()) return byte_count;
+    byte_count += text.size();
   }
 }
 
-absl::StatusOr<uint64_t> CountWithRecordReader(const InputFile& file) {
-  RecordReader reader(file.GetPath(), std::bind_front(&InputFile::ReadAt, &file));
+template <bool kUsesFastPath>
+absl::StatusOr<uint64_t> CountWithRecordParser(LaneFile& file) {
+  LaneDecoder decoder = CreateDecoder(file);
+  RecordParser parser(file.GetPath(), decoder);
   while (true) {
-    FF_ASSIGN_OR_RETURN(const bool has_record, reader.FindRecord());
-    if (!has_record) return reader.GetRecordIndex();
-    FF_RETURN_IF_ERROR(reader.ReadRecord(/*text=*/nullptr));
+    if (kUsesFastPath && parser.ReadNormalizedRecord(/*text=*/nullptr)) continue;
+    FF_ASSIGN_OR_RETURN(const bool has_record, parser.FindRecord());
+    if (!has_record) return parser.GetRecordIndex();
+    FF_RETURN_IF_ERROR(parser.ReadRecord(/*text=*/nullptr));
   }
 }
 
-absl::StatusOr<uint64_t> CountWithKseqOverIsal(const InputFile& file) {
-  InputDecoder decoder(std::bind_front(&InputFile::ReadAt, &file), {});
+absl::StatusOr<uint64_t> CountWithKseqOverIsal(LaneFile& file) {
+  LaneDecoder decoder = CreateDecoder(file);
   std::string_view text;
   return CountWithKseq([&](char* buffer, int size) {
     // kseq takes a short read for the end of the file.
     size_t total_bytes = 0;
     while (std::cmp_less(total_bytes, size)) {
-      if (text.empty()) text = decoder.ReadBlock().value_or(InputDecoder::Block{}).text;
+      if (text.empty()) text = decoder.ReadText().value_or("");
       if (text.empty()) break;
       const size_t byte_count = text.copy(buffer + total_bytes, size - total_bytes);
       text.remove_prefix(byte_count);
@@ -67,7 +76,7 @@ absl::StatusOr<uint64_t> CountWithKseqOverIsal(const InputFile& file) {
   });
 }
 
-absl::StatusOr<uint64_t> CountWithKseqOverZlib(const InputFile& file) {
+absl::StatusOr<uint64_t> CountWithKseqOverZlib(LaneFile& file) {
   const std::unique_ptr<gzFile_s, int (*)(gzFile)> stream(gzopen(file.GetPath().c_str(), "r"),
                                                           gzclose);
   return CountWithKseq(
@@ -79,18 +88,19 @@ absl::StatusOr<uint64_t> CountWithKseqOverZlib(const InputFile& file) {
 
 int main(int argument_count, char** arguments) {
   using flockfork::Clock;
-  const auto file = flockfork::InputFile::Open(argument_count > 1 ? arguments[1] : "");
-  if (!file.ok()) {
-    std::cerr << file.status() << '\n';
-    return EXIT_FAILURE;
-  }
   for (const auto& [name, count] : {std::pair{"isal", &flockfork::CountBytes},
-                                    {"reader", &flockfork::CountWithRecordReader},
+                                    {"reader", &flockfork::CountWithRecordParser<false>},
+                                    {"fast-path", &flockfork::CountWithRecordParser<true>},
                                     {"kseq-isal", &flockfork::CountWithKseqOverIsal},
                                     {"kseq-zlib", &flockfork::CountWithKseqOverZlib}}) {
     if (argument_count > 2 && std::string_view(name) != arguments[2]) continue;
+    const auto file = flockfork::OpenRegularLane(argument_count > 1 ? arguments[1] : "");
+    if (!file.ok()) {
+      std::cerr << file.status() << '\n';
+      return EXIT_FAILURE;
+    }
     const auto start_time = Clock::now();
-    const absl::StatusOr<uint64_t> result = count(*file);
+    const absl::StatusOr<uint64_t> result = count(**file);
     const std::chrono::duration<double> duration = Clock::now() - start_time;
     std::cout << absl::StrFormat("%6.3f s  %s: %s\n", duration.count(), name,
                                  result.ok() ? absl::StrCat(*result) : result.status().ToString());

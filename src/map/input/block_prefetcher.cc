@@ -7,6 +7,10 @@ namespace {
 
 // About 25 ms of inflating, which covers the time for which the consumer submits a task.
 constexpr size_t kMaxBlockCount = 96;
+// Waking a thread for each block would cost 4% of the CPU time. The consumer finds fewer blocks,
+// as from a slow stream, after kConsumerPollInterval.
+constexpr size_t kBlocksPerWakeup = 16;
+constexpr Duration kConsumerPollInterval = 10ms;
 constexpr size_t kCompressorThreadCount = 2;
 
 bool NeedsCompression(const absl::StatusOr<TextBlock>& block) {
@@ -28,11 +32,13 @@ absl::StatusOr<TextBlock> BlockPrefetcher::TakeBlock(const std::stop_token& stop
   const auto is_ready = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
     return !blocks_.empty() && !NeedsCompression(blocks_.front());
   };
-  block_ready_.WaitUntil(mutex_, TimePoint::max(), stop_token, is_ready);
+  while (!is_ready() && !stop_token.stop_requested()) {
+    block_ready_.WaitUntil(mutex_, Clock::now() + kConsumerPollInterval);
+  }
   if (stop_token.stop_requested()) return absl::CancelledError("reading was cancelled");
   absl::StatusOr<TextBlock> block = std::move(blocks_.front());
   blocks_.pop_front();
-  space_available_.NotifyOne();
+  if (blocks_.size() + kBlocksPerWakeup <= kMaxBlockCount) space_available_.NotifyOne();
   return block;
 }
 
@@ -53,11 +59,12 @@ void BlockPrefetcher::DecodeLanes(const LaneFiles& lanes, const std::stop_token&
 bool BlockPrefetcher::AppendBlock(absl::StatusOr<TextBlock> block,
                                   const std::stop_token& stop_token) {
   const absl::MutexLock lock(&mutex_);
+  const bool ends_lane = !block.ok() || block->text.bytes.empty();
   blocks_.push_back(std::move(block));
   if (NeedsCompression(blocks_.back())) {
     uncompressed_blocks_.push_back(&*blocks_.back());
     compression_needed_.NotifyOne();
-  } else {
+  } else if (ends_lane || blocks_.size() >= kBlocksPerWakeup) {
     block_ready_.NotifyOne();
   }
   const auto has_space = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {

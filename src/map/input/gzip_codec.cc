@@ -1,8 +1,5 @@
 #include "map/input/gzip_codec.h"
 
-#include <algorithm>
-#include <cstring>
-
 namespace flockfork {
 namespace {
 
@@ -75,12 +72,13 @@ std::string GzipDecoder::SaveCheckpoint() const {
 }
 
 absl::Status GzipDecoder::RestoreCheckpoint(std::string_view checkpoint) {
-  if (checkpoint.size() < kWindowOffset || checkpoint.size() > sizeof(State)) {
-    return absl::DataLossError(
-        absl::StrFormat("a gzip checkpoint has the invalid size %d", checkpoint.size()));
+  checkpoint.copy(reinterpret_cast<char*>(state_.get()), sizeof(State));
+  if (state_->library_version != ISAL_VERSION ||
+      checkpoint.size() != kWindowOffset + state_->inflater.tmp_out_valid) {
+    deferred_error_ = absl::FailedPreconditionError(
+        "it is from another version of ISA-L; install the same build of Flockfork on all hosts");
   }
-  std::memcpy(static_cast<void*>(state_.get()), checkpoint.data(), checkpoint.size());
-  return absl::OkStatus();
+  return deferred_error_;
 }
 
 bool GzipDecoder::MayBeTruncated() const {

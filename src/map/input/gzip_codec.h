@@ -1,6 +1,6 @@
 #pragma once
 
-#include <isa-l/igzip_lib.h>
+#include <isa-l.h>
 
 #include <cstdint>
 #include <span>
@@ -39,6 +39,7 @@ class GzipDecoder {
  private:
   // ISA-L keeps its Huffman tables, pending bits and window in `inflater`, with the window last.
   struct State {
+    uint64_t library_version = ISAL_VERSION;
     uint64_t stored_offset = 0;
     bool is_inside_member = false;
     bool is_bgzf_member = false;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr char kFastqMarker = '@';
 constexpr char kFastaMarker = '>';
+constexpr size_t kCacheLineBytes = 64;
+constexpr size_t kPrefetchDistanceBytes = 4096;
 
 void AppendText(std::string* text, std::string_view part, std::string_view suffix = "") {
   if (text != nullptr) text->append(part).append(suffix);
@@ -92,6 +94,10 @@ bool RecordParser::ReadNormalizedRecord(std::string* text) {
   if (bases.front() == kFastqMarker || bases.front() == '+' || separator.front() != '+' ||
       quality.size() != bases.size()) {
     return false;
+  }
+  // The text is in the cache of the core that has inflated it.
+  for (size_t offset = 0; offset < record_bytes; offset += kCacheLineBytes) {
+    __builtin_prefetch(buffer.data() + std::min(kPrefetchDistanceBytes + offset, buffer.size()));
   }
   if (text != nullptr) text->append(buffer.data(), record_bytes);
   lines_.ConsumeBufferedLines(record_bytes);

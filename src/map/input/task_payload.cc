@@ -1,7 +1,5 @@
 #include "map/input/task_payload.h"
 
-#include <isa-l.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -12,23 +10,15 @@ namespace flockfork {
 namespace {
 
 // A payload has, for each input, a uint64_t segment count and the segments. A segment is this
-// header, the checkpoint and the gzip data.
+// header, the checkpoint as a gzip member, and the gzip data.
 struct SegmentHeader {
-  uint32_t checkpoint_bytes = 0;
-  uint32_t checkpoint_checksum = 0;
+  uint64_t checkpoint_bytes = 0;
   uint64_t gzip_bytes = 0;
   uint64_t skipped_bytes = 0;
   uint64_t text_bytes = 0;
 };
 
 constexpr uint64_t kMaxReservedBytes = uint64_t{256} << 20;
-
-// ISA-L trusts its state, and another version may interpret it differently.
-uint32_t ComputeCheckpointChecksum(std::string_view checkpoint) {
-  if (checkpoint.empty()) return 0;
-  return crc32_gzip_refl(ISAL_VERSION, reinterpret_cast<const uint8_t*>(checkpoint.data()),
-                         checkpoint.size());
-}
 
 template <typename Value>
 std::string SerializeValue(const Value& value) {
@@ -67,7 +57,14 @@ class SegmentSource : public TextSource {
         bytes_to_skip_(header.skipped_bytes),
         bytes_to_read_(header.text_bytes) {}
 
-  GzipDecoder& GetDecoder() { return decoder_; }
+  // ISA-L trusts its state, so the member's checksum is verified before the state is used.
+  absl::Status RestoreCheckpoint(std::string_view member) {
+    GzipDecoder member_decoder([&member] { return SharedBytes{std::exchange(member, {})}; });
+    FF_ASSIGN_OR_RETURN(const std::string_view checkpoint, member_decoder.ReadText(*buffer_));
+    std::array<char, 1> excess_byte{};
+    FF_RETURN_IF_ERROR(member_decoder.ReadText(excess_byte).status());
+    return decoder_.RestoreCheckpoint(checkpoint);
+  }
 
   absl::StatusOr<std::string_view> ReadText() override {
     std::string_view text;
@@ -95,13 +92,11 @@ absl::Status DecodeSegment(std::string_view& payload, std::string& text) {
   FF_ASSIGN_OR_RETURN(const auto header, ReadValue<SegmentHeader>(payload));
   FF_ASSIGN_OR_RETURN(const auto checkpoint, ReadBytes(payload, header.checkpoint_bytes));
   FF_ASSIGN_OR_RETURN(const auto gzip_data, ReadBytes(payload, header.gzip_bytes));
-  if (ComputeCheckpointChecksum(checkpoint) != header.checkpoint_checksum) {
-    return absl::DataLossError(
-        "the task payload has a gzip checkpoint that is corrupt or from another version of ISA-L; "
-        "install the same build of Flockfork on all hosts");
-  }
   SegmentSource source(header, gzip_data);
-  if (!checkpoint.empty()) FF_RETURN_IF_ERROR(source.GetDecoder().RestoreCheckpoint(checkpoint));
+  if (!checkpoint.empty()) {
+    FF_RETURN_IF_ERROR(
+        AddContext(source.RestoreCheckpoint(checkpoint), "checkpoint of the task payload"));
+  }
   text.reserve(text.size() + std::min(header.text_bytes, kMaxReservedBytes) + 1);
   RecordParser parser("task payload", source, /*is_file_start=*/false);
   while (true) {
@@ -136,13 +131,12 @@ TaskPayload EncodeTaskPayload(std::span<const std::vector<PayloadSegment>> segme
   for (const std::vector<PayloadSegment>& segments : segments_by_input) {
     append_part(ShareString(SerializeValue<uint64_t>(segments.size())));
     for (const PayloadSegment& segment : segments) {
-      SegmentHeader header{
-          .checkpoint_bytes = static_cast<uint32_t>(segment.gzip_checkpoint.size()),
-          .checkpoint_checksum = ComputeCheckpointChecksum(segment.gzip_checkpoint),
-          .skipped_bytes = segment.skipped_bytes,
-          .text_bytes = segment.text_bytes};
+      const std::string checkpoint = CompressWithGzip(segment.gzip_checkpoint);
+      SegmentHeader header{.checkpoint_bytes = checkpoint.size(),
+                           .skipped_bytes = segment.skipped_bytes,
+                           .text_bytes = segment.text_bytes};
       for (const SharedBytes& part : segment.gzip_parts) header.gzip_bytes += part.bytes.size();
-      append_part(ShareString(SerializeValue(header) + segment.gzip_checkpoint));
+      append_part(ShareString(SerializeValue(header) + checkpoint));
       std::ranges::for_each(segment.gzip_parts, append_part);
     }
   }
