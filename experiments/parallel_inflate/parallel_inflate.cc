@@ -50,7 +50,7 @@ void InflateBgzfRuns(std::string_view file, size_t thread_count) {
 
 // Inflates from the block boundary at which `source` has stopped, with a window whose byte at each
 // index is `get_marker(index)`.
-std::vector<Bytef> InflateWithMarkers(const z_stream& source, Bytef (*get_marker)(size_t)) {
+std::vector<Bytef> InflateWithWindow(const z_stream& source, Bytef (*get_marker)(size_t)) {
   std::vector<Bytef> window(kWindowBytes);
   for (size_t index = 0; index < kWindowBytes; ++index) window[index] = get_marker(index);
   std::vector<Bytef> text(size_t{16} << 20);
@@ -80,9 +80,9 @@ void CountUnknownBytes(std::string& file, size_t stored_offset) {
     FF_CHECK(inflate(&stream, Z_BLOCK) == Z_OK);
   }
   const auto low_bits =
-      InflateWithMarkers(stream, [](size_t index) -> Bytef { return index | 128; });
+      InflateWithWindow(stream, [](size_t index) -> Bytef { return index | 128; });
   const auto high_bits =
-      InflateWithMarkers(stream, [](size_t index) -> Bytef { return index >> 7; });
+      InflateWithWindow(stream, [](size_t index) -> Bytef { return index >> 7; });
   inflateEnd(&stream);
   for (size_t end_offset = 2 * kWindowBytes; end_offset <= low_bits.size(); end_offset *= 4) {
     std::set<std::pair<Bytef, Bytef>> markers;

@@ -34,12 +34,8 @@ absl::StatusOr<uint64_t> CountWithKseq(KseqSource source) {
   return absl::DataLossError(absl::StrFormat("record %d: error %d", record_count + 1, result));
 }
 
-LaneDecoder CreateDecoder(LaneFile& file) {
-  return LaneDecoder([&file] { return file.ReadChunk({}); });
-}
-
 absl::StatusOr<uint64_t> CountBytes(LaneFile& file) {
-  LaneDecoder decoder = CreateDecoder(file);
+  LaneDecoder decoder(file);
   for (uint64_t byte_count = 0;;) {
     FF_ASSIGN_OR_RETURN(const std::string_view text, decoder.ReadText());
     if (text.empty()) return byte_count;
@@ -49,7 +45,7 @@ absl::StatusOr<uint64_t> CountBytes(LaneFile& file) {
 
 template <bool kUsesFastPath>
 absl::StatusOr<uint64_t> CountWithRecordParser(LaneFile& file) {
-  LaneDecoder decoder = CreateDecoder(file);
+  LaneDecoder decoder(file);
   RecordParser parser(file.GetPath(), decoder);
   while (true) {
     if (kUsesFastPath && parser.ReadNormalizedRecord(/*text=*/nullptr)) continue;
@@ -60,7 +56,7 @@ absl::StatusOr<uint64_t> CountWithRecordParser(LaneFile& file) {
 }
 
 absl::StatusOr<uint64_t> CountWithKseqOverIsal(LaneFile& file) {
-  LaneDecoder decoder = CreateDecoder(file);
+  LaneDecoder decoder(file);
   std::string_view text;
   return CountWithKseq([&](char* buffer, int size) {
     // kseq takes a short read for the end of the file.

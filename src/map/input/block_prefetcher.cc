@@ -7,7 +7,9 @@ namespace {
 
 // About 25 ms of inflating, which covers the time for which the consumer submits a task.
 constexpr size_t kMaxBlockCount = 96;
-// Waking a thread for each block would cost 4% of the CPU time. The consumer finds fewer blocks,
+// A speculative range arrives at once, and at another time than that of the mate.
+constexpr size_t kMaxParallelBlockCount = 320;
+// Waking a thread for each block would cost 3% of the CPU time. The consumer finds fewer blocks,
 // as from a slow stream, after kConsumerPollInterval.
 constexpr size_t kBlocksPerWakeup = 16;
 constexpr Duration kConsumerPollInterval = 10ms;
@@ -38,27 +40,37 @@ absl::StatusOr<TextBlock> BlockPrefetcher::TakeBlock(const std::stop_token& stop
   if (stop_token.stop_requested()) return absl::CancelledError("reading was cancelled");
   absl::StatusOr<TextBlock> block = std::move(blocks_.front());
   blocks_.pop_front();
-  if (blocks_.size() + kBlocksPerWakeup <= kMaxBlockCount) space_available_.NotifyOne();
+  if (blocks_.size() + kBlocksPerWakeup <= max_block_count_) space_available_.NotifyOne();
   return block;
 }
 
 void BlockPrefetcher::DecodeLanes(const LaneFiles& lanes, const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "input-decode");
   for (const std::unique_ptr<LaneFile>& lane : lanes) {
-    LaneDecoder decoder([&] { return lane->ReadChunk(stop_token); });
+    LaneDecoder decoder(*lane, stop_token);
     for (bool has_text = true; has_text;) {
-      absl::StatusOr<TextBlock> block = decoder.ReadBlock();
+      absl::StatusOr<TextBlock> block = decoder.ReadBlock(/*may_speculate=*/!IsHalfFull());
       const bool has_failed = !block.ok();
       has_text = block.ok() && !block->text.bytes.empty();
-      if (!AppendBlock(std::move(block), stop_token) || has_failed) return;
+      if (!AppendBlock(std::move(block),
+                       decoder.IsParallel() ? kMaxParallelBlockCount : kMaxBlockCount,
+                       stop_token) ||
+          has_failed)
+        return;
     }
   }
 }
 
+bool BlockPrefetcher::IsHalfFull() {
+  const absl::MutexLock lock(&mutex_);
+  return 2 * blocks_.size() > max_block_count_;
+}
+
 // Waits until there is space for a further block. Returns false after a stop request.
-bool BlockPrefetcher::AppendBlock(absl::StatusOr<TextBlock> block,
+bool BlockPrefetcher::AppendBlock(absl::StatusOr<TextBlock> block, size_t max_block_count,
                                   const std::stop_token& stop_token) {
   const absl::MutexLock lock(&mutex_);
+  max_block_count_ = max_block_count;
   const bool ends_lane = !block.ok() || block->text.bytes.empty();
   blocks_.push_back(std::move(block));
   if (NeedsCompression(blocks_.back())) {
@@ -68,7 +80,7 @@ bool BlockPrefetcher::AppendBlock(absl::StatusOr<TextBlock> block,
     block_ready_.NotifyOne();
   }
   const auto has_space = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
-    return blocks_.size() < kMaxBlockCount;
+    return blocks_.size() < max_block_count_;
   };
   space_available_.WaitUntil(mutex_, TimePoint::max(), stop_token, has_space);
   return !stop_token.stop_requested();

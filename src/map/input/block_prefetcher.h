@@ -21,12 +21,15 @@ class BlockPrefetcher {
 
  private:
   void DecodeLanes(const LaneFiles& lanes, const std::stop_token& stop_token);
-  bool AppendBlock(absl::StatusOr<TextBlock> block, const std::stop_token& stop_token);
+  bool IsHalfFull();
+  bool AppendBlock(absl::StatusOr<TextBlock> block, size_t max_block_count,
+                   const std::stop_token& stop_token);
   void CompressBlocks(const std::stop_token& stop_token);
 
   absl::Mutex mutex_;
   std::deque<absl::StatusOr<TextBlock>> blocks_ ABSL_GUARDED_BY(mutex_);
   std::deque<TextBlock*> uncompressed_blocks_ ABSL_GUARDED_BY(mutex_);  // Elements of blocks_.
+  size_t max_block_count_ ABSL_GUARDED_BY(mutex_) = 0;
   ConditionVariable space_available_;
   ConditionVariable compression_needed_;
   ConditionVariable block_ready_;

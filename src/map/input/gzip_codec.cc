@@ -1,5 +1,7 @@
 #include "map/input/gzip_codec.h"
 
+#include <algorithm>
+
 namespace flockfork {
 namespace {
 
@@ -66,12 +68,25 @@ absl::StatusOr<std::string_view> GzipDecoder::ReadText(std::span<char> buffer) {
   return text;
 }
 
+absl::StatusOr<TextBlock> GzipDecoder::ReadBlock() {
+  const std::shared_ptr<BlockBuffer> buffer = AllocateBlockBuffer();
+  TextBlock block;
+  block.text.owner = buffer;
+  block.gzip_checkpoint = SaveCheckpoint();
+  FF_ASSIGN_OR_RETURN(block.text.bytes, ReadText(*buffer));
+  block.stored_end_offset = state_->stored_offset;
+  block.may_be_truncated = MayBeTruncated();
+  block.gzip_parts = consumed_parts_;
+  return block;
+}
+
 std::string GzipDecoder::SaveCheckpoint() const {
   return {reinterpret_cast<const char*>(state_.get()),
           kWindowOffset + state_->inflater.tmp_out_valid};
 }
 
 absl::Status GzipDecoder::RestoreCheckpoint(std::string_view checkpoint) {
+  unread_chunk_ = {};
   checkpoint.copy(reinterpret_cast<char*>(state_.get()), sizeof(State));
   if (state_->library_version != ISAL_VERSION ||
       checkpoint.size() != kWindowOffset + state_->inflater.tmp_out_valid) {
@@ -81,6 +96,41 @@ absl::Status GzipDecoder::RestoreCheckpoint(std::string_view checkpoint) {
   return deferred_error_;
 }
 
+bool GzipDecoder::IsAtMemberStart(uint64_t offset) const {
+  return !state_->is_inside_member && state_->stored_offset == offset;
+}
+
+// ISA-L keeps the bits of an incomplete block header in read_in and tmp_in_buffer.
+bool GzipDecoder::IsAtBlockStart(uint64_t bit_offset) const {
+  const inflate_state& inflater = state_->inflater;
+  return state_->is_inside_member && inflater.block_state == ISAL_BLOCK_HDR &&
+         8 * (state_->stored_offset - inflater.tmp_in_size) - inflater.read_in_length == bit_offset;
+}
+
+std::string_view GzipDecoder::GetWindow() const {
+  const std::string_view history(reinterpret_cast<const char*>(state_->inflater.tmp_out_buffer),
+                                 state_->inflater.tmp_out_valid);
+  return history.substr(history.size() - std::min<size_t>(history.size(), ISAL_DEF_HIST_SIZE));
+}
+
+void GzipDecoder::SkipBlocks(std::string_view text, uint64_t end_bit_offset, uint8_t last_byte) {
+  inflate_state& inflater = state_->inflater;
+  const uint32_t checksum = crc32_gzip_refl(inflater.crc, GetInputPointer(text), text.size());
+  const uint32_t member_text_bytes = inflater.total_out + text.size();
+  isal_inflate_reset(&inflater);
+  FF_CHECK(isal_inflate_set_dict(&inflater, GetInputPointer(text), text.size()) == COMP_OK);
+  inflater.crc = checksum;
+  inflater.total_out = member_text_bytes;
+  inflater.lit_huff_code = {};  // The next block replaces it, and checkpoints get smaller.
+  state_->stored_offset = (end_bit_offset + 7) / 8;
+  inflater.read_in_length = static_cast<int32_t>(8 * state_->stored_offset - end_bit_offset);
+  inflater.read_in = last_byte >> (8 - inflater.read_in_length);
+  state_->last_text_byte = text.back();
+  unread_chunk_ = {};
+}
+
+// Returns whether the file ends as BGZF that was cut between two members does: without the final
+// empty member, and after a full member or inside a line.
 bool GzipDecoder::MayBeTruncated() const {
   const size_t member_text_bytes = state_->inflater.total_out;
   return state_->is_bgzf_member && member_text_bytes > 0 &&
@@ -94,14 +144,17 @@ absl::Status GzipDecoder::FillChunk() {
   return absl::OkStatus();
 }
 
-int GzipDecoder::CallInflater(const std::function<int(inflate_state*)>& function) {
+int GzipDecoder::CallInflater(const std::function<int(inflate_state*)>& function,
+                              uint64_t end_offset) {
   inflate_state& inflater = state_->inflater;
   std::string_view& unread_bytes = unread_chunk_.bytes;
   inflater.next_in = GetInputPointer(unread_bytes);
-  inflater.avail_in = unread_bytes.size();
+  const size_t available_bytes =
+      std::min(unread_bytes.size(), end_offset - std::min(end_offset, state_->stored_offset));
+  inflater.avail_in = available_bytes;
   const int result = function(&inflater);
 
-  const size_t byte_count = unread_bytes.size() - inflater.avail_in;
+  const size_t byte_count = available_bytes - inflater.avail_in;
   AppendPart(consumed_parts_, {unread_bytes.substr(0, byte_count), unread_chunk_.owner});
   unread_bytes.remove_prefix(byte_count);
   state_->stored_offset += byte_count;
@@ -147,17 +200,19 @@ absl::Status GzipDecoder::InflateUntilFull() {
     FF_RETURN_IF_ERROR(FillChunk());
     const bool is_at_file_end = unread_chunk_.bytes.empty();
     if (!state_->is_inside_member) {
+      if (HasReachedStopOffset()) break;
       if (!unread_chunk_.bytes.starts_with(kGzipMagicBytes.front())) return SkipPadding();
       FF_RETURN_IF_ERROR(ReadMemberHeader());
     }
 
-    if (const int result = CallInflater(isal_inflate); result != ISAL_DECOMP_OK) {
+    if (const int result = CallInflater(isal_inflate, stop_offset_); result != ISAL_DECOMP_OK) {
       return absl::DataLossError(absl::StrFormat(
           "the file is corrupt: %s before byte %d",
           result == ISAL_INCORRECT_CHECKSUM ? "gzip checksum mismatch" : "invalid gzip data",
           state_->stored_offset));
     }
     state_->is_inside_member = inflater.block_state != ISAL_BLOCK_FINISH;
+    if (HasReachedStopOffset()) break;
     if (state_->is_inside_member && is_at_file_end && inflater.avail_out > 0) {
       return MakeTruncationError();
     }

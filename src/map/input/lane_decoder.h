@@ -1,42 +1,37 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "map/input/archive_decoder.h"
-#include "map/input/gzip_codec.h"
+#include "map/input/lane_file.h"
 #include "map/input/line_scanner.h"
+#include "map/input/parallel_gzip_decoder.h"
 
 namespace flockfork {
-
-// Up to kInputBlockBytes of a lane's text.
-struct TextBlock {
-  SharedBytes text;                // Empty at the end of the lane.
-  uint64_t stored_end_offset = 0;  // How much of the file has been decoded.
-  bool may_be_truncated = false;   // At the end of the lane, as in TextSource.
-
-  // The gzip data from which a worker gets the text. Empty if the lane is not gzip.
-  std::vector<SharedBytes> gzip_parts;
-  std::string gzip_checkpoint;
-};
 
 // Turns the stored bytes of a lane, in any supported compression, into text. Not thread-safe.
 class LaneDecoder : public TextSource {
  public:
-  explicit LaneDecoder(ChunkReader read_chunk) : read_chunk_(std::move(read_chunk)) {}
+  explicit LaneDecoder(LaneFile& lane, std::stop_token stop_token = {})
+      : lane_(lane), stop_token_(std::move(stop_token)) {}
 
-  absl::StatusOr<TextBlock> ReadBlock();
+  // `may_speculate` is that of ParallelGzipDecoder.
+  absl::StatusOr<TextBlock> ReadBlock(bool may_speculate);
 
   absl::StatusOr<std::string_view> ReadText() override;
-  bool MayBeTruncated() const override { return gzip_.has_value() && gzip_->MayBeTruncated(); }
+  bool MayBeTruncated() const override { return last_block_.may_be_truncated; }
+
+  bool IsParallel() const { return parallel_gzip_.has_value(); }
 
  private:
   absl::Status SelectDecoder();
 
-  ChunkReader read_chunk_;
+  LaneFile& lane_;
+  std::stop_token stop_token_;
+  std::optional<ParallelGzipDecoder> parallel_gzip_;
   std::optional<GzipDecoder> gzip_;
   std::optional<ArchiveDecoder> archive_;
-  TextBlock last_block_;
+  TextBlock last_block_;  // Of ReadText.
 };
 
 }  // namespace flockfork

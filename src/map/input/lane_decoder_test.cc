@@ -10,13 +10,12 @@ namespace {
 using test_input::CompressBgzf;
 using test_input::CompressMember;
 using test_input::CompressWithFilter;
-using test_input::CreateChunkReader;
 using test_input::GenerateFastq;
 using testing::HasSubstr;
 
-absl::StatusOr<std::string> DecodeFile(const std::string& bytes,
-                                       size_t chunk_bytes = kInputBlockBytes) {
-  LaneDecoder decoder(CreateChunkReader(bytes, chunk_bytes));
+absl::StatusOr<std::string> DecodeFile(const std::string& bytes) {
+  test_input::StringLane lane(bytes);
+  LaneDecoder decoder(lane);
   std::string text;
   while (true) {
     FF_ASSIGN_OR_RETURN(const std::string_view piece, decoder.ReadText());
@@ -33,7 +32,7 @@ TEST_P(ArchiveFilterTest, DecodesConcatenatedAndEmptyStreams) {
   const std::string bytes = CompressWithFilter(GetParam(), text);
   const std::string empty_bytes = CompressWithFilter(GetParam(), "");
   EXPECT_EQ(DecodeFile(empty_bytes).value(), "");
-  EXPECT_TRUE(DecodeFile(empty_bytes + bytes + empty_bytes + bytes, 1000).value() == text + text);
+  EXPECT_TRUE(DecodeFile(empty_bytes + bytes + empty_bytes + bytes).value() == text + text);
 }
 
 TEST_P(ArchiveFilterTest, RejectsTruncation) {
@@ -61,9 +60,14 @@ TEST(LaneDecoderTest, DecodesHeadersAndTrailersThatCrossChunks) {
       .extra = name.data(), .extra_len = 5, .name = name.data(), .comment = name.data(), .hcrc = 1};
   const std::string bytes = test_input::CompressMembers(text, 300, header) + CompressBgzf(text);
   for (size_t chunk_bytes = 2; chunk_bytes < 64; ++chunk_bytes) {
-    const absl::StatusOr<std::string> decoded_text = DecodeFile(bytes, chunk_bytes);
-    ASSERT_TRUE(decoded_text.ok()) << chunk_bytes << ": " << decoded_text.status();
-    EXPECT_EQ(*decoded_text, text + text);
+    std::string_view unread_bytes = bytes;
+    GzipDecoder decoder([&] {
+      const std::string_view chunk = unread_bytes.substr(0, chunk_bytes);
+      unread_bytes.remove_prefix(chunk.size());
+      return SharedBytes{chunk};
+    });
+    EXPECT_EQ(decoder.ReadBlock().value().text.bytes, text + text) << chunk_bytes;
+    EXPECT_EQ(decoder.ReadBlock().value().text.bytes, "");
   }
 }
 
@@ -81,10 +85,10 @@ TEST(LaneDecoderTest, AcceptsBgzfWithoutEndMarker) {
 
 TEST(LaneDecoderTest, AcceptsZeroBytesOnlyAfterTheLastMember) {
   const std::string member = CompressMember("text");
-  for (const size_t zero_count : {1, 9, 200}) {
+  for (const size_t zero_count : {1, 9, 600'000}) {
     const std::string bytes = member + std::string(zero_count, '\0');
-    EXPECT_EQ(DecodeFile(bytes, /*chunk_bytes=*/16).value(), "text");
-    EXPECT_THAT(DecodeFile(bytes + member, /*chunk_bytes=*/16).status().ToString(),
+    EXPECT_EQ(DecodeFile(bytes).value(), "text");
+    EXPECT_THAT(DecodeFile(bytes + member).status().ToString(),
                 HasSubstr(absl::StrCat("no gzip header at byte ", member.size())));
   }
 }

@@ -21,11 +21,9 @@ class RegularLane : public LaneFile {
 
   std::optional<uint64_t> GetSize() const override { return initial_status_.st_size; }
 
- private:
-  absl::StatusOr<size_t> ReadBytes(std::span<char> buffer, const std::stop_token&) override {
+  absl::StatusOr<size_t> ReadRange(uint64_t offset, std::span<char> buffer) const override {
     FF_ASSIGN_OR_RETURN(const size_t byte_count,
-                        ReadFullyAt(fd_.Get(), offset_, std::as_writable_bytes(buffer)));
-    offset_ += byte_count;
+                        ReadFullyAt(fd_.Get(), offset, std::as_writable_bytes(buffer)));
     struct stat status {};
     if (fstat(fd_.Get(), &status) != 0) return MakeErrnoError("fstat failed");
     // The change time is not compared: a rename or a chmod updates it and keeps the contents.
@@ -34,6 +32,13 @@ class RegularLane : public LaneFile {
         status.st_mtim.tv_nsec != initial_status_.st_mtim.tv_nsec) {
       return absl::AbortedError("the file was modified while flockfork map was reading it");
     }
+    return byte_count;
+  }
+
+ private:
+  absl::StatusOr<size_t> ReadBytes(std::span<char> buffer, const std::stop_token&) override {
+    FF_ASSIGN_OR_RETURN(const size_t byte_count, ReadRange(offset_, buffer));
+    offset_ += byte_count;
     return byte_count;
   }
 

@@ -9,7 +9,7 @@
 
 namespace flockfork {
 
-// The stored bytes of one lane, read once from start to end.
+// The stored bytes of one lane.
 class LaneFile {
  public:
   explicit LaneFile(std::string path) : path_(std::move(path)) {}
@@ -17,6 +17,11 @@ class LaneFile {
 
   // Works as a ChunkReader.
   absl::StatusOr<SharedBytes> ReadChunk(const std::stop_token& stop_token);
+
+  // Fills `buffer` from `offset`, except at the end of the file. Thread-safe. Fails for a stream.
+  virtual absl::StatusOr<size_t> ReadRange(uint64_t /*offset*/, std::span<char> /*buffer*/) const {
+    return absl::UnimplementedError("a stream has no offsets");
+  }
 
   // Returns std::nullopt for a stream.
   virtual std::optional<uint64_t> GetSize() const = 0;

@@ -14,7 +14,8 @@ using testing::HasSubstr;
 
 // Returns the normalized text, or the error message.
 std::string NormalizeFile(const std::string& bytes) {
-  LaneDecoder decoder(test_input::CreateChunkReader(bytes));
+  test_input::StringLane lane(bytes);
+  LaneDecoder decoder(lane);
   RecordParser parser("reads", decoder);
   std::string text;
   while (true) {

@@ -9,6 +9,10 @@ namespace {
 // of its first and last block would multiply its size.
 constexpr size_t kRetainedTextCount = 4;
 
+// ISA-L decodes up to three symbols at once, so it can withhold the last two literals before the
+// end of its input. The header line after a cut has always been read, and is at least this long.
+constexpr uint64_t kLookaheadBytes = 2;
+
 }  // namespace
 
 void SegmentBuilder::AppendBlock(TextBlock block) {
@@ -54,7 +58,7 @@ PayloadSegment SegmentBuilder::CollectGzipParts(uint64_t end_offset) const {
                          .skipped_bytes = cut_offset_ - entries_.front().start_offset,
                          .text_bytes = end_offset - cut_offset_};
   for (const Entry& entry : entries_) {
-    if (entry.start_offset >= end_offset) break;
+    if (entry.start_offset >= end_offset + kLookaheadBytes) break;
     for (const SharedBytes& part : entry.block.gzip_parts) AppendPart(segment.gzip_parts, part);
   }
   return segment;

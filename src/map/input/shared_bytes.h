@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "map/input/buffer_pool.h"
 
 namespace flockfork {
 
@@ -16,8 +17,9 @@ inline constexpr size_t kInputBlockBytes = size_t{256} << 10;
 
 using BlockBuffer = std::array<char, kInputBlockBytes>;
 
-// Reuses released buffers, whose pages malloc would return to the kernel. Thread-safe.
-std::shared_ptr<BlockBuffer> AllocateBlockBuffer();
+inline std::shared_ptr<BlockBuffer> AllocateBlockBuffer() {
+  return BufferPool<BlockBuffer>::AllocateBuffer();
+}
 
 // Immutable bytes that `owner` keeps alive.
 struct SharedBytes {
@@ -40,7 +42,7 @@ inline void AppendPart(std::vector<SharedBytes>& parts, const SharedBytes& part)
   parts.back().bytes = {parts.back().bytes.begin(), part.bytes.end()};
 }
 
-// Returns a file's stored bytes up to the next multiple of kInputBlockBytes, and none at its end.
+// Returns the next stored bytes of a file, and none at its end.
 using ChunkReader = std::function<absl::StatusOr<SharedBytes>()>;
 
 }  // namespace flockfork

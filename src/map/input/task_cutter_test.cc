@@ -10,6 +10,7 @@
 #include "base/pipe.h"
 #include "base/test_support.h"
 #include "map/input/lane_paths.h"
+#include "map/input/parallel_gzip_decoder.h"
 #include "map/input/test_input.h"
 
 namespace flockfork {
@@ -143,6 +144,13 @@ TEST_F(TaskCutterTest, PayloadsAreAboutAsLargeAsGzipAndProgressFollowsRecords) {
       }
     }
   }
+}
+
+TEST_F(TaskCutterTest, CutsGzipThatIsLargeEnoughForTwoThreads) {
+  const std::string text = GenerateFastq(250'000);
+  const std::string bytes = CompressMember(text);
+  ASSERT_GT(bytes.size(), ParallelGzipDecoder::kMaxRangeBytes);
+  EXPECT_TRUE(GetValue(CutAllTasks({CreateFile(bytes)}, 700'000)).texts[0] == text);
 }
 
 TEST_F(TaskCutterTest, TasksGrowAndCountBases) {

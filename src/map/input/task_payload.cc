@@ -45,15 +45,10 @@ absl::StatusOr<Value> ReadValue(std::string_view& payload) {
   return value;
 }
 
-// Inflates a segment with the chunk and block boundaries that the submitter had, so that the bytes
-// which sufficed there suffice here.
 class SegmentSource : public TextSource {
  public:
   SegmentSource(const SegmentHeader& header, std::string_view gzip_data)
-      : decoder_([this, gzip_data]() mutable {
-          const size_t offset_in_chunk = decoder_.GetStoredOffset() % kInputBlockBytes;
-          return SharedBytes{TakePrefix(gzip_data, kInputBlockBytes - offset_in_chunk)};
-        }),
+      : decoder_([gzip_data]() mutable { return SharedBytes{std::exchange(gzip_data, {})}; }),
         bytes_to_skip_(header.skipped_bytes),
         bytes_to_read_(header.text_bytes) {}
 

@@ -15,7 +15,7 @@
 #include "base/unique_fd.h"
 #include "map/input/input_decoder.h"
 #include "map/input/input_file.h"
-#include "map/input/shared_bytes.h"
+#include "map/input/lane_file.h"
 
 namespace flockfork::test_input {
 
@@ -83,13 +83,22 @@ inline std::string CompressWithFilter(const char* filter_name, std::string_view 
   return bytes;
 }
 
-inline ChunkReader CreateChunkReader(std::string bytes, size_t chunk_bytes = kInputBlockBytes) {
-  return [file = ShareString(std::move(bytes)), chunk_bytes]() mutable {
-    SharedBytes chunk{file.bytes.substr(0, chunk_bytes), file.owner};
-    file.bytes.remove_prefix(chunk.bytes.size());
-    return chunk;
-  };
-}
+// A stream that is in memory.
+class StringLane : public LaneFile {
+ public:
+  explicit StringLane(std::string_view bytes) : LaneFile("reads"), bytes_(bytes) {}
+
+  std::optional<uint64_t> GetSize() const override { return std::nullopt; }
+
+ private:
+  absl::StatusOr<size_t> ReadBytes(std::span<char> buffer, const std::stop_token&) override {
+    const size_t byte_count = bytes_.copy(buffer.data(), buffer.size());
+    bytes_.remove_prefix(byte_count);
+    return byte_count;
+  }
+
+  std::string_view bytes_;
+};
 
 class MemoryFile {
  public:

@@ -35,7 +35,7 @@ SequenceFormat DetectSequenceFormat(const std::filesystem::path& path) {
   if (MatchesGlob("*.f?(ast)a.lz4", path)) return SequenceFormat::kFasta;
   const absl::StatusOr<std::unique_ptr<LaneFile>> file = OpenRegularLane(path);
   if (!file.ok()) return SequenceFormat::kNone;
-  LaneDecoder decoder([&file] { return (*file)->ReadChunk({}); });
+  LaneDecoder decoder(**file);
   LineScanner lines(decoder);
   return DetectFormatOfLines(lines);
 }
