@@ -71,6 +71,14 @@ class BenchmarkPool:
         return Counter({name: int(float(value)) for name, value in _COUNTER_PATTERN.findall(text)})
 
 
+def round_floats(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {name: round_floats(item) for name, item in value.items()}
+    if isinstance(value, (list, tuple)):
+        return [round_floats(item) for item in value]
+    return round(value, 4) if isinstance(value, float) else value
+
+
 def attach_pool(binary_directory: Path) -> BenchmarkPool:
     """Returns the pool that FLOCKFORK_POOL names, or else the one of this machine's daemon."""
     return BenchmarkPool(binary_directory, dict(os.environ))

@@ -12,14 +12,22 @@ import platform
 import sys
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
 
 from baselines import BASELINE_NAMES, Transfer, measure_link_mbit, run_baseline
-from benchmark_pool import BenchmarkError, BenchmarkPool, JsonObject, attach_pool, create_local_pool
+from benchmark_pool import (
+    BenchmarkError,
+    BenchmarkPool,
+    JsonObject,
+    attach_pool,
+    create_local_pool,
+    round_floats,
+)
 from fork_figures import summarize_values
 from fork_runner import report_progress, run_forks
 
-WORKLOAD_NAMES = "random same-order sequential half sparse leader fault-probe none align".split()
+WORKLOAD_NAMES = (
+    "random same-order sequential touch half sparse leader fault-probe none align".split()
+)
 DEFAULT_LINK_MBIT = 1000
 
 
@@ -38,6 +46,7 @@ def add_workload_flags(parser: argparse.ArgumentParser) -> None:
     add_flag("--threads", type=int, default=1, help="align: threads per clone")
     add_flag("--linger-seconds", type=float, default=0, help="time alive after the slice")
     add_flag("--forks", type=int, default=1, help="consecutive forks of each parent")
+    add_flag("--cold-hosts", type=int, default=0, help="clones that only the last fork has")
     add_flag("--rewrite-percent", type=float, default=0, help="pages rewritten between forks")
     add_flag("--concurrent-forks", type=int, default=1, help="parents that fork at once")
     add_flag("--fork-timeout-ms", type=int, default=30_000, help="timeout of ff_fork")
@@ -128,14 +137,6 @@ def run_benchmark(options: argparse.Namespace) -> JsonObject:
         "options": vars(options),
         "forks": forks,
     }
-
-
-def round_floats(value: Any) -> Any:
-    if isinstance(value, dict):
-        return {name: round_floats(item) for name, item in value.items()}
-    if isinstance(value, (list, tuple)):
-        return [round_floats(item) for item in value]
-    return round(value, 4) if isinstance(value, float) else value
 
 
 def format_summary(result: JsonObject) -> str:

@@ -63,6 +63,18 @@ def describe_fork(report: JsonObject, inspection: JsonObject) -> JsonObject:
     }
     if "reference_seconds" in slowest_clone:
         figures["reference_slice_seconds"] = min(slowest_clone["reference_seconds"])
+        figures["median_overhead_seconds"] = statistics.median(
+            clone["overhead_seconds"] for clone in clones
+        )
+        slowest_repeat = max(clones, key=lambda clone: float(clone["resident_seconds"]))
+        figures["no_fork_overhead_seconds"] = slowest_repeat["resident_seconds"] - min(
+            slowest_repeat["reference_seconds"]
+        )
+        figures["first_slice_speed_fraction"] = statistics.median(
+            statistics.median(clone["reference_seconds"])
+            / (clone["finish_seconds"] - clone["start_seconds"])
+            for clone in clones
+        )
         figures["reference_huge_page_fraction"] = slowest_clone["reference_huge_page_fraction"]
         figures["resident_speed_fraction"] = statistics.median(
             statistics.median(clone["reference_seconds"]) / clone["resident_seconds"]

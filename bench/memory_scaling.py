@@ -11,8 +11,8 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmark_pool import JsonObject
-from fork_benchmark import open_pool, parse_arguments, round_floats
+from benchmark_pool import JsonObject, round_floats
+from fork_benchmark import open_pool, parse_arguments
 from fork_runner import run_forks
 
 SAMPLE_INTERVAL_SECONDS = 0.05

@@ -9,8 +9,8 @@ import json
 import re
 from pathlib import Path
 
-from benchmark_pool import BenchmarkPool, JsonObject
-from fork_benchmark import open_pool, parse_arguments, round_floats
+from benchmark_pool import BenchmarkPool, JsonObject, round_floats
+from fork_benchmark import open_pool, parse_arguments
 from fork_runner import run_forks
 from pool_resources import read_cpu_seconds
 

@@ -19,7 +19,7 @@ test_packages=(
   python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star samtools tabix udpcast uftp
   e2fsprogs kmod qemu-system-x86
-  git lz4 patchelf zstd
+  git isal lz4 patchelf zstd
 )
 
 case "${1-}" in

@@ -82,20 +82,22 @@ class ForkBenchmark {
   void RunForks() {
     for (int fork_index = 0; fork_index < options_["forks"]; ++fork_index) {
       workload_->PrepareFork(fork_index);
-      std::cout << RunFork() << std::endl;
+      const bool is_last = fork_index + 1 == options_["forks"];
+      const int omitted_count = is_last ? 0 : options_["cold_hosts"].get<int>();
+      std::cout << RunFork(options_["clones"].get<int>() - omitted_count) << std::endl;
     }
   }
 
  private:
   uint64_t GetBytesOption(const char* name) const { return options_[name].get<uint64_t>() << 20; }
 
-  Json RunFork() {
+  Json RunFork(uint32_t clone_count) {
     Json result = {{"event", "finished"},
                    {"index_bytes", workload_->GetIndexBytes()},
                    {"load_seconds", load_seconds_},
                    {"parent_bytes", ReadMemoryStatistic("Anonymous")},
                    {"parent_huge_page_bytes", ReadMemoryStatistic("AnonHugePages")}};
-    const ff_fork_options fork_options{.clone_count = options_["clones"],
+    const ff_fork_options fork_options{.clone_count = clone_count,
                                        .timeout_ms = options_["fork_timeout_ms"]};
     const ParentClock clock(options_["clock_address"]);
     ReportEventAndWait("ready");

@@ -76,7 +76,7 @@ class ScanWorkload : public Workload {
 
   bool DoesSliceTouchWholeIndex() const override {
     return options_.name == "random" || options_.name == "same-order" ||
-           options_.name == "sequential";
+           options_.name == "sequential" || options_.name == "touch";
   }
 
   void PrepareFork(int fork_index) override {
@@ -95,6 +95,8 @@ class ScanWorkload : public Workload {
       ScanRandomly(pages_.size(), /*order_seed=*/0);
     } else if (name == "sequential") {
       for (PageIndex index = 0; index < pages_.size(); ++index) VerifyPage(index);
+    } else if (name == "touch") {
+      for (const Page& page : pages_) (void)*reinterpret_cast<const volatile char*>(&page);
     } else if (name == "half") {
       ScanRandomly(pages_.size() / 2, /*order_seed=*/clone_id);
     } else if (name == "sparse") {
@@ -110,6 +112,7 @@ class ScanWorkload : public Workload {
   }
 
   Json DescribeIndex() const override {
+    if (options_.name == "touch") ScanRandomly(pages_.size(), /*order_seed=*/0);
     return {{"second_half_resident_bytes",
              CountResidentPages(pages_.subspan(pages_.size() / 2)) * kPageSize}};
   }

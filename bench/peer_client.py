@@ -1,0 +1,140 @@
+"""The submitting host's part of the job without Flockfork, and the floors on the same hosts.
+
+Every step of the peer overlaps the others: a host loads its index while the input is cut, aligns
+as soon as its piece has arrived, and returns its output while later hosts still align. The peer is
+told the record count, which `seqkit split2` would have to find or to avoid by reordering the reads.
+"""
+
+import contextlib
+import socket
+import statistics
+import subprocess
+import tempfile
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from benchmark_pool import BenchmarkError, JsonObject
+from output_checksum import PIPE_BYTES, compute_record_checksum
+from peer_server import PORT, PROBE_SECONDS, FrameConnection, Operation, wait_for_success
+
+MAX_BUFFERED_OUTPUT_COUNT = 16
+
+Value = TypeVar("Value")
+
+
+def connect_peer(address: str, operation: Operation) -> contextlib.closing[FrameConnection]:
+    try:
+        connection = FrameConnection(socket.create_connection((address, PORT)))
+    except OSError as error:
+        raise BenchmarkError(f"{address}:{PORT}: {error}; start peer_server.py there") from error
+    connection.send_frame(operation.value)
+    return contextlib.closing(connection)
+
+
+def cut_pieces(read_paths: Sequence[Path], pair_count: int) -> Iterator[list[bytes]]:
+    """Yields pieces of `pair_count` pairs, as one zstd stream for each mate."""
+    script = (
+        f'igzip -dc "$1" | split --lines {4 * pair_count} '
+        """--filter 'zstd -1 -T3 >"$FILE" && echo "$FILE"' - "$2" """
+    )
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        cutters = [
+            subprocess.Popen(
+                ["bash", "-o", "pipefail", "-c", script, "-", path, f"{directory}/{path.name}."],
+                stdout=subprocess.PIPE,
+            )
+            for path in read_paths
+        ]
+        for lines in zip(*(cutter.stdout or () for cutter in cutters)):
+            paths = [Path(line.decode().rstrip("\n")) for line in lines]
+            yield [path.read_bytes() for path in paths]
+            for path in paths:
+                path.unlink()
+        wait_for_success(cutters)
+
+
+def send_piece(connection: FrameConnection, piece: list[bytes]) -> None:
+    while piece:
+        connection.send_frame(piece.pop(0))
+
+
+def write_outputs(connections: Sequence[FrameConnection], decoder: subprocess.Popen[bytes]) -> int:
+    """Writes the hosts' outputs to `decoder` in order, and returns their compressed size."""
+    assert decoder.stdin is not None
+    byte_count = 0
+    downloads: list[Future[bytes]] = []
+    with decoder.stdin, ThreadPoolExecutor(MAX_BUFFERED_OUTPUT_COUNT) as executor:
+        for connection in connections:
+            if len(downloads) == MAX_BUFFERED_OUTPUT_COUNT:
+                byte_count += decoder.stdin.write(downloads.pop(0).result())
+            downloads.append(executor.submit(connection.receive_frame))
+        return byte_count + sum(decoder.stdin.write(download.result()) for download in downloads)
+
+
+@dataclass(frozen=True)
+class Peer:
+    addresses: Sequence[str]
+    read_paths: Sequence[Path]
+    read_count: int
+
+    def run_job(self) -> JsonObject:
+        piece_pair_count = -(-self.read_count // 2 // len(self.addresses))
+        with contextlib.ExitStack() as stack:
+            executor = stack.enter_context(ThreadPoolExecutor(len(self.addresses) + 2))
+            connections = [
+                stack.enter_context(connect_peer(address, Operation.ALIGN_PIECE))
+                for address in self.addresses
+            ]
+            decoder = subprocess.Popen(
+                ["pzstd", "-dq"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, pipesize=PIPE_BYTES
+            )
+            output_bytes = executor.submit(write_outputs, connections, decoder)
+            checksum = executor.submit(compute_record_checksum, decoder, has_header=False)
+            pieces = cut_pieces(self.read_paths, piece_pair_count)
+            uploads = [
+                executor.submit(send_piece, connection, piece)
+                for connection, piece in zip(connections, pieces, strict=True)
+            ]
+            for upload in uploads:
+                upload.result()
+        return {"checksum": checksum.result(), "compressed_output_bytes": output_bytes.result()}
+
+    def measure_floors(self, compressed_output_bytes: int) -> JsonObject:
+        """Uses the pieces that run_job has left on the hosts."""
+        self._call_all(Operation.DECOMPRESS_PIECE, FrameConnection.receive_frame)
+        sent_bytes = self._call_all(Operation.RECEIVE_PROBE, FrameConnection.send_probe)
+        received_bytes = self._call_all(Operation.SEND_PROBE, FrameConnection.receive_probe)
+        replies = self._call_all(Operation.TIME_ALIGNMENT, FrameConnection.receive_frame)
+        seconds = [float(reply) for reply in replies]
+        outbound_rate = sum(sent_bytes) / PROBE_SECONDS
+        inbound_rate = sum(received_bytes) / PROBE_SECONDS
+        input_bytes = sum(path.stat().st_size for path in self.read_paths)
+        return {
+            "floor_seconds": {
+                "compute": statistics.harmonic_mean(seconds),  # The pieces have equal sizes.
+                "input": input_bytes / outbound_rate,
+                "output": compressed_output_bytes / inbound_rate,
+            },
+            "piece_seconds": [min(seconds), statistics.median(seconds), max(seconds)],
+            "outbound_mb_per_second": outbound_rate / 1e6,
+            "inbound_mb_per_second": inbound_rate / 1e6,
+            "input_bytes": input_bytes,
+        }
+
+    def _call_all(
+        self, operation: Operation, function: Callable[[FrameConnection], Value]
+    ) -> list[Value]:
+        """Runs `operation` on all hosts at the same time."""
+        barrier = threading.Barrier(len(self.addresses))
+
+        def call_host(address: str) -> Value:
+            barrier.wait()
+            with connect_peer(address, operation) as connection:
+                return function(connection)
+
+        with ThreadPoolExecutor(len(self.addresses)) as executor:
+            return list(executor.map(call_host, self.addresses))
