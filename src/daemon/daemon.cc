@@ -49,7 +49,6 @@ void ProtectFromOomKiller() {
   }
 }
 
-// MemAvailable includes the cache and the spare memory, because both are marked MADV_FREE.
 proto::HostRecord DescribeThisHost(const DaemonConfig& config) {
   proto::HostRecord record;
   proto::HostReference& host = *record.mutable_host();

@@ -29,6 +29,13 @@ std::vector<std::byte> ReadImage(Snapshot& snapshot) {
   return bytes;
 }
 
+void ReclaimMemory(pid_t pid, size_t size_bytes) {
+  const UniqueFd pidfd = GetValue(OpenPidfd(pid));
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const iovec range{reinterpret_cast<void*>(kChangingAddress), size_bytes};
+  ASSERT_GT(syscall(SYS_process_madvise, pidfd.Get(), &range, 1, MADV_PAGEOUT, 0), 0);
+}
+
 class PageOriginsTest : public testing::Test {
  protected:
   // A snapshot process is an orphan, and so becomes a child of this process.
@@ -156,7 +163,6 @@ constexpr Route kRoutes[] = {
     {"Small", "Free_Store", kHalfPages},
     {"Small", "Mremap", 0},
     {"Small", "Mmap_Store", kHalfPages},
-    {"Small_PageOut", "Store_PageOut", kHalfPages},
     {"Huge", "StoreOnce", kAllPages - 1},
     {"Huge", "StoreOnce_Collapse", kHalfPages},
     {"Huge", "Mremap", 0},
@@ -198,13 +204,12 @@ class LazyFreeTest : public PageOriginsTest, public testing::WithParamInterface<
 TEST_P(LazyFreeTest, PageThatIsReclaimedFromTheBaseIsNotEqual) {
   StartGuest(GetParam(), "DontNeed_Load");
   CaptureGuest();
-  const UniqueFd pidfd = GetValue(OpenPidfd(FindSnapshotPid()));
+  const pid_t base_pid = FindSnapshotPid();
   base_bytes_ = ReadImage(*snapshot_);
   base_ = snapshot_->GetOrigins();
   const std::unique_ptr<Snapshot> base_snapshot = std::move(snapshot_);
   ChangeAndCapture();
-  const iovec range{reinterpret_cast<void*>(kChangingAddress), kRangeBytes / 2};
-  ASSERT_GT(syscall(SYS_process_madvise, pidfd.Get(), &range, 1, MADV_PAGEOUT, 0), 0);
+  ReclaimMemory(base_pid, kRangeBytes / 2);
   ASSERT_FALSE(ReadImage(*base_snapshot) == base_bytes_);
   CompareWithBase();
   EXPECT_EQ(CountEqualPagesAt(kChangingAddress), kHalfPages);
@@ -281,10 +286,20 @@ class KernelActivityTest : public PageOriginsTest {
   void SetUp() override {
     PageOriginsTest::SetUp();
     if (std::getenv("FLOCKFORK_EMULATED") == nullptr) {
-      GTEST_SKIP() << "changes kernel settings, and so runs only in the emulated stage";
+      GTEST_SKIP() << "needs the swap space and kernel settings of the emulated stage";
     }
   }
 };
+
+TEST_F(KernelActivityTest, PagesInTheSameSwapSlotAreEqual) {
+  CaptureBase("Small_PageOut", "Store_PageOut");
+  ReclaimMemory(FindSnapshotPid(), kRangeBytes);
+  ChangeAndCapture();
+  ASSERT_GE(ParseNumber(FindField(GetValue(ReadProcFile(guest_pid_, "status")), "VmSwap")) << 10,
+            kRangeBytes);
+  CompareWithBase();
+  EXPECT_EQ(CountEqualPagesAt(kChangingAddress), kHalfPages);
+}
 
 TEST_F(KernelActivityTest, CompactionMakesNoChangedPageEqual) {
   const std::jthread compactor([](const std::stop_token& stop_token) {

@@ -47,7 +47,7 @@ absl::Status SnapshotProcess::Open(const PeerIdentity& guest, const proto::Descr
                                    bool is_clone, TimePoint deadline) {
   populate_timeout_ = is_clone ? kClonePopulateTimeout : kPopulateTimeout;
   {
-    const absl::MutexLock lock(&socket_mutex_);
+    const absl::MutexLock lock(&call_mutex_);
     FF_ASSIGN_OR_RETURN(pid_, IdentifyAgent(socket_.Get(), deadline));
   }
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(pid_));
@@ -59,7 +59,7 @@ absl::Status SnapshotProcess::Open(const PeerIdentity& guest, const proto::Descr
 }
 
 absl::Status SnapshotProcess::CheckAlive(TimePoint deadline) {
-  const absl::MutexLock lock(&socket_mutex_);
+  const absl::MutexLock lock(&call_mutex_);
   FF_ASSIGN_OR_RETURN(const pid_t pid, IdentifyAgent(socket_.Get(), deadline));
   if (pid != pid_) return absl::InvalidArgumentError("the snapshot process was replaced");
   return absl::OkStatus();
@@ -69,7 +69,7 @@ absl::Status SnapshotProcess::CheckAlive(TimePoint deadline) {
 // are read from a child of the snapshot that inherits just the start of each large mapping.
 absl::StatusOr<std::vector<ProcMapping>> SnapshotProcess::ReadMappingFlags(
     std::span<const AddressRange> large_ranges, TimePoint deadline) {
-  const absl::MutexLock lock(&socket_mutex_);
+  const absl::MutexLock lock(&call_mutex_);
   for (const AddressRange& range : large_ranges) {
     const uint64_t start = RoundUp(range.address + 1, kHugePageSize);  // Splits no huge page.
     const agent_protocol::Command command{Opcode::kExcludeFromProbe, start, range.GetEnd() - start};
@@ -99,15 +99,13 @@ bool SnapshotProcess::SendUnmapCommands(std::span<const AddressRange> ranges) {
     commands.push_back({Opcode::kUnmap, range.address, range.size_bytes});
   }
   const auto bytes = std::as_bytes(std::span(commands));
-  if (!socket_mutex_.TryLock()) return false;  // An abandoned read holds it.
   const ssize_t sent_bytes =
       send(socket_.Get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  socket_mutex_.Unlock();
   return sent_bytes == std::ssize(bytes);
 }
 
 absl::Status SnapshotProcess::Populate(AddressRange range) {
-  const absl::MutexLock lock(&socket_mutex_);
+  const absl::MutexLock lock(&call_mutex_);
   const absl::StatusOr<int64_t> error =
       CallAgent<int64_t>(socket_.Get(), {Opcode::kPopulate, range.address, range.size_bytes},
                          Clock::now() + populate_timeout_);

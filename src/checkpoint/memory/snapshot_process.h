@@ -51,8 +51,9 @@ class SnapshotProcess : public ByteSource {
   bool RaiseOomScore() const;
   bool SendUnmapCommands(std::span<const AddressRange> ranges);
 
-  absl::Mutex socket_mutex_;
-  UniqueFd socket_ ABSL_GUARDED_BY(socket_mutex_);
+  const UniqueFd socket_;
+  // Held from a command to its answer.
+  absl::Mutex call_mutex_;  // Guards no data.
   pid_t pid_ = 0;
   UniqueFd pidfd_;
   UniqueFd memory_;

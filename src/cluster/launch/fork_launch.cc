@@ -131,6 +131,9 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
     delta_ =
         context_.parent_history.AddGeneration(guest_, generation_id_, (*snapshot)->GetOrigins());
     delta_duration_ = Clock::now() - start_time;
+  } else if (absl::IsResourceExhausted(snapshot.status())) {
+    context_.parent_history.RemoveParent(
+        guest_);  // Its snapshot counts against the guest's limits.
   }
   return snapshot;
 }

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/text_file.h"
 #include "checkpoint/delta/page_origins.h"
-#include "cluster/launch/memory_pressure.h"
+#include "paging/store/available_memory.h"
 
 namespace flockfork {
 namespace {
@@ -51,6 +52,16 @@ absl::flat_hash_set<uint64_t> CollectHosts(const auto& parents, const auto& key)
 }
 
 }  // namespace
+
+bool IsUnderMemoryPressure(pid_t pid, const std::filesystem::path& root_directory) {
+  constexpr char kStrictOvercommitMode[] = "2\n";
+  const auto is_short = [](MemoryLimit limit) {
+    return limit.available_bytes < limit.limit_bytes / 8;
+  };
+  return ReadTextFile(root_directory / "proc/sys/vm/overcommit_memory").value_or("") ==
+             kStrictOvercommitMode ||
+         std::ranges::any_of(ReadMemoryLimits(pid, root_directory), is_short);
+}
 
 struct ParentHistory::RetainedGeneration {
   // Returns the bases of a later generation.
@@ -133,6 +144,11 @@ proto::ImageDelta ParentHistory::AddGeneration(const GuestProcess& parent,
   if (parents_.size() > options_.max_parent_count) parents_.pop_back();
   thread_.RequestStep();
   return delta;
+}
+
+void ParentHistory::RemoveParent(const GuestProcess& parent) {
+  const absl::MutexLock lock(&mutex_);
+  parents_.remove_if([&](const Parent& entry) { return entry.MatchesKey(parent); });
 }
 
 void ParentHistory::AddHosts(const std::string& generation_id,

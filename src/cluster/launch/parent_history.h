@@ -18,6 +18,11 @@ namespace flockfork {
 
 class PageOrigins;
 
+// Returns whether an idle snapshot of process `pid` could make an allocation fail: less than an
+// eighth of one of its memory limits is available, or the kernel does not overcommit.
+// `root_directory` contains proc and sys.
+bool IsUnderMemoryPressure(pid_t pid, const std::filesystem::path& root_directory);
+
 struct ParentHistoryOptions {
   Duration idle_timeout = 30min;
   size_t max_parent_count = 32;
@@ -39,6 +44,8 @@ class ParentHistory {
   // Records a generation of `parent`, and describes it against the earlier ones.
   proto::ImageDelta AddGeneration(const GuestProcess& parent, const std::string& generation_id,
                                   std::shared_ptr<const PageOrigins> origins);
+
+  void RemoveParent(const GuestProcess& parent);
 
   // Records that `hosts` have opened the generation. Ignores an unknown `generation_id`.
   void AddHosts(const std::string& generation_id, std::span<const proto::HostReference> hosts);

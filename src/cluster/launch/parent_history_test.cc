@@ -4,7 +4,6 @@
 
 #include "base/text_file.h"
 #include "cluster/host/testing/host_fixture.h"
-#include "cluster/launch/memory_pressure.h"
 
 namespace flockfork {
 namespace {
@@ -47,6 +46,8 @@ TEST_F(ParentHistoryTest, DescribesAGenerationAgainstTheMostRecentOnes) {
   EXPECT_THAT(hosts, testing::SizeIs(ParentHistory::kMaxBaseCount));
   EXPECT_THAT(hosts, testing::Each(testing::Ge(3)));
   EXPECT_EQ(history_.ListRecentHosts("5"), hosts);
+  history_.RemoveParent(parent_);
+  EXPECT_EQ(history_.AddGeneration(parent_, "last", origins_).bases_size(), 0);
 }
 
 TEST_F(ParentHistoryTest, ParentThatHasChangedItsUserHasNoBase) {

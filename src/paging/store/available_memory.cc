@@ -5,9 +5,8 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
-#include <filesystem>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "base/machine.h"
 #include "base/procfs.h"
@@ -16,7 +15,7 @@
 namespace flockfork {
 namespace {
 
-uint64_t ReadCgroupAvailableBytes(const std::filesystem::path& directory) {
+std::optional<MemoryLimit> ReadCgroupLimit(const std::filesystem::path& directory) {
   const auto read_file = [&](const char* name) {
     return ReadTextFile(directory / name).value_or("");
   };
@@ -24,7 +23,7 @@ uint64_t ReadCgroupAvailableBytes(const std::filesystem::path& directory) {
   uint64_t used_bytes = 0;
   if (!absl::SimpleAtoi(read_file("memory.max"), &limit_bytes) ||
       !absl::SimpleAtoi(read_file("memory.current"), &used_bytes)) {
-    return UINT64_MAX;
+    return std::nullopt;
   }
   const std::vector<std::string> words =
       absl::StrSplit(read_file("memory.stat"), absl::ByAnyChar(" \n"));
@@ -33,26 +32,34 @@ uint64_t ReadCgroupAvailableBytes(const std::filesystem::path& directory) {
       used_bytes -= std::min(used_bytes, ParseNumber(words[index + 1]));
     }
   }
-  return limit_bytes - std::min(limit_bytes, used_bytes);
+  return MemoryLimit{limit_bytes, limit_bytes - std::min(limit_bytes, used_bytes)};
 }
 
 }  // namespace
 
-uint64_t ReadAvailableMemoryBytes() {
-  const std::string text = ReadTextFile("/proc/meminfo").value_or("");
-  const absl::string_view available_kib = FindField(text, "MemAvailable");
-  uint64_t available_bytes =
-      available_kib.empty() ? GetPhysicalMemoryBytes() : ParseNumber(available_kib) << 10;
-  const std::string cgroups = ReadTextFile("/proc/self/cgroup").value_or("");
+std::vector<MemoryLimit> ReadMemoryLimits(pid_t pid, const std::filesystem::path& root_directory) {
+  const std::string text = ReadTextFile(root_directory / "proc/meminfo").value_or("");
+  const auto parse_bytes = [&](const char* key) {
+    const absl::string_view size_kib = FindField(text, key);
+    return size_kib.empty() ? GetPhysicalMemoryBytes() : ParseNumber(size_kib) << 10;
+  };
+  std::vector<MemoryLimit> limits = {{parse_bytes("MemTotal"), parse_bytes("MemAvailable")}};
+  const std::string cgroups =
+      ReadTextFile(root_directory / "proc" / std::to_string(pid) / "cgroup").value_or("");
   for (absl::string_view line : absl::StrSplit(cgroups, '\n')) {
     if (!absl::ConsumePrefix(&line, "0::")) continue;
-    std::filesystem::path directory = "/sys/fs/cgroup";
+    std::filesystem::path directory = root_directory / "sys/fs/cgroup";
     for (const absl::string_view component : absl::StrSplit(line, '/')) {
       directory /= std::string(component);
-      available_bytes = std::min(available_bytes, ReadCgroupAvailableBytes(directory));
+      if (const auto limit = ReadCgroupLimit(directory)) limits.push_back(*limit);
     }
   }
-  return available_bytes;
+  return limits;
+}
+
+uint64_t ReadAvailableMemoryBytes() {
+  return std::ranges::min(ReadMemoryLimits(getpid(), "/"), {}, &MemoryLimit::available_bytes)
+      .available_bytes;
 }
 
 }  // namespace flockfork
