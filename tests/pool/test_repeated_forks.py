@@ -1,6 +1,7 @@
 """Several forks of one parent: their deltas, the retained snapshot, and warm placement."""
 
 import contextlib
+import json
 import os
 import re
 import signal
@@ -86,3 +87,36 @@ def test_host_that_has_missed_generations_gets_all_their_changes(create_pool):
         for _ in range(fork_count):
             assert drained_host not in run_fork(pool, parent)
         pool.run_command("drain", drained_host, "--cancel")
+
+
+def list_warm_hosts(pool):
+    hosts = pool.read_json("hosts")
+    assert all((host["image_count"] > 0) == (host["image_bytes"] > 0) for host in hosts)
+    return {host["host"] for host in hosts if host["image_bytes"] >= MIN_UNCHANGED_BYTES}
+
+
+def test_forks_get_the_warm_hosts_and_rewrite_no_host_record(create_pool):
+    pool = create_pool(5, settings={"standby": False})
+    parent = pool.start_guest("repeated_forks", 2, MEMORY_MIB)
+    # Without images, placement prefers the hosts of the first fork. They lose theirs.
+    first_hosts = run_fork(pool, parent)
+    for host in first_hosts:
+        pool.run_command("drain", host)
+    warm_hosts = run_fork(pool, parent)
+    for host in first_hosts:
+        pool.inject_fault(host, "kill")
+        pool.inject_fault(host, "restart")
+        pool.run_command("drain", host, "--cancel")
+    wait_until(lambda: all(host["state"] == "ready" for host in pool.read_json("hosts")))
+    wait_until(lambda: list_warm_hosts(pool) == warm_hosts)
+
+    def read_revisions():
+        arguments = ("get", "--prefix", "/flockfork/directory/hosts/", "--write-out=json")
+        entries = json.loads(pool.run_etcdctl("store0", *arguments))["kvs"]
+        return [entry["mod_revision"] for entry in entries]
+
+    revisions = read_revisions()
+    for _ in range(2):
+        assert run_fork(pool, parent) == warm_hosts
+    assert read_revisions() == revisions
+    assert run_fork(pool, pool.start_guest("repeated_forks", 2, MEMORY_MIB)) == warm_hosts
