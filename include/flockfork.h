@@ -15,6 +15,7 @@
 #include <stddef.h>
 #include <stdint.h>
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #ifdef __cplusplus
 extern "C" {
@@ -126,6 +127,112 @@ ssize_t ff_receive_message(ff_cluster* cluster, uint32_t* source_id, void* buffe
  * the next one waits for the same barrier. A restarted clone does not wait at completed barriers.
  */
 int ff_wait_barrier(ff_cluster* cluster, int timeout_ms);
+
+/* ---- Tasks ----
+ * Tasks spread work over the clones of a fork as they become free. The parent receives exactly one
+ * output for each task. A task can run more than once: after its clone is lost, or beside a slow
+ * run of it. Outputs are not durable, since they are recomputed until the parent has received them.
+ * Use ff_commit_result for data that must outlive the parent.
+ */
+
+typedef struct {
+  uint64_t id;
+  void* data; /* The task's input or output. The caller releases it with free(3). */
+  size_t size;
+} ff_task;
+
+/* Parent only. Queues a task with at most 16 MiB of input, and returns its ID: 0, 1, 2, ...
+ * Waits up to timeout_ms while unfinished tasks number 65,536 or hold 256 MiB of input. A parent
+ * can submit every task before it receives any: outputs then wait on its host's disk, and this call
+ * returns -ENOSPC if that is full. */
+int64_t ff_submit_task(ff_cluster* cluster, const void* input, size_t size, int timeout_ms);
+
+/* Parent only. Declares that no task follows. A later ff_submit_task returns -EPIPE. */
+int ff_close_tasks(ff_cluster* cluster);
+
+/* Clone only. Returns 1 and stores a task with its input. Returns 0 once the tasks are closed and
+ * the parent has every output, or the parent is gone. Several threads can each hold a task. */
+int ff_claim_task(ff_cluster* cluster, ff_task* task, int timeout_ms);
+
+/* Clone only. Offers at most 1 GiB as the output of a task that this attempt has claimed, or else
+ * returns -EINVAL. Returns 0 also if another run's output is the one that counts. */
+int ff_complete_task(ff_cluster* cluster, uint64_t task_id, const void* output, size_t size);
+
+/* Parent only. Returns 1 and stores a task with its output, in order of completion. Returns 0 once
+ * the tasks are closed and all are received. A clone may then still be running a redundant copy of
+ * a task: end it with ff_kill_clones.
+ *   -ECANCELED  task->id has crashed its clone max_attempts times; it counts as received. Such a
+ *               crash uses up no attempt of the clone, nor of other tasks that the clone held
+ *   -EHOSTDOWN  tasks remain and every clone is final */
+int ff_receive_task_output(ff_cluster* cluster, ff_task* task, int timeout_ms);
+
+/* ff_submit_task with the concatenation of `parts` as the input. */
+int64_t ff_submit_task_parts(ff_cluster* cluster, const struct iovec* parts, size_t part_count,
+                             int timeout_ms);
+
+/* The run of a task that counted. Times are on the clock of the submitting host. */
+typedef struct {
+  uint32_t clone_id;
+  uint32_t run_count; /* All runs of the task, this one included. */
+  char host_name[64];
+  int64_t assigned_unix_us; /* The transfer of the input began. */
+  int64_t finished_unix_us; /* The output had arrived. */
+  int64_t execution_us;     /* From ff_claim_task to ff_complete_task. */
+} ff_task_run;
+
+/* ff_receive_task_output that also stores *run, and reuses a buffer as getline(3) does: task->data
+ * is NULL or has *capacity bytes from malloc(3), and is replaced if it is too small. The caller
+ * releases it even after a failure. */
+int ff_receive_task_run(ff_cluster* cluster, ff_task* task, size_t* capacity, ff_task_run* run,
+                        int timeout_ms);
+
+typedef enum {
+  FF_TASK_RETURNED, /* The task is not the cause. It runs again. */
+  FF_TASK_CRASHED,  /* Counts as one of the task's max_attempts crashes. */
+  FF_TASK_FATAL,    /* The task is cancelled without another run. */
+} ff_task_failure;
+
+/* Clone only. Ends the run of a claimed task without an output. If that cancels the task, the
+ * parent's -ECANCELED has the first 1,023 bytes of `reason` as its error text. */
+int ff_fail_task(ff_cluster* cluster, uint64_t task_id, ff_task_failure failure,
+                 const char* reason);
+
+/* Clone only. Returns 1 once the output of a claimed task is no longer needed; end the run with
+ * ff_fail_task or ff_complete_task then. Returns 0 once this attempt does not hold the task. */
+int ff_wait_task_redundant(ff_cluster* cluster, uint64_t task_id, int timeout_ms);
+
+/* ---- Standalone task queues ----
+ * A process can open a queue without forking. Any process of the same user, on any host, can then
+ * fork clones that claim their tasks from it. Those clones end with the queue. */
+
+/* A field that is 0 takes its default. */
+typedef struct {
+  /* Selects delivery in order of task ID; -ECANCELED is still reported at once. No further task
+   * starts while this many bytes of output wait for an earlier task, or about 64 MiB wait for the
+   * caller, who must therefore receive while it submits. Default: order of completion. */
+  uint64_t ordered_window_bytes;
+  /* ff_submit_task waits while unfinished tasks hold this much input. Default: 256 MiB. */
+  uint64_t max_input_bytes;
+} ff_task_queue_options;
+
+/* Can be copied to other processes and hosts. */
+typedef struct {
+  char host_name[64];
+  uint64_t queue_id;
+} ff_task_queue_address;
+
+/* Opens a queue on this host, which lasts until ff_close_cluster(*queue) or the caller's exit. The
+ * handle accepts only the parent's task calls, and inputs of up to 1 GiB. */
+int ff_open_task_queue(const ff_task_queue_options* options, ff_task_queue_address* address,
+                       ff_cluster** queue);
+
+/* ff_fork_with_flags whose clones claim from the queue at `address`. */
+int ff_fork_for_task_queue(const ff_fork_options* options, uint32_t flags,
+                           const ff_task_queue_address* address, ff_cluster** cluster);
+
+/* Tells `queue` of a fork that was made for it on another host. Otherwise it learns of that fork
+ * from the first ff_claim_task, and cannot report -EHOSTDOWN if all clones fail earlier. */
+int ff_attach_fork(ff_cluster* queue, const char* fork_id);
 
 /* ---- Results ---- */
 

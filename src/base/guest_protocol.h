@@ -10,7 +10,7 @@
 
 namespace flockfork::guest_protocol {
 
-inline constexpr uint32_t kVersion = 1;
+inline constexpr uint32_t kVersion = 2;
 inline constexpr char kSocketPathVariable[] = "FLOCKFORK_SOCKET";
 inline constexpr char kDefaultSocketPath[] = "/run/flockfork/guest.sock";
 
@@ -64,6 +64,19 @@ enum class Operation : uint32_t {
   kForbidFileOutput = 13,
   // Sent at the end of exit(3) by a parent with an open handle. offset is the exit status.
   kReportExit = 14,
+  // Payload: ff_task_queue_options. Reply payload: ff_task_queue_address.
+  kOpenTaskQueue = 15,
+  // offset is the ID of a standalone queue, or 0 for the tasks of fork_id. After the reply, the
+  // connection carries the calls of base/task_protocol.h.
+  kOpenTaskSession = 16,
+  // offset is the ID of a standalone queue.
+  kCloseTaskQueue = 17,
+  // offset is the ID of the standalone queue for which fork_id was made.
+  kAttachFork = 18,
+
+  // 20 to 29: further processes of a generation.
+
+  // 30 to 39: resident parents.
 };
 
 enum class FileRuleKind : char { kTemporaryDirectory = 'T', kLogPattern = 'L', kAdvice = 'A' };
@@ -103,6 +116,9 @@ struct ForkArguments {
   uint32_t scratch_range_count = 0;
   uint32_t prefetch_range_count = 0;
   uint32_t reserved = 0;
+  // The standalone queue from which the clones claim. ID 0 selects the parent's own queue.
+  uint64_t task_queue_id = 0;
+  char task_host_name[64] = {};
 };
 
 struct ForkGrant {
@@ -110,6 +126,7 @@ struct ForkGrant {
   uint32_t member_id = 0;
   uint32_t clone_count = 0;
   uint32_t attempt = 0;
+  uint32_t process_index = 0;  // 0 in a member; from 1 in further processes that a clone starts.
   char socket_path[108] = {};  // The guest socket of the member's host.
 };
 
