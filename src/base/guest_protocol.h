@@ -127,6 +127,7 @@ struct ForkGrant {
   uint32_t clone_count = 0;
   uint32_t attempt = 0;
   uint32_t process_index = 0;  // 0 in a member; from 1 in further processes that a clone starts.
+  uint32_t reserved = 0;
   char socket_path[108] = {};  // The guest socket of the member's host.
 };
 

@@ -7,6 +7,7 @@
 
 #include "admin/admin_server.h"
 #include "admin/parents/parent_service.h"
+#include "admin/timeline/timeline_recorder.h"
 #include "base/clone_userfaultfds.h"
 #include "base/machine.h"
 #include "base/procfs.h"
@@ -21,6 +22,7 @@
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
 #include "process/platform.h"
+#include "rpc/control_port.h"
 
 namespace flockfork {
 namespace {
@@ -136,6 +138,8 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   const ClusterContext context{config,    this_host,       admission, *channels,      forks,  hosts,
                                *registry, *data_directory, *pager,    parent_history, results};
   ForkTable table(context);
+  TimelineRecorder recorder(*etcd, this_host.incarnation());
+  TaskService tasks(context, table, recorder);
   ControlService control(context, table);
   ParentService parents(this_host.incarnation(), [&](uid_t uid, pid_t pid) {
     return CountWarmHosts(context, uid, pid).value_or(0);
@@ -146,14 +150,17 @@ absl::Status RunDaemon(const DaemonConfig& config) {
         AdminServer::Start({*etcd, *channels, *registry, hosts, *data_directory, parents},
                            MakeAdminOptions(config, *pager));
     FF_RETURN_IF_ERROR(admin_server.status());
-    const auto rpc_server = channels->StartServer(config.address, config.control_port,
-                                                  {&control, &parents, &results.GetRpcService()});
-    FF_RETURN_IF_ERROR(rpc_server.status());
-    const auto guest_server = UnixServer::Start(config.GetGuestSocketPath(),
-                                                [&](UniqueFd socket, const PeerIdentity& guest) {
-                                                  GuestConnection connection(std::move(socket));
-                                                  ServeGuestCall(context, table, guest, connection);
-                                                });
+    const auto control_port = ControlPort::Open(
+        *channels, config.address, config.control_port,
+        {&control, &parents, &results.GetRpcService()}, [&tasks](UniqueFd socket) {
+          std::thread(&TaskService::ServeWorkerConnection, &tasks, std::move(socket)).detach();
+        });
+    FF_RETURN_IF_ERROR(control_port.status());
+    const auto guest_server = UnixServer::Start(
+        config.GetGuestSocketPath(), [&](UniqueFd socket, const PeerIdentity& guest) {
+          GuestConnection connection(std::move(socket));
+          ServeGuestCall(context, table, tasks, guest, connection);
+        });
     FF_RETURN_IF_ERROR(guest_server.status());
 
     spdlog::info("host={} is ready at {}:{}", config.host_name, config.address,

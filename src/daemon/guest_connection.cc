@@ -31,6 +31,7 @@ absl::Status CompleteArguments(ForkArguments& arguments) {
   if (arguments.min_clone_count == 0) arguments.min_clone_count = arguments.clone_count;
   if (arguments.max_attempts == 0) arguments.max_attempts = kDefaultMaxAttempts;
   if (arguments.timeout_ms == 0) arguments.timeout_ms = guest_protocol::kDefaultTimeoutMs;
+  arguments.task_host_name[sizeof arguments.task_host_name - 1] = '\0';
   absl::Status status =
       CheckLimit("clone_count", arguments.clone_count, 1, guest_protocol::kMaxCloneCount);
   status.Update(CheckLimit("min_clone_count", arguments.min_clone_count, 1, arguments.clone_count));

@@ -8,6 +8,7 @@
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
 #include "cluster/launch/fork_launch.h"
+#include "daemon/task_session.h"
 
 namespace flockfork {
 namespace {
@@ -21,10 +22,12 @@ std::span<const std::byte> AsBytes(const Value& value) {
 
 class GuestSession {
  public:
-  GuestSession(const ClusterContext& context, ForkTable& table, const GuestProcess& guest,
-               GuestConnection& connection, const guest_protocol::Request& request)
+  GuestSession(const ClusterContext& context, ForkTable& table, TaskService& tasks,
+               const GuestProcess& guest, GuestConnection& connection,
+               const guest_protocol::Request& request)
       : context_(context),
         table_(table),
+        tasks_(tasks),
         guest_(guest),
         connection_(connection),
         request_(request) {
@@ -45,6 +48,10 @@ class GuestSession {
     if (request_.operation == Operation::kResolveFork) return ServeResolveFork();
     if (request_.operation == Operation::kPrefetchMemory) return ServePrefetch();
     if (request_.operation == Operation::kReportExit) return ServeReportExit();
+    if (request_.operation == Operation::kOpenTaskQueue) return ServeOpenTaskQueue();
+    if (request_.operation == Operation::kOpenTaskSession) return ServeTaskSession();
+    if (request_.operation == Operation::kCloseTaskQueue) return ServeCloseTaskQueue();
+    if (request_.operation == Operation::kAttachFork) return ServeAttachFork();
     FF_ASSIGN_OR_RETURN(const std::shared_ptr<LocalMember> member, FindCaller());
     switch (request_.operation) {
       case Operation::kGetMember:
@@ -84,11 +91,15 @@ class GuestSession {
 
   absl::Status ServeFork() {
     FF_ASSIGN_OR_RETURN(ForkRequest request, connection_.ReceiveForkRequest());
+    const guest_protocol::ForkArguments arguments = request.arguments;
     ForkLaunch launch(context_, table_, guest_, std::move(request));
     FF_RETURN_IF_ERROR(SendGrant({.fork_id = launch.GetForkId()}));
     const ForkLaunch::GuestChannel channel{connection_.GetFd(), limit_.is_abandoned,
                                            [this] { return connection_.SendReply(); }};
     FF_ASSIGN_OR_RETURN(const MemberIdentity parent, launch.LaunchFork(channel));
+    if (arguments.task_queue_id != 0 && context_.this_host.name() == arguments.task_host_name) {
+      tasks_.AttachFork(arguments.task_queue_id, parent.fork_id, guest_.uid);
+    }
     return SendGrant(parent);
   }
 
@@ -136,6 +147,50 @@ class GuestSession {
       status = RecordLogFilePaths(*attempt->GetMember(), guard.GetPolicy().GetLogFilePaths());
     }
     if (!status.ok()) attempt->Kill({std::string(status.message()), is_retriable});
+    return absl::OkStatus();
+  }
+
+  absl::Status ServeOpenTaskQueue() {
+    FF_ASSIGN_OR_RETURN(const std::string payload, connection_.ReceiveMessage());
+    ff_task_queue_options options{};
+    payload.copy(reinterpret_cast<char*>(&options), sizeof options);
+    FF_ASSIGN_OR_RETURN(const auto address, tasks_.OpenStandaloneQueue(guest_, options));
+    return connection_.SendReply(0, AsBytes(address));
+  }
+
+  absl::Status ServeCloseTaskQueue() {
+    FF_RETURN_IF_ERROR(tasks_.FindStandaloneQueue(request_.offset, guest_).status());
+    tasks_.CloseStandaloneQueue(request_.offset);
+    return connection_.SendReply();
+  }
+
+  absl::Status ServeAttachFork() {
+    FF_RETURN_IF_ERROR(tasks_.FindStandaloneQueue(request_.offset, guest_).status());
+    FF_ASSIGN_OR_RETURN(const ForkState state,
+                        context_.forks.ReadMember(request_.fork_id, kParentId, GetStoreDeadline()));
+    if (state.record.owner_uid() != guest_.uid) {
+      return MakeGuestError(EPERM,
+                            absl::StrFormat("fork %s belongs to another user", request_.fork_id));
+    }
+    tasks_.AttachFork(request_.offset, request_.fork_id, guest_.uid);
+    return connection_.SendReply();
+  }
+
+  // Keeps this thread after the reply, until the guest closes the session.
+  absl::Status ServeTaskSession() {
+    std::weak_ptr<TaskQueue> queue;
+    if (request_.offset != 0) {
+      FF_ASSIGN_OR_RETURN(queue, tasks_.FindStandaloneQueue(request_.offset, guest_));
+    } else if (auto attempt = FindCallerAttempt();
+               attempt && attempt->GetMember()->GetIdentity().fork_id == request_.fork_id) {
+      FF_ASSIGN_OR_RETURN(const auto worker, tasks_.GetWorker(std::exchange(attempt, nullptr)));
+      if (connection_.SendReply().ok()) ServeCloneSession(connection_, *worker);
+      return absl::OkStatus();
+    } else {
+      FF_RETURN_IF_ERROR(FindCaller().status());
+      FF_ASSIGN_OR_RETURN(queue, tasks_.GetParentQueue(request_.fork_id));
+    }
+    if (connection_.SendReply().ok()) ServeConsumerSession(connection_, queue);
     return absl::OkStatus();
   }
 
@@ -239,6 +294,7 @@ class GuestSession {
 
   const ClusterContext& context_;
   ForkTable& table_;
+  TaskService& tasks_;
   const GuestProcess& guest_;
   GuestConnection& connection_;
   const guest_protocol::Request& request_;
@@ -248,13 +304,13 @@ class GuestSession {
 
 }  // namespace
 
-void ServeGuestCall(const ClusterContext& context, ForkTable& table, const PeerIdentity& peer,
-                    GuestConnection& connection) {
+void ServeGuestCall(const ClusterContext& context, ForkTable& table, TaskService& tasks,
+                    const PeerIdentity& peer, GuestConnection& connection) {
   const absl::StatusOr<GuestProcess> guest = GuestProcess::OpenPeer(connection.GetFd(), peer);
   if (!guest.ok()) return connection.SendError(guest.status());
   const absl::StatusOr<guest_protocol::Request> request = connection.ReceiveRequest();
   if (request.ok()) {
-    GuestSession(context, table, *guest, connection, *request).ServeCall();
+    GuestSession(context, table, tasks, *guest, connection, *request).ServeCall();
   } else if (!absl::IsDeadlineExceeded(request.status())) {
     // Without a reply, a guest that was stopped past the timeout connects again.
     connection.SendError(request.status());

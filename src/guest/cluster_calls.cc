@@ -253,7 +253,9 @@ ssize_t ff_read_result(ff_cluster* cluster, uint32_t clone_id, uint64_t offset, 
 
 void ff_close_cluster(ff_cluster* cluster) {
   const MallocPtr<ff_cluster> handle(cluster);
-  if (handle && IsOwnedByThisProcess(*handle) && handle->grant.member_id == 0) {
+  if (!handle || !IsOwnedByThisProcess(*handle)) return;
+  CloseTaskSessions(*handle);
+  if (handle->grant.member_id == 0 && handle->tasks.queue_id == 0) {
     // Best effort: the daemon also ends the membership when the parent exits.
     AttemptCall(*handle, {.operation = Operation::kCloseCluster}, Deadline(kReplyGraceMs));
     NoteParentHandleClosed();

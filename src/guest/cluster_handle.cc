@@ -12,7 +12,7 @@ namespace flockfork::guest {
 namespace {
 
 std::atomic<uint32_t> clone_depth = 0;
-ff_cluster clone_handle;  // Published by the increment of clone_depth.
+constinit ff_cluster clone_handle{};  // Published by the increment of clone_depth.
 
 }  // namespace
 
@@ -48,8 +48,11 @@ int CheckHandle(const char* function_name, const ff_cluster* cluster, Role role)
     return SetLastError(-EPERM, "%s: the handle of fork %s was inherited from another process",
                         function_name, cluster->grant.fork_id);
   }
+  if (cluster->tasks.queue_id != 0 && role != Role::kConsumer) {
+    return SetLastError(-EPERM, "%s: the handle is that of a standalone task queue", function_name);
+  }
   const bool is_parent = cluster->grant.member_id == guest_protocol::kParentId;
-  if (role == Role::kAny || is_parent == (role == Role::kParent)) return 0;
+  if (role == Role::kAny || is_parent == (role != Role::kClone)) return 0;
   return SetLastError(-EPERM, "%s: only %s can make this call", function_name,
                       is_parent ? "a clone" : "the parent");
 }

@@ -5,12 +5,14 @@
 
 #include "base/guest_protocol.h"
 #include "flockfork.h"
+#include "guest/task_sessions.h"
 
 struct ff_cluster {
   flockfork::guest_protocol::ForkGrant grant;
   // A fork(2) child has another PID. A clone keeps the PID, but has a greater clone depth.
   pid_t owner_pid;
   uint32_t owner_clone_depth;
+  flockfork::guest::TaskSessions tasks;
 };
 
 namespace flockfork::guest {
@@ -32,7 +34,8 @@ ff_cluster MakeHandle(const guest_protocol::ForkGrant& grant);
 
 bool IsOwnedByThisProcess(const ff_cluster& cluster);
 
-enum class Role { kAny, kParent, kClone };
+// A consumer is a parent or the owner of a standalone task queue. The others are members.
+enum class Role { kAny, kParent, kClone, kConsumer };
 
 // Returns 0 if this process may use `cluster` in `role`. Otherwise sets the last error.
 int CheckHandle(const char* function_name, const ff_cluster* cluster, Role role = Role::kAny);

@@ -22,6 +22,7 @@ int DaemonConnection::Open(const guest_protocol::Request& request) {
 int DaemonConnection::Send(const void* data, size_t size) {
   const int send_error = SendAll(socket_.Get(), data, size);
   if (send_error == 0) return 0;
+  has_transfer_failed_ = true;
   if (send_error != -EPIPE && send_error != -ECONNRESET) {
     return SetLastError(send_error, "cannot send %zu bytes at %p to flockforkd: %s", size, data,
                         DescribeError(send_error));
@@ -31,18 +32,34 @@ int DaemonConnection::Send(const void* data, size_t size) {
 }
 
 int DaemonConnection::ReceiveReply(Deadline deadline, void* buffer, size_t capacity) {
-  const bool has_timed_out = !WaitUntilReadable(deadline);
+  if (const int error = ReceiveReplyHeader(deadline); error != 0) return error;
+  return reply_.payload_bytes > capacity ? MarkBroken(-EPROTO)
+                                         : Receive(buffer, reply_.payload_bytes);
+}
+
+int DaemonConnection::ReceiveReplyHeader(Deadline deadline) {
+  has_timed_out_ = !WaitUntilReadable(deadline);
   // Bytes that were queued before the shutdown stay readable.
-  if (has_timed_out) shutdown(socket_.Get(), SHUT_RD);
-  int error = ReceiveAll(socket_.Get(), &reply_, sizeof reply_);
-  if (error == 0 && reply_.error < 0) return ReceiveErrorText();
-  if (error == 0 && (reply_.error > 0 || reply_.payload_bytes > capacity)) error = -EPROTO;
-  if (error == 0) error = ReceiveAll(socket_.Get(), buffer, reply_.payload_bytes);
-  if (error == 0) return 0;
-  if (!has_timed_out) return MarkBroken(error);
-  is_broken_ = true;
+  if (has_timed_out_) shutdown(socket_.Get(), SHUT_RD);
+  if (const int error = Receive(&reply_, sizeof reply_); error != 0) return error;
+  if (reply_.error < 0) return ReceiveErrorText();
+  return reply_.error == 0 ? 0 : MarkBroken(-EPROTO);
+}
+
+int DaemonConnection::Receive(void* buffer, size_t size) {
+  const int error = ReceiveAll(socket_.Get(), buffer, size);
+  return error == 0 ? 0 : MarkBroken(error);
+}
+
+int DaemonConnection::ReportTimeout() const {
   return SetLastError(-ETIMEDOUT, "flockforkd at %s did not answer before the timeout",
                       socket_path_);
+}
+
+int DaemonConnection::ReleaseIfIntact() {
+  if (!has_timed_out_ && !has_transfer_failed_) return socket_.Release();
+  shutdown(socket_.Get(), SHUT_RDWR);  // A fork(2) child can have a copy of the descriptor.
+  return -1;
 }
 
 bool DaemonConnection::WaitUntilReadable(Deadline deadline) const {
@@ -60,7 +77,9 @@ int DaemonConnection::ReceiveErrorText() {
 }
 
 int DaemonConnection::MarkBroken(int error) {
-  is_broken_ = error != -EFAULT && error != -EPROTO;
+  has_transfer_failed_ = true;
+  is_broken_ = has_timed_out_ || (error != -EFAULT && error != -EPROTO);
+  if (has_timed_out_) return ReportTimeout();
   return SetLastError(error, "the exchange with flockforkd at %s failed: %s; see the daemon's log",
                       socket_path_, DescribeError(error));
 }

@@ -28,6 +28,16 @@ class DaemonConnection {
   // Reads a reply, and its payload into `buffer`. Returns the daemon's error if it sent one. After
   // `deadline` the daemon's next write fails, so a reply is either read here or known to be lost.
   int ReceiveReply(Deadline deadline, void* buffer = nullptr, size_t capacity = 0);
+  // The two parts of ReceiveReply, for a payload of unknown size.
+  int ReceiveReplyHeader(Deadline deadline);
+  int Receive(void* buffer, size_t size);
+
+  bool WaitUntilReadable(Deadline deadline) const;
+  int ReportTimeout() const;
+
+  // For a connection that is used again. ReleaseIfIntact returns -1 after an incomplete transfer.
+  void Adopt(int fd) { socket_.Reset(fd); }
+  int ReleaseIfIntact();
 
   const guest_protocol::Reply& GetReply() const { return reply_; }
   int GetFd() const { return socket_.Get(); }
@@ -36,7 +46,6 @@ class DaemonConnection {
   bool IsBroken() const { return is_broken_; }
 
  private:
-  bool WaitUntilReadable(Deadline deadline) const;
   int ReceiveErrorText();
   int MarkBroken(int error);
 
@@ -44,6 +53,8 @@ class DaemonConnection {
   UniqueFd socket_;
   guest_protocol::Reply reply_;
   bool is_broken_ = false;
+  bool has_timed_out_ = false;
+  bool has_transfer_failed_ = false;
 };
 
 }  // namespace flockfork::guest

@@ -10,8 +10,9 @@ namespace flockfork::guest {
 // A point on the monotonic clock, or never. std::chrono::steady_clock would need libstdc++.
 class Deadline {
  public:
+  Deadline() = default;
   // A negative `timeout_ms` means never.
-  explicit Deadline(int64_t timeout_ms = -1)
+  explicit Deadline(int64_t timeout_ms)
       : expiry_ms_(timeout_ms < 0 ? kNever : GetMonotonicMilliseconds() + timeout_ms) {}
 
   Deadline Extend(int64_t extra_ms) const {
@@ -27,6 +28,8 @@ class Deadline {
         std::clamp<int64_t>(expiry_ms_ - GetMonotonicMilliseconds(), 0, INT_MAX));
   }
 
+  timespec ToTimespec() const { return {expiry_ms_ / 1000, expiry_ms_ % 1000 * 1'000'000}; }
+
   bool HasExpired() const { return GetRemainingMilliseconds() == 0; }
 
  private:
@@ -38,7 +41,7 @@ class Deadline {
     return now.tv_sec * 1000 + now.tv_nsec / 1'000'000;
   }
 
-  int64_t expiry_ms_;
+  int64_t expiry_ms_ = kNever;
 };
 
 }  // namespace flockfork::guest

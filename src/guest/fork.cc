@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
+#include <cstring>
 
 #include "checkpoint/agent/guest_agent.h"
 #include "guest/atomic_list.h"
@@ -118,12 +119,15 @@ int ValidateOptions(const ff_fork_options& options, uint32_t flags) {
 // The steps of one fork, numbered as in guest_protocol.h.
 class ForkExchange {
  public:
-  ForkExchange(const ff_fork_options& options, uint32_t flags)
+  ForkExchange(const ff_fork_options& options, uint32_t flags, const ff_task_queue_address& queue)
       : arguments_{.clone_count = std::min(options.clone_count, guest_protocol::kMaxCloneCount),
                    .min_clone_count = options.min_clone_count,
                    .max_attempts = options.max_attempts,
-                   .flags = flags},
-        deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs) {}
+                   .flags = flags,
+                   .task_queue_id = queue.queue_id},
+        deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs) {
+    std::memcpy(arguments_.task_host_name, queue.host_name, sizeof queue.host_name);
+  }
 
   // Fills `handle` and returns 0 in the parent and in each clone, or fails in the parent alone.
   int Run(ff_cluster& handle) {
@@ -208,10 +212,8 @@ class ForkExchange {
   ForkGrant grant_;
 };
 
-}  // namespace
-
-extern "C" int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags,
-                                  ff_cluster** cluster) {
+int ForkProcess(const ff_fork_options* options, uint32_t flags, const ff_task_queue_address& queue,
+                ff_cluster** cluster) {
   if (cluster != nullptr) *cluster = nullptr;
   if (options == nullptr || cluster == nullptr) {
     return SetLastError(-EINVAL, "ff_fork: options and cluster must not be NULL");
@@ -223,7 +225,7 @@ extern "C" int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags
   ForkHandlers fork_handlers;
   if (const int error = fork_handlers.CollectHandlers(); error != 0) return error;
 
-  if (const int error = ForkExchange(*options, flags).Run(*handle); error != 0) return error;
+  if (const int error = ForkExchange(*options, flags, queue).Run(*handle); error != 0) return error;
   const uint32_t member_id = handle->grant.member_id;
   *cluster = handle.release();
   if (member_id != 0) {
@@ -231,6 +233,22 @@ extern "C" int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags
     clone_hooks.VisitOldestFirst([&](CloneHook hook) { hook.function(member_id, hook.context); });
   }
   return static_cast<int>(member_id);
+}
+
+}  // namespace
+
+extern "C" int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags,
+                                  ff_cluster** cluster) {
+  return ForkProcess(options, flags, /*queue=*/{}, cluster);
+}
+
+extern "C" int ff_fork_for_task_queue(const ff_fork_options* options, uint32_t flags,
+                                      const ff_task_queue_address* address, ff_cluster** cluster) {
+  if (cluster != nullptr) *cluster = nullptr;
+  if (address == nullptr || address->queue_id == 0) {
+    return SetLastError(-EINVAL, "%s: address is not a result of ff_open_task_queue", __func__);
+  }
+  return ForkProcess(options, flags, *address, cluster);
 }
 
 extern "C" int ff_fork(const ff_fork_options* options, ff_cluster** cluster) {

@@ -3,6 +3,6 @@
 pkg_check_modules(pinned_grpc REQUIRED grpc++>=1.51 grpc++<1.52)
 
 flockfork_add_library(rpc
-  SOURCES channel_pool.cc grpc_runtime.cc tls_files.cc
-  LIBRARIES absl::synchronization ff_base ff_records_proto OpenSSL::Crypto PkgConfig::grpc)
+  SOURCES channel_pool.cc control_port.cc grpc_runtime.cc tls_connection.cc tls_files.cc
+  LIBRARIES absl::synchronization ff_base ff_records_proto OpenSSL::SSL PkgConfig::grpc)
 flockfork_add_test(rpc SOURCES grpc_runtime_test.cc LIBRARIES ff_rpc)

@@ -80,11 +80,12 @@ void ConnectChannels(const std::vector<std::shared_ptr<grpc::Channel>>& channels
 absl::StatusOr<std::unique_ptr<ChannelPool>> ChannelPool::Create(const TlsFiles& files) {
   ConfigureGrpcRuntime();
   FF_ASSIGN_OR_RETURN(const grpc::SslCredentialsOptions pem, LoadTlsFiles(files));
-  return std::unique_ptr<ChannelPool>(new ChannelPool(pem));
+  FF_ASSIGN_OR_RETURN(TlsContext tls_context, TlsContext::Create(files));
+  return std::unique_ptr<ChannelPool>(new ChannelPool(pem, std::move(tls_context)));
 }
 
-ChannelPool::ChannelPool(const grpc::SslCredentialsOptions& pem)
-    : channel_credentials_(grpc::SslCredentials(pem)) {
+ChannelPool::ChannelPool(const grpc::SslCredentialsOptions& pem, TlsContext tls_context)
+    : tls_context_(std::move(tls_context)), channel_credentials_(grpc::SslCredentials(pem)) {
   grpc::SslServerCredentialsOptions options(
       GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
   options.pem_root_certs = pem.pem_root_certs;
@@ -147,6 +148,17 @@ absl::StatusOr<std::unique_ptr<grpc::Server>> ChannelPool::StartServer(
   const std::string endpoint = absl::StrCat(address, ":", port);
   grpc::ServerBuilder builder;
   builder.AddListeningPort(endpoint, server_credentials_);
+  std::unique_ptr<grpc::Server> server = BuildServer(builder, services);
+  if (server == nullptr) {
+    return absl::UnavailableError(absl::StrCat(
+        "cannot listen on ", endpoint,
+        ": check that the address belongs to this machine and that control_port is free"));
+  }
+  return server;
+}
+
+std::unique_ptr<grpc::Server> BuildServer(grpc::ServerBuilder& builder,
+                                          const std::vector<grpc::Service*>& services) {
   builder.SetMaxReceiveMessageSize(kMaxRpcMessageBytes);
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
@@ -159,13 +171,7 @@ absl::StatusOr<std::unique_ptr<grpc::Server>> ChannelPool::StartServer(
                              static_cast<int>(3 * kIdleTimeout.count()));
   for (const auto& [name, value] : kFlowControlArguments) builder.AddChannelArgument(name, value);
   for (grpc::Service* service : services) builder.RegisterService(service);
-  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
-  if (server == nullptr) {
-    return absl::UnavailableError(absl::StrCat(
-        "cannot listen on ", endpoint,
-        ": check that the address belongs to this machine and that control_port is free"));
-  }
-  return server;
+  return builder.BuildAndStart();
 }
 
 }  // namespace flockfork

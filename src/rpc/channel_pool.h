@@ -11,6 +11,7 @@
 
 #include "base/time.h"
 #include "proto/records.pb.h"
+#include "rpc/tls_connection.h"
 #include "rpc/tls_files.h"
 
 namespace flockfork {
@@ -52,6 +53,11 @@ class ChannelPool {
   absl::StatusOr<std::unique_ptr<grpc::Server>> StartServer(
       const std::string& address, uint16_t port, const std::vector<grpc::Service*>& services) const;
 
+  const std::shared_ptr<grpc::ServerCredentials>& GetServerCredentials() const {
+    return server_credentials_;
+  }
+  const TlsContext& GetTlsContext() const { return tls_context_; }
+
  private:
   struct CachedChannel {
     uint64_t incarnation = 0;
@@ -59,13 +65,18 @@ class ChannelPool {
     std::shared_ptr<grpc::Channel> channel;
   };
 
-  explicit ChannelPool(const grpc::SslCredentialsOptions& pem);
+  ChannelPool(const grpc::SslCredentialsOptions& pem, TlsContext tls_context);
 
+  const TlsContext tls_context_;
   std::shared_ptr<grpc::ChannelCredentials> channel_credentials_;
   std::shared_ptr<grpc::ServerCredentials> server_credentials_;
   absl::Mutex mutex_;
   absl::flat_hash_map<std::string, CachedChannel> channels_
       ABSL_GUARDED_BY(mutex_);  // Keyed by ADDRESS:PORT.
 };
+
+// Applies the pool's limits to `builder`, and starts its server. Returns null on failure.
+std::unique_ptr<grpc::Server> BuildServer(grpc::ServerBuilder& builder,
+                                          const std::vector<grpc::Service*>& services);
 
 }  // namespace flockfork

@@ -53,4 +53,6 @@ void ConfigureGrpcRuntime() {
   });
 }
 
+absl::Status SetLowLatencyOptions(int fd) { return grpc_set_socket_low_latency(fd, 1); }
+
 }  // namespace flockfork

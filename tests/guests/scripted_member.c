@@ -69,6 +69,16 @@ static long describe_member(uint32_t member_id, char* text) {
   return member.state;
 }
 
+/* Makes a call that stores a task, and describes that task as "ID BYTES". */
+static long describe_task(int (*call)(ff_cluster*, ff_task*, int), int timeout_ms, char* text) {
+  ff_task task;
+  const int result = call(cluster, &task, timeout_ms);
+  if (result != 1) return result;
+  snprintf(text, kLineCapacity, "%" PRIu64 " %.*s", task.id, (int)task.size, (char*)task.data);
+  free(task.data);
+  return result;
+}
+
 /* `line` is "VERB NUMBER [ARGUMENT]". `text` is zeroed. */
 static long run_command(const char* line, char* text) {
   char* argument = NULL;
@@ -89,6 +99,13 @@ static long run_command(const char* line, char* text) {
   if (IS_VERB("attempt")) return ff_get_attempt(cluster);
   if (IS_VERB("join")) return ff_join_clones(cluster, number);
   if (IS_VERB("kill")) return ff_kill_clones(cluster);
+  if (IS_VERB("submit")) return ff_submit_task(cluster, argument, strlen(argument), number);
+  if (IS_VERB("close_tasks")) return ff_close_tasks(cluster);
+  if (IS_VERB("claim")) return describe_task(ff_claim_task, number, text);
+  if (IS_VERB("complete")) return ff_complete_task(cluster, number, argument, strlen(argument));
+  if (IS_VERB("fail")) return ff_fail_task(cluster, number, argument[0] - '0', argument + 1);
+  if (IS_VERB("wait_redundant")) return ff_wait_task_redundant(cluster, number, 60000);
+  if (IS_VERB("output")) return describe_task(ff_receive_task_output, number, text);
   if (IS_VERB("exec")) return execlp("sleep", "sleep", "infinity", NULL);
   _exit(IS_VERB("exit") ? number : 2);
 }

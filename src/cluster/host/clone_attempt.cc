@@ -28,6 +28,7 @@ absl::StatusOr<std::shared_ptr<CloneAttempt>> CloneAttempt::Create(const Cluster
 
 absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image,
                                           const std::string& resume_pages, TimePoint deadline) {
+  task_source_ = image->spec.task_source();
   Pipe output;
   if (image->spec.stdout_is_result()) {
     FF_ASSIGN_OR_RETURN(output, CreatePipe());
@@ -110,8 +111,9 @@ AttemptOutcome CloneAttempt::WaitForOutcome() {
     });
   }
 
-  if (std::string reason = GetFailureReason(process_->WaitForExit()); !reason.empty()) {
-    Kill({std::move(reason)});
+  std::string reason = GetFailureReason(process_->WaitForExit());
+  if (const bool is_task_crash = RunExitHandler(reason); !reason.empty()) {
+    Kill({.failure_reason = std::move(reason), .is_task_crash = is_task_crash});
   } else if (!stored_output.valid()) {
     return {};
   } else {
@@ -122,6 +124,21 @@ AttemptOutcome CloneAttempt::WaitForOutcome() {
   }
   const absl::MutexLock lock(&mutex_);
   return kill_outcome_.value_or(AttemptOutcome{kKilledReason});
+}
+
+bool CloneAttempt::SetExitHandler(ExitHandler handler) {
+  const absl::MutexLock lock(&mutex_);
+  if (!has_exited_) exit_handler_ = std::move(handler);
+  return !has_exited_;
+}
+
+bool CloneAttempt::RunExitHandler(const std::string& failure_reason) {
+  absl::ReleasableMutexLock lock(&mutex_);
+  has_exited_ = true;
+  const ExitHandler handler = std::exchange(exit_handler_, nullptr);
+  const bool is_killed_by_daemon = kill_outcome_.has_value();
+  lock.Release();
+  return handler && handler(is_killed_by_daemon ? "" : failure_reason);
 }
 
 absl::StatusOr<size_t> CloneAttempt::ReadStandardOutput(std::span<std::byte> buffer) {

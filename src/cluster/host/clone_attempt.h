@@ -42,6 +42,13 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
 
   std::shared_ptr<LocalMember> GetMember() const;
   const RestoredProcess& GetProcess() const { return *process_; }
+  const proto::TaskSource& GetTaskSource() const { return task_source_; }
+
+  // Called after the exit, before it is recorded. `crash_reason` is empty unless the process has
+  // failed by itself. Returns true if that crash counts against tasks and not against the clone.
+  using ExitHandler = std::function<bool(const std::string& crash_reason)>;
+  // Returns false if the process has already exited.
+  bool SetExitHandler(ExitHandler handler);
 
   // Keeps the clone's namespace and paging alive after its exit until the result is destroyed. The
   // snapshot of a fork from this clone needs both.
@@ -50,6 +57,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
  private:
   void NoteFailure(AttemptOutcome outcome);
   AttemptOutcome WaitForOutcome();
+  bool RunExitHandler(const std::string& failure_reason);
   bool IsNamespaceHeld() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return hold_count_ > 0 && !kill_outcome_;
   }
@@ -61,12 +69,15 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   const std::unique_ptr<CloneLog> log_;
   UniqueFd stdout_pipe_;  // The read end, if standard output is the result.
   int64_t started_unix_us_ = 0;
+  proto::TaskSource task_source_;
 
   mutable absl::Mutex mutex_;
   ConditionVariable changed_;
   std::shared_ptr<LocalMember> member_ ABSL_GUARDED_BY(mutex_);
   std::optional<AttemptOutcome> kill_outcome_ ABSL_GUARDED_BY(mutex_);
   int hold_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool has_exited_ ABSL_GUARDED_BY(mutex_) = false;
+  ExitHandler exit_handler_ ABSL_GUARDED_BY(mutex_);
 
   // Last, because its threads use the members above until it is destroyed.
   const std::unique_ptr<RestoredProcess> process_;

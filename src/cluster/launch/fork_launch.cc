@@ -12,6 +12,7 @@
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "process/platform.h"
+#include "store/host_directory.h"
 #include "store/host_registry.h"
 
 namespace flockfork {
@@ -34,6 +35,19 @@ uint64_t CountUnchangedBytes(const proto::ImageDelta& delta) {
   uint64_t page_count = 0;
   for (const auto& run : delta.bases(0).equal_runs()) page_count += run.page_count();
   return page_count * kPageSize;
+}
+
+absl::StatusOr<proto::TaskSource> FindTaskSource(const ClusterContext& context,
+                                                 const guest_protocol::ForkArguments& arguments,
+                                                 TimePoint deadline) {
+  proto::TaskSource source;
+  source.set_queue_id(arguments.task_queue_id);
+  *source.mutable_host() = context.this_host;
+  const std::string host_name = arguments.task_host_name;
+  if (source.queue_id() != 0 && host_name != context.this_host.name()) {
+    FF_ASSIGN_OR_RETURN(*source.mutable_host(), context.hosts.FindLiveHost(host_name, deadline));
+  }
+  return source;
 }
 
 }  // namespace
@@ -185,6 +199,8 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
   spec.set_generation_key(GenerateRandomBytes<sizeof GenerationSecret::key>());
   spec.set_serialized_descriptor(descriptor.SerializeAsString());
   spec.set_owner_uid(guest_.uid);
+  FF_ASSIGN_OR_RETURN(*spec.mutable_task_source(),
+                      FindTaskSource(context_, request_.arguments, deadline_));
   spec.set_stdout_is_result(record_.stdout_is_result());
   // A clone that forks holds only the pages that it has fetched, and its clones may fetch more.
   spec.set_memory_bytes(std::max(memory_bytes_, record_.image_bytes()));

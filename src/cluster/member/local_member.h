@@ -26,6 +26,7 @@ class LocalMember {
               std::shared_ptr<ForkView> view);
 
   const MemberIdentity& GetIdentity() const { return identity_; }
+  const ForkView& GetView() const { return *view_; }
   Messenger& GetMessenger() { return messenger_; }
 
   // Linearizable while etcd is reachable; otherwise this host's newest knowledge.

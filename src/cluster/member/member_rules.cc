@@ -10,11 +10,20 @@ using proto::MemberRecord;
 
 namespace {
 
-bool HasAttemptLeft(const proto::ForkRecord& fork, const MemberRecord& member, bool is_preempted) {
-  if (fork.max_attempts() <= 1 || member.attempt() >= guest_protocol::kMaxAttempts) return false;
+// Bounds the size of a member record.
+constexpr int kMaxTaskCrashCount = 1000;
+
+bool HasAttemptLeft(const proto::ForkRecord& fork, const MemberRecord& member,
+                    const AttemptOutcome& outcome) {
+  const auto& earlier_attempts = member.earlier_attempts();
+  const auto task_crash_count =
+      std::ranges::count_if(earlier_attempts, &proto::EarlierAttempt::is_task_crash);
+  if (outcome.is_task_crash) return task_crash_count < kMaxTaskCrashCount;
+  const auto attempt_count = member.attempt() - task_crash_count;
+  if (fork.max_attempts() <= 1 || attempt_count >= guest_protocol::kMaxAttempts) return false;
   const auto preemption_count =
-      std::ranges::count_if(member.earlier_attempts(), &proto::EarlierAttempt::is_preempted);
-  return is_preempted || member.attempt() - preemption_count < fork.max_attempts();
+      std::ranges::count_if(earlier_attempts, &proto::EarlierAttempt::is_preempted);
+  return outcome.is_preempted || attempt_count - preemption_count < fork.max_attempts();
 }
 
 }  // namespace
@@ -33,11 +42,12 @@ void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, in
   }
   const bool has_failed = !outcome.failure_reason.empty();
   if (has_failed && outcome.is_retriable && !fork.is_killed() &&
-      HasAttemptLeft(fork, member, outcome.is_preempted)) {
+      HasAttemptLeft(fork, member, outcome)) {
     proto::EarlierAttempt& earlier = *member.add_earlier_attempts();
     earlier.set_host_name(member.host().name());
     earlier.set_failure_reason(outcome.failure_reason);
     earlier.set_is_preempted(outcome.is_preempted);
+    earlier.set_is_task_crash(outcome.is_task_crash);
     earlier.set_started_unix_us(member.started_unix_us());
     earlier.set_ended_unix_us(now_unix_us);
     member.set_attempt(member.attempt() + 1);

@@ -31,12 +31,14 @@ bool IsFenced(const proto::ForkRecord& fork, const proto::MemberRecord& member, 
 struct AttemptOutcome {
   std::string failure_reason;  // Empty for exit status 0.
   bool is_retriable = true;
-  bool is_preempted = false;  // By an orderly shutdown of its daemon.
+  bool is_preempted = false;   // By an orderly shutdown of its daemon.
+  bool is_task_crash = false;  // The clone crashed while it held a task.
 };
 
 // Applies the end of the current attempt. A final state never changes. A running member succeeds,
 // moves to its next attempt without a host, or fails if no attempt remains. Preempted attempts do
 // not count against max_attempts, unless that is 1, which promises that no clone starts twice.
+// Task crashes never count.
 void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, int64_t now_unix_us,
                 proto::MemberRecord& member);
 

@@ -1,0 +1,67 @@
+// The calls on a guest connection after guest_protocol::Operation::kOpenTaskSession. A session
+// outlives its calls, because a new connection costs more than a short task. The daemon answers
+// with a guest_protocol::Reply.
+#pragma once
+
+#include <flockfork.h>
+
+#include <cstdint>
+
+namespace flockfork::task_protocol {
+
+inline constexpr uint64_t kMaxInputBytes = uint64_t{16} << 20;
+// Of an output, and of an input of a standalone queue.
+inline constexpr uint64_t kMaxPayloadBytes = uint64_t{1} << 30;
+
+enum class Operation : uint16_t {
+  // Reads size_bytes and timeout_ms. Reply payload: a Credit for at least that input, which
+  // replaces the session's previous one.
+  kRequestCredit = 1,
+  // The input follows, and uses up credit. No reply.
+  kSubmitTask = 2,
+  kCloseTasks = 3,
+  // Reads timeout_ms. Reply: value is the number of OutputHeaders that follow it, each with its
+  // bytes, and is 0 once all outputs are received.
+  kReceiveOutputs = 4,
+  // Reads timeout_ms. Reply: value is the task ID and the payload is the input; or kNoTask.
+  kClaimTask = 5,
+  // Reads task_id. The output follows.
+  kCompleteTask = 6,
+  // Reads task_id and failure. The reason follows.
+  kFailTask = 7,
+  // Reads task_id and timeout_ms. Reply: value is the result of ff_wait_task_redundant.
+  kWaitTaskRedundant = 8,
+};
+
+inline constexpr int64_t kNoTask = -1;
+
+struct Call {
+  Operation operation{};
+  uint16_t failure = 0;  // An ff_task_failure.
+  int32_t timeout_ms = -1;
+  uint64_t task_id = 0;
+  uint64_t size_bytes = 0;
+};
+
+// What a session may submit without waiting for the daemon.
+struct Credit {
+  uint64_t next_task_id = 0;
+  uint64_t task_count = 0;
+  uint64_t size_bytes = 0;
+
+  // Returns false, without effect, if the credit does not cover the task.
+  bool ChargeTask(uint64_t input_bytes) {
+    if (task_count == 0 || input_bytes > size_bytes) return false;
+    *this = {next_task_id + 1, task_count - 1, size_bytes - input_bytes};
+    return true;
+  }
+};
+
+struct OutputHeader {
+  uint64_t task_id = 0;
+  uint32_t size_bytes = 0;
+  uint32_t is_cancelled = 0;  // The bytes are then the error text.
+  ff_task_run run{};
+};
+
+}  // namespace flockfork::task_protocol

@@ -1,0 +1,2 @@
+flockfork_list_sources(library_sources test_sources)
+flockfork_add_library(tasks SOURCES ${library_sources} LIBRARIES ff_admin ff_cluster)

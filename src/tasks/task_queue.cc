@@ -1,0 +1,339 @@
+#include "tasks/task_queue.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/timeline/timeline_recorder.h"
+#include "base/status.h"
+#include "cluster/guest_error.h"
+#include "store/fork_store.h"
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kMaxUnfinishedCount = 65536;
+constexpr uint64_t kDefaultMaxInputBytes = uint64_t{256} << 20;
+constexpr uint64_t kOutputMemoryBytes = uint64_t{64} << 20;
+// These bound how late a submitter learns of an error.
+constexpr uint64_t kMaxCreditTaskCount = 256;
+constexpr uint64_t kMaxCreditBytes = 1 << 20;
+
+static_assert(static_cast<int>(RunOutcome::kRedundant) == proto::TaskTimeline::REDUNDANT &&
+              static_cast<int>(RunOutcome::kLost) == proto::TaskTimeline::LOST &&
+              static_cast<int>(RunOutcome::kCrashed) == proto::TaskTimeline::CRASHED);
+
+// Returns -EHOSTDOWN if etcd shows that every clone of `fork_ids` is final.
+absl::Status CheckForRunningClone(ForkStore& forks, const std::set<std::string>& fork_ids) {
+  std::string failure;
+  for (const std::string& fork_id : fork_ids) {
+    const absl::StatusOr<ForkState> state = forks.ReadFork(fork_id, Clock::now() + 500ms);
+    if (absl::IsNotFound(state.status())) continue;
+    if (!state.ok() || state->CountClones(proto::MemberRecord::RUNNING) > 0)
+      return absl::OkStatus();
+    for (size_t clone_id = 1; clone_id < state->members.size() && failure.empty(); ++clone_id) {
+      const proto::MemberRecord& clone = state->members[clone_id];
+      if (clone.state() != proto::MemberRecord::FAILED) continue;
+      failure = absl::StrFormat("; clone %d failed: %s; see `flockfork logs %s %d`", clone_id,
+                                clone.failure_reason(), fork_id, clone_id);
+    }
+  }
+  return MakeGuestError(EHOSTDOWN, "tasks remain, and every clone is final" + failure);
+}
+
+}  // namespace
+
+class TaskQueue::WorkerHandler : public TaskStream::Handler {
+ public:
+  WorkerHandler(TaskQueue& queue, WorkerId worker_id) : queue_(queue), worker_id_(worker_id) {}
+
+  std::shared_ptr<Payload> AllocatePayload(const FrameHeader& header) override {
+    return queue_.AllocateOutput(header);
+  }
+  void HandleFrame(const FrameHeader& header, std::shared_ptr<const Payload> payload) override {
+    queue_.HandleFrame(worker_id_, header, std::move(payload));
+    has_new_frames_ = true;
+  }
+  TimePoint RunDueActions() override {
+    if (std::exchange(has_new_frames_, false)) {
+      queue_.RunDueActions();
+      queue_.changed_.NotifyAll();
+    }
+    return TimePoint::max();
+  }
+
+ private:
+  TaskQueue& queue_;
+  const WorkerId worker_id_;
+  bool has_new_frames_ = true;
+};
+
+TaskQueue::TaskQueue(const ClusterContext& context, TimelineRecorder& recorder,
+                     const ff_task_queue_options& options)
+    : context_(context),
+      recorder_(recorder),
+      max_input_bytes_(options.max_input_bytes != 0 ? options.max_input_bytes
+                                                    : kDefaultMaxInputBytes),
+      input_store_(std::make_shared<PayloadStore>(context.admission, context.data_directory,
+                                                  max_input_bytes_)),
+      output_store_(std::make_shared<PayloadStore>(
+          context.admission, context.data_directory,
+          std::max(options.ordered_window_bytes, kOutputMemoryBytes))),
+      scheduler_(*this, options.ordered_window_bytes),
+      outputs_(output_store_, /*is_ordered=*/options.ordered_window_bytes != 0) {}
+
+absl::Status TaskQueue::AcquireSubmitterRole(const WaitLimit& limit) {
+  const absl::MutexLock lock(&mutex_);
+  FF_RETURN_IF_ERROR(limit.WaitUntil(
+      changed_, mutex_, [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !has_submitter_; }));
+  has_submitter_ = true;
+  return absl::OkStatus();
+}
+
+void TaskQueue::ReleaseSubmitterRole() {
+  const absl::MutexLock lock(&mutex_);
+  has_submitter_ = false;
+  changed_.NotifyAll();
+}
+
+absl::StatusOr<task_protocol::Credit> TaskQueue::WaitForCredit(uint64_t input_bytes,
+                                                               const WaitLimit& limit) {
+  const absl::MutexLock lock(&mutex_);
+  if (scheduler_.IsClosed()) return MakeGuestError(EPIPE, "ff_close_tasks has been called");
+  bool is_disk_full = false;
+  FF_RETURN_IF_ERROR(WaitForProgress(limit, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    outputs_.RecheckStorage();
+    const bool has_space = input_store_->HasSpace(input_bytes) ||
+                           (inputs_.empty() && input_bytes <= PayloadStore::kMaxForcedBytes);
+    is_disk_full = outputs_.GetBacklog().is_storage_full || (!has_space && inputs_.empty());
+    return is_disk_full ||
+           (has_space && inputs_.size() < kMaxUnfinishedCount && input_bytes_ < max_input_bytes_);
+  }));
+  if (is_disk_full) {
+    return MakeGuestError(
+        ENOSPC, absl::StrFormat("host %s has no space for tasks above min_free_disk_mib; receive "
+                                "outputs, or free space in its data_directory",
+                                context_.this_host.name()));
+  }
+  return task_protocol::Credit{
+      scheduler_.GetNextTaskId(),
+      std::min(kMaxCreditTaskCount, kMaxUnfinishedCount - inputs_.size()),
+      std::max(input_bytes, std::min(kMaxCreditBytes, max_input_bytes_ - input_bytes_))};
+}
+
+void TaskQueue::AddTask(std::shared_ptr<const Payload> input) {
+  const absl::MutexLock lock(&mutex_);
+  if (input->IsStored()) {
+    input_bytes_ += input->GetSize();
+    const uint64_t task_id = scheduler_.AddTask(input->GetSize());
+    inputs_.emplace(task_id, std::move(input));
+  } else {
+    SetEndReason(MakeNoSpaceError(context_.this_host.name(), "input", scheduler_.GetNextTaskId(),
+                                  input->GetSize()));
+  }
+  UpdateWorkers();
+}
+
+void TaskQueue::CloseTasks() {
+  const absl::MutexLock lock(&mutex_);
+  scheduler_.CloseTasks();
+  UpdateWorkers();
+  changed_.NotifyAll();
+}
+
+absl::StatusOr<OutputBatch> TaskQueue::TakeOutputs(const WaitLimit& limit) {
+  const absl::MutexLock lock(&mutex_);
+  FF_RETURN_IF_ERROR(WaitForProgress(limit, [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return outputs_.GetBacklog().ready_bytes > 0 || AreAllOutputsTaken();
+  }));
+  if (AreAllOutputsTaken()) return OutputBatch{};
+  OutputBatch batch = outputs_.TakeBatch();
+  UpdateWorkers();
+  return batch;
+}
+
+// Reads etcd only while tasks wait and no worker is connected.
+absl::Status TaskQueue::WaitForProgress(const WaitLimit& limit,
+                                        const std::function<bool()>& predicate) {
+  const auto is_done = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return !end_reason_.ok() || predicate();
+  };
+  while (!changed_.WaitUntil(mutex_, limit.GetNextCheckTime(), is_done)) {
+    if (workers_.empty() && !inputs_.empty() && !fork_ids_.empty()) {
+      const std::set<std::string> fork_ids = fork_ids_;
+      mutex_.Unlock();
+      absl::Status status = CheckForRunningClone(context_.forks, fork_ids);
+      mutex_.Lock();
+      if (is_done()) break;
+      if (!status.ok() && workers_.empty() && fork_ids == fork_ids_) return status;
+    }
+    FF_RETURN_IF_ERROR(AddContext(limit.CheckLimit(),
+                                  absl::StrFormat("%d tasks with %d bytes of input are unfinished",
+                                                  inputs_.size(), input_bytes_)));
+  }
+  return end_reason_;
+}
+
+void TaskQueue::ServeWorker(const WorkerHello& hello, TaskStream& stream) {
+  absl::ReleasableMutexLock start_lock(&mutex_);
+  const WorkerId worker_id = scheduler_.AddWorker(hello.max_attempts);
+  workers_.emplace(worker_id, Worker{hello, stream});
+  fork_ids_.insert(hello.fork_id);
+  start_lock.Release();
+
+  WorkerHandler handler(*this, worker_id);
+  const absl::Status reason = stream.ExchangeFrames(handler);
+  spdlog::debug("fork_id={} clone_id={} left its task queue: {}", hello.fork_id, hello.clone_id,
+                reason.ToString());
+
+  const absl::MutexLock lock(&mutex_);
+  if (workers_.contains(worker_id)) RemoveWorker(worker_id);
+  UpdateWorkers();
+  changed_.NotifyAll();
+}
+
+void TaskQueue::RemoveWorker(WorkerId worker_id) {
+  scheduler_.RemoveWorker(worker_id);
+  workers_.erase(worker_id);
+}
+
+std::shared_ptr<Payload> TaskQueue::AllocateOutput(const FrameHeader& header) {
+  if (header.type != FrameType::kOutput && header.type != FrameType::kFailure) {
+    return Payload::CreateDiscarding(header.payload_bytes);
+  }
+  absl::ReleasableMutexLock lock(&mutex_);
+  if (!scheduler_.IsUnfinished(header.task_id)) {
+    return Payload::CreateDiscarding(header.payload_bytes);
+  }
+  // With a full disk, the consumer still gets one output at a time.
+  const bool is_required =
+      header.type == FrameType::kFailure || (header.task_id == scheduler_.GetFirstUnfinishedId() &&
+                                             outputs_.GetBacklog().ready_bytes == 0);
+  lock.Release();
+  std::shared_ptr<Payload> payload =
+      output_store_->AllocatePayload(header.payload_bytes, is_required);
+  if (is_required && !payload->IsStored()) {
+    EndQueue(MakeNoSpaceError(context_.this_host.name(), "output", header.task_id,
+                              header.payload_bytes));
+  }
+  return payload;
+}
+
+void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
+                            std::shared_ptr<const Payload> payload) {
+  const absl::MutexLock lock(&mutex_);
+  if (header.type == FrameType::kKeepalive || !workers_.contains(worker_id)) return;
+  scheduler_.SetSlotCount(worker_id, header.slot_count);
+  if (header.type == FrameType::kResume)
+    scheduler_.ResumeRun(worker_id, header.task_id, Clock::now());
+  if (header.type != FrameType::kOutput && header.type != FrameType::kFailure) return;
+
+  std::optional<TaskScheduler::FinalRun> run;
+  if (!payload->IsStored()) {
+    if (scheduler_.IsUnfinished(header.task_id)) outputs_.NoteStorageFull(payload->GetSize());
+    scheduler_.FailRun(worker_id, header.task_id, RunFailure::kReturned);
+  } else if (header.type == FrameType::kFailure) {
+    run = scheduler_.FailRun(worker_id, header.task_id, static_cast<RunFailure>(header.value));
+  } else {
+    run = scheduler_.CompleteRun(worker_id, header.task_id, std::chrono::microseconds(header.value),
+                                 Clock::now());
+  }
+  if (run) FinishTask(worker_id, header, *run, std::move(payload));
+}
+
+void TaskQueue::FinishTask(WorkerId worker_id, const FrameHeader& header,
+                           TaskScheduler::FinalRun run, std::shared_ptr<const Payload> payload) {
+  input_bytes_ -= inputs_.at(header.task_id)->GetSize();
+  inputs_.erase(header.task_id);
+
+  const WorkerHello& hello = workers_.at(worker_id).hello;
+  const bool is_cancelled = header.type == FrameType::kFailure;
+  const int64_t now_unix_us = GetUnixMicroseconds();
+  task_protocol::OutputHeader output{
+      .task_id = header.task_id,
+      .size_bytes = static_cast<uint32_t>(payload->GetSize()),
+      .is_cancelled = is_cancelled ? 1U : 0U,
+      .run = {.clone_id = hello.clone_id,
+              .run_count = run.run_count,
+              .assigned_unix_us = now_unix_us - ToMicroseconds(Clock::now() - run.start_time),
+              .finished_unix_us = now_unix_us,
+              .execution_us = is_cancelled ? 0 : header.value}};
+  std::ranges::copy(hello.host_name, output.run.host_name);
+  const absl::Status status =
+      outputs_.AddOutput(output, std::move(payload), scheduler_.GetFirstUnfinishedId());
+  if (!status.ok()) SetEndReason(status);
+}
+
+TimePoint TaskQueue::RunDueActions() {
+  const absl::MutexLock lock(&mutex_);
+  outputs_.RecheckStorage();
+  return UpdateWorkers();
+}
+
+TimePoint TaskQueue::UpdateWorkers() {
+  if (end_reason_.ok() && !AreAllOutputsTaken()) {
+    return scheduler_.StartRuns(outputs_.GetBacklog(), Clock::now());
+  }
+  while (!workers_.empty()) {
+    const auto [worker_id, worker] = *workers_.begin();
+    worker.stream.SendFrame({.type = FrameType::kEnd, .value = AreAllOutputsTaken() ? 1 : 0});
+    worker.stream.FinishSending();
+    RemoveWorker(worker_id);
+  }
+  return TimePoint::max();
+}
+
+void TaskQueue::StartRun(WorkerId worker_id, uint64_t task_id, bool is_exclusive) {
+  workers_.at(worker_id).stream.SendFrame(
+      {.type = FrameType::kTask, .task_id = task_id, .value = is_exclusive ? 1 : 0},
+      inputs_.at(task_id));
+}
+
+void TaskQueue::CancelRun(WorkerId worker_id, uint64_t task_id) {
+  workers_.at(worker_id).stream.SendFrame({.type = FrameType::kCancel, .task_id = task_id});
+}
+
+void TaskQueue::RecordRun(WorkerId worker_id, uint64_t task_id, const TaskRun& run,
+                          RunOutcome outcome) {
+  if (outcome == RunOutcome::kReturned) return;
+  const WorkerHello& hello = workers_.at(worker_id).hello;
+  const int64_t now_unix_us = GetUnixMicroseconds();
+  recorder_.RecordRun(hello.fork_id,
+                      {.host_name = hello.host_name,
+                       .task_id = task_id,
+                       .start_unix_us = now_unix_us - ToMicroseconds(Clock::now() - run.start_time),
+                       .end_unix_us = now_unix_us,
+                       .outcome = static_cast<proto::TaskTimeline::Outcome>(outcome),
+                       .is_repeat = run.is_repeat});
+}
+
+bool TaskQueue::AttachFork(const std::string& fork_id) {
+  const absl::MutexLock lock(&mutex_);
+  fork_ids_.insert(fork_id);
+  return end_reason_.ok();
+}
+
+std::set<std::string> TaskQueue::GetForkIds() const {
+  const absl::MutexLock lock(&mutex_);
+  return fork_ids_;
+}
+
+void TaskQueue::EndQueue(const absl::Status& reason) {
+  const absl::MutexLock lock(&mutex_);
+  SetEndReason(reason);
+  UpdateWorkers();
+}
+
+void TaskQueue::SetEndReason(const absl::Status& reason) {
+  end_reason_.Update(reason);
+  changed_.NotifyAll();
+}
+
+bool TaskQueue::IsComplete() const {
+  const absl::MutexLock lock(&mutex_);
+  return AreAllOutputsTaken();
+}
+
+bool TaskQueue::AreAllOutputsTaken() const {
+  return scheduler_.IsClosed() && inputs_.empty() && outputs_.GetBacklog().ready_bytes == 0;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/synchronization/mutex.h>
+
+#include <set>
+
+#include "cluster/cluster_context.h"
+#include "tasks/output_queue.h"
+#include "tasks/task_stream.h"
+
+namespace flockfork {
+
+class TimelineRecorder;
+
+// The tasks of one consumer, in the daemon of its host: their inputs, their outputs and the streams
+// of their workers. Errors are guest errors. Thread-safe.
+class TaskQueue : private TaskScheduler::Listener {
+ public:
+  TaskQueue(const ClusterContext& context, TimelineRecorder& recorder,
+            const ff_task_queue_options& options);
+
+  // One session at a time is the submitter, which alone makes the three calls after these two.
+  absl::Status AcquireSubmitterRole(const WaitLimit& limit);
+  void ReleaseSubmitterRole();
+  absl::StatusOr<task_protocol::Credit> WaitForCredit(uint64_t input_bytes, const WaitLimit& limit);
+  void AddTask(std::shared_ptr<const Payload> input);
+  void CloseTasks();
+  PayloadStore& GetInputStore() { return *input_store_; }
+
+  // The batch is empty once the tasks are closed and all outputs are taken.
+  absl::StatusOr<OutputBatch> TakeOutputs(const WaitLimit& limit);
+
+  // Serves one worker on the calling thread, until its stream ends.
+  void ServeWorker(const WorkerHello& hello, TaskStream& stream);
+  // Returns false if the queue has ended.
+  bool AttachFork(const std::string& fork_id);
+  std::set<std::string> GetForkIds() const;
+
+  // Starts the runs that are due. Returns when to call it again.
+  TimePoint RunDueActions();
+  // Releases the workers, and makes the consumer's calls fail with the first `reason` given.
+  void EndQueue(const absl::Status& reason);
+  // True if the tasks are closed and all outputs are taken.
+  bool IsComplete() const;
+
+ private:
+  class WorkerHandler;
+  struct Worker {
+    const WorkerHello& hello;
+    TaskStream& stream;
+  };
+
+  void StartRun(WorkerId worker_id, uint64_t task_id, bool is_exclusive) override
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CancelRun(WorkerId worker_id, uint64_t task_id) override
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordRun(WorkerId worker_id, uint64_t task_id, const TaskRun& run,
+                 RunOutcome outcome) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  std::shared_ptr<Payload> AllocateOutput(const FrameHeader& header);
+  void HandleFrame(WorkerId worker_id, const FrameHeader& header,
+                   std::shared_ptr<const Payload> payload);
+  void FinishTask(WorkerId worker_id, const FrameHeader& header, TaskScheduler::FinalRun run,
+                  std::shared_ptr<const Payload> payload) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  TimePoint UpdateWorkers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RemoveWorker(WorkerId worker_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void SetEndReason(const absl::Status& reason) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  bool AreAllOutputsTaken() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  absl::Status WaitForProgress(const WaitLimit& limit, const std::function<bool()>& predicate)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const ClusterContext& context_;
+  TimelineRecorder& recorder_;
+  const uint64_t max_input_bytes_;
+  const std::shared_ptr<PayloadStore> input_store_;
+  const std::shared_ptr<PayloadStore> output_store_;
+
+  mutable absl::Mutex mutex_;
+  ConditionVariable changed_;
+  TaskScheduler scheduler_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, std::shared_ptr<const Payload>> inputs_ ABSL_GUARDED_BY(mutex_);
+  uint64_t input_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  OutputQueue outputs_ ABSL_GUARDED_BY(mutex_);
+  std::map<WorkerId, Worker> workers_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> fork_ids_ ABSL_GUARDED_BY(mutex_);
+  bool has_submitter_ ABSL_GUARDED_BY(mutex_) = false;
+  absl::Status end_reason_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace flockfork

@@ -1,0 +1,248 @@
+#include "tasks/task_scheduler.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kSampleCount = 63;
+constexpr Duration kSelectionInterval = 20ms;
+// Scheduling noise delays any run by this much.
+constexpr Duration kMinExpectedTime = 50ms;
+constexpr Duration kMinRepeatedExpectedTime = 250ms;
+// The size of smaller inputs says nothing about the time of their tasks.
+constexpr double kFixedCostBytes = 64 << 10;
+
+// A worker gets this much work in advance, which hides the round trip of a short task.
+constexpr Duration kPrefetchTime = 30ms;
+constexpr int64_t kMaxPrefetchCount = 128;
+constexpr uint64_t kMaxPrefetchBytes = 4 << 20;
+
+}  // namespace
+
+uint64_t TaskScheduler::AddTask(uint64_t input_bytes) {
+  tasks_.emplace_hint(tasks_.end(), next_task_id_, Task{.input_bytes = input_bytes});
+  pending_ids_.insert(pending_ids_.end(), next_task_id_);
+  return next_task_id_++;
+}
+
+WorkerId TaskScheduler::AddWorker(uint32_t max_attempts) {
+  workers_[next_worker_id_].max_attempts = max_attempts;
+  return next_worker_id_++;
+}
+
+void TaskScheduler::RemoveWorker(WorkerId worker_id) {
+  const auto runs = workers_.at(worker_id).runs;
+  for (const auto& [task_id, run] : runs) EndRun(worker_id, task_id, RunOutcome::kLost);
+  workers_.erase(worker_id);
+}
+
+void TaskScheduler::SetSlotCount(WorkerId worker_id, uint32_t slot_count) {
+  workers_.at(worker_id).slot_count = slot_count;
+}
+
+void TaskScheduler::ResumeRun(WorkerId worker_id, uint64_t task_id, TimePoint now) {
+  if (!IsUnfinished(task_id)) {
+    workers_.at(worker_id).runs[task_id] = {now, /*is_repeat=*/true};
+    listener_.CancelRun(worker_id, task_id);
+  } else if (!workers_.at(worker_id).runs.contains(task_id)) {
+    AddRun(worker_id, task_id, now);
+  }
+}
+
+std::optional<TaskScheduler::FinalRun> TaskScheduler::CompleteRun(WorkerId worker_id,
+                                                                  uint64_t task_id,
+                                                                  Duration execution_time,
+                                                                  TimePoint now) {
+  const std::optional<TaskRun> run = EndRun(worker_id, task_id, RunOutcome::kCounted);
+  if (!run) return std::nullopt;
+  const Task& task = tasks_.at(task_id);
+  Worker& worker = workers_.at(worker_id);
+  worker.accepts_prefetch = true;
+  worker.is_slow = false;
+  for (const WorkerId other_id : task.worker_ids) {
+    Worker& other = workers_.at(other_id);
+    if (other.runs.at(task_id).start_time < run->start_time) other.is_slow = true;
+  }
+  if (samples_.size() == kSampleCount) samples_.pop_front();
+  samples_.push_back({now - run->start_time, execution_time, task.input_bytes});
+  newest_counted_start_time_ = std::max(newest_counted_start_time_, run->start_time);
+  return FinishTask(task_id, *run);
+}
+
+std::optional<TaskScheduler::FinalRun> TaskScheduler::FailRun(WorkerId worker_id, uint64_t task_id,
+                                                              RunFailure failure) {
+  const bool is_returned = failure == RunFailure::kReturned;
+  const std::optional<TaskRun> run =
+      EndRun(worker_id, task_id, is_returned ? RunOutcome::kReturned : RunOutcome::kCrashed);
+  if (!run) return std::nullopt;
+  Task& task = tasks_.at(task_id);
+  if (is_returned) --task.run_count;
+  if (failure == RunFailure::kSuspected) task.is_exclusive = true;
+  const bool is_last_crash =
+      failure == RunFailure::kCrashed && ++task.crash_count >= workers_.at(worker_id).max_attempts;
+  if (is_last_crash || failure == RunFailure::kFatal) return FinishTask(task_id, *run);
+  return std::nullopt;
+}
+
+void TaskScheduler::AddRun(WorkerId worker_id, uint64_t task_id, TimePoint now) {
+  Task& task = tasks_.at(task_id);
+  workers_.at(worker_id).runs[task_id] = {now, /*is_repeat=*/task.run_count++ > 0};
+  task.worker_ids.push_back(worker_id);
+  pending_ids_.erase(task_id);
+  running_ids_.insert(task_id);
+}
+
+// Returns the run if it exists and its task is unfinished.
+std::optional<TaskRun> TaskScheduler::EndRun(WorkerId worker_id, uint64_t task_id,
+                                             RunOutcome outcome) {
+  Worker& worker = workers_.at(worker_id);
+  const auto entry = worker.runs.find(task_id);
+  if (entry == worker.runs.end()) return std::nullopt;
+  const TaskRun run = entry->second;
+  worker.runs.erase(entry);
+  worker.accepts_prefetch = false;
+
+  const auto task = tasks_.find(task_id);
+  const bool is_redundant = task == tasks_.end();
+  listener_.RecordRun(worker_id, task_id, run, is_redundant ? RunOutcome::kRedundant : outcome);
+  if (is_redundant) return std::nullopt;
+  auto& worker_ids = task->second.worker_ids;
+  worker_ids.erase(std::ranges::find(worker_ids, worker_id));
+  if (worker_ids.empty() && outcome != RunOutcome::kCounted) {
+    running_ids_.erase(task_id);
+    pending_ids_.insert(task_id);
+  }
+  return run;
+}
+
+TaskScheduler::FinalRun TaskScheduler::FinishTask(uint64_t task_id, const TaskRun& run) {
+  const Task task = std::move(tasks_.at(task_id));
+  tasks_.erase(task_id);
+  pending_ids_.erase(task_id);
+  running_ids_.erase(task_id);
+  for (const WorkerId worker_id : task.worker_ids) listener_.CancelRun(worker_id, task_id);
+  return {run.start_time, task.run_count};
+}
+
+TimePoint TaskScheduler::StartRuns(const OutputBacklog& backlog, TimePoint now) {
+  peak_blocked_bytes_ = std::max(peak_blocked_bytes_, backlog.blocked_bytes);
+  if (now >= next_selection_time_) {
+    next_selection_time_ = now + kSelectionInterval;
+    UpdateMedians();
+    SelectRepeats(backlog, now);
+  }
+  StartRepeats(urgent_repeats_, now);
+  while (!pending_ids_.empty() && HasOutputSpace(*pending_ids_.begin(), backlog) &&
+         TryStartRun(*pending_ids_.begin(), Eligibility::kAnyWithPrefetch, now)) {
+  }
+  StartRepeats(optional_repeats_, now);
+  return running_ids_.empty() ? TimePoint::max() : next_selection_time_;
+}
+
+bool TaskScheduler::HasOutputSpace(uint64_t task_id, const OutputBacklog& backlog) const {
+  if (task_id == GetFirstUnfinishedId() && backlog.ready_bytes == 0) return true;
+  if (backlog.is_storage_full) return false;
+  if (window_bytes_ == 0 || tasks_.at(task_id).run_count > 0) return true;
+  // A late task makes all outputs behind it ready at once. That must not stop the workers.
+  return backlog.ready_bytes + backlog.blocked_bytes <
+         std::min(window_bytes_, peak_blocked_bytes_ + kMaxReadyBytes);
+}
+
+bool TaskScheduler::IsEligible(const Worker& worker, const Task& task,
+                               Eligibility eligibility) const {
+  const size_t run_count = worker.runs.size();
+  if (run_count < worker.slot_count) {
+    return !(eligibility == Eligibility::kFast && worker.is_slow) &&
+           !(eligibility == Eligibility::kIdle && run_count > 0);
+  }
+  const auto prefetch_count = static_cast<int64_t>(run_count - worker.slot_count + 1);
+  return eligibility == Eligibility::kAnyWithPrefetch && worker.accepts_prefetch &&
+         prefetch_count <= kMaxPrefetchCount &&
+         prefetch_count * median_.execution_time <= kPrefetchTime &&
+         prefetch_count * task.input_bytes <= kMaxPrefetchBytes;
+}
+
+bool TaskScheduler::TryStartRun(uint64_t task_id, Eligibility eligibility, TimePoint now) {
+  const Task& task = tasks_.at(task_id);
+  std::optional<std::tuple<bool, bool, size_t, WorkerId>> best;
+  for (const auto& [worker_id, worker] : workers_) {
+    const size_t run_count = worker.runs.size();
+    const std::tuple rank(run_count >= worker.slot_count, worker.is_slow, run_count, worker_id);
+    if ((!best || rank < *best) && IsEligible(worker, task, eligibility) &&
+        !worker.runs.contains(task_id)) {
+      best = rank;
+    }
+  }
+  if (!best) return false;
+  const WorkerId worker_id = std::get<3>(*best);
+  AddRun(worker_id, task_id, now);
+  listener_.StartRun(worker_id, task_id, task.is_exclusive);
+  return true;
+}
+
+void TaskScheduler::UpdateMedians() {
+  if (samples_.empty()) return;
+  std::vector<Sample> samples(samples_.begin(), samples_.end());
+  const auto compute_median = [&](auto field) {
+    const auto middle = samples.begin() + std::ssize(samples) / 2;
+    std::ranges::nth_element(samples, middle, {}, field);
+    return (*middle).*field;
+  };
+  median_ = {compute_median(&Sample::turnaround_time), compute_median(&Sample::execution_time),
+             compute_median(&Sample::input_bytes)};
+}
+
+void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
+  urgent_repeats_.clear();
+  optional_repeats_.clear();
+  const bool is_near_end = is_closed_ && pending_ids_.empty();
+  const bool is_window_filling =
+      backlog.blocked_bytes > std::min(window_bytes_ / 16, kMaxReadyBytes);
+  for (const uint64_t task_id : running_ids_) {
+    const Task& task = tasks_.at(task_id);
+    const double size_ratio = (static_cast<double>(task.input_bytes) + kFixedCostBytes) /
+                              (static_cast<double>(median_.input_bytes) + kFixedCostBytes);
+    Duration expected_time =
+        std::max(kMinExpectedTime,
+                 duration_cast<Duration>(median_.turnaround_time *
+                                         (samples_.empty() ? 1 : std::max(size_ratio, 1.0))));
+    // A task that is slow or crashes everywhere must not occupy every worker.
+    if (const size_t level = task.worker_ids.size() - 1 + task.crash_count; level > 0) {
+      expected_time = std::max(expected_time, kMinRepeatedExpectedTime) *
+                      (1 << std::min<size_t>(2 * level - 1, 7));
+    }
+
+    const TimePoint start_time = workers_.at(task.worker_ids.back()).runs.at(task_id).start_time;
+    const Duration age = now - start_time;
+    const bool has_only_slow_workers = std::ranges::all_of(
+        task.worker_ids, [this](WorkerId worker_id) { return workers_.at(worker_id).is_slow; });
+    if (age > 2 * expected_time) {
+      // If no later run has finished either, all tasks have become more expensive.
+      const bool is_overtaken = newest_counted_start_time_ > start_time + expected_time / 2;
+      const bool stalls_consumer = window_bytes_ > 0 && task_id == GetFirstUnfinishedId() &&
+                                   age > std::max<Duration>(4 * expected_time, 1s);
+      const bool is_urgent = is_overtaken && (is_window_filling || stalls_consumer);
+      (is_urgent ? urgent_repeats_ : optional_repeats_).push_back({task_id, Eligibility::kAny});
+    } else if (has_only_slow_workers) {
+      (is_window_filling ? urgent_repeats_ : optional_repeats_)
+          .push_back({task_id, Eligibility::kFast});
+    } else if (is_near_end && age > expected_time) {
+      optional_repeats_.push_back({task_id, Eligibility::kIdle});
+    }
+  }
+}
+
+void TaskScheduler::StartRepeats(std::vector<Repeat>& repeats, TimePoint now) {
+  const auto has_free_slot = [](const auto& entry) {
+    return entry.second.runs.size() < entry.second.slot_count;
+  };
+  if (repeats.empty() || std::none_of(workers_.begin(), workers_.end(), has_free_slot)) return;
+  std::erase_if(repeats, [&](const Repeat& repeat) {
+    return !running_ids_.contains(repeat.task_id) ||
+           TryStartRun(repeat.task_id, repeat.eligibility, now);
+  });
+}
+
+}  // namespace flockfork

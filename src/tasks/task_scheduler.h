@@ -1,0 +1,159 @@
+// Decides which worker runs which task, without threads, sockets or a clock. docs/tasks.md has the
+// rules, and journal/task-scheduling.md the reasons for their constants.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace flockfork {
+
+// Identifies one connection of one attempt of a clone.
+using WorkerId = uint64_t;
+
+// The first three values are those of ff_task_failure.
+enum class RunFailure {
+  kReturned,
+  kCrashed,
+  kFatal,
+  kSuspected,  // The clone crashed while it held this task and others.
+};
+
+enum class RunOutcome { kCounted, kRedundant, kLost, kCrashed, kReturned };
+
+struct TaskRun {
+  TimePoint start_time;
+  bool is_repeat = false;
+};
+
+// The outputs that the consumer has not received.
+struct OutputBacklog {
+  uint64_t ready_bytes = 0;
+  uint64_t blocked_bytes = 0;  // Behind an unfinished task, in ordered delivery.
+  bool is_storage_full = false;
+};
+
+class TaskScheduler {
+ public:
+  // Its methods must not call the scheduler.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // The worker holds no other task while it runs an exclusive one.
+    virtual void StartRun(WorkerId worker_id, uint64_t task_id, bool is_exclusive) = 0;
+    // The run occupies its slot until the worker ends it.
+    virtual void CancelRun(WorkerId worker_id, uint64_t task_id) = 0;
+    virtual void RecordRun(WorkerId worker_id, uint64_t task_id, const TaskRun& run,
+                           RunOutcome outcome) = 0;
+  };
+
+  // The run that has finished a task.
+  struct FinalRun {
+    TimePoint start_time;
+    uint32_t run_count = 0;
+  };
+
+  // In ordered delivery, no new task starts while the consumer is this far behind.
+  static constexpr uint64_t kMaxReadyBytes = uint64_t{64} << 20;
+
+  // `window_bytes` is ff_task_queue_options.ordered_window_bytes.
+  TaskScheduler(Listener& listener, uint64_t window_bytes)
+      : listener_(listener), window_bytes_(window_bytes) {}
+
+  // Returns the task's ID.
+  uint64_t AddTask(uint64_t input_bytes);
+  void CloseTasks() { is_closed_ = true; }
+
+  WorkerId AddWorker(uint32_t max_attempts);
+  void RemoveWorker(WorkerId worker_id);
+  // `slot_count` is the number of tasks that the clone holds or waits for.
+  void SetSlotCount(WorkerId worker_id, uint32_t slot_count);
+  // Records a run that the worker's clone began during an earlier connection.
+  void ResumeRun(WorkerId worker_id, uint64_t task_id, TimePoint now);
+
+  // These two end a run, and return it if that finishes its task. They ignore an unknown run.
+  std::optional<FinalRun> CompleteRun(WorkerId worker_id, uint64_t task_id, Duration execution_time,
+                                      TimePoint now);
+  std::optional<FinalRun> FailRun(WorkerId worker_id, uint64_t task_id, RunFailure failure);
+
+  // Call it after any of the methods above, after a change of `backlog`, and at the returned time.
+  TimePoint StartRuns(const OutputBacklog& backlog, TimePoint now);
+
+  bool IsClosed() const { return is_closed_; }
+  bool IsUnfinished(uint64_t task_id) const { return tasks_.contains(task_id); }
+  size_t GetUnfinishedCount() const { return tasks_.size(); }
+  uint64_t GetNextTaskId() const { return next_task_id_; }
+  uint64_t GetFirstUnfinishedId() const {
+    return tasks_.empty() ? next_task_id_ : tasks_.begin()->first;
+  }
+
+ private:
+  struct Task {
+    uint64_t input_bytes = 0;
+    uint32_t run_count = 0;
+    uint32_t crash_count = 0;
+    bool is_exclusive = false;
+    std::vector<WorkerId> worker_ids;  // Of the current runs, oldest first.
+  };
+
+  struct Worker {
+    uint32_t max_attempts = 0;
+    uint32_t slot_count = 0;
+    bool accepts_prefetch = false;  // Its last run ended with an output.
+    bool is_slow = false;           // A later run has overtaken its last one.
+    absl::flat_hash_map<uint64_t, TaskRun> runs;
+  };
+
+  struct Sample {
+    Duration turnaround_time = 1s;  // Includes the transfers.
+    Duration execution_time = 1s;
+    uint64_t input_bytes = 0;
+  };
+
+  // The workers that may take a task, if they have a free slot.
+  enum class Eligibility { kAnyWithPrefetch, kAny, kFast, kIdle };
+
+  struct Repeat {
+    uint64_t task_id = 0;
+    Eligibility eligibility = Eligibility::kAny;
+  };
+
+  void AddRun(WorkerId worker_id, uint64_t task_id, TimePoint now);
+  std::optional<TaskRun> EndRun(WorkerId worker_id, uint64_t task_id, RunOutcome outcome);
+  FinalRun FinishTask(uint64_t task_id, const TaskRun& run);
+
+  bool IsEligible(const Worker& worker, const Task& task, Eligibility eligibility) const;
+  bool TryStartRun(uint64_t task_id, Eligibility eligibility, TimePoint now);
+  bool HasOutputSpace(uint64_t task_id, const OutputBacklog& backlog) const;
+
+  void UpdateMedians();
+  void SelectRepeats(const OutputBacklog& backlog, TimePoint now);
+  void StartRepeats(std::vector<Repeat>& repeats, TimePoint now);
+
+  Listener& listener_;
+  const uint64_t window_bytes_;
+  bool is_closed_ = false;
+  uint64_t next_task_id_ = 0;
+  WorkerId next_worker_id_ = 0;
+  uint64_t peak_blocked_bytes_ = 0;
+
+  absl::btree_map<uint64_t, Task> tasks_;  // The unfinished ones. Each is in one of the two sets.
+  absl::btree_set<uint64_t> pending_ids_;
+  absl::btree_set<uint64_t> running_ids_;
+  absl::btree_map<WorkerId, Worker> workers_;
+
+  std::deque<Sample> samples_;  // Of the most recent counted runs.
+  Sample median_;
+  TimePoint newest_counted_start_time_;
+  TimePoint next_selection_time_;
+  std::vector<Repeat> urgent_repeats_;  // These precede the pending tasks.
+  std::vector<Repeat> optional_repeats_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,180 @@
+#include "tasks/task_service.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "admin/timeline/timeline_recorder.h"
+#include "base/random.h"
+#include "cluster/guest_error.h"
+#include "rpc/channel_pool.h"
+#include "tasks/task_queue.h"
+#include "tasks/task_worker.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kMaxStandaloneQueuesPerUser = 256;
+constexpr Duration kOwnerCheckInterval = 100ms;
+// How long the clones of a complete standalone queue can take to exit by themselves.
+constexpr Duration kExitTimeout = 2s;
+
+absl::Status MakeQueueLostError() {
+  return MakeGuestError(EHOSTDOWN,
+                        "flockforkd has restarted on this host, which ends its task queues");
+}
+
+}  // namespace
+
+absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
+    const GuestProcess& owner, const ff_task_queue_options& options) {
+  ff_task_queue_address address{.queue_id = GenerateRandom<uint64_t>() | 1};
+  absl::SNPrintF(address.host_name, sizeof address.host_name, "%s", context_.this_host.name());
+  auto queue = std::make_shared<TaskQueue>(context_, recorder_, options);
+
+  const absl::MutexLock lock(&mutex_);
+  const auto has_same_user = [&](const auto& entry) { return entry.second.owner.uid == owner.uid; };
+  if (std::ranges::count_if(standalone_queues_, has_same_user) == kMaxStandaloneQueuesPerUser) {
+    return MakeGuestError(EAGAIN, absl::StrFormat("user %d has the limit of %d task queues open",
+                                                  owner.uid, kMaxStandaloneQueuesPerUser));
+  }
+  standalone_queues_.emplace(address.queue_id, StandaloneQueue{owner, queue});
+  std::thread([this, queue, owner, queue_id = address.queue_id]() mutable {
+    RunQueue(*queue, [&] { return owner.CheckIsRunning().ok() && FindStandaloneEntry(queue_id); });
+    CloseStandaloneQueue(queue_id);
+    const std::set<std::string> fork_ids = queue->GetForkIds();
+    const bool is_complete = queue->IsComplete();
+    queue.reset();
+    // Connected workers end their clones earlier, and as succeeded.
+    if (is_complete) std::this_thread::sleep_for(2 * kExitTimeout);
+    for (const std::string& fork_id : fork_ids) KillRunningClones(fork_id);
+  }).detach();
+  return address;
+}
+
+void TaskService::CloseStandaloneQueue(uint64_t queue_id) {
+  const absl::MutexLock lock(&mutex_);
+  standalone_queues_.erase(queue_id);
+}
+
+std::optional<TaskService::StandaloneQueue> TaskService::FindStandaloneEntry(uint64_t queue_id) {
+  const absl::MutexLock lock(&mutex_);
+  const auto entry = standalone_queues_.find(queue_id);
+  return entry != standalone_queues_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::FindStandaloneQueue(
+    uint64_t queue_id, const GuestProcess& owner) {
+  const std::optional<StandaloneQueue> entry = FindStandaloneEntry(queue_id);
+  if (!entry) return MakeQueueLostError();
+  if (entry->owner.IsSameProcess(owner)) return entry->queue;
+  return MakeGuestError(EPERM, "the task queue belongs to another process");
+}
+
+void TaskService::AttachFork(uint64_t queue_id, const std::string& fork_id, uid_t owner_uid) {
+  const std::optional<StandaloneQueue> entry = FindStandaloneEntry(queue_id);
+  if (entry && (entry->owner.uid != owner_uid || entry->queue->AttachFork(fork_id))) return;
+  std::thread(&TaskService::KillRunningClones, this, fork_id).detach();
+}
+
+absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::GetParentQueue(const std::string& fork_id) {
+  const absl::MutexLock lock(&mutex_);
+  if (!IsParentPresent(fork_id)) return MakeQueueLostError();
+  std::shared_ptr<TaskQueue>& queue = parent_queues_[fork_id];
+  if (queue != nullptr) return queue;
+  queue = std::make_shared<TaskQueue>(context_, recorder_, ff_task_queue_options{});
+  queue->AttachFork(fork_id);
+  std::thread([this, queue, fork_id] {
+    RunQueue(*queue, [&] { return IsParentPresent(fork_id); });
+    const absl::MutexLock end_lock(&mutex_);
+    parent_queues_.erase(fork_id);
+  }).detach();
+  return queue;
+}
+
+bool TaskService::IsParentPresent(const std::string& fork_id) const {
+  const std::shared_ptr<ForkParticipant> participant = table_.FindFork(fork_id);
+  return participant != nullptr && participant->FindMember(proto::MemberAttempt()) != nullptr;
+}
+
+void TaskService::RunQueue(TaskQueue& queue, const std::function<bool()>& is_owner_present) {
+  pthread_setname_np(pthread_self(), "ff-task-queue");
+  while (is_owner_present()) {
+    std::this_thread::sleep_until(
+        std::min(queue.RunDueActions(), Clock::now() + kOwnerCheckInterval));
+  }
+  queue.EndQueue(MakeGuestError(EINVAL, "the task queue is closed"));
+  for (const std::string& fork_id : queue.GetForkIds()) recorder_.FinishFork(fork_id);
+}
+
+void TaskService::KillRunningClones(const std::string& fork_id) {
+  const auto try_kill = [&]() -> absl::Status {
+    FF_ASSIGN_OR_RETURN(const ForkState state,
+                        context_.forks.ReadFork(fork_id, GetStoreDeadline()));
+    if (state.CountClones(proto::MemberRecord::RUNNING) == 0) return absl::OkStatus();
+    return context_.forks.KillFork(fork_id, GetStoreDeadline());
+  };
+  while (absl::IsUnavailable(try_kill())) {
+  }
+}
+
+absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
+    const std::shared_ptr<CloneAttempt>& attempt) {
+  const std::shared_ptr<LocalMember> member = attempt->GetMember();
+  FF_ASSIGN_OR_RETURN(const SharedForkState state,
+                      member->GetView().WaitForState([](const ForkState&) { return true; },
+                                                     {.deadline = GetStoreDeadline()}));
+  const proto::TaskSource& source = attempt->GetTaskSource();
+  WorkerHello hello{.owner_uid = state->record.owner_uid(),
+                    .queue_id = source.queue_id(),
+                    .clone_id = member->GetIdentity().member_id,
+                    .max_attempts = state->record.max_attempts()};
+  absl::SNPrintF(hello.fork_id, sizeof hello.fork_id, "%s", state->record.fork_id());
+  absl::SNPrintF(hello.host_name, sizeof hello.host_name, "%s", context_.this_host.name());
+
+  const absl::MutexLock lock(&mutex_);
+  const CloneAttempt* key = attempt.get();
+  if (const auto entry = workers_.find(key); entry != workers_.end()) return entry->second;
+  auto worker = std::make_shared<TaskWorker>(context_, hello);
+  const auto handle_exit = [this, key, worker](const std::string& crash_reason) {
+    const absl::MutexLock exit_lock(&mutex_);
+    workers_.erase(key);
+    return worker->HandleCloneExit(crash_reason);
+  };
+  if (!attempt->SetExitHandler(handle_exit)) return absl::CancelledError("the clone has exited");
+  workers_.emplace(key, worker);
+
+  std::thread([worker, source, revision = state->revision,
+               weak_attempt = std::weak_ptr(attempt)]() mutable {
+    pthread_setname_np(pthread_self(), "ff-task-worker");
+    const bool is_complete = std::exchange(worker, nullptr)->ServeQueue(source.host(), revision);
+    if (source.queue_id() == 0) return;
+    std::this_thread::sleep_for(kExitTimeout);
+    if (const std::shared_ptr<CloneAttempt> remaining_attempt = weak_attempt.lock()) {
+      remaining_attempt->Kill(
+          {is_complete ? "" : "its task queue has ended", /*is_retriable=*/false});
+    }
+  }).detach();
+  return worker;
+}
+
+void TaskService::ServeWorkerConnection(UniqueFd socket) {
+  pthread_setname_np(pthread_self(), "ff-task-stream");
+  WorkerHello hello;
+  const auto stream =
+      TaskStream::Accept(context_.channels.GetTlsContext(), std::move(socket), hello);
+  if (!stream.ok()) {
+    return spdlog::info("accepting a task stream failed: {}", stream.status().ToString());
+  }
+  if (hello.queue_id == 0) {
+    const auto queue = GetParentQueue(hello.fork_id);
+    if (queue.ok()) return (*queue)->ServeWorker(hello, **stream);
+  } else if (const std::optional<StandaloneQueue> entry = FindStandaloneEntry(hello.queue_id)) {
+    if (entry->owner.uid == hello.owner_uid) return entry->queue->ServeWorker(hello, **stream);
+    return (*stream)->RejectWorker(FrameType::kRefusal);
+  }
+  (*stream)->RejectWorker(FrameType::kEnd);
+}
+
+}  // namespace flockfork

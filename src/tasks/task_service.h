@@ -1,0 +1,61 @@
+#pragma once
+
+#include <flockfork.h>
+
+#include <map>
+
+#include "cluster/host/fork_table.h"
+
+namespace flockfork {
+
+class TaskQueue;
+class TaskWorker;
+class TimelineRecorder;
+
+// The task queues and the workers of this host: who may reach them, and when they end. Each has a
+// thread, so the service must live until the process exits. Errors are guest errors. Thread-safe.
+class TaskService {
+ public:
+  TaskService(const ClusterContext& context, ForkTable& table, TimelineRecorder& recorder)
+      : context_(context), table_(table), recorder_(recorder) {}
+
+  absl::StatusOr<ff_task_queue_address> OpenStandaloneQueue(const GuestProcess& owner,
+                                                            const ff_task_queue_options& options);
+  absl::StatusOr<std::shared_ptr<TaskQueue>> FindStandaloneQueue(uint64_t queue_id,
+                                                                 const GuestProcess& owner);
+  void CloseStandaloneQueue(uint64_t queue_id);
+  // Makes a fork of `owner_uid` end with the queue, at once if that has ended. Has no effect if the
+  // queue belongs to another user.
+  void AttachFork(uint64_t queue_id, const std::string& fork_id, uid_t owner_uid);
+
+  // These two create their result on first use.
+  absl::StatusOr<std::shared_ptr<TaskQueue>> GetParentQueue(const std::string& fork_id);
+  absl::StatusOr<std::shared_ptr<TaskWorker>> GetWorker(
+      const std::shared_ptr<CloneAttempt>& attempt);
+
+  // Serves the connection of another host's worker, on the calling thread.
+  void ServeWorkerConnection(UniqueFd socket);
+
+ private:
+  struct StandaloneQueue {
+    GuestProcess owner;
+    std::shared_ptr<TaskQueue> queue;
+  };
+
+  std::optional<StandaloneQueue> FindStandaloneEntry(uint64_t queue_id);
+  bool IsParentPresent(const std::string& fork_id) const;
+  // Drives the timers of `queue` while `is_owner_present`, and then ends it.
+  void RunQueue(TaskQueue& queue, const std::function<bool()>& is_owner_present);
+  void KillRunningClones(const std::string& fork_id);
+
+  const ClusterContext& context_;
+  ForkTable& table_;
+  TimelineRecorder& recorder_;
+
+  absl::Mutex mutex_;
+  std::map<uint64_t, StandaloneQueue> standalone_queues_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::shared_ptr<TaskQueue>> parent_queues_ ABSL_GUARDED_BY(mutex_);
+  std::map<const CloneAttempt*, std::shared_ptr<TaskWorker>> workers_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace flockfork

@@ -1,0 +1,228 @@
+#include "tasks/task_worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/status.h"
+#include "cluster/guest_error.h"
+#include "rpc/channel_pool.h"
+#include "store/host_directory.h"
+
+namespace flockfork {
+namespace {
+
+constexpr uint64_t kMemoryLimitBytes = uint64_t{256} << 20;
+// A prefetched task returns to the queue if it waits this long behind other tasks.
+constexpr Duration kPrefetchTimeout = 100ms;
+constexpr Duration kReconnectInterval = 100ms;
+// A host without a lease can be paused or partitioned, and then still has its queues.
+constexpr Duration kQueueHostTimeout = 20s;
+
+}  // namespace
+
+TaskWorker::TaskWorker(const ClusterContext& context, const WorkerHello& hello)
+    : context_(context),
+      hello_(hello),
+      store_(std::make_shared<PayloadStore>(context.admission, context.data_directory,
+                                            kMemoryLimitBytes)) {}
+
+bool TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision) {
+  TimePoint last_contact_time = Clock::now();
+  while (true) {
+    const auto stream = TaskStream::Connect(context_.channels.GetTlsContext(), host, hello_);
+    bool is_queue_lost = false;
+    if (stream.ok()) {
+      ServeStream(**stream);
+      last_contact_time = Clock::now();
+    } else {
+      const HostStatus status = context_.hosts.GetHostStatus(host, revision);
+      is_queue_lost =
+          HasDaemonExited(status) || (status == HostStatus::kLeaseExpired &&
+                                      Clock::now() > last_contact_time + kQueueHostTimeout);
+      spdlog::log(is_queue_lost ? spdlog::level::warn : spdlog::level::debug,
+                  "fork_id={} cannot reach the task queue on host {} ({}): {}", hello_.fork_id,
+                  host.name(), DescribeHostStatus(status), stream.status().ToString());
+    }
+    const absl::MutexLock lock(&mutex_);
+    if (is_queue_lost) EndWork(absl::OkStatus());
+    if (changed_.WaitUntil(mutex_, Clock::now() + kReconnectInterval,
+                           [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return has_ended_; })) {
+      return is_queue_complete_;
+    }
+  }
+}
+
+void TaskWorker::ServeStream(TaskStream& stream) {
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (has_ended_) return;
+    stream_ = &stream;
+    // These have slot_count 0, so the queue assigns nothing before it knows them all.
+    for (const auto& [task_id, task] : held_tasks_) {
+      stream.SendFrame({.type = FrameType::kResume, .task_id = task_id});
+    }
+    SendFrame({FrameType::kDemand});
+  }
+  stream.ExchangeFrames(*this).IgnoreError();
+  const absl::MutexLock lock(&mutex_);
+  stream_ = nullptr;
+  unclaimed_tasks_.clear();
+}
+
+std::shared_ptr<Payload> TaskWorker::AllocatePayload(const FrameHeader& header) {
+  if (header.type != FrameType::kTask) return Payload::CreateDiscarding(header.payload_bytes);
+  return store_->AllocatePayload(header.payload_bytes, /*is_required=*/true);
+}
+
+void TaskWorker::HandleFrame(const FrameHeader& header, std::shared_ptr<const Payload> payload) {
+  const absl::MutexLock lock(&mutex_);
+  if (has_ended_) return;
+  const uint64_t task_id = header.task_id;
+  if (header.type == FrameType::kTask && payload->IsStored()) {
+    unclaimed_tasks_.push_back({task_id, std::move(payload), header.value != 0, Clock::now()});
+  } else if (header.type == FrameType::kTask) {
+    EndWork(MakeNoSpaceError(context_.this_host.name(), "input", task_id, payload->GetSize()));
+  } else if (header.type == FrameType::kCancel) {
+    if (const auto held = held_tasks_.find(task_id); held != held_tasks_.end()) {
+      held->second.is_redundant = true;
+    } else if (std::erase_if(unclaimed_tasks_,
+                             [&](const Task& task) { return task.id == task_id; }) > 0) {
+      SendFailure(task_id, RunFailure::kReturned);
+    }
+  } else if (header.type == FrameType::kEnd) {
+    is_queue_complete_ = header.value != 0;
+    EndWork(absl::OkStatus());
+  } else if (header.type == FrameType::kRefusal) {
+    EndWork(MakeGuestError(EPERM, "the task queue belongs to another user"));
+  }
+}
+
+TimePoint TaskWorker::RunDueActions() {
+  changed_.NotifyAll();
+  const absl::MutexLock lock(&mutex_);
+  const size_t claim_count = GetClaimCount();
+  if (unclaimed_tasks_.size() <= claim_count) return TimePoint::max();
+  const TimePoint expiry_time = unclaimed_tasks_[claim_count].arrival_time + kPrefetchTimeout;
+  if (Clock::now() < expiry_time) return expiry_time;
+  for (; unclaimed_tasks_.size() > claim_count; unclaimed_tasks_.pop_back()) {
+    SendFailure(unclaimed_tasks_.back().id, RunFailure::kReturned);
+  }
+  return TimePoint::max();
+}
+
+absl::StatusOr<std::optional<TaskWorker::Task>> TaskWorker::ClaimTask(const WaitLimit& limit) {
+  const absl::MutexLock lock(&mutex_);
+  ++waiting_claim_count_;
+  if (waiting_claim_count_ > unclaimed_tasks_.size()) SendFrame({FrameType::kDemand});
+  const absl::Status status = limit.WaitUntil(
+      changed_, mutex_,
+      [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return has_ended_ || CanClaimTask(); });
+  --waiting_claim_count_;
+  has_expired_claim_ = !status.ok();
+  FF_RETURN_IF_ERROR(AddContext(status, "no task is available"));
+  FF_RETURN_IF_ERROR(claim_status_);
+  if (has_ended_) return std::nullopt;
+
+  Task task = std::move(unclaimed_tasks_.front());
+  unclaimed_tasks_.pop_front();
+  held_tasks_[task.id] = {Clock::now(), task.is_exclusive};
+  return task;
+}
+
+bool TaskWorker::CanClaimTask() const {
+  if (unclaimed_tasks_.empty()) return false;
+  return held_tasks_.empty() ||
+         (!unclaimed_tasks_.front().is_exclusive && !held_tasks_.begin()->second.is_exclusive);
+}
+
+std::shared_ptr<Payload> TaskWorker::AllocateOutput(uint64_t task_id, uint64_t size_bytes) {
+  absl::ReleasableMutexLock lock(&mutex_);
+  const absl::StatusOr<HeldTask> task = FindHeldTask(task_id);
+  lock.Release();
+  if (!task.ok() || task->is_redundant) return Payload::CreateDiscarding(size_bytes);
+  return store_->AllocatePayload(size_bytes, /*is_required=*/true);
+}
+
+absl::Status TaskWorker::CompleteTask(uint64_t task_id, std::shared_ptr<const Payload> output) {
+  const absl::MutexLock lock(&mutex_);
+  FF_ASSIGN_OR_RETURN(const HeldTask task, FindHeldTask(task_id));
+  if (!task.is_redundant && !output->IsStored()) {
+    return MakeNoSpaceError(context_.this_host.name(), "output", task_id, output->GetSize());
+  }
+  held_tasks_.erase(task_id);
+  changed_.NotifyAll();
+  if (task.is_redundant) {
+    SendFailure(task_id, RunFailure::kReturned);
+  } else {
+    SendFrame({.type = FrameType::kOutput,
+               .task_id = task_id,
+               .value = ToMicroseconds(Clock::now() - task.claim_time)},
+              std::move(output));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status TaskWorker::FailTask(uint64_t task_id, RunFailure failure, std::string_view reason) {
+  const absl::MutexLock lock(&mutex_);
+  FF_RETURN_IF_ERROR(FindHeldTask(task_id).status());
+  held_tasks_.erase(task_id);
+  changed_.NotifyAll();
+  SendFailure(task_id, failure, reason);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> TaskWorker::WaitUntilRedundant(uint64_t task_id, const WaitLimit& limit) {
+  const absl::MutexLock lock(&mutex_);
+  FF_RETURN_IF_ERROR(limit.WaitUntil(changed_, mutex_, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return !held_tasks_.contains(task_id) || held_tasks_.at(task_id).is_redundant;
+  }));
+  return held_tasks_.contains(task_id);
+}
+
+bool TaskWorker::HandleCloneExit(const std::string& crash_reason) {
+  const absl::MutexLock lock(&mutex_);
+  const auto tasks = std::exchange(held_tasks_, {});
+  has_ended_ = true;
+  for (const auto& [task_id, task] : tasks) {
+    if (crash_reason.empty()) break;
+    SendFailure(
+        task_id, tasks.size() == 1 ? RunFailure::kCrashed : RunFailure::kSuspected,
+        absl::StrFormat("task %d has crashed its clone max_attempts=%d times; clone %d: %s; "
+                        "see `flockfork logs %s %d`",
+                        task_id, hello_.max_attempts, hello_.clone_id, crash_reason, hello_.fork_id,
+                        hello_.clone_id));
+  }
+  EndWork(absl::OkStatus());
+  return !crash_reason.empty() && !tasks.empty();
+}
+
+void TaskWorker::EndWork(const absl::Status& claim_status) {
+  has_ended_ = true;
+  claim_status_.Update(claim_status);
+  unclaimed_tasks_.clear();
+  for (auto& [task_id, task] : held_tasks_) task.is_redundant = true;
+  if (stream_ != nullptr) stream_->FinishSending();
+  changed_.NotifyAll();
+}
+
+absl::StatusOr<TaskWorker::HeldTask> TaskWorker::FindHeldTask(uint64_t task_id) const {
+  if (const auto held = held_tasks_.find(task_id); held != held_tasks_.end()) return held->second;
+  return MakeGuestError(EINVAL, absl::StrFormat("this attempt does not hold task_id=%d", task_id));
+}
+
+uint32_t TaskWorker::GetClaimCount() const {
+  return has_ended_ ? 0 : std::max(waiting_claim_count_, has_expired_claim_ ? 1U : 0U);
+}
+
+// Without a stream the frame is dropped: the queue repeats the runs of a broken stream.
+void TaskWorker::SendFrame(FrameHeader header, std::shared_ptr<const Payload> payload) {
+  header.slot_count = held_tasks_.size() + GetClaimCount();
+  if (stream_ != nullptr) stream_->SendFrame(header, std::move(payload));
+}
+
+void TaskWorker::SendFailure(uint64_t task_id, RunFailure failure, std::string_view reason) {
+  const std::shared_ptr<Payload> payload = store_->CopyPayload(reason, /*is_required=*/true);
+  SendFrame({.type = FrameType::kFailure, .task_id = task_id, .value = static_cast<int>(failure)},
+            payload->IsStored() ? payload : nullptr);
+}
+
+}  // namespace flockfork

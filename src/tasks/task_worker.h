@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cluster/cluster_context.h"
+#include "tasks/task_scheduler.h"
+#include "tasks/task_stream.h"
+
+namespace flockfork {
+
+// The tasks of one attempt of a clone, in the daemon of its host. It knows which tasks the clone
+// holds, and so which ones a crash counts against. Errors are guest errors. Thread-safe.
+class TaskWorker : private TaskStream::Handler {
+ public:
+  struct Task {
+    uint64_t id = 0;
+    std::shared_ptr<const Payload> input;
+    bool is_exclusive = false;
+    TimePoint arrival_time;
+  };
+
+  TaskWorker(const ClusterContext& context, const WorkerHello& hello);
+
+  // Connects to the queue on `host`, again after each interruption, until the queue or the clone
+  // has ended. `host` was registered at `revision`. Returns true if the consumer has every output.
+  bool ServeQueue(const proto::HostReference& host, int64_t revision);
+
+  // The calls of flockfork.h. ClaimTask returns nothing once the queue has ended.
+  absl::StatusOr<std::optional<Task>> ClaimTask(const WaitLimit& limit);
+  // Returns the destination for the argument of CompleteTask.
+  std::shared_ptr<Payload> AllocateOutput(uint64_t task_id, uint64_t size_bytes);
+  absl::Status CompleteTask(uint64_t task_id, std::shared_ptr<const Payload> output);
+  absl::Status FailTask(uint64_t task_id, RunFailure failure, std::string_view reason);
+  absl::StatusOr<bool> WaitUntilRedundant(uint64_t task_id, const WaitLimit& limit);
+
+  // `crash_reason` is empty unless the clone has failed by itself. Returns true if the crash counts
+  // against its tasks.
+  bool HandleCloneExit(const std::string& crash_reason);
+
+ private:
+  struct HeldTask {
+    TimePoint claim_time;
+    bool is_exclusive = false;
+    bool is_redundant = false;
+  };
+
+  std::shared_ptr<Payload> AllocatePayload(const FrameHeader& header) override;
+  void HandleFrame(const FrameHeader& header, std::shared_ptr<const Payload> payload) override;
+  TimePoint RunDueActions() override;
+
+  void ServeStream(TaskStream& stream);
+  void EndWork(const absl::Status& claim_status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool CanClaimTask() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  absl::StatusOr<HeldTask> FindHeldTask(uint64_t task_id) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  uint32_t GetClaimCount() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  void SendFrame(FrameHeader header, std::shared_ptr<const Payload> payload = nullptr)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void SendFailure(uint64_t task_id, RunFailure failure, std::string_view reason = {})
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const ClusterContext& context_;
+  const WorkerHello hello_;
+  const std::shared_ptr<PayloadStore> store_;
+
+  absl::Mutex mutex_;
+  ConditionVariable changed_;
+  TaskStream* stream_ ABSL_GUARDED_BY(mutex_) = nullptr;
+  std::deque<Task> unclaimed_tasks_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, HeldTask> held_tasks_ ABSL_GUARDED_BY(mutex_);
+  uint32_t waiting_claim_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // The last claim has timed out. It still asks for a task, or polling would never get one.
+  bool has_expired_claim_ ABSL_GUARDED_BY(mutex_) = false;
+  bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_queue_complete_ ABSL_GUARDED_BY(mutex_) = false;
+  absl::Status claim_status_ ABSL_GUARDED_BY(mutex_);  // What claims return after the end.
+};
+
+}  // namespace flockfork

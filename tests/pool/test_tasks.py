@@ -1,0 +1,209 @@
+"""The task calls of flockfork.h, step by step and as whole jobs under faults."""
+
+import json
+import signal
+from errno import ECANCELED, EHOSTDOWN, EINVAL, EPIPE, ETIMEDOUT
+from os import kill
+
+import pytest
+from local_pool import wait_until
+from scripted_fork import LONG_TIMEOUT_MS, RUNNING, ScriptedFork
+
+CLAIM = f"claim {LONG_TIMEOUT_MS}"
+OUTPUT = f"output {LONG_TIMEOUT_MS}"
+RETURNED, CRASHED, FATAL = range(3)
+
+
+def submit_tasks(fork, *inputs):
+    for task_id, text in enumerate(inputs):
+        assert fork.call_parent(f"submit -1 {text}") == (task_id, "")
+    assert fork.call_parent("close_tasks") == (0, "")
+
+
+def start_job(pool, **settings):
+    return pool.start_guest("task_job", *(f"{name}={value}" for name, value in settings.items()))
+
+
+def finish_job(job):
+    stdout, stderr = job.communicate("\n", timeout=120)
+    assert job.returncode == 0, stderr
+    return json.loads(stdout)
+
+
+def wait_until_forks_finish(pool):
+    wait_until(lambda: all(host["clone_count"] == 0 for host in pool.read_json("hosts")))
+
+
+def test_outputs_arrive_once_in_order_of_completion(shared_pool):
+    fork = ScriptedFork(shared_pool, 1)
+    assert fork.call_clone(1, "claim 10")[0] == -ETIMEDOUT
+    assert fork.call_parent("output 10")[0] == -ETIMEDOUT
+    submit_tasks(fork, "first", "second")
+    assert fork.call_parent("submit -1 late")[0] == -EPIPE
+    assert fork.call_clone(1, "complete 0 unclaimed")[0] == -EINVAL
+    assert fork.call_clone(1, CLAIM) == (1, "0 first")
+    wait_until(lambda: fork.call_clone(1, "claim 0") == (1, "1 second"))
+    assert fork.call_clone(1, "complete 1 SECOND") == (0, "")
+    assert fork.call_clone(1, "complete 0 FIRST") == (0, "")
+    assert fork.call_parent(OUTPUT) == (1, "1 SECOND")
+    assert fork.call_clone(1, "claim 100")[0] == -ETIMEDOUT
+    assert fork.call_parent(OUTPUT) == (1, "0 FIRST")
+    assert fork.call_clone(1, CLAIM) == (0, "")
+    assert fork.call_parent(OUTPUT) == (0, "")
+    fork.call_parent("kill")
+
+
+def test_idle_clone_repeats_a_hung_task_and_the_first_output_counts(shared_pool):
+    fork = ScriptedFork(shared_pool, 2)
+    submit_tasks(fork, "input")
+    assert fork.call_clone(1, CLAIM) == (1, "0 input")
+    assert fork.call_clone(2, "complete 0 unclaimed")[0] == -EINVAL
+    assert fork.call_clone(2, CLAIM) == (1, "0 input")
+    assert fork.call_clone(2, "complete 0 early") == (0, "")
+    assert fork.call_clone(1, "wait_redundant 0") == (1, "")
+    assert fork.call_clone(1, "complete 0 late") == (0, "")
+    assert fork.call_clone(1, "wait_redundant 0") == (0, "")
+    assert fork.call_parent(OUTPUT) == (1, "0 early")
+    assert fork.call_parent(OUTPUT) == (0, "")
+    fork.call_parent("kill")
+
+
+def test_only_reported_crashes_and_fatal_errors_cancel_a_task(shared_pool):
+    fork = ScriptedFork(shared_pool, 1, max_attempts=2)
+    submit_tasks(fork, "input", "input")
+    for task_id, failure in [(0, RETURNED), (0, CRASHED), (0, RETURNED), (0, CRASHED), (1, FATAL)]:
+        assert fork.call_clone(1, CLAIM) == (1, f"{task_id} input")
+        assert fork.call_clone(1, f"fail {task_id} {failure}reason {task_id}") == (0, "")
+    assert fork.call_parent(OUTPUT) == (-ECANCELED, "reason 0")
+    assert fork.call_parent(OUTPUT) == (-ECANCELED, "reason 1")
+    assert fork.call_parent(OUTPUT) == (0, "")
+    fork.call_parent("kill")
+
+
+@pytest.mark.parametrize("max_attempts", [1, 3])
+def test_crash_counts_against_the_task_and_not_the_clone(shared_pool, max_attempts):
+    fork = ScriptedFork(shared_pool, 1, max_attempts=max_attempts)
+    submit_tasks(fork, "input")
+    for attempt in range(1, max_attempts + 1):
+        assert fork.call_clone(1, CLAIM) == (1, "0 input")
+        fork.post_command(1, "exit 7")
+        fork.wait_for_attempt(1, attempt + 1)
+    result, text = fork.call_parent(OUTPUT)
+    assert result == -ECANCELED and "task 0" in text and "status 7" in text
+    assert fork.call_parent(OUTPUT) == (0, "")
+    assert fork.call_parent("member 1")[0] == RUNNING
+    fork.call_parent("kill")
+
+
+def test_tasks_beside_a_crashing_task_are_not_cancelled(shared_pool):
+    job = start_job(shared_pool, thread_count=4, task_count=30, task_us=20_000, crash_interval=10)
+    assert finish_job(job)["cancelled_count"] == 3
+
+
+def test_finished_outputs_precede_the_error_for_final_clones(shared_pool):
+    fork = ScriptedFork(shared_pool, 1)
+    submit_tasks(fork, "first", "second")
+    assert fork.call_clone(1, CLAIM) == (1, "0 first")
+    assert fork.call_clone(1, "complete 0 FIRST") == (0, "")
+    fork.post_command(1, "exit 0")
+    assert fork.join_clones() == 1
+    assert fork.call_parent(OUTPUT) == (1, "0 FIRST")
+    assert fork.call_parent(OUTPUT)[0] == -EHOSTDOWN
+
+
+@pytest.mark.parametrize("limit", ["count", "bytes", "output", "user"])
+def test_limit(shared_pool, limit):
+    assert shared_pool.run_guest("task_limits", limit).stdout
+
+
+def test_full_disk_refuses_submissions_and_loses_no_output(create_pool):
+    pool = create_pool(2, settings={"min_free_disk_mib": 16}, disk_mib=64)
+    assert pool.run_guest("task_limits", "disk").stdout
+
+
+@pytest.mark.parametrize("window_bytes", [0, 1, 1 << 30])
+@pytest.mark.parametrize("size_bytes, task_count", [(0, 5000), (20_001, 2000), (3 << 20, 40)])
+def test_threads_yield_one_output_for_each_task(shared_pool, window_bytes, size_bytes, task_count):
+    job = start_job(
+        shared_pool, thread_count=3, task_count=task_count, input_bytes=size_bytes,
+        output_bytes=size_bytes, window_bytes=window_bytes,
+    )
+    fork_id = finish_job(job)["fork_id"]
+    wait_until(lambda: shared_pool.read_json("inspect", fork_id)["state"] == "succeeded")
+
+
+@pytest.mark.parametrize("output_bytes", [10_000, 1 << 20])
+def test_unreceived_outputs_wait_on_disk(create_pool, output_bytes):
+    pool = create_pool(3)
+    total_bytes = 400 << 20
+    job = start_job(
+        pool, task_count=total_bytes // output_bytes, output_bytes=output_bytes, pause_index=0
+    )
+    assert job.stdout.readline() == "paused\n"
+    wait_until(lambda: pool.get_traffic()["host0"]["received_bytes"] > total_bytes)
+    finish_job(job)
+    assert pool.read_peak_memory_mib("host0") < 250
+
+
+def test_stalled_consumer_of_ordered_outputs_stops_the_tasks(create_pool):
+    pool = create_pool(3)
+    job = start_job(
+        pool, clone_count=1, task_count=600, output_bytes=1 << 20, window_bytes=4 << 30,
+        pause_index=1,
+    )
+    assert job.stdout.readline() == "paused\n"
+    finish_job(start_job(pool, clone_count=1, task_count=1, task_us=2_000_000))
+    assert pool.get_traffic()["host0"]["received_bytes"] < 250 << 20
+    finish_job(job)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "isolate", "restart"])
+def test_job_continues_without_a_spare_host(create_pool, fault):
+    pool = create_pool(4)
+    job = start_job(
+        pool, clone_count=3, task_count=300, output_bytes=100_000, task_us=10_000,
+        window_bytes=1 << 20, pause_index=50,
+    )
+    assert job.stdout.readline() == "paused\n"
+    pool.inject_fault("host2", fault)
+    finish_job(job)
+
+
+def test_calls_that_time_out_during_a_pause_of_the_daemon_lose_nothing(create_pool):
+    pool = create_pool(2)
+    fork = ScriptedFork(pool, 1)
+    assert fork.call_parent("output 0")[0] == -ETIMEDOUT
+    assert fork.call_parent("submit -1 input") == (0, "")
+    assert fork.call_clone(1, CLAIM) == (1, "0 input")
+    assert fork.call_clone(1, "complete 0 output") == (0, "")
+    daemon_pid = pool.get_daemon_pid("host0")
+    kill(daemon_pid, signal.SIGSTOP)
+    assert fork.call_parent("output 0")[0] == -ETIMEDOUT
+    assert fork.call_parent("submit 0 refused")[0] == -ETIMEDOUT
+    kill(daemon_pid, signal.SIGCONT)
+    assert fork.call_parent("close_tasks") == (0, "")
+    assert fork.call_parent(OUTPUT) == (1, "0 output")
+    assert fork.call_parent(OUTPUT) == (0, "")
+
+
+def test_job_survives_a_partition_of_the_submitting_host(create_pool):
+    pool = create_pool(3, settings={"log_level": "debug"})
+    job = start_job(pool, task_count=400, task_us=10_000, pause_index=20)
+    assert job.stdout.readline() == "paused\n"
+    pool.inject_fault("host0", "isolate")
+    wait_until(lambda: pool.read_daemon_log("host0").count("left its task queue") == 2)
+    pool.inject_fault("host0", "heal")
+    finish_job(job)
+
+
+@pytest.mark.parametrize("window_bytes", [0, 1])
+@pytest.mark.parametrize("is_daemon_restarted", [False, True])
+def test_clones_end_once_the_queue_is_gone(create_pool, window_bytes, is_daemon_restarted):
+    pool = create_pool(3)
+    job = start_job(pool, task_count=5000, task_us=50_000, window_bytes=window_bytes, pause_index=4)
+    assert job.stdout.readline() == "paused\n"
+    if is_daemon_restarted:
+        pool.inject_fault("host0", "restart")
+    else:
+        job.kill()
+    wait_until_forks_finish(pool)
