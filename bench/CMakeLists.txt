@@ -1,5 +1,6 @@
 add_subdirectory(capture)
 add_subdirectory(guests)
+add_subdirectory(image)
 
 add_executable(simulate_qualities simulate_qualities.cc)
 add_executable(cut_benchmark cut_benchmark.cc)

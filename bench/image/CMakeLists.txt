@@ -1,0 +1,10 @@
+if(FLOCKFORK_BUILD_TESTS)
+  add_executable(start_guest start_guest.cc)
+  target_include_directories(start_guest PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(start_guest PRIVATE ff_guest_agent)
+
+  add_executable(start_benchmark start_benchmark.cc)
+  target_link_libraries(start_benchmark PRIVATE ff_cluster ff_paging_testing)
+  target_compile_definitions(start_benchmark PRIVATE START_GUEST_PATH="$<TARGET_FILE:start_guest>")
+  add_dependencies(start_benchmark start_guest)
+endif()
