@@ -22,7 +22,7 @@ def read_number(pattern: str, text: str) -> float:
 
 
 def read_peak_overhead_mib(pool: BenchmarkPool, host_name: str, pid: int) -> float:
-    """Returns the daemon's peak resident size without the pages that its cache now holds."""
+    """Returns the daemon's peak resident size without its images."""
     peak_kib = read_number(r"^VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
     metrics = pool.run_command("metrics", "--host", host_name)
     return peak_kib / 2**10 - read_number(r"^flockfork_paging_stored_bytes (\S+)", metrics) / 2**20

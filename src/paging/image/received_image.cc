@@ -128,9 +128,11 @@ void ReceivedImage::PrepareBlock(PageRange block) {
 
 void ReceivedImage::EvictServedBlocks(PageRange new_block, bool has_room) {
   const absl::MutexLock lock(&eviction_mutex_);
-  const size_t max_count =
-      std::max(kMinServedBlockCount, has_room ? context_.options.cache_limit_bytes / kHugePageSize
-                                              : served_blocks_.size() * 7 / 8);
+  // Admission does not count these pages, so they leave most free memory to the clones.
+  const uint64_t max_bytes =
+      std::min(context_.options.cache_limit_bytes, context_.options.memory_limit_bytes / 8);
+  const size_t max_count = std::max(
+      kMinServedBlockCount, has_room ? max_bytes / kHugePageSize : served_blocks_.size() * 7 / 8);
   const auto is_evictable = [this, is_standby = is_standby_](PageIndex page) {
     return GetIndex().GetServedPages().Contains(page) &&
            (!is_standby || GetIndex().IsExcludedFromStandby(page));

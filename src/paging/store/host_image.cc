@@ -166,16 +166,20 @@ void HostImage::VisitPages(PageRange range, absl::FunctionRef<void(ConstPageSpan
 
 void HostImage::VisitMemoryPages(PageRange range,
                                  absl::FunctionRef<void(ConstPageSpan)> consume) const {
+  const auto visit_file_pages = [&](PageRange part, bool is_unpromoted) {
+    const ConstPageSpan pages{part.first_page, GetStorage(part, /*is_in_file=*/true).bytes};
+    if (!is_unpromoted) return consume(pages);
+    VisitBlocks(part, [&](PageRange block) {
+      for (const Region& region : extents_.GetRegions().FindByPage(IntersectRanges(block, part))) {
+        const absl::ReaderMutexLock lock(&file_->GetBlockMutex(region.range.address));
+        consume(pages.Slice(region.GetPages()));
+      }
+    });
+  };
   VisitMemberRuns(range, present_pages_, [&](PageRange run) {
     PartitionRange(run, file_pages_, [&](PageRange part, bool is_in_file) {
-      VisitBlocks(part, [&](PageRange block) {
-        const MutablePageSpan pages = GetStorage(IntersectRanges(block, part), is_in_file);
-        if (!is_in_file || !unpromoted_pages_.Contains(block.first_page)) {
-          return consume({pages.first_page, pages.bytes});
-        }
-        const absl::ReaderMutexLock lock(&file_->GetBlockMutex(GetFileOffset(block.first_page)));
-        consume({pages.first_page, pages.bytes});
-      });
+      if (is_in_file) return PartitionRange(part, unpromoted_pages_, visit_file_pages);
+      consume({part.first_page, GetStorage(part, is_in_file).bytes});
     });
   });
 }

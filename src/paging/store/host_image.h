@@ -116,7 +116,7 @@ class HostImage {
   PageSet claimed_pages_;              // Present, or being written.
   PageSet present_pages_;
   PageSet copied_pages_;
-  PageSet unpromoted_pages_;  // The whole huge blocks that may still be on small pages.
+  PageSet unpromoted_pages_;  // Those that a PromoteBlock of any image can still move.
   PageSet file_pages_;        // Includes those zero pages of huge blocks that are zero in the file.
   std::atomic<uint64_t> write_count_ = 1;
   std::atomic<uint64_t> indexed_write_count_ = 0;

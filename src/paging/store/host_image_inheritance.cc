@@ -87,14 +87,20 @@ void HostImage::VisitEqualRuns(const HostImage& base, const proto::ImageDelta::B
 
 void HostImage::InheritPromotions(const HostImage& base) {
   const auto inherit_run = [&](PageRange base_run, bool is_unpromoted) {
-    if (is_unpromoted) return;
     for (const Region& base_region : base.extents_.GetRegions().FindByPage(base_run)) {
       for (const Region& region : extents_.GetRegions().FindByAddress(base_region.range)) {
-        unpromoted_pages_.Erase(region.GetPages());
+        if (!is_unpromoted) {
+          unpromoted_pages_.Erase(region.GetPages());
+        } else if (!IsFileWritable()) {
+          // The file's writer can promote a block that is not dense in this image.
+          unpromoted_pages_.Insert(region.GetPages());
+        }
       }
     }
   };
-  for (const PageRange run : base.extents_.GetHugeBlockPages().ListRuns()) {
+  PageSet base_pages = base.unpromoted_pages_;
+  for (const PageRange run : base.extents_.GetHugeBlockPages().ListRuns()) base_pages.Insert(run);
+  for (const PageRange run : base_pages.ListRuns()) {
     PartitionRange(run, base.unpromoted_pages_, inherit_run);
   }
 }
