@@ -1,4 +1,4 @@
-// The part of the example that uses Flockfork: fork, align one slice per clone, gather.
+// The part of the example that uses Flockfork: fork, align one slice per task, gather.
 #pragma once
 
 #include <flockfork.h>
@@ -14,7 +14,8 @@ namespace flockfork::align {
 
 struct JobOutcome {
   std::string fork_id;
-  double start_seconds = 0;  // From the call of ff_fork until all members have passed a barrier.
+  double start_seconds = 0;  // The duration of ff_fork.
+  std::vector<Slice> slices;
   std::vector<AlignmentTotals> slice_totals;  // In slice order.
 };
 

@@ -1,4 +1,4 @@
-// Loads a minimap2 index once, forks, and aligns one slice of the reads on each clone.
+// Loads a minimap2 index once, forks, and aligns slices of the reads as tasks on the clones.
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <iostream>
@@ -38,7 +38,7 @@ absl::StatusOr<JobOutcome> AlignReads(const Options& options, const SliceAligner
   if (options.fork.clone_count > 0) return AlignOnClones(aligner, options.fork, sam_output);
   const Alignments alignments = aligner.AlignSlice({0, aligner.reads.read_count});
   sam_output << alignments.sam_records;
-  return JobOutcome{.slice_totals = {alignments.totals}};
+  return JobOutcome{.slices = {{0, aligner.reads.read_count}}, .slice_totals = {alignments.totals}};
 }
 
 // Checks that each slice has its read count, and aligns `verified_slice_count` of them again here.
@@ -48,11 +48,10 @@ absl::Status VerifySlices(const SliceAligner& aligner, const JobOutcome& outcome
                                    static_cast<int>(GetUsableCoreCount())};
   for (size_t index = 0; index < outcome.slice_totals.size(); ++index) {
     const AlignmentTotals& totals = outcome.slice_totals[index];
-    const Slice slice =
-        Slice{0, aligner.reads.read_count}.GetPart(index, outcome.slice_totals.size());
+    const Slice slice = outcome.slices[index];
     if (totals.read_count != slice.end - slice.begin ||
         (index < verified_slice_count && totals != local_aligner.AlignSlice(slice).totals)) {
-      return absl::DataLossError(absl::StrCat("the result of clone ", index + 1, " is wrong"));
+      return absl::DataLossError(absl::StrCat("the output of task ", index, " is wrong"));
     }
   }
   return absl::OkStatus();
