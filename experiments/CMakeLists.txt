@@ -5,6 +5,8 @@ add_executable(write_tracking write_tracking/write_tracking.cc)
 target_link_libraries(write_tracking PRIVATE ff_checkpoint)
 add_executable(connection_cost control_connections/connection_cost.cc)
 target_link_libraries(connection_cost PRIVATE ff_results_proto ff_rpc)
+add_executable(task_transport task_transport/task_transport.cc)
+target_link_libraries(task_transport PRIVATE ff_control_proto ff_rpc)
 add_executable(fan_out_experiment
   fan_out/datagram_transfer.cc fan_out/main.cc fan_out/tcp_transfer.cc)
 target_link_libraries(fan_out_experiment PRIVATE ff_transport PkgConfig::result_codecs)

@@ -172,9 +172,9 @@ void TaskService::ServeWorkerConnection(UniqueFd socket) {
     if (queue.ok()) return (*queue)->ServeWorker(hello, **stream);
   } else if (const std::optional<StandaloneQueue> entry = FindStandaloneEntry(hello.queue_id)) {
     if (entry->owner.uid == hello.owner_uid) return entry->queue->ServeWorker(hello, **stream);
-    return (*stream)->RejectWorker(FrameType::kRefusal);
+    return (*stream)->SendOnlyFrame(FrameType::kRefusal);
   }
-  (*stream)->RejectWorker(FrameType::kEnd);
+  (*stream)->SendOnlyFrame(FrameType::kEnd);
 }
 
 }  // namespace flockfork

@@ -88,7 +88,7 @@ absl::Status TaskStream::ExchangeFrames(Handler& handler) {
   }
 }
 
-void TaskStream::RejectWorker(FrameType type) {
+void TaskStream::SendOnlyFrame(FrameType type) {
   SendFrame({type});
   FinishSending();
   DiscardingHandler handler;

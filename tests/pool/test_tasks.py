@@ -4,6 +4,7 @@ import json
 import signal
 from errno import ECANCELED, EHOSTDOWN, EINVAL, EPIPE, ETIMEDOUT
 from os import kill
+from pathlib import Path
 
 import pytest
 from local_pool import wait_until
@@ -178,6 +179,8 @@ def test_calls_that_time_out_during_a_pause_of_the_daemon_lose_nothing(create_po
     assert fork.call_clone(1, "complete 0 output") == (0, "")
     daemon_pid = pool.get_daemon_pid("host0")
     kill(daemon_pid, signal.SIGSTOP)
+    status_paths = list(Path(f"/proc/{daemon_pid}/task").glob("*/status"))
+    wait_until(lambda: all("stopped" in path.read_text() for path in status_paths if path.exists()))
     assert fork.call_parent("output 0")[0] == -ETIMEDOUT
     assert fork.call_parent("submit 0 refused")[0] == -ETIMEDOUT
     kill(daemon_pid, signal.SIGCONT)
