@@ -68,9 +68,10 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
 /* No second host copies the image, so clones that lack pages fail if the parent's host is lost.
  * Saves that transfer for a job that cannot outlive its parent. */
 #define FF_FORK_NO_STANDBY 2U
-/* When the parent closes its handle, exits or is killed, its running clones are killed and all
- * results are deleted. The logs stay. For a job whose results only the parent can use. */
-#define FF_FORK_TEMPORARY 4U
+/* Accepts descriptors that cannot be forked. In a clone, a file that is open for appending becomes
+ * its log. Reads and writes fail on the others, such as sockets and other files open for writing.
+ */
+#define FF_FORK_DETACH_DESCRIPTORS 4U
 
 /* ff_fork with a bitwise OR of FF_FORK_* flags. */
 int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags, ff_cluster** cluster);
@@ -81,7 +82,7 @@ typedef void (*ff_clone_hook)(uint32_t clone_id, void* context);
 int ff_register_clone_hook(ff_clone_hook hook, void* context);
 
 /* Frees the handle; NULL is ignored. The clones go on running and fetching pages, even after the
- * parent has exited, unless the fork is FF_FORK_TEMPORARY. No other call may use the handle. */
+ * parent has exited. No other call may use the handle. */
 void ff_close_cluster(ff_cluster* cluster);
 
 /* Describes the calling thread's most recent failure. Valid until its next one. */

@@ -37,4 +37,5 @@ under a limit of 8. A result's size is unknown until it ends, so nothing can be 
 checks the limit, and counts the chunks that other threads are writing.
 
 Python's `map` could have freed its results in a `finally` block, but that misses a parent that is
-killed and a clone that commits later. `FF_FORK_TEMPORARY` leaves it to the parent's daemon.
+killed and a clone that commits later. A fork flag left it to the parent's daemon, until `map` moved to
+[tasks](python-map-tasks.md), which store no results.

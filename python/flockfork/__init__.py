@@ -10,6 +10,7 @@ from .errors import (
     UnsupportedStateError,
 )
 from .hints import discard_memory, mark_scratch, prefetch_memory
+from .parallel_map import imap_items as imap
 from .parallel_map import map_items as map
 
 __all__ = [
@@ -24,6 +25,7 @@ __all__ = [
     "UnsupportedStateError",
     "discard_memory",
     "fork",
+    "imap",
     "map",
     "mark_scratch",
     "prefetch_memory",

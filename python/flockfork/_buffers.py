@@ -11,6 +11,11 @@ Buffer = Any
 _PYBUF_WRITABLE = 0x01
 _PYBUF_ANY_CONTIGUOUS = 0x98
 _PYBUF_C_CONTIGUOUS = 0x38
+_PYBUF_READ = 0x100
+
+_create_memoryview = ctypes.PYFUNCTYPE(
+    ctypes.py_object, ctypes.c_void_p, ctypes.c_ssize_t, ctypes.c_int
+)(("PyMemoryView_FromMemory", ctypes.pythonapi))
 
 
 class _BufferView(ctypes.Structure):
@@ -37,3 +42,8 @@ def borrow_buffer(
         yield view.address or 0, view.size_bytes
     finally:
         ctypes.pythonapi.PyBuffer_Release(ctypes.byref(view))
+
+
+def view_memory(address: int, size_bytes: int) -> Buffer:
+    """Returns a read-only memoryview, which is valid only as long as the memory is."""
+    return _create_memoryview(address, size_bytes, _PYBUF_READ)

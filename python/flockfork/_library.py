@@ -2,14 +2,19 @@
 
 import ctypes
 import errno
+import math
+import time
+from collections.abc import Callable
 from ctypes import POINTER, c_char, c_char_p, c_int, c_size_t, c_ssize_t, c_uint32, c_uint64
-from ctypes import c_void_p
+from ctypes import c_int64, c_void_p
 from pathlib import Path
 
 from .errors import create_error
 
-FF_FORK_TEMPORARY = 4
+FF_FORK_DETACH_DESCRIPTORS = 4
 _LIBRARY_NAME = "libflockfork.so.0"
+# Python runs signal handlers, and so raises KeyboardInterrupt, only between library calls.
+_SIGNAL_CHECK_INTERVAL_SECONDS = 0.25
 
 
 class ForkOptions(ctypes.Structure):
@@ -30,6 +35,29 @@ class MemberRecord(ctypes.Structure):
     ]
 
 
+class Task(ctypes.Structure):
+    _fields_ = [("id", c_uint64), ("data", c_void_p), ("size", c_size_t)]
+
+
+class TaskRun(ctypes.Structure):
+    _fields_ = [
+        ("clone_id", c_uint32),
+        ("run_count", c_uint32),
+        ("host_name", c_char * 64),
+        ("assigned_unix_us", c_int64),
+        ("finished_unix_us", c_int64),
+        ("execution_us", c_int64),
+    ]
+
+
+class TaskQueueOptions(ctypes.Structure):
+    _fields_ = [("ordered_window_bytes", c_uint64), ("max_input_bytes", c_uint64)]
+
+
+class TaskQueueAddress(ctypes.Structure):
+    _fields_ = [("host_name", c_char * 64), ("queue_id", c_uint64)]
+
+
 # The return type, followed by the parameter types.
 _SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ff_fork_with_flags": (c_int, POINTER(ForkOptions), c_uint32, POINTER(c_void_p)),
@@ -44,6 +72,19 @@ _SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ff_send_message": (c_int, c_void_p, c_uint32, c_void_p, c_size_t),
     "ff_receive_message": (c_ssize_t, c_void_p, POINTER(c_uint32), c_void_p, c_size_t, c_int),
     "ff_wait_barrier": (c_int, c_void_p, c_int),
+    "ff_open_task_queue": (
+        c_int, POINTER(TaskQueueOptions), POINTER(TaskQueueAddress), POINTER(c_void_p)
+    ),
+    "ff_fork_for_task_queue": (
+        c_int, POINTER(ForkOptions), c_uint32, POINTER(TaskQueueAddress), POINTER(c_void_p)
+    ),
+    "ff_submit_task": (c_int64, c_void_p, c_void_p, c_size_t, c_int),
+    "ff_close_tasks": (c_int, c_void_p),
+    "ff_claim_task": (c_int, c_void_p, POINTER(Task), c_int),
+    "ff_complete_task": (c_int, c_void_p, c_uint64, c_void_p, c_size_t),
+    "ff_receive_task_run": (
+        c_int, c_void_p, POINTER(Task), POINTER(c_size_t), POINTER(TaskRun), c_int
+    ),
     "ff_commit_result": (c_int, c_void_p, c_void_p, c_size_t),
     "ff_commit_result_file": (c_int, c_void_p, c_int),
     "ff_read_result": (c_ssize_t, c_void_p, c_uint32, c_uint64, c_void_p, c_size_t),
@@ -79,3 +120,13 @@ def convert_to_uint32(name: str, value: int) -> int:
     if not 0 <= value < 1 << 32:
         raise create_error(errno.EINVAL, f"{name}={value} is outside the range 0 to 2**32 - 1")
     return value
+
+
+def wait_interruptibly(call: Callable[[int], int], timeout: float | None = None) -> int:
+    """Repeats `call(timeout_ms)` with short timeouts, and returns its checked result."""
+    deadline = math.inf if timeout is None else time.monotonic() + timeout
+    while True:
+        seconds = min(max(deadline - time.monotonic(), 0), _SIGNAL_CHECK_INTERVAL_SECONDS)
+        result = call(math.ceil(seconds * 1000))
+        if result != -errno.ETIMEDOUT or time.monotonic() >= deadline:
+            return check_result(result)

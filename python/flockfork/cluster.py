@@ -6,7 +6,6 @@ import errno
 import math
 import os
 import sys
-import time
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -17,14 +16,13 @@ from typing import IO, NoReturn
 from ._buffers import Buffer, borrow_buffer
 from ._fork_hooks import Hook, collect_fork_hooks, run_fork_hooks
 from ._interpreter import prefetch_interpreter
-from ._library import ForkOptions, MemberRecord, check_result, convert_to_uint32, library
+from ._library import ForkOptions, MemberRecord, TaskQueueAddress
+from ._library import check_result, convert_to_uint32, library, wait_interruptibly
 from .errors import CloneFailedError
 from .hints import release_scratch_buffers
 
 MAX_MESSAGE_BYTES = 16 << 20
 _SMALL_BUFFER_BYTES = 64 << 10
-# Python runs signal handlers, and so raises KeyboardInterrupt, only between library calls.
-_SIGNAL_CHECK_INTERVAL_SECONDS = 0.25
 
 _clone_hooks: list[Callable[[int], object]] = []
 
@@ -52,7 +50,7 @@ class Cluster:
     """
 
     def __init__(self, handle: ctypes.c_void_p, member_id: int) -> None:
-        self._handle = handle
+        self.handle = handle
         self._has_joined = False
         self.member_id = member_id
         self.is_clone = member_id > 0
@@ -72,10 +70,10 @@ class Cluster:
         if self.is_clone:
             _exit_clone(error)
         try:
-            if error is None and self._handle and not self._has_joined:
+            if error is None and self.handle and not self._has_joined:
                 self._check_clones()
         finally:
-            if self._handle and not self._has_joined:
+            if self.handle and not self._has_joined:
                 self.kill_clones()
 
     def __del__(self) -> None:
@@ -83,13 +81,13 @@ class Cluster:
 
     def close(self) -> None:
         """Frees the handle. The clones continue."""
-        handle, self._handle = self._handle, ctypes.c_void_p()
+        handle, self.handle = self.handle, ctypes.c_void_p()
         library.ff_close_cluster(handle)
 
     def get_member(self, member_id: int) -> Member:
         record = MemberRecord()
         member_id = convert_to_uint32("member_id", member_id)
-        check_result(library.ff_get_member(self._handle, member_id, record))
+        check_result(library.ff_get_member(self.handle, member_id, record))
         return Member(
             MemberState(record.state),
             record.attempt,
@@ -100,7 +98,7 @@ class Cluster:
     def send_message(self, destination_id: int, data: Buffer) -> None:
         destination_id = convert_to_uint32("destination_id", destination_id)
         with borrow_buffer(data) as memory:
-            check_result(library.ff_send_message(self._handle, destination_id, *memory))
+            check_result(library.ff_send_message(self.handle, destination_id, *memory))
 
     def receive_message(self, timeout: float | None = None) -> tuple[int, bytes]:
         """Returns the sender's ID and the message."""
@@ -110,24 +108,24 @@ class Cluster:
         def receive_once(timeout_ms: int) -> int:
             nonlocal buffer
             size = library.ff_receive_message(
-                self._handle, source_id, buffer, len(buffer), timeout_ms
+                self.handle, source_id, buffer, len(buffer), timeout_ms
             )
             if size != -errno.EMSGSIZE:
                 return int(size)
             buffer = ctypes.create_string_buffer(MAX_MESSAGE_BYTES)
             return receive_once(timeout_ms)
 
-        size = _wait_interruptibly(receive_once, timeout)
+        size = wait_interruptibly(receive_once, timeout)
         return source_id.value, ctypes.string_at(buffer, size)
 
     def wait_barrier(self, timeout: float | None = None) -> None:
         """Waits until the parent and every clone have made the same number of calls."""
-        _wait_interruptibly(partial(library.ff_wait_barrier, self._handle), timeout)
+        wait_interruptibly(partial(library.ff_wait_barrier, self.handle), timeout)
 
     def commit_result(self, data: Buffer) -> None:
         """Clone only. Stores the clone's one result on two hosts."""
         with borrow_buffer(data) as memory:
-            check_result(library.ff_commit_result(self._handle, *memory))
+            check_result(library.ff_commit_result(self.handle, *memory))
 
     def commit_result_file(self, file: IO[bytes]) -> None:
         """Like commit_result, with the bytes from the position of `file` to its end."""
@@ -135,7 +133,7 @@ class Cluster:
         if file.seekable():
             # A buffered reader's descriptor is ahead of its position.
             os.lseek(file.fileno(), file.tell(), os.SEEK_SET)
-        check_result(library.ff_commit_result_file(self._handle, file.fileno()))
+        check_result(library.ff_commit_result_file(self.handle, file.fileno()))
 
     def read_result(self, clone_id: int, offset: int = 0, size: int | None = None) -> bytes:
         """Returns up to `size` bytes of a result from `offset`, by default all that remain."""
@@ -147,7 +145,7 @@ class Cluster:
         while True:
             capacity = min(MAX_MESSAGE_BYTES if chunks else _SMALL_BUFFER_BYTES, end - offset)
             buffer = ctypes.create_string_buffer(capacity)
-            count = library.ff_read_result(self._handle, clone_id, offset, buffer, capacity)
+            count = library.ff_read_result(self.handle, clone_id, offset, buffer, capacity)
             chunks.append(ctypes.string_at(buffer, check_result(count)))
             offset += count
             if count < capacity or offset == end:
@@ -158,13 +156,13 @@ class Cluster:
 
         The caller then handles failures: the end of the `with` block no longer raises for them.
         """
-        count = _wait_interruptibly(partial(library.ff_join_clones, self._handle), timeout)
+        count = wait_interruptibly(partial(library.ff_join_clones, self.handle), timeout)
         self._has_joined = True
         return count
 
     def kill_clones(self) -> None:
         """Parent only. Ends the clones that still run. Committed results stay."""
-        check_result(library.ff_kill_clones(self._handle))
+        check_result(library.ff_kill_clones(self.handle))
         self._has_joined = True
 
     def _check_clones(self) -> None:
@@ -190,20 +188,28 @@ def fork(
 
 
 def fork_with_flags(
-    clone_count: int, min_clone_count: int, max_attempts: int, timeout: float, flags: int
+    clone_count: int,
+    min_clone_count: int,
+    max_attempts: int,
+    timeout: float,
+    flags: int,
+    queue_address: TaskQueueAddress | None = None,
 ) -> Cluster:
-    """fork() with a bitwise OR of FF_FORK_* flags."""
+    """fork() with a bitwise OR of FF_FORK_* flags, and optionally for a standalone task queue."""
     options = ForkOptions(
         convert_to_uint32("clone_count", clone_count),
         convert_to_uint32("min_clone_count", min_clone_count),
         convert_to_uint32("max_attempts", max_attempts),
         convert_to_uint32("timeout in ms", math.ceil(timeout * 1000) or 1),
     )
-    _flush_standard_streams()  # Each clone would write the buffered text again.
+    flush_standard_streams()  # Each clone would write the buffered text again.
     prefetch_interpreter()
     fork_hooks = collect_fork_hooks()
     handle = ctypes.c_void_p()
-    result = library.ff_fork_with_flags(options, flags, handle)
+    if queue_address is None:
+        result = library.ff_fork_with_flags(options, flags, handle)
+    else:
+        result = library.ff_fork_for_task_queue(options, flags, queue_address, handle)
     if result != -errno.EINVAL:
         release_scratch_buffers()
     cluster = Cluster(handle, check_result(result))
@@ -226,17 +232,7 @@ def _run_clone_hooks(clone_id: int, fork_hooks: list[Hook]) -> None:
         _exit_clone(error)
 
 
-def _wait_interruptibly(call: Callable[[int], int], timeout: float | None) -> int:
-    """Repeats `call(timeout_ms)` with short timeouts, and returns its checked result."""
-    deadline = math.inf if timeout is None else time.monotonic() + timeout
-    while True:
-        seconds = min(max(deadline - time.monotonic(), 0), _SIGNAL_CHECK_INTERVAL_SECONDS)
-        result = call(math.ceil(seconds * 1000))
-        if result != -errno.ETIMEDOUT or time.monotonic() >= deadline:
-            return check_result(result)
-
-
-def _flush_standard_streams() -> None:
+def flush_standard_streams() -> None:
     for stream in (sys.stdout, sys.stderr):
         if stream is not None and not stream.closed:
             stream.flush()
@@ -249,7 +245,7 @@ def _exit_clone(error: BaseException | None) -> NoReturn:
         code = error.code if isinstance(error, SystemExit) else error
         if code is not None and not isinstance(code, int):
             traceback.print_exception(error)
-        _flush_standard_streams()
+        flush_standard_streams()
         if code is None or isinstance(code, int):
             exit_status = code or 0
     finally:

@@ -1,20 +1,26 @@
-"""map() over clones."""
+"""map() and imap() over clones."""
 
 import contextlib
 import errno
 import gc
 import pickle
 import traceback
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from ._library import FF_FORK_TEMPORARY
-from .cluster import Cluster, fork_with_flags
-from .errors import CloneFailedError
+from ._library import FF_FORK_DETACH_DESCRIPTORS
+from ._tasks import MAX_OUTPUT_BYTES, TaskQueue, claim_tasks, complete_task
+from .cluster import Cluster, flush_standard_streams, fork_with_flags
+from .errors import CloneFailedError, FlockforkError
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
+
+_TASKS_PER_CLONE = 128
+# Below the limit at which ff_submit_task blocks.
+_MAX_OUTSTANDING_TASK_COUNT = 32768
+_IMAP_WINDOW_BYTES = 1 << 30
 
 
 @dataclass
@@ -46,62 +52,149 @@ def map_items(
     """Returns [function(item) for item in items], computed on at most `clone_count` clones.
 
     The clones inherit `function`, `items` and everything that they refer to. Only the return values
-    are pickled. If `function` raises, so does this call, with the exception of the first such item.
-    A clone that crashes starts its items again. The keyword arguments are those of fork().
+    are pickled. An item can run more than once. If `function` raises, so does this call, with the
+    exception of the first such item. The keyword arguments are those of fork().
     """
+    job = _run_job(function, items, clone_count, min_clone_count, max_attempts, timeout)
+    next(job, None)
+    return list(job)
+
+
+def imap_items(
+    function: Callable[[Item], Value],
+    items: Iterable[Item],
+    clone_count: int = 64,
+    *,
+    min_clone_count: int = 0,
+    max_attempts: int = 0,
+    timeout: float = 5.0,
+) -> Generator[Value, None, None]:
+    """Like map(), but yields the values while the job runs. Closing the generator ends the job."""
+    job = _run_job(
+        function, items, clone_count, min_clone_count, max_attempts, timeout, _IMAP_WINDOW_BYTES
+    )
+    next(job, None)
+    return job
+
+
+def _run_job(
+    function: Callable[[Any], object],
+    items: Iterable[Any],
+    clone_count: int,
+    min_clone_count: int,
+    max_attempts: int,
+    timeout: float,
+    ordered_window_bytes: int = 0,
+) -> Generator[Any, None, None]:
+    """Yields None once the job has started, and then the values."""
     if clone_count < 1:
         raise ValueError(f"clone_count={clone_count} must be at least 1")
     item_list = items if isinstance(items, (list, tuple, range)) else list(items)
     if not item_list:
-        return []
-    cluster = fork_with_flags(
-        min(clone_count, len(item_list)),
-        min(min_clone_count, len(item_list)),
-        max_attempts,
-        timeout,
-        FF_FORK_TEMPORARY,
-    )
-    # Closing deletes the results. A traceback would keep the handle from being garbage-collected.
-    with contextlib.closing(cluster):
-        with cluster:
-            if cluster.is_clone:
-                gc.freeze()  # A full collection would fetch every inherited container.
-                begin, end = (
-                    len(item_list) * index // len(cluster.clone_ids)
-                    for index in (cluster.member_id - 1, cluster.member_id)
-                )
-                cluster.commit_result(_map_slice(function, item_list, range(begin, end)))
-        return _read_values(cluster)
+        return
+    clone_count = min(clone_count, len(item_list))
+    min_clone_count = min(min_clone_count, len(item_list))
+    with TaskQueue(ordered_window_bytes) as queue:
+        cluster = fork_with_flags(
+            clone_count, min_clone_count, max_attempts, timeout, FF_FORK_DETACH_DESCRIPTORS,
+            queue.address,
+        )
+        if cluster.is_clone:
+            with cluster:
+                _execute_tasks(cluster, function, item_list)
+        with contextlib.closing(cluster):
+            yield from _exchange_tasks(queue, list(_divide_items(len(item_list), clone_count)))
 
 
-def _read_values(cluster: Cluster) -> list[Any]:
-    """Returns the values of all clones, or raises the first clone's _Failure."""
+def _divide_items(item_count: int, clone_count: int) -> Iterator[range]:
+    """Yields the indices of each task. Tasks are smallest at both ends of the list, where sorted
+    input has its most expensive items."""
+    max_size = item_count // (_TASKS_PER_CLONE * clone_count)
+    begin = 0
+    while begin < item_count:
+        size = max(1, min(max_size, min(begin, item_count - begin) // (16 * clone_count)))
+        yield range(begin, begin + size)
+        begin += size
+
+
+def _exchange_tasks(queue: TaskQueue, tasks: list[range]) -> Iterator[Any]:
+    """Yields as _run_job does."""
+
+    def submit_tasks(begin: int, end: int) -> None:
+        for indices in tasks[begin:end]:
+            queue.submit_task(b"%d %d" % (indices.start, indices.stop))
+        if begin < len(tasks) <= end:
+            queue.close_tasks()
+
+    submitted_count = _MAX_OUTSTANDING_TASK_COUNT
+    submit_tasks(0, submitted_count)
+    yield None
+    outputs: dict[int, tuple[list[Any], _Failure | None]] = {}
+    for task_id in range(len(tasks)):
+        while task_id not in outputs:
+            output = _receive_output(queue, tasks)
+            outputs[queue.last_task_id] = output
+            submit_tasks(submitted_count, submitted_count + 1)
+            submitted_count += 1
+        values, failure = outputs.pop(task_id)
+        yield from values
+        if failure is not None:
+            failure.raise_error()
+
+
+def _receive_output(queue: TaskQueue, tasks: list[range]) -> Any:
+    try:
+        return queue.receive_value()
+    except FlockforkError as error:
+        if error.errno != errno.ECANCELED:
+            raise
+        indices = tasks[queue.last_task_id]
+        name = f"item {indices[0]}" if len(indices) == 1 else f"items {indices[0]} to {indices[-1]}"
+        raise CloneFailedError(errno.EHOSTDOWN, f"{name} failed: {error.strerror}") from None
+
+
+def _execute_tasks(
+    cluster: Cluster, function: Callable[[Any], object], items: Sequence[Any]
+) -> None:
+    gc.freeze()  # A full collection would fetch every inherited container.
+    for task_id, data in claim_tasks(cluster.handle):
+        output = _map_range(function, items, range(*map(int, data.split())))
+        flush_standard_streams()  # The clone can be ended once the parent has the output.
+        complete_task(cluster.handle, task_id, output)
+
+
+def _map_range(function: Callable[[Any], object], items: Sequence[Any], indices: range) -> bytes:
+    """Returns the pickled values up to the first failure, and that _Failure or None."""
     values = []
-    for clone_id in cluster.clone_ids:
-        outcome = pickle.loads(cluster.read_result(clone_id))
-        if isinstance(outcome, _Failure):
-            outcome.raise_error()
-        values += outcome
-    return values
-
-
-def _map_slice(function: Callable[[Any], object], items: Sequence[Any], indices: range) -> bytes:
-    """Returns the pickled list of values, or the pickled _Failure."""
-    values = []
-    item_index = indices.start
+    failure = None
     try:
         for item_index in indices:
             values.append(function(items[item_index]))
-        return pickle.dumps(values, pickle.HIGHEST_PROTOCOL)
     except Exception as error:
-        return pickle.dumps(_Failure(item_index, traceback.format_exc(), _pickle_error(error)))
-
-
-def _pickle_error(error: Exception) -> bytes | None:
-    """Returns None if `error` does not survive a round trip."""
+        failure = _describe_failure(item_index, error)
     try:
+        return _pickle_output((values, failure))
+    except Exception as error:
+        failure = _describe_failure(indices.start, error)
+    for count, value in enumerate(values):
+        try:
+            _pickle_output(value)
+        except Exception as error:
+            return _pickle_output((values[:count], _describe_failure(indices[count], error)))
+    return _pickle_output(([], failure))
+
+
+def _pickle_output(value: object) -> bytes:
+    output = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
+    if len(output) > MAX_OUTPUT_BYTES:
+        raise ValueError(f"the values of one task have {len(output)} bytes; the limit is 1 GiB")
+    return output
+
+
+def _describe_failure(item_index: int, error: Exception) -> _Failure:
+    failure = _Failure(item_index, traceback.format_exc(), None)
+    with contextlib.suppress(Exception):  # The error might not survive a round trip.
         pickled_error = pickle.dumps(error)
         pickle.loads(pickled_error)
-    except Exception:
-        return None
-    return pickled_error
+        failure.pickled_error = pickled_error
+    return failure

@@ -253,16 +253,6 @@ TEST_F(JanitorTest, RetentionNeverRemovesAnUncollectedResult) {
   EXPECT_TRUE(WaitUntil([&] { return !fs::exists(GetReplicaPath(2, record)); }));
 }
 
-TEST_F(JanitorTest, RetentionRemovesUncollectedResultsOfATemporaryForkWithoutParent) {
-  ForkRecord record = MakeTestRecord("f", 1);
-  record.set_is_temporary(true);
-  CreateFork(record);
-  CommitResult();
-  FinishFork("f", /*finished_unix_us=*/0);
-  ASSERT_OK(Retention(context_, {.max_age = 1h}).RemoveExpiredForks(2 * kHourUs, {}));
-  EXPECT_THAT(ListForkIds(), ElementsAre());
-}
-
 TEST_F(JanitorTest, RetentionAppliesBothLimitsAndSparesForksInUse) {
   ForkRecord with_live_parent = MakeTestRecord("a", 1);
   *with_live_parent.mutable_parent_host() = GetHost(0).registry->GetHost();

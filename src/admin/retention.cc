@@ -68,9 +68,8 @@ absl::StatusOr<bool> Retention::IsInUse(const ForkState& fork) const {
   const auto is_uncollected = [](const proto::MemberRecord& member) {
     return member.has_result() && !member.result().is_collected();
   };
-  // Only its parent reads the results of a temporary fork. They remain if its daemon was lost.
   if (fork.GetOverallState() == proto::ForkSummary::RUNNING ||
-      (!fork.record.is_temporary() && std::ranges::any_of(fork.members, is_uncollected))) {
+      std::ranges::any_of(fork.members, is_uncollected)) {
     return true;
   }
   // The parent has not closed its handle, and its daemon would have recorded its exit.

@@ -103,8 +103,8 @@ struct Reply {
 // Each clone's standard output is its result, committed when the clone exits with status 0.
 inline constexpr uint32_t kStdoutIsResult = 1;
 inline constexpr uint32_t kNoStandby = 2;
-inline constexpr uint32_t kTemporary = 4;
-inline constexpr uint32_t kAllForkFlags = kStdoutIsResult | kNoStandby | kTemporary;
+inline constexpr uint32_t kDetachDescriptors = 4;
+inline constexpr uint32_t kAllForkFlags = kStdoutIsResult | kNoStandby | kDetachDescriptors;
 
 // Zero fields select the defaults of ff_fork_options.
 struct ForkArguments {

@@ -27,6 +27,7 @@ struct CaptureRequest {
   // Off because their timestamps can miss a write. Turn it on where nothing rewrites such files in
   // place. See journal/file-changes.md.
   bool trusts_file_timestamps = false;
+  bool detaches_descriptors = false;  // FF_FORK_DETACH_DESCRIPTORS.
 };
 
 // A step of a capture that has begun may outlast the deadline by this much. Abandoning it is safe,

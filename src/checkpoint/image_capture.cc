@@ -66,7 +66,8 @@ absl::Status ImageCapture::ListFilesAndMappings(pid_t caller_tid) {
   // Namespaces belong to a thread, and the leader of a clone never changes its own.
   if (caller_tid != request_.guest.pid) FF_RETURN_IF_ERROR(CheckProcessConfinement(caller_tid));
   FF_RETURN_IF_ERROR(DescribeProcessAttributes(request_.guest.pid, descriptor_));
-  files_.emplace(request_.guest, hello_.connection_fd, memory_files_, budget_, *image_);
+  files_.emplace(request_.guest, hello_.connection_fd, request_.detaches_descriptors, memory_files_,
+                 budget_, *image_);
   FF_RETURN_IF_ERROR(files_->ListFiles());
   return mappings_.ListMappings(reads_flags_, hello_.marker_address);
 }

@@ -10,11 +10,18 @@ import pytest
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "python" / "read_depth.py"
 GENOME_PATH = "/usr/share/doc/ragout/examples/H.Pylori/references/G27.fasta.gz"
 PRELUDE = """
-import contextlib, errno, functools, os, random, sys, tempfile, threading
+import contextlib, errno, functools, os, pickle, random, sys, tempfile, threading
 import flockfork
 
 fork = functools.partial(flockfork.fork, timeout=60, max_attempts=1)
 map_items = functools.partial(flockfork.map, timeout=60)
+imap_items = functools.partial(flockfork.imap, timeout=60)
+
+def call_in_each_clone(function, clone_count):
+    with fork(clone_count) as cluster:
+        if cluster.is_clone:
+            cluster.commit_result(pickle.dumps(function()))
+    return [pickle.loads(cluster.read_result(clone_id)) for clone_id in cluster.clone_ids]
 
 @contextlib.contextmanager
 def expect_error(error_type, text=""):
@@ -140,7 +147,7 @@ def test_clones_reseed_and_run_hooks(run_script):
         random.seed(1)
         hook_ids = []
         flockfork.register_clone_hook(hook_ids.append)
-        values = map_items(lambda _: (random.random(), hook_ids), range(3), clone_count=3)
+        values = call_in_each_clone(lambda: (random.random(), hook_ids), clone_count=3)
         assert [ids for _, ids in values] == [[1], [2], [3]] and not hook_ids
         assert len({value for value, _ in values} | {random.Random(1).random()}) == 4
         assert random.random() == random.Random(1).random()
@@ -159,12 +166,12 @@ def test_clones_run_at_fork_hooks_and_keep_their_threads(run_script):
         os.register_at_fork(after_in_child=lambda: 1 / 0)
         os.register_at_fork(before=lock.acquire, after_in_child=reseed_and_unlock)
         os.register_at_fork(after_in_child=buffer.clear)
-        def generate_tokens(_):
+        def generate_tokens():
             assert worker.is_alive() and not lock.locked()
             assert executor.submit(threading.current_thread).result() is worker
             return generator.random(), buffer.pop() if buffer else os.urandom(8), tempfile.mktemp()
         tempfile.mktemp()
-        rows = [*map_items(generate_tokens, range(3), clone_count=3), generate_tokens(None)]
+        rows = [*call_in_each_clone(generate_tokens, clone_count=3), generate_tokens()]
         assert len({token for row in rows for token in row}) == 12, rows
     """)
 
@@ -192,6 +199,86 @@ def test_map_raises_the_exception_of_the_first_failed_item(run_script):
         with expect_error(TypeError, "pickle"):
             map_items(lambda _: threading.Lock(), [0])
     """)
+
+
+def test_map_raises_without_waiting_for_later_items(run_script):
+    run_script("""
+        def compute_inverse(number):
+            return 1 / number if number >= 0 else threading.Event().wait()
+        with expect_error(ZeroDivisionError):
+            map_items(compute_inverse, [2, 1, 0, -1, -2], clone_count=2)
+    """)
+
+
+def test_map_names_the_item_that_crashes_its_clone(run_script):
+    run_script("""
+        with expect_error(flockfork.CloneFailedError, "item 3 failed"):
+            map_items(lambda number: number == 3 and os._exit(1), range(6), clone_count=2)
+    """)
+
+
+def test_map_gives_the_remaining_items_to_the_free_clone(run_script):
+    run_script("""
+        directory = tempfile.TemporaryDirectory()
+        def wait_for_next_item(index):
+            os.makedirs(f"{directory.name}/{index}", exist_ok=True)
+            while index == 0 and not os.path.exists(f"{directory.name}/1"):
+                pass
+            return index
+        assert map_items(wait_for_next_item, range(50), clone_count=2) == list(range(50))
+    """)
+
+
+def test_imap_yields_values_while_later_items_run(run_script):
+    run_script("""
+        values = imap_items(lambda n: n if n < 5 else threading.Event().wait(), range(9), 2)
+        assert [next(values) for _ in range(5)] == list(range(5))
+        assert map_items(abs, [-1, -2], clone_count=2) == [1, 2]
+        values.close()
+        assert list(imap_items(abs, [])) == []
+    """)
+
+
+def test_imap_yields_all_values_before_a_failed_item(run_script):
+    run_script("""
+        flockfork.parallel_map._MAX_OUTSTANDING_TASK_COUNT = 7
+        assert list(imap_items(abs, range(9999), clone_count=2)) == list(range(9999))
+        for error_type, fail in [(ZeroDivisionError, lambda: 1 / 0), (TypeError, threading.Lock)]:
+            values = []
+            with expect_error(error_type):
+                values.extend(imap_items(lambda n: fail() if n == 5003 else n, range(9999), 2))
+            assert values == list(range(5003))
+    """)
+
+
+def test_map_accepts_sockets_and_log_files(run_script, shared_pool):
+    run_script("""
+        import logging, selectors, socket
+        directory = tempfile.TemporaryDirectory()
+        logging.basicConfig(filename=f"{directory.name}/log", format="%(message)s")
+        data_file = open(f"{directory.name}/data", "wb", buffering=0)
+        server = socket.socket(socket.AF_UNIX)
+        server.bind(f"{directory.name}/socket")
+        server.listen()
+        client = socket.socket(socket.AF_UNIX)
+        client.connect(server.getsockname())
+        selector = selectors.EpollSelector()
+        selector.register(server, selectors.EVENT_READ)
+
+        map_items(logging.warning, ["from a clone"])
+        for transfer in (client.send, data_file.write, lambda _: client.recv(1)):
+            with expect_error(OSError):
+                map_items(transfer, [b"from a clone"])
+        with expect_error(flockfork.UnsupportedStateError):
+            fork(1)
+        client.send(b"from the parent")
+        assert server.accept()[0].recv(100) == b"from the parent"
+        logging.warning("from the parent")
+        assert open(f"{directory.name}/log").read() == "from the parent\\n"
+    """)
+    fork_ids = [fork["fork_id"] for fork in shared_pool.read_json("forks")]
+    logs = (shared_pool.run_command("logs", fork_id, check=False).stdout for fork_id in fork_ids)
+    assert any("from a clone" in log for log in logs)
 
 
 def test_hints_take_numpy_arrays(run_script):

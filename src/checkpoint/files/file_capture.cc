@@ -105,6 +105,17 @@ void DescribeStandardStreams(const GuestFile& file, proto::Descriptor& descripto
     *descriptor.add_open_files() = description;
 }
 
+absl::Status DetachFile(const GuestFile& file, OpenFile& description) {
+  description.set_status_flags(O_RDWR);
+  if (S_ISREG(file.status.st_mode) && (file.flags & O_APPEND) != 0) {
+    description.set_endpoint(OpenFile::STANDARD_ERROR);
+  } else {
+    // Every transfer on an empty epoll set fails, and it is never ready, so event loops stay idle.
+    description.mutable_epoll_set();
+  }
+  return absl::OkStatus();
+}
+
 absl::Status RefuseFile(const GuestFile& file) {
   absl::string_view kind = "a kind of file that cannot be forked";
   if (S_ISFIFO(file.status.st_mode)) kind = "a pipe to another process";
@@ -137,6 +148,7 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
     return absl::OkStatus();
   }
   if (file.IsWritable()) {
+    if (detaches_descriptors_) return DetachFile(file, description);
     return MakeRefusal(
         "%s is open for writing, so clones would lose their output or overwrite each other's; "
         "close it before ff_fork, or make it a duplicate of standard error",
@@ -206,7 +218,7 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
   } else if (file.HasNumber(STDIN_FILENO)) {
     description.set_endpoint(OpenFile::UNREADABLE_INPUT);
   } else {
-    return RefuseFile(file);
+    return detaches_descriptors_ ? DetachFile(file, description) : RefuseFile(file);
   }
   return absl::OkStatus();
 }

@@ -13,10 +13,11 @@ namespace flockfork {
 class FileCapture {
  public:
   // `connection_fd` is the guest's descriptor for its connection to the daemon.
-  FileCapture(const PeerIdentity& guest, int connection_fd, MemoryFileTable& memory_files,
-              CopyBudget& budget, FrozenImage& image)
+  FileCapture(const PeerIdentity& guest, int connection_fd, bool detaches_descriptors,
+              MemoryFileTable& memory_files, CopyBudget& budget, FrozenImage& image)
       : guest_(guest),
         connection_fd_(connection_fd),
+        detaches_descriptors_(detaches_descriptors),
         memory_files_(memory_files),
         budget_(budget),
         image_(image) {}
@@ -34,6 +35,7 @@ class FileCapture {
 
   PeerIdentity guest_;
   int connection_fd_;
+  bool detaches_descriptors_;
   MemoryFileTable& memory_files_;
   CopyBudget& budget_;
   FrozenImage& image_;

@@ -77,9 +77,6 @@ std::optional<AttemptOutcome> ParentMember::DetermineOutcome() const {
 }
 
 absl::Status ParentMember::RecordEnd(const AttemptOutcome& outcome) {
-  if (absl::Status status = member_->EndForkIfTemporary(); absl::IsUnavailable(status)) {
-    return status;
-  }
   const auto end_parent = [&](const proto::ForkRecord& fork, proto::MemberRecord& parent) {
     if (parent.has_exited()) return false;
     EndAttempt(fork, outcome, GetUnixMicroseconds(), parent);

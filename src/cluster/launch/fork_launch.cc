@@ -67,7 +67,6 @@ ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const Gu
   record_.set_max_attempts(request_.arguments.max_attempts);
   record_.set_stdout_is_result((request_.arguments.flags & guest_protocol::kStdoutIsResult) != 0);
   record_.set_is_standby_disabled((request_.arguments.flags & guest_protocol::kNoStandby) != 0);
-  record_.set_is_temporary((request_.arguments.flags & guest_protocol::kTemporary) != 0);
   record_.set_epoch(1);
   *record_.mutable_parent_host() = context.this_host;
   *record_.mutable_coordinator() = context.this_host;
@@ -130,6 +129,8 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
                          .prefetch_ranges = request_.prefetch_ranges,
                          .deadline = deadline_,
                          .trusts_file_timestamps = context_.config.trusts_file_timestamps};
+  request.detaches_descriptors =
+      (request_.arguments.flags & guest_protocol::kDetachDescriptors) != 0;
   if (enclosing_attempt_ != nullptr) {
     namespace_hold_ = enclosing_attempt_->HoldNamespace();
     request.has_collapse_filter = enclosing_attempt_->GetProcess().HasCollapseFilter();

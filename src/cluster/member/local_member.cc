@@ -8,8 +8,8 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/member_rules.h"
+#include "results/replica_client.h"
 #include "results/replica_file.h"
-#include "results/result_removal.h"
 #include "store/fork_store.h"
 
 namespace flockfork {
@@ -273,20 +273,6 @@ absl::Status LocalMember::KillClones() {
   };
   view_->WaitForState(is_finished, {.deadline = Clock::now() + 2s}).IgnoreError();
   return absl::OkStatus();
-}
-
-absl::Status LocalMember::EndForkIfTemporary() {
-  const SharedForkState known = view_->GetState();
-  if (known->IsCommitted() && !known->record.is_temporary()) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(const ForkState state,
-                      context_.forks.ReadFork(identity_.fork_id, GetStoreDeadline()));
-  if (!state.record.is_temporary()) return absl::OkStatus();
-  // The kill comes first, so that no commit can follow the deletion.
-  if (!AreAllClonesFinal(state)) {
-    FF_RETURN_IF_ERROR(context_.forks.KillFork(identity_.fork_id, GetStoreDeadline()));
-  }
-  return FreeResults(context_.forks.GetEtcdClient(), context_.results.GetReplicaClient(),
-                     identity_.fork_id, GetStoreDeadline());
 }
 
 absl::Status LocalMember::CheckIsParent(const char* function_name) const {

@@ -59,9 +59,6 @@ class LocalMember {
   // Returns the number of clones that succeeded.
   absl::StatusOr<size_t> JoinClones(const WaitLimit& limit);
   absl::Status KillClones();
-  // Call once the parent has closed its handle or exited. With FF_FORK_TEMPORARY, kills the running
-  // clones and deletes the results. Repeat the call after Unavailable.
-  absl::Status EndForkIfTemporary();
 
  private:
   absl::Status CheckIsParent(const char* function_name) const;
