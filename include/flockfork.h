@@ -235,6 +235,27 @@ int ff_fork_for_task_queue(const ff_fork_options* options, uint32_t flags,
  * from the first ff_claim_task, and cannot report -EHOSTDOWN if all clones fail earlier. */
 int ff_attach_fork(ff_cluster* queue, const char* fork_id);
 
+/* ---- Further processes ----
+ *
+ * A clone can start more processes of its fork on its own host, for example one for each task. Each
+ * begins at the fork instant, shares the host's image, and returns from ff_fork with the clone's
+ * ID. It is no member: it cannot fork, and of the calls that reach the daemon it can make only
+ * ff_forbid_file_output. Its standard error is the clone's log. It ends with the clone. */
+
+/* Clone only. Starts a process whose standard output is `stdout_fd`, and that gets a copy of
+ * `channel_fd`. Returns a descriptor; closing it kills the process and its descendants.
+ *   -EAGAIN  256 of the clone's processes have not ended in that way */
+int ff_start_process(ff_cluster* cluster, int stdout_fd, int channel_fd);
+
+/* Returns 0 once the process has exited with status 0 and, after ff_forbid_file_output, its
+ * descendants have ended. `process_fd` is readable once there is an outcome, which is reported
+ * once. -ECHILD     it has failed; the error text says how -EPERM      it has broken the rules of
+ * ff_forbid_file_output -ETIMEDOUT  it still runs */
+int ff_wait_process(int process_fd, int timeout_ms);
+
+/* Returns a further process's copy of `channel_fd`, or -1 in any other process. */
+int ff_get_process_channel(const ff_cluster* cluster);
+
 /* ---- Results ---- */
 
 /* Clone only. Stores the clone's result, which may be several GB, and returns 0 when it would

@@ -73,10 +73,9 @@ enum class Operation : uint32_t {
   kCloseTaskQueue = 17,
   // offset is the ID of the standalone queue for which fork_id was made.
   kAttachFork = 18,
-
-  // 20 to 29: further processes of a generation.
-
-  // 30 to 39: resident parents.
+  // Clone only. offset and capacity are its descriptors for the process's standard output and
+  // channel. One reply follows the start, and another the exit. Closing the connection kills it.
+  kStartProcess = 20,
 };
 
 enum class FileRuleKind : char { kTemporaryDirectory = 'T', kLogPattern = 'L', kAdvice = 'A' };
@@ -126,7 +125,7 @@ struct ForkGrant {
   uint32_t member_id = 0;
   uint32_t clone_count = 0;
   uint32_t attempt = 0;
-  uint32_t process_index = 0;  // 0 in a member; from 1 in further processes that a clone starts.
+  int32_t channel_fd = -1;  // A further process sets it to the descriptor attached to this reply.
   uint32_t reserved = 0;
   char socket_path[108] = {};  // The guest socket of the member's host.
 };

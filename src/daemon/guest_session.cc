@@ -3,11 +3,10 @@
 #include <flockfork.h>
 
 #include "base/status.h"
-#include "cluster/file_guard/file_output_guard.h"
-#include "cluster/file_guard/log_file_record.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
 #include "cluster/launch/fork_launch.h"
+#include "daemon/process_session.h"
 #include "daemon/task_session.h"
 
 namespace flockfork {
@@ -52,6 +51,8 @@ class GuestSession {
     if (request_.operation == Operation::kOpenTaskSession) return ServeTaskSession();
     if (request_.operation == Operation::kCloseTaskQueue) return ServeCloseTaskQueue();
     if (request_.operation == Operation::kAttachFork) return ServeAttachFork();
+    if (request_.operation == Operation::kStartProcess) return ServeProcessCall();
+    if (request_.operation == Operation::kForbidFileOutput) return ServeProcessCall();
     FF_ASSIGN_OR_RETURN(const std::shared_ptr<LocalMember> member, FindCaller());
     switch (request_.operation) {
       case Operation::kGetMember:
@@ -74,8 +75,6 @@ class GuestSession {
         return ReplyIfOk(member->KillClones());
       case Operation::kCloseCluster:
         return ServeClose(*member);
-      case Operation::kForbidFileOutput:
-        return ServeForbidFileOutput();
       default:
         return MakeGuestError(EPROTO, absl::StrCat("unknown operation ", request_.operation));
     }
@@ -130,24 +129,19 @@ class GuestSession {
     return connection_.SendReply();
   }
 
-  // Keeps this thread after the reply, until the clone's last process has exited.
-  absl::Status ServeForbidFileOutput() {
-    const std::shared_ptr<CloneAttempt> attempt = FindCallerAttempt();
-    if (attempt == nullptr) return MakeGuestError(EPERM, "only a clone can make this call");
-    FF_ASSIGN_OR_RETURN(const std::string rules, connection_.ReceiveMessage());
-    FF_ASSIGN_OR_RETURN(FileOutputPolicy policy, FileOutputPolicy::Parse(rules));
-    FF_ASSIGN_OR_RETURN(
-        FileOutputGuard guard,
-        FileOutputGuard::Create(guest_.pid, static_cast<int>(request_.offset), std::move(policy)));
-    FF_RETURN_IF_ERROR(guest_.CheckIsRunning());
-    FF_RETURN_IF_ERROR(connection_.SendReply());
-    absl::Status status = guard.ServeNotifications();
-    const bool is_retriable = status.ok();
-    if (status.ok()) {
-      status = RecordLogFilePaths(*attempt->GetMember(), guard.GetPolicy().GetLogFilePaths());
+  absl::Status ServeProcessCall() {
+    const ProcessCall call{guest_, request_, connection_};
+    const bool is_start = request_.operation == Operation::kStartProcess;
+    if (const std::shared_ptr<CloneAttempt> attempt = FindCallerAttempt()) {
+      return is_start ? ServeStartProcess(call, *attempt) : ServeFileGuard(call, *attempt, nullptr);
     }
-    if (!status.ok()) attempt->Kill({std::string(status.message()), is_retriable});
-    return absl::OkStatus();
+    if (const auto participant = table_.FindFork(request_.fork_id); participant && !is_start) {
+      for (const auto& attempt : participant->GetAttempts().ListAttempts()) {
+        const auto process = attempt->GetFurtherProcesses().FindProcess(guest_);
+        if (process != nullptr) return ServeFileGuard(call, *attempt, process.get());
+      }
+    }
+    return MakeGuestError(EPERM, "only a clone can make this call");
   }
 
   absl::Status ServeOpenTaskQueue() {

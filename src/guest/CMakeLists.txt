@@ -5,7 +5,7 @@ set(guest_compile_options -fno-exceptions -fno-rtti -fno-threadsafe-statics)
 
 add_library(flockfork SHARED
   cluster_calls.cc cluster_handle.cc daemon_connection.cc file_output.cc fork.cc hints.cc
-  exit_report.cc fork_handlers.cc image_advice.cc last_error.cc
+  exit_report.cc fork_handlers.cc image_advice.cc last_error.cc process_calls.cc
   clone_task_calls.cc consumer_task_calls.cc task_sessions.cc)
 target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>

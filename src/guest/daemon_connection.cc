@@ -31,23 +31,24 @@ int DaemonConnection::Send(const void* data, size_t size) {
   return reply_error != 0 ? reply_error : MarkBroken(send_error);
 }
 
-int DaemonConnection::ReceiveReply(Deadline deadline, void* buffer, size_t capacity) {
-  if (const int error = ReceiveReplyHeader(deadline); error != 0) return error;
+int DaemonConnection::ReceiveReply(Deadline deadline, void* buffer, size_t capacity,
+                                   UniqueFd* attached_fd) {
+  if (const int error = ReceiveReplyHeader(deadline, attached_fd); error != 0) return error;
   return reply_.payload_bytes > capacity ? MarkBroken(-EPROTO)
                                          : Receive(buffer, reply_.payload_bytes);
 }
 
-int DaemonConnection::ReceiveReplyHeader(Deadline deadline) {
+int DaemonConnection::ReceiveReplyHeader(Deadline deadline, UniqueFd* attached_fd) {
   has_timed_out_ = !WaitUntilReadable(deadline);
   // Bytes that were queued before the shutdown stay readable.
   if (has_timed_out_) shutdown(socket_.Get(), SHUT_RD);
-  if (const int error = Receive(&reply_, sizeof reply_); error != 0) return error;
+  if (const int error = Receive(&reply_, sizeof reply_, attached_fd); error != 0) return error;
   if (reply_.error < 0) return ReceiveErrorText();
   return reply_.error == 0 ? 0 : MarkBroken(-EPROTO);
 }
 
-int DaemonConnection::Receive(void* buffer, size_t size) {
-  const int error = ReceiveAll(socket_.Get(), buffer, size);
+int DaemonConnection::Receive(void* buffer, size_t size, UniqueFd* attached_fd) {
+  const int error = ReceiveAll(socket_.Get(), buffer, size, attached_fd);
   return error == 0 ? 0 : MarkBroken(error);
 }
 

@@ -27,10 +27,11 @@ class DaemonConnection {
 
   // Reads a reply, and its payload into `buffer`. Returns the daemon's error if it sent one. After
   // `deadline` the daemon's next write fails, so a reply is either read here or known to be lost.
-  int ReceiveReply(Deadline deadline, void* buffer = nullptr, size_t capacity = 0);
+  int ReceiveReply(Deadline deadline, void* buffer = nullptr, size_t capacity = 0,
+                   UniqueFd* attached_fd = nullptr);
   // The two parts of ReceiveReply, for a payload of unknown size.
-  int ReceiveReplyHeader(Deadline deadline);
-  int Receive(void* buffer, size_t size);
+  int ReceiveReplyHeader(Deadline deadline, UniqueFd* attached_fd = nullptr);
+  int Receive(void* buffer, size_t size, UniqueFd* attached_fd = nullptr);
 
   bool WaitUntilReadable(Deadline deadline) const;
   int ReportTimeout() const;
@@ -38,6 +39,7 @@ class DaemonConnection {
   // For a connection that is used again. ReleaseIfIntact returns -1 after an incomplete transfer.
   void Adopt(int fd) { socket_.Reset(fd); }
   int ReleaseIfIntact();
+  int ReleaseFd() { return socket_.Release(); }
 
   const guest_protocol::Reply& GetReply() const { return reply_; }
   int GetFd() const { return socket_.Get(); }

@@ -173,7 +173,11 @@ class ForkExchange {
   // Step 4. A clone without a grant is unlisted and must not return.
   int FinishInClone() {
     hints_.ZeroScratchEdges();
-    if (connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_) != 0) _exit(EXIT_FAILURE);
+    UniqueFd channel;
+    if (connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_, &channel) != 0) {
+      _exit(EXIT_FAILURE);
+    }
+    grant_.channel_fd = channel.Release();
     BecomeClone(grant_);
     return 0;
   }

@@ -164,11 +164,11 @@ absl::Status CloneProcess::Restore(const RestoreRequest& request) {
   return status;
 }
 
-absl::Status CloneProcess::Release(std::span<const std::byte> reply) {
+absl::Status CloneProcess::Release(std::span<const std::byte> reply, int attached_fd) {
   eventfd_write(state_->release_event.Get(), 1);
   if (state_->tracer.joinable()) state_->tracer.join();
   const UniqueFd connection = std::move(state_->connection);
-  return SendToProcess(connection.Get(), reply.data(), reply.size());
+  return SendToProcess(connection.Get(), reply.data(), reply.size(), attached_fd);
 }
 
 pid_t CloneProcess::GetPid() const { return state_->pid; }

@@ -53,7 +53,7 @@ class CloneProcess {
   absl::Status Restore(const RestoreRequest& request);
 
   // Lets all threads run and writes `reply` to the guest's connection.
-  absl::Status Release(std::span<const std::byte> reply);
+  absl::Status Release(std::span<const std::byte> reply, int attached_fd = -1);
 
   // The guest's ID in the daemon's PID namespace, or 0 before Restore has created it.
   pid_t GetPid() const;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <set>
 #include <string>
 
@@ -7,9 +9,16 @@
 
 namespace flockfork {
 
-// Sets MemberRecord.log_file_paths, unless `paths` is empty. Waits while etcd has no quorum. Call
-// it before the FileOutputGuard is destroyed, so that the record has the paths before it has a
-// result.
-absl::Status RecordLogFilePaths(LocalMember& member, const std::set<std::string>& paths);
+// The log files that the processes of one attempt would have overwritten. Thread-safe.
+class LogFileRecord {
+ public:
+  // Returns once the record of `member` lists `paths`. Writes to the store only for new paths, and
+  // retries until that succeeds.
+  absl::Status RecordPaths(LocalMember& member, std::set<std::string> paths);
+
+ private:
+  absl::Mutex mutex_;
+  std::set<std::string> recorded_paths_ ABSL_GUARDED_BY(mutex_);
+};
 
 }  // namespace flockfork

@@ -58,6 +58,11 @@ std::shared_ptr<CloneAttempt> AttemptSet::FindAttempt(uint32_t clone_id,
   return nullptr;
 }
 
+std::vector<std::shared_ptr<CloneAttempt>> AttemptSet::ListAttempts() const {
+  const absl::MutexLock lock(&mutex_);
+  return {attempts_.begin(), attempts_.end()};
+}
+
 std::shared_ptr<CloneAttempt> AttemptSet::FindEnclosingAttempt(
     std::span<const ino_t> pid_namespaces) const {
   const absl::MutexLock lock(&mutex_);

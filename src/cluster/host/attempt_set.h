@@ -26,6 +26,7 @@ class AttemptSet {
   std::shared_ptr<CloneAttempt> FindAttempt(uint32_t clone_id, uint32_t attempt_number) const;
   // `pid_namespaces` is a result of GuestProcess::ListNamespaces.
   std::shared_ptr<CloneAttempt> FindEnclosingAttempt(std::span<const ino_t> pid_namespaces) const;
+  std::vector<std::shared_ptr<CloneAttempt>> ListAttempts() const;
 
  private:
   void RunAttempt(std::shared_ptr<CloneAttempt> attempt);

@@ -7,6 +7,7 @@
 
 #include "base/pipe.h"
 #include "base/status.h"
+#include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
 #include "metrics/metrics.h"
 #include "store/fork_store.h"
@@ -15,6 +16,7 @@ namespace flockfork {
 namespace {
 
 constexpr int kStdoutPipeBytes = 1 << 20;
+constexpr Duration kFurtherRestoreTimeout = 120s;
 
 }  // namespace
 
@@ -28,7 +30,7 @@ absl::StatusOr<std::shared_ptr<CloneAttempt>> CloneAttempt::Create(const Cluster
 
 absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image,
                                           const std::string& resume_pages, TimePoint deadline) {
-  task_source_ = image->spec.task_source();
+  image_ = image;
   Pipe output;
   if (image->spec.stdout_is_result()) {
     FF_ASSIGN_OR_RETURN(output, CreatePipe());
@@ -69,9 +71,28 @@ void CloneAttempt::ReleaseProcess() {
   if (!status.ok()) Kill({absl::StrCat("release failed: ", status.message())});
 }
 
+absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::StartFurtherProcess(int stdout_fd,
+                                                                                  int channel_fd) {
+  FF_ASSIGN_OR_RETURN(std::shared_ptr<FurtherProcess> further, further_processes_.CreateProcess());
+  const auto on_paging_failure = [this, &process = *further](const absl::Status& status) {
+    if (absl::IsUnavailable(status)) Kill({std::string(status.message()), /*is_retriable=*/false});
+    process.NoteFailure(MakeGuestError(ECHILD, absl::StrCat("paging failed: ", status.message())));
+  };
+  RestoredProcess& process = further->GetProcess();
+  FF_RETURN_IF_ERROR(
+      process.RestoreImage(image_, {.stdout_fd = stdout_fd,
+                                    .stderr_fd = log_->GetFd(),
+                                    .deadline = Clock::now() + kFurtherRestoreTimeout,
+                                    .on_paging_failure = on_paging_failure}));
+  const ForkGrantReply reply = MakeForkGrantReply(GetMember()->GetIdentity(), context_.config);
+  FF_RETURN_IF_ERROR(process.ReleaseThreads(std::as_bytes(std::span(&reply, 1)), channel_fd));
+  return further;
+}
+
 void CloneAttempt::WaitAndRecordExit() {
   GetMetrics().running_clones.Increment();
   const AttemptOutcome outcome = WaitForOutcome();
+  further_processes_.KillProcesses();
   GetMember()->CancelCommit();
   const MemberIdentity& identity = GetMember()->GetIdentity();
   spdlog::log(outcome.failure_reason.empty() ? spdlog::level::debug : spdlog::level::warn,

@@ -8,6 +8,8 @@
 
 #include "base/condition_variable.h"
 #include "cluster/cluster_context.h"
+#include "cluster/file_guard/log_file_record.h"
+#include "cluster/host/further_process.h"
 #include "cluster/host/restored_process.h"
 #include "cluster/member/local_member.h"
 #include "cluster/member/member_rules.h"
@@ -42,7 +44,16 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
 
   std::shared_ptr<LocalMember> GetMember() const;
   const RestoredProcess& GetProcess() const { return *process_; }
-  const proto::TaskSource& GetTaskSource() const { return task_source_; }
+  const proto::TaskSource& GetTaskSource() const { return image_->spec.task_source(); }
+
+  // Restores and releases a further process, which must not outlive this object. It is killed when
+  // the clone ends.
+  absl::StatusOr<std::shared_ptr<FurtherProcess>> StartFurtherProcess(int stdout_fd,
+                                                                      int channel_fd);
+  const FurtherProcessSet& GetFurtherProcesses() const { return further_processes_; }
+  absl::Status RecordLogFiles(const std::set<std::string>& paths) {
+    return log_files_.RecordPaths(*GetMember(), paths);
+  }
 
   // Called after the exit, before it is recorded. `crash_reason` is empty unless the process has
   // failed by itself. Returns true if that crash counts against tasks and not against the clone.
@@ -69,7 +80,9 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   const std::unique_ptr<CloneLog> log_;
   UniqueFd stdout_pipe_;  // The read end, if standard output is the result.
   int64_t started_unix_us_ = 0;
-  proto::TaskSource task_source_;
+  std::shared_ptr<const ForkImage> image_;
+  FurtherProcessSet further_processes_;
+  LogFileRecord log_files_;
 
   mutable absl::Mutex mutex_;
   ConditionVariable changed_;

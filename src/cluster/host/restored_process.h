@@ -38,8 +38,11 @@ class RestoredProcess {
   // `resume_pages` is a result of EncodeResumePages, or empty.
   absl::Status RestoreImage(std::shared_ptr<const ForkImage> image, const Options& options,
                             const std::string& resume_pages = {});
-  // Lets the process return from ff_fork, with `reply` as the daemon's answer.
-  absl::Status ReleaseThreads(std::span<const std::byte> reply) { return process_->Release(reply); }
+  // Lets the process return from ff_fork, with `reply` as the daemon's answer. It also receives
+  // `attached_fd`, unless that is negative.
+  absl::Status ReleaseThreads(std::span<const std::byte> reply, int attached_fd = -1) {
+    return process_->Release(reply, attached_fd);
+  }
   // Returns the wait(2) status. Descendants of the process keep running and paging.
   int WaitForExit() { return process_->WaitForExit(); }
   // Ends the process and its descendants without waiting.

@@ -1,0 +1,77 @@
+#include "cluster/host/further_process.h"
+
+#include "base/status.h"
+#include "cluster/guest_error.h"
+#include "cluster/member/member_rules.h"
+
+namespace flockfork {
+namespace {
+
+absl::Status MakeCloneEndedError() { return MakeGuestError(ECANCELED, "the clone has ended"); }
+
+}  // namespace
+
+void FurtherProcess::NoteFailure(const absl::Status& error) {
+  const absl::MutexLock lock(&mutex_);
+  outcome_.Update(error);
+}
+
+void FurtherProcess::KillNamespace(const absl::Status& error) {
+  NoteFailure(error);
+  process_->KillNamespace();
+}
+
+void FurtherProcess::AddFileGuard() {
+  const absl::MutexLock lock(&mutex_);
+  ++guard_count_;
+}
+
+void FurtherProcess::RemoveFileGuard() {
+  const absl::MutexLock lock(&mutex_);
+  --guard_count_;
+  guard_removed_.NotifyAll();
+}
+
+absl::Status FurtherProcess::WaitForOutcome() {
+  if (const std::string reason = GetFailureReason(process_->WaitForExit()); !reason.empty()) {
+    KillNamespace(MakeGuestError(ECHILD, reason));
+  }
+  const absl::MutexLock lock(&mutex_);
+  while (guard_count_ > 0) guard_removed_.WaitUntil(mutex_, TimePoint::max());
+  return outcome_;
+}
+
+absl::StatusOr<std::shared_ptr<FurtherProcess>> FurtherProcessSet::CreateProcess() {
+  FF_ASSIGN_OR_RETURN(auto namespaces, RestoredProcess::CreateNamespaces());
+  const auto delete_process = [this](FurtherProcess* process) {
+    const std::unique_ptr<FurtherProcess> owner(process);
+    const absl::MutexLock lock(&mutex_);
+    processes_.erase(process);
+  };
+  std::shared_ptr<FurtherProcess> process(new FurtherProcess(std::move(namespaces)),
+                                          delete_process);
+  const absl::MutexLock lock(&mutex_);
+  if (is_killed_) return MakeCloneEndedError();
+  if (processes_.size() >= kMaxProcessCount) {
+    return MakeGuestError(
+        EAGAIN, absl::StrFormat("a clone can have at most %d further processes", kMaxProcessCount));
+  }
+  processes_.emplace(process.get(), process);
+  return process;
+}
+
+std::shared_ptr<FurtherProcess> FurtherProcessSet::FindProcess(const GuestProcess& guest) const {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [process, reference] : processes_) {
+    if (process->GetProcess().IsSameProcess(guest)) return reference.lock();
+  }
+  return nullptr;
+}
+
+void FurtherProcessSet::KillProcesses() {
+  const absl::MutexLock lock(&mutex_);
+  is_killed_ = true;
+  for (const auto& [process, reference] : processes_) process->KillNamespace(MakeCloneEndedError());
+}
+
+}  // namespace flockfork

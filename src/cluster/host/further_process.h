@@ -1,0 +1,62 @@
+// The processes that a clone starts with ff_start_process.
+#pragma once
+
+#include <absl/synchronization/mutex.h>
+
+#include <map>
+#include <memory>
+
+#include "base/condition_variable.h"
+#include "cluster/host/restored_process.h"
+
+namespace flockfork {
+
+// A RestoredProcess with an outcome that only its clone learns. Thread-safe.
+class FurtherProcess {
+ public:
+  explicit FurtherProcess(std::unique_ptr<RestoredProcess> process)
+      : process_(std::move(process)) {}
+
+  RestoredProcess& GetProcess() const { return *process_; }
+
+  // The first error that is noted, a guest error, becomes the outcome.
+  void NoteFailure(const absl::Status& error);
+  // Notes `error`, and ends the process and its descendants without waiting.
+  void KillNamespace(const absl::Status& error);
+
+  // The outcome waits for a file guard between these calls, and so for background processes.
+  void AddFileGuard();
+  void RemoveFileGuard();
+
+  // Call it once, after the process has been released.
+  absl::Status WaitForOutcome();
+
+ private:
+  absl::Mutex mutex_;
+  ConditionVariable guard_removed_;
+  absl::Status outcome_ ABSL_GUARDED_BY(mutex_);
+  int guard_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // Last, because its threads use the members above until it is destroyed.
+  const std::unique_ptr<RestoredProcess> process_;
+};
+
+// The further processes of one attempt. It must outlive them. Thread-safe.
+class FurtherProcessSet {
+ public:
+  static constexpr size_t kMaxProcessCount = 256;
+
+  // Returns a process that has yet to be restored. Errors are guest errors.
+  absl::StatusOr<std::shared_ptr<FurtherProcess>> CreateProcess();
+  // Returns null unless `guest` is one of them.
+  std::shared_ptr<FurtherProcess> FindProcess(const GuestProcess& guest) const;
+  // Ends them without waiting. CreateProcess fails from now on.
+  void KillProcesses();
+
+ private:
+  mutable absl::Mutex mutex_;
+  // A process leaves the map before it is destroyed, so no method here can wait for its end.
+  std::map<FurtherProcess*, std::weak_ptr<FurtherProcess>> processes_ ABSL_GUARDED_BY(mutex_);
+  bool is_killed_ ABSL_GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,71 @@
+#include "daemon/process_session.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <poll.h>
+
+#include <thread>
+
+#include "base/pidfd.h"
+#include "cluster/file_guard/file_output_guard.h"
+#include "cluster/guest_error.h"
+
+namespace flockfork {
+namespace {
+
+absl::StatusOr<UniqueFd> CopyGuestFd(const GuestProcess& guest, uint64_t number) {
+  absl::StatusOr<UniqueFd> fd = DuplicateRemoteFd(guest.GetPidfd(), static_cast<int>(number));
+  if (!fd.ok()) return MakeGuestError(EBADF, fd.status().message());
+  return fd;
+}
+
+absl::StatusOr<std::shared_ptr<FurtherProcess>> StartProcess(const ProcessCall& call,
+                                                             CloneAttempt& attempt) {
+  FF_ASSIGN_OR_RETURN(const UniqueFd output, CopyGuestFd(call.guest, call.request.offset));
+  FF_ASSIGN_OR_RETURN(const UniqueFd channel, CopyGuestFd(call.guest, call.request.capacity));
+  return attempt.StartFurtherProcess(output.Get(), channel.Get());
+}
+
+}  // namespace
+
+absl::Status ServeStartProcess(const ProcessCall& call, CloneAttempt& attempt) {
+  FF_ASSIGN_OR_RETURN(const std::shared_ptr<FurtherProcess> process, StartProcess(call, attempt));
+  FF_RETURN_IF_ERROR(call.connection.SendReply());
+  const std::jthread exit_reporter([&] {
+    const absl::Status outcome = process->WaitForOutcome();
+    if (outcome.ok()) return call.connection.SendReply().IgnoreError();
+    call.connection.SendError(outcome);
+  });
+  // The end of the attempt closes the connection too.
+  pollfd closure{.fd = call.connection.GetFd(), .events = POLLRDHUP};
+  TEMP_FAILURE_RETRY(poll(&closure, 1, -1));
+  process->KillNamespace(MakeGuestError(ECANCELED, "process_fd was shut down"));
+  return absl::OkStatus();
+}
+
+absl::Status ServeFileGuard(const ProcessCall& call, CloneAttempt& attempt,
+                            FurtherProcess* further_process) {
+  FF_ASSIGN_OR_RETURN(const std::string rules, call.connection.ReceiveMessage());
+  FF_ASSIGN_OR_RETURN(FileOutputPolicy policy, FileOutputPolicy::Parse(rules));
+  FF_ASSIGN_OR_RETURN(FileOutputGuard guard,
+                      FileOutputGuard::Create(call.guest.pid, static_cast<int>(call.request.offset),
+                                              std::move(policy)));
+  FF_RETURN_IF_ERROR(call.guest.CheckIsRunning());
+  if (further_process != nullptr) further_process->AddFileGuard();
+  const absl::Cleanup remove_guard = [further_process] {
+    if (further_process != nullptr) further_process->RemoveFileGuard();
+  };
+  FF_RETURN_IF_ERROR(call.connection.SendReply());
+
+  absl::Status status = guard.ServeNotifications();
+  const bool is_retriable = status.ok();
+  if (status.ok()) status = attempt.RecordLogFiles(guard.GetPolicy().GetLogFilePaths());
+  if (status.ok()) return status;
+  if (further_process == nullptr) {
+    attempt.Kill({std::string(status.message()), is_retriable});
+  } else {
+    further_process->KillNamespace(MakeGuestError(is_retriable ? ECHILD : EPERM, status.message()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

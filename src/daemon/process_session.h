@@ -1,0 +1,24 @@
+// The guest calls that last as long as a process of a clone. Each keeps its thread until then, and
+// returns only an error that has yet to be sent.
+#pragma once
+
+#include "cluster/host/clone_attempt.h"
+#include "daemon/guest_connection.h"
+
+namespace flockfork {
+
+struct ProcessCall {
+  const GuestProcess& guest;
+  const guest_protocol::Request& request;
+  GuestConnection& connection;
+};
+
+// Operation::kStartProcess, from the clone of `attempt`.
+absl::Status ServeStartProcess(const ProcessCall& call, CloneAttempt& attempt);
+
+// Operation::kForbidFileOutput, from `further_process` of `attempt`, or if that is null from its
+// clone.
+absl::Status ServeFileGuard(const ProcessCall& call, CloneAttempt& attempt,
+                            FurtherProcess* further_process);
+
+}  // namespace flockfork

@@ -1,0 +1,38 @@
+// Further processes of a clone.
+#include <cerrno>
+
+#include "guest/cluster_handle.h"
+#include "guest/daemon_connection.h"
+#include "guest/last_error.h"
+
+namespace flockfork::guest {
+
+extern "C" int ff_start_process(ff_cluster* cluster, int stdout_fd, int channel_fd) {
+  if (const int error = CheckHandle(__func__, cluster, Role::kClone); error != 0) return error;
+  guest_protocol::Request request =
+      MakeRequest(cluster->grant, guest_protocol::Operation::kStartProcess);
+  request.offset = stdout_fd;
+  request.capacity = channel_fd;
+  DaemonConnection connection(cluster->grant.socket_path);
+  int error = connection.Open(request);
+  if (error == 0) error = connection.ReceiveReply(Deadline());
+  return error != 0 ? error : connection.ReleaseFd();
+}
+
+extern "C" int ff_wait_process(int process_fd, int timeout_ms) {
+  if (process_fd < 0) return SetLastError(-EBADF, "%s: process_fd=%d", __func__, process_fd);
+  DaemonConnection connection(GetLocalSocketPath());
+  connection.Adopt(process_fd);
+  const int error = connection.WaitUntilReadable(Deadline(timeout_ms))
+                        ? connection.ReceiveReply(Deadline())
+                        : SetLastError(-ETIMEDOUT, "%s: the process still runs after timeout_ms=%d",
+                                       __func__, timeout_ms);
+  connection.ReleaseFd();
+  return error;
+}
+
+extern "C" int ff_get_process_channel(const ff_cluster* cluster) {
+  return cluster != nullptr && IsOwnedByThisProcess(*cluster) ? cluster->grant.channel_fd : -1;
+}
+
+}  // namespace flockfork::guest
