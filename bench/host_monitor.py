@@ -42,6 +42,8 @@ def read_thread_ticks() -> Counter[ThreadKey]:
     for process_directory in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             process_name = (process_directory / "comm").read_text().strip()
+            if process_name.startswith("kworker/"):  # Its name changes with each work item.
+                continue
             for thread_directory in (process_directory / "task").iterdir():
                 head, _, tail = (thread_directory / "stat").read_text().rpartition(")")
                 thread_id, _, thread_name = head.partition(" (")

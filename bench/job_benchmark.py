@@ -63,7 +63,7 @@ class JobBenchmark:
             figures = monitor_job(self._create_peer().run_job)
         else:
             if "checksum" not in self._reference:
-                self.run_case("standalone")
+                raise BenchmarkError(f"the case {case} needs the case standalone or peer before it")
             arguments = ["--", *self._minimap2_command, "{1}", "{2}"]
             if case == "resident":
                 arguments = [f"--parent={self._options.parent or self._own_parent_name}"]

@@ -6,6 +6,7 @@ told the record count, which `seqkit split2` would have to find or to avoid by r
 """
 
 import contextlib
+import math
 import socket
 import statistics
 import subprocess
@@ -22,6 +23,7 @@ from output_checksum import PIPE_BYTES, compute_record_checksum
 from peer_server import PORT, PROBE_SECONDS, FrameConnection, Operation, wait_for_success
 
 MAX_BUFFERED_OUTPUT_COUNT = 16
+MAX_READ_COUNT_RATIO = 1.0005  # To the requested count: wgsim rounds each contig's share.
 
 Value = TypeVar("Value")
 
@@ -82,7 +84,7 @@ class Peer:
     read_count: int
 
     def run_job(self) -> JsonObject:
-        piece_pair_count = -(-self.read_count // 2 // len(self.addresses))
+        pair_count = math.ceil(MAX_READ_COUNT_RATIO * self.read_count / 2 / len(self.addresses))
         with contextlib.ExitStack() as stack:
             executor = stack.enter_context(ThreadPoolExecutor(len(self.addresses) + 2))
             connections = [
@@ -94,7 +96,7 @@ class Peer:
             )
             output_bytes = executor.submit(write_outputs, connections, decoder)
             checksum = executor.submit(compute_record_checksum, decoder, has_header=False)
-            pieces = cut_pieces(self.read_paths, piece_pair_count)
+            pieces = cut_pieces(self.read_paths, pair_count)
             uploads = [
                 executor.submit(send_piece, connection, piece)
                 for connection, piece in zip(connections, pieces, strict=True)
