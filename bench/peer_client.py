@@ -6,6 +6,7 @@ told the record count, which `seqkit split2` would have to find or to avoid by r
 """
 
 import contextlib
+import fcntl
 import math
 import socket
 import statistics
@@ -39,10 +40,14 @@ def connect_peer(address: str, operation: Operation) -> contextlib.closing[Frame
 
 def cut_pieces(read_paths: Sequence[Path], pair_count: int) -> Iterator[list[bytes]]:
     """Yields pieces of `pair_count` pairs, as one zstd stream for each mate."""
-    script = (
-        f'igzip -dc "$1" | split --lines {4 * pair_count} '
-        """--filter 'zstd -1 -T3 >"$FILE" && echo "$FILE"' - "$2" """
-    )
+    # With pipes of the default size, igzip is blocked for nearly half of the time.
+    enlarge_pipe = f'perl -e "fcntl(STDIN, {fcntl.F_SETPIPE_SZ}, {PIPE_BYTES})"'
+    script = f"""
+        igzip -dc "$1" | {{
+          {enlarge_pipe}
+          split --lines {4 * pair_count} - "$2" \
+            --filter '{enlarge_pipe}; zstd -1 -T3 >"$FILE" && echo "$FILE"'
+        }}"""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         cutters = [
             subprocess.Popen(
