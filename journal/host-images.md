@@ -54,6 +54,10 @@ These are single runs on a noisy machine.
 block, and 1,100 random faults paid that one after the other. They also allocated most of the new image before any block of
 the old one could be freed. Filling 3 GiB took 10.9 s in free memory, and 0.28 s in memory that had just been freed.
 
+**Wrong guess:** that the image of any parent that has forked twice should be spared, because it will fork again. On 64 hosts,
+three such parents in sequence left three images per host, and each new parent took 5.8 to 5.9 s in free memory. An image is now
+spared only once its parent has come back after losing an earlier one.
+
 Recycling the old image replaces spare memory for forks of the same data. Spare memory also helped a cold fork of other data
 after a clone had ended. That gain is given up, because an ended clone no longer frees anything.
 

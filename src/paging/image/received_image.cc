@@ -76,11 +76,13 @@ void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDige
                                   std::span<bool> is_filled) {
   const PageRange range{first_page, digests.size()};
   const PageSet& present_pages = image_->GetPresentPages();
-  PrepareBlocks(range);
+  const auto prepare_blocks = [&](uint64_t page_count) {
+    if (page_count > 0) PrepareBlocks({first_page, page_count});
+  };
   for (const std::weak_ptr<HostImage>& weak_lender : lenders_) {
     const std::shared_ptr<HostImage> lender = weak_lender.lock();
     if (lender == nullptr || present_pages.Count(range) == range.page_count) continue;
-    reused_page_count_ += lender->LendPages(*image_, first_page, digests);
+    reused_page_count_ += lender->LendPages(*image_, first_page, digests, prepare_blocks);
   }
   uint64_t hit_count = 0;
   VisitMemberRuns(range, present_pages, [&](PageRange run) {

@@ -100,6 +100,15 @@ TEST_F(ReceivedImageTest, NewParentNeedsNoMemoryForASecondImage) {
   EXPECT_EQ(host.GetPager().GetStoredBytes(), bytes.size());
 }
 
+TEST_F(ReceivedImageTest, OfferThatMissesTakesNoMemory) {
+  RunFork(host_, image_);
+  const TestFork fork(host_, image_);
+  const std::vector<PageDigest> digests(kPagesPerHugePage);
+  std::array<bool, kPagesPerHugePage> is_filled{};
+  fork.GetSession().GetSink().FillFromCache(0, digests, is_filled);
+  EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes);
+}
+
 TEST_F(ReceivedImageTest, SharesNoPageBetweenUsers) {
   RunFork(host_, image_, 1000);
   RunFork(host_, std::make_shared<TestImage>(kPageCount, /*seed=*/2), 1001);

@@ -135,8 +135,12 @@ void HostImage::UpdateDigestIndex() {
 }
 
 uint64_t HostImage::LendPages(HostImage& borrower, PageIndex first_page,
-                              std::span<const PageDigest> digests) {
+                              std::span<const PageDigest> digests,
+                              absl::FunctionRef<void(uint64_t)> prepare) {
   UpdateDigestIndex();
+  const PageList found_pages = digests_.FindPages(digests);
+  prepare(std::ranges::count_if(found_pages,
+                                [&](PageIndex page) { return present_pages_.Contains(page); }));
   const auto record_loan = [&](PageRange range) {
     VisitBlocks(range, [&](PageRange block) {
       const absl::MutexLock lock(&lent_mutex_);
@@ -147,7 +151,7 @@ uint64_t HostImage::LendPages(HostImage& borrower, PageIndex first_page,
     });
   };
   uint64_t new_page_count = 0;
-  ForEachRun(digests_.FindPages(digests), [&](PageRange run, size_t run_index) {
+  ForEachRun(found_pages, [&](PageRange run, size_t run_index) {
     if (run.first_page == ImageDigests::kNoPage) return;
     VisitPages(run, [&](ConstPageSpan pages) {
       const size_t index = run_index + (pages.first_page - run.first_page);

@@ -53,9 +53,9 @@ class HostImage {
   void PromoteBlock(PageRange block);
 
   // Writes the pages that have one of `digests` to `borrower`, from its page `first_page` on.
-  // Returns the number of pages that are new there.
-  uint64_t LendPages(HostImage& borrower, PageIndex first_page,
-                     std::span<const PageDigest> digests);
+  // Before that, passes their number to `prepare`. Returns the number of pages that are new there.
+  uint64_t LendPages(HostImage& borrower, PageIndex first_page, std::span<const PageDigest> digests,
+                     absl::FunctionRef<void(uint64_t)> prepare);
   // Does the first work of LendPages ahead of time.
   void UpdateDigestIndex();
 

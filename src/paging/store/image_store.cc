@@ -55,8 +55,7 @@ bool IsFileWorthSharing(const HostImage& image, const HostImage& base,
 absl::StatusOr<ImageStore::OpenedImage> ImageStore::OpenImage(const GenerationConfig& config) {
   Entry entry{.owner_uid = config.owner_uid,
               .affinity_key = config.affinity_key,
-              .generation_id = {config.secret.id.begin(), config.secret.id.end()},
-              .is_repeat_fork = !config.delta.bases().empty()};
+              .generation_id = {config.secret.id.begin(), config.secret.id.end()}};
   const absl::MutexLock lock(&mutex_);
   const auto earlier = FindEntry(entry.owner_uid, entry.generation_id);
   if (earlier != entries_.end() && earlier->is_open) {
@@ -70,6 +69,12 @@ absl::StatusOr<ImageStore::OpenedImage> ImageStore::OpenImage(const GenerationCo
   } else {
     FF_RETURN_IF_ERROR(CreateImage(config, entry));
     if (earlier != entries_.end()) earlier->generation_id.clear();  // It remains a lender.
+    const auto [present_count, data_count] = CountMemoryPages(*entry.image);
+    entry.is_protected |= !config.delta.bases().empty() && 2 * present_count < data_count &&
+                          std::ranges::any_of(entries_, [&](const Entry& other) {
+                            return other.affinity_key == entry.affinity_key &&
+                                   other.parent_number != entry.parent_number;
+                          });
     entries_.push_front(std::move(entry));
   }
   RemoveObsoleteImages();
@@ -108,6 +113,7 @@ absl::Status ImageStore::DeriveImage(Entry& entry, Entry& base,
                                      const proto::ImageDelta::Base& delta) {
   HostImage& image = *entry.image;
   entry.parent_number = base.parent_number;
+  entry.is_protected = base.is_protected;
   const std::vector<Entry*> sharers = ListFileSharers(base);
   // A base that is mostly not proved equal may still have the pages, and is kept as a lender.
   if (2 * image.CountInheritablePages(*base.image, delta) <=
@@ -199,7 +205,7 @@ bool ImageStore::PrepareBlock() {
   const bool is_full = MeasureUsage().total_bytes + options_.memory_limit_bytes / 8 >
                        options_.memory_limit_bytes - reserved_bytes_;
   for (Entry& entry : entries_) {
-    if (entry.is_open || (entry.is_repeat_fork && !is_full) || !ListFileSharers(entry).empty()) {
+    if (entry.is_open || (entry.is_protected && !is_full) || !ListFileSharers(entry).empty()) {
       continue;
     }
     const uint64_t page_count = entry.image->EvictLentBlock(
@@ -342,7 +348,7 @@ TimePoint ImageStore::IndexIdleImages() const {
   {
     const absl::MutexLock lock(&mutex_);
     for (const Entry& entry : entries_) {
-      if (!entry.is_open && !entry.is_repeat_fork) images.push_back(entry.image);
+      if (!entry.is_open) images.push_back(entry.image);
     }
   }
   for (const auto& image : images) image->UpdateDigestIndex();

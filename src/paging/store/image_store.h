@@ -53,8 +53,9 @@ class ImageStore {
     std::shared_ptr<HostImage> image;
     std::shared_ptr<ImageFile> file;  // That of `image`.
     bool is_open = true;
-    bool is_repeat_fork = false;  // Its parent has forked before, and so will probably fork again.
-    bool is_superseded = false;   // A later image has all of its pages that are still current.
+    // Its parent alternates with another one of the same data, so recycling would cost both.
+    bool is_protected = false;
+    bool is_superseded = false;  // A later image has all of its pages that are still current.
     uint64_t recycled_page_count = 0;
     uint64_t parent_number = 0;  // Equal for images that deltas have connected.
     uint64_t sequence_number = 0;
