@@ -152,8 +152,12 @@ TimePoint Peer::RunDueActions() {
   const bool is_uplink_needed =
       !unicast_senders_.empty() && receiver_ && receiver_->NeedsUplink(wakeup);
   for (const auto& [receiver, sender] : unicast_senders_) {
-    sender->GetStream().SetPaused(is_uplink_needed);
+    sender->GetStream().SetPaused(is_uplink_needed ||
+                                  (server_ && server_->IsUnicastPaused(receiver, wakeup)));
+    const uint64_t repair_bytes = context_.counters.repair_bytes;
     sender->RunDueActions(is_group_busy, wakeup);
+    if (server_)
+      server_->ChargeUnicastRepairs(receiver, context_.counters.repair_bytes - repair_bytes);
   }
   return wakeup.GetTime();
 }

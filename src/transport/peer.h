@@ -44,8 +44,6 @@ class Peer {
   bool IsComplete() const { return !receiver_ || receiver_->GetPageTracker().IsComplete(); }
   bool HasReachedServer() const { return receiver_ && receiver_->HasReachedServer(); }
   bool IsServing() const { return server_.has_value(); }
-  // Thread-safe.
-  const DigestTable& GetDigests() const { return context_.digests; }
   const TransportCounters& GetCounters() const { return context_.counters; }
 
  private:

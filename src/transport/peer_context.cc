@@ -34,7 +34,8 @@ PeerContext::PeerContext(const TransportOptions& options, SessionConfig config, 
       input_time(now),
       random(EncodeEndpoint(options.endpoint)),
       data_pages(this->config.image.page_count, this->config.image.data_ranges),
-      present_pages(this->config.image.page_count),
+      present_pages(this->config.image.page_count, this->config.present_ranges),
+      reusable_pages(present_pages),
       shared_pages(this->config.image.page_count),
       control_cipher_(this->config.secret, DatagramKind::kControl, io.GenerateSenderId()) {}
 

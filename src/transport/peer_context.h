@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <random>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/page_set.h"
 #include "base/time.h"
@@ -27,6 +29,12 @@ inline uint64_t EncodeEndpoint(Endpoint endpoint) {
 
 inline Endpoint DecodeEndpoint(uint64_t value) {
   return {static_cast<uint32_t>(value >> 16), static_cast<uint16_t>(value)};
+}
+
+inline std::vector<Endpoint> DecodeEndpoints(std::span<const uint64_t> values) {
+  std::vector<Endpoint> endpoints(values.size());
+  std::ranges::transform(values, endpoints.begin(), DecodeEndpoint);
+  return endpoints;
 }
 
 inline std::string EncodeSenderId(const SenderId& sender_id) {
@@ -74,6 +82,8 @@ class PeerContext {
   const PageSet data_pages;
   // Passed to the sink and not forgotten. Empty on the host with the snapshot.
   PageSet present_pages;
+  // Obtained without a transfer: present from the start, or found in the cache.
+  PageSet reusable_pages;
   // Known to have been sent or offered to the group.
   PageSet shared_pages;
   DigestTable digests;

@@ -22,7 +22,8 @@
 namespace flockfork {
 namespace {
 
-constexpr uint32_t kMaxWorkerCount = 8;
+constexpr uint32_t kMaxReadWorkerCount = 32;
+constexpr uint32_t kMaxWriteWorkerCount = 8;
 // After this much input from one socket, timers and posted functions get their turn. The limit is
 // in bytes so that a server reads all of its members' reports, which are small, in each turn.
 constexpr size_t kMaxBytesPerTurn = 2 << 20;
@@ -51,7 +52,7 @@ absl::Status ValidateConfig(const SessionConfig& config) {
   }
   for (const auto* ranges :
        {&image.data_ranges, &image.startup_ranges, &image.constant_startup_ranges,
-        &image.prefetch_ranges, &image.standby_excluded_ranges}) {
+        &image.prefetch_ranges, &image.standby_excluded_ranges, &config.present_ranges}) {
     for (const PageRange& range : *ranges) {
       if (range.first_page > image.page_count ||
           range.page_count > image.page_count - range.first_page) {
@@ -231,7 +232,9 @@ class UdpSession final : public Session, private PeerIo {
 
   HostLinkUsage& GetLinkUsage() override { return transport_.link_usage_; }
 
-  static size_t GetWorkerCount() { return std::clamp(GetUsableCoreCount(), 2U, kMaxWorkerCount); }
+  static size_t GetWorkerCount(uint32_t max_count) {
+    return std::clamp(GetUsableCoreCount(), 2U, max_count);
+  }
 
   UdpTransport& transport_;
   const GenerationTag tag_;
@@ -240,8 +243,10 @@ class UdpSession final : public Session, private PeerIo {
   TimePoint poll_time_;
   absl::Notification server_reached_;
   std::optional<UdpSocket> multicast_socket_;
-  std::optional<WorkerPool> read_workers_{std::in_place, "ff-page-read", GetWorkerCount()};
-  std::optional<WorkerPool> write_workers_{std::in_place, "ff-page-write", GetWorkerCount()};
+  std::optional<WorkerPool> read_workers_{std::in_place, "ff-page-read",
+                                          GetWorkerCount(kMaxReadWorkerCount)};
+  std::optional<WorkerPool> write_workers_{std::in_place, "ff-page-write",
+                                           GetWorkerCount(kMaxWriteWorkerCount)};
 };
 
 absl::Status UdpTransport::StartIoThread() {

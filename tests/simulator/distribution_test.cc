@@ -231,6 +231,59 @@ TEST_P(DistributionTest, ColdMinorityCopiesFromWarmSiblings) {
   EXPECT_LE(figures.finish_time, 1.25 * figures.wire_time);
 }
 
+TEST_P(DistributionTest, RepeatForkSendsOnlyTheChangedPagesAndNoOffers) {
+  scenario_.warm_count = scenario_.clone_count;
+  scenario_.are_caches_inherited = true;
+  scenario_.cached_fraction = 0.98;
+  for (const bool is_image_hinted : {false, true}) {
+    scenario_.is_image_hinted = is_image_hinted;
+    const Figures figures = RunToCompletion();
+    EXPECT_EQ(figures.server_counters.offered_pages, 0);
+    EXPECT_LE(figures.server_copies, 0.025);
+  }
+}
+
+TEST_P(DistributionTest, RepeatForkWithManyScatteredChangesDoesNotSendWholeBlocks) {
+  scenario_.warm_count = scenario_.clone_count;
+  scenario_.are_caches_inherited = true;
+  scenario_.cached_fraction = 0.7;
+  EXPECT_LE(RunToCompletion().server_copies, 0.35);
+}
+
+TEST_P(DistributionTest, ColdHostInARepeatForkCopiesCompressedPagesFromSiblings) {
+  scenario_.warm_count = scenario_.clone_count - 1;
+  scenario_.are_caches_inherited = true;
+  scenario_.cached_fraction = 1;
+  scenario_.random_fraction = 0.4;
+  // One helper is not enough.
+  for (size_t host = 0; host < scenario_.warm_count; ++host) {
+    scenario_.link_changes.push_back({0ms, host, LinkChange::Kind::kUplinkRate, 60});
+  }
+  const Figures figures = RunToCompletion();
+  EXPECT_LE(figures.server_copies, 0.02);
+  EXPECT_LE(figures.finish_time, 0.7 * figures.wire_time);
+}
+
+TEST_P(DistributionTest, CachedImageIsOfferedWithoutFaultsAndItsMissesAreNotSent) {
+  scenario_.workload = Workload::kSparse;
+  scenario_.linger_duration = 1s;
+  scenario_.warm_count = scenario_.clone_count;
+  scenario_.cached_fraction = 0;
+  scenario_.common_page_count = (scenario_.image_mib << 20) / kPageSize / 2;
+  const Figures figures = RunToCompletion();
+  EXPECT_EQ(figures.clone_counters.reused_pages,
+            scenario_.clone_count * scenario_.common_page_count);
+  EXPECT_LE(figures.server_counters.sent_pages, 12);
+}
+
+TEST_P(DistributionTest, ImageThatNoCacheHasIsOnlySampled) {
+  scenario_.workload = Workload::kSparse;
+  scenario_.linger_duration = 1s;
+  scenario_.warm_count = scenario_.clone_count;
+  scenario_.cached_fraction = 0;
+  EXPECT_LE(RunToCompletion().server_counters.offered_pages, kMaxOfferPageCount + 12);
+}
+
 TEST_P(DistributionTest, MissesOfAPartlyWarmHostDoNotReachTheGroup) {
   scenario_.image_mib = 128;
   scenario_.warm_count = scenario_.clone_count - 1;

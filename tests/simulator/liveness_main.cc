@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdio>
+#include <limits>
 #include <map>
 #include <string>
 #include <utility>
@@ -24,17 +25,30 @@ int CheckSeeds(int argc, char** argv) {
   CLI::App app("Simulates forks whose links change at random, and checks the liveness bounds.");
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
+  size_t max_clone_count = kMaxGroupSize;
+  double max_link_mbit = std::numeric_limits<double>::infinity();
+  bool is_single_change = false;
   int verbosity = 0;
   app.add_option("--first-seed", first_seed);
-  app.add_option("--seeds", seed_count, "The number of consecutive seeds");
+  app.add_option("--seeds", seed_count, "The number of seeds to run");
+  app.add_option("--max-clones", max_clone_count, "Skip seeds with more clones");
+  app.add_option("--max-link-mbit", max_link_mbit, "Skip seeds with faster healthy links");
+  app.add_flag("--single-change", is_single_change, "Skip seeds with several link changes");
   app.add_flag("-v,--verbose", verbosity, "Print every figure. Twice: log each control interval");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(verbosity > 1 ? spdlog::level::debug : spdlog::level::warn);
 
   std::map<std::string, std::pair<BoundedFigure, uint64_t>> worst_runs;
   uint64_t violation_count = 0;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    for (const BoundedFigure& figure : MeasureLiveness(DrawLivenessScenario(seed))) {
+  for (uint64_t seed = first_seed, run_count = 0; run_count < seed_count; ++seed) {
+    const Scenario scenario = DrawLivenessScenario(seed);
+    if (scenario.clone_count > max_clone_count ||
+        scenario.simulation.link.bytes_per_second * 8 / 1e6 > max_link_mbit ||
+        (is_single_change && scenario.link_changes.size() > 1)) {
+      continue;
+    }
+    ++run_count;
+    for (const BoundedFigure& figure : MeasureLiveness(scenario)) {
       if (!figure.IsWithinBound()) {
         ++violation_count;
         PrintFigure("violation", figure, seed);

@@ -29,6 +29,9 @@ void AddNetworkOptions(CLI::App& app, SimulationConfig& config) {
   app.add_option("--seed", config.seed);
   app.add_option_function<double>("--link-mbit",
                                   [&](double mbit) { link.bytes_per_second = mbit * 1e6 / 8; });
+  app.add_option_function<double>("--worker-pool-mb-per-second", [&](double rate) {
+    config.worker_pool_bytes_per_second = rate * 1e6;
+  });
   AddMilliseconds(app, "--delay-ms", link.delay);
   AddMilliseconds(app, "--queue-ms", link.queue_limit);
   AddMilliseconds(app, "--scheduling-delay-ms", config.scheduling_delay);
@@ -90,6 +93,8 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
   app.add_option("--cached-fraction", scenario.cached_fraction);
   app.add_option("--other-cached-fraction", scenario.other_cached_fraction);
   app.add_option("--uneven-caches", scenario.are_caches_uneven);
+  app.add_flag("--inherit-caches", scenario.are_caches_inherited);
+  app.add_flag("--hint-image", scenario.is_image_hinted);
   app.add_option("--modified-fraction", scenario.modified_fraction);
   app.add_option("--slow-rate-fraction", scenario.slow_rate_fraction);
   app.add_flag("--charge-slow-queue", scenario.is_slow_queue_charged_to_sender);
@@ -130,6 +135,7 @@ nlohmann::ordered_json FormatFigures(const Figures& figures) {
   return {{"is_finished", figures.is_finished},
           {"wire_time_s", round(figures.wire_time)},
           {"finish_w", round(figures.finish_time / figures.wire_time)},
+          {"median_finish_w", round(figures.median_finish_time / figures.wire_time)},
           {"first_fork_finish_w", round(figures.first_finish_time / figures.wire_time)},
           {"disturbed_finish_w", round(figures.disturbed_finish_time / figures.wire_time)},
           {"server_copies", round(figures.server_copies)},

@@ -100,12 +100,14 @@ class ScenarioRun {
     if (scenario_.workload == Workload::kProbe) {
       fork.shape.prefetch_ranges = {{0, page_count_ * 9 / 10}};
     }
+    if (scenario_.is_image_hinted) fork.shape.prefetch_ranges = {{0, page_count_}};
     ForkRun& run = forks_[fork_index];
     run.start_time = simulation_.GetElapsedTime();
     run.server = &simulation_.OpenSession(servers[0], fork, {.has_snapshot = true});
     if (scenario_.has_standby) run.standby = &simulation_.OpenSession(servers[1], fork);
     for (const size_t host : receivers) {
       Participant::Config config{.common_page_count = scenario_.common_page_count,
+                                 .is_cache_inherited = scenario_.are_caches_inherited,
                                  .modified_fraction = scenario_.modified_fraction};
       config.cached_fraction =
           host < scenario_.warm_count ? scenario_.cached_fraction : scenario_.other_cached_fraction;
@@ -259,10 +261,13 @@ class ScenarioRun {
     figures.sends_per_page =
         figures.server_copies / ToImageFraction(run.clones[0]->GetPages().GetSize() * kPageSize);
     std::vector<uint64_t> received_bytes;
-    for (const Participant* clone : SelectClones(run, /*is_disturbed=*/false)) {
+    std::vector<double> clone_times;
+    for (Participant* clone : SelectClones(run, /*is_disturbed=*/false)) {
+      clone_times.push_back(GetFinishTime(run, {&clone, 1}));
       received_bytes.push_back(simulation_.GetPort(clone->GetHost()).received_bytes);
       AddCloneFigures(*clone, figures);
     }
+    figures.median_finish_time = FindQuantile(clone_times, 0.5);
     figures.median_received_bytes = ToImageFraction(FindQuantile(received_bytes, 0.5));
     return figures;
   }

@@ -53,6 +53,8 @@ struct Scenario {
   std::optional<double> other_cached_fraction;
   // Warm hosts have from none to `cached_fraction` of the pages, and each has other ones.
   bool are_caches_uneven = false;
+  bool are_caches_inherited = false;
+  bool is_image_hinted = false;
   PageIndex common_page_count = 0;
   double modified_fraction = 0;
 
@@ -85,6 +87,7 @@ struct Figures {
   // Of the slowest undisturbed clone, in the fork that was first and last to finish.
   double first_finish_time = 0;
   double finish_time = 0;
+  double median_finish_time = 0;  // Of the undisturbed clones of the first fork.
   double disturbed_finish_time = 0;
   double link_reset_time = 0;
   double server_copies = 0;

@@ -9,7 +9,6 @@ namespace flockfork::simulator {
 namespace {
 
 constexpr Duration kTaskLatency = 30us;
-constexpr double kWorkerBytesPerSecond = 2e9;
 
 // Whether `page` belongs to a fixed pseudo-random subset that has `fraction` of all pages.
 bool IsInSubset(PageIndex page, double fraction) {
@@ -37,7 +36,8 @@ Participant::Participant(Simulation& simulation, size_t host, const Fork& fork,
              .group = fork.group,
              .snapshot = config.has_snapshot ? fork.image : nullptr,
              .sink = config.has_snapshot ? nullptr : static_cast<PageSink*>(this),
-             .has_cached_pages = config.cached_fraction.has_value()},
+             .has_cached_pages = config.cached_fraction && !config.is_cache_inherited,
+             .present_ranges = InheritPages(fork.shape.page_count)},
             *this, simulation.GetHostTime(host)) {
   SchedulePoll(simulation.events_.GetTime());
 }
@@ -164,7 +164,8 @@ void Participant::SubmitTask(Task task) {
     return;
   }
   const TimePoint now = simulation_.events_.GetTime();
-  const Duration duration = GetTransmissionTime(task.size_bytes, kWorkerBytesPerSecond);
+  const Duration duration =
+      GetTransmissionTime(task.size_bytes, simulation_.config_.worker_pool_bytes_per_second);
   worker_idle_time_ = std::max(worker_idle_time_, now) + duration;
   const TimePoint end_time = (task.is_urgent ? now + duration : worker_idle_time_) + kTaskLatency;
   finish_at(end_time, std::move(task));
@@ -195,11 +196,22 @@ bool Participant::ReadPresentPage(PageIndex page, std::span<std::byte> destinati
 void Participant::FillFromCache(PageIndex first_page, std::span<const PageDigest> /*digests*/,
                                 std::span<bool> is_filled) {
   for (size_t index = 0; index < is_filled.size(); ++index) {
-    is_filled[index] =
-        first_page + index < config_.common_page_count ||
-        IsInSubset(first_page + index + config_.cache_offset, config_.cached_fraction.value_or(0));
+    is_filled[index] = IsCached(first_page + index);
     if (is_filled[index]) AddPage(first_page + index);
   }
+}
+
+bool Participant::IsCached(PageIndex page) const {
+  return config_.cached_fraction &&
+         (page < config_.common_page_count ||
+          IsInSubset(page + config_.cache_offset, *config_.cached_fraction));
+}
+
+std::vector<PageRange> Participant::InheritPages(uint64_t page_count) {
+  for (PageIndex page = 0; config_.is_cache_inherited && page < page_count; ++page) {
+    if (IsCached(page)) pages_.Insert(page);
+  }
+  return pages_.ListRuns();
 }
 
 void Participant::AddPage(PageIndex page) {

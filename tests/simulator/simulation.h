@@ -37,6 +37,7 @@ struct SimulationConfig {
   Duration scheduling_delay{};
   // If absent, the I/O thread takes no time.
   std::optional<CpuConfig> cpu;
+  double worker_pool_bytes_per_second = 2e9;  // Of each session, if `cpu` is absent.
 };
 
 class Simulation;
@@ -59,6 +60,8 @@ class Participant final : private PeerIo, private PageSink {
     PageIndex cache_offset = 0;  // Hosts with different offsets have different pages.
     // Such a cache also has all pages below this one, like the libraries of a real image.
     PageIndex common_page_count = 0;
+    // Whether the sink has those pages from the start, as in a repeat fork, and no cache.
+    bool is_cache_inherited = false;
     // The sink returns modified bytes for this fraction of the pages.
     double modified_fraction = 0;
   };
@@ -103,6 +106,9 @@ class Participant final : private PeerIo, private PageSink {
   void FillFromCache(PageIndex first_page, std::span<const PageDigest> digests,
                      std::span<bool> is_filled) override;
 
+  bool IsCached(PageIndex page) const;
+  // Adds the pages that the sink has from the start, and returns them.
+  std::vector<PageRange> InheritPages(uint64_t page_count);
   void AddPage(PageIndex page);
   void RunClone();
   void SchedulePoll(TimePoint time);

@@ -41,19 +41,7 @@ ReceivedImage::~ReceivedImage() {
   context_.store.CloseImage(*image_);
 }
 
-void ReceivedImage::SetSession(Session* session) {
-  session_ = session;
-  // The changed pages of a repeat fork would each cost a round trip, and their blocks a huge page.
-  PageSet pages(GetIndex().GetAllPages().page_count);
-  VisitBlocks(GetIndex().GetAllPages(), [&](PageRange block) {
-    const uint64_t data_count = GetIndex().CountDataPages(block);
-    const uint64_t missing_count = data_count - image_->GetPresentPages().Count(block);
-    if (missing_count > 0 && missing_count <= data_count / 8) {
-      pages.Insert(IntersectRanges(block, GetIndex().GetAllPages()));
-    }
-  });
-  for (const PageRange run : pages.ListRuns()) PrefetchPages(run);
-}
+void ReceivedImage::SetSession(Session* session) { session_ = session; }
 
 void ReceivedImage::WritePages(PageIndex first_page, std::span<const std::byte> pages,
                                std::span<const PageDigest> digests) {

@@ -298,12 +298,12 @@ void FlowController::AssessMembers(bool has_waiting_frames, TimePoint now) {
   const uint64_t max_lag_bytes =
       GetFlightWindowBytes() + static_cast<uint64_t>(GetRate() * ToSeconds(kMaxLagDuration));
   // Loss that affects all members is nobody's fault.
-  const uint64_t free_repair_bytes =
-      2 * FindMedian(members_, [](const auto& entry) { return entry.second.repair_bytes; });
+  const uint64_t median_repair_bytes = FindMedianRepairBytes();
   const bool is_majority_waiting = IsMajorityWaiting(now);
   for (auto& [endpoint, member] : members_) {
     member.is_lagging = member.GetDeliveredBytes() + max_lag_bytes < median_bytes;
     if (!member.is_lagging) member.up_to_date_time = now;
+    const uint64_t free_repair_bytes = (member.is_degraded ? 1 : 2) * median_repair_bytes;
     const uint64_t charged_bytes =
         std::clamp(free_repair_bytes, member.charged_repair_bytes, member.repair_bytes);
     member.charged_repair_bytes = member.repair_bytes;
@@ -430,6 +430,10 @@ void FlowController::UpdateGroupLimit() {
     stable_sequence_ = std::min(stable_sequence_, member.cumulative_sequence);
   }
   flight_limit_bytes_ = FindMedianDeliveredBytes() + GetFlightWindowBytes();
+}
+
+uint64_t FlowController::FindMedianRepairBytes() const {
+  return FindMedian(members_, [](const auto& entry) { return entry.second.repair_bytes; });
 }
 
 uint64_t FlowController::FindMedianDeliveredBytes() const {

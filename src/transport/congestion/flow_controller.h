@@ -56,6 +56,7 @@ class FlowController {
   bool ShouldRepair(Endpoint endpoint) const;
   // `relay` was to forward the original, and is taken for the cause if it is degraded or removed.
   void RecordRepair(Endpoint requester, std::optional<Endpoint> relay, size_t size_bytes);
+  uint64_t FindMedianRepairBytes() const;
 
   // For how long `member` has owed feedback.
   Duration GetSilence(const MemberProgress& member, TimePoint now) const;

@@ -69,7 +69,9 @@ void RateController::StartDrain(const RateSample& sample) {
   // A start that has met other streams is ahead of what any of them gets.
   const double share = std::max(std::ranges::max(received_rates_), sample.competition.max_rate);
   if (std::exchange(is_starting_, false) && share > 0) {
-    link_capacity_ = capacity_ = std::min(capacity_, kStartOvershoot * share);
+    // An overflow alone may have been measured behind one slow relay.
+    const double min_capacity = sample.competition.stream_count == 0 ? capacity_ / 4 : 0;
+    link_capacity_ = capacity_ = std::clamp(kStartOvershoot * share, min_capacity, capacity_);
   }
 }
 

@@ -9,6 +9,10 @@ constexpr Duration kGroupPassInterval = 10ms;
 // Bounds the rate of requests at the server, whatever the size of the group.
 constexpr Duration kGroupPassIntervalPerHost = 1ms;
 constexpr Duration kRetryInterval = 100ms;
+// The timeout grows up to this, since a round trip may take longer than the default.
+constexpr Duration kMaxSourceTimeout = 5s;
+// A removed host that has caught up, and is not admitted within this time, catches up again.
+constexpr Duration kAdmissionTimeout = 200ms;
 // A removed host has caught up when a whole pass of its helper brings fewer pages.
 constexpr uint64_t kMinCatchUpPageCount = 64;
 
@@ -18,6 +22,13 @@ void BulkFetcher::StartCatchUp() {
   stage_ = Stage::kHelper;
   CancelUnicastPass();
   next_unicast_pass_time_ = context_.now;
+}
+
+uint64_t BulkFetcher::GetNeededWord(uint64_t word_index, bool is_offer) const {
+  const uint64_t cacheable_word =
+      context_.config.has_cached_pages ? ~page_tracker_.GetOfferedPages().GetWord(word_index) : 0;
+  return page_tracker_.GetNeededPages().GetWord(word_index) &
+         (is_offer ? cacheable_word : ~cacheable_word);
 }
 
 void BulkFetcher::CancelUnicastPass() {
@@ -30,7 +41,7 @@ void BulkFetcher::HandleReply(const proto::PullReply& reply) {
   if (!group_pass_) return;
   if (const std::optional<proto::PullRequest> request = group_pass_->HandleReply(reply)) {
     const auto get_needed_word = [&](uint64_t index) {
-      return page_tracker_.GetNeededPages().GetWord(index);
+      return GetNeededWord(index, request->is_offer());
     };
     for (const PageIndex page : ListPulledPages(*request, get_needed_word)) {
       page_tracker_.RemoveNeededPage(page);
@@ -44,18 +55,27 @@ void BulkFetcher::RunDueActions(const SourceView& sources, Wakeup& wakeup) {
 }
 
 void BulkFetcher::PollGroupPass(const SourceView& sources, Wakeup& wakeup) {
+  const auto start_pass = [&](bool is_offer) {
+    group_pass_.emplace(
+        context_,
+        PullPass::Plan{
+            .source = sources.server, .scope = proto::PullRequest::GROUP, .is_offer = is_offer},
+        [this, is_offer](uint64_t index) { return GetNeededWord(index, is_offer); });
+  };
   if (group_pass_ && group_pass_->GetPlan().source != sources.server) group_pass_.reset();
   if (!group_pass_) {
-    // A removed host may be a cold one among warm ones, whose misses the group does not need.
-    if (!sources.server || sources.stream == nullptr ||
+    // The group does not need the misses of a cold host among warm ones.
+    if (!sources.server || sources.stream == nullptr || sources.awaits_warm_copy ||
         page_tracker_.GetNeededPages().GetSize() == 0 || !wakeup.IsDue(next_group_pass_time_)) {
       return;
     }
-    group_pass_.emplace(
-        context_, PullPass::Plan{*sources.server, proto::PullRequest::GROUP},
-        [this](uint64_t index) { return page_tracker_.GetNeededPages().GetWord(index); });
+    start_pass(/*is_offer=*/true);
   }
   if (!group_pass_->RunDueActions(wakeup)) return;
+  if (group_pass_->GetPlan().is_offer) {
+    start_pass(/*is_offer=*/false);
+    if (!group_pass_->RunDueActions(wakeup)) return;
+  }
   group_pass_.reset();
   next_group_pass_time_ = context_.now + kGroupPassInterval +
                           static_cast<int64_t>(sources.siblings.size()) * kGroupPassIntervalPerHost;
@@ -65,9 +85,13 @@ void BulkFetcher::PollGroupPass(const SourceView& sources, Wakeup& wakeup) {
 void BulkFetcher::PollUnicastPass(const SourceView& sources, Wakeup& wakeup) {
   if (sources.server) queried_sibling_count_ = 0;
   // The server assigns a helper once it has learned that one is needed, if there is a sibling.
-  if (stage_ == Stage::kHelper && sources.server && !sources.helper &&
+  if (stage_ == Stage::kHelper && sources.server && sources.helpers.empty() &&
       wakeup.IsDue(next_unicast_pass_time_ + kRetryInterval)) {
     stage_ = Stage::kServer;
+  }
+  if (stage_ == Stage::kServer && sources.stream == nullptr && !sources.helpers.empty() &&
+      wakeup.IsDue(next_unicast_pass_time_ + kAdmissionTimeout)) {
+    stage_ = Stage::kHelper;
   }
   std::optional<PullPass::Plan> plan = PlanUnicastPass(sources);
   if (plan)
@@ -80,14 +104,18 @@ void BulkFetcher::PollUnicastPass(const SourceView& sources, Wakeup& wakeup) {
     if (!plan || (has_pulled_offers_ && page_tracker_.HasFillingPages()) ||
         !wakeup.IsDue(next_unicast_pass_time_))
       return;
-    unicast_pass_.emplace(context_, *plan, [this, plan = *plan](uint64_t index) {
-      uint64_t word = page_tracker_.GetMissingWord(index);
-      if (plan.scope == proto::PullRequest::ALL)
-        word &= ~page_tracker_.GetStandbyExcludedPages().GetWord(index);
-      if (plan.is_offer) word &= ~page_tracker_.GetOfferedPages().GetWord(index);
-      return word;
-    });
+    unicast_pass_.emplace(
+        context_, *plan,
+        [this, plan = *plan](uint64_t index) {
+          uint64_t word = page_tracker_.GetMissingWord(index);
+          if (plan.scope == proto::PullRequest::ALL)
+            word &= ~page_tracker_.GetStandbyExcludedPages().GetWord(index);
+          if (plan.is_offer) word &= ~page_tracker_.GetOfferedPages().GetWord(index);
+          return word;
+        },
+        source_timeout_);
   }
+  if (!unicast_pass_->GetPlan().source) unicast_pass_->SetSources(sources.helpers);
   const std::optional<PullPass::Outcome> outcome = unicast_pass_->RunDueActions(wakeup);
   if (!outcome) return;
   next_unicast_pass_time_ = context_.now + FinishUnicastPass(sources, *outcome);
@@ -107,8 +135,10 @@ std::optional<PullPass::Plan> BulkFetcher::PlanUnicastPass(const SourceView& sou
   // A member's link also carries the group stream, on which all the others wait.
   const bool is_member = sources.stream != nullptr;
   if (stage_ == Stage::kHelper) {
-    if (!sources.helper) return std::nullopt;
-    return Plan{*sources.helper, proto::PullRequest::SHARED, /*is_background=*/is_member};
+    if (sources.helpers.empty()) return std::nullopt;
+    return Plan{
+        .scope = sources.is_group_warm ? proto::PullRequest::WARM : proto::PullRequest::SHARED,
+        .is_background = is_member};
   }
   if (stage_ == Stage::kServer && is_member) {
     return Plan{*sources.server, proto::PullRequest::SHARED, /*is_background=*/true};
@@ -126,6 +156,9 @@ Duration BulkFetcher::FinishUnicastPass(const SourceView& sources, PullPass::Out
   if (!sources.server) {
     ++queried_sibling_count_;
     return {};
+  }
+  if (outcome == PullPass::Outcome::kUnreachable) {
+    source_timeout_ = std::min(2 * source_timeout_, kMaxSourceTimeout);
   }
   if (stage_ == Stage::kHelper) {
     const bool is_behind = sources.stream == nullptr && outcome == PullPass::Outcome::kDone &&

@@ -15,9 +15,9 @@ class BulkFetcher {
   BulkFetcher(PeerContext& context, PageTracker& page_tracker)
       : context_(context), page_tracker_(page_tracker) {}
 
-  // Fetches the missing pages that the group has been sent: from the helper, then from the server.
+  // Fetches the missing pages that the group has been sent: from helpers, then from the server.
   void StartCatchUp();
-  // Whether the helper is needed, and whether the server is not needed either.
+  // Whether helpers are needed, and whether the server is not needed either.
   bool IsCatchingUp() const { return stage_ == Stage::kHelper; }
   bool IsCaughtUp() const { return stage_ == Stage::kCaughtUp; }
 
@@ -27,6 +27,8 @@ class BulkFetcher {
  private:
   enum class Stage { kHelper, kServer, kCaughtUp };
 
+  // The needed pages that the group is to be offered if `is_offer`, and otherwise sent.
+  uint64_t GetNeededWord(uint64_t word_index, bool is_offer) const;
   void CancelUnicastPass();
   void PollGroupPass(const SourceView& sources, Wakeup& wakeup);
   void PollUnicastPass(const SourceView& sources, Wakeup& wakeup);
@@ -43,6 +45,7 @@ class BulkFetcher {
 
   std::optional<PullPass> unicast_pass_;
   TimePoint next_unicast_pass_time_;
+  Duration source_timeout_ = PullPass::kDefaultSourceTimeout;
   Stage stage_ = Stage::kCaughtUp;
   // With a useful cache, a pass for digests precedes each pass for data.
   bool has_pulled_offers_ = false;

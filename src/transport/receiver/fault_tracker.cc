@@ -61,23 +61,29 @@ void FaultTracker::RunDueActions(const SourceView& sources, Wakeup& wakeup) {
 void FaultTracker::RequestPage(PageIndex page, Fault& fault, const SourceView& sources,
                                RequestMap& requests) {
   fault.next_request_time = context_.now + timeout_.GetTimeout(fault.request_count);
-  fault.is_cacheable = sources.stream != nullptr && page_tracker_.IsCacheable(page);
+  const bool is_isolated = sources.awaits_warm_copy || page_tracker_.IsInReusableBlock(page);
+  fault.is_cacheable = sources.stream != nullptr && !is_isolated && page_tracker_.IsCacheable(page);
   if (!sources.server && !sources.is_server_lost) return;
   // A host that is behind would otherwise take a good part of its pages from the server one by one.
-  fault.is_waiting_for_helper = fault.request_count % 2 == 0 && sources.helper &&
+  fault.is_waiting_for_helper = fault.request_count % 2 == 0 && !sources.helpers.empty() &&
                                 (sources.stream == nullptr || sources.is_catching_up);
   ++(fault.request_count++ == 0 ? context_.counters.requested_pages
                                 : context_.counters.request_retries);
   if (fault.is_waiting_for_helper) {
-    requests[*sources.helper].mutable_fault_request()->add_pages(page);
+    requests[sources.helpers[0]].mutable_fault_request()->add_pages(page);
   } else if (sources.server) {
     proto::FaultRequest& request = *requests[*sources.server].mutable_fault_request();
-    (fault.is_cacheable ? request.mutable_cacheable_pages() : request.mutable_pages())->Add(page);
+    if (is_isolated) {
+      request.add_isolated_pages(page);
+    } else {
+      (fault.is_cacheable ? request.mutable_cacheable_pages() : request.mutable_pages())->Add(page);
+    }
   }
   if (sources.server && context_.now - fault.start_time < kSiblingSearchDelay) return;
   for (size_t count = std::min(kSiblingsPerSearch, sources.siblings.size()); count > 0; --count) {
     const Endpoint sibling = sources.siblings[next_sibling_index_++ % sources.siblings.size()];
-    if (sibling != sources.server && !(fault.is_waiting_for_helper && sibling == sources.helper)) {
+    if (sibling != sources.server &&
+        !(fault.is_waiting_for_helper && sibling == sources.helpers[0])) {
       requests[sibling].mutable_fault_request()->add_pages(page);
     }
   }

@@ -1,5 +1,8 @@
 #include "transport/receiver/group_client.h"
 
+#include <absl/algorithm/container.h>
+#include <absl/types/span.h>
+
 #include <algorithm>
 
 #include "transport/congestion/flow_controller.h"
@@ -38,8 +41,10 @@ bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement,
   announcement_time_ = context_.now;
   server_offset_us_ = ToWireTime(arrival_time) - announcement.send_time_us();
   is_status_due_ = true;
-  helper_.reset();
-  if (announcement.helper() != 0) helper_ = DecodeEndpoint(announcement.helper());
+  helpers_ = DecodeEndpoints(absl::MakeConstSpan(announcement.helpers()));
+  degraded_members_ = DecodeEndpoints(absl::MakeConstSpan(announcement.degraded_members()));
+  warm_page_count_ = announcement.warm_page_count();
+  offered_page_count_ = announcement.offered_page_count();
   history_.DiscardDatagramsBefore(announcement.stable_sequence());
 
   const bool was_removed = std::exchange(is_removed_, announcement.is_removed());
@@ -158,12 +163,17 @@ Endpoint GroupClient::SelectRepairSource(std::optional<Endpoint> frame_source,
     return server_;
   }
   sibling_request_budget_ -= datagram_count;
-  if (attempt_count == 0 && frame_source) return *frame_source;
-  const size_t index = context_.random() % GetMemberList()->size();
-  const Endpoint sibling = (*GetMemberList())[index];
-  return sibling != context_.GetEndpoint()
-             ? sibling
-             : (*GetMemberList())[(index + 1) % GetMemberList()->size()];
+  const auto can_repair = [&](Endpoint member) {
+    return member != context_.GetEndpoint() && !absl::c_linear_search(degraded_members_, member);
+  };
+  if (attempt_count == 0 && frame_source && can_repair(*frame_source)) return *frame_source;
+  const std::vector<Endpoint>& members = *GetMemberList();
+  const size_t first_index = context_.random() % members.size();
+  for (size_t offset = 0; offset < members.size(); ++offset) {
+    const Endpoint member = members[(first_index + offset) % members.size()];
+    if (can_repair(member)) return member;
+  }
+  return server_;
 }
 
 bool GroupClient::IsSiblingRepairEnabled() const {

@@ -32,7 +32,10 @@ class GroupClient {
   const SenderId& GetStreamId() const { return stream_id_; }
   // When the server was last heard from.
   TimePoint GetContactTime() const;
-  std::optional<Endpoint> GetHelper() const { return helper_; }
+  // See proto::Announcement.
+  const std::vector<Endpoint>& GetHelpers() const { return helpers_; }
+  uint64_t GetWarmPageCount() const { return warm_page_count_; }
+  uint64_t GetOfferedPageCount() const { return offered_page_count_; }
   // Whether the server has removed this host from the group.
   bool IsRemoved() const { return is_removed_; }
   // Whether the host's unicast streams must pause. Only one host waits for each of them, but all
@@ -52,7 +55,10 @@ class GroupClient {
   SenderId stream_id_;
   uint64_t announcement_number_ = 0;
   TimePoint announcement_time_;
-  std::optional<Endpoint> helper_;
+  std::vector<Endpoint> helpers_;
+  std::vector<Endpoint> degraded_members_;
+  uint64_t warm_page_count_ = 0;
+  uint64_t offered_page_count_ = 0;
   bool is_removed_ = false;
 
   MemberListReplica member_list_replica_;

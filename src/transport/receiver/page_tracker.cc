@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "transport/sender/prefetch_policy.h"
 #include "transport/sender/stream_log.h"
 
 namespace flockfork {
@@ -53,7 +54,20 @@ PageTracker::PageTracker(PeerContext& context)
       filling_pages_(context.config.image.page_count),
       offered_pages_(context.config.image.page_count),
       needed_pages_(context.config.image.page_count) {
-  for (const PageRange range : context.config.present_ranges) context.present_pages.Insert(range);
+  uint64_t partial_page_count = 0;
+  for (PageIndex page = 0; page < context.config.image.page_count; page += kBlockPageCount) {
+    if (IsInReusableBlock(page)) {
+      AddNeededPages({page, kBlockPageCount});
+    } else {
+      partial_page_count += context.reusable_pages.Count({page, kBlockPageCount});
+    }
+  }
+  has_partial_blocks_ = partial_page_count >
+                        std::max<uint64_t>(kMinOfferSampleSize, context.data_pages.GetSize() / 100);
+  // The server does not send hinted pages to a group that may have them.
+  if (context.reusable_pages.GetSize() > 0) {
+    for (const PageRange range : context.config.image.prefetch_ranges) AddNeededPages(range);
+  }
   for (uint64_t index = 0; index * PageSet::kWordBits < context.config.image.page_count; ++index) {
     absent_required_count_ +=
         std::popcount(GetMissingWord(index) & ~standby_excluded_pages_.GetWord(index));
@@ -68,16 +82,21 @@ bool PageTracker::HandleFrame(ByteBuffer encoded, DatagramKind stream_kind,
     return false;
   }
   const bool is_offer = frame->encoding == Encoding::kOffer;
+  const bool is_group_offer = is_offer && stream_kind == DatagramKind::kGroupStream;
+  const bool is_ignored = is_group_offer && !frame->is_shared && !context_.config.has_cached_pages;
   PageList new_pages;
   new_pages.reserve(frame->pages.size());
   for (const PageIndex page : frame->pages) {
     if (frame->is_shared) context_.shared_pages.Insert(page);
-    if (!IsMissing(page)) {
+    if (is_ignored || !IsMissing(page)) {
       if (!is_offer) context_.counters.duplicate_bytes += kPageSize;
     } else if ((is_offer ? filling_pages_ : arrived_pages_).Insert(page)) {
-      if (!is_offer || stream_kind == DatagramKind::kGroupStream) needed_pages_.Erase(page);
+      if (!is_offer || (is_group_offer && frame->is_shared)) needed_pages_.Erase(page);
       new_pages.push_back(page);
     }
+  }
+  if (is_group_offer) {
+    group_offer_counts_.AddOffers(/*is_reused=*/true, frame->pages.size() - new_pages.size());
   }
   if (new_pages.empty()) return false;
   if (is_offer && !context_.config.has_cached_pages) {
@@ -106,6 +125,10 @@ void PageTracker::SubmitDelivery(const std::shared_ptr<Delivery>& delivery, bool
 
 void PageTracker::FinishDelivery(const Delivery& delivery) {
   backlog_bytes_ -= ComputeBacklogBytes(delivery.frame.encoding, delivery.frame.pages.size());
+  if (delivery.frame.encoding == Encoding::kOffer && !delivery.frame.is_shared &&
+      delivery.stream_kind == DatagramKind::kGroupStream) {
+    return FinishSpeculativeOffer(delivery);
+  }
   for (size_t index = 0; index < delivery.new_pages.size(); ++index) {
     const PageIndex page = delivery.new_pages[index];
     if (delivery.frame.encoding == Encoding::kOffer) {
@@ -120,14 +143,38 @@ void PageTracker::FinishDelivery(const Delivery& delivery) {
   }
 }
 
+void PageTracker::FinishSpeculativeOffer(const Delivery& delivery) {
+  PageList missed_pages;
+  for (size_t index = 0; index < delivery.new_pages.size(); ++index) {
+    if (delivery.is_present[index]) {
+      ++speculative_hit_count_;
+      FinishOffer(delivery.new_pages[index], DatagramKind::kGroupStream, /*is_filled=*/true);
+    } else {
+      missed_pages.push_back(delivery.new_pages[index]);
+    }
+  }
+  const bool has_hits = missed_pages.size() < delivery.frame.pages.size();
+  for (const PageIndex page : missed_pages) {
+    // A shared page has also had an ordinary offer, possibly during this look-up.
+    if (context_.shared_pages.Contains(page) || (has_hits && IsInReusableBlock(page))) {
+      FinishOffer(page, DatagramKind::kGroupStream, /*is_filled=*/false);
+    } else {
+      filling_pages_.Erase(page);
+      offered_pages_.Insert(page);
+      group_offer_counts_.AddOffers(/*is_reused=*/true);
+    }
+  }
+}
+
 void PageTracker::FinishOffer(PageIndex page, DatagramKind stream_kind, bool is_filled) {
   if (!filling_pages_.Erase(page)) return;  // It has been forgotten since.
   offered_pages_.Insert(page);
-  offer_counts_.AddOffer(is_filled);
-  if (stream_kind == DatagramKind::kGroupStream) group_offer_counts_.AddOffer(is_filled);
+  offer_counts_.AddOffers(is_filled);
+  if (stream_kind == DatagramKind::kGroupStream) group_offer_counts_.AddOffers(is_filled);
   if (is_filled) {
     ++context_.counters.reused_pages;
     arrived_pages_.Insert(page);
+    context_.reusable_pages.Insert(page);
     needed_pages_.Erase(page);
     MarkPagePresent(page);
   } else if (IsMissing(page) && stream_kind == DatagramKind::kGroupStream) {
@@ -144,6 +191,7 @@ void PageTracker::MarkPagePresent(PageIndex page) {
 void PageTracker::ForgetPages(PageRange range) {
   for (const PageIndex page : context_.data_pages.ListPages(range, range.page_count)) {
     arrived_pages_.Erase(page);
+    context_.reusable_pages.Erase(page);
     // The offer has been used up, so the page has to be requested as data.
     if (filling_pages_.Erase(page)) offered_pages_.Insert(page);
     if (context_.present_pages.Erase(page) && !standby_excluded_pages_.Contains(page)) {
@@ -153,9 +201,22 @@ void PageTracker::ForgetPages(PageRange range) {
 }
 
 void PageTracker::AddNeededPages(PageRange range) {
-  for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) {
-    if (IsMissing(page) && !IsFilling(page)) needed_pages_.Insert(page);
-  }
+  ForEachWordMask(range, [&](size_t word_index, uint64_t mask) {
+    for (uint64_t word = GetMissingWord(word_index) & mask; word != 0; word &= word - 1) {
+      needed_pages_.Insert(word_index * PageSet::kWordBits + std::countr_zero(word));
+    }
+  });
+}
+
+bool PageTracker::IsInReusableBlock(PageIndex page) const {
+  const PageRange block = GetBlockRange(page / kBlockPageCount);
+  return 8 * context_.reusable_pages.Count(block) >= 7 * context_.data_pages.Count(block);
+}
+
+uint64_t PageTracker::GetMaxPresentCount(uint64_t offered_count) const {
+  const uint64_t pending_count =
+      offered_count - std::min(offered_count, group_offer_counts_.offered_count);
+  return arrived_pages_.GetSize() + std::max(pending_count, filling_pages_.GetSize());
 }
 
 bool PageTracker::IsMissing(PageIndex page) const {

@@ -36,6 +36,13 @@ class PageTracker {
     return IsCacheUseful() && !offered_pages_.Contains(page);
   }
   bool IsCacheUseful() const;
+  // Whether offers can save this host a transfer.
+  bool AcceptsOffers() const { return context_.config.has_cached_pages || has_partial_blocks_; }
+  // Whether the block of `page` is so nearly reusable that the rest is fetched without a fault.
+  bool IsInReusableBlock(PageIndex page) const;
+  // The most pages that the host can have once the group's offers of `offered_count` pages have
+  // been looked up.
+  uint64_t GetMaxPresentCount(uint64_t offered_count) const;
   bool HasFillingPages() const { return filling_pages_.GetSize() > 0; }
   const PageSet& GetOfferedPages() const { return offered_pages_; }
   // The pages in one bitmap word that are missing and not being filled.
@@ -44,14 +51,17 @@ class PageTracker {
 
   bool IsComplete() const { return absent_required_count_ == 0; }
   uint64_t GetBacklogBytes() const { return backlog_bytes_; }
-  // Of the group stream alone, whose offers are the same for all members.
+  // Of the group stream alone, whose offers are the same for all members. Every page counts as
+  // reused unless the host requests it.
   const OfferCounts& GetGroupOfferCounts() const { return group_offer_counts_; }
+  uint64_t GetSpeculativeHitCount() const { return speculative_hit_count_; }
 
  private:
   struct Delivery;
 
   void SubmitDelivery(const std::shared_ptr<Delivery>& delivery, bool is_urgent);
   void FinishDelivery(const Delivery& delivery);
+  void FinishSpeculativeOffer(const Delivery& delivery);
   void FinishOffer(PageIndex page, DatagramKind stream_kind, bool is_filled);
   void MarkPagePresent(PageIndex page);
 
@@ -65,6 +75,8 @@ class PageTracker {
   uint64_t backlog_bytes_ = 0;
   OfferCounts offer_counts_;
   OfferCounts group_offer_counts_;
+  uint64_t speculative_hit_count_ = 0;
+  bool has_partial_blocks_ = false;
 };
 
 }  // namespace flockfork

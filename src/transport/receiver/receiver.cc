@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "transport/congestion/flow_controller.h"
+#include "transport/sender/warm_majority.h"
 
 namespace flockfork {
 namespace {
@@ -15,6 +16,7 @@ constexpr Duration kMaxSearchInterval = 100ms;
 constexpr size_t kMaxUnicastStreamCount = 256;
 // This many faults on pages that the group had been sent show that the sink has dropped pages.
 constexpr uint32_t kCatchUpFaultCount = 16;
+constexpr uint64_t kWarmCopyFaultCount = 32;
 
 }  // namespace
 
@@ -149,6 +151,10 @@ bool Receiver::HandleFrame(ByteBuffer frame, DatagramKind stream_kind) {
 
 void Receiver::RunDueActions(Wakeup& wakeup) {
   UpdateMulticastMembership();
+  if (!has_started_warm_copy_ && IsColdInWarmGroup() && NeedsWarmPages()) {
+    has_started_warm_copy_ = true;
+    bulk_fetcher_.StartCatchUp();
+  }
   const SourceView sources = GetSources(wakeup);
   if (!sources.server && !is_serving_) SearchForServer(wakeup);
   fault_tracker_.RunDueActions(sources, wakeup);
@@ -170,6 +176,17 @@ void Receiver::SendLeaveNotice() {
   context_.SendMessage(group_client_->GetServer(), message);
 }
 
+bool Receiver::NeedsWarmPages() const {
+  return is_standby_ || page_tracker_.GetNeededPages().GetSize() > 0 ||
+         !context_.config.image.prefetch_ranges.empty() ||
+         context_.counters.requested_pages >= kWarmCopyFaultCount;
+}
+
+bool Receiver::IsColdInWarmGroup() const {
+  return group_client_ && page_tracker_.GetMaxPresentCount(group_client_->GetOfferedPageCount()) <
+                              GetMinWarmPageCount(group_client_->GetWarmPageCount());
+}
+
 SourceView Receiver::GetSources(Wakeup& wakeup) const {
   SourceView sources{.is_catching_up = bulk_fetcher_.IsCatchingUp(),
                      .siblings = siblings_,
@@ -178,7 +195,11 @@ SourceView Receiver::GetSources(Wakeup& wakeup) const {
   sources.is_server_lost = is_serving_ || wakeup.IsDue(contact_time + kServerTimeout);
   if (group_client_ && !sources.is_server_lost) {
     sources.stream = group_client_->GetStream();
-    sources.helper = group_client_->GetHelper();
+    sources.helpers = group_client_->GetHelpers();
+    sources.is_group_warm = group_client_->GetWarmPageCount() > 0;
+    sources.awaits_warm_copy = has_started_warm_copy_
+                                   ? sources.is_group_warm && sources.is_catching_up
+                                   : IsColdInWarmGroup();
     // Until the server has admitted or removed the host, it would answer each fault by unicast.
     if (sources.stream != nullptr || group_client_->IsRemoved()) {
       sources.server = group_client_->GetServer();
@@ -190,7 +211,9 @@ SourceView Receiver::GetSources(Wakeup& wakeup) const {
 proto::ReceiverStatus Receiver::GetStatus() const {
   proto::ReceiverStatus status;
   status.set_max_datagram_bytes(context_.GetMaxDatagramBytes());
-  status.set_has_cached_pages(context_.config.has_cached_pages);
+  status.set_has_cached_pages(page_tracker_.AcceptsOffers());
+  status.set_reusable_page_count(context_.reusable_pages.GetSize());
+  status.set_speculative_hit_count(page_tracker_.GetSpeculativeHitCount());
   status.set_offered_page_count(page_tracker_.GetGroupOfferCounts().offered_count);
   status.set_reused_page_count(page_tracker_.GetGroupOfferCounts().reused_count);
   status.set_received_bytes(context_.counters.received_bytes);

@@ -51,6 +51,10 @@ class Receiver {
   // Returns whether a clone was blocked on a page of `frame`.
   bool HandleFrame(ByteBuffer frame, DatagramKind stream_kind);
 
+  // Whether the host lacks many pages that most members have had without a transfer.
+  bool IsColdInWarmGroup() const;
+  // Whether the host is expected to use what the earlier clones of a warm group have used.
+  bool NeedsWarmPages() const;
   SourceView GetSources(Wakeup& wakeup) const;
   proto::ReceiverStatus GetStatus() const;
   void SearchForServer(Wakeup& wakeup);
@@ -70,6 +74,7 @@ class Receiver {
   bool is_multicast_member_ = false;
   bool has_multicast_probe_ = false;  // From before the first announcement.
   bool is_catch_up_reported_ = false;
+  bool has_started_warm_copy_ = false;
   TimePoint open_time_;
   TimePoint next_search_time_;
   Duration search_interval_ = 2ms;

@@ -17,7 +17,11 @@ struct SourceView {
   bool is_server_lost = false;
   // The group stream. Null unless this host is a member.
   const StreamReceiver* stream = nullptr;
-  std::optional<Endpoint> helper;
+  std::span<const Endpoint> helpers;
+  // Whether most members, among them the helpers, have had the same pages without a transfer.
+  bool is_group_warm = false;
+  // Whether this host lacks many of those pages, and is to copy them from its helpers.
+  bool awaits_warm_copy = false;
   bool is_catching_up = false;
   // All other hosts of the group.
   std::span<const Endpoint> siblings;

@@ -12,6 +12,7 @@ namespace {
 // A healthy member's round trip can exceed the others' by this, plus a burst of repairs.
 constexpr Duration kMinRoundTripTolerance = 20ms;
 constexpr size_t kToleratedBurstBytes = 256 << 10;
+constexpr size_t kToleratedRepairBytes = 1 << 20;
 constexpr Duration kSilenceTolerance = 100ms;
 constexpr size_t kMaxSmallGroupSize = 4;
 
@@ -63,6 +64,8 @@ void SelectDegradedMembers(HostStateMap& hosts, FlowController& flow_controller,
       members, [&](const auto& entry) { return flow_controller.GetSilence(entry.second, now); });
   const Duration max_silence =
       2 * median_silence + GetFeedbackInterval(members.size()) + kSilenceTolerance;
+  const uint64_t tolerated_repair_bytes =
+      2 * flow_controller.FindMedianRepairBytes() + kToleratedRepairBytes;
 
   std::vector<std::pair<double, Endpoint>> severities;
   for (const auto& [endpoint, member] : members) {
@@ -70,7 +73,10 @@ void SelectDegradedMembers(HostStateMap& hosts, FlowController& flow_controller,
     const Duration silence = flow_controller.GetSilence(member, now);
     // Lag alone is no symptom, because its cause can be another member that is a relay.
     const bool is_behind = silence > max_silence || (member.is_degraded && member.is_lagging);
-    if (is_behind) path.MarkDegraded(now);
+    // With relays, a member's losses can also be another member's fault.
+    const bool is_lossy =
+        is_multicast && member.repair_bytes > tolerated_repair_bytes + member.unique_bytes / 2;
+    if (is_behind || is_lossy) path.MarkDegraded(now);
     if (path.IsDegraded(now)) {
       severities.emplace_back(path.GetSeverity() + (is_behind ? 1 : 0), endpoint);
     }

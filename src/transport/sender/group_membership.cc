@@ -1,12 +1,12 @@
 #include "transport/sender/group_membership.h"
 
-#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
+#include <utility>
 
 #include "transport/sender/degraded_members.h"
+#include "transport/sender/helper_assignment.h"
 
 namespace flockfork {
 namespace {
@@ -22,12 +22,7 @@ constexpr Duration kAnnouncementRetryInterval = 20ms;
 constexpr Duration kCheckInterval = 10ms;
 // Within this time, a host that has rejoined with a slow link falls behind again.
 constexpr Duration kRejoinDegradedDuration = 400ms;
-// A helper whose path is degraded for less than this may only have filled its own uplink.
-constexpr Duration kMaxHelperDegradation = 500ms;
-
-bool IsCold(const proto::ReceiverStatus& status) {
-  return !status.has_cached_pages() || status.reused_page_count() < status.offered_page_count() / 2;
-}
+constexpr size_t kMaxAnnouncedDegradedCount = 8;
 
 }  // namespace
 
@@ -54,6 +49,7 @@ void GroupMembership::HandleGroupUpdate() {
 void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatus& status) {
   if (!hosts_.contains(endpoint) && hosts_.size() >= kMaxGroupSize) return;
   HostState& host = hosts_[endpoint];
+  const bool needs_helpers = status.is_catching_up() && !host.status.is_catching_up();
   host.status = status;
   host.status_time = context_.now;
   host.path.HandleStatus(status, context_.now);
@@ -65,6 +61,7 @@ void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatu
     AddMember(endpoint, host);
     return;
   }
+  if (needs_helpers) AssignHelpers();
   const bool is_current =
       IsMember(endpoint)
           ? status.has_feedback() && status.member_list_version() == member_list_log_.GetVersion()
@@ -95,15 +92,6 @@ bool GroupMembership::IsMember(Endpoint endpoint) const {
   return stream_.GetFlowController().GetMembers().contains(endpoint);
 }
 
-bool GroupMembership::IsDegraded(Endpoint member) const {
-  return stream_.GetFlowController().GetMembers().at(member).is_degraded;
-}
-
-bool GroupMembership::CanHelp(Endpoint endpoint) const {
-  return IsMember(endpoint) &&
-         !hosts_.at(endpoint).path.IsDegraded(context_.now + kMaxHelperDegradation);
-}
-
 RejoinPolicy::Traffic GroupMembership::GetTraffic(const HostState& host) const {
   return {host.status.received_bytes(), stream_.GetLog().GetEndOffset().wire_bytes};
 }
@@ -111,7 +99,7 @@ RejoinPolicy::Traffic GroupMembership::GetTraffic(const HostState& host) const {
 bool GroupMembership::MayJoin(const HostState& host) const {
   if (stream_.IsBusy() && host.rejoin_policy.HasFailed()) {
     // A status without a number is from a host that does not hear the server.
-    if (host.status.number() == 0 || (host.helper && host.path.IsDegraded(context_.now)))
+    if (host.status.number() == 0 || (!host.helpers.empty() && host.path.IsDegraded(context_.now)))
       return false;
   }
   const auto traffic = stream_.IsBusy() ? std::optional(GetTraffic(host)) : std::nullopt;
@@ -135,8 +123,7 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   if (!first_join_time_) first_join_time_ = context_.now;
   last_join_time_ = context_.now;
   HandleMemberListChange(endpoint);
-  if (host.rejoin_policy.HasBeenRemoved())
-    SelectDegradedMembers(hosts_, stream_.GetFlowController(), IsMulticast(), context_.now);
+  if (host.rejoin_policy.HasBeenRemoved()) UpdateDegradedMembers();
   if (HasMissedPages(endpoint)) AssignHelpers();
   // Before the first frame, every member is sent the complete list.
   if (is_assembled_) SendAnnouncement(endpoint, host);
@@ -187,6 +174,7 @@ void GroupMembership::UpdateAssembly(Wakeup& wakeup) {
   is_assembled_ = (have_all_joined && !multicast_detector_.ReachesOnlySomeMembers()) ||
                   wakeup.IsDue(std::min(last_join_time_ + kAssemblyIdleTimeout,
                                         *first_join_time_ + kAssemblyTimeout));
+  if (is_assembled_) AssignHelpers();
 }
 
 void GroupMembership::CheckHosts() {
@@ -214,50 +202,32 @@ void GroupMembership::CheckHosts() {
     if (is_silent) RemoveMember(endpoint);
     entry = is_silent && !host.is_listed ? hosts_.erase(entry) : std::next(entry);
   }
-  SelectDegradedMembers(hosts_, stream_.GetFlowController(), IsMulticast(), context_.now);
+  UpdateDegradedMembers();
   AssignHelpers();
 }
 
-void GroupMembership::AssignHelpers() {
-  for (auto& [endpoint, host] : hosts_) host.assigned_count = host.helped_count = 0;
-  const auto count_assignment = [&](const HostState& host) {
-    HostState& helper = hosts_.at(host.helper.value());
-    ++helper.assigned_count;
-    helper.helped_count += host.status.is_catching_up() ? 1 : 0;
-  };
-  const auto has_helper = [&](const HostState& host) {
-    return host.helper && CanHelp(*host.helper);
-  };
-  for (const auto& [endpoint, host] : hosts_) {
-    if (host.IsAlive(context_.now) && has_helper(host)) count_assignment(host);
-  }
-  for (auto& [endpoint, host] : hosts_) {
-    if (!host.IsAlive(context_.now) || has_helper(host)) continue;
-    // A host may forget pages at any time, so even one that has missed none may need a helper.
-    const bool is_needed = HasMissedPages(endpoint) || host.status.is_catching_up();
-    const std::optional<Endpoint> helper = is_needed ? SelectHelper(endpoint) : std::nullopt;
-    if (helper != host.helper) host.is_announcement_due = has_due_announcement_ = true;
-    host.helper = helper;
-    if (helper) count_assignment(host);
+void GroupMembership::UpdateDegradedMembers() {
+  SelectDegradedMembers(hosts_, stream_.GetFlowController(), IsMulticast(), context_.now);
+  degraded_members_.clear();
+  for (const auto& [endpoint, member] : stream_.GetFlowController().GetMembers()) {
+    offer_policy_.SetDegraded(endpoint, member.is_degraded);
+    if (member.is_degraded && degraded_members_.size() < kMaxAnnouncedDegradedCount) {
+      degraded_members_.push_back(endpoint);
+    }
   }
 }
 
-// Prefers members that have the most pages, then idle ones, then standbys, which keep all pages
-// unmodified and outlive the other receivers.
-std::optional<Endpoint> GroupMembership::SelectHelper(Endpoint endpoint) const {
-  const auto get_rank = [&](Endpoint candidate) {
-    const HostState& host = hosts_.at(candidate);
-    return std::tuple(host.status.is_catching_up(), IsCold(host.status), IsDegraded(candidate),
-                      host.assigned_count,
-                      !absl::c_linear_search(context_.config.group.servers, candidate));
-  };
-  std::optional<std::pair<decltype(get_rank(endpoint)), Endpoint>> best;
-  for (const Endpoint candidate : GetMemberList()) {
-    if (candidate == endpoint || !CanHelp(candidate)) continue;
-    const std::pair ranked(get_rank(candidate), candidate);
-    if (!best || ranked < *best) best = ranked;
+void GroupMembership::AssignHelpers() {
+  warm_page_count_ = offer_policy_.GetWarmPageCount();
+  HelperAssignment assignment(context_, hosts_, stream_.GetFlowController().GetMembers(),
+                              {stream_.IsBusy(), warm_page_count_});
+  for (auto& [endpoint, host] : hosts_) {
+    // A host may forget pages at any time, so even one that has missed none may need a helper.
+    if (host.IsAlive(context_.now) && (HasMissedPages(endpoint) || host.status.is_catching_up())) {
+      assignment.AddHelpers(endpoint);
+    }
+    has_due_announcement_ |= host.is_announcement_due;
   }
-  return best ? std::optional(best->second) : std::nullopt;
 }
 
 bool GroupMembership::HasMissedPages(Endpoint endpoint) const {
@@ -288,11 +258,15 @@ void GroupMembership::SendAnnouncement(Endpoint endpoint, HostState& host) {
   announcement.set_stable_sequence(stream_.GetLog().GetBeginSequence());
   announcement.set_is_removed(host.rejoin_policy.IsRemoved());
   announcement.set_has_missed_pages(HasMissedPages(endpoint));
-  if (host.helper) announcement.set_helper(EncodeEndpoint(*host.helper));
+  for (const Endpoint helper : host.helpers) announcement.add_helpers(EncodeEndpoint(helper));
+  announcement.set_warm_page_count(warm_page_count_);
+  announcement.set_offered_page_count(offer_policy_.GetOfferedPageCount());
   if (!IsMember(endpoint)) return context_.SendMessage(endpoint, message);
 
   announcement.set_start_sequence(
       stream_.GetFlowController().GetMembers().at(endpoint).start_sequence);
+  for (const Endpoint member : degraded_members_)
+    announcement.add_degraded_members(EncodeEndpoint(member));
   announcement.set_member_count(GetMemberList().size());
   uint32_t member_list_version = host.status.member_list_version();
   do {

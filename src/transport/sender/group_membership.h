@@ -12,7 +12,7 @@
 namespace flockfork {
 
 // The server's side of group membership: admits the hosts that report to it, removes slow and
-// unresponsive ones, gives each host that has missed pages a helper, and announces the result.
+// unresponsive ones, gives helpers to each host that has missed pages, and announces the result.
 class GroupMembership {
  public:
   GroupMembership(PeerContext& context, StreamSender& stream);
@@ -36,8 +36,6 @@ class GroupMembership {
 
  private:
   bool IsMember(Endpoint endpoint) const;
-  bool IsDegraded(Endpoint member) const;
-  bool CanHelp(Endpoint endpoint) const;
   RejoinPolicy::Traffic GetTraffic(const HostState& host) const;
   bool MayJoin(const HostState& host) const;
   void AddMember(Endpoint endpoint, HostState& host);
@@ -45,7 +43,7 @@ class GroupMembership {
   void HandleMemberListChange(Endpoint endpoint);
   void CheckHosts();
   void AssignHelpers();
-  std::optional<Endpoint> SelectHelper(Endpoint endpoint) const;
+  void UpdateDegradedMembers();
   bool HasMissedPages(Endpoint endpoint) const;
   void UpdateAssembly(Wakeup& wakeup);
   void SendDueAnnouncements();
@@ -58,6 +56,9 @@ class GroupMembership {
   const bool has_predecessor_;
   HostStateMap hosts_;
   MemberListLog member_list_log_;
+  // As they are announced.
+  std::vector<Endpoint> degraded_members_;
+  uint64_t warm_page_count_ = 0;
 
   bool is_assembled_ = false;
   std::optional<TimePoint> first_join_time_;

@@ -38,7 +38,9 @@ PageList GroupServer::HandleFaultRequest(Endpoint receiver, const proto::FaultRe
   }
 
   PageList missed_pages;
-  for (const auto* pages : {&request.pages(), &request.cacheable_pages()}) {
+  for (const auto* pages :
+       {&request.pages(), &request.cacheable_pages(), &request.isolated_pages()}) {
+    fault.is_isolated = pages == &request.isolated_pages();
     fault.is_cacheable = pages == &request.cacheable_pages();
     for (const PageIndex page : *pages) {
       fault.page = page;
@@ -50,14 +52,32 @@ PageList GroupServer::HandleFaultRequest(Endpoint receiver, const proto::FaultRe
       }
     }
   }
-  if (IsBusy() && (fault.position == nullptr || members.at(receiver).is_degraded)) {
-    const Duration interval = GetTransmissionTime(
-        kPageSize, kMaxUnicastRateShare * stream_.GetFlowController().GetRate());
+  if (IsUnicastLimited(receiver)) {
+    const Duration interval = GetTransmissionTime(kPageSize, GetUnicastRateLimit());
     std::erase_if(missed_pages, [&](PageIndex /*page*/) {
       return !unicast_bucket_.TakeToken(interval, context_.now);
     });
   }
   return missed_pages;
+}
+
+bool GroupServer::IsUnicastPaused(Endpoint receiver, Wakeup& wakeup) const {
+  return IsUnicastLimited(receiver) && !wakeup.IsDue(unicast_repair_pacer_.GetSendTime());
+}
+
+void GroupServer::ChargeUnicastRepairs(Endpoint receiver, size_t size_bytes) {
+  if (size_bytes == 0 || !IsUnicastLimited(receiver)) return;
+  unicast_repair_pacer_.ChargeBytes(size_bytes, GetUnicastRateLimit(), context_.now);
+}
+
+bool GroupServer::IsUnicastLimited(Endpoint receiver) const {
+  const auto& members = stream_.GetFlowController().GetMembers();
+  const auto member = members.find(receiver);
+  return IsBusy() && (member == members.end() || member->second.is_degraded);
+}
+
+double GroupServer::GetUnicastRateLimit() const {
+  return kMaxUnicastRateShare * stream_.GetFlowController().GetRate();
 }
 
 void GroupServer::HandlePullRequest(Endpoint receiver, const proto::PullRequest& request) {
@@ -70,10 +90,14 @@ void GroupServer::HandlePullRequest(Endpoint receiver, const proto::PullRequest&
     return flow_controller.HasProcessedStream(flow_controller.GetMembers().at(member));
   };
   const PageList pages = scheduler_.ListUnscheduledPages(request);
+  if (request.is_offer()) {
+    for (const PageIndex page : pages) scheduler_.PrefetchPage(page);
+    return context_.SendMessage(receiver, message);
+  }
   switch (membership_.GetOfferPolicy().HandleMisses(receiver, scheduler_.CountOfferedPages(pages),
                                                     has_processed_stream)) {
     case OfferPolicy::MissAction::kSendToGroup:
-      for (const PageIndex page : pages) scheduler_.QueuePage(page);
+      for (const PageIndex page : pages) scheduler_.QueueMissedPage(page);
       break;
     case OfferPolicy::MissAction::kRemoveMember:
       membership_.RemoveMember(receiver);

@@ -23,6 +23,9 @@ class GroupServer final : private StreamSender::Delegate {
 
   // Whether the group stream needs the link.
   bool IsBusy() const { return !membership_.GetMemberList().empty() && stream_.IsBusy(); }
+  // Whether the unicast stream to `receiver` must pause because of the repairs that are charged.
+  bool IsUnicastPaused(Endpoint receiver, Wakeup& wakeup) const;
+  void ChargeUnicastRepairs(Endpoint receiver, size_t size_bytes);
   GroupMembership& GetMembership() { return membership_; }
   StreamSender& GetStream() { return stream_; }
 
@@ -34,6 +37,9 @@ class GroupServer final : private StreamSender::Delegate {
   void SendFrame(const PreparedFrame& prepared, SentFrame& frame) override;
   void SendRepair(const Repair& repair) override;
 
+  // Whether `receiver` is removed or degraded, while the group stream needs the link.
+  bool IsUnicastLimited(Endpoint receiver) const;
+  double GetUnicastRateLimit() const;
   bool IsRelayed() const;
   // Sends to the multicast group or to each member.
   void SendDirectly(std::span<const SealedDatagram> datagrams, Route route);
@@ -46,6 +52,7 @@ class GroupServer final : private StreamSender::Delegate {
   PageScheduler scheduler_;
   RelaySelector relay_selector_;
   TokenBucket unicast_bucket_{128};
+  Pacer unicast_repair_pacer_;
   bool is_started_ = false;
 };
 

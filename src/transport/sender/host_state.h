@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <optional>
+#include <vector>
 
 #include "transport/congestion/path_monitor.h"
 #include "transport/peer_group.h"
@@ -25,7 +26,7 @@ struct HostState {
 
   PathMonitor path;
   RejoinPolicy rejoin_policy;
-  std::optional<Endpoint> helper;
+  std::vector<Endpoint> helpers;
   // The hosts whose helper this one is, and those of them that are catching up.
   uint32_t assigned_count = 0;
   uint32_t helped_count = 0;

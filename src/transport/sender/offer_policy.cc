@@ -1,6 +1,9 @@
 #include "transport/sender/offer_policy.h"
 
 #include <algorithm>
+#include <vector>
+
+#include "transport/sender/warm_majority.h"
 
 namespace flockfork {
 namespace {
@@ -40,6 +43,8 @@ void OfferPolicy::UpdateMember(Endpoint member, const proto::ReceiverStatus& sta
   const auto [entry, is_new] =
       members_.try_emplace(member, Member{counts, status.has_cached_pages()});
   if (is_new && status.has_cached_pages()) ++caching_member_count_;
+  entry->second.reusable_page_count = status.reusable_page_count();
+  entry->second.speculative_hit_count = status.speculative_hit_count();
   OfferCounts& earlier_counts = entry->second.counts;
   if (counts.offered_count <= earlier_counts.offered_count) return;  // Statuses can be reordered.
   AddSample({counts.offered_count - earlier_counts.offered_count,
@@ -50,6 +55,20 @@ void OfferPolicy::UpdateMember(Endpoint member, const proto::ReceiverStatus& sta
 void OfferPolicy::RemoveMember(Endpoint member) {
   const auto entry = members_.extract(member);
   if (entry && entry.mapped().has_cached_pages) --caching_member_count_;
+}
+
+uint64_t OfferPolicy::GetWarmPageCount() const {
+  std::vector<uint64_t> page_counts;
+  page_counts.reserve(members_.size());
+  for (const auto& [endpoint, member] : members_) page_counts.push_back(member.reusable_page_count);
+  return FindWarmPageCount(page_counts);
+}
+
+bool OfferPolicy::HaveMostMembersHit(uint64_t page_count) const {
+  const size_t member_count = std::ranges::count_if(members_, [&](const auto& entry) {
+    return entry.second.speculative_hit_count >= page_count;
+  });
+  return 2 * member_count >= members_.size();
 }
 
 void OfferPolicy::RecordOffer(uint64_t page_count) {
@@ -108,7 +127,7 @@ OfferPolicy::MissAction OfferPolicy::SelectMissAction(
     const uint64_t miss_count = other.counts.GetMissCount();
     const uint64_t unreported_count =
         SubtractSaturating(offered_count_, other.counts.offered_count);
-    if (endpoint == member ||
+    if (endpoint == member || other.is_degraded ||
         kMaxMissCountRatio * miss_count + kMissCountTolerance >= own_miss_count) {
       ++equally_cold_count;
     } else if (kMaxMissCountRatio * (miss_count + unreported_count) + allowance_page_count_ <
@@ -117,12 +136,12 @@ OfferPolicy::MissAction OfferPolicy::SelectMissAction(
       ++warmer_count;
     }
   }
-  if (2 * equally_cold_count > members_.size()) return MissAction::kSendToGroup;
+  if (2 * equally_cold_count >= members_.size()) return MissAction::kSendToGroup;
   if (used_allowance_count_ + page_count <= allowance_page_count_) {
     used_allowance_count_ += page_count;
     return MissAction::kSendToGroup;
   }
-  return 2 * warmer_count >= members_.size() ? MissAction::kRemoveMember : MissAction::kDefer;
+  return 2 * warmer_count > members_.size() ? MissAction::kRemoveMember : MissAction::kDefer;
 }
 
 }  // namespace flockfork

@@ -14,9 +14,9 @@ struct OfferCounts {
   uint64_t offered_count = 0;
   uint64_t reused_count = 0;
 
-  void AddOffer(bool is_reused) {
-    ++offered_count;
-    reused_count += is_reused ? 1 : 0;
+  void AddOffers(bool is_reused, uint64_t page_count = 1) {
+    offered_count += page_count;
+    reused_count += is_reused ? page_count : 0;
   }
   uint64_t GetMissCount() const;
 };
@@ -36,10 +36,20 @@ class OfferPolicy {
   // Adds the member if it is new.
   void UpdateMember(Endpoint member, const proto::ReceiverStatus& status);
   void RemoveMember(Endpoint member);
+  // A degraded member is no source for a sibling, and no decision waits for its reports.
+  void SetDegraded(Endpoint member, bool is_degraded) {
+    members_.at(member).is_degraded = is_degraded;
+  }
   void RecordOffer(uint64_t page_count);
   void RecordUnofferedPages(uint64_t page_count) { unoffered_count_ += page_count; }
 
   bool HasCachingMember() const { return caching_member_count_ > 0; }
+
+  uint64_t GetOfferedPageCount() const { return offered_count_; }
+  // See FindWarmPageCount.
+  uint64_t GetWarmPageCount() const;
+  // Whether speculative offers have found `page_count` pages in at least half of the caches.
+  bool HaveMostMembersHit(uint64_t page_count) const;
 
   // Whether recent offers have saved enough data to be worth a second read and a request.
   bool AreOffersUseful() const;
@@ -57,6 +67,9 @@ class OfferPolicy {
   struct Member {
     OfferCounts counts;
     bool has_cached_pages = false;
+    bool is_degraded = false;
+    uint64_t reusable_page_count = 0;
+    uint64_t speculative_hit_count = 0;
   };
 
   void AddSample(OfferCounts sample);

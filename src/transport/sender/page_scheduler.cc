@@ -29,26 +29,32 @@ PageScheduler::PageScheduler(PeerContext& context, StreamSender& stream, OfferPo
       stream_(stream),
       offer_policy_(offer_policy),
       prefetch_policy_(context.config.image.page_count),
+      offer_sweep_(context, offer_policy),
       data_queue_(context.config.image.page_count),
       offer_queue_(context.config.image.page_count),
       sent_pages_(context.shared_pages),
       offered_pages_(context.config.image.page_count),
+      speculated_pages_(context.config.image.page_count),
       end_sequences_(context.config.image.page_count) {}
 
 PageScheduler::FaultResult PageScheduler::HandleFault(const Fault& fault) {
   const PageIndex page = fault.page;
   if (!context_.HasPage(page)) return FaultResult::kUnavailable;
-  if (context_.options.is_prefetch_enabled) {
+  if (fault.is_cacheable && fault.position != nullptr && speculated_pages_.Contains(page) &&
+      HandleFaultOnScheduledPage(fault) == FaultResult::kMerged) {
+    return FaultResult::kMerged;
+  }
+  if (context_.options.is_prefetch_enabled && !fault.is_isolated) {
     for (const uint64_t block_index : prefetch_policy_.HandleFault(page)) {
       for (const PageIndex block_page :
            context_.data_pages.ListPages(GetBlockRange(block_index), kBlockPageCount)) {
-        if (!offered_pages_.Contains(block_page)) QueuePage(block_page);
+        PrefetchPage(block_page);
       }
     }
   }
   if (offer_policy_.AreOffersUseful() && fault.position == nullptr) {
     // The members may not need the data, so they are only offered the page.
-    if (!offered_pages_.Contains(page)) QueuePage(page);
+    PrefetchPage(page);
     return FaultResult::kMissed;
   }
   const bool is_offer = fault.is_cacheable && offer_policy_.AreOffersUseful();
@@ -115,8 +121,9 @@ PageList PageScheduler::ListUnscheduledPages(const proto::PullRequest& request) 
 }
 
 uint64_t PageScheduler::CountOfferedPages(const PageList& pages) const {
-  return std::ranges::count_if(pages,
-                               [&](PageIndex page) { return offered_pages_.Contains(page); });
+  return std::ranges::count_if(pages, [&](PageIndex page) {
+    return offered_pages_.Contains(page) || speculated_pages_.Contains(page);
+  });
 }
 
 void PageScheduler::QueueInitialPages() {
@@ -135,13 +142,38 @@ void PageScheduler::QueueInitialPages() {
       }
     }
   }
-  queue_ranges(image.prefetch_ranges);
+  // Warm members request the hinted pages that they lack.
+  if (offer_policy_.GetWarmPageCount() == 0) queue_ranges(image.prefetch_ranges);
 }
 
 void PageScheduler::QueuePage(PageIndex page) {
   if (!context_.HasPage(page) || sent_pages_.Contains(page) || data_queue_.Contains(page)) return;
   const bool may_be_cached = offer_policy_.HasCachingMember() && !offered_pages_.Contains(page);
   (may_be_cached ? offer_queue_ : data_queue_).Push(page);
+}
+
+void PageScheduler::PrefetchPage(PageIndex page) {
+  if (!offered_pages_.Contains(page)) QueuePage(page);
+}
+
+void PageScheduler::QueueMissedPage(PageIndex page) {
+  if (speculated_pages_.Contains(page)) offered_pages_.Insert(page);
+  QueuePage(page);
+}
+
+bool PageScheduler::SubmitSpeculativeOffer() {
+  for (PageList pages; !(pages = offer_sweep_.TakePages()).empty();) {
+    std::erase_if(pages, [&](PageIndex page) {
+      return offered_pages_.Contains(page) || sent_pages_.Contains(page);
+    });
+    if (pages.empty()) continue;
+    offer_policy_.RecordOffer(pages.size());
+    ForEachRun(pages, [&](PageRange run, size_t /*list_index*/) { speculated_pages_.Insert(run); });
+    for (const PageIndex page : pages) end_sequences_[page] = kInPipeline;
+    stream_.GetPipeline().SubmitFrame({.pages = std::move(pages), .encoding = Encoding::kOffer});
+    return true;
+  }
+  return false;
 }
 
 bool PageScheduler::SubmitBulkFrame() {
@@ -151,7 +183,7 @@ bool PageScheduler::SubmitBulkFrame() {
     return true;
   }
   PageQueue& queue = data_queue_.IsEmpty() ? offer_queue_ : data_queue_;
-  if (queue.IsEmpty()) return false;
+  if (queue.IsEmpty()) return SubmitSpeculativeOffer();
   const auto [encoding, page_count] = stream_.PlanDataFrame();
   SubmitFrame({.pages = queue.Pop(page_count), .encoding = encoding});
   return true;
@@ -185,7 +217,7 @@ void PageScheduler::HandleFailedPages(const FrameOrder& order, const PageList& p
 
 void PageScheduler::HandleSentFrame(const FrameOrder& order, Sequence end_sequence) {
   for (const PageIndex page : order.pages) {
-    context_.shared_pages.Insert(page);
+    if (order.is_shared) context_.shared_pages.Insert(page);
     // An offer that follows its page's submission as data must not stand in for that data.
     if (order.encoding != Encoding::kOffer || !sent_pages_.Contains(page)) {
       end_sequences_[page] = end_sequence;

@@ -8,14 +8,15 @@
 #include "base/sparse_array.h"
 #include "transport/congestion/token_bucket.h"
 #include "transport/sender/offer_policy.h"
+#include "transport/sender/offer_sweep.h"
 #include "transport/sender/page_queue.h"
 #include "transport/sender/prefetch_policy.h"
 #include "transport/sender/stream_sender.h"
 
 namespace flockfork {
 
-// Decides which pages the group is sent, in which order, and whether as data or as an offer. Each
-// page is sent at most once in each form.
+// Decides which pages the group is sent, in which order, and whether as data, as an offer or as a
+// speculative offer. Each page is sent at most once in each form.
 class PageScheduler {
  public:
   enum class FaultResult {
@@ -29,6 +30,7 @@ class PageScheduler {
     Endpoint receiver;
     PageIndex page = 0;
     bool is_cacheable = false;
+    bool is_isolated = false;  // It causes no prefetch.
     // Null unless the receiver is a member of the stream.
     const proto::StreamFeedback* position = nullptr;
   };
@@ -42,6 +44,10 @@ class PageScheduler {
   uint64_t CountOfferedPages(const PageList& pages) const;
   // Queues `page` as an offer if a member may have cached it, and otherwise as data.
   void QueuePage(PageIndex page);
+  // The same, unless it has had an ordinary offer.
+  void PrefetchPage(PageIndex page);
+  // The same as QueuePage for a page that a member has not found in its cache.
+  void QueueMissedPage(PageIndex page);
   // Schedules the image's startup and prefetch ranges.
   void QueueInitialPages();
 
@@ -56,12 +62,14 @@ class PageScheduler {
 
   FaultResult HandleFaultOnScheduledPage(const Fault& fault);
   void SubmitFaultReply(const Fault& fault, bool is_offer);
+  bool SubmitSpeculativeOffer();
   void SubmitFrame(FrameOrder order);
 
   PeerContext& context_;
   StreamSender& stream_;
   OfferPolicy& offer_policy_;
   PrefetchPolicy prefetch_policy_;
+  OfferSweep offer_sweep_;
 
   PageQueue data_queue_;
   PageQueue offer_queue_;  // Its pages are sent as data while offers are not useful.
@@ -69,6 +77,7 @@ class PageScheduler {
   // Submitted to the pipeline in that form.
   PageSet sent_pages_;
   PageSet offered_pages_;
+  PageSet speculated_pages_;
   // For each such page, the end of its newest frame in the stream, or kInPipeline.
   SparseArray<Sequence> end_sequences_;
 

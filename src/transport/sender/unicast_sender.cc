@@ -71,9 +71,12 @@ void UnicastSender::HandlePullRequest(const proto::PullRequest& request) {
   pull.reply.set_request_id(request.request_id());
   pull.is_background = request.is_background();
   pull.is_offer = request.is_offer();
-  pull.is_shared = request.scope() == proto::PullRequest::SHARED;
+  pull.scope = request.scope();
   const auto get_filter_word = [&](uint64_t word_index) {
-    return (pull.is_shared ? context_.shared_pages : context_.data_pages).GetWord(word_index);
+    if (pull.scope == proto::PullRequest::ALL) return context_.data_pages.GetWord(word_index);
+    return context_.shared_pages.GetWord(word_index) |
+           (pull.scope == proto::PullRequest::WARM ? context_.reusable_pages.GetWord(word_index)
+                                                   : 0);
   };
   for (const PageIndex page : ListPulledPages(request, get_filter_word)) {
     if (context_.HasPage(page)) pull.waiting_pages.push_back(page);
@@ -110,7 +113,7 @@ bool UnicastSender::SubmitBulkFrame() {
                                                                 competition.stream_count > 0);
   stream_.GetPipeline().SubmitFrame({.pages = {pages.begin(), end},
                                      .encoding = encoding,
-                                     .is_shared = pull->is_shared,
+                                     .is_shared = pull->scope == proto::PullRequest::SHARED,
                                      .request_id = pull->reply.request_id()});
   pages.erase(pages.begin(), end);
   ++pull->unsent_frame_count;
@@ -135,7 +138,7 @@ void UnicastSender::SendFrame(const PreparedFrame& prepared, SentFrame& frame) {
     --pull.unsent_frame_count;
     pull.end_sequence = frame.GetEndSequence();
     pull.reply.set_sent_page_count(pull.reply.sent_page_count() + prepared.order.pages.size());
-    is_for_standby = !pull.is_shared;
+    is_for_standby = pull.scope == proto::PullRequest::ALL;
   }
   TransportCounters& counters = context_.counters;
   (is_for_standby ? counters.standby_payload_bytes : counters.unicast_payload_bytes) +=

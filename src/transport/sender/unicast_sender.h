@@ -33,7 +33,7 @@ class UnicastSender final : private StreamSender::Delegate {
 
     proto::PullReply reply;
     bool is_background = false;
-    bool is_shared = false;
+    proto::PullRequest::Scope scope = proto::PullRequest::SHARED;
     bool is_offer = false;
     std::deque<PageIndex> waiting_pages;
     size_t unsent_frame_count = 0;

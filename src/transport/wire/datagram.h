@@ -16,7 +16,7 @@ struct gcm_key_data;
 
 namespace flockfork {
 
-inline constexpr uint8_t kProtocolVersion = 2;
+inline constexpr uint8_t kProtocolVersion = 3;
 inline constexpr size_t kDatagramHeaderBytes = 32;
 inline constexpr size_t kAuthenticationTagBytes = 16;
 inline constexpr size_t kDatagramOverheadBytes = kDatagramHeaderBytes + kAuthenticationTagBytes;

@@ -6,12 +6,46 @@
 #include <algorithm>
 #include <memory>
 
+#include "transport/wire/byte_planes.h"
+
 namespace flockfork {
 namespace {
 
 constexpr size_t kTrailerBytes = 4;
 constexpr size_t kRunBytes = 6;
 constexpr int kZstdLevel = 1;
+
+using ZstdCompressor = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
+
+std::span<std::byte> GetPlaneBuffer(size_t size_bytes) {
+  thread_local ByteBuffer buffer(kMaxDataFramePageCount * kPageSize);
+  return buffer.GetSpareBytes().first(size_bytes);
+}
+
+// Planes have few matches other than runs, so the search for them is minimal.
+ZstdCompressor CreatePlaneCompressor() {
+  ZstdCompressor context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kZstdLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, 8);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
+  return context;
+}
+
+// Each plane is a zstd block of its own, and so has its own Huffman table.
+size_t CompressBytePlanes(std::span<const std::byte> input, std::span<std::byte> output) {
+  thread_local const ZstdCompressor context = CreatePlaneCompressor();
+  const std::span<std::byte> planes = GetPlaneBuffer(input.size());
+  SplitBytePlanes(input, planes);
+  ZSTD_CCtx_reset(context.get(), ZSTD_reset_session_only);
+  ZSTD_CCtx_setPledgedSrcSize(context.get(), planes.size());
+  ZSTD_outBuffer destination{output.data(), output.size(), 0};
+  for (ZSTD_inBuffer source{planes.data(), 0, 0}; source.size < planes.size();) {
+    source.size += planes.size() / kBytePlaneCount;
+    const ZSTD_EndDirective directive = source.size < planes.size() ? ZSTD_e_flush : ZSTD_e_end;
+    if (ZSTD_compressStream2(context.get(), &destination, &source, directive) != 0) return 0;
+  }
+  return destination.pos;
+}
 
 // Returns the compressed size, or 0 if the result does not fit in `output`.
 size_t CompressPages(Encoding encoding, std::span<const std::byte> input,
@@ -21,8 +55,8 @@ size_t CompressPages(Encoding encoding, std::span<const std::byte> input,
                                 reinterpret_cast<char*>(output.data()),
                                 static_cast<int>(input.size()), static_cast<int>(output.size()));
   }
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
+  if (encoding == Encoding::kZstdPlanes) return CompressBytePlanes(input, output);
+  thread_local const ZstdCompressor context(ZSTD_createCCtx(), ZSTD_freeCCtx);
   const size_t size = ZSTD_compressCCtx(context.get(), output.data(), output.size(), input.data(),
                                         input.size(), kZstdLevel);
   return ZSTD_isError(size) != 0 ? 0 : size;
@@ -39,8 +73,14 @@ bool DecompressPages(Encoding encoding, std::span<const std::byte> input,
   }
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);
-  return ZSTD_decompressDCtx(context.get(), output.data(), output.size(), input.data(),
-                             input.size()) == output.size();
+  const bool has_planes = encoding == Encoding::kZstdPlanes;
+  const std::span<std::byte> destination = has_planes ? GetPlaneBuffer(output.size()) : output;
+  if (ZSTD_decompressDCtx(context.get(), destination.data(), destination.size(), input.data(),
+                          input.size()) != output.size()) {
+    return false;
+  }
+  if (has_planes) MergeBytePlanes(destination, output);
+  return true;
 }
 
 bool ParseRuns(std::span<const std::byte> runs, uint64_t image_page_count, Frame& frame) {
@@ -76,6 +116,7 @@ ByteBuffer EncodeFrame(const Frame& frame, ByteBuffer buffer) {
   Encoding encoding = frame.encoding;
   const std::span<std::byte> payload = buffer.Extend(frame.payload.size());
   if (encoding == Encoding::kLz4 || encoding == Encoding::kZstd) {
+    if (encoding == Encoding::kZstd && IsWordArray(frame.payload)) encoding = Encoding::kZstdPlanes;
     const size_t size = CompressPages(encoding, frame.payload, payload);
     if (size == 0) {
       encoding = Encoding::kRaw;
@@ -105,7 +146,7 @@ std::optional<Frame> ParseFrame(std::span<const std::byte> encoded, uint64_t ima
   Frame frame{.encoding = static_cast<Encoding>(trailer[3]),
               .is_shared = trailer[2] != std::byte{0}};
   const size_t runs_size = ReadLittleEndian(trailer.first(2)) * kRunBytes;
-  if (frame.encoding > Encoding::kOffer || encoded.size() < runs_size ||
+  if (frame.encoding > Encoding::kZstdPlanes || encoded.size() < runs_size ||
       !ParseRuns(TakeSuffix(encoded, runs_size), image_page_count, frame)) {
     return std::nullopt;
   }

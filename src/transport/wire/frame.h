@@ -23,12 +23,14 @@ enum class Encoding : uint8_t {
   kRaw,
   kLz4,
   kZstd,
-  kOffer,  // Digests only.
+  kOffer,       // Digests only.
+  kZstdPlanes,  // EncodeFrame uses it in place of kZstd for an array of words.
 };
 
 struct Frame {
   Encoding encoding = Encoding::kRaw;
   // Whether the pages are among those sent to the whole group, even if this copy is a unicast.
+  // An offer to the group that is not shared is speculative: no clone has needed its pages.
   bool is_shared = false;
   PageList pages;
   std::vector<PageDigest> digests;

@@ -44,6 +44,19 @@ TEST(FrameTest, DecodesToTheOriginalInEveryEncoding) {
   }
 }
 
+TEST(FrameTest, ArrayOfWordsIsCompressedToItsRandomBytes) {
+  Bytes pages = GeneratePages(3, 256);
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (index % 8 >= 3) pages[index] = static_cast<std::byte>(index % 8);
+  }
+  const ByteBuffer encoded = EncodeToNewBuffer(CreateFrame(Encoding::kZstd, pages));
+  const Frame frame = ParseFrame(encoded, kImagePageCount).value();
+  EXPECT_EQ(frame.encoding, Encoding::kZstdPlanes);
+  EXPECT_LE(frame.payload.size(), pages.size() * 3 / 8 + 100);
+  Bytes buffer;
+  EXPECT_TRUE(std::ranges::equal(DecodePages(frame, buffer).value(), pages));
+}
+
 TEST(FrameTest, IncompressiblePagesAreSentRaw) {
   const ByteBuffer encoded = EncodeToNewBuffer(CreateFrame(Encoding::kZstd, GeneratePages(3, 256)));
   EXPECT_EQ(ParseFrame(encoded, kImagePageCount).value().encoding, Encoding::kRaw);

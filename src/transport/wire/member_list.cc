@@ -10,7 +10,7 @@ namespace flockfork {
 namespace {
 
 constexpr size_t kEntryBytes = 6;
-constexpr size_t kMaxChangesPerUpdate = 180;
+constexpr size_t kMaxChangesPerUpdate = 150;
 // The log is compacted when it has this many more entries than there are members.
 constexpr size_t kMaxObsoleteChangeCount = 512;
 
