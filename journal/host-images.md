@@ -72,6 +72,11 @@ after a clone had ended. That gain is given up, because an ended clone no longer
 Three repeats with 3 GiB had overheads of 80, 180 and 81 ms, with all of the index on huge pages. With 1% of 1 GiB
 rewritten they had 154 and 412 ms.
 
+With minimap2's 3 GB index, opening the first repeat's image took 37 to 43 ms. Of that, 25 ms went to unmapping the daemon's
+view of the base: reading a block's small pages before its promotion had left a page table there, so the view had no huge
+mappings. That read now uses `pread`. Freeing the base took 7 ms and has moved to another thread. Copying the 7 MiB of small
+mappings still takes 8 to 12 ms.
+
 ## Further processes
 
 `start_benchmark 3072 8` at a load of 20: a start took 8.6 to 12.4 ms including the namespaces, and an exit 2.1 to 4.8 ms. The eight

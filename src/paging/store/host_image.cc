@@ -108,8 +108,13 @@ void HostImage::PromoteBlock(PageRange block) {
   const MutablePageSpan storage = GetStorage(block, /*is_in_file=*/true);
   std::vector<std::pair<PageRange, std::vector<std::byte>>> saved_runs;
   VisitMemberRuns(block, present_pages_, [&](PageRange run) {
-    const std::span<const std::byte> bytes = storage.Slice(run).bytes;
-    saved_runs.emplace_back(run, std::vector(bytes.begin(), bytes.end()));
+    // A read through the view would leave a page table there, and then each page would fault.
+    std::vector<std::byte> bytes(run.page_count * kPageSize);
+    const uint64_t run_offset = offset + (run.first_page - block.first_page) * kPageSize;
+    if (ReadFullyAt(file_->GetReadOnlyFd(), run_offset, bytes).value_or(0) != bytes.size()) {
+      std::ranges::copy(storage.Slice(run).bytes, bytes.begin());
+    }
+    saved_runs.emplace_back(run, std::move(bytes));
   });
   file_->PunchHole({offset, kHugePageSize});
   *static_cast<volatile std::byte*>(storage.bytes.data()) = std::byte{0};

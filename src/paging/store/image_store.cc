@@ -137,6 +137,10 @@ absl::Status ImageStore::DeriveImage(Entry& entry, Entry& base,
       has_all_equal_pages &&
       CountMemoryPages(*base.image).first == base.image->GetPresentPages().GetSize() &&
       (base.file == nullptr || base.file == entry.file);
+  if (base.is_superseded && !base.is_open) {
+    removed_images_.push_back(base.image);
+    maintenance_thread_.RequestStep();
+  }
   counters_.inherited_pages += image.GetPresentPages().GetSize();
   return absl::OkStatus();
 }
@@ -195,7 +199,7 @@ void ImageStore::CloseImage(const HostImage& image) {
     if (entries_.empty()) return;
   }
   pressure_thread_.RequestStep();
-  index_thread_.RequestStep();
+  maintenance_thread_.RequestStep();
 }
 
 // Memory that a VM has just freed is still backed by its hypervisor. Writing to other free memory
@@ -343,14 +347,17 @@ TimePoint ImageStore::MonitorMemory() {
   return Clock::now() + std::clamp<Duration>(interval, kMinPressureInterval, kMaxPressureInterval);
 }
 
-TimePoint ImageStore::IndexIdleImages() const {
+TimePoint ImageStore::MaintainImages() {
+  std::vector<std::shared_ptr<HostImage>> removed_images;
   std::vector<std::shared_ptr<HostImage>> images;
   {
     const absl::MutexLock lock(&mutex_);
+    removed_images.swap(removed_images_);
     for (const Entry& entry : entries_) {
       if (!entry.is_open) images.push_back(entry.image);
     }
   }
+  removed_images.clear();
   for (const auto& image : images) image->UpdateDigestIndex();
   return TimePoint::max();
 }

@@ -85,17 +85,19 @@ class ImageStore {
   // Returns the available memory, after evicting what is needed to keep a minimum of it.
   uint64_t RelieveMemoryPressure() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   TimePoint MonitorMemory();
-  TimePoint IndexIdleImages() const;
+  // Frees removed images and indexes idle ones, both of which would delay a fork.
+  TimePoint MaintainImages();
 
   const PagerOptions& options_;
   PagingCounters& counters_;
   mutable absl::Mutex mutex_;
   UniqueFd directory_ ABSL_GUARDED_BY(mutex_);
   std::list<Entry> entries_ ABSL_GUARDED_BY(mutex_);  // The most recently used first.
+  std::vector<std::shared_ptr<HostImage>> removed_images_ ABSL_GUARDED_BY(mutex_);
   uint64_t image_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   StepThread pressure_thread_{"ff-pressure", [this] { return MonitorMemory(); }};
-  StepThread index_thread_{"ff-digest-index", [this] { return IndexIdleImages(); }};
+  StepThread maintenance_thread_{"ff-image-store", [this] { return MaintainImages(); }};
 };
 
 }  // namespace flockfork
