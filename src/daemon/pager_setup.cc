@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "paging/store/available_memory.h"
+#include "base/available_memory.h"
 
 namespace flockfork {
 namespace {

@@ -12,6 +12,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/next_definition.h"
 #include "base/page.h"
 
 // The program break. glibc's malloc moves it without a call that could be interposed.
@@ -92,14 +93,6 @@ int AdviseStaticData(dl_phdr_info* object, size_t /*size*/, void* /*context*/) {
   mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
   // NOLINTEND(concurrency-mt-unsafe)
   heap_start = reinterpret_cast<uintptr_t>(sbrk(0)) - mallinfo2().arena;
-}
-
-// Returns the definition that `kInterposer` hides. The lookup does not allocate.
-template <auto kInterposer>
-auto GetNextDefinition(const char* name) {
-  static std::atomic<void*> definition = nullptr;
-  if (definition == nullptr) definition = dlsym(RTLD_NEXT, name);
-  return reinterpret_cast<decltype(kInterposer)>(definition.load());
 }
 
 }  // namespace

@@ -1,24 +1,24 @@
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(archive REQUIRED IMPORTED_TARGET libarchive)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 add_subdirectory(input)
 
 # The code that the command and the shim share.
-set(common_sources control_protocol.cc request_scheduler.cc shim_config.cc slice.cc)
+set(common_sources control_protocol.cc request_scheduler.cc shim_config.cc slice.cc task_output.cc)
 flockfork_add_library(map_common
-  SOURCES ${common_sources} LIBRARIES ff_map_input nlohmann_json::nlohmann_json)
+  SOURCES ${common_sources} LIBRARIES ff_map_input nlohmann_json::nlohmann_json PkgConfig::zstd)
+add_subdirectory(worker)
 
-flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} input shim)
-list(FILTER test_sources EXCLUDE REGEX "^input/")
+flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} input shim worker)
+list(FILTER test_sources EXCLUDE REGEX "^(input|worker)/")
 flockfork_add_library(map
   SOURCES ${command_sources} LIBRARIES ff_admin_client ff_map_common PkgConfig::archive)
 
-add_library(flockfork_map MODULE
-  shim/deferred_removals.cc shim/descriptors.cc shim/interposers.cc shim/output_guard.cc
-  shim/parent_channel.cc shim/parent_relay.cc shim/pipe_guard.cc shim/shim.cc
-  shim/shared_segments.cc shim/slice_feeder.cc)
-target_link_libraries(flockfork_map PRIVATE ff_map_common flockfork)
+file(GLOB shim_sources CONFIGURE_DEPENDS shim/*.cc)
+add_library(flockfork_map MODULE ${shim_sources})
+target_link_libraries(flockfork_map PRIVATE ff_map_worker)
 # Lazy binding would make each clone fetch the symbol tables of all libraries.
 target_link_options(flockfork_map PRIVATE LINKER:-z,now
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/shim/exports.map LINKER:--no-undefined)

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/available_memory.h"
 #include "base/text_file.h"
 #include "checkpoint/delta/page_origins.h"
-#include "paging/store/available_memory.h"
 
 namespace flockfork {
 namespace {

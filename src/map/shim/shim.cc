@@ -13,10 +13,12 @@
 #include "map/control_protocol.h"
 #include "map/shim/clone_marker.h"
 #include "map/shim/deferred_removals.h"
+#include "map/shim/held_parent.h"
+#include "map/shim/inherited_heap.h"
 #include "map/shim/output_guard.h"
-#include "map/shim/parent_relay.h"
 #include "map/shim/pipe_guard.h"
 #include "map/shim/shared_segments.h"
+#include "map/worker/worker.h"
 
 namespace flockfork {
 namespace {
@@ -51,7 +53,7 @@ absl::Status Shim::FetchPolicy() {
 
 Shim* Shim::GetInstance() {
   // Created on first use, which can precede this library's constructors. Never destroyed, because
-  // feeder threads may run while the program exits.
+  // the program can open files while it exits.
   static Shim* const instance = []() -> Shim* {
     std::optional<ShimConfig> config = ImportShimConfig();
     return config.has_value() ? new Shim(*std::move(config)) : nullptr;
@@ -105,7 +107,7 @@ absl::StatusOr<UniqueFd> Shim::OpenReplacement(int directory_fd, const char* pat
   }
   // A new open would have its own offset, and with O_TRUNC would erase earlier output.
   if (IsStdoutPath(path)) return DuplicateDescriptor(STDOUT_FILENO);
-  const bool is_clone_log = feeder_ != nullptr && std::string_view(path) == "/dev/stderr";
+  const bool is_clone_log = channel_ != nullptr && std::string_view(path) == "/dev/stderr";
   return is_clone_log ? DuplicateDescriptor(STDERR_FILENO) : UniqueFd();
 }
 
@@ -127,12 +129,12 @@ absl::StatusOr<UniqueFd> Shim::OpenInput(uint32_t input_index) {
         return absl::FailedPreconditionError(policy_.refusal_reason);
     }
   }
-  if (feeder_ == nullptr || getpid() != clone_pid_) {
+  if (channel_ == nullptr || getpid() != clone_pid_) {
     return absl::FailedPreconditionError(absl::StrCat(
         "only the forked process can open the input, not ", program_invocation_short_name,
         ", which it started; select the process to fork with --fork-in NAME"));
   }
-  return feeder_.load()->OpenSlice(input_index);
+  return channel_.load()->OpenInput(input_index);
 }
 
 absl::StatusOr<UniqueFd> Shim::CreatePlaceholder(uint32_t input_index) {
@@ -160,47 +162,15 @@ absl::Status Shim::DetachPlaceholders() {
   return absl::OkStatus();
 }
 
-absl::Status Shim::ReplacePlaceholdersWithSlices() {
+absl::Status Shim::ReplacePlaceholdersWithInputs() {
   for (const Placeholder& placeholder : std::exchange(placeholders_, {})) {
     if (placeholder.fds.empty()) continue;
-    FF_ASSIGN_OR_RETURN(const UniqueFd slice_fd,
-                        feeder_.load()->OpenSlice(placeholder.input_index));
-    for (const int fd : placeholder.fds) FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, slice_fd.Get()));
+    FF_ASSIGN_OR_RETURN(const UniqueFd input_fd,
+                        channel_.load()->OpenInput(placeholder.input_index));
+    for (const int fd : placeholder.fds) FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, input_fd.Get()));
   }
   has_placeholders_ = false;
   return absl::OkStatus();
-}
-
-// Makes the forks of the split check, then that of the job. Returns in each of their clones, with
-// `sample` set in those of the check.
-absl::StatusOr<ff_cluster*> Shim::ForkOnRequest(InputTexts& sample) const {
-  ff_cluster* cluster = nullptr;
-  while (true) {
-    map_protocol::Request request{.operation = map_protocol::Operation::kGetSamples};
-    if (cluster != nullptr) request.SetText(ff_get_fork_id(cluster));
-    const auto payload = map_protocol::FetchPayload(config_.socket_path, request);
-    if (!payload.ok() && cluster != nullptr) ff_kill_clones(cluster);
-    FF_RETURN_IF_ERROR(payload.status());
-    ff_close_cluster(cluster);
-
-    std::vector<InputTexts> samples = DecodeSamples(*payload);
-    const ff_fork_options options{.clone_count = samples.empty()
-                                                     ? config_.options.clone_count
-                                                     : static_cast<uint32_t>(samples.size()),
-                                  .max_attempts = config_.options.max_attempts,
-                                  .timeout_ms = config_.options.fork_timeout_ms};
-    // A standby could not save the job, which loses its input with the parent.
-    const int member_id =
-        ff_fork_with_flags(&options, FF_FORK_STDOUT_IS_RESULT | FF_FORK_NO_STANDBY, &cluster);
-    if (member_id < 0) {
-      return absl::UnknownError(absl::StrCat("cannot fork: ", ff_get_last_error()));
-    }
-    if (member_id > 0) {
-      if (!samples.empty()) sample = std::move(samples[member_id - 1]);
-      return cluster;
-    }
-    if (samples.empty()) RunParentRelay(cluster, config_);
-  }
 }
 
 absl::Status Shim::ForkProgram() {
@@ -217,29 +187,28 @@ absl::Status Shim::ForkProgram() {
                                   stdout_read_end.Get())
             .status());
   }
-  InputTexts sample;
-  FF_ASSIGN_OR_RETURN(ff_cluster* const cluster, ForkOnRequest(sample));
+  FF_ASSIGN_OR_RETURN(ff_cluster* const cluster, ForkOnRequest(config_));
+  if (ff_get_process_channel(cluster) < 0) RunWorker(cluster);
+  return PrepareTaskProcess(cluster);
+}
 
+absl::Status Shim::PrepareTaskProcess(ff_cluster* cluster) {
+  RetainInheritedBlocks();
   clone_pid_ = getpid();
   MarkProcessAsClone();
-  feeder_ = new SliceFeeder(config_, cluster, std::move(sample));
-  pthread_atfork([] { GetInstance()->feeder_.load()->LockWriteEnds(); },
-                 [] { GetInstance()->feeder_.load()->UnlockWriteEnds(); },
-                 [] { GetInstance()->feeder_.load()->CloseWriteEndsInChild(); });
-  RedirectSharedSegments([this](int segment_id) {
-    return feeder_.load()->RequestRemoval(map_protocol::Operation::kRemoveSharedSegment, segment_id,
-                                          /*path=*/"");
-  });
-  RedirectFileRemovals(std::bind_front(&SliceFeeder::RequestRemoval, feeder_.load(),
-                                       map_protocol::Operation::kRemoveFile));
+  auto* const channel = new WorkerChannel(ff_get_process_channel(cluster));
+  channel_ = channel;
+  RedirectSharedSegments(
+      [channel](int segment_id) { return channel->DeferRemoval(segment_id, /*path=*/""); });
+  RedirectFileRemovals(std::bind_front(&WorkerChannel::DeferRemoval, channel));
   FF_RETURN_IF_ERROR(ForbidFileOutput(policy_, cluster));
-  return ReplacePlaceholdersWithSlices();
+  return ReplacePlaceholdersWithInputs();
 }
 
 void Shim::ReportFailureAndExit(const absl::Status& error) {
   if (clone_pid_ == 0) map_protocol::ReportFailureAndExit(config_.socket_path, error);
-  if (feeder_ != nullptr && getpid() == clone_pid_) feeder_.load()->ReportFailureAndExit(error);
-  // A child of the clone cannot send messages, and the clone might ignore the child's failure.
+  if (channel_ != nullptr && getpid() == clone_pid_) channel_.load()->ReportFailureAndExit(error);
+  // A child has no channel, and the task's process might ignore the child's failure.
   map_protocol::PrintError(error);
   kill(clone_pid_, SIGKILL);
   _exit(EXIT_FAILURE);

@@ -5,15 +5,17 @@
 #include <optional>
 #include <vector>
 
+#include "flockfork.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/guest_mutex.h"
-#include "map/shim/slice_feeder.h"
+#include "map/shim/worker_channel.h"
 #include "map/shim_config.h"
 
 namespace flockfork {
 
 // Watches one process of the program for its fork point, and forks it there. Thread-safe. A method
-// that reaches the fork point returns only in the clones; one that fails ends the process.
+// that reaches the fork point returns only in the tasks' processes; one that fails ends the
+// process.
 class Shim {
  public:
   // Returns null if the process does not run under `flockfork map`.
@@ -29,7 +31,7 @@ class Shim {
   bool IsPlaceholder(int fd);
 
  private:
-  // The write end of a pipe. Like the slice that replaces it, it is a FIFO, so programs do not seek
+  // The write end of a pipe. Like the pipe that replaces it, it is a FIFO, so programs do not seek
   // in it. A read that bypasses the shim fails instead of returning a false end of file.
   struct Placeholder {
     FileId file_id;
@@ -47,20 +49,20 @@ class Shim {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Placeholder* FindPlaceholder(int fd) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status DetachPlaceholders() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  absl::Status ReplacePlaceholdersWithSlices() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  absl::StatusOr<ff_cluster*> ForkOnRequest(InputTexts& sample) const;
+  absl::Status ReplacePlaceholdersWithInputs() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ForkProgram() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status PrepareTaskProcess(ff_cluster* cluster) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[noreturn]] void ReportFailureAndExit(const absl::Status& error);
 
   const ShimConfig config_;
-  // Held during the fork, and for ever in the parent, so that other threads wait for their slices.
+  // Held during the fork, and for ever in the parent, so that other threads wait for their tasks.
   GuestMutex mutex_;
   bool has_policy_ ABSL_GUARDED_BY(mutex_) = false;
   ProcessPolicy policy_ ABSL_GUARDED_BY(mutex_);
   std::vector<Placeholder> placeholders_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_placeholders_ = false;
-  std::atomic<SliceFeeder*> feeder_ = nullptr;  // Set in clones.
-  std::atomic<pid_t> clone_pid_;  // Not 0 in a clone and in every process that it starts.
+  std::atomic<WorkerChannel*> channel_ = nullptr;  // Set in a task's process.
+  std::atomic<pid_t> clone_pid_;  // Not 0 in a task's process and in every process that it starts.
 };
 
 }  // namespace flockfork

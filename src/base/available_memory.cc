@@ -1,4 +1,4 @@
-#include "paging/store/available_memory.h"
+#include "base/available_memory.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>

@@ -1,0 +1,82 @@
+#include "map/task_output.h"
+
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+namespace flockfork {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Removal, id, path)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals)
+
+namespace {
+
+// An output is the size of a zstd frame, that frame, and the other fields of TaskOutput in CBOR.
+using FrameSize = uint64_t;
+
+constexpr int kCompressionLevel = 1;
+
+}  // namespace
+
+absl::StatusOr<TaskOutput> ParseTaskOutput(std::string_view bytes) {
+  try {
+    FrameSize frame_bytes = 0;
+    bytes.copy(reinterpret_cast<char*>(&frame_bytes), sizeof frame_bytes);
+    const std::string_view body = bytes.substr(sizeof frame_bytes);
+    TaskOutput output = nlohmann::json::from_cbor(body.substr(frame_bytes));
+    output.compressed_text = body.substr(0, frame_bytes);
+    return output;
+  } catch (const std::exception& error) {
+    return absl::DataLossError(
+        absl::StrCat("a task output of ", bytes.size(), " bytes is malformed: ", error.what()));
+  }
+}
+
+absl::Status DecompressText(const TaskOutput& output, std::span<char> text) {
+  const size_t result = ZSTD_decompress(text.data(), text.size(), output.compressed_text.data(),
+                                        output.compressed_text.size());
+  if (result == output.text_bytes) return absl::OkStatus();
+  return absl::DataLossError(absl::StrCat("a task output does not decompress to text_bytes=",
+                                          output.text_bytes, ": ", ZSTD_getErrorName(result)));
+}
+
+TaskOutputEncoder::TaskOutputEncoder() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
+  FF_CHECK(context_ != nullptr);
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  StartOutput();
+}
+
+void TaskOutputEncoder::StartOutput() {
+  ZSTD_CCtx_reset(context_.get(), ZSTD_reset_session_only);
+  encoded_bytes_ = sizeof(FrameSize);
+  text_bytes_ = 0;
+}
+
+void TaskOutputEncoder::AppendText(std::string_view text) {
+  text_bytes_ += text.size();
+  CompressText(text, ZSTD_e_continue);
+}
+
+std::string_view TaskOutputEncoder::FinishOutput(std::span<const Removal> removals) {
+  CompressText({}, ZSTD_e_end);
+  const FrameSize frame_bytes = encoded_bytes_ - sizeof frame_bytes;
+  std::memcpy(buffer_.data(), &frame_bytes, sizeof frame_bytes);
+  buffer_.resize(encoded_bytes_);
+  nlohmann::json::to_cbor(
+      TaskOutput{.text_bytes = text_bytes_, .removals = {removals.begin(), removals.end()}},
+      buffer_);
+  return buffer_;
+}
+
+void TaskOutputEncoder::CompressText(std::string_view text, ZSTD_EndDirective directive) {
+  ZSTD_inBuffer input{text.data(), text.size(), 0};
+  size_t pending_bytes = 1;
+  while (directive == ZSTD_e_end ? pending_bytes > 0 : input.pos < input.size) {
+    buffer_.resize(std::max(buffer_.size(), encoded_bytes_ + ZSTD_CStreamOutSize()));
+    ZSTD_outBuffer output{buffer_.data(), buffer_.size(), encoded_bytes_};
+    pending_bytes = ZSTD_compressStream2(context_.get(), &output, &input, directive);
+    FF_CHECK(ZSTD_isError(pending_bytes) == 0);
+    encoded_bytes_ = output.pos;
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,58 @@
+// The form in which the output of a task travels from its worker to the command.
+#pragma once
+
+#include <zstd.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+
+namespace flockfork {
+
+// Something of the parent that the program has deleted in a task's process.
+struct Removal {
+  uint64_t id = 0;   // The inode of `path`, or the ID of a System V shared memory segment.
+  std::string path;  // Empty for a segment.
+
+  auto operator<=>(const Removal&) const = default;
+};
+
+struct TaskOutput {
+  std::string_view compressed_text;  // The program's standard output.
+  uint64_t text_bytes = 0;
+  std::vector<Removal> removals;
+};
+
+// The result refers to `bytes`.
+absl::StatusOr<TaskOutput> ParseTaskOutput(std::string_view bytes);
+
+// `text` has output.text_bytes bytes. Thread-safe.
+absl::Status DecompressText(const TaskOutput& output, std::span<char> text);
+
+// Encodes one output after another, and reuses its buffers. Not thread-safe.
+class TaskOutputEncoder {
+ public:
+  TaskOutputEncoder();
+
+  // Discards the previous output.
+  void StartOutput();
+  void AppendText(std::string_view text);
+  size_t GetEncodedBytes() const { return encoded_bytes_; }
+  // The result is valid until the next StartOutput.
+  std::string_view FinishOutput(std::span<const Removal> removals);
+
+ private:
+  void CompressText(std::string_view text, ZSTD_EndDirective directive);
+
+  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context_;
+  std::string buffer_;
+  size_t encoded_bytes_ = 0;
+  uint64_t text_bytes_ = 0;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,28 @@
+// The requests of a task's process to its worker, on a Unix stream socket. Both are restored from
+// one image, so the format has no version.
+#pragma once
+
+#include <cstdint>
+
+namespace flockfork::channel_protocol {
+
+enum class Operation : uint32_t {
+  // `value` is an input index. The only request with a reply: one byte that carries the read end of
+  // a new pipe, which yields the task's records of that input.
+  kOpenInput,
+  // Carries a descriptor of the process's /proc/PID/status.
+  kAttachStatusFile,
+  // `value` and the text are the fields of a Removal.
+  kDeferRemoval,
+  // The text is an error that another run cannot cure.
+  kReportFailure,
+};
+
+// Followed by its text.
+struct Request {
+  Operation operation{};
+  uint32_t text_bytes = 0;
+  uint64_t value = 0;
+};
+
+}  // namespace flockfork::channel_protocol

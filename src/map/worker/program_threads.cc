@@ -1,0 +1,85 @@
+#include "map/worker/program_threads.h"
+
+#include <dlfcn.h>
+#include <sys/auxv.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "base/procfs.h"
+#include "base/time.h"
+
+namespace flockfork {
+namespace {
+
+// glibc's SIGSETXID, which its functions never block. The worker does not change its credentials.
+constexpr int kSuspendSignal = 33;
+constexpr Duration kRetryInterval = 200us;
+constexpr Duration kSuspendTimeout = 1s;
+
+std::atomic<size_t> suspended_count = 0;
+// The load addresses of the libraries whose locks the worker needs.
+std::array<uintptr_t, 3> runtime_addresses;
+
+// Async-signal-safe. Returns 0 for an address outside every library.
+uintptr_t FindLoadAddress(void* address) {
+  dl_find_object object{};
+  _dl_find_object(address, &object);
+  return reinterpret_cast<uintptr_t>(object.dlfo_map_start);
+}
+
+// Returns if the thread may hold such a lock. It then receives the signal again.
+void SuspendThread(int /*signal_number*/, siginfo_t* /*information*/, void* context) {
+  const greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+  const uintptr_t load_address = FindLoadAddress(std::bit_cast<void*>(registers[REG_RIP]));
+  const bool was_blocked = registers[REG_RAX] == -EINTR;
+  if (!was_blocked && std::ranges::count(runtime_addresses, load_address) > 0) return;
+  ++suspended_count;
+  while (true) syscall(SYS_pause);
+}
+
+// sigaction(3) refuses kSuspendSignal, so the action is copied from another signal.
+void InstallSignalHandler() {
+  struct sigaction action {};
+  action.sa_sigaction = SuspendThread;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  sigfillset(&action.sa_mask);
+  pthread_sigmask(SIG_SETMASK, &action.sa_mask, nullptr);
+  sigaction(SIGRTMAX, &action, nullptr);
+  std::array<uint64_t, 4> kernel_action{};
+  syscall(SYS_rt_sigaction, SIGRTMAX, nullptr, kernel_action.data(), sizeof(uint64_t));
+  syscall(SYS_rt_sigaction, kSuspendSignal, kernel_action.data(), nullptr, sizeof(uint64_t));
+}
+
+// A real-time signal is queued each time, up to a limit that all processes of the user share.
+void SendSignalUnlessPending(pid_t thread_id) {
+  const std::string status_text = ReadProcFile(thread_id, "status").value_or("");
+  const uint64_t pending_mask = ParseNumber(FindField(status_text, "SigPnd"), /*base=*/16);
+  if ((pending_mask >> (kSuspendSignal - 1) & 1) == 0) tgkill(getpid(), thread_id, kSuspendSignal);
+}
+
+}  // namespace
+
+void SuspendProgram() {
+  // The shim does not interpose malloc_usable_size, so that identifies the allocator.
+  runtime_addresses = {FindLoadAddress(dlsym(RTLD_NEXT, "__libc_start_main")),
+                       FindLoadAddress(dlsym(RTLD_DEFAULT, "malloc_usable_size")),
+                       getauxval(AT_BASE)};
+  InstallSignalHandler();
+  const TimePoint deadline = Clock::now() + kSuspendTimeout;
+  while (Clock::now() < deadline) {
+    const size_t earlier_count = suspended_count;  // These threads start no others.
+    std::vector<int> thread_ids = ListProcDirectory(getpid(), "task").value_or(std::vector<int>());
+    // The thread-group leader of a clone is idle, and is not the program's.
+    std::erase_if(thread_ids, [](int id) { return id == gettid() || id == getpid(); });
+    if (thread_ids.size() <= earlier_count) return;
+    std::ranges::for_each(thread_ids, SendSignalUnlessPending);
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+}  // namespace flockfork

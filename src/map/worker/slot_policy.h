@@ -1,0 +1,45 @@
+// How many tasks a host runs at once. A slot runs one task after another. The program's thread
+// count is unknown, so further slots follow the idle time. See journal/map-worker.md.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+
+namespace flockfork {
+
+struct HostLoad {
+  uint32_t core_count = 1;
+  double idle_core_count = 0;  // The mean of the last interval.
+  uint64_t available_bytes = 0;
+  uint64_t peak_process_bytes = 0;  // The largest private memory of a task's process so far.
+  uint32_t slot_count = 0;
+  bool has_waiting_slot = false;  // A slot has no task.
+};
+
+// One task computes while another starts, reads, writes or exits.
+inline constexpr uint32_t kPermanentSlotCount = 2;
+
+// Half of the memory stays free, since the running processes can still grow.
+inline uint64_t CountFittingProcesses(const HostLoad& load) {
+  constexpr uint64_t kMinProcessBytes = 256 << 20;
+  return load.available_bytes / 2 / std::max(load.peak_process_bytes, kMinProcessBytes);
+}
+
+inline uint32_t CountNewSlots(const HostLoad& load) {
+  if (load.slot_count == 0) return 1;
+  if (load.has_waiting_slot || load.slot_count > load.core_count) return 0;
+  const uint64_t needed_count =
+      load.slot_count < kPermanentSlotCount ? 1 : std::lround(load.idle_core_count);
+  // The count at most doubles, because one more process can occupy many cores.
+  return std::min<uint64_t>({needed_count, load.slot_count, load.core_count + 1 - load.slot_count,
+                             CountFittingProcesses(load)});
+}
+
+// Returns whether a slot that has finished a task claims another.
+inline bool ShouldKeepSlot(const HostLoad& load) {
+  return load.slot_count == 1 ||
+         (load.slot_count <= kPermanentSlotCount && CountFittingProcesses(load) > 0);
+}
+
+}  // namespace flockfork

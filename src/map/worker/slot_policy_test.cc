@@ -1,0 +1,43 @@
+#include "map/worker/slot_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace flockfork {
+namespace {
+
+constexpr uint64_t kGibibyte = 1 << 30;
+
+TEST(SlotPolicyTest, SlotsOccupyTheCoresForAnyThreadCount) {
+  for (const auto& [thread_count, expected_slot_count] : {std::pair{1, 16}, {4, 4}, {16, 2}}) {
+    HostLoad load{.core_count = 16, .available_bytes = 64 * kGibibyte};
+    while (const uint32_t new_count = CountNewSlots(load)) {
+      load.slot_count += new_count;
+      load.idle_core_count = std::max(16.0 - load.slot_count * thread_count, 0.0);
+    }
+    EXPECT_EQ(load.slot_count, expected_slot_count);
+  }
+}
+
+TEST(SlotPolicyTest, IdleTimeAddsNoSlotWithoutTasksOrAboveTheLimit) {
+  HostLoad load{.core_count = 4, .idle_core_count = 4, .available_bytes = 64 * kGibibyte};
+  load.slot_count = 5;
+  EXPECT_EQ(CountNewSlots(load), 0);
+  EXPECT_FALSE(ShouldKeepSlot(load));
+  load.slot_count = 2;
+  load.has_waiting_slot = true;
+  EXPECT_EQ(CountNewSlots(load), 0);
+  EXPECT_TRUE(ShouldKeepSlot(load));
+}
+
+TEST(SlotPolicyTest, InsufficientMemoryLeavesOneSlot) {
+  HostLoad load{.core_count = 4, .available_bytes = kGibibyte, .peak_process_bytes = kGibibyte};
+  load.slot_count = CountNewSlots(load);
+  EXPECT_EQ(load.slot_count, 1);
+  EXPECT_EQ(CountNewSlots(load), 0);
+  EXPECT_TRUE(ShouldKeepSlot(load));
+  load.slot_count = 2;
+  EXPECT_FALSE(ShouldKeepSlot(load));
+}
+
+}  // namespace
+}  // namespace flockfork

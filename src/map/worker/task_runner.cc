@@ -1,0 +1,189 @@
+#include "map/worker/task_runner.h"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/procfs.h"
+#include "base/socket_io.h"
+#include "base/socket_pair.h"
+#include "base/task_protocol.h"
+#include "base/time.h"
+#include "map/input/task_payload.h"
+#include "map/worker/channel_protocol.h"
+#include "map/worker/input_pipe.h"
+
+namespace flockfork {
+namespace {
+
+using channel_protocol::Operation;
+
+constexpr std::chrono::milliseconds kInspectionInterval = 50ms;
+constexpr size_t kReadBytes = 128 << 10;  // One block of zstd.
+
+// One run of a task. FailedPrecondition is an error that another run cannot cure, Unavailable is
+// one of this host, and Cancelled means that the output is no longer needed. The destructor kills
+// the process.
+class TaskExecution {
+ public:
+  TaskExecution(ff_cluster* cluster, uint64_t task_id, TaskOutputEncoder& encoder,
+                const std::function<void(uint64_t)>& record_memory)
+      : cluster_(cluster), task_id_(task_id), encoder_(encoder), record_memory_(record_memory) {}
+
+  absl::Status CompleteTask(std::vector<std::string> texts) {
+    texts_ = std::move(texts);
+    encoder_.StartOutput();
+    FF_RETURN_IF_ERROR(StartProcess());
+    TimePoint inspection_time = Clock::now() + kInspectionInterval;
+    while (process_.IsValid() || stdout_.IsValid() || channel_.IsValid()) {
+      FF_RETURN_IF_ERROR(HandleEvents());
+      if (Clock::now() < inspection_time) continue;
+      FF_RETURN_IF_ERROR(InspectRun());
+      inspection_time = Clock::now() + kInspectionInterval;
+    }
+    FF_RETURN_IF_ERROR(CheckInputsWereRead());
+    const std::string_view output = encoder_.FinishOutput(removals_);
+    const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());
+    return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
+  }
+
+ private:
+  absl::Status StartProcess() {
+    FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
+    FF_ASSIGN_OR_RETURN(SocketPair channel, CreateSocketPair(SOCK_STREAM));
+    const int process_fd = ff_start_process(cluster_, pipe.write_end.Get(), channel.remote.Get());
+    if (process_fd < 0) return absl::UnavailableError(ff_get_last_error());
+    process_.Reset(process_fd);
+    stdout_ = std::move(pipe.read_end);
+    channel_ = std::move(channel.local);
+    return absl::OkStatus();
+  }
+
+  absl::Status HandleEvents() {
+    std::vector<pollfd> entries{
+        {channel_.Get(), POLLIN}, {stdout_.Get(), POLLIN}, {process_.Get(), POLLIN}};
+    size_t entry_index = entries.size();
+    for (const auto& [input_index, pipe] : pipes_) entries.push_back({pipe.GetWriteFd(), POLLOUT});
+    if (TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), kInspectionInterval.count())) < 0) {
+      return MakeErrnoError("poll failed");
+    }
+    for (auto& [input_index, pipe] : pipes_) {
+      if (entries[entry_index++].revents != 0) FF_RETURN_IF_ERROR(pipe.WriteText());
+    }
+    // A reported failure takes precedence over the exit status that follows it.
+    if (entries[0].revents != 0) return ServeRequest();
+    if (entries[1].revents != 0) FF_RETURN_IF_ERROR(ReadOutput());
+    return entries[2].revents != 0 ? CollectExitStatus() : absl::OkStatus();
+  }
+
+  absl::Status ServeRequest() {
+    channel_protocol::Request request;
+    UniqueFd attached_fd;
+    const int error = ReceiveAll(channel_.Get(), &request, sizeof request, &attached_fd);
+    std::string text(error == 0 ? request.text_bytes : 0, '\0');
+    if (error != 0 || ReceiveAll(channel_.Get(), text.data(), text.size()) != 0) {
+      channel_.Reset();
+      return absl::OkStatus();
+    }
+    switch (request.operation) {
+      case Operation::kOpenInput:
+        return OpenInput(request.value);
+      case Operation::kAttachStatusFile:
+        status_file_ = std::move(attached_fd);
+        break;
+      case Operation::kDeferRemoval:
+        removals_.push_back({request.value, std::move(text)});
+        break;
+      case Operation::kReportFailure:
+        return absl::FailedPreconditionError(text);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status OpenInput(size_t input_index) {
+    if (input_index >= texts_.size()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the program opened input %d, but the job has %d", input_index + 1, texts_.size()));
+    }
+    FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
+    const auto entry = pipes_.emplace(input_index, InputPipe(std::move(pipe), texts_[input_index]));
+    SendAll(channel_.Get(), "", 1, entry->second.GetReadFd());  // Fails only after an exit.
+    return absl::OkStatus();
+  }
+
+  absl::Status ReadOutput() {
+    const ssize_t byte_count = read(stdout_.Get(), buffer_.data(), buffer_.size());
+    if (byte_count < 0) return MakeErrnoError("cannot read the program's standard output");
+    if (byte_count == 0) stdout_.Reset();
+    encoder_.AppendText(std::string_view(buffer_.data(), byte_count));
+    if (encoder_.GetEncodedBytes() <= task_protocol::kMaxPayloadBytes) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the compressed output of one task exceeds the limit of %d MiB",
+                        task_protocol::kMaxPayloadBytes >> 20));
+  }
+
+  absl::Status CollectExitStatus() {
+    const int error = ff_wait_process(process_.Get(), /*timeout_ms=*/-1);
+    process_.Reset();
+    if (error == -EPERM) return absl::FailedPreconditionError(ff_get_last_error());
+    return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
+  }
+
+  absl::Status InspectRun() {
+    const ssize_t byte_count = pread(status_file_.Get(), buffer_.data(), buffer_.size(), 0);
+    if (byte_count > 0) {
+      const absl::string_view status_text(buffer_.data(), byte_count);
+      record_memory_(ParseNumber(FindField(status_text, "RssAnon")) << 10);
+    }
+    const bool is_redundant = ff_wait_task_redundant(cluster_, task_id_, /*timeout_ms=*/0) >= 0;
+    return is_redundant ? absl::CancelledError() : absl::OkStatus();
+  }
+
+  absl::Status CheckInputsWereRead() const {
+    for (size_t input_index = 0; input_index < texts_.size(); ++input_index) {
+      const bool was_read = std::ranges::any_of(pipes_, [input_index](const auto& entry) {
+        return entry.first == input_index && entry.second.HasReachedLastRecord();
+      });
+      if (was_read || texts_[input_index].empty()) continue;
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the program exited before it had read all records of input %d, so its output is "
+          "incomplete",
+          input_index + 1));
+    }
+    return absl::OkStatus();
+  }
+
+  ff_cluster* const cluster_;
+  const uint64_t task_id_;
+  TaskOutputEncoder& encoder_;
+  const std::function<void(uint64_t)>& record_memory_;
+  std::vector<std::string> texts_;
+  std::multimap<size_t, InputPipe> pipes_;  // By input index. A program can open an input again.
+  std::vector<Removal> removals_;
+  std::vector<char> buffer_ = std::vector<char>(kReadBytes);
+  UniqueFd stdout_;
+  UniqueFd channel_;
+  UniqueFd status_file_;
+  UniqueFd process_;
+};
+
+}  // namespace
+
+absl::Status RunTask(ff_cluster* cluster, const ff_task& task, TaskOutputEncoder& encoder,
+                     const std::function<void(uint64_t)>& record_memory) {
+  auto texts = DecodeTaskPayload({static_cast<const char*>(task.data), task.size});
+  std::free(task.data);
+  const absl::Status status =
+      texts.ok()
+          ? TaskExecution(cluster, task.id, encoder, record_memory).CompleteTask(*std::move(texts))
+          : texts.status();
+  if (status.ok()) return absl::OkStatus();
+  ff_task_failure failure = FF_TASK_CRASHED;
+  if (absl::IsCancelled(status) || absl::IsUnavailable(status)) failure = FF_TASK_RETURNED;
+  if (absl::IsFailedPrecondition(status)) failure = FF_TASK_FATAL;
+  ff_fail_task(cluster, task.id, failure, std::string(status.message()).c_str());
+  return absl::IsUnavailable(status) ? status : absl::OkStatus();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,116 @@
+#include "map/worker/worker.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include "base/available_memory.h"
+#include "base/machine.h"
+#include "base/procfs.h"
+#include "base/text_file.h"
+#include "base/time.h"
+#include "map/control_protocol.h"
+#include "map/shim/guest_mutex.h"
+#include "map/shim/shim_thread.h"
+#include "map/worker/program_threads.h"
+#include "map/worker/slot_policy.h"
+#include "map/worker/task_runner.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kLoadInterval = 50ms;  // /proc/stat counts in steps of 10 ms.
+
+// Returns the sum over the cores in the affinity mask.
+double ReadIdleSeconds() {
+  constexpr size_t kIdleIndex = 4;
+  constexpr size_t kIoWaitIndex = 5;
+  cpu_set_t cpus;
+  const bool has_mask = sched_getaffinity(0, sizeof cpus, &cpus) == 0;
+  uint64_t tick_count = 0;
+  for (absl::string_view line : absl::StrSplit(ReadTextFile("/proc/stat").value_or(""), '\n')) {
+    if (!absl::ConsumePrefix(&line, "cpu") || absl::StartsWith(line, " ")) continue;
+    const std::vector<absl::string_view> words = SplitWords(line);
+    if (has_mask && !CPU_ISSET(ParseNumber(line), &cpus)) continue;
+    tick_count +=
+        ParseNumber(GetWord(words, kIdleIndex)) + ParseNumber(GetWord(words, kIoWaitIndex));
+  }
+  return static_cast<double>(tick_count) / static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
+class Worker {
+ public:
+  explicit Worker(ff_cluster* cluster) : cluster_(cluster) {}
+
+  [[noreturn]] void MonitorLoad() {
+    double idle_core_count = 0;
+    while (true) {
+      StartSlots(idle_core_count);
+      const TimePoint start_time = Clock::now();
+      const double start_idle_seconds = ReadIdleSeconds();
+      std::this_thread::sleep_for(kLoadInterval);
+      idle_core_count = std::max(ReadIdleSeconds() - start_idle_seconds, 0.0) /
+                        std::chrono::duration<double>(Clock::now() - start_time).count();
+    }
+  }
+
+ private:
+  void StartSlots(double idle_core_count) {
+    const uint64_t available_bytes = ReadAvailableMemoryBytes();
+    const GuestMutexLock lock(&mutex_);
+    load_.idle_core_count = idle_core_count;
+    load_.available_bytes = available_bytes;
+    load_.has_waiting_slot = running_count_ < load_.slot_count;
+    for (uint32_t new_count = CountNewSlots(load_); new_count > 0; --new_count) {
+      ++load_.slot_count;
+      StartShimThread([this] { RunSlot(); });
+    }
+  }
+
+  void RunSlot() {
+    TaskOutputEncoder encoder;
+    do {
+      const absl::Status status =
+          RunTask(cluster_, ClaimTask(), encoder, std::bind_front(&Worker::RecordMemory, this));
+      if (!status.ok()) map_protocol::PrintErrorAndExit(status);
+    } while (FinishTask());
+  }
+
+  ff_task ClaimTask() {
+    ff_task task;
+    const int result = ff_claim_task(cluster_, &task, /*timeout_ms=*/-1);
+    // Not exit(3): the program's buffers and exit handlers belong to the tasks' processes.
+    if (result == 0) _exit(EXIT_SUCCESS);
+    if (result < 0) map_protocol::PrintErrorAndExit(absl::UnknownError(ff_get_last_error()));
+    const GuestMutexLock lock(&mutex_);
+    ++running_count_;
+    return task;
+  }
+
+  // Returns whether the calling slot continues.
+  bool FinishTask() {
+    const GuestMutexLock lock(&mutex_);
+    --running_count_;
+    if (ShouldKeepSlot(load_)) return true;
+    --load_.slot_count;
+    return false;
+  }
+
+  void RecordMemory(uint64_t process_bytes) {
+    const GuestMutexLock lock(&mutex_);
+    load_.peak_process_bytes = std::max(load_.peak_process_bytes, process_bytes);
+  }
+
+  ff_cluster* const cluster_;
+  GuestMutex mutex_;
+  HostLoad load_ ABSL_GUARDED_BY(mutex_){.core_count = GetUsableCoreCount()};
+  uint32_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace
+
+void RunWorker(ff_cluster* cluster) {
+  SuspendProgram();
+  Worker(cluster).MonitorLoad();
+}
+
+}  // namespace flockfork
