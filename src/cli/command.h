@@ -30,6 +30,7 @@ void AddForkCommands(CLI::App& app);
 void AddHostCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
 void AddMapCommand(CLI::App& app);
+void AddParentCommands(CLI::App& app);
 void AddRunCommand(CLI::App& app);
 
 }  // namespace flockfork

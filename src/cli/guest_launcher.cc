@@ -8,6 +8,7 @@
 
 #include "admin/admin_client.h"
 #include "base/guest_protocol.h"
+#include "base/installation.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
 #include "cli/pool_locator.h"
@@ -63,9 +64,7 @@ absl::Status RestrictCpuFeatures(const HostLocation& host) {
 }  // namespace
 
 absl::Status PreloadLibrary(const std::filesystem::path& file_name) {
-  const std::filesystem::path prefix =
-      std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
-  const std::string path = prefix / "lib" / file_name;
+  const std::string path = GetLibraryDirectory() / file_name;
   if (access(path.c_str(), R_OK) != 0) {
     return MakeErrnoError("the installation is incomplete: cannot read %s", path);
   }

@@ -13,6 +13,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   app.require_subcommand(1);
   AddRunCommand(app);
   AddMapCommand(app);
+  AddParentCommands(app);
   AddForkCommands(app);
   AddHostCommands(app);
   AddLocalCommands(app);

@@ -1,20 +1,23 @@
 #include <algorithm>
-#include <map>
 #include <memory>
 
 #include "base/guest_protocol.h"
 #include "cli/admin_connection.h"
 #include "cli/command.h"
 #include "cli/guest_launcher.h"
-#include "map/map_job.h"
-#include "map/slice.h"
+#include "cli/map_program.h"
+#include "cli/pool_locator.h"
+#include "map/job/map_job.h"
+#include "map/parent/held_program.h"
+#include "map/resident/remote_parent.h"
 
 namespace flockfork {
 namespace {
 
 struct MapArguments {
   MapOptions options;
-  GuestLaunchOptions launch_options;
+  MapProgram program;
+  std::optional<std::string> parent_name;
 };
 
 // The fork would fail too, but only after the program has spent minutes on loading its index.
@@ -28,58 +31,49 @@ absl::Status CheckHostCount(const AdminClient& client, uint32_t clone_count) {
       clone_count, clone_count + 1, ready_count));
 }
 
+absl::StatusOr<std::shared_ptr<JobParent>> CreateParent(const MapArguments& arguments,
+                                                        const HostLocation& host) {
+  if (arguments.parent_name.has_value()) {
+    return std::make_shared<RemoteParent>(host.admin_socket_path, *arguments.parent_name);
+  }
+  const MapProgram& program = arguments.program;
+  FF_ASSIGN_OR_RETURN(ExpandedCommand command,
+                      ExpandCommand(program.command, arguments.options.input_values));
+  auto parent = std::make_shared<HeldProgram>(std::move(command), program.profile_options);
+  FF_RETURN_IF_ERROR(
+      parent->StartProgram(std::bind_front(ExecuteWithShim, program.launch_options)));
+  return parent;
+}
+
 absl::StatusOr<int> RunMapCommand(const MapArguments& arguments) {
-  if (arguments.options.input_paths.size() > kMaxInputCount) {
+  if (arguments.options.input_values.size() > kMaxInputCount) {
     return absl::InvalidArgumentError("--input can be given once, or twice for mate files");
   }
+  if (!arguments.parent_name.has_value() && arguments.program.command.empty()) {
+    return absl::InvalidArgumentError("PROGRAM is required, after --, unless --parent is given");
+  }
+  FF_ASSIGN_OR_RETURN(const HostLocation host,
+                      LocateHost(arguments.program.launch_options.host_name));
+  setenv(guest_protocol::kSocketPathVariable, host.guest_socket_path.c_str(), /*replace=*/1);
   FF_ASSIGN_OR_RETURN(AdminClient client, ConnectToPool());
-  FF_RETURN_IF_ERROR(CheckHostCount(client, arguments.options.shim_options.clone_count));
+  FF_RETURN_IF_ERROR(CheckHostCount(client, arguments.options.fork_options.clone_count));
   return RunMapJob(arguments.options, std::move(client),
-                   [&arguments](const std::vector<std::string>& command) {
-                     FF_RETURN_IF_ERROR(PreloadLibrary("libflockfork_map.so"));
-                     return ExecuteGuest(arguments.launch_options, command);
-                   });
+                   [&] { return CreateParent(arguments, host); });
 }
 
-void AddProfileOptions(CLI::App& command, ProfileOptions& options) {
-  const std::map<std::string, ForkPoint> fork_points = {{"open", ForkPoint::kOpen},
-                                                        {"read", ForkPoint::kRead}};
-  command
-      .add_option_function<std::string>(
-          "--fork-at",
-          [&options, fork_points](const std::string& name) {
-            options.fork_point = fork_points.at(name);
-          },
-          "Fork at the first open or the first read of the input (default: chosen by program)")
-      ->check(CLI::IsMember(fork_points));
-  command
-      .add_option("--fork-in", options.process_pattern,
-                  "Fork only a process with this name; others read the whole input file")
-      ->type_name("PATTERN");
-  command
-      .add_option("--log-file", options.log_file_patterns,
-                  "Send what clones write to files with this base name to the clones' logs")
-      ->type_name("PATTERN")
-      ->allow_extra_args(false);
-}
-
-void AddShimOptions(CLI::App& command, ShimOptions& options) {
-  command.add_option("--clones", options.clone_count, "Number of clones, and of slices")
+void AddForkOptions(CLI::App& command, ff_fork_options& options) {
+  command.add_option("--clones", options.clone_count, "Number of hosts that work on the job")
       ->required()
       ->check(CLI::Range(1U, guest_protocol::kMaxCloneCount));
-  command.add_flag("--stream-input", options.always_stream_input,
-                   "Stream the input from the parent's host, also to hosts that see the file");
+  // Accepted without effect, since the input is always streamed.
+  command.add_flag("--stream-input")->group("");
+  command.add_option("--max-streams")->group("");
   command
-      .add_option("--max-streams", options.max_stream_count,
-                  "Stream input to this many clones at a time, the first slices first")
-      ->capture_default_str()
-      ->check(CLI::PositiveNumber);
-  command.add_option("--max-attempts", options.max_attempts, "Attempts per slice")
+      .add_option("--max-attempts", options.max_attempts, "Crashes of one task that fail the job")
       ->capture_default_str()
       ->check(CLI::Range(1U, guest_protocol::kMaxAttempts));
   command
-      .add_option("--fork-timeout-ms", options.fork_timeout_ms,
-                  "Time allowed for starting the clones")
+      .add_option("--fork-timeout-ms", options.timeout_ms, "Time allowed for starting the clones")
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
 }
@@ -91,28 +85,37 @@ void AddMapCommand(CLI::App& app) {
   MapOptions& options = arguments->options;
   CLI::App& command = *app.add_subcommand(
       "map",
-      "Fork an unmodified aligner and give each clone a slice of the reads. In the program's "
+      "Fork an unmodified aligner and spread the reads over its clones. In the program's "
       "arguments, {} stands for the input, or {1} and {2} for mate files");
   command
-      .add_option("--input", options.input_paths,
-                  "FASTQ or FASTA file, plain or gzip; give it twice for mate files")
-      ->type_name("FILE")
+      .add_option("--input", options.input_values,
+                  "FASTQ or FASTA lanes, plain or compressed, or - for standard input; give it "
+                  "twice for mates")
+      ->type_name("FILE[,FILE...]")
       ->required()
       ->allow_extra_args(false);
   command.add_option("--output", options.output_path, "Merged output, or - for standard output")
       ->type_name("FILE")
       ->required();
-  AddShimOptions(command, options.shim_options);
-  AddProfileOptions(command, options.profile_options);
+  AddForkOptions(command, options.fork_options);
   command.add_flag("--allow-split-dependence", options.allow_split_dependence,
                    "Run a program whose output changes with the points at which its input is cut");
   command.add_option_function<uint32_t>(
       "--header-lines", [&options](uint32_t line_count) { options.header_line_count = line_count; },
       "Number of header lines in the program's output (default: the SAM header, if any)");
-  command.add_option("--report", options.report_path, "Write the slices and timings as JSON")
+  command.add_option("--report", options.report_path, "Write the tasks and timings as JSON")
       ->type_name("FILE");
-  AddGuestLaunchOptions(command, arguments->launch_options);
-  AddProgramArgument(command, options.command);
+  CLI::Option* const parent_option =
+      command
+          .add_option("--parent", arguments->parent_name,
+                      "Fork this resident parent instead of a program; --host then submits the job")
+          ->type_name("NAME");
+  const size_t job_option_count = command.get_options().size();
+  AddMapProgramOptions(command, arguments->program);
+  const std::vector<CLI::Option*> all_options = command.get_options();
+  for (CLI::Option* option : std::span(all_options).subspan(job_option_count)) {
+    if (option->get_name() != "--host") option->required(false)->excludes(parent_option);
+  }
   SetExitStatusHandler(command, [arguments] { return RunMapCommand(*arguments); });
 }
 

@@ -3,10 +3,15 @@ include(CMakePackageConfigHelpers)
 # Both libraries are loaded into other people's programs, so they depend on libc alone.
 set(guest_compile_options -fno-exceptions -fno-rtti -fno-threadsafe-statics)
 
-add_library(flockfork SHARED
-  cluster_calls.cc cluster_handle.cc daemon_connection.cc file_output.cc fork.cc hints.cc
-  exit_report.cc fork_handlers.cc image_advice.cc last_error.cc process_calls.cc
-  clone_task_calls.cc consumer_task_calls.cc task_sessions.cc)
+# `flockfork map` links these too, for its task queue.
+set(call_sources
+  cluster_calls.cc cluster_handle.cc consumer_task_calls.cc daemon_connection.cc exit_report.cc
+  last_error.cc task_sessions.cc)
+flockfork_add_library(guest_calls SOURCES ${call_sources} LIBRARIES ff_base)
+
+add_library(flockfork SHARED ${call_sources}
+  clone_task_calls.cc file_output.cc fork.cc fork_handlers.cc hints.cc image_advice.cc
+  process_calls.cc)
 target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
   PRIVATE ${PROJECT_SOURCE_DIR}/src)

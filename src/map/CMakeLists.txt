@@ -6,7 +6,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 add_subdirectory(input)
 
 # The code that the command and the shim share.
-set(common_sources control_protocol.cc request_scheduler.cc shim_config.cc slice.cc task_output.cc)
+set(common_sources control_protocol.cc shim_config.cc task_output.cc)
 flockfork_add_library(map_common
   SOURCES ${common_sources} LIBRARIES ff_map_input nlohmann_json::nlohmann_json PkgConfig::zstd)
 add_subdirectory(worker)
@@ -14,7 +14,14 @@ add_subdirectory(worker)
 flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} input shim worker)
 list(FILTER test_sources EXCLUDE REGEX "^(input|worker)/")
 flockfork_add_library(map
-  SOURCES ${command_sources} LIBRARIES ff_admin_client ff_map_common PkgConfig::archive)
+  SOURCES ${command_sources}
+  LIBRARIES absl::time ff_admin_client ff_guest_calls ff_map_common ff_map_proto PkgConfig::archive)
+
+# Empty files whose paths replace {1} and {2} for an input that has no path of its own.
+foreach(name reads_1.fastq reads_2.fastq)
+  file(GENERATE OUTPUT ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork/${name} CONTENT "")
+  install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork/${name} DESTINATION lib/flockfork)
+endforeach()
 
 file(GLOB shim_sources CONFIGURE_DEPENDS shim/*.cc)
 add_library(flockfork_map MODULE ${shim_sources})

@@ -48,25 +48,26 @@ absl::StatusOr<UniqueFd> SendRequest(const std::string& socket_path, const Reque
   return connection;
 }
 
-absl::StatusOr<std::string> ReceiveReply(int connection_fd, UniqueFd* attached_fd) {
-  Reply reply;
-  FF_RETURN_IF_ERROR(CheckTransfer(ReceiveAll(connection_fd, &reply, sizeof reply, attached_fd)));
-  std::string bytes(sizeof reply + reply.payload_bytes, '\0');
-  std::memcpy(bytes.data(), &reply, sizeof reply);
+void SendReply(int connection_fd, std::string_view payload) {
+  const uint64_t payload_bytes = payload.size();
+  if (SendAll(connection_fd, &payload_bytes, sizeof payload_bytes) == 0) {
+    SendAll(connection_fd, payload.data(), payload.size());
+  }
+}
+
+absl::StatusOr<std::string> ReceiveReply(int connection_fd) {
+  uint64_t payload_bytes = 0;
   FF_RETURN_IF_ERROR(
-      CheckTransfer(ReceiveAll(connection_fd, &bytes[sizeof reply], reply.payload_bytes)));
-  return bytes;
+      CheckTransfer(ReceiveAll(connection_fd, &payload_bytes, sizeof payload_bytes)));
+  std::string payload(payload_bytes, '\0');
+  FF_RETURN_IF_ERROR(CheckTransfer(ReceiveAll(connection_fd, payload.data(), payload.size())));
+  return payload;
 }
 
 absl::StatusOr<std::string> CallCommand(const std::string& socket_path, const Request& request,
                                         int attached_fd) {
   FF_ASSIGN_OR_RETURN(const UniqueFd connection, SendRequest(socket_path, request, attached_fd));
   return ReceiveReply(connection.Get());
-}
-
-absl::StatusOr<std::string> FetchPayload(const std::string& socket_path, const Request& request) {
-  FF_ASSIGN_OR_RETURN(const std::string reply, CallCommand(socket_path, request));
-  return reply.substr(sizeof(Reply));
 }
 
 void ReportFailureAndExit(const std::string& socket_path, const absl::Status& error) {

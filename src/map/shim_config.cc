@@ -7,15 +7,11 @@
 
 namespace flockfork {
 
-constexpr char kConfigVariable[] = "FLOCKFORK_MAP_CONFIG_V1";
+constexpr char kConfigVariable[] = "FLOCKFORK_MAP_CONFIG_V2";
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimOptions, clone_count, max_attempts, fork_timeout_ms,
-
-                                   always_stream_input, max_stream_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimInput, argument, absolute_path, is_matched_by_spelling,
                                    inode, size_bytes, modify_time_seconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimConfig, options, inputs, socket_path, stdout_device,
-                                   stdout_inode)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimConfig, inputs, socket_path, stdout_device, stdout_inode)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessPolicy, input_policy, refusal_reason, log_file_patterns,
                                    stdout_advice)
 
@@ -33,14 +29,6 @@ std::string EncodeValue(const nlohmann::json& value) {
 std::string EncodePolicy(const ProcessPolicy& policy) { return EncodeValue(policy); }
 
 ProcessPolicy DecodePolicy(std::string_view bytes) { return nlohmann::json::from_cbor(bytes); }
-
-std::string EncodeSamples(std::span<const InputTexts> samples) {
-  return EncodeValue(std::vector(samples.begin(), samples.end()));
-}
-
-std::vector<InputTexts> DecodeSamples(std::string_view bytes) {
-  return nlohmann::json::from_cbor(bytes);
-}
 
 void ExportShimConfig(const ShimConfig& config) {
   setenv(kConfigVariable, absl::Base64Escape(EncodeValue(config)).c_str(), /*replace=*/1);

@@ -2,12 +2,13 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 namespace flockfork {
+
+inline constexpr size_t kMaxInputCount = 2;
 
 // What happens when a process opens an input.
 enum class InputPolicy {
@@ -33,17 +34,6 @@ struct ProcessPolicy {
 // Whole records for one run of the program: one text for each input.
 using InputTexts = std::vector<std::string>;
 
-// The settings of `flockfork map` that take effect inside the program.
-struct ShimOptions {
-  uint32_t clone_count = 0;
-  uint32_t max_attempts = 3;
-  uint32_t fork_timeout_ms = 5000;
-  bool always_stream_input = false;
-  // With few streams, the first clones have their input early, and their faults fetch the index for
-  // all clones while the others still wait for theirs. See journal/map-streaming.md.
-  uint32_t max_stream_count = 8;
-};
-
 struct ShimInput {
   std::string argument;  // What replaced the placeholder in the command.
   std::string absolute_path;
@@ -59,7 +49,6 @@ struct ShimInput {
 
 // Passed from the command to the shim in each process of the program, through the environment.
 struct ShimConfig {
-  ShimOptions options;
   std::vector<ShimInput> inputs;
   std::string socket_path;
   uint64_t stdout_device = 0;
@@ -75,7 +64,5 @@ std::optional<ShimConfig> ImportShimConfig();
 // The payloads of map/control_protocol.h. Decoding needs bytes of the same protocol version.
 std::string EncodePolicy(const ProcessPolicy& policy);
 ProcessPolicy DecodePolicy(std::string_view bytes);
-std::string EncodeSamples(std::span<const InputTexts> samples);
-std::vector<InputTexts> DecodeSamples(std::string_view bytes);
 
 }  // namespace flockfork

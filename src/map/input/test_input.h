@@ -13,8 +13,6 @@
 
 #include "base/file_io.h"
 #include "base/unique_fd.h"
-#include "map/input/input_decoder.h"
-#include "map/input/input_file.h"
 #include "map/input/lane_file.h"
 
 namespace flockfork::test_input {
@@ -112,17 +110,5 @@ class MemoryFile {
  private:
   UniqueFd fd_{memfd_create("reads", 0)};
 };
-
-inline RawReader CreateStringReader(std::string bytes) {
-  return [bytes = std::move(bytes)](uint64_t offset, std::span<char> buffer) {
-    return bytes.copy(buffer.data(), buffer.size(), offset);
-  };
-}
-
-inline InputFile CreateInputFile(std::string_view bytes) {
-  const UniqueFd fd(memfd_create("reads", 0));
-  FF_CHECK(WriteFully(fd.Get(), std::as_bytes(std::span(bytes))).ok());
-  return InputFile::Open(absl::StrCat("/proc/self/fd/", fd.Get())).value();
-}
 
 }  // namespace flockfork::test_input

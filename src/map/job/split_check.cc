@@ -91,7 +91,7 @@ absl::StatusOr<bool> CheckDeclaredOrder(const MergedOutputs& outputs) {
     if (first_line.starts_with("@HD\t") && absl::StrContains(first_line, tag) &&
         outputs.whole != outputs.split) {
       return absl::FailedPreconditionError(absl::StrFormat(
-          "the program's SAM header declares %s, but each slice would be sorted separately; write "
+          "the program's SAM header declares %s, but each task would be sorted separately; write "
           "unsorted output, and pipe --output - into samtools sort",
           tag));
     }
@@ -158,7 +158,7 @@ absl::Status CheckSplitIndependence(const SampleReader& read_sample,
     }
     if (!program.read_limit_option.empty() && !sample->is_whole_input) {
       return absl::FailedPreconditionError(absl::StrFormat(
-          "`%s` limits the number of reads, and would apply to each slice; select the reads before "
+          "`%s` limits the number of reads, and would apply to each task; select the reads before "
           "flockfork map, or pass --allow-split-dependence",
           program.read_limit_option));
     }

@@ -68,9 +68,9 @@ BufferAllocator OutputFile::CreateBufferAllocator() {
     return std::bind_front(&SpliceBuffer::Allocate,
                            splice_buffers_.emplace_back(std::move(buffer)).get());
   }
-  return [buffer = std::make_shared<ChunkBuffer>()](size_t size_bytes) {
-    return buffer->GetBytes().first(size_bytes);
-  };
+  // Uninitialized, so that only the part in use becomes resident.
+  return [buffer = std::shared_ptr<std::byte[]>(new std::byte[kMaxBufferBytes])](
+             size_t size_bytes) { return std::span(buffer.get(), size_bytes); };
 }
 
 absl::Status OutputFile::Write(std::string_view text) {

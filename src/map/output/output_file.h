@@ -18,16 +18,19 @@ namespace flockfork {
 // its real name in Commit. An open descriptor, a FIFO or a device is written directly.
 class OutputFile {
  public:
+  static constexpr size_t kMaxBufferBytes = SpliceBuffer::kCapacityBytes;
+
   // The path "-" selects standard output. OutputFormatCheck defines `allows_gzip`.
   static absl::StatusOr<OutputFile> Create(const std::string& path, bool allows_gzip = false);
 
   // Returns an allocator, for one thread, of memory from which Write may avoid a copy. An
-  // allocation holds up to kChunkBytes, is valid until the next, and must not change after Write.
+  // allocation holds up to kMaxBufferBytes, is valid until the next, and must not change after
+  // Write.
   BufferAllocator CreateBufferAllocator();
 
   absl::Status Write(std::string_view text);
 
-  // Returns once the file is durable under its real name, since the slices are deleted next.
+  // Returns once the file is durable under its real name.
   absl::Status Commit();
 
   // Deletes the temporary file. Can be called while another thread is blocked in Write.

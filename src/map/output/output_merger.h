@@ -10,7 +10,7 @@
 
 namespace flockfork {
 
-// Joins the outputs of consecutive slices into one output with one header. Not thread-safe.
+// Joins the outputs of consecutive tasks into one output with one header. Not thread-safe.
 class OutputMerger {
  public:
   using Writer = std::function<absl::Status(std::string_view)>;
@@ -20,28 +20,21 @@ class OutputMerger {
   OutputMerger(Writer write, std::optional<uint64_t> header_line_count)
       : write_(std::move(write)), header_line_count_(header_line_count) {}
 
-  // Call it first, with what the program wrote before the fork. Every slice's output continues that
+  // Call it first, with what the program wrote before the fork. Every task's output continues that
   // text, possibly in the middle of a line.
   absl::Status AppendParentOutput(std::string_view text);
 
-  // A slice's output can arrive in pieces of any size.
-  void BeginSlice();
-  absl::Status AppendSliceOutput(std::string_view text);
-  absl::Status EndSlice();
+  absl::Status AppendTaskOutput(std::string_view text);
 
  private:
   absl::Status CheckFormat(std::string_view output_start) const;
-  bool IsHeaderLine(std::string_view line_start) const;
+  bool IsHeaderLine(std::string_view line_start, uint64_t line_index) const;
 
   Writer write_;
   std::optional<uint64_t> header_line_count_;
   uint64_t parent_line_count_ = 0;
   std::string parent_partial_line_;
-  uint64_t slice_count_ = 0;
-
-  bool is_in_header_ = false;
-  uint64_t line_index_ = 0;
-  std::string pending_text_;  // Starts with a line that is not yet known to end the header.
+  bool is_first_task_ = true;
 };
 
 }  // namespace flockfork

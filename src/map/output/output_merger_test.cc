@@ -8,9 +8,8 @@ namespace flockfork {
 namespace {
 
 absl::StatusOr<std::string> MergeOutputs(std::string_view parent_output,
-                                         const std::vector<std::string>& slice_outputs,
-                                         std::optional<uint64_t> header_line_count = std::nullopt,
-                                         size_t piece_bytes = 1) {
+                                         const std::vector<std::string>& task_outputs,
+                                         std::optional<uint64_t> header_line_count = std::nullopt) {
   std::string output;
   OutputMerger merger(
       [&output](std::string_view text) {
@@ -19,12 +18,8 @@ absl::StatusOr<std::string> MergeOutputs(std::string_view parent_output,
       },
       header_line_count);
   FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
-  for (const std::string& slice_output : slice_outputs) {
-    merger.BeginSlice();
-    for (size_t offset = 0; offset < slice_output.size(); offset += piece_bytes) {
-      FF_RETURN_IF_ERROR(merger.AppendSliceOutput(slice_output.substr(offset, piece_bytes)));
-    }
-    FF_RETURN_IF_ERROR(merger.EndSlice());
+  for (const std::string& task_output : task_outputs) {
+    FF_RETURN_IF_ERROR(merger.AppendTaskOutput(task_output));
   }
   return output;
 }
@@ -33,14 +28,12 @@ TEST(OutputMergerTest, WritesOneHeaderWhereverTheForkSplitsIt) {
   const std::string header = "@HD\tVN:1.5\n@SQ\tSN:a\n@PG\tID:x\n";
   for (size_t fork_offset = 0; fork_offset <= header.size(); ++fork_offset) {
     const std::string rest = header.substr(fork_offset);
-    for (const size_t piece_bytes : {1, 3, 7, 100}) {
-      for (const auto line_count : {std::optional<uint64_t>(), std::optional<uint64_t>(3)}) {
-        EXPECT_EQ(MergeOutputs(header.substr(0, fork_offset),
-                               {rest + "r1\t0\n", rest, rest + "r2\t0\n@CO\tx\n", rest + "r\n"},
-                               line_count, piece_bytes)
-                      .value(),
-                  header + "r1\t0\nr2\t0\n@CO\tx\nr\n");
-      }
+    for (const auto line_count : {std::optional<uint64_t>(), std::optional<uint64_t>(3)}) {
+      EXPECT_EQ(
+          MergeOutputs(header.substr(0, fork_offset),
+                       {rest + "r1\t0\n", rest, rest + "r2\t0\n@CO\tx\n", rest + "r\n"}, line_count)
+              .value(),
+          header + "r1\t0\nr2\t0\n@CO\tx\nr\n");
     }
   }
 }

@@ -13,17 +13,19 @@ std::unique_ptr<SpliceBuffer> SpliceBuffer::Create() {
   const absl::StatusOr<std::string> mode =
       ReadTextFile("/sys/kernel/mm/transparent_hugepage/enabled");
   if (!mode.ok() || absl::StrContains(*mode, "[never]")) return nullptr;
-  absl::StatusOr<AnonymousMapping> page = AnonymousMapping::Create(kCapacityBytes, PageSize::kHuge);
-  return page.ok() ? std::unique_ptr<SpliceBuffer>(new SpliceBuffer(*std::move(page))) : nullptr;
+  absl::StatusOr<AnonymousMapping> pages =
+      AnonymousMapping::Create(kCapacityBytes, PageSize::kHuge);
+  return pages.ok() ? std::unique_ptr<SpliceBuffer>(new SpliceBuffer(*std::move(pages))) : nullptr;
 }
 
 std::span<std::byte> SpliceBuffer::Allocate(size_t size_bytes) {
-  if (used_bytes_ + size_bytes > kCapacityBytes) ReplacePage();
-  return page_.GetBytes().subspan(std::exchange(used_bytes_, used_bytes_ + size_bytes), size_bytes);
+  if (used_bytes_ + size_bytes > kHugePageSize) ReplacePages();
+  return pages_.GetBytes().subspan(std::exchange(used_bytes_, used_bytes_ + size_bytes),
+                                   size_bytes);
 }
 
 bool SpliceBuffer::Contains(std::span<const std::byte> bytes) const {
-  const std::byte* start = page_.GetBytes().data();
+  const std::byte* start = pages_.GetBytes().data();
   return std::less_equal()(start, bytes.data()) &&
          std::less()(bytes.data(), start + kCapacityBytes);
 }
@@ -38,9 +40,9 @@ absl::Status SpliceBuffer::SpliceFully(int pipe_fd, std::span<const std::byte> b
   return absl::OkStatus();
 }
 
-// The pipe keeps the old page, and the next access faults in a new one.
-void SpliceBuffer::ReplacePage() {
-  FF_CHECK(madvise(page_.GetBytes().data(), kCapacityBytes, MADV_DONTNEED) == 0);
+// The pipe keeps the old pages, and the next access faults in new ones.
+void SpliceBuffer::ReplacePages() {
+  FF_CHECK(madvise(pages_.GetBytes().data(), kCapacityBytes, MADV_DONTNEED) == 0);
   used_bytes_ = 0;
 }
 

@@ -14,7 +14,7 @@ namespace flockfork {
 // example by splicing it on. Not thread-safe.
 class SpliceBuffer {
  public:
-  static constexpr size_t kCapacityBytes = kHugePageSize;
+  static constexpr size_t kCapacityBytes = size_t{256} << 20;
 
   // Returns null if the kernel has no transparent huge pages. Faulting in small ones costs more
   // than the copy.
@@ -29,10 +29,10 @@ class SpliceBuffer {
   static absl::Status SpliceFully(int pipe_fd, std::span<const std::byte> bytes);
 
  private:
-  explicit SpliceBuffer(AnonymousMapping page) : page_(std::move(page)) {}
-  void ReplacePage();
+  explicit SpliceBuffer(AnonymousMapping pages) : pages_(std::move(pages)) {}
+  void ReplacePages();
 
-  const AnonymousMapping page_;
+  const AnonymousMapping pages_;
   size_t used_bytes_ = 0;
 };
 

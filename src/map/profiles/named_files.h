@@ -1,4 +1,4 @@
-// The files that a command names besides its inputs. No clone gets a slice of them.
+// The files that a command names besides its inputs. They are not cut.
 #pragma once
 
 #include <filesystem>

@@ -106,7 +106,7 @@ std::optional<std::string> DescribeRepeatedInput(const ProcessDescription& proce
   if (first_count <= 1 && second_count <= 1) return std::nullopt;
   const char* first_placeholder = second_count == 0 ? "{}" : "{1}";
   return absl::StrFormat(
-      "%s gets %s more than once, so each slice would be combined only with itself; write the "
+      "%s gets %s more than once, so each task would be combined only with itself; write the "
       "file's path where the program needs all of it",
       process.command_name, first_count > 1 ? first_placeholder : "{2}");
 }

@@ -24,7 +24,7 @@ struct ProfileOptions {
   std::vector<std::string> log_file_patterns;
 };
 
-// Fails if the profile of `process` knows that its arguments cannot work on slices.
+// Fails if the profile of `process` knows that its arguments cannot work on parts of the input.
 absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& process,
                                                   const ProfileOptions& options);
 

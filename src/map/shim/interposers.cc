@@ -82,6 +82,7 @@ int ParseStreamMode(std::string_view mode) {
   mode = mode.substr(0, mode.find(','));
   const auto has_letter = [mode](char letter) { return mode.find(letter) != std::string::npos; };
   return (mode.starts_with('r') && !has_letter('+') ? O_RDONLY : O_RDWR) |
+         (mode.starts_with('w') ? O_TRUNC : 0) | (mode.starts_with('a') ? O_APPEND : 0) |
          (has_letter('e') ? O_CLOEXEC : 0);
 }
 

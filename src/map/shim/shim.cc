@@ -15,6 +15,7 @@
 #include "map/shim/deferred_removals.h"
 #include "map/shim/held_parent.h"
 #include "map/shim/inherited_heap.h"
+#include "map/shim/loaded_file_log.h"
 #include "map/shim/output_guard.h"
 #include "map/shim/pipe_guard.h"
 #include "map/shim/shared_segments.h"
@@ -44,7 +45,7 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
 absl::Status Shim::FetchPolicy() {
   if (has_policy_) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const std::string payload,
-                      map_protocol::FetchPayload(
+                      map_protocol::CallCommand(
                           config_.socket_path, {.operation = map_protocol::Operation::kGetPolicy}));
   policy_ = DecodePolicy(payload);
   has_policy_ = true;
@@ -64,7 +65,12 @@ Shim* Shim::GetInstance() {
 std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int flags) {
   absl::StatusOr<UniqueFd> fd = OpenReplacement(directory_fd, path, flags);
   if (!fd.ok()) ReportFailureAndExit(fd.status());
-  if (!fd->IsValid()) return std::nullopt;
+  if (!fd->IsValid()) {
+    const absl::Status status =
+        clone_pid_ == 0 ? LogFileOpen(directory_fd, path, flags) : absl::OkStatus();
+    if (!status.ok()) ReportFailureAndExit(status);
+    return std::nullopt;
+  }
   if ((flags & O_CLOEXEC) == 0) fcntl(fd->Get(), F_SETFD, 0);
   return fd->Release();
 }

@@ -26,7 +26,7 @@ class WorkerChannel {
   absl::Status SendRequest(channel_protocol::Request request, std::string_view text = {},
                            int attached_fd = -1) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  GuestMutex mutex_;
+  GuestMutex mutex_;  // Guards no data.
   const int channel_fd_;
   const std::optional<FileId> file_id_;
 };

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <filesystem>
+
+namespace flockfork {
+
+// Returns PREFIX/lib for the running program PREFIX/bin/NAME.
+inline std::filesystem::path GetLibraryDirectory() {
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib";
+}
+
+}  // namespace flockfork

@@ -1,0 +1,22 @@
+// The program that `flockfork map` and `flockfork serve` hold at its fork point.
+#pragma once
+
+#include "cli/command.h"
+#include "map/profiles/profile_evaluation.h"
+
+namespace flockfork {
+
+struct MapProgram {
+  std::vector<std::string> command;  // With placeholders for the inputs.
+  ProfileOptions profile_options;
+  GuestLaunchOptions launch_options;
+};
+
+// Adds the last options and the final argument of `command`. `program` must outlive parsing.
+void AddMapProgramOptions(CLI::App& command, MapProgram& program);
+
+// ExecuteGuest with libflockfork_map.so preloaded.
+absl::Status ExecuteWithShim(const GuestLaunchOptions& options,
+                             const std::vector<std::string>& command);
+
+}  // namespace flockfork

@@ -1,0 +1,85 @@
+#include "map/job/job_report.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace flockfork {
+namespace {
+
+constexpr int kReportVersion = 1;
+
+double GetElapsedSeconds(const JobTimeline& timeline, int64_t unix_us) {
+  return static_cast<double>(unix_us - timeline.start_unix_us) / 1e6;
+}
+
+// Returns the earliest and the latest `time` of any task.
+std::pair<double, double> GetTimeRange(const JobProgress& progress, int64_t ff_task_run::*time) {
+  const auto [first, last] = std::ranges::minmax_element(
+      progress.tasks, {}, [time](const TaskRecord& task) { return task.run.*time; });
+  return {GetElapsedSeconds(progress.timeline, first->run.*time),
+          GetElapsedSeconds(progress.timeline, last->run.*time)};
+}
+
+nlohmann::ordered_json DescribeTimes(const JobProgress& progress) {
+  const auto [first_start, last_start] = GetTimeRange(progress, &ff_task_run::assigned_unix_us);
+  const auto [first_end, last_end] = GetTimeRange(progress, &ff_task_run::finished_unix_us);
+  std::multimap<double, const char*> names_by_time = {{first_start, "first_task"},
+                                                      {last_start, "feeding_end"},
+                                                      {first_end, "first_commit"},
+                                                      {last_end, "last_commit"}};
+  const JobTimeline& timeline = progress.timeline;
+  for (const auto& [name, time] : {std::pair{"fork_point", timeline.fork_point},
+                                   {"fork_end", timeline.fork_end},
+                                   {"split_check_end", timeline.split_check_end},
+                                   {"planning_end", timeline.planning_end},
+                                   {"merge_end", timeline.merge_end},
+                                   {"end", timeline.end}}) {
+    if (!time.has_value()) continue;
+    names_by_time.emplace(std::chrono::duration<double>(*time - timeline.start).count(), name);
+  }
+  nlohmann::ordered_json times;
+  for (const auto& [seconds, name] : names_by_time) times[name] = seconds;
+  return times;
+}
+
+}  // namespace
+
+uint64_t CountWrittenReads(const JobProgress& progress) {
+  if (progress.written_task_count == 0) return 0;
+  const TaskRecord& task = progress.tasks[progress.written_task_count - 1];
+  return (task.first_record_index + task.record_count) * progress.input_count;
+}
+
+uint64_t CountRepeatedTasks(const JobProgress& progress) {
+  return std::ranges::count_if(progress.tasks,
+                               [](const TaskRecord& task) { return task.run.run_count > 1; });
+}
+
+std::string FormatJobReport(const JobProgress& progress) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  nlohmann::ordered_json report = {{"version", kReportVersion},
+                                   {"fork_id", progress.fork_id},
+                                   {"read_count", CountWrittenReads(progress)},
+                                   {"task_count", progress.tasks.size()},
+                                   {"repeated_task_count", CountRepeatedTasks(progress)},
+                                   {"peak_resident_kib", usage.ru_maxrss},
+                                   {"elapsed_seconds", DescribeTimes(progress)}};
+  for (const TaskRecord& task : progress.tasks) {
+    report["slices"].push_back(
+        {{"clone_id", task.run.clone_id},
+         {"host", std::string(task.run.host_name)},
+         {"first_record_index", task.first_record_index},
+         {"record_count", task.record_count},
+         {"streamed_bytes", task.input_bytes},
+         {"output_bytes", task.output_bytes},
+         {"run_count", task.run.run_count},
+         {"execution_seconds", static_cast<double>(task.run.execution_us) / 1e6},
+         {"commit_seconds", GetElapsedSeconds(progress.timeline, task.run.finished_unix_us)}});
+  }
+  return report.dump(2) + "\n";
+}
+
+}  // namespace flockfork

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "flockfork.h"
+#include "map/input/task_cutter.h"
+#include "map/parent/job_parent.h"
+#include "map/shared_state.h"
+
+namespace flockfork {
+
+struct TaskRecord {
+  uint64_t first_record_index = 0;
+  uint64_t record_count = 0;
+  uint64_t input_bytes = 0;
+  std::vector<LaneRange> lane_ranges;
+  std::optional<double> progress_fraction;
+  // Set once its output is written.
+  uint64_t output_bytes = 0;
+  ff_task_run run{};
+};
+
+// The times at which the job passed each step.
+struct JobTimeline {
+  TimePoint start = Clock::now();
+  int64_t start_unix_us = GetUnixMicroseconds();
+  std::optional<TimePoint> fork_point;
+  std::optional<TimePoint> fork_end;
+  std::optional<TimePoint> split_check_end;  // Not set if the check does not run.
+  std::optional<TimePoint> planning_end;     // The last task has been submitted.
+  std::optional<TimePoint> merge_end;
+  std::optional<TimePoint> end;
+};
+
+struct JobProgress {
+  absl::Status error;
+  size_t input_count = 0;
+  std::string fork_id;
+  bool are_clones_final = false;
+  std::deque<TaskRecord> tasks;  // In input order, without those of the split check.
+  size_t written_task_count = 0;
+  SideEffects side_effects;
+  JobTimeline timeline;
+};
+
+using JobState = SharedState<JobProgress>;
+
+}  // namespace flockfork

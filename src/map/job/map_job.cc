@@ -1,0 +1,249 @@
+#include "map/job/map_job.h"
+
+#include <atomic>
+#include <cstring>
+#include <filesystem>
+#include <iostream>
+#include <thread>
+
+#include "map/input/lane_paths.h"
+#include "map/job/job_report.h"
+#include "map/job/progress_display.h"
+#include "map/job/sample_tasks.h"
+#include "map/job/task_collector.h"
+#include "map/output/output_path.h"
+#include "map/stop_signals.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kProgressInterval = 200ms;
+constexpr int kSignalExitStatusBase = 128;
+// After the last output, clones are final within milliseconds unless their host hangs or is lost.
+constexpr Duration kCloneExitTimeout = 500ms;
+// Applies if the clones' records can name log files.
+constexpr Duration kLogPathTimeout = 10s;
+
+absl::Status WriteReport(const std::string& path, const std::string& text) {
+  FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::Create(path));
+  absl::Status status = file.Write(text);
+  if (status.ok()) status = file.Commit();
+  if (!status.ok()) file.Discard();
+  return status;
+}
+
+// Returns whether both paths name one regular file, which need not exist yet.
+bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& other_path) {
+  std::error_code error;
+  if (exists(path, error))
+    return is_regular_file(path, error) && equivalent(path, other_path, error);
+  const absl::StatusOr<std::filesystem::path> real_path = ResolveOutputPath(path);
+  return real_path.ok() && real_path == ResolveOutputPath(other_path);
+}
+
+absl::Status CheckPaths(const MapOptions& options) {
+  const bool has_report_file = !options.report_path.empty() && options.report_path != "-";
+  std::vector<std::string> lane_paths;
+  for (const std::string& input_value : options.input_values) {
+    std::ranges::copy(SplitLanePaths(input_value), std::back_inserter(lane_paths));
+  }
+  std::ranges::replace(lane_paths, "-", "/dev/stdin");
+  for (const std::string& path : lane_paths) {
+    // Before the command opens descriptors of its own, which /dev/fd/N could name by mistake.
+    if (access(path.c_str(), F_OK) != 0) return MakeErrnoError("cannot open input %s", path);
+    if (IsSameFile(path, options.output_path)) {
+      return absl::InvalidArgumentError(absl::StrCat("--output would overwrite the input ", path));
+    }
+    if (has_report_file && IsSameFile(path, options.report_path)) {
+      return absl::InvalidArgumentError(absl::StrCat("--report would overwrite the input ", path));
+    }
+  }
+  if (has_report_file && IsSameFile(options.report_path, options.output_path)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--report would overwrite the output ", options.output_path));
+  }
+  return absl::OkStatus();
+}
+
+// Each blocking activity has a thread, which shares ownership of the job and reports to state_. The
+// main thread only supervises, so that it can clean up no matter where the others are blocked.
+class MapJob : public std::enable_shared_from_this<MapJob> {
+ public:
+  MapJob(MapOptions options, AdminClient client, OutputFile output)
+      : options_(std::move(options)), client_(std::move(client)), output_(std::move(output)) {}
+
+  absl::StatusOr<int> RunJob(const ParentFactory& create_parent) {
+    absl::Status status = StartJob(create_parent);
+    if (status.ok()) status = SuperviseJob();
+    if (status.ok()) status = output_.Commit();
+    status = status.ok() ? ReportSuccess() : AbortJob(status);
+    if (signal_number_ != 0 && !status.ok()) {
+      std::cerr << "flockfork: " << status.message() << '\n';
+      return kSignalExitStatusBase + signal_number_;
+    }
+    FF_RETURN_IF_ERROR(status);
+    return EXIT_SUCCESS;
+  }
+
+ private:
+  void StartThread(absl::Status (MapJob::*method)()) {
+    std::thread([job = shared_from_this(), method] {
+      job->state_.RecordError(std::invoke(method, *job));
+    }).detach();
+  }
+
+  void RecordTime(std::optional<TimePoint> JobTimeline::*step) {
+    state_.UpdateValue([step](JobProgress& progress) { progress.timeline.*step = Clock::now(); });
+  }
+
+  absl::Status StartJob(const ParentFactory& create_parent) {
+    BlockStopSignals();
+    FF_ASSIGN_OR_RETURN(parent_, create_parent());
+    FF_ASSIGN_OR_RETURN(cutter_, TaskCutter::Open(options_.input_values));
+    state_.UpdateValue(
+        [this](JobProgress& progress) { progress.input_count = cutter_->GetInputCount(); });
+    StartThread(&MapJob::WatchSignals);
+    StartThread(&MapJob::ProduceOutput);
+    return absl::OkStatus();
+  }
+
+  absl::Status WatchSignals() {
+    signal_number_ = WaitForStopSignal();
+    return absl::CancelledError(absl::StrCat("interrupted by SIG", sigabbrev_np(signal_number_)));
+  }
+
+  absl::Status ProduceOutput() {
+    FF_ASSIGN_OR_RETURN(const proto::ProgramDescription program, parent_->WaitForForkPoint());
+    RecordTime(&JobTimeline::fork_point);
+    if (program.input_count() != options_.input_values.size()) {
+      return absl::InvalidArgumentError(
+          program.input_count() == 1
+              ? "the resident parent has one input, {}, but --input is given twice"
+              : "the resident parent has two inputs, {1} and {2}; give --input for each mate");
+    }
+    OutputMerger merger(std::bind_front(&OutputFile::Write, &output_), options_.header_line_count);
+    FF_RETURN_IF_ERROR(StartClones(program));
+    if (!program.is_vouched() && !options_.allow_split_dependence) {
+      FF_RETURN_IF_ERROR(RunSplitCheck(program, options_.header_line_count, *cutter_, queue_));
+      RecordTime(&JobTimeline::split_check_end);
+    }
+    const uint64_t first_task_id = queue_.GetNextTaskId();
+    StartThread(&MapJob::SubmitTasks);
+    FF_RETURN_IF_ERROR(merger.AppendParentOutput(program.output()));
+    FF_RETURN_IF_ERROR(CollectTaskOutputs(queue_, first_task_id, state_, merger, output_));
+
+    const Duration timeout = program.has_log_files() ? kLogPathTimeout : kCloneExitTimeout;
+    FF_RETURN_IF_ERROR(
+        state_.WaitUntil(&JobProgress::are_clones_final, Clock::now() + timeout).status());
+    FF_ASSIGN_OR_RETURN(const std::string wrapper_output,
+                        parent_->FinishProgram(state_.ReadValue(&JobProgress::side_effects)));
+    FF_RETURN_IF_ERROR(output_.Write(wrapper_output));
+    RecordTime(&JobTimeline::merge_end);
+    return absl::OkStatus();
+  }
+
+  absl::Status StartClones(const proto::ProgramDescription& program) {
+    cutter_->SetBatchBaseCount(program.batch_base_count());
+    FF_RETURN_IF_ERROR(
+        queue_.OpenQueue(options_.fork_options.clone_count, program.batch_base_count()));
+    // A standby could not save a job that loses its queue with the parent's host.
+    FF_ASSIGN_OR_RETURN(
+        const std::string fork_id,
+        parent_->ForkProgram({options_.fork_options, FF_FORK_NO_STANDBY, queue_.GetAddress()}));
+    RecordTime(&JobTimeline::fork_end);
+    state_.UpdateValue([&fork_id](JobProgress& progress) { progress.fork_id = fork_id; });
+    StartThread(&MapJob::WatchFork);
+    return queue_.AttachFork(fork_id);
+  }
+
+  absl::Status SubmitTasks() {
+    for (bool is_last = false; !is_last;) {
+      FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
+      TaskRecord record{.first_record_index = task.first_record_index,
+                        .record_count = task.record_count,
+                        .lane_ranges = std::move(task.lane_ranges),
+                        .progress_fraction = task.progress_fraction};
+      for (const std::string_view part : task.payload.parts) record.input_bytes += part.size();
+      state_.UpdateValue(
+          [&record](JobProgress& progress) { progress.tasks.push_back(std::move(record)); });
+      FF_RETURN_IF_ERROR(queue_.SubmitTask(task.payload));
+      is_last = task.is_last;
+    }
+    RecordTime(&JobTimeline::planning_end);
+    return queue_.CloseTasks();
+  }
+
+  absl::Status WatchFork() {
+    const auto record_clones = [this](const proto::ForkDetails& fork) {
+      state_.UpdateValue([&fork](JobProgress& progress) {
+        for (const proto::MemberRecord& member : fork.members()) {
+          const auto& paths = member.log_file_paths();
+          progress.side_effects.log_file_paths.insert(paths.begin(), paths.end());
+        }
+        progress.are_clones_final = fork.state() != proto::ForkSummary::RUNNING;
+      });
+      return fork.record().is_killed() ? absl::CancelledError("the fork was killed")
+                                       : absl::OkStatus();
+    };
+    const std::string fork_id = state_.ReadValue(&JobProgress::fork_id);
+    while (true) {  // Tasks do not need etcd, so its absence fails no job.
+      absl::Status status = client_.WaitForFork(fork_id, TimePoint::max(), record_clones).status();
+      if (!absl::IsUnavailable(status)) return status;
+      std::this_thread::sleep_for(kProgressInterval);
+    }
+  }
+
+  // Returns once all output is written, or with the first error.
+  absl::Status SuperviseJob() {
+    ProgressDisplay display(client_);
+    const auto is_written = [](const JobProgress& progress) { return progress.timeline.merge_end; };
+    while (true) {
+      FF_ASSIGN_OR_RETURN(const bool is_done,
+                          state_.WaitUntil(is_written, Clock::now() + kProgressInterval));
+      if (is_done) return absl::OkStatus();
+      FF_RETURN_IF_ERROR(parent_->CheckProgram());
+      display.ShowProgress(state_);
+    }
+  }
+
+  absl::Status ReportSuccess() {
+    RecordTime(&JobTimeline::end);
+    std::cerr << "flockfork: " + state_.ReadValue(FormatSummary) + "\n";
+    if (options_.report_path.empty()) return absl::OkStatus();
+    return WriteReport(options_.report_path, state_.ReadValue(FormatJobReport));
+  }
+
+  // Returns `error` with what the user needs to know about the fork.
+  absl::Status AbortJob(const absl::Status& error) {
+    output_.Discard();
+    if (parent_ != nullptr) parent_->KillProgram();
+    const std::string fork_id = state_.ReadValue(&JobProgress::fork_id);
+    if (fork_id.empty()) return error;
+    client_.KillFork(fork_id).IgnoreError();  // The clones also end with the queue, but later.
+    return {error.code(), absl::StrFormat("%s\n`flockfork logs %s` shows the clones' logs.",
+                                          error.message(), fork_id)};
+  }
+
+  const MapOptions options_;
+  const AdminClient client_;
+  OutputFile output_;
+  JobState state_;
+  std::shared_ptr<JobParent> parent_;
+  std::unique_ptr<TaskCutter> cutter_;
+  JobQueue queue_;
+  std::atomic<int> signal_number_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
+                              const ParentFactory& create_parent) {
+  FF_RETURN_IF_ERROR(CheckPaths(options));
+  FF_ASSIGN_OR_RETURN(
+      OutputFile output,
+      OutputFile::Create(options.output_path, /*allows_gzip=*/options.header_line_count == 0));
+  return std::make_shared<MapJob>(options, std::move(client), std::move(output))
+      ->RunJob(create_parent);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/admin_client.h"
+#include "map/parent/job_parent.h"
+
+namespace flockfork {
+
+struct MapOptions {
+  std::vector<std::string> input_values;  // The lanes of one input, or of each of two mates.
+  std::string output_path;                // "-" is standard output.
+  std::string report_path;                // Empty for no report.
+  std::optional<uint64_t> header_line_count;
+  bool allow_split_dependence = false;
+  ff_fork_options fork_options{.max_attempts = 3, .timeout_ms = 5000};
+};
+
+// Is called while the process still has one thread.
+using ParentFactory = std::function<absl::StatusOr<std::shared_ptr<JobParent>>()>;
+
+// Runs `flockfork map`. Returns 0 if the output is complete, or 128 plus the number of the signal
+// that interrupted the job. On an error or a signal, it first ends the clones and the program and
+// deletes the partial output file.
+//
+// The calling process must have one thread and should exit afterwards: SIGINT, SIGTERM, SIGHUP and
+// SIGPIPE stay blocked, and threads that are blocked on a dead host or a full pipe stay behind.
+absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
+                              const ParentFactory& create_parent);
+
+}  // namespace flockfork

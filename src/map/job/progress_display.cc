@@ -1,0 +1,93 @@
+#include "map/job/progress_display.h"
+
+#include <absl/time/time.h>
+
+#include <cmath>
+#include <iostream>
+
+#include "map/job/job_report.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kLogInterval = 10s;
+constexpr size_t kBarWidth = 15;  // So that the line fits 80 columns.
+constexpr char kEraseLine[] = "\x1b[K";
+
+double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+std::string FormatCount(uint64_t count) {
+  std::string text = absl::StrCat(count);
+  for (ptrdiff_t index = std::ssize(text) - 3; index > 0; index -= 3) text.insert(index, 1, ',');
+  return text;
+}
+
+uint64_t ComputeRate(uint64_t count, double seconds) {
+  return seconds > 0 ? std::llround(static_cast<double>(count) / seconds) : 0;
+}
+
+std::optional<double> GetWrittenFraction(const JobProgress& progress) {
+  if (progress.written_task_count == 0) return 0;
+  return progress.tasks[progress.written_task_count - 1].progress_fraction;
+}
+
+proto::ReadProgress MeasureProgress(const JobProgress& progress, TimePoint now) {
+  const JobTimeline& timeline = progress.timeline;
+  const double seconds = ToSeconds(now - timeline.split_check_end.value_or(*timeline.fork_end));
+  proto::ReadProgress result;
+  result.set_read_count(CountWrittenReads(progress));
+  result.set_reads_per_second(ComputeRate(result.read_count(), seconds));
+  if (const double fraction = GetWrittenFraction(progress).value_or(0); fraction > 0) {
+    result.set_remaining_seconds(std::llround(seconds * std::max(1 / fraction - 1, 0.0)));
+  }
+  return result;
+}
+
+std::string FormatBar(const JobProgress& progress) {
+  const std::optional<double> fraction = GetWrittenFraction(progress);
+  if (!fraction.has_value()) return "";
+  std::string bar(std::lround(*fraction * kBarWidth), '#');
+  bar.resize(kBarWidth, '-');
+  return absl::StrCat("[", bar, "] ");
+}
+
+}  // namespace
+
+std::string FormatProgress(const JobProgress& progress, TimePoint now) {
+  const proto::ReadProgress reads = MeasureProgress(progress, now);
+  const std::optional<double> fraction = GetWrittenFraction(progress);
+  std::string text = fraction ? absl::StrFormat("%.0f%%, ", std::floor(*fraction * 100)) : "";
+  absl::StrAppend(&text, FormatCount(reads.read_count()), " reads, ",
+                  FormatCount(reads.reads_per_second()), " reads/s");
+  if (!reads.has_remaining_seconds()) return text;
+  return text + ", " + absl::FormatDuration(absl::Seconds(reads.remaining_seconds())) + " left";
+}
+
+std::string FormatSummary(const JobProgress& progress) {
+  const double seconds = ToSeconds(*progress.timeline.end - progress.timeline.start);
+  const uint64_t read_count = CountWrittenReads(progress);
+  return absl::StrFormat(
+      "%s reads in %.1f s, %s reads/s; tasks: %s, repeated: %s; fork %s", FormatCount(read_count),
+      seconds, FormatCount(ComputeRate(read_count, seconds)), FormatCount(progress.tasks.size()),
+      FormatCount(CountRepeatedTasks(progress)), progress.fork_id);
+}
+
+ProgressDisplay::~ProgressDisplay() {
+  if (is_terminal_ && last_line_time_.has_value()) std::cerr << '\r' << kEraseLine;
+}
+
+void ProgressDisplay::ShowProgress(const JobState& state) {
+  const TimePoint now = Clock::now();
+  std::cerr << state.ReadValue([&](const JobProgress& progress) -> std::string {
+    if (progress.fork_id.empty()) return "";  // The program's own messages come first.
+    publisher_.PublishProgress(progress.fork_id, MeasureProgress(progress, now));
+    if (!last_line_time_.has_value()) last_line_time_ = now;
+    if (is_terminal_)
+      return absl::StrCat("\r", FormatBar(progress), FormatProgress(progress, now), kEraseLine);
+    if (now - *last_line_time_ < kLogInterval) return "";
+    last_line_time_ = now;
+    return "flockfork: " + FormatProgress(progress, now) + "\n";
+  });
+}
+
+}  // namespace flockfork

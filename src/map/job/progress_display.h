@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "admin/progress_publisher.h"
+#include "map/job/job_state.h"
+
+namespace flockfork {
+
+// Returns text such as "42%, 1,200 reads, 600 reads/s, 3s left", for a job that has been forked.
+std::string FormatProgress(const JobProgress& progress, TimePoint now);
+
+// Returns the last line of a job that has succeeded.
+std::string FormatSummary(const JobProgress& progress);
+
+// Shows a job's progress on standard error and in `flockfork top`. On a terminal it redraws one
+// line; otherwise it prints one every 10 s.
+class ProgressDisplay {
+ public:
+  explicit ProgressDisplay(AdminClient client) : publisher_(std::move(client)) {}
+  ProgressDisplay(const ProgressDisplay&) = delete;
+  ~ProgressDisplay();
+
+  void ShowProgress(const JobState& state);
+
+ private:
+  const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
+  ProgressPublisher publisher_;
+  std::optional<TimePoint> last_line_time_;  // Set from the fork on.
+};
+
+}  // namespace flockfork

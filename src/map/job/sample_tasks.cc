@@ -1,0 +1,71 @@
+#include "map/job/sample_tasks.h"
+
+#include "map/job/split_check.h"
+#include "map/output/output_merger.h"
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kMaxOutputBytes = size_t{1} << 30;
+
+absl::Status ReadSampleOutput(const ReceivedTask& task, std::string& text) {
+  FF_RETURN_IF_ERROR(task.failure);
+  if (task.output.text_bytes > kMaxOutputBytes) {
+    return absl::OutOfRangeError(absl::StrFormat(
+        "the program wrote more than %d MiB for a sample of the input, which is too much for the "
+        "check that --allow-split-dependence skips",
+        kMaxOutputBytes >> 20));
+  }
+  text.resize(task.output.text_bytes);
+  return DecompressText(task.output, text);
+}
+
+absl::StatusOr<std::vector<std::string>> RunSamples(JobQueue& queue,
+                                                    std::span<const InputTexts> samples) {
+  const uint64_t first_task_id = queue.GetNextTaskId();
+  for (const InputTexts& sample : samples) {
+    FF_RETURN_IF_ERROR(queue.SubmitTask(EncodeTextPayload(sample)));
+  }
+  std::vector<std::string> outputs(samples.size());
+  absl::Status status;
+  ReceivedTask task;
+  // Also after a failure, since the check can go on with other samples.
+  for (size_t received_count = 0; received_count < samples.size(); ++received_count) {
+    FF_RETURN_IF_ERROR(queue.ReceiveTask(task).status());
+    status.Update(ReadSampleOutput(task, outputs.at(task.task_id - first_task_id)));
+  }
+  FF_RETURN_IF_ERROR(status);
+  return outputs;
+}
+
+absl::StatusOr<std::string> MergeOutputs(std::string_view parent_output,
+                                         std::optional<uint64_t> header_line_count,
+                                         std::span<const std::string> outputs) {
+  std::string merged_output;
+  const auto append = [&merged_output](std::string_view text) {
+    merged_output += text;
+    return absl::OkStatus();
+  };
+  OutputMerger merger(append, header_line_count);
+  FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
+  for (const std::string& output : outputs) FF_RETURN_IF_ERROR(merger.AppendTaskOutput(output));
+  return merged_output;
+}
+
+}  // namespace
+
+absl::Status RunSplitCheck(const proto::ProgramDescription& program,
+                           std::optional<uint64_t> header_line_count, TaskCutter& cutter,
+                           JobQueue& queue) {
+  return CheckSplitIndependence(
+      [&cutter](size_t size_factor) { return ReadInputSample(cutter, size_factor, {}); },
+      {.run_samples = std::bind_front(RunSamples, std::ref(queue)),
+       .merge_outputs =
+           std::bind_front(MergeOutputs, std::string_view(program.output()), header_line_count),
+       .suspected_cause = program.suspected_cause(),
+       .has_repeated_input = program.has_repeated_input(),
+       .read_limit_option = program.read_limit_option(),
+       .possible_limits = {program.possible_limits().begin(), program.possible_limits().end()}});
+}
+
+}  // namespace flockfork

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <optional>
+
+#include "map/input/task_cutter.h"
+#include "map/job/job_queue.h"
+#include "proto/map.pb.h"
+
+namespace flockfork {
+
+// Runs CheckSplitIndependence as tasks of `queue`, which must have clones and no other task.
+absl::Status RunSplitCheck(const proto::ProgramDescription& program,
+                           std::optional<uint64_t> header_line_count, TaskCutter& cutter,
+                           JobQueue& queue);
+
+}  // namespace flockfork

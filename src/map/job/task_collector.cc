@@ -1,0 +1,99 @@
+#include "map/job/task_collector.h"
+
+#include <absl/synchronization/mutex.h>
+
+#include <algorithm>
+#include <future>
+
+#include "base/machine.h"
+#include "base/parallel.h"
+
+namespace flockfork {
+namespace {
+
+// One thread receives and one writes, while the others decompress more than a pipe accepts.
+constexpr uint32_t kMaxThreadCount = 6;
+
+// Decompresses outputs on several threads. Each thread writes its text once the previous task's is
+// written.
+class TaskCollector {
+ public:
+  TaskCollector(JobQueue& queue, uint64_t first_task_id, JobState& state, OutputMerger& merger)
+      : queue_(queue), first_task_id_(first_task_id), state_(state), merger_(merger) {}
+
+  // The work of one thread. Returns after the last task, or with an error of any thread.
+  absl::Status CollectOutputs(const BufferAllocator& allocate_buffer) {
+    ReceivedTask task;
+    while (true) {
+      absl::ReleasableMutexLock lock(&mutex_);
+      if (has_more_tasks_.value_or(false)) has_more_tasks_ = ReceiveOutput(task);
+      if (!has_more_tasks_.value_or(false)) return has_more_tasks_.status();
+      std::promise<absl::Status> write;
+      std::future<absl::Status> previous_write = std::exchange(last_write_, write.get_future());
+      lock.Release();
+
+      const absl::Status status = WriteOutput(task, allocate_buffer, std::move(previous_write));
+      write.set_value(status);
+      FF_RETURN_IF_ERROR(status);
+    }
+  }
+
+ private:
+  absl::StatusOr<bool> ReceiveOutput(ReceivedTask& task) {
+    FF_ASSIGN_OR_RETURN(const bool has_task, queue_.ReceiveTask(task));
+    if (task.failure.ok()) return has_task;
+    const std::string records = state_.ReadValue([&](const JobProgress& progress) {
+      return DescribeRecords(progress.tasks.at(task.task_id - first_task_id_).lane_ranges);
+    });
+    return AddContext(task.failure, "the task for " + records + " failed");
+  }
+
+  absl::Status WriteOutput(const ReceivedTask& task, const BufferAllocator& allocate_buffer,
+                           std::future<absl::Status> previous_write) {
+    const size_t text_bytes = task.output.text_bytes;
+    std::unique_ptr<char[]> large_buffer;
+    if (text_bytes > OutputFile::kMaxBufferBytes) {
+      previous_write.wait();  // So that only one such buffer exists.
+      large_buffer = std::make_unique_for_overwrite<char[]>(text_bytes);
+    }
+    char* const text = large_buffer != nullptr
+                           ? large_buffer.get()
+                           : reinterpret_cast<char*>(allocate_buffer(text_bytes).data());
+    FF_RETURN_IF_ERROR(DecompressText(task.output, {text, text_bytes}));
+    FF_RETURN_IF_ERROR(previous_write.get());
+    FF_RETURN_IF_ERROR(merger_.AppendTaskOutput({text, text_bytes}));
+    state_.UpdateValue([&task](JobProgress& progress) {
+      TaskRecord& record = progress.tasks.at(progress.written_task_count++);
+      record.output_bytes = task.output.text_bytes;
+      record.run = task.run;
+      progress.side_effects.removals.insert(task.output.removals.begin(),
+                                            task.output.removals.end());
+    });
+    return absl::OkStatus();
+  }
+
+  JobQueue& queue_;
+  const uint64_t first_task_id_;
+  JobState& state_;
+  OutputMerger& merger_;
+  absl::Mutex mutex_;
+  absl::StatusOr<bool> has_more_tasks_ ABSL_GUARDED_BY(mutex_) = true;
+  // Of the task that was received last.
+  std::future<absl::Status> last_write_ ABSL_GUARDED_BY(mutex_) = std::async(std::launch::deferred,
+                                                                             absl::OkStatus);
+};
+
+}  // namespace
+
+absl::Status CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
+                                OutputMerger& merger, OutputFile& output) {
+  std::vector<BufferAllocator> allocators(std::min(GetUsableCoreCount() + 1, kMaxThreadCount));
+  std::ranges::generate(allocators, std::bind_front(&OutputFile::CreateBufferAllocator, &output));
+  TaskCollector collector(queue, first_task_id, state, merger);
+  RunInParallel(allocators.size(), allocators.size(), [&](size_t index) {
+    state.RecordError(collector.CollectOutputs(allocators[index]));
+  });
+  return state.ReadValue(&JobProgress::error);
+}
+
+}  // namespace flockfork

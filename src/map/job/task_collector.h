@@ -1,0 +1,15 @@
+#pragma once
+
+#include "map/job/job_queue.h"
+#include "map/job/job_state.h"
+#include "map/output/output_file.h"
+#include "map/output/output_merger.h"
+
+namespace flockfork {
+
+// Receives the outputs of the tasks in `state`, the first of which has `first_task_id`, and passes
+// them to `merger`, which writes to `output`. Returns after the last one, or with the job's error.
+absl::Status CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
+                                OutputMerger& merger, OutputFile& output);
+
+}  // namespace flockfork

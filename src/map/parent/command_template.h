@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "map/shim_config.h"
+
+namespace flockfork {
+
+struct ExpandedCommand {
+  std::vector<std::string> arguments;
+  std::vector<ShimInput> inputs;
+  bool names_whole_inputs = true;  // Each input is one regular file.
+};
+
+// Replaces {} or {1}, and {2}, in `arguments` with a path for each `--input` value, also inside an
+// argument. That is the path of the first lane, so a SAM header records the command of an
+// equivalent standalone run. An empty file of the installation represents a stream. Fails if an
+// input is not used, or if its placeholder is part of a longer argument, which may be a shell
+// script, and its path has characters that a shell would interpret.
+absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& arguments,
+                                              const std::vector<std::string>& input_values);
+
+// Like ExpandCommand, for inputs that are not known yet. A command with {2} has two.
+absl::StatusOr<ExpandedCommand> ExpandResidentCommand(const std::vector<std::string>& arguments);
+
+}  // namespace flockfork

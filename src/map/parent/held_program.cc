@@ -1,0 +1,234 @@
+#include "map/parent/held_program.h"
+
+#include <thread>
+
+#include "base/fd_wait.h"
+#include "base/peer_identity.h"
+#include "base/socket_io.h"
+#include "map/input/program_batches.h"
+#include "map/output/stale_logs.h"
+#include "map/parent/segment_cleanup.h"
+#include "map/profiles/named_files.h"
+
+namespace flockfork {
+namespace {
+
+using map_protocol::Operation;
+using map_protocol::Order;
+
+// ff_fork outlasts its timeout while its outcome is unknown, for ever if the daemon stays down.
+constexpr Duration kForkOutcomeTimeout = 10s;
+constexpr Duration kPollInterval = 200ms;
+
+absl::StatusOr<std::string> SelectEncodedPolicy(pid_t pid, const ExpandedCommand& command,
+                                                const ProfileOptions& options) {
+  const ProcessDescription process = DescribeProcess(pid, command.inputs);
+  FF_ASSIGN_OR_RETURN(ProcessPolicy policy, SelectProcessPolicy(process, options));
+  if (policy.input_policy == InputPolicy::kProvideRealFile && !command.names_whole_inputs) {
+    policy.input_policy = InputPolicy::kRefuse;
+    policy.refusal_reason = absl::StrCat(
+        process.command_name,
+        " opens the input, but with lanes, a stream or a resident parent, only the process that "
+        "--fork-in selects can read it");
+  }
+  return EncodePolicy(policy);
+}
+
+absl::StatusOr<proto::ProgramDescription> DescribeProgram(const ProcessDescription& parent,
+                                                          const ProfileOptions& options) {
+  FF_ASSIGN_OR_RETURN(const ProcessPolicy policy, SelectProcessPolicy(parent, options));
+  proto::ProgramDescription program;
+  program.set_has_log_files(!policy.log_file_patterns.empty());
+  program.set_batch_base_count(GetBatchBaseCount(parent.executable_name, parent.arguments));
+  program.set_is_vouched(IsVouchedCommand(parent, options));
+  if (program.is_vouched()) return program;
+  const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);
+  program.set_suspected_cause(repeated_input.value_or(DescribeNamedFiles(parent)));
+  program.set_has_repeated_input(repeated_input.has_value());
+  program.set_read_limit_option(FindReadLimitOption(parent, options));
+  for (const uint64_t number : ListUnknownNumbers(parent, options)) {
+    program.add_possible_limits(number);
+  }
+  return program;
+}
+
+}  // namespace
+
+absl::Status HeldProgram::StartProgram(const CommandExecutor& execute) {
+  FF_RETURN_IF_ERROR(socket_.CreateSocket());
+  FF_RETURN_IF_ERROR(
+      process_.Start(command_.arguments, {command_.inputs, socket_.GetPath()}, execute));
+  for (const auto method : {&HeldProgram::ServeRequests, &HeldProgram::WatchProgram}) {
+    std::thread([program = shared_from_this(), method] {
+      program->state_.RecordError(std::invoke(method, *program));
+    }).detach();
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<proto::ProgramDescription> HeldProgram::WaitForForkPoint() {
+  FF_RETURN_IF_ERROR(WaitForParent(TimePoint::max()));
+  FF_ASSIGN_OR_RETURN(
+      proto::ProgramDescription program,
+      DescribeProgram(DescribeProcess(GetParentPid(), command_.inputs), profile_options_));
+  program.set_input_count(command_.inputs.size());
+  FF_ASSIGN_OR_RETURN(*program.mutable_output(), process_.ReadOutput(0));
+  fork_point_output_bytes_ = program.output().size();
+  return program;
+}
+
+absl::StatusOr<std::string> HeldProgram::ForkProgram(const map_protocol::ForkOrder& order) {
+  const absl::MutexLock lock(&order_mutex_);
+  const TimePoint deadline =
+      Clock::now() + std::chrono::milliseconds(order.options.timeout_ms) + kForkOutcomeTimeout;
+  FF_RETURN_IF_ERROR(WaitForParent(deadline));  // An earlier order may have timed out.
+  SendOrder({.kind = Order::Kind::kFork, .fork = order});
+  FF_RETURN_IF_ERROR(WaitForParent(deadline));
+  const map_protocol::Request outcome = state_.ReadValue(&State::order_outcome);
+  if (outcome.has_failed) return absl::UnknownError("cannot fork: " + outcome.GetText());
+  return outcome.GetText();
+}
+
+absl::Status HeldProgram::CheckProgram() {
+  return HasWrapper() ? CheckParent() : state_.ReadValue(&State::error);
+}
+
+absl::StatusOr<std::string> HeldProgram::FinishProgram(const SideEffects& effects) {
+  FF_RETURN_IF_ERROR(CheckParent().ok() ? ApplySideEffects(effects) : CheckProgram());
+  state_.UpdateValue([](State& state) { state.is_parent_released = true; });
+  SendOrder({.kind = Order::Kind::kExit});
+  // A wrapper script continues after the parent exits, and can still write or fail.
+  FF_RETURN_IF_ERROR(state_.WaitUntil(&State::wait_status).status());
+  FF_RETURN_IF_ERROR(process_.WaitForOutputEnd());
+  FF_RETURN_IF_ERROR(state_.ReadValue(&State::error));
+  socket_.RemoveSocket();
+  return process_.ReadOutput(fork_point_output_bytes_);
+}
+
+void HeldProgram::KillProgram() {
+  process_.KillProcesses();
+  socket_.RemoveSocket();
+  // The killed program cannot run its cleanup, and a segment may be only partly loaded.
+  RemoveCreatedSegments(state_.ReadValue(&State::program_pids), start_time_);
+}
+
+absl::Status HeldProgram::CheckParent() const {
+  FF_RETURN_IF_ERROR(process_.CheckOutputSize());
+  return state_.ReadValue([this](const State& state) {
+    if (!state.error.ok() || state.is_parent_released) return state.error;
+    if (state.wait_status.has_value()) {
+      return absl::UnavailableError(
+          absl::StrCat("the parent process was lost: ", command_.arguments[0], " ",
+                       DescribeWaitStatus(*state.wait_status)));
+    }
+    const bool has_exited = state.IsParentWaiting() &&
+                            WaitForFdEvents(state.parent_connection.Get(), POLLIN, Clock::now());
+    return has_exited ? absl::UnavailableError("the parent process was lost") : absl::OkStatus();
+  });
+}
+
+absl::Status HeldProgram::ServeRequests() {
+  while (true) {
+    FF_ASSIGN_OR_RETURN(UniqueFd connection, socket_.AcceptConnection());
+    // The caller learns of a refusal when the connection closes, which must follow its record.
+    state_.RecordError(ServeConnection(connection));
+  }
+}
+
+absl::Status HeldProgram::ServeConnection(UniqueFd& connection) {
+  map_protocol::Request request;
+  UniqueFd attached_fd;
+  if (ReceiveAll(connection.Get(), &request, sizeof request, &attached_fd) != 0) {
+    return absl::OkStatus();
+  }
+  if (request.version != map_protocol::kVersion) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("libflockfork_map.so has protocol version %d, but flockfork has %d",
+                        request.version, map_protocol::kVersion));
+  }
+  FF_ASSIGN_OR_RETURN(const PeerIdentity peer, GetPeerIdentity(connection.Get()));
+  state_.UpdateValue([&peer](State& state) { state.program_pids.insert(peer.pid); });
+  std::string payload;
+  switch (request.operation) {
+    case Operation::kGetPolicy: {
+      FF_ASSIGN_OR_RETURN(payload, SelectEncodedPolicy(peer.pid, command_, profile_options_));
+      break;
+    }
+    case Operation::kAnnounceFork:
+      FF_RETURN_IF_ERROR(RecordForkPoint(peer.pid, std::move(attached_fd)));
+      break;
+    case Operation::kGetOrder:
+      state_.UpdateValue([&](State& state) {
+        state.parent_connection = std::move(connection);
+        state.order_outcome = request;
+      });
+      return absl::OkStatus();
+    case Operation::kReportFailure:
+      state_.RecordError(absl::UnknownError(request.GetText()));
+  }
+  map_protocol::SendReply(connection.Get(), payload);
+  return absl::OkStatus();
+}
+
+absl::Status HeldProgram::RecordForkPoint(pid_t pid, UniqueFd stdout_read_end) {
+  if (GetParentPid() != 0) {
+    return absl::FailedPreconditionError(
+        "a second process of the command uses the input, but only one can be forked; select it "
+        "with --fork-in NAME");
+  }
+  parent_stdout_read_end_ = std::move(stdout_read_end);
+  state_.UpdateValue([pid](State& state) { state.parent_pid = pid; });
+  return absl::OkStatus();
+}
+
+absl::Status HeldProgram::WatchProgram() {
+  const int wait_status = process_.WaitForExit();
+  const std::string outcome =
+      absl::StrCat(command_.arguments[0], " ", DescribeWaitStatus(wait_status));
+  state_.UpdateValue([&](State& state) {
+    state.wait_status = wait_status;
+    if (state.parent_pid == 0) {
+      state.error.Update(absl::FailedPreconditionError(absl::StrCat(
+          outcome, " before it reached its fork point",
+          wait_status != 0 ? ""
+                           : "; it must be dynamically linked and read the path that replaces "
+                             "{} (see --fork-at and --fork-in)")));
+    } else if (state.is_parent_released && wait_status != 0) {
+      state.error.Update(absl::UnknownError(outcome + " after the clones had finished"));
+    }
+  });
+  return absl::OkStatus();
+}
+
+absl::Status HeldProgram::WaitForParent(TimePoint deadline) const {
+  while (Clock::now() < deadline) {
+    FF_ASSIGN_OR_RETURN(const bool is_waiting,
+                        state_.WaitUntil(&State::IsParentWaiting, Clock::now() + kPollInterval));
+    if (is_waiting) return absl::OkStatus();
+    FF_RETURN_IF_ERROR(CheckParent());
+  }
+  return absl::UnavailableError(
+      "the fork has no outcome: the parent's flockforkd or etcd stopped answering; run "
+      "`flockfork doctor`");
+}
+
+void HeldProgram::SendOrder(const Order& order, const std::string& path) {
+  const UniqueFd connection =
+      state_.UpdateValue([](State& state) { return std::move(state.parent_connection); });
+  map_protocol::SendReply(connection.Get(),
+                          std::string(reinterpret_cast<const char*>(&order), sizeof order) + path);
+}
+
+absl::Status HeldProgram::ApplySideEffects(const SideEffects& effects) {
+  FF_RETURN_IF_ERROR(
+      RenameStaleLogFiles(absl::StrCat("/proc/", GetParentPid(), "/cwd"), effects.log_file_paths));
+  for (const Removal& removal : effects.removals) {
+    const Order::Kind kind =
+        removal.path.empty() ? Order::Kind::kRemoveSharedSegment : Order::Kind::kRemoveFile;
+    SendOrder({.kind = kind, .removal_id = removal.id}, removal.path);
+    FF_RETURN_IF_ERROR(WaitForParent(TimePoint::max()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "map/control_protocol.h"
+#include "map/task_output.h"
+#include "proto/map.pb.h"
+
+namespace flockfork {
+
+// What the tasks of a job would have done to the parent's host in a plain run.
+struct SideEffects {
+  std::set<Removal> removals;
+  std::set<std::string> log_file_paths;
+};
+
+// The program that a job forks: its own, or a resident parent. The last three methods concern only
+// a job's own program. Thread-safe.
+class JobParent {
+ public:
+  virtual ~JobParent() = default;
+
+  virtual absl::StatusOr<proto::ProgramDescription> WaitForForkPoint() = 0;
+  // Returns the ID of the fork.
+  virtual absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkOrder& order) = 0;
+
+  // Fails once FinishProgram can no longer succeed.
+  virtual absl::Status CheckProgram() { return absl::OkStatus(); }
+  // Lets the program end, and returns what its wrapper script writes afterwards.
+  virtual absl::StatusOr<std::string> FinishProgram(const SideEffects& /*effects*/) { return ""; }
+  virtual void KillProgram() {}
+};
+
+}  // namespace flockfork

@@ -1,0 +1,93 @@
+#include "map/parent/program_process.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/text_file.h"
+#include "map/control_protocol.h"
+
+namespace flockfork {
+namespace {
+
+constexpr off_t kMaxOutputBytes = off_t{256} << 20;  // A SAM header with 5 million sequences.
+
+absl::Status ExecuteInChild(const std::vector<std::string>& command, const ShimConfig& config,
+                            int stdout_fd, const CommandExecutor& execute) {
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  const UniqueFd null_fd(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  if (setpgid(0, 0) != 0 || sigprocmask(SIG_SETMASK, &no_signals, nullptr) != 0 ||
+      dup2(null_fd.Get(), STDIN_FILENO) < 0 || dup2(stdout_fd, STDOUT_FILENO) < 0) {
+    return MakeErrnoError("cannot set up the process of %s", command[0]);
+  }
+  ExportShimConfig(config);
+  return execute(command);
+}
+
+}  // namespace
+
+absl::Status ProgramProcess::Start(const std::vector<std::string>& command, ShimConfig config,
+                                   const CommandExecutor& execute) {
+  stdout_file_.Reset(memfd_create("flockfork-map-stdout", MFD_CLOEXEC));
+  // This open file description holds its lock until the last process has closed it.
+  const UniqueFd writer(open(absl::StrCat("/proc/self/fd/", stdout_file_.Get()).c_str(),
+                             O_WRONLY | O_APPEND | O_CLOEXEC));
+  struct stat status {};
+  if (flock(writer.Get(), LOCK_SH) != 0 || fstat(stdout_file_.Get(), &status) != 0) {
+    return MakeErrnoError("cannot create the standard output of %s", command[0]);
+  }
+  config.stdout_device = status.st_dev;
+  config.stdout_inode = status.st_ino;
+
+  const pid_t pid = fork();
+  if (pid < 0) return MakeErrnoError("fork failed");
+  if (pid == 0) {
+    map_protocol::ReportFailureAndExit(config.socket_path,
+                                       ExecuteInChild(command, config, writer.Get(), execute));
+  }
+  setpgid(pid, pid);  // Also done here, so that KillProcesses cannot precede it.
+  pid_ = pid;
+  return absl::OkStatus();
+}
+
+int ProgramProcess::WaitForExit() const {
+  siginfo_t info{};
+  while (waitid(P_PID, pid_, &info, WEXITED | WNOWAIT) != 0 && errno == EINTR) continue;
+  return info.si_code == CLD_EXITED ? W_EXITCODE(info.si_status, 0) : info.si_status;
+}
+
+absl::Status ProgramProcess::WaitForOutputEnd() const {
+  if (TEMP_FAILURE_RETRY(flock(stdout_file_.Get(), LOCK_EX)) == 0) return absl::OkStatus();
+  return MakeErrnoError("flock on the program's standard output failed");
+}
+
+void ProgramProcess::KillProcesses() const {
+  if (pid_ != 0) kill(-pid_, SIGKILL);
+}
+
+absl::Status ProgramProcess::CheckOutputSize() const {
+  struct stat status {};
+  if (fstat(stdout_file_.Get(), &status) != 0 || status.st_size <= kMaxOutputBytes) {
+    return absl::OkStatus();
+  }
+  return absl::OutOfRangeError(absl::StrFormat(
+      "the program wrote more than %d MiB without reaching its fork point; it must be dynamically "
+      "linked and open the path that replaces {}",
+      kMaxOutputBytes >> 20));
+}
+
+absl::StatusOr<std::string> ProgramProcess::ReadOutput(uint64_t offset) const {
+  FF_RETURN_IF_ERROR(CheckOutputSize());
+  FF_ASSIGN_OR_RETURN(
+      std::string text,
+      ReadTextFile(absl::StrCat("/proc/self/fd/", stdout_file_.Get()), kMaxOutputBytes));
+  text.erase(0, offset);
+  return text;
+}
+
+}  // namespace flockfork

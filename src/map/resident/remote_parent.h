@@ -1,0 +1,25 @@
+#pragma once
+
+#include "admin/admin_client.h"
+#include "map/parent/job_parent.h"
+
+namespace flockfork {
+
+// The resident parent `name` of the calling user, on any host.
+class RemoteParent : public JobParent {
+ public:
+  // Uses only the daemon at `admin_socket_path`, so that no fork is ordered twice.
+  RemoteParent(const std::string& admin_socket_path, std::string name)
+      : client_({admin_socket_path}), name_(std::move(name)) {}
+
+  absl::StatusOr<proto::ProgramDescription> WaitForForkPoint() override;
+  absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkOrder& order) override;
+
+ private:
+  absl::StatusOr<std::string> CallParent(proto::ParentCall call) const;
+
+  const AdminClient client_;
+  const std::string name_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,11 @@
+#pragma once
+
+namespace flockfork {
+
+// Blocks SIGINT, SIGTERM, SIGHUP and SIGPIPE in the calling thread and in those that it starts.
+void BlockStopSignals();
+
+// Returns the number of the next SIGINT, SIGTERM or, unless it is ignored, SIGHUP.
+int WaitForStopSignal();
+
+}  // namespace flockfork

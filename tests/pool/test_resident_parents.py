@@ -1,0 +1,286 @@
+"""`flockfork serve`, `parents` and `map --parent`, and a job in `top` and `report`."""
+
+import gzip
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, wait_until
+from map_jobs import ALIGNERS, READ_COUNT, MapJob, generate_reads, get_aligner_command
+
+MATES = generate_reads()
+CLONE_COUNT = 2
+# Prints its index for each read. The last task waits for as long as the file "gate" exists, and
+# then reads memory that no other task has touched.
+SCRIPT = f"""
+import os, sys, time, zlib
+with open("index") as file:
+    index = file.read()
+table = os.urandom(8 << 20)
+checksum = zlib.crc32(table)
+for name in open(sys.argv[1]).read().split()[::4]:
+    if name == "@read{READ_COUNT - 1}/1":
+        while os.path.exists("gate"):
+            time.sleep(0.02)
+        assert zlib.crc32(table) == checksum
+    print(name, index)
+"""
+PROGRAM = [sys.executable, "-c", SCRIPT, "{}"]
+EXPECTED_OUTPUT = "".join(f"@read{index}/1 one\n" for index in range(READ_COUNT))
+
+
+class Client:
+    """The commands of one user for one parent name."""
+
+    def __init__(self, pool, directory, **popen_options):
+        self.pool = pool
+        self.directory = directory
+        self.name = directory.name
+        self.options = {"cwd": directory, **popen_options}
+        (directory / "index").write_text("one")
+        (directory / "reads.fq.gz").write_bytes(gzip.compress("".join(MATES[0]).encode()))
+
+    def start_parent(self, host="host0", command=PROGRAM):
+        return self.pool.start_command(
+            "serve", self.name, "--host", host, "--", *command, **self.options
+        )
+
+    def start_ready_parent(self, **options):
+        process = self.start_parent(**options)
+        assert process.stdout.readline() == "ready\n", process.communicate()
+        return process
+
+    def start_job(self, *options, inputs=("reads.fq.gz",)):
+        return self.pool.start_command(
+            *("map", "--parent", self.name, "--clones", CLONE_COUNT, "--output=-"),
+            *("--fork-timeout-ms=60000", *(f"--input={path}" for path in inputs), *options),
+            **self.options,
+        )
+
+    def start_gated_job(self, *options):
+        """Returns the job and its row in `flockfork top`, once it has written some reads."""
+        (self.directory / "gate").touch()
+        job = self.start_job("--allow-split-dependence", *options)  # A sample would wait too.
+
+        def find_row():
+            assert job.poll() is None, job.communicate()
+            lines = [line.split() for line in self.pool.run_command("top").stdout.splitlines()[2:]]
+            rows = (dict(zip(lines[0], line)) for line in lines[1:])
+            return next((row for row in rows if row["READS"] not in ("-", "0")), None)
+
+        return job, wait_until(find_row)
+
+    def open_gate(self):
+        (self.directory / "gate").unlink()
+
+    def list_parents(self):
+        rows = json.loads(self.pool.run_command("parents", "--json", **self.options).stdout)
+        return [row for row in rows if row["name"] == self.name]
+
+
+def read_output(job):
+    stdout, stderr = job.communicate(timeout=120)
+    assert job.returncode == 0, stderr
+    return stdout
+
+
+def read_error(process):
+    stdout, stderr = process.communicate(timeout=120)
+    assert (process.returncode, stdout) == (1, ""), stderr
+    return stderr
+
+
+@pytest.fixture
+def client(shared_pool, tmp_path):
+    return Client(shared_pool, tmp_path)
+
+
+@pytest.mark.parametrize("name", ALIGNERS)
+def test_concurrent_jobs_from_any_host_equal_jobs_with_their_own_parent(
+    client, index_directory, name
+):
+    def remove_command_lines(lines):
+        return [line for line in lines if not line.startswith(("@PG", "@CO"))]
+
+    command = get_aligner_command(name, index_directory, is_paired=True)
+    parent = client.start_ready_parent(command=command)
+    samples = [
+        MapJob(client.directory / f"sample{index}", command, tuple(m[index::3] for m in MATES))
+        for index in range(3)
+    ]
+    jobs = [
+        client.start_job(f"--host=host{index}", inputs=[f"sample{index}/reads{n}" for n in "12"])
+        for index in range(3)
+    ]
+    for job, sample in zip(jobs, samples):
+        lines = read_output(job).splitlines()
+        sample.run_map(client.pool)
+        assert remove_command_lines(lines) == remove_command_lines(sample.read_output_lines())
+    parent.terminate()
+
+
+def test_listing_describes_the_parent(client):
+    client.start_ready_parent(host="host1")
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT
+    wait_until(lambda: client.list_parents()[0]["warm_host_count"] >= CLONE_COUNT)
+    (row,) = client.list_parents()
+    assert (row["host"], row["command"]) == ("host1", " ".join(PROGRAM))
+    assert row["image_bytes"] > 8 << 20
+
+
+def test_unusable_commands_are_refused(client):
+    assert f'no resident parent "{client.name}"' in read_error(client.start_job())
+    assert "write {} where" in read_error(client.start_parent(command=["cat"]))
+    assert "before it reached" in read_error(client.start_parent(command=["true", "{}"]))
+    client.start_ready_parent()
+    (client.directory / "mates.fq").write_text("".join(MATES[1]))
+    assert "has one input" in read_error(client.start_job("--input=mates.fq"))
+    for options in (["--", "cat", "{}"], ["--fork-at=read"]):
+        assert "excludes" in client.start_job(*options).communicate()[1]
+
+
+def test_split_dependent_parent_is_refused(client):
+    client.start_ready_parent(command=["sed", "-n", "$=", "{}"])
+    assert "depends on where the input is cut" in read_error(client.start_job())
+
+
+@pytest.mark.parametrize("victim", ["command", "program"])
+def test_name_is_in_use_until_its_parent_dies(client, victim):
+    parent = client.start_ready_parent()
+    assert "already in use" in read_error(client.start_parent(host="host1"))
+    program_pid = int(Path(f"/proc/{parent.pid}/task/{parent.pid}/children").read_text())
+    os.kill(parent.pid if victim == "command" else program_pid, signal.SIGKILL)
+    parent.communicate(timeout=60)  # The program has the same standard error.
+    assert parent.returncode != 0 and not client.list_parents()
+    client.start_ready_parent(host="host1")
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "touch -r index times; printf two 1<>index; touch -r times index",
+        "printf two >new; touch -r index new; mv new version1",
+        "printf two >version2; ln -sf version2 index",
+        "rm version1",
+    ],
+)
+def test_job_is_refused_after_the_index_has_changed(client, change):
+    (client.directory / "index").rename(client.directory / "version1")
+    (client.directory / "index").symlink_to("version1")
+    client.start_ready_parent()
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT
+    subprocess.run(change, shell=True, cwd=client.directory, check=True)
+    assert f"{client.directory}/index has changed" in read_error(client.start_job())
+
+
+def test_only_files_that_the_command_has_loaded_count(client):
+    script = """set -e; cat source >index; echo 1 >scratch; cat scratch >>log; rm scratch
+        echo 1 >count; read count <count; echo 2 >count; exec "$@" """
+    (client.directory / "source").write_text("one")
+    (client.directory / "log").touch()
+    client.start_ready_parent(command=["sh", "-c", script, "sh", *PROGRAM])
+    (client.directory / "log").write_text("rotated")
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT
+    (client.directory / "source").write_text("two")
+    assert "/source has changed" in read_error(client.start_job())
+
+
+def test_job_waits_for_a_parent_that_is_loading(client):
+    script = 'touch loading; while [ -e loading ]; do sleep 0.02; done; exec "$@"'
+    client.start_parent(command=["sh", "-c", script, "sh", *PROGRAM])
+    wait_until((client.directory / "loading").exists)
+    job = client.start_job()
+    assert "already in use" in read_error(client.start_parent())
+    assert not client.list_parents()
+    (client.directory / "loading").unlink()
+    assert read_output(job) == EXPECTED_OUTPUT
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_running_job_finishes_after_its_parent_is_stopped(create_pool, tmp_path, signal_number):
+    client = Client(create_pool(CLONE_COUNT + 1), tmp_path)
+    parent = client.start_ready_parent()
+    job, _ = client.start_gated_job()
+    parent.send_signal(signal_number)
+    assert parent.wait(timeout=60) == 0
+    assert "no resident parent" in read_error(client.start_job())
+    client.open_gate()
+    assert read_output(job) == EXPECTED_OUTPUT
+
+
+def test_running_job_survives_the_loss_of_the_parents_host(create_pool, tmp_path):
+    client = Client(create_pool(CLONE_COUNT + 2), tmp_path)
+    parent = client.start_ready_parent()
+    job, row = client.start_gated_job("--host=host1")
+    wait_until(lambda: len(client.pool.read_json("inspect", row["FORK_ID"])["memory_servers"]) == 2)
+    client.pool.inject_fault("host0", "kill")
+    assert "the parent process was lost" in read_error(parent)
+    client.open_gate()
+    client.start_ready_parent(host="host2")
+    assert read_output(job) == EXPECTED_OUTPUT
+
+
+def test_parent_survives_restarts_of_its_daemon_and_an_expired_lease(create_pool, tmp_path):
+    client = Client(create_pool(CLONE_COUNT + 1), tmp_path)
+    client.start_ready_parent()
+    for fault, repair in [(None, "restart"), ("kill-daemon", "restart"), ("isolate", "heal")]:
+        if fault:
+            client.pool.inject_fault("host0", fault)
+            wait_until(lambda: client.pool.read_json("hosts")[0]["state"] == "down")
+        client.pool.inject_fault("host0", repair)
+        assert "already in use" in read_error(client.start_parent(host="host1"))
+        assert read_output(client.start_job("--host=host1")) == EXPECTED_OUTPUT
+
+
+def test_names_belong_to_a_user(create_pool):
+    pool = create_pool(CLONE_COUNT + 1)
+    # The build and pytest's directories may be private to root.
+    with tempfile.TemporaryDirectory() as directory_name:
+        directory = Path(directory_name)
+        directory.chmod(0o755)
+        (directory / "bin").mkdir()
+        shutil.copytree(BUILD_DIRECTORY / "lib", directory / "lib")
+        executable = shutil.copy(FLOCKFORK_PATH, directory / "bin")
+        root, owner, other = (
+            Client(pool, directory, executable=executable, user=uid, group=uid, extra_groups=[])
+            for uid in (0, 61001, 61002)
+        )
+        owner.start_ready_parent()
+        assert [row["uid"] for row in root.list_parents()] == [61001]
+        assert not other.list_parents()
+        for client in (root, other):
+            assert "no resident parent" in read_error(client.start_job())
+        other.start_ready_parent(command=["cat", "{}"])
+        assert read_output(other.start_job()) == "".join(MATES[0])
+        assert read_output(owner.start_job()) == EXPECTED_OUTPUT
+
+
+def test_top_shows_progress_and_report_shows_lost_and_repeated_tasks(create_pool, tmp_path):
+    client = Client(create_pool(CLONE_COUNT + 1), tmp_path)
+    client.start_ready_parent()
+    job, row = client.start_gated_job("--report=report.json")
+    assert int(row["READS"]) < READ_COUNT and int(row["READS_PER_S"]) > 0
+    assert re.fullmatch(r"[0-9ms]+", row["TIME_LEFT"])
+
+    def read_page():
+        return client.pool.run_command("report", row["FORK_ID"]).stdout
+
+    wait_until(lambda: "class='task counted'" in read_page())
+    for host in ("host1", "host2"):  # One of them runs the last task.
+        client.pool.inject_fault(host, "restart")
+    client.open_gate()
+    stdout, stderr = job.communicate(timeout=120)
+    assert stdout == EXPECTED_OUTPUT, stderr
+    assert stderr.splitlines()[-1].startswith("flockfork: 1,200 reads in ")
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["repeated_task_count"] > 0
+    wait_until(lambda: f"Completed tasks: {report['task_count']}." in read_page())
+    assert "class='task lost'" in read_page() and "class='task repeated'" in read_page()
