@@ -183,7 +183,6 @@ def test_stalled_file_server_fails_the_fork(shared_pool, tmp_path):
 
 @pytest.mark.emulated_only
 def test_swapped_pages_are_not_zero_pages(create_pool, tmp_path):
-    # The kernel cannot split a huge page of a clone, to swap it out, while the cache shares it.
     pool = create_pool(4, settings={"cache.enabled": False})
     output = run_program(pool, tmp_path, "swapped_memory")
     assert re.search(r"swapped pages: [1-9]\d* [1-9]", output), output
