@@ -2,8 +2,9 @@ find_package(nlohmann_json REQUIRED)
 find_package(ZLIB REQUIRED)
 
 add_library(promise_workload_objects OBJECT
-  workload/clone.cc workload/image.cc workload/main.cc workload/member.cc workload/parent.cc
-  workload/recorder.cc workload/unlinked_file.cc workload/writer_thread.cc)
+  workload/clone.cc workload/image.cc workload/image_changes.cc workload/main.cc
+  workload/member.cc workload/parent.cc workload/recorder.cc workload/tasks.cc
+  workload/unlinked_file.cc workload/writer_thread.cc)
 target_link_libraries(promise_workload_objects PUBLIC
   flockfork nlohmann_json::nlohmann_json Threads::Threads ZLIB::ZLIB)
 

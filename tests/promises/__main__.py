@@ -68,7 +68,7 @@ def run_local(arguments: argparse.Namespace) -> int:
                     if violation_count := report_violations(history, arguments.history / seed):
                         return violation_count
                     coverage += count_coverage(history)
-                    if profile == "faultless" or coverage["forks committed"] >= arguments.forks:
+                    if "faultless" in profile or coverage["forks committed"] >= arguments.forks:
                         break
                 print_coverage(coverage)
     return 0
@@ -169,7 +169,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--transport", nargs="+", default=["multicast", "relay"], help="fan-outs")
     local.add_argument("--hosts", type=int, default=LocalOptions.host_count, help="pool size")
     local.add_argument("--mtu", type=int, default=LocalOptions.mtu, help="of every link")
-    local.add_argument("--profile", nargs="+", choices=PROFILES, default=PROFILES, help="faults")
+    local.add_argument("--profile", nargs="+", choices=PROFILES, default=[*PROFILES], help="faults")
     local.add_argument("--settings", type=json.loads, default={}, help="of the daemons, as JSON")
     load = add_command("load", run_jobs)
     load.add_argument("--parent-hosts", nargs="+", help="for a local pool; default: this host")

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 import tempfile
@@ -22,6 +23,10 @@ COMMAND_TIMEOUT_SECONDS = 30.0
 # after which a clone without a page source fails.
 LIVENESS_SECONDS = 100.0
 AUDIT_THREAD_COUNT = 8
+PAGING_COUNTER_PATTERN = re.compile(
+    r"\nflockfork_paging_((?:inherited|recycled|evicted)_pages|cache_hits|collapsed_blocks)"
+    r"_total (\S+)"
+)
 PREVIOUS_MAP_OUTPUT = b"previous output\n"
 
 
@@ -79,6 +84,14 @@ class Client:
     def read_listing(self, *arguments: object) -> list[dict[str, Any]] | None:
         result = self.run_command(*arguments, "--json")
         return list(json.loads(result.stdout)) if result.returncode == 0 else None
+
+    def record_paging_counters(self, hosts: Sequence[str]) -> None:
+        """Records which paths the daemons of a local pool have used since they started."""
+        for host in hosts:
+            metrics = self.run_command("metrics", "--host", host).stdout
+            matches = PAGING_COUNTER_PATTERN.findall(metrics)
+            counters = {name: int(float(value)) for name, value in matches}
+            self.record_event("paging_counters", host=host, counters=counters)
 
     def run_job(self, job: str, scenario: Plan, host: str | None = None, uid: int = 0) -> None:
         """Runs the workload as a parent, until it exits or kill_jobs ends it."""

@@ -2,7 +2,9 @@
 
 import bisect
 import contextlib
+import os
 import random
+import signal
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
@@ -13,7 +15,8 @@ from pathlib import Path
 from local_pool import wait_until
 
 from promises.client import Client
-from promises.history import STORE_HOSTS
+from promises.history import ORDERLY_RESTART_KIND, STORE_HOSTS
+from promises.resources import list_snapshots
 from promises.scenarios import draw_log_uniform, draw_skewed_index
 
 LINK_MBIT = 1000  # Without a cap, transfers would end before a fault could interrupt them.
@@ -40,6 +43,12 @@ HOST_FAULT_KINDS = tuple(kind for kind in FAULT_COMMANDS if kind != "wipe")
 OLD_DISK_KIND = "old-disk"
 # The host's replicas move while other hosts fail. A drain excuses no error.
 DRAIN_KIND = "drain"
+# The link gets worse in these steps, each for an equal part of the fault's duration.
+DEGRADING_LINK_KIND = "degrading-link"
+LINK_STEPS = ((200, 0), (50, 1), (10, 5), (2, 20))  # Mbit/s and percentage of lost packets.
+# Ends the snapshots that serve forks, and those that are retained for repeat forks.
+KILL_SNAPSHOTS_KIND = "kill-snapshots"
+PARTIAL_FAULT_KINDS = (ORDERLY_RESTART_KIND, DEGRADING_LINK_KIND, KILL_SNAPSHOTS_KIND)
 PROCESS_FAULT_KINDS = ("kill", "kill-daemon", "kill-daemon", "pause")
 STORE_FAULT_KINDS = ("kill", "pause", "isolate", "isolate-inbound", "isolate-outbound")
 
@@ -100,6 +109,14 @@ class FaultSchedule:
         for _ in range(round(self._duration_seconds / 10)):
             self._add_fault(self._random.choice(STORE_HOSTS), "kill", MIN_FAULT_SECONDS)
 
+    def add_partial_faults(self) -> None:
+        """Adds faults that a host survives, about one in three seconds."""
+        for index in range(round(self._duration_seconds / 3)):
+            host = self._hosts[draw_skewed_index(self._random, len(self._hosts))]
+            kind = PARTIAL_FAULT_KINDS[index % len(PARTIAL_FAULT_KINDS)]
+            is_long = kind == DEGRADING_LINK_KIND
+            self._add_fault(host, kind, MAX_FAULT_SECONDS if is_long else MIN_FAULT_SECONDS)
+
     def _add_fault(self, host: str, kind: str, max_seconds: float) -> None:
         start_seconds = self._random.uniform(0, self._duration_seconds - 1)
         end_seconds = start_seconds + draw_log_uniform(self._random, MIN_FAULT_SECONDS, max_seconds)
@@ -124,8 +141,7 @@ def apply_schedule(client: Client, schedule: Sequence[Fault]) -> None:
                     sleep_until(fault.end_seconds)
                 continue
             start_time = time.time()
-            inject = _roll_back_disk if fault.kind == OLD_DISK_KIND else _inject_fault
-            with inject(client, fault):
+            with INJECTORS.get(fault.kind, _inject_fault)(client, fault):
                 sleep_until(fault.end_seconds)
             client.record_event(
                 "fault", host=host, action=fault.kind, start_time=start_time, end_time=time.time()
@@ -167,6 +183,43 @@ def _roll_back_disk(client: Client, fault: Fault) -> Iterator[None]:
         replace_contents(data_directory, Path(backup_directory))
         yield
         replace_contents(Path(backup_directory), data_directory)
+
+
+@contextlib.contextmanager
+def _restart_daemon(client: Client, fault: Fault) -> Iterator[None]:
+    _run_local_command(client, fault.host, "fault", "restart")
+    yield
+
+
+@contextlib.contextmanager
+def _degrade_link(client: Client, fault: Fault) -> Iterator[None]:
+    def set_link(link_mbit: int, loss_percent: int) -> None:
+        options = (f"--link-mbit={link_mbit}", f"--loss-percent={loss_percent}")
+        _run_local_command(client, fault.host, "link", *options)
+
+    for step in LINK_STEPS:
+        set_link(*step)
+        time.sleep((fault.end_seconds - fault.start_seconds) / len(LINK_STEPS))
+    yield
+    set_link(LINK_MBIT, 0)
+
+
+@contextlib.contextmanager
+def _kill_snapshots(client: Client, fault: Fault) -> Iterator[None]:
+    for row in client.read_listing("local", "status") or []:
+        for pid in list_snapshots(row["pid"]) if row["host"] == fault.host else ():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+    yield
+
+
+# The kinds that FAULT_COMMANDS cannot describe.
+INJECTORS = {
+    OLD_DISK_KIND: _roll_back_disk,
+    ORDERLY_RESTART_KIND: _restart_daemon,
+    DEGRADING_LINK_KIND: _degrade_link,
+    KILL_SNAPSHOTS_KIND: _kill_snapshots,
+}
 
 
 @contextlib.contextmanager

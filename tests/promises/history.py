@@ -14,6 +14,7 @@ from typing import Any
 Event = dict[str, Any]
 
 ANY_HOST = "all"
+ORDERLY_RESTART_KIND = "restart"
 STORE_HOSTS = ("store0", "store1", "store2")
 # Each of these users runs one job, so no host has a cached page of theirs before it.
 SINGLE_JOB_USER_IDS = range(1 << 20, 1 << 30)
@@ -99,6 +100,20 @@ class Fork(EventList):
     @cached_property
     def final_attempts(self) -> dict[int, Attempt]:
         return {attempt.clone_id: attempt for attempt in self.attempts}
+
+    def get_attempt_limit(self, clone_id: int) -> int:
+        """An attempt is not counted if it ends by a task's crash or an orderly daemon restart."""
+        exits = self.find_events("planned_exit", member=clone_id)
+        uncounted_numbers = {event["attempt"] for event in exits if "task_id" in event}
+        restarted_hosts = {
+            fault["host"]
+            for fault in self.history.find_events("fault", action=ORDERLY_RESTART_KIND)
+            if self.max_attempts > 1 and self.start_time < fault["end_time"]
+        }
+        for attempt in self.attempts:
+            if attempt.clone_id == clone_id and attempt.host in restarted_hosts:
+                uncounted_numbers.add(attempt.number)
+        return self.max_attempts + len(uncounted_numbers)
 
     @property
     def is_killed(self) -> bool:

@@ -21,7 +21,12 @@ MIN_JOB_INTERVAL_SECONDS = 0.25  # Keeps a worker from spinning while its host i
 
 @contextlib.contextmanager
 def run_load(
-    client: Client, seed: str, hosts: Sequence[str | None], limits: ScenarioLimits, job_count: int
+    client: Client,
+    seed: str,
+    hosts: Sequence[str | None],
+    limits: ScenarioLimits,
+    job_count: int,
+    generator_type: type[ScenarioGenerator] = ScenarioGenerator,
 ) -> Iterator[None]:
     """Runs `job_count` jobs at a time during the block, with parents mostly on the first `hosts`.
 
@@ -31,7 +36,7 @@ def run_load(
 
     def run_jobs(worker_seed: str) -> None:
         generator = random.Random(worker_seed)
-        scenarios = ScenarioGenerator(worker_seed, limits)
+        scenarios = generator_type(worker_seed, limits)
         for job_index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
             job = f"{worker_seed}-{job_index}"
             next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS

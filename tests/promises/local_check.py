@@ -9,7 +9,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -17,12 +17,28 @@ from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, LocalPool, get_guest_pat
 
 from promises import faults, resources
 from promises.client import LIVENESS_SECONDS, Client, stage_workload
+from promises.faults import FaultSchedule
 from promises.history import STORE_HOSTS, Event, History, read_events
 from promises.load import run_load
-from promises.scenarios import ScenarioLimits
+from promises.repeat_scenarios import RepeatScenarioGenerator
+from promises.scenarios import ScenarioGenerator, ScenarioLimits
+from promises.task_scenarios import TaskScenarioGenerator
 
-# Episodes without faults, with long faults of every kind, and with short faults and short forks.
-PROFILES = ("faultless", "mixed", "rapid")
+# The jobs and the fault schedules of each kind of episode.
+PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule], None]]]] = {
+    "faultless": (ScenarioGenerator, []),
+    "mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
+    "rapid": (ScenarioGenerator, [FaultSchedule.add_rapid_faults]),
+    "partial": (ScenarioGenerator, [FaultSchedule.add_partial_faults]),
+    "repeat-faultless": (RepeatScenarioGenerator, []),
+    "repeat-partial": (RepeatScenarioGenerator, [FaultSchedule.add_partial_faults]),
+    "repeat-mixed": (RepeatScenarioGenerator, [FaultSchedule.add_mixed_faults]),
+    "tasks-faultless": (TaskScenarioGenerator, []),
+    "tasks-mixed": (
+        TaskScenarioGenerator,
+        [FaultSchedule.add_partial_faults, FaultSchedule.add_mixed_faults],
+    ),
+}
 MIN_DISK_MIB = 256
 SOURCE_TIMEOUT_SECONDS = 8  # Below MAX_FAULT_SECONDS, so that clones do lose their page source.
 RESTART_TIMEOUT_SECONDS = 20  # Above MAX_FAULT_SECONDS, so that a restart can outwait a fault.
@@ -52,16 +68,16 @@ class LocalCheck:
         options = self._options
         client = Client(FLOCKFORK_PATH, self._workload, directory, self._pool.environment)
         limits = ScenarioLimits(options.host_count - 3, options.max_image_mib)
-        schedule = faults.FaultSchedule(seed, self._hosts, options.episode_seconds)
-        if profile == "mixed":
-            schedule.add_mixed_faults()
-        elif profile == "rapid":
-            schedule.add_rapid_faults()
+        schedule = FaultSchedule(seed, self._hosts, options.episode_seconds)
+        generator_type, schedule_steps = PROFILES[profile]
+        for add_faults in schedule_steps:
+            add_faults(schedule)
+        if profile == "rapid":
             limits = ScenarioLimits(limits.max_clone_count, max_image_mib=4, burst_probability=0.8)
         client.record_event("settings", **_get_settings(options))
         end_time = time.monotonic() + options.episode_seconds
         try:
-            with run_load(client, seed, self._hosts, limits, options.job_count):
+            with run_load(client, seed, self._hosts, limits, options.job_count, generator_type):
                 faults.apply_schedule(client, schedule.faults)
                 time.sleep(max(0, end_time - time.monotonic()))
             if self._wait_for_recovery(client):
@@ -90,6 +106,7 @@ class LocalCheck:
 
     def _audit_pool(self, client: Client) -> None:
         fork_ids = client.audit_forks()
+        client.record_paging_counters(self._hosts)
         self._record_leaks(client)
         # Unlike the audit's reports, these follow the exit of every clone.
         reports = {fork_id: self._pool.read_json("inspect", fork_id) for fork_id in fork_ids}

@@ -23,6 +23,15 @@ def _read_status(pid: int) -> dict[str, str]:
     return {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
 
 
+def list_snapshots(daemon_pid: int) -> Iterator[int]:
+    """Yields the PIDs of the snapshot processes on the daemon's host."""
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):  # The process has exited.
+            is_snapshot = _read_status(int(process.name))["Name"] == "ff-snapshot"
+            if is_snapshot and (process / "ns/net").samefile(f"/proc/{daemon_pid}/ns/net"):
+                yield int(process.name)
+
+
 def count_resources(daemon_pid: int) -> Counter[str]:
     """Counts the Flockfork processes, descriptors and multicast groups of the daemon's host."""
     resources: Counter[str] = Counter()

@@ -26,11 +26,20 @@ def count_coverage(history: History) -> Counter[str]:
         counts["restarts"] += len(fork.attempts) - len(fork.final_attempts)
         counts.update(f"clones {attempt.state}" for attempt in fork.final_attempts.values())
     counts["pages verified"] = sum(scan["page_count"] for scan in history.find_events("scan"))
+    counts["clones that map a host image"] = sum(
+        start["maps_host_image"] for fork in history.forks for start in fork.clone_starts
+    )
+    counts.update(f"change {change['route']}" for change in history.find_events("change"))
+    for event in history.find_events("paging_counters"):
+        counts.update({f"paging {name}": count for name, count in event["counters"].items()})
+    counts["task outputs"] = len(history.find_events("task_output", result=1))
+    offers = group_events(history.find_events("task_complete_call"), "fork", "task_id")
+    counts["tasks with racing outputs"] = sum(len(calls) > 1 for calls in offers.values())
     counts["orphan files"] = sum(len(e["paths"]) for e in history.find_events("orphan_files"))
     counts["drains"] = len(history.find_events("drain"))
     counts.update(f"fault {fault['action']}" for fault in history.find_events("fault"))
     counts.update("map failed" if job["status"] else "map ok" for job in history.find_events("map"))
-    for kind in ("fork", "commit", "receive", "barrier", "read_result"):
+    for kind in ("fork", "commit", "receive", "barrier", "read_result", "task_output"):
         for call in history.find_events(kind):
             counts[f"{kind} {errno.errorcode.get(-call['result'], 'ok')}"] += 1
     return counts

@@ -1,4 +1,4 @@
-"""One seeded episode of the promise check on each fan-out."""
+"""Short seeded episodes of the promise check."""
 
 import pytest
 
@@ -8,16 +8,31 @@ from promises.rules import find_violations
 from promises.summary import count_coverage
 
 
-@pytest.mark.parametrize("transport", ["multicast", "relay"])
-def test_promises_hold_under_random_faults(transport, tmp_path):
+def run_checked_episode(transport, profile, max_image_mib, tmp_path):
     options = LocalOptions(
-        transport, host_count=6, job_count=3, max_image_mib=8, episode_seconds=15
+        transport, host_count=6, job_count=3, max_image_mib=max_image_mib, episode_seconds=15
     )
     with start_local_check(options) as check:
-        history = check.run_episode(f"1-{transport}", "mixed", tmp_path)
+        history = check.run_episode(f"1-{transport}", profile, tmp_path)
     violations = [str(violation) for violation in find_violations(history)]
     assert not violations, "\n".join([f"history and logs: {tmp_path}", *violations])
-    assert count_coverage(history)["commit ok"] > 0
+    return count_coverage(history)
+
+
+@pytest.mark.parametrize("transport", ["multicast", "relay"])
+def test_promises_hold_under_random_faults(transport, tmp_path):
+    assert run_checked_episode(transport, "mixed", 8, tmp_path)["commit ok"] > 0
+
+
+@pytest.mark.parametrize("transport", ["multicast", "relay"])
+def test_repeat_forks_keep_the_promises_under_random_faults(transport, tmp_path):
+    coverage = run_checked_episode(transport, "repeat-partial", 24, tmp_path)
+    assert coverage["clones that map a host image"] > 0
+    assert coverage["paging inherited_pages"] > 0
+
+
+def test_tasks_keep_the_promises_under_random_faults(tmp_path):
+    assert run_checked_episode("multicast", "tasks-mixed", 8, tmp_path)["task outputs"] > 0
 
 
 def test_nested_fork_keeps_the_promises_without_a_fault(create_pool, create_client):

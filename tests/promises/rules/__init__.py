@@ -10,9 +10,13 @@ from dataclasses import dataclass
 from typing import Any
 
 from promises.history import History
-from promises.rules import lifecycle, membership, messages, pages, pool, results
+from promises.rules import lifecycle, membership, messages, pages, pool, results, tasks
 
-FORK_RULES = (*pages.RULES, *membership.RULES, *lifecycle.RULES, *messages.RULES, *results.RULES)
+FORK_RULES = [
+    rule
+    for module in (pages, membership, lifecycle, messages, results, tasks)
+    for rule in module.RULES
+]
 
 
 @dataclass(frozen=True)

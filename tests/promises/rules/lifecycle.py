@@ -16,6 +16,10 @@ PERMITTED_ERRORS = {
     "read_result": (errno.ENOENT,),
     "receive": (errno.ETIMEDOUT,),
     "send": (errno.EHOSTDOWN,),
+    "task_claim": (),
+    "task_end": (),
+    "task_output": (errno.ECANCELED,),
+    "task_submit": (),
 }
 
 
@@ -89,7 +93,7 @@ def check_restarts(fork: Fork) -> Iterator[object]:
         has_attempts_left = attempt.state == "failed" and attempt.number < fork.max_attempts
         if has_attempts_left and not fork.is_killed and not fork.is_parent_disturbed():
             yield attempt
-        if attempt.number > fork.max_attempts:
+        if attempt.number > fork.get_attempt_limit(attempt.clone_id):
             yield attempt
 
 

@@ -58,7 +58,8 @@ def check_unique_ids(fork: Fork) -> Iterator[object]:
         if len(starts) > 1:
             yield starts
     for start in fork.clone_starts:
-        if start["member"] not in fork.clone_ids or not 1 <= start["attempt"] <= fork.max_attempts:
+        attempt_limit = fork.get_attempt_limit(start["member"])
+        if start["member"] not in fork.clone_ids or not 1 <= start["attempt"] <= attempt_limit:
             yield start
 
 

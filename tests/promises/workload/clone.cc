@@ -13,6 +13,8 @@ namespace flockfork::promises {
 namespace {
 
 constexpr uint64_t kChildWritePageStep = 37;
+constexpr uint64_t kOrphanReadCount = 5000;
+constexpr uint32_t kOrphanReadIntervalUs = 500;
 constexpr uint64_t kUniqueResultPrefixSize = 16;
 constexpr uint64_t kResultRunSize = 1'300'000;
 
@@ -44,6 +46,19 @@ void ScanAndWriteInChild(Image& image, const Member& member) {
   recorder.RecordEvent("child_exit", {{"wait_status", status}});
   if (status != 0) raise(SIGKILL);  // Which of the child's writes took place is unknown.
   if (image.IsShared()) image.ExpectFlippedBytes(write_seed, kChildWritePageStep);
+}
+
+// A later fork can take over the host's image, which no process of this one may then read.
+void StartScanningOrphan(const Image& image, const Recorder& recorder) {
+  const pid_t pid = fork();
+  RequireSuccess(pid >= 0, "fork");
+  if (pid != 0) return;
+  setsid();
+  const Recorder orphan_recorder =
+      recorder.ExtendContext({{"is_child", true}, {"process", GetRandomValue()}});
+  image.ScanPages({"uniform", kOrphanReadCount, kOrphanReadIntervalUs, GetRandomValue()},
+                  orphan_recorder);
+  _exit(0);
 }
 
 // Mixes incompressible runs with runs of bases, so that a stored result has both kinds of chunk.
@@ -98,7 +113,9 @@ void RunClone(const ForkPlan& plan, ProcessState& state, const Member& member,
   if (attempt.remaps_image) state.image.MoveMapping();
   if (attempt.edits_image) state.image.EditRandomRanges(recorder);
   if (attempt.scans_in_child) ScanAndWriteInChild(state.image, member);
+  if (attempt.scans_in_orphan) StartScanningOrphan(state.image, recorder);
   state.image.ScanPages(attempt.first_scan, recorder);
+  for (const ChangePlan& change : attempt.changes) state.image.ApplyChange(change, recorder);
   if (attempt.rewrite_page_step > 0) state.image.FlipBytes(/*seed=*/1, attempt.rewrite_page_step);
   if (member.GetId() == 1) {
     const Recorder nested_recorder = job_recorder.ExtendContext({{"is_nested", true}});
@@ -106,6 +123,7 @@ void RunClone(const ForkPlan& plan, ProcessState& state, const Member& member,
       RunFork(nested_plan, state, nested_recorder);
     }
   }
+  if (plan.tasks.task_count > 0) ExecuteTasks(plan.tasks, state.image, member);
   member.ExchangeMessages();
   std::this_thread::sleep_for(std::chrono::milliseconds(attempt.sleep_ms));
   state.image.ScanPages(attempt.second_scan, recorder);

@@ -37,6 +37,10 @@ inline std::vector<uint8_t> GenerateBytes(uint64_t seed, size_t size) {
   return bytes;
 }
 
+inline bool IsZero(std::span<const uint8_t> bytes) {
+  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+}
+
 // Returns "size:CRC-32", as compute_digest in client.py does.
 inline std::string ComputeDigest(std::span<const uint8_t> bytes) {
   return std::to_string(bytes.size()) + ":" +

@@ -23,20 +23,22 @@ uint64_t GetPageKind(uint64_t family, uint64_t page_index) {
   return HashPair(~family, page_index / kPagesPerRun) % kPageKindCount;
 }
 
-uint8_t* MapMemory(uint64_t size, int sharing_flag) {
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, sharing_flag | MAP_ANONYMOUS, -1, 0);
+}  // namespace
+
+uint8_t* Image::MapMemory(uint64_t size, int flags, void* address) {
+  address = mmap(address, size, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0);
   RequireSuccess(address != MAP_FAILED, "mmap");
   return static_cast<uint8_t*>(address);
 }
 
-}  // namespace
-
 Image::Image(const ImagePlan& plan)
     : plan_(plan),
       bytes_(MapMemory(plan.page_count * kPageSize, plan.is_shared ? MAP_SHARED : MAP_PRIVATE)) {
+  if (plan.has_huge_pages) madvise(bytes_, plan.page_count * kPageSize, MADV_HUGEPAGE);
   for (uint64_t index = 0; index < plan.page_count; ++index) {
     if (GetPageKind(plan.family, index) != kUntouched) GenerateInitialPage(index, GetPage(index));
   }
+  if (plan.is_file) ReplaceWithFileMapping();
   if (plan.variant != 0) FlipBytes(plan.variant, plan.variant_page_step);
 }
 
@@ -49,8 +51,8 @@ Image::Range Image::ChooseRange(uint64_t max_size) const {
 uint64_t Image::ComputeModelDigest() const {
   uint64_t digest = HashPair(plan_.family, plan_.page_count);
   for (const Edit& edit : edits_) {
-    for (const uint64_t field :
-         {edit.range.offset, edit.range.size, uint64_t{edit.value}, edit.page_step, edit.seed}) {
+    for (const uint64_t field : {uint64_t{edit.kind}, edit.range.offset, edit.range.size,
+                                 uint64_t{edit.value}, edit.page_step, edit.seed}) {
       digest = HashPair(digest, field);
     }
   }
@@ -58,6 +60,7 @@ uint64_t Image::ComputeModelDigest() const {
 }
 
 void Image::FlipBytes(uint64_t seed, uint64_t page_step) {
+  ResolveFreedPages();
   ExpectFlippedBytes(seed, page_step);
   for (uint64_t index = 0; index < plan_.page_count; index += page_step) {
     ApplyEdit(edits_.back(), index, GetPage(index));
@@ -65,8 +68,10 @@ void Image::FlipBytes(uint64_t seed, uint64_t page_step) {
 }
 
 void Image::EditRandomRanges(const Recorder& recorder) {
+  ResolveFreedPages();
   for (int round = 0; round < kEditRoundCount; ++round) {
-    const Edit write = {ChooseRange(3 * kPageSize), static_cast<uint8_t>(GetRandomValue())};
+    const Edit write = {Edit::kFill, ChooseRange(3 * kPageSize),
+                        static_cast<uint8_t>(GetRandomValue())};
     std::memset(GetAddress(write.range), write.value, write.range.size);
     edits_.push_back(write);
 
@@ -75,7 +80,7 @@ void Image::EditRandomRanges(const Recorder& recorder) {
     recorder.RecordContract("ff_discard_memory", 0, result);
     if (result == 0) ExpectZeros(hinted);
 
-    if (plan_.is_shared) continue;  // MADV_DONTNEED keeps the contents of shared memory.
+    if (plan_.is_shared || plan_.is_file) continue;  // MADV_DONTNEED does not zero these.
     const Range range = ChooseRange(64 * kPageSize);
     const Range pages = {range.offset / kPageSize * kPageSize, range.size / kPageSize * kPageSize};
     RequireSuccess(madvise(GetAddress(pages), pages.size, MADV_DONTNEED) == 0, "madvise");
@@ -84,22 +89,17 @@ void Image::EditRandomRanges(const Recorder& recorder) {
 }
 
 void Image::ExpectZeros(Range range) {
-  edits_.push_back({.range = range});
-  has_discarded_range_ |= range.size > 0;
+  may_be_split_ |= range.size > 0;
+  if (!edits_.empty() && edits_.back().kind == Edit::kFill && edits_.back().value == 0 &&
+      edits_.back().range.offset + edits_.back().range.size == range.offset) {
+    edits_.back().range.size += range.size;
+  } else {
+    edits_.push_back({.range = range});
+  }
 }
 
 void Image::ExpectFlippedBytes(uint64_t seed, uint64_t page_step) {
-  edits_.push_back({.page_step = page_step, .seed = seed});
-}
-
-void Image::MoveMapping() {
-  if (has_discarded_range_) return;
-  const uint64_t size = plan_.page_count * kPageSize;
-  uint8_t* destination = MapMemory(size, MAP_PRIVATE);
-  RequireSuccess(
-      mremap(bytes_, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, destination) == destination,
-      "mremap");
-  bytes_ = destination;
+  edits_.push_back({.kind = Edit::kFlip, .page_step = page_step, .seed = seed});
 }
 
 void Image::ScanPages(const ScanPlan& scan, const Recorder& recorder) const {
@@ -122,8 +122,14 @@ void Image::ScanPages(const ScanPlan& scan, const Recorder& recorder) const {
   }
 }
 
+uint64_t Image::Edit::MapPageIndex(uint64_t page_index) const {
+  if (kind != kExchange || !range.ContainsPage(page_index)) return page_index;
+  const uint64_t offset = page_index * kPageSize - range.offset;
+  return (range.offset + (offset + range.size / 2) % range.size) / kPageSize;
+}
+
 void Image::ApplyEdit(const Edit& edit, uint64_t page_index, Page page) {
-  if (edit.page_step > 0) {
+  if (edit.kind == Edit::kFlip) {
     if (page_index % edit.page_step != 0) return;
     const uint64_t hash = HashPair(edit.seed, page_index);
     page[hash % kPageSize] ^= 1U << (hash / kPageSize % 8);
@@ -132,7 +138,10 @@ void Image::ApplyEdit(const Edit& edit, uint64_t page_index, Page page) {
   const uint64_t page_offset = page_index * kPageSize;
   const uint64_t begin = std::max(edit.range.offset, page_offset);
   const uint64_t end = std::min(edit.range.offset + edit.range.size, page_offset + kPageSize);
-  if (begin < end) std::ranges::fill(page.subspan(begin - page_offset, end - begin), edit.value);
+  if (begin >= end) return;
+  const std::span<uint8_t> bytes = page.subspan(begin - page_offset, end - begin);
+  if (edit.kind == Edit::kFill) std::ranges::fill(bytes, edit.value);
+  if (edit.kind == Edit::kRandomFill) FillBytes(HashPair(edit.seed, page_index), bytes);
 }
 
 void Image::GenerateInitialPage(uint64_t page_index, Page page) const {
@@ -171,24 +180,35 @@ uint64_t Image::SelectPage(const ScanPlan& scan, uint64_t read_index) const {
 
 bool Image::VerifyPage(uint64_t page_index, const Recorder& recorder) const {
   std::array<uint8_t, kPageSize> expected{};
-  GenerateInitialPage(page_index, expected);
-  for (const Edit& edit : edits_) ApplyEdit(edit, page_index, expected);
+  uint64_t model_index = page_index;
+  std::for_each(edits_.rbegin(), edits_.rend(),
+                [&](const Edit& edit) { model_index = edit.MapPageIndex(model_index); });
+  GenerateInitialPage(model_index, expected);
+  for (const Edit& edit : edits_) {
+    ApplyEdit(edit, model_index, expected);
+    model_index = edit.MapPageIndex(model_index);
+  }
   // One copy, so that a page that is wrong only briefly is still reported as it was read.
   std::array<uint8_t, kPageSize> actual{};
   std::ranges::copy(GetPage(page_index), actual.begin());
   if (actual == expected) return true;
 
+  // The kernel can reclaim a freed page even during the copy.
+  const bool may_be_zero = freed_range_.ContainsPage(page_index);
   uint64_t wrong_byte_count = 0;
   for (uint64_t offset = 0; offset < kPageSize; ++offset) {
-    if (actual[offset] != expected[offset]) ++wrong_byte_count;
+    if (actual[offset] != expected[offset] && !(may_be_zero && actual[offset] == 0)) {
+      ++wrong_byte_count;
+    }
   }
+  if (wrong_byte_count == 0) return true;
   recorder.RecordEvent(
       "page_mismatch",
       {{"page_index", page_index},
        {"address", reinterpret_cast<uintptr_t>(GetPage(page_index).data())},
        {"first_wrong_offset", std::ranges::mismatch(actual, expected).in1 - actual.begin()},
        {"wrong_byte_count", wrong_byte_count},
-       {"is_zero", actual == std::array<uint8_t, kPageSize>{}}});
+       {"is_zero", IsZero(actual)}});
   return false;
 }
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "content.h"
@@ -17,6 +18,8 @@ class Image {
   struct Range {
     uint64_t offset = 0;
     uint64_t size = 0;
+
+    bool ContainsPage(uint64_t page_index) const { return page_index * kPageSize - offset < size; }
   };
 
   // Mixes random, compressible, repeated, zeroed and never touched pages. Never unmapped.
@@ -27,6 +30,9 @@ class Image {
   uint8_t* GetAddress(Range range) const { return bytes_ + range.offset; }
   Range ChooseRange(uint64_t max_size) const;  // Random and unaligned.
 
+  // Whether private anonymous memory of the parent is a mapping of a file in this process.
+  bool IsMappedFromHostImage() const;
+
   // Equal in two processes only if their models are equal.
   uint64_t ComputeModelDigest() const;
 
@@ -36,11 +42,17 @@ class Image {
   // Applies random writes, ff_discard_memory and MADV_DONTNEED.
   void EditRandomRanges(const Recorder& recorder);
 
+  // Changes pages at a random offset, and records a "change" event.
+  void ApplyChange(const ChangePlan& change, const Recorder& recorder);
+
+  // A page that was given to MADV_FREE holds its bytes or zeros. This makes the outcome permanent.
+  void ResolveFreedPages();
+
   // Update the model alone, for a write that Flockfork, the kernel or another process makes.
   void ExpectZeros(Range range);
   void ExpectFlippedBytes(uint64_t seed, uint64_t page_step);
 
-  // Calls mremap(2), unless a discard may have split the mapping, as docs/api.md allows.
+  // Calls mremap(2) once, unless a change or a discard may have split the mapping.
   void MoveMapping();
 
   // Compares pages with the model. Records "page_mismatch" events, and "scan" events as progress.
@@ -48,16 +60,26 @@ class Image {
 
  private:
   struct Edit {
-    Range range;  // Filled with `value`, if page_step is 0.
-    uint8_t value = 0;
-    uint64_t page_step = 0;  // Otherwise the arguments of FlipBytes.
+    enum Kind : uint8_t { kFill, kRandomFill, kFlip, kExchange };
+
+    Kind kind = kFill;
+    Range range;             // kExchange exchanges its halves.
+    uint8_t value = 0;       // Of kFill.
+    uint64_t page_step = 0;  // Of kFlip.
     uint64_t seed = 0;
+
+    // Maps a page's index before this edit to its index after it, and the reverse.
+    uint64_t MapPageIndex(uint64_t page_index) const;
   };
   using Page = std::span<uint8_t, kPageSize>;
 
   Page GetPage(uint64_t page_index) const {
     return Page(bytes_ + page_index * kPageSize, kPageSize);
   }
+  static uint8_t* MapMemory(uint64_t size, int flags, void* address = nullptr);
+  void ReplaceWithFileMapping();
+  void WriteRandomBytes(std::string_view route, Range range);
+  void ExchangeHalves(Range range);
   static void ApplyEdit(const Edit& edit, uint64_t page_index, Page page);
   void GenerateInitialPage(uint64_t page_index, Page page) const;
   uint64_t SelectPage(const ScanPlan& scan, uint64_t read_index) const;
@@ -66,7 +88,9 @@ class Image {
   ImagePlan plan_;
   uint8_t* bytes_;
   std::vector<Edit> edits_;
-  bool has_discarded_range_ = false;
+  Range freed_range_;
+  int file_fd_ = -1;
+  bool may_be_split_ = false;
 };
 
 }  // namespace flockfork::promises

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <memory>
 #include <mutex>
 
 #include "roles.h"
@@ -46,10 +47,18 @@ void MakeInvalidCalls(const Member& member) {
                           ff_discard_memory(reinterpret_cast<void*>(kPageSize), kPageSize));
 }
 
-void RunParent(const ForkPlan& plan, ProcessState& state, const Member& member) {
+// `task_queue` is null unless the fork was made for a standalone queue.
+void RunParent(const ForkPlan& plan, ProcessState& state, const Member& member,
+               ff_cluster* task_queue) {
   const Recorder& recorder = member.GetRecorder();
-  state.image.FlipBytes(GetRandomValue(), 1);  // No clone may see these writes.
+  if (plan.parent_write_page_step > 0) {  // No clone may see these writes.
+    state.image.FlipBytes(GetRandomValue(), plan.parent_write_page_step);
+  }
   ObserveClones(member);
+  if (plan.tasks.task_count > 0) {
+    SubmitAndReceiveTasks(plan.tasks, task_queue != nullptr ? task_queue : member.GetCluster(),
+                          recorder);
+  }
   if (plan.parent_ending == "crash") {
     recorder.RecordEvent("planned_exit", {{"status", -SIGKILL}});
     raise(SIGKILL);
@@ -89,10 +98,23 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
   static std::once_flag hook_flag;
   std::call_once(hook_flag, ff_register_clone_hook, RecordHookCall, nullptr);
   hook_clone_ids.clear();
+  for (const ChangePlan& change : plan.changes) state.image.ApplyChange(change, job_recorder);
+  usleep(plan.delay_ms * 1000);
 
   // A failed call yields no fork ID, so the history identifies forks by a label of its own.
   const Recorder recorder =
       job_recorder.ExtendContext({{"fork", std::to_string(GetRandomValue())}});
+  ff_cluster* task_queue = nullptr;
+  ff_task_queue_address queue_address{};
+  if (plan.tasks.window_size > 0) {
+    const ff_task_queue_options queue_options = {.ordered_window_bytes = plan.tasks.window_size};
+    const double open_time = GetTime();
+    const int result = ff_open_task_queue(&queue_options, &queue_address, &task_queue);
+    job_recorder.RecordReturn("task_queue_open", open_time, result);
+    if (result < 0) return;
+  }
+  const std::unique_ptr<ff_cluster, decltype(&ff_close_cluster)> queue_owner(task_queue,
+                                                                             ff_close_cluster);
   const ff_fork_options options = {plan.clone_count, plan.min_clone_count, plan.max_attempts,
                                    plan.timeout_ms};
   const uint32_t flags = (plan.stdout_is_result ? FF_FORK_STDOUT_IS_RESULT : 0) |
@@ -102,6 +124,7 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
                                      {"max_attempts", plan.max_attempts},
                                      {"timeout_ms", plan.timeout_ms},
                                      {"has_standby", plan.has_standby},
+                                     {"is_ordered", plan.tasks.window_size > 0},
                                      {"model_digest", state.image.ComputeModelDigest()},
                                      {"machine", GetMachineId()},
                                      {"uid", geteuid()}});
@@ -109,17 +132,20 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
   WriterThread writer(recorder);
   ff_cluster* cluster = nullptr;
   const double call_time = GetTime();
-  const int result = ff_fork_with_flags(&options, flags, &cluster);
+  const int result = task_queue == nullptr
+                         ? ff_fork_with_flags(&options, flags, &cluster)
+                         : ff_fork_for_task_queue(&options, flags, &queue_address, &cluster);
   if (result <= 0) {
     recorder.RecordReturn("fork", call_time, result);
     writer.StopInParent();
   }
   if (result < 0) return;
 
-  const Member member(
-      cluster, result, plan, recorder,
-      {{"hook_clone_ids", hook_clone_ids}, {"model_digest", state.image.ComputeModelDigest()}});
-  if (result == 0) return RunParent(plan, state, member);
+  const Member member(cluster, result, plan, recorder,
+                      {{"hook_clone_ids", hook_clone_ids},
+                       {"model_digest", state.image.ComputeModelDigest()},
+                       {"maps_host_image", state.image.IsMappedFromHostImage()}});
+  if (result == 0) return RunParent(plan, state, member, task_queue);
   writer.VerifyInClone(member.GetRecorder());
   state.image.ExpectZeros(scratch_range);
   RunClone(plan, state, member, job_recorder);

@@ -20,4 +20,8 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
 [[noreturn]] void RunClone(const ForkPlan& plan, ProcessState& state, const Member& member,
                            const Recorder& job_recorder);
 
+// The two sides of a fork's tasks.
+void SubmitAndReceiveTasks(const TaskPlan& plan, ff_cluster* queue, const Recorder& recorder);
+void ExecuteTasks(const TaskPlan& plan, const Image& image, const Member& member);
+
 }  // namespace flockfork::promises

@@ -1,0 +1,83 @@
+"""Tasks. Every input, and the output of every run, is identified by a digest of random bytes."""
+
+import errno
+from collections.abc import Iterator
+
+from promises.history import Event, Fork, group_events
+
+FF_TASK_CRASHED = 1
+FF_TASK_FATAL = 2
+
+
+def _get_receipts(fork: Fork) -> list[Event]:
+    """Returns the outputs and cancellations that the parent has received."""
+    return [event for event in fork.find_events("task_output") if "task_id" in event]
+
+
+def check_task_inputs(fork: Fork) -> Iterator[object]:
+    """Tasks get the IDs 0, 1, 2, ..., and each run gets the input that has its task's ID."""
+    for submission in fork.find_events("task_submit"):
+        if submission["result"] >= 0 and submission["result"] != submission["task_id"]:
+            yield submission
+    digests = {call["task_id"]: call["digest"] for call in fork.find_events("task_submit_call")}
+    for claim in fork.find_events("task_claim", result=1):
+        if claim["digest"] != digests.get(claim["task_id"]):
+            yield claim
+
+
+def check_task_outputs(fork: Fork) -> Iterator[object]:
+    """An output has the bytes that one run of its task offered, on the clone that it names."""
+    offers = group_events(fork.find_events("task_complete_call"), "task_id", "digest", "member")
+    for output in fork.find_events("task_output", result=1):
+        if (output["task_id"], output["digest"], output["clone_id"]) not in offers:
+            yield output
+
+
+def check_single_task_output(fork: Fork) -> Iterator[object]:
+    """The parent receives no task twice, and every task before the end of the outputs."""
+    receipts_by_id = group_events(_get_receipts(fork), "task_id")
+    yield from (receipts for receipts in receipts_by_id.values() if len(receipts) > 1)
+    submitted_ids = {call["task_id"] for call in fork.find_events("task_submit_call")}
+    close = fork.find_event("task_close_call")
+    for end in fork.find_events("task_output", result=0):
+        if submitted_ids != receipts_by_id.keys() or not close or end["time"] < close["time"]:
+            yield end, sorted(submitted_ids ^ receipts_by_id.keys())
+
+
+def check_task_order(fork: Fork) -> Iterator[object]:
+    """In ordered delivery, an output follows the outputs or cancellations of all earlier tasks."""
+    received_ids: set[int] = set()
+    for receipt in _get_receipts(fork) if fork.call["is_ordered"] else ():
+        if receipt["result"] == 1 and not received_ids.issuperset(range(receipt["task_id"])):
+            yield receipt
+        received_ids.add(receipt["task_id"])
+
+
+def check_task_cancellation(fork: Fork) -> Iterator[object]:
+    """A task is cancelled only by FF_TASK_FATAL or by max_attempts crashes of its own."""
+    for cancellation in fork.find_events("task_output", result=-errno.ECANCELED):
+        task_id = cancellation["task_id"]
+        crashes = fork.find_events("planned_exit", task_id=task_id)
+        crashes += fork.find_events("task_fail_call", task_id=task_id, failure=FF_TASK_CRASHED)
+        fatal_call = fork.find_event("task_fail_call", task_id=task_id, failure=FF_TASK_FATAL)
+        if len(crashes) < fork.max_attempts and not fatal_call:
+            yield cancellation, crashes
+
+
+def check_end_of_claims(fork: Fork) -> Iterator[object]:
+    """ff_claim_task returns 0 only once the tasks are closed or the parent is gone."""
+    causes = fork.find_events("task_close_call") + fork.find_events("planned_exit", member=0)
+    for end in fork.find_events("task_claim", result=0):
+        is_early = all(fork.history.is_before(end["time"], cause["time"]) for cause in causes)
+        if is_early and not fork.is_killed and not fork.is_parent_disturbed():
+            yield end
+
+
+RULES = (
+    check_task_inputs,
+    check_task_outputs,
+    check_single_task_output,
+    check_task_order,
+    check_task_cancellation,
+    check_end_of_claims,
+)
