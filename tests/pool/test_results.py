@@ -108,7 +108,9 @@ def test_pool_short_of_disk_refuses_forks_and_keeps_results(create_pool, tmp_pat
     fork_id = run_fork(pool, 1, 7)
     refusal = pool.run_guest("scripted_member", 1, 0, 0, 1000, 1).stdout
     assert refusal.startswith("-11 ") and "disk" in refusal
+    pool.inject_fault("host0,host1", "fill-disk")
     check_results(pool, fork_id, tmp_path, 1, 7)
+    pool.inject_fault("host0,host1", "free-disk")
     pool.run_command("remove", fork_id)
     run_fork(pool, 1, 1)
 

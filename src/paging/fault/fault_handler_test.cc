@@ -308,7 +308,7 @@ TEST_P(FaultHandlerTest, DetachedAnonymousGrowthAboveAFileMappingReadsZeros) {
   EXPECT_EQ(TestFork(host_, image_).RunClone(grow_and_detach), 0);
 }
 
-TEST_P(CopiedMemoryTest, AnonymousGrowthReadsZerosAfterAFileMappingIsUnmapped) {
+TEST_P(FaultHandlerTest, AnonymousGrowthReadsZerosAfterAFileMappingIsUnmapped) {
   UseAlternatingExtents();
   const auto grow_heap = [&] {
     UnmapPages({24, 8});
@@ -319,6 +319,10 @@ TEST_P(CopiedMemoryTest, AnonymousGrowthReadsZerosAfterAFileMappingIsUnmapped) {
     FF_CHECK(image_->Matches(moved, {16, 8}) && IsZero(moved + 8 * kPageSize, 72));
   };
   EXPECT_EQ(TestFork(host_, image_).RunClone(grow_heap), 0);
+}
+
+TEST_P(CopiedMemoryTest, StackGrowthReadsZerosAfterAFileMappingIsUnmapped) {
+  UseAlternatingExtents();
   const auto grow_stack = [&] {
     UnmapPages({24, 8});
     RemapPages(GetTestPage(8), 8, 8, MREMAP_MAYMOVE | MREMAP_FIXED,
