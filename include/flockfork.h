@@ -204,13 +204,15 @@ int ff_wait_task_redundant(ff_cluster* cluster, uint64_t task_id, int timeout_ms
 
 /* ---- Standalone task queues ----
  * A process can open a queue without forking. Any process of the same user, on any host, can then
- * fork clones that claim their tasks from it. Those clones end with the queue. */
+ * fork clones that claim their tasks from it. Those clones end with the queue. No task starts
+ * while about 64 MiB of output wait for the owner, which must therefore receive while it submits.
+ */
 
 /* A field that is 0 takes its default. */
 typedef struct {
   /* Selects delivery in order of task ID; -ECANCELED is still reported at once. No further task
-   * starts while this many bytes of output wait for an earlier task, or about 64 MiB wait for the
-   * caller, who must therefore receive while it submits. Default: order of completion. */
+   * starts while this many bytes of output wait for an earlier task.
+   * Default: order of completion. */
   uint64_t ordered_window_bytes;
   /* ff_submit_task waits while unfinished tasks hold this much input. Default: 256 MiB. */
   uint64_t max_input_bytes;

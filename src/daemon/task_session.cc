@@ -20,7 +20,7 @@ class TaskSession {
 
   void ServeCalls() {
     WaitLimit limit{.is_abandoned = [this] { return connection_.IsClosedByGuest(); }};
-    for (Call call; ReceiveAll(connection_.GetFd(), &call, sizeof call) == 0;) {
+    for (Call call; ReceiveCall(call).ok();) {
       limit.deadline = call.timeout_ms < 0
                            ? TimePoint::max()
                            : Clock::now() + std::chrono::milliseconds(call.timeout_ms);
@@ -41,8 +41,14 @@ class TaskSession {
   }
 
   absl::Status ReceiveBytes(void* buffer, size_t size_bytes) {
-    return CheckTransfer(ReceiveAll(connection_.GetFd(), buffer, size_bytes));
+    char* destination = static_cast<char*>(buffer);
+    const size_t copied_bytes = unread_bytes_.copy(destination, size_bytes);
+    unread_bytes_.remove_prefix(copied_bytes);
+    return CheckTransfer(
+        ReceiveAll(connection_.GetFd(), destination + copied_bytes, size_bytes - copied_bytes));
   }
+
+  bool HasBufferedCall() const { return unread_bytes_.size() >= sizeof(Call); }
 
   // `payload` can be null.
   absl::Status SendReply(const guest_protocol::Reply& reply, std::string_view prefix = {},
@@ -68,12 +74,24 @@ class TaskSession {
   static absl::Status RejectCall() { return absl::InvalidArgumentError("the call is malformed"); }
 
  private:
+  // Reads ahead, so that many small submissions cost one system call.
+  absl::Status ReceiveCall(Call& call) {
+    if (unread_bytes_.empty()) {
+      const ssize_t size_bytes =
+          recv(connection_.GetFd(), read_buffer_.data(), read_buffer_.size(), 0);
+      if (size_bytes > 0) unread_bytes_ = {read_buffer_.data(), static_cast<size_t>(size_bytes)};
+    }
+    return ReceiveBytes(&call, sizeof call);
+  }
+
   static absl::Status CheckTransfer(int error) {
     return error == 0 ? absl::OkStatus() : absl::ErrnoToStatus(-error, "the session has ended");
   }
 
   GuestConnection& connection_;
   std::vector<std::byte> scratch_;
+  std::array<char, 8192> read_buffer_{};
+  std::string_view unread_bytes_;
 };
 
 // Holds the queue only during a call, since a fork(2) child of the owner can keep a session open.
@@ -119,6 +137,7 @@ class ConsumerSession : public TaskSession {
     auto input = queue.GetInputStore().AllocatePayload(size_bytes, /*is_required=*/true);
     FF_RETURN_IF_ERROR(ReceivePayload(*input));
     queue.AddTask(std::move(input));
+    if (!HasBufferedCall()) queue.RunDueActions();
     return absl::OkStatus();
   }
 

@@ -64,6 +64,7 @@ int DaemonConnection::ReleaseIfIntact() {
 }
 
 bool DaemonConnection::WaitUntilReadable(Deadline deadline) const {
+  if (deadline.GetRemainingMilliseconds() < 0) return true;  // The read itself waits.
   pollfd poll_entry{.fd = socket_.Get(), .events = POLLIN};
   while (poll(&poll_entry, 1, deadline.GetRemainingMilliseconds()) <= 0) {
     if (deadline.HasExpired()) return false;

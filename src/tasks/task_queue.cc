@@ -21,6 +21,11 @@ static_assert(static_cast<int>(RunOutcome::kRedundant) == proto::TaskTimeline::R
               static_cast<int>(RunOutcome::kLost) == proto::TaskTimeline::LOST &&
               static_cast<int>(RunOutcome::kCrashed) == proto::TaskTimeline::CRASHED);
 
+uint64_t GetWindowBytes(const ff_task_queue_options& options, bool is_standalone) {
+  if (options.ordered_window_bytes != 0) return options.ordered_window_bytes;
+  return is_standalone ? 2 * TaskScheduler::kMaxReadyBytes : 0;
+}
+
 // Returns -EHOSTDOWN if etcd shows that every clone of `fork_ids` is final.
 absl::Status CheckForRunningClone(ForkStore& forks, const std::set<std::string>& fork_ids) {
   std::string failure;
@@ -67,7 +72,7 @@ class TaskQueue::WorkerHandler : public TaskStream::Handler {
 };
 
 TaskQueue::TaskQueue(const ClusterContext& context, TimelineRecorder& recorder,
-                     const ff_task_queue_options& options)
+                     const ff_task_queue_options& options, bool is_standalone)
     : context_(context),
       recorder_(recorder),
       max_input_bytes_(options.max_input_bytes != 0 ? options.max_input_bytes
@@ -76,8 +81,8 @@ TaskQueue::TaskQueue(const ClusterContext& context, TimelineRecorder& recorder,
                                                   max_input_bytes_)),
       output_store_(std::make_shared<PayloadStore>(
           context.admission, context.data_directory,
-          std::max(options.ordered_window_bytes, kOutputMemoryBytes))),
-      scheduler_(*this, options.ordered_window_bytes),
+          std::max(GetWindowBytes(options, is_standalone), kOutputMemoryBytes))),
+      scheduler_(*this, GetWindowBytes(options, is_standalone)),
       outputs_(output_store_, /*is_ordered=*/options.ordered_window_bytes != 0) {}
 
 absl::Status TaskQueue::AcquireSubmitterRole(const WaitLimit& limit) {
@@ -98,6 +103,7 @@ absl::StatusOr<task_protocol::Credit> TaskQueue::WaitForCredit(uint64_t input_by
                                                                const WaitLimit& limit) {
   const absl::MutexLock lock(&mutex_);
   if (scheduler_.IsClosed()) return MakeGuestError(EPIPE, "ff_close_tasks has been called");
+  UpdateWorkers();
   bool is_disk_full = false;
   FF_RETURN_IF_ERROR(WaitForProgress(limit, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     outputs_.RecheckStorage();
@@ -129,7 +135,6 @@ void TaskQueue::AddTask(std::shared_ptr<const Payload> input) {
     SetEndReason(MakeNoSpaceError(context_.this_host.name(), "input", scheduler_.GetNextTaskId(),
                                   input->GetSize()));
   }
-  UpdateWorkers();
 }
 
 void TaskQueue::CloseTasks() {
@@ -234,7 +239,7 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
     run = scheduler_.FailRun(worker_id, header.task_id, static_cast<RunFailure>(header.value));
   } else {
     run = scheduler_.CompleteRun(worker_id, header.task_id, std::chrono::microseconds(header.value),
-                                 Clock::now());
+                                 payload->GetSize(), Clock::now());
   }
   if (run) FinishTask(worker_id, header, *run, std::move(payload));
 }

@@ -17,13 +17,13 @@ class TimelineRecorder;
 class TaskQueue : private TaskScheduler::Listener {
  public:
   TaskQueue(const ClusterContext& context, TimelineRecorder& recorder,
-            const ff_task_queue_options& options);
+            const ff_task_queue_options& options, bool is_standalone);
 
   // One session at a time is the submitter, which alone makes the three calls after these two.
   absl::Status AcquireSubmitterRole(const WaitLimit& limit);
   void ReleaseSubmitterRole();
   absl::StatusOr<task_protocol::Credit> WaitForCredit(uint64_t input_bytes, const WaitLimit& limit);
-  void AddTask(std::shared_ptr<const Payload> input);
+  void AddTask(std::shared_ptr<const Payload> input);  // It starts with RunDueActions.
   void CloseTasks();
   PayloadStore& GetInputStore() { return *input_store_; }
 

@@ -54,6 +54,7 @@ void TaskScheduler::ResumeRun(WorkerId worker_id, uint64_t task_id, TimePoint no
 std::optional<TaskScheduler::FinalRun> TaskScheduler::CompleteRun(WorkerId worker_id,
                                                                   uint64_t task_id,
                                                                   Duration execution_time,
+                                                                  uint64_t output_bytes,
                                                                   TimePoint now) {
   const std::optional<TaskRun> run = EndRun(worker_id, task_id, RunOutcome::kCounted);
   if (!run) return std::nullopt;
@@ -66,7 +67,7 @@ std::optional<TaskScheduler::FinalRun> TaskScheduler::CompleteRun(WorkerId worke
     if (other.runs.at(task_id).start_time < run->start_time) other.is_slow = true;
   }
   if (samples_.size() == kSampleCount) samples_.pop_front();
-  samples_.push_back({now - run->start_time, execution_time, task.input_bytes});
+  samples_.push_back({now - run->start_time, execution_time, task.input_bytes, output_bytes});
   newest_counted_start_time_ = std::max(newest_counted_start_time_, run->start_time);
   return FinishTask(task_id, *run);
 }
@@ -161,7 +162,7 @@ bool TaskScheduler::IsEligible(const Worker& worker, const Task& task,
   return eligibility == Eligibility::kAnyWithPrefetch && worker.accepts_prefetch &&
          prefetch_count <= kMaxPrefetchCount &&
          prefetch_count * median_.execution_time <= kPrefetchTime &&
-         prefetch_count * task.input_bytes <= kMaxPrefetchBytes;
+         prefetch_count * (task.input_bytes + median_.output_bytes) <= kMaxPrefetchBytes;
 }
 
 bool TaskScheduler::TryStartRun(uint64_t task_id, Eligibility eligibility, TimePoint now) {
@@ -191,7 +192,7 @@ void TaskScheduler::UpdateMedians() {
     return (*middle).*field;
   };
   median_ = {compute_median(&Sample::turnaround_time), compute_median(&Sample::execution_time),
-             compute_median(&Sample::input_bytes)};
+             compute_median(&Sample::input_bytes), compute_median(&Sample::output_bytes)};
 }
 
 void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
@@ -221,7 +222,7 @@ void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
     if (age > 2 * expected_time) {
       // If no later run has finished either, all tasks have become more expensive.
       const bool is_overtaken = newest_counted_start_time_ > start_time + expected_time / 2;
-      const bool stalls_consumer = window_bytes_ > 0 && task_id == GetFirstUnfinishedId() &&
+      const bool stalls_consumer = backlog.blocked_bytes > 0 && task_id == GetFirstUnfinishedId() &&
                                    age > std::max<Duration>(4 * expected_time, 1s);
       const bool is_urgent = is_overtaken && (is_window_filling || stalls_consumer);
       (is_urgent ? urgent_repeats_ : optional_repeats_).push_back({task_id, Eligibility::kAny});

@@ -59,10 +59,10 @@ class TaskScheduler {
     uint32_t run_count = 0;
   };
 
-  // In ordered delivery, no new task starts while the consumer is this far behind.
+  // With a window, no new task starts while the consumer is this far behind.
   static constexpr uint64_t kMaxReadyBytes = uint64_t{64} << 20;
 
-  // `window_bytes` is ff_task_queue_options.ordered_window_bytes.
+  // No new task starts while the backlog has `window_bytes`. 0 means no limit.
   TaskScheduler(Listener& listener, uint64_t window_bytes)
       : listener_(listener), window_bytes_(window_bytes) {}
 
@@ -79,7 +79,7 @@ class TaskScheduler {
 
   // These two end a run, and return it if that finishes its task. They ignore an unknown run.
   std::optional<FinalRun> CompleteRun(WorkerId worker_id, uint64_t task_id, Duration execution_time,
-                                      TimePoint now);
+                                      uint64_t output_bytes, TimePoint now);
   std::optional<FinalRun> FailRun(WorkerId worker_id, uint64_t task_id, RunFailure failure);
 
   // Call it after any of the methods above, after a change of `backlog`, and at the returned time.
@@ -114,6 +114,7 @@ class TaskScheduler {
     Duration turnaround_time = 1s;  // Includes the transfers.
     Duration execution_time = 1s;
     uint64_t input_bytes = 0;
+    uint64_t output_bytes = 0;
   };
 
   // The workers that may take a task, if they have a free slot.

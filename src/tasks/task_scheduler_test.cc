@@ -137,7 +137,8 @@ class SimulatedJob : public TaskScheduler::Listener {
     if (run.is_cancelled) {
       EXPECT_FALSE(scheduler_.FailRun(worker_id, task_id, RunFailure::kReturned));
     } else if (!crashing_ids.contains(task_id)) {
-      EXPECT_NE(scheduler_.CompleteRun(worker_id, task_id, 1s, now_).has_value(), was_finished);
+      EXPECT_NE(scheduler_.CompleteRun(worker_id, task_id, 1s, kTaskBytes, now_).has_value(),
+                was_finished);
       if (finished_ids.insert(task_id).second) blocked_ids_.insert(task_id);
     } else {
       const bool is_last = run.is_exclusive && ++crash_counts_[task_id] == kMaxAttempts;

@@ -31,7 +31,7 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     const GuestProcess& owner, const ff_task_queue_options& options) {
   ff_task_queue_address address{.queue_id = GenerateRandom<uint64_t>() | 1};
   absl::SNPrintF(address.host_name, sizeof address.host_name, "%s", context_.this_host.name());
-  auto queue = std::make_shared<TaskQueue>(context_, recorder_, options);
+  auto queue = std::make_shared<TaskQueue>(context_, recorder_, options, /*is_standalone=*/true);
 
   const absl::MutexLock lock(&mutex_);
   const auto has_same_user = [&](const auto& entry) { return entry.second.owner.uid == owner.uid; };
@@ -83,7 +83,8 @@ absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::GetParentQueue(const std
   if (!IsParentPresent(fork_id)) return MakeQueueLostError();
   std::shared_ptr<TaskQueue>& queue = parent_queues_[fork_id];
   if (queue != nullptr) return queue;
-  queue = std::make_shared<TaskQueue>(context_, recorder_, ff_task_queue_options{});
+  queue = std::make_shared<TaskQueue>(context_, recorder_, ff_task_queue_options{},
+                                      /*is_standalone=*/false);
   queue->AttachFork(fork_id);
   std::thread([this, queue, fork_id] {
     RunQueue(*queue, [&] { return IsParentPresent(fork_id); });

@@ -166,7 +166,10 @@ absl::Status TaskStream::PrepareUnsentBytes() {
 
 std::optional<TaskStream::Frame> TaskStream::TakeFrame() {
   const absl::MutexLock lock(&mutex_);
-  if (queued_frames_.empty()) return std::nullopt;
+  if (queued_frames_.empty()) {
+    is_write_requested_ = false;
+    return std::nullopt;
+  }
   Frame frame = std::move(queued_frames_.front());
   queued_frames_.pop_front();
   return frame;
@@ -177,14 +180,15 @@ bool TaskStream::IsSendingFinished() {
   return is_finishing_ && queued_frames_.empty();
 }
 
-void TaskStream::SendFrame(FrameHeader header, std::shared_ptr<const Payload> payload) {
+void TaskStream::SendFrame(FrameHeader header, std::shared_ptr<const Payload> payload,
+                           bool is_deferred) {
   header.payload_bytes = payload != nullptr ? payload->GetSize() : 0;
   absl::ReleasableMutexLock lock(&mutex_);
   if (is_finishing_) return;
-  const bool was_empty = queued_frames_.empty();
   queued_frames_.push_back({header, std::move(payload)});
+  if (is_deferred || std::exchange(is_write_requested_, true)) return;
   lock.Release();
-  if (was_empty) eventfd_write(wake_event_.Get(), 1);
+  eventfd_write(wake_event_.Get(), 1);
 }
 
 void TaskStream::FinishSending() {

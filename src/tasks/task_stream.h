@@ -73,8 +73,10 @@ class TaskStream {
   // In place of ExchangeFrames: sends one frame of `type`, and waits for the end of the stream.
   void SendOnlyFrame(FrameType type);
 
-  // These two are thread-safe and do not block. SendFrame sets header.payload_bytes.
-  void SendFrame(FrameHeader header, std::shared_ptr<const Payload> payload = nullptr);
+  // These two are thread-safe and do not block. SendFrame sets header.payload_bytes. A deferred
+  // frame can wait until after the next call of Handler::RunDueActions.
+  void SendFrame(FrameHeader header, std::shared_ptr<const Payload> payload = nullptr,
+                 bool is_deferred = false);
   // Closes the stream after the queued frames, and drops later ones.
   void FinishSending();
 
@@ -112,6 +114,7 @@ class TaskStream {
 
   absl::Mutex mutex_;
   std::deque<Frame> queued_frames_ ABSL_GUARDED_BY(mutex_);
+  bool is_write_requested_ ABSL_GUARDED_BY(mutex_) = false;  // Until queued_frames_ is empty.
   bool is_finishing_ ABSL_GUARDED_BY(mutex_) = false;
 };
 

@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kMemoryLimitBytes = uint64_t{256} << 20;
 // A prefetched task returns to the queue if it waits this long behind other tasks.
 constexpr Duration kPrefetchTimeout = 100ms;
+// While the clone has prefetched tasks, its outputs are sent in batches at this interval.
+constexpr Duration kBatchInterval = 3ms;
 constexpr Duration kReconnectInterval = 100ms;
 // A host without a lease can be paused or partitioned, and then still has its queues.
 constexpr Duration kQueueHostTimeout = 20s;
@@ -100,13 +102,14 @@ TimePoint TaskWorker::RunDueActions() {
   changed_.NotifyAll();
   const absl::MutexLock lock(&mutex_);
   const size_t claim_count = GetClaimCount();
-  if (unclaimed_tasks_.size() <= claim_count) return TimePoint::max();
-  const TimePoint expiry_time = unclaimed_tasks_[claim_count].arrival_time + kPrefetchTimeout;
-  if (Clock::now() < expiry_time) return expiry_time;
-  for (; unclaimed_tasks_.size() > claim_count; unclaimed_tasks_.pop_back()) {
-    SendFailure(unclaimed_tasks_.back().id, RunFailure::kReturned);
+  is_batching_ = unclaimed_tasks_.size() > claim_count;
+  if (!is_batching_) return TimePoint::max();
+  if (Clock::now() > unclaimed_tasks_[claim_count].arrival_time + kPrefetchTimeout) {
+    for (; unclaimed_tasks_.size() > claim_count; unclaimed_tasks_.pop_back()) {
+      SendFailure(unclaimed_tasks_.back().id, RunFailure::kReturned);
+    }
   }
-  return TimePoint::max();
+  return Clock::now() + kBatchInterval;
 }
 
 absl::StatusOr<std::optional<TaskWorker::Task>> TaskWorker::ClaimTask(const WaitLimit& limit) {
@@ -216,7 +219,9 @@ uint32_t TaskWorker::GetClaimCount() const {
 // Without a stream the frame is dropped: the queue repeats the runs of a broken stream.
 void TaskWorker::SendFrame(FrameHeader header, std::shared_ptr<const Payload> payload) {
   header.slot_count = held_tasks_.size() + GetClaimCount();
-  if (stream_ != nullptr) stream_->SendFrame(header, std::move(payload));
+  const bool is_deferred = is_batching_ && header.type == FrameType::kOutput &&
+                           payload->GetSize() < Payload::kBlockBytes;
+  if (stream_ != nullptr) stream_->SendFrame(header, std::move(payload), is_deferred);
 }
 
 void TaskWorker::SendFailure(uint64_t task_id, RunFailure failure, std::string_view reason) {

@@ -70,6 +70,7 @@ class TaskWorker : private TaskStream::Handler {
   uint32_t waiting_claim_count_ ABSL_GUARDED_BY(mutex_) = 0;
   // The last claim has timed out. It still asks for a task, or polling would never get one.
   bool has_expired_claim_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_queue_complete_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status claim_status_ ABSL_GUARDED_BY(mutex_);  // What claims return after the end.
