@@ -1,0 +1,39 @@
+# Python's map on tasks
+
+## Problem
+
+`map` gave each clone one slice and returned the values as replicated results. With Zipf costs, or 1 GB of values, it
+took three times as long as `multiprocessing`. It also refused a process with a socket or a log file.
+
+## Task sizes
+
+One item per task balances best, but two million cheap items would take about a minute. Equal chunks put the most
+expensive items of a sorted list into one task, which is why `multiprocessing`'s default takes 10 s below. So tasks have
+one item at both ends of the list, and grow to 1/128 of a clone's share. Sizes that adapt to measured times were not
+tried: the parent would have to submit while it receives, and `imap` runs only when its caller asks.
+
+`map` takes outputs in order of completion and sorts them itself, because ordered delivery would repeat an expensive early
+item on a clone that has other work. `imap` uses ordered delivery, which bounds its memory.
+
+## Numbers
+
+`bench/task_benchmark.py --cases python --clones 6`, alternately, on 32 cores with a load average of about 25 from other
+work. Seconds, including the fork.
+
+| Workload | `flockfork.map` | `multiprocessing` | With `chunksize=1` |
+|---|---|---|---|
+| Zipf costs, sorted | 3.33, 3.35, 3.27 | 10.13, 10.73, 10.21 | 3.15, 4.77, 3.07 |
+| Zipf costs, shuffled | 3.44, 4.28, 3.45 | 3.63, 3.78, 3.60 | 3.37, 3.46, 3.52 |
+| 1 GB of values | 2.67, 1.78, 3.41 | 3.45, 4.32, 2.54 | 2.78, 4.89, 2.15 |
+| Two million calls of `abs` | 0.67, 0.62, 0.37 | 0.40, 0.44, 0.32 | |
+
+The first version took 4.3 to 6.0 s for 1 GB. It prefetched 128 such tasks for each clone, and outputs that the parent
+had not yet unpickled went to disk. Limiting prefetch by output size, together with the batching of short tasks, gave
+0.9, 1.5 and 2.6 s. Pausing the tasks of a standalone queue at 64 MiB then avoided the disk; its gain is within the noise.
+
+## Sockets and log files
+
+A clone needs some descriptor under each number. A closed socket reports a false end of file, and `/dev/null` is always
+ready, so a server thread would spin and compete for the interpreter lock. An empty epoll set fails every transfer, is
+never ready, and can be a member of other epoll sets. Only a file in append mode counts as a log: sending the writes to
+any other file to the clone's log would hide their loss.
