@@ -68,7 +68,8 @@ def run_local(arguments: argparse.Namespace) -> int:
                     if violation_count := report_violations(history, arguments.history / seed):
                         return violation_count
                     coverage += count_coverage(history)
-                    if "faultless" in profile or coverage["forks committed"] >= arguments.forks:
+                    fork_count = coverage["forks committed"] + coverage["map ok"]
+                    if "faultless" in profile or fork_count >= arguments.forks:
                         break
                 print_coverage(coverage)
     return 0

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -9,7 +10,7 @@ import tempfile
 import threading
 import time
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO, Any
@@ -106,12 +107,13 @@ class Client:
             output_path.write_bytes(PREVIOUS_MAP_OUTPUT)
             pipe = pipe_stack.enter_context(_open_pipe(output_path)) if scenario.is_piped else None
             options = [*scenario.options, f"--output={'-' if pipe else output_path}"]
-            for index, data in enumerate(scenario.inputs):
-                input_path = Path(directory, f"input{index}")
-                input_path.write_bytes(data)
-                options.append(f"--input={input_path}")
+            for index, lanes in enumerate(scenario.inputs):
+                paths = [f"{directory}/input{index}-{number}" for number in range(len(lanes))]
+                for path, data in zip(paths, lanes, strict=True):
+                    Path(path).write_bytes(data)
+                options.append(f"--input={','.join(paths)}")
             call_time = time.time()
-            arguments = [*options, "--", *scenario.command]
+            arguments = [*options, "--", *scenario.command] if scenario.command else options
             status = self._run_parent(job, "map", host, *arguments, pipe=pipe)
             pipe_stack.close()
             output = output_path.read_bytes() if output_path.exists() else b""
@@ -128,6 +130,28 @@ class Client:
                 expected_output[: len(output)] if scenario.is_piped else PREVIOUS_MAP_OUTPUT
             ),
         )
+
+    @contextlib.contextmanager
+    def serve_parent(
+        self, name: str, command: Sequence[str], host: str | None
+    ) -> Iterator[Callable[[], bool]]:
+        """Runs `flockfork serve` during the block. Yields a test of whether it still runs."""
+        read_fd, write_fd = os.pipe()
+
+        def run_serve() -> None:
+            with open(write_fd, "wb") as pipe:
+                self._run_parent(name, "serve", host, name, "--", *command, pipe=pipe)
+
+        with open(read_fd, "rb") as output, ThreadPoolExecutor(1) as executor:
+            future = executor.submit(run_serve)
+            try:
+                is_ready = output.readline() == b"ready\n"
+                yield lambda: is_ready and not future.done()
+            finally:
+                with self._lock:
+                    if name in self._jobs:
+                        self._jobs[name].terminate()
+            future.result()
 
     def _run_parent(
         self, job: str, name: str, host: str | None, *arguments: str, pipe: IO[bytes] | None = None

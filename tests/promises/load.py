@@ -10,12 +10,13 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from promises.client import LIVENESS_SECONDS, Client
 from promises.history import SINGLE_JOB_USER_IDS, read_file_events
-from promises.map_scenarios import draw_map_scenario
+from promises.map_scenarios import RESIDENT_COMMAND, draw_map_scenario, draw_resident_scenario
 from promises.scenarios import ScenarioGenerator, ScenarioLimits, draw_skewed_index
 
 USER_IDS = (0, 61001, 61002)
 SINGLE_JOB_USER_PROBABILITY = 0.1
 MAP_JOB_PROBABILITY = 0.1
+JOBS_PER_RESIDENT_PARENT = 6
 MIN_JOB_INTERVAL_SECONDS = 0.25  # Keeps a worker from spinning while its host is down.
 
 
@@ -34,6 +35,19 @@ def run_load(
     """
     stop_event = threading.Event()
 
+    def run_resident_jobs(name: str, parent_host: str | None) -> None:
+        with client.serve_parent(name, RESIDENT_COMMAND, parent_host) as is_serving:
+
+            def run_job(job: str) -> None:
+                generator = random.Random(job)
+                scenario = draw_resident_scenario(generator, name, limits.max_clone_count)
+                if is_serving() and not stop_event.is_set():
+                    client.run_map_job(job, scenario, generator.choice(hosts))
+
+            jobs = [f"{name}-{index}" for index in range(JOBS_PER_RESIDENT_PARENT)]
+            with ThreadPoolExecutor(2) as job_executor:
+                list(job_executor.map(run_job, jobs))
+
     def run_jobs(worker_seed: str) -> None:
         generator = random.Random(worker_seed)
         scenarios = generator_type(worker_seed, limits)
@@ -41,7 +55,9 @@ def run_load(
             job = f"{worker_seed}-{job_index}"
             next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS
             host = hosts[draw_skewed_index(generator, len(hosts))]
-            if generator.random() < MAP_JOB_PROBABILITY:
+            if limits.uses_resident_parents:
+                run_resident_jobs(job, host)
+            elif generator.random() < MAP_JOB_PROBABILITY:
                 client.run_map_job(job, draw_map_scenario(generator, limits.max_clone_count), host)
             else:
                 client.run_job(job, scenarios.draw_scenario(), host, _draw_user_id(generator))

@@ -10,7 +10,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, LocalPool, get_guest_path, wait_until
@@ -33,6 +33,9 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
     "repeat-faultless": (RepeatScenarioGenerator, []),
     "repeat-partial": (RepeatScenarioGenerator, [FaultSchedule.add_partial_faults]),
     "repeat-mixed": (RepeatScenarioGenerator, [FaultSchedule.add_mixed_faults]),
+    "resident-faultless": (ScenarioGenerator, []),
+    "resident-partial": (ScenarioGenerator, [FaultSchedule.add_partial_faults]),
+    "resident-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
     "tasks-faultless": (TaskScenarioGenerator, []),
     "tasks-mixed": (
         TaskScenarioGenerator,
@@ -74,6 +77,7 @@ class LocalCheck:
             add_faults(schedule)
         if profile == "rapid":
             limits = ScenarioLimits(limits.max_clone_count, max_image_mib=4, burst_probability=0.8)
+        limits = replace(limits, uses_resident_parents=profile.startswith("resident"))
         client.record_event("settings", **_get_settings(options))
         end_time = time.monotonic() + options.episode_seconds
         try:

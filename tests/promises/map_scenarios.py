@@ -1,6 +1,9 @@
 """Draws jobs for `flockfork map` whose output is known in advance."""
 
+import bz2
 import gzip
+import itertools
+import lzma
 import random
 from dataclasses import dataclass
 
@@ -9,12 +12,24 @@ from promises.scenarios import draw_log_uniform
 READ_LENGTH = 150
 GENOME_LENGTH = 100_000
 MAX_SMALL_RECORD_COUNT = 100_000
-LARGE_RECORD_COUNT = 220_000  # Above 32 MiB, where slices are cut by bytes instead of by records.
+LARGE_RECORD_COUNT = 220_000
+
+# Copies its input. Its table is large enough to be mapped from a host's image. Each process
+# verifies the table and then changes it, which no other process may see.
+RESIDENT_SCRIPT = """
+open(RANDOM, "<", "/dev/urandom") and read(RANDOM, $table, 20 << 20) and close(RANDOM) or die;
+$checksum = unpack("%32N*", $table);
+open(INPUT, "<", $ARGV[0]) or die;
+print "wrong table\\n" if unpack("%32N*", $table) != $checksum;
+vec($table, $_ << 20, 8) ^= 1 for 0 .. 19;
+print while <INPUT>;
+"""
+RESIDENT_COMMAND = ("perl", "-e", RESIDENT_SCRIPT, "{}")
 
 
 @dataclass(frozen=True)
 class MapScenario:
-    inputs: list[bytes]  # The stored bytes of one file, or of two mate files.
+    inputs: list[list[bytes]]  # The stored bytes of each lane, for one input or two mates.
     options: list[str]
     command: list[str]
     is_piped: bool
@@ -28,14 +43,47 @@ def draw_map_scenario(generator: random.Random, max_clone_count: int) -> MapScen
         record_count = LARGE_RECORD_COUNT
     files = [_draw_lines(generator, record_count) for _ in range(generator.choice([1, 1, 2]))]
     options = [f"--clones={generator.randint(1, max_clone_count)}"]
+    # These options have no effect, and must still be accepted.
     options += generator.choice([[], ["--stream-input"], ["--stream-input", "--max-streams=2"]])
     return MapScenario(
-        inputs=[_encode_lines(generator, lines) for lines in files],
+        inputs=[[_encode_lines(generator, lines)] for lines in files],
         options=options,
         command=["sed", "-n", "p", "{}"] if len(files) == 1 else ["paste", "{1}", "{2}"],
         is_piped=generator.random() < 0.4,
         expected_output=b"".join(b"\t".join(row) + b"\n" for row in zip(*files, strict=True)),
     )
+
+
+def draw_resident_scenario(
+    generator: random.Random, parent_name: str, max_clone_count: int
+) -> MapScenario:
+    """A job in several lanes, for a resident parent that runs RESIDENT_COMMAND."""
+    lanes = [
+        _draw_lines(generator, round(draw_log_uniform(generator, 1, MAX_SMALL_RECORD_COUNT / 2)))
+        for _ in range(generator.randint(1, 4))
+    ]
+    return MapScenario(
+        inputs=[[_encode_lane(generator, lines) for lines in lanes]],
+        # The split check would turn a wrong output into a failure, which a fault excuses.
+        options=[
+            f"--parent={parent_name}",
+            f"--clones={generator.randint(1, max_clone_count)}",
+            "--allow-split-dependence",
+        ],
+        command=[],
+        is_piped=generator.random() < 0.4,
+        expected_output=b"".join(line + b"\n" for line in itertools.chain(*lanes)),
+    )
+
+
+def _encode_lane(generator: random.Random, lines: list[bytes]) -> bytes:
+    match generator.randrange(4):
+        case 0:
+            return bz2.compress(b"\n".join(lines), compresslevel=1)
+        case 1:
+            return lzma.compress(b"\n".join(lines), preset=0)
+        case _:
+            return _encode_lines(generator, lines)
 
 
 def _draw_lines(generator: random.Random, record_count: int) -> list[bytes]:

@@ -35,6 +35,10 @@ def test_tasks_keep_the_promises_under_random_faults(tmp_path):
     assert run_checked_episode("multicast", "tasks-mixed", 8, tmp_path)["task outputs"] > 0
 
 
+def test_resident_parents_keep_the_promises_under_random_faults(tmp_path):
+    assert run_checked_episode("relay", "resident-partial", 24, tmp_path)["map ok"] > 0
+
+
 def test_nested_fork_keeps_the_promises_without_a_fault(create_pool, create_client):
     """In an episode, faults would excuse a nested fork that always fails."""
     client = create_client(create_pool(3))
