@@ -55,6 +55,9 @@ class Generation : public PageSource {
   // Returns whether this host has the snapshot, or is a standby that holds the whole image.
   virtual bool IsComplete() const = 0;
 
+  // See Session::IsHelpingColdHost.
+  virtual bool IsHelpingColdHost() const = 0;
+
   // Returns what a new process maps. The generation must stay open until that process has ended.
   virtual ImageMapping DescribeImageMapping() const = 0;
 

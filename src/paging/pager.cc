@@ -25,6 +25,7 @@ class SnapshotGeneration final : public Generation {
   void SetSourceLossReason(const std::string& /*reason*/) override {}
 
   bool IsComplete() const override { return true; }
+  bool IsHelpingColdHost() const override { return false; }
   ImageMapping DescribeImageMapping() const override { return {}; }
 
   absl::StatusOr<std::unique_ptr<CloneMemory>> AttachClone(

@@ -13,6 +13,8 @@ constexpr Duration kTakeoverTimeout = 5 * kHeartbeatInterval + 50ms;
 constexpr Duration kTakeoverTimeoutStep = 2 * kHeartbeatInterval;
 // A host whose snapshot has died stops serving, so that the standby takes over.
 constexpr uint32_t kMaxReadFailureCount = 8;
+// A cold host repeats its unfinished pull requests several times within this time.
+constexpr Duration kWarmCopyTimeout = 500ms;
 
 }  // namespace
 
@@ -122,6 +124,8 @@ void Peer::HandlePullRequest(Endpoint sender, const proto::PullRequest& request)
     if (server_) server_->HandlePullRequest(sender, request);
   } else if (auto* unicast_sender = GetUnicastSender(sender, request.max_datagram_bytes())) {
     unicast_sender->HandlePullRequest(request);
+    if (request.scope() == proto::PullRequest::WARM)
+      warm_copy_deadline_ = context_.now + kWarmCopyTimeout;
   }
 }
 

@@ -43,6 +43,7 @@ class Peer {
 
   bool IsComplete() const { return !receiver_ || receiver_->GetPageTracker().IsComplete(); }
   bool HasReachedServer() const { return receiver_ && receiver_->HasReachedServer(); }
+  bool IsHelpingColdHost() const { return context_.now < warm_copy_deadline_; }
   bool IsServing() const { return server_.has_value(); }
   const TransportCounters& GetCounters() const { return context_.counters; }
 
@@ -65,6 +66,7 @@ class Peer {
   std::optional<GroupServer> server_;
   absl::btree_map<Endpoint, std::unique_ptr<UnicastSender>> unicast_senders_;
   TimePoint next_expiry_check_time_;
+  TimePoint warm_copy_deadline_;
   // The ID under which each host sends control messages. It changes when the host reopens.
   absl::flat_hash_map<Endpoint, SenderId> incarnations_;
   // When a preferred server was last heard from, or when this host became a standby.

@@ -132,6 +132,12 @@ class UdpSession final : public Session, private PeerIo {
     return is_complete;
   }
 
+  bool IsHelpingColdHost() const override {
+    bool is_helping = false;
+    GetLoop().RunAndWait([&] { is_helping = peer_.IsHelpingColdHost(); });
+    return is_helping;
+  }
+
   bool WaitForServer(Duration timeout) const override {
     return server_reached_.WaitForNotificationWithTimeout(absl::FromChrono(timeout));
   }

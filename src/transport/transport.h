@@ -41,7 +41,8 @@ struct SessionConfig {
   PageSink* sink = nullptr;  // Must outlive the session.
   // Whether PageSink::FillFromCache can succeed, so that digests are worth sending before pages.
   bool has_cached_pages = false;
-  // The data pages that `sink` has from the start.
+  // The data pages that `sink` has from the start. The session completes each 2 MiB block of which
+  // they are at least seven eighths.
   std::vector<PageRange> present_ranges;
 };
 
@@ -68,6 +69,9 @@ class Session {
 
   // Whether the host has every data page outside ImageShape::standby_excluded_ranges.
   virtual bool IsComplete() const = 0;
+
+  // Whether a cold host is copying the image from this one, and would need the server otherwise.
+  virtual bool IsHelpingColdHost() const = 0;
 
   // Returns true once datagrams have passed between this host and a server in both directions, or
   // false after `timeout`.

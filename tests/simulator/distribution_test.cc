@@ -340,6 +340,24 @@ TEST_P(DistributionTest, SameSeedGivesTheSameRun) {
   EXPECT_EQ(first.clone_counters.sent_bytes, second.clone_counters.sent_bytes);
 }
 
+TEST(WarmCopyTest, SiblingsCountAsHelpersUntilTheColdHostIsComplete) {
+  Simulation simulation({.host_count = 5});
+  const Fork fork = simulation.CreateFork(8192, /*servers=*/{0, 1}, /*receivers=*/{1, 2, 3, 4});
+  const Participant& server = simulation.OpenSession(0, fork, {.has_snapshot = true});
+  const Participant& cold_standby = simulation.OpenSession(1, fork);
+  std::vector<const Peer*> siblings;
+  for (size_t host = 2; host < 5; ++host) {
+    siblings.push_back(
+        &simulation.OpenSession(host, fork, {.cached_fraction = 1, .is_cache_inherited = true})
+             .GetPeer());
+  }
+  ASSERT_TRUE(simulation.RunUntil([&] { return cold_standby.GetPeer().IsComplete(); }, 1s));
+  EXPECT_TRUE(std::ranges::all_of(siblings, &Peer::IsHelpingColdHost));
+  EXPECT_EQ(server.GetPeer().GetCounters().sent_pages, 0);
+  simulation.RunFor(1s);
+  EXPECT_TRUE(std::ranges::none_of(siblings, &Peer::IsHelpingColdHost));
+}
+
 // The sender must not follow that queue, or the member never appears slower than the others.
 TEST(MulticastFailureTest, SlowPortThatFillsTheSendQueueDoesNotSlowTheOthers) {
   Scenario scenario{.clone_count = 32,

@@ -8,6 +8,7 @@ namespace {
 
 // A clone's host starts to watch the store after this time without a call of the coordinator.
 constexpr Duration kCoordinatorSilenceTimeout = 2500ms;
+constexpr Duration kHelperPollInterval = 100ms;
 constexpr char kMissingAttemptMessage[] = "its daemon has no process for the attempt";
 
 }  // namespace
@@ -41,6 +42,10 @@ void ForkParticipant::RunUntilEnd() {
       watch =
           context_.forks.WatchFork(fork_id_, std::bind_front(&ForkParticipant::ApplyState, this));
     }
+    if (IsOnlyHelpingColdHost(*state)) {
+      wake_event_->WaitUntil(Clock::now() + kHelperPollInterval);
+      continue;
+    }
     if (ReleaseEndedRoles(*state)) break;
     wake_event_->WaitUntil(watch == nullptr ? watch_start_time : TimePoint::max());
   }
@@ -66,6 +71,13 @@ void ForkParticipant::UpdateCoordinatorDriver(const ForkState& state) {
     coordinator_driver_ = std::make_unique<CoordinatorDriver>(context_, fork_id_, std::move(image),
                                                               view_, call_time_);
   }
+}
+
+// A warm host's clone can end long before a cold host has copied the image from that host.
+bool ForkParticipant::IsOnlyHelpingColdHost(const ForkState& state) const {
+  const auto image = image_.GetImage();
+  return image != nullptr && !state.HasEnded() && allocation_.GetUsage().clone_count == 0 &&
+         image->generation->IsHelpingColdHost();
 }
 
 // Returns true if no role is left.

@@ -70,6 +70,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   // The participant's thread.
   TimePoint GetWatchStartTime() const;
   void UpdateCoordinatorDriver(const ForkState& state);
+  bool IsOnlyHelpingColdHost(const ForkState& state) const;
   bool ReleaseEndedRoles(const ForkState& state);
 
   const ClusterContext& context_;

@@ -26,6 +26,7 @@ class ReceivingGeneration final : public Generation,
     image_->GetSourceTimeout().SetLossReason(reason);
   }
   bool IsComplete() const override { return image_->IsStandby() && session_->IsComplete(); }
+  bool IsHelpingColdHost() const override { return session_->IsHelpingColdHost(); }
   ImageMapping DescribeImageMapping() const override {
     return image_->GetHostImage().DescribeMapping();
   }
