@@ -9,7 +9,7 @@ set -euo pipefail
 build_packages=(
   cmake dpkg-dev file g++ make ninja-build pkg-config python3
   libabsl-dev libarchive-dev libcli11-dev libfuse3-dev libgmock-dev libgrpc++-dev libgtest-dev
-  libipsec-mb-dev libisal-dev liblz4-dev libminimap2-dev libprotobuf-dev
+  libhts3 libipsec-mb-dev libisal-dev liblz4-dev libminimap2-dev libprotobuf-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
   protobuf-compiler protobuf-compiler-grpc zlib1g-dev
 )
@@ -41,16 +41,26 @@ for package in "${packages[@]}"; do
   state=$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null || true)
   [[ $state == installed ]] || missing_packages+=("$package")
 done
-((${#missing_packages[@]} > 0)) || exit 0
+# libhts-dev and prometheus-cpp-dev need conflicting development packages of libcurl. The headers of
+# htslib use neither, so they are unpacked into this directory, where CMake finds them.
+htslib_directory=/usr/local/include/flockfork-htslib
+if ((${#missing_packages[@]} == 0)) && [[ -d $htslib_directory/htslib ]]; then exit 0; fi
 
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
-echo "Installing ${missing_packages[*]}"
+echo "Installing the headers of htslib and these packages: ${missing_packages[*]:-none}"
 run_as_root apt-get update -qq
 run_as_root env DEBIAN_FRONTEND=noninteractive \
   apt-get install -y -qq --no-install-recommends "${missing_packages[@]}"
+
+download_directory=$(mktemp --directory)
+trap 'rm -rf "$download_directory"' EXIT
+cd "$download_directory"
+apt-get -o "APT::Sandbox::User=$(id --user --name)" -qq download libhts-dev
+dpkg-deb --extract libhts-dev_*.deb .
+run_as_root install -D --mode=644 --target-directory="$htslib_directory/htslib" usr/include/htslib/*
 
 # etcd-server enables an unauthenticated server of its own, which Flockfork does not use.
 if [[ -d /run/systemd/system ]]; then

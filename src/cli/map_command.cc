@@ -94,9 +94,17 @@ void AddMapCommand(CLI::App& app) {
       ->type_name("FILE[,FILE...]")
       ->required()
       ->allow_extra_args(false);
-  command.add_option("--output", options.output_path, "Merged output, or - for standard output")
+  command
+      .add_option("--output", options.output_path,
+                  "Merged output, or - for standard output; NAME.bam is BAM, and NAME.gz is BGZF")
       ->type_name("FILE")
       ->required();
+  command
+      .add_option(
+          "--read-group", options.read_group_values,
+          "An @RG line for the SAM header and the records; give it once, or once for each lane")
+      ->type_name("LINE")
+      ->allow_extra_args(false);
   AddForkOptions(command, options.fork_options);
   command.add_flag("--allow-split-dependence", options.allow_split_dependence,
                    "Run a program whose output changes with the points at which its input is cut");

@@ -9,13 +9,15 @@ add_subdirectory(input)
 set(common_sources control_protocol.cc shim_config.cc task_output.cc)
 flockfork_add_library(map_common
   SOURCES ${common_sources} LIBRARIES ff_map_input nlohmann_json::nlohmann_json PkgConfig::zstd)
+add_subdirectory(formats)
 add_subdirectory(worker)
 
-flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} input shim worker)
-list(FILTER test_sources EXCLUDE REGEX "^(input|worker)/")
+flockfork_list_sources(command_sources test_sources
+  EXCLUDE ${common_sources} formats input shim worker)
+list(FILTER test_sources EXCLUDE REGEX "^(formats|input|worker)/")
 flockfork_add_library(map
   SOURCES ${command_sources}
-  LIBRARIES absl::time ff_admin_client ff_guest_calls ff_map_common ff_map_proto PkgConfig::archive)
+  LIBRARIES absl::time ff_admin_client ff_guest_calls ff_map_formats ff_map_proto PkgConfig::archive)
 
 # Empty files whose paths replace {1} and {2} for an input that has no path of its own.
 foreach(name reads_1.fastq reads_2.fastq)

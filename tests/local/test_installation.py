@@ -1,5 +1,6 @@
 """Flockfork outside the build tree: `cmake --install`, and the contents of the Debian package."""
 
+import gzip
 import shutil
 import subprocess
 import sys
@@ -33,7 +34,8 @@ def install_with_cmake(directory):
 def unpack_package(directory):
     run_program("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", cwd=directory)
     (package_path,) = directory.glob("flockfork_*_amd64.deb")
-    assert "libgrpc++" in run_program("dpkg-deb", "--field", package_path, "Depends")
+    dependencies = run_program("dpkg-deb", "--field", package_path, "Depends")
+    assert "libgrpc++" in dependencies and "libhts3" in dependencies
     run_program("dpkg-deb", "--extract", package_path, directory / "root")
     return directory / "root" / "usr"
 
@@ -62,3 +64,8 @@ def test_installation_builds_and_forks_c_and_python_programs(create_pool, tmp_pa
         pool.run_command("run", "--", program)
     python_result = pool.run_command("run", "--", sys.executable, "-c", PYTHON_GUEST, cwd=tmp_path)
     assert python_result.stdout == "[1, 2]\n"
+
+    (tmp_path / "reads.fa").write_text(">read\nACGT\n")
+    map_arguments = "map --clones=2 --input=reads.fa --output=out.gz -- cat {}".split()
+    pool.run_command(*map_arguments, cwd=tmp_path)
+    assert gzip.decompress((tmp_path / "out.gz").read_bytes()) == b">read\nACGT\n"

@@ -26,6 +26,9 @@ class InputScanner : private TextSource {
   // Returns the parser of the current lane, which consumes the record that FindRecord found.
   RecordParser& GetParser() { return *parser_; }
 
+  // Considers only the records since the last cut.
+  bool HasRecordsOfEarlierLane() const { return !records_.lane_ranges.empty(); }
+
   // Cuts before the record that FindRecord found, or at the end of the input.
   Records CutRecords();
 

@@ -28,6 +28,8 @@ class LockstepCutter : public TaskCutter {
     batch_base_count_ = base_count;
   }
 
+  void EnableCutsAtLaneEnds() override { cuts_at_lane_ends_ = true; }
+
   absl::StatusOr<InputTask> CutTask(const std::stop_token& stop_token) override {
     FF_RETURN_IF_ERROR(PeekTask(0, stop_token).status());
     InputTask task = std::move(pending_tasks_.front());
@@ -75,7 +77,9 @@ class LockstepCutter : public TaskCutter {
       const bool has_reached_target = selector.HasReachedTarget();
       if (has_reached_target || !scanner.GetParser().ReadNormalizedRecord(/*text=*/nullptr)) {
         FF_ASSIGN_OR_RETURN(const bool has_record, scanner.FindRecord());
-        if (!has_record) return absl::OkStatus();
+        if (!has_record || (cuts_at_lane_ends_ && scanner.HasRecordsOfEarlierLane())) {
+          return absl::OkStatus();
+        }
         if (has_reached_target &&
             selector.ShouldCutBefore(record_index_, scanner.GetParser().GetTemplateName())) {
           return absl::OkStatus();
@@ -110,6 +114,7 @@ class LockstepCutter : public TaskCutter {
   const std::vector<LaneFiles> lanes_by_input_;
   std::vector<std::unique_ptr<InputScanner>> scanners_;
   uint64_t batch_base_count_ = 0;
+  bool cuts_at_lane_ends_ = false;
   uint64_t task_index_ = 0;
   uint64_t record_index_ = 0;
   std::deque<InputTask> pending_tasks_;

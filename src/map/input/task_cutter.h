@@ -48,6 +48,9 @@ class TaskCutter {
   // it before the first CutTask or PeekTask.
   virtual void SetBatchBaseCount(uint64_t base_count) = 0;
 
+  // Makes a task also end with each lane of the first input. Call it before the first task too.
+  virtual void EnableCutsAtLaneEnds() = 0;
+
   // Returns the next task. Must not be called after a task with is_last. An input without records
   // has one empty task. A stop request makes the call fail with kCancelled; all errors are final.
   virtual absl::StatusOr<InputTask> CutTask(const std::stop_token& stop_token) = 0;

@@ -6,6 +6,8 @@
 #include <iostream>
 #include <thread>
 
+#include "base/installation.h"
+#include "map/formats/output_encoding.h"
 #include "map/input/lane_paths.h"
 #include "map/job/job_report.h"
 #include "map/job/progress_display.h"
@@ -69,8 +71,11 @@ absl::Status CheckPaths(const MapOptions& options) {
 // main thread only supervises, so that it can clean up no matter where the others are blocked.
 class MapJob : public std::enable_shared_from_this<MapJob> {
  public:
-  MapJob(MapOptions options, AdminClient client, OutputFile output)
-      : options_(std::move(options)), client_(std::move(client)), output_(std::move(output)) {}
+  MapJob(MapOptions options, AdminClient client, OutputFile output, OutputEncoding encoding)
+      : options_(std::move(options)),
+        client_(std::move(client)),
+        output_(std::move(output)),
+        encoding_(std::move(encoding)) {}
 
   absl::StatusOr<int> RunJob(const ParentFactory& create_parent) {
     absl::Status status = StartJob(create_parent);
@@ -121,29 +126,40 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
               ? "the resident parent has one input, {}, but --input is given twice"
               : "the resident parent has two inputs, {1} and {2}; give --input for each mate");
     }
-    OutputMerger merger(std::bind_front(&OutputFile::Write, &output_), options_.header_line_count);
     FF_RETURN_IF_ERROR(StartClones(program));
     if (!program.is_vouched() && !options_.allow_split_dependence) {
       FF_RETURN_IF_ERROR(RunSplitCheck(program, options_.header_line_count, *cutter_, queue_));
       RecordTime(&JobTimeline::split_check_end);
     }
-    const uint64_t first_task_id = queue_.GetNextTaskId();
-    StartThread(&MapJob::SubmitTasks);
-    FF_RETURN_IF_ERROR(merger.AppendParentOutput(program.output()));
-    FF_RETURN_IF_ERROR(CollectTaskOutputs(queue_, first_task_id, state_, merger, output_));
+    const OutputMerger::Writer write = std::bind_front(&OutputFile::Write, &output_);
+    FF_RETURN_IF_ERROR(RunTasks(program.output(), write));
 
     const Duration timeout = program.has_log_files() ? kLogPathTimeout : kCloneExitTimeout;
     FF_RETURN_IF_ERROR(
         state_.WaitUntil(&JobProgress::are_clones_final, Clock::now() + timeout).status());
     FF_ASSIGN_OR_RETURN(const std::string wrapper_output,
                         parent_->FinishProgram(state_.ReadValue(&JobProgress::side_effects)));
-    FF_RETURN_IF_ERROR(output_.Write(wrapper_output));
+    FF_RETURN_IF_ERROR(encoding_.WriteTrailer(write, wrapper_output));
     RecordTime(&JobTimeline::merge_end);
     return absl::OkStatus();
   }
 
+  absl::Status RunTasks(std::string_view parent_output, const OutputMerger::Writer& write) {
+    encoding_.SetParentOutput(parent_output);
+    const uint64_t first_task_id = queue_.GetNextTaskId();
+    StartThread(&MapJob::SubmitTasks);
+    OutputMerger merger(write, options_.header_line_count);
+    if (!encoding_.IsEnabled()) FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
+    const auto merge = [&](std::string_view output) {
+      return encoding_.IsEnabled() ? encoding_.WriteTaskOutput(write, output)
+                                   : merger.AppendTaskOutput(output);
+    };
+    return CollectTaskOutputs(queue_, first_task_id, state_, merge, output_);
+  }
+
   absl::Status StartClones(const proto::ProgramDescription& program) {
     cutter_->SetBatchBaseCount(program.batch_base_count());
+    if (encoding_.HasSeveralReadGroups()) cutter_->EnableCutsAtLaneEnds();
     FF_RETURN_IF_ERROR(
         queue_.OpenQueue(options_.fork_options.clone_count, program.batch_base_count()));
     // A standby could not save a job that loses its queue with the parent's host.
@@ -159,6 +175,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status SubmitTasks() {
     for (bool is_last = false; !is_last;) {
       FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
+      encoding_.AddRequest(task);
       TaskRecord record{.first_record_index = task.first_record_index,
                         .record_count = task.record_count,
                         .lane_ranges = std::move(task.lane_ranges),
@@ -227,6 +244,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   const MapOptions options_;
   const AdminClient client_;
   OutputFile output_;
+  OutputEncoding encoding_;
   JobState state_;
   std::shared_ptr<JobParent> parent_;
   std::unique_ptr<TaskCutter> cutter_;
@@ -239,10 +257,17 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
                               const ParentFactory& create_parent) {
   FF_RETURN_IF_ERROR(CheckPaths(options));
+  const size_t lane_count = SplitLanePaths(options.input_values.at(0)).size();
+  FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
+                      ParseReadGroups(options.read_group_values, lane_count));
+  const OutputFormat format = SelectOutputFormat(options.output_path);
+  OutputEncoding encoding(GetLibraryDirectory().parent_path() / "bin/flockfork-encode", format,
+                          std::move(read_groups), options.header_line_count);
   FF_ASSIGN_OR_RETURN(
       OutputFile output,
-      OutputFile::Create(options.output_path, /*allows_gzip=*/options.header_line_count == 0));
-  return std::make_shared<MapJob>(options, std::move(client), std::move(output))
+      OutputFile::Create(options.output_path, /*allows_gzip=*/format != OutputFormat::kText));
+  return std::make_shared<MapJob>(options, std::move(client), std::move(output),
+                                  std::move(encoding))
       ->RunJob(create_parent);
 }
 

@@ -18,8 +18,9 @@ constexpr uint32_t kMaxThreadCount = 6;
 // written.
 class TaskCollector {
  public:
-  TaskCollector(JobQueue& queue, uint64_t first_task_id, JobState& state, OutputMerger& merger)
-      : queue_(queue), first_task_id_(first_task_id), state_(state), merger_(merger) {}
+  TaskCollector(JobQueue& queue, uint64_t first_task_id, JobState& state,
+                const OutputMerger::Writer& merge)
+      : queue_(queue), first_task_id_(first_task_id), state_(state), merge_(merge) {}
 
   // The work of one thread. Returns after the last task, or with an error of any thread.
   absl::Status CollectOutputs(const BufferAllocator& allocate_buffer) {
@@ -61,7 +62,7 @@ class TaskCollector {
                            : reinterpret_cast<char*>(allocate_buffer(text_bytes).data());
     FF_RETURN_IF_ERROR(DecompressText(task.output, {text, text_bytes}));
     FF_RETURN_IF_ERROR(previous_write.get());
-    FF_RETURN_IF_ERROR(merger_.AppendTaskOutput({text, text_bytes}));
+    FF_RETURN_IF_ERROR(merge_({text, text_bytes}));
     state_.UpdateValue([&task](JobProgress& progress) {
       TaskRecord& record = progress.tasks.at(progress.written_task_count++);
       record.output_bytes = task.output.text_bytes;
@@ -75,7 +76,7 @@ class TaskCollector {
   JobQueue& queue_;
   const uint64_t first_task_id_;
   JobState& state_;
-  OutputMerger& merger_;
+  const OutputMerger::Writer& merge_;
   absl::Mutex mutex_;
   absl::StatusOr<bool> has_more_tasks_ ABSL_GUARDED_BY(mutex_) = true;
   // Of the task that was received last.
@@ -86,10 +87,10 @@ class TaskCollector {
 }  // namespace
 
 absl::Status CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
-                                OutputMerger& merger, OutputFile& output) {
+                                const OutputMerger::Writer& merge, OutputFile& output) {
   std::vector<BufferAllocator> allocators(std::min(GetUsableCoreCount() + 1, kMaxThreadCount));
   std::ranges::generate(allocators, std::bind_front(&OutputFile::CreateBufferAllocator, &output));
-  TaskCollector collector(queue, first_task_id, state, merger);
+  TaskCollector collector(queue, first_task_id, state, merge);
   RunInParallel(allocators.size(), allocators.size(), [&](size_t index) {
     state.RecordError(collector.CollectOutputs(allocators[index]));
   });

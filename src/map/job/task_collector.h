@@ -8,8 +8,8 @@
 namespace flockfork {
 
 // Receives the outputs of the tasks in `state`, the first of which has `first_task_id`, and passes
-// them to `merger`, which writes to `output`. Returns after the last one, or with the job's error.
+// them to `merge`, which writes to `output`. Returns after the last one, or with the job's error.
 absl::Status CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
-                                OutputMerger& merger, OutputFile& output);
+                                const OutputMerger::Writer& merge, OutputFile& output);
 
 }  // namespace flockfork

@@ -11,12 +11,12 @@ struct BinaryFormat {
   std::string_view extension;
   const char* name;
   const char* encoder;     // A command that reads standard input. The path follows it.
-  std::string_view magic;  // Empty if concatenated files of the format are not one valid file.
+  std::string_view magic;  // Empty if no merged output can have the format.
 };
 
 constexpr std::string_view kGzipMagic = "\x1f\x8b";
 constexpr BinaryFormat kBinaryFormats[] = {
-    {".bam", "BAM", "samtools view -b -o"},
+    {".bam", "BAM", "samtools view -b -o", kGzipMagic},
     {".ubam", "BAM", "samtools view -b -o"},
     {".cram", "CRAM", "samtools view -C -T REFERENCE -o"},
     {".bcf", "BCF", "bcftools view -Ob -o"},
@@ -43,7 +43,7 @@ absl::StatusOr<OutputFormatCheck> OutputFormatCheck::Create(const std::filesyste
   if (format == std::end(kBinaryFormats)) return check;
   check.unmatched_magic_ = format->magic;
   check.mismatch_error_ = absl::InvalidArgumentError(absl::StrFormat(
-      "--output %s names a %s file, but flockfork map does not convert the program's output; "
+      "--output %s names a %s file, but flockfork map does not convert to that format; "
       "choose another extension, or use --output - and pipe it into `%s %s`",
       path.string(), format->name, format->encoder, path.string()));
   if (format->magic.empty() || (format->magic == kGzipMagic && !allows_gzip)) {

@@ -13,8 +13,8 @@ class OutputFormatCheck {
  public:
   OutputFormatCheck() = default;  // Accepts every output.
 
-  // Fails if no merged output can have the format of `path`. `allows_gzip` says whether the merger
-  // passes on gzip streams that the program writes.
+  // Fails if no merged output can have the format of `path`. `allows_gzip` says whether the output
+  // is encoded as BAM or BGZF.
   static absl::StatusOr<OutputFormatCheck> Create(const std::filesystem::path& path,
                                                   bool allows_gzip);
 

@@ -10,6 +10,8 @@
 #include "base/socket_pair.h"
 #include "base/task_protocol.h"
 #include "base/time.h"
+#include "map/formats/encoder_process.h"
+#include "map/formats/encoding_request.h"
 #include "map/input/task_payload.h"
 #include "map/worker/channel_protocol.h"
 #include "map/worker/input_pipe.h"
@@ -31,10 +33,11 @@ class TaskExecution {
                 const std::function<void(uint64_t)>& record_memory)
       : cluster_(cluster), task_id_(task_id), encoder_(encoder), record_memory_(record_memory) {}
 
-  absl::Status CompleteTask(std::vector<std::string> texts) {
+  absl::Status CompleteTask(std::vector<std::string> texts, std::string_view encoding_request) {
     texts_ = std::move(texts);
     encoder_.StartOutput();
     FF_RETURN_IF_ERROR(StartProcess());
+    if (!encoding_request.empty()) FF_RETURN_IF_ERROR(StartEncoderProcess(encoding_request));
     TimePoint inspection_time = Clock::now() + kInspectionInterval;
     while (process_.IsValid() || stdout_.IsValid() || channel_.IsValid()) {
       FF_RETURN_IF_ERROR(HandleEvents());
@@ -43,6 +46,7 @@ class TaskExecution {
       inspection_time = Clock::now() + kInspectionInterval;
     }
     FF_RETURN_IF_ERROR(CheckInputsWereRead());
+    FF_RETURN_IF_ERROR(encoder_process_.WaitForExit());
     const std::string_view output = encoder_.FinishOutput(removals_);
     const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());
     return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
@@ -58,6 +62,13 @@ class TaskExecution {
     stdout_ = std::move(pipe.read_end);
     channel_ = std::move(channel.local);
     return absl::OkStatus();
+  }
+
+  // From here on, stdout_ is the output of the encoder.
+  absl::Status StartEncoderProcess(std::string_view request) {
+    FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
+    return encoder_process_.StartEncoder(request, std::exchange(stdout_, std::move(pipe.read_end)),
+                                         pipe.write_end.Get());
   }
 
   absl::Status HandleEvents() {
@@ -115,7 +126,11 @@ class TaskExecution {
   absl::Status ReadOutput() {
     const ssize_t byte_count = read(stdout_.Get(), buffer_.data(), buffer_.size());
     if (byte_count < 0) return MakeErrnoError("cannot read the program's standard output");
-    if (byte_count == 0) stdout_.Reset();
+    if (byte_count == 0) {
+      stdout_.Reset();
+      // After the end of its input, the encoder's error can result from a crash of the program.
+      return encoder_process_.IsInputOpen() ? encoder_process_.WaitForExit() : absl::OkStatus();
+    }
     encoder_.AppendText(std::string_view(buffer_.data(), byte_count));
     if (encoder_.GetEncodedBytes() <= task_protocol::kMaxPayloadBytes) return absl::OkStatus();
     return absl::FailedPreconditionError(
@@ -162,6 +177,7 @@ class TaskExecution {
   std::multimap<size_t, InputPipe> pipes_;  // By input index. A program can open an input again.
   std::vector<Removal> removals_;
   std::vector<char> buffer_ = std::vector<char>(kReadBytes);
+  EncoderProcess encoder_process_;
   UniqueFd stdout_;
   UniqueFd channel_;
   UniqueFd status_file_;
@@ -172,12 +188,13 @@ class TaskExecution {
 
 absl::Status RunTask(ff_cluster* cluster, const ff_task& task, TaskOutputEncoder& encoder,
                      const std::function<void(uint64_t)>& record_memory) {
-  auto texts = DecodeTaskPayload({static_cast<const char*>(task.data), task.size});
+  std::string_view payload(static_cast<const char*>(task.data), task.size);
+  const std::string encoding_request(TakeEncodingRequest(payload));
+  auto texts = DecodeTaskPayload(payload);
   std::free(task.data);
-  const absl::Status status =
-      texts.ok()
-          ? TaskExecution(cluster, task.id, encoder, record_memory).CompleteTask(*std::move(texts))
-          : texts.status();
+  const absl::Status status = texts.ok() ? TaskExecution(cluster, task.id, encoder, record_memory)
+                                               .CompleteTask(*std::move(texts), encoding_request)
+                                         : texts.status();
   if (status.ok()) return absl::OkStatus();
   ff_task_failure failure = FF_TASK_CRASHED;
   if (absl::IsCancelled(status) || absl::IsUnavailable(status)) failure = FF_TASK_RETURNED;

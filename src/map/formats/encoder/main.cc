@@ -1,0 +1,88 @@
+// flockfork-encode converts the output of one task, from standard input to standard output. It is a
+// program of its own, so that htslib never shares an address space with the user's program.
+#include <array>
+#include <iostream>
+
+#include "base/file_io.h"
+#include "base/machine.h"
+#include "base/text_file.h"
+#include "map/formats/encoder/sam_encoder.h"
+#include "map/output/output_merger.h"
+#include "map/task_output.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kMaxCompressionThreadCount = 8;  // One parsing thread cannot supply more.
+constexpr int kBlocksPerThread = 64;
+
+absl::Status ReadStandardInput(const OutputMerger::Writer& consume_text) {
+  std::array<char, size_t{128} << 10> buffer{};
+  while (const ssize_t byte_count = read(STDIN_FILENO, buffer.data(), buffer.size())) {
+    if (byte_count < 0) return MakeErrnoError("cannot read the program's standard output");
+    FF_RETURN_IF_ERROR(consume_text(std::string_view(buffer.data(), byte_count)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status EncodeSam(const EncodingRequest& request, std::string_view parent_text, BGZF* output) {
+  SamEncoder encoder(request, output);
+  FF_RETURN_IF_ERROR(encoder.AppendText(parent_text));
+  FF_RETURN_IF_ERROR(ReadStandardInput(std::bind_front(&SamEncoder::AppendText, &encoder)));
+  return encoder.FinishText();
+}
+
+absl::Status EncodeText(const EncodingRequest& request, std::string_view parent_text,
+                        BGZF* output) {
+  bool is_discarding = !request.is_first_task;
+  const auto write_text = [&](std::string_view text) {
+    if (is_discarding) return absl::OkStatus();
+    // A gzip stream of the program is not compressed again.
+    return text.starts_with("\x1f\x8b") ? WriteFully(STDOUT_FILENO, std::as_bytes(std::span(text)))
+                                        : WriteToBgzf(output, text);
+  };
+  std::optional<uint64_t> header_line_count;
+  if (request.header_line_count >= 0) header_line_count = request.header_line_count;
+  OutputMerger merger(write_text, header_line_count);
+  FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_text));
+  // An empty task represents all earlier ones.
+  if (!request.is_first_task) FF_RETURN_IF_ERROR(merger.AppendTaskOutput(""));
+  is_discarding = false;
+  std::string task_text;
+  FF_RETURN_IF_ERROR(ReadStandardInput([&task_text](std::string_view text) {
+    task_text += text;
+    return absl::OkStatus();
+  }));
+  return merger.AppendTaskOutput(task_text);
+}
+
+absl::Status EncodeTaskOutput() {
+  FF_ASSIGN_OR_RETURN(const std::string request_bytes,
+                      ReadTextFile(absl::StrCat("/proc/self/fd/", kEncodingRequestFd)));
+  FF_ASSIGN_OR_RETURN(const EncodingRequest request, ParseEncodingRequest(request_bytes));
+  FF_ASSIGN_OR_RETURN(const TaskOutput parent_output, ParseTaskOutput(request.parent_output.bytes));
+  std::string parent_text(parent_output.text_bytes, '\0');
+  FF_RETURN_IF_ERROR(DecompressText(parent_output, parent_text));
+
+  const bool is_compressed = request.format != OutputFormat::kText;
+  std::unique_ptr<BGZF, decltype(&bgzf_close)> output(
+      bgzf_dopen(STDOUT_FILENO, is_compressed ? "w" : "wu"), bgzf_close);
+  const int thread_count =
+      std::min(static_cast<int>(GetUsableCoreCount()), kMaxCompressionThreadCount);
+  if (output == nullptr || bgzf_mt(output.get(), thread_count, kBlocksPerThread) != 0) {
+    return MakeErrnoError("cannot start a BGZF writer with %d threads", thread_count);
+  }
+  const bool is_sam = request.format == OutputFormat::kBam || !request.read_group_lines.empty();
+  FF_RETURN_IF_ERROR((is_sam ? EncodeSam : EncodeText)(request, parent_text, output.get()));
+  return bgzf_close(output.release()) == 0 ? absl::OkStatus() : MakeErrnoError("bgzf_close failed");
+}
+
+}  // namespace
+}  // namespace flockfork
+
+int main() {
+  hts_set_log_level(HTS_LOG_ERROR);
+  const absl::Status status = flockfork::EncodeTaskOutput();
+  if (!status.ok()) std::cerr << status.message() << '\n';
+  return status.ok() ? EXIT_SUCCESS : EXIT_FAILURE;
+}

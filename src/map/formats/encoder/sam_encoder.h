@@ -1,0 +1,44 @@
+#pragma once
+
+#include <htslib/bgzf.h>
+#include <htslib/sam.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "map/formats/encoding_request.h"
+
+namespace flockfork {
+
+absl::Status WriteToBgzf(BGZF* output, std::string_view text);
+
+// Sets the read groups in one task's SAM text, and writes it as text or as BAM.
+class SamEncoder {
+ public:
+  SamEncoder(const EncodingRequest& request, BGZF* output) : request_(request), output_(output) {}
+
+  // Takes the header and the records in pieces of any size.
+  absl::Status AppendText(std::string_view text);
+  absl::Status FinishText();
+
+ private:
+  absl::Status EncodeLine();
+  void AddHeaderLine();
+  void AddReadGroupLines();
+  absl::Status FinishHeader();
+  void SetReadGroupTag(size_t tags_offset);
+  absl::Status CheckReferenceName(std::string_view name) const;
+  absl::Status WriteBamRecord();
+
+  const EncodingRequest& request_;
+  BGZF* const output_;
+  std::string line_;  // Without its line end.
+  std::string header_text_;
+  bool is_in_header_ = true;
+  bool has_read_group_lines_ = false;
+  std::unique_ptr<sam_hdr_t, decltype(&sam_hdr_destroy)> header_{nullptr, sam_hdr_destroy};
+  std::unique_ptr<bam1_t, decltype(&bam_destroy1)> record_{bam_init1(), bam_destroy1};
+};
+
+}  // namespace flockfork

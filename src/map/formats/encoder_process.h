@@ -1,0 +1,37 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string_view>
+
+#include "base/status.h"
+#include "base/unique_fd.h"
+
+namespace flockfork {
+
+// One run of flockfork-encode. The destructor kills it.
+class EncoderProcess {
+ public:
+  EncoderProcess() = default;
+  EncoderProcess(const EncoderProcess&) = delete;
+  EncoderProcess& operator=(const EncoderProcess&) = delete;
+  ~EncoderProcess();
+
+  // Converts `input` into `output_fd`, as the serialized `request` says. `input` stays open, so
+  // that the encoder's error is not hidden by a SIGPIPE of the program.
+  absl::Status StartEncoder(std::string_view request, UniqueFd input, int output_fd);
+
+  // Returns whether the program can still write to the encoder.
+  bool IsInputOpen() const;
+
+  // Call it at the end of the output. FailedPrecondition is an error that another run cannot cure.
+  // Succeeds if no encoder was started.
+  absl::Status WaitForExit();
+
+ private:
+  pid_t pid_ = 0;
+  UniqueFd input_;
+  UniqueFd error_file_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,39 @@
+// What the command asks the program flockfork-encode to do with the output of one task.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "map/input/task_payload.h"
+
+namespace flockfork {
+
+// The encoder reads the serialized request from this descriptor.
+inline constexpr int kEncodingRequestFd = 3;
+
+enum class OutputFormat { kText, kBgzf, kBam };
+
+struct EncodingRequest {
+  std::string encoder_path;
+  OutputFormat format = OutputFormat::kText;
+  std::vector<std::string> read_group_lines;  // For the header.
+  int64_t header_line_count = -1;             // As for OutputMerger. Negative for its default.
+  bool is_first_task = false;                 // Only the first task's output has a header.
+  std::string read_group_id;                  // Of the task's records.
+  // What the program wrote before the fork, in the form of map/task_output.h.
+  SharedBytes parent_output;
+};
+
+void PrependEncodingRequest(const EncodingRequest& request, TaskPayload& payload);
+
+// Removes the serialized request from the start of `payload` and returns it. The result is empty if
+// there is none.
+std::string_view TakeEncodingRequest(std::string_view& payload);
+
+// The result refers to `bytes`.
+absl::StatusOr<EncodingRequest> ParseEncodingRequest(std::string_view bytes);
+
+}  // namespace flockfork

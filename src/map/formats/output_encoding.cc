@@ -1,0 +1,107 @@
+#include "map/formats/output_encoding.h"
+
+#include <absl/strings/ascii.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "base/file_io.h"
+#include "base/text_file.h"
+#include "map/formats/encoder_process.h"
+#include "map/task_output.h"
+
+namespace flockfork {
+namespace {
+
+// The empty block that ends a BGZF file.
+constexpr std::string_view kEndMarker(
+    "\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x1b\0\x03\0\0\0\0\0\0\0\0\0", 28);
+
+SharedBytes CompressParentOutput(std::string_view text) {
+  TaskOutputEncoder encoder;
+  encoder.AppendText(text);
+  return ShareString(std::string(encoder.FinishOutput({})));
+}
+
+}  // namespace
+
+OutputFormat SelectOutputFormat(const std::filesystem::path& path) {
+  const std::string extension = absl::AsciiStrToLower(path.extension().native());
+  if (extension == ".bam") return OutputFormat::kBam;
+  for (const char* bgzf_extension : {".gz", ".gzip", ".bgz", ".bgzf"}) {
+    if (extension == bgzf_extension) return OutputFormat::kBgzf;
+  }
+  return OutputFormat::kText;
+}
+
+OutputEncoding::OutputEncoding(std::string encoder_path, OutputFormat format,
+                               std::vector<ReadGroup> read_groups,
+                               std::optional<uint64_t> header_line_count)
+    : request_{.encoder_path = std::move(encoder_path), .format = format},
+      read_groups_(std::move(read_groups)) {
+  if (header_line_count.has_value()) {
+    request_.header_line_count = static_cast<int64_t>(*header_line_count);
+  }
+  std::vector<std::string>& lines = request_.read_group_lines;
+  for (const ReadGroup& group : read_groups_) {
+    if (std::ranges::find(lines, group.line) == lines.end()) lines.push_back(group.line);
+  }
+}
+
+void OutputEncoding::SetParentOutput(std::string_view text) {
+  if (IsEnabled()) request_.parent_output = CompressParentOutput(text);
+}
+
+void OutputEncoding::AddRequest(InputTask& task) const {
+  if (!IsEnabled()) return;
+  EncodingRequest request = request_;
+  request.is_first_task = task.first_record_index == 0;
+  size_t group_index = 0;
+  if (HasSeveralReadGroups() && !task.lane_ranges.empty()) {
+    FF_CHECK(task.lane_ranges.size() == 1);
+    group_index = task.lane_ranges[0].lane_index;
+  }
+  if (!read_groups_.empty()) request.read_group_id = read_groups_.at(group_index).id;
+  PrependEncodingRequest(request, task.payload);
+}
+
+absl::Status OutputEncoding::WriteTaskOutput(const Writer& write, std::string_view output) const {
+  if (!IsCompressed()) return write(output);
+  if (!output.ends_with(kEndMarker)) {
+    return absl::DataLossError(
+        absl::StrCat("a task output of ", output.size(), " bytes lacks the BGZF end marker"));
+  }
+  return write(output.substr(0, output.size() - kEndMarker.size()));
+}
+
+absl::Status OutputEncoding::WriteTrailer(const Writer& write, std::string_view text) const {
+  if (!IsEnabled()) return write(text);
+  if (!text.empty()) {
+    EncodingRequest request = request_;
+    request.header_line_count = 0;
+    request.parent_output = CompressParentOutput("");
+    if (!read_groups_.empty()) request.read_group_id = read_groups_.back().id;
+    TaskPayload payload;
+    PrependEncodingRequest(request, payload);
+    const absl::StatusOr<std::string> output = RunEncoder(payload, text);
+    FF_RETURN_IF_ERROR(AddContext(output.status(), "the output of the wrapper script"));
+    FF_RETURN_IF_ERROR(WriteTaskOutput(write, *output));
+  }
+  return write(IsCompressed() ? kEndMarker : "");
+}
+
+absl::StatusOr<std::string> RunEncoder(const TaskPayload& payload, std::string_view text) {
+  UniqueFd input(memfd_create("encoder-input", MFD_CLOEXEC));
+  const UniqueFd output(memfd_create("encoder-output", MFD_CLOEXEC));
+  if (!input.IsValid() || !output.IsValid()) return MakeErrnoError("memfd_create failed");
+  FF_RETURN_IF_ERROR(WriteFullyAt(input.Get(), 0, std::as_bytes(std::span(text))));
+  const std::string bytes = payload.JoinParts();
+  std::string_view remainder = bytes;
+  EncoderProcess process;
+  FF_RETURN_IF_ERROR(
+      process.StartEncoder(TakeEncodingRequest(remainder), std::move(input), output.Get()));
+  FF_RETURN_IF_ERROR(process.WaitForExit());
+  return ReadTextFile(absl::StrCat("/proc/self/fd/", output.Get()), SSIZE_MAX);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "map/formats/encoding_request.h"
+#include "map/formats/read_group.h"
+#include "map/input/task_cutter.h"
+
+namespace flockfork {
+
+// Returns the format that the extension of `path` selects.
+OutputFormat SelectOutputFormat(const std::filesystem::path& path);
+
+// The command's part in an output that the clones' hosts encode. Its const methods are thread-safe.
+class OutputEncoding {
+ public:
+  using Writer = std::function<absl::Status(std::string_view)>;
+
+  // `read_groups` has no element, one, or one for each lane.
+  OutputEncoding(std::string encoder_path, OutputFormat format, std::vector<ReadGroup> read_groups,
+                 std::optional<uint64_t> header_line_count);
+
+  // Returns false if the output is the program's own bytes, which OutputMerger joins.
+  bool IsEnabled() const { return IsCompressed() || !read_groups_.empty(); }
+  // Returns whether each task must be within one lane.
+  bool HasSeveralReadGroups() const { return request_.read_group_lines.size() > 1; }
+
+  // Call it first, with what the program wrote before the fork.
+  void SetParentOutput(std::string_view text);
+
+  // Has no effect unless IsEnabled.
+  void AddRequest(InputTask& task) const;
+
+  // Takes the encoded outputs of the tasks in their order.
+  absl::Status WriteTaskOutput(const Writer& write, std::string_view output) const;
+
+  // Ends the output with `text`, which the program's wrapper script wrote after the last task.
+  absl::Status WriteTrailer(const Writer& write, std::string_view text) const;
+
+ private:
+  bool IsCompressed() const { return request_.format != OutputFormat::kText; }
+
+  EncodingRequest request_;  // The fields that all tasks share.
+  std::vector<ReadGroup> read_groups_;
+};
+
+// Runs the encoder on this host for the request in `payload`, and returns its output for `text`.
+absl::StatusOr<std::string> RunEncoder(const TaskPayload& payload, std::string_view text);
+
+}  // namespace flockfork
