@@ -37,14 +37,17 @@ bool DoHugePagesNeedAdvice() {
 // A pipe that the caller has leaked, such as make's jobserver, would make every fork fail. Process
 // substitution, which a shell passes as /dev/fd/N, keeps working.
 void CloseUnnamedDescriptorsOnExec(const std::vector<std::string>& command) {
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  std::vector<int> named_fds;
   const std::regex fd_path("/(?:dev|proc/self)/fd/([0-9]{1,9})");
   for (const std::string& argument : command) {
     for (std::sregex_iterator match(argument.begin(), argument.end(), fd_path);
          match != std::sregex_iterator(); ++match) {
-      fcntl(std::stoi(match->str(1)), F_SETFD, 0);
+      const int fd = std::stoi(match->str(1));
+      if (fcntl(fd, F_GETFD) == 0) named_fds.push_back(fd);  // The command's own have FD_CLOEXEC.
     }
   }
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  for (const int fd : named_fds) fcntl(fd, F_SETFD, 0);
 }
 
 absl::Status RestrictCpuFeatures(const HostLocation& host) {

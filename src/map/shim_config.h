@@ -29,6 +29,8 @@ struct ProcessPolicy {
   std::string stdout_advice =
       "write there directly, pass {} as an argument to the last program of a pipeline, name log "
       "files with --log-file, and create temporary files with mktemp";
+  // An exit status that only means that the program has selected no record of its task.
+  int no_match_exit_status = 0;
 };
 
 // Whole records for one run of the program: one text for each input.

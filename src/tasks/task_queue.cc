@@ -16,6 +16,8 @@ constexpr uint64_t kOutputMemoryBytes = uint64_t{64} << 20;
 // These bound how late a submitter learns of an error.
 constexpr uint64_t kMaxCreditTaskCount = 256;
 constexpr uint64_t kMaxCreditBytes = 1 << 20;
+// By this time, the clones have stopped waiting for an isolated host.
+constexpr Duration kIsolationTimeout = 30s;
 
 static_assert(static_cast<int>(RunOutcome::kRedundant) == proto::TaskTimeline::REDUNDANT &&
               static_cast<int>(RunOutcome::kLost) == proto::TaskTimeline::LOST &&
@@ -26,14 +28,14 @@ uint64_t GetWindowBytes(const ff_task_queue_options& options, bool is_standalone
   return is_standalone ? 2 * TaskScheduler::kMaxReadyBytes : 0;
 }
 
-// Returns -EHOSTDOWN if etcd shows that every clone of `fork_ids` is final.
-absl::Status CheckForRunningClone(ForkStore& forks, const std::set<std::string>& fork_ids) {
+// Returns -EHOSTDOWN if etcd shows that every clone of `fork_ids` is final, and false if etcd is
+// unreachable.
+absl::StatusOr<bool> CheckForRunningClone(ForkStore& forks, const std::set<std::string>& fork_ids) {
   std::string failure;
   for (const std::string& fork_id : fork_ids) {
     const absl::StatusOr<ForkState> state = forks.ReadFork(fork_id, Clock::now() + 500ms);
     if (absl::IsNotFound(state.status())) continue;
-    if (!state.ok() || state->CountClones(proto::MemberRecord::RUNNING) > 0)
-      return absl::OkStatus();
+    if (!state.ok() || state->CountClones(proto::MemberRecord::RUNNING) > 0) return state.ok();
     for (size_t clone_id = 1; clone_id < state->members.size() && failure.empty(); ++clone_id) {
       const proto::MemberRecord& clone = state->members[clone_id];
       if (clone.state() != proto::MemberRecord::FAILED) continue;
@@ -165,10 +167,20 @@ absl::Status TaskQueue::WaitForProgress(const WaitLimit& limit,
     if (workers_.empty() && !inputs_.empty() && !fork_ids_.empty()) {
       const std::set<std::string> fork_ids = fork_ids_;
       mutex_.Unlock();
-      absl::Status status = CheckForRunningClone(context_.forks, fork_ids);
+      const absl::StatusOr<bool> has_clone = CheckForRunningClone(context_.forks, fork_ids);
       mutex_.Lock();
       if (is_done()) break;
-      if (!status.ok() && workers_.empty() && fork_ids == fork_ids_) return status;
+      if (!workers_.empty() || fork_ids != fork_ids_) continue;
+      FF_RETURN_IF_ERROR(has_clone.status());
+      isolation_deadline_ = *has_clone
+                                ? TimePoint::max()
+                                : std::min(isolation_deadline_, Clock::now() + kIsolationTimeout);
+      if (Clock::now() > isolation_deadline_) {
+        return MakeGuestError(
+            EHOSTDOWN,
+            absl::StrFormat("the submitting host has reached neither a clone nor etcd for %d s",
+                            kIsolationTimeout / 1s));
+      }
     }
     FF_RETURN_IF_ERROR(AddContext(limit.CheckLimit(),
                                   absl::StrFormat("%d tasks with %d bytes of input are unfinished",
@@ -182,6 +194,7 @@ void TaskQueue::ServeWorker(const WorkerHello& hello, TaskStream& stream) {
   const WorkerId worker_id = scheduler_.AddWorker(hello.max_attempts);
   workers_.emplace(worker_id, Worker{hello, stream});
   fork_ids_.insert(hello.fork_id);
+  isolation_deadline_ = TimePoint::max();
   start_lock.Release();
 
   WorkerHandler handler(*this, worker_id);

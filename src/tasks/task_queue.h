@@ -84,6 +84,7 @@ class TaskQueue : private TaskScheduler::Listener {
   OutputQueue outputs_ ABSL_GUARDED_BY(mutex_);
   std::map<WorkerId, Worker> workers_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> fork_ids_ ABSL_GUARDED_BY(mutex_);
+  TimePoint isolation_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
   bool has_submitter_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status end_reason_ ABSL_GUARDED_BY(mutex_);
 };

@@ -1,6 +1,6 @@
-/* Preloaded into an unmodified program, so that a test can inject a fault while the clones have
- * produced output and not committed it. At exit, each clone creates a subdirectory named after its
- * ID in EXIT_GATE_DIRECTORY, and waits until that directory is removed. */
+/* Preloaded into an unmodified program, so that a test can inject a fault while tasks have produced
+ * output and are not complete. At exit, each task's process creates a subdirectory named after its
+ * clone ID in EXIT_GATE_DIRECTORY, and waits until that directory is removed. */
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/stat.h>

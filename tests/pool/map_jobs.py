@@ -121,7 +121,7 @@ class MapJob:
     def start_gated_map(
         self, pool: LocalPool, *options: str, **popen_options: Any
     ) -> subprocess.Popen[str]:
-        """Starts a job whose clones wait at their exit until open_gate is called."""
+        """Starts a job whose tasks' processes wait at their exit until open_gate is called."""
         self.gate_directory.mkdir()
         environment = pool.environment | {
             "LD_PRELOAD": str(get_guest_path("libexit_gate.so")),
@@ -144,6 +144,15 @@ class MapJob:
     def read_report(self) -> Any:
         return json.loads((self.directory / "report.json").read_text())
 
+    def read_task_record_counts(self) -> list[int]:
+        return [row["record_count"] for row in self.read_report()["slices"]]
+
+    def read_first_task_log(self, pool: LocalPool) -> str:
+        """Returns the log of the clone that ran the first task."""
+        report = self.read_report()
+        clone_id = report["slices"][0]["clone_id"]
+        return str(pool.run_command("logs", report["fork_id"], clone_id).stdout)
+
     def run_standalone(self, first_index: int = 0, record_count: int | None = None) -> list[str]:
         """Returns the output lines of the program alone on a range of the records."""
         directory = self.directory / "standalone"
@@ -158,7 +167,7 @@ class MapJob:
     def read_output_lines(self) -> list[str]:
         return self.output_path.read_text().splitlines()
 
-    def assert_slices_equal_standalone_runs(self) -> None:
+    def assert_tasks_equal_standalone_runs(self) -> None:
         expected_lines = []
         next_index = 0
         for row in self.read_report()["slices"]:

@@ -4,6 +4,7 @@ import gzip
 import itertools
 import os
 import pty
+import re
 import shutil
 import signal
 import subprocess
@@ -32,15 +33,15 @@ def finish_process(process):
 
 @pytest.mark.parametrize("is_paired", [False, True])
 @pytest.mark.parametrize("name", ALIGNERS)
-def test_slices_equal_standalone_runs(shared_pool, tmp_path, index_directory, name, is_paired):
+def test_tasks_equal_standalone_runs(shared_pool, tmp_path, index_directory, name, is_paired):
     job = create_aligner_job(tmp_path, index_directory, name, is_paired)
     job.run_map(shared_pool)
-    job.assert_slices_equal_standalone_runs()
+    job.assert_tasks_equal_standalone_runs()
     if name != "bwa":
         assert job.read_output_lines() == job.run_standalone()
 
 
-def test_slices_equal_standalone_runs_after_host_is_killed(create_pool, tmp_path, index_directory):
+def test_tasks_equal_standalone_runs_after_host_is_killed(create_pool, tmp_path, index_directory):
     # host4 is down at the forks, so that each of them has a clone on host2.
     pool = create_pool(CLONE_COUNT + 2, settings={"max_clone_count": 32})
     pool.inject_fault("host4", "kill")
@@ -53,15 +54,19 @@ def test_slices_equal_standalone_runs_after_host_is_killed(create_pool, tmp_path
     pool.inject_fault("host4", "restart")
     pool.inject_fault("host2", "kill")
 
+    def list_earlier_hosts(fork_id):
+        members = pool.read_json("inspect", fork_id)["members"]
+        return [attempt["host"] for member in members for attempt in member["earlier_attempts"]]
+
+    fork_ids = [row["fork_id"] for row in pool.read_json("forks")]
+    wait_until(lambda: all(map(list_earlier_hosts, fork_ids)))
     for job, process in processes:
         job.open_gate()
     for job, process in processes:
         exit_status, stderr = finish_process(process)
         assert exit_status == 0, stderr
-        members = pool.read_json("inspect", job.read_report()["fork_id"])["members"]
-        attempts = [attempt for member in members for attempt in member["earlier_attempts"]]
-        assert [attempt["host"] for attempt in attempts] == ["host2"]
-        job.assert_slices_equal_standalone_runs()
+        assert list_earlier_hosts(job.read_report()["fork_id"]) == ["host2"]
+        job.assert_tasks_equal_standalone_runs()
 
 
 @pytest.mark.parametrize("name", ALIGNERS)
@@ -80,7 +85,7 @@ def test_hosts_need_no_shared_file_system(shared_pool, tmp_path, index_directory
     )
     assert all(row["streamed_bytes"] > 0 for row in job.read_report()["slices"])
     shutil.copytree(index_directory, job.directory / "standalone")
-    job.assert_slices_equal_standalone_runs()
+    job.assert_tasks_equal_standalone_runs()
 
 
 @pytest.mark.parametrize("name", ["minimap2", "bwa", "bowtie2"])
@@ -93,7 +98,7 @@ def test_interleaved_mates_stay_paired(shared_pool, tmp_path, index_directory, n
         command += ["-p" if name == "bwa" else "--interleaved", "{}"]
     job = MapJob(tmp_path, command, (records,))
     job.run_map(shared_pool)
-    job.assert_slices_equal_standalone_runs()
+    job.assert_tasks_equal_standalone_runs()
     flags = [int(line.split("\t")[1]) for line in job.read_output_lines() if line[0] != "@"]
     assert all(flag & 1 for flag in flags)
 
@@ -114,7 +119,7 @@ def test_input_of_several_blocks_reaches_program_normalized(shared_pool, tmp_pat
     (tmp_path / "reads1").write_bytes(gzip.compress(stored_bytes, compresslevel=0))
     job.run_map(shared_pool, *["--stream-input"] * is_streamed)
     assert job.output_path.read_text() == text
-    assert all((row["streamed_bytes"] > 0) == is_streamed for row in job.read_report()["slices"])
+    assert all(row["streamed_bytes"] > 0 for row in job.read_report()["slices"])
 
 
 def test_program_need_not_wait_for_end_of_second_mate_file(shared_pool, tmp_path):
@@ -126,10 +131,10 @@ os._exit(0)
 """
     job = MapJob(tmp_path, [sys.executable, "-c", script, "{1}", "{2}"], MATES)
     job.run_map(shared_pool, "--stream-input", "--allow-split-dependence")
-    assert job.read_output_lines() == ["1600"] * CLONE_COUNT
+    assert job.read_output_lines() == [str(4 * count) for count in job.read_task_record_counts()]
 
 
-def test_success_frees_results_and_keeps_record(shared_pool, tmp_path):
+def test_success_leaves_no_results_and_keeps_record(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["cat", "{}"], READS)
     arguments = [word.replace("--output=output", "--output=-") for word in job.format_arguments()]
     assert shared_pool.run_command(*arguments, cwd=tmp_path).stdout == "".join(READS[0])
@@ -142,7 +147,7 @@ def test_success_frees_results_and_keeps_record(shared_pool, tmp_path):
     assert not list(results_directory.glob("*"))
 
 
-def test_success_leaves_no_directory_on_a_host_that_held_only_a_replica(shared_pool, tmp_path):
+def test_success_leaves_no_directory_on_a_host_without_a_clone(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["cat", "{}"], READS, clone_count=1)
     job.run_map(shared_pool)
     fork_id = job.read_report()["fork_id"]
@@ -153,8 +158,8 @@ def test_success_leaves_no_directory_on_a_host_that_held_only_a_replica(shared_p
 
 
 @pytest.mark.parametrize("output_path", ["output", "-"])
-def test_output_of_many_ranges_is_merged_in_order(shared_pool, tmp_path, output_path):
-    # Each slice gives about 20 MB, in which no line repeats.
+def test_large_outputs_are_merged_in_order(shared_pool, tmp_path, output_path):
+    # The output has about 60 MB, in which no line repeats.
     script = """
 import sys
 for name in list(open(sys.argv[1]))[::4]:
@@ -203,8 +208,9 @@ with open(sys.argv[1]) as reads, open("progress.log", "w") as log:
     job.run_map(shared_pool, *options)
     header, *rows = job.read_output_lines()
     assert header == "index lines"
-    assert rows == [f"{rows[0].split()[0]} 1600"] * CLONE_COUNT
-    assert "logged 1600" in shared_pool.run_command("logs", job.read_report()["fork_id"], 2).stdout
+    line_counts = [4 * count for count in job.read_task_record_counts()]
+    assert rows == [f"{rows[0].split()[0]} {count}" for count in line_counts]
+    assert f"logged {line_counts[0]}" in job.read_first_task_log(shared_pool)
 
 
 def test_fork_in_selects_process_of_wrapper_script(shared_pool, tmp_path):
@@ -222,7 +228,7 @@ def test_fork_in_selects_process_of_wrapper_script(shared_pool, tmp_path):
         ("bowtie2", "-S lost.sam", "lost.sam, where the clones' output would be lost"),
         ("bowtie2", "--no-unal", "for --no-unal, run bowtie2-align-s"),
         ("kraken2", "--report lost.txt", "lost.txt, where the clones' output would be lost"),
-        ("kraken2", "--gzip-compressed", "slices are plain text"),
+        ("kraken2", "--gzip-compressed", "tasks are plain text"),
         ("STAR", "--outReadsUnmapped Fastx", "mate1, where the clones' output would be lost"),
     ],
 )
@@ -348,26 +354,33 @@ def test_signal_ends_clones(shared_pool, tmp_path, signal_number):
 
 
 @pytest.mark.parametrize("action", ["kill", "kill-daemon", "isolate"])
-def test_loss_of_parent_host_fails_job(create_pool, tmp_path, action):
+def test_loss_of_submitting_host_fails_job(create_pool, tmp_path, action):
     pool = create_pool(CLONE_COUNT + 1)
     job = MapJob(tmp_path, ["cat", "{}"], READS)
     process = job.start_gated_map(pool, "--stream-input")
     job.wait_for_clones_at_gate(process)
     pool.inject_fault("host0", action)
     exit_status, stderr = finish_process(process)
-    assert exit_status == 1 and "the parent" in stderr
+    assert exit_status == 1 and "the submitting host" in stderr
     job.assert_no_output_remains()
     wait_until(lambda: pool.read_json("forks")[0]["state"] == "failed")
 
 
 def test_terminal_shows_progress_bar(shared_pool, tmp_path):
-    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    script = """
+import os, sys, time
+text = open(sys.argv[1]).read()
+for _ in range(600):
+    if "@read1199/" in text and not os.path.exists("marker"): time.sleep(0.1)
+"""
+    job = MapJob(tmp_path, [sys.executable, "-c", script, "{}"], READS)
     controller_fd, terminal_fd = pty.openpty()
-    process = job.start_gated_map(shared_pool, stderr=terminal_fd)
+    arguments = job.format_arguments("--allow-split-dependence")
+    process = shared_pool.start_command(*arguments, cwd=tmp_path, stderr=terminal_fd)
     os.close(terminal_fd)
     with open(controller_fd, "rb", buffering=0) as terminal:
         text = b""
-        while b"[##########----------] read 100%, 0/3 slices done, merged   0%" not in text:
+        while not re.search(rb"\[#+-*\] \d+%, [\d,]+ reads, [\d,]+ reads/s, \w+ left", text):
             text += terminal.read(4096)
-        job.open_gate()
+        (tmp_path / "marker").touch()
         assert process.wait(timeout=120) == 0

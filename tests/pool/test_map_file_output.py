@@ -4,13 +4,13 @@ import sys
 
 import pytest
 from local_pool import get_guest_path
-from map_jobs import CLONE_COUNT, MapJob, generate_reads
+from map_jobs import MapJob, generate_reads
 
 READS = generate_reads()[:1]
 
 
 def create_job(directory, statement):
-    """Returns a job whose clones read their slices and then run the Python `statement`."""
+    """Returns a job whose tasks read their records and then run the Python `statement`."""
     script = f"import os, sys\nopen(sys.argv[1]).read()\n{statement}"
     command = ["env", "TMPDIR=temporary", sys.executable, "-c", script, "{}"]
     (directory / "temporary").mkdir()
@@ -59,7 +59,6 @@ def test_child_processes_can_write_temporary_files_devices_and_logs(shared_pool,
     job = create_job(tmp_path, f"{statement}; assert os.system({script!r}) == 0")
     (tmp_path / "null").symlink_to("/dev/null")
     job.run_map(shared_pool, "--log-file=*.log", "--allow-split-dependence")
-    assert job.read_output_lines() == ["a", "b"] * CLONE_COUNT
-    log_text = shared_pool.run_command("logs", job.read_report()["fork_id"], 2).stdout
-    assert "line of write_file" in log_text
+    assert job.read_output_lines() == ["a", "b"] * job.read_report()["task_count"]
+    assert "line of write_file" in job.read_first_task_log(shared_pool)
     assert not (tmp_path / "child.log").exists()

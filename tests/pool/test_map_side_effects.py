@@ -23,7 +23,7 @@ def star_command(tmp_path_factory):
 
 
 def create_job(directory, statement, wrapper_script='"$@"'):
-    """Returns a job whose clones read their slices and then run the Python `statement`."""
+    """Returns a job whose tasks read their records and then run the Python `statement`."""
     script = f"import os, sys\nreads = open(sys.argv[1]).read()\n{statement}"
     command = ["sh", "-c", wrapper_script, "sh", sys.executable, "-c", script, "{}"]
     return MapJob(directory, command, READS)

@@ -10,7 +10,7 @@ import subprocess
 import sys
 
 import pytest
-from local_pool import FLOCKFORK_PATH
+from local_pool import FLOCKFORK_PATH, wait_until
 from map_jobs import ALIGNERS, CLONE_COUNT, MapJob, generate_reads, get_aligner_command
 
 MATES = generate_reads()
@@ -58,11 +58,10 @@ def run_in_mount_namespace(pool, job, setup_script, *options):
 
 
 def test_refusal_shows_first_difference_and_can_be_overridden(shared_pool, tmp_path):
-    job = MapJob(tmp_path, FOOTER_COMMAND, (READS[0][:3],))
-    earlier_fork_ids = list_fork_ids(shared_pool)
+    records = [f"@read{index}/1\n{'A' * 10000}\n+\n{'I' * 10000}\n" for index in range(3)]
+    job = MapJob(tmp_path, FOOTER_COMMAND, (records,))
     expected_lines = ["only whole:    line 6: total 5", "only in parts: line 3: total 2"]
     assert_refusal(shared_pool, job, SPLIT_REFUSAL, *expected_lines)
-    assert list_fork_ids(shared_pool) <= earlier_fork_ids
     job.run_map(shared_pool, "--allow-split-dependence")
     assert job.read_output_lines() == ["@read0/1", "@read1/1", "total 2", "@read2/1", "total 1"]
 
@@ -112,9 +111,10 @@ def test_sample_grows_if_a_filter_selects_none_of_it(shared_pool, tmp_path):
     "command",
     [["head", "-n20000", "{}"], ["tail", "-20000", "{}"], ["awk", "NR<=20000", "{}"]],
 )
-def test_sample_grows_beyond_a_limit_that_no_slice_reaches(shared_pool, tmp_path, command):
+def test_sample_grows_beyond_a_limit_that_no_task_reaches(shared_pool, tmp_path, command):
     job = MapJob(tmp_path, command, generate_short_records(15_000))
-    assert_refusal(shared_pool, job, SPLIT_REFUSAL)
+    expected_text = "exited before it had read all" if command[0] == "head" else SPLIT_REFUSAL
+    assert_refusal(shared_pool, job, "sample of the input", expected_text)
 
 
 def test_program_that_leaves_records_in_its_pipe_fails(shared_pool, tmp_path):
@@ -161,7 +161,7 @@ sys.stdout.writelines(executor.map(str.lower, open(sys.argv[1])))
 """
     job = MapJob(tmp_path, get_python_command(script), READS, clone_count)
     earlier_fork_ids = list_fork_ids(shared_pool)
-    assert job.run_map(shared_pool).stderr == "index loaded\n"
+    assert job.run_map(shared_pool).stderr.count("index loaded") == 1
     assert has_run_split_check(job)
     assert job.read_output_lines() == job.run_standalone()
     assert list_fork_ids(shared_pool) - earlier_fork_ids == {job.read_report()["fork_id"]}
@@ -214,7 +214,7 @@ def test_field_that_varies_between_runs_is_ignored_and_hides_no_ordinal(shared_p
     assert [line.split()[1] for line in job.read_output_lines()] == "".join(READS[0]).split()
 
 
-def test_signal_during_check_removes_its_fork(shared_pool, tmp_path):
+def test_signal_during_check_ends_its_fork(shared_pool, tmp_path):
     job = MapJob(tmp_path, NAMES_COMMAND, READS)
     earlier_fork_ids = list_fork_ids(shared_pool)
     process = job.start_gated_map(shared_pool)
@@ -222,7 +222,8 @@ def test_signal_during_check_removes_its_fork(shared_pool, tmp_path):
     process.send_signal(signal.SIGINT)
     process.communicate(timeout=120)
     assert process.returncode == 128 + signal.SIGINT
-    assert list_fork_ids(shared_pool) <= earlier_fork_ids
+    (fork_id,) = list_fork_ids(shared_pool) - earlier_fork_ids
+    wait_until(lambda: shared_pool.read_json("inspect", fork_id)["state"] == "failed")
     job.assert_no_output_remains()
 
 
@@ -300,7 +301,7 @@ def test_bwa_mem_can_name_standard_output(shared_pool, tmp_path, index_directory
     command = get_aligner_command("bwa", index_directory) + ["-o", "/dev/stdout"]
     job = MapJob(tmp_path, command, READS)
     job.run_map(shared_pool)
-    job.assert_slices_equal_standalone_runs()
+    job.assert_tasks_equal_standalone_runs()
 
 
 def test_bwa_samse_is_refused_with_its_second_input(shared_pool, tmp_path, index_directory):

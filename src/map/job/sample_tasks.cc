@@ -57,6 +57,8 @@ absl::StatusOr<std::string> MergeOutputs(std::string_view parent_output,
 absl::Status RunSplitCheck(const proto::ProgramDescription& program,
                            std::optional<uint64_t> header_line_count, TaskCutter& cutter,
                            JobQueue& queue) {
+  FF_ASSIGN_OR_RETURN(const InputTask* first_task, cutter.PeekTask(/*skipped_count=*/0, {}));
+  if (first_task->is_last) return absl::OkStatus();  // The input is not cut.
   return CheckSplitIndependence(
       [&cutter](size_t size_factor) { return ReadInputSample(cutter, size_factor, {}); },
       {.run_samples = std::bind_front(RunSamples, std::ref(queue)),

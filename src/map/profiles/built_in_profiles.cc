@@ -79,6 +79,8 @@ std::span<const ProgramProfile> GetBuiltInProfiles() {
 
       {.process_pattern = "cat", .vouched_commands = {"{1}"}},
 
+      {.process_pattern = "grep", .policy = {.no_match_exit_status = 1}},
+
       {.process_pattern = "@(sh|dash|bash|zsh)",
        .policy = {.input_policy = InputPolicy::kRefuse,
                   .refusal_reason = "a shell redirects the input before the program has loaded its "
@@ -87,7 +89,7 @@ std::span<const ProgramProfile> GetBuiltInProfiles() {
       {.process_pattern = "@(gzip|pigz|bzip2)",
        .policy = {.input_policy = InputPolicy::kRefuse,
                   .refusal_reason =
-                      "the command decompresses the input, but slices are plain text; remove zcat, "
+                      "the command decompresses the input, but tasks are plain text; remove zcat, "
                       "--readFilesCommand or --gzip-compressed, or, if a wrapper script decides by "
                       "the file name, run the program behind it, such as hisat2-align-s"}},
   };

@@ -30,6 +30,13 @@ absl::StatusOr<UniqueFd> DuplicateDescriptor(int source_fd) {
   return fd;
 }
 
+// glibc permits exit(3) in an exit handler, and then runs the remaining handlers.
+void IgnoreExitStatus(int exit_status, void* ignored_status) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe)
+  if (exit_status != 0 && exit_status == *static_cast<int*>(ignored_status))
+    std::exit(EXIT_SUCCESS);
+}
+
 }  // namespace
 
 Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClonePid().value_or(0)) {
@@ -202,8 +209,10 @@ absl::Status Shim::PrepareTaskProcess(ff_cluster* cluster) {
   RetainInheritedBlocks();
   clone_pid_ = getpid();
   MarkProcessAsClone();
+  on_exit(IgnoreExitStatus, &policy_.no_match_exit_status);
   auto* const channel = new WorkerChannel(ff_get_process_channel(cluster));
   channel_ = channel;
+  FF_RETURN_IF_ERROR(channel->RedirectStandardError());
   RedirectSharedSegments(
       [channel](int segment_id) { return channel->DeferRemoval(segment_id, /*path=*/""); });
   RedirectFileRemovals(std::bind_front(&WorkerChannel::DeferRemoval, channel));

@@ -15,6 +15,15 @@ WorkerChannel::WorkerChannel(int channel_fd)
   SendRequest({.operation = Operation::kAttachStatusFile}, {}, status_file.Get()).IgnoreError();
 }
 
+absl::Status WorkerChannel::RedirectStandardError() {
+  if (GetFileId(STDERR_FILENO) == GetFileId(STDOUT_FILENO)) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const Pipe pipe, CreatePipe());
+  const GuestMutexLock lock(&mutex_);
+  FF_RETURN_IF_ERROR(
+      SendRequest({.operation = Operation::kAttachErrorPipe}, {}, pipe.read_end.Get()));
+  return ReplaceDescriptor(STDERR_FILENO, pipe.write_end.Get());
+}
+
 absl::StatusOr<UniqueFd> WorkerChannel::OpenInput(uint32_t input_index) {
   const GuestMutexLock lock(&mutex_);
   FF_RETURN_IF_ERROR(SendRequest({.operation = Operation::kOpenInput, .value = input_index}));

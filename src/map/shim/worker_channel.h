@@ -13,6 +13,9 @@ class WorkerChannel {
  public:
   explicit WorkerChannel(int channel_fd);
 
+  // Lets the worker quote the last messages of this process if it fails.
+  absl::Status RedirectStandardError();
+
   // Returns the read end of a new pipe that yields the task's records of input `input_index`.
   absl::StatusOr<UniqueFd> OpenInput(uint32_t input_index);
 

@@ -12,6 +12,8 @@ enum class Operation : uint32_t {
   kOpenInput,
   // Carries a descriptor of the process's /proc/PID/status.
   kAttachStatusFile,
+  // Carries the read end of the process's standard error, which the worker copies to its own.
+  kAttachErrorPipe,
   // `value` and the text are the fields of a Removal.
   kDeferRemoval,
   // The text is an error that another run cannot cure.

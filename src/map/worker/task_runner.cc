@@ -1,10 +1,12 @@
 #include "map/worker/task_runner.h"
 
+#include <absl/strings/ascii.h>
 #include <poll.h>
 
 #include <algorithm>
 #include <map>
 
+#include "base/file_io.h"
 #include "base/procfs.h"
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
@@ -23,6 +25,7 @@ using channel_protocol::Operation;
 
 constexpr std::chrono::milliseconds kInspectionInterval = 50ms;
 constexpr size_t kReadBytes = 128 << 10;  // One block of zstd.
+constexpr size_t kLogTailBytes = 900;     // ff_fail_task keeps 1,023 bytes.
 
 // One run of a task. FailedPrecondition is an error that another run cannot cure, Unavailable is
 // one of this host, and Cancelled means that the output is no longer needed. The destructor kills
@@ -39,12 +42,13 @@ class TaskExecution {
     FF_RETURN_IF_ERROR(StartProcess());
     if (!encoding_request.empty()) FF_RETURN_IF_ERROR(StartEncoderProcess(encoding_request));
     TimePoint inspection_time = Clock::now() + kInspectionInterval;
-    while (process_.IsValid() || stdout_.IsValid() || channel_.IsValid()) {
+    while (process_.IsValid() || stdout_.IsValid() || stderr_.IsValid() || channel_.IsValid()) {
       FF_RETURN_IF_ERROR(HandleEvents());
       if (Clock::now() < inspection_time) continue;
       FF_RETURN_IF_ERROR(InspectRun());
       inspection_time = Clock::now() + kInspectionInterval;
     }
+    if (!crash_reason_.empty()) return MakeCrashError();
     FF_RETURN_IF_ERROR(CheckInputsWereRead());
     FF_RETURN_IF_ERROR(encoder_process_.WaitForExit());
     const std::string_view output = encoder_.FinishOutput(removals_);
@@ -72,8 +76,10 @@ class TaskExecution {
   }
 
   absl::Status HandleEvents() {
-    std::vector<pollfd> entries{
-        {channel_.Get(), POLLIN}, {stdout_.Get(), POLLIN}, {process_.Get(), POLLIN}};
+    std::vector<pollfd> entries{{channel_.Get(), POLLIN},
+                                {stdout_.Get(), POLLIN},
+                                {stderr_.Get(), POLLIN},
+                                {process_.Get(), POLLIN}};
     size_t entry_index = entries.size();
     for (const auto& [input_index, pipe] : pipes_) entries.push_back({pipe.GetWriteFd(), POLLOUT});
     if (TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), kInspectionInterval.count())) < 0) {
@@ -82,10 +88,10 @@ class TaskExecution {
     for (auto& [input_index, pipe] : pipes_) {
       if (entries[entry_index++].revents != 0) FF_RETURN_IF_ERROR(pipe.WriteText());
     }
-    // A reported failure takes precedence over the exit status that follows it.
-    if (entries[0].revents != 0) return ServeRequest();
+    if (entries[0].revents != 0) FF_RETURN_IF_ERROR(ServeRequest());
     if (entries[1].revents != 0) FF_RETURN_IF_ERROR(ReadOutput());
-    return entries[2].revents != 0 ? CollectExitStatus() : absl::OkStatus();
+    if (entries[2].revents != 0) CopyLogText();
+    return entries[3].revents != 0 ? CollectExitStatus() : absl::OkStatus();
   }
 
   absl::Status ServeRequest() {
@@ -102,6 +108,9 @@ class TaskExecution {
         return OpenInput(request.value);
       case Operation::kAttachStatusFile:
         status_file_ = std::move(attached_fd);
+        break;
+      case Operation::kAttachErrorPipe:
+        stderr_ = std::move(attached_fd);
         break;
       case Operation::kDeferRemoval:
         removals_.push_back({request.value, std::move(text)});
@@ -142,7 +151,24 @@ class TaskExecution {
     const int error = ff_wait_process(process_.Get(), /*timeout_ms=*/-1);
     process_.Reset();
     if (error == -EPERM) return absl::FailedPreconditionError(ff_get_last_error());
-    return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
+    if (error != 0) crash_reason_ = ff_get_last_error();
+    return absl::OkStatus();
+  }
+
+  void CopyLogText() {
+    const ssize_t byte_count = read(stderr_.Get(), buffer_.data(), buffer_.size());
+    if (byte_count <= 0) return stderr_.Reset();
+    WriteFully(STDERR_FILENO, std::as_bytes(std::span(buffer_).first(byte_count))).IgnoreError();
+    log_tail_.append(buffer_.data(), byte_count);
+    if (log_tail_.size() > kLogTailBytes) {
+      log_tail_.replace(0, log_tail_.size() - kLogTailBytes, "...");
+    }
+  }
+
+  absl::Status MakeCrashError() const {
+    const absl::string_view log_tail = absl::StripTrailingAsciiWhitespace(log_tail_);
+    return absl::UnknownError(
+        absl::StrCat(crash_reason_, log_tail.empty() ? "" : "; its log ends with:\n", log_tail));
   }
 
   absl::Status InspectRun() {
@@ -178,7 +204,10 @@ class TaskExecution {
   std::vector<Removal> removals_;
   std::vector<char> buffer_ = std::vector<char>(kReadBytes);
   EncoderProcess encoder_process_;
+  std::string log_tail_;
+  std::string crash_reason_;
   UniqueFd stdout_;
+  UniqueFd stderr_;
   UniqueFd channel_;
   UniqueFd status_file_;
   UniqueFd process_;

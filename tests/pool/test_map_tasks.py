@@ -1,0 +1,116 @@
+"""`flockfork map` gives one output for each task, whatever happens to its runs."""
+
+import subprocess
+import sys
+
+import pytest
+from map_jobs import ALIGNERS, CLONE_COUNT, MapJob, generate_reads, get_aligner_command
+
+MATES = generate_reads()
+READS = MATES[:1]
+READ_TEXT = "".join(READS[0])
+
+
+def create_job(directory, statement, setup=""):
+    """Returns a job that copies its input. Each task runs `statement` after its output."""
+    script = f"""import os, sys, time
+{setup}
+text = open(sys.argv[1]).read()
+print(text, end="", flush=True)
+{statement}"""
+    return MapJob(directory, [sys.executable, "-c", script, "{}"], READS)
+
+
+@pytest.mark.parametrize("name", ALIGNERS)
+def test_output_is_independent_of_clone_count_and_input_form(
+    shared_pool, tmp_path, index_directory, name
+):
+    command = get_aligner_command(name, index_directory, is_paired=True)
+    job = MapJob(tmp_path, command + ["-K30000"] * (name == "bwa"), MATES)
+
+    def run_and_read_records():
+        job.run_map(shared_pool)
+        assert job.read_report()["task_count"] > CLONE_COUNT
+        return [line for line in job.read_output_lines() if not line.startswith(("@PG", "@CO"))]
+
+    expected_records = run_and_read_records()
+    for input_name, records in zip(job.input_names, MATES):
+        lanes = {"zstd": records[:7], "xz": records[7:500], "bzip2": records[500:]}
+        for compressor, lane_records in lanes.items():
+            stored_bytes = subprocess.check_output(compressor, input="".join(lane_records).encode())
+            (tmp_path / f"{input_name}-{compressor}").write_bytes(stored_bytes)
+    job.input_names = [",".join(f"{mate}-{lane}" for lane in lanes) for mate in job.input_names]
+    job.clone_count = 1
+    assert run_and_read_records() == expected_records
+
+
+def test_bwa_tasks_end_with_its_batches(shared_pool, tmp_path, index_directory):
+    command = get_aligner_command("bwa", index_directory, is_paired=True)
+    job = MapJob(tmp_path, [*command, "-K30000"], MATES)
+    job.run_map(shared_pool)
+    job.assert_tasks_equal_standalone_runs()
+    assert {count % 150 for count in job.read_task_record_counts()} == {0}
+
+
+def test_input_can_be_standard_input(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    job.input_names = ["-"]
+    process = shared_pool.start_command(*job.format_arguments(), cwd=tmp_path)
+    _, stderr = process.communicate(READ_TEXT, timeout=120)
+    assert process.returncode == 0, stderr
+    assert job.output_path.read_text() == READ_TEXT
+
+
+def test_task_that_always_crashes_fails_job_and_names_its_records(shared_pool, tmp_path):
+    job = create_job(tmp_path, "if '@read150/' in text: os.abort()")
+    result = job.run_map(shared_pool, "--allow-split-dependence", check=False)
+    assert result.returncode == 1 and "records 103 to 304 of reads1" in result.stderr
+    job.assert_no_output_remains()
+
+
+@pytest.mark.parametrize("fault", ["os.abort()", "os._exit(3)", "time.sleep(3600)"])
+def test_task_is_repeated_after_a_crash_or_a_hang(shared_pool, tmp_path, fault):
+    condition = "'@read150/' in text and not os.path.exists('marker')"
+    job = create_job(tmp_path, f"if {condition}: os.mkdir('marker'); {fault}")
+    job.run_map(shared_pool, "--allow-split-dependence")
+    assert job.output_path.read_text() == READ_TEXT
+    assert job.read_report()["repeated_task_count"] >= 1
+
+
+@pytest.mark.parametrize("action", ["kill", "kill-daemon", "isolate"])
+def test_job_needs_no_spare_for_a_lost_host(create_pool, tmp_path, action):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    process = job.start_gated_map(pool)
+    job.wait_for_clones_at_gate(process)
+    pool.inject_fault("host2", action)
+    job.open_gate()
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 0, stderr
+    assert job.output_path.read_text() == READ_TEXT
+
+
+def test_threads_of_the_program_do_not_run_in_the_worker(shared_pool, tmp_path):
+    # The thread reports each copy of the process whose main thread does not get its input.
+    setup = """import threading
+parent_pid = os.getpid()
+def report_missing_input():
+    while os.getpid() == parent_pid: time.sleep(0.01)
+    time.sleep(3)
+    if "text" not in globals(): os.mkdir("marker")
+threading.Thread(target=report_missing_input).start()"""
+    job = create_job(tmp_path, "time.sleep(4)", setup)
+    job.run_map(shared_pool, "--allow-split-dependence")
+    assert not (tmp_path / "marker").exists()
+
+
+def test_only_inherited_heap_blocks_are_retained(shared_pool, tmp_path):
+    # glibc unmaps a block of this size when it is freed.
+    setup = """def read_size_mib(): return int(open("/proc/self/statm").read().split()[0]) >> 8
+block = bytes(256 << 20)"""
+    statement = """initial_mib = read_size_mib()
+del block
+assert read_size_mib() > initial_mib - 200
+for _ in range(10): bytes(256 << 20)
+assert read_size_mib() < initial_mib + 200"""
+    create_job(tmp_path, statement, setup).run_map(shared_pool)
