@@ -14,6 +14,7 @@ struct HostLoad {
   uint64_t available_bytes = 0;
   uint64_t peak_process_bytes = 0;  // The largest private memory of a task's process so far.
   uint32_t slot_count = 0;
+  bool has_finished_task = false;
   bool has_waiting_slot = false;  // A slot has no task.
 };
 
@@ -29,8 +30,11 @@ inline uint64_t CountFittingProcesses(const HostLoad& load) {
 inline uint32_t CountNewSlots(const HostLoad& load) {
   if (load.slot_count == 0) return 1;
   if (load.has_waiting_slot || load.slot_count > load.core_count) return 0;
+  // On a cold host, cores are idle because the first tasks wait for pages. Each further process
+  // would slow that transfer, since every page is installed in every process.
+  const double usable_core_count = load.has_finished_task ? load.idle_core_count : 0;
   const uint64_t needed_count =
-      load.slot_count < kPermanentSlotCount ? 1 : std::lround(load.idle_core_count);
+      load.slot_count < kPermanentSlotCount ? 1 : std::lround(usable_core_count);
   // The count at most doubles, because one more process can occupy many cores.
   return std::min<uint64_t>({needed_count, load.slot_count, load.core_count + 1 - load.slot_count,
                              CountFittingProcesses(load)});

@@ -10,6 +10,7 @@ constexpr uint64_t kGibibyte = 1 << 30;
 TEST(SlotPolicyTest, SlotsOccupyTheCoresForAnyThreadCount) {
   for (const auto& [thread_count, expected_slot_count] : {std::pair{1, 16}, {4, 4}, {16, 2}}) {
     HostLoad load{.core_count = 16, .available_bytes = 64 * kGibibyte};
+    load.has_finished_task = true;
     while (const uint32_t new_count = CountNewSlots(load)) {
       load.slot_count += new_count;
       load.idle_core_count = std::max(16.0 - load.slot_count * thread_count, 0.0);
@@ -20,6 +21,7 @@ TEST(SlotPolicyTest, SlotsOccupyTheCoresForAnyThreadCount) {
 
 TEST(SlotPolicyTest, IdleTimeAddsNoSlotWithoutTasksOrAboveTheLimit) {
   HostLoad load{.core_count = 4, .idle_core_count = 4, .available_bytes = 64 * kGibibyte};
+  load.has_finished_task = true;
   load.slot_count = 5;
   EXPECT_EQ(CountNewSlots(load), 0);
   EXPECT_FALSE(ShouldKeepSlot(load));
@@ -27,6 +29,12 @@ TEST(SlotPolicyTest, IdleTimeAddsNoSlotWithoutTasksOrAboveTheLimit) {
   load.has_waiting_slot = true;
   EXPECT_EQ(CountNewSlots(load), 0);
   EXPECT_TRUE(ShouldKeepSlot(load));
+}
+
+TEST(SlotPolicyTest, IdleTimeAddsNoSlotBeforeTheFirstTaskHasFinished) {
+  HostLoad load{.core_count = 4, .idle_core_count = 4, .available_bytes = 64 * kGibibyte};
+  while (const uint32_t new_count = CountNewSlots(load)) load.slot_count += new_count;
+  EXPECT_EQ(load.slot_count, kPermanentSlotCount);
 }
 
 TEST(SlotPolicyTest, InsufficientMemoryLeavesOneSlot) {

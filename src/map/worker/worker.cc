@@ -90,6 +90,7 @@ class Worker {
   bool FinishTask() {
     const GuestMutexLock lock(&mutex_);
     --running_count_;
+    load_.has_finished_task = true;
     if (ShouldKeepSlot(load_)) return true;
     --load_.slot_count;
     return false;
