@@ -1,5 +1,7 @@
 # Merging 9 GB of SAM on a parent with two cores
 
+This describes one slice per clone, which [tasks](map-on-tasks.md) have replaced.
+
 The full-size job (10 million pairs, 64 clones, 2-core machines) spent 26 s merging after its last
 commit. These machines vary by a factor of two from minute to minute, so CPU seconds and runs that
 alternate say more than single times.

@@ -1,5 +1,7 @@
 # Slicing reads for `flockfork map`
 
+This describes one slice per clone, which [tasks](map-on-tasks.md) have replaced.
+
 An ordinary gzip file can only be decoded from its start, its record count is unknown until its end,
 and 64 clones should start at once. A restarted clone needs the same slice again, and the output has
 to be in input order.

@@ -1,5 +1,7 @@
 # Streaming the input from a parent with two cores
 
+This describes one slice per clone, which [tasks](map-on-tasks.md) have replaced.
+
 The job is that of [map-merge.md](map-merge.md): 1.5 GB of gzip for 64 clones, which also need the
 3 GB index from the same host.
 

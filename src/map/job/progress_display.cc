@@ -31,14 +31,28 @@ std::optional<double> GetWrittenFraction(const JobProgress& progress) {
   return progress.tasks[progress.written_task_count - 1].progress_fraction;
 }
 
+// The rate is that of the later half of the written tasks, since the first ones wait for the index.
 proto::ReadProgress MeasureProgress(const JobProgress& progress, TimePoint now) {
-  const JobTimeline& timeline = progress.timeline;
-  const double seconds = ToSeconds(now - timeline.split_check_end.value_or(*timeline.fork_end));
   proto::ReadProgress result;
+  if (progress.written_task_count == 0) return result;
+  const auto end = progress.tasks.begin() + static_cast<ptrdiff_t>(progress.written_task_count);
+  const auto middle = progress.tasks.begin() + (end - progress.tasks.begin()) / 2;
+  const auto oldest = std::ranges::min_element(
+      middle, end, {}, [](const TaskRecord& task) { return task.run.assigned_unix_us; });
+  const JobTimeline& timeline = progress.timeline;
+  const std::chrono::microseconds start_offset(oldest->run.assigned_unix_us -
+                                               timeline.start_unix_us);
+  const double seconds = ToSeconds(now - timeline.start - start_offset);
+
   result.set_read_count(CountWrittenReads(progress));
-  result.set_reads_per_second(ComputeRate(result.read_count(), seconds));
-  if (const double fraction = GetWrittenFraction(progress).value_or(0); fraction > 0) {
-    result.set_remaining_seconds(std::llround(seconds * std::max(1 / fraction - 1, 0.0)));
+  result.set_reads_per_second(ComputeRate(
+      result.read_count() - middle->first_record_index * progress.input_count, seconds));
+  const double fraction = std::min(GetWrittenFraction(progress).value_or(0), 1.0);
+  const double earlier_fraction =
+      middle == progress.tasks.begin() ? 0 : std::prev(middle)->progress_fraction.value_or(0);
+  if (fraction > earlier_fraction && seconds > 0) {
+    result.set_remaining_seconds(
+        std::llround(seconds * (1 - fraction) / (fraction - earlier_fraction)));
   }
   return result;
 }

@@ -7,7 +7,7 @@
 
 namespace flockfork {
 
-// Returns text such as "42%, 1,200 reads, 600 reads/s, 3s left", for a job that has been forked.
+// Returns text such as "42%, 1,200 reads, 600 reads/s, 3s left".
 std::string FormatProgress(const JobProgress& progress, TimePoint now);
 
 // Returns the last line of a job that has succeeded.

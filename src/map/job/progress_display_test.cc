@@ -8,8 +8,10 @@ namespace {
 TEST(ProgressDisplayTest, CountsBothMatesAndEstimatesTheRemainingTime) {
   JobProgress progress{.input_count = 2, .fork_id = "f"};
   const TimePoint fork_end = progress.timeline.start + 10s;
-  progress.timeline.fork_end = fork_end;
-  progress.tasks = {{.record_count = 600'000, .progress_fraction = 0.25, .run = {.run_count = 2}}};
+  progress.timeline.start_unix_us = 0;
+  progress.tasks = {{.record_count = 600'000,
+                     .progress_fraction = 0.25,
+                     .run = {.run_count = 2, .assigned_unix_us = 10'000'000}}};
   EXPECT_EQ(FormatProgress(progress, fork_end), "0%, 0 reads, 0 reads/s");
 
   progress.written_task_count = 1;
@@ -21,6 +23,19 @@ TEST(ProgressDisplayTest, CountsBothMatesAndEstimatesTheRemainingTime) {
   progress.timeline.end = fork_end + 30s;
   EXPECT_EQ(FormatSummary(progress),
             "1,200,000 reads in 40.0 s, 30,000 reads/s; tasks: 1, repeated: 1; fork f");
+}
+
+TEST(ProgressDisplayTest, SlowStartDoesNotLowerTheRate) {
+  const JobProgress progress{.input_count = 1,
+                             .tasks = {{.record_count = 100, .progress_fraction = 0.25},
+                                       {.first_record_index = 100,
+                                        .record_count = 100,
+                                        .progress_fraction = 0.5,
+                                        .run = {.assigned_unix_us = 60'000'000}}},
+                             .written_task_count = 2,
+                             .timeline = {.start_unix_us = 0}};
+  EXPECT_EQ(FormatProgress(progress, progress.timeline.start + 61s),
+            "50%, 200 reads, 100 reads/s, 2s left");
 }
 
 }  // namespace
