@@ -45,8 +45,7 @@ absl::Status OutputMerger::CheckFormat(std::string_view output_start) const {
   }
   return absl::FailedPreconditionError(
       "the program writes BAM, CRAM, SAI or gzip, whose headers cannot be merged; make it write "
-      "SAM and pipe --output - into samtools, or pass --header-lines 0 to concatenate gzip "
-      "streams");
+      "SAM and use --output NAME.bam, or pass --header-lines 0 to concatenate gzip streams");
 }
 
 bool OutputMerger::IsHeaderLine(std::string_view line_start, uint64_t line_index) const {

@@ -38,8 +38,9 @@ absl::Status EncodeText(const EncodingRequest& request, std::string_view parent_
   const auto write_text = [&](std::string_view text) {
     if (is_discarding) return absl::OkStatus();
     // A gzip stream of the program is not compressed again.
-    return text.starts_with("\x1f\x8b") ? WriteFully(STDOUT_FILENO, std::as_bytes(std::span(text)))
-                                        : WriteToBgzf(output, text);
+    return text.starts_with("\x1f\x8b\x08")
+               ? WriteFully(STDOUT_FILENO, std::as_bytes(std::span(text)))
+               : WriteToBgzf(output, text);
   };
   std::optional<uint64_t> header_line_count;
   if (request.header_line_count >= 0) header_line_count = request.header_line_count;
