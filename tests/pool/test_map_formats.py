@@ -7,10 +7,19 @@ import sys
 
 import map_jobs
 import pytest
-from map_jobs import MapJob, get_aligner_command
+from map_jobs import get_aligner_command
 
 MATES = map_jobs.generate_reads()
 END_MARKER = bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000000")
+
+
+class MapJob(map_jobs.MapJob):
+    """A job that writes to output_path under any name."""
+
+    def format_arguments(self, *options):
+        arguments = super().format_arguments(*options)
+        arguments[arguments.index("--output=output")] = f"--output={self.output_path.name}"
+        return arguments
 
 
 def run_tool(*arguments, input_bytes=None):
@@ -19,9 +28,7 @@ def run_tool(*arguments, input_bytes=None):
 
 def run_map(pool, job, output_name, *options, check=True):
     job.output_path = job.directory / output_name
-    arguments = job.format_arguments(*options)
-    arguments[arguments.index("--output=output")] = f"--output={output_name}"
-    return pool.run_command(*arguments, cwd=job.directory, check=check)
+    return job.run_map(pool, *options, check=check)
 
 
 def decode_output_lines(job):
@@ -41,15 +48,32 @@ def convert_to_bam(lines):
     return run_tool("samtools", "view", "-b", "--no-PG", input_bytes=text.encode())
 
 
+def assert_bam_equals_standalone_run(job):
+    expected_lines = job.run_standalone()
+    assert len(decode_output_lines(job)) == len(expected_lines)
+    expected_bytes = gzip.decompress(convert_to_bam(expected_lines))
+    assert gzip.decompress(job.output_path.read_bytes()) == expected_bytes
+
+
 @pytest.mark.parametrize("mates", [MATES, ([], [])], ids=["reads", "empty"])
 @pytest.mark.parametrize("name", ["minimap2", "bowtie2", "STAR"])
 def test_bam_equals_converted_standalone_run(shared_pool, tmp_path, index_directory, name, mates):
     job = MapJob(tmp_path, get_aligner_command(name, index_directory, is_paired=True), mates)
     run_map(shared_pool, job, "out.bam")
-    expected_lines = job.run_standalone()
-    assert len(decode_output_lines(job)) == len(expected_lines)
-    expected_bytes = gzip.decompress(convert_to_bam(expected_lines))
-    assert gzip.decompress(job.output_path.read_bytes()) == expected_bytes
+    assert_bam_equals_standalone_run(job)
+
+
+def test_bam_is_complete_after_host_is_killed(create_pool, tmp_path, index_directory):
+    pool = create_pool(map_jobs.CLONE_COUNT + 1)
+    job = MapJob(tmp_path, get_aligner_command("minimap2", index_directory, is_paired=True), MATES)
+    job.output_path = tmp_path / "out.bam"
+    process = job.start_gated_map(pool)
+    job.wait_for_clones_at_gate(process)
+    pool.inject_fault("host2", "kill")
+    job.open_gate()
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 0, stderr
+    assert_bam_equals_standalone_run(job)
 
 
 def test_bam_is_at_most_two_percent_larger(shared_pool, tmp_path, index_directory):
