@@ -87,15 +87,26 @@ Simulator, 1 Gbit/s, one seed each. Time in W on multicast and on the relay.
 there was nothing new for the simulator to reproduce. The three largest losses were 0.86, 0.84 and 0.81 s, for which
 the simulator gives 0.29, 0.71 and 0.84 s.
 
+## The last 12 of 100,000 seeds
+
+Nine had healthy links of at most 109 Mbit/s, where a tenth of the rate is already 2 s. All are now tests. Any change alters
+every later event of a run, so a cause is certain only where the trace showed it.
+
+| Seeds | Lost time, before and after | Cause |
+|---|---|---|
+| 96214, 44620, 59321 | 10.1, 2.5, 3.0 s; 0.2, none, 1.1 s | A removed host that had caught up once pulled nothing more, although a degraded path kept it out of the group. Healthy members were also removed, and asked degraded siblings for repairs |
+| 77310, 70462 | 4.5, 2.2 s; 0.1, 0.6 s | The repairs of the server's unicast stream to a host with a long round trip had no limit |
+| 97656, 53223 | 3.3, 2.9 s; 0.2, 0.3 s | Cache misses were left to a single warm sibling, or waited for a silent one's report |
+| 88890 | 2.7 s; none | One sample from behind the slow relay cut the rate from 50 to 0.2 MB/s |
+| 47408 | 2.5 s; 0.4 s | A multicast member that lost 78% of its input showed no symptom |
+| 92625 | 2.2 s; 0.7 s | A degraded member's repairs caused losses at the other, and so stayed under twice the median |
+| 76111 | 2.2 s; 0.1 s | Not isolated. With speculative offers, its warm hosts finish in 3 s instead of 13 |
+| 21549 | Finished in 20.4 s; in 8.4 s | Three hosts shared one helper while the server was idle |
+
+The widened bounds still detect the original fault. On the transport of 0.3.0, seven of the eight `LinkDropTest` cases exceed
+both time bounds and the server's bound (5.5 to 9.8 copies against 4), and four the total. None exceeds the recovery bound.
+
 ## Not solved
 
-All clones of these 12 seeds finish, and the traffic stays within its bounds. Nine of them have healthy links of at most 109 Mbit/s.
-
-| Seed | Lost time | What the trace shows |
-|---|---|---|
-| 96214 | 10.1 s | A healthy member that relays little is removed, and then receives almost nothing |
-| 77310 | 4.5 s | The rate falls while a member helps a host with a round trip of 1.8 s, and recovers slowly |
-| 97656 | 3.3 s | The healthy host is cold, and its only warm sibling has the slow link |
-| 53223 | 2.9 s | The stream is nearly idle until the cut member of two warm ones is removed, probably because cache misses wait for its report |
-| 44620, 47408, 59321, 70462, 76111, 88890, 92625 | 2.2 to 3.0 s | Not analysed |
-| 21549 | Finishes in 20.4 s instead of 15.8 | Not analysed |
+A queue of about 20 ms or less on a slow link can overflow while the jitter estimate hides it. Seed 44620 takes 2.4 s longer without
+its link change than with it.

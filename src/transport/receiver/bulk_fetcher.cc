@@ -50,6 +50,7 @@ void BulkFetcher::HandleReply(const proto::PullReply& reply) {
 }
 
 void BulkFetcher::RunDueActions(const SourceView& sources, Wakeup& wakeup) {
+  has_group_been_warm_ |= sources.is_group_warm;
   PollGroupPass(sources, wakeup);
   PollUnicastPass(sources, wakeup);
 }
@@ -161,7 +162,8 @@ Duration BulkFetcher::FinishUnicastPass(const SourceView& sources, PullPass::Out
     source_timeout_ = std::min(2 * source_timeout_, kMaxSourceTimeout);
   }
   if (stage_ == Stage::kHelper) {
-    const bool is_behind = sources.stream == nullptr && outcome == PullPass::Outcome::kDone &&
+    const bool is_behind = (sources.stream == nullptr || has_group_been_warm_) &&
+                           outcome == PullPass::Outcome::kDone &&
                            unicast_pass_->GetReceivedPageCount() >= kMinCatchUpPageCount;
     if (!is_behind) stage_ = Stage::kServer;
     return {};

@@ -49,6 +49,8 @@ class BulkFetcher {
   Stage stage_ = Stage::kCaughtUp;
   // With a useful cache, a pass for digests precedes each pass for data.
   bool has_pulled_offers_ = false;
+  // The helpers of such a group may have found further pages in their caches during a pass.
+  bool has_group_been_warm_ = false;
   // How many siblings have been queried since the server was lost.
   size_t queried_sibling_count_ = 0;
 };

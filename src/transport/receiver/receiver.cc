@@ -151,8 +151,8 @@ bool Receiver::HandleFrame(ByteBuffer frame, DatagramKind stream_kind) {
 
 void Receiver::RunDueActions(Wakeup& wakeup) {
   UpdateMulticastMembership();
-  if (!has_started_warm_copy_ && IsColdInWarmGroup() && NeedsWarmPages()) {
-    has_started_warm_copy_ = true;
+  if (group_client_ && !bulk_fetcher_.IsCatchingUp() && IsColdInWarmGroup() && NeedsWarmPages()) {
+    copied_warm_page_count_ = group_client_->GetWarmPageCount();
     bulk_fetcher_.StartCatchUp();
   }
   const SourceView sources = GetSources(wakeup);
@@ -183,8 +183,11 @@ bool Receiver::NeedsWarmPages() const {
 }
 
 bool Receiver::IsColdInWarmGroup() const {
-  return group_client_ && page_tracker_.GetMaxPresentCount(group_client_->GetOfferedPageCount()) <
-                              GetMinWarmPageCount(group_client_->GetWarmPageCount());
+  if (!group_client_) return false;
+  const uint64_t page_count =
+      page_tracker_.GetMaxPresentCount(group_client_->GetOfferedPageCount());
+  return std::max(page_count, copied_warm_page_count_) <
+         GetMinWarmPageCount(group_client_->GetWarmPageCount());
 }
 
 SourceView Receiver::GetSources(Wakeup& wakeup) const {
@@ -197,9 +200,8 @@ SourceView Receiver::GetSources(Wakeup& wakeup) const {
     sources.stream = group_client_->GetStream();
     sources.helpers = group_client_->GetHelpers();
     sources.is_group_warm = group_client_->GetWarmPageCount() > 0;
-    sources.awaits_warm_copy = has_started_warm_copy_
-                                   ? sources.is_group_warm && sources.is_catching_up
-                                   : IsColdInWarmGroup();
+    sources.awaits_warm_copy =
+        (sources.is_group_warm && sources.is_catching_up) || IsColdInWarmGroup();
     // Until the server has admitted or removed the host, it would answer each fault by unicast.
     if (sources.stream != nullptr || group_client_->IsRemoved()) {
       sources.server = group_client_->GetServer();

@@ -51,7 +51,8 @@ class Receiver {
   // Returns whether a clone was blocked on a page of `frame`.
   bool HandleFrame(ByteBuffer frame, DatagramKind stream_kind);
 
-  // Whether the host lacks many pages that most members have had without a transfer.
+  // Whether the host lacks many pages that most members have had without a transfer, and has not
+  // started to copy them. Their number grows while offers are looked up.
   bool IsColdInWarmGroup() const;
   // Whether the host is expected to use what the earlier clones of a warm group have used.
   bool NeedsWarmPages() const;
@@ -74,7 +75,8 @@ class Receiver {
   bool is_multicast_member_ = false;
   bool has_multicast_probe_ = false;  // From before the first announcement.
   bool is_catch_up_reported_ = false;
-  bool has_started_warm_copy_ = false;
+  // The announced warm page count when the last copy from warm helpers started.
+  uint64_t copied_warm_page_count_ = 0;
   TimePoint open_time_;
   TimePoint next_search_time_;
   Duration search_interval_ = 2ms;

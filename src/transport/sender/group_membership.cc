@@ -7,6 +7,7 @@
 
 #include "transport/sender/degraded_members.h"
 #include "transport/sender/helper_assignment.h"
+#include "transport/sender/warm_majority.h"
 
 namespace flockfork {
 namespace {
@@ -218,7 +219,7 @@ void GroupMembership::UpdateDegradedMembers() {
 }
 
 void GroupMembership::AssignHelpers() {
-  warm_page_count_ = offer_policy_.GetWarmPageCount();
+  const bool was_warm = std::exchange(warm_page_count_, offer_policy_.GetWarmPageCount()) > 0;
   HelperAssignment assignment(context_, hosts_, stream_.GetFlowController().GetMembers(),
                               {stream_.IsBusy(), warm_page_count_});
   for (auto& [endpoint, host] : hosts_) {
@@ -226,6 +227,9 @@ void GroupMembership::AssignHelpers() {
     if (host.IsAlive(context_.now) && (HasMissedPages(endpoint) || host.status.is_catching_up())) {
       assignment.AddHelpers(endpoint);
     }
+    // Until a cold host learns of a warm group, it asks the group for its pages.
+    host.is_announcement_due |=
+        !was_warm && host.status.reusable_page_count() < GetMinWarmPageCount(warm_page_count_);
     has_due_announcement_ |= host.is_announcement_due;
   }
 }

@@ -11,6 +11,8 @@ namespace {
 // Exceeds the libraries, which a host has cached whatever the rest of the image is.
 constexpr uint64_t kMinAllowancePageCount = 3072;
 constexpr uint64_t kDataPagesPerAllowancePage = 100;
+// With fewer hits of speculative offers, a cache may have only the libraries.
+constexpr uint64_t kMinImageHitCount = 64;
 // A sibling is a better source than the group only if it lacks far fewer pages.
 constexpr uint64_t kMaxMissCountRatio = 4;
 constexpr uint64_t kMissCountTolerance = 64;
@@ -137,7 +139,10 @@ OfferPolicy::MissAction OfferPolicy::SelectMissAction(
     }
   }
   if (2 * equally_cold_count >= members_.size()) return MissAction::kSendToGroup;
-  if (used_allowance_count_ + page_count <= allowance_page_count_) {
+  // Such a host lacks far more than the allowance.
+  const bool lacks_image = entry->second.speculative_hit_count < kMinImageHitCount &&
+                           HaveMostMembersHit(4 * kMinImageHitCount);
+  if (!lacks_image && used_allowance_count_ + page_count <= allowance_page_count_) {
     used_allowance_count_ += page_count;
     return MissAction::kSendToGroup;
   }
