@@ -105,6 +105,7 @@ void AddMapCommand(CLI::App& app) {
           "An @RG line for the SAM header and the records; give it once, or once for each lane")
       ->type_name("LINE")
       ->allow_extra_args(false);
+  command.add_flag("--sort", options.is_sorted, "Sort the BAM output by coordinate, and index it");
   AddForkOptions(command, options.fork_options);
   command.add_flag("--allow-split-dependence", options.allow_split_dependence,
                    "Run a program whose output changes with the points at which its input is cut");

@@ -11,9 +11,10 @@ flockfork_add_library(map_common
   SOURCES ${common_sources} LIBRARIES ff_map_input nlohmann_json::nlohmann_json PkgConfig::zstd)
 add_subdirectory(formats)
 add_subdirectory(worker)
+add_subdirectory(sort)
 
 flockfork_list_sources(command_sources test_sources
-  EXCLUDE ${common_sources} formats input shim worker)
+  EXCLUDE ${common_sources} formats input shim sort/encoder sort/worker worker)
 list(FILTER test_sources EXCLUDE REGEX "^(formats|input|worker)/")
 flockfork_add_library(map
   SOURCES ${command_sources}

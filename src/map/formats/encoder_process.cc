@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
 #include <sys/mman.h>
@@ -21,7 +22,8 @@ EncoderProcess::~EncoderProcess() {
   WaitForExit().IgnoreError();
 }
 
-absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd input, int output_fd) {
+absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd input, int output_fd,
+                                          int run_file_fd) {
   FF_ASSIGN_OR_RETURN(EncodingRequest fields, ParseEncodingRequest(request));
   input_ = std::move(input);
   error_file_.Reset(memfd_create("encoder-errors", MFD_CLOEXEC));
@@ -38,7 +40,10 @@ absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd inp
   posix_spawn_file_actions_adddup2(&actions, output_fd, STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&actions, error_file_.Get(), STDERR_FILENO);
   posix_spawn_file_actions_adddup2(&actions, request_file.Get(), kEncodingRequestFd);
-  posix_spawn_file_actions_addclosefrom_np(&actions, kEncodingRequestFd + 1);
+  // A copy, since the previous actions can replace run_file_fd itself.
+  const UniqueFd run_file(fcntl(run_file_fd, F_DUPFD_CLOEXEC, kRunFileFd));
+  if (run_file.IsValid()) posix_spawn_file_actions_adddup2(&actions, run_file.Get(), kRunFileFd);
+  posix_spawn_file_actions_addclosefrom_np(&actions, kRunFileFd + (run_file.IsValid() ? 1 : 0));
   const std::array<char*, 2> arguments{fields.encoder_path.data()};
   const std::array<char*, 1> environment{};  // Without the program's LD_PRELOAD and library path.
   const int error_number =

@@ -19,7 +19,11 @@ class EncoderProcess {
 
   // Converts `input` into `output_fd`, as the serialized `request` says. `input` stays open, so
   // that the encoder's error is not hidden by a SIGPIPE of the program.
-  absl::Status StartEncoder(std::string_view request, UniqueFd input, int output_fd);
+  absl::Status StartEncoder(std::string_view request, UniqueFd input, int output_fd,
+                            int run_file_fd = -1);
+
+  // Makes writes to the input fail once the encoder has exited.
+  void CloseInput() { input_.Reset(); }
 
   // Returns whether the program can still write to the encoder.
   bool IsInputOpen() const;

@@ -4,8 +4,9 @@
 
 namespace flockfork {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EncodingRequest, encoder_path, format, read_group_lines,
-                                   header_line_count, is_first_task, read_group_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EncodingRequest, encoder_path, format, sort_step,
+                                   read_group_lines, header_line_count, is_first_task,
+                                   read_group_id)
 
 namespace {
 

@@ -13,12 +13,18 @@ namespace flockfork {
 
 // The encoder reads the serialized request from this descriptor.
 inline constexpr int kEncodingRequestFd = 3;
+// With SortStep::kWriteRuns, it appends the runs to this one.
+inline constexpr int kRunFileFd = 4;
 
 enum class OutputFormat { kText, kBgzf, kBam };
+
+// The encoder's part in --sort. map/sort/sort_format.h has the formats.
+enum class SortStep { kNone, kWriteRuns, kMerge, kIndex };
 
 struct EncodingRequest {
   std::string encoder_path;
   OutputFormat format = OutputFormat::kText;
+  SortStep sort_step = SortStep::kNone;
   std::vector<std::string> read_group_lines;  // For the header.
   int64_t header_line_count = -1;             // As for OutputMerger. Negative for its default.
   bool is_first_task = false;                 // Only the first task's output has a header.

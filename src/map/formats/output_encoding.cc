@@ -48,6 +48,12 @@ OutputEncoding::OutputEncoding(std::string encoder_path, OutputFormat format,
   }
 }
 
+std::string OutputEncoding::FormatSortRequest(SortStep step) const {
+  TaskPayload payload;
+  PrependEncodingRequest({request_.encoder_path, request_.format, step}, payload);
+  return payload.JoinParts();
+}
+
 void OutputEncoding::SetParentOutput(std::string_view text) {
   if (IsEnabled()) request_.parent_output = CompressParentOutput(text);
 }
@@ -77,6 +83,11 @@ absl::Status OutputEncoding::WriteTaskOutput(const Writer& write, std::string_vi
 absl::Status OutputEncoding::WriteTrailer(const Writer& write, std::string_view text) const {
   if (!IsEnabled()) return write(text);
   if (!text.empty()) {
+    if (request_.sort_step != SortStep::kNone) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "--sort cannot include the %d bytes that the wrapper script wrote after the program",
+          text.size()));
+    }
     EncodingRequest request = request_;
     request.header_line_count = 0;
     request.parent_output = CompressParentOutput("");

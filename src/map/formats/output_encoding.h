@@ -27,6 +27,11 @@ class OutputEncoding {
   // Returns whether each task must be within one lane.
   bool HasSeveralReadGroups() const { return request_.read_group_lines.size() > 1; }
 
+  // Makes the tasks write sorted runs in place of their records.
+  void EnableSort() { request_.sort_step = SortStep::kWriteRuns; }
+  // Returns the serialized request for a step that runs without the program.
+  std::string FormatSortRequest(SortStep step) const;
+
   // Call it first, with what the program wrote before the fork.
   void SetParentOutput(std::string_view text);
 

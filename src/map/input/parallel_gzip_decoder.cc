@@ -40,16 +40,17 @@ ParallelGzipDecoder::Speculation ParallelGzipDecoder::InflateRange(uint64_t offs
   const auto buffer = BufferPool<StoredBuffer>::AllocateBuffer();
   const size_t byte_count = read_range_(offset, std::span(*buffer).first(range_bytes_)).value_or(0);
   const std::string_view bytes(buffer->data(), byte_count);
+  const SharedBytes stored = AttachFileOrigin({{bytes, buffer}, read_range_, offset});
 
   const size_t member_index = bytes.substr(0, range_bytes_ / 4).find(kMemberStartBytes);
   if (member_index != std::string_view::npos) {
-    auto blocks = InflateMembers({bytes.substr(member_index), buffer}, offset + member_index);
+    auto blocks = InflateMembers({bytes.substr(member_index), stored.owner}, offset + member_index);
     if (blocks.size() > 1) return {offset + member_index, std::move(blocks)};
   }
   const auto text = BufferPool<TextBuffer>::AllocateBuffer();
   return {.start_offset = offset,
           .marked_text = InflateWithMarkers(bytes, *text, literals_),
-          .stored = {bytes, buffer},
+          .stored = stored,
           .text = text};
 }
 
@@ -68,8 +69,8 @@ std::deque<TextBlock> ParallelGzipDecoder::InflateMembers(const SharedBytes& sto
 absl::StatusOr<SharedBytes> ParallelGzipDecoder::ReadChunk() {
   const std::shared_ptr<BlockBuffer> buffer = AllocateBlockBuffer();
   FF_ASSIGN_OR_RETURN(const size_t byte_count, read_range_(read_offset_, *buffer));
-  read_offset_ += byte_count;
-  return SharedBytes{{buffer->data(), byte_count}, buffer};
+  const uint64_t offset = std::exchange(read_offset_, read_offset_ + byte_count);
+  return AttachFileOrigin({{{buffer->data(), byte_count}, buffer}, read_range_, offset});
 }
 
 absl::StatusOr<TextBlock> ParallelGzipDecoder::ReadAvailableBlock() {

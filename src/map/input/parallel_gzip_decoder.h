@@ -3,13 +3,11 @@
 #include <deque>
 #include <future>
 
+#include "map/input/file_origin.h"
 #include "map/input/gzip_codec.h"
 #include "map/input/marker_inflater.h"
 
 namespace flockfork {
-
-// Fills `buffer` from `offset`, except at the end of the file. Must be thread-safe.
-using RangeReader = std::function<absl::StatusOr<size_t>(uint64_t offset, std::span<char> buffer)>;
 
 // Inflates a regular gzip file on two threads. While the caller inflates one range, a second thread
 // speculatively inflates the next, from what looks like the start of a member or of a deflate

@@ -5,6 +5,7 @@
 
 #include "base/fd_wait.h"
 #include "base/file_io.h"
+#include "map/input/spool_file.h"
 
 namespace flockfork {
 namespace {
@@ -12,16 +13,6 @@ namespace {
 constexpr Duration kStallTimeout = 1s;
 constexpr int kStopCheckIntervalMs = 50;
 constexpr int kPipeCapacityBytes = 1 << 20;
-
-absl::StatusOr<UniqueFd> CreateSpoolFile() {
-  for (const char* directory : std::array<const char*, 3>{getenv("TMPDIR"), "/var/tmp", "/tmp"}) {
-    if (directory == nullptr || *directory == '\0') continue;
-    std::string path = absl::StrCat(directory, "/flockfork-mate-XXXXXX");
-    UniqueFd fd(mkostemp(path.data(), O_CLOEXEC));
-    if (fd.IsValid() && unlink(path.c_str()) == 0) return fd;
-  }
-  return MakeErrnoError("mkostemp failed");
-}
 
 }  // namespace
 

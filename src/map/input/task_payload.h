@@ -12,7 +12,7 @@
 
 namespace flockfork {
 
-// The payload is the concatenation of `parts`, which `owners` keep alive.
+// The payload is the concatenation of `parts`, which the `owners` of the same index keep alive.
 struct TaskPayload {
   std::vector<std::string_view> parts;
   std::vector<std::shared_ptr<const void>> owners;

@@ -67,6 +67,10 @@ std::string FormatJobReport(const JobProgress& progress) {
                                    {"repeated_task_count", CountRepeatedTasks(progress)},
                                    {"peak_resident_kib", usage.ru_maxrss},
                                    {"elapsed_seconds", DescribeTimes(progress)}};
+  if (progress.sort.range_count > 0) {
+    report["sort"] = {{"range_count", progress.sort.range_count},
+                      {"recomputed_task_count", progress.sort.recomputed_task_count}};
+  }
   for (const TaskRecord& task : progress.tasks) {
     report["slices"].push_back(
         {{"clone_id", task.run.clone_id},

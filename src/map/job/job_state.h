@@ -19,6 +19,7 @@ struct TaskRecord {
   uint64_t input_bytes = 0;
   std::vector<LaneRange> lane_ranges;
   std::optional<double> progress_fraction;
+  bool precedes_sort = false;  // It is the last alignment task, and the queue stays open.
   // Set once its output is written.
   uint64_t output_bytes = 0;
   ff_task_run run{};
@@ -36,6 +37,12 @@ struct JobTimeline {
   std::optional<TimePoint> end;
 };
 
+struct SortProgress {
+  size_t range_count = 0;  // 0 until the first range is written.
+  size_t written_range_count = 0;
+  size_t recomputed_task_count = 0;
+};
+
 struct JobProgress {
   absl::Status error;
   size_t input_count = 0;
@@ -44,6 +51,7 @@ struct JobProgress {
   std::deque<TaskRecord> tasks;  // In input order, without those of the split check.
   size_t written_task_count = 0;
   SideEffects side_effects;
+  SortProgress sort;
   JobTimeline timeline;
 };
 

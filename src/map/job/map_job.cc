@@ -14,6 +14,7 @@
 #include "map/job/sample_tasks.h"
 #include "map/job/task_collector.h"
 #include "map/output/output_path.h"
+#include "map/sort/sort_job.h"
 #include "map/stop_signals.h"
 
 namespace flockfork {
@@ -75,12 +76,17 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
       : options_(std::move(options)),
         client_(std::move(client)),
         output_(std::move(output)),
-        encoding_(std::move(encoding)) {}
+        encoding_(std::move(encoding)) {
+    if (!options_.is_sorted) return;
+    encoding_.EnableSort();
+    sort_ = std::make_unique<SortJob>(queue_, state_, encoding_, output_, options_.output_path);
+  }
 
   absl::StatusOr<int> RunJob(const ParentFactory& create_parent) {
     absl::Status status = StartJob(create_parent);
     if (status.ok()) status = SuperviseJob();
     if (status.ok()) status = output_.Commit();
+    if (status.ok() && sort_ != nullptr) status = sort_->GetIndex().CommitIndex();
     status = status.ok() ? ReportSuccess() : AbortJob(status);
     if (signal_number_ != 0 && !status.ok()) {
       std::cerr << "flockfork: " << status.message() << '\n';
@@ -151,10 +157,12 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     OutputMerger merger(write, options_.header_line_count);
     if (!encoding_.IsEnabled()) FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
     const auto merge = [&](std::string_view output) {
+      if (sort_ != nullptr) return sort_->AddTaskOutput(output);
       return encoding_.IsEnabled() ? encoding_.WriteTaskOutput(write, output)
                                    : merger.AppendTaskOutput(output);
     };
-    return CollectTaskOutputs(queue_, first_task_id, state_, merge, output_);
+    FF_RETURN_IF_ERROR(CollectTaskOutputs(queue_, first_task_id, state_, merge, output_));
+    return sort_ == nullptr ? absl::OkStatus() : sort_->WriteSortedOutput();
   }
 
   absl::Status StartClones(const proto::ProgramDescription& program) {
@@ -175,11 +183,13 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status SubmitTasks() {
     for (bool is_last = false; !is_last;) {
       FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
+      if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->RetainInput(task));
       encoding_.AddRequest(task);
       TaskRecord record{.first_record_index = task.first_record_index,
                         .record_count = task.record_count,
                         .lane_ranges = std::move(task.lane_ranges),
-                        .progress_fraction = task.progress_fraction};
+                        .progress_fraction = task.progress_fraction,
+                        .precedes_sort = task.is_last && sort_ != nullptr};
       for (const std::string_view part : task.payload.parts) record.input_bytes += part.size();
       state_.UpdateValue(
           [&record](JobProgress& progress) { progress.tasks.push_back(std::move(record)); });
@@ -187,7 +197,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
       is_last = task.is_last;
     }
     RecordTime(&JobTimeline::planning_end);
-    return queue_.CloseTasks();
+    return sort_ == nullptr ? queue_.CloseTasks() : absl::OkStatus();
   }
 
   absl::Status WatchFork() {
@@ -233,6 +243,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   // Returns `error` with what the user needs to know about the fork.
   absl::Status AbortJob(const absl::Status& error) {
     output_.Discard();
+    if (sort_ != nullptr) sort_->GetIndex().DiscardIndex();
     if (parent_ != nullptr) parent_->KillProgram();
     const std::string fork_id = state_.ReadValue(&JobProgress::fork_id);
     if (fork_id.empty()) return error;
@@ -249,6 +260,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   std::shared_ptr<JobParent> parent_;
   std::unique_ptr<TaskCutter> cutter_;
   JobQueue queue_;
+  std::unique_ptr<SortJob> sort_;  // Null without --sort.
   std::atomic<int> signal_number_ = 0;
 };
 
@@ -261,6 +273,10 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
                       ParseReadGroups(options.read_group_values, lane_count));
   const OutputFormat format = SelectOutputFormat(options.output_path);
+  if (options.is_sorted && format != OutputFormat::kBam) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--sort needs --output NAME.bam, not ", options.output_path));
+  }
   OutputEncoding encoding(GetLibraryDirectory().parent_path() / "bin/flockfork-encode", format,
                           std::move(read_groups), options.header_line_count);
   FF_ASSIGN_OR_RETURN(

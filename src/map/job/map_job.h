@@ -18,6 +18,7 @@ struct MapOptions {
   std::vector<std::string> read_group_values;
   std::optional<uint64_t> header_line_count;
   bool allow_split_dependence = false;
+  bool is_sorted = false;
   ff_fork_options fork_options{.max_attempts = 3, .timeout_ms = 5000};
 };
 

@@ -68,6 +68,10 @@ std::string FormatBar(const JobProgress& progress) {
 }  // namespace
 
 std::string FormatProgress(const JobProgress& progress, TimePoint now) {
+  if (const SortProgress& sort = progress.sort; sort.range_count > 0) {
+    return absl::StrFormat("sorting, %d%% written",
+                           100 * sort.written_range_count / sort.range_count);
+  }
   const proto::ReadProgress reads = MeasureProgress(progress, now);
   const std::optional<double> fraction = GetWrittenFraction(progress);
   std::string text = fraction ? absl::StrFormat("%.0f%%, ", std::floor(*fraction * 100)) : "";

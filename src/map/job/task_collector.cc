@@ -40,7 +40,11 @@ class TaskCollector {
   }
 
  private:
-  absl::StatusOr<bool> ReceiveOutput(ReceivedTask& task) {
+  absl::StatusOr<bool> ReceiveOutput(ReceivedTask& task) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    const auto is_sort_next = [index = receive_count_++](const JobProgress& progress) {
+      return index > 0 && progress.tasks.at(index - 1).precedes_sort;
+    };
+    if (state_.ReadValue(is_sort_next)) return false;
     FF_ASSIGN_OR_RETURN(const bool has_task, queue_.ReceiveTask(task));
     if (task.failure.ok()) return has_task;
     const std::string records = state_.ReadValue([&](const JobProgress& progress) {
@@ -79,6 +83,7 @@ class TaskCollector {
   const OutputMerger::Writer& merge_;
   absl::Mutex mutex_;
   absl::StatusOr<bool> has_more_tasks_ ABSL_GUARDED_BY(mutex_) = true;
+  size_t receive_count_ ABSL_GUARDED_BY(mutex_) = 0;
   // Of the task that was received last.
   std::future<absl::Status> last_write_ ABSL_GUARDED_BY(mutex_) = std::async(std::launch::deferred,
                                                                              absl::OkStatus);

@@ -12,9 +12,12 @@
 #include "base/socket_pair.h"
 #include "base/task_protocol.h"
 #include "base/time.h"
+#include "guest/malloc_ptr.h"
 #include "map/formats/encoder_process.h"
 #include "map/formats/encoding_request.h"
 #include "map/input/task_payload.h"
+#include "map/sort/worker/range_task.h"
+#include "map/sort/worker/run_exchange.h"
 #include "map/worker/channel_protocol.h"
 #include "map/worker/input_pipe.h"
 
@@ -26,6 +29,11 @@ using channel_protocol::Operation;
 constexpr std::chrono::milliseconds kInspectionInterval = 50ms;
 constexpr size_t kReadBytes = 128 << 10;  // One block of zstd.
 constexpr size_t kLogTailBytes = 900;     // ff_fail_task keeps 1,023 bytes.
+
+SortStep GetSortStep(std::string_view encoding_request) {
+  if (encoding_request.empty()) return SortStep::kNone;
+  return ParseEncodingRequest(encoding_request).value_or(EncodingRequest()).sort_step;
+}
 
 // One run of a task. FailedPrecondition is an error that another run cannot cure, Unavailable is
 // one of this host, and Cancelled means that the output is no longer needed. The destructor kills
@@ -70,9 +78,14 @@ class TaskExecution {
 
   // From here on, stdout_ is the output of the encoder.
   absl::Status StartEncoderProcess(std::string_view request) {
+    int run_file_fd = -1;
+    if (GetSortStep(request) == SortStep::kWriteRuns) {
+      FF_ASSIGN_OR_RETURN(const RunExchange* const exchange, RunExchange::GetInstance(cluster_));
+      run_file_fd = exchange->GetRunFileFd();
+    }
     FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
     return encoder_process_.StartEncoder(request, std::exchange(stdout_, std::move(pipe.read_end)),
-                                         pipe.write_end.Get());
+                                         pipe.write_end.Get(), run_file_fd);
   }
 
   absl::Status HandleEvents() {
@@ -213,17 +226,26 @@ class TaskExecution {
   UniqueFd process_;
 };
 
+absl::Status CompleteClaimedTask(ff_cluster* cluster, const ff_task& task,
+                                 TaskOutputEncoder& encoder,
+                                 const std::function<void(uint64_t)>& record_memory) {
+  guest::MallocPtr<char> input(static_cast<char*>(task.data));
+  std::string_view payload(input.get(), task.size);
+  const std::string encoding_request(TakeEncodingRequest(payload));
+  if (GetSortStep(encoding_request) == SortStep::kMerge) {
+    return CompleteRangeTask(cluster, task.id, encoding_request, payload, encoder);
+  }
+  FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, DecodeTaskPayload(payload));
+  input.reset();
+  return TaskExecution(cluster, task.id, encoder, record_memory)
+      .CompleteTask(std::move(texts), encoding_request);
+}
+
 }  // namespace
 
 absl::Status RunTask(ff_cluster* cluster, const ff_task& task, TaskOutputEncoder& encoder,
                      const std::function<void(uint64_t)>& record_memory) {
-  std::string_view payload(static_cast<const char*>(task.data), task.size);
-  const std::string encoding_request(TakeEncodingRequest(payload));
-  auto texts = DecodeTaskPayload(payload);
-  std::free(task.data);
-  const absl::Status status = texts.ok() ? TaskExecution(cluster, task.id, encoder, record_memory)
-                                               .CompleteTask(*std::move(texts), encoding_request)
-                                         : texts.status();
+  const absl::Status status = CompleteClaimedTask(cluster, task, encoder, record_memory);
   if (status.ok()) return absl::OkStatus();
   ff_task_failure failure = FF_TASK_CRASHED;
   if (absl::IsCancelled(status) || absl::IsUnavailable(status)) failure = FF_TASK_RETURNED;

@@ -8,6 +8,8 @@
 #include "base/text_file.h"
 #include "map/formats/encoder/sam_encoder.h"
 #include "map/output/output_merger.h"
+#include "map/sort/encoder/index_builder.h"
+#include "map/sort/encoder/range_merger.h"
 #include "map/task_output.h"
 
 namespace flockfork {
@@ -25,8 +27,9 @@ absl::Status ReadStandardInput(const OutputMerger::Writer& consume_text) {
   return absl::OkStatus();
 }
 
-absl::Status EncodeSam(const EncodingRequest& request, std::string_view parent_text, BGZF* output) {
-  SamEncoder encoder(request, output);
+absl::Status EncodeSam(const EncodingRequest& request, std::string_view parent_text,
+                       RunWriter* run_writer, BGZF* output) {
+  SamEncoder encoder(request, output, run_writer);
   FF_RETURN_IF_ERROR(encoder.AppendText(parent_text));
   FF_RETURN_IF_ERROR(ReadStandardInput(std::bind_front(&SamEncoder::AppendText, &encoder)));
   return encoder.FinishText();
@@ -57,25 +60,45 @@ absl::Status EncodeText(const EncodingRequest& request, std::string_view parent_
   return merger.AppendTaskOutput(task_text);
 }
 
-absl::Status EncodeTaskOutput() {
-  FF_ASSIGN_OR_RETURN(const std::string request_bytes,
-                      ReadTextFile(absl::StrCat("/proc/self/fd/", kEncodingRequestFd)));
-  FF_ASSIGN_OR_RETURN(const EncodingRequest request, ParseEncodingRequest(request_bytes));
-  FF_ASSIGN_OR_RETURN(const TaskOutput parent_output, ParseTaskOutput(request.parent_output.bytes));
-  std::string parent_text(parent_output.text_bytes, '\0');
-  FF_RETURN_IF_ERROR(DecompressText(parent_output, parent_text));
-
-  const bool is_compressed = request.format != OutputFormat::kText;
+absl::Status WriteStandardOutput(OutputFormat format,
+                                 const std::function<absl::Status(BGZF*)>& write_content) {
   std::unique_ptr<BGZF, decltype(&bgzf_close)> output(
-      bgzf_dopen(STDOUT_FILENO, is_compressed ? "w" : "wu"), bgzf_close);
+      bgzf_dopen(dup(STDOUT_FILENO), format == OutputFormat::kText ? "wu" : "w"), bgzf_close);
   const int thread_count =
       std::min(static_cast<int>(GetUsableCoreCount()), kMaxCompressionThreadCount);
   if (output == nullptr || bgzf_mt(output.get(), thread_count, kBlocksPerThread) != 0) {
     return MakeErrnoError("cannot start a BGZF writer with %d threads", thread_count);
   }
-  const bool is_sam = request.format == OutputFormat::kBam || !request.read_group_lines.empty();
-  FF_RETURN_IF_ERROR((is_sam ? EncodeSam : EncodeText)(request, parent_text, output.get()));
+  FF_RETURN_IF_ERROR(write_content(output.get()));
   return bgzf_close(output.release()) == 0 ? absl::OkStatus() : MakeErrnoError("bgzf_close failed");
+}
+
+absl::Status MergeRange() {
+  RangeMerger merger;
+  FF_RETURN_IF_ERROR(WriteStandardOutput(
+      OutputFormat::kBam, std::bind_front(&RangeMerger::MergeSlices, &merger, STDIN_FILENO)));
+  return merger.WriteSummary(STDOUT_FILENO);
+}
+
+absl::Status EncodeTaskOutput() {
+  FF_ASSIGN_OR_RETURN(const std::string request_bytes,
+                      ReadTextFile(absl::StrCat("/proc/self/fd/", kEncodingRequestFd)));
+  FF_ASSIGN_OR_RETURN(const EncodingRequest request, ParseEncodingRequest(request_bytes));
+  if (request.sort_step == SortStep::kMerge) return MergeRange();
+  if (request.sort_step == SortStep::kIndex) return BuildIndex();
+  FF_ASSIGN_OR_RETURN(const TaskOutput parent_output, ParseTaskOutput(request.parent_output.bytes));
+  std::string parent_text(parent_output.text_bytes, '\0');
+  FF_RETURN_IF_ERROR(DecompressText(parent_output, parent_text));
+
+  const bool is_sam = request.format == OutputFormat::kBam || !request.read_group_lines.empty();
+  const auto run_writer =
+      request.sort_step == SortStep::kWriteRuns ? std::make_unique<RunWriter>() : nullptr;
+  const auto write_content = [&](BGZF* output) {
+    return is_sam ? EncodeSam(request, parent_text, run_writer.get(), output)
+                  : EncodeText(request, parent_text, output);
+  };
+  FF_RETURN_IF_ERROR(WriteStandardOutput(request.format, write_content));
+  return run_writer == nullptr ? absl::OkStatus() : run_writer->FinishRuns(STDOUT_FILENO);
 }
 
 }  // namespace

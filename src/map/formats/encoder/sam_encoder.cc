@@ -101,6 +101,7 @@ absl::Status SamEncoder::FinishHeader() {
   }
   header_.reset(sam_hdr_parse(header_text_.size(), header_text_.c_str()));
   if (header_ == nullptr) return absl::InvalidArgumentError("the program's SAM header is invalid");
+  if (run_writer_ != nullptr) FF_RETURN_IF_ERROR(DeclareCoordinateOrder(header_.get()));
   if (request_.is_first_task && bam_hdr_write(output_, header_.get()) != 0) {
     return MakeErrnoError("bam_hdr_write failed");
   }
@@ -131,9 +132,9 @@ absl::Status SamEncoder::CheckReferenceName(std::string_view name) const {
 
 absl::Status SamEncoder::WriteBamRecord() {
   kstring_t text{.l = line_.size(), .m = line_.size() + 1, .s = line_.data()};
-  if (sam_parse1(&text, header_.get(), record_.get()) >= 0 &&
-      bam_write1(output_, record_.get()) >= 0) {
-    return absl::OkStatus();
+  if (sam_parse1(&text, header_.get(), record_.get()) >= 0 && record_->core.pos < INT32_MAX) {
+    if (run_writer_ != nullptr) return run_writer_->AddRecord(*record_);
+    if (bam_write1(output_, record_.get()) >= 0) return absl::OkStatus();
   }
   // sam_parse1 has replaced the tab after the read name with NUL.
   return absl::InvalidArgumentError(absl::StrFormat(

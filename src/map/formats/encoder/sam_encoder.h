@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "map/formats/encoding_request.h"
+#include "map/sort/encoder/run_writer.h"
 
 namespace flockfork {
 
@@ -16,7 +17,9 @@ absl::Status WriteToBgzf(BGZF* output, std::string_view text);
 // Sets the read groups in one task's SAM text, and writes it as text or as BAM.
 class SamEncoder {
  public:
-  SamEncoder(const EncodingRequest& request, BGZF* output) : request_(request), output_(output) {}
+  // Unless `run_writer` is null, it gets the records, and `output` only the header.
+  SamEncoder(const EncodingRequest& request, BGZF* output, RunWriter* run_writer)
+      : request_(request), output_(output), run_writer_(run_writer) {}
 
   // Takes the header and the records in pieces of any size.
   absl::Status AppendText(std::string_view text);
@@ -33,6 +36,7 @@ class SamEncoder {
 
   const EncodingRequest& request_;
   BGZF* const output_;
+  RunWriter* const run_writer_;
   std::string line_;  // Without its line end.
   std::string header_text_;
   bool is_in_header_ = true;

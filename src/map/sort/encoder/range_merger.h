@@ -1,0 +1,22 @@
+#pragma once
+
+#include <htslib/bgzf.h>
+
+#include "map/sort/sort_format.h"
+
+namespace flockfork {
+
+// Merges the slices of one range into BAM records.
+class RangeMerger {
+ public:
+  // The file `input_fd` is a sequence of SliceHeader, each followed by its frames.
+  absl::Status MergeSlices(int input_fd, BGZF* output);
+
+  // Appends the RangeSummary to the file `output_fd`, once its BGZF writer is closed.
+  absl::Status WriteSummary(int output_fd);
+
+ private:
+  RangeSummary summary_;  // Its offsets count uncompressed bytes until WriteSummary.
+};
+
+}  // namespace flockfork

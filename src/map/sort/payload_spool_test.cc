@@ -1,0 +1,56 @@
+#include "map/sort/payload_spool.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/file_io.h"
+#include "map/input/gzip_codec.h"
+#include "map/input/spool_file.h"
+#include "map/input/task_cutter.h"
+
+namespace flockfork {
+namespace {
+
+std::string GenerateReads() {
+  std::minstd_rand generator;  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::string text;
+  for (int index = 0; index < 100'000; ++index) {
+    absl::StrAppend(&text, ">read", index, "\n");
+    std::generate_n(std::back_inserter(text), 100, [&] { return "ACGT"[generator() % 4]; });
+    text += '\n';
+  }
+  return text;
+}
+
+// Checks that each task of a file with `content` is restored, and returns the size of the spool.
+uint64_t StoreAndLoadTasks(const std::string& content) {
+  const UniqueFd file = CreateSpoolFile().value();
+  EXPECT_TRUE(WriteFully(file.Get(), std::as_bytes(std::span(content))).ok());
+  const auto cutter = TaskCutter::Open({{absl::StrCat("/dev/fd/", file.Get())}}).value();
+  cutter->SetBatchBaseCount(5'000'000);  // The cutter compresses small tasks again.
+  PayloadSpool spool;
+  std::vector<std::pair<StoredPayload, std::string>> payloads;
+  for (bool is_last = false; !is_last;) {
+    const InputTask task = cutter->CutTask({}).value();
+    payloads.emplace_back(spool.StorePayload(task.payload).value(), task.payload.JoinParts());
+    is_last = task.is_last;
+  }
+  for (const auto& [payload, expected_bytes] : payloads) {
+    EXPECT_TRUE(LoadPayload(payload).value() == expected_bytes);
+  }
+  return spool.GetFileBytes();
+}
+
+TEST(PayloadSpoolTest, GzipFileIsNotCopied) {
+  const std::string content = CompressWithGzip(GenerateReads());
+  EXPECT_LT(StoreAndLoadTasks(content), content.size() / 3);
+}
+
+TEST(PayloadSpoolTest, PlainFileIsCopiedInCompressedForm) {
+  const std::string content = GenerateReads();
+  EXPECT_LT(StoreAndLoadTasks(content), content.size() / 2);
+}
+
+}  // namespace
+}  // namespace flockfork

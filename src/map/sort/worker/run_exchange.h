@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "flockfork.h"
+#include "map/shim/guest_mutex.h"
+#include "map/sort/worker/run_file.h"
+
+namespace flockfork {
+
+// Serves this worker's runs to the other clones, and fetches theirs, with member messages.
+// Thread-safe.
+class RunExchange {
+ public:
+  // Returns the instance of this process. The first call creates it, and it is never destroyed.
+  static absl::StatusOr<RunExchange*> GetInstance(ff_cluster* cluster);
+
+  int GetRunFileFd() const { return run_file_.GetFd(); }
+
+  struct FetchedRange {
+    UniqueFd file;  // The input of a merge. It is incomplete if there are lost_file_ids.
+    std::vector<uint64_t> lost_file_ids;
+  };
+
+  // Returns Cancelled once the task `task_id` is redundant.
+  absl::StatusOr<FetchedRange> FetchRange(const RangeRequest& request, uint64_t task_id);
+
+ private:
+  class Fetch;
+  struct MessageHeader;
+
+  RunExchange(ff_cluster* cluster, RunFile run_file)
+      : cluster_(cluster), run_file_(std::move(run_file)) {}
+
+  void RequestSlices(Fetch& fetch, uint64_t fetch_id, const std::vector<RunSlice>& slices);
+  [[noreturn]] void ReceiveMessages();
+  void HandleMessage(uint32_t clone_id, std::string_view message);
+  void ServeSlices(uint32_t clone_id, MessageHeader header, const std::vector<RunSlice>& slices);
+  absl::Status SendMessage(uint32_t clone_id, const MessageHeader& header, std::string_view body);
+  std::shared_ptr<Fetch> FindFetch(uint64_t fetch_id);
+  void SetFetch(uint64_t fetch_id, std::shared_ptr<Fetch> fetch);  // Null removes it.
+
+  ff_cluster* const cluster_;
+  const RunFile run_file_;
+  GuestMutex mutex_;
+  std::map<uint64_t, std::shared_ptr<Fetch>> fetches_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace flockfork

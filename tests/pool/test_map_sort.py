@@ -1,0 +1,205 @@
+"""`flockfork map --sort`, compared with `samtools sort` and `samtools index`."""
+
+import gzip
+import os
+import random
+import subprocess
+
+import map_jobs
+import pytest
+from map_jobs import CLONE_COUNT, MapJob, get_aligner_command
+
+REFERENCE_LENGTH = 3_000_000
+REGIONS = ["a", "b:1-1", "b:500000-500000", "b:16384-16385", "a:700000-900000", "b:2900000", "*"]
+# Writes the SAM record that each read's header describes, with a tag of padding_bytes.
+ALIGNER_SCRIPT = r"""BEGIN {
+    OFS = "\t"
+    print "@HD\tVN:1.5\tSO:unsorted\tGO:query"
+    print "@SQ\tSN:b\tLN:" reference_length "\n@SQ\tSN:empty\tLN:9\n@SQ\tSN:a\tLN:" reference_length
+    for (padding = "x"; length(padding) < padding_bytes;) padding = padding padding
+}
+/^>/ { print substr($1, 2), $2, $3, $4, 0, $5, "*", 0, 0, "*", "*", "XP:Z:" padding }"""
+
+
+def run_samtools(*arguments, input_bytes=None):
+    result = subprocess.run(["samtools", *arguments], input=input_bytes, capture_output=True)
+    assert (result.returncode, result.stderr) == (0, b"")
+    return result.stdout
+
+
+def create_job(directory, read_count=30_000, padding_bytes=512, reference_length=REFERENCE_LENGTH):
+    """A third of the reads is unmapped, and a third is at one position."""
+    generator = random.Random(4)
+    records = []
+    for index in range(read_count):
+        flag = generator.choice([0, 16, 4])
+        position = generator.randint(1, reference_length - 50_000)
+        cigar = "*" if flag == 4 else generator.choice(["100M", "50M40000N50M"])
+        location = f"{generator.choice('ab')} {position}"
+        fields = generator.choice(
+            ["4 * 0 *", f"{flag} b 500000 {cigar}", f"{flag} {location} {cigar}"]
+        )
+        records.append(f">read{index}-{generator.getrandbits(64):x} {fields}\nACGT\n")
+    variables = ["-v", f"padding_bytes={padding_bytes}", "-v", f"{reference_length=}"]
+    return MapJob(directory, ["awk", *variables, ALIGNER_SCRIPT, "{}"], (records,))
+
+
+def start_sort(pool, job, *options):
+    job.output_path = job.directory / "out.bam"
+    arguments = job.format_arguments("--sort", *options)
+    arguments[arguments.index("--output=output")] = "--output=out.bam"
+    (job.directory / "temporary").mkdir(exist_ok=True)
+    environment = pool.environment | {"TMPDIR": str(job.directory / "temporary")}
+    return pool.start_command(*arguments, cwd=job.directory, env=environment)
+
+
+def wait_for_exit(process, expected_status=0):
+    _, stderr = process.communicate(timeout=180)
+    assert process.returncode == expected_status, stderr
+    return stderr
+
+
+def assert_equals_samtools(job, regions=REGIONS, index_format="bai"):
+    expected_path = job.directory / "expected.bam"
+    text = "".join(line + "\n" for line in job.run_standalone())
+    run_samtools("sort", "--no-PG", "-o", expected_path, input_bytes=text.encode())
+    run_samtools("index", f"-{index_format[0]}", expected_path)
+    content, expected_content = job.output_path.read_bytes(), expected_path.read_bytes()
+    is_content_equal = gzip.decompress(content) == gzip.decompress(expected_content)
+    assert is_content_equal
+    assert len(content) <= 1.02 * len(expected_content)
+    run_samtools("quickcheck", job.output_path)
+    assert [path.suffix for path in job.directory.glob("out.bam.*")] == [f".{index_format}"]
+    assert run_samtools("idxstats", job.output_path) == run_samtools("idxstats", expected_path)
+    for region in regions:
+        results = {run_samtools("view", path, region) for path in (job.output_path, expected_path)}
+        assert len(results) == 1, region
+    index_path = job.directory / f"out.bam.{index_format}"
+    decode_index = gzip.decompress if index_format == "csi" else bytes
+    index = decode_index(index_path.read_bytes())
+    run_samtools("index", f"-{index_format[0]}", job.output_path)
+    assert index == decode_index(index_path.read_bytes())
+    assert not list((job.directory / "temporary").iterdir())
+
+
+def sort_with_fault_in_merge(pool, job, inject_fault, *options):
+    """Calls `inject_fault` while the first ranges wait in a FIFO, and returns the process."""
+    fifo_path = job.directory / "out.bam"
+    os.mkfifo(fifo_path)
+    process = start_sort(pool, job, *options)
+    with fifo_path.open("rb", buffering=0) as fifo:
+        content = b""
+        while len(content) < 1000:  # More than the header.
+            chunk = fifo.read(1000)
+            assert chunk, process.communicate()
+            content += chunk
+        inject_fault()
+        content += fifo.readall()
+    fifo_path.unlink()
+    fifo_path.write_bytes(content)
+    os.utime(fifo_path, (0, 0))  # This copy must not be newer than the index.
+    return process
+
+
+@pytest.mark.parametrize("name", ["minimap2", "bowtie2", "STAR"])
+def test_aligner_output_equals_samtools_sort(shared_pool, tmp_path, index_directory, name):
+    command = get_aligner_command(name, index_directory, is_paired=True)
+    job = MapJob(tmp_path, command, map_jobs.generate_reads())
+    wait_for_exit(start_sort(shared_pool, job))
+    assert_equals_samtools(job, ["contig7|kraken:taxid|3:100-200", "*"])
+
+
+def test_ties_keep_input_order_for_any_clone_count(shared_pool, tmp_path):
+    job = create_job(tmp_path)
+    contents = set()
+    for clone_count in (1, CLONE_COUNT):
+        job.clone_count = clone_count
+        wait_for_exit(start_sort(shared_pool, job))
+        contents.add(job.output_path.read_bytes())
+    assert len(contents) == 1
+    assert job.read_report()["sort"]["range_count"] >= 8
+    assert_equals_samtools(job)
+
+
+def test_empty_input_has_header_and_index(shared_pool, tmp_path):
+    job = create_job(tmp_path, read_count=0)
+    wait_for_exit(start_sort(shared_pool, job))
+    assert_equals_samtools(job, ["a"])
+
+
+def test_task_output_above_memory_bound_is_sorted_in_several_runs(shared_pool, tmp_path):
+    job = create_job(tmp_path, read_count=80, padding_bytes=1 << 20)
+    wait_for_exit(start_sort(shared_pool, job, "--allow-split-dependence"))
+    assert job.read_report()["task_count"] == 1
+    assert_equals_samtools(job, ["b:500000-500000"])
+
+
+def test_long_reference_replaces_bai_with_csi(shared_pool, tmp_path):
+    job = create_job(tmp_path, read_count=10_000, reference_length=2_000_000_000)
+    (tmp_path / "out.bam.bai").write_text("outdated")
+    wait_for_exit(start_sort(shared_pool, job))
+    assert_equals_samtools(job, [*REGIONS, "a:1500000000-1600000000"], "csi")
+
+
+@pytest.mark.parametrize(
+    ("action", "is_streamed"),
+    [("kill", False), ("pause", False), ("kill-daemon", True), ("isolate", True)],
+)
+def test_runs_of_host_lost_during_merge_are_recomputed(create_pool, tmp_path, action, is_streamed):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = create_job(tmp_path, padding_bytes=2048)
+    if is_streamed:
+        (tmp_path / "reads1").rename(tmp_path / "stored_reads")
+        os.mkfifo(tmp_path / "reads1")
+    script = "timeout 120 cp stored_reads reads1" if is_streamed else "true"
+    with subprocess.Popen(script.split(), cwd=tmp_path):
+        process = sort_with_fault_in_merge(pool, job, lambda: pool.inject_fault("host2", action))
+    wait_for_exit(process)
+    report = job.read_report()
+    lost_task_count = sum(row["host"] == "host2" for row in report["slices"])
+    assert report["sort"]["recomputed_task_count"] >= lost_task_count > 0
+    assert_equals_samtools(job)
+
+
+def test_runs_of_restarted_clone_are_recomputed(create_pool, tmp_path):
+    pool = create_pool(3)
+    job = create_job(tmp_path, padding_bytes=2048)
+    job.clone_count = 1
+
+    def kill_host_of_clone():
+        (fork,) = pool.read_json("forks")
+        members = pool.read_json("inspect", fork["fork_id"])["members"]
+        pool.inject_fault(members[-1]["host"], "kill")
+
+    wait_for_exit(sort_with_fault_in_merge(pool, job, kill_host_of_clone))
+    report = job.read_report()
+    assert report["sort"]["recomputed_task_count"] == report["task_count"]
+    assert_equals_samtools(job)
+
+
+def test_different_alignments_after_loss_fail_the_job(create_pool, tmp_path):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = create_job(tmp_path, padding_bytes=2048)
+    job.command[-2] = 'NR == 1 { getline shift < "shift" } $4 > 0 { $4 += shift }' + ALIGNER_SCRIPT
+
+    def change_alignments_and_kill_host():
+        (tmp_path / "shift").write_text("1\n")
+        pool.inject_fault("host2", "kill")
+
+    process = sort_with_fault_in_merge(pool, job, change_alignments_and_kill_host)
+    assert "differently when it ran again" in wait_for_exit(process, expected_status=1)
+    assert not list(tmp_path.glob("out.bam.*"))
+
+
+def test_record_that_cannot_be_indexed_leaves_no_file(shared_pool, tmp_path):
+    job = MapJob(tmp_path, create_job(tmp_path, 0).command, ([">read 0 a 900000000 4M\nACGT\n"],))
+    stderr = wait_for_exit(start_sort(shared_pool, job), expected_status=1)
+    assert "cannot index the record at a:900000000" in stderr
+    job.assert_no_output_remains()
+
+
+def test_sort_needs_bam_output(shared_pool, tmp_path):
+    job = create_job(tmp_path, read_count=1)
+    result = job.run_map(shared_pool, "--sort", check=False)
+    assert result.returncode != 0 and "--sort needs --output NAME.bam" in result.stderr
+    job.assert_no_output_remains()
