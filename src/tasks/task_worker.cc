@@ -44,6 +44,8 @@ bool TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision) 
                   "fork_id={} cannot reach the task queue on host {} ({}): {}", hello_.fork_id,
                   host.name(), DescribeHostStatus(status), stream.status().ToString());
     }
+    // The caller fails the clone of a standalone queue, which must not exit with status 0 first.
+    if (is_queue_lost && hello_.queue_id != 0) return false;
     const absl::MutexLock lock(&mutex_);
     if (is_queue_lost) EndWork(absl::OkStatus());
     if (changed_.WaitUntil(mutex_, Clock::now() + kReconnectInterval,
