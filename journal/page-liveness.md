@@ -103,6 +103,9 @@ every later event of a run, so a cause is certain only where the trace showed it
 | 76111 | 2.2 s; 0.1 s | Not isolated. With speculative offers, its warm hosts finish in 3 s instead of 13 |
 | 21549 | Finished in 20.4 s; in 8.4 s | Three hosts shared one helper while the server was idle |
 
+One of 2,313 new seeds, 230465, lost 2.5 s, as it did before these changes. A step of 7 ms in one relay's delay passed for a
+queue, and ended every probe of the majority's rate. Only a majority now ends such a probe.
+
 The widened bounds still detect the original fault. On the transport of 0.3.0, seven of the eight `LinkDropTest` cases exceed
 both time bounds and the server's bound (5.5 to 9.8 copies against 4), and four the total. None exceeds the recovery bound.
 

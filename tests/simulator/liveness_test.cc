@@ -19,8 +19,10 @@ class RandomScheduleTest : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomScheduleTest, testing::Range(1, 25),
                          testing::PrintToStringParamName());
 
-// A slow helper, a unicast stream after recovery, a slightly slow relay, and a lossy relay.
-INSTANTIATE_TEST_SUITE_P(RareCases, RandomScheduleTest, testing::Values(3421, 4738, 11622, 38103),
+// A slow helper, a unicast stream after recovery, a slightly slow relay, a lossy relay, and a
+// delay that passes for a queue.
+INSTANTIATE_TEST_SUITE_P(RareCases, RandomScheduleTest,
+                         testing::Values(3421, 4738, 11622, 38103, 230465),
                          testing::PrintToStringParamName());
 
 // Small groups on slow links, which journal/page-liveness.md describes.

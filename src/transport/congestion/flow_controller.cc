@@ -146,7 +146,9 @@ void FlowController::CheckStartOvershoot(TimePoint now) {
   const size_t congested_count = std::ranges::count_if(members_, [&](const auto& entry) {
     return HasRecentArrival(entry.second, now) && entry.second.queue_delay > max_delay;
   });
-  if (congested_count > std::max<size_t>(1, members_.size() / 4)) rate_controller_.AbortStart();
+  // The minority that has set the rate would end each probe, with the members to which it relays.
+  const size_t tolerated_count = members_.size() / (has_probed_majority_ ? 2 : 4);
+  if (congested_count > std::max<size_t>(1, tolerated_count)) rate_controller_.AbortStart();
 }
 
 void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
@@ -283,6 +285,7 @@ void FlowController::UpdateMajorityRate(const RateSample& majority, const Member
   if (minority_limit_duration_ > majority_probe_interval_) {
     minority_limit_duration_ = {};
     majority_probe_interval_ *= 2;
+    has_probed_majority_ = true;
     rate_controller_.RepeatStart();
   }
 }

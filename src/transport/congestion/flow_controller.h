@@ -125,6 +125,7 @@ class FlowController {
   // For how long a minority has set the rate, and after how long the majority is probed again.
   Duration minority_limit_duration_{};
   Duration majority_probe_interval_ = 500ms;
+  bool has_probed_majority_ = false;
 };
 
 }  // namespace flockfork
