@@ -86,6 +86,7 @@ TEST_F(ImageStoreTest, RepeatForkFetchesOnlyChangedPagesIntoTheSameMemory) {
   for (const PageIndex page : {0, 511, 700}) ChangePage(page);
   const auto fork = ForkParent();
   AttachVerifier(*fork);
+  fork->GetSession().SendPages(parent_.GetAllPages());
   EXPECT_TRUE(WaitUntil([&] { return ReadHugeMappedBytes(*fork) == kImageBytes; }));
   EXPECT_EQ(RunVerifier(*fork), 0);
   EXPECT_TRUE(WaitUntil([&] { return fork->GetSession().GetSentPageCount() == 3; }));
