@@ -63,15 +63,15 @@ absl::StatusOr<std::shared_ptr<Generation>> Pager::OpenGeneration(GenerationConf
   return std::make_shared<SnapshotGeneration>(std::move(config.snapshot), std::move(session));
 }
 
-std::vector<ResidentImage> Pager::ListImages() const { return context_->store.ListImages(); }
+std::vector<ResidentImage> Pager::ListImages() const { return context_->cache.ListImages(); }
 
-uint64_t Pager::GetStoredBytes() const { return context_->store.GetStoredBytes(); }
+uint64_t Pager::GetStoredBytes() const { return context_->cache.GetStoredBytes(); }
 
-uint64_t Pager::GetIdleBytes() const { return context_->store.GetIdleBytes(); }
+uint64_t Pager::GetIdleBytes() const { return context_->cache.GetIdleBytes(); }
 
-uint64_t Pager::MeasureObtainableBytes() { return context_->store.MeasureObtainableBytes(); }
+uint64_t Pager::MeasureObtainableBytes() { return context_->cache.MeasureObtainableBytes(); }
 
-void Pager::ReserveMemory(uint64_t total_bytes) { context_->store.ReserveMemory(total_bytes); }
+void Pager::ReserveMemory(uint64_t total_bytes) { context_->cache.ReserveMemory(total_bytes); }
 
 uint64_t Pager::EstimateMemory(uint64_t image_bytes) {
   constexpr uint64_t kBufferBytes = uint64_t{16} << 20;

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "paging/cache/image_cache.h"
 #include "paging/counters.h"
 #include "paging/options.h"
-#include "paging/store/image_store.h"
 
 namespace flockfork {
 
@@ -12,7 +12,7 @@ struct PagerContext {
 
   const PagerOptions options;
   PagingCounters counters;
-  ImageStore store{options, counters};
+  ImageCache cache{options, counters};
 };
 
 }  // namespace flockfork

@@ -12,13 +12,13 @@
 #include <vector>
 
 #include "base/page_set.h"
+#include "paging/cache/host_image.h"
 #include "paging/counters.h"
 #include "paging/fault/clone_handle.h"
 #include "paging/fault/mapping_tracker.h"
 #include "paging/fault/pending_faults.h"
 #include "paging/fault/userfaultfd.h"
 #include "paging/page_runs.h"
-#include "paging/store/host_image.h"
 
 namespace flockfork {
 

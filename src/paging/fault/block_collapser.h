@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "base/page_set.h"
+#include "paging/cache/host_image.h"
 #include "paging/fault/address_space.h"
 #include "paging/fault/clone_handle.h"
 #include "paging/pager_context.h"
-#include "paging/store/host_image.h"
 #include "transport/runtime/worker_pool.h"
 
 namespace flockfork {

@@ -24,7 +24,7 @@ constexpr size_t kMinServedBlockCount = 4;
 
 }  // namespace
 
-ReceivedImage::ReceivedImage(ImageStore::OpenedImage opened_image, PagerContext& context)
+ReceivedImage::ReceivedImage(ImageCache::OpenedImage opened_image, PagerContext& context)
     : image_(std::move(opened_image.image)),
       lenders_(std::move(opened_image.lenders)),
       context_(context),
@@ -38,7 +38,7 @@ ReceivedImage::ReceivedImage(ImageStore::OpenedImage opened_image, PagerContext&
 
 ReceivedImage::~ReceivedImage() {
   preparation_pool_.reset();
-  context_.store.CloseImage(*image_);
+  context_.cache.CloseImage(*image_);
 }
 
 void ReceivedImage::SetSession(Session* session) { session_ = session; }
@@ -110,7 +110,7 @@ void ReceivedImage::PrepareNextBlocks(PageRange block) {
 
 void ReceivedImage::PrepareBlock(PageRange block) {
   if (prepared_blocks_.Insert(block.first_page)) {
-    const bool has_room = context_.store.PrepareBlock();
+    const bool has_room = context_.cache.PrepareBlock();
     if (GetIndex().GetServedPages().Count(block) > 0) EvictServedBlocks(block, has_room);
   }
   if (image_->CanPromoteBlock(block)) image_->PromoteBlock(block);

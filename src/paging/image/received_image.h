@@ -26,7 +26,7 @@ namespace flockfork {
 // their oldest blocks are evicted, unless a standby must keep them.
 class ReceivedImage final : public PageSink, public PageProvider {
  public:
-  ReceivedImage(ImageStore::OpenedImage opened_image, PagerContext& context);
+  ReceivedImage(ImageCache::OpenedImage opened_image, PagerContext& context);
   ~ReceivedImage() override;
 
   // `session` must stay valid for as long as any method can run.

@@ -12,7 +12,7 @@ namespace flockfork {
 absl::StatusOr<std::shared_ptr<Generation>> ReceivingGeneration::Open(GenerationConfig config,
                                                                       Transport& transport,
                                                                       PagerContext& context) {
-  FF_ASSIGN_OR_RETURN(auto opened_image, context.store.OpenImage(config));
+  FF_ASSIGN_OR_RETURN(auto opened_image, context.cache.OpenImage(config));
   auto new_image = std::make_unique<ReceivedImage>(std::move(opened_image), context);
   ReceivedImage& image = *new_image;
   const std::shared_ptr<ReceivingGeneration> generation(

@@ -14,12 +14,12 @@
 namespace flockfork {
 
 // Serves a PageSource in the same process. It answers each request with that page alone, on its own
-// thread, and offers the digest first if the store has cached pages. Thread-safe.
+// thread, and offers the digest first if the sink has cached pages. Thread-safe.
 class FakeSession final : public Session {
  public:
   FakeSession(SessionConfig config, std::shared_ptr<PageSource> source);
 
-  // Passes the data pages of `range` that the store does not have, on the calling thread.
+  // Passes the data pages of `range` that the sink does not have, on the calling thread.
   void SendPages(PageRange range);
 
   // While paused, requests are queued but not answered.

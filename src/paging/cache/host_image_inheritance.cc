@@ -1,7 +1,7 @@
 // The part of HostImage that applies an ImageDelta.
 #include <algorithm>
 
-#include "paging/store/host_image.h"
+#include "paging/cache/host_image.h"
 
 namespace flockfork {
 namespace {

@@ -9,16 +9,16 @@
 #include <vector>
 
 #include "base/step_thread.h"
+#include "paging/cache/host_image.h"
 #include "paging/counters.h"
 #include "paging/generation.h"
 #include "paging/resident_image.h"
-#include "paging/store/host_image.h"
 
 namespace flockfork {
 
 // All images of one host. An image is open while its generation is, and idle afterwards. Only idle
 // images are evicted, and never by the kernel. Thread-safe.
-class ImageStore {
+class ImageCache {
  public:
   struct OpenedImage {
     std::shared_ptr<HostImage> image;
@@ -26,7 +26,7 @@ class ImageStore {
     std::vector<std::weak_ptr<HostImage>> lenders;
   };
 
-  ImageStore(const PagerOptions& options, PagingCounters& counters)
+  ImageCache(const PagerOptions& options, PagingCounters& counters)
       : options_(options), counters_(counters) {}
 
   // Returns the image of the generation, with every page that `config.delta` finds on this host.
@@ -97,7 +97,7 @@ class ImageStore {
   uint64_t image_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   StepThread pressure_thread_{"ff-pressure", [this] { return MonitorMemory(); }};
-  StepThread maintenance_thread_{"ff-image-store", [this] { return MaintainImages(); }};
+  StepThread maintenance_thread_{"ff-image-cache", [this] { return MaintainImages(); }};
 };
 
 }  // namespace flockfork

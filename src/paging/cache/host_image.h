@@ -11,12 +11,12 @@
 
 #include "base/anonymous_mapping.h"
 #include "base/image_mapping.h"
+#include "paging/cache/image_digests.h"
+#include "paging/cache/image_file.h"
+#include "paging/cache/mapped_extents.h"
 #include "paging/image/image_index.h"
 #include "paging/options.h"
 #include "paging/page_runs.h"
-#include "paging/store/image_digests.h"
-#include "paging/store/image_file.h"
-#include "paging/store/mapped_extents.h"
 
 namespace flockfork {
 

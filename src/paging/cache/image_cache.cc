@@ -1,4 +1,4 @@
-#include "paging/store/image_store.h"
+#include "paging/cache/image_cache.h"
 
 #include <absl/container/flat_hash_set.h>
 
@@ -52,7 +52,7 @@ bool IsFileWorthSharing(const HostImage& image, const HostImage& base,
 
 }  // namespace
 
-absl::StatusOr<ImageStore::OpenedImage> ImageStore::OpenImage(const GenerationConfig& config) {
+absl::StatusOr<ImageCache::OpenedImage> ImageCache::OpenImage(const GenerationConfig& config) {
   Entry entry{.owner_uid = config.owner_uid,
               .affinity_key = config.affinity_key,
               .generation_id = {config.secret.id.begin(), config.secret.id.end()}};
@@ -81,14 +81,14 @@ absl::StatusOr<ImageStore::OpenedImage> ImageStore::OpenImage(const GenerationCo
   return OpenedImage{entries_.front().image, SelectLenders(entries_.front())};
 }
 
-ImageStore::EntryIterator ImageStore::FindEntry(uid_t owner_uid, const std::string& generation_id) {
+ImageCache::EntryIterator ImageCache::FindEntry(uid_t owner_uid, const std::string& generation_id) {
   return std::ranges::find_if(entries_, [&](const Entry& entry) {
     return entry.owner_uid == owner_uid && entry.generation_id == generation_id &&
            !generation_id.empty();
   });
 }
 
-absl::Status ImageStore::CreateImage(const GenerationConfig& config, Entry& entry) {
+absl::Status ImageCache::CreateImage(const GenerationConfig& config, Entry& entry) {
   entry.image = std::make_shared<HostImage>(config.layout, config.mappable_ranges, options_);
   entry.parent_number = entry.sequence_number = ++image_count_;
   for (const proto::ImageDelta::Base& delta : config.delta.bases()) {
@@ -99,7 +99,7 @@ absl::Status ImageStore::CreateImage(const GenerationConfig& config, Entry& entr
   return AttachNewFile(entry);
 }
 
-absl::Status ImageStore::AttachNewFile(Entry& entry) {
+absl::Status ImageCache::AttachNewFile(Entry& entry) {
   if (entry.image->GetMappedExtents().GetPages().GetSize() > 0) {
     if (!directory_.IsValid()) {
       FF_ASSIGN_OR_RETURN(directory_, CreateImageFileSystem());
@@ -109,7 +109,7 @@ absl::Status ImageStore::AttachNewFile(Entry& entry) {
   return entry.image->AttachFile(entry.file, HostImage::FileAccess::kWritable);
 }
 
-absl::Status ImageStore::DeriveImage(Entry& entry, Entry& base,
+absl::Status ImageCache::DeriveImage(Entry& entry, Entry& base,
                                      const proto::ImageDelta::Base& delta) {
   HostImage& image = *entry.image;
   entry.parent_number = base.parent_number;
@@ -145,7 +145,7 @@ absl::Status ImageStore::DeriveImage(Entry& entry, Entry& base,
   return absl::OkStatus();
 }
 
-std::vector<std::weak_ptr<HostImage>> ImageStore::SelectLenders(const Entry& borrower) const {
+std::vector<std::weak_ptr<HostImage>> ImageCache::SelectLenders(const Entry& borrower) const {
   // The few pages that a repeat fork lacks are new, and offers would only delay them.
   const HostImage& image = *borrower.image;
   if (!options_.is_reuse_enabled ||
@@ -167,7 +167,7 @@ std::vector<std::weak_ptr<HostImage>> ImageStore::SelectLenders(const Entry& bor
   return lenders;
 }
 
-std::vector<ImageStore::Entry*> ImageStore::ListFileSharers(const Entry& entry) {
+std::vector<ImageCache::Entry*> ImageCache::ListFileSharers(const Entry& entry) {
   std::vector<Entry*> sharers;
   for (Entry& other : entries_) {
     if (&other != &entry && other.file != nullptr && other.file == entry.file) {
@@ -177,7 +177,7 @@ std::vector<ImageStore::Entry*> ImageStore::ListFileSharers(const Entry& entry) 
   return sharers;
 }
 
-void ImageStore::CloseImage(const HostImage& image) {
+void ImageCache::CloseImage(const HostImage& image) {
   {
     const absl::MutexLock lock(&mutex_);
     const auto closed = std::ranges::find_if(
@@ -204,7 +204,7 @@ void ImageStore::CloseImage(const HostImage& image) {
 
 // Memory that a VM has just freed is still backed by its hypervisor. Writing to other free memory
 // takes up to ten times as long as the copy.
-bool ImageStore::PrepareBlock() {
+bool ImageCache::PrepareBlock() {
   const absl::MutexLock lock(&mutex_);
   const bool is_full = MeasureUsage().total_bytes + options_.memory_limit_bytes / 8 >
                        options_.memory_limit_bytes - reserved_bytes_;
@@ -221,13 +221,13 @@ bool ImageStore::PrepareBlock() {
   return EnforceLimits();
 }
 
-void ImageStore::ReserveMemory(uint64_t total_bytes) {
+void ImageCache::ReserveMemory(uint64_t total_bytes) {
   const absl::MutexLock lock(&mutex_);
   reserved_bytes_ = std::min(total_bytes, options_.memory_limit_bytes);
   EnforceLimits();
 }
 
-std::vector<ResidentImage> ImageStore::ListImages() const {
+std::vector<ResidentImage> ImageCache::ListImages() const {
   std::vector<ResidentImage> images;
   const absl::MutexLock lock(&mutex_);
   for (const Entry& entry : entries_) {
@@ -243,17 +243,17 @@ std::vector<ResidentImage> ImageStore::ListImages() const {
   return images;
 }
 
-uint64_t ImageStore::GetStoredBytes() const {
+uint64_t ImageCache::GetStoredBytes() const {
   const absl::MutexLock lock(&mutex_);
   return MeasureUsage().total_bytes;
 }
 
-uint64_t ImageStore::GetIdleBytes() const {
+uint64_t ImageCache::GetIdleBytes() const {
   const absl::MutexLock lock(&mutex_);
   return MeasureUsage().idle_bytes;
 }
 
-ImageStore::Usage ImageStore::MeasureUsage() const {
+ImageCache::Usage ImageCache::MeasureUsage() const {
   Usage usage;
   absl::flat_hash_set<const ImageFile*> counted_files = {nullptr};
   for (const bool is_open : {true, false}) {
@@ -270,7 +270,7 @@ ImageStore::Usage ImageStore::MeasureUsage() const {
   return usage;
 }
 
-bool ImageStore::EnforceLimits() {
+bool ImageCache::EnforceLimits() {
   const Usage usage = MeasureUsage();
   const uint64_t open_bytes = usage.total_bytes - usage.idle_bytes;
   const uint64_t unreserved_bytes = options_.memory_limit_bytes - reserved_bytes_;
@@ -280,7 +280,7 @@ bool ImageStore::EnforceLimits() {
   return open_bytes <= unreserved_bytes;
 }
 
-void ImageStore::EvictBytes(uint64_t size_bytes) {
+void ImageCache::EvictBytes(uint64_t size_bytes) {
   const uint64_t initial_bytes = MeasureUsage().idle_bytes;
   const uint64_t target_bytes = initial_bytes - std::min(initial_bytes, size_bytes);
   while (MeasureUsage().idle_bytes > target_bytes) {
@@ -303,7 +303,7 @@ void ImageStore::EvictBytes(uint64_t size_bytes) {
   }
 }
 
-void ImageStore::RemoveObsoleteImages() {
+void ImageCache::RemoveObsoleteImages() {
   std::vector<Entry*> idle_entries;
   for (Entry& entry : entries_) {
     if (!entry.is_open && !entry.is_superseded) idle_entries.push_back(&entry);
@@ -324,7 +324,7 @@ void ImageStore::RemoveObsoleteImages() {
   });
 }
 
-uint64_t ImageStore::RelieveMemoryPressure() {
+uint64_t ImageCache::RelieveMemoryPressure() {
   const uint64_t available_bytes = options_.read_available_bytes();
   const uint64_t min_bytes = options_.memory_limit_bytes / 16;
   if (available_bytes >= min_bytes) return available_bytes;
@@ -332,13 +332,13 @@ uint64_t ImageStore::RelieveMemoryPressure() {
   return options_.read_available_bytes();
 }
 
-uint64_t ImageStore::MeasureObtainableBytes() {
+uint64_t ImageCache::MeasureObtainableBytes() {
   const absl::MutexLock lock(&mutex_);
   const uint64_t available_bytes = RelieveMemoryPressure();
   return available_bytes + MeasureUsage().idle_bytes;
 }
 
-TimePoint ImageStore::MonitorMemory() {
+TimePoint ImageCache::MonitorMemory() {
   const absl::MutexLock lock(&mutex_);
   if (options_.read_available_bytes == nullptr || MeasureUsage().idle_bytes == 0) {
     return TimePoint::max();
@@ -347,7 +347,7 @@ TimePoint ImageStore::MonitorMemory() {
   return Clock::now() + std::clamp<Duration>(interval, kMinPressureInterval, kMaxPressureInterval);
 }
 
-TimePoint ImageStore::MaintainImages() {
+TimePoint ImageCache::MaintainImages() {
   std::vector<std::shared_ptr<HostImage>> removed_images;
   std::vector<std::shared_ptr<HostImage>> images;
   {

@@ -1,4 +1,4 @@
-#include "paging/store/image_file.h"
+#include "paging/cache/image_file.h"
 
 #include <fcntl.h>
 #include <sys/mount.h>

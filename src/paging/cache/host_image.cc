@@ -1,4 +1,4 @@
-#include "paging/store/host_image.h"
+#include "paging/cache/host_image.h"
 
 #include <sys/mman.h>
 

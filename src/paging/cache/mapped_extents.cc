@@ -1,4 +1,4 @@
-#include "paging/store/mapped_extents.h"
+#include "paging/cache/mapped_extents.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "paging/store/image_digests.h"
+#include "paging/cache/image_digests.h"
 
 #include <bit>
 #include <cstring>

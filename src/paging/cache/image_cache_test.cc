@@ -1,5 +1,5 @@
 // Repeat forks, sharing between processes and eviction, with real processes and a fake transport.
-#include "paging/store/image_store.h"
+#include "paging/cache/image_cache.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
@@ -21,7 +21,7 @@ uint64_t ReadHugeMappedBytes(const TestFork& fork) {
   return ParseNumber(FindField(text, "ShmemPmdMapped")) << 10;
 }
 
-class ImageStoreTest : public testing::Test {
+class ImageCacheTest : public testing::Test {
  protected:
   // Forks a copy of `parent_`, with a delta against the previous call.
   std::unique_ptr<TestFork> ForkParent(uid_t owner_uid = 0) {
@@ -70,7 +70,7 @@ class ImageStoreTest : public testing::Test {
   GenerationSecret base_secret_;
 };
 
-TEST_F(ImageStoreTest, UnchangedParentStartsOnHugePagesWithoutAFault) {
+TEST_F(ImageCacheTest, UnchangedParentStartsOnHugePagesWithoutAFault) {
   ASSERT_TRUE(ForkParent()->SendAndVerifyImage());
   const auto fork = ForkParent();
   fork->GetSession().SetPaused(true);
@@ -81,7 +81,7 @@ TEST_F(ImageStoreTest, UnchangedParentStartsOnHugePagesWithoutAFault) {
   EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes);
 }
 
-TEST_F(ImageStoreTest, RepeatForkFetchesOnlyChangedPagesIntoTheSameMemory) {
+TEST_F(ImageCacheTest, RepeatForkFetchesOnlyChangedPagesIntoTheSameMemory) {
   ASSERT_TRUE(ForkParent()->SendAndVerifyImage());
   for (const PageIndex page : {0, 511, 700}) ChangePage(page);
   const auto fork = ForkParent();
@@ -93,7 +93,7 @@ TEST_F(ImageStoreTest, RepeatForkFetchesOnlyChangedPagesIntoTheSameMemory) {
   EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes);
 }
 
-TEST_F(ImageStoreTest, RunningForkIsUnaffectedByALaterOneThatSharesItsFile) {
+TEST_F(ImageCacheTest, RunningForkIsUnaffectedByALaterOneThatSharesItsFile) {
   const auto first_fork = ForkParent();
   AttachVerifier(*first_fork);
   first_fork->GetSession().SendPages(parent_.GetAllPages());
@@ -105,7 +105,7 @@ TEST_F(ImageStoreTest, RunningForkIsUnaffectedByALaterOneThatSharesItsFile) {
   EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes + kPageSize);
 }
 
-TEST_F(ImageStoreTest, PagesThatTheParentHasDiscardedReadZeros) {
+TEST_F(ImageCacheTest, PagesThatTheParentHasDiscardedReadZeros) {
   ASSERT_TRUE(ForkParent()->SendAndVerifyImage());
   parent_.AddZeroRun({10, 5});
   parent_.AddZeroRun({600, 300});
@@ -115,7 +115,7 @@ TEST_F(ImageStoreTest, PagesThatTheParentHasDiscardedReadZeros) {
   EXPECT_TRUE(ForkParent()->SendAndVerifyImage());
 }
 
-TEST_F(ImageStoreTest, RandomlyOverlappingForksReadTheirOwnPagesInBoundedMemory) {
+TEST_F(ImageCacheTest, RandomlyOverlappingForksReadTheirOwnPagesInBoundedMemory) {
   std::mt19937 generator(1);  // NOLINT(cert-msc51-cpp, cert-msc32-c)
   std::deque<std::unique_ptr<TestFork>> forks;
   for (int fork_index = 0; fork_index < 60; ++fork_index) {
@@ -133,14 +133,14 @@ TEST_F(ImageStoreTest, RandomlyOverlappingForksReadTheirOwnPagesInBoundedMemory)
   }
 }
 
-TEST_F(ImageStoreTest, DeltaFindsNoImageOfAnotherUser) {
+TEST_F(ImageCacheTest, DeltaFindsNoImageOfAnotherUser) {
   ASSERT_TRUE(ForkParent(1000)->SendAndVerifyImage());
   const auto fork = ForkParent(1001);
   EXPECT_TRUE(fork->SendAndVerifyImage());
   EXPECT_EQ(fork->GetSession().GetSentPageCount(), kPageCount);
 }
 
-TEST_F(ImageStoreTest, RepeatForkFetchesTheEvictedPartOfItsBase) {
+TEST_F(ImageCacheTest, RepeatForkFetchesTheEvictedPartOfItsBase) {
   ASSERT_TRUE(ForkParent()->SendAndVerifyImage());
   host_.GetPager().ReserveMemory((uint64_t{1} << 30) - kImageBytes / 2);
   EXPECT_FALSE(host_.GetPager().ListImages().at(0).is_complete);
@@ -150,7 +150,7 @@ TEST_F(ImageStoreTest, RepeatForkFetchesTheEvictedPartOfItsBase) {
   EXPECT_TRUE(host_.GetPager().ListImages().at(0).is_complete);
 }
 
-TEST_F(ImageStoreTest, ReopenedGenerationHasItsPages) {
+TEST_F(ImageCacheTest, ReopenedGenerationHasItsPages) {
   ASSERT_TRUE(ForkParent()->SendAndVerifyImage());
   TestFork fork(host_, base_, {.secret = base_secret_});
   fork.GetSession().SetPaused(true);
@@ -158,7 +158,7 @@ TEST_F(ImageStoreTest, ReopenedGenerationHasItsPages) {
   EXPECT_EQ(RunVerifier(fork), 0);
 }
 
-TEST_F(ImageStoreTest, MemoryPressureEvictsOnlyIdleImages) {
+TEST_F(ImageCacheTest, MemoryPressureEvictsOnlyIdleImages) {
   const auto open_fork = ForkParent(1000);
   ASSERT_TRUE(open_fork->SendAndVerifyImage());
   ASSERT_TRUE(ForkParent(1001)->SendAndVerifyImage());
@@ -168,7 +168,7 @@ TEST_F(ImageStoreTest, MemoryPressureEvictsOnlyIdleImages) {
   EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes);
 }
 
-TEST_F(ImageStoreTest, SparseBlocksTakeNoHugePages) {
+TEST_F(ImageCacheTest, SparseBlocksTakeNoHugePages) {
   VisitBlocks(parent_.GetAllPages(), [&](PageRange block) {
     parent_.AddZeroRun({block.first_page + 1, block.page_count - 1});
   });
