@@ -19,11 +19,13 @@ from promises.scenarios import PAGES_PER_MIB
 from promises.summary import count_coverage
 
 PAGE_COUNT = MIN_IMAGE_MIB * PAGES_PER_MIB
+# Less than an eighth of a 2 MiB block, which therefore stays a huge page after a discard.
+CHANGED_PAGE_COUNT = 40
 FULL_SCAN = {"read_count": PAGE_COUNT}
 HOSTS = ("host0", "host1")
 
 
-def create_plan(parent_route, clone_route, parent_page_count=100, **fields):
+def create_plan(parent_route, clone_route, **fields):
     """The clone verifies every page, changes many, and verifies every page again."""
     attempt = {
         "first_scan": FULL_SCAN,
@@ -31,7 +33,7 @@ def create_plan(parent_route, clone_route, parent_page_count=100, **fields):
         "second_scan": FULL_SCAN,
     }
     return {
-        "changes": [{"route": parent_route, "page_count": parent_page_count}],
+        "changes": [{"route": parent_route, "page_count": CHANGED_PAGE_COUNT}],
         "parent_write_page_step": 0,
         "timeout_ms": 60_000,
         "attempts": [[attempt]],
