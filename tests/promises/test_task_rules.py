@@ -48,6 +48,7 @@ def test_tasks_keep_the_promises_without_a_fault(correct_events):
         ("task_output", {"task_id": 1}, {"task_id": 2}, "check_task_order"),
         ("task_output", {"task_id": 1}, {"result": -errno.ECANCELED}, "check_task_cancellation"),
         ("task_output", {"result": 0}, {"result": -errno.EHOSTDOWN}, "check_errors"),
+        ("task_submit", {}, {"result": -errno.EHOSTDOWN}, "check_task_job_survives"),
         ("task_claim", {"result": 0}, {"time": 0}, "check_end_of_claims"),
     ],
 )

@@ -73,6 +73,21 @@ def check_end_of_claims(fork: Fork) -> Iterator[object]:
             yield end
 
 
+def check_task_job_survives(fork: Fork) -> Iterator[object]:
+    """Faults on the clones' hosts fail a task call of the parent only once every clone is final."""
+    for call in fork.find_events("task_submit") + fork.find_events("task_output"):
+        if call["result"] >= 0 or call["result"] == -errno.ECANCELED:
+            continue
+        later_commits = [
+            commit
+            for commit in fork.find_events("commit", result=0)
+            if fork.history.is_before(call["time"], commit["call_time"])
+        ]
+        is_permitted = call["result"] == -errno.EHOSTDOWN and not later_commits
+        if not is_permitted and not fork.is_parent_disturbed(until=call["time"]):
+            yield call, later_commits
+
+
 RULES = (
     check_task_inputs,
     check_task_outputs,
@@ -80,4 +95,5 @@ RULES = (
     check_task_order,
     check_task_cancellation,
     check_end_of_claims,
+    check_task_job_survives,
 )
