@@ -46,7 +46,7 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     const std::set<std::string> fork_ids = queue->GetForkIds();
     const bool is_complete = queue->IsComplete();
     queue.reset();
-    // Connected workers end their clones earlier, and as succeeded.
+    // Connected workers end their clones earlier, and can end them as succeeded.
     if (is_complete) std::this_thread::sleep_for(2 * kExitTimeout);
     for (const std::string& fork_id : fork_ids) KillRunningClones(fork_id);
   }).detach();
@@ -149,13 +149,18 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
   std::thread([worker, source, revision = state->revision,
                weak_attempt = std::weak_ptr(attempt)]() mutable {
     pthread_setname_np(pthread_self(), "ff-task-worker");
+    const std::weak_ptr weak_worker = worker;
     const bool is_complete = std::exchange(worker, nullptr)->ServeQueue(source.host(), revision);
     if (source.queue_id() == 0) return;
     std::this_thread::sleep_for(kExitTimeout);
-    if (const std::shared_ptr<CloneAttempt> remaining_attempt = weak_attempt.lock()) {
-      remaining_attempt->Kill(
-          {is_complete ? "" : "its task queue has ended", /*is_retriable=*/false});
-    }
+    const std::shared_ptr<CloneAttempt> remaining_attempt = weak_attempt.lock();
+    worker = weak_worker.lock();
+    if (remaining_attempt == nullptr || worker == nullptr) return;
+    // The loss of a redundant run is harmless. That of other work, such as a commit, is a failure.
+    const bool has_succeeded =
+        is_complete && worker->HoldsTasks() && !remaining_attempt->IsStdoutResult();
+    remaining_attempt->Kill(
+        {has_succeeded ? "" : "its task queue has ended", /*is_retriable=*/false});
   }).detach();
   return worker;
 }

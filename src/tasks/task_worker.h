@@ -25,6 +25,11 @@ class TaskWorker : private TaskStream::Handler {
   // has ended. `host` was registered at `revision`. Returns true if the consumer has every output.
   bool ServeQueue(const proto::HostReference& host, int64_t revision);
 
+  bool HoldsTasks() {
+    const absl::MutexLock lock(&mutex_);
+    return !held_tasks_.empty();
+  }
+
   // The calls of flockfork.h. ClaimTask returns nothing once the queue has ended.
   absl::StatusOr<std::optional<Task>> ClaimTask(const WaitLimit& limit);
   // Returns the destination for the argument of CompleteTask.

@@ -20,6 +20,7 @@ STORE_HOSTS = ("store0", "store1", "store2")
 SINGLE_JOB_USER_IDS = range(1 << 20, 1 << 30)
 # How long after its end a fault may still explain an error: leases, elections and reconnects.
 RECOVERY_SECONDS = 10.0
+QUEUE_EXIT_SECONDS = 2.0
 
 
 def record_event(path: Path, kind: str, **fields: Any) -> None:
@@ -117,7 +118,16 @@ class Fork(EventList):
 
     @property
     def is_killed(self) -> bool:
-        return self.find_event("kill_call") is not None
+        return self.find_event("kill_call") is not None or self._has_queue_ended_clones
+
+    @cached_property
+    def _has_queue_ended_clones(self) -> bool:
+        """Whether clones of a standalone queue may have outlived it by QUEUE_EXIT_SECONDS."""
+        close = self.find_event("task_close_call")
+        if not (self.call["is_ordered"] and close and self.find_event("task_output", result=0)):
+            return False
+        join = self.find_event("join")
+        return not join or join["time"] - close["time"] >= QUEUE_EXIT_SECONDS
 
     def is_disturbed(self, hosts: Collection[str] | None = None, until: float = math.inf) -> bool:
         """Whether a fault on one of `hosts` (default: any host) overlapped the fork."""

@@ -21,12 +21,16 @@ TASKS = {
 }
 
 
+def record_fork(pool, create_client, plan):
+    client = create_client(pool)
+    client.run_job("job", {"forks": [plan | {"timeout_ms": 60_000}]})
+    client.observe_fork(pool.read_json("forks")[-1]["fork_id"], 60, is_audit=True)
+    return read_events(client.history_directory)
+
+
 @pytest.fixture(scope="module")
 def correct_events(shared_pool, create_client):
-    client = create_client(shared_pool)
-    client.run_job("job", {"forks": [{"clone_count": 3, "timeout_ms": 60_000, "tasks": TASKS}]})
-    client.observe_fork(shared_pool.read_json("forks")[-1]["fork_id"], 60, is_audit=True)
-    return read_events(client.history_directory)
+    return record_fork(shared_pool, create_client, {"clone_count": 3, "tasks": TASKS})
 
 
 def test_tasks_keep_the_promises_without_a_fault(correct_events):
@@ -34,6 +38,20 @@ def test_tasks_keep_the_promises_without_a_fault(correct_events):
     assert [str(violation) for violation in find_violations(history)] == []
     coverage = count_coverage(history)
     assert (coverage["task outputs"], coverage["task_output ECANCELED"]) == (39, 1)
+
+
+@pytest.mark.parametrize("stdout_is_result", [False, True])
+def test_clone_that_ends_with_its_queue_before_its_commit_has_failed(
+    shared_pool, create_client, stdout_is_result
+):
+    plan = {
+        "tasks": {"task_count": 1, "window_size": 1},
+        "stdout_is_result": stdout_is_result,
+        "attempts": [[{"sleep_ms": 3_600_000}]],
+    }
+    history = History(record_fork(shared_pool, create_client, plan))
+    assert [str(violation) for violation in find_violations(history)] == []
+    assert history.find_event("join")["result"] == 0
 
 
 # Each case changes the first event that has the kind and the selector's fields.

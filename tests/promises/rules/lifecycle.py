@@ -38,6 +38,12 @@ def _find_exit(fork: Fork, attempt: Attempt) -> Event | None:
     return fork.find_event("planned_exit", member=attempt.clone_id, attempt=attempt.number)
 
 
+def _has_ended_in_redundant_run(fork: Fork, attempt: Attempt) -> bool:
+    identity = {"member": attempt.clone_id, "attempt": attempt.number}
+    claim_count = len(fork.find_events("task_claim", result=1, **identity))
+    return fork.call["is_ordered"] and claim_count > len(fork.find_events("task_end", **identity))
+
+
 def check_final_states(fork: Fork) -> Iterator[object]:
     """A final state never changes, and no observer sees an attempt after the last one."""
     for observation in _get_observations(fork):
@@ -67,7 +73,8 @@ def check_success_has_cause(fork: Fork) -> Iterator[object]:
         planned_exit = _find_exit(fork, attempt)
         has_commit = commit is not None and not commit.get("is_stdout")
         has_exited = planned_exit is not None and planned_exit["status"] == 0
-        if attempt.state == "succeeded" and not has_commit and not has_exited:
+        has_cause = has_commit or has_exited or _has_ended_in_redundant_run(fork, attempt)
+        if attempt.state == "succeeded" and not has_cause:
             yield attempt
 
 
