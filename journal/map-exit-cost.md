@@ -23,4 +23,19 @@ index. That was wrong: 200 reads already make prefetch send most of it. skip-fre
 reads of 16,384 hash table headers. exit-at-close is the only complete remedy, and it would silently
 drop alignments for an index of several parts or a second query file.
 
-Neither is worth having for inputs that nobody distributes, so `map` leaves the exit alone.
+Neither was worth having for inputs that nobody distributes, so `map` left the exit alone while
+it had one process for each clone.
+
+## With one process for each task
+
+Every task now pays for the exit, in copy-on-write faults on the host's image. With the 173 tasks of
+[map-worker.md](map-worker.md):
+
+| `free` of inherited blocks | Host's CPU seconds | Page faults per task |
+|---|---|---|
+| Unchanged, one run | 148 | 59,000 |
+| Ignored, three runs | 59 to 73 | 1,200 |
+
+skip-free's address range misses the arenas of other threads, and leaks every new block that reuses an
+inherited gap. The shim instead flags the page of each block that the process allocates, and frees only
+blocks in flagged pages. It reads no inherited memory, and frees every new block.

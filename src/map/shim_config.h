@@ -14,7 +14,7 @@ inline constexpr size_t kMaxInputCount = 2;
 enum class InputPolicy {
   kForkAtOpen,
   kForkAtRead,
-  kProvideEmptyFile,  // For a wrapper that only detects the compression: slices are plain text.
+  kProvideEmptyFile,  // For a wrapper that only detects the compression: tasks are plain text.
   kProvideRealFile,
   kRefuse,
 };
