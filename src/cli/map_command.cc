@@ -37,8 +37,9 @@ absl::StatusOr<std::shared_ptr<JobParent>> CreateParent(const MapArguments& argu
     return std::make_shared<RemoteParent>(host.admin_socket_path, *arguments.parent_name);
   }
   const MapProgram& program = arguments.program;
-  FF_ASSIGN_OR_RETURN(ExpandedCommand command,
-                      ExpandCommand(program.command, arguments.options.input_values));
+  FF_ASSIGN_OR_RETURN(
+      ExpandedCommand command,
+      ExpandCommand(program.command, arguments.options.input_values, program.profile_options));
   auto parent = std::make_shared<HeldProgram>(std::move(command), program.profile_options);
   FF_RETURN_IF_ERROR(
       parent->StartProgram(std::bind_front(ExecuteWithShim, program.launch_options)));

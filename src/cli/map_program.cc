@@ -2,10 +2,28 @@
 
 #include <map>
 
+#include "map/profiles/profile_file.h"
+
 namespace flockfork {
 namespace {
 
+void PrependProfiles(ProfileOptions& options, const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    const absl::StatusOr<std::vector<ProgramProfile>> profiles = ReadProfileFile(path);
+    if (!profiles.ok()) {
+      throw CLI::ValidationError("--profile", std::string(profiles.status().message()));
+    }
+    options.profiles.insert(options.profiles.begin(), profiles->begin(), profiles->end());
+  }
+}
+
 void AddProfileOptions(CLI::App& command, ProfileOptions& options) {
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--profile", std::bind_front(PrependProfiles, std::ref(options)),
+          "Read program profiles from this TOML file; they override the built-in ones")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
   const std::map<std::string, ForkPoint> fork_points = {{"open", ForkPoint::kOpen},
                                                         {"read", ForkPoint::kRead}};
   command

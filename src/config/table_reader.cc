@@ -17,8 +17,8 @@ absl::StatusOr<toml::table> ParseToml(std::string_view text, std::string_view so
   }
 }
 
-TableReader::TableReader(toml::table table, std::filesystem::path path)
-    : table_(std::move(table)), path_(std::move(path)) {}
+TableReader::TableReader(toml::table table, std::filesystem::path path, std::string manual_path)
+    : table_(std::move(table)), path_(std::move(path)), manual_path_(std::move(manual_path)) {}
 
 void TableReader::ReadBoolean(std::string_view key, bool& value) {
   const toml::node* node = FindNode(key);
@@ -119,8 +119,8 @@ absl::Status TableReader::CheckKeysKnown(const toml::table& table,
     const std::string key = fmt::format("{0}{1}{2}{1}", prefix, is_quoted ? "\"" : "", name.str());
     if (known_keys_.contains(key)) continue;
     if (!node.is_table()) {
-      return absl::InvalidArgumentError(fmt::format(
-          "{}: unknown key {}; docs/operations.md lists the keys", FormatLocation(&node), key));
+      return absl::InvalidArgumentError(fmt::format("{}: unknown key {}; {} lists the keys",
+                                                    FormatLocation(&node), key, manual_path_));
     }
     FF_RETURN_IF_ERROR(CheckKeysKnown(*node.as_table(), key + "."));
   }

@@ -23,8 +23,11 @@ absl::StatusOr<toml::table> ParseToml(std::string_view text, std::string_view so
 // method leaves `value` unchanged if `key` is absent or invalid; GetStatus reports the errors.
 class TableReader {
  public:
-  // `path` is the absolute path of the file that `table` came from.
-  TableReader(toml::table table, std::filesystem::path path);
+  // `path` is the absolute path of the file that `table` came from. `manual_path` lists the keys.
+  TableReader(toml::table table, std::filesystem::path path,
+              std::string manual_path = "docs/operations.md");
+
+  const toml::table& GetTable() const { return table_; }
 
   void ReadBoolean(std::string_view key, bool& value);
   void ReadString(std::string_view key, std::string& value);
@@ -67,6 +70,7 @@ class TableReader {
 
   toml::table table_;
   std::filesystem::path path_;
+  std::string manual_path_;
   std::set<std::string, std::less<>> known_keys_;
   absl::Status status_;
 };

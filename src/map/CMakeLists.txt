@@ -20,8 +20,10 @@ flockfork_add_library(map
   SOURCES ${command_sources}
   LIBRARIES absl::time ff_admin_client ff_guest_calls ff_map_formats ff_map_proto PkgConfig::archive)
 
+add_subdirectory(profiles)
+
 # Empty files whose paths replace {1} and {2} for an input that has no path of its own.
-foreach(name reads_1.fastq reads_2.fastq)
+foreach(name reads_1.fastq reads_2.fastq reads_1.fasta reads_2.fasta)
   file(GENERATE OUTPUT ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork/${name} CONTENT "")
   install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork/${name} DESTINATION lib/flockfork)
 endforeach()

@@ -21,6 +21,7 @@ ALIGNERS = {
     "minimap2": ("minimap2 -t2 -ax sr REF/genome.mmi", "{}", "{1} {2}"),
     "bwa": ("bwa mem -t2 REF/genome.fa", "{}", "{1} {2}"),
     "bowtie2": ("bowtie2 -p2 --reorder -x REF/genome", "-U {}", "-1 {1} -2 {2}"),
+    "hisat2": ("hisat2 -p2 --reorder --no-temp-splicesite -x REF/genome", "-U {}", "-1 {1} -2 {2}"),
     "STAR": ("STAR --genomeDir REF/star --outStd SAM --readFilesIn", "{}", "{1} {2}"),
     "kraken2": ("kraken2 --db REF/kraken", "{}", "--paired {1} {2}"),
 }
@@ -67,6 +68,7 @@ def build_indexes(directory: Path) -> None:
         "minimap2 -x sr -d genome.mmi genome.fa",
         "bwa index genome.fa",
         "bowtie2-build genome.fa genome",
+        "hisat2-build genome.fa genome",
         "STAR --runMode genomeGenerate --genomeDir star --genomeFastaFiles genome.fa"
         " --genomeSAindexNbases 7 --genomeChrBinNbits 9",
         "kraken2-build --db kraken --add-to-library genome.fa --no-masking",

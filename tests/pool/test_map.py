@@ -228,7 +228,6 @@ def test_fork_in_selects_process_of_wrapper_script(shared_pool, tmp_path):
         ("bowtie2", "-S lost.sam", "lost.sam, where the clones' output would be lost"),
         ("bowtie2", "--no-unal", "for --no-unal, run bowtie2-align-s"),
         ("kraken2", "--report lost.txt", "lost.txt, where the clones' output would be lost"),
-        ("kraken2", "--gzip-compressed", "tasks are plain text"),
         ("STAR", "--outReadsUnmapped Fastx", "mate1, where the clones' output would be lost"),
     ],
 )

@@ -3,12 +3,12 @@ find_path(HTSLIB_INCLUDE_DIRECTORY htslib/sam.h PATH_SUFFIXES flockfork-htslib R
 find_library(HTSLIB_LIBRARY NAMES hts libhts.so.3 REQUIRED)
 
 flockfork_add_library(map_formats
-  SOURCES encoder_process.cc encoding_request.cc output_encoding.cc read_group.cc
+  SOURCES bam_lane.cc encoder_process.cc encoding_request.cc output_encoding.cc read_group.cc
   LIBRARIES ff_map_common)
 
 # The only target that links htslib.
 add_executable(flockfork-encode
-  encoder/main.cc encoder/sam_encoder.cc ../output/output_merger.cc)
+  encoder/fastq_writer.cc encoder/main.cc encoder/sam_encoder.cc ../output/output_merger.cc)
 target_include_directories(flockfork-encode SYSTEM PRIVATE ${HTSLIB_INCLUDE_DIRECTORY})
 target_link_libraries(flockfork-encode PRIVATE ff_map_formats ${HTSLIB_LIBRARY})
 flockfork_install_target(flockfork-encode)

@@ -4,7 +4,7 @@
 
 namespace flockfork {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EncodingRequest, encoder_path, format, sort_step,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EncodingRequest, encoder_path, format, sort_step, fastq_mates,
                                    read_group_lines, header_line_count, is_first_task,
                                    read_group_id)
 

@@ -21,14 +21,19 @@ enum class OutputFormat { kText, kBgzf, kBam };
 // The encoder's part in --sort. map/sort/sort_format.h has the formats.
 enum class SortStep { kNone, kWriteRuns, kMerge, kIndex };
 
+// The records of a BAM file that become FASTQ. kOneKind is kAll for a file with only first or only
+// second mates.
+enum class MateSelection { kNone, kAll, kOneKind, kFirst, kSecond };
+
 struct EncodingRequest {
   std::string encoder_path;
   OutputFormat format = OutputFormat::kText;
   SortStep sort_step = SortStep::kNone;
-  std::vector<std::string> read_group_lines;  // For the header.
-  int64_t header_line_count = -1;             // As for OutputMerger. Negative for its default.
-  bool is_first_task = false;                 // Only the first task's output has a header.
-  std::string read_group_id;                  // Of the task's records.
+  MateSelection fastq_mates = MateSelection::kNone;  // Otherwise the input is BAM, not a task's.
+  std::vector<std::string> read_group_lines;         // For the header.
+  int64_t header_line_count = -1;  // As for OutputMerger. Negative for its default.
+  bool is_first_task = false;      // Only the first task's output has a header.
+  std::string read_group_id;       // Of the task's records.
   // What the program wrote before the fork, in the form of map/task_output.h.
   SharedBytes parent_output;
 };

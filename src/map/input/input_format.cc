@@ -23,7 +23,7 @@ constexpr FormatSignature kSignatures[] = {
     {"\x1f\x8b", "compressed with gzip and then again", "gzip -dc"},
     {"PK\3\4", "a zip archive", "unzip"},
     {"ustar", "a tar archive", "tar -xf", 257},
-    {"BAM\1", "BAM", "samtools fastq"},
+    {"BAM\1", "BAM in a stream or not in BGZF", "samtools fastq"},
     {"CRAM", "CRAM", "samtools fastq"},
     {"@HD\tVN:", "SAM", "samtools fastq"},
     {"@SQ\tSN:", "SAM", "samtools fastq"},

@@ -20,9 +20,11 @@ class StreamLane : public LaneFile {
 
   std::optional<uint64_t> GetSize() const override { return std::nullopt; }
 
- private:
+ protected:
   absl::StatusOr<size_t> ReadBytes(std::span<char> buffer,
                                    const std::stop_token& stop_token) override;
+
+ private:
   absl::Status WaitForBytes(bool is_stalled);
   absl::Status SpoolAvailableBytes();
   bool HasEnded();

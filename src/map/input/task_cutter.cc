@@ -131,9 +131,11 @@ std::string DescribeRecords(std::span<const LaneRange> lane_ranges) {
   });
 }
 
-absl::StatusOr<std::unique_ptr<TaskCutter>> TaskCutter::Open(std::span<const std::string> inputs) {
+absl::StatusOr<std::unique_ptr<TaskCutter>> TaskCutter::Open(std::span<const std::string> inputs,
+                                                             const LaneConverter& convert_lanes) {
   FF_CHECK(inputs.size() == 1 || inputs.size() == 2);
   FF_ASSIGN_OR_RETURN(std::vector<LaneFiles> lanes_by_input, OpenInputLanes(inputs));
+  if (convert_lanes) FF_RETURN_IF_ERROR(convert_lanes(lanes_by_input));
   return std::make_unique<LockstepCutter>(inputs, std::move(lanes_by_input));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -8,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "map/input/lane_file.h"
 #include "map/input/task_payload.h"
 
 namespace flockfork {
@@ -38,8 +40,12 @@ std::string DescribeRecords(std::span<const LaneRange> lane_ranges);
 // on the records and on the batch size. Not thread-safe.
 class TaskCutter {
  public:
+  // Can replace the lanes of each input before they are read.
+  using LaneConverter = std::function<absl::Status(std::vector<LaneFiles>&)>;
+
   // Opens the lanes of each `--input` value and starts to read ahead. Waits for no writer.
-  static absl::StatusOr<std::unique_ptr<TaskCutter>> Open(std::span<const std::string> inputs);
+  static absl::StatusOr<std::unique_ptr<TaskCutter>> Open(
+      std::span<const std::string> inputs, const LaneConverter& convert_lanes = nullptr);
   virtual ~TaskCutter() = default;
 
   virtual size_t GetInputCount() const = 0;

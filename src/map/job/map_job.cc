@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/installation.h"
+#include "map/formats/bam_lane.h"
 #include "map/formats/output_encoding.h"
 #include "map/input/lane_paths.h"
 #include "map/job/job_report.h"
@@ -19,6 +20,10 @@
 
 namespace flockfork {
 namespace {
+
+std::string GetEncoderPath() {
+  return GetLibraryDirectory().parent_path() / "bin/flockfork-encode";
+}
 
 constexpr Duration kProgressInterval = 200ms;
 constexpr int kSignalExitStatusBase = 128;
@@ -110,7 +115,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status StartJob(const ParentFactory& create_parent) {
     BlockStopSignals();
     FF_ASSIGN_OR_RETURN(parent_, create_parent());
-    FF_ASSIGN_OR_RETURN(cutter_, TaskCutter::Open(options_.input_values));
+    FF_ASSIGN_OR_RETURN(cutter_,
+                        TaskCutter::Open(options_.input_values,
+                                         std::bind_front(ConvertBamLanes, GetEncoderPath())));
     state_.UpdateValue(
         [this](JobProgress& progress) { progress.input_count = cutter_->GetInputCount(); });
     StartThread(&MapJob::WatchSignals);
@@ -277,8 +284,8 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
     return absl::InvalidArgumentError(
         absl::StrCat("--sort needs --output NAME.bam, not ", options.output_path));
   }
-  OutputEncoding encoding(GetLibraryDirectory().parent_path() / "bin/flockfork-encode", format,
-                          std::move(read_groups), options.header_line_count);
+  OutputEncoding encoding(GetEncoderPath(), format, std::move(read_groups),
+                          options.header_line_count);
   FF_ASSIGN_OR_RETURN(
       OutputFile output,
       OutputFile::Create(options.output_path, /*allows_gzip=*/format != OutputFormat::kText));

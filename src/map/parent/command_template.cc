@@ -9,7 +9,9 @@
 #include <filesystem>
 
 #include "base/installation.h"
+#include "map/formats/bam_lane.h"
 #include "map/input/lane_paths.h"
+#include "map/profiles/argument_pattern.h"
 
 namespace flockfork {
 namespace {
@@ -21,8 +23,10 @@ bool IsInertInShell(const std::string& path) {
 }
 
 // A program may test that its input exists and is a regular file, on any host.
-std::string GetSubstitutePath(size_t input_index) {
-  return GetLibraryDirectory() / absl::StrCat("flockfork/reads_", input_index + 1, ".fastq");
+std::string GetSubstitutePath(const std::string& path, size_t input_index) {
+  const bool is_fasta = MatchesGlob("*.@(fa|fna|faa|fasta)?(.+([a-z0-9]))", path);
+  return GetLibraryDirectory() /
+         absl::StrCat("flockfork/reads_", input_index + 1, is_fasta ? ".fasta" : ".fastq");
 }
 
 absl::StatusOr<std::string> SelectInputPath(const std::string& input_value, size_t input_index) {
@@ -34,7 +38,7 @@ absl::StatusOr<std::string> SelectInputPath(const std::string& input_value, size
   // The program does not inherit the command's standard input.
   const bool is_descriptor =
       path == "/dev/stdin" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/");
-  return S_ISREG(status.st_mode) && !is_descriptor ? path : GetSubstitutePath(input_index);
+  return S_ISREG(status.st_mode) && !is_descriptor ? path : GetSubstitutePath(path, input_index);
 }
 
 absl::StatusOr<ShimInput> DescribeInput(const std::string& path,
@@ -63,7 +67,7 @@ absl::StatusOr<ShimInput> DescribeInput(const std::string& path,
 
 absl::Status CheckPlaceholderUse(const std::vector<std::string>& arguments,
                                  const std::vector<std::string>& placeholders,
-                                 const std::string& path) {
+                                 const std::string& input_value, const std::string& path) {
   bool is_used = false;
   for (const std::string& argument : arguments) {
     for (const std::string& placeholder : placeholders) {
@@ -78,14 +82,16 @@ absl::Status CheckPlaceholderUse(const std::vector<std::string>& arguments,
     }
   }
   if (is_used) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "the command does not use input %s; write %s where its path belongs", path, placeholders[0]));
+  return absl::InvalidArgumentError(
+      absl::StrFormat("the command does not use input %s; write %s where its path belongs",
+                      input_value, placeholders[0]));
 }
 
 }  // namespace
 
 absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& arguments,
-                                              const std::vector<std::string>& input_values) {
+                                              const std::vector<std::string>& input_values,
+                                              const ProfileOptions& options) {
   const bool is_paired = input_values.size() > 1;
   if (std::ranges::find(arguments, is_paired ? "{}" : "{2}") != arguments.end()) {
     return absl::InvalidArgumentError(is_paired ? "with two inputs, write {1} and {2} instead of {}"
@@ -95,29 +101,34 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
   std::vector<std::pair<std::string, std::string>> replacements;
   std::vector<std::string> input_paths;
   for (const std::string& input_value : input_values) {
-    FF_ASSIGN_OR_RETURN(const std::string path, SelectInputPath(input_value, input_paths.size()));
+    FF_ASSIGN_OR_RETURN(std::string path, SelectInputPath(input_value, input_paths.size()));
     input_paths.push_back(path);
+    if (MaySelectDecoderBySuffix(arguments, path, options)) {
+      path = GetSubstitutePath(path, command.inputs.size());
+    }
     command.names_whole_inputs &= path == input_value;
     std::vector<std::string> placeholders = {absl::StrCat("{", command.inputs.size() + 1, "}")};
     if (!is_paired) placeholders.insert(placeholders.begin(), "{}");
-    FF_RETURN_IF_ERROR(CheckPlaceholderUse(arguments, placeholders, path));
+    FF_RETURN_IF_ERROR(CheckPlaceholderUse(arguments, placeholders, input_value, path));
     FF_ASSIGN_OR_RETURN(ShimInput input, DescribeInput(path, arguments));
     for (const std::string& placeholder : placeholders) {
       replacements.emplace_back(placeholder, input.argument);
     }
     command.inputs.push_back(std::move(input));
   }
-  if (is_paired && std::filesystem::equivalent(input_paths[0], input_paths[1])) {
+  if (is_paired && std::filesystem::equivalent(input_paths[0], input_paths[1]) &&
+      !IsBamFile(input_paths[0])) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "both inputs are the file %s; give an interleaved file once", input_paths[0]));
   }
-  for (const std::string& argument : arguments) {
+  for (const std::string& argument : RemoveDecompressionOptions(arguments, options)) {
     command.arguments.push_back(absl::StrReplaceAll(argument, replacements));
   }
   return command;
 }
 
-absl::StatusOr<ExpandedCommand> ExpandResidentCommand(const std::vector<std::string>& arguments) {
+absl::StatusOr<ExpandedCommand> ExpandResidentCommand(const std::vector<std::string>& arguments,
+                                                      const ProfileOptions& options) {
   const auto has_placeholder = [&arguments](const char* placeholder) {
     return std::ranges::any_of(arguments, [placeholder](const std::string& argument) {
       return absl::StrContains(argument, placeholder);
@@ -127,7 +138,8 @@ absl::StatusOr<ExpandedCommand> ExpandResidentCommand(const std::vector<std::str
     return absl::InvalidArgumentError(
         "the command does not use the input; write {} where its path belongs, or {1} and {2}");
   }
-  return ExpandCommand(arguments, std::vector<std::string>(has_placeholder("{2}") ? 2 : 1, "-"));
+  return ExpandCommand(arguments, std::vector<std::string>(has_placeholder("{2}") ? 2 : 1, "-"),
+                       options);
 }
 
 }  // namespace flockfork

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "map/profiles/profile_evaluation.h"
 #include "map/shim_config.h"
 
 namespace flockfork {
@@ -16,13 +17,16 @@ struct ExpandedCommand {
 
 // Replaces {} or {1}, and {2}, in `arguments` with a path for each `--input` value, also inside an
 // argument. That is the path of the first lane, so a SAM header records the command of an
-// equivalent standalone run. An empty file of the installation represents a stream. Fails if an
-// input is not used, or if its placeholder is part of a longer argument, which may be a shell
-// script, and its path has characters that a shell would interpret.
+// equivalent standalone run. An empty file of the installation represents a stream, and a file
+// whose suffix might select a decoder in the program. Removes the options that decompress the
+// input. Fails if an input is not used, or if its placeholder is part of a longer argument, which
+// may be a shell script, and its path has characters that a shell would interpret.
 absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& arguments,
-                                              const std::vector<std::string>& input_values);
+                                              const std::vector<std::string>& input_values,
+                                              const ProfileOptions& options = {});
 
 // Like ExpandCommand, for inputs that are not known yet. A command with {2} has two.
-absl::StatusOr<ExpandedCommand> ExpandResidentCommand(const std::vector<std::string>& arguments);
+absl::StatusOr<ExpandedCommand> ExpandResidentCommand(const std::vector<std::string>& arguments,
+                                                      const ProfileOptions& options);
 
 }  // namespace flockfork

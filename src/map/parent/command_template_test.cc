@@ -10,6 +10,7 @@ namespace flockfork {
 namespace {
 
 using testing::ElementsAre;
+using testing::EndsWith;
 using testing::HasSubstr;
 
 class CommandTemplateTest : public testing::Test {
@@ -18,7 +19,7 @@ class CommandTemplateTest : public testing::Test {
     std::string directory = testing::TempDir() + "/command-template-XXXXXX";
     ASSERT_NE(mkdtemp(directory.data()), nullptr);
     std::filesystem::current_path(directory);
-    for (const char* name : {"r1.fq", "r2.fq", "a b;c.fq", "-r.fq"}) {
+    for (const char* name : {"r1.fq", "r2.fq", "a b;c.fq", "-r.fq", "r.fq.gz", "r.fa.xz"}) {
       ASSERT_EQ(WriteTextFile(name, ""), absl::OkStatus());
     }
   }
@@ -48,6 +49,14 @@ TEST_F(CommandTemplateTest, SpellsInputUnlikeLiteralArguments) {
   const ExpandedCommand command = ExpandCommand({"x", "./r1.fq", "{}"}, {"r1.fq"}).value();
   EXPECT_THAT(command.arguments, ElementsAre("x", "./r1.fq", "././r1.fq"));
   EXPECT_TRUE(command.inputs[0].is_matched_by_spelling);
+}
+
+TEST_F(CommandTemplateTest, KeepsCompressionSuffixOnlyForProgramsThatIgnoreIt) {
+  EXPECT_EQ(ExpandCommand({"nice", "/bin/bwa", "{}"}, {"r.fq.gz"})->arguments[2], "r.fq.gz");
+  EXPECT_EQ(ExpandCommand({"sh", "-c", "bwa {}"}, {"r.fq.gz"})->arguments[2], "bwa r.fq.gz");
+  EXPECT_THAT(ExpandCommand({"x", "--index", "bwa", "{}"}, {"r.fq.gz"})->arguments[3],
+              EndsWith("/reads_1.fastq"));
+  EXPECT_THAT(ExpandCommand({"bwa", "{}"}, {"r.fa.xz"})->arguments[1], EndsWith("/reads_1.fasta"));
 }
 
 TEST_F(CommandTemplateTest, NeverInsertsShellSyntaxIntoAScript) {

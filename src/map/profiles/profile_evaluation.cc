@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <charconv>
@@ -22,6 +23,11 @@ ProgramProfile FindProfile(const ProcessDescription& process, const ProfileOptio
     if (MatchesProcess(profile.process_pattern, process)) return profile;
   }
   return {};
+}
+
+ProgramProfile FindProfileOfPath(const std::filesystem::path& path, const ProfileOptions& options) {
+  return FindProfile({.command_name = path.filename(), .executable_name = path.filename()},
+                     options);
 }
 
 absl::Status CheckNamedReads(const ProgramProfile& profile, const ProcessDescription& process) {
@@ -67,6 +73,37 @@ bool IsIdentifierCharacter(char character) {
 
 }  // namespace
 
+std::vector<std::string> RemoveDecompressionOptions(std::vector<std::string> command,
+                                                    const ProfileOptions& options) {
+  // A launcher such as env or nice can precede the program.
+  for (size_t count = 1; count < command.size(); ++count) {
+    const std::vector<std::string> arguments = RemoveMatchingArguments(
+        FindProfileOfPath(command[count - 1], options).decompression_options,
+        std::span(command).subspan(count));
+    command.resize(count);
+    std::ranges::copy(arguments, std::back_inserter(command));
+  }
+  return command;
+}
+
+bool MaySelectDecoderBySuffix(std::span<const std::string> command, const std::string& path,
+                              const ProfileOptions& options) {
+  // With --fork-in, the other processes read the stored file through this path.
+  if (!options.process_pattern.empty()) return false;
+  const std::string name = absl::AsciiStrToLower(path);
+  if (!MatchesGlob("*.@(gz|gzip|bgz|bgzf)", name)) {
+    return MatchesGlob("*.@(bz2|xz|zst|zstd|bam|ubam)", name);
+  }
+  // The program precedes its options, also in the text of `sh -c`. Later words can be data paths.
+  const std::string text = absl::StrJoin(command, " ");
+  for (const absl::string_view part : absl::StrSplit(text, absl::ByAnyChar(" \t\n;"))) {
+    const std::string word(part);
+    if (ContainsInput(word) || word == "{}" || (IsOption(word) && word != "-c")) break;
+    if (FindProfileOfPath(word, options).ignores_gzip_suffix) return false;
+  }
+  return true;
+}
+
 absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& process,
                                                   const ProfileOptions& options) {
   const ProgramProfile profile = FindProfile(process, options);
@@ -92,6 +129,9 @@ bool IsVouchedCommand(const ProcessDescription& process, const ProfileOptions& o
   const ProgramProfile profile = FindProfile(process, options);
   // A script can have any name.
   if (!MatchesGlob(profile.process_pattern, process.executable_name)) return false;
+  for (const std::string& pattern : profile.required_options) {
+    if (FindArguments(pattern, process.arguments).empty()) return false;
+  }
   const std::vector<std::string> operands =
       RemoveMatchingArguments(profile.options, process.arguments);
   return std::ranges::any_of(profile.vouched_commands, [&operands](const std::string& pattern) {

@@ -18,11 +18,19 @@ enum class ForkPoint {
 };
 
 struct ProfileOptions {
-  std::span<const ProgramProfile> profiles = GetBuiltInProfiles();  // The first match applies.
+  std::vector<ProgramProfile> profiles = GetBuiltInProfiles();  // The first match applies.
   ForkPoint fork_point = ForkPoint::kAuto;
   std::string process_pattern;  // If not empty, only a process with a matching name can fork.
   std::vector<std::string> log_file_patterns;
 };
+
+// Returns `command` without the decompression_options of the programs that its arguments name.
+std::vector<std::string> RemoveDecompressionOptions(std::vector<std::string> command,
+                                                    const ProfileOptions& options);
+
+// Returns whether `command` might select a decoder by the suffix of the input's `path`.
+bool MaySelectDecoderBySuffix(std::span<const std::string> command, const std::string& path,
+                              const ProfileOptions& options);
 
 // Fails if the profile of `process` knows that its arguments cannot work on parts of the input.
 absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& process,

@@ -19,6 +19,8 @@ TEST(ProfileEvaluationTest, VouchesForKnownSubcommandsAndOptions) {
         "minimap2 -ax sr --secondary=no ref.mmi {1} {2} -t 8",
         "bowtie2-align-s --wrapper basic-0 -p2 --very-fast-local -x ref -1 {1} -2 {2}",
         "STAR --outSAMattributes NH HI --readFilesIn {1} {2} --outStd SAM --genomeDir ref",
+        "bwa-mem2.avx2 mem -K 100000000 -Y -t 4 ref.fa {1} {2}",
+        "hisat2-align-s --wrapper basic-0 --no-temp-splicesite -x ref -U {1}",
         "classify -H hash -t taxo -o opts -p 1 -P -T 0 -Q 0 -g 2 {1} {2}"}) {
     EXPECT_TRUE(IsVouchedCommand(ParseCommand(command), {})) << command;
   }
@@ -31,7 +33,7 @@ TEST(ProfileEvaluationTest, VouchesForNothingElse) {
         "bowtie2-align-s -x ref -u 10 -U {1}", "bowtie2-align-s -x ref -U {1},other",
         "STAR --outSAMreadID Number --readFilesIn {1}", "STAR --readMapNumber 9 --readFilesIn {1}",
         "classify -H hash -t taxo -o opts -R /dev/stdout {1}", "classify {1}", "cat -n {1}",
-        "cat"}) {
+        "hisat2-align-s -x ref -U {1}", "cat"}) {
     EXPECT_FALSE(IsVouchedCommand(ParseCommand(command), {})) << command;
   }
 }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -24,13 +23,17 @@ struct ProgramProfile {
   // those that match one of `options`, match one of `vouched_commands`.
   std::vector<std::string> options;
   std::vector<std::string> vouched_commands;
+  std::vector<std::string> required_options;  // It vouches only if each of these is present.
   // If set, only this many leading operands can be references. A later sequence file holds reads.
   std::optional<size_t> reference_operand_count;
   std::vector<RefusedOption> refused_options;
   // Options that limit the number of reads. The limit can exceed every sample of the split check.
   std::vector<std::string> read_limit_options;
+  // Options that make the program decompress its input. They are removed from the command.
+  std::vector<std::string> decompression_options;
+  bool ignores_gzip_suffix = false;  // The program accepts plain text from a path that ends in .gz.
 };
 
-std::span<const ProgramProfile> GetBuiltInProfiles();
+const std::vector<ProgramProfile>& GetBuiltInProfiles();
 
 }  // namespace flockfork

@@ -108,7 +108,8 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
 
 absl::Status ServeResidentParent(const ResidentParentOptions& options,
                                  const CommandExecutor& execute) {
-  FF_ASSIGN_OR_RETURN(ExpandedCommand command, ExpandResidentCommand(options.command));
+  FF_ASSIGN_OR_RETURN(ExpandedCommand command,
+                      ExpandResidentCommand(options.command, options.profile_options));
   return std::make_shared<ResidentParent>(options, std::move(command))->ServeJobs(execute);
 }
 

@@ -6,6 +6,7 @@
 #include "base/file_io.h"
 #include "base/machine.h"
 #include "base/text_file.h"
+#include "map/formats/encoder/fastq_writer.h"
 #include "map/formats/encoder/sam_encoder.h"
 #include "map/output/output_merger.h"
 #include "map/sort/encoder/index_builder.h"
@@ -84,6 +85,7 @@ absl::Status EncodeTaskOutput() {
   FF_ASSIGN_OR_RETURN(const std::string request_bytes,
                       ReadTextFile(absl::StrCat("/proc/self/fd/", kEncodingRequestFd)));
   FF_ASSIGN_OR_RETURN(const EncodingRequest request, ParseEncodingRequest(request_bytes));
+  if (request.fastq_mates != MateSelection::kNone) return ConvertBamToFastq(request.fastq_mates);
   if (request.sort_step == SortStep::kMerge) return MergeRange();
   if (request.sort_step == SortStep::kIndex) return BuildIndex();
   FF_ASSIGN_OR_RETURN(const TaskOutput parent_output, ParseTaskOutput(request.parent_output.bytes));
