@@ -107,6 +107,10 @@ void AddMapCommand(CLI::App& app) {
       ->type_name("LINE")
       ->allow_extra_args(false);
   command.add_flag("--sort", options.is_sorted, "Sort the BAM output by coordinate, and index it");
+  command
+      .add_option("--collect-directory", options.collection_path,
+                  "Keep the files that each task writes, as DIR/TASK_INDEX/BASE_NAME")
+      ->type_name("DIR");
   AddForkOptions(command, options.fork_options);
   command.add_flag("--allow-split-dependence", options.allow_split_dependence,
                    "Run a program whose output changes with the points at which its input is cut");

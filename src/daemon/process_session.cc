@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/pidfd.h"
+#include "base/socket_io.h"
 #include "cluster/file_guard/file_output_guard.h"
 #include "cluster/guest_error.h"
 
@@ -23,6 +24,15 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> StartProcess(const ProcessCall& 
   FF_ASSIGN_OR_RETURN(const UniqueFd output, CopyGuestFd(call.guest, call.request.offset));
   FF_ASSIGN_OR_RETURN(const UniqueFd channel, CopyGuestFd(call.guest, call.request.capacity));
   return attempt.StartFurtherProcess(output.Get(), channel.Get());
+}
+
+// A request with capacity 1 asks for a delegate, whose socket follows the reply with one byte.
+absl::Status SendGuardReply(const ProcessCall& call, FileOutputGuard& guard) {
+  if (call.request.capacity == 0) return call.connection.SendReply();
+  FF_ASSIGN_OR_RETURN(const UniqueFd socket, guard.EnableDelegation());
+  FF_RETURN_IF_ERROR(call.connection.SendReply());
+  return absl::ErrnoToStatus(-SendAll(call.connection.GetFd(), "", 1, socket.Get()),
+                             "cannot send the socket of the file delegate");
 }
 
 }  // namespace
@@ -54,7 +64,7 @@ absl::Status ServeFileGuard(const ProcessCall& call, CloneAttempt& attempt,
   const absl::Cleanup remove_guard = [further_process] {
     if (further_process != nullptr) further_process->RemoveFileGuard();
   };
-  FF_RETURN_IF_ERROR(call.connection.SendReply());
+  FF_RETURN_IF_ERROR(SendGuardReply(call, guard));
 
   absl::Status status = guard.ServeNotifications();
   const bool is_retriable = status.ok();

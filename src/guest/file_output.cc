@@ -7,10 +7,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <iterator>
 
+#include "base/file_delegation.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
 #include "guest/last_error.h"
@@ -56,11 +58,35 @@ constexpr sock_filter kFilter[] = {
     SkipUnless(BPF_JEQ, SYS_io_uring_setup), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
     kAllow,
 };
+
+// Precedes kFilter if there is a delegate, whose files these calls must find too.
+constexpr sock_filter kDelegationFilter[] = {
+    LoadWord(offsetof(seccomp_data, nr)),
+    SkipUnless(BPF_JEQ, SYS_access, 4),
+        LoadWord(offsetof(seccomp_data, args[1])), SkipUnless(BPF_JEQ, file_delegation::kProbeMode),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO), kNotify,
+    SkipUnless(BPF_JEQ, SYS_open), kNotify,
+    SkipUnless(BPF_JEQ, SYS_openat), kNotify,
+    SkipUnless(BPF_JEQ, SYS_unlink), kNotify,
+    SkipUnless(BPF_JEQ, SYS_unlinkat), kNotify,
+    SkipUnless(BPF_JEQ, SYS_rmdir), kNotify,
+    SkipUnless(BPF_JEQ, SYS_truncate), kNotify,
+    SkipUnless(BPF_JEQ, SYS_readlink), kNotify,
+    SkipUnless(BPF_JEQ, SYS_chmod), kNotify,
+    SkipUnless(BPF_JEQ, SYS_fchmodat), kNotify,
+    SkipUnless(BPF_JEQ, SYS_listxattr), kNotify,
+    SkipUnless(BPF_JEQ, SYS_faccessat), kNotify,
+    SkipUnless(BPF_JEQ, SYS_faccessat2), kNotify,
+    SkipUnless(BPF_JEQ, SYS_utimensat), kNotify,
+};
 // clang-format on
 
 // Returns the filter's listener, or -1 and sets errno.
-int InstallFilter() {
-  const sock_fprog program{std::size(kFilter), const_cast<sock_filter*>(kFilter)};
+int InstallFilter(bool has_delegate) {
+  sock_filter filter[std::size(kDelegationFilter) + std::size(kFilter)];
+  sock_filter* end = has_delegate ? std::ranges::copy(kDelegationFilter, filter).out : filter;
+  end = std::ranges::copy(kFilter, end).out;
+  const sock_fprog program{static_cast<uint16_t>(end - filter), filter};
   constexpr unsigned kFlags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC |
                               SECCOMP_FILTER_FLAG_TSYNC_ESRCH | SECCOMP_FILTER_FLAG_SPEC_ALLOW |
                               SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
@@ -85,33 +111,51 @@ struct EncodedRules {
   char bytes[guest_protocol::kMaxFileRuleBytes];
 };
 
-}  // namespace
-
-extern "C" int ff_forbid_file_output(ff_cluster* cluster, const ff_file_rules* rules) {
-  if (const int error = CheckHandle(__func__, cluster, Role::kClone); error != 0) return error;
-  if (rules == nullptr) return SetLastError(-EINVAL, "%s: rules is NULL", __func__);
+// Returns the delegate's socket, or 0 without `has_delegate`.
+int StartFileGuard(const char* caller, ff_cluster* cluster, const ff_file_rules* rules,
+                   bool has_delegate) {
+  if (const int error = CheckHandle(caller, cluster, Role::kClone); error != 0) return error;
+  if (rules == nullptr) return SetLastError(-EINVAL, "%s: rules is NULL", caller);
   const MallocPtr<EncodedRules> encoded = AllocateZeroed<EncodedRules>();
-  if (!encoded) return SetLastError(-ENOMEM, "%s: no memory for a buffer", __func__);
+  if (!encoded) return SetLastError(-ENOMEM, "%s: no memory for a buffer", caller);
   const char* const advice[] = {rules->advice, nullptr};
   if (!encoded->Append(FileRuleKind::kTemporaryDirectory, rules->temporary_directories) ||
       !encoded->Append(FileRuleKind::kLogPattern, rules->log_patterns) ||
       !encoded->Append(FileRuleKind::kAdvice, advice)) {
-    return SetLastError(-E2BIG, "%s: the rules exceed %zu bytes", __func__, sizeof encoded->bytes);
+    return SetLastError(-E2BIG, "%s: the rules exceed %zu bytes", caller, sizeof encoded->bytes);
   }
 
-  const UniqueFd listener(InstallFilter());
+  const UniqueFd listener(InstallFilter(has_delegate));
   if (!listener.IsValid()) {
-    return SetLastError(-errno, "%s: cannot install a seccomp filter: %s", __func__,
+    return SetLastError(-errno, "%s: cannot install a seccomp filter: %s", caller,
                         DescribeError(-errno));
   }
   guest_protocol::Request request =
       MakeRequest(cluster->grant, guest_protocol::Operation::kForbidFileOutput);
   request.offset = listener.Get();
+  request.capacity = has_delegate ? 1 : 0;
   request.payload_bytes = encoded->size_bytes;
   DaemonConnection connection(cluster->grant.socket_path);
   int error = connection.Open(request);
   if (error == 0) error = connection.Send(encoded->bytes, encoded->size_bytes);
-  return error != 0 ? error : connection.ReceiveReply(Deadline());
+  if (error == 0) error = connection.ReceiveReply(Deadline());
+  if (error != 0 || !has_delegate) return error;
+  char byte = 0;
+  UniqueFd socket;
+  error = connection.Receive(&byte, sizeof byte, &socket);
+  if (error != 0) return error;
+  return socket.IsValid() ? socket.Release()
+                          : SetLastError(-EMFILE, "%s: cannot receive a descriptor", caller);
+}
+
+}  // namespace
+
+extern "C" int ff_forbid_file_output(ff_cluster* cluster, const ff_file_rules* rules) {
+  return StartFileGuard(__func__, cluster, rules, /*has_delegate=*/false);
+}
+
+extern "C" int ff_delegate_file_output(ff_cluster* cluster, const ff_file_rules* rules) {
+  return StartFileGuard(__func__, cluster, rules, /*has_delegate=*/true);
 }
 
 }  // namespace flockfork::guest

@@ -6,7 +6,8 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 add_subdirectory(input)
 
 # The code that the command and the shim share.
-set(common_sources control_protocol.cc shim_config.cc task_output.cc)
+set(common_sources
+  collection/task_file_system.cc control_protocol.cc shim_config.cc task_output.cc)
 flockfork_add_library(map_common
   SOURCES ${common_sources} LIBRARIES ff_map_input nlohmann_json::nlohmann_json PkgConfig::zstd)
 add_subdirectory(formats)

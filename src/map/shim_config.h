@@ -25,6 +25,8 @@ struct ProcessPolicy {
   std::string refusal_reason;  // Set for kRefuse.
   // Files with a matching base name are logs. What a clone writes to them goes to its own log.
   std::vector<std::string> log_file_patterns;
+  // Those of log_file_patterns whose files --collect-directory keeps instead.
+  std::vector<std::string> collected_log_patterns;
   // How to make the program write its output to standard output.
   std::string stdout_advice =
       "write there directly, pass {} as an argument to the last program of a pipeline, name log "

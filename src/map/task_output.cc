@@ -6,7 +6,8 @@
 namespace flockfork {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Removal, id, path)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskFile, path, encoded_content)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files)
 
 namespace {
 
@@ -39,6 +40,13 @@ absl::Status DecompressText(const TaskOutput& output, std::span<char> text) {
                                           output.text_bytes, ": ", ZSTD_getErrorName(result)));
 }
 
+absl::StatusOr<std::string> DecompressFile(const TaskFile& file) {
+  FF_ASSIGN_OR_RETURN(const TaskOutput output, ParseTaskOutput(file.encoded_content));
+  std::string content(output.text_bytes, '\0');
+  FF_RETURN_IF_ERROR(DecompressText(output, content));
+  return content;
+}
+
 TaskOutputEncoder::TaskOutputEncoder() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
   FF_CHECK(context_ != nullptr);
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
@@ -56,14 +64,16 @@ void TaskOutputEncoder::AppendText(std::string_view text) {
   CompressText(text, ZSTD_e_continue);
 }
 
-std::string_view TaskOutputEncoder::FinishOutput(std::span<const Removal> removals) {
+std::string_view TaskOutputEncoder::FinishOutput(std::span<const Removal> removals,
+                                                 std::vector<TaskFile> files) {
   CompressText({}, ZSTD_e_end);
   const FrameSize frame_bytes = encoded_bytes_ - sizeof frame_bytes;
   std::memcpy(buffer_.data(), &frame_bytes, sizeof frame_bytes);
   buffer_.resize(encoded_bytes_);
-  nlohmann::json::to_cbor(
-      TaskOutput{.text_bytes = text_bytes_, .removals = {removals.begin(), removals.end()}},
-      buffer_);
+  nlohmann::json::to_cbor(TaskOutput{.text_bytes = text_bytes_,
+                                     .removals = {removals.begin(), removals.end()},
+                                     .files = std::move(files)},
+                          buffer_);
   return buffer_;
 }
 

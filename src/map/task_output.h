@@ -22,10 +22,17 @@ struct Removal {
   auto operator<=>(const Removal&) const = default;
 };
 
+// A file that a task has written.
+struct TaskFile {
+  std::string path;             // Absolute, on the clone's host.
+  std::string encoded_content;  // A result of TaskOutputEncoder.
+};
+
 struct TaskOutput {
   std::string_view compressed_text;  // The program's standard output.
   uint64_t text_bytes = 0;
   std::vector<Removal> removals;
+  std::vector<TaskFile> files;
 };
 
 // The result refers to `bytes`.
@@ -33,6 +40,8 @@ absl::StatusOr<TaskOutput> ParseTaskOutput(std::string_view bytes);
 
 // `text` has output.text_bytes bytes. Thread-safe.
 absl::Status DecompressText(const TaskOutput& output, std::span<char> text);
+
+absl::StatusOr<std::string> DecompressFile(const TaskFile& file);
 
 // Encodes one output after another, and reuses its buffers. Not thread-safe.
 class TaskOutputEncoder {
@@ -44,7 +53,8 @@ class TaskOutputEncoder {
   void AppendText(std::string_view text);
   size_t GetEncodedBytes() const { return encoded_bytes_; }
   // The result is valid until the next StartOutput.
-  std::string_view FinishOutput(std::span<const Removal> removals);
+  std::string_view FinishOutput(std::span<const Removal> removals,
+                                std::vector<TaskFile> files = {});
 
  private:
   void CompressText(std::string_view text, ZSTD_EndDirective directive);

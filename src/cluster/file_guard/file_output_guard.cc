@@ -16,6 +16,7 @@
 namespace flockfork {
 namespace {
 
+using file_delegation::kExecuteInKernel;
 using Kind = FileOperation::Kind;
 
 // Returns fewer bytes than `size_bytes` if the range ends in unmapped memory. Unlike a read of
@@ -61,10 +62,20 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
                           uint64_t flags = 0) -> absl::StatusOr<FileOperation> {
     FF_ASSIGN_OR_RETURN(const auto path,
                         ReadPath(tid, static_cast<int>(directory_fd), path_address));
-    FF_ASSIGN_OR_RETURN(const auto resolved_path,
-                        ResolveGuestPath(tid, path, /*follows_last_link=*/kind == Kind::kOpen));
-    return FileOperation{kind, resolved_path, static_cast<uint32_t>(flags),
+    const bool follows_last_link = kind == Kind::kOpen && (flags & O_NOFOLLOW) == 0;
+    FF_ASSIGN_OR_RETURN(const auto resolved_path, ResolveGuestPath(tid, path, follows_last_link));
+    return FileOperation{kind, resolved_path,
+                         kind == Kind::kTruncate ? flags : static_cast<uint32_t>(flags),
                          MakePortablePath(path, resolved_path, working_directory)};
+  };
+  const auto decode_move = [&](Kind kind, uint64_t source_directory_fd, uint64_t source_address,
+                               uint64_t directory_fd, uint64_t path_address,
+                               uint64_t flags = 0) -> absl::StatusOr<FileOperation> {
+    FF_ASSIGN_OR_RETURN(const FileOperation source,
+                        decode(kind, source_directory_fd, source_address));
+    FF_ASSIGN_OR_RETURN(FileOperation operation, decode(kind, directory_fd, path_address, flags));
+    operation.source_path = source.path;
+    return operation;
   };
   switch (call.arch == AUDIT_ARCH_X86_64 ? call.nr : -1) {
     case SYS_open:
@@ -84,12 +95,33 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
     case SYS_mkdirat:
       return decode(Kind::kCreateDirectory, arguments[0], arguments[1], arguments[2]);
     case SYS_rename:
-    case SYS_link:
-      return decode(Kind::kRenameOrLink, AT_FDCWD, arguments[1]);
+      return decode_move(Kind::kRename, AT_FDCWD, arguments[0], AT_FDCWD, arguments[1]);
     case SYS_renameat:
     case SYS_renameat2:
+      return decode_move(Kind::kRename, arguments[0], arguments[1], arguments[2], arguments[3],
+                         call.nr == SYS_renameat2 ? arguments[4] : 0);
+    case SYS_link:
+      return decode_move(Kind::kLink, AT_FDCWD, arguments[0], AT_FDCWD, arguments[1]);
     case SYS_linkat:
-      return decode(Kind::kRenameOrLink, arguments[2], arguments[3]);
+      return decode_move(Kind::kLink, arguments[0], arguments[1], arguments[2], arguments[3]);
+    case SYS_unlink:
+    case SYS_rmdir:
+      return decode(Kind::kRemove, AT_FDCWD, arguments[0], call.nr == SYS_rmdir ? AT_REMOVEDIR : 0);
+    case SYS_unlinkat:
+      return decode(Kind::kRemove, arguments[0], arguments[1], arguments[2]);
+    case SYS_truncate:
+      return decode(Kind::kTruncate, AT_FDCWD, arguments[0], arguments[1]);
+    case SYS_readlink:
+      return decode(Kind::kReadLink, AT_FDCWD, arguments[0]);
+    case SYS_access:
+    case SYS_chmod:
+    case SYS_listxattr:
+      return decode(Kind::kAccessMetadata, AT_FDCWD, arguments[0]);
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_fchmodat:
+    case SYS_utimensat:
+      return decode(Kind::kAccessMetadata, arguments[0], arguments[1]);
     default:
       return absl::UnimplementedError("it is not an x86-64 program");
   }
@@ -144,12 +176,21 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
   if (!operation.ok() && !absl::IsInvalidArgument(operation.status())) {
     return AddContext(operation.status(), "cannot check the files of " + ReadProcessName(tid));
   }
-  switch (operation.ok() ? policy_.CheckOperation(*operation) : FileDecision::kAllow) {
+  const FileDecision decision =
+      operation.ok() ? policy_.CheckOperation(*operation) : FileDecision::kAllow;
+  const bool creates_output =
+      decision == FileDecision::kForbid || decision == FileDecision::kAllowOutputDirectory;
+  if (operation.ok() && (creates_output || decision == FileDecision::kAllow) &&
+      delegate_.NeedsOperation(creates_output)) {
+    return DelegateOperation(notification.id, *operation, creates_output);
+  }
+  switch (decision) {
     case FileDecision::kAllow:
-      SendResponse(notification.id, /*error_number=*/0);
+    case FileDecision::kAllowOutputDirectory:
+      SendResponse(notification.id, kExecuteInKernel);
       return absl::OkStatus();
     case FileDecision::kRedirectToLog:
-      SendLogDescriptor(notification.id, operation->flags);
+      SendDescriptor(notification.id, log_.Get(), operation->flags);
       return absl::OkStatus();
     case FileDecision::kTooManyLogFiles:
       return absl::OutOfRangeError(absl::StrFormat(
@@ -164,17 +205,36 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
                    ", where the clones' output would be lost; ", policy_.GetAdvice()));
 }
 
-// With `error_number` 0, the kernel executes the call. The response fails only if the thread died.
+absl::Status FileOutputGuard::DelegateOperation(uint64_t notification_id,
+                                                const FileOperation& operation,
+                                                bool creates_output) {
+  const file_delegation::Request request{
+      .creates_output = creates_output,
+      .is_source_temporary = policy_.IsTemporaryPath(operation.source_path)};
+  UniqueFd result_fd;
+  FF_ASSIGN_OR_RETURN(const file_delegation::Reply reply,
+                      delegate_.ForwardOperation(operation, request, listener_.Get(), result_fd));
+  if (result_fd.IsValid()) {
+    SendDescriptor(notification_id, result_fd.Get(), operation.flags);
+  } else {
+    SendResponse(notification_id, reply);
+  }
+  return absl::OkStatus();
+}
+
+// `error_number` can be 0 or kExecuteInKernel. The response fails only if the thread died.
 void FileOutputGuard::SendResponse(uint64_t notification_id, int error_number) const {
   seccomp_notif_resp response{.id = notification_id, .error = -error_number};
-  if (error_number == 0) response.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
+  if (error_number == kExecuteInKernel) {
+    response = {.id = notification_id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+  }
   TEMP_FAILURE_RETRY(ioctl(listener_.Get(), SECCOMP_IOCTL_NOTIF_SEND, &response));
 }
 
-void FileOutputGuard::SendLogDescriptor(uint64_t notification_id, uint64_t open_flags) const {
+void FileOutputGuard::SendDescriptor(uint64_t notification_id, int fd, uint64_t open_flags) const {
   seccomp_notif_addfd request{.id = notification_id,
                               .flags = SECCOMP_ADDFD_FLAG_SEND,
-                              .srcfd = static_cast<uint32_t>(log_.Get()),
+                              .srcfd = static_cast<uint32_t>(fd),
                               .newfd_flags = static_cast<uint32_t>(open_flags & O_CLOEXEC)};
   if (ioctl(listener_.Get(), SECCOMP_IOCTL_NOTIF_ADDFD, &request) < 0) {
     SendResponse(notification_id, errno);

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "base/unique_fd.h"
 #include "cluster/file_guard/background_processes.h"
+#include "cluster/file_guard/file_delegate.h"
 #include "cluster/file_guard/file_output_policy.h"
 
 namespace flockfork {
@@ -24,6 +25,9 @@ class FileOutputGuard {
   // Also fails if background processes do not end, as BackgroundProcesses defines.
   absl::Status ServeNotifications();
 
+  // Forwards forbidden operations to a delegate, and returns its end of the socket.
+  absl::StatusOr<UniqueFd> EnableDelegation() { return delegate_.CreateSocket(); }
+
   const FileOutputPolicy& GetPolicy() const { return policy_; }
 
  private:
@@ -36,13 +40,16 @@ class FileOutputGuard {
         background_processes_(std::move(background_processes)) {}
 
   absl::Status ServeNotification(const seccomp_notif& notification);
+  absl::Status DelegateOperation(uint64_t notification_id, const FileOperation& operation,
+                                 bool creates_output);
   void SendResponse(uint64_t notification_id, int error_number) const;
-  void SendLogDescriptor(uint64_t notification_id, uint64_t open_flags) const;
+  void SendDescriptor(uint64_t notification_id, int fd, uint64_t open_flags) const;
 
   UniqueFd listener_;
   UniqueFd log_;                   // The clone's standard error.
   std::string working_directory_;  // The clone's, at the time of Create.
   FileOutputPolicy policy_;
+  FileDelegate delegate_;
   BackgroundProcesses background_processes_;
 };
 

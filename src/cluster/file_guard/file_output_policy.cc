@@ -41,6 +41,14 @@ bool CreatesTemporaryEntry(const FileOperation& operation) {
          (operation.flags & (O_ACCMODE | O_EXCL)) == (O_RDWR | O_EXCL);
 }
 
+bool WritesToPath(const FileOperation& operation) {
+  if (operation.kind == Kind::kOpen) {
+    return (operation.flags & O_ACCMODE) != O_RDONLY && (operation.flags & O_TMPFILE) != O_TMPFILE;
+  }
+  return operation.kind == Kind::kCreateDirectory || operation.kind == Kind::kRename ||
+         operation.kind == Kind::kLink || operation.kind == Kind::kTruncate;
+}
+
 }  // namespace
 
 absl::StatusOr<FileOutputPolicy> FileOutputPolicy::Parse(absl::string_view encoded_rules) {
@@ -78,14 +86,12 @@ absl::StatusOr<FileOutputPolicy> FileOutputPolicy::Parse(absl::string_view encod
 
 FileDecision FileOutputPolicy::CheckOperation(const FileOperation& operation) {
   const bool is_open = operation.kind == Kind::kOpen;
-  if (is_open &&
-      ((operation.flags & O_ACCMODE) == O_RDONLY || (operation.flags & O_TMPFILE) == O_TMPFILE)) {
+  const std::filesystem::path& path = operation.path;
+  if (!WritesToPath(operation) || TrackTemporaryPath(operation, path) || IsNonOutputPath(path)) {
     return FileDecision::kAllow;
   }
-  const std::filesystem::path& path = operation.path;
-  if (TrackTemporaryPath(operation, path) || operation.kind == Kind::kCreateDirectory ||
-      IsNonOutputPath(path)) {
-    return FileDecision::kAllow;
+  if (operation.kind == Kind::kCreateDirectory) {
+    return IsNonOutputPath(path / "") ? FileDecision::kAllow : FileDecision::kAllowOutputDirectory;
   }
   const std::string name = path.filename();
   const bool is_log = name.size() <= NAME_MAX &&
@@ -109,6 +115,11 @@ std::optional<std::filesystem::path> FileOutputPolicy::RemoveTemporaryDirectory(
     }
   }
   return std::nullopt;
+}
+
+bool FileOutputPolicy::IsTemporaryPath(const std::string& path) const {
+  const std::optional<std::filesystem::path> relative_path = RemoveTemporaryDirectory(path);
+  return relative_path.has_value() && temporary_names_.contains(relative_path->begin()->native());
 }
 
 // Returns whether `path` is a temporary file, or is inside a temporary directory of the clone.

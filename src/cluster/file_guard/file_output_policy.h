@@ -12,19 +12,28 @@
 #include <string>
 #include <vector>
 
+#include "base/file_delegation.h"
+
 namespace flockfork {
 
-// One system call that can put output at a path.
+// One system call on a path.
 struct FileOperation {
-  enum class Kind { kOpen, kCreateDirectory, kRenameOrLink };
+  using Kind = file_delegation::Kind;
 
   Kind kind = Kind::kOpen;
-  std::filesystem::path path;  // Canonical. For kRenameOrLink, the new path.
-  uint64_t flags = 0;          // Those of open(2), or the mode of mkdir(2).
-  std::string portable_path;   // `path` as in MemberRecord.log_file_paths.
+  std::filesystem::path path;         // Canonical. For kRename and kLink, the new path.
+  uint64_t flags = 0;                 // As in file_delegation::Request.
+  std::string portable_path;          // `path` as in MemberRecord.log_file_paths.
+  std::filesystem::path source_path;  // The canonical old path of kRename and kLink.
 };
 
-enum class FileDecision { kAllow, kRedirectToLog, kForbid, kTooManyLogFiles };
+enum class FileDecision {
+  kAllow,
+  kAllowOutputDirectory,
+  kRedirectToLog,
+  kForbid,
+  kTooManyLogFiles
+};
 
 // Not thread-safe.
 class FileOutputPolicy {
@@ -38,6 +47,8 @@ class FileOutputPolicy {
   static absl::StatusOr<FileOutputPolicy> Parse(absl::string_view encoded_rules);
 
   FileDecision CheckOperation(const FileOperation& operation);
+
+  bool IsTemporaryPath(const std::string& path) const;
 
   const std::string& GetAdvice() const { return advice_; }
 

@@ -46,7 +46,7 @@ TEST(FileOutputPolicyTest, ListsLogFilesThatAreNotOnlyAppendedTo) {
   policy.CheckOperation(MakeOpen("/appended.log", O_WRONLY | O_APPEND));
   policy.CheckOperation(MakeOpen("/read.log", O_RDONLY));
   policy.CheckOperation(MakeOpen("/truncated.log", O_WRONLY | O_APPEND | O_TRUNC));
-  policy.CheckOperation({FileOperation::Kind::kRenameOrLink, "/renamed.log", 0, "./renamed.log"});
+  policy.CheckOperation({FileOperation::Kind::kRename, "/renamed.log", 0, "./renamed.log"});
   EXPECT_THAT(policy.GetLogFilePaths(), testing::ElementsAre("./renamed.log", "/truncated.log"));
 }
 

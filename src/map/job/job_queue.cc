@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "map/collection/collection_request.h"
+
 namespace flockfork {
 namespace {
 
@@ -37,7 +39,10 @@ absl::Status JobQueue::AttachFork(const std::string& fork_id) {
 
 absl::Status JobQueue::SubmitTask(const TaskPayload& payload) {
   std::vector<iovec> parts;
-  parts.reserve(payload.parts.size());
+  parts.reserve(payload.parts.size() + 1);
+  if (collects_files_) {
+    parts.push_back({const_cast<char*>(kCollectionRequest.data()), kCollectionRequest.size()});
+  }
   for (const std::string_view part : payload.parts) {
     parts.push_back({const_cast<char*>(part.data()), part.size()});
   }

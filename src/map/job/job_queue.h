@@ -28,6 +28,9 @@ class JobQueue {
   const ff_task_queue_address& GetAddress() const { return address_; }
   absl::Status AttachFork(const std::string& fork_id);
 
+  // The outputs of later tasks include their files.
+  void EnableFileCollection() { collects_files_ = true; }
+
   // Waits while the queue is full.
   absl::Status SubmitTask(const TaskPayload& payload);
   uint64_t GetNextTaskId() const { return next_task_id_; }
@@ -41,6 +44,7 @@ class JobQueue {
   std::unique_ptr<ff_cluster, void (*)(ff_cluster*)> handle_{nullptr, ff_close_cluster};
   ff_task_queue_address address_{};
   uint64_t next_task_id_ = 0;
+  bool collects_files_ = false;
 };
 
 }  // namespace flockfork

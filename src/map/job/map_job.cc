@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/installation.h"
+#include "map/collection/collection_directory.h"
 #include "map/formats/bam_lane.h"
 #include "map/formats/output_encoding.h"
 #include "map/input/lane_paths.h"
@@ -77,11 +78,14 @@ absl::Status CheckPaths(const MapOptions& options) {
 // main thread only supervises, so that it can clean up no matter where the others are blocked.
 class MapJob : public std::enable_shared_from_this<MapJob> {
  public:
-  MapJob(MapOptions options, AdminClient client, OutputFile output, OutputEncoding encoding)
+  MapJob(MapOptions options, AdminClient client, OutputFile output, OutputEncoding encoding,
+         std::shared_ptr<CollectionDirectory> collection)
       : options_(std::move(options)),
         client_(std::move(client)),
         output_(std::move(output)),
-        encoding_(std::move(encoding)) {
+        encoding_(std::move(encoding)),
+        collection_(std::move(collection)) {
+    if (options_.collection_path.has_value()) queue_.EnableFileCollection();
     if (!options_.is_sorted) return;
     encoding_.EnableSort();
     sort_ = std::make_unique<SortJob>(queue_, state_, encoding_, output_, options_.output_path);
@@ -90,6 +94,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::StatusOr<int> RunJob(const ParentFactory& create_parent) {
     absl::Status status = StartJob(create_parent);
     if (status.ok()) status = SuperviseJob();
+    if (status.ok()) status = collection_->CommitFiles();
     if (status.ok()) status = output_.Commit();
     if (status.ok() && sort_ != nullptr) status = sort_->GetIndex().CommitIndex();
     status = status.ok() ? ReportSuccess() : AbortJob(status);
@@ -168,8 +173,15 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
       return encoding_.IsEnabled() ? encoding_.WriteTaskOutput(write, output)
                                    : merger.AppendTaskOutput(output);
     };
-    FF_RETURN_IF_ERROR(CollectTaskOutputs(queue_, first_task_id, state_, merge, output_));
+    FF_RETURN_IF_ERROR(CollectTaskOutputs(queue_, first_task_id, state_, merge, output_,
+                                          std::bind_front(&MapJob::ConsumeTaskFile, this)));
     return sort_ == nullptr ? absl::OkStatus() : sort_->WriteSortedOutput();
+  }
+
+  // The only consumer of tasks' files. A built-in merger would select its files here, by their
+  // path.
+  absl::Status ConsumeTaskFile(uint64_t task_index, const TaskFile& file) {
+    return collection_->WriteFile(task_index, file);
   }
 
   absl::Status StartClones(const proto::ProgramDescription& program) {
@@ -250,6 +262,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   // Returns `error` with what the user needs to know about the fork.
   absl::Status AbortJob(const absl::Status& error) {
     output_.Discard();
+    collection_->DiscardFiles();
     if (sort_ != nullptr) sort_->GetIndex().DiscardIndex();
     if (parent_ != nullptr) parent_->KillProgram();
     const std::string fork_id = state_.ReadValue(&JobProgress::fork_id);
@@ -263,6 +276,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   const AdminClient client_;
   OutputFile output_;
   OutputEncoding encoding_;
+  const std::shared_ptr<CollectionDirectory> collection_;
   JobState state_;
   std::shared_ptr<JobParent> parent_;
   std::unique_ptr<TaskCutter> cutter_;
@@ -286,11 +300,18 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   }
   OutputEncoding encoding(GetEncoderPath(), format, std::move(read_groups),
                           options.header_line_count);
-  FF_ASSIGN_OR_RETURN(
-      OutputFile output,
-      OutputFile::Create(options.output_path, /*allows_gzip=*/format != OutputFormat::kText));
-  return std::make_shared<MapJob>(options, std::move(client), std::move(output),
-                                  std::move(encoding))
+  const auto collection = std::make_shared<CollectionDirectory>();  // It can contain the output.
+  if (options.collection_path.has_value()) {
+    FF_RETURN_IF_ERROR(collection->CreateDirectory(*options.collection_path));
+  }
+  absl::StatusOr<OutputFile> output =
+      OutputFile::Create(options.output_path, /*allows_gzip=*/format != OutputFormat::kText);
+  if (!output.ok()) {
+    collection->DiscardFiles();
+    return output.status();
+  }
+  return std::make_shared<MapJob>(options, std::move(client), *std::move(output),
+                                  std::move(encoding), collection)
       ->RunJob(create_parent);
 }
 

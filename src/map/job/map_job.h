@@ -12,9 +12,10 @@
 namespace flockfork {
 
 struct MapOptions {
-  std::vector<std::string> input_values;  // The lanes of one input, or of each of two mates.
-  std::string output_path;                // "-" is standard output.
-  std::string report_path;                // Empty for no report.
+  std::vector<std::string> input_values;       // The lanes of one input, or of each of two mates.
+  std::string output_path;                     // "-" is standard output.
+  std::string report_path;                     // Empty for no report.
+  std::optional<std::string> collection_path;  // The value of --collect-directory.
   std::vector<std::string> read_group_values;
   std::optional<uint64_t> header_line_count;
   bool allow_split_dependence = false;

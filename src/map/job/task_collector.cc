@@ -19,8 +19,12 @@ constexpr uint32_t kMaxThreadCount = 6;
 class TaskCollector {
  public:
   TaskCollector(JobQueue& queue, uint64_t first_task_id, JobState& state,
-                const OutputMerger::Writer& merge)
-      : queue_(queue), first_task_id_(first_task_id), state_(state), merge_(merge) {}
+                const OutputMerger::Writer& merge, const TaskFileConsumer& consume_file)
+      : queue_(queue),
+        first_task_id_(first_task_id),
+        state_(state),
+        merge_(merge),
+        consume_file_(consume_file) {}
 
   // The work of one thread. Returns after the last task, or with an error of any thread.
   absl::Status CollectOutputs(const BufferAllocator& allocate_buffer) {
@@ -55,6 +59,9 @@ class TaskCollector {
 
   absl::Status WriteOutput(const ReceivedTask& task, const BufferAllocator& allocate_buffer,
                            std::future<absl::Status> previous_write) {
+    for (const TaskFile& file : task.output.files) {
+      FF_RETURN_IF_ERROR(consume_file_(task.task_id - first_task_id_, file));
+    }
     const size_t text_bytes = task.output.text_bytes;
     std::unique_ptr<char[]> large_buffer;
     if (text_bytes > OutputFile::kMaxBufferBytes) {
@@ -81,6 +88,7 @@ class TaskCollector {
   const uint64_t first_task_id_;
   JobState& state_;
   const OutputMerger::Writer& merge_;
+  const TaskFileConsumer& consume_file_;
   absl::Mutex mutex_;
   absl::StatusOr<bool> has_more_tasks_ ABSL_GUARDED_BY(mutex_) = true;
   size_t receive_count_ ABSL_GUARDED_BY(mutex_) = 0;
@@ -92,10 +100,11 @@ class TaskCollector {
 }  // namespace
 
 absl::Status CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
-                                const OutputMerger::Writer& merge, OutputFile& output) {
+                                const OutputMerger::Writer& merge, OutputFile& output,
+                                const TaskFileConsumer& consume_file) {
   std::vector<BufferAllocator> allocators(std::min(GetUsableCoreCount() + 1, kMaxThreadCount));
   std::ranges::generate(allocators, std::bind_front(&OutputFile::CreateBufferAllocator, &output));
-  TaskCollector collector(queue, first_task_id, state, merge);
+  TaskCollector collector(queue, first_task_id, state, merge, consume_file);
   RunInParallel(allocators.size(), allocators.size(), [&](size_t index) {
     state.RecordError(collector.CollectOutputs(allocators[index]));
   });

@@ -38,6 +38,7 @@ ProcessPolicy ReadPolicy(TableReader& reader, const std::string& name) {
     reader.RejectValue(name + ".refusal_reason", "set if and only if input is \"refuse\"");
   }
   reader.ReadStrings(name + ".log_files", policy.log_file_patterns);
+  reader.ReadStrings(name + ".collected_log_files", policy.collected_log_patterns);
   reader.ReadString(name + ".stdout_advice", policy.stdout_advice);
   reader.ReadInteger(name + ".no_match_exit_status", policy.no_match_exit_status, 0, UINT8_MAX);
   return policy;

@@ -10,9 +10,7 @@
 
 #include "map/shim/shim.h"
 #include "map/shim/shim_thread.h"
-
-#define FF_EXPORT_AS(name) __asm__(name) __attribute__((visibility("default")))
-#define FF_ALIAS_OF(name) __attribute__((alias(name)))
+#include "map/shim/symbol_export.h"
 
 namespace flockfork {
 

@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/file_delegation.h"
 #include "base/page.h"
+#include "map/shim/inherited_files.h"
 
 namespace flockfork {
 namespace {
@@ -18,10 +20,13 @@ std::string FormatAdvice(const ProcessPolicy& policy) {
       "; to filter the output, use --output - and a pipe after flockfork map");
 }
 
-absl::Status MakeLostOutputError(const ProcessPolicy& policy, const std::string& destination) {
-  return absl::FailedPreconditionError(absl::StrCat("the program writes to ", destination,
-                                                    ", where the clones' output would be lost; ",
-                                                    FormatAdvice(policy)));
+std::string FormatFileAdvice(const ProcessPolicy& policy) {
+  return "--collect-directory DIR keeps each task's files; without it, " + FormatAdvice(policy);
+}
+
+absl::Status MakeLostOutputError(const std::string& destination, const std::string& advice) {
+  return absl::FailedPreconditionError(absl::StrCat(
+      "the program writes to ", destination, ", where the clones' output would be lost; ", advice));
 }
 
 bool IsLogFile(const ProcessPolicy& policy, const std::filesystem::path& path) {
@@ -68,7 +73,7 @@ std::vector<const char*> MakeNullTerminatedArray(const std::vector<std::string>&
 
 absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProcessPolicy& policy, FileId expected_stdout) {
   if (GetFileId(STDOUT_FILENO) != expected_stdout) {
-    return MakeLostOutputError(policy, GetDescriptorTarget(STDOUT_FILENO));
+    return MakeLostOutputError(GetDescriptorTarget(STDOUT_FILENO), FormatAdvice(policy));
   }
   FF_ASSIGN_OR_RETURN(const std::vector<int> fds, ListDescriptors());
   std::vector<int> stdout_fds;
@@ -76,11 +81,9 @@ absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProcessPolicy& policy, FileI
     if (GetFileId(fd) == expected_stdout) {
       stdout_fds.push_back(fd);
     } else if (fd != STDERR_FILENO && IsWritableRegularFile(fd)) {
-      const std::string path = GetDescriptorTarget(fd);
-      if (!IsLogFile(policy, path) && GetFileId(fd) != GetFileId(STDERR_FILENO)) {
-        return MakeLostOutputError(policy, path);
-      }
-      FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, STDERR_FILENO));
+      const bool is_log =
+          IsLogFile(policy, GetDescriptorTarget(fd)) || GetFileId(fd) == GetFileId(STDERR_FILENO);
+      FF_RETURN_IF_ERROR(is_log ? ReplaceDescriptor(fd, STDERR_FILENO) : DetachOutputFile(fd));
     }
   }
 
@@ -90,16 +93,30 @@ absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProcessPolicy& policy, FileI
   return std::move(pipe.read_end);
 }
 
-absl::Status ForbidFileOutput(const ProcessPolicy& policy, ff_cluster* cluster) {
+absl::Status GuardFileOutput(const ProcessPolicy& policy, ff_cluster* cluster,
+                             WorkerChannel& channel) {
+  FF_ASSIGN_OR_RETURN(const channel_protocol::FileMode mode, channel.ReceiveFileMode());
+  const bool collects_files = mode == channel_protocol::FileMode::kCollect;
+  const std::string advice = FormatFileAdvice(policy);
+  std::vector<std::string> log_patterns = policy.log_file_patterns;
+  if (collects_files) {
+    for (const std::string& pattern : policy.collected_log_patterns)
+      std::erase(log_patterns, pattern);
+  } else if (const std::vector<std::string> paths = ListDetachedFiles(); !paths.empty()) {
+    return MakeLostOutputError(paths.front(), advice);
+  }
   const std::vector<std::string> directories = ListTemporaryDirectories();
   const std::vector<const char*> directory_array = MakeNullTerminatedArray(directories);
-  const std::vector<const char*> pattern_array = MakeNullTerminatedArray(policy.log_file_patterns);
-  const std::string advice = FormatAdvice(policy);
+  const std::vector<const char*> pattern_array = MakeNullTerminatedArray(log_patterns);
   const ff_file_rules rules{.temporary_directories = directory_array.data(),
                             .log_patterns = pattern_array.data(),
                             .advice = advice.c_str()};
-  if (ff_forbid_file_output(cluster, &rules) == 0) return absl::OkStatus();
-  return absl::UnknownError(ff_get_last_error());
+  const int result =
+      (collects_files ? ff_delegate_file_output : ff_forbid_file_output)(cluster, &rules);
+  if (result < 0) return absl::UnknownError(ff_get_last_error());
+  if (!collects_files) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(channel.AttachFileSocket(UniqueFd(result).Get()));
+  return ReopenDetachedFiles();
 }
 
 bool IsStdoutPath(std::string_view path) {

@@ -216,7 +216,7 @@ absl::Status Shim::PrepareTaskProcess(ff_cluster* cluster) {
   RedirectSharedSegments(
       [channel](int segment_id) { return channel->DeferRemoval(segment_id, /*path=*/""); });
   RedirectFileRemovals(std::bind_front(&WorkerChannel::DeferRemoval, channel));
-  FF_RETURN_IF_ERROR(ForbidFileOutput(policy_, cluster));
+  FF_RETURN_IF_ERROR(GuardFileOutput(policy_, cluster, *channel));
   return ReplacePlaceholdersWithInputs();
 }
 

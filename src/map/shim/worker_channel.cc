@@ -15,6 +15,18 @@ WorkerChannel::WorkerChannel(int channel_fd)
   SendRequest({.operation = Operation::kAttachStatusFile}, {}, status_file.Get()).IgnoreError();
 }
 
+absl::StatusOr<channel_protocol::FileMode> WorkerChannel::ReceiveFileMode() const {
+  channel_protocol::FileMode mode{};
+  const int error = ReceiveAll(channel_fd_, &mode, sizeof mode);
+  if (error != 0) return absl::ErrnoToStatus(-error, "cannot receive from the worker");
+  return mode;
+}
+
+absl::Status WorkerChannel::AttachFileSocket(int socket_fd) {
+  const GuestMutexLock lock(&mutex_);
+  return SendRequest({.operation = Operation::kAttachFileSocket}, {}, socket_fd);
+}
+
 absl::Status WorkerChannel::RedirectStandardError() {
   if (GetFileId(STDERR_FILENO) == GetFileId(STDOUT_FILENO)) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const Pipe pipe, CreatePipe());

@@ -13,6 +13,12 @@ class WorkerChannel {
  public:
   explicit WorkerChannel(int channel_fd);
 
+  // Call it once.
+  absl::StatusOr<channel_protocol::FileMode> ReceiveFileMode() const;
+
+  // Makes the worker the delegate of ff_delegate_file_output.
+  absl::Status AttachFileSocket(int socket_fd);
+
   // Lets the worker quote the last messages of this process if it fails.
   absl::Status RedirectStandardError();
 

@@ -6,6 +6,9 @@
 
 namespace flockfork::channel_protocol {
 
+// The worker's first byte on the channel.
+enum class FileMode : uint8_t { kForbid, kCollect };
+
 enum class Operation : uint32_t {
   // `value` is an input index. The only request with a reply: one byte that carries the read end of
   // a new pipe, which yields the task's records of that input.
@@ -14,6 +17,8 @@ enum class Operation : uint32_t {
   kAttachStatusFile,
   // Carries the read end of the process's standard error, which the worker copies to its own.
   kAttachErrorPipe,
+  // Carries the result of ff_delegate_file_output.
+  kAttachFileSocket,
   // `value` and the text are the fields of a Removal.
   kDeferRemoval,
   // The text is an error that another run cannot cure.

@@ -13,6 +13,8 @@
 #include "base/task_protocol.h"
 #include "base/time.h"
 #include "guest/malloc_ptr.h"
+#include "map/collection/collection_request.h"
+#include "map/collection/task_file_system.h"
 #include "map/formats/encoder_process.h"
 #include "map/formats/encoding_request.h"
 #include "map/input/task_payload.h"
@@ -24,6 +26,7 @@
 namespace flockfork {
 namespace {
 
+using channel_protocol::FileMode;
 using channel_protocol::Operation;
 
 constexpr std::chrono::milliseconds kInspectionInterval = 50ms;
@@ -44,10 +47,11 @@ class TaskExecution {
                 const std::function<void(uint64_t)>& record_memory)
       : cluster_(cluster), task_id_(task_id), encoder_(encoder), record_memory_(record_memory) {}
 
-  absl::Status CompleteTask(std::vector<std::string> texts, std::string_view encoding_request) {
+  absl::Status CompleteTask(std::vector<std::string> texts, std::string_view encoding_request,
+                            FileMode file_mode) {
     texts_ = std::move(texts);
     encoder_.StartOutput();
-    FF_RETURN_IF_ERROR(StartProcess());
+    FF_RETURN_IF_ERROR(StartProcess(file_mode));
     if (!encoding_request.empty()) FF_RETURN_IF_ERROR(StartEncoderProcess(encoding_request));
     TimePoint inspection_time = Clock::now() + kInspectionInterval;
     while (process_.IsValid() || stdout_.IsValid() || stderr_.IsValid() || channel_.IsValid()) {
@@ -59,15 +63,19 @@ class TaskExecution {
     if (!crash_reason_.empty()) return MakeCrashError();
     FF_RETURN_IF_ERROR(CheckInputsWereRead());
     FF_RETURN_IF_ERROR(encoder_process_.WaitForExit());
-    const std::string_view output = encoder_.FinishOutput(removals_);
+    FF_ASSIGN_OR_RETURN(
+        std::vector<TaskFile> files,
+        file_system_.ReadFiles(task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes()));
+    const std::string_view output = encoder_.FinishOutput(removals_, std::move(files));
     const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());
     return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
   }
 
  private:
-  absl::Status StartProcess() {
+  absl::Status StartProcess(FileMode file_mode) {
     FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
     FF_ASSIGN_OR_RETURN(SocketPair channel, CreateSocketPair(SOCK_STREAM));
+    SendAll(channel.local.Get(), &file_mode, sizeof file_mode);
     const int process_fd = ff_start_process(cluster_, pipe.write_end.Get(), channel.remote.Get());
     if (process_fd < 0) return absl::UnavailableError(ff_get_last_error());
     process_.Reset(process_fd);
@@ -92,7 +100,8 @@ class TaskExecution {
     std::vector<pollfd> entries{{channel_.Get(), POLLIN},
                                 {stdout_.Get(), POLLIN},
                                 {stderr_.Get(), POLLIN},
-                                {process_.Get(), POLLIN}};
+                                {process_.Get(), POLLIN},
+                                {file_system_.GetSocketFd(), POLLIN}};
     size_t entry_index = entries.size();
     for (const auto& [input_index, pipe] : pipes_) entries.push_back({pipe.GetWriteFd(), POLLOUT});
     if (TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), kInspectionInterval.count())) < 0) {
@@ -104,6 +113,7 @@ class TaskExecution {
     if (entries[0].revents != 0) FF_RETURN_IF_ERROR(ServeRequest());
     if (entries[1].revents != 0) FF_RETURN_IF_ERROR(ReadOutput());
     if (entries[2].revents != 0) CopyLogText();
+    if (entries[4].revents != 0) FF_RETURN_IF_ERROR(file_system_.ServeRequest());
     return entries[3].revents != 0 ? CollectExitStatus() : absl::OkStatus();
   }
 
@@ -125,6 +135,8 @@ class TaskExecution {
       case Operation::kAttachErrorPipe:
         stderr_ = std::move(attached_fd);
         break;
+      case Operation::kAttachFileSocket:
+        return file_system_.AttachSocket(std::move(attached_fd));
       case Operation::kDeferRemoval:
         removals_.push_back({request.value, std::move(text)});
         break;
@@ -217,6 +229,7 @@ class TaskExecution {
   std::vector<Removal> removals_;
   std::vector<char> buffer_ = std::vector<char>(kReadBytes);
   EncoderProcess encoder_process_;
+  TaskFileSystem file_system_;
   std::string log_tail_;
   std::string crash_reason_;
   UniqueFd stdout_;
@@ -231,6 +244,8 @@ absl::Status CompleteClaimedTask(ff_cluster* cluster, const ff_task& task,
                                  const std::function<void(uint64_t)>& record_memory) {
   guest::MallocPtr<char> input(static_cast<char*>(task.data));
   std::string_view payload(input.get(), task.size);
+  const FileMode file_mode =
+      TakeCollectionRequest(payload) ? FileMode::kCollect : FileMode::kForbid;
   const std::string encoding_request(TakeEncodingRequest(payload));
   if (GetSortStep(encoding_request) == SortStep::kMerge) {
     return CompleteRangeTask(cluster, task.id, encoding_request, payload, encoder);
@@ -238,7 +253,7 @@ absl::Status CompleteClaimedTask(ff_cluster* cluster, const ff_task& task,
   FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, DecodeTaskPayload(payload));
   input.reset();
   return TaskExecution(cluster, task.id, encoder, record_memory)
-      .CompleteTask(std::move(texts), encoding_request);
+      .CompleteTask(std::move(texts), encoding_request, file_mode);
 }
 
 }  // namespace

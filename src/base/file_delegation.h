@@ -1,0 +1,44 @@
+// The variant of ff_forbid_file_output in which an unprivileged process, the delegate, executes a
+// clone's file operations. The daemon and the delegate talk on a Unix stream socket. Its first byte
+// carries the root of a private tmpfs; then each Request gets a Reply.
+// journal/map-file-collection.md has the alternatives.
+#pragma once
+
+#include <cstdint>
+
+#include "flockfork.h"
+
+// Like ff_forbid_file_output, but returns the delegate's end of the socket. Not public API.
+extern "C" int ff_delegate_file_output(ff_cluster* cluster, const ff_file_rules* rules);
+
+namespace flockfork::file_delegation {
+
+// access(2) with this invalid mode succeeds only after ff_delegate_file_output.
+inline constexpr uint32_t kProbeMode = 0x46460000;
+
+enum class Kind : uint16_t {
+  kOpen,
+  kCreateDirectory,
+  kRename,
+  kLink,
+  kRemove,
+  kTruncate,
+  kReadLink,
+  kAccessMetadata,  // A call such as access or chmod, for which the result 0 suffices.
+};
+
+// Followed by the canonical path and, for kRename and kLink, the canonical old path.
+struct Request {
+  uint64_t flags = 0;  // The call's flags, the mode of mkdir, or the length of truncate.
+  uint64_t path_bytes = 0;
+  uint32_t source_path_bytes = 0;
+  Kind kind{};
+  bool creates_output = false;  // The call writes at a path that the rules do not allow.
+  bool is_source_temporary = false;
+};
+
+// 0 or an errno value. A descriptor that is attached becomes the result of the call.
+using Reply = uint8_t;
+inline constexpr Reply kExecuteInKernel = UINT8_MAX;
+
+}  // namespace flockfork::file_delegation

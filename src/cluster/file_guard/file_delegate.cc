@@ -1,0 +1,61 @@
+#include "cluster/file_guard/file_delegate.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mount.h>
+
+#include <array>
+
+#include "base/socket_io.h"
+#include "base/socket_pair.h"
+
+namespace flockfork {
+namespace {
+
+// The mount has no path, and the kernel frees it with its last descriptor.
+absl::StatusOr<UniqueFd> CreateDetachedTmpfs() {
+  const UniqueFd context(fsopen("tmpfs", FSOPEN_CLOEXEC));
+  if (!context.IsValid() ||
+      fsconfig(context.Get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+    return MakeErrnoError("cannot create a tmpfs for the files of a task");
+  }
+  UniqueFd root(fsmount(context.Get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV));
+  if (!root.IsValid()) return MakeErrnoError("fsmount of a tmpfs failed");
+  return root;
+}
+
+}  // namespace
+
+absl::StatusOr<UniqueFd> FileDelegate::CreateSocket() {
+  FF_ASSIGN_OR_RETURN(const UniqueFd root, CreateDetachedTmpfs());
+  FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateSocketPair(SOCK_STREAM));
+  socket_ = std::move(sockets.local);
+  fcntl(socket_.Get(), F_SETFL, O_NONBLOCK);  // A delegate must not be able to block the daemon.
+  FF_RETURN_IF_ERROR(absl::ErrnoToStatus(-SendAll(socket_.Get(), "", 1, root.Get()),
+                                         "cannot send a tmpfs to the file delegate"));
+  return std::move(sockets.remote);
+}
+
+absl::StatusOr<file_delegation::Reply> FileDelegate::ForwardOperation(
+    const FileOperation& operation, file_delegation::Request request, int listener_fd,
+    UniqueFd& result_fd) {
+  has_output_ = true;
+  request.kind = operation.kind;
+  request.flags = operation.flags;
+  request.path_bytes = operation.path.native().size();
+  request.source_path_bytes = operation.source_path.native().size();
+  const std::string message = std::string(reinterpret_cast<const char*>(&request), sizeof request) +
+                              operation.path.native() + operation.source_path.native();
+  int error = SendAll(socket_.Get(), message.data(), message.size());
+  file_delegation::Reply reply = 0;
+  if (error == 0) {
+    std::array entries{pollfd{socket_.Get(), POLLIN}, pollfd{listener_fd}};
+    TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), /*timeout=*/-1));
+    error = ReceiveAll(socket_.Get(), &reply, sizeof reply, &result_fd);
+    if (error == -EAGAIN) return file_delegation::Reply{EINTR};  // The caller has been killed.
+  }
+  if (error != 0) return absl::ErrnoToStatus(-error, "the file delegate does not reply");
+  return reply;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,31 @@
+// The daemon's end of base/file_delegation.h.
+#pragma once
+
+#include "base/status.h"
+#include "base/unique_fd.h"
+#include "cluster/file_guard/file_output_policy.h"
+
+namespace flockfork {
+
+// Not thread-safe.
+class FileDelegate {
+ public:
+  // Returns the delegate's end of the socket.
+  absl::StatusOr<UniqueFd> CreateSocket();
+
+  // Until the first output, the delegate has no file that an operation could refer to.
+  bool NeedsOperation(bool creates_output) const {
+    return socket_.IsValid() && (creates_output || has_output_);
+  }
+
+  // Stops waiting for the reply once no process uses the seccomp listener `listener_fd`.
+  absl::StatusOr<file_delegation::Reply> ForwardOperation(const FileOperation& operation,
+                                                          file_delegation::Request request,
+                                                          int listener_fd, UniqueFd& result_fd);
+
+ private:
+  UniqueFd socket_;
+  bool has_output_ = false;
+};
+
+}  // namespace flockfork

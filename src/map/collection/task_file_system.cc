@@ -1,0 +1,180 @@
+#include "map/collection/task_file_system.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cstdio>
+#include <map>
+
+#include "base/socket_io.h"
+
+namespace flockfork {
+namespace {
+
+namespace fs = std::filesystem;
+using file_delegation::kExecuteInKernel;
+using file_delegation::Kind;
+using file_delegation::Request;
+
+constexpr size_t kReadBytes = 128 << 10;
+
+struct TaskPath {
+  bool IsPrivate() const {
+    std::error_code error;
+    // A directory of the host has a private counterpart only to hold the task's entries.
+    return exists(private_path, error) &&
+           !(is_directory(private_path, error) && is_directory(host_path, error));
+  }
+
+  fs::path host_path;
+  fs::path private_path;
+};
+
+int GetErrorNumber(int result) { return result < 0 ? errno : 0; }
+
+int CopyTree(const fs::path& source, const fs::path& destination, bool removes_source) {
+  std::error_code error;
+  fs::copy(source, destination, fs::copy_options::recursive | fs::copy_options::overwrite_existing,
+           error);
+  if (!error && removes_source) remove_all(source, error);
+  return error.value();
+}
+
+int RenameOrLink(const Request& request, const TaskPath& source, const TaskPath& destination) {
+  const bool is_rename = request.kind == Kind::kRename;
+  if (!source.IsPrivate()) {
+    if (!request.creates_output) return kExecuteInKernel;
+    // The worker's /proc is not the task's.
+    if (source.host_path.native().starts_with("/proc/")) return EXDEV;
+    if ((request.flags & RENAME_EXCHANGE) != 0) return EXDEV;
+    // Other tasks need a source that is not this task's own.
+    return CopyTree(source.host_path, destination.private_path,
+                    is_rename && request.is_source_temporary);
+  }
+  const char* const old_path = source.private_path.c_str();
+  const char* const new_path = destination.private_path.c_str();
+  if (!request.creates_output) return EXDEV;
+  return GetErrorNumber(is_rename ? renameat2(AT_FDCWD, old_path, AT_FDCWD, new_path, request.flags)
+                                  : link(old_path, new_path));
+}
+
+// Returns the reply. `result_fd` is set by a successful open.
+int ExecuteOperation(const Request& request, const TaskPath& path, UniqueFd& result_fd) {
+  const auto flags = static_cast<int>(request.flags);
+  if (!path.IsPrivate()) {
+    std::error_code error;
+    if (!request.creates_output || is_directory(path.host_path, error)) return kExecuteInKernel;
+    const bool keeps_content = request.kind != Kind::kOpen || (flags & O_TRUNC) == 0;
+    if (keeps_content && is_regular_file(path.host_path, error)) {
+      const int error_number =
+          CopyTree(path.host_path, path.private_path, /*removes_source=*/false);
+      if (error_number != 0) return error_number;
+    }
+  }
+  const char* const private_path = path.private_path.c_str();
+  switch (request.kind) {
+    case Kind::kOpen:
+      // SECCOMP_IOCTL_NOTIF_ADDFD rejects a descriptor with O_PATH.
+      result_fd.Reset(open(private_path, (flags & ~O_PATH) | O_CLOEXEC, DEFFILEMODE));
+      return GetErrorNumber(result_fd.Get());
+    case Kind::kCreateDirectory:
+      return GetErrorNumber(mkdir(private_path, ACCESSPERMS));
+    case Kind::kRemove:
+      return GetErrorNumber(unlinkat(AT_FDCWD, private_path, flags));
+    case Kind::kTruncate:
+      return GetErrorNumber(truncate(private_path, static_cast<off_t>(request.flags)));
+    case Kind::kAccessMetadata:
+      return 0;
+    default:
+      return EINVAL;  // The result of readlink, since no private file is a symbolic link.
+  }
+}
+
+absl::StatusOr<std::string> EncodeFile(const fs::path& path, size_t max_encoded_bytes) {
+  const UniqueFd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.IsValid()) return MakeErrnoError("cannot open %s", path.filename().native());
+  TaskOutputEncoder encoder;
+  std::vector<char> buffer(kReadBytes);
+  while (encoder.GetEncodedBytes() <= max_encoded_bytes) {
+    const ssize_t byte_count = read(file.Get(), buffer.data(), buffer.size());
+    if (byte_count < 0) return MakeErrnoError("cannot read %s", path.filename().native());
+    if (byte_count == 0) break;
+    encoder.AppendText(std::string_view(buffer.data(), byte_count));
+  }
+  const std::string_view content = encoder.FinishOutput({});
+  if (content.size() <= max_encoded_bytes) return std::string(content);
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "%s exceeds the %d MiB that remain for the compressed output and files of one task",
+      path.filename().native(), max_encoded_bytes >> 20));
+}
+
+}  // namespace
+
+absl::Status TaskFileSystem::AttachSocket(UniqueFd socket) {
+  socket_ = std::move(socket);
+  char byte = 0;
+  ReceiveAll(socket_.Get(), &byte, sizeof byte, &root_);
+  if (root_.IsValid()) return absl::OkStatus();
+  return absl::UnavailableError("cannot receive the tmpfs for the files of a task");
+}
+
+absl::Status TaskFileSystem::ServeRequest() {
+  Request request;
+  const int error = ReceiveAll(socket_.Get(), &request, sizeof request);
+  std::string text(error == 0 ? request.path_bytes + request.source_path_bytes : 0, '\0');
+  if (error != 0 || ReceiveAll(socket_.Get(), text.data(), text.size()) != 0) {
+    socket_.Reset();
+    return absl::OkStatus();
+  }
+  const auto make_path = [this](const std::string& path) {
+    return TaskPath{path, GetPrivatePath(path)};
+  };
+  const TaskPath path = make_path(text.substr(0, request.path_bytes));
+  if (std::error_code ignored_error; request.creates_output) {
+    if (is_fifo(path.host_path, ignored_error)) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the program writes to the FIFO %s, which cannot be collected; create it in a directory "
+          "from mktemp -d",
+          path.host_path.native()));
+    }
+    // The parent's host may have a directory that this host lacks.
+    create_directories(path.private_path.parent_path(), ignored_error);
+  }
+  UniqueFd result_fd;
+  const auto reply = static_cast<file_delegation::Reply>(
+      request.source_path_bytes > 0
+          ? RenameOrLink(request, make_path(text.substr(request.path_bytes)), path)
+          : ExecuteOperation(request, path, result_fd));
+  SendAll(socket_.Get(), &reply, sizeof reply, result_fd.Get());  // Fails only after an exit.
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<TaskFile>> TaskFileSystem::ReadFiles(size_t max_encoded_bytes) const {
+  std::vector<TaskFile> files;
+  if (!root_.IsValid()) return files;
+  const std::string root_path = GetPrivatePath("");
+  std::map<std::string, std::string> paths_by_name;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(root_path, error); entry != end(entry);
+       entry.increment(error)) {
+    if (!entry->is_regular_file(error)) continue;
+    const std::string path = entry->path().native().substr(root_path.size());
+    const auto [other, is_new] = paths_by_name.emplace(entry->path().filename(), path);
+    if (!is_new) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "%s and %s have the same base name, so --collect-directory cannot hold both",
+          other->second, path));
+    }
+    FF_ASSIGN_OR_RETURN(std::string content, EncodeFile(entry->path(), max_encoded_bytes));
+    max_encoded_bytes -= content.size();
+    files.push_back({path, std::move(content)});
+  }
+  if (error) return absl::ErrnoToStatus(error.value(), "cannot list the files of a task");
+  return files;
+}
+
+fs::path TaskFileSystem::GetPrivatePath(const std::string& path) const {
+  return absl::StrCat("/proc/thread-self/fd/", root_.Get(), path);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,36 @@
+// The worker's end of base/file_delegation.h.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/file_delegation.h"
+#include "base/unique_fd.h"
+#include "map/task_output.h"
+
+namespace flockfork {
+
+// The files that one run of a task writes. They are stored under their absolute paths in a private
+// tmpfs, and hide the host's files of the same path. Not thread-safe.
+class TaskFileSystem {
+ public:
+  absl::Status AttachSocket(UniqueFd socket);
+
+  // Returns -1 before AttachSocket, and once the task's processes have ended.
+  int GetSocketFd() const { return socket_.Get(); }
+
+  // Call it when the socket is readable.
+  absl::Status ServeRequest();
+
+  // Returns FailedPrecondition if two files have the same base name, or if they exceed
+  // `max_encoded_bytes` in total.
+  absl::StatusOr<std::vector<TaskFile>> ReadFiles(size_t max_encoded_bytes) const;
+
+ private:
+  std::filesystem::path GetPrivatePath(const std::string& path) const;
+
+  UniqueFd socket_;
+  UniqueFd root_;
+};
+
+}  // namespace flockfork

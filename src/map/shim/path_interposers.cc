@@ -1,0 +1,79 @@
+// With --collect-directory, a task's files have no path that the kernel could resolve. The daemon
+// can answer open(2) for them, but not stat(2) or chdir(2), so these go through a descriptor.
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "base/file_delegation.h"
+#include "base/unique_fd.h"
+#include "map/shim/symbol_export.h"
+
+namespace flockfork {
+
+int InterposeStat(const char* path, void* status) FF_EXPORT_AS("stat");
+int InterposeStat64(const char* path, void* status) FF_EXPORT_AS("stat64") FF_ALIAS_OF("stat");
+int InterposeLinkStat(const char* path, void* status) FF_EXPORT_AS("lstat");
+int InterposeLinkStat64(const char* path, void* status) FF_EXPORT_AS("lstat64")
+    FF_ALIAS_OF("lstat");
+int InterposeStatAt(int directory_fd, const char* path, void* status, int flags)
+    FF_EXPORT_AS("fstatat");
+int InterposeStatAt64(int directory_fd, const char* path, void* status, int flags)
+    FF_EXPORT_AS("fstatat64") FF_ALIAS_OF("fstatat");
+int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigned mask,
+                          void* status) FF_EXPORT_AS("statx");
+int InterposeChangeDirectory(const char* path) FF_EXPORT_AS("chdir");
+
+namespace {
+
+// Returns an invalid descriptor unless files are collected and `path` exists. Async-signal-safe.
+UniqueFd OpenPathIfCollecting(int directory_fd, const char* path, int at_flags) {
+  const int saved_errno = errno;
+  UniqueFd fd;
+  if (syscall(SYS_access, "", file_delegation::kProbeMode) == 0) {
+    const int flags = O_PATH | O_CLOEXEC | ((at_flags & AT_SYMLINK_NOFOLLOW) != 0 ? O_NOFOLLOW : 0);
+    fd.Reset(static_cast<int>(TEMP_FAILURE_RETRY(syscall(SYS_openat, directory_fd, path, flags))));
+  }
+  errno = saved_errno;
+  return fd;
+}
+
+// For the calls whose first arguments are a directory and a path.
+template <typename Function>
+int CallWithPath(int directory_fd, const char* path, int flags, Function function) {
+  const UniqueFd fd = OpenPathIfCollecting(directory_fd, path, flags);
+  return static_cast<int>(fd.IsValid() ? function(fd.Get(), "", flags | AT_EMPTY_PATH)
+                                       : function(directory_fd, path, flags));
+}
+
+}  // namespace
+
+int InterposeStatAt(int directory_fd, const char* path, void* status, int flags) {
+  return CallWithPath(directory_fd, path, flags, [=](int fd, const char* name, int at_flags) {
+    return syscall(SYS_newfstatat, fd, name, status, at_flags);
+  });
+}
+
+int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigned mask,
+                          void* status) {
+  return CallWithPath(directory_fd, path, flags, [=](int fd, const char* name, int at_flags) {
+    return syscall(SYS_statx, fd, name, at_flags, mask, status);
+  });
+}
+
+int InterposeStat(const char* path, void* status) {
+  return InterposeStatAt(AT_FDCWD, path, status, 0);
+}
+
+int InterposeLinkStat(const char* path, void* status) {
+  return InterposeStatAt(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+
+int InterposeChangeDirectory(const char* path) {
+  const UniqueFd fd = OpenPathIfCollecting(AT_FDCWD, path, 0);
+  return fd.IsValid() ? fchdir(fd.Get()) : static_cast<int>(syscall(SYS_chdir, path));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,214 @@
+"""`flockfork map --collect-directory`."""
+
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, wait_until
+from map_jobs import CLONE_COUNT, MapJob, generate_reads, get_aligner_command
+
+READS = generate_reads()[:1]
+OPTION = "--collect-directory=collected"
+JOB_FILE_NAMES = {"collected", "output", "reads1", "report.json"}
+
+
+def create_job(directory, statement, setup=""):
+    """Returns a job that runs Python's `setup` before the fork, and `statement` in each task."""
+    script = (
+        f"import os, shutil, sys, tempfile\n{setup}\n"
+        "names = '\\n'.join(open(sys.argv[1]).read().split()[::4])\n"
+        f"os.environ['FIRST'] = names.split()[0]\nprint(names)\n{statement}"
+    )
+    return MapJob(directory, [sys.executable, "-c", script, "{}"], READS)
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def assert_files_equal_standalone_runs(job, expected_names, variable_names=()):
+    rows = job.read_report()["slices"]
+    task_directories = sorted((job.directory / "collected").iterdir())
+    assert len(rows) > 1
+    assert [path.name for path in task_directories] == [f"{index:06}" for index in range(len(rows))]
+    for row, task_directory in zip(rows, task_directories):
+        job.run_standalone(row["first_record_index"], row["record_count"])
+        expected_files = read_files(job.directory / "standalone")
+        shutil.rmtree(job.directory / "standalone")
+        files = read_files(task_directory)
+        assert set(files) == {*expected_names, *variable_names}
+        for name in expected_names:
+            assert files[name] == expected_files[name]
+
+
+def format_shell_call(script):
+    return f"assert os.system({'set -e; ' + script!r}) == 0"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "open('result', 'wb').write(names.encode() + bytes(range(256)) * 4096)",
+        "open('result', 'x').close()",
+        "open('part', 'w').write(names); os.truncate('part', 20); os.replace('part', 'result')",
+        "fd, path = tempfile.mkstemp(); os.write(fd, names.encode()); shutil.move(path, 'result')\n"
+        "assert not os.path.exists(path)",
+        "os.makedirs('a/b'); open('a/b/result', 'w').write(names); os.rename('a', 'c')",
+        "os.mkdir('a'); open('a/b', 'w').write(names); shutil.copy2('a/b', 'result')\n"
+        "assert os.path.getsize('result') == len(names); shutil.rmtree('a')",
+        format_shell_call("echo $FIRST > part; echo line >> part; test -s part; mv part result"),
+        format_shell_call("mkdir -p a/b; echo $FIRST > a/b/c; cat a/b/* > result; rm -r a"),
+    ],
+)
+def test_files_of_each_task_are_collected(shared_pool, tmp_path, statement):
+    job = create_job(tmp_path, statement)
+    job.run_map(shared_pool, OPTION)
+    assert {path.name for path in tmp_path.iterdir()} == JOB_FILE_NAMES
+    assert_files_equal_standalone_runs(job, ["result"])
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_resident_parent_with_file_open_at_fork_point(shared_pool, tmp_path, mode):
+    setup = f"file = open('result', '{mode}'); file.write('a'); file.flush(); file.write('b')"
+    job = create_job(tmp_path, "file.write(names); file.close()", setup)
+    parent = shared_pool.start_command("serve", tmp_path.name, "--", *job.command, cwd=tmp_path)
+    try:
+        assert parent.stdout.readline() == "ready\n"
+        arguments = job.format_arguments(f"--parent={tmp_path.name}", "--host=host1")
+        arguments = arguments[: arguments.index("--")]
+        result = shared_pool.run_command(*arguments, cwd=tmp_path, check=False)
+        assert result.returncode == 1 and "--collect-directory" in result.stderr
+        shared_pool.run_command(*arguments, OPTION, cwd=tmp_path)
+    finally:
+        parent.terminate()
+        parent.communicate()
+    assert_files_equal_standalone_runs(job, ["result"])
+
+
+def test_files_of_crashed_runs_are_discarded(shared_pool, tmp_path):
+    # A symbolic link is no output, so it reaches the directory that the pool's hosts share.
+    statement = """open('result', 'a').write(names)
+if os.path.exists('collected') and not os.path.lexists(marker := names.split('/')[0]):
+    open('crashed', 'w').close(); os.symlink('absent', marker); os._exit(3)"""
+    job = create_job(tmp_path, statement)
+    job.run_map(shared_pool, OPTION, "--allow-split-dependence")
+    assert job.read_report()["repeated_task_count"] > 0
+    assert_files_equal_standalone_runs(job, ["result"])
+
+
+@pytest.mark.parametrize(
+    "options, statement, expected_text",
+    [
+        ([], "open('result', 'w')", "--collect-directory DIR"),
+        ([OPTION], "os.mkdir('a'); open('a/result', 'w'); open('result', 'w')", "same base name"),
+        ([OPTION], "open('result', 'w'); assert '@read1199/1' not in names", "AssertionError"),
+    ],
+)
+def test_failed_job_leaves_no_files(shared_pool, tmp_path, options, statement, expected_text):
+    job = create_job(tmp_path, statement)
+    result = job.run_map(shared_pool, *options, "--allow-split-dependence", check=False)
+    assert result.returncode == 1 and expected_text in result.stderr
+    assert [path.name for path in tmp_path.iterdir()] == ["reads1"]
+
+
+def test_directory_must_be_new_or_empty(shared_pool, tmp_path):
+    job = create_job(tmp_path, "open('result', 'w').write(names)")
+    (tmp_path / "collected").mkdir()
+    (tmp_path / "collected" / "old").write_text("old")
+    result = job.run_map(shared_pool, OPTION, check=False)
+    assert result.returncode == 1 and "must be a new or empty directory" in result.stderr
+    (tmp_path / "collected" / "old").unlink()
+    job.run_map(shared_pool, OPTION)
+    assert_files_equal_standalone_runs(job, ["result"])
+
+
+def test_job_of_unprivileged_user(create_pool):
+    pool = create_pool(CLONE_COUNT + 1)
+    with tempfile.TemporaryDirectory() as directory_name:
+        directory = Path(directory_name)
+        shutil.chown(directory, 61001)
+        shutil.copytree(BUILD_DIRECTORY / "lib", directory / "lib")
+        (directory / "bin").mkdir()
+        executable = shutil.copy(FLOCKFORK_PATH, directory / "bin")
+        job = create_job(directory, format_shell_call("mkdir a; echo $FIRST > a/b; mv a/b result"))
+        process = pool.start_command(
+            *job.format_arguments(OPTION), cwd=directory, executable=executable, user=61001
+        )
+        _, stderr = process.communicate(timeout=120)
+        assert process.returncode == 0, stderr
+        assert_files_equal_standalone_runs(job, ["result"])
+
+
+def test_files_are_complete_after_host_is_killed(create_pool, tmp_path):
+    pool = create_pool(CLONE_COUNT + 1)
+    statement = """open('result', 'w').write(names)
+os.symlink('absent', f'markers/{uuid.uuid4()}')
+while os.path.exists('gate'):
+    time.sleep(0.02)"""
+    job = create_job(tmp_path, statement, setup="import time, uuid; os.mkdir('markers')")
+    (tmp_path / "gate").touch()
+    arguments = job.format_arguments(OPTION, "--allow-split-dependence")
+    process = pool.start_command(*arguments, cwd=tmp_path)
+    wait_until(lambda: len(list(tmp_path.glob("markers/*"))) >= CLONE_COUNT, timeout_seconds=120)
+    pool.inject_fault("host2", "kill")
+    (tmp_path / "gate").unlink()
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 0, stderr
+    assert_files_equal_standalone_runs(job, ["result"])
+
+
+def test_kraken2_report(shared_pool, tmp_path, index_directory):
+    command = get_aligner_command("kraken2", index_directory)
+    job = MapJob(tmp_path, [*command, "--report", "taxa", "--classified-out", "classified"], READS)
+    job.run_map(shared_pool, OPTION)
+    assert_files_equal_standalone_runs(job, ["taxa", "classified"])
+    job.assert_tasks_equal_standalone_runs()
+
+
+def test_star_gene_counts(shared_pool, tmp_path, index_directory):
+    (tmp_path / "genes.gtf").write_text(
+        "".join(
+            f"contig{index}|kraken:taxid|{2 + index % 2}\ttest\texon\t{start}\t{start + 199}"
+            f'\t.\t+\t.\tgene_id "g{index}"; transcript_id "t{index}";\n'
+            for index in range(10, 60)
+            for start in (1, 301)
+        )
+    )
+    index_command = (
+        "STAR --runMode genomeGenerate --genomeDir star --sjdbGTFfile genes.gtf "
+        "--genomeSAindexNbases 7 --genomeChrBinNbits 9 "
+        f"--genomeFastaFiles {index_directory}/genome.fa"
+    )
+    subprocess.run(index_command.split(), cwd=tmp_path, check=True, capture_output=True)
+    command = [*get_aligner_command("STAR", tmp_path), "--quantMode", "GeneCounts"]
+    job = MapJob(tmp_path / "job", [*command, "--outReadsUnmapped", "Fastx"], READS)
+    job.run_map(shared_pool, OPTION)
+    names = ["ReadsPerGene.out.tab", "SJ.out.tab", "Unmapped.out.mate1"]
+    assert_files_equal_standalone_runs(job, names, variable_names=["Log.final.out"])
+    job.assert_tasks_equal_standalone_runs()
+
+
+def test_star_two_passes_as_two_jobs(shared_pool, tmp_path, index_directory):
+    contigs = (index_directory / "genome.fa").read_text().split()[1::2]
+    records = []
+    for index, contig in enumerate(contigs[10:190]):
+        intron_start, intron_end = contig.index("GT", 50), contig.rindex("AG", 0, 450) + 2
+        bases = contig[intron_start - 50 : intron_start] + contig[intron_end : intron_end + 50]
+        records.append(f"@read{index}\n{bases}\n+\n{'I' * 100}\n")
+    command = get_aligner_command("STAR", index_directory)
+    MapJob(tmp_path / "first", command, (records,)).run_map(shared_pool, OPTION)
+    junction_paths = sorted(tmp_path.glob("first/collected/*/SJ.out.tab"))
+    assert len(junction_paths) > 1 and all(path.read_text() for path in junction_paths)
+    command += ["--outSAMattributes", "AS", "jM"]
+    junction_arguments = ["--sjdbFileChrStartEnd", *map(str, junction_paths)]
+    job = MapJob(tmp_path / "second", command + junction_arguments, (records,))
+    job.run_map(shared_pool)
+    job.command = [*command, "--twopassMode", "Basic"]
+    lines, expected_lines = (
+        [line for line in output if not line.startswith("@")]
+        for output in (job.read_output_lines(), job.run_standalone())
+    )
+    assert lines == expected_lines
