@@ -66,7 +66,7 @@ absl::Status RunSplitCheck(const proto::ProgramDescription& program,
            std::bind_front(MergeOutputs, std::string_view(program.output()), header_line_count),
        .suspected_cause = program.suspected_cause(),
        .has_repeated_input = program.has_repeated_input(),
-       .read_limit_option = program.read_limit_option(),
+       .known_dependence = program.known_dependence(),
        .possible_limits = {program.possible_limits().begin(), program.possible_limits().end()}});
 }
 

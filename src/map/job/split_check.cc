@@ -136,7 +136,7 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
 
 // Returns whether a larger sample could reach a limit that `sample` does not.
 bool IsBelowPossibleLimit(const InputSample& sample, const CheckedProgram& program) {
-  return !program.read_limit_option.empty() ||
+  return !program.known_dependence.empty() ||
          std::ranges::any_of(program.possible_limits, [&sample](uint64_t limit) {
            return limit >= sample.record_count && limit <= kMaxTestableLimit;
          });
@@ -156,11 +156,9 @@ absl::Status CheckSplitIndependence(const SampleReader& read_sample,
       size_factor *= 2;
       continue;
     }
-    if (!program.read_limit_option.empty() && !sample->is_whole_input) {
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "`%s` limits the number of reads, and would apply to each task; select the reads before "
-          "flockfork map, or pass --allow-split-dependence",
-          program.read_limit_option));
+    if (!program.known_dependence.empty() && !sample->is_whole_input) {
+      return absl::FailedPreconditionError(
+          absl::StrFormat("%s, or pass --allow-split-dependence", program.known_dependence));
     }
     is_conclusive = CheckSample(*sample, program);
     // A filter that selects no record of a small sample shows nothing, or fails as grep does.

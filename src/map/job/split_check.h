@@ -24,8 +24,8 @@ struct CheckedProgram {
   std::string suspected_cause;
   // Such a program probably compares reads, so a sample without output does not pass.
   bool has_repeated_input = false;
-  // If not empty, only a sample that is the whole input can pass.
-  std::string read_limit_option;
+  // A cause with its remedy. If not empty, only a sample that is the whole input can pass.
+  std::string known_dependence;
   // Numbers that may limit the count of records or lines. The sample grows beyond them if it can.
   std::vector<uint64_t> possible_limits;
 };

@@ -45,7 +45,7 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(const ProcessDescripti
   const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);
   program.set_suspected_cause(repeated_input.value_or(DescribeNamedFiles(parent)));
   program.set_has_repeated_input(repeated_input.has_value());
-  program.set_read_limit_option(FindReadLimitOption(parent, options));
+  program.set_known_dependence(DescribeKnownDependence(parent, options));
   for (const uint64_t number : ListUnknownNumbers(parent, options)) {
     program.add_possible_limits(number);
   }

@@ -151,10 +151,23 @@ std::optional<std::string> DescribeRepeatedInput(const ProcessDescription& proce
       process.command_name, first_count > 1 ? first_placeholder : "{2}");
 }
 
-std::string FindReadLimitOption(const ProcessDescription& process, const ProfileOptions& options) {
+std::string DescribeKnownDependence(const ProcessDescription& process,
+                                    const ProfileOptions& options) {
   const ProgramProfile profile = FindProfile(process, options);
   for (const std::string& pattern : profile.read_limit_options) {
-    if (std::string text = FindArguments(pattern, process.arguments); !text.empty()) return text;
+    if (std::string text = FindArguments(pattern, process.arguments); !text.empty()) {
+      return absl::StrFormat(
+          "`%s` limits the number of reads, and would apply to each task; select the reads before "
+          "flockfork map",
+          text);
+    }
+  }
+  for (const std::string& pattern : profile.required_options) {
+    if (FindArguments(pattern, process.arguments).empty()) {
+      return absl::StrFormat(
+          "the output of %s depends on where the input is cut; add an option that matches `%s`",
+          process.command_name, pattern);
+    }
   }
   return "";
 }

@@ -42,9 +42,10 @@ bool IsVouchedCommand(const ProcessDescription& process, const ProfileOptions& o
 // Returns the cause and the remedy of a failed split check if `process` gets one input twice.
 std::optional<std::string> DescribeRepeatedInput(const ProcessDescription& process);
 
-// Returns the arguments of `process` that match the read_limit_options of its profile, or an empty
-// string.
-std::string FindReadLimitOption(const ProcessDescription& process, const ProfileOptions& options);
+// Returns the cause and the remedy if `process` has one of its profile's read_limit_options or
+// lacks one of its required_options. Otherwise returns an empty string.
+std::string DescribeKnownDependence(const ProcessDescription& process,
+                                    const ProfileOptions& options);
 
 // Returns the integers in those arguments of `process` that are neither paths nor options that its
 // profile lists. That includes the text of an inline script.

@@ -38,6 +38,15 @@ TEST(ProfileEvaluationTest, VouchesForNothingElse) {
   }
 }
 
+TEST(ProfileEvaluationTest, KnowsThatHisat2LearnsFromEarlierReads) {
+  EXPECT_NE(DescribeKnownDependence(ParseCommand("hisat2-align-s -x ref -U {1}"), {})
+                .find("temp-splicesite"),
+            std::string::npos);
+  EXPECT_EQ(DescribeKnownDependence(
+                ParseCommand("hisat2-align-s --no-temp-splicesite -x ref -U {1}"), {}),
+            "");
+}
+
 TEST(ProfileEvaluationTest, DoesNotVouchForAScriptWithAnAlignersName) {
   ProcessDescription process = ParseCommand("minimap2 ./minimap2 {1}");
   process.executable_name = "python3";
