@@ -46,12 +46,16 @@ absl::StatusOr<std::shared_ptr<JobParent>> CreateParent(const MapArguments& argu
   return parent;
 }
 
-absl::StatusOr<int> RunMapCommand(const MapArguments& arguments) {
+absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
   if (arguments.options.input_values.size() > kMaxInputCount) {
     return absl::InvalidArgumentError("--input can be given once, or twice for mate files");
   }
   if (!arguments.parent_name.has_value() && arguments.program.command.empty()) {
     return absl::InvalidArgumentError("PROGRAM is required, after --, unless --parent is given");
+  }
+  if (!arguments.parent_name.has_value() && !arguments.options.collection_path.has_value()) {
+    FF_ASSIGN_OR_RETURN(arguments.options.merge_plan, CreateMergePlan(arguments.program.command));
+    arguments.program.command = arguments.options.merge_plan.command;
   }
   FF_ASSIGN_OR_RETURN(const HostLocation host,
                       LocateHost(arguments.program.launch_options.host_name));

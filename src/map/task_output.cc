@@ -7,7 +7,7 @@ namespace flockfork {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Removal, id, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskFile, path, encoded_content)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files, log_tail)
 
 namespace {
 
@@ -65,14 +65,16 @@ void TaskOutputEncoder::AppendText(std::string_view text) {
 }
 
 std::string_view TaskOutputEncoder::FinishOutput(std::span<const Removal> removals,
-                                                 std::vector<TaskFile> files) {
+                                                 std::vector<TaskFile> files,
+                                                 std::string log_tail) {
   CompressText({}, ZSTD_e_end);
   const FrameSize frame_bytes = encoded_bytes_ - sizeof frame_bytes;
   std::memcpy(buffer_.data(), &frame_bytes, sizeof frame_bytes);
   buffer_.resize(encoded_bytes_);
   nlohmann::json::to_cbor(TaskOutput{.text_bytes = text_bytes_,
                                      .removals = {removals.begin(), removals.end()},
-                                     .files = std::move(files)},
+                                     .files = std::move(files),
+                                     .log_tail = std::move(log_tail)},
                           buffer_);
   return buffer_;
 }

@@ -33,6 +33,7 @@ struct TaskOutput {
   uint64_t text_bytes = 0;
   std::vector<Removal> removals;
   std::vector<TaskFile> files;
+  std::string log_tail;  // The end of the program's standard error.
 };
 
 // The result refers to `bytes`.
@@ -53,8 +54,8 @@ class TaskOutputEncoder {
   void AppendText(std::string_view text);
   size_t GetEncodedBytes() const { return encoded_bytes_; }
   // The result is valid until the next StartOutput.
-  std::string_view FinishOutput(std::span<const Removal> removals,
-                                std::vector<TaskFile> files = {});
+  std::string_view FinishOutput(std::span<const Removal> removals, std::vector<TaskFile> files = {},
+                                std::string log_tail = {});
 
  private:
   void CompressText(std::string_view text, ZSTD_EndDirective directive);

@@ -227,8 +227,7 @@ def test_fork_in_selects_process_of_wrapper_script(shared_pool, tmp_path):
         ("minimap2", "-o lost.sam", "lost.sam, where the clones' output would be lost"),
         ("bowtie2", "-S lost.sam", "lost.sam, where the clones' output would be lost"),
         ("bowtie2", "--no-unal", "for --no-unal, run bowtie2-align-s"),
-        ("kraken2", "--report lost.txt", "lost.txt, where the clones' output would be lost"),
-        ("STAR", "--outReadsUnmapped Fastx", "mate1, where the clones' output would be lost"),
+        ("STAR", "--chimSegmentMin 20", "junction, where the clones' output would be lost"),
     ],
 )
 def test_aligner_option_that_loses_output_is_refused(

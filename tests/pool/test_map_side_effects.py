@@ -86,7 +86,7 @@ os.system('cd logs; echo new | env -i tee child.log >>appended.log')"""
 
 
 def test_star_files_of_an_earlier_sample_are_renamed(shared_pool, tmp_path, star_command):
-    job = MapJob(tmp_path, star_command, READS)
+    job = MapJob(tmp_path, ["sh", "-c", '"$@"', "sh", *star_command], READS)  # No merger applies.
     names = ("Log.final.out", "SJ.out.tab")
     for name in names:
         (tmp_path / name).write_text("earlier")

@@ -15,6 +15,7 @@
 #include "map/job/progress_display.h"
 #include "map/job/sample_tasks.h"
 #include "map/job/task_collector.h"
+#include "map/mergers/merged_files.h"
 #include "map/output/output_path.h"
 #include "map/sort/sort_job.h"
 #include "map/stop_signals.h"
@@ -85,7 +86,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
         output_(std::move(output)),
         encoding_(std::move(encoding)),
         collection_(std::move(collection)) {
-    if (options_.collection_path.has_value()) queue_.EnableFileCollection();
+    if (options_.collection_path.has_value() || merged_files_.NeedsTaskFiles()) {
+      queue_.EnableFileCollection();
+    }
     if (!options_.is_sorted) return;
     encoding_.EnableSort();
     sort_ = std::make_unique<SortJob>(queue_, state_, encoding_, output_, options_.output_path);
@@ -96,6 +99,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     if (status.ok()) status = SuperviseJob();
     if (status.ok()) status = collection_->CommitFiles();
     if (status.ok()) status = output_.Commit();
+    if (status.ok()) status = merged_files_.CommitFiles();
     if (status.ok() && sort_ != nullptr) status = sort_->GetIndex().CommitIndex();
     status = status.ok() ? ReportSuccess() : AbortJob(status);
     if (signal_number_ != 0 && !status.ok()) {
@@ -150,7 +154,8 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
       RecordTime(&JobTimeline::split_check_end);
     }
     const OutputMerger::Writer write = std::bind_front(&OutputFile::Write, &output_);
-    FF_RETURN_IF_ERROR(RunTasks(program.output(), write));
+    FF_RETURN_IF_ERROR(RunTasks(merged_files_.RestoreCommand(program.output()), write));
+    FF_RETURN_IF_ERROR(merged_files_.FinishFiles());
 
     const Duration timeout = program.has_log_files() ? kLogPathTimeout : kCloneExitTimeout;
     FF_RETURN_IF_ERROR(
@@ -168,7 +173,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     StartThread(&MapJob::SubmitTasks);
     OutputMerger merger(write, options_.header_line_count);
     if (!encoding_.IsEnabled()) FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
-    const auto merge = [&](std::string_view output) {
+    const auto merge = [&](const TaskOutput& task, std::string_view output) -> absl::Status {
+      FF_RETURN_IF_ERROR(merged_files_.AddTaskOutput(task));
+      FF_ASSIGN_OR_RETURN(output, merged_files_.ExtractReads(output));
       if (sort_ != nullptr) return sort_->AddTaskOutput(output);
       return encoding_.IsEnabled() ? encoding_.WriteTaskOutput(write, output)
                                    : merger.AppendTaskOutput(output);
@@ -178,9 +185,8 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     return sort_ == nullptr ? absl::OkStatus() : sort_->WriteSortedOutput();
   }
 
-  // The only consumer of tasks' files. A built-in merger would select its files here, by their
-  // path.
   absl::Status ConsumeTaskFile(uint64_t task_index, const TaskFile& file) {
+    if (merged_files_.NeedsTaskFiles()) return absl::OkStatus();  // They are merged in input order.
     return collection_->WriteFile(task_index, file);
   }
 
@@ -263,6 +269,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status AbortJob(const absl::Status& error) {
     output_.Discard();
     collection_->DiscardFiles();
+    merged_files_.DiscardFiles();
     if (sort_ != nullptr) sort_->GetIndex().DiscardIndex();
     if (parent_ != nullptr) parent_->KillProgram();
     const std::string fork_id = state_.ReadValue(&JobProgress::fork_id);
@@ -277,6 +284,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   OutputFile output_;
   OutputEncoding encoding_;
   const std::shared_ptr<CollectionDirectory> collection_;
+  MergedFiles merged_files_{options_.merge_plan};
   JobState state_;
   std::shared_ptr<JobParent> parent_;
   std::unique_ptr<TaskCutter> cutter_;
@@ -300,6 +308,11 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   }
   OutputEncoding encoding(GetEncoderPath(), format, std::move(read_groups),
                           options.header_line_count);
+  if (encoding.IsEnabled() && options.merge_plan.read_extractor.IsEnabled()) {
+    return absl::InvalidArgumentError(
+        "the aligner's --un and --al options need plain SAM output without --read-group; for BAM, "
+        "pipe --output - into samtools");
+  }
   const auto collection = std::make_shared<CollectionDirectory>();  // It can contain the output.
   if (options.collection_path.has_value()) {
     FF_RETURN_IF_ERROR(collection->CreateDirectory(*options.collection_path));

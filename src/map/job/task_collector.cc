@@ -18,8 +18,8 @@ constexpr uint32_t kMaxThreadCount = 6;
 // written.
 class TaskCollector {
  public:
-  TaskCollector(JobQueue& queue, uint64_t first_task_id, JobState& state,
-                const OutputMerger::Writer& merge, const TaskFileConsumer& consume_file)
+  TaskCollector(JobQueue& queue, uint64_t first_task_id, JobState& state, const TaskMerger& merge,
+                const TaskFileConsumer& consume_file)
       : queue_(queue),
         first_task_id_(first_task_id),
         state_(state),
@@ -73,7 +73,7 @@ class TaskCollector {
                            : reinterpret_cast<char*>(allocate_buffer(text_bytes).data());
     FF_RETURN_IF_ERROR(DecompressText(task.output, {text, text_bytes}));
     FF_RETURN_IF_ERROR(previous_write.get());
-    FF_RETURN_IF_ERROR(merge_({text, text_bytes}));
+    FF_RETURN_IF_ERROR(merge_(task.output, {text, text_bytes}));
     state_.UpdateValue([&task](JobProgress& progress) {
       TaskRecord& record = progress.tasks.at(progress.written_task_count++);
       record.output_bytes = task.output.text_bytes;
@@ -87,7 +87,7 @@ class TaskCollector {
   JobQueue& queue_;
   const uint64_t first_task_id_;
   JobState& state_;
-  const OutputMerger::Writer& merge_;
+  const TaskMerger& merge_;
   const TaskFileConsumer& consume_file_;
   absl::Mutex mutex_;
   absl::StatusOr<bool> has_more_tasks_ ABSL_GUARDED_BY(mutex_) = true;
@@ -100,7 +100,7 @@ class TaskCollector {
 }  // namespace
 
 absl::Status CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
-                                const OutputMerger::Writer& merge, OutputFile& output,
+                                const TaskMerger& merge, OutputFile& output,
                                 const TaskFileConsumer& consume_file) {
   std::vector<BufferAllocator> allocators(std::min(GetUsableCoreCount() + 1, kMaxThreadCount));
   std::ranges::generate(allocators, std::bind_front(&OutputFile::CreateBufferAllocator, &output));

@@ -10,10 +10,13 @@ namespace flockfork {
 // Gets each file of each task once, from several threads and in any order.
 using TaskFileConsumer = std::function<absl::Status(uint64_t task_index, const TaskFile& file)>;
 
+// Gets each task's output with its decompressed `text`, in input order.
+using TaskMerger = std::function<absl::Status(const TaskOutput& output, std::string_view text)>;
+
 // Receives the outputs of the tasks in `state`, the first of which has `first_task_id`, and passes
 // them to `merge`, which writes to `output`. Returns after the last one, or with the job's error.
 absl::Status CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
-                                const OutputMerger::Writer& merge, OutputFile& output,
+                                const TaskMerger& merge, OutputFile& output,
                                 const TaskFileConsumer& consume_file);
 
 }  // namespace flockfork

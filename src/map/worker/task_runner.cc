@@ -31,7 +31,13 @@ using channel_protocol::Operation;
 
 constexpr std::chrono::milliseconds kInspectionInterval = 50ms;
 constexpr size_t kReadBytes = 128 << 10;  // One block of zstd.
-constexpr size_t kLogTailBytes = 900;     // ff_fail_task keeps 1,023 bytes.
+constexpr size_t kLogTailBytes = 4096;    // Holds an aligner's summary.
+constexpr size_t kCrashLogBytes = 900;    // ff_fail_task keeps 1,023 bytes.
+
+std::string AbbreviateLog(std::string log, size_t tail_bytes) {
+  if (log.size() > tail_bytes) log.replace(0, log.size() - tail_bytes, "...");
+  return log;
+}
 
 SortStep GetSortStep(std::string_view encoding_request) {
   if (encoding_request.empty()) return SortStep::kNone;
@@ -66,7 +72,7 @@ class TaskExecution {
     FF_ASSIGN_OR_RETURN(
         std::vector<TaskFile> files,
         file_system_.ReadFiles(task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes()));
-    const std::string_view output = encoder_.FinishOutput(removals_, std::move(files));
+    const std::string_view output = encoder_.FinishOutput(removals_, std::move(files), log_tail_);
     const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());
     return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
   }
@@ -185,13 +191,12 @@ class TaskExecution {
     if (byte_count <= 0) return stderr_.Reset();
     WriteFully(STDERR_FILENO, std::as_bytes(std::span(buffer_).first(byte_count))).IgnoreError();
     log_tail_.append(buffer_.data(), byte_count);
-    if (log_tail_.size() > kLogTailBytes) {
-      log_tail_.replace(0, log_tail_.size() - kLogTailBytes, "...");
-    }
+    log_tail_ = AbbreviateLog(std::move(log_tail_), kLogTailBytes);
   }
 
   absl::Status MakeCrashError() const {
-    const absl::string_view log_tail = absl::StripTrailingAsciiWhitespace(log_tail_);
+    std::string log_tail = AbbreviateLog(log_tail_, kCrashLogBytes);
+    absl::StripTrailingAsciiWhitespace(&log_tail);
     return absl::UnknownError(
         absl::StrCat(crash_reason_, log_tail.empty() ? "" : "; its log ends with:\n", log_tail));
   }

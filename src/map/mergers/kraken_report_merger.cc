@@ -1,0 +1,92 @@
+#include "map/mergers/kraken_report_merger.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <numeric>
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kUnclassifiedIndex = 0;  // Its node is all zeros.
+constexpr size_t kRootIndex = 1;
+constexpr size_t kColumnCount = 6;
+
+struct TaxonomyHeader {
+  char magic[8];
+  uint64_t node_count;
+  uint64_t name_bytes;
+  uint64_t rank_bytes;
+};
+
+}  // namespace
+
+absl::StatusOr<std::string> KrakenReportMerger::AddContent(std::string content) {
+  if (nodes_.empty()) FF_RETURN_IF_ERROR(LoadTaxonomy());
+  for (const absl::string_view line : SplitNonEmptyLines(content)) {
+    const std::vector<absl::string_view> fields = absl::StrSplit(line, '\t');
+    uint64_t clade_count = 0;
+    uint64_t taxon_count = 0;
+    uint64_t taxon_id = 0;
+    if (fields.size() != kColumnCount || !absl::SimpleAtoi(fields[1], &clade_count) ||
+        !absl::SimpleAtoi(fields[2], &taxon_count) || !absl::SimpleAtoi(fields[4], &taxon_id)) {
+      return MakeLineError(line);
+    }
+    Row& row = rows_[taxon_id];
+    row.clade_count += clade_count;
+    row.taxon_count += taxon_count;
+    row.description.assign(fields[3].begin(), line.end());
+  }
+  return "";
+}
+
+absl::StatusOr<std::string> KrakenReportMerger::FinishFile() {
+  std::string text;
+  AppendClade(kUnclassifiedIndex, text);
+  AppendClade(kRootIndex, text);
+  if (SplitNonEmptyLines(text).size() == rows_.size()) return text;
+  return absl::FailedPreconditionError(
+      absl::StrCat("a reported taxon is not in ", taxonomy_path_.native()));
+}
+
+absl::Status KrakenReportMerger::LoadTaxonomy() {
+  std::ifstream file(taxonomy_path_, std::ios::binary);
+  TaxonomyHeader header{};
+  file.read(reinterpret_cast<char*>(&header), sizeof header);
+  for (Node node{}; nodes_.size() < header.node_count &&
+                    file.read(reinterpret_cast<char*>(&node), sizeof node);) {
+    nodes_.push_back(node);
+  }
+  if (file && std::string_view(header.magic, sizeof header.magic) == "K2TAXDAT")
+    return absl::OkStatus();
+  return absl::FailedPreconditionError("cannot read the taxonomy " + taxonomy_path_.native());
+}
+
+const KrakenReportMerger::Row& KrakenReportMerger::GetRow(size_t node_index) const {
+  static const Row* const empty_row = new Row();
+  const auto entry =
+      node_index < nodes_.size() ? rows_.find(nodes_[node_index].taxon_id) : rows_.end();
+  return entry == rows_.end() ? *empty_row : entry->second;
+}
+
+void KrakenReportMerger::AppendClade(size_t node_index, std::string& text) const {
+  const Row& row = GetRow(node_index);
+  if (row.description.empty()) return;
+  const uint64_t read_count =
+      GetRow(kUnclassifiedIndex).clade_count + GetRow(kRootIndex).clade_count;
+  absl::StrAppendFormat(
+      &text, "%6.2f\t%d\t%d\t%s\n",
+      100 * static_cast<double>(row.clade_count) / static_cast<double>(read_count), row.clade_count,
+      row.taxon_count, row.description);
+  // kraken2 uses the unstable std::sort, so the order of ties depends on the children without reads
+  // too.
+  std::vector<size_t> child_indexes(nodes_[node_index].child_count);
+  std::iota(child_indexes.begin(), child_indexes.end(), nodes_[node_index].first_child_index);
+  std::ranges::sort(child_indexes, std::greater(),
+                    [this](size_t index) { return GetRow(index).clade_count; });
+  for (const size_t index : child_indexes) AppendClade(index, text);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,218 @@
+"""The files and summaries that `flockfork map` merges equal those of a plain run."""
+
+import dataclasses
+import gzip
+import os
+import subprocess
+
+import pytest
+from map_jobs import CLONE_COUNT, MapJob
+from pipeline_data import build_pipeline_indexes, simulate_reads
+
+STAR = "STAR --genomeDir REF/star --readFilesIn {1} {2}"
+RNASEQ = (
+    f"{STAR} --sjdbGTFfile REF/genes.gtf --runRNGseed 0 --outFilterMultimapNmax 20"
+    " --alignSJDBoverhangMin 1 --outSAMstrandField intronMotif --runThreadN 2"
+)
+RNASEQ_OUTPUTS = (
+    "--outFileNamePrefix sample. --quantMode TranscriptomeSAM GeneCounts"
+    " --quantTranscriptomeBan Singleend --outSAMtype BAM Unsorted --outReadsUnmapped Fastx"
+    " --outSAMattributes NH HI AS NM MD --outSAMattrRGline ID:sample SM:sample"
+)
+SECONDARY_FLAG = "256"
+
+
+@pytest.fixture(scope="module")
+def index_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("indexes")
+    build_pipeline_indexes(directory)
+    return directory
+
+
+@pytest.fixture
+def create_job(tmp_path, index_directory):
+    def create_job_from_text(text):
+        command = text.replace("REF", str(index_directory)).split()
+        return MapJob(tmp_path, command, simulate_reads()[: 2 if "{2}" in command else 1])
+
+    return create_job_from_text
+
+
+def read_lines(path):
+    content = path.read_bytes()
+    return (gzip.decompress(content) if path.suffix == ".gz" else content).splitlines(True)
+
+
+def read_plain_summary(job):
+    wrapper = ["sh", "-c", '"$@" 2>&1 >/dev/null | grep -v ^Warning', "sh"]
+    lines = dataclasses.replace(job, command=wrapper + job.command).run_standalone()
+    assert "alignment rate" in lines[-1]
+    return "\n".join(lines)
+
+
+def assert_files_equal(job, *names):
+    for name in names:
+        expected_lines = read_lines(job.directory / "standalone" / name)
+        assert expected_lines
+        assert read_lines(job.directory / name) == expected_lines
+
+
+def assert_alignments_equal(job, name, *view_options):
+    subprocess.run(["samtools", "quickcheck", job.directory / name], check=True)
+    command = ["samtools", "view", *view_options, name]
+    expected_lines = subprocess.check_output(command, cwd=job.directory / "standalone").splitlines()
+    assert expected_lines
+    assert subprocess.check_output(command, cwd=job.directory).splitlines() == expected_lines
+
+
+def assert_star_logs_equal(job, name):
+    """Skips the times. An average can differ by 1 in its last digit."""
+    lines = (job.directory / name).read_text().splitlines()
+    expected_lines = (job.directory / "standalone" / name).read_text().splitlines()
+    for line, expected_line in zip(lines[4:], expected_lines[4:], strict=True):
+        if "length" in line or "per base" in line:
+            value, expected = (float(row.split()[-1].rstrip("%")) for row in (line, expected_line))
+            assert value == pytest.approx(expected, abs=0.011), line
+        else:
+            assert line == expected_line
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "",
+        "--outSJfilterCountUniqueMin -1 4 2 2 --outSJfilterCountTotalMin -1 4 2 2",
+        "--outSJfilterIntronMaxVsReadN 100 500 500 500 --outSJfilterOverhangMin 40 35 30 25"
+        " --outSJfilterDistToOtherSJmin 0 1 0 900",
+    ],
+)
+def test_star_filters_junctions_by_their_totals(shared_pool, create_job, options):
+    job = create_job(f"{STAR} {options} --outStd SAM --quantMode GeneCounts")
+    job.run_map(shared_pool)
+    assert len(job.read_task_record_counts()) > 5
+    assert job.read_output_lines() == job.run_standalone()
+    assert_files_equal(job, "SJ.out.tab", "ReadsPerGene.out.tab")
+    assert_star_logs_equal(job, "Log.final.out")
+
+
+def test_star_default_sam_file_is_merged(shared_pool, create_job):
+    job = create_job(f"{STAR} --outFileNamePrefix results/")
+    job.run_map(shared_pool)
+    job.run_standalone()
+    assert_alignments_equal(job, "results/Aligned.out.sam")
+
+
+def test_rnaseq_recipe_equals_two_pass_mode(shared_pool, create_job):
+    first_pass = "--readFilesCommand zcat --outSAMtype None --outFileNamePrefix pass1."
+    create_job(f"{RNASEQ} {first_pass}").run_map(shared_pool)
+    job = create_job(f"{RNASEQ} {RNASEQ_OUTPUTS} --sjdbFileChrStartEnd pass1.SJ.out.tab")
+    job.run_map(shared_pool)
+    create_job(f"{RNASEQ} {RNASEQ_OUTPUTS} --twopassMode Basic").run_standalone()
+    names = ("SJ.out.tab", "ReadsPerGene.out.tab", "Unmapped.out.mate1", "Unmapped.out.mate2")
+    assert_files_equal(job, *(f"sample.{name}" for name in names))
+    assert_star_logs_equal(job, "sample.Log.final.out")
+    assert_alignments_equal(job, "sample.Aligned.out.bam")
+    # STAR draws the primary transcript from a random generator, which restarts in each task.
+    name = "sample.Aligned.toTranscriptome.out.bam"
+    assert_alignments_equal(job, name, "--remove-flags", SECONDARY_FLAG)
+
+
+@pytest.mark.parametrize("options", ["", "--report-zero-counts", "--confidence 0.5"])
+def test_taxprofiler_recipe_equals_a_plain_run(shared_pool, create_job, options):
+    job = create_job(
+        f"kraken2 --db REF/kraken --threads 2 --report report.txt --output reads.txt {options}"
+        " --classified-out classified#.fq --unclassified-out unclassified#.fq --paired {1} {2}"
+    )
+    dataclasses.replace(job, command=[*job.command, "--gzip-compressed"]).run_map(shared_pool)
+    job.run_standalone()
+    names = (f"{prefix}classified_{mate}.fq" for prefix in ("", "un") for mate in (1, 2))
+    assert_files_equal(job, "report.txt", "reads.txt", *names)
+    expected_names = {"standalone", "output", "report.json", *job.input_names}
+    plain_names = os.listdir(job.directory / "standalone")
+    assert set(os.listdir(job.directory)) == expected_names.union(plain_names)
+
+
+def test_files_of_repeated_tasks_count_once(create_pool, create_job):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = create_job("kraken2 --db REF/kraken --report report.txt --output reads.txt {1}")
+    process = job.start_gated_map(pool)
+    job.wait_for_clones_at_gate(process)
+    pool.inject_fault("host2", "kill")
+    job.open_gate()
+    _, log = process.communicate(timeout=120)
+    assert process.returncode == 0, log
+    assert job.read_report()["repeated_task_count"] > 0
+    job.run_standalone()
+    assert_files_equal(job, "report.txt", "reads.txt")
+
+
+def test_sarek_recipe_equals_a_plain_run(shared_pool, create_job):
+    job = create_job(r"bwa mem -K 100000000 -Y -B 3 -R @RG\tID:a\tSM:a -t 2 REF/genome.fa {1} {2}")
+    arguments = job.format_arguments("--sort")
+    arguments[arguments.index("--output=output")] = "--output=sample.bam"
+    shared_pool.run_command(*arguments, cwd=job.directory)
+    sam = "\n".join(job.run_standalone())
+    command = ["samtools", "sort", "-o", job.directory / "standalone" / "sample.bam"]
+    subprocess.run(command, input=sam, text=True, check=True)
+    assert_alignments_equal(job, "sample.bam")
+
+
+@pytest.mark.parametrize("inputs", ["-U {1}", "-1 {1} -2 {2}", "--no-mixed -1 {1} -2 {2}"])
+@pytest.mark.parametrize(
+    "program", ["bowtie2", "hisat2", "hisat2 --new-summary --summary-file summary.txt"]
+)
+def test_alignment_summary_equals_a_plain_run(shared_pool, create_job, program, inputs):
+    options = "--no-temp-splicesite" if "hisat2" in program else ""
+    job = create_job(f"{program} {options} -x REF/genome {inputs}")
+    assert read_plain_summary(job) in job.run_map(shared_pool).stderr
+    if "--summary-file" in program:
+        assert_files_equal(job, "summary.txt")
+
+
+def test_summary_section_of_only_one_task_is_kept(shared_pool, create_job):
+    job = create_job("bowtie2 -x REF/genome -1 {1} -2 {2}")
+    job.mates[1][500] = "@read500\n\n+\n\n"  # bowtie2 counts the first mate as unpaired.
+    job = dataclasses.replace(job)  # Writes the input files again.
+    expected_summary = read_plain_summary(job)
+    assert "were unpaired" in expected_summary
+    assert expected_summary in job.run_map(shared_pool).stderr
+
+
+@pytest.mark.parametrize("program", ["bowtie2 -k 2", "hisat2 --no-temp-splicesite"])
+@pytest.mark.parametrize(
+    ("options", "names"),
+    [
+        ("--un un.fq --al-gz=al.gz -U {1}", "un.fq al.gz"),
+        ("--un-conc-gz u.gz --al-conc a% --no-unal -1 {1} -2 {2}", "u.1.gz u.2.gz a1 a2"),
+    ],
+)
+def test_unaligned_reads_equal_a_plain_run(shared_pool, create_job, program, options, names):
+    job = create_job(f"{program} -x REF/genome {options}")
+    job.run_map(shared_pool)
+    lines, expected_lines = (
+        [line for line in output if not line.startswith("@PG")]
+        for output in (job.read_output_lines(), job.run_standalone())
+    )
+    assert lines == expected_lines
+    assert_files_equal(job, *names.split())
+
+
+def test_gzip_file_without_reads_is_valid(shared_pool, create_job):
+    job = create_job("bowtie2 -x REF/genome --un-gz unpaired.gz -1 {1} -2 {2}")
+    job.run_map(shared_pool)
+    assert subprocess.check_output(["gzip", "-dc", job.directory / "unpaired.gz"]) == b""
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_text"),
+    [
+        (f"{STAR} --outSAMtype BAM SortedByCoordinate", "--sort"),
+        (f"{STAR} --outStd SAM --chimSegmentMin 20", "Chimeric.out.junction"),
+        ("kraken2 --db REF/kraken --report r --report-minimizer-data {1}", "cannot be merged"),
+    ],
+)
+def test_file_without_a_merger_is_refused(shared_pool, create_job, command, expected_text):
+    job = create_job(command)
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode != 0 and expected_text in result.stderr
+    job.assert_no_output_remains()
