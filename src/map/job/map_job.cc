@@ -271,10 +271,11 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     collection_->DiscardFiles();
     merged_files_.DiscardFiles();
     if (sort_ != nullptr) sort_->GetIndex().DiscardIndex();
-    if (parent_ != nullptr) parent_->KillProgram();
     const std::string fork_id = state_.ReadValue(&JobProgress::fork_id);
+    // The fork would end with the queue, but until then its snapshot holds the program's segments.
+    if (!fork_id.empty()) client_.KillFork(fork_id).IgnoreError();
+    if (parent_ != nullptr) parent_->KillProgram();
     if (fork_id.empty()) return error;
-    client_.KillFork(fork_id).IgnoreError();  // The clones also end with the queue, but later.
     return {error.code(), absl::StrFormat("%s\n`flockfork logs %s` shows the clones' logs.",
                                           error.message(), fork_id)};
   }

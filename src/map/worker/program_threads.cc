@@ -23,7 +23,8 @@ constexpr Duration kSuspendTimeout = 1s;
 
 std::atomic<size_t> suspended_count = 0;
 // The load addresses of the libraries whose locks the worker needs.
-std::array<uintptr_t, 3> runtime_addresses;
+std::array<uintptr_t, 2> runtime_addresses;
+std::atomic<uintptr_t> allocator_address;
 
 // Async-signal-safe. Returns 0 for an address outside every library.
 uintptr_t FindLoadAddress(void* address) {
@@ -37,7 +38,9 @@ void SuspendThread(int /*signal_number*/, siginfo_t* /*information*/, void* cont
   const greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   const uintptr_t load_address = FindLoadAddress(std::bit_cast<void*>(registers[REG_RIP]));
   const bool was_blocked = registers[REG_RAX] == -EINTR;
-  if (!was_blocked && std::ranges::count(runtime_addresses, load_address) > 0) return;
+  const bool may_hold_lock =
+      load_address == allocator_address || std::ranges::count(runtime_addresses, load_address) > 0;
+  if (!was_blocked && may_hold_lock) return;
   ++suspended_count;
   while (true) syscall(SYS_pause);
 }
@@ -65,13 +68,14 @@ void SendSignalUnlessPending(pid_t thread_id) {
 }  // namespace
 
 void SuspendProgram() {
+  runtime_addresses = {FindLoadAddress(dlsym(RTLD_NEXT, "__libc_start_main")), getauxval(AT_BASE)};
   // The shim does not interpose malloc_usable_size, so that identifies the allocator.
-  runtime_addresses = {FindLoadAddress(dlsym(RTLD_NEXT, "__libc_start_main")),
-                       FindLoadAddress(dlsym(RTLD_DEFAULT, "malloc_usable_size")),
-                       getauxval(AT_BASE)};
+  allocator_address = FindLoadAddress(dlsym(RTLD_DEFAULT, "malloc_usable_size"));
   InstallSignalHandler();
   const TimePoint deadline = Clock::now() + kSuspendTimeout;
   while (Clock::now() < deadline) {
+    // A busy thread never leaves an allocator that is linked into the program's own code.
+    if (Clock::now() > deadline - kSuspendTimeout / 2) allocator_address = UINTPTR_MAX;
     const size_t earlier_count = suspended_count;  // These threads start no others.
     std::vector<int> thread_ids = ListProcDirectory(getpid(), "task").value_or(std::vector<int>());
     // The thread-group leader of a clone is idle, and is not the program's.
