@@ -103,7 +103,7 @@ class Client:
     def run_map_job(self, job: str, scenario: MapScenario, host: str | None) -> None:
         """Runs `flockfork map` into a pipe or onto an existing file, and records the output."""
         with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as pipe_stack:
-            output_path = Path(directory, "output")
+            output_path = Path(directory, "output.bam" if scenario.is_bam else "output")
             output_path.write_bytes(PREVIOUS_MAP_OUTPUT)
             pipe = pipe_stack.enter_context(_open_pipe(output_path)) if scenario.is_piped else None
             options = [*scenario.options, f"--output={'-' if pipe else output_path}"]
@@ -117,6 +117,9 @@ class Client:
             status = self._run_parent(job, "map", host, *arguments, pipe=pipe)
             pipe_stack.close()
             output = output_path.read_bytes() if output_path.exists() else b""
+        if scenario.is_bam and output != PREVIOUS_MAP_OUTPUT:
+            view = subprocess.run(["samtools", "view", "-"], input=output, capture_output=True)
+            output = view.stdout + view.stderr
         expected_output = scenario.expected_output
         self.record_event(
             "map",

@@ -10,7 +10,12 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from promises.client import LIVENESS_SECONDS, Client
 from promises.history import SINGLE_JOB_USER_IDS, read_file_events
-from promises.map_scenarios import RESIDENT_COMMAND, draw_map_scenario, draw_resident_scenario
+from promises.map_scenarios import (
+    RESIDENT_COMMAND,
+    draw_map_scenario,
+    draw_resident_scenario,
+    draw_sort_scenario,
+)
 from promises.scenarios import ScenarioGenerator, ScenarioLimits, draw_skewed_index
 
 USER_IDS = (0, 61001, 61002)
@@ -55,7 +60,9 @@ def run_load(
             job = f"{worker_seed}-{job_index}"
             next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS
             host = hosts[draw_skewed_index(generator, len(hosts))]
-            if limits.uses_resident_parents:
+            if limits.map_kind == "sort":
+                client.run_map_job(job, draw_sort_scenario(generator, limits.max_clone_count), host)
+            elif limits.map_kind == "resident":
                 run_resident_jobs(job, host)
             elif generator.random() < MAP_JOB_PROBABILITY:
                 client.run_map_job(job, draw_map_scenario(generator, limits.max_clone_count), host)

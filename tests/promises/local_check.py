@@ -36,6 +36,8 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
     "resident-faultless": (ScenarioGenerator, []),
     "resident-partial": (ScenarioGenerator, [FaultSchedule.add_partial_faults]),
     "resident-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
+    "sort-faultless": (ScenarioGenerator, []),
+    "sort-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
     "tasks-faultless": (TaskScenarioGenerator, []),
     "tasks-mixed": (
         TaskScenarioGenerator,
@@ -77,7 +79,8 @@ class LocalCheck:
             add_faults(schedule)
         if profile == "rapid":
             limits = ScenarioLimits(limits.max_clone_count, max_image_mib=4, burst_probability=0.8)
-        limits = replace(limits, uses_resident_parents=profile.startswith("resident"))
+        elif profile.startswith(("resident", "sort")):
+            limits = replace(limits, map_kind=profile.partition("-")[0])
         client.record_event("settings", **_get_settings(options))
         end_time = time.monotonic() + options.episode_seconds
         try:

@@ -26,6 +26,19 @@ print while <INPUT>;
 """
 RESIDENT_COMMAND = ("perl", "-e", RESIDENT_SCRIPT, "{}")
 
+# Aligns read number n at a position that n determines. Many reads share each position.
+POSITION_COUNT = 5003
+POSITION_STEP = 1237
+ALIGNER_SCRIPT = rf"""
+open(INPUT, "<", $ARGV[0]) or die;
+print "\@SQ\tSN:chr1\tLN:{GENOME_LENGTH}\n";
+while (<INPUT> =~ /^>(read(\d+))/) {{
+  $position = 1 + $2 * {POSITION_STEP} % {POSITION_COUNT};
+  chomp($bases = <INPUT>);
+  print "$1\t0\tchr1\t$position\t60\t{READ_LENGTH}M\t*\t0\t0\t$bases\t*\n";
+}}
+"""
+
 
 @dataclass(frozen=True)
 class MapScenario:
@@ -34,6 +47,7 @@ class MapScenario:
     command: list[str]
     is_piped: bool
     expected_output: bytes
+    is_bam: bool = False  # expected_output then has its records as SAM.
 
 
 def draw_map_scenario(generator: random.Random, max_clone_count: int) -> MapScenario:
@@ -73,6 +87,24 @@ def draw_resident_scenario(
         command=[],
         is_piped=generator.random() < 0.4,
         expected_output=b"".join(line + b"\n" for line in itertools.chain(*lanes)),
+    )
+
+
+def draw_sort_scenario(generator: random.Random, max_clone_count: int) -> MapScenario:
+    """The output is sorted by position, and reads of one position keep their order."""
+    record_count = round(draw_log_uniform(generator, 1000, LARGE_RECORD_COUNT))
+    lines = _draw_lines(generator, record_count)
+    order = sorted((1 + i * POSITION_STEP % POSITION_COUNT, i) for i in range(record_count))
+    row = b"read%d\t0\tchr1\t%d\t60\t%dM\t*\t0\t0\t%s\t*\n"
+    return MapScenario(
+        inputs=[[_encode_lines(generator, lines)]],
+        options=[f"--clones={generator.randint(1, max_clone_count)}", "--sort"],
+        command=["perl", "-e", ALIGNER_SCRIPT, "{}"],
+        is_piped=False,
+        expected_output=b"".join(
+            row % (index, position, READ_LENGTH, lines[2 * index + 1]) for position, index in order
+        ),
+        is_bam=True,
     )
 
 

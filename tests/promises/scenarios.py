@@ -20,7 +20,7 @@ class ScenarioLimits:
     max_clone_count: int
     max_image_mib: int
     burst_probability: float = 0.1
-    uses_resident_parents: bool = False
+    map_kind: str = ""  # "resident" or "sort" replaces all jobs with such `flockfork map` jobs.
 
 
 def draw_log_uniform(generator: random.Random, low: float, high: float) -> float:
