@@ -9,6 +9,7 @@
 
 #include "base/condition_variable.h"
 #include "store/cancelable_callback.h"
+#include "store/etcd_requests.h"
 #include "store/etcd_watcher.h"
 #include "store/host_catalog.h"
 #include "store/schema.h"
@@ -31,9 +32,10 @@ class HostDirectory::View {
     lock.Release();  // The watch's destructor waits for ApplyUpdate.
   }
 
-  absl::StatusOr<std::vector<proto::HostRecord>> GetLiveHosts(TimePoint deadline) {
+  absl::StatusOr<std::vector<proto::HostRecord>> GetLiveHosts(TimePoint deadline,
+                                                              int64_t min_revision = 1) {
     const absl::MutexLock lock(&mutex_);
-    FF_RETURN_IF_ERROR(WaitForSnapshot(deadline));
+    FF_RETURN_IF_ERROR(WaitForSnapshot(deadline, min_revision));
     std::vector<proto::HostRecord> records;
     records.reserve(hosts_.size());
     for (const auto& [name, record] : hosts_) {
@@ -96,11 +98,13 @@ class HostDirectory::View {
         etcd_.GetWatcher().WatchPrefix(kDirectoryPrefix, std::bind_front(&View::ApplyUpdate, this));
   }
 
-  absl::Status WaitForSnapshot(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+  absl::Status WaitForSnapshot(TimePoint deadline, int64_t min_revision = 1)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     KeepWatching();
     ++waiter_count_;
     const bool has_snapshot = updated_.WaitUntil(
-        mutex_, deadline, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return revision_ != 0; });
+        mutex_, deadline,
+        [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return revision_ >= min_revision; });
     --waiter_count_;
     if (has_snapshot) return absl::OkStatus();
     return absl::UnavailableError(
@@ -175,6 +179,18 @@ HostDirectory::~HostDirectory() = default;
 
 absl::StatusOr<std::vector<proto::HostRecord>> HostDirectory::GetLiveHosts(TimePoint deadline) {
   return view_->GetLiveHosts(deadline);
+}
+
+absl::StatusOr<std::vector<proto::HostRecord>> HostDirectory::GetCurrentLiveHosts(
+    TimePoint deadline) {
+  etcd::RangeRequest request = MakePrefixRead(kLiveHostPrefix);
+  request.set_keys_only(true);
+  FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range, etcd_.ReadRange(request, deadline));
+  int64_t min_revision = 1;
+  for (const etcd::KeyValue& entry : range.entries()) {
+    min_revision = std::max(min_revision, entry.mod_revision());
+  }
+  return view_->GetLiveHosts(deadline, min_revision);
 }
 
 absl::StatusOr<proto::HostReference> HostDirectory::FindLiveHost(const std::string& name,

@@ -28,6 +28,9 @@ class HostDirectory {
   // Sorted by name; includes draining hosts. Blocks only if there is no view yet.
   absl::StatusOr<std::vector<proto::HostRecord>> GetLiveHosts(TimePoint deadline);
 
+  // GetLiveHosts from a view that has every record written before the call, such as a drain.
+  absl::StatusOr<std::vector<proto::HostRecord>> GetCurrentLiveHosts(TimePoint deadline);
+
   // Returns Unavailable if the host `name` is down.
   absl::StatusOr<proto::HostReference> FindLiveHost(const std::string& name, TimePoint deadline);
 

@@ -4,6 +4,7 @@
 
 #include "proto/index.pb.h"
 #include "store/etcd_requests.h"
+#include "store/etcd_watcher.h"
 #include "store/host_catalog.h"
 #include "store/host_directory.h"
 #include "store/schema.h"
@@ -64,6 +65,24 @@ TEST_F(HostRegistryTest, ListingsReturnTheCurrentPlatform) {
   EXPECT_EQ(GetValue(directory_.GetLiveHosts(deadline_)).at(0).platform(), "platform 2");
   EXPECT_EQ(GetValue(catalog_.ListHosts(deadline_)).at(0).record.platform(), "platform 2");
   EXPECT_EQ(GetValue(catalog_.CountLiveHosts(deadline_)), 1);
+}
+
+TEST_F(HostRegistryTest, CurrentListingWaitsForAWatchThatLacksADrain) {
+  const auto registry = GetValue(Register(1));
+  ASSERT_OK(directory_.GetCurrentLiveHosts(deadline_).status());
+  std::atomic<bool> is_stalled = false;
+  std::atomic<bool> is_released = false;
+  // Stalls the thread that also delivers the directory's events.
+  const auto watch = etcd_.GetClient().GetWatcher().WatchPrefix("/other", [&](const WatchUpdate&) {
+    is_stalled = true;
+    EXPECT_TRUE(WaitUntil([&] { return is_released.load(); }));
+  });
+  ASSERT_TRUE(WaitUntil([&] { return is_stalled.load(); }));
+  ASSERT_OK(catalog_.SetDraining("host0", true, deadline_));
+  EXPECT_FALSE(GetValue(directory_.GetLiveHosts(deadline_)).at(0).is_draining());
+  EXPECT_FALSE(directory_.GetCurrentLiveHosts(Clock::now() + 100ms).ok());
+  is_released = true;
+  EXPECT_TRUE(GetValue(directory_.GetCurrentLiveHosts(deadline_)).at(0).is_draining());
 }
 
 TEST_F(HostRegistryTest, DrainSurvivesARestart) {

@@ -1,5 +1,7 @@
 #include "cluster/placement/live_placement.h"
 
+#include <future>
+
 #include "base/status.h"
 #include "cluster/launch/parent_history.h"
 #include "store/fork_store.h"
@@ -9,10 +11,12 @@ namespace flockfork {
 
 absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
                                            const PlacementRequest& request, TimePoint deadline) {
-  // Starts the read of the host list, which then overlaps the next one.
+  // Starts the read of the host list, which then overlaps the next ones.
   const HostDirectory::Subscription subscription = context.hosts.Subscribe([] {});
+  auto host_read =
+      std::async(std::launch::async, [&] { return context.hosts.GetCurrentLiveHosts(deadline); });
   FF_ASSIGN_OR_RETURN(const auto clone_counts, context.forks.CountClonesPerHost(deadline));
-  FF_ASSIGN_OR_RETURN(const auto live_hosts, context.hosts.GetLiveHosts(deadline));
+  FF_ASSIGN_OR_RETURN(const auto live_hosts, host_read.get());
   const auto is_this_host_draining = [&](const proto::HostRecord& record) {
     return record.is_draining() && record.host().name() == context.this_host.name();
   };
