@@ -147,7 +147,9 @@ class MapJob:
         return json.loads((self.directory / "report.json").read_text())
 
     def read_task_record_counts(self) -> list[int]:
-        return [row["record_count"] for row in self.read_report()["slices"]]
+        record_counts = [row["record_count"] for row in self.read_report()["slices"]]
+        assert len(record_counts) > 1, "the input was not cut"
+        return record_counts
 
     def read_first_task_log(self, pool: LocalPool) -> str:
         """Returns the log of the clone that ran the first task."""

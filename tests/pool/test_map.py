@@ -96,8 +96,9 @@ def test_interleaved_mates_stay_paired(shared_pool, tmp_path, index_directory, n
     if name != "minimap2":
         command = [word for word in command if word not in ("-U", "{}")]
         command += ["-p" if name == "bwa" else "--interleaved", "{}"]
-    job = MapJob(tmp_path, command, (records,))
+    job = MapJob(tmp_path, command + ["-K30000"] * (name == "bwa"), (records,))
     job.run_map(shared_pool)
+    assert sum(job.read_task_record_counts()) == len(records)
     job.assert_tasks_equal_standalone_runs()
     flags = [int(line.split("\t")[1]) for line in job.read_output_lines() if line[0] != "@"]
     assert all(flag & 1 for flag in flags)

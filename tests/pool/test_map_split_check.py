@@ -61,7 +61,10 @@ def test_refusal_shows_first_difference_and_can_be_overridden(shared_pool, tmp_p
     records = [f"@read{index}/1\n{'A' * 10000}\n+\n{'I' * 10000}\n" for index in range(3)]
     job = MapJob(tmp_path, FOOTER_COMMAND, (records,))
     expected_lines = ["only whole:    line 6: total 5", "only in parts: line 3: total 2"]
+    earlier_fork_ids = list_fork_ids(shared_pool)
     assert_refusal(shared_pool, job, SPLIT_REFUSAL, *expected_lines)
+    (fork_id,) = list_fork_ids(shared_pool) - earlier_fork_ids
+    wait_until(lambda: shared_pool.read_json("inspect", fork_id)["phase"] == "finished")
     job.run_map(shared_pool, "--allow-split-dependence")
     assert job.read_output_lines() == ["@read0/1", "@read1/1", "total 2", "@read2/1", "total 1"]
 
