@@ -99,7 +99,7 @@ class Peer:
             decoder = subprocess.Popen(
                 ["pzstd", "-dq"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, pipesize=PIPE_BYTES
             )
-            output_bytes = executor.submit(write_outputs, connections, decoder)
+            download = executor.submit(write_outputs, connections, decoder)
             checksum = executor.submit(compute_record_checksum, decoder, has_header=False)
             pieces = cut_pieces(self.read_paths, pair_count)
             uploads = [
@@ -108,7 +108,8 @@ class Peer:
             ]
             for upload in uploads:
                 upload.result()
-        return {"checksum": checksum.result(), "compressed_output_bytes": output_bytes.result()}
+            output_bytes = download.result()
+        return {"checksum": checksum.result(), "compressed_output_bytes": output_bytes}
 
     def measure_floors(self, compressed_output_bytes: int) -> JsonObject:
         """Uses the pieces that run_job has left on the hosts."""
