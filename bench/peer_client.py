@@ -12,7 +12,6 @@ import socket
 import statistics
 import subprocess
 import tempfile
-import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
@@ -36,6 +35,19 @@ def connect_peer(address: str, operation: Operation) -> contextlib.closing[Frame
         raise BenchmarkError(f"{address}:{PORT}: {error}; start peer_server.py there") from error
     connection.send_frame(operation.value)
     return contextlib.closing(connection)
+
+
+def call_hosts(
+    addresses: Sequence[str], operation: Operation, function: Callable[[FrameConnection], Value]
+) -> list[Value]:
+    """Runs `operation` on all `addresses` at the same time."""
+
+    def call_host(address: str) -> Value:
+        with connect_peer(address, operation) as connection:
+            return function(connection)
+
+    with ThreadPoolExecutor(len(addresses)) as executor:
+        return list(executor.map(call_host, addresses))
 
 
 def cut_pieces(read_paths: Sequence[Path], pair_count: int) -> Iterator[list[bytes]]:
@@ -113,13 +125,11 @@ class Peer:
 
     def measure_floors(self, compressed_output_bytes: int) -> JsonObject:
         """Uses the pieces that run_job has left on the hosts."""
-        self._call_all(Operation.DECOMPRESS_PIECE, FrameConnection.receive_frame)
-        sent_bytes = self._call_all(Operation.RECEIVE_PROBE, FrameConnection.send_probe)
-        received_bytes = self._call_all(Operation.SEND_PROBE, FrameConnection.receive_probe)
-        replies = self._call_all(Operation.TIME_ALIGNMENT, FrameConnection.receive_frame)
+        call_hosts(self.addresses, Operation.DECOMPRESS_PIECE, FrameConnection.receive_frame)
+        outbound_rate = self._measure_link(Operation.RECEIVE_PROBE, FrameConnection.send_probe)
+        inbound_rate = self._measure_link(Operation.SEND_PROBE, FrameConnection.receive_probe)
+        replies = call_hosts(self.addresses, Operation.TIME_ALIGNMENT, FrameConnection.receive_frame)
         seconds = [float(reply) for reply in replies]
-        outbound_rate = sum(sent_bytes) / PROBE_SECONDS
-        inbound_rate = sum(received_bytes) / PROBE_SECONDS
         input_bytes = sum(path.stat().st_size for path in self.read_paths)
         return {
             "floor_seconds": {
@@ -133,16 +143,9 @@ class Peer:
             "input_bytes": input_bytes,
         }
 
-    def _call_all(
-        self, operation: Operation, function: Callable[[FrameConnection], Value]
-    ) -> list[Value]:
-        """Runs `operation` on all hosts at the same time."""
-        barrier = threading.Barrier(len(self.addresses))
-
-        def call_host(address: str) -> Value:
-            barrier.wait()
-            with connect_peer(address, operation) as connection:
-                return function(connection)
-
-        with ThreadPoolExecutor(len(self.addresses)) as executor:
-            return list(executor.map(call_host, self.addresses))
+    def _measure_link(self, operation: Operation, probe: Callable[[FrameConnection], int]) -> float:
+        """Returns the best bytes per second of several probes: a low rate raises the floor."""
+        return max(
+            sum(call_hosts(self.addresses[::step], operation, probe)) / PROBE_SECONDS
+            for step in (1, 2, 4, 8)
+        )
