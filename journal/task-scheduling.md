@@ -23,6 +23,12 @@ A fixed limit on undelivered output must cover a hung task, which is gigabytes, 
 it. A small limit on deliverable output stops every worker just after a late task has released the outputs behind it.
 The limit is therefore 64 MiB above the largest amount that has ever waited behind a task, up to the window.
 
+That limit oscillated on 64 real hosts, where the submitting host consumes more slowly than they align. All workers
+stopped at the limit, their 128 running tasks added a gigabyte, and all started again together once that had drained. The
+consumer then waited for their outputs, about four times in a job. Each free slot now adds one median output to the limit,
+so each received output starts one task, and the largest backlog stays the same. A simulated job whose consumer needs
+60 s took 100 s before, and takes less than 63 s.
+
 ## Crashes
 
 Only the clone's daemon knows whether a process failed by itself, and which tasks it held, so it reports that. A broken

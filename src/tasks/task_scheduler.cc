@@ -147,8 +147,16 @@ bool TaskScheduler::HasOutputSpace(uint64_t task_id, const OutputBacklog& backlo
   if (backlog.is_storage_full) return false;
   if (window_bytes_ == 0 || tasks_.at(task_id).run_count > 0) return true;
   // A late task makes all outputs behind it ready at once. That must not stop the workers.
-  return backlog.ready_bytes + backlog.blocked_bytes <
-         std::min(window_bytes_, peak_blocked_bytes_ + kMaxReadyBytes);
+  uint64_t limit_bytes = peak_blocked_bytes_ + kMaxReadyBytes;
+  // A finished run adds as much to the limit as to the backlog, so each output that a slow consumer
+  // receives starts one task. Otherwise all workers would stop together, and then the consumer.
+  const uint64_t backlog_bytes = backlog.ready_bytes + backlog.blocked_bytes;
+  for (const auto& [worker_id, worker] : workers_) {
+    if (backlog_bytes < limit_bytes) break;
+    const size_t run_count = std::min<size_t>(worker.runs.size(), worker.slot_count);
+    limit_bytes += (worker.slot_count - run_count) * median_.output_bytes;
+  }
+  return backlog_bytes < std::min(window_bytes_, limit_bytes);
 }
 
 bool TaskScheduler::IsEligible(const Worker& worker, const Task& task,

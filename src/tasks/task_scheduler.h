@@ -59,7 +59,7 @@ class TaskScheduler {
     uint32_t run_count = 0;
   };
 
-  // With a window, no new task starts while the consumer is this far behind.
+  // With a window, the consumer can be this far behind, plus one output for each slot.
   static constexpr uint64_t kMaxReadyBytes = uint64_t{64} << 20;
 
   // No new task starts while the backlog has `window_bytes`. 0 means no limit.

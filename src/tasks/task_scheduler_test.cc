@@ -67,7 +67,7 @@ class SimulatedJob : public TaskScheduler::Listener {
       blocked_ids_.erase(blocked_ids_.begin());
       ready_bytes_ += kTaskBytes;
     }
-    if (!is_consumer_stalled) ready_bytes_ = 0;
+    ready_bytes_ -= std::min(ready_bytes_, consumed_bytes_per_step);
     const OutputBacklog backlog{ready_bytes_, blocked_ids_.size() * kTaskBytes};
     peak_backlog_bytes = std::max(peak_backlog_bytes, backlog.ready_bytes + backlog.blocked_bytes);
     scheduler_.StartRuns(backlog, now_);
@@ -86,7 +86,7 @@ class SimulatedJob : public TaskScheduler::Listener {
   std::mt19937 random;
   std::vector<double> task_seconds;
   std::set<uint64_t> crashing_ids;
-  bool is_consumer_stalled = false;
+  uint64_t consumed_bytes_per_step = UINT64_MAX;
 
   std::set<uint64_t> finished_ids;
   std::set<uint64_t> cancelled_ids;
@@ -204,9 +204,16 @@ TEST(TaskSchedulerTest, ExpensiveLastEighthCostsNoMoreThanShuffledTasks) {
 
 TEST(TaskSchedulerTest, StalledConsumerStopsNewTasksFarBelowTheWindow) {
   SimulatedJob job({.host_count = 4});
-  job.is_consumer_stalled = true;
+  job.consumed_bytes_per_step = 0;
   for (int step = 0; step < 5000; ++step) job.RunStep();
   EXPECT_LE(job.peak_backlog_bytes, TaskScheduler::kMaxReadyBytes + 16 * kTaskBytes);
+}
+
+TEST(TaskSchedulerTest, SlowConsumerNeverWaitsForOutputs) {
+  SimulatedJob job({});
+  std::ranges::fill(job.task_seconds, 1.0);  // No output waits for an earlier one.
+  job.consumed_bytes_per_step = kTaskBytes;
+  EXPECT_LT(job.RunUntilShare(1), 1.05 * 3000 * kStepSeconds);
 }
 
 TEST(TaskSchedulerTest, RandomFaultsYieldOneOutcomeForEachTask) {
@@ -225,10 +232,10 @@ TEST(TaskSchedulerTest, RandomFaultsYieldOneOutcomeForEachTask) {
       if (event == 2) job.ReconnectHost(job.PickHost());
       if (event == 3) job.RemoveHost(job.PickHost());
       if (event == 0 || event == 3) job.AddHost();
-      if (event == 4) job.is_consumer_stalled = !job.is_consumer_stalled;
+      if (event == 4) job.consumed_bytes_per_step = ~job.consumed_bytes_per_step;
       job.RunStep();
     }
-    job.is_consumer_stalled = false;
+    job.consumed_bytes_per_step = UINT64_MAX;
     job.RunUntilShare(1);
     ASSERT_EQ(job.finished_ids.size(), options.task_count);
     ASSERT_EQ(job.cancelled_ids, job.crashing_ids);
