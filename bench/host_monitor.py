@@ -51,14 +51,14 @@ def read_thread_ticks() -> Counter[ThreadKey]:
     return ticks
 
 
-def describe_step(start: HostSample, end: HostSample) -> str:
-    """Returns "received MB/s, sent MB/s, busy cores"."""
+def describe_step(start: HostSample, end: HostSample) -> tuple[int, int, float]:
+    """Returns the received MB/s, the sent MB/s and the busy cores."""
     seconds = end.time - start.time
     ticks = end.ticks_by_state - start.ticks_by_state
     busy_seconds = (ticks.total() - ticks["idle"] - ticks["iowait"]) / TICKS_PER_SECOND
     received_rate = (end.received_bytes - start.received_bytes) / 1e6 / seconds
     sent_rate = (end.sent_bytes - start.sent_bytes) / 1e6 / seconds
-    return f"{received_rate:.0f} {sent_rate:.0f} {busy_seconds / seconds:.1f}"
+    return round(received_rate), round(sent_rate), round(busy_seconds / seconds, 1)
 
 
 def convert_to_seconds(ticks: Counter[str]) -> dict[str, float]:

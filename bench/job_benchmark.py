@@ -69,8 +69,8 @@ class JobBenchmark:
                 arguments = [f"--parent={self._options.parent or self._own_parent_name}"]
             figures = monitor_job(lambda: self._run_map(arguments))
         self._update_reference(figures)
-        if "job_seconds" in figures and (floors := self._reference.get("floor_seconds")):
-            figures["floor_seconds"] = floors
+        if "job_seconds" in figures and "floor_seconds" in self._reference:
+            floors = figures["floor_seconds"] = self._reference["floor_seconds"]
             figures["floor_ratio"] = figures["job_seconds"] / max(floors.values())
         if not self._options.details:
             figures.pop("timeline", None)
@@ -82,6 +82,11 @@ class JobBenchmark:
             raise BenchmarkError(f"the output's checksum is {checksum}, expected {expected}")
         for name in figures.keys() & {"checksum", "compressed_output_bytes", "floor_seconds"}:
             self._reference[name] = figures[name]
+        # A job can receive faster than the probe did, which proves a lower floor.
+        peak_rate = 1e6 * max((step[0] for step in figures.get("timeline", ())), default=0)
+        if peak_rate and (floors := self._reference.get("floor_seconds")):
+            output_seconds = self._reference["compressed_output_bytes"] / peak_rate
+            floors["output"] = min(floors["output"], output_seconds)
         self._reference_path.write_text(json.dumps(self._reference))
 
     def _create_peer(self) -> Peer:

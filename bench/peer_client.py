@@ -128,7 +128,9 @@ class Peer:
         call_hosts(self.addresses, Operation.DECOMPRESS_PIECE, FrameConnection.receive_frame)
         outbound_rate = self._measure_link(Operation.RECEIVE_PROBE, FrameConnection.send_probe)
         inbound_rate = self._measure_link(Operation.SEND_PROBE, FrameConnection.receive_probe)
-        replies = call_hosts(self.addresses, Operation.TIME_ALIGNMENT, FrameConnection.receive_frame)
+        replies = call_hosts(
+            self.addresses, Operation.TIME_ALIGNMENT, FrameConnection.receive_frame
+        )
         seconds = [float(reply) for reply in replies]
         input_bytes = sum(path.stat().st_size for path in self.read_paths)
         return {
