@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, wait_until
+from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path, wait_until
 from map_jobs import ALIGNERS, READ_COUNT, MapJob, generate_reads, get_aligner_command
 
 MATES = generate_reads()
@@ -284,3 +284,18 @@ def test_top_shows_progress_and_report_shows_lost_and_repeated_tasks(create_pool
     assert report["repeated_task_count"] > 0
     wait_until(lambda: f"Completed tasks: {report['task_count']}." in read_page())
     assert "class='task lost'" in read_page() and "class='task repeated'" in read_page()
+
+
+def test_heap_layout_depends_on_neither_input_path_nor_residence(client):
+    """Hosts reuse an earlier parent's pages only if the index has the same offset in them."""
+    command = [get_guest_path("heap_offset"), "{}"]
+    parent = client.start_ready_parent(command=command)
+    outputs = [client.start_job("--allow-split-dependence").communicate()[0]]
+    parent.terminate()
+    for name in ("a", "a" * 40, "a" * 200):
+        shutil.copy(client.directory / "reads.fq.gz", client.directory / name)
+        arguments = ("--clones=1", f"--input={name}", "--output=-", "--allow-split-dependence")
+        job = client.pool.start_command("map", *arguments, "--", *command, **client.options)
+        outputs.append(job.communicate()[0])
+    assert all(outputs)
+    assert len({offset for output in outputs for offset in output.split()}) == 1

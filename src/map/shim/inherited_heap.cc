@@ -7,6 +7,7 @@
 
 #include "base/next_definition.h"
 #include "base/page.h"
+#include "map/shim/private_heap.h"
 
 namespace flockfork {
 namespace {
@@ -45,6 +46,7 @@ void RetainInheritedBlocks() {
 extern "C" {
 
 void free(void* pointer) noexcept {
+  if (IsPrivateBlock(pointer)) return;
   const PageFlag* const flag = FindPageFlag(pointer);
   if (pointer != nullptr && (flag == nullptr || *flag)) GetNextDefinition<free>(__func__)(pointer);
 }
@@ -52,6 +54,7 @@ void free(void* pointer) noexcept {
 void* malloc(size_t size) noexcept {
   // dlsym frees the text of its previous error, so a first lookup inside free could recurse.
   GetNextDefinition<free>("free");
+  if (void* const block = AllocatePrivateBlock(size)) return block;
   return RecordAllocation(GetNextDefinition<malloc>(__func__)(size));
 }
 
@@ -60,6 +63,7 @@ void* calloc(size_t count, size_t size) noexcept {
 }
 
 void* realloc(void* pointer, size_t size) noexcept {
+  if (IsPrivateBlock(pointer)) return CopyPrivateBlock(pointer, size);
   return RecordAllocation(GetNextDefinition<realloc>(__func__)(pointer, size));
 }
 

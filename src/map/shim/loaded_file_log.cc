@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "map/resident/file_log_format.h"
+#include "map/shim/private_heap.h"
 
 namespace flockfork {
 namespace {
@@ -39,6 +40,7 @@ void WaitForNextClockTick(int64_t change_time_ns) {
 absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {
   static const char* const log_path = std::getenv(kFileLogVariable);
   if (log_path == nullptr || (flags & O_PATH) != 0) return absl::OkStatus();
+  const PrivateHeapScope private_heap;
   const std::optional<FileVersion> version = ReadFileVersion(directory_fd, path);
   if (!version.has_value()) return absl::OkStatus();
   const std::string absolute_path = GetAbsolutePath(directory_fd, path);

@@ -18,6 +18,7 @@
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/output_guard.h"
 #include "map/shim/pipe_guard.h"
+#include "map/shim/private_heap.h"
 #include "map/shim/shared_segments.h"
 #include "map/worker/worker.h"
 
@@ -63,6 +64,7 @@ Shim* Shim::GetInstance() {
   // Created on first use, which can precede this library's constructors. Never destroyed, because
   // the program can open files while it exits.
   static Shim* const instance = []() -> Shim* {
+    const PrivateHeapScope private_heap;
     std::optional<ShimConfig> config = ImportShimConfig();
     return config.has_value() ? new Shim(*std::move(config)) : nullptr;
   }();
