@@ -6,7 +6,7 @@
 namespace flockfork {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Removal, id, path)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskFile, path, encoded_content)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskFile, path, encoded_content, replaces_host_file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files, log_tail)
 
 namespace {

@@ -24,8 +24,9 @@ struct Removal {
 
 // A file that a task has written.
 struct TaskFile {
-  std::string path;             // Absolute, on the clone's host.
-  std::string encoded_content;  // A result of TaskOutputEncoder.
+  std::string path;                 // Absolute, on the clone's host.
+  std::string encoded_content;      // A result of TaskOutputEncoder.
+  bool replaces_host_file = false;  // A plain run would have overwritten a file at `path`.
 };
 
 struct TaskOutput {

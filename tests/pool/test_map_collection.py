@@ -85,7 +85,19 @@ def test_resident_parent_with_file_open_at_fork_point(shared_pool, tmp_path, mod
     finally:
         parent.terminate()
         parent.communicate()
+    assert (tmp_path / "result").read_text() == "a"
     assert_files_equal_standalone_runs(job, ["result"])
+
+
+def test_replaced_files_of_an_earlier_run_are_renamed(shared_pool, tmp_path):
+    script = "echo new > truncated; echo new > part; mv part replaced; echo new >> appended"
+    job = create_job(tmp_path, format_shell_call(script))
+    for name in ("truncated", "replaced", "appended"):
+        (tmp_path / name).write_text("earlier")
+    job.run_map(shared_pool, OPTION)
+    names = {path.name for path in tmp_path.iterdir()} - JOB_FILE_NAMES
+    assert names == {"truncated.stale", "replaced.stale", "appended"}
+    assert {(tmp_path / name).read_text() for name in names} == {"earlier"}
 
 
 def test_files_of_crashed_runs_are_discarded(shared_pool, tmp_path):

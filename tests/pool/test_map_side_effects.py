@@ -96,6 +96,25 @@ def test_star_files_of_an_earlier_sample_are_renamed(shared_pool, tmp_path, star
         assert (tmp_path / f"{name}.stale").read_text() == "earlier"
 
 
+@pytest.mark.parametrize("options", [[], ["--collect-directory=parts"]])
+def test_resident_star_leaves_no_stale_files(shared_pool, tmp_path, star_command, options):
+    job = MapJob(tmp_path, star_command, READS)
+    names = ("Log.final.out", "SJ.out.tab")
+    for name in names:
+        (tmp_path / name).write_text("earlier")
+    parent = shared_pool.start_command("serve", tmp_path.name, "--", *job.command, cwd=tmp_path)
+    try:
+        assert parent.stdout.readline() == "ready\n"
+        arguments = job.format_arguments(f"--parent={tmp_path.name}", "--host=host1", *options)
+        shared_pool.run_command(*arguments[: arguments.index("--")], cwd=tmp_path)
+    finally:
+        parent.terminate()
+        parent.communicate()
+    for name in names:
+        assert not (tmp_path / name).exists()
+        assert (tmp_path / f"{name}.stale").read_text() == "earlier"
+
+
 # STAR has one segment for the genome and one for the count of its users.
 @pytest.mark.parametrize(("mode", "expected_count"), [("LoadAndRemove", 0), ("LoadAndKeep", 2)])
 def test_star_shared_genome_remains_only_if_requested(

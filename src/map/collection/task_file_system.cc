@@ -137,6 +137,11 @@ absl::Status TaskFileSystem::ServeRequest() {
           "from mktemp -d",
           path.host_path.native()));
     }
+    const bool discards_content = request.kind == Kind::kRename ||
+                                  (request.kind == Kind::kOpen && (request.flags & O_TRUNC) != 0);
+    if (discards_content && !path.IsPrivate() && is_regular_file(path.host_path, ignored_error)) {
+      replaced_paths_.insert(path.host_path);
+    }
     // The parent's host may have a directory that this host lacks.
     create_directories(path.private_path.parent_path(), ignored_error);
   }
@@ -167,7 +172,7 @@ absl::StatusOr<std::vector<TaskFile>> TaskFileSystem::ReadFiles(size_t max_encod
     }
     FF_ASSIGN_OR_RETURN(std::string content, EncodeFile(entry->path(), max_encoded_bytes));
     max_encoded_bytes -= content.size();
-    files.push_back({path, std::move(content)});
+    files.push_back({path, std::move(content), replaced_paths_.contains(path)});
   }
   if (error) return absl::ErrnoToStatus(error.value(), "cannot list the files of a task");
   return files;

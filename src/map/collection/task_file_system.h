@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "base/file_delegation.h"
@@ -31,6 +32,7 @@ class TaskFileSystem {
 
   UniqueFd socket_;
   UniqueFd root_;
+  std::set<std::string> replaced_paths_;  // See TaskFile::replaces_host_file.
 };
 
 }  // namespace flockfork

@@ -187,6 +187,11 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 
   absl::Status ConsumeTaskFile(uint64_t task_index, const TaskFile& file) {
     if (merged_files_.NeedsTaskFiles()) return absl::OkStatus();  // They are merged in input order.
+    if (file.replaces_host_file && !IsSameFile(file.path, options_.output_path)) {
+      state_.UpdateValue([&file](JobProgress& progress) {
+        progress.side_effects.log_file_paths.insert(file.path);
+      });
+    }
     return collection_->WriteFile(task_index, file);
   }
 

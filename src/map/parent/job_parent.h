@@ -15,8 +15,8 @@ struct SideEffects {
   std::set<std::string> log_file_paths;
 };
 
-// The program that a job forks: its own, or a resident parent. The last three methods concern only
-// a job's own program. Thread-safe.
+// The program that a job forks: its own, or a resident parent. CheckProgram and KillProgram concern
+// only a job's own program. Thread-safe.
 class JobParent {
  public:
   virtual ~JobParent() = default;
@@ -27,8 +27,9 @@ class JobParent {
 
   // Fails once FinishProgram can no longer succeed.
   virtual absl::Status CheckProgram() { return absl::OkStatus(); }
-  // Lets the program end, and returns what its wrapper script writes afterwards.
-  virtual absl::StatusOr<std::string> FinishProgram(const SideEffects& /*effects*/) { return ""; }
+  // Renames stale log files. Lets a job's own program end, and returns what its wrapper script
+  // writes afterwards.
+  virtual absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) = 0;
   virtual void KillProgram() {}
 };
 

@@ -1,18 +1,42 @@
 #include "map/resident/remote_parent.h"
 
+#include <iostream>
+
+#include "map/output/stale_logs.h"
+
 namespace flockfork {
 
 absl::StatusOr<proto::ProgramDescription> RemoteParent::WaitForForkPoint() {
   FF_ASSIGN_OR_RETURN(const std::string response, CallParent({}));
   proto::ProgramDescription program;
-  if (program.ParseFromString(response)) return program;
-  return absl::DataLossError("the description of the resident parent " + name_ + " is malformed");
+  if (!program.ParseFromString(response)) {
+    return absl::DataLossError("the description of the resident parent " + name_ + " is malformed");
+  }
+  working_directory_ = program.working_directory();
+  return program;
 }
 
 absl::StatusOr<std::string> RemoteParent::ForkProgram(const map_protocol::ForkOrder& order) {
   proto::ParentCall call;
   call.set_fork_order(&order, sizeof order);
   return CallParent(std::move(call));
+}
+
+absl::StatusOr<std::string> RemoteParent::FinishProgram(const SideEffects& effects) {
+  if (effects.log_file_paths.empty()) return "";
+  proto::ParentCall call;
+  for (const std::string& path : effects.log_file_paths) {
+    call.add_log_file_paths((working_directory_ / path).native());
+  }
+  const absl::StatusOr<std::string> rename_error = CallParent(std::move(call));
+  if (!rename_error.ok()) {  // A job outlives its parent. The hosts can share the directory.
+    std::cerr << "flockfork: stale log files are renamed only on this host: "
+              << rename_error.status().message() << '\n';
+    FF_RETURN_IF_ERROR(RenameStaleLogFiles(working_directory_, effects.log_file_paths));
+  } else if (!rename_error->empty()) {
+    return absl::FailedPreconditionError(*rename_error);
+  }
+  return "";
 }
 
 absl::StatusOr<std::string> RemoteParent::CallParent(proto::ParentCall call) const {

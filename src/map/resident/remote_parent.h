@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "admin/admin_client.h"
 #include "map/parent/job_parent.h"
 
@@ -14,12 +16,14 @@ class RemoteParent : public JobParent {
 
   absl::StatusOr<proto::ProgramDescription> WaitForForkPoint() override;
   absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkOrder& order) override;
+  absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) override;
 
  private:
   absl::StatusOr<std::string> CallParent(proto::ParentCall call) const;
 
   const AdminClient client_;
   const std::string name_;
+  std::filesystem::path working_directory_;  // Set by WaitForForkPoint.
 };
 
 }  // namespace flockfork

@@ -8,6 +8,7 @@
 #include "admin/parents/parent_limits.h"
 #include "admin/parents/parent_listener.h"
 #include "base/procfs.h"
+#include "map/output/stale_logs.h"
 #include "map/parent/held_program.h"
 #include "map/resident/loaded_files.h"
 #include "map/stop_signals.h"
@@ -61,7 +62,13 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
   };
 
   absl::Status LoadProgram() {
-    FF_ASSIGN_OR_RETURN(const proto::ProgramDescription program, program_->WaitForForkPoint());
+    FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, program_->WaitForForkPoint());
+    std::error_code error;
+    program.set_working_directory(
+        std::filesystem::read_symlink(absl::StrCat("/proc/", program_->GetParentPid(), "/cwd"),
+                                      error)
+            .native());
+    if (error) return absl::ErrnoToStatus(error.value(), "cannot read the working directory");
     if (constexpr size_t kMaxBytes = kMaxParentResponseBytes - 64;
         program.ByteSizeLong() > kMaxBytes) {
       return absl::OutOfRangeError(absl::StrFormat(
@@ -83,6 +90,9 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
           "this command has protocol version %d, but the resident parent has %d; restart "
           "`flockfork serve`",
           call.version(), map_protocol::kVersion));
+    }
+    if (const auto& paths = call.log_file_paths(); !paths.empty()) {
+      return std::string(RenameStaleLogFiles("/", {paths.begin(), paths.end()}).message());
     }
     for (bool is_ready = false; !is_ready;) {
       if (stop_token.stop_requested()) return absl::CancelledError("the caller has ended");

@@ -47,6 +47,8 @@ std::vector<std::string> ListDetachedFiles() {
 
 absl::Status ReopenDetachedFiles() {
   for (const auto& [path, file] : GetFilesByPath()) {
+    // A first open with O_TRUNC would mark the parent's file as stale.
+    const UniqueFd private_copy(open(path.c_str(), O_WRONLY | O_CLOEXEC));
     FF_RETURN_IF_ERROR(WriteTextFile(path, file.content));
     for (const auto& [flags_and_offset, fds] : file.fds_by_flags_and_offset) {
       const UniqueFd new_fd(open(path.c_str(), flags_and_offset.first | O_CLOEXEC));
