@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <span>
 
+#include "transport/congestion/cross_traffic.h"
 #include "transport/congestion/link_usage.h"
 #include "transport/peer_group.h"
 #include "transport/wire/datagram.h"
@@ -29,7 +30,7 @@ struct Task {
 };
 
 // Every effect that the protocol has on the world. The daemon and the simulator implement it. No
-// method frames or calls back.
+// method blocks or calls back.
 class PeerIo {
  public:
   virtual ~PeerIo() = default;
@@ -39,6 +40,7 @@ class PeerIo {
                          size_t datagram_size) = 0;
   // What this host has sent, in all sessions, and its network interface has yet to transmit.
   virtual size_t GetSendQueueBytes() const = 0;
+  virtual InterfaceCounters ReadInterfaceCounters() = 0;
   virtual void SetMulticastMembership(bool is_member) = 0;
   virtual void SubmitTask(Task task) = 0;
   // Unique among all senders of a generation: a repeated ID would repeat nonces.

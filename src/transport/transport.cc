@@ -12,8 +12,10 @@
 #include "base/machine.h"
 #include "base/random.h"
 #include "base/status.h"
+#include "base/text_file.h"
 #include "transport/peer.h"
 #include "transport/runtime/event_loop.h"
+#include "transport/runtime/network_interface.h"
 #include "transport/runtime/udp_socket.h"
 #include "transport/runtime/wakeup_moderator.h"
 #include "transport/runtime/worker_pool.h"
@@ -28,6 +30,7 @@ constexpr uint32_t kMaxWriteWorkerCount = 8;
 // in bytes so that a server reads all of its members' reports, which are small, in each turn.
 constexpr size_t kMaxBytesPerTurn = 2 << 20;
 constexpr size_t kMinChargedBytes = 1 << 10;
+constexpr Duration kSendRetryInterval = 200us;
 
 // 239.0.0.0/8 is reserved for private use. Switches flood groups whose low 23 bits are below 256.
 uint32_t GetMulticastAddress(GenerationTag tag) { return 0xef400000 | (tag & 0x3fffff); }
@@ -70,8 +73,9 @@ class UdpSession;
 // All members but `options_` and `loop_` belong to the loop's thread.
 class UdpTransport final : public Transport {
  public:
-  UdpTransport(const TransportOptions& options, UdpSocket socket)
-      : options_(options), socket_(std::move(socket)) {}
+  UdpTransport(const TransportOptions& options, UdpSocket socket,
+               std::optional<std::string> interface_name)
+      : options_(options), interface_name_(std::move(interface_name)), socket_(std::move(socket)) {}
 
   absl::Status StartIoThread();
   absl::StatusOr<std::unique_ptr<Session>> OpenSession(SessionConfig config) override;
@@ -84,8 +88,12 @@ class UdpTransport final : public Transport {
   void ReadSocket(UdpSocket& socket);
   void HandleBatch(const ReceivedBatch& batch, bool is_multicast);
   EventLoop::Schedule PollSessions(TimePoint start_time);
+  InterfaceCounters ReadInterfaceCounters();
 
   const TransportOptions options_;
+  // Absent for a loopback interface, which has no queue, and if the address is on no interface.
+  const std::optional<std::string> interface_name_;
+  InterfaceCounters interface_counters_;
   UdpSocket socket_;
   Bytes receive_buffer_;
   // If this turn has left datagrams in a socket, the arrival time of the last one that it read.
@@ -205,6 +213,8 @@ class UdpSession final : public Session, private PeerIo {
 
   size_t GetSendQueueBytes() const override { return transport_.socket_.GetSendQueueBytes(); }
 
+  InterfaceCounters ReadInterfaceCounters() override { return transport_.ReadInterfaceCounters(); }
+
   void SetMulticastMembership(bool is_member) override {
     if (multicast_socket_) GetLoop().UnwatchDescriptor(multicast_socket_->GetFd());
     multicast_socket_.reset();
@@ -282,6 +292,15 @@ TransportCounters UdpTransport::GetCounters() const {
   return counters;
 }
 
+InterfaceCounters UdpTransport::ReadInterfaceCounters() {
+  if (!interface_name_) return {};
+  if (const auto table = ReadTextFile("/proc/thread-self/net/dev"); table.ok()) {
+    ParseInterfaceTotals(*table, *interface_name_, interface_counters_);
+  }
+  interface_counters_.protocol_sent_bytes = socket_.GetSentBytes();
+  return interface_counters_;
+}
+
 void UdpTransport::ReadSocket(UdpSocket& socket) {
   size_t charged_bytes = 0;
   TimePoint arrival_time;
@@ -301,6 +320,7 @@ void UdpTransport::ReadSocket(UdpSocket& socket) {
 void UdpTransport::HandleBatch(const ReceivedBatch& batch, bool is_multicast) {
   const TimePoint now = Clock::now();
   moderator_.RecordBytes(batch.bytes.size());
+  interface_counters_.protocol_received_bytes += batch.bytes.size();
   InboundDatagram datagram{
       .source = batch.source, .arrival_time = batch.arrival_time, .is_multicast = is_multicast};
   std::span<const std::byte> remaining_bytes = batch.bytes;
@@ -330,6 +350,9 @@ EventLoop::Schedule UdpTransport::PollSessions(TimePoint start_time) {
   for (const auto& [tag, session] : sessions_) {
     schedule.deadline = std::min(schedule.deadline, session->RunDueActions(input_time));
   }
+  if (socket_.RetryRefusedDatagrams()) {
+    schedule.deadline = std::min(schedule.deadline, Clock::now() + kSendRetryInterval);
+  }
   return schedule;
 }
 
@@ -341,15 +364,19 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::Create(const TransportOpti
   FF_ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::Bind(options.endpoint));
   TransportOptions actual_options = options;
   FF_ASSIGN_OR_RETURN(actual_options.endpoint, socket.GetLocalEndpoint());
+  const auto interface = FindNetworkInterface(options.endpoint.ipv4_address);
   if (options.mtu == 0) {
-    FF_ASSIGN_OR_RETURN(actual_options.mtu, GetInterfaceMtu(options.endpoint.ipv4_address));
+    FF_RETURN_IF_ERROR(interface.status());
+    actual_options.mtu = interface->mtu;
   }
   if (actual_options.mtu < kMinMtu) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "mtu=%d is below the minimum of %d bytes; raise the interface's MTU or transport.mtu",
         actual_options.mtu, kMinMtu));
   }
-  auto transport = std::make_unique<UdpTransport>(actual_options, std::move(socket));
+  auto transport = std::make_unique<UdpTransport>(
+      actual_options, std::move(socket),
+      interface.ok() && !interface->is_loopback ? std::optional(interface->name) : std::nullopt);
   FF_RETURN_IF_ERROR(transport->StartIoThread());
   return transport;
 }

@@ -85,6 +85,7 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
              {"probe", Workload::kProbe}});
   app.add_option("--server-link-factor", scenario.server_link_factor);
   app.add_option("--forks", scenario.fork_count)->check(CLI::Range(1, 16));
+  AddMilliseconds(app, "--first-fork-ms", scenario.first_fork_time);
   AddMilliseconds(app, "--fork-interval-ms", scenario.fork_interval);
   AddMilliseconds(app, "--open-interval-ms", scenario.open_interval);
   app.add_flag("--standby", scenario.has_standby);
@@ -101,6 +102,10 @@ void AddScenarioOptions(CLI::App& app, Scenario& scenario) {
   AddMilliseconds(app, "--server-jitter-ms", scenario.max_server_jitter);
   AddMilliseconds(app, "--dip-interval-ms", scenario.mean_dip_interval);
   AddMilliseconds(app, "--dip-ms", scenario.mean_dip_duration);
+  app.add_option("--outgoing-tcp", scenario.outgoing_tcp_count);
+  app.add_option("--incoming-tcp", scenario.incoming_tcp_count);
+  AddMilliseconds(app, "--tcp-start-ms", scenario.tcp_start_time);
+  AddMilliseconds(app, "--tcp-end-ms", scenario.tcp_end_time);
   AddMilliseconds(app, "--event-ms", scenario.event_time);
   AddMilliseconds(app, "--pause-ms", scenario.pause_duration);
   AddMilliseconds(app, "--timeout-ms", scenario.timeout);
@@ -140,6 +145,7 @@ nlohmann::ordered_json FormatFigures(const Figures& figures) {
           {"disturbed_finish_w", round(figures.disturbed_finish_time / figures.wire_time)},
           {"server_copies", round(figures.server_copies)},
           {"total_sent_copies", round(figures.total_sent_copies)},
+          {"tcp_copies", round(figures.tcp_copies)},
           {"standby_copies", round(figures.standby_copies)},
           {"sends_per_page", round(figures.sends_per_page)},
           {"median_received", round(figures.median_received_bytes)},

@@ -18,6 +18,7 @@ void Network::SendBatch(size_t source, std::span<const size_t> destinations, boo
                         std::span<const std::byte> bytes, size_t datagram_size) {
   Port& port = ports_[source];
   if (!port.is_connected) return;
+  port.interface_counters.protocol_sent_bytes += bytes.size();
   const auto batch = std::make_shared<Batch>(
       Batch{source, is_multicast, Bytes(bytes.begin(), bytes.end()), datagram_size});
   for (size_t index = 0; index * datagram_size < bytes.size(); ++index) {
@@ -35,6 +36,7 @@ void Network::SendBatch(size_t source, std::span<const size_t> destinations, boo
 void Network::CrossSwitch(std::span<const size_t> destinations,
                           const std::shared_ptr<const Batch>& batch) {
   Port& port = ports_[batch->source];
+  port.interface_counters.sent_bytes += batch->GetWireBytes();
   const TimePoint arrival_time = AddSendJitter(port, events_.GetTime()) + port.link.delay;
   const auto charged_host = std::ranges::find_if(
       destinations, [&](size_t host) { return ports_[host].link.is_queue_charged_to_sender; });
@@ -45,9 +47,39 @@ void Network::CrossSwitch(std::span<const size_t> destinations,
   }
 }
 
+void Network::SendSegment(size_t source, size_t destination, size_t size_bytes,
+                          const std::function<void(bool is_delivered)>& handle_feedback) {
+  Port& sender = ports_[source];
+  Port& receiver = ports_[destination];
+  const Duration delay = sender.link.delay + receiver.link.receive_delay;
+  const auto schedule_feedback = [=, this](Duration feedback_delay, bool is_delivered) {
+    // Without jitter, each new segment would take the queue space that the last one has freed.
+    const Duration jitter = std::chrono::microseconds(random_() % 1000);
+    events_.ScheduleEvent(events_.GetTime() + feedback_delay + jitter,
+                          [=] { handle_feedback(is_delivered); });
+  };
+  const auto enter_downlink = [=, this, &receiver] {
+    if (!EnqueueBatch(receiver, receiver.downlink,
+                      {size_bytes, [=] { schedule_feedback(delay, /*is_delivered=*/true); }})) {
+      schedule_feedback(receiver.link.queue_limit + delay, /*is_delivered=*/false);
+      return;
+    }
+    receiver.interface_counters.received_bytes += size_bytes;
+  };
+  const auto cross_switch = [=, this, &sender] {
+    sender.tcp_bytes -= size_bytes;
+    sender.interface_counters.sent_bytes += size_bytes;
+    events_.ScheduleEvent(events_.GetTime() + delay, enter_downlink);
+  };
+  sender.tcp_bytes += size_bytes;
+  if (EnqueueBatch(sender, sender.uplink, {size_bytes, cross_switch})) return;
+  sender.tcp_bytes -= size_bytes;
+  schedule_feedback(sender.link.queue_limit + 2 * delay, /*is_delivered=*/false);
+}
+
 size_t Network::GetSendQueueBytes(size_t host) const {
   const Port& port = ports_[host];
-  return GetQueueBytes(port, port.uplink) + port.charged_bytes;
+  return GetQueueBytes(port, port.uplink) - port.tcp_bytes + port.charged_bytes;
 }
 
 void Network::SetLink(size_t host, const LinkConfig& link) {
@@ -139,6 +171,8 @@ void Network::DeliverBatch(size_t destination, const std::shared_ptr<const Batch
     if (batch->lost_datagrams[index++] || DrawLoss(port)) continue;
     datagrams.insert(datagrams.end(), DrawBool(port.link.duplicate_fraction) ? 2 : 1, datagram);
   }
+  port.interface_counters.received_bytes += batch->GetWireBytes();
+  port.interface_counters.protocol_received_bytes += batch->bytes.size();
   port.receive(batch->source, datagrams, batch->is_multicast);
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "event_queue.h"
+#include "transport/congestion/cross_traffic.h"
 #include "transport/wire/datagram.h"
 
 namespace flockfork::simulator {
@@ -71,9 +72,11 @@ class Network {
     bool is_connected = true;
     uint64_t sent_bytes = 0;
     uint64_t received_bytes = 0;
+    InterfaceCounters interface_counters;
     Queue uplink;
     Queue downlink;
     size_t charged_bytes = 0;  // In other hosts' downlink queues.
+    size_t tcp_bytes = 0;      // In `uplink`. They belong to other sockets.
     Duration send_jitter{};
     TimePoint jitter_change_time;
     TimePoint last_departure_time;
@@ -86,6 +89,10 @@ class Network {
   // The batch crosses the source's uplink once, and the downlink of each of `destinations`.
   void SendBatch(size_t source, std::span<const size_t> destinations, bool is_multicast,
                  std::span<const std::byte> bytes, size_t datagram_size);
+
+  // Sends a TCP segment. `handle_feedback` runs when the sender would learn whether it has arrived.
+  void SendSegment(size_t source, size_t destination, size_t size_bytes,
+                   const std::function<void(bool is_delivered)>& handle_feedback);
 
   // What SIOCOUTQ would return on `host`.
   size_t GetSendQueueBytes(size_t host) const;

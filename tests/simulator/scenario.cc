@@ -4,8 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
 #include <vector>
+
+#include "tcp_flow.h"
 
 namespace flockfork::simulator {
 namespace {
@@ -43,7 +46,15 @@ class ScenarioRun {
 
   Figures RunForks() {
     for (size_t index = 0; index < forks_.size(); ++index) {
-      simulation_.ScheduleAt(index * scenario_.fork_interval, [this, index] { StartFork(index); });
+      simulation_.ScheduleAt(scenario_.first_fork_time + index * scenario_.fork_interval,
+                             [this, index] { StartFork(index); });
+    }
+    const size_t server = scenario_.clone_count + 1;
+    for (size_t index = 0; index < scenario_.outgoing_tcp_count; ++index) {
+      ScheduleTcpFlow(server, index % scenario_.clone_count);
+    }
+    for (size_t index = 0; index < scenario_.incoming_tcp_count; ++index) {
+      ScheduleTcpFlow(index % scenario_.clone_count, server);
     }
     if (scenario_.slow_rate_fraction) {
       LinkConfig& link = simulation_.GetPort(GetLastClone()).link;
@@ -145,6 +156,16 @@ class ScenarioRun {
         return SamplePages(ListPages(page_count_ * 9 / 10, page_count_), page_count_ / 400, seed);
     }
     return {};
+  }
+
+  void ScheduleTcpFlow(size_t source, size_t destination) {
+    TcpFlow& flow = tcp_flows_.emplace_back(
+        simulation_.GetNetwork(),
+        TcpFlow::Config{source, destination, scenario_.simulation.options.mtu});
+    simulation_.ScheduleAt(scenario_.tcp_start_time, [&flow] { flow.SendSegments(); });
+    if (scenario_.tcp_end_time) {
+      simulation_.ScheduleAt(*scenario_.tcp_end_time, [&flow] { flow.StopSending(); });
+    }
   }
 
   void ScheduleDip(size_t host) {
@@ -260,6 +281,9 @@ class ScenarioRun {
         .server_counters = counters};
     figures.sends_per_page =
         figures.server_copies / ToImageFraction(run.clones[0]->GetPages().GetSize() * kPageSize);
+    for (const TcpFlow& flow : tcp_flows_) {
+      figures.tcp_copies += ToImageFraction(flow.GetDeliveredBytes());
+    }
     std::vector<uint64_t> received_bytes;
     std::vector<double> clone_times;
     for (Participant* clone : SelectClones(run, /*is_disturbed=*/false)) {
@@ -292,6 +316,7 @@ class ScenarioRun {
   std::optional<Duration> link_reset_time_;
   Simulation simulation_;
   std::vector<ForkRun> forks_;
+  std::deque<TcpFlow> tcp_flows_;
 };
 
 }  // namespace

@@ -35,6 +35,7 @@ struct Scenario {
   // The capacity of the servers' links, as a multiple of the others'.
   double server_link_factor = 1;
   size_t fork_count = 1;
+  Duration first_fork_time{};
   Duration fork_interval{};
   // The clones' hosts join the first fork this far apart.
   Duration open_interval{};
@@ -63,6 +64,12 @@ struct Scenario {
   // a random time with the mean `mean_dip_duration`.
   std::optional<Duration> mean_dip_interval;
   Duration mean_dip_duration = 200ms;
+
+  // TCP connections from the first server's host to the clones' hosts in turn, and in reverse.
+  size_t outgoing_tcp_count = 0;
+  size_t incoming_tcp_count = 0;
+  Duration tcp_start_time{};
+  std::optional<Duration> tcp_end_time;
 
   // Hosts 0 to clone_count - 1 run the clones, and the next one is the standby.
   std::vector<LinkChange> link_changes;
@@ -94,6 +101,7 @@ struct Figures {
   // With headers, control messages and what the network has dropped.
   double server_sent_copies = 0;
   double total_sent_copies = 0;
+  double tcp_copies = 0;  // What the TCP connections have delivered.
   double standby_copies = 0;
   double median_received_bytes = 0;
   // The highest among the undisturbed clones' hosts.

@@ -145,6 +145,10 @@ size_t Participant::GetSendQueueBytes() const {
   return simulation_.network_.GetSendQueueBytes(host_);
 }
 
+InterfaceCounters Participant::ReadInterfaceCounters() {
+  return simulation_.GetPort(host_).interface_counters;
+}
+
 void Participant::SubmitTask(Task task) {
   const auto finish_at = [this](TimePoint time, Task task) {
     simulation_.ScheduleOnHost(host_, time, [this, task = std::move(task)]() mutable {

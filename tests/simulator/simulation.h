@@ -95,6 +95,7 @@ class Participant final : private PeerIo, private PageSink {
   void SendBatch(Endpoint destination, std::span<const std::byte> datagrams,
                  size_t datagram_size) override;
   size_t GetSendQueueBytes() const override;
+  InterfaceCounters ReadInterfaceCounters() override;
   void SetMulticastMembership(bool is_member) override { is_in_multicast_group_ = is_member; }
   void SubmitTask(Task task) override;
   SenderId GenerateSenderId() override;
@@ -159,6 +160,7 @@ class Simulation {
   static Endpoint GetEndpoint(size_t host) { return {static_cast<uint32_t>(host + 1), 1}; }
   static size_t GetHost(Endpoint endpoint) { return endpoint.ipv4_address - 1; }
   Duration GetElapsedTime() const { return events_.GetTime() - EventQueue::kStartTime; }
+  Network& GetNetwork() { return network_; }
   Network::Port& GetPort(size_t host) { return network_.GetPort(host); }
   std::mt19937_64& GetRandom() { return random_; }
 

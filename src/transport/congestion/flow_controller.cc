@@ -114,8 +114,8 @@ void FlowController::HandleFeedback(Endpoint endpoint, const proto::StreamFeedba
       kRepairBytesPerFeedback + kRepairBytesPerReceivedByte * (unique_bytes - member.unique_bytes));
   if (feedback.has_queue_delay_us()) {
     member.queue_delay = std::chrono::microseconds(feedback.queue_delay_us());
-    rate_controller_.AddRoundTripTime(
-        std::chrono::microseconds(ToWireTime(now) - feedback.echo_time_us()));
+    member.round_trip_time = std::chrono::microseconds(ToWireTime(now) - feedback.echo_time_us());
+    rate_controller_.AddRoundTripTime(member.round_trip_time);
     member.min_queue_delay =
         std::min(member.queue_delay, member.min_queue_delay.value_or(Duration::max()));
     const SentFrame* newest_frame = log_.FindFrame(feedback.end_sequence() - 1);
@@ -180,6 +180,12 @@ void FlowController::UpdateRate(const RateSample& local, TimePoint now) {
   // The start ignores the minority, to learn what the majority can take.
   rate_controller_.UpdateRate(rate_controller_.IsStarting() ? majority : slowest.first);
   UpdateMajorityRate(majority, slowest);
+  const double fair_rate =
+      cross_traffic_.fair_rate / static_cast<double>(1 + local.competition.stream_count);
+  rate_controller_.RaiseRate(
+      rate_floor_.UpdateFloor(fair_rate, expected_rate, majority.received_rate, local.interval));
+  median_round_trip_time_ = FindMedian(
+      reference_samples, [](const auto& sample) { return sample.second->round_trip_time; });
   LogInterval(majority, slowest.first);
 }
 
@@ -191,14 +197,14 @@ void FlowController::LogInterval(const RateSample& majority, const RateSample& s
   spdlog::debug(
       "flow members={} interval_us={} sent={:.1f} received={:.1f} rate={:.1f} MB/s delay_us={} "
       "slowest_delay_us={} target_us={} jitter_us={} window_limited={:d} competitors={} "
-      "starting={:d} "
+      "starting={:d} fair_rate={:.1f} MB/s "
       "flight_room_kib={} log_room_kib={} backlog_room_kib={}",
       members_.size(), ToMicroseconds(majority.interval), majority.sent_rate / 1e6,
       majority.received_rate / 1e6, GetRate() / 1e6, ToMicroseconds(majority.queue_delay),
       ToMicroseconds(slowest.queue_delay), ToMicroseconds(rate_controller_.GetDelayTarget()),
       ToMicroseconds(rate_controller_.GetJitterAllowance()), majority.is_window_limited,
       slowest.competition.stream_count, rate_controller_.IsStarting(),
-      get_free_kib(flight_limit_bytes_, end.wire_bytes),
+      cross_traffic_.fair_rate / 1e6, get_free_kib(flight_limit_bytes_, end.wire_bytes),
       get_free_kib(limit_.wire_bytes, end.wire_bytes),
       get_free_kib(limit_.backlog_bytes, end.backlog_bytes));
 }
@@ -445,8 +451,11 @@ uint64_t FlowController::FindMedianDeliveredBytes() const {
 }
 
 uint64_t FlowController::GetFlightWindowBytes() const {
-  const Duration loop_time = rate_controller_.GetRoundTripTime() + relay_duration_ / 2 +
-                             GetFeedbackInterval(members_.size());
+  // A smaller window would not drain the queues that other programs fill.
+  const Duration round_trip_time =
+      cross_traffic_.is_present ? median_round_trip_time_ : rate_controller_.GetRoundTripTime();
+  const Duration loop_time =
+      round_trip_time + relay_duration_ / 2 + GetFeedbackInterval(members_.size());
   const double size_bytes =
       rate_controller_.GetPeakReceivedRate() * ToSeconds(2 * loop_time + kFlightAllowance);
   const uint64_t min_group_bytes =

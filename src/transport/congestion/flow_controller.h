@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "proto/transport.pb.h"
+#include "transport/congestion/cross_traffic.h"
 #include "transport/congestion/delay_budgets.h"
 #include "transport/congestion/member_progress.h"
 #include "transport/congestion/rate_controller.h"
@@ -39,6 +40,7 @@ class FlowController {
   }
   // The time that a relay takes to forward one frame, or zero.
   void SetRelayDuration(Duration duration) { relay_duration_ = duration; }
+  void SetCrossTraffic(const CrossTraffic& cross_traffic) { cross_traffic_ = cross_traffic; }
 
   // Ends a control interval. `local` has what the sender has observed itself, and as its
   // received rate the rate of what it has sent to all members.
@@ -107,6 +109,8 @@ class FlowController {
   const uint64_t backlog_window_bytes_;
   const uint64_t log_window_bytes_;
   RateController rate_controller_;
+  CrossTraffic cross_traffic_;
+  RateFloor rate_floor_;
   MemberMap members_;
   bool has_had_several_members_ = false;
   DelayBudgets delay_budgets_;
@@ -118,6 +122,7 @@ class FlowController {
   Duration relay_duration_{};
   Sequence stable_sequence_ = 0;
   Duration feedback_delay_ = 2ms;
+  Duration median_round_trip_time_{};  // With the present queues.
   // The highest rate that the majority has sustained since it was last congested.
   double majority_rate_ = 0;
   uint32_t majority_queue_interval_count_ = 0;  // Consecutive ones.

@@ -47,6 +47,7 @@ struct MemberProgress {
   // The member can take the stream up to this offset.
   StreamOffset limit;
 
+  Duration round_trip_time{};
   Duration queue_delay{};
   // The lowest in the current control interval, and in the ones before it.
   std::optional<Duration> min_queue_delay;

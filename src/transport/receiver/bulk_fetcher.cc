@@ -133,6 +133,7 @@ std::optional<PullPass::Plan> BulkFetcher::PlanUnicastPass(const SourceView& sou
     return Plan{sources.siblings[queried_sibling_count_],
                 sources.is_standby ? proto::PullRequest::ALL : proto::PullRequest::SHARED};
   }
+  if (sources.is_catch_up_paused && !sources.is_group_warm) return std::nullopt;
   // A member's link also carries the group stream, on which all the others wait.
   const bool is_member = sources.stream != nullptr;
   if (stage_ == Stage::kHelper) {

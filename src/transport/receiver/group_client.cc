@@ -43,6 +43,7 @@ bool GroupClient::HandleAnnouncement(const proto::Announcement& announcement,
   is_status_due_ = true;
   helpers_ = DecodeEndpoints(absl::MakeConstSpan(announcement.helpers()));
   degraded_members_ = DecodeEndpoints(absl::MakeConstSpan(announcement.degraded_members()));
+  is_catch_up_paused_ = announcement.is_catch_up_paused();
   warm_page_count_ = announcement.warm_page_count();
   offered_page_count_ = announcement.offered_page_count();
   history_.DiscardDatagramsBefore(announcement.stable_sequence());

@@ -37,6 +37,7 @@ class GroupClient {
   uint64_t GetWarmPageCount() const { return warm_page_count_; }
   uint64_t GetOfferedPageCount() const { return offered_page_count_; }
   // Whether the server has removed this host from the group.
+  bool IsCatchUpPaused() const { return is_catch_up_paused_; }
   bool IsRemoved() const { return is_removed_; }
   // Whether the host's unicast streams must pause. Only one host waits for each of them, but all
   // members wait for what this host forwards and reports.
@@ -59,6 +60,7 @@ class GroupClient {
   std::vector<Endpoint> degraded_members_;
   uint64_t warm_page_count_ = 0;
   uint64_t offered_page_count_ = 0;
+  bool is_catch_up_paused_ = false;
   bool is_removed_ = false;
 
   MemberListReplica member_list_replica_;

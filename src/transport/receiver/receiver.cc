@@ -199,6 +199,7 @@ SourceView Receiver::GetSources(Wakeup& wakeup) const {
   if (group_client_ && !sources.is_server_lost) {
     sources.stream = group_client_->GetStream();
     sources.helpers = group_client_->GetHelpers();
+    sources.is_catch_up_paused = group_client_->IsCatchUpPaused();
     sources.is_group_warm = group_client_->GetWarmPageCount() > 0;
     sources.awaits_warm_copy =
         (sources.is_group_warm && sources.is_catching_up) || IsColdInWarmGroup();

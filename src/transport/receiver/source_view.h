@@ -25,6 +25,7 @@ struct SourceView {
   bool is_catching_up = false;
   // All other hosts of the group.
   std::span<const Endpoint> siblings;
+  bool is_catch_up_paused = false;
   bool is_standby = false;
 };
 

@@ -1,9 +1,6 @@
 #include "transport/runtime/udp_socket.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <ifaddrs.h>
 #include <linux/sockios.h>
-#include <net/if.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
 #include <sys/ioctl.h>
@@ -20,6 +17,7 @@ namespace {
 // The kernel doubles these, and uses the memory only while datagrams are queued.
 constexpr int kReceiveBufferBytes = 24 << 20;
 constexpr int kSendBufferBytes = 8 << 20;
+constexpr Duration kMaxRetryDuration = 100ms;
 constexpr size_t kReceiveMessageCount = 8;
 constexpr size_t kReceiveMessageBytes = 64 << 10;
 
@@ -87,6 +85,8 @@ absl::StatusOr<UdpSocket> UdpSocket::Bind(Endpoint endpoint) {
   FF_ASSIGN_OR_RETURN(UdpSocket socket, CreateSocket(endpoint, /*is_address_shared=*/false));
   const int fd = socket.GetFd();
   FF_RETURN_IF_ERROR(SetBufferSize(fd, SO_SNDBUFFORCE, SO_SNDBUF, kSendBufferBytes));
+  // Makes a send fail with ENOBUFS if the interface queue drops it.
+  FF_RETURN_IF_ERROR(SetOption(fd, IPPROTO_IP, IP_RECVERR, 1));
   // A router before a link with a smaller MTU then fragments datagrams instead of dropping them.
   FF_RETURN_IF_ERROR(SetOption(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT));
   FF_RETURN_IF_ERROR(
@@ -105,13 +105,33 @@ absl::StatusOr<UdpSocket> UdpSocket::JoinGroup(Endpoint group, uint32_t interfac
 
 void UdpSocket::SendBatch(Endpoint destination, std::span<const std::byte> bytes,
                           size_t datagram_size) {
-  if (SendMessage(destination, bytes, datagram_size) || bytes.size() <= datagram_size) return;
-  // Segmentation fails on a route with a smaller MTU, and on a device without checksum offload.
-  if (errno != EIO && errno != EINVAL && errno != EMSGSIZE) return;
-  for (size_t offset = 0; offset < bytes.size(); offset += datagram_size) {
-    SendMessage(destination, bytes.subspan(offset, std::min(datagram_size, bytes.size() - offset)),
-                datagram_size);
+  if (refused_datagrams_.empty() && SendMessage(destination, bytes, datagram_size)) {
+    sent_bytes_ += bytes.size();
+    return;
   }
+  // Segmentation fails on a route with a smaller MTU, and on a device without checksum offload. An
+  // interface queue that TCP keeps full has room only for single datagrams.
+  const TimePoint expiry_time = Clock::now() + kMaxRetryDuration;
+  for (size_t offset = 0; offset < bytes.size() && refused_bytes_ < kSendBufferBytes;
+       offset += datagram_size) {
+    const auto datagram = bytes.subspan(offset, std::min(datagram_size, bytes.size() - offset));
+    refused_datagrams_.push_back({destination, {datagram.begin(), datagram.end()}, expiry_time});
+    refused_bytes_ += datagram.size();
+  }
+  RetryRefusedDatagrams();
+}
+
+bool UdpSocket::RetryRefusedDatagrams() {
+  for (; !refused_datagrams_.empty(); refused_datagrams_.pop_front()) {
+    const auto& [destination, bytes, expiry_time] = refused_datagrams_.front();
+    if (SendMessage(destination, bytes, bytes.size())) {
+      sent_bytes_ += bytes.size();
+    } else if (errno == ENOBUFS && Clock::now() < expiry_time) {
+      return true;
+    }
+    refused_bytes_ -= bytes.size();
+  }
+  return false;
 }
 
 bool UdpSocket::SendMessage(Endpoint destination, std::span<const std::byte> bytes,
@@ -131,7 +151,9 @@ bool UdpSocket::SendMessage(Endpoint destination, std::span<const std::byte> byt
     const auto segment_size = static_cast<uint16_t>(datagram_size);
     std::memcpy(CMSG_DATA(header), &segment_size, sizeof segment_size);
   }
-  return sendmsg(fd_.Get(), &message, 0) >= 0;
+  if (sendmsg(fd_.Get(), &message, 0) >= 0) return true;
+  // An ICMP error for an earlier datagram, to any destination, fails one call.
+  return errno != ENOBUFS && errno != EAGAIN && sendmsg(fd_.Get(), &message, 0) >= 0;
 }
 
 bool UdpSocket::ReceiveBatches(Bytes& buffer,
@@ -156,6 +178,9 @@ bool UdpSocket::ReceiveBatches(Bytes& buffer,
                                .msg_controllen = slot.control.size()};
   }
   const int count = recvmmsg(fd_.Get(), messages.data(), messages.size(), 0, nullptr);
+  // Queued ICMP errors would keep the descriptor ready.
+  while (count < 0 && recv(fd_.Get(), nullptr, 0, MSG_ERRQUEUE) >= 0) {
+  }
   const auto wall_time = std::chrono::system_clock::now();
   const TimePoint now = Clock::now();
   for (int index = 0; index < count; ++index) {
@@ -173,7 +198,7 @@ bool UdpSocket::ReceiveBatches(Bytes& buffer,
 size_t UdpSocket::GetSendQueueBytes() const {
   int size_bytes = 0;
   FF_CHECK(ioctl(fd_.Get(), SIOCOUTQ, &size_bytes) == 0);
-  return size_bytes;
+  return size_bytes + refused_bytes_;
 }
 
 absl::StatusOr<Endpoint> UdpSocket::GetLocalEndpoint() const {
@@ -183,29 +208,6 @@ absl::StatusOr<Endpoint> UdpSocket::GetLocalEndpoint() const {
     return MakeErrnoError("getsockname(fd=%d) failed", fd_.Get());
   }
   return FromSocketAddress(address);
-}
-
-absl::StatusOr<uint32_t> GetInterfaceMtu(uint32_t ipv4_address) {
-  ifaddrs* interfaces = nullptr;
-  if (getifaddrs(&interfaces) != 0) return MakeErrnoError("listing the network interfaces failed");
-  const absl::Cleanup free_interfaces = [&] { freeifaddrs(interfaces); };
-  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET ||
-        FromSocketAddress(*reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)).ipv4_address !=
-            ipv4_address) {
-      continue;
-    }
-    ifreq request{};
-    std::strncpy(request.ifr_name, entry->ifa_name, sizeof request.ifr_name - 1);
-    const UniqueFd fd(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-    if (ioctl(fd.Get(), SIOCGIFMTU, &request) != 0) {
-      return MakeErrnoError("reading the MTU of interface %s failed", entry->ifa_name);
-    }
-    return request.ifr_mtu;
-  }
-  return absl::NotFoundError(absl::StrFormat(
-      "no network interface has the address of %s; correct the address or set transport.mtu",
-      FormatEndpoint({ipv4_address, 0})));
 }
 
 }  // namespace flockfork

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <list>
 #include <span>
 
 #include "base/time.h"
@@ -30,8 +31,13 @@ class UdpSocket {
   // The socket receives only the datagrams of `group`, and leaves the group when it is destroyed.
   static absl::StatusOr<UdpSocket> JoinGroup(Endpoint group, uint32_t interface_address);
 
-  // Datagrams that the kernel refuses are lost, like those that the network drops.
+  // Datagrams that a full interface queue refuses are kept for up to 100 ms. After any other error
+  // they are lost, like those that the network drops.
   void SendBatch(Endpoint destination, std::span<const std::byte> bytes, size_t datagram_size);
+  // Returns whether some remain.
+  bool RetryRefusedDatagrams();
+  // What the kernel has accepted.
+  uint64_t GetSentBytes() const { return sent_bytes_; }
 
   // Passes on what one system call returns, and returns false if no more is waiting. `buffer` is
   // scratch space.
@@ -44,15 +50,21 @@ class UdpSocket {
   absl::StatusOr<Endpoint> GetLocalEndpoint() const;
 
  private:
+  struct RefusedDatagram {
+    Endpoint destination;
+    Bytes bytes;
+    TimePoint expiry_time;
+  };
+
   explicit UdpSocket(UniqueFd fd) : fd_(std::move(fd)) {}
   static absl::StatusOr<UdpSocket> CreateSocket(Endpoint endpoint, bool is_address_shared);
   // Returns false, with errno set, on failure.
   bool SendMessage(Endpoint destination, std::span<const std::byte> bytes, size_t datagram_size);
 
   UniqueFd fd_;
+  std::list<RefusedDatagram> refused_datagrams_;
+  size_t refused_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
 };
-
-// The MTU of the interface that has `ipv4_address`.
-absl::StatusOr<uint32_t> GetInterfaceMtu(uint32_t ipv4_address);
 
 }  // namespace flockfork

@@ -14,7 +14,6 @@ constexpr Duration kMinRoundTripTolerance = 20ms;
 constexpr size_t kToleratedBurstBytes = 256 << 10;
 constexpr size_t kToleratedRepairBytes = 1 << 20;
 constexpr Duration kSilenceTolerance = 100ms;
-constexpr size_t kMaxSmallGroupSize = 4;
 
 // Removed hosts count too, since the only member may be the one with the degraded path.
 PathQuality FindMedianQuality(const HostStateMap& hosts, const FlowController& flow_controller,

@@ -94,7 +94,8 @@ bool GroupMembership::IsMember(Endpoint endpoint) const {
 }
 
 RejoinPolicy::Traffic GroupMembership::GetTraffic(const HostState& host) const {
-  return {host.status.received_bytes(), stream_.GetLog().GetEndOffset().wire_bytes};
+  return {host.status.received_bytes(), stream_.GetLog().GetEndOffset().wire_bytes,
+          hosts_.size() <= kMaxSmallGroupSize};
 }
 
 bool GroupMembership::MayJoin(const HostState& host) const {
@@ -271,6 +272,9 @@ void GroupMembership::SendAnnouncement(Endpoint endpoint, HostState& host) {
       stream_.GetFlowController().GetMembers().at(endpoint).start_sequence);
   for (const Endpoint member : degraded_members_)
     announcement.add_degraded_members(EncodeEndpoint(member));
+  announcement.set_is_catch_up_paused(
+      hosts_.size() > kMaxSmallGroupSize && stream_.IsBusy() &&
+      stream_.GetFlowController().GetMembers().at(endpoint).is_degraded);
   announcement.set_member_count(GetMemberList().size());
   uint32_t member_list_version = host.status.member_list_version();
   do {

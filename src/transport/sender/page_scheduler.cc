@@ -17,7 +17,7 @@ constexpr double kUrgentRateShare = 0.3;
 // A frame for a random fault has only this many pages from there on, and the rest from the oldest
 // block. Blocks then become complete, and huge pages, during the transfer instead of at its end.
 constexpr size_t kNearPageCount = 2;
-// Further requests are dropped, and their receivers repeat them.
+// Bounds the memory of prepared replies. Further ones wait in order, so that no fault starves.
 constexpr size_t kMaxReplyCount = 384;
 // Offers run ahead of the data that they cause, without taking the workers from it.
 constexpr uint32_t kBulkFramesPerOffer = 8;
@@ -30,6 +30,7 @@ PageScheduler::PageScheduler(PeerContext& context, StreamSender& stream, OfferPo
       offer_policy_(offer_policy),
       prefetch_policy_(context.config.image.page_count),
       offer_sweep_(context, offer_policy),
+      waiting_reply_pages_(context.config.image.page_count),
       data_queue_(context.config.image.page_count),
       offer_queue_(context.config.image.page_count),
       sent_pages_(context.shared_pages),
@@ -58,11 +59,15 @@ PageScheduler::FaultResult PageScheduler::HandleFault(const Fault& fault) {
     return FaultResult::kMissed;
   }
   const bool is_offer = fault.is_cacheable && offer_policy_.AreOffersUseful();
-  if (sent_pages_.Contains(page) || (is_offer && offered_pages_.Contains(page))) {
-    return HandleFaultOnScheduledPage(fault);
-  }
-  SubmitFaultReply(fault, is_offer && !data_queue_.Contains(page));
+  if (IsSubmitted(page, is_offer)) return HandleFaultOnScheduledPage(fault);
+  if (waiting_reply_pages_.Insert(page))
+    waiting_replies_.push_back({fault.receiver, page, is_offer});
+  SubmitWaitingReplies();
   return fault.position != nullptr ? FaultResult::kScheduled : FaultResult::kMissed;
+}
+
+bool PageScheduler::IsSubmitted(PageIndex page, bool is_offer) const {
+  return sent_pages_.Contains(page) || (is_offer && offered_pages_.Contains(page));
 }
 
 // The request carries the receiver's position at the time that it was sent, so no timer is needed
@@ -81,28 +86,37 @@ PageScheduler::FaultResult PageScheduler::HandleFaultOnScheduledPage(const Fault
   return FaultResult::kMerged;
 }
 
-void PageScheduler::SubmitFaultReply(const Fault& fault, bool is_offer) {
-  FrameOrder order{.pages = {fault.page},
+void PageScheduler::SubmitWaitingReplies() {
+  const FramePipeline& pipeline = stream_.GetPipeline();
+  while (!waiting_replies_.empty() &&
+         pipeline.GetFrameCount(Priority::kUrgent) + pipeline.GetFrameCount(Priority::kFault) <
+             kMaxReplyCount) {
+    const Reply reply = waiting_replies_.front();
+    waiting_replies_.pop_front();
+    waiting_reply_pages_.Erase(reply.page);
+    if (!IsSubmitted(reply.page, reply.is_offer)) SubmitFaultReply(reply);
+  }
+}
+
+void PageScheduler::SubmitFaultReply(const Reply& reply) {
+  const bool is_offer = reply.is_offer && !data_queue_.Contains(reply.page);
+  FrameOrder order{.pages = {reply.page},
                    .encoding = is_offer ? Encoding::kOffer : Encoding::kRaw,
                    .priority = Priority::kUrgent,
-                   .blocked_receiver = fault.receiver};
-  const bool skips_offer = !offer_policy_.AreOffersUseful() && offer_queue_.Contains(fault.page);
+                   .blocked_receiver = reply.receiver};
+  const bool skips_offer = !offer_policy_.AreOffersUseful() && offer_queue_.Contains(reply.page);
   PageQueue& queue = is_offer || skips_offer ? offer_queue_ : data_queue_;
-  const FramePipeline& pipeline = stream_.GetPipeline();
-  if (pipeline.GetFrameCount(Priority::kUrgent) + pipeline.GetFrameCount(Priority::kFault) >=
-      kMaxReplyCount)
-    return;
-  const bool is_prefetched = queue.Contains(fault.page);
+  const bool is_prefetched = queue.Contains(reply.page);
   if (is_prefetched && is_offer) {
     // A whole block, which its receivers can then turn into a huge page at once.
-    order.pages = queue.Pop(kBlockPageCount, GetBlockRange(fault.page / kBlockPageCount));
+    order.pages = queue.Pop(kBlockPageCount, GetBlockRange(reply.page / kBlockPageCount));
     order.priority = Priority::kFault;
   } else if (is_prefetched && single_page_credit_ < 1) {
     size_t page_count = 0;
     std::tie(order.encoding, page_count) = stream_.PlanDataFrame();
-    const bool is_sequential = fault.page > 0 && sent_pages_.Contains(fault.page - 1);
+    const bool is_sequential = reply.page > 0 && sent_pages_.Contains(reply.page - 1);
     const size_t near_count = is_sequential ? page_count : std::min(page_count, kNearPageCount);
-    order.pages = queue.Pop(page_count, {fault.page, near_count});
+    order.pages = queue.Pop(page_count, {reply.page, near_count});
     order.priority = Priority::kFault;
   } else {
     if (is_prefetched) --single_page_credit_;
@@ -223,6 +237,7 @@ void PageScheduler::HandleSentFrame(const FrameOrder& order, Sequence end_sequen
       end_sequences_[page] = end_sequence;
     }
   }
+  SubmitWaitingReplies();
 }
 
 }  // namespace flockfork

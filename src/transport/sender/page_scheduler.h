@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <limits>
 #include <optional>
 #include <vector>
@@ -60,8 +61,16 @@ class PageScheduler {
   static constexpr Sequence kInPipeline = std::numeric_limits<Sequence>::max();
   static constexpr double kMaxSinglePageCredit = 32;
 
+  struct Reply {
+    Endpoint receiver;
+    PageIndex page = 0;
+    bool is_offer = false;
+  };
+
+  bool IsSubmitted(PageIndex page, bool is_offer) const;
   FaultResult HandleFaultOnScheduledPage(const Fault& fault);
-  void SubmitFaultReply(const Fault& fault, bool is_offer);
+  void SubmitWaitingReplies();
+  void SubmitFaultReply(const Reply& reply);
   bool SubmitSpeculativeOffer();
   void SubmitFrame(FrameOrder order);
 
@@ -71,6 +80,9 @@ class PageScheduler {
   PrefetchPolicy prefetch_policy_;
   OfferSweep offer_sweep_;
 
+  // In order of arrival, and at most one for each page.
+  std::deque<Reply> waiting_replies_;
+  PageSet waiting_reply_pages_;
   PageQueue data_queue_;
   PageQueue offer_queue_;  // Its pages are sent as data while offers are not useful.
   uint32_t bulk_frame_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "transport/timing.h"
+
 namespace flockfork {
 namespace {
 
@@ -54,11 +56,14 @@ Duration RejoinPolicy::ApplyBackoff(Duration delay) const {
 }
 
 bool RejoinPolicy::IsRetryDue(Traffic traffic, TimePoint now) const {
+  const Duration retry_delay = ApplyBackoff(kMinRetryDelay);
+  if (!failure_time_ || now - *failure_time_ < retry_delay) return false;
+  // The required share falls with time, because the bottleneck may be the helper.
   const double min_host_bytes =
-      (removal_count_ > 1 ? kLaterRetryRateShare : kFirstRetryRateShare) *
+      (removal_count_ > 1 ? kLaterRetryRateShare : kFirstRetryRateShare) * ToSeconds(retry_delay) /
+      ToSeconds(traffic.is_group_small ? retry_delay : now - *failure_time_) *
       static_cast<double>(traffic.stream_bytes - failure_traffic_.stream_bytes);
-  return failure_time_ && now - *failure_time_ >= ApplyBackoff(kMinRetryDelay) &&
-         traffic.host_bytes >= failure_traffic_.host_bytes + static_cast<uint64_t>(min_host_bytes);
+  return traffic.host_bytes >= failure_traffic_.host_bytes + static_cast<uint64_t>(min_host_bytes);
 }
 
 }  // namespace flockfork

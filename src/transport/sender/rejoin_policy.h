@@ -17,6 +17,7 @@ class RejoinPolicy {
   struct Traffic {
     uint64_t host_bytes = 0;
     uint64_t stream_bytes = 0;
+    bool is_group_small = false;  // A failed attempt then disturbs much of the stream.
   };
 
   void HandleJoin(TimePoint now);

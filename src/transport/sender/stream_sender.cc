@@ -133,6 +133,10 @@ size_t StreamSender::SendNextFrame() {
 void StreamSender::EndControlInterval() {
   const Duration duration = context_.now - interval_.start_time;
   flow_controller_.SetRelayDuration(GetRelayDuration());
+  if (kind_ == DatagramKind::kGroupStream && cross_traffic_meter_.IsSampleDue(context_.now)) {
+    cross_traffic_meter_.AddSample(context_.io.ReadInterfaceCounters(), context_.now);
+    flow_controller_.SetCrossTraffic(cross_traffic_meter_.GetCrossTraffic());
+  }
   // Urgent frames are not paced, so a queue that they cause says nothing about the rate. Those of a
   // unicast stream have no limit, however, and would keep a low rate from ever rising.
   if (interval_.paced_bytes >= interval_.urgent_bytes ||

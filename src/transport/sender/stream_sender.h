@@ -89,6 +89,7 @@ class StreamSender {
   FramePipeline pipeline_;
   Pacer pacer_;
   UplinkMonitor uplink_;
+  CrossTrafficMeter cross_traffic_meter_;
   size_t max_datagram_bytes_ = kMinDatagramBytes;
 
   bool is_relayed_ = false;

@@ -19,6 +19,7 @@ class RecordingPeerIo final : public PeerIo {
     batches.push_back({destination, {datagrams.begin(), datagrams.end()}});
   }
   size_t GetSendQueueBytes() const override { return 0; }
+  InterfaceCounters ReadInterfaceCounters() override { return {}; }
   void SetMulticastMembership(bool /*is_member*/) override {}
   void SubmitTask(Task /*task*/) override {}
   SenderId GenerateSenderId() override { return {}; }

@@ -1,0 +1,72 @@
+// Page distribution on links that TCP, faults or a catch-up saturate.
+#include <gtest/gtest.h>
+
+#include "scenario.h"
+
+namespace flockfork::simulator {
+namespace {
+
+class CrossTrafficTest : public testing::TestWithParam<bool> {
+ protected:
+  CrossTrafficTest() {
+    scenario_.simulation.has_multicast = GetParam();
+    scenario_.simulation.link.delay = 1500us;
+  }
+
+  Scenario scenario_{.clone_count = 4, .image_mib = 128, .tcp_start_time = 200ms};
+};
+
+INSTANTIATE_TEST_SUITE_P(FanOut, CrossTrafficTest, testing::Bool());
+
+TEST_P(CrossTrafficTest, StreamAndOutgoingTcpEachKeepAThirdOfTheLink) {
+  scenario_.outgoing_tcp_count = 64;
+  const Figures figures = RunScenario(scenario_);
+  EXPECT_LE(figures.finish_time, 3 * figures.wire_time);
+  EXPECT_GE(figures.tcp_copies, figures.finish_time / figures.wire_time / 3);
+}
+
+TEST_P(CrossTrafficTest, ForkOnASaturatedLinkGetsAThirdOfIt) {
+  scenario_.outgoing_tcp_count = 16;
+  scenario_.first_fork_time = 700ms;
+  const Figures figures = RunScenario(scenario_);
+  EXPECT_LE(figures.finish_time, 3 * figures.wire_time);
+}
+
+TEST_P(CrossTrafficTest, IncomingTcpDoesNotCloseTheFlightWindow) {
+  scenario_.incoming_tcp_count = 16;
+  scenario_.simulation.link.queue_limit = 200ms;
+  const Figures figures = RunScenario(scenario_);
+  EXPECT_LE(figures.finish_time, 3 * figures.wire_time);
+}
+
+TEST(OverloadTest, LaterFaultsDoNotOvertakeAnEarlierOne) {
+  // 12,500 faults per second, on a link for 3,000 pages per second.
+  constexpr PageIndex kFaultCount = 8000;
+  SimulationConfig config{.host_count = 2};
+  config.link = {.bytes_per_second = 12.5e6, .queue_limit = 200ms};
+  config.options.is_prefetch_enabled = false;
+  Simulation simulation(config);
+  const Fork fork = simulation.CreateFork(kFaultCount, {0}, {1});
+  simulation.OpenSession(0, fork, {.has_snapshot = true});
+  Participant& clone = simulation.OpenSession(1, fork);
+  for (PageIndex page = 0; page < kFaultCount; ++page) {
+    simulation.ScheduleAt(page * 80us, [&clone, page] {
+      clone.RunEvent([page](Peer& peer) { peer.RequestPage(page); });
+    });
+  }
+  ASSERT_TRUE(simulation.RunUntil([&] { return clone.GetPages().GetSize() >= 2000; }, 60s));
+  EXPECT_EQ(clone.GetPages().ListPages({0, 1000}, 1000).size(), 1000U);
+}
+
+TEST(OverloadTest, CatchUpDoesNotOverflowTheLinkOfAHostThatHasRejoined) {
+  Scenario scenario{.clone_count = 6, .image_mib = 192, .workload = Workload::kSequential};
+  scenario.simulation.link = {.bytes_per_second = 25e6, .queue_limit = 200ms, .delay = 1500us};
+  scenario.link_changes = {{1200ms, 5, LinkChange::Kind::kRate, 10},
+                           {2500ms, 5, LinkChange::Kind::kReset}};
+  const Figures figures = RunScenario(scenario);
+  EXPECT_TRUE(figures.is_finished);
+  EXPECT_EQ(figures.server_counters.slow_receivers, 1U);
+}
+
+}  // namespace
+}  // namespace flockfork::simulator
