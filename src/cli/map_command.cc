@@ -53,8 +53,10 @@ absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
   if (!arguments.parent_name.has_value() && arguments.program.command.empty()) {
     return absl::InvalidArgumentError("PROGRAM is required, after --, unless --parent is given");
   }
-  if (!arguments.parent_name.has_value() && !arguments.options.collection_path.has_value()) {
-    FF_ASSIGN_OR_RETURN(arguments.options.merge_plan, CreateMergePlan(arguments.program.command));
+  if (!arguments.parent_name.has_value()) {
+    FF_ASSIGN_OR_RETURN(
+        arguments.options.merge_plan,
+        CreateMergePlan(arguments.program.command, arguments.options.collection_path.has_value()));
     arguments.program.command = arguments.options.merge_plan.command;
   }
   FF_ASSIGN_OR_RETURN(const HostLocation host,

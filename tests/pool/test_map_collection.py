@@ -12,6 +12,7 @@ from map_jobs import CLONE_COUNT, MapJob, generate_reads, get_aligner_command
 
 READS = generate_reads()[:1]
 OPTION = "--collect-directory=collected"
+WRAPPER = ["env"]  # No merger applies to a command that starts with it.
 JOB_FILE_NAMES = {"collected", "output", "reads1", "report.json"}
 
 
@@ -173,11 +174,28 @@ while os.path.exists('gate'):
 
 
 def test_kraken2_report(shared_pool, tmp_path, index_directory):
-    command = get_aligner_command("kraken2", index_directory)
+    command = WRAPPER + get_aligner_command("kraken2", index_directory)
     job = MapJob(tmp_path, [*command, "--report", "taxa", "--classified-out", "classified"], READS)
     job.run_map(shared_pool, OPTION)
     assert_files_equal_standalone_runs(job, ["taxa", "classified"])
     job.assert_tasks_equal_standalone_runs()
+
+
+@pytest.mark.parametrize(
+    "aligner, options, merged_name, collected_name",
+    [
+        ("kraken2", "--classified-out fq --use-mpa-style --report taxa", "fq", "taxa"),
+        ("STAR", "--chimSegmentMin 20", "SJ.out.tab", "Chimeric.out.junction"),
+    ],
+)
+def test_only_files_without_merger_are_collected(
+    shared_pool, tmp_path, index_directory, aligner, options, merged_name, collected_name
+):
+    job = MapJob(tmp_path, get_aligner_command(aligner, index_directory) + options.split(), READS)
+    job.run_map(shared_pool, OPTION)
+    assert_files_equal_standalone_runs(job, [collected_name])
+    job.run_standalone()
+    assert (tmp_path / merged_name).read_bytes() == read_files(tmp_path / "standalone")[merged_name]
 
 
 def test_star_gene_counts(shared_pool, tmp_path, index_directory):
@@ -195,7 +213,7 @@ def test_star_gene_counts(shared_pool, tmp_path, index_directory):
         f"--genomeFastaFiles {index_directory}/genome.fa"
     )
     subprocess.run(index_command.split(), cwd=tmp_path, check=True, capture_output=True)
-    command = [*get_aligner_command("STAR", tmp_path), "--quantMode", "GeneCounts"]
+    command = [*WRAPPER, *get_aligner_command("STAR", tmp_path), "--quantMode", "GeneCounts"]
     job = MapJob(tmp_path / "job", [*command, "--outReadsUnmapped", "Fastx"], READS)
     job.run_map(shared_pool, OPTION)
     names = ["ReadsPerGene.out.tab", "SJ.out.tab", "Unmapped.out.mate1"]
@@ -211,7 +229,7 @@ def test_star_two_passes_as_two_jobs(shared_pool, tmp_path, index_directory):
         bases = contig[intron_start - 50 : intron_start] + contig[intron_end : intron_end + 50]
         records.append(f"@read{index}\n{bases}\n+\n{'I' * 100}\n")
     command = get_aligner_command("STAR", index_directory)
-    MapJob(tmp_path / "first", command, (records,)).run_map(shared_pool, OPTION)
+    MapJob(tmp_path / "first", WRAPPER + command, (records,)).run_map(shared_pool, OPTION)
     junction_paths = sorted(tmp_path.glob("first/collected/*/SJ.out.tab"))
     assert len(junction_paths) > 1 and all(path.read_text() for path in junction_paths)
     command += ["--outSAMattributes", "AS", "jM"]

@@ -96,6 +96,15 @@ def test_star_files_of_an_earlier_sample_are_renamed(shared_pool, tmp_path, star
         assert (tmp_path / f"{name}.stale").read_text() == "earlier"
 
 
+def test_merged_star_files_replace_those_of_an_earlier_sample(shared_pool, tmp_path, star_command):
+    job = MapJob(tmp_path, star_command, READS)
+    paths = [tmp_path / "Log.final.out", tmp_path / "SJ.out.tab"]
+    for path in paths:
+        path.write_text("earlier")
+    job.run_map(shared_pool)
+    assert not any("earlier" in path.read_text() for path in paths)
+
+
 @pytest.mark.parametrize("options", [[], ["--collect-directory=parts"]])
 def test_resident_star_leaves_no_stale_files(shared_pool, tmp_path, star_command, options):
     job = MapJob(tmp_path, star_command, READS)

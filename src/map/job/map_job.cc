@@ -186,7 +186,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   }
 
   absl::Status ConsumeTaskFile(uint64_t task_index, const TaskFile& file) {
-    if (merged_files_.NeedsTaskFiles()) return absl::OkStatus();  // They are merged in input order.
+    if (!options_.collection_path.has_value() || merged_files_.HasMerger(file)) {
+      return absl::OkStatus();  // merged_files_ receives the file in input order.
+    }
     if (file.replaces_host_file && !IsSameFile(file.path, options_.output_path)) {
       state_.UpdateValue([&file](JobProgress& progress) {
         progress.side_effects.log_file_paths.insert(file.path);

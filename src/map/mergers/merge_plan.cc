@@ -25,14 +25,17 @@ std::filesystem::path FindKrakenDatabase(std::span<const std::string> command) {
 }
 
 absl::Status AddKrakenMergers(MergePlan& plan) {
+  std::string report_path = GetOptionValue(plan.command, "--report");
   for (const char* option : {"--report-minimizer-data", "--use-mpa-style"}) {
     if (FindOption(plan.command, option).empty()) continue;
+    report_path.clear();
+    if (plan.collects_files) break;
     return absl::InvalidArgumentError(absl::StrCat(
         "reports with ", option,
         " cannot be merged; remove it, or keep each task's report with --collect-directory"));
   }
-  if (const std::string path = GetOptionValue(plan.command, "--report"); !path.empty()) {
-    plan.file_mergers[path] =
+  if (!report_path.empty()) {
+    plan.file_mergers[report_path] =
         std::make_shared<KrakenReportMerger>(FindKrakenDatabase(plan.command) / "taxo.k2d");
   }
   for (const char* option : {"--output", "--classified-out", "--unclassified-out"}) {
@@ -55,9 +58,9 @@ void AddSummaryMergers(MergePlan& plan) {
 
 }  // namespace
 
-absl::StatusOr<MergePlan> CreateMergePlan(std::vector<std::string> command) {
+absl::StatusOr<MergePlan> CreateMergePlan(std::vector<std::string> command, bool collects_files) {
   const std::string name = std::filesystem::path(command.at(0)).filename();
-  MergePlan plan{.command = std::move(command)};
+  MergePlan plan{.command = std::move(command), .collects_files = collects_files};
   if (name.starts_with("STAR")) FF_RETURN_IF_ERROR(AddStarMergers(plan));
   if (name == "kraken2") FF_RETURN_IF_ERROR(AddKrakenMergers(plan));
   if (name.starts_with("bowtie2") || name.starts_with("hisat2")) AddSummaryMergers(plan);

@@ -17,10 +17,11 @@ struct MergePlan {
   std::map<std::filesystem::path, std::shared_ptr<FileMerger>> file_mergers;  // By destination.
   std::shared_ptr<FileMerger> log_merger;  // For standard error. Can be null.
   ReadExtractor read_extractor;
+  bool collects_files = false;  // --collect-directory receives the files that have no merger.
 };
 
 // The plan has no mergers unless command[0] is STAR, kraken2, bowtie2 or hisat2. Fails for options
-// whose output cannot be merged.
-absl::StatusOr<MergePlan> CreateMergePlan(std::vector<std::string> command);
+// whose output cannot be merged, unless `collects_files` is true.
+absl::StatusOr<MergePlan> CreateMergePlan(std::vector<std::string> command, bool collects_files);
 
 }  // namespace flockfork

@@ -17,6 +17,7 @@ absl::Status MergedFiles::AddTaskOutput(const TaskOutput& output) {
     FF_RETURN_IF_ERROR(plan_.log_merger->AddContent(output.log_tail).status());
   if (!NeedsTaskFiles()) return absl::OkStatus();
   for (const TaskFile& file : output.files) {
+    if (plan_.collects_files && !HasMerger(file)) continue;
     FF_ASSIGN_OR_RETURN(const fs::path path, FindDestination(file.path));
     FF_ASSIGN_OR_RETURN(std::string content, DecompressFile(file));
     FileMerger* const merger = active_mergers_[path] = plan_.file_mergers.at(path).get();

@@ -8,17 +8,20 @@
 
 namespace flockfork {
 
-// Executes a MergePlan. Only DiscardFiles can be concurrent with other calls.
+// Executes a MergePlan. Only HasMerger and DiscardFiles can be concurrent with other calls.
 class MergedFiles {
  public:
   explicit MergedFiles(MergePlan plan) : plan_(std::move(plan)) {}
 
   bool NeedsTaskFiles() const { return !plan_.file_mergers.empty(); }
 
+  bool HasMerger(const TaskFile& file) const { return FindDestination(file.path).ok(); }
+
   // Returns the SAM `header` with the user's command in place of the plan's.
   std::string RestoreCommand(const std::string& header) const;
 
-  // Call it once for each task, in input order. Fails for a file that has no merger.
+  // Call it once for each task, in input order. Fails for a file that is neither merged nor
+  // collected.
   absl::Status AddTaskOutput(const TaskOutput& output);
 
   // Writes the reads in a task's standard output to their files. Returns the remaining text, which

@@ -74,7 +74,8 @@ std::vector<std::string> ReadChromosomeNames(const std::filesystem::path& genome
 absl::Status AddStarMergers(MergePlan& plan) {
   // Such a file can set the filters and the prefix.
   if (!FindOption(plan.command, "--parametersFiles").empty()) return absl::OkStatus();
-  if (std::ranges::count(GetOptionValues(plan.command, "--outSAMtype"), "SortedByCoordinate") > 0) {
+  if (!plan.collects_files &&
+      std::ranges::count(GetOptionValues(plan.command, "--outSAMtype"), "SortedByCoordinate") > 0) {
     return absl::InvalidArgumentError(
         "--outSAMtype BAM SortedByCoordinate would sort each task alone; use flockfork map --sort "
         "--output Aligned.sortedByCoord.out.bam -- STAR --outStd SAM, without --outSAMtype");
