@@ -224,14 +224,16 @@ INJECTORS = {
 
 @contextlib.contextmanager
 def _drain_host(client: Client, host: str) -> Iterator[None]:
-    """Records the interval in which `host` was certainly draining."""
+    """`host` was certainly draining from the event's start_time to its end_time."""
+    call_time = time.time()
     is_confirmed = client.run_command("drain", host, "--no-wait").returncode == 0
     start_time = time.time()
     yield
-    if is_confirmed:
-        client.record_event("drain", host=host, start_time=start_time, end_time=time.time())
+    times = {"call_time": call_time, "start_time": start_time, "end_time": time.time()}
     # The command fails while etcd has no quorum.
     wait_until(lambda: not client.run_command("drain", host, "--cancel").returncode)
+    if is_confirmed:
+        client.record_event("drain", host=host, **times)
 
 
 def _restart_crashed_daemons(client: Client, hosts: Sequence[str] | None) -> None:

@@ -165,6 +165,18 @@ def test_map_output_is_complete_or_unchanged(status, digest, is_violation):
     assert ("check_map_output" in get_violated_rules([PERMANENT_FAULT, job])) == is_violation
 
 
+@pytest.mark.parametrize(
+    "host, drain_end_time, is_violation",
+    [("host0", 3, False), ("host1", 3, True), ("host0", 0.5, True)],
+)
+def test_drain_excuses_only_the_refusal_of_its_own_host(host, drain_end_time, is_violation):
+    job = {"kind": "map", "job": "job", "call_time": 1, "time": 2, "status": 1, "digest": "old"}
+    job |= {"expected_digest": "new", "failure_digest": "old"}
+    job_exit = job | {"kind": "job_exit", "error": "host host0 is draining and starts no new fork"}
+    drain = {"kind": "drain", "host": host, "call_time": 0, "time": drain_end_time}
+    assert ("check_map_output" in get_violated_rules([job, job_exit, drain])) == is_violation
+
+
 def test_measured_clock_offset_is_removed(tmp_path):
     for host, offset in (("early", 100), ("late", -100)):
         (tmp_path / host).mkdir()

@@ -3,7 +3,7 @@
 import signal
 from collections.abc import Iterator
 
-from promises.history import History, group_events
+from promises.history import Event, History, group_events
 
 KILLED_STATUSES = (-signal.SIGKILL, 128 + signal.SIGKILL)
 
@@ -36,14 +36,25 @@ def check_parents_survive(history: History) -> Iterator[object]:
 
 
 def check_map_output(history: History) -> Iterator[object]:
-    """P4: `flockfork map` exits 0 only with each slice once and in order, and else by a fault."""
+    """P4: `flockfork map` exits 0 only with each task once and in order, and else by a fault."""
     for job in history.find_events("map"):
         if job["status"] == 0 and job["digest"] != job["expected_digest"]:
             yield job
         elif job["digest"] not in (job["expected_digest"], job["failure_digest"]):
             yield "a failed job changed the existing file, or piped wrong bytes", job
         if job["status"] != 0 and not history.has_fault(job["call_time"], job["time"]):
-            yield job, history.find_event("job_exit", job=job["job"])
+            job_exit = history.find_events("job_exit", job=job["job"])[0]
+            if not _is_refused_by_drain(history, job, job_exit["error"]):
+                yield job, job_exit
+
+
+def _is_refused_by_drain(history: History, job: Event, error: str) -> bool:
+    return any(
+        f"host {drain['host']} is draining and starts no new fork" in error
+        and drain["call_time"] < job["time"]
+        and job["call_time"] < drain["time"]
+        for drain in history.find_events("drain")
+    )
 
 
 def check_admission(history: History) -> Iterator[object]:
