@@ -20,6 +20,8 @@ def test_removed_host_rejoins_the_group_before_it_has_caught_up(create_pool):
     command += [f"--link-mbit={LINK_MBIT}", "--clones=3", "--index-mib=64"]
     with subprocess.Popen(command, env=pool.environment, stdout=subprocess.PIPE) as benchmark:
         wait_until(lambda: "leaves the group" in pool.read_daemon_log("host0"))
+        # Right after its removal, the host lacks so little that it would catch up at once.
+        wait_until(lambda: pool.get_traffic()["host1"]["received_bytes"] > 12 << 20)
         pool.set_link("host3", link_mbit=LINK_MBIT)
         output, _ = benchmark.communicate(timeout=300)
     assert json.loads(output)["is_verified"]
