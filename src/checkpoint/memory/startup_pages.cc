@@ -123,6 +123,7 @@ RangeSet PredictResumeRanges(const proto::Descriptor& descriptor) {
     if (thread.tid() != descriptor.calling_tid()) continue;
     const user_regs_struct registers = GetRegisters(thread);
     ranges.push_back(GetPagesAround(registers.rip, kAgentDistanceBytes));
+    ranges.push_back(GetPagesAround(registers.rsp, kAgentDistanceBytes));  // The agent's own calls.
     ranges.push_back(GetPagesAround(registers.rsp + kPageSize, kPageSize));  // The callers' frames.
     ranges.push_back(GetPagesAround(registers.fs_base, 0));  // Has the stack protector's value.
   }
