@@ -1,0 +1,71 @@
+# Measuring the whole job and warm forks
+
+## Problem
+
+Host images and tasks had run only on local pools. `bench/job_benchmark.py` times the whole job against its floors and against
+a peer, on separate machines. [performance.md](../docs/performance.md) has the machines and the current figures. Two pools of 64
+hosts ran at the same time, and may have shared physical machines.
+
+| Build | Commit |
+|---|---|
+| A | c6e5687: host images and repeat forks |
+| B | 67b4461: speculative offers, and recycling of a repeat parent's image |
+| C | 61940b0: `map` on tasks |
+| D | 83d79d2 with the window's fix of e65bfd8 |
+| E | 7585269, with the shim's private heap |
+
+## Jobs
+
+Seconds, in the order of the runs. All outputs had the expected checksum.
+
+| Case | 0.3.0 | C | D | E |
+|---|---|---|---|---|
+| Resident parent | | 91.0 | 79.2; 72.8 with one cold host | 73.1, 76.5 |
+| Resident parent, cold hosts | | 99.4 | | |
+| Cold pool, new parent (its load) | 227.4 (8.3) | | 107.8 (16.0) | 101.4 (13.2) |
+| 2 million reads, resident | | 2.33, 2.12, 2.00 | 2.15, 1.82, 1.86 | 2.17, 1.97, 1.83 |
+| 2 million reads, a new parent after the full job | 21.0 with the load | | 19.6 | 3.1 |
+| Hang, slow link, slow CPU, power loss, eight cut off | | | 71.6, 70.2, 71.6, 71.3, 75.1 | |
+| Realistic qualities; peer 152.8; floors 26.5, 23.8, 59.9 | | | 84.8 on cold hosts, 70.5 | |
+| Single member | | | 79.8 as the parent's first job, 82.1 | |
+
+The peer took 235.2 s. The compute floor was 50.0 and 51.5 s. The single-member input has the same records, so it reuses that
+floor and the checksum. The first of each three small jobs, which followed a full one, was always the slowest.
+
+## Forks
+
+Overhead in seconds, with the median clone's in parentheses. A ran on the other pool.
+
+| Case | 0.3.0 | A | B | C | D |
+|---|---|---|---|---|---|
+| Cold | 25.9 (22.9), 17.2 (15.8) | 13.5 (13.8) | | 48.6 (43.2) | 17.0 (17.2), 13.9 (14.0) |
+| Same parent | 12.5 (4.8) | 0.53 (0.55), 0.07 (0.41) | 0.58 (0.43), 0.25 (0.52) | 2.1 (0.52), 0.62 (0.41) | |
+| New parent | 10.6 (4.7) | 5.8 (4.5), 5.9 (4.9) | 1.0 (2.4), 4.3 (2.5) | 2.2 (1.7) | 2.0 (1.6), 2.1 (1.6) |
+| One cold host | | | | | 12.0 (0.59), 10.0 (0.53) |
+| Incompressible, cold | | | 48.2 (28.5), by address | | 25.9 (25.7), at random |
+
+Fork overhead is that of the clone that finishes last, so a slow machine can put it below the median. In the six forks of the
+same parent, the largest overhead of any clone was 1.70, 1.20, 1.38, 1.41, 2.14 and 0.82 s, and without a fork 1.38, 0.98, 0.70,
+0.75, 0.95 and 0.56 s. The median without a fork was 0.03 to 0.13 s.
+
+## What the runs found
+
+- **The ordered window oscillated** ([task-scheduling.md](task-scheduling.md)). The next run after the fix took 79 s instead of 91,
+  and its inbound rate no longer fell to a third four times.
+- **A job for another sample found no page to reuse**, in 0.3.0 too. The shim parsed its configuration on the program's heap, so the
+  length of the input's path shifted the index within its pages. Those allocations now come from a static buffer: 19.6 s became
+  3.1 s. Padding the heap would leave the freed blocks, and a thread with its own arena would make every program multithreaded;
+  neither was built. A program that copies its own arguments to the heap still shifts its index.
+- **A new parent's image went to fresh memory** in A, where a first touch costs up to 3.5 s per GB, although the earlier parents had exited.
+- **Not fixed:** in C's cold fork, 49 hosts left the group 93 times in 11 s, with queueing delays of 10 to 290 ms in a sample, and 42 rejoined
+  only after 33 to 48 s. Later builds did not repeat it, but the cause is unknown.
+
+## Mistakes
+
+- The first link probe, 4 s to all hosts, gave an output floor of 96 s, which the job beat. The best of four probes still gave 92 s.
+  Why plain TCP receives more slowly than the job is unknown. The floor now uses the best inbound rate of a job too.
+- A job of 0.3.0 was left running while its hosts restarted, and saturated the submitting host's link. A cold fork beside it made no
+  progress, and nearly all its clones reached the source timeout.
+- With pipes of the default size the peer's `igzip` was busy for 56% of the time. Larger pipes gained little, because the
+  submitting host's cores limit the peer: its zstd takes 340 CPU seconds to compress and 240 to decompress. `seqkit split2` was not tried.
+- A fork of 63 clones leaves no cold host for a fork of 64, because its standby is warm too.
