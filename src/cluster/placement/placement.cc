@@ -48,8 +48,7 @@ uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest) {
 }
 
 absl::flat_hash_set<std::string> FindWarmHosts(std::span<const proto::HostRecord> live_hosts,
-                                               uint64_t affinity_key) {
-  uint64_t min_bytes = 1;
+                                               uint64_t affinity_key, uint64_t min_bytes) {
   for (const proto::HostRecord& record : live_hosts) {
     min_bytes = std::max(min_bytes, GetResidentBytes(record, affinity_key) / 2);
   }
@@ -64,7 +63,9 @@ Placement RankHosts(std::span<const proto::HostRecord> live_hosts,
                     const absl::flat_hash_map<std::string, uint32_t>& clone_counts,
                     const PlacementRequest& request) {
   Placement placement;
-  const auto warm_hosts = FindWarmHosts(live_hosts, request.affinity_key);
+  // A smaller image is mostly startup pages, whose amount on a host depends on timing.
+  constexpr uint64_t kMinWarmBytes = uint64_t{8} << 20;
+  const auto warm_hosts = FindWarmHosts(live_hosts, request.affinity_key, kMinWarmBytes);
   absl::flat_hash_map<absl::string_view, absl::Status> verdicts;  // A pool has few platforms.
   for (const proto::HostRecord& record : live_hosts) {
     const std::string& name = record.host().name();

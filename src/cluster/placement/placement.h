@@ -59,9 +59,9 @@ struct Placement {
 uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest);
 
 // Returns the names of the hosts whose image for `affinity_key` has at least half the size of the
-// largest one.
+// largest one, and at least `min_bytes`.
 absl::flat_hash_set<std::string> FindWarmHosts(std::span<const proto::HostRecord> live_hosts,
-                                               uint64_t affinity_key);
+                                               uint64_t affinity_key, uint64_t min_bytes = 1);
 
 // `clone_counts` is the estimated load by host name; a missing host is idle.
 Placement RankHosts(std::span<const proto::HostRecord> live_hosts,

@@ -41,10 +41,10 @@ TEST_F(PlacementTest, LoadOutranksAffinityAndLastResortOutranksLoad) {
 }
 
 TEST_F(PlacementTest, WarmthOutranksAffinityAndForAStandbyAlsoLoad) {
-  const auto add_image = [&](size_t host_index, uint64_t affinity_key, uint64_t resident_bytes) {
+  const auto add_image = [&](size_t host_index, uint64_t affinity_key, uint64_t resident_mib) {
     auto& index = *hosts_[host_index].mutable_images()->add_warm_indexes();
     index.set_affinity_key(affinity_key);
-    index.set_resident_bytes(resident_bytes);
+    index.set_resident_bytes(resident_mib << 20);
   };
   request_.affinity_key = 7;
   for (const size_t host_index : {1, 2, 3}) add_image(host_index, 7, 1000);
