@@ -25,6 +25,8 @@ readonly THREAD_SANITIZER_POOL_TESTS=(
   tests/pool/test_results.py::test_corrupt_replica_is_never_returned_and_is_restored
   tests/pool/test_reuse.py::test_clone_that_exits_right_after_delivery_leaves_its_host_warm
   tests/pool/test_tasks.py
+  # It bounds the daemon's memory, to which the sanitizer adds. The pool stage runs it.
+  --deselect tests/pool/test_tasks.py::test_unreceived_outputs_wait_on_disk
   tests/promises/test_random_faults.py
 )
 

@@ -1,8 +1,14 @@
 // Adapts ThreadSanitizer to Debian's uninstrumented libraries. CMakeLists.txt passes --wrap to the
 // linker for each symbol that is defined here. See journal/thread-safety.md.
 
+#include <pthread.h>
 #include <sanitizer/tsan_interface.h>
 #include <sys/types.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <ctime>
+#include <tuple>
 
 namespace {
 
@@ -67,3 +73,18 @@ int __wrap_clone(int (*function)(void*), void* stack, int flags, void* argument,
 }
 
 }  // extern "C"
+
+// Clang 14's ThreadSanitizer does not intercept this function, but it sees pthread_mutex_trylock.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int pthread_mutex_clocklock(pthread_mutex_t* mutex, clockid_t clock,
+                                       const timespec* deadline) noexcept {
+  while (pthread_mutex_trylock(mutex) != 0) {
+    timespec now{};
+    clock_gettime(clock, &now);
+    if (std::tie(now.tv_sec, now.tv_nsec) >= std::tie(deadline->tv_sec, deadline->tv_nsec)) {
+      return ETIMEDOUT;
+    }
+    usleep(100);
+  }
+  return 0;
+}
