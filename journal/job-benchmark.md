@@ -22,14 +22,17 @@ Seconds, in the order of the runs. All outputs had the expected checksum.
 |---|---|---|---|---|
 | Resident parent | | 91.0 | 79.2; 72.8 with one cold host | 73.1, 76.5 |
 | Resident parent, cold hosts | | 99.4 | | |
-| Cold pool, new parent (its load) | 227.4 (8.3) | | 107.8 (16.0) | 101.4 (13.2) |
+| Cold pool, new parent (its load) | 227.4 (8.3), 209.4 (3.8) | | 107.8 (16.0) | 101.4 (13.2), 129.4 (5.3) |
+| Warm pool, new parent | | | | 75.2 (2.1) |
 | 2 million reads, resident | | 2.33, 2.12, 2.00 | 2.15, 1.82, 1.86 | 2.17, 1.97, 1.83 |
 | 2 million reads, a new parent after the full job | 21.0 with the load | | 19.6 | 3.1 |
 | Hang, slow link, slow CPU, power loss, eight cut off | | | 71.6, 70.2, 71.6, 71.3, 75.1 | |
 | Realistic qualities; peer 152.8; floors 26.5, 23.8, 59.9 | | | 84.8 on cold hosts, 70.5 | |
 | Single member | | | 79.8 as the parent's first job, 82.1 | |
+| Hard reads shuffled; peer 97.6 | | | 39.9 as the parent's first job, 36.2 | |
+| Hard reads last; peer 122.0 | | | 40.4 | |
 
-The peer took 235.2 s. The compute floor was 50.0 and 51.5 s. The single-member input has the same records, so it reuses that
+The peer took 235.2 s, with 171 CPU seconds lost to the hypervisor, and 182.5 s. The compute floor was 50.0 and 51.5 s. The single-member input has the same records, so it reuses that
 floor and the checksum. The first of each three small jobs, which followed a full one, was always the slowest.
 
 ## Forks
@@ -43,6 +46,8 @@ Overhead in seconds, with the median clone's in parentheses. A ran on the other 
 | New parent | 10.6 (4.7) | 5.8 (4.5), 5.9 (4.9) | 1.0 (2.4), 4.3 (2.5) | 2.2 (1.7) | 2.0 (1.6), 2.1 (1.6) |
 | One cold host | | | | | 12.0 (0.59), 10.0 (0.53) |
 | Incompressible, cold | | | 48.2 (28.5), by address | | 25.9 (25.7), at random |
+
+E took 22.9 (19.9) cold and 9.8 (0.55) with one cold host; one of its hosts may still have run D. The output of one cold fork of B was lost.
 
 Fork overhead is that of the clone that finishes last, so a slow machine can put it below the median. In the six forks of the
 same parent, the largest overhead of any clone was 1.70, 1.20, 1.38, 1.41, 2.14 and 0.82 s, and without a fork 1.38, 0.98, 0.70,
@@ -58,7 +63,8 @@ same parent, the largest overhead of any clone was 1.70, 1.20, 1.38, 1.41, 2.14 
   neither was built. A program that copies its own arguments to the heap still shifts its index.
 - **A new parent's image went to fresh memory** in A, where a first touch costs up to 3.5 s per GB, although the earlier parents had exited.
 - **Not fixed:** in C's cold fork, 49 hosts left the group 93 times in 11 s, with queueing delays of 10 to 290 ms in a sample, and 42 rejoined
-  only after 33 to 48 s. Later builds did not repeat it, but the cause is unknown.
+  only after 33 to 48 s. E's second cold job repeated it: 62 hosts left 122 times, mostly while the stream offered over 100 MB/s and they
+  received 10 to 30. The two faster cold jobs had 2 removals each, and the cold forks of 17.0 and 22.9 s had 0 and 31. The cause is unknown.
 
 ## Mistakes
 
