@@ -47,8 +47,8 @@ absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const proto::Descrip
                                                             TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const auto process,
                       clone_namespace->CreateGuestProcess(descriptor, deadline));
-  pid = process.pid;
   FF_ASSIGN_OR_RETURN(guest_pidfd, OpenPidfd(process.pid));
+  pid = process.pid;  // Publishes guest_pidfd to other threads.
   FF_ASSIGN_OR_RETURN(const Tracee leader, Tracee::Seize(process.pid, PTRACE_O_EXITKILL));
   return Restorer::Install(leader, process.syscall_address, descriptor);
 }
