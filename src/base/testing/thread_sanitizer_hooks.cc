@@ -6,6 +6,7 @@
 #include <sys/types.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <ctime>
 #include <tuple>
@@ -29,6 +30,18 @@ void AnnotateUnlock(MutexMethod* unlock, void* mutex, unsigned flags) {
 }  // namespace
 
 extern "C" {
+
+// The copies of an absl::Status share a reference count. The spin lock makes the annotations and
+// the decrement one step. It is relaxed, so that it does not order all threads.
+void __real__ZN4absl7debian36Status15UnrefNonInlinedEm(void* state);
+void __wrap__ZN4absl7debian36Status15UnrefNonInlinedEm(void* state) {
+  static std::atomic<pid_t> holder_pid;  // A fork(2) child takes over its parent's lock.
+  while (holder_pid.exchange(getpid(), std::memory_order_relaxed) == getpid()) sched_yield();
+  __tsan_release(state);
+  __tsan_acquire(state);
+  __real__ZN4absl7debian36Status15UnrefNonInlinedEm(state);
+  holder_pid.store(0, std::memory_order_relaxed);
+}
 
 // The annotations that absl::Mutex has in an instrumented build. gRPC's internal mutexes get none,
 // because they would order all threads that make calls, and so hide races between them.
