@@ -233,6 +233,22 @@ int ff_open_task_queue(const ff_task_queue_options* options, ff_task_queue_addre
 int ff_fork_for_task_queue(const ff_fork_options* options, uint32_t flags,
                            const ff_task_queue_address* address, ff_cluster** cluster);
 
+/* A field that is 0 or NULL takes its default. */
+typedef struct {
+  uint32_t flags;            /* A bitwise OR of FF_FORK_* flags. */
+  uint32_t core_count;       /* Cores that each clone's host sets aside for it. Default: 1. */
+  uint64_t memory_bytes;     /* Memory of each clone and its processes, besides the shared image. */
+  uint64_t queue_timeout_ms; /* How long an elastic fork waits for hosts. Default: no limit. */
+  const char* label;         /* `flockfork forks` shows its first 127 bytes. */
+  /* Comma-separated names of the only hosts to use. Default: $FLOCKFORK_CLONE_HOSTS, or all. */
+  const char* clone_hosts;
+  const ff_task_queue_address* task_queue; /* As in ff_fork_for_task_queue. */
+} ff_fork_attributes;
+
+/* The general form of ff_fork. */
+int ff_fork_with_attributes(const ff_fork_options* options, const ff_fork_attributes* attributes,
+                            ff_cluster** cluster);
+
 /* Tells `queue` of a fork that was made for it on another host. Otherwise it learns of that fork
  * from the first ff_claim_task, and cannot report -EHOSTDOWN if all clones fail earlier. */
 int ff_attach_fork(ff_cluster* queue, const char* fork_id);

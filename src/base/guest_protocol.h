@@ -12,6 +12,7 @@ namespace flockfork::guest_protocol {
 
 inline constexpr uint32_t kVersion = 2;
 inline constexpr char kSocketPathVariable[] = "FLOCKFORK_SOCKET";
+inline constexpr char kCloneHostsVariable[] = "FLOCKFORK_CLONE_HOSTS";
 inline constexpr char kDefaultSocketPath[] = "/run/flockfork/guest.sock";
 
 inline constexpr uint32_t kParentId = 0;
@@ -20,13 +21,14 @@ inline constexpr uint32_t kMaxAttempts = 100;
 inline constexpr uint32_t kDefaultTimeoutMs = 5000;
 inline constexpr size_t kMaxMessageBytes = size_t{16} << 20;
 inline constexpr size_t kMaxHintCount = 65536;
+inline constexpr size_t kMaxCloneHostsBytes = 60000;
 inline constexpr size_t kMaxFileRuleBytes = 16384;
 inline constexpr size_t kMaxErrorTextBytes = 1023;
 inline constexpr size_t kForkIdCapacity = 32;  // Includes the terminating NUL.
 
 enum class Operation : uint32_t {
-  // Payload: ForkArguments, then the scratch and the prefetch AddressRanges. Any reply below can
-  // be an error instead, which ends the exchange.
+  // Payload: ForkArguments, the scratch and the prefetch AddressRanges, and the clone hosts. Any
+  // reply below can be an error instead, which ends the exchange.
   //   1. The daemon replies with a ForkGrant that has only fork_id set.
   //   2. The guest runs RunCheckpointAgent on the connection.
   //   3. Parent only: the daemon sends an empty reply before it tries to commit. If the connection
@@ -105,7 +107,7 @@ inline constexpr uint32_t kNoStandby = 2;
 inline constexpr uint32_t kDetachDescriptors = 4;
 inline constexpr uint32_t kAllForkFlags = kStdoutIsResult | kNoStandby | kDetachDescriptors;
 
-// Zero fields select the defaults of ff_fork_options.
+// Zero fields select the defaults of ff_fork_options and ff_fork_attributes.
 struct ForkArguments {
   uint32_t clone_count = 0;
   uint32_t min_clone_count = 0;
@@ -114,7 +116,11 @@ struct ForkArguments {
   uint32_t flags = 0;
   uint32_t scratch_range_count = 0;
   uint32_t prefetch_range_count = 0;
-  uint32_t reserved = 0;
+  uint32_t core_count = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t queue_timeout_ms = 0;
+  uint64_t clone_hosts_bytes = 0;
+  char label[128] = {};
   // The standalone queue from which the clones claim. ID 0 selects the parent's own queue.
   uint64_t task_queue_id = 0;
   char task_host_name[64] = {};

@@ -84,6 +84,9 @@ absl::Status ExecuteGuest(const GuestLaunchOptions& options,
                           const std::vector<std::string>& command) {
   FF_ASSIGN_OR_RETURN(const HostLocation host, LocateHost(options.host_name));
   SetVariable(guest_protocol::kSocketPathVariable, host.guest_socket_path);
+  if (!options.clone_hosts.empty()) {
+    SetVariable(guest_protocol::kCloneHostsVariable, options.clone_hosts);
+  }
   if (options.use_huge_pages && DoHugePagesNeedAdvice()) {
     FF_RETURN_IF_ERROR(PreloadLibrary("libflockfork_huge_pages.so"));
   }

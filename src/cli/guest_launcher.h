@@ -10,7 +10,8 @@
 namespace flockfork {
 
 struct GuestLaunchOptions {
-  std::string host_name;  // Empty selects host0 of a local pool, or else this machine.
+  std::string host_name;    // Empty selects host0 of a local pool, or else this machine.
+  std::string clone_hosts;  // Comma-separated. Empty allows every host.
   bool use_huge_pages = true;
   bool use_common_cpu_features = false;
 };

@@ -59,6 +59,7 @@ absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
         CreateMergePlan(arguments.program.command, arguments.options.collection_path.has_value()));
     arguments.program.command = arguments.options.merge_plan.command;
   }
+  arguments.options.clone_hosts = arguments.program.launch_options.clone_hosts;
   FF_ASSIGN_OR_RETURN(const HostLocation host,
                       LocateHost(arguments.program.launch_options.host_name));
   setenv(guest_protocol::kSocketPathVariable, host.guest_socket_path.c_str(), /*replace=*/1);
@@ -82,6 +83,17 @@ void AddForkOptions(CLI::App& command, ff_fork_options& options) {
   command
       .add_option("--fork-timeout-ms", options.timeout_ms, "Time allowed for starting the clones")
       ->capture_default_str()
+      ->check(CLI::PositiveNumber);
+}
+
+void AddResourceOptions(CLI::App& command, ff_fork_attributes& attributes) {
+  command.add_option("--cores", attributes.core_count, "Cores that the job needs on each host")
+      ->check(CLI::PositiveNumber);
+  command
+      .add_option_function<uint32_t>(
+          "--memory-mib",
+          [&attributes](uint32_t size_mib) { attributes.memory_bytes = uint64_t{size_mib} << 20; },
+          "Memory that the job needs on each host, besides the program's shared image")
       ->check(CLI::PositiveNumber);
 }
 
@@ -118,6 +130,7 @@ void AddMapCommand(CLI::App& app) {
                   "Keep the files that each task writes, as DIR/TASK_INDEX/BASE_NAME")
       ->type_name("DIR");
   AddForkOptions(command, options.fork_options);
+  AddResourceOptions(command, options.fork_attributes);
   command.add_flag("--allow-split-dependence", options.allow_split_dependence,
                    "Run a program whose output changes with the points at which its input is cut");
   command.add_option_function<uint32_t>(
@@ -134,7 +147,8 @@ void AddMapCommand(CLI::App& app) {
   AddMapProgramOptions(command, arguments->program);
   const std::vector<CLI::Option*> all_options = command.get_options();
   for (CLI::Option* option : std::span(all_options).subspan(job_option_count)) {
-    if (option->get_name() != "--host") option->required(false)->excludes(parent_option);
+    if (option->get_name() == "--host" || option->get_name() == "--clone-hosts") continue;
+    option->required(false)->excludes(parent_option);
   }
   SetExitStatusHandler(command, [arguments] { return RunMapCommand(*arguments); });
 }

@@ -7,6 +7,8 @@ namespace flockfork {
 
 void AddGuestLaunchOptions(CLI::App& command, GuestLaunchOptions& options) {
   command.add_option("--host", options.host_name, "Host of a local pool (default: host0)");
+  command.add_option("--clone-hosts", options.clone_hosts, "Run clones only on these hosts")
+      ->type_name("HOST[,HOST...]");
   command.add_flag("!--no-huge-pages", options.use_huge_pages,
                    "Do not move the program's memory onto transparent huge pages");
   command.add_flag("--common-cpu-features", options.use_common_cpu_features,

@@ -1,6 +1,7 @@
 #include "daemon/guest_connection.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -15,6 +16,10 @@ namespace {
 using guest_protocol::ForkArguments;
 
 constexpr uint32_t kDefaultMaxAttempts = 3;
+// Far above any real value, and low enough that sums and unit conversions cannot overflow.
+constexpr uint32_t kMaxCoreCount = 65536;
+constexpr uint64_t kMaxMemoryBytes = uint64_t{1} << 48;
+constexpr uint64_t kMaxQueueTimeoutMs = uint64_t{1} << 42;
 
 template <typename Value>
 std::span<std::byte> AsWritableBytes(Value& value) {
@@ -32,6 +37,7 @@ absl::Status CompleteArguments(ForkArguments& arguments) {
   if (arguments.max_attempts == 0) arguments.max_attempts = kDefaultMaxAttempts;
   if (arguments.timeout_ms == 0) arguments.timeout_ms = guest_protocol::kDefaultTimeoutMs;
   arguments.task_host_name[sizeof arguments.task_host_name - 1] = '\0';
+  arguments.label[sizeof arguments.label - 1] = '\0';
   absl::Status status =
       CheckLimit("clone_count", arguments.clone_count, 1, guest_protocol::kMaxCloneCount);
   status.Update(CheckLimit("min_clone_count", arguments.min_clone_count, 1, arguments.clone_count));
@@ -42,6 +48,11 @@ absl::Status CompleteArguments(ForkArguments& arguments) {
                            guest_protocol::kMaxHintCount));
   status.Update(CheckLimit("prefetch_range_count", arguments.prefetch_range_count, 0,
                            guest_protocol::kMaxHintCount));
+  status.Update(CheckLimit("the size of clone_hosts", arguments.clone_hosts_bytes, 0,
+                           guest_protocol::kMaxCloneHostsBytes));
+  status.Update(CheckLimit("core_count", arguments.core_count, 0, kMaxCoreCount));
+  status.Update(CheckLimit("memory_bytes", arguments.memory_bytes, 0, kMaxMemoryBytes));
+  status.Update(CheckLimit("queue_timeout_ms", arguments.queue_timeout_ms, 0, kMaxQueueTimeoutMs));
   return status;
 }
 
@@ -83,7 +94,7 @@ absl::StatusOr<ForkRequest> GuestConnection::ReceiveForkRequest() {
   FF_RETURN_IF_ERROR(ReceiveBytes(AsWritableBytes(arguments)));
   FF_RETURN_IF_ERROR(CompleteArguments(arguments));
   const uint64_t expected_bytes =
-      sizeof arguments +
+      sizeof arguments + arguments.clone_hosts_bytes +
       (arguments.scratch_range_count + arguments.prefetch_range_count) * sizeof(AddressRange);
   FF_RETURN_IF_ERROR(CheckLimit("payload_bytes", remaining_bytes_, expected_bytes, expected_bytes));
   request.scratch_ranges.resize(arguments.scratch_range_count);
@@ -95,6 +106,12 @@ absl::StatusOr<ForkRequest> GuestConnection::ReceiveForkRequest() {
           CheckLimit("the size of a hint", range.size_bytes, 0, UINT64_MAX - range.address));
     }
   }
+  std::string clone_hosts(arguments.clone_hosts_bytes, '\0');
+  FF_RETURN_IF_ERROR(ReceiveBytes(std::as_writable_bytes(std::span(clone_hosts))));
+  if (!std::ranges::all_of(clone_hosts, absl::ascii_isprint)) {
+    return MakeGuestError(EINVAL, "clone_hosts has a character that no host name can have");
+  }
+  request.clone_host_names = absl::StrSplit(clone_hosts, absl::ByAnyChar(", "), absl::SkipEmpty());
   return request;
 }
 

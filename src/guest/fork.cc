@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstring>
+#include <string_view>
 
 #include "checkpoint/agent/guest_agent.h"
 #include "guest/atomic_list.h"
@@ -90,7 +91,7 @@ class ScopedSignalMask {
   sigset_t previous_mask_{};
 };
 
-int ValidateOptions(const ff_fork_options& options, uint32_t flags) {
+int ValidateOptions(const ff_fork_options& options) {
   if (options.clone_count == 0) {
     return SetLastError(-EINVAL, "ff_fork: clone_count must be at least 1");
   }
@@ -110,8 +111,27 @@ int ValidateOptions(const ff_fork_options& options, uint32_t flags) {
     return SetLastError(-EINVAL, "ff_fork: max_attempts=%u exceeds the limit of %u",
                         options.max_attempts, guest_protocol::kMaxAttempts);
   }
-  if ((flags & ~guest_protocol::kAllForkFlags) != 0) {
-    return SetLastError(-EINVAL, "ff_fork: flags=%#x has an unknown bit", flags);
+  return 0;
+}
+
+std::string_view GetCloneHosts(const ff_fork_attributes& attributes) {
+  if (attributes.clone_hosts != nullptr) return attributes.clone_hosts;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): only a concurrent setenv is unsafe.
+  const char* hosts = getenv(guest_protocol::kCloneHostsVariable);
+  return hosts != nullptr ? hosts : "";
+}
+
+int ValidateAttributes(const ff_fork_attributes& attributes) {
+  if ((attributes.flags & ~guest_protocol::kAllForkFlags) != 0) {
+    return SetLastError(-EINVAL, "ff_fork: flags=%#x has an unknown bit", attributes.flags);
+  }
+  if (attributes.task_queue != nullptr && attributes.task_queue->queue_id == 0) {
+    return SetLastError(-EINVAL,
+                        "ff_fork: the queue's address is not a result of ff_open_task_queue");
+  }
+  if (GetCloneHosts(attributes).size() > guest_protocol::kMaxCloneHostsBytes) {
+    return SetLastError(-EINVAL, "ff_fork: clone_hosts exceeds the limit of %zu bytes",
+                        guest_protocol::kMaxCloneHostsBytes);
   }
   return 0;
 }
@@ -119,14 +139,24 @@ int ValidateOptions(const ff_fork_options& options, uint32_t flags) {
 // The steps of one fork, numbered as in guest_protocol.h.
 class ForkExchange {
  public:
-  ForkExchange(const ff_fork_options& options, uint32_t flags, const ff_task_queue_address& queue)
+  ForkExchange(const ff_fork_options& options, const ff_fork_attributes& attributes)
       : arguments_{.clone_count = std::min(options.clone_count, guest_protocol::kMaxCloneCount),
                    .min_clone_count = options.min_clone_count,
                    .max_attempts = options.max_attempts,
-                   .flags = flags,
-                   .task_queue_id = queue.queue_id},
+                   .flags = attributes.flags,
+                   .core_count = attributes.core_count,
+                   .memory_bytes = attributes.memory_bytes,
+                   .queue_timeout_ms = attributes.queue_timeout_ms},
+        clone_hosts_(GetCloneHosts(attributes)),
         deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs) {
-    std::memcpy(arguments_.task_host_name, queue.host_name, sizeof queue.host_name);
+    arguments_.clone_hosts_bytes = clone_hosts_.size();
+    if (attributes.label != nullptr) {
+      std::strncpy(arguments_.label, attributes.label, sizeof arguments_.label - 1);
+    }
+    if (const ff_task_queue_address* queue = attributes.task_queue; queue != nullptr) {
+      arguments_.task_queue_id = queue->queue_id;
+      std::memcpy(arguments_.task_host_name, queue->host_name, sizeof queue->host_name);
+    }
   }
 
   // Fills `handle` and returns 0 in the parent and in each clone, or fails in the parent alone.
@@ -160,12 +190,13 @@ class ForkExchange {
     arguments_.timeout_ms = std::max(1, deadline_.GetRemainingMilliseconds());
     arguments_.scratch_range_count = scratch.size();
     arguments_.prefetch_range_count = prefetch.size();
-    int error = connection_.Open(
-        {.operation = Operation::kFork,
-         .payload_bytes = sizeof arguments_ + scratch.size_bytes() + prefetch.size_bytes()});
+    int error = connection_.Open({.operation = Operation::kFork,
+                                  .payload_bytes = sizeof arguments_ + scratch.size_bytes() +
+                                                   prefetch.size_bytes() + clone_hosts_.size()});
     if (error == 0) error = connection_.Send(&arguments_, sizeof arguments_);
     if (error == 0) error = connection_.Send(scratch.data(), scratch.size_bytes());
     if (error == 0) error = connection_.Send(prefetch.data(), prefetch.size_bytes());
+    if (error == 0) error = connection_.Send(clone_hosts_.data(), clone_hosts_.size());
     if (error != 0) return error;
     return connection_.ReceiveReply(deadline_.Extend(kReplyGraceMs), &grant_, sizeof grant_);
   }
@@ -210,26 +241,31 @@ class ForkExchange {
   }
 
   ForkArguments arguments_;
+  std::string_view clone_hosts_;
   Deadline deadline_;
   ForkHints hints_;
   DaemonConnection connection_{GetLocalSocketPath()};
   ForkGrant grant_;
 };
 
-int ForkProcess(const ff_fork_options* options, uint32_t flags, const ff_task_queue_address& queue,
-                ff_cluster** cluster) {
+}  // namespace
+
+extern "C" int ff_fork_with_attributes(const ff_fork_options* options,
+                                       const ff_fork_attributes* attributes, ff_cluster** cluster) {
   if (cluster != nullptr) *cluster = nullptr;
   if (options == nullptr || cluster == nullptr) {
     return SetLastError(-EINVAL, "ff_fork: options and cluster must not be NULL");
   }
-  if (const int error = ValidateOptions(*options, flags); error != 0) return error;
+  if (attributes == nullptr) return SetLastError(-EINVAL, "%s: attributes is NULL", __func__);
+  if (const int error = ValidateOptions(*options); error != 0) return error;
+  if (const int error = ValidateAttributes(*attributes); error != 0) return error;
   // Allocated first, because nothing may fail after the commit.
   MallocPtr<ff_cluster> handle = AllocateZeroed<ff_cluster>();
   if (!handle) return SetLastError(-ENOMEM, "ff_fork: no memory for the handle");
   ForkHandlers fork_handlers;
   if (const int error = fork_handlers.CollectHandlers(); error != 0) return error;
 
-  if (const int error = ForkExchange(*options, flags, queue).Run(*handle); error != 0) return error;
+  if (const int error = ForkExchange(*options, *attributes).Run(*handle); error != 0) return error;
   const uint32_t member_id = handle->grant.member_id;
   *cluster = handle.release();
   if (member_id != 0) {
@@ -239,20 +275,18 @@ int ForkProcess(const ff_fork_options* options, uint32_t flags, const ff_task_qu
   return static_cast<int>(member_id);
 }
 
-}  // namespace
-
 extern "C" int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags,
                                   ff_cluster** cluster) {
-  return ForkProcess(options, flags, /*queue=*/{}, cluster);
+  const ff_fork_attributes attributes{.flags = flags};
+  return ff_fork_with_attributes(options, &attributes, cluster);
 }
 
 extern "C" int ff_fork_for_task_queue(const ff_fork_options* options, uint32_t flags,
                                       const ff_task_queue_address* address, ff_cluster** cluster) {
-  if (cluster != nullptr) *cluster = nullptr;
-  if (address == nullptr || address->queue_id == 0) {
-    return SetLastError(-EINVAL, "%s: address is not a result of ff_open_task_queue", __func__);
-  }
-  return ForkProcess(options, flags, *address, cluster);
+  static constexpr ff_task_queue_address kInvalidAddress{};
+  const ff_fork_attributes attributes{
+      .flags = flags, .task_queue = address != nullptr ? address : &kInvalidAddress};
+  return ff_fork_with_attributes(options, &attributes, cluster);
 }
 
 extern "C" int ff_fork(const ff_fork_options* options, ff_cluster** cluster) {

@@ -41,21 +41,27 @@ struct Request {
   std::string GetText() const { return {text.data(), strnlen(text.data(), text.size())}; }
 };
 
-struct ForkOrder {
+struct ForkParameters {
   ff_fork_options options{};
-  uint32_t flags = 0;
+  ff_fork_attributes attributes{};  // Its pointers are ignored.
   ff_task_queue_address queue_address{};
+  std::array<char, 128> label{};
+};
+
+struct ForkOrder {
+  ForkParameters parameters;
+  std::string clone_hosts;  // Empty selects the parent's default.
 };
 
 struct Order {
   enum class Kind : uint32_t {
     kExit,
-    kFork,
+    kFork,        // The clone hosts follow the Order.
     kRemoveFile,  // At the exit, if the path that follows the Order has the inode removal_id.
     kRemoveSharedSegment,
   };
   Kind kind{};
-  ForkOrder fork;
+  ForkParameters fork;
   uint64_t removal_id = 0;
 };
 

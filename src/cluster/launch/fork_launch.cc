@@ -67,6 +67,11 @@ ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const Gu
   record_.set_max_attempts(request_.arguments.max_attempts);
   record_.set_stdout_is_result((request_.arguments.flags & guest_protocol::kStdoutIsResult) != 0);
   record_.set_is_standby_disabled((request_.arguments.flags & guest_protocol::kNoStandby) != 0);
+  record_.set_label(request_.arguments.label);
+  proto::CloneRequirements& requirements = *record_.mutable_requirements();
+  requirements.set_core_count(request_.arguments.core_count);
+  requirements.set_memory_bytes(request_.arguments.memory_bytes);
+  for (const std::string& name : request_.clone_host_names) requirements.add_host_names(name);
   record_.set_epoch(1);
   *record_.mutable_parent_host() = context.this_host;
   *record_.mutable_coordinator() = context.this_host;
@@ -206,6 +211,7 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
   // A clone that forks holds only the pages that it has fetched, and its clones may fetch more.
   spec.set_memory_bytes(std::max(memory_bytes_, record_.image_bytes()));
   spec.set_affinity_key(affinity_key_);
+  *spec.mutable_requirements() = record_.requirements();
   *spec.mutable_delta() = std::move(delta_);
   record_.set_descriptor_bytes(spec.serialized_descriptor().size());
 

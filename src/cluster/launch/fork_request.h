@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/guest_protocol.h"
@@ -11,6 +12,7 @@ struct ForkRequest {
   guest_protocol::ForkArguments arguments;  // Validated, with the defaults filled in.
   std::vector<AddressRange> scratch_ranges;
   std::vector<AddressRange> prefetch_ranges;
+  std::vector<std::string> clone_host_names;  // Empty allows every host.
 };
 
 }  // namespace flockfork

@@ -75,6 +75,17 @@ absl::Status CheckPaths(const MapOptions& options) {
   return absl::OkStatus();
 }
 
+map_protocol::ForkOrder MakeForkOrder(const MapOptions& options,
+                                      const ff_task_queue_address& queue_address) {
+  map_protocol::ForkParameters parameters{options.fork_options, options.fork_attributes,
+                                          queue_address};
+  // A standby could not save a job that loses its queue with the parent's host.
+  parameters.attributes.flags |= FF_FORK_NO_STANDBY;
+  const std::string output_name = std::filesystem::path(options.output_path).filename();
+  output_name.copy(parameters.label.data(), parameters.label.size() - 1);
+  return {parameters, options.clone_hosts};
+}
+
 // Each blocking activity has a thread, which shares ownership of the job and reports to state_. The
 // main thread only supervises, so that it can clean up no matter where the others are blocked.
 class MapJob : public std::enable_shared_from_this<MapJob> {
@@ -202,10 +213,8 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     if (encoding_.HasSeveralReadGroups()) cutter_->EnableCutsAtLaneEnds();
     FF_RETURN_IF_ERROR(
         queue_.OpenQueue(options_.fork_options.clone_count, program.batch_base_count()));
-    // A standby could not save a job that loses its queue with the parent's host.
-    FF_ASSIGN_OR_RETURN(
-        const std::string fork_id,
-        parent_->ForkProgram({options_.fork_options, FF_FORK_NO_STANDBY, queue_.GetAddress()}));
+    FF_ASSIGN_OR_RETURN(const std::string fork_id,
+                        parent_->ForkProgram(MakeForkOrder(options_, queue_.GetAddress())));
     RecordTime(&JobTimeline::fork_end);
     state_.UpdateValue([&fork_id](JobProgress& progress) { progress.fork_id = fork_id; });
     StartThread(&MapJob::WatchFork);

@@ -23,6 +23,8 @@ struct MapOptions {
   bool allow_split_dependence = false;
   bool is_sorted = false;
   ff_fork_options fork_options{.max_attempts = 3, .timeout_ms = 5000};
+  ff_fork_attributes fork_attributes{};
+  std::string clone_hosts;
 };
 
 // Is called while the process still has one thread.

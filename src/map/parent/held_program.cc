@@ -79,10 +79,11 @@ absl::StatusOr<proto::ProgramDescription> HeldProgram::WaitForForkPoint() {
 
 absl::StatusOr<std::string> HeldProgram::ForkProgram(const map_protocol::ForkOrder& order) {
   const absl::MutexLock lock(&order_mutex_);
-  const TimePoint deadline =
-      Clock::now() + std::chrono::milliseconds(order.options.timeout_ms) + kForkOutcomeTimeout;
+  const TimePoint deadline = Clock::now() +
+                             std::chrono::milliseconds(order.parameters.options.timeout_ms) +
+                             kForkOutcomeTimeout;
   FF_RETURN_IF_ERROR(WaitForParent(deadline));  // An earlier order may have timed out.
-  SendOrder({.kind = Order::Kind::kFork, .fork = order});
+  SendOrder({.kind = Order::Kind::kFork, .fork = order.parameters}, order.clone_hosts);
   FF_RETURN_IF_ERROR(WaitForParent(deadline));
   const map_protocol::Request outcome = state_.ReadValue(&State::order_outcome);
   if (outcome.has_failed) return absl::UnknownError("cannot fork: " + outcome.GetText());
@@ -212,11 +213,11 @@ absl::Status HeldProgram::WaitForParent(TimePoint deadline) const {
       "`flockfork doctor`");
 }
 
-void HeldProgram::SendOrder(const Order& order, const std::string& path) {
+void HeldProgram::SendOrder(const Order& order, const std::string& text) {
   const UniqueFd connection =
       state_.UpdateValue([](State& state) { return std::move(state.parent_connection); });
   map_protocol::SendReply(connection.Get(),
-                          std::string(reinterpret_cast<const char*>(&order), sizeof order) + path);
+                          std::string(reinterpret_cast<const char*>(&order), sizeof order) + text);
 }
 
 absl::Status HeldProgram::ApplySideEffects(const SideEffects& effects) {

@@ -53,7 +53,7 @@ class HeldProgram : public JobParent, public std::enable_shared_from_this<HeldPr
   absl::Status WatchProgram();
 
   absl::Status WaitForParent(TimePoint deadline) const;
-  void SendOrder(const map_protocol::Order& order, const std::string& path = "");
+  void SendOrder(const map_protocol::Order& order, const std::string& text = "");
   absl::Status ApplySideEffects(const SideEffects& effects);
   // Without a wrapper, the parent has no further part in a job once it has been forked.
   bool HasWrapper() const { return GetParentPid() != process_.GetPid(); }

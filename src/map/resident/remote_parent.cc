@@ -18,7 +18,8 @@ absl::StatusOr<proto::ProgramDescription> RemoteParent::WaitForForkPoint() {
 
 absl::StatusOr<std::string> RemoteParent::ForkProgram(const map_protocol::ForkOrder& order) {
   proto::ParentCall call;
-  call.set_fork_order(&order, sizeof order);
+  call.set_fork_order(&order.parameters, sizeof order.parameters);
+  call.mutable_fork_order()->append(order.clone_hosts);
   return CallParent(std::move(call));
 }
 

@@ -102,9 +102,10 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
     if (call.fork_order().empty()) return *state_.ReadValue(&State::description);
     FF_RETURN_IF_ERROR(loaded_files_.CheckFilesAreUnchanged());
     map_protocol::ForkOrder order;
-    call.fork_order().copy(reinterpret_cast<char*>(&order), sizeof order);
+    order.clone_hosts = call.fork_order().substr(call.fork_order().copy(
+        reinterpret_cast<char*>(&order.parameters), sizeof order.parameters));
     // Unlike a job with a program of its own, this one can outlive the parent's host.
-    order.flags &= ~FF_FORK_NO_STANDBY;
+    order.parameters.attributes.flags &= ~FF_FORK_NO_STANDBY;
     return program_->ForkProgram(order);
   }
 

@@ -19,6 +19,15 @@ absl::StatusOr<std::string> FetchOrder(const std::string& socket_path,
   return map_protocol::ReceiveReply(connection->Get());
 }
 
+int ForkWithParameters(const map_protocol::ForkParameters& parameters, const char* clone_hosts,
+                       ff_cluster** cluster) {
+  ff_fork_attributes attributes = parameters.attributes;
+  attributes.label = parameters.label.data();
+  attributes.clone_hosts = *clone_hosts != '\0' ? clone_hosts : nullptr;
+  attributes.task_queue = &parameters.queue_address;
+  return ff_fork_with_attributes(&parameters.options, &attributes, cluster);
+}
+
 }  // namespace
 
 absl::StatusOr<ff_cluster*> ForkOnRequest(const ShimConfig& config) {
@@ -33,8 +42,8 @@ absl::StatusOr<ff_cluster*> ForkOnRequest(const ShimConfig& config) {
     payload.copy(reinterpret_cast<char*>(&order), sizeof order);
     switch (order.kind) {
       case Order::Kind::kFork: {
-        const int member_id = ff_fork_for_task_queue(&order.fork.options, order.fork.flags,
-                                                     &order.fork.queue_address, &cluster);
+        const int member_id =
+            ForkWithParameters(order.fork, payload.c_str() + sizeof order, &cluster);
         if (member_id > 0) return cluster;
         outcome.has_failed = member_id < 0;
         outcome.SetText(member_id < 0 ? ff_get_last_error() : ff_get_fork_id(cluster));
