@@ -39,7 +39,7 @@ one anonymous frame or swap slot at the same time, and the base's page has not c
 |---|---|
 | Stores, `read(2)`, direct I/O, `/proc/PID/mem` | Each breaks copy-on-write first |
 | A page that is pinned across the fork | `fork(2)` copies it, so it is never shared |
-| Compaction or swap frees the base's frame, and reuses it for the new page between two reads | The base is read before and after the new snapshot, in chunks of 16 MiB. The kernel offers no atomic comparison. A wrong result now needs both pages of one address to move twice during those reads, each time into the very frame that the other has left |
+| Compaction or swap frees the base's frame, and reuses it for the new page between two reads | The base is read before and after the new snapshot, in chunks of 16 MiB. The kernel offers no atomic comparison, so [moves are counted](#moves-during-the-comparison) too |
 | `MADV_FREE` before the base, reclaim after a host has fetched the page, then a read in both processes | Both map the kernel's zero page, but the host has the old bytes. Zero pages, huge ones included, never count as equal. This is the case that a plain comparison gets wrong without any race |
 | The same, with a collapse and KSM supplying the shared frame | Mergeable mappings are not compared |
 | Migration entries and markers look like swap slots | Only the first 16 swap types count |
@@ -51,6 +51,34 @@ stricter than the check of [a running fork](file-changes.md), which forgives a n
 On tmpfs the base's inotify watch must also have seen no writer.
 
 Older generations need no process: the equal runs of successive forks compose.
+
+## Moves during the comparison
+
+The three reads can still agree on two different pages: the base's page leaves the frame, the new one enters and leaves it,
+and the base's page returns. `RejectsAFrameThatTwoPagesOccupyAlternately` has that history; no real run has shown it.
+
+The return starts after the first read and ends before the third. So a counter that is incremented between the start of a move and
+the mapping of its destination differs across the reads, as in a sequence lock. `/proc/vmstat` has one for each mover:
+
+| Mover | Counter |
+|---|---|
+| Compaction, contiguous allocation | `compact_isolated` |
+| NUMA balancing | `numa_hint_faults` |
+| Reclaim, demotion, swap | `pgscan_anon`, and the swap-in and swap-out counters of devices, zswap and zero pages |
+| Huge page collapse | `thp_collapse_alloc` |
+| `move_pages`, `migrate_pages`, cpusets, memory offlining | Only `pgmigrate_success`, at the end of a batch |
+
+A batch moves a page once. The last row therefore leaves one case: all four moves are commanded in that way, by batches that run
+concurrently and none of which ends during the comparison.
+
+If the sum changes during the whole comparison, each chunk is compared again between two reads of its own, of about 75 us each. After 16
+disturbed attempts, the pages with equal frames are compared byte by byte.
+
+| Other option | Verdict |
+|---|---|
+| More reads | Lowers a probability, and proves nothing |
+| Hold a reference to each page, which prevents its move | Not built. Only `vmsplice` in the snapshot takes one without breaking copy-on-write, at one pipe buffer per page |
+| Treat a disturbed chunk as changed | A parent's host that compacts would send its whole image again |
 
 ## Wrong guesses
 

@@ -42,8 +42,9 @@ void CompareFrames(AddressRange range, const std::function<void()>& write_pages)
   const PageMap page_map = PageMap::Open(pid).value();
   RangeSet shared_ranges;
   MeasureStep("after_pause", [&] {
-    shared_ranges = FindSharedFrames(std::bind_front(&PageMap::ReadEntries, &page_map),
-                                     std::bind_front(&PageMap::ReadEntries, &base), {&range, 1});
+    shared_ranges = FindSharedFrames({std::bind_front(&PageMap::ReadEntries, &page_map)},
+                                     {std::bind_front(&PageMap::ReadEntries, &base)}, {&range, 1},
+                                     /*read_move_count=*/[] { return 0; });
   });
   absl::PrintF("changed_range_count=%d\n", shared_ranges.FindGaps(range).size());
 }

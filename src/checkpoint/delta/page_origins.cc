@@ -82,9 +82,12 @@ EqualRuns PageOrigins::FindEqualRuns(const PageOrigins& base) const {
   ForEachOverlap(base, [&](const auto& origin, const auto& base_origin, AddressRange range) {
     if (origin.file == nullptr && base_origin.file == nullptr) AppendRange(anonymous_ranges, range);
   });
+  const auto make_reader = [](const PageOrigins& origins) {
+    return SnapshotReader{std::bind_front(&PageMap::ReadEntries, &origins.page_map_),
+                          std::bind_front(&SnapshotProcess::ReadBytes, origins.process_)};
+  };
   const RangeSet shared_ranges =
-      FindSharedFrames(std::bind_front(&PageMap::ReadEntries, &page_map_),
-                       std::bind_front(&PageMap::ReadEntries, &base.page_map_), anonymous_ranges);
+      FindSharedFrames(make_reader(*this), make_reader(base), anonymous_ranges);
 
   ForEachOverlap(base, [&](const auto& origin, const auto& base_origin, AddressRange range) {
     const auto add_run = [&](AddressRange part) {

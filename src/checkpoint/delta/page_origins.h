@@ -21,7 +21,7 @@ class PageOrigins {
       std::shared_ptr<SnapshotProcess> process, std::span<const GuestMapping> mappings,
       const RangeSet& zero_ranges, const FrozenImage& image);
 
-  // Returns pages that are provably equal to pages of `base`, and reads none of them.
+  // Returns pages that are provably equal to pages of `base`, normally without reading them.
   EqualRuns FindEqualRuns(const PageOrigins& base) const;
 
   // Declares that no page will be read any more. See SnapshotProcess::MakeIdle.

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <linux/kernel-page-flags.h>
 
+#include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "base/anonymous_mapping.h"
 #include "base/machine.h"
@@ -16,6 +18,8 @@ namespace {
 constexpr uint64_t kChunkBytes = 8 * kHugePageSize;
 constexpr uint64_t kMinBytesPerThread = uint64_t{128} << 20;
 constexpr uint64_t kMaxThreadCount = 8;
+constexpr int kMaxAttemptCount = 16;
+constexpr uint64_t kCompareBytes = 16 * kPageSize;
 
 // Higher swap types encode migration entries, poisoned pages and markers.
 constexpr uint64_t kSwapTypeMask = 31;
@@ -65,20 +69,21 @@ bool IdentifiesAnonymousPage(PageMapEntry entry, const ZeroFrames& zero_frames) 
   return entry.IsSwapped() && (entry.GetFrame() & kSwapTypeMask) <= kMaxSwapDeviceType;
 }
 
-absl::StatusOr<std::vector<AddressRange>> CompareChunk(const EntryReader& read_entries,
-                                                       const EntryReader& read_base_entries,
-                                                       AddressRange chunk,
-                                                       const ZeroFrames& zero_frames) {
+absl::StatusOr<std::vector<AddressRange>> CompareFrames(const SnapshotReader& snapshot,
+                                                        const SnapshotReader& base,
+                                                        AddressRange chunk,
+                                                        const ZeroFrames& zero_frames) {
   // Between two reads, compaction or swap can free the base's frame and reuse it for the other
-  // process's page. So the base must have the frame both before and after the other has it.
+  // process's page. So the base must have the frame both before and after the other has it. Its
+  // return to the frame then lies entirely between the reads, where ReadPageMoveCount counts it.
   const size_t page_count = chunk.size_bytes / kPageSize;
   std::array<std::array<PageMapEntry, kChunkBytes / kPageSize>, 3> buffers;
   const auto before = std::span(buffers[0]).first(page_count);
   const auto entries = std::span(buffers[1]).first(page_count);
   const auto after = std::span(buffers[2]).first(page_count);
-  FF_RETURN_IF_ERROR(read_base_entries(chunk.address, before));
-  FF_RETURN_IF_ERROR(read_entries(chunk.address, entries));
-  FF_RETURN_IF_ERROR(read_base_entries(chunk.address, after));
+  FF_RETURN_IF_ERROR(base.read_entries(chunk.address, before));
+  FF_RETURN_IF_ERROR(snapshot.read_entries(chunk.address, entries));
+  FF_RETURN_IF_ERROR(base.read_entries(chunk.address, after));
 
   std::vector<AddressRange> shared_ranges;
   bool is_zero_block = false;
@@ -96,10 +101,42 @@ absl::StatusOr<std::vector<AddressRange>> CompareChunk(const EntryReader& read_e
   return shared_ranges;
 }
 
+absl::StatusOr<std::vector<AddressRange>> CompareBytes(const SnapshotReader& snapshot,
+                                                       const SnapshotReader& base,
+                                                       std::span<const AddressRange> ranges) {
+  std::vector<AddressRange> equal_ranges;
+  std::vector<std::byte> bytes(kCompareBytes);
+  std::vector<std::byte> base_bytes(kCompareBytes);
+  for (const AddressRange& range : ranges) {
+    for (uint64_t address = range.address; address < range.GetEnd(); address += kCompareBytes) {
+      const uint64_t size_bytes = std::min(kCompareBytes, range.GetEnd() - address);
+      FF_RETURN_IF_ERROR(snapshot.read_bytes(address, std::span(bytes).first(size_bytes)));
+      FF_RETURN_IF_ERROR(base.read_bytes(address, std::span(base_bytes).first(size_bytes)));
+      for (uint64_t offset = 0; offset < size_bytes; offset += kPageSize) {
+        // As for ZeroFrames, zeros prove nothing.
+        const auto page = std::span(bytes).subspan(offset, kPageSize);
+        if (std::memcmp(page.data(), &base_bytes[offset], kPageSize) == 0 &&
+            std::ranges::any_of(page, [](std::byte byte) { return byte != std::byte{0}; })) {
+          AppendRange(equal_ranges, {address + offset, kPageSize});
+        }
+      }
+    }
+  }
+  return equal_ranges;
+}
+
+// Calls `function`, and returns whether no page moved meanwhile.
+bool RunWithoutPageMoves(const PageMoveCounter& read_move_count, auto function) {
+  const std::optional<uint64_t> move_count = read_move_count();
+  function();
+  return move_count.has_value() && move_count == read_move_count();
+}
+
 }  // namespace
 
-RangeSet FindSharedFrames(const EntryReader& read_entries, const EntryReader& read_base_entries,
-                          std::span<const AddressRange> ranges) {
+RangeSet FindSharedFrames(const SnapshotReader& snapshot, const SnapshotReader& base,
+                          std::span<const AddressRange> ranges,
+                          const PageMoveCounter& read_move_count) {
   const absl::StatusOr<ZeroFrames> zero_frames = ZeroFrames::Open();
   if (!zero_frames.ok()) return {};
   std::vector<AddressRange> chunks;
@@ -113,9 +150,19 @@ RangeSet FindSharedFrames(const EntryReader& read_entries, const EntryReader& re
   std::vector<absl::StatusOr<std::vector<AddressRange>>> results(chunks.size());
   const auto thread_count =
       std::min<uint64_t>({total_bytes / kMinBytesPerThread, kMaxThreadCount, GetUsableCoreCount()});
-  RunInParallel(chunks.size(), thread_count, [&](size_t index) {
-    results[index] = CompareChunk(read_entries, read_base_entries, chunks[index], *zero_frames);
-  });
+  const auto compare_frames = [&](size_t index) {
+    results[index] = CompareFrames(snapshot, base, chunks[index], *zero_frames);
+  };
+  const auto compare_between_moves = [&](size_t index) {
+    for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+      if (RunWithoutPageMoves(read_move_count, [&] { compare_frames(index); })) return;
+    }
+    if (results[index].ok()) results[index] = CompareBytes(snapshot, base, *results[index]);
+  };
+  if (!RunWithoutPageMoves(read_move_count,
+                           [&] { RunInParallel(chunks.size(), thread_count, compare_frames); })) {
+    RunInParallel(chunks.size(), thread_count, compare_between_moves);
+  }
   std::vector<AddressRange> shared_ranges;
   for (const auto& result : results) {
     if (result.ok()) std::ranges::copy(*result, std::back_inserter(shared_ranges));

@@ -5,18 +5,26 @@
 #include <functional>
 #include <span>
 
+#include "checkpoint/delta/page_moves.h"
 #include "checkpoint/memory/page_map.h"
 #include "process/range_set.h"
 
 namespace flockfork {
 
-// PageMap::ReadEntries of one process.
-using EntryReader = std::function<absl::Status(uint64_t address, std::span<PageMapEntry> entries)>;
+// PageMap::ReadEntries and ByteSource::ReadBytes of one process.
+struct SnapshotReader {
+  std::function<absl::Status(uint64_t address, std::span<PageMapEntry> entries)> read_entries;
+  std::function<absl::Status(uint64_t address, std::span<std::byte> bytes)> read_bytes;
+};
+
+using PageMoveCounter = std::function<std::optional<uint64_t>()>;
 
 // Returns the parts of `ranges` at which both processes map the same anonymous page frame or swap
 // slot. Omits the kernel's zero pages, and whatever cannot be read: all of it if a process has
-// ended, or if the caller lacks CAP_SYS_ADMIN.
-RangeSet FindSharedFrames(const EntryReader& read_entries, const EntryReader& read_base_entries,
-                          std::span<const AddressRange> ranges);
+// ended, or if the caller lacks CAP_SYS_ADMIN. Equal frames count only if the kernel moved no page
+// between the reads. Where repeated attempts find no such interval, the bytes are compared.
+RangeSet FindSharedFrames(const SnapshotReader& snapshot, const SnapshotReader& base,
+                          std::span<const AddressRange> ranges,
+                          const PageMoveCounter& read_move_count = ReadPageMoveCount);
 
 }  // namespace flockfork

@@ -12,17 +12,26 @@ constexpr uint64_t kSwapped = uint64_t{1} << 62;
 constexpr uint64_t kFile = uint64_t{1} << 61;
 constexpr uint64_t kFrame = (uint64_t{1} << 40) + 1;
 
-// Each argument has a process's entry for one page at the time of each successive read.
-bool IsShared(const std::vector<uint64_t>& history, const std::vector<uint64_t>& base_history) {
+// Each history has a process's entry for one page at the time of each successive read. Each step
+// of a history counts as a page move. The base's page is filled with 1, and the other with `value`.
+bool IsShared(const std::vector<uint64_t>& history, const std::vector<uint64_t>& base_history,
+              uint8_t value = 2, PageMoveCounter read_move_count = nullptr) {
   size_t read_count = 0;
-  const auto make_reader = [&](const std::vector<uint64_t>& values) {
-    return [&](uint64_t /*address*/, std::span<PageMapEntry> entries) {
-      entries[0] = std::bit_cast<PageMapEntry>(values[std::min(read_count++, values.size() - 1)]);
-      return absl::OkStatus();
-    };
+  const auto make_reader = [&](const std::vector<uint64_t>& values, std::byte byte) {
+    return SnapshotReader{[&](uint64_t /*address*/, std::span<PageMapEntry> entries) {
+                            entries[0] = std::bit_cast<PageMapEntry>(
+                                values[std::min(read_count++, values.size() - 1)]);
+                            return absl::OkStatus();
+                          },
+                          [byte](uint64_t /*address*/, std::span<std::byte> bytes) {
+                            std::ranges::fill(bytes, byte);
+                            return absl::OkStatus();
+                          }};
   };
+  if (!read_move_count) read_move_count = [&] { return std::min(read_count, history.size() - 1); };
   const AddressRange page{0, kPageSize};
-  return !FindSharedFrames(make_reader(history), make_reader(base_history), {&page, 1})
+  return !FindSharedFrames(make_reader(history, std::byte{value}),
+                           make_reader(base_history, std::byte{1}), {&page, 1}, read_move_count)
               .GetRanges()
               .empty();
 }
@@ -44,6 +53,21 @@ TEST(SharedFramesTest, RejectsAFrameThatIsReusedBetweenTheReads) {
   constexpr uint64_t kLater = kReused + 2;
   EXPECT_FALSE(IsShared({kEarlier, kReused}, {kReused, kLater}));
   EXPECT_FALSE(IsShared({kReused, kReused, kLater}, {kEarlier, kEarlier, kReused}));
+}
+
+TEST(SharedFramesTest, RejectsAFrameThatTwoPagesOccupyAlternately) {
+  constexpr uint64_t kReused = kPresent | kFrame;
+  EXPECT_FALSE(IsShared({kReused + 1, kReused, kReused + 2}, {kReused, kReused + 3, kReused}));
+}
+
+TEST(SharedFramesTest, ComparesBytesIfPagesMayMoveDuringEveryAttempt) {
+  const std::vector history{kPresent | kFrame};
+  uint64_t move_count = 0;
+  for (const PageMoveCounter& counter : {PageMoveCounter([&] { return ++move_count; }),
+                                         PageMoveCounter([] { return std::nullopt; })}) {
+    EXPECT_TRUE(IsShared(history, history, /*value=*/1, counter));
+    EXPECT_FALSE(IsShared(history, history, /*value=*/2, counter));
+  }
 }
 
 }  // namespace
