@@ -72,3 +72,20 @@ handler from a thread pool's:
 | **Skip those only if they have a separate prepare handler** | Chosen. A generator needs only a notification, while a module that discards threads has to stop them first |
 
 In Python the standard library's hooks other than that of `random` are skipped, and all others run.
+
+### Handlers that remain skipped
+
+A generator that takes a lock in its prepare handler and reseeds in its child handler is skipped by that rule, if it is part of
+a program with threads. No test can separate it from a thread pool. The child handlers `is_seeded = 0; unlock(&mutex)` and
+`worker_count = 0; unlock(&mutex)` are the same machine code, and one must run while the other must not.
+
+| Option | Verdict |
+|---|---|
+| Refuse the fork | Refuses every threaded parent with jemalloc, whose handler is rightly skipped |
+| Run all but those of known allocators and runtimes | A statically linked copy has no name, and running its handler corrupts memory |
+| Run the handler in a `fork(2)` child, and watch for `getrandom` | Not built. Misses every generator that only sets a flag |
+| **Run it if the child handler is also the parent handler** | Added. `fork(2)` runs that function beside live threads too |
+| **Name the module on the clone's standard error** | Added |
+
+With a second thread and jemalloc 5.3 preloaded, libbsd's `arc4random`, libsodium, libgcrypt (random bytes and nonces) and GnuTLS of
+Debian 12 each gave 7 distinct tokens of 7 over two forks. Only jemalloc's handler was skipped. LibreSSL and Rust's `rand` were not run.

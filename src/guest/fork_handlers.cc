@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdio>
 #include <cstring>
 #include <span>
 #include <string_view>
@@ -97,13 +98,14 @@ int SearchModule(dl_phdr_info* module, size_t /*size*/, void* result) {
   return 0;
 }
 
-// Whether the program or library that contains `function` imports a function that starts a thread.
-bool CanModuleStartThreads(void (*function)()) {
+// Returns the path of the program or library that contains `function`, or null if it imports no
+// function that starts a thread.
+const char* FindThreadedModule(void (*function)()) {
   Dl_info symbol{};
   link_map* module = nullptr;
   if (dladdr1(reinterpret_cast<void*>(function), &symbol, reinterpret_cast<void**>(&module),
               RTLD_DL_LINKMAP) == 0) {
-    return true;
+    return "generated code";
   }
   uintptr_t names_address = 0;
   size_t names_bytes = 0;
@@ -114,16 +116,24 @@ bool CanModuleStartThreads(void (*function)()) {
   // The dynamic linker does not relocate a read-only dynamic section.
   if (names_address < module->l_addr) names_address += module->l_addr;
   constexpr const char* kThreadFunctionNames[] = {"pthread_create", "thrd_create", "start_thread"};
-  return std::ranges::any_of(kThreadFunctionNames, [&](const char* name) {
+  const bool can_start_threads = std::ranges::any_of(kThreadFunctionNames, [&](const char* name) {
     return memmem(reinterpret_cast<void*>(names_address), names_bytes, name, std::strlen(name)) !=
            nullptr;
   });
+  return can_start_threads ? symbol.dli_fname : nullptr;
 }
 
 bool HasCloneOtherThreads() {
   // The directory has two links of its own, and one each for the caller and the idle leader.
   struct stat directory {};
   return stat("/proc/self/task", &directory) != 0 || directory.st_nlink > 4;
+}
+
+void ReportSkippedHandler(const char* module_path) {
+  dprintf(STDERR_FILENO,
+          "flockfork: skipped a pthread_atfork handler of %s, because other threads continue in "
+          "the clone; if it reseeds a random generator, do that with ff_register_clone_hook\n",
+          module_path);
 }
 
 }  // namespace
@@ -138,10 +148,13 @@ int ForkHandlers::CollectHandlers() {
     if (!handlers_) handlers_ = AllocateZeroed<Handler>(entry_count);
     if (!handlers_) return SetLastError(-ENOMEM, "ff_fork: no memory for the fork handlers");
     // Allocators and thread pools take their locks in the prepare handler, and discard the state
-    // of all other threads in the child handler.
-    const bool has_prepare_step = entry.prepare != nullptr && entry.prepare != entry.child;
-    handlers_.get()[handler_count_++] = {entry.prepare, entry.child,
-                                         has_prepare_step && CanModuleStartThreads(entry.child)};
+    // of all other threads in the child handler. A function that fork(2) also runs in the parent
+    // cannot do that.
+    const bool may_discard_threads =
+        entry.prepare != nullptr && entry.child != entry.prepare && entry.child != entry.parent;
+    handlers_.get()[handler_count_++] = {
+        entry.prepare, entry.child,
+        may_discard_threads ? FindThreadedModule(entry.child) : nullptr};
   }
   return 0;
 }
@@ -149,14 +162,20 @@ int ForkHandlers::CollectHandlers() {
 void ForkHandlers::RunInClone() const {
   const std::span handlers(handlers_.get(), handler_count_);
   const bool has_other_threads =
-      std::ranges::any_of(handlers, &Handler::requires_single_thread) && HasCloneOtherThreads();
-  const auto run_handler = [&](const Handler& handler, void (*function)()) {
-    if (function != nullptr && !(handler.requires_single_thread && has_other_threads)) function();
+      std::ranges::any_of(handlers, &Handler::threaded_module_path) && HasCloneOtherThreads();
+  const auto is_skipped = [&](const Handler& handler) {
+    return handler.threaded_module_path != nullptr && has_other_threads;
   };
   for (auto handler = handlers.rbegin(); handler != handlers.rend(); ++handler) {
-    run_handler(*handler, handler->prepare);
+    if (handler->prepare != nullptr && !is_skipped(*handler)) handler->prepare();
   }
-  for (const Handler& handler : handlers) run_handler(handler, handler.child);
+  for (const Handler& handler : handlers) {
+    if (is_skipped(handler)) {
+      ReportSkippedHandler(handler.threaded_module_path);
+    } else {
+      handler.child();
+    }
+  }
 }
 
 }  // namespace flockfork::guest

@@ -14,14 +14,16 @@ class ForkHandlers {
   // -ENOMEM.
   int CollectHandlers();
 
-  // Runs the prepare handlers and then the child handlers, in the order of fork(2).
+  // Runs the prepare handlers and then the child handlers, in the order of fork(2). Reports the
+  // registrations that it skips on standard error.
   void RunInClone() const;
 
  private:
   struct Handler {
     void (*prepare)();
     void (*child)();
-    bool requires_single_thread;
+    // The path of the program or library, if the handlers are unsafe beside other threads.
+    const char* threaded_module_path;
   };
 
   MallocPtr<Handler> handlers_;

@@ -9,6 +9,8 @@ static int child_call_count;
 
 static void prepare_first(void) { strcat(calls, "A"); }
 static void prepare_second(void) { strcat(calls, "B"); }
+static void prepare_third(void) { strcat(calls, "C"); }
+static void finish_third(void) { strcat(calls, "c"); }
 static void finish_first(void) { strcat(calls, "a"); }
 static void finish_second(void) { strcat(calls, "b"); }
 static void finish_in_parent(void) { strcat(calls, "p"); }
@@ -26,12 +28,13 @@ int main(void) {
   pthread_atfork(prepare_first, finish_in_parent, finish_first);
   pthread_atfork(prepare_second, finish_in_parent, finish_second);
   pthread_atfork(record_any_step, record_any_step, record_any_step);
+  pthread_atfork(prepare_third, finish_third, finish_third);
   for (int index = 0; index < kCounterHandlerCount; ++index) {
     pthread_atfork(NULL, NULL, count_child_call);
   }
-  expected_calls = "xBAabx";
+  expected_calls = "CxBAabxc";
   fork_and_verify(verify);
   start_thread(wait_for_signal, NULL);
-  expected_calls = "xx";
+  expected_calls = "Cxxc";
   fork_and_verify(verify);
 }
