@@ -28,7 +28,7 @@ overlapping tasks. I chose the file, and closed its gaps:
 
 | Gap | Options | Choice |
 |---|---|---|
-| The guest's `MADV_COLLAPSE` exposes unfetched or discarded pages | Registering for write protection also stops the daemon's collapse, so a cold clone would never get huge pages | A seccomp filter that refuses this advice |
+| The guest's `MADV_COLLAPSE` exposes unfetched or discarded pages | Registering for write protection also stops the daemon's collapse, so a cold clone would never get huge pages | A seccomp filter that refuses this advice; see [foreign-collapse.md](foreign-collapse.md) |
 | The daemon's collapse races with a discard | | A discard waits until its event is read, so the collapse holds the lock that excludes reading |
 | It races with a move, which takes effect before its event | Stopping all threads for each block | Probe for an outstanding event afterwards, and fail the attempt if that touches the block and the image is still mapped there. No test has produced this race |
 | `MADV_FREE` and `MADV_WIPEONFORK` | A seccomp listener, but a process can have only one and `map` needs it | `libflockfork` wraps `madvise`. The conversion to anonymous memory moves the range away with `MREMAP_DONTUNMAP`, and the pager holds back other threads' faults |

@@ -40,15 +40,18 @@ inline uint64_t MapInaccessiblePage() {
 }
 
 // Returns the errno value of a UFFDIO_COPY that cannot succeed, because its source is unreadable.
-// In the order of the kernel's checks, it is EAGAIN while an event is outstanding, ESRCH if the
+inline int CopyUnreadablePage(int fd, uint64_t address, uint64_t mode) {
+  static const uint64_t kSource = MapInaccessiblePage();
+  uffdio_copy request{.dst = address, .src = kSource, .len = kPageSize, .mode = mode};
+  ioctl(fd, UFFDIO_COPY, &request);
+  return errno;
+}
+
+// In the order of the kernel's checks, returns EAGAIN while an event is outstanding, ESRCH if the
 // address space has ended, ENOENT if no userfaultfd at all is registered at `address`, EINVAL if
 // the registration lacks UFFDIO_REGISTER_MODE_WP, and EFAULT or EEXIST if it has that mode.
 inline int ProbeRegistration(int fd, uint64_t address) {
-  static const uint64_t kSource = MapInaccessiblePage();
-  uffdio_copy request{
-      .dst = address, .src = kSource, .len = kPageSize, .mode = UFFDIO_COPY_MODE_WP};
-  ioctl(fd, UFFDIO_COPY, &request);
-  return errno;
+  return CopyUnreadablePage(fd, address, UFFDIO_COPY_MODE_WP);
 }
 
 // Returns whether a result of ProbeRegistration stands for kFileMappingRegisterMode.

@@ -18,6 +18,7 @@ namespace flockfork {
   X(refetched_pages, "Evicted pages of served files that were needed again")                \
   X(tracked_forks, "fork(2) calls of clones and their descendants")                         \
   X(collapsed_blocks, "2 MiB blocks of clones that became huge pages")                      \
+  X(collapse_checks, "Searches for huge pages that another process created in a clone")     \
   X(collapse_failures, "Complete 2 MiB blocks that did not become huge pages")              \
   X(source_timeouts, "Clones that failed because a page did not arrive")                    \
   X(inherited_pages, "Pages that a repeat fork took from its parent's earlier image")       \

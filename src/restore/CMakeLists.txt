@@ -14,7 +14,8 @@ set_source_files_properties(embedded_code.S PROPERTIES
   OBJECT_DEPENDS ${CMAKE_CURRENT_BINARY_DIR}/clone_init)
 
 flockfork_add_library(restore
-  SOURCES clone_namespace.cc clone_process.cc credential_restore.cc descriptor_validation.cc
+  SOURCES clone_namespace.cc clone_process.cc collapse_filter.cc credential_restore.cc
+          descriptor_validation.cc
           embedded_code.S fd_table.cc file_restore.cc image_restore.cc memory_restore.cc process_id.cc
           process_restore.cc restorer.cc served_file_system.cc stop_waiter.cc
           thread_restore.cc

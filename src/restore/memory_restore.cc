@@ -12,6 +12,7 @@
 #include "base/userfaultfd_requests.h"
 #include "process/limits.h"
 #include "process/range_set.h"
+#include "restore/collapse_filter.h"
 #include "restore/image_restore.h"
 
 namespace flockfork {
@@ -187,6 +188,7 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
   }
   FF_RETURN_IF_ERROR(MapHostImage(descriptor, image, restorer, fd_table));
   FF_ASSIGN_OR_RETURN(CloneUserfaultfds fds, CreateCloneUserfaultfds(restorer, fd_table));
+  if (!image.ranges.empty()) AddCollapseFilter(restorer);
   fds.populated_ranges = image.complete_ranges;
   for (const proto::Mapping& mapping : descriptor.mappings()) {
     if (!mapping.has_memory_file_index()) continue;

@@ -16,6 +16,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "collapsed_memory",
     "image_advice",
     "file_growth",
+    "fork_handlers",
     "mapped_writers",
     "moved_shared_memory",
     "paged_shared_memory",
@@ -164,6 +165,17 @@ def test_collapse_into_huge_pages_keeps_unfetched_pages(create_pool, tmp_path):
     pool = create_pool(2, settings=ON_DEMAND_SETTINGS)
     for name in ("collapsed_memory", "moved_shared_memory"):
         run_program(pool, tmp_path, name)
+
+
+def test_advice_on_the_image_has_anonymous_semantics(shared_pool, tmp_path):
+    run_program(shared_pool, tmp_path, "image_advice")
+
+
+def test_skipped_fork_handlers_are_logged(shared_pool, tmp_path):
+    single_fork_id, threaded_fork_id = run_program(shared_pool, tmp_path, "fork_handlers").split()
+    assert "skipped" not in read_logs(shared_pool, [single_fork_id])
+    log = read_logs(shared_pool, [threaded_fork_id])
+    assert re.search(r"skipped a pthread_atfork handler of \S*/fork_handlers,", log)
 
 
 def test_paged_shared_memory_stays_shared(shared_pool, tmp_path):

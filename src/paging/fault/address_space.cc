@@ -148,12 +148,15 @@ std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& 
       messages.children.emplace_back(
           new AddressSpace(UniqueFd(static_cast<int>(message.arg.fork.ufd)), *this));
       break;
-    case UFFD_EVENT_REMAP:
+    case UFFD_EVENT_REMAP: {
+      const absl::MutexLock lock(&detector_mutex_);
+      collapse_detector_.HandleMove({message.arg.remap.to, message.arg.remap.len});
       if (message.arg.remap.to == kConversionAddress) {
         converting_range_ = {message.arg.remap.from, message.arg.remap.len};
       }
       return tracker_.HandleMove({message.arg.remap.from, message.arg.remap.len},
                                  message.arg.remap.to);
+    }
     case UFFD_EVENT_UNMAP:
       if (GetRemovedRange(message) == converting_range_) converting_range_ = {};
       return tracker_.HandleUnmap(GetRemovedRange(message));
@@ -282,6 +285,13 @@ std::pair<AddressSpace::Outcome, int> AddressSpace::CollapseBlock(PageRange bloc
     }
   }
   return {Outcome::kDone, clone.CollapseBlock(address)};
+}
+
+absl::Status AddressSpace::DetectForeignCollapse() {
+  const absl::ReaderMutexLock lock(&mutex_);
+  const absl::MutexLock detector_lock(&detector_mutex_);
+  ++counters_.collapse_checks;
+  return CanFill() ? collapse_detector_.CheckBlocks(tracker_.GetRegions()) : absl::OkStatus();
 }
 
 void AddressSpace::Wipe(AddressRange range) {

@@ -15,6 +15,7 @@
 #include "paging/cache/host_image.h"
 #include "paging/counters.h"
 #include "paging/fault/clone_handle.h"
+#include "paging/fault/collapse_detector.h"
 #include "paging/fault/mapping_tracker.h"
 #include "paging/fault/pending_faults.h"
 #include "paging/fault/userfaultfd.h"
@@ -71,6 +72,9 @@ class AddressSpace {
   // kNotRegistered. `clone` must be the process of this address space.
   std::pair<Outcome, int> CollapseBlock(PageRange block, const CloneHandle& clone);
 
+  // See CollapseDetector.
+  absl::Status DetectForeignCollapse();
+
   void Wipe(AddressRange range);
 
   // Forgets the regions that fork(2) has omitted from this child, which has not run yet.
@@ -116,7 +120,9 @@ class AddressSpace {
   PagingCounters& counters_;
   const Userfaultfd userfaultfd_;
   mutable absl::Mutex mutex_;
+  absl::Mutex detector_mutex_ ABSL_ACQUIRED_AFTER(mutex_);
   MappingTracker tracker_ ABSL_GUARDED_BY(mutex_);
+  CollapseDetector collapse_detector_ ABSL_GUARDED_BY(detector_mutex_){host_image_, userfaultfd_};
   // The only unsettled event is a single thread's move, whose size its next event can correct.
   bool has_ordered_move_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_tracking_lost_ ABSL_GUARDED_BY(mutex_) = false;

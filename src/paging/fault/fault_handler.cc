@@ -133,7 +133,15 @@ FaultHandler::Outcome FaultHandler::InstallPages(AddressSpace& address_space, Co
 
 absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
   TimePoint retry_time;
+  TimePoint check_time = Clock::now() + kIdleTimerInterval;
+  size_t check_count = 0;
   while (!stop_token.stop_requested()) {
+    if (const TimePoint now = Clock::now(); now >= check_time) {
+      check_time = now + kIdleTimerInterval;
+      const AddressSpaces address_spaces = GetAddressSpaces();
+      FF_RETURN_IF_ERROR(
+          address_spaces[check_count++ % address_spaces.size()]->DetectForeignCollapse());
+    }
     if (const TimePoint now = Clock::now(); now >= retry_time) {
       retry_time = now + kFaultRetryInterval;
       RemoveExitedDescendants();

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -78,6 +80,9 @@ class FaultHandlerTest : public testing::TestWithParam<bool> {
 // and libflockfork supplies the missing kinds of advice (tests/state/image_advice.c).
 using CopiedMemoryTest = FaultHandlerTest;
 
+using MappedMemoryTest = FaultHandlerTest;
+
+INSTANTIATE_TEST_SUITE_P(IsMapped, MappedMemoryTest, testing::Values(true));
 INSTANTIATE_TEST_SUITE_P(IsMapped, FaultHandlerTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(IsMapped, CopiedMemoryTest, testing::Values(false));
 
@@ -596,6 +601,46 @@ TEST_P(CopiedMemoryTest, CollapsesAFileMappingIntoHugePages) {
   fork.AttachClone([] {});
   fork.GetSession().SendPages(image_->GetAllPages());
   EXPECT_TRUE(WaitUntil([&] { return host_.GetCounters().collapsed_blocks == 4; }));
+}
+
+// Applies MADV_COLLAPSE to the clone's first block from outside, and expects the attempt to fail.
+void ExpectForeignCollapseFailure(TestFork& fork) {
+  const iovec block{GetTestPage(0), kHugePageSize};
+  ASSERT_TRUE(WaitUntil([&] {
+    return syscall(SYS_process_madvise, fork.GetClone().GetPidfd(), &block, 1, kAdviceCollapse, 0) >
+           0;
+  }));
+  ASSERT_EQ(fork.GetClone().WaitForExit(), SIGKILL);
+  EXPECT_THAT(std::string(fork.WaitForFailure().message()), HasSubstr("applied MADV_COLLAPSE"));
+}
+
+TEST_P(MappedMemoryTest, ForeignCollapseOfUnfetchedPagesFailsTheAttempt) {
+  std::atomic<uint64_t>& is_ready = CreateSharedCounter();
+  TestFork fork(host_, image_);
+  fork.StartClone([&] {
+    CheckPages({0, kPagesPerHugePage / 2});
+    is_ready = 1;
+    sleep(60);
+  });
+  ASSERT_TRUE(WaitUntil([&] { return is_ready == 1; }));
+  ExpectForeignCollapseFailure(fork);
+}
+
+TEST_P(MappedMemoryTest, ForeignCollapseOfDiscardedPagesFailsTheAttempt) {
+  std::atomic<uint64_t>& is_ready = CreateSharedCounter();
+  TestFork fork(host_, image_);
+  fork.AttachClone([&] {
+    AdvisePages({0, kPagesPerHugePage}, MADV_DONTNEED);
+    is_ready = 1;
+    sleep(60);
+  });
+  fork.GetSession().SendPages(image_->GetAllPages());
+  ASSERT_TRUE(WaitUntil([&] { return host_.GetCounters().collapsed_blocks == 4; }));
+  fork.GetClone().Release();
+  ASSERT_TRUE(WaitUntil([&] { return is_ready == 1; }));
+  const uint64_t check_count = host_.GetCounters().collapse_checks;
+  ASSERT_TRUE(WaitUntil([&] { return host_.GetCounters().collapse_checks > check_count + 1; }));
+  ExpectForeignCollapseFailure(fork);
 }
 
 TEST_P(FaultHandlerTest, KillsABlockedCloneAfterTheSourceTimeout) {

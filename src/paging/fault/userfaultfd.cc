@@ -134,4 +134,12 @@ Userfaultfd::Outcome Userfaultfd::ProbeAnonymousPage(uint64_t address) const {
   return error_number == EINVAL ? Outcome::kDone : ConvertError(fd_.Get(), error_number);
 }
 
+std::optional<bool> Userfaultfd::ProbeHugePage(uint64_t address) const {
+  if (ProbeAnonymousPage(address) != Outcome::kDone) return std::nullopt;
+  // The kernel finds a huge page before it reads the source, and a small one only afterwards.
+  const int error_number = CopyUnreadablePage(fd_.Get(), address, /*mode=*/0);
+  if (error_number != EEXIST && error_number != EFAULT) return std::nullopt;
+  return error_number == EEXIST;
+}
+
 }  // namespace flockfork

@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "base/page.h"
@@ -61,6 +62,9 @@ class Userfaultfd {
   // Returns kDone if the missing page at `address` is registered and belongs to a mapping that is
   // anonymous in the parent too. The result holds until the next event is read.
   Outcome ProbeAnonymousPage(uint64_t address) const;
+  // Returns whether one 2 MiB entry maps `address`. Returns std::nullopt if that is unknown, or
+  // unless ProbeAnonymousPage gives kDone.
+  std::optional<bool> ProbeHugePage(uint64_t address) const;
 
  private:
   // `fill` handles a range within one mapping. It returns a byte count or a negative errno value.
