@@ -72,6 +72,12 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
  * its log. Reads and writes fail on the others, such as sockets and other files open for writing.
  */
 #define FF_FORK_DETACH_DESCRIPTORS 4U
+/* For clones that claim tasks. The call returns in the parent right after the capture, with an
+ * empty clone list. The fork then waits in the pool's queue for as long as its task queue lives,
+ * starts once min_clone_count hosts are free, and grows to clone_count. timeout_ms bounds the
+ * capture and each attempt to start. If the fork is aborted, the task calls fail with the reason.
+ */
+#define FF_FORK_ELASTIC 8U
 
 /* ff_fork with a bitwise OR of FF_FORK_* flags. */
 int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags, ff_cluster** cluster);

@@ -105,7 +105,9 @@ struct Reply {
 inline constexpr uint32_t kStdoutIsResult = 1;
 inline constexpr uint32_t kNoStandby = 2;
 inline constexpr uint32_t kDetachDescriptors = 4;
-inline constexpr uint32_t kAllForkFlags = kStdoutIsResult | kNoStandby | kDetachDescriptors;
+inline constexpr uint32_t kElastic = 8;
+inline constexpr uint32_t kAllForkFlags =
+    kStdoutIsResult | kNoStandby | kDetachDescriptors | kElastic;
 
 // Zero fields select the defaults of ff_fork_options and ff_fork_attributes.
 struct ForkArguments {

@@ -30,6 +30,7 @@ using guest_protocol::Operation;
 static_assert(FF_FORK_STDOUT_IS_RESULT == guest_protocol::kStdoutIsResult);
 static_assert(FF_FORK_NO_STANDBY == guest_protocol::kNoStandby);
 static_assert(FF_FORK_DETACH_DESCRIPTORS == guest_protocol::kDetachDescriptors);
+static_assert(FF_FORK_ELASTIC == guest_protocol::kElastic);
 
 struct CloneHook {
   ff_clone_hook function;

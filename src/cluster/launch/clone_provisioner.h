@@ -11,6 +11,7 @@
 #include "cluster/fork_image.h"
 #include "cluster/launch/host_selector.h"
 #include "cluster/placement/live_placement.h"
+#include "proto/queue.pb.h"
 
 namespace flockfork {
 
@@ -21,6 +22,8 @@ struct ProvisioningRequest {
   uint32_t min_clone_count = 0;
   uint64_t memory_bytes = 0;
   PlacementRequest placement;
+  // If set, only its hosts are asked, and it limits clone_count.
+  std::optional<proto::HostGrant> grant;
   TimePoint deadline;
   std::function<bool()> is_cancelled = [] { return false; };
 };

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/placement/placement.h"
+#include "proto/queue.pb.h"
+
+namespace flockfork {
+
+// The demand of a new fork, or that of a running fork for further clones.
+struct QueueRequest {
+  std::string fork_id;
+  uint32_t owner_uid = 0;
+  uint32_t min_clone_count = 1;
+  uint32_t max_clone_count = 1;
+  PlacementRequest placement;  // The hosts of the fork's running clones need no exclusion.
+
+  // After a start on granted hosts has failed: CloneProvisioner::ListRefusingHosts, and the number
+  // of such failures in a row. These hosts are avoided for a time that grows with that number.
+  std::vector<std::string> refusing_hosts;
+  uint32_t failed_start_count = 0;
+};
+
+proto::QueueEntry EncodeQueueRequest(const QueueRequest& request);
+PlacementRequest DecodePlacementRequest(const proto::QueueEntry& entry);
+
+}  // namespace flockfork
