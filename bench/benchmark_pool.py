@@ -5,6 +5,7 @@ import functools
 import json
 import os
 import re
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -82,6 +83,13 @@ def round_floats(value: Any) -> Any:
 def attach_pool(binary_directory: Path) -> BenchmarkPool:
     """Returns the pool that FLOCKFORK_POOL names, or else the one of this machine's daemon."""
     return BenchmarkPool(binary_directory, dict(os.environ))
+
+
+def find_pool() -> BenchmarkPool:
+    """Like attach_pool, with the `flockfork` in PATH."""
+    if not (flockfork_path := shutil.which("flockfork")):
+        raise BenchmarkError("flockfork is not in PATH")
+    return attach_pool(Path(flockfork_path).absolute().parent)
 
 
 @contextlib.contextmanager

@@ -5,7 +5,7 @@ import os
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -37,6 +37,12 @@ def sample_host() -> HostSample:
     return HostSample(time.monotonic(), Counter(dict(zip(CPU_STATES, ticks))), *traffic)
 
 
+def read_stat_file(directory: Path) -> tuple[str, int]:
+    """Returns the name and the CPU ticks of the process or thread of `directory` in /proc."""
+    head, _, tail = (directory / "stat").read_text().rpartition(")")
+    return head.partition(" (")[2], sum(map(int, tail.split()[11:13]))
+
+
 def read_thread_ticks() -> Counter[ThreadKey]:
     ticks: Counter[ThreadKey] = Counter()
     for process_directory in Path("/proc").glob("[0-9]*"):
@@ -45,9 +51,8 @@ def read_thread_ticks() -> Counter[ThreadKey]:
             if process_name.startswith("kworker/"):  # Its name changes with each work item.
                 continue
             for thread_directory in (process_directory / "task").iterdir():
-                head, _, tail = (thread_directory / "stat").read_text().rpartition(")")
-                thread_id, _, thread_name = head.partition(" (")
-                ticks[process_name, thread_name, thread_id] = sum(map(int, tail.split()[11:13]))
+                thread_name, tick_count = read_stat_file(thread_directory)
+                ticks[process_name, thread_name, thread_directory.name] = tick_count
     return ticks
 
 
@@ -103,3 +108,32 @@ def monitor_job(run_job: Callable[[], JsonObject]) -> JsonObject:
         "sent_bytes": end.sent_bytes - samples[0].sent_bytes,
         "timeline": list(map(describe_step, steps, steps[1:])),
     }
+
+
+def read_process_ticks() -> Counter[tuple[str, str]]:
+    """The keys are name and process ID. A kernel thread's name lacks its CPU and work item."""
+    ticks: Counter[tuple[str, str]] = Counter()
+    for directory in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            name, tick_count = read_stat_file(directory)
+            ticks[name.partition("/")[0], directory.name] = tick_count
+    return ticks
+
+
+def monitor_intervals(interval_seconds: float) -> Iterator[JsonObject]:
+    """Yields this machine's use in each interval. A process loses the interval in which it ends."""
+    start_time, start, start_ticks = time.time(), sample_host(), read_process_ticks()
+    while True:
+        time.sleep(interval_seconds)
+        end_time, end, end_ticks = time.time(), sample_host(), read_process_ticks()
+        ticks_by_name: Counter[str] = Counter()
+        for (name, _), count in (end_ticks - start_ticks).items():
+            ticks_by_name[name] += count
+        yield {
+            "start_time": start_time,
+            "end_time": end_time,
+            "cpu_seconds_by_state": convert_to_seconds(end.ticks_by_state - start.ticks_by_state),
+            "cpu_seconds_by_process": convert_to_seconds(ticks_by_name),
+            "received_bytes": end.received_bytes - start.received_bytes,
+        }
+        start_time, start, start_ticks = end_time, end, end_ticks

@@ -17,13 +17,12 @@ import contextlib
 import functools
 import json
 import os
-import shutil
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-from benchmark_pool import BenchmarkError, JsonObject, attach_pool, round_floats
+from benchmark_pool import BenchmarkError, JsonObject, find_pool, round_floats
 from host_monitor import monitor_job
 from job_inputs import (
     DEFAULT_MEGABASE_COUNT,
@@ -42,8 +41,7 @@ class JobBenchmark:
     def __init__(self, options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         self._options = options
         self._stack = stack
-        flockfork_path = shutil.which("flockfork") or sys.exit("flockfork is not in PATH")
-        self._pool = attach_pool(Path(flockfork_path).parent)
+        self._pool = find_pool()
         index_path = generate_index(options.directory.resolve(), options.megabases)
         self._minimap2_command = format_minimap2_command(index_path, options.threads)
         self._read_paths = generate_reads(index_path, options.kind, options.reads, options.seed)

@@ -1,4 +1,4 @@
-"""Seeded genomes, minimap2 indexes and read pairs for job_benchmark.py.
+"""Seeded genomes, minimap2 indexes and read pairs for the benchmarks of whole jobs.
 
 Existing files are reused.
 """
@@ -55,13 +55,13 @@ def format_minimap2_command(index_path: Path, thread_count: int) -> list[str]:
     return ["minimap2", "-v", "1", "-t", str(thread_count), "-ax", "sr", str(index_path)]
 
 
-def generate_index(directory: Path, megabase_count: int) -> Path:
-    name = f"genome-{megabase_count}"
+def generate_index(directory: Path, megabase_count: int, seed: int = 1) -> Path:
+    name = f"genome-{megabase_count}" + (f"-seed{seed}" if seed != 1 else "")
     index_path = directory / f"{name}.mmi"
     if not index_path.exists():
         directory.mkdir(parents=True, exist_ok=True)
         script = f"""
-            generate_genome --megabases {megabase_count} >{name}.fa
+            generate_genome --megabases {megabase_count} --seed {seed} >{name}.fa
             minimap2 -v 1 -x sr -t $(nproc) -d {name}.partial {name}.fa
             mv {name}.partial {index_path.name}"""
         _run_scripts([script], directory)
