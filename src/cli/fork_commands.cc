@@ -21,6 +21,7 @@ constexpr int kCloneFailedStatus = 1;
 constexpr int kWaitErrorStatus = 2;
 constexpr int kTimeoutStatus = 124;
 constexpr double kMaxTimeoutSeconds = 1e9;
+constexpr size_t kForkIdLength = 22;
 
 struct ForkArguments {
   std::string fork_id;
@@ -30,6 +31,20 @@ struct ForkArguments {
   bool is_json = false;
   bool is_single_frame = false;
 };
+
+// Replaces a prefix of one listed fork's ID by that ID. The daemon reports any other unknown ID.
+absl::Status CompleteForkId(const AdminClient& client, std::string& fork_id) {
+  if (fork_id.empty() || fork_id.size() >= kForkIdLength) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(std::vector<proto::ForkSummary> forks, client.ListForks());
+  std::erase_if(forks, [&](const auto& fork) { return !fork.fork_id().starts_with(fork_id); });
+  if (forks.size() > 1) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the IDs of %d forks start with %s, such as %s and %s; give more characters", forks.size(),
+        fork_id, forks[0].fork_id(), forks[1].fork_id()));
+  }
+  if (!forks.empty()) fork_id = forks[0].fork_id();
+  return absl::OkStatus();
+}
 
 absl::Status ListForks(const AdminClient& client, const ForkArguments& arguments) {
   FF_ASSIGN_OR_RETURN(const std::vector<proto::ForkSummary> forks, client.ListForks());
@@ -64,11 +79,12 @@ absl::Status WriteReport(const AdminClient& client, const ForkArguments& argumen
   return absl::OkStatus();
 }
 
-absl::StatusOr<proto::ForkDetails> ReadFinalState(const ForkArguments& arguments) {
+absl::StatusOr<proto::ForkDetails> ReadFinalState(ForkArguments arguments) {
   const auto timeout = std::chrono::duration_cast<Duration>(
       std::chrono::duration<double>(arguments.timeout_seconds));
   const TimePoint deadline = Clock::now() + timeout;
   FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
+  FF_RETURN_IF_ERROR(CompleteForkId(client, arguments.fork_id));
   return client.WaitForFork(arguments.fork_id, deadline);
 }
 
@@ -102,6 +118,7 @@ class CommandBuilder {
     CLI::App& command = *app_.add_subcommand(name, description);
     SetHandler(command, [arguments = arguments_, handle] {
       FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
+      FF_RETURN_IF_ERROR(CompleteForkId(client, arguments->fork_id));
       return handle(client, *arguments);
     });
     return command;
@@ -112,7 +129,10 @@ class CommandBuilder {
   }
 
   CLI::App& AddForkIdArgument(CLI::App& command) const {
-    command.add_option("FORK_ID", arguments_->fork_id, "As `flockfork forks` lists it")->required();
+    command
+        .add_option("FORK_ID", arguments_->fork_id,
+                    "As `flockfork forks` lists it, or a unique prefix")
+        ->required();
     return command;
   }
 

@@ -94,7 +94,8 @@ Json DescribeForkSummary(const proto::ForkSummary& fork) {
           {"clone_count", fork.clone_count()},
           {"owner_uid", fork.owner_uid()},
           {"created_at", FormatTime(fork.created_unix_us())},
-          {"program", fork.program()}};
+          {"program", fork.program()},
+          {"label", fork.label()}};
 }
 
 Json DescribeFork(const proto::ForkDetails& fork) {
@@ -108,6 +109,7 @@ Json DescribeFork(const proto::ForkDetails& fork) {
           {"phase", absl::AsciiStrToLower(proto::ForkRecord::Phase_Name(record.phase()))},
           {"abort_reason", record.abort_reason()},
           {"command", record.command()},
+          {"label", record.label()},
           {"owner_uid", record.owner_uid()},
           {"parent_host", record.parent_host().name()},
           {"coordinator", record.coordinator().name()},

@@ -37,6 +37,7 @@ proto::ForkSummary SummarizeFork(const ForkState& state) {
   summary.set_created_unix_us(record.created_unix_us());
   summary.set_finished_unix_us(record.finished_unix_us());
   summary.set_program(record.command().substr(0, record.command().find(' ')));
+  summary.set_label(record.label());
   return summary;
 }
 

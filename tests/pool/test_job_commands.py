@@ -1,6 +1,7 @@
 """The commands that list, follow and end forks, and those that operate hosts."""
 
 import errno
+import os
 import re
 import sys
 
@@ -122,3 +123,23 @@ def test_fork_fails_after_every_host_has_restarted(create_pool):
     assert waited.returncode == 1
     assert "every host of the fork was lost" in waited.stderr
     wait_until(lambda: fork.inspect_fork()["phase"] == "finished")
+
+
+def test_commands_accept_a_unique_prefix_and_list_the_output_name(create_pool, tmp_path):
+    pool = create_pool(3)
+    (tmp_path / "reads.fa").write_text(">read\nACGT\n")
+    for name in ("first.fa", "second.fa"):
+        options = ["--clones=1", "--input=reads.fa", f"--output={tmp_path / name}"]
+        pool.run_command("map", *options, "--", "cat", "{}", cwd=tmp_path)
+    forks = pool.read_json("forks")
+    assert [fork["label"] for fork in forks] == ["first.fa", "second.fa"]
+    common_prefix = os.path.commonprefix([fork["fork_id"] for fork in forks])
+    unique_prefix = forks[0]["fork_id"][: len(common_prefix) + 1]
+
+    assert "2 forks start with" in pool.run_command("remove", common_prefix, check=False).stderr
+    pool.run_command("wait", unique_prefix)
+    assert "first.fa" in pool.run_command("inspect", unique_prefix).stdout
+    pool.run_command("remove", unique_prefix)
+    assert pool.run_command("remove", "", check=False).returncode == 1
+    (remaining_fork,) = pool.read_json("forks")
+    assert remaining_fork["label"] == "second.fa"
