@@ -1,7 +1,24 @@
 # `cmake --build BUILD --target package` writes BUILD/flockfork_VERSION_amd64.deb.
 install(FILES flockfork-store.service flockforkd.service DESTINATION lib/systemd/system)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/flockfork)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/flockfork)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/flockfork)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
+  DESTINATION share/doc/flockfork)
+
+function(add_manual_page name section document summary)
+  set(page_path ${CMAKE_CURRENT_BINARY_DIR}/${name}.${section}.gz)
+  set(inputs ${CMAKE_CURRENT_SOURCE_DIR}/build-manual-page.sh ${PROJECT_SOURCE_DIR}/docs/${document})
+  add_custom_command(OUTPUT ${page_path} DEPENDS ${inputs} VERBATIM
+    COMMAND ${inputs} ${page_path} ${summary} ${PROJECT_VERSION})
+  add_custom_target(${name}_manual_page ALL DEPENDS ${page_path})
+  install(FILES ${page_path} DESTINATION share/man/man${section})
+endfunction()
+
+find_program(LOWDOWN_PATH lowdown REQUIRED)
+add_manual_page(flockfork 1 commands.md "inspect and control forks and hosts")
+add_manual_page(flockfork-map 1 map.md "spread an aligner's reads over many hosts")
+add_manual_page(flockfork-serve 1 resident-parents.md "keep an index loaded for later jobs")
+add_manual_page(libflockfork 3 api.md "fork a running process onto many hosts")
+add_manual_page(flockforkd 8 operations.md "the daemon of a Flockfork host")
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME flockfork)

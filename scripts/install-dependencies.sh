@@ -7,7 +7,7 @@
 set -euo pipefail
 
 build_packages=(
-  cmake dpkg-dev file g++ make ninja-build pkg-config python3
+  cmake dpkg-dev file g++ lowdown make ninja-build pkg-config python3
   libabsl-dev libarchive-dev libcli11-dev libfuse3-dev libgmock-dev libgrpc++-dev libgtest-dev
   libhts3 libipsec-mb-dev libisal-dev liblz4-dev libminimap2-dev libprotobuf-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
@@ -16,10 +16,10 @@ build_packages=(
 runtime_packages=(etcd-client etcd-server iproute2 minimap2 nftables util-linux)
 test_packages=(
   clang clang-format clang-tidy flake8 libclang-rt-14-dev mypy shellcheck
-  python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist
+  python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist python3-venv
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star samtools tabix udpcast uftp
   e2fsprogs kmod qemu-system-x86
-  git isal lz4 patchelf zstd
+  git isal lz4 man-db patchelf zstd
 )
 
 case "${1-}" in

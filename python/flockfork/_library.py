@@ -3,11 +3,14 @@
 import ctypes
 import errno
 import math
+import os
+import shutil
 import time
 from collections.abc import Callable
 from ctypes import POINTER, c_char, c_char_p, c_int, c_size_t, c_ssize_t, c_uint32, c_uint64
 from ctypes import c_int64, c_void_p
 from pathlib import Path
+from typing import Any, cast
 
 from .errors import create_error
 
@@ -94,18 +97,38 @@ _SIGNATURES: dict[str, tuple[type | None, ...]] = {
 }
 
 
-def _load_library() -> ctypes.CDLL:
-    # The package is PREFIX/lib/python3/dist-packages/flockfork, and the library is in PREFIX/lib.
-    path = (Path(__file__).parent / "../../.." / _LIBRARY_NAME).resolve()
-    loaded = ctypes.CDLL(str(path) if path.exists() else _LIBRARY_NAME)
-    for name, (return_type, *parameter_types) in _SIGNATURES.items():
-        function = getattr(loaded, name)
-        function.restype = return_type
-        function.argtypes = parameter_types
-    return loaded
+def _find_library() -> str:
+    """The library must match the daemon, so it comes from the host's installation, not from pip."""
+    # CMake installs the package in PREFIX/lib/python3/dist-packages, and the library in PREFIX/lib.
+    directories = [Path(__file__).parent / "../../.."]
+    if launcher_directory := os.environ.get("FLOCKFORK_LIBRARY_DIRECTORY"):
+        directories.append(Path(launcher_directory))
+    if command_path := shutil.which("flockfork"):
+        directories.append(Path(command_path).resolve().parent / "../lib")
+    paths = [(directory / _LIBRARY_NAME).resolve() for directory in directories]
+    return next((str(path) for path in paths if path.exists()), _LIBRARY_NAME)
 
 
-library = _load_library()
+class _Library:
+    """Loads libflockfork at the first call, so that the package can be imported without it."""
+
+    def __getattr__(self, function_name: str) -> Callable[..., Any]:
+        if function_name not in _SIGNATURES:
+            raise AttributeError(function_name)
+        try:
+            loaded = ctypes.CDLL(_find_library())
+        except OSError as error:
+            advice = "install Flockfork on this host, or put its `flockfork` command in PATH"
+            raise create_error(errno.ELIBACC, f"{error}; {advice}") from None
+        for name, (return_type, *parameter_types) in _SIGNATURES.items():
+            function = getattr(loaded, name)
+            function.restype = return_type
+            function.argtypes = parameter_types
+            setattr(self, name, function)
+        return cast(Callable[..., Any], getattr(loaded, function_name))
+
+
+library = _Library()
 
 
 def check_result(result: int) -> int:

@@ -84,6 +84,7 @@ absl::Status ExecuteGuest(const GuestLaunchOptions& options,
                           const std::vector<std::string>& command) {
   FF_ASSIGN_OR_RETURN(const HostLocation host, LocateHost(options.host_name));
   SetVariable(guest_protocol::kSocketPathVariable, host.guest_socket_path);
+  SetVariable("FLOCKFORK_LIBRARY_DIRECTORY", GetLibraryDirectory());  // For the Python package.
   if (!options.clone_hosts.empty()) {
     SetVariable(guest_protocol::kCloneHostsVariable, options.clone_hosts);
   }

@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 from local_pool import BUILD_DIRECTORY
 
-EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "hello" / "hello.c"
+SOURCE_DIRECTORY = Path(__file__).parents[2]
+EXAMPLE_PATH = SOURCE_DIRECTORY / "examples" / "hello" / "hello.c"
 CMAKE_PROJECT = """
 cmake_minimum_required(VERSION 3.25)
 project(Hello C)
@@ -18,6 +19,13 @@ add_executable(with_cmake hello.c)
 target_link_libraries(with_cmake flockfork::flockfork)
 """
 PYTHON_GUEST = "import flockfork; print(list(flockfork.map(abs, [-1, -2], clone_count=2)))"
+MANUAL_PAGE_TEXTS = {
+    "flockfork": "FORK_ID",
+    "flockfork-map": "--clones",
+    "flockfork-serve": "--parent",
+    "libflockfork": "ff_fork",
+    "flockforkd": "data_directory",
+}
 
 
 def run_program(*arguments, **options):
@@ -55,6 +63,9 @@ def build_example(prefix, directory, environment):
 def test_installation_builds_and_forks_c_and_python_programs(create_pool, tmp_path, install):
     prefix = install(tmp_path)
     assert (prefix / "lib/systemd/system/flockforkd.service").exists()
+    assert (prefix / "share/doc/flockfork/README.md").exists()
+    for name, text in MANUAL_PAGE_TEXTS.items():
+        assert text in run_program("man", "--no-hyphenation", "-M", prefix / "share/man", name)
     pool = create_pool(5, flockfork_path=prefix / "bin" / "flockfork")
     assert Path(f"/proc/{pool.get_daemon_pid('host0')}/exe").resolve() == prefix / "bin/flockforkd"
     pool.environment["PKG_CONFIG_PATH"] = str(prefix / "lib/pkgconfig")
@@ -69,3 +80,39 @@ def test_installation_builds_and_forks_c_and_python_programs(create_pool, tmp_pa
     map_arguments = "map --clones=2 --input=reads.fa --output=out.gz -- cat {}".split()
     pool.run_command(*map_arguments, cwd=tmp_path)
     assert gzip.decompress((tmp_path / "out.gz").read_bytes()) == b">read\nACGT\n"
+
+
+def create_git_url(directory):
+    """The checkout need not be a repository, and can have uncommitted changes."""
+    shutil.copytree(SOURCE_DIRECTORY / "python", directory / "python")
+    for name in ("pyproject.toml", "CMakeLists.txt"):
+        shutil.copy(SOURCE_DIRECTORY / name, directory)
+    for command in ("init", "add .", "-c user.name=test -c user.email=test commit -m test"):
+        run_program("git", *command.split(), cwd=directory)
+    return f"git+file://{directory}"
+
+
+def create_source_distribution(directory):
+    script = f"import build_backend; print(build_backend.build_sdist('{directory}'), end='')"
+    return directory / run_program(sys.executable, "-Bc", script, cwd=SOURCE_DIRECTORY / "python")
+
+
+def test_pip_installs_a_working_package_without_an_index(create_pool, tmp_path):
+    run_program(sys.executable, "-m", "venv", tmp_path / "venv")
+    python = tmp_path / "venv/bin/python"
+    pool = create_pool(3)
+    for source in (
+        SOURCE_DIRECTORY,
+        SOURCE_DIRECTORY / "python",
+        create_git_url(tmp_path / "repository"),
+        create_source_distribution(tmp_path),
+    ):
+        run_program(python, "-Im", "pip", "install", "--no-index", "--force-reinstall", source)
+        result = pool.run_command("run", "--", python, "-Ic", PYTHON_GUEST, cwd=tmp_path)
+        assert result.stdout == "[1, 2]\n"
+
+    # Without `flockfork run`, the command in PATH leads to the library.
+    script = "import flockfork; flockfork.prefetch_memory(b'1'); print(*open('/proc/self/maps'))"
+    mappings = run_program(python, "-Ic", script, env={"PATH": BUILD_DIRECTORY / "bin"})
+    assert f"{BUILD_DIRECTORY.resolve()}/lib/libflockfork.so" in mappings
+    run_program(python, "-Ic", "import flockfork", env={"PATH": ""})
