@@ -48,6 +48,12 @@ TEST(DaemonConfigTest, ConvertsUnitsAndDerivesTheCacheLimit) {
   EXPECT_FALSE(config->transport.is_prefetch_enabled);
 }
 
+TEST(DaemonConfigTest, HostWithoutClonesKeepsNoIdleImagesByDefault) {
+  EXPECT_EQ(ParseWithLines("max_clone_count = 0").value().cache.limit_bytes, 0);
+  EXPECT_EQ(ParseWithLines("max_clone_count = 0\ncache.limit_mib = 1").value().cache.limit_bytes,
+            1 << 20);
+}
+
 TEST(DaemonConfigTest, AcceptsByteOrderMarkAndCrlf) {
   const auto config = ParseDaemonConfig(
       std::string("\xEF\xBB\xBFhost_name = 'a'\r\n\r\n") + kRequiredKeys + "core_count = 3", "d");
