@@ -1,10 +1,16 @@
 """How the daemon identifies a guest process and learns how it ended. Both depend on the kernel."""
 
 import os
+import re
 import signal
 
 import pytest
 from local_pool import wait_until
+
+requires_peer_pidfd = pytest.mark.skipif(
+    [int(number) for number in re.findall(r"\d+", os.uname().release)] < [6, 5],
+    reason="before Linux 6.5, a PID that is reused before accept(2) is detected only across users",
+)
 
 
 def read_parent_outcome(pool, fork_id):
@@ -12,8 +18,10 @@ def read_parent_outcome(pool, fork_id):
     return pool.run_command("logs", fork_id).stdout
 
 
-# Before Linux 6.5, a PID that is reused before accept(2) is detected only for another user.
-@pytest.mark.parametrize("uid", [0, pytest.param(54321, marks=pytest.mark.emulated)])
+@pytest.mark.parametrize(
+    "uid",
+    [pytest.param(0, marks=requires_peer_pidfd), pytest.param(54321, marks=pytest.mark.emulated)],
+)
 def test_connection_of_an_exited_process_is_not_that_of_a_member_with_its_pid(shared_pool, uid):
     shared_pool.run_guest("stale_connection", uid)
 
