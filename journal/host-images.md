@@ -34,6 +34,14 @@ overlapping tasks. I chose the file, and closed its gaps:
 | `MADV_FREE` and `MADV_WIPEONFORK` | A seccomp listener, but a process can have only one and `map` needs it | `libflockfork` wraps `madvise`. The conversion to anonymous memory moves the range away with `MREMAP_DONTUNMAP`, and the pager holds back other threads' faults |
 | The pager probed with `UFFDIO_CONTINUE`, which would now map a page | | `UFFDIO_COPY` from an unreadable source |
 
+A raw `MADV_FREE` still gets `EINVAL`, as on a kernel without that advice. None of these alternatives was built:
+
+| Option | Verdict |
+|---|---|
+| The filter returns success | Frees nothing, whereas `EINVAL` lets an allocator fall back to `MADV_DONTNEED`. A filter cannot follow moves, so anonymous memory would leak too |
+| The filter raises `SIGSYS` | Kills a thread that blocks the signal, and any program that the clone executes |
+| The pager rewrites the call with ptrace at its event | The event names neither thread nor advice, so every discard would read all threads' `syscall` files |
+
 Writes remain slower than with a holder: the kernel drops a file's huge mapping instead of splitting it, so each first write
 to a block traps and maps 512 pages again. Registering for minor faults only from the first event on would avoid that, but any
 read of the userfaultfd can return an event, and reading it releases the discard.

@@ -9,7 +9,7 @@
 
 enum { kAdviceCollapse = 25 }; /* MADV_COLLAPSE, which glibc 2.36 does not define. */
 enum { kBlockSize = 2 * kMebibyte, kBlockCount = 12 };
-enum { kFreedBlock, kDiscardedBlock, kWipedBlock, kCounterBlock, kIntactBlock };
+enum { kFreedBlock, kDiscardedBlock, kWipedBlock, kCounterBlock, kIntactBlock, kRawFreedBlock };
 
 static atomic_bool should_stop;
 static long increment_count;
@@ -72,6 +72,14 @@ static void verify_discards(void) {
   char* freed_block = get_block(kFreedBlock);
   memset(freed_block, 0, kBlockSize);
   EXPECT(madvise(freed_block, kBlockSize, MADV_FREE) == 0 && is_zero(freed_block, kBlockSize));
+
+  /* An allocator that makes the raw system call falls back to MADV_DONTNEED. */
+  char* raw_freed_block = get_block(kRawFreedBlock);
+  EXPECT(syscall(SYS_madvise, raw_freed_block, kBlockSize, MADV_FREE) == 0 || errno == EINVAL);
+  fill_pattern(raw_freed_block, kPageSize, 0);
+  EXPECT(madvise(raw_freed_block + kPageSize, kBlockSize - kPageSize, MADV_DONTNEED) == 0);
+  EXPECT(is_zero(raw_freed_block + kPageSize, kBlockSize - kPageSize));
+  EXPECT(has_pattern(raw_freed_block, kPageSize, 0));
 
   char* discarded_block = get_block(kDiscardedBlock);
   EXPECT(has_pattern(discarded_block, kBlockSize, kDiscardedBlock));
