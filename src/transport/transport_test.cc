@@ -12,6 +12,7 @@
 
 #include "base/condition_variable.h"
 #include "base/random.h"
+#include "base/test_support.h"
 #include "transport/runtime/udp_socket.h"
 #include "transport/wire/datagram.h"
 
@@ -91,16 +92,6 @@ class MemorySink final : public PageSink {
   Bytes bytes_ ABSL_GUARDED_BY(mutex_) = Bytes(kPageCount * kPageSize);
   std::vector<bool> is_present_ ABSL_GUARDED_BY(mutex_) = std::vector<bool>(kPageCount);
 };
-
-template <typename Predicate>
-bool WaitUntil(Predicate predicate) {
-  const TimePoint deadline = Clock::now() + kTimeout;
-  while (!predicate()) {
-    if (Clock::now() > deadline) return false;
-    std::this_thread::sleep_for(1ms);
-  }
-  return true;
-}
 
 // Host 0 has the snapshot.
 class TransportTest : public testing::Test {

@@ -18,7 +18,7 @@ enum class SlowOperation { kCacheEviction, kGroupUpdate };
 class ForkTableTest : public HostFixture {
  protected:
   [[nodiscard]] bool WaitForEnd(const std::string& fork_id) {
-    return WaitUntil([&] { return table_.FindFork(fork_id) == nullptr; }, 1min);
+    return WaitUntil([&] { return table_.FindFork(fork_id) == nullptr; });
   }
 
   ForkTable table_{context_};
@@ -110,7 +110,7 @@ TEST_P(SlowStandbyTest, DelaysNeitherHeartbeatsNorFencing) {
     request.mutable_generation()->set_memory_bytes(admission_.GetUsage().memory_bytes);
     return table_.JoinFork(kForkId)->PrepareStandby(request);
   });
-  EXPECT_TRUE(WaitUntil([this] { return has_blocked_.load(); }, 1min));
+  EXPECT_TRUE(WaitUntil([this] { return has_blocked_.load(); }));
 
   auto heartbeats = std::async(std::launch::async, [this] {
     EXPECT_OK(SendHeartbeat(kForkId));
@@ -119,11 +119,9 @@ TEST_P(SlowStandbyTest, DelaysNeitherHeartbeatsNorFencing) {
   EXPECT_EQ(heartbeats.wait_until(GetTestDeadline()), std::future_status::ready);
   // Without further heartbeats, the kill arrives through the etcd watcher.
   UpdateRecord([](proto::ForkRecord& record) { record.set_is_killed(true); });
-  EXPECT_TRUE(WaitUntil(
-      [this] {
-        return GetValue(forks_.ReadFork(kForkId, GetTestDeadline())).members[1].has_exited();
-      },
-      1min));
+  EXPECT_TRUE(WaitUntil([this] {
+    return GetValue(forks_.ReadFork(kForkId, GetTestDeadline())).members[1].has_exited();
+  }));
 
   is_blocked_ = false;
   is_blocked_.notify_all();

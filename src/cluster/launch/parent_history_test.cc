@@ -60,14 +60,14 @@ TEST_F(ParentHistoryTest, ParentThatHasChangedItsUserHasNoBase) {
 TEST_F(ParentHistoryTest, ReleasesTheSnapshotAfterTheIdleTimeout) {
   ParentHistory history({.idle_timeout = 50ms, .root_directory = root_.GetPath()});
   history.AddGeneration(parent_, "first", origins_);
-  EXPECT_TRUE(WaitUntil([&] { return origins_.use_count() == 1; }, 60s));
+  EXPECT_TRUE(WaitUntil([&] { return origins_.use_count() == 1; }));
 }
 
 TEST_F(ParentHistoryTest, ReleasesTheSnapshotUnderMemoryPressure) {
   history_.AddGeneration(parent_, "first", origins_);
   EXPECT_GT(origins_.use_count(), 1);
   WriteFile("proc/meminfo", "MemTotal: 800 kB\nMemAvailable: 99 kB\n");
-  EXPECT_TRUE(WaitUntil([&] { return origins_.use_count() == 1; }, 60s));
+  EXPECT_TRUE(WaitUntil([&] { return origins_.use_count() == 1; }));
 }
 
 TEST_F(ParentHistoryTest, MemoryPressureIncludesEnclosingCgroupsAndStrictOvercommit) {

@@ -61,11 +61,11 @@ TEST_F(ImagePublisherTest, ImagesSurviveADrainAndANewLeaseButNotTheDaemon) {
   };
   const ImagePublisher publisher(etcd_.GetClient(), *registry_,
                                  [] { return std::vector<ResidentImage>{{.resident_bytes = 9}}; });
-  ASSERT_TRUE(WaitUntil(is_published, 60s));
+  ASSERT_TRUE(WaitUntil(is_published));
   ASSERT_OK(catalog.SetDraining(this_host_.name(), true, GetTestDeadline()));
   EXPECT_TRUE(is_published());
   ASSERT_OK(etcd_.GetClient().RevokeLease(registry_->GetLeaseId(), GetTestDeadline()));
-  EXPECT_TRUE(WaitUntil(is_published, 60s));
+  EXPECT_TRUE(WaitUntil(is_published));
   registry_->Withdraw();
   EXPECT_FALSE(is_published());
 }

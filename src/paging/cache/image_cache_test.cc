@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/procfs.h"
+#include "base/test_support.h"
 #include "paging/testing/test_host.h"
 
 namespace flockfork {

@@ -12,6 +12,7 @@
 #include <array>
 
 #include "base/pidfd.h"
+#include "base/test_support.h"
 #include "paging/testing/test_host.h"
 
 namespace flockfork {

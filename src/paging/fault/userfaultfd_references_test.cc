@@ -10,6 +10,7 @@
 #include <array>
 
 #include "base/procfs.h"
+#include "base/test_support.h"
 #include "paging/testing/test_host.h"
 
 namespace flockfork {

@@ -7,6 +7,7 @@
 #include <array>
 #include <future>
 
+#include "base/test_support.h"
 #include "paging/testing/test_host.h"
 
 namespace flockfork {

@@ -128,7 +128,10 @@ TestClone::~TestClone() {
 void TestClone::Release() const { FF_CHECK(SendAll(connection_.Get(), "", 1) == 0); }
 
 int TestClone::WaitForExit() {
-  if (!WaitUntil([&] { return HasProcessExited(pidfd_.Get()); })) KillProcess(pidfd_.Get());
+  constexpr int kTimeoutMilliseconds = 60'000;
+  pollfd process_exit{.fd = pidfd_.Get(), .events = POLLIN};
+  if (TEMP_FAILURE_RETRY(poll(&process_exit, 1, kTimeoutMilliseconds)) != 1)
+    KillProcess(pidfd_.Get());
   int status = 0;
   FF_CHECK(waitpid(pid_, &status, 0) == pid_);
   is_reaped_ = true;

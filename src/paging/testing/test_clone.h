@@ -5,25 +5,14 @@
 #include <atomic>
 #include <cstddef>
 #include <functional>
-#include <thread>
 
 #include "base/clone_userfaultfds.h"
 #include "base/image_mapping.h"
 #include "base/page.h"
-#include "base/time.h"
 #include "base/unique_fd.h"
 #include "paging/testing/test_image.h"
 
 namespace flockfork {
-
-// Returns whether `predicate` became true within `timeout`.
-inline bool WaitUntil(const std::function<bool()>& predicate, Duration timeout = 60s) {
-  for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;) {
-    if (predicate()) return true;
-    std::this_thread::sleep_for(200us);
-  }
-  return predicate();
-}
 
 // The address of image page `page` in a test clone that has not moved it.
 inline std::byte* GetTestPage(PageIndex page) {
