@@ -271,11 +271,18 @@ int ff_attach_fork(ff_cluster* queue, const char* fork_id);
  *   -EAGAIN  256 of the clone's processes have not ended in that way */
 int ff_start_process(ff_cluster* cluster, int stdout_fd, int channel_fd);
 
+typedef struct {
+  uint64_t cpu_us;                  /* User and system time of the process and its descendants. */
+  uint64_t clone_peak_memory_bytes; /* Of all the clone's processes so far, besides the image. */
+} ff_process_usage;
+
 /* Returns 0 once the process has exited with status 0 and, after ff_forbid_file_output, its
  * descendants have ended. `process_fd` is readable once there is an outcome, which is reported
- * once. -ECHILD     it has failed; the error text says how -EPERM      it has broken the rules of
- * ff_forbid_file_output -ETIMEDOUT  it still runs */
-int ff_wait_process(int process_fd, int timeout_ms);
+ * once. On success, stores *usage unless that is NULL.
+ *   -ECHILD     it has failed; the error text says how
+ *   -EPERM      it has broken the rules of ff_forbid_file_output
+ *   -ETIMEDOUT  it still runs */
+int ff_wait_process(int process_fd, ff_process_usage* usage, int timeout_ms);
 
 /* Returns a further process's copy of `channel_fd`, or -1 in any other process. */
 int ff_get_process_channel(const ff_cluster* cluster);

@@ -5,7 +5,7 @@ flockfork_add_library(admin_client
 flockfork_add_library(admin
   SOURCES
     admin_server.cc admin_session.cc disk_audit.cc fork_reaper.cc host_listing.cc
-    janitor.cc live_paging.cc parents/parent_directory.cc parents/parent_service.cc
+    janitor.cc live_usage.cc parents/parent_directory.cc parents/parent_service.cc
     parents/parent_session.cc replica_repair.cc retention.cc timeline/timeline_builder.cc
     timeline/timeline_recorder.cc
   LIBRARIES ff_admin_client ff_control_proto ff_parents_proto ff_results)

@@ -93,9 +93,9 @@ absl::StatusOr<std::vector<proto::ForkSummary>> AdminClient::ListForks() const {
 }
 
 absl::StatusOr<proto::ForkDetails> AdminClient::InspectFork(const std::string& fork_id,
-                                                            uint32_t live_paging_count) const {
+                                                            uint32_t live_usage_count) const {
   Request request = MakeRequest(Request::INSPECT_FORK, fork_id);
-  request.set_live_paging_count(live_paging_count);
+  request.set_live_usage_count(live_usage_count);
   FF_ASSIGN_OR_RETURN(proto::AdminResponse response, FetchResponse(request));
   return std::move(*response.mutable_fork());
 }

@@ -31,10 +31,10 @@ class AdminClient {
   absl::StatusOr<std::vector<proto::HostStatus>> ListHosts(
       TimePoint deadline = TimePoint::max()) const;
   absl::StatusOr<std::vector<proto::ForkSummary>> ListForks() const;
-  // A clone's paging summary is recorded when it exits. The daemon asks the hosts of up to
-  // `live_paging_count` running clones for theirs, which adds up to 1 s.
+  // A clone's paging and usage are recorded when it exits. The daemon asks the hosts of up to
+  // `live_usage_count` running clones for theirs, which adds up to 1 s.
   absl::StatusOr<proto::ForkDetails> InspectFork(const std::string& fork_id,
-                                                 uint32_t live_paging_count = 0) const;
+                                                 uint32_t live_usage_count = 0) const;
 
   // Returns the fork once every clone is final, or DeadlineExceeded. After its first read it
   // retries through failures of etcd and of daemons. Calls `observe`, if set, with each state seen

@@ -6,7 +6,7 @@
 
 #include "admin/framing.h"
 #include "admin/host_listing.h"
-#include "admin/live_paging.h"
+#include "admin/live_usage.h"
 #include "admin/parents/parent_directory.h"
 #include "admin/parents/parent_session.h"
 #include "base/condition_variable.h"
@@ -90,7 +90,7 @@ absl::Status AdminSession::RunOperation() {
       return SendForks();
     case Request::INSPECT_FORK: {
       FF_ASSIGN_OR_RETURN(ForkState state, ReadFork());
-      AddLivePaging(context_.channels, request_.live_paging_count(), state);
+      AddLiveUsage(context_.channels, request_.live_usage_count(), state);
       return SendFork(state);
     }
     case Request::WATCH_FORK:

@@ -101,6 +101,12 @@ struct Reply {
   int64_t value = 0;
 };
 
+// The payload of the reply to kStartProcess that follows a successful exit.
+struct ProcessUsage {
+  uint64_t cpu_us = 0;
+  uint64_t clone_peak_memory_bytes = 0;
+};
+
 // Each clone's standard output is its result, committed when the clone exits with status 0.
 inline constexpr uint32_t kStdoutIsResult = 1;
 inline constexpr uint32_t kNoStandby = 2;

@@ -55,7 +55,8 @@ absl::Status ListForks(const AdminClient& client, const ForkArguments& arguments
 }
 
 absl::Status InspectFork(const AdminClient& client, const ForkArguments& arguments) {
-  FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork, client.InspectFork(arguments.fork_id));
+  FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork,
+                      client.InspectFork(arguments.fork_id, /*live_usage_count=*/UINT32_MAX));
   if (arguments.is_json) {
     PrintListing(DescribeFork(fork), /*is_json=*/true);
   } else {
@@ -66,7 +67,7 @@ absl::Status InspectFork(const AdminClient& client, const ForkArguments& argumen
 
 absl::Status WriteReport(const AdminClient& client, const ForkArguments& arguments) {
   FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork,
-                      client.InspectFork(arguments.fork_id, /*live_paging_count=*/UINT32_MAX));
+                      client.InspectFork(arguments.fork_id, /*live_usage_count=*/UINT32_MAX));
   FF_ASSIGN_OR_RETURN(const auto timelines, client.ReadTimelines(arguments.fork_id));
   const std::string html = RenderForkReport(fork, timelines, GetUnixMicroseconds());
   if (arguments.output_path.empty() && isatty(STDOUT_FILENO) != 1) {

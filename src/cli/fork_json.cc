@@ -5,6 +5,7 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <cmath>
 #include <iostream>
 
 #include "cli/listing.h"
@@ -40,6 +41,14 @@ Json DescribePaging(const proto::PagingSummary& paging) {
           {"samples", samples}};
 }
 
+// The values are null if the attempt's host has not reported them.
+void AddUsage(const auto& attempt, Json& description) {
+  const proto::ResourceUsage& usage = attempt.usage();
+  const double cpu_seconds = std::round(static_cast<double>(usage.cpu_us()) / 1e3) / 1e3;
+  description["cpu_seconds"] = attempt.has_usage() ? Json(cpu_seconds) : Json();
+  description["peak_memory_bytes"] = attempt.has_usage() ? Json(usage.peak_memory_bytes()) : Json();
+}
+
 Json DescribeClone(int clone_id, const proto::MemberRecord& clone) {
   Json earlier_attempts = Json::array();
   for (const proto::EarlierAttempt& attempt : clone.earlier_attempts()) {
@@ -47,17 +56,21 @@ Json DescribeClone(int clone_id, const proto::MemberRecord& clone) {
                                 {"failure_reason", attempt.failure_reason()},
                                 {"started_at", FormatTime(attempt.started_unix_us())},
                                 {"ended_at", FormatTime(attempt.ended_unix_us())}});
+    AddUsage(attempt, earlier_attempts.back());
   }
-  return {{"clone_id", clone_id},
-          {"host", clone.host().name()},
-          {"state", absl::AsciiStrToLower(proto::MemberRecord::State_Name(clone.state()))},
-          {"attempt", clone.attempt()},
-          {"failure_reason", clone.failure_reason()},
-          {"earlier_attempts", earlier_attempts},
-          {"started_at", FormatTime(clone.started_unix_us())},
-          {"ended_at", FormatTime(clone.ended_unix_us())},
-          {"result", clone.has_result() ? DescribeResult(clone.result()) : Json()},
-          {"paging", DescribePaging(clone.paging())}};
+  Json description = {
+      {"clone_id", clone_id},
+      {"host", clone.host().name()},
+      {"state", absl::AsciiStrToLower(proto::MemberRecord::State_Name(clone.state()))},
+      {"attempt", clone.attempt()},
+      {"failure_reason", clone.failure_reason()},
+      {"earlier_attempts", earlier_attempts},
+      {"started_at", FormatTime(clone.started_unix_us())},
+      {"ended_at", FormatTime(clone.ended_unix_us())},
+      {"result", clone.has_result() ? DescribeResult(clone.result()) : Json()},
+      {"paging", DescribePaging(clone.paging())}};
+  AddUsage(clone, description);
+  return description;
 }
 
 Json GetServerNames(const proto::ForkRecord& record, bool is_complete) {
@@ -140,10 +153,15 @@ void PrintForkTables(const Json& fork) {
   Json rows = Json::array();
   const auto add_row = [&rows](const Json& clone, const Json& attempt, size_t attempt_number) {
     const Json result = attempt.value("result", Json());
+    const auto get_cell = [&](const char* key) {
+      return attempt[key].is_null() ? Json("-") : attempt[key];
+    };
     rows.push_back({{"clone_id", clone["clone_id"]},
                     {"attempt", attempt_number},
                     {"host", attempt["host"]},
                     {"state", attempt.value("state", "failed")},
+                    {"cpu_seconds", get_cell("cpu_seconds")},
+                    {"peak_memory_bytes", get_cell("peak_memory_bytes")},
                     {"result_bytes", result.is_null() ? Json("-") : result["size_bytes"]},
                     {"failure_reason", attempt["failure_reason"]}});
   };

@@ -42,8 +42,11 @@ absl::Status ServeStartProcess(const ProcessCall& call, CloneAttempt& attempt) {
   FF_RETURN_IF_ERROR(call.connection.SendReply());
   const std::jthread exit_reporter([&] {
     const absl::Status outcome = process->WaitForOutcome();
-    if (outcome.ok()) return call.connection.SendReply().IgnoreError();
-    call.connection.SendError(outcome);
+    if (!outcome.ok()) return call.connection.SendError(outcome);
+    const guest_protocol::ProcessUsage usage{
+        .cpu_us = process->GetProcess().GetPeakUsage().cpu_us,
+        .clone_peak_memory_bytes = attempt.MeasureUsage().peak_memory_bytes()};
+    call.connection.SendReply(0, std::as_bytes(std::span(&usage, 1))).IgnoreError();
   });
   // The end of the attempt closes the connection too.
   pollfd closure{.fd = call.connection.GetFd(), .events = POLLRDHUP};

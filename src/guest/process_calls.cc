@@ -19,15 +19,17 @@ extern "C" int ff_start_process(ff_cluster* cluster, int stdout_fd, int channel_
   return error != 0 ? error : connection.ReleaseFd();
 }
 
-extern "C" int ff_wait_process(int process_fd, int timeout_ms) {
+extern "C" int ff_wait_process(int process_fd, ff_process_usage* usage, int timeout_ms) {
   if (process_fd < 0) return SetLastError(-EBADF, "%s: process_fd=%d", __func__, process_fd);
   DaemonConnection connection(GetLocalSocketPath());
   connection.Adopt(process_fd);
+  guest_protocol::ProcessUsage reply;
   const int error = connection.WaitUntilReadable(Deadline(timeout_ms))
-                        ? connection.ReceiveReply(Deadline())
+                        ? connection.ReceiveReply(Deadline(), &reply, sizeof reply)
                         : SetLastError(-ETIMEDOUT, "%s: the process still runs after timeout_ms=%d",
                                        __func__, timeout_ms);
   connection.ReleaseFd();
+  if (error == 0 && usage != nullptr) *usage = {reply.cpu_us, reply.clone_peak_memory_bytes};
   return error;
 }
 

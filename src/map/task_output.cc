@@ -3,11 +3,13 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ff_process_usage, cpu_us, clone_peak_memory_bytes)
+
 namespace flockfork {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Removal, id, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskFile, path, encoded_content, replaces_host_file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files, log_tail)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files, log_tail, usage)
 
 namespace {
 
@@ -65,8 +67,8 @@ void TaskOutputEncoder::AppendText(std::string_view text) {
 }
 
 std::string_view TaskOutputEncoder::FinishOutput(std::span<const Removal> removals,
-                                                 std::vector<TaskFile> files,
-                                                 std::string log_tail) {
+                                                 std::vector<TaskFile> files, std::string log_tail,
+                                                 ff_process_usage usage) {
   CompressText({}, ZSTD_e_end);
   const FrameSize frame_bytes = encoded_bytes_ - sizeof frame_bytes;
   std::memcpy(buffer_.data(), &frame_bytes, sizeof frame_bytes);
@@ -74,7 +76,8 @@ std::string_view TaskOutputEncoder::FinishOutput(std::span<const Removal> remova
   nlohmann::json::to_cbor(TaskOutput{.text_bytes = text_bytes_,
                                      .removals = {removals.begin(), removals.end()},
                                      .files = std::move(files),
-                                     .log_tail = std::move(log_tail)},
+                                     .log_tail = std::move(log_tail),
+                                     .usage = usage},
                           buffer_);
   return buffer_;
 }

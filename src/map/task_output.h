@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "flockfork.h"
 
 namespace flockfork {
 
@@ -35,6 +36,7 @@ struct TaskOutput {
   std::vector<Removal> removals;
   std::vector<TaskFile> files;
   std::string log_tail;  // The end of the program's standard error.
+  ff_process_usage usage{};
 };
 
 // The result refers to `bytes`.
@@ -56,7 +58,7 @@ class TaskOutputEncoder {
   size_t GetEncodedBytes() const { return encoded_bytes_; }
   // The result is valid until the next StartOutput.
   std::string_view FinishOutput(std::span<const Removal> removals, std::vector<TaskFile> files = {},
-                                std::string log_tail = {});
+                                std::string log_tail = {}, ff_process_usage usage = {});
 
  private:
   void CompressText(std::string_view text, ZSTD_EndDirective directive);

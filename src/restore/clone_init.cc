@@ -7,6 +7,7 @@
 #include <poll.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -24,7 +25,11 @@ using init_protocol::kSocketFd;
 using init_protocol::Step;
 
 void SendReport(Step step, int64_t result) {
-  const init_protocol::Report report{step, result};
+  static rusage usage;
+  InvokeSyscall(SYS_getrusage, RUSAGE_CHILDREN, &usage);
+  const int64_t cpu_us = (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1'000'000 +
+                         usage.ru_utime.tv_usec + usage.ru_stime.tv_usec;
+  const init_protocol::Report report{step, result, cpu_us, usage.ru_maxrss};
   InvokeSyscall(SYS_sendto, kSocketFd, &report, sizeof report, MSG_NOSIGNAL);
 }
 
@@ -61,20 +66,42 @@ void SetLastPid(int32_t pid) {
   InvokeSyscall(SYS_close, fd);
 }
 
+// Returns the attached descriptor, or -1.
+int ReceiveGuestPid(int32_t& pid) {
+  static struct {
+    char header[sizeof(cmsghdr)];
+    int fd;
+  } control;
+  static msghdr message;
+  static iovec payload;
+  payload = {&pid, sizeof pid};
+  message.msg_iov = &payload;
+  message.msg_iovlen = 1;
+  message.msg_control = &control;
+  message.msg_controllen = sizeof control;
+  if (InvokeSyscall(SYS_recvmsg, kSocketFd, &message, MSG_WAITALL) != sizeof pid ||
+      (message.msg_flags & MSG_CTRUNC) != 0) {
+    ExitProcess(0);
+  }
+  return message.msg_controllen == 0 ? -1 : control.fd;
+}
+
+// Init stays in the daemon's cgroup, so the guest's load cannot delay the end of the namespace.
 int32_t CreateGuestProcess() {
   static int32_t pid;
   static clone_args arguments;
-  if (InvokeSyscall(SYS_recvfrom, kSocketFd, &pid, sizeof pid, MSG_WAITALL) != sizeof pid) {
-    ExitProcess(0);
+  if (const int cgroup_fd = ReceiveGuestPid(pid); cgroup_fd >= 0) {
+    arguments.flags = CLONE_INTO_CGROUP;
+    arguments.cgroup = cgroup_fd;
   }
   SetLastPid(pid);
   arguments.exit_signal = SIGCHLD;
   arguments.set_tid = reinterpret_cast<uint64_t>(&pid);
   arguments.set_tid_size = 1;
-  if (RequireSuccess(Step::kGuestProcess,
-                     InvokeSyscall(SYS_clone3, &arguments, sizeof arguments)) != 0) {
-    return pid;
-  }
+  const int64_t child_pid =
+      RequireSuccess(Step::kGuestProcess, InvokeSyscall(SYS_clone3, &arguments, sizeof arguments));
+  if (arguments.cgroup != 0) InvokeSyscall(SYS_close, arguments.cgroup);
+  if (child_pid != 0) return pid;
   SendReport(Step::kGuestProcess, reinterpret_cast<int64_t>(syscall_instruction));
   while (true) InvokeSyscall(SYS_pause);
 }

@@ -132,13 +132,13 @@ absl::Status CloneNamespace::SetClocks(const proto::Descriptor& descriptor) cons
 }
 
 absl::StatusOr<CloneNamespace::EmptyProcess> CloneNamespace::CreateGuestProcess(
-    const proto::Descriptor& descriptor, TimePoint deadline) {
+    const proto::Descriptor& descriptor, int cgroup_fd, TimePoint deadline) {
   FF_RETURN_IF_ERROR(SetClocks(descriptor));
   // The guest must not inherit the daemon's protection from the out-of-memory killer. Lowering the
   // value may be forbidden, which is harmless.
   WriteTextFile(absl::StrCat("/proc/", init_pid_, "/oom_score_adj"), "0").IgnoreError();
   const int32_t inner_pid = descriptor.threads(0).tid();
-  FF_RETURN_IF_ERROR(SendToProcess(socket_.Get(), &inner_pid, sizeof inner_pid));
+  FF_RETURN_IF_ERROR(SendToProcess(socket_.Get(), &inner_pid, sizeof inner_pid, cgroup_fd));
   Report report{};
   FF_ASSIGN_OR_RETURN(const pid_t pid,
                       ReceiveFromProcess(socket_.Get(), &report, sizeof report, deadline));
@@ -151,10 +151,13 @@ absl::StatusOr<CloneNamespace::EmptyProcess> CloneNamespace::CreateGuestProcess(
 
 void CloneNamespace::Kill() const { KillProcess(init_pidfd_.Get()); }
 
-int CloneNamespace::WaitForGuest() const {
+GuestExit CloneNamespace::WaitForGuest() const {
   // Without a report, init was killed, and the kernel kills the namespace with it.
   const auto report = ReceiveMessage<Report>(socket_.Get(), TimePoint::max());
-  return report.ok() && report->result >= 0 ? static_cast<int>(report->result) : SIGKILL;
+  if (!report.ok() || report->result < 0) return {.wait_status = SIGKILL};
+  return {.wait_status = static_cast<int>(report->result),
+          .cpu_us = static_cast<uint64_t>(report->cpu_us),
+          .max_resident_bytes = static_cast<uint64_t>(report->max_resident_kib) << 10};
 }
 
 }  // namespace flockfork

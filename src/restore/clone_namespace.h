@@ -9,6 +9,13 @@
 
 namespace flockfork {
 
+struct GuestExit {
+  int wait_status = 0;
+  // As in getrusage(2), with the descendants that have been waited for. 0 if init was killed.
+  uint64_t cpu_us = 0;
+  uint64_t max_resident_bytes = 0;
+};
+
 // The PID, time and mount namespaces of one clone, and their init process (clone_init.cc).
 class CloneNamespace {
  public:
@@ -21,17 +28,17 @@ class CloneNamespace {
     uint64_t syscall_address = 0;
   };
   // Creates the process with the descriptor's PID and clocks. It has all signals blocked, and its
-  // descriptor 0 is the other end of GetSocket().
+  // descriptor 0 is the other end of GetSocket(). `cgroup_fd` is as in RestoreRequest.
   absl::StatusOr<EmptyProcess> CreateGuestProcess(const proto::Descriptor& descriptor,
-                                                  TimePoint deadline);
+                                                  int cgroup_fd, TimePoint deadline);
 
   // Becomes readable when the guest or init has exited.
   int GetSocket() const { return socket_.Get(); }
   int GetInitPidfd() const { return init_pidfd_.Get(); }
+  pid_t GetInitPid() const { return init_pid_; }
 
   void Kill() const;
-  // Returns the guest's wait(2) status.
-  int WaitForGuest() const;
+  GuestExit WaitForGuest() const;
 
  private:
   CloneNamespace() = default;

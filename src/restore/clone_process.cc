@@ -26,7 +26,8 @@ namespace flockfork {
 // then holds the guest's threads stopped until the release. If that thread ends early for any
 // reason, PTRACE_O_EXITKILL kills the guest, so an unlisted clone never runs user code.
 struct CloneProcess::State {
-  absl::StatusOr<Restorer> StartRestorer(const proto::Descriptor& descriptor, TimePoint deadline);
+  absl::StatusOr<Restorer> StartRestorer(const proto::Descriptor& descriptor, int cgroup_fd,
+                                         TimePoint deadline);
   absl::Status RestoreDescriptors(const RestoreRequest& request, Restorer& restorer,
                                   FdTable& fd_table);
   absl::StatusOr<std::vector<Tracee>> RebuildGuest(const RestoreRequest& request);
@@ -44,9 +45,9 @@ struct CloneProcess::State {
 };
 
 absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const proto::Descriptor& descriptor,
-                                                            TimePoint deadline) {
+                                                            int cgroup_fd, TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const auto process,
-                      clone_namespace->CreateGuestProcess(descriptor, deadline));
+                      clone_namespace->CreateGuestProcess(descriptor, cgroup_fd, deadline));
   FF_ASSIGN_OR_RETURN(guest_pidfd, OpenPidfd(process.pid));
   pid = process.pid;  // Publishes guest_pidfd to other threads.
   FF_ASSIGN_OR_RETURN(const Tracee leader, Tracee::Seize(process.pid, PTRACE_O_EXITKILL));
@@ -79,7 +80,8 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
     const RestoreRequest& request) {
   proto::Descriptor descriptor = request.descriptor;
   FF_RETURN_IF_ERROR(AssignProcessId(descriptor));
-  FF_ASSIGN_OR_RETURN(Restorer restorer, StartRestorer(descriptor, request.deadline));
+  FF_ASSIGN_OR_RETURN(Restorer restorer,
+                      StartRestorer(descriptor, request.cgroup_fd, request.deadline));
   EnableKernelFeatures(descriptor, restorer.GetProgram());
   FF_ASSIGN_OR_RETURN(FdTable fd_table, FdTable::Create(restorer, clone_namespace->GetSocket(),
                                                         guest_pidfd.Get(), descriptor));
@@ -175,8 +177,10 @@ pid_t CloneProcess::GetPid() const { return state_->pid; }
 
 bool CloneProcess::HasExited() const { return HasProcessExited(state_->guest_pidfd.Get()); }
 
+const CloneNamespace& CloneProcess::GetNamespace() const { return *state_->clone_namespace; }
+
 void CloneProcess::Kill() { state_->clone_namespace->Kill(); }
 
-int CloneProcess::WaitForExit() { return state_->clone_namespace->WaitForGuest(); }
+int CloneProcess::WaitForExit() { return state_->clone_namespace->WaitForGuest().wait_status; }
 
 }  // namespace flockfork

@@ -12,6 +12,7 @@
 #include "base/page_source.h"
 #include "base/time.h"
 #include "proto/descriptor.pb.h"
+#include "restore/clone_namespace.h"
 
 namespace flockfork {
 
@@ -34,6 +35,8 @@ struct RestoreRequest {
   // Replaces a standard input that stays with the parent: a pipe, socket or terminal. By default,
   // reads of that fail. Not owned.
   int stdin_fd = -1;
+  // The directory of the cgroup in which the guest starts, by default the caller's. Not owned.
+  int cgroup_fd = -1;
 };
 
 // One attempt of a clone, in its own PID, time and mount namespaces. The methods may be called
@@ -58,6 +61,7 @@ class CloneProcess {
   // The guest's ID in the daemon's PID namespace, or 0 before Restore has created it.
   pid_t GetPid() const;
   bool HasExited() const;
+  const CloneNamespace& GetNamespace() const;
 
   // Ends every process of the namespace without waiting. Callable at any time.
   void Kill();

@@ -2,7 +2,8 @@
 // descriptor 0. Both come from one build, so there is no version.
 //
 //   1. Init sets up the namespaces and sends a Report.
-//   2. The daemon sends the guest's PID as int32_t.
+//   2. The daemon sends the guest's PID as int32_t, and attaches the directory of the guest's
+//      cgroup if it has one.
 //   3. Init creates that process, which sends a Report with the address of a `syscall` instruction
 //      and waits to be traced. On failure init sends the Report.
 //   4. When the guest has exited, init sends a Report with its wait(2) status.
@@ -26,6 +27,9 @@ enum class Step : int64_t {
 struct Report {
   Step step;
   int64_t result;  // A negative errno value on failure.
+  // For kGuestExit: getrusage(2) of the processes that init has reaped.
+  int64_t cpu_us;
+  int64_t max_resident_kib;
 };
 
 }  // namespace flockfork::init_protocol

@@ -43,15 +43,16 @@ static void check_processes(ff_cluster* cluster) {
   }
   char output[2];
   for (int index = 0; index < kProcessCount; ++index) {
-    EXPECT(ff_wait_process(processes[index].process_fd, -1) == 0);
+    ff_process_usage usage = {0};
+    EXPECT(ff_wait_process(processes[index].process_fd, &usage, -1) == 0 && usage.cpu_us > 0);
     EXPECT(read(processes[index].output_fd, output, 2) == 1 && output[0] == '0' + index);
   }
 
-  EXPECT(ff_wait_process(start_process(cluster, 'f').process_fd, -1) == -ECHILD);
+  EXPECT(ff_wait_process(start_process(cluster, 'f').process_fd, NULL, -1) == -ECHILD);
   EXPECT(strstr(ff_get_last_error(), "status 7") != NULL);
 
   const process waiting = start_process(cluster, 'w');
-  EXPECT(ff_wait_process(waiting.process_fd, 0) == -ETIMEDOUT);
+  EXPECT(ff_wait_process(waiting.process_fd, NULL, 0) == -ETIMEDOUT);
   EXPECT(close(waiting.process_fd) == 0 && read(waiting.output_fd, output, 1) == 0);
 
   EXPECT(ff_start_process(cluster, 999, STDERR_FILENO) == -EBADF);

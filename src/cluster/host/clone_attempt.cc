@@ -17,6 +17,9 @@ namespace {
 
 constexpr int kStdoutPipeBytes = 1 << 20;
 constexpr Duration kFurtherRestoreTimeout = 120s;
+constexpr Duration kMinSampleInterval = 200ms;
+constexpr Duration kMaxSampleInterval = 2s;
+constexpr int kSampleCostRatio = 100;  // Between those intervals, sampling takes 1% of a core.
 
 }  // namespace
 
@@ -92,6 +95,7 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::StartFurtherProces
 void CloneAttempt::WaitAndRecordExit() {
   GetMetrics().running_clones.Increment();
   const AttemptOutcome outcome = WaitForOutcome();
+  MeasureUsage();
   further_processes_.KillProcesses();
   GetMember()->CancelCommit();
   const MemberIdentity& identity = GetMember()->GetIdentity();
@@ -118,6 +122,27 @@ void CloneAttempt::WaitForNamespaceHolds(const AttemptOutcome& outcome) {
   while (IsNamespaceHeld()) changed_.WaitUntil(mutex_, TimePoint::max());
 }
 
+proto::ResourceUsage CloneAttempt::MeasureUsage() {
+  ProcessUsage total = further_processes_.MeasureUsage();
+  total.private_bytes += process_->MeasureUsage().private_bytes;
+  const ProcessUsage peak = process_->GetPeakUsage();
+  const absl::MutexLock lock(&mutex_);
+  usage_.set_cpu_us(std::max(usage_.cpu_us(), total.cpu_us + peak.cpu_us));
+  usage_.set_peak_memory_bytes(
+      std::max({usage_.peak_memory_bytes(), total.private_bytes, peak.private_bytes}));
+  return usage_;
+}
+
+void CloneAttempt::SampleUsageUntilExit() {
+  Duration interval = kMinSampleInterval;
+  while (!process_->PollForExit(Clock::now() + interval)) {
+    const TimePoint start_time = Clock::now();
+    MeasureUsage();
+    interval = std::clamp((Clock::now() - start_time) * kSampleCostRatio, kMinSampleInterval,
+                          kMaxSampleInterval);
+  }
+}
+
 AttemptOutcome CloneAttempt::WaitForOutcome() {
   // Output streams to its replicas while the clone runs, and enters the ledger only after the exit.
   std::future<absl::StatusOr<proto::ResultRecord>> stored_output;
@@ -132,6 +157,7 @@ AttemptOutcome CloneAttempt::WaitForOutcome() {
     });
   }
 
+  SampleUsageUntilExit();
   std::string reason = GetFailureReason(process_->WaitForExit());
   if (const bool is_task_crash = RunExitHandler(reason); !reason.empty()) {
     Kill({.failure_reason = std::move(reason), .is_task_crash = is_task_crash});
@@ -172,10 +198,12 @@ absl::StatusOr<size_t> CloneAttempt::ReadStandardOutput(std::span<std::byte> buf
 void CloneAttempt::RecordOutcome(const AttemptOutcome& outcome, bool has_exited) {
   const MemberIdentity& identity = GetMember()->GetIdentity();
   const proto::PagingSummary paging = process_->GetMemory().GetSummary();
+  const proto::ResourceUsage usage = MeasureUsage();
   const auto end_attempt = [&](const proto::ForkRecord& fork, proto::MemberRecord& member) {
     if (member.attempt() != identity.attempt || member.has_exited()) return false;
     member.set_started_unix_us(started_unix_us_);
     *member.mutable_paging() = paging;
+    *member.mutable_usage() = usage;
     EndAttempt(fork, outcome, GetUnixMicroseconds(), member);
     member.set_is_result_ruled_out(IsFinal(member) && !member.has_result() &&
                                    !GetMember()->HasCommitted());

@@ -42,6 +42,9 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // Ends the processes without waiting. The first reason given becomes the attempt's outcome.
   void Kill(AttemptOutcome outcome);
 
+  // Returns the usage so far, with that of descendants and further processes.
+  proto::ResourceUsage MeasureUsage();
+
   std::shared_ptr<LocalMember> GetMember() const;
   const RestoredProcess& GetProcess() const { return *process_; }
   const proto::TaskSource& GetTaskSource() const { return image_->spec.task_source(); }
@@ -68,6 +71,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
 
  private:
   void NoteFailure(AttemptOutcome outcome);
+  void SampleUsageUntilExit();
   AttemptOutcome WaitForOutcome();
   bool RunExitHandler(const std::string& failure_reason);
   bool IsNamespaceHeld() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
@@ -89,6 +93,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   ConditionVariable changed_;
   std::shared_ptr<LocalMember> member_ ABSL_GUARDED_BY(mutex_);
   std::optional<AttemptOutcome> kill_outcome_ ABSL_GUARDED_BY(mutex_);
+  proto::ResourceUsage usage_ ABSL_GUARDED_BY(mutex_);
   int hold_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool has_exited_ ABSL_GUARDED_BY(mutex_) = false;
   ExitHandler exit_handler_ ABSL_GUARDED_BY(mutex_);

@@ -102,16 +102,17 @@ grpc::Status ControlService::DeliverMessage(grpc::ServerContext* /*call*/,
   return ToGrpcStatus(member->GetMessenger().AcceptMessage(*request));
 }
 
-grpc::Status ControlService::ReadPagingSummary(grpc::ServerContext* /*call*/,
-                                               const proto::ReadPagingSummaryRequest* request,
-                                               proto::PagingSummary* reply) {
+grpc::Status ControlService::ReadLiveUsage(grpc::ServerContext* /*call*/,
+                                           const proto::ReadLiveUsageRequest* request,
+                                           proto::MemberRecord* reply) {
   const auto participant = table_.FindFork(request->fork_id());
   const proto::MemberAttempt& clone = request->clone();
   const auto attempt =
       participant ? participant->GetAttempts().FindAttempt(clone.member_id(), clone.attempt())
                   : nullptr;
   if (attempt == nullptr) return {grpc::NOT_FOUND, "the attempt does not run on this host"};
-  *reply = attempt->GetProcess().GetMemory().GetSummary();
+  *reply->mutable_paging() = attempt->GetProcess().GetMemory().GetSummary();
+  *reply->mutable_usage() = attempt->MeasureUsage();
   return grpc::Status::OK;
 }
 

@@ -32,9 +32,8 @@ class ControlService final : public proto::Control::Service {
   grpc::Status DeliverMessage(grpc::ServerContext* call,
                               const proto::DeliverMessageRequest* request,
                               proto::EmptyReply* reply) override;
-  grpc::Status ReadPagingSummary(grpc::ServerContext* call,
-                                 const proto::ReadPagingSummaryRequest* request,
-                                 proto::PagingSummary* reply) override;
+  grpc::Status ReadLiveUsage(grpc::ServerContext* call, const proto::ReadLiveUsageRequest* request,
+                             proto::MemberRecord* reply) override;
 
  private:
   grpc::Status CheckHeader(const proto::CallHeader& header) const;

@@ -9,6 +9,11 @@ namespace {
 
 absl::Status MakeCloneEndedError() { return MakeGuestError(ECANCELED, "the clone has ended"); }
 
+void AddPeakUsage(const FurtherProcess& process, ProcessUsage& total) {
+  const ProcessUsage peak = process.GetProcess().GetPeakUsage();
+  total = {total.cpu_us + peak.cpu_us, std::max(total.private_bytes, peak.private_bytes)};
+}
+
 }  // namespace
 
 void FurtherProcess::NoteFailure(const absl::Status& error) {
@@ -47,6 +52,7 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> FurtherProcessSet::CreateProcess
     const std::unique_ptr<FurtherProcess> owner(process);
     const absl::MutexLock lock(&mutex_);
     processes_.erase(process);
+    AddPeakUsage(*process, ended_usage_);
   };
   std::shared_ptr<FurtherProcess> process(new FurtherProcess(std::move(namespaces)),
                                           delete_process);
@@ -66,6 +72,22 @@ std::shared_ptr<FurtherProcess> FurtherProcessSet::FindProcess(const GuestProces
     if (process->GetProcess().IsSameProcess(guest)) return reference.lock();
   }
   return nullptr;
+}
+
+ProcessUsage FurtherProcessSet::MeasureUsage() const {
+  absl::ReleasableMutexLock copy_lock(&mutex_);
+  const auto processes = processes_;
+  copy_lock.Release();  // A read of procfs can block.
+  uint64_t private_bytes = 0;
+  for (const auto& [key, reference] : processes) {
+    if (const auto process = reference.lock()) {
+      private_bytes += process->GetProcess().MeasureUsage().private_bytes;
+    }
+  }
+  const absl::MutexLock lock(&mutex_);
+  ProcessUsage usage{ended_usage_.cpu_us, std::max(ended_usage_.private_bytes, private_bytes)};
+  for (const auto& [process, reference] : processes_) AddPeakUsage(*process, usage);
+  return usage;
 }
 
 void FurtherProcessSet::KillProcesses() {

@@ -51,11 +51,15 @@ class FurtherProcessSet {
   std::shared_ptr<FurtherProcess> FindProcess(const GuestProcess& guest) const;
   // Ends them without waiting. CreateProcess fails from now on.
   void KillProcesses();
+  // Returns the CPU time of all processes so far. The memory is that of the current ones together,
+  // or the peak of a single one if that was higher.
+  ProcessUsage MeasureUsage() const;
 
  private:
   mutable absl::Mutex mutex_;
   // A process leaves the map before it is destroyed, so no method here can wait for its end.
   std::map<FurtherProcess*, std::weak_ptr<FurtherProcess>> processes_ ABSL_GUARDED_BY(mutex_);
+  ProcessUsage ended_usage_ ABSL_GUARDED_BY(mutex_);  // Of those that have left the map.
   bool is_killed_ ABSL_GUARDED_BY(mutex_) = false;
 };
 

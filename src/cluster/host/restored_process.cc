@@ -1,5 +1,6 @@
 #include "cluster/host/restored_process.h"
 
+#include "base/fd_wait.h"
 #include "base/procfs.h"
 #include "base/status.h"
 
@@ -59,6 +60,7 @@ absl::Status RestoredProcess::RestoreImage(std::shared_ptr<const ForkImage> imag
       .on_read_failure = options.on_paging_failure,
       .image_mapping = image_mapping,
       .stdin_fd = options.stdin_fd,
+      .cgroup_fd = options.cgroup_fd,
   }));
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(process_->GetPid()));
   // After an exit, the PID can name another process.
@@ -66,6 +68,36 @@ absl::Status RestoredProcess::RestoreImage(std::shared_ptr<const ForkImage> imag
   pid_namespace_inode_ = namespaces.front();
   // Without resume pages, the process's report has already shown that pages arrive.
   return resume_pages.empty() ? absl::OkStatus() : WaitForServer(options.deadline);
+}
+
+int RestoredProcess::WaitForExit() {
+  const GuestExit guest_exit = process_->GetNamespace().WaitForGuest();
+  // A lower bound for a peak between two measurements: the resident size includes the image.
+  const uint64_t image_bytes = CountImageBytes(image_->descriptor.layout());
+  RecordUsage(
+      {guest_exit.cpu_us, std::max(guest_exit.max_resident_bytes, image_bytes) - image_bytes});
+  return guest_exit.wait_status;
+}
+
+bool RestoredProcess::PollForExit(TimePoint deadline) const {
+  return WaitForFdEvents(process_->GetNamespace().GetSocket(), POLLIN, deadline);
+}
+
+ProcessUsage RestoredProcess::MeasureUsage() {
+  const ProcessUsage usage = MeasureProcessTree(process_->GetNamespace().GetInitPid());
+  RecordUsage(usage);
+  return usage;
+}
+
+void RestoredProcess::RecordUsage(const ProcessUsage& usage) {
+  const absl::MutexLock lock(&mutex_);
+  peak_usage_ = {std::max(peak_usage_.cpu_us, usage.cpu_us),
+                 std::max(peak_usage_.private_bytes, usage.private_bytes)};
+}
+
+ProcessUsage RestoredProcess::GetPeakUsage() const {
+  const absl::MutexLock lock(&mutex_);
+  return peak_usage_;
 }
 
 bool RestoredProcess::IsSameProcess(const GuestProcess& guest) const {

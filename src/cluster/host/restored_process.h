@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <functional>
 #include <memory>
 #include <span>
@@ -8,6 +10,7 @@
 
 #include "cluster/fork_image.h"
 #include "cluster/guest_process.h"
+#include "cluster/resources/process_usage.h"
 #include "restore/clone_process.h"
 
 namespace flockfork {
@@ -24,6 +27,7 @@ class RestoredProcess {
     int stdin_fd = -1;
     int stdout_fd = -1;
     int stderr_fd = -1;
+    int cgroup_fd = -1;
     TimePoint deadline;
     // Precedes the kill for a page or a served file that cannot be read. Must not block.
     std::function<void(absl::Status)> on_paging_failure;
@@ -44,9 +48,17 @@ class RestoredProcess {
     return process_->Release(reply, attached_fd);
   }
   // Returns the wait(2) status. Descendants of the process keep running and paging.
-  int WaitForExit() { return process_->WaitForExit(); }
+  int WaitForExit();
+  // Returns true once WaitForExit would not block, or false at `deadline`.
+  bool PollForExit(TimePoint deadline) const;
   // Ends the process and its descendants without waiting.
   void KillNamespace() { process_->Kill(); }
+
+  // Returns the current usage of the namespace. Thread-safe.
+  ProcessUsage MeasureUsage();
+  // Returns the highest values of MeasureUsage and of the exit. The kernel discards the CPU time of
+  // a killed namespace. Thread-safe.
+  ProcessUsage GetPeakUsage() const;
 
   // Returns false once either has exited.
   bool IsSameProcess(const GuestProcess& guest) const;
@@ -60,10 +72,13 @@ class RestoredProcess {
   explicit RestoredProcess(std::unique_ptr<CloneProcess> process) : process_(std::move(process)) {}
 
   absl::Status WaitForServer(TimePoint deadline);
+  void RecordUsage(const ProcessUsage& usage);
 
   std::shared_ptr<const ForkImage> image_;
   ino_t pid_namespace_inode_ = 0;
   bool has_collapse_filter_ = false;
+  mutable absl::Mutex mutex_;
+  ProcessUsage peak_usage_ ABSL_GUARDED_BY(mutex_);
   std::stop_source read_stop_source_;
   const std::unique_ptr<CloneProcess> process_;
   std::unique_ptr<CloneMemory> memory_;

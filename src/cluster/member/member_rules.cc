@@ -50,6 +50,7 @@ void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, in
     earlier.set_is_task_crash(outcome.is_task_crash);
     earlier.set_started_unix_us(member.started_unix_us());
     earlier.set_ended_unix_us(now_unix_us);
+    earlier.set_allocated_usage(member.release_usage());
     member.set_attempt(member.attempt() + 1);
     member.clear_host();
     member.clear_started_unix_us();

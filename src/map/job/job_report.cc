@@ -57,7 +57,18 @@ uint64_t CountRepeatedTasks(const JobProgress& progress) {
                                [](const TaskRecord& task) { return task.run.run_count > 1; });
 }
 
+ff_process_usage ComputeJobUsage(const JobProgress& progress) {
+  ff_process_usage total{};
+  for (const TaskRecord& task : progress.tasks) {
+    total.cpu_us += task.usage.cpu_us;
+    total.clone_peak_memory_bytes =
+        std::max(total.clone_peak_memory_bytes, task.usage.clone_peak_memory_bytes);
+  }
+  return total;
+}
+
 std::string FormatJobReport(const JobProgress& progress) {
+  const ff_process_usage job_usage = ComputeJobUsage(progress);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   nlohmann::ordered_json report = {{"version", kReportVersion},
@@ -65,6 +76,8 @@ std::string FormatJobReport(const JobProgress& progress) {
                                    {"read_count", CountWrittenReads(progress)},
                                    {"task_count", progress.tasks.size()},
                                    {"repeated_task_count", CountRepeatedTasks(progress)},
+                                   {"cpu_seconds", static_cast<double>(job_usage.cpu_us) / 1e6},
+                                   {"peak_clone_memory_bytes", job_usage.clone_peak_memory_bytes},
                                    {"peak_resident_kib", usage.ru_maxrss},
                                    {"elapsed_seconds", DescribeTimes(progress)}};
   if (progress.sort.range_count > 0) {
@@ -81,6 +94,7 @@ std::string FormatJobReport(const JobProgress& progress) {
          {"output_bytes", task.output_bytes},
          {"run_count", task.run.run_count},
          {"execution_seconds", static_cast<double>(task.run.execution_us) / 1e6},
+         {"cpu_seconds", static_cast<double>(task.usage.cpu_us) / 1e6},
          {"commit_seconds", GetElapsedSeconds(progress.timeline, task.run.finished_unix_us)}});
   }
   return report.dump(2) + "\n";

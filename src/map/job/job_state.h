@@ -23,6 +23,7 @@ struct TaskRecord {
   // Set once its output is written.
   uint64_t output_bytes = 0;
   ff_task_run run{};
+  ff_process_usage usage{};
 };
 
 // The times at which the job passed each step.

@@ -84,10 +84,14 @@ std::string FormatProgress(const JobProgress& progress, TimePoint now) {
 std::string FormatSummary(const JobProgress& progress) {
   const double seconds = ToSeconds(*progress.timeline.end - progress.timeline.start);
   const uint64_t read_count = CountWrittenReads(progress);
+  const ff_process_usage usage = ComputeJobUsage(progress);
   return absl::StrFormat(
-      "%s reads in %.1f s, %s reads/s; tasks: %s, repeated: %s; fork %s", FormatCount(read_count),
-      seconds, FormatCount(ComputeRate(read_count, seconds)), FormatCount(progress.tasks.size()),
-      FormatCount(CountRepeatedTasks(progress)), progress.fork_id);
+      "%s reads in %.1f s, %s reads/s; tasks: %s, repeated: %s; CPU: %.1f s, "
+      "peak clone memory: %s MiB; fork %s",
+      FormatCount(read_count), seconds, FormatCount(ComputeRate(read_count, seconds)),
+      FormatCount(progress.tasks.size()), FormatCount(CountRepeatedTasks(progress)),
+      static_cast<double>(usage.cpu_us) / 1e6, FormatCount(usage.clone_peak_memory_bytes >> 20),
+      progress.fork_id);
 }
 
 ProgressDisplay::~ProgressDisplay() {

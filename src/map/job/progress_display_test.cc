@@ -11,7 +11,8 @@ TEST(ProgressDisplayTest, CountsBothMatesAndEstimatesTheRemainingTime) {
   progress.timeline.start_unix_us = 0;
   progress.tasks = {{.record_count = 600'000,
                      .progress_fraction = 0.25,
-                     .run = {.run_count = 2, .assigned_unix_us = 10'000'000}}};
+                     .run = {.run_count = 2, .assigned_unix_us = 10'000'000},
+                     .usage = {.cpu_us = 58'500'000, .clone_peak_memory_bytes = 300 << 20}}};
   EXPECT_EQ(FormatProgress(progress, fork_end), "0%, 0 reads, 0 reads/s");
 
   progress.written_task_count = 1;
@@ -22,7 +23,8 @@ TEST(ProgressDisplayTest, CountsBothMatesAndEstimatesTheRemainingTime) {
 
   progress.timeline.end = fork_end + 30s;
   EXPECT_EQ(FormatSummary(progress),
-            "1,200,000 reads in 40.0 s, 30,000 reads/s; tasks: 1, repeated: 1; fork f");
+            "1,200,000 reads in 40.0 s, 30,000 reads/s; tasks: 1, repeated: 1; "
+            "CPU: 58.5 s, peak clone memory: 300 MiB; fork f");
 }
 
 TEST(ProgressDisplayTest, SlowStartDoesNotLowerTheRate) {

@@ -78,6 +78,7 @@ class TaskCollector {
       TaskRecord& record = progress.tasks.at(progress.written_task_count++);
       record.output_bytes = task.output.text_bytes;
       record.run = task.run;
+      record.usage = task.output.usage;
       progress.side_effects.removals.insert(task.output.removals.begin(),
                                             task.output.removals.end());
     });

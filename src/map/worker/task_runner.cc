@@ -72,7 +72,8 @@ class TaskExecution {
     FF_ASSIGN_OR_RETURN(
         std::vector<TaskFile> files,
         file_system_.ReadFiles(task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes()));
-    const std::string_view output = encoder_.FinishOutput(removals_, std::move(files), log_tail_);
+    const std::string_view output =
+        encoder_.FinishOutput(removals_, std::move(files), log_tail_, usage_);
     const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());
     return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
   }
@@ -179,7 +180,7 @@ class TaskExecution {
   }
 
   absl::Status CollectExitStatus() {
-    const int error = ff_wait_process(process_.Get(), /*timeout_ms=*/-1);
+    const int error = ff_wait_process(process_.Get(), &usage_, /*timeout_ms=*/-1);
     process_.Reset();
     if (error == -EPERM) return absl::FailedPreconditionError(ff_get_last_error());
     if (error != 0) crash_reason_ = ff_get_last_error();
@@ -237,6 +238,7 @@ class TaskExecution {
   TaskFileSystem file_system_;
   std::string log_tail_;
   std::string crash_reason_;
+  ff_process_usage usage_{};
   UniqueFd stdout_;
   UniqueFd stderr_;
   UniqueFd channel_;

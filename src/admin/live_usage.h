@@ -5,8 +5,8 @@
 
 namespace flockfork {
 
-// Fills in the paging summaries of up to `max_clone_count` running clones of `fork` from their
+// Fills in `paging` and `usage` of up to `max_clone_count` running clones of `fork` from their
 // hosts. Leaves out a host that does not answer within 1 s.
-void AddLivePaging(ChannelPool& channels, uint32_t max_clone_count, ForkState& fork);
+void AddLiveUsage(ChannelPool& channels, uint32_t max_clone_count, ForkState& fork);
 
 }  // namespace flockfork

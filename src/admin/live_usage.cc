@@ -1,4 +1,4 @@
-#include "admin/live_paging.h"
+#include "admin/live_usage.h"
 
 #include "base/parallel.h"
 #include "proto/control.grpc.pb.h"
@@ -12,7 +12,7 @@ constexpr size_t kConcurrentCallCount = 16;
 
 }  // namespace
 
-void AddLivePaging(ChannelPool& channels, uint32_t max_clone_count, ForkState& fork) {
+void AddLiveUsage(ChannelPool& channels, uint32_t max_clone_count, ForkState& fork) {
   std::vector<uint32_t> clone_ids;
   for (uint32_t id = 1; id < fork.members.size() && clone_ids.size() < max_clone_count; ++id) {
     if (fork.members[id].has_host() && !fork.members[id].has_exited()) clone_ids.push_back(id);
@@ -20,15 +20,18 @@ void AddLivePaging(ChannelPool& channels, uint32_t max_clone_count, ForkState& f
   const TimePoint deadline = Clock::now() + kTimeout;
   RunInParallel(clone_ids.size(), kConcurrentCallCount, [&](size_t index) {
     proto::MemberRecord& clone = fork.members[clone_ids[index]];
-    proto::ReadPagingSummaryRequest request;
+    proto::ReadLiveUsageRequest request;
     request.set_fork_id(fork.record.fork_id());
     request.mutable_clone()->set_member_id(clone_ids[index]);
     request.mutable_clone()->set_attempt(clone.attempt());
     grpc::ClientContext context;
     SetDeadline(context, deadline);
-    proto::PagingSummary summary;
+    proto::MemberRecord reply;
     proto::Control::Stub stub(channels.GetChannel(clone.host()));
-    if (stub.ReadPagingSummary(&context, request, &summary).ok()) *clone.mutable_paging() = summary;
+    if (stub.ReadLiveUsage(&context, request, &reply).ok()) {
+      *clone.mutable_paging() = reply.paging();
+      *clone.mutable_usage() = reply.usage();
+    }
   });
 }
 
