@@ -61,6 +61,8 @@ proto::HostRecord DescribeThisHost(const DaemonConfig& config) {
   host.set_page_port(config.page_port);
   record.set_memory_bytes(config.memory_limit_bytes);
   record.set_core_count(config.core_count);
+  record.set_max_clone_count(config.max_clone_count);
+  record.set_max_fork_count(config.max_fork_count);
   record.set_platform(DetectPlatform().SerializeAsString());
   return record;
 }
@@ -118,17 +120,16 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   FF_ASSIGN_OR_RETURN(const auto etcd, EtcdClient::Create(*channels, config.etcd_endpoints));
   FF_ASSIGN_OR_RETURN(const auto pager, Pager::Create(MakePagerOptions(config)));
 
+  const proto::HostRecord host_record = DescribeThisHost(config);
   // Coordinators that find the host before it listens ask another, or retry.
-  FF_ASSIGN_OR_RETURN(const auto registry,
-                      RegisterHost(*etcd, DescribeThisHost(config), stop_signals));
+  FF_ASSIGN_OR_RETURN(const auto registry, RegisterHost(*etcd, host_record, stop_signals));
   const proto::HostReference& this_host = registry->GetHost();
   ForkStore forks(*etcd);
   HostDirectory hosts(*etcd);
   ResultService results(this_host, *data_directory, *channels, hosts);
   ImagePublisher image_publisher(*etcd, *registry, [&pager] { return pager->ListImages(); });
   Admission admission(
-      {config.memory_limit_bytes, config.max_clone_count, config.max_fork_count,
-       /*buffer_bytes=*/config.memory_limit_bytes / 8},
+      GetHostCapacity(host_record),
       [&](uint64_t total_bytes) {
         pager->ReserveMemory(total_bytes);
         image_publisher.RequestCheck();

@@ -8,19 +8,9 @@
 #include <functional>
 #include <memory>
 
-namespace flockfork {
+#include "cluster/placement/capacity.h"
 
-struct Resources {
-  uint64_t memory_bytes = 0;
-  uint32_t clone_count = 0;
-  // Forks whose pages share this host's link.
-  uint32_t fork_count = 0;
-  // The part of memory_bytes that holds guests' data in the daemon. See BufferAccount.
-  uint64_t buffer_bytes = 0;
-  // The part of memory_bytes for the fork's image. Idle images give way to it only as it grows,
-  // because it may take over their pages.
-  uint64_t image_bytes = 0;
-};
+namespace flockfork {
 
 // Thread-safe.
 class Admission {
@@ -35,18 +25,20 @@ class Admission {
 
     // Changes the allocation to `demand`. Shrinking always succeeds. If the host is short, returns
     // ResourceExhausted with the name of the resource and changes nothing.
-    absl::Status Resize(const Resources& demand);
+    absl::Status Resize(const Resources& demand, const ImageIdentity& image = {});
 
     // Like Resize, for resources that are in use already and so cannot be refused.
-    void ForceResize(const Resources& demand);
+    void ForceResize(const Resources& demand, const ImageIdentity& image = {});
 
    private:
-    absl::Status CheckCapacity(const Resources& demand) const
+    HostUsage ComputeUsageAfterResize(const Resources& demand, const ImageIdentity& image) const
         ABSL_EXCLUSIVE_LOCKS_REQUIRED(admission_.mutex_);
-    void ApplyDemand(const Resources& demand) ABSL_EXCLUSIVE_LOCKS_REQUIRED(admission_.mutex_);
+    void ApplyDemand(const Resources& demand, const ImageIdentity& image)
+        ABSL_EXCLUSIVE_LOCKS_REQUIRED(admission_.mutex_);
 
     Admission& admission_;
     Resources resources_;
+    ImageIdentity image_;
   };
 
   // `on_memory_change` receives, after each change and in order, the part of capacity.memory_bytes
@@ -68,7 +60,7 @@ class Admission {
   const std::function<void(uint64_t)> on_memory_change_;
   const std::function<uint64_t()> get_obtainable_bytes_;
   mutable absl::Mutex mutex_;
-  Resources usage_ ABSL_GUARDED_BY(mutex_);
+  HostUsage usage_ ABSL_GUARDED_BY(mutex_);
   uint64_t foreign_bytes_ ABSL_GUARDED_BY(mutex_) =
       0;  // Of the capacity, held by other processes at the last admission.
 };

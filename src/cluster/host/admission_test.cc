@@ -25,7 +25,7 @@ TEST_F(AdmissionTest, RefusalNamesTheResourceAndChangesNothing) {
   EXPECT_EQ(second.Resize({0, 1, 0}).message(), "short of cores: max_clone_count=2 is reached");
   EXPECT_EQ(second.Resize({0, 0, 1}).message(),
             "short of link capacity: max_fork_count=3 is reached");
-  EXPECT_THAT(admission_.GetUsage(), testing::FieldsAre(5 * kGibibyte, 2, 3, 0, 0));
+  EXPECT_THAT(admission_.GetUsage(), testing::FieldsAre(5 * kGibibyte, 2, 3, 0, 0, 0, 0));
 }
 
 TEST_F(AdmissionTest, MemoryOfOtherProcessesIsNeitherPromisedNorLeftToTheCache) {
@@ -49,7 +49,7 @@ TEST_F(AdmissionTest, ShrinkingAndDestructionReturnCapacity) {
     EXPECT_EQ(reported_bytes_, 3 * kGibibyte);
   }
   EXPECT_EQ(reported_bytes_, 0U);
-  EXPECT_THAT(admission_.GetUsage(), testing::FieldsAre(0, 0, 0, 0, 0));
+  EXPECT_THAT(admission_.GetUsage(), testing::FieldsAre(0, 0, 0, 0, 0, 0, 0));
 }
 
 }  // namespace
