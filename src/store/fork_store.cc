@@ -41,13 +41,6 @@ proto::ForkSummary SummarizeFork(const ForkState& state) {
   return summary;
 }
 
-proto::ActiveFork DescribeActiveFork(const ForkRecord& record) {
-  proto::ActiveFork fork;
-  *fork.mutable_clone_host_names() = record.preferred_host_names();
-  for (const auto& host : record.clone_hosts()) fork.add_clone_host_names(host.name());
-  return fork;
-}
-
 absl::StatusOr<ForkState> DecodeFork(const std::string& fork_id, const etcd::TxnResponse& reads) {
   ForkDecoder decoder(fork_id, /*keeps_paging_samples=*/true);
   for (const etcd::OperationResponse& read : reads.responses()) {
@@ -80,6 +73,19 @@ etcd::TxnRequest MakeCloneUpdate(const ForkState& state, const ForkStore::CloneM
 }
 
 }  // namespace
+
+proto::ActiveFork DescribeActiveFork(const ForkRecord& record) {
+  proto::ActiveFork fork;
+  *fork.mutable_clone_host_names() = record.preferred_host_names();
+  for (const auto& host : record.clone_hosts()) fork.add_clone_host_names(host.name());
+  fork.set_core_count(record.requirements().core_count());
+  fork.set_memory_bytes(record.requirements().memory_bytes());
+  fork.set_image_bytes(record.image_bytes());
+  fork.set_parent_key(
+      std::hash<std::string>()(absl::StrCat(record.parent_host().incarnation(), "/",
+                                            record.parent_pid(), "/", record.parent_start_id())));
+  return fork;
+}
 
 absl::StatusOr<ForkState> ForkStore::ReadFork(const std::string& fork_id, TimePoint deadline) {
   FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
@@ -287,17 +293,15 @@ absl::Status ForkStore::MarkResultsCollected(const std::string& fork_id,
   return UpdateClones(fork_id, mark, deadline).status();
 }
 
-absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> ForkStore::CountClonesPerHost(
-    TimePoint deadline) {
+absl::StatusOr<std::vector<proto::ActiveFork>> ForkStore::ListActiveForks(TimePoint deadline) {
   etcd::RangeRequest request = MakePrefixRead(kActiveForkPrefix);
   request.set_serializable(true);  // A placement hint does not need the leader's round trip.
   FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range, etcd_.ReadRange(request, deadline));
-  absl::flat_hash_map<std::string, uint32_t> clone_counts;
+  std::vector<proto::ActiveFork> forks;
   for (const etcd::KeyValue& entry : range.entries()) {
-    FF_ASSIGN_OR_RETURN(const auto fork, DecodeRecord<proto::ActiveFork>(entry));
-    for (const std::string& host_name : fork.clone_host_names()) ++clone_counts[host_name];
+    FF_ASSIGN_OR_RETURN(forks.emplace_back(), DecodeRecord<proto::ActiveFork>(entry));
   }
-  return clone_counts;
+  return forks;
 }
 
 std::unique_ptr<ForkWatch> ForkStore::WatchFork(const std::string& fork_id,

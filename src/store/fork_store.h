@@ -96,8 +96,8 @@ class ForkStore {
   absl::Status MarkResultsCollected(const std::string& fork_id, const std::set<uint32_t>& clone_ids,
                                     TimePoint deadline);
 
-  // For each host name, the clones that unfinished forks start or started there. One small read.
-  absl::StatusOr<absl::flat_hash_map<std::string, uint32_t>> CountClonesPerHost(TimePoint deadline);
+  // One small read, which may be stale.
+  absl::StatusOr<std::vector<proto::ActiveFork>> ListActiveForks(TimePoint deadline);
 
   // Calls `on_change` with the current state and then after each batch of changes, with a revision
   // that never decreases. All watches share one thread, so `on_change` must not block. Never
@@ -111,5 +111,7 @@ class ForkStore {
 
   EtcdClient& etcd_;
 };
+
+proto::ActiveFork DescribeActiveFork(const proto::ForkRecord& record);
 
 }  // namespace flockfork

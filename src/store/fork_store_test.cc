@@ -16,7 +16,6 @@ using absl::StatusCode;
 using proto::ForkRecord;
 using proto::MemberRecord;
 using ::testing::HasSubstr;
-using ::testing::Pair;
 using ::testing::UnorderedElementsAre;
 
 class ForkStoreTest : public ::testing::Test {
@@ -136,8 +135,10 @@ TEST_F(ForkStoreTest, ListingsFollowThePhase) {
   record.set_command("program\xff argument");  // Not UTF-8.
   const int64_t revision = CreateFork(record);
   CreateFork(MakeTestRecord("e", 2));
-  EXPECT_THAT(GetValue(store_.CountClonesPerHost(deadline_)),
-              UnorderedElementsAre(Pair("host1", 2), Pair("host2", 1)));
+  const auto active_forks = GetValue(store_.ListActiveForks(deadline_));
+  ASSERT_EQ(active_forks.size(), 2);
+  EXPECT_THAT(active_forks[0].clone_host_names(), UnorderedElementsAre("host1", "host2"));
+  EXPECT_THAT(active_forks[1].clone_host_names(), UnorderedElementsAre("host1"));
 
   ASSERT_OK(store_.WriteMember("f", 1, MakeSucceededClone(), 0, 0, deadline_).status());
   record.set_phase(ForkRecord::FINISHED);
@@ -183,9 +184,9 @@ TEST_F(ForkStoreTest, CountsThePreferredHostsOfAForkThatIsPreparing) {
   record.set_phase(ForkRecord::PREPARING);
   record.add_preferred_host_names("host7");
   CreateFork(record);
-  ASSERT_TRUE(WaitUntil([&] { return !GetValue(store_.CountClonesPerHost(deadline_)).empty(); }));
-  EXPECT_THAT(GetValue(store_.CountClonesPerHost(deadline_)),
-              testing::UnorderedElementsAre(testing::Pair("host7", 1)));
+  ASSERT_TRUE(WaitUntil([&] { return !GetValue(store_.ListActiveForks(deadline_)).empty(); }));
+  EXPECT_THAT(GetValue(store_.ListActiveForks(deadline_)).at(0).clone_host_names(),
+              testing::UnorderedElementsAre("host7"));
 }
 
 TEST_F(ForkStoreTest, UpdateOfAKnownMemberLosesNoLaterWrite) {

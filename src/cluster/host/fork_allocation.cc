@@ -1,19 +1,19 @@
 #include "cluster/host/fork_allocation.h"
 
+#include <sys/stat.h>
+
+#include "base/random.h"
 #include "base/status.h"
-#include "paging/pager.h"
+#include "paging/generation.h"
 
 namespace flockfork {
 namespace {
 
 Resources ComputeDemand(const ForkUsage& usage) {
   // The snapshot shares the parent's memory, which no clone may be promised.
-  if (usage.has_snapshot) return {usage.image_bytes, 0, 1};
+  if (usage.has_snapshot) return {usage.demand.image_bytes, 0, 1};
   if (usage.clone_count == 0 && !usage.IsStandby()) return {};
-  return {.memory_bytes = Pager::EstimateMemory(usage.image_bytes),
-          .clone_count = usage.clone_count,
-          .fork_count = 1,
-          .image_bytes = usage.image_bytes};
+  return ComputeForkResources(usage.demand, usage.clone_count);
 }
 
 }  // namespace
@@ -27,7 +27,7 @@ absl::Status ForkAllocation::TryUpdateUsage(Mutation mutate) {
   const absl::MutexLock operation_lock(&operation_mutex_);
   ForkUsage usage = GetUsage();
   mutate(usage);
-  FF_RETURN_IF_ERROR(allocation_.Resize(ComputeDemand(usage)));
+  FF_RETURN_IF_ERROR(allocation_.Resize(ComputeDemand(usage), usage.GetImageIdentity()));
   SetUsage(usage);
   return absl::OkStatus();
 }
@@ -36,12 +36,21 @@ void ForkAllocation::ForceUpdateUsage(Mutation mutate) {
   const absl::MutexLock operation_lock(&operation_mutex_);
   ForkUsage usage = GetUsage();
   mutate(usage);
-  allocation_.ForceResize(ComputeDemand(usage));
+  allocation_.ForceResize(ComputeDemand(usage), usage.GetImageIdentity());
   SetUsage(usage);
 }
 
 void ForkAllocation::RemoveClone() {
   ForceUpdateUsage([](ForkUsage& usage) { --usage.clone_count; });
+}
+
+absl::Status ForkAllocation::ChargeOpenImage(const Generation& generation) {
+  struct stat file_status {};
+  const int fd = generation.DescribeImageMapping().fd;
+  const bool has_file = fd >= 0 && fstat(fd, &file_status) == 0;
+  return TryUpdateUsage([&](ForkUsage& usage) {
+    usage.file_number = has_file ? file_status.st_ino : GenerateRandom<uint64_t>();
+  });
 }
 
 void ForkAllocation::SetUsage(const ForkUsage& usage) {

@@ -9,11 +9,15 @@
 
 namespace flockfork {
 
+class Generation;
+
 // What one fork keeps on this host.
 struct ForkUsage {
   bool IsStandby() const { return is_standby; }
+  ImageIdentity GetImageIdentity() const { return {demand.parent_key, file_number}; }
 
-  uint64_t image_bytes = 0;
+  CloneDemand demand;
+  uint64_t file_number = 0;  // See ImageIdentity.
   uint32_t clone_count = 0;  // Reserved, or released and not yet recorded as exited.
   bool is_standby = false;
   bool has_snapshot = false;
@@ -31,10 +35,12 @@ class ForkAllocation {
   // Does not wait for an update in progress.
   ForkUsage GetUsage() const;
 
-  // These three can wait for image eviction. TryUpdateUsage changes nothing if the host is short.
+  // The following can wait for image eviction. TryUpdateUsage changes nothing if the host is short.
   absl::Status TryUpdateUsage(Mutation mutate);
   void ForceUpdateUsage(Mutation mutate);
   void RemoveClone();
+  // Charges the whole image if, now that it is open, it shares no file with another fork's.
+  absl::Status ChargeOpenImage(const Generation& generation);
 
  private:
   void SetUsage(const ForkUsage& usage) ABSL_EXCLUSIVE_LOCKS_REQUIRED(operation_mutex_);

@@ -191,7 +191,7 @@ void ForkParticipant::AdoptFork(CommittedFork fork) {
   view_->RequestWatch();
   // Last, so that the release of the clones does not wait for cache eviction.
   allocation_.ForceUpdateUsage([&](ForkUsage& usage) {
-    usage.image_bytes = fork.image->spec.memory_bytes();
+    usage.demand.image_bytes = fork.image->spec.memory_bytes();
     usage.has_snapshot = true;
   });
 }

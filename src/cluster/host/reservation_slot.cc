@@ -37,7 +37,10 @@ absl::StatusOr<std::shared_future<absl::Status>> ReservationSlot::AdmitReservati
   if (replaced && replaced->attempt != nullptr) replaced->attempt->Kill({"reservation replaced"});
 
   const absl::Status admission = allocation_.TryUpdateUsage([&](ForkUsage& usage) {
-    usage.image_bytes = std::max(usage.image_bytes, request.memory_bytes());
+    usage.demand = {.core_count = request.core_count(),
+                    .memory_bytes = request.clone_memory_bytes(),
+                    .image_bytes = std::max(usage.demand.image_bytes, request.memory_bytes()),
+                    .parent_key = request.parent_key()};
     if (!replaced) ++usage.clone_count;
   });
   if (admission.ok()) reply.set_clone_count(context_.admission.GetUsage().clone_count - 1);
@@ -96,9 +99,11 @@ absl::Status ReservationSlot::RestoreAttempt(CloneAttempt& attempt,
                                              const proto::RestoreCloneRequest& request,
                                              TimePoint deadline) {
   FF_RETURN_IF_ERROR(allocation_.TryUpdateUsage([&](ForkUsage& usage) {
-    usage.image_bytes = std::max(usage.image_bytes, request.generation().memory_bytes());
+    usage.demand.image_bytes =
+        std::max(usage.demand.image_bytes, request.generation().memory_bytes());
   }));
   FF_RETURN_IF_ERROR(image_.OpenImage(request.generation(), request.group()));
+  FF_RETURN_IF_ERROR(allocation_.ChargeOpenImage(*image_.GetImage()->generation));
   FF_RETURN_IF_ERROR(
       AddContext(attempt.RestoreProcess(image_.GetImage(), request.resume_pages(), deadline),
                  "restore failed"));

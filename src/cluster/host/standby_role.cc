@@ -17,11 +17,15 @@ absl::Status StandbyRole::PrepareStandby(const proto::PrepareStandbyRequest& req
   const absl::MutexLock operation_lock(&operation_mutex_);
   const bool was_standby = allocation_.GetUsage().is_standby;
   FF_RETURN_IF_ERROR(allocation_.TryUpdateUsage([&](ForkUsage& usage) {
-    usage.image_bytes = std::max(usage.image_bytes, request.generation().memory_bytes());
+    usage.demand.image_bytes =
+        std::max(usage.demand.image_bytes, request.generation().memory_bytes());
+    usage.demand.parent_key = request.generation().parent_key();
     usage.is_standby = true;
   }));
   absl::Status status = image_.OpenImageAsStandby(request.generation(), request.group());
+  if (status.ok()) status = allocation_.ChargeOpenImage(*image_.GetImage()->generation);
   if (!status.ok()) {
+    if (!was_standby) image_.EndStandby();
     allocation_.ForceUpdateUsage([&](ForkUsage& usage) { usage.is_standby = was_standby; });
     return status;
   }

@@ -110,6 +110,9 @@ void CloneProvisioner::StartReservations(std::span<const HostReservation> reserv
   }
   proto::ReserveCloneRequest shared_request;
   shared_request.set_memory_bytes(request_.memory_bytes);
+  shared_request.set_core_count(request_.placement.demand.core_count);
+  shared_request.set_clone_memory_bytes(request_.placement.demand.memory_bytes);
+  shared_request.set_parent_key(request_.placement.demand.parent_key);
   shared_request.set_lifetime_ms(
       ToMicroseconds(request_.deadline - Clock::now() + kReservationGracePeriod) / 1000);
   tree.Start(shared_request);

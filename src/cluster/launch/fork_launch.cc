@@ -123,6 +123,7 @@ absl::Status ForkLaunch::InspectGuest() {
   FF_ASSIGN_OR_RETURN(*record_.mutable_parent_start_id(), guest_.ReadStartId());
   record_.set_command(summary.command);
   memory_bytes_ = summary.memory_bytes;
+  record_.set_image_bytes(memory_bytes_);  // An estimate until the capture has ended.
   affinity_key_ = ComputeAffinityKey(guest_.uid, summary);
   return absl::OkStatus();
 }
@@ -160,9 +161,9 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
 
 absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones(
     const std::function<bool()>& is_abandoned) {
-  PlacementRequest placement{.affinity_key = affinity_key_,
-                             .recent_hosts = context_.parent_history.ListRecentHosts(guest_),
-                             .excluded_hosts = {context_.this_host.name()}};
+  PlacementRequest placement = MakePlacementRequest(record_);
+  placement.affinity_key = affinity_key_;
+  placement.recent_hosts = context_.parent_history.ListRecentHosts(guest_);
   FF_ASSIGN_OR_RETURN(placement.platform, GetGuestPlatform(guest_.pid));
   // A drain lets running clones finish, which can include their own forks.
   placement.is_refused_while_draining = enclosing_attempt_ == nullptr;
@@ -211,6 +212,7 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
   // A clone that forks holds only the pages that it has fetched, and its clones may fetch more.
   spec.set_memory_bytes(std::max(memory_bytes_, record_.image_bytes()));
   spec.set_affinity_key(affinity_key_);
+  spec.set_parent_key(DescribeActiveFork(record_).parent_key());
   *spec.mutable_requirements() = record_.requirements();
   *spec.mutable_delta() = std::move(delta_);
   record_.set_descriptor_bytes(spec.serialized_descriptor().size());

@@ -26,7 +26,7 @@ Candidate CandidateQueue::TakeNext() {
       candidates_.begin(), candidates_.begin() + static_cast<ptrdiff_t>(window_size),
       [&](const Candidate& candidate) {
         return candidate.is_last_resort == first.is_last_resort &&
-               candidate.clone_count == first.clone_count;
+               candidate.is_full == first.is_full && candidate.clone_count == first.clone_count;
       });
   std::uniform_int_distribution<ptrdiff_t> distribution(0, window_end - candidates_.begin() - 1);
   const auto choice = candidates_.begin() + distribution(generator_);

@@ -63,7 +63,7 @@ void HostUsage::AddClone(const CloneDemand& demand) {
 
 void HostUsage::AddResources(const Resources& resources, const ImageIdentity& image) {
   CombineResources(sum_, resources, std::plus());
-  if (image.parent_key == 0) return;
+  if (image.parent_key == 0 || resources.image_bytes == 0) return;
   const Image added{image, resources.image_bytes};
   const auto get_rank = [](const Image& entry) {
     return std::pair(entry.identity.file_number != 0, entry.size_bytes);
@@ -74,7 +74,7 @@ void HostUsage::AddResources(const Resources& resources, const ImageIdentity& im
 
 void HostUsage::RemoveResources(const Resources& resources, const ImageIdentity& image) {
   CombineResources(sum_, resources, std::minus());
-  if (image.parent_key == 0) return;
+  if (image.parent_key == 0 || resources.image_bytes == 0) return;
   images_.erase(std::ranges::find(images_, Image{image, resources.image_bytes}));
 }
 

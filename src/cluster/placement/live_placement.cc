@@ -15,7 +15,7 @@ absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
   const HostDirectory::Subscription subscription = context.hosts.Subscribe([] {});
   auto host_read =
       std::async(std::launch::async, [&] { return context.hosts.GetCurrentLiveHosts(deadline); });
-  FF_ASSIGN_OR_RETURN(const auto clone_counts, context.forks.CountClonesPerHost(deadline));
+  FF_ASSIGN_OR_RETURN(const auto active_forks, context.forks.ListActiveForks(deadline));
   FF_ASSIGN_OR_RETURN(const auto live_hosts, host_read.get());
   const auto is_this_host_draining = [&](const proto::HostRecord& record) {
     return record.is_draining() && record.host().name() == context.this_host.name();
@@ -26,15 +26,23 @@ absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
         "drain with `flockfork drain %1$s --cancel`",
         context.this_host.name()));
   }
-  return RankHosts(live_hosts, clone_counts, request);
+  return RankHosts(live_hosts, SumPoolUsage(active_forks), request);
+}
+
+PlacementRequest MakePlacementRequest(const proto::ForkRecord& record) {
+  const auto& host_names = record.requirements().host_names();
+  return {.demand = GetCloneDemand(DescribeActiveFork(record)),
+          .excluded_hosts = {record.parent_host().name()},
+          .allowed_hosts = {host_names.begin(), host_names.end()}};
 }
 
 PlacementRequest MakePlacementRequest(const ClusterContext& context, const ForkImage& image,
                                       const proto::ForkRecord& record) {
-  return {.platform = image.descriptor.platform(),
-          .affinity_key = image.spec.affinity_key(),
-          .recent_hosts = context.parent_history.ListRecentHosts(image.spec.generation_id()),
-          .excluded_hosts = {record.parent_host().name()}};
+  PlacementRequest request = MakePlacementRequest(record);
+  request.platform = image.descriptor.platform();
+  request.affinity_key = image.spec.affinity_key();
+  request.recent_hosts = context.parent_history.ListRecentHosts(image.spec.generation_id());
+  return request;
 }
 
 absl::StatusOr<uint32_t> CountWarmHosts(const ClusterContext& context, uid_t uid, pid_t pid) {

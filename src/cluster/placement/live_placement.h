@@ -11,6 +11,8 @@ namespace flockfork {
 absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
                                            const PlacementRequest& request, TimePoint deadline);
 
+// Returns the constraints that `record` has: the demand, and the excluded and allowed hosts.
+PlacementRequest MakePlacementRequest(const proto::ForkRecord& record);
 // Returns the constraints on any further host of a committed fork.
 PlacementRequest MakePlacementRequest(const ClusterContext& context, const ForkImage& image,
                                       const proto::ForkRecord& record);

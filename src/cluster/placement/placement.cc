@@ -7,6 +7,7 @@
 #include <bit>
 #include <tuple>
 
+#include "base/status.h"
 #include "process/platform.h"
 
 namespace flockfork {
@@ -33,11 +34,33 @@ Warmth GetWarmth(bool is_warm, bool is_recent) {
   return is_recent ? Warmth::kUnreported : Warmth::kCold;
 }
 
+absl::Status CheckHostIsUsable(const proto::HostRecord& record, const PlacementRequest& request,
+                               const absl::Status& platform_verdict) {
+  if (record.is_draining()) return absl::UnavailableError("draining");
+  FF_RETURN_IF_ERROR(platform_verdict);
+  return CheckCapacity(GetHostCapacity(record), /*current=*/{},
+                       ComputeForkResources(request.demand, request.is_for_standby ? 0 : 1));
+}
+
+void DescribeLoad(const Resources& capacity, const HostUsage& usage,
+                  const PlacementRequest& request, Candidate& candidate) {
+  const Resources total = usage.GetTotal();
+  candidate.clone_count = total.clone_count;
+  if (request.is_for_standby) return;
+  candidate.is_full = !CanHoldClone(capacity, usage, request.demand);
+  if (request.demand.core_count == 0) return;
+  candidate.clone_count = UINT32_MAX;
+  candidate.free_core_count = capacity.core_count - std::min(capacity.core_count, total.core_count);
+}
+
 }  // namespace
 
 bool Candidate::IsPreferredTo(const Candidate& other) const {
-  return std::tie(is_last_resort, clone_count, warmth, affinity_rank) <
-         std::tie(other.is_last_resort, other.clone_count, other.warmth, other.affinity_rank);
+  const auto get_rank = [](const Candidate& candidate) {
+    return std::tie(candidate.is_last_resort, candidate.is_full, candidate.clone_count,
+                    candidate.warmth, candidate.free_core_count, candidate.affinity_rank);
+  };
+  return get_rank(*this) < get_rank(other);
 }
 
 // Parents that load one index with one program agree in name and, to within 1/16, in size.
@@ -59,8 +82,7 @@ absl::flat_hash_set<std::string> FindWarmHosts(std::span<const proto::HostRecord
   return names;
 }
 
-Placement RankHosts(std::span<const proto::HostRecord> live_hosts,
-                    const absl::flat_hash_map<std::string, uint32_t>& clone_counts,
+Placement RankHosts(std::span<const proto::HostRecord> live_hosts, const PoolUsage& usage,
                     const PlacementRequest& request) {
   Placement placement;
   // A smaller image is mostly startup pages, whose amount on a host depends on timing.
@@ -70,23 +92,27 @@ Placement RankHosts(std::span<const proto::HostRecord> live_hosts,
   for (const proto::HostRecord& record : live_hosts) {
     const std::string& name = record.host().name();
     if (request.excluded_hosts.contains(name)) continue;
-    const auto [verdict, is_new] = verdicts.try_emplace(record.platform());
-    if (is_new) verdict->second = CheckPlatform(record.platform(), request.platform);
-    if (record.is_draining() || !verdict->second.ok()) {
-      placement.refusals[name] =
-          record.is_draining() ? "draining" : std::string(verdict->second.message());
+    if (!request.allowed_hosts.empty() && !request.allowed_hosts.contains(name)) {
+      placement.refusals[name] = "not in clone_hosts";
       continue;
     }
-    const auto load = clone_counts.find(name);
+    const auto [verdict, is_new] = verdicts.try_emplace(record.platform());
+    if (is_new) verdict->second = CheckPlatform(record.platform(), request.platform);
+    if (const absl::Status status = CheckHostIsUsable(record, request, verdict->second);
+        !status.ok()) {
+      placement.refusals[name] = std::string(status.message());
+      continue;
+    }
     placement.candidates.push_back({
         .host = record.host(),
         .is_last_resort = request.last_resort_hosts.contains(name),
-        .clone_count = load == clone_counts.end() ? 0 : load->second,
         .warmth = GetWarmth(warm_hosts.contains(name),
                             request.recent_hosts.contains(record.host().incarnation())),
         // Rendezvous hashing: a change of the pool moves only the affected hosts in the order.
         .affinity_rank = HashStably(absl::StrCat(request.affinity_key, "/", name)),
     });
+    DescribeLoad(GetHostCapacity(record), GetHostUsage(usage, name), request,
+                 placement.candidates.back());
   }
   std::ranges::sort(placement.candidates, &Candidate::IsPreferredTo);
   if (request.is_for_standby) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/guest_process.h"
+#include "cluster/placement/capacity.h"
 #include "proto/descriptor.pb.h"
 #include "proto/records.pb.h"
 
@@ -17,12 +18,14 @@ namespace flockfork {
 
 struct PlacementRequest {
   proto::Platform platform;
+  CloneDemand demand;
   // Equal for forks that are likely to have equal pages. Among otherwise equal hosts, forks with
   // one key prefer the same ones, and different keys spread evenly.
   uint64_t affinity_key = 0;
   // The incarnations of the hosts that have opened a recent generation of the same parent.
   absl::flat_hash_set<uint64_t> recent_hosts;
   absl::flat_hash_set<std::string> excluded_hosts;
+  absl::flat_hash_set<std::string> allowed_hosts;  // Empty allows every host.
   absl::flat_hash_set<std::string> last_resort_hosts;
   bool is_refused_while_draining = false;  // Refers to the host that places the clones.
   bool is_for_standby = false;             // A standby needs no cores, so warmth outranks load.
@@ -39,8 +42,12 @@ enum class Warmth {
 struct Candidate {
   proto::HostReference host;
   bool is_last_resort = false;
+  bool is_full = false;  // By the estimate, so the host may still accept.
+  // UINT32_MAX for a clone that states its cores, which no other clone competes for.
   uint32_t clone_count = 0;
   Warmth warmth = Warmth::kCold;
+  // Only for a clone that states its cores. The best fit leaves whole hosts to larger clones.
+  uint64_t free_core_count = 0;
   uint64_t affinity_rank = 0;
   // How many hosts in a row have declined the clone for which this one is asked.
   uint32_t prior_decline_count = 0;
@@ -53,7 +60,7 @@ using HostRefusals = std::map<std::string, std::string>;
 
 struct Placement {
   std::vector<Candidate> candidates;  // In order of preference.
-  HostRefusals refusals;              // Draining and incompatible hosts.
+  HostRefusals refusals;              // Hosts that are draining, incompatible or too small.
 };
 
 uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest);
@@ -63,9 +70,7 @@ uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest);
 absl::flat_hash_set<std::string> FindWarmHosts(std::span<const proto::HostRecord> live_hosts,
                                                uint64_t affinity_key, uint64_t min_bytes = 1);
 
-// `clone_counts` is the estimated load by host name; a missing host is idle.
-Placement RankHosts(std::span<const proto::HostRecord> live_hosts,
-                    const absl::flat_hash_map<std::string, uint32_t>& clone_counts,
+Placement RankHosts(std::span<const proto::HostRecord> live_hosts, const PoolUsage& usage,
                     const PlacementRequest& request);
 
 // Returns one clause per kind of reason, such as "; host7 and 2 more: draining".

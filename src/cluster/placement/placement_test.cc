@@ -13,26 +13,28 @@ class PlacementTest : public testing::Test {
     request_.platform = DetectPlatform();
     for (size_t index = 0; index < hosts_.size(); ++index) {
       hosts_[index].mutable_host()->set_name("host" + std::to_string(index));
+      hosts_[index].set_memory_bytes(uint64_t{8} << 30);
+      hosts_[index].set_core_count(4);
       hosts_[index].set_platform(request_.platform.SerializeAsString());
     }
   }
 
   std::vector<std::string> RankNames() const {
     std::vector<std::string> names;
-    for (const Candidate& candidate : RankHosts(hosts_, clone_counts_, request_).candidates) {
+    for (const Candidate& candidate : RankHosts(hosts_, usage_, request_).candidates) {
       names.push_back(candidate.host.name());
     }
     return names;
   }
 
   std::vector<proto::HostRecord> hosts_;
-  absl::flat_hash_map<std::string, uint32_t> clone_counts_;
+  PoolUsage usage_;
   PlacementRequest request_;
 };
 
 TEST_F(PlacementTest, LoadOutranksAffinityAndLastResortOutranksLoad) {
   const std::vector<std::string> idle_order = RankNames();
-  clone_counts_[idle_order[0]] = 1;
+  usage_[idle_order[0]].AddClone({});
   request_.last_resort_hosts.insert(idle_order[1]);
   const std::vector<std::string> order = RankNames();
   EXPECT_EQ(order[0], idle_order[2]);
@@ -54,7 +56,7 @@ TEST_F(PlacementTest, WarmthOutranksAffinityAndForAStandbyAlsoLoad) {
     hosts_[host_index].mutable_host()->set_incarnation(host_index);
     request_.recent_hosts.insert(host_index);
   }
-  clone_counts_["host3"] = 1;
+  usage_["host3"].AddClone({});
   EXPECT_THAT(FindWarmHosts(hosts_, 7), testing::UnorderedElementsAre("host1", "host2", "host3"));
   std::vector<std::string> order = RankNames();
   EXPECT_EQ(order.back(), "host3");
@@ -66,6 +68,20 @@ TEST_F(PlacementTest, WarmthOutranksAffinityAndForAStandbyAlsoLoad) {
   order = RankNames();
   order.resize(3);
   EXPECT_THAT(order, testing::ElementsAre("host3", "host2", "host4"));
+}
+
+TEST_F(PlacementTest, StatedCoresTakeTheBestFitAndFullHostsComeLast) {
+  request_.demand.core_count = 2;
+  request_.allowed_hosts = {"host1", "host2", "host3", "host4"};
+  usage_["host1"].AddClone({.core_count = 3});
+  usage_["host3"].AddClone({.core_count = 2});
+  hosts_[4].set_core_count(1);
+  EXPECT_THAT(RankNames(), testing::ElementsAre("host3", "host2", "host1"));
+  EXPECT_EQ(SummarizeRefusals(RankHosts(hosts_, usage_, request_).refusals),
+            "; host0 and 95 more: not in clone_hosts; host4: short of cores: 2 needed, 1 of "
+            "core_count=1 free");
+  request_.is_for_standby = true;
+  EXPECT_THAT(RankNames(), testing::UnorderedElementsAreArray(request_.allowed_hosts));
 }
 
 TEST_F(PlacementTest, AffinityKeysSpreadOverAllHosts) {
@@ -82,7 +98,7 @@ TEST_F(PlacementTest, SkipsExcludedDrainingAndIncompatibleHostsAndSaysWhy) {
   hosts_[1].set_is_draining(true);
   hosts_[2].set_is_draining(true);
   hosts_[3].clear_platform();
-  const Placement placement = RankHosts(hosts_, clone_counts_, request_);
+  const Placement placement = RankHosts(hosts_, usage_, request_);
   EXPECT_THAT(placement.candidates, testing::SizeIs(96));
   EXPECT_THAT(SummarizeRefusals(placement.refusals),
               testing::AllOf(testing::HasSubstr("; host1 and 1 more: draining"),
