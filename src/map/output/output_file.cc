@@ -50,16 +50,28 @@ absl::StatusOr<OutputFile> OutputFile::Create(const std::string& path, bool allo
   if (exists(status) && faccessat(AT_FDCWD, real_path.c_str(), W_OK, AT_EACCESS) != 0) {
     return MakeErrnoError("cannot overwrite output %s", path);
   }
+  // An existing file may be private. Its mode is copied in Commit.
+  return CreateTemporary(path, real_path, exists(status) ? 0600 : 0666, std::move(format_check));
+}
+
+absl::StatusOr<OutputFile> OutputFile::CreateNew(const std::filesystem::path& path) {
+  return CreateTemporary(path, "." / path, 0666, {});
+}
+
+absl::StatusOr<OutputFile> OutputFile::CreateTemporary(const std::string& path,
+                                                       const std::filesystem::path& real_path,
+                                                       mode_t mode,
+                                                       OutputFormatCheck format_check) {
   const std::filesystem::path temporary_path =
       real_path.parent_path() / absl::StrFormat(".flockfork-map-%08x", GenerateRandom<uint32_t>());
-  // An existing file may be private. Its mode is copied in Commit.
-  const mode_t mode = exists(status) ? 0600 : 0666;
   UniqueFd fd(open(temporary_path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!fd.IsValid()) {
     return MakeErrnoError("cannot create output %s in the directory %s", path,
                           real_path.parent_path().string());
   }
-  return OutputFile(real_path, temporary_path, std::move(fd), std::move(format_check));
+  OutputFile file(real_path, temporary_path, std::move(fd), std::move(format_check));
+  file.given_path_ = path;
+  return file;
 }
 
 BufferAllocator OutputFile::CreateBufferAllocator() {
@@ -93,6 +105,8 @@ absl::Status OutputFile::Write(std::string_view text) {
 absl::Status OutputFile::Commit() {
   if (temporary_path_.empty()) return absl::OkStatus();
   FF_RETURN_IF_ERROR(format_check_.CheckEnd());
+  FF_RETURN_IF_ERROR(DeleteIndexFiles(given_path_));
+  FF_RETURN_IF_ERROR(DeleteIndexFiles(path_));
   return ReplaceFile(fd_.Get(), temporary_path_, path_);
 }
 

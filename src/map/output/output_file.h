@@ -23,6 +23,10 @@ class OutputFile {
   // The path "-" selects standard output. OutputFormatCheck defines `allows_gzip`.
   static absl::StatusOr<OutputFile> Create(const std::string& path, bool allows_gzip = false);
 
+  // For a regular file that inherits nothing from the entry at `path`, which is deleted before
+  // Commit.
+  static absl::StatusOr<OutputFile> CreateNew(const std::filesystem::path& path);
+
   // Returns an allocator, for one thread, of memory from which Write may avoid a copy. An
   // allocation holds up to kMaxBufferBytes, is valid until the next, and must not change after
   // Write.
@@ -30,7 +34,8 @@ class OutputFile {
 
   absl::Status Write(std::string_view text);
 
-  // Returns once the file is durable under its real name.
+  // Returns once the file is durable under its real name. First deletes the indexes of the file
+  // that it replaces.
   absl::Status Commit();
 
   // Deletes the temporary file. Can be called while another thread is blocked in Write.
@@ -44,7 +49,12 @@ class OutputFile {
         fd_(std::move(fd)),
         format_check_(std::move(format_check)) {}
 
+  static absl::StatusOr<OutputFile> CreateTemporary(const std::string& path,
+                                                    const std::filesystem::path& real_path,
+                                                    mode_t mode, OutputFormatCheck format_check);
+
   std::filesystem::path path_;
+  std::filesystem::path given_path_;      // Can be a symbolic link to path_.
   std::filesystem::path temporary_path_;  // Empty if fd_ is the destination itself.
   UniqueFd fd_;
   OutputFormatCheck format_check_;

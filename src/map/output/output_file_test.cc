@@ -52,6 +52,16 @@ class OutputDestinationTest : public testing::Test {
   const std::filesystem::path existing_path_ = GetPath("existing");
 };
 
+TEST_F(OutputDestinationTest, CommitDeletesIndexesOfTheEarlierFile) {
+  std::filesystem::create_symlink("o.bam", GetPath("link.bam"));
+  const auto names = {"o.bam.bai", "o.bam.csi", "o.bai", "o.bam.gzi", "link.bam.bai"};
+  for (const char* name : names) ASSERT_OK(WriteTextFile(GetPath(name), "earlier"));
+  OutputFile::Create(GetPath("link.bam"), /*allows_gzip=*/true)->Discard();
+  for (const char* name : names) EXPECT_TRUE(exists(GetPath(name))) << name;
+  ASSERT_OK(WriteOutput(GetPath("link.bam"), "\x1f\x8b\x08\x04 data", /*allows_gzip=*/true));
+  for (const char* name : names) EXPECT_FALSE(exists(GetPath(name))) << name;
+}
+
 TEST_F(OutputDestinationTest, ContinuesOpenDescriptor) {
   const UniqueFd fd(open(existing_path_.c_str(), O_WRONLY | O_APPEND));
   std::filesystem::create_symlink(absl::StrCat("/proc/self/fd/", fd.Get()), GetPath("link"));

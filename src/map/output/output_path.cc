@@ -1,5 +1,6 @@
 #include "map/output/output_path.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/limits.h>
@@ -76,6 +77,24 @@ absl::StatusOr<std::filesystem::path> ResolveOutputPath(const std::filesystem::p
 
 bool IsDescriptorLink(const std::filesystem::path& path) {
   return path.native().starts_with("/proc/") && path.parent_path().filename() == "fd";
+}
+
+absl::Status DeleteIndexFiles(const std::filesystem::path& path) {
+  std::vector<std::string> index_paths;
+  for (const char* suffix : {".bai", ".csi", ".sbi", ".tbi", ".gzi", ".fai"}) {
+    index_paths.push_back(path.native() + suffix);
+  }
+  if (absl::EqualsIgnoreCase(path.extension().native(), ".bam")) {
+    for (const char* extension : {".bai", ".csi"}) {
+      index_paths.push_back(std::filesystem::path(path).replace_extension(extension));
+    }
+  }
+  for (const std::string& index_path : index_paths) {
+    if (unlink(index_path.c_str()) != 0 && errno != ENOENT && errno != ENAMETOOLONG) {
+      return MakeErrnoError("cannot delete the outdated index %s", index_path);
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status ReplaceFile(int fd, const std::filesystem::path& temporary_path,

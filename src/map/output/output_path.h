@@ -14,6 +14,9 @@ absl::StatusOr<std::filesystem::path> ResolveOutputPath(const std::filesystem::p
 // Returns whether the canonical `path` has the form /proc/PID/fd/N.
 bool IsDescriptorLink(const std::filesystem::path& path);
 
+// Deletes the files that htslib or htsjdk would use as an index of `path`.
+absl::Status DeleteIndexFiles(const std::filesystem::path& path);
+
 // Durably moves the contents of `temporary_path`, which is open as `fd` for reading and writing, to
 // `path`. An existing file keeps its owner, mode, extended attributes and hard links. If a rename
 // cannot preserve them, the contents are copied, which is not atomic.

@@ -43,15 +43,11 @@ absl::Status IndexFile::FinishIndex() {
   is_csi_ = !index.starts_with("BAI");
   const absl::MutexLock lock(&mutex_);
   if (is_discarded_) return absl::CancelledError();
-  FF_ASSIGN_OR_RETURN(file_, OutputFile::Create(GetIndexPath(bam_path_, is_csi_)));
+  FF_ASSIGN_OR_RETURN(file_, OutputFile::CreateNew(GetIndexPath(bam_path_, is_csi_)));
   return file_->Write(index);
 }
 
 absl::Status IndexFile::CommitIndex() {
-  const std::string stale_path = GetIndexPath(bam_path_, !is_csi_);
-  if (unlink(stale_path.c_str()) != 0 && errno != ENOENT) {
-    return MakeErrnoError("cannot delete the outdated index %s", stale_path);
-  }
   const absl::MutexLock lock(&mutex_);
   FF_RETURN_IF_ERROR(file_->Commit());
   // htslib warns about an index that is older than its BAM file.

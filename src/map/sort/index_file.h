@@ -21,7 +21,7 @@ class IndexFile {
   absl::Status AddRange(std::vector<IndexEntry> entries, uint64_t range_bytes);
   // Writes the index under a temporary name.
   absl::Status FinishIndex();
-  // Replaces any earlier index, of either format. Call it once the BAM file has its name.
+  // Call it after the commit of the BAM file, which deletes earlier indexes.
   absl::Status CommitIndex();
   // Can be called from any thread.
   void DiscardIndex();
