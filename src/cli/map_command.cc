@@ -40,7 +40,8 @@ absl::StatusOr<std::shared_ptr<JobParent>> CreateParent(const MapArguments& argu
   FF_ASSIGN_OR_RETURN(
       ExpandedCommand command,
       ExpandCommand(program.command, arguments.options.input_values, program.profile_options));
-  auto parent = std::make_shared<HeldProgram>(std::move(command), program.profile_options);
+  auto parent = std::make_shared<HeldProgram>(std::move(command), program.profile_options,
+                                              arguments.options.collection_path.has_value());
   FF_RETURN_IF_ERROR(
       parent->StartProgram(std::bind_front(ExecuteWithShim, program.launch_options)));
   return parent;
@@ -52,12 +53,6 @@ absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
   }
   if (!arguments.parent_name.has_value() && arguments.program.command.empty()) {
     return absl::InvalidArgumentError("PROGRAM is required, after --, unless --parent is given");
-  }
-  if (!arguments.parent_name.has_value()) {
-    FF_ASSIGN_OR_RETURN(
-        arguments.options.merge_plan,
-        CreateMergePlan(arguments.program.command, arguments.options.collection_path.has_value()));
-    arguments.program.command = arguments.options.merge_plan.command;
   }
   arguments.options.clone_hosts = arguments.program.launch_options.clone_hosts;
   FF_ASSIGN_OR_RETURN(const HostLocation host,
@@ -129,6 +124,11 @@ void AddMapCommand(CLI::App& app) {
       .add_option("--collect-directory", options.collection_path,
                   "Keep the files that each task writes, as DIR/TASK_INDEX/BASE_NAME")
       ->type_name("DIR");
+  command
+      .add_option(
+          "--file-prefix", options.file_prefix,
+          "Write each merged file, such as STAR's SJ.out.tab, to PREFIX followed by its base name")
+      ->type_name("PREFIX");
   AddForkOptions(command, options.fork_options);
   AddResourceOptions(command, options.fork_attributes);
   command.add_flag("--allow-split-dependence", options.allow_split_dependence,

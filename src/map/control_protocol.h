@@ -59,6 +59,7 @@ struct Order {
     kFork,        // The clone hosts follow the Order.
     kRemoveFile,  // At the exit, if the path that follows the Order has the inode removal_id.
     kRemoveSharedSegment,
+    kWriteLog,  // The text for standard error follows the Order.
   };
   Kind kind{};
   ForkParameters fork;

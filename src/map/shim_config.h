@@ -33,6 +33,8 @@ struct ProcessPolicy {
       "files with --log-file, and create temporary files with mktemp";
   // An exit status that only means that the program has selected no record of its task.
   int no_match_exit_status = 0;
+  // If not empty, the process starts again with these after argv[0].
+  std::vector<std::string> replacement_arguments;
 };
 
 // Whole records for one run of the program: one text for each input.

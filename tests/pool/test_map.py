@@ -227,7 +227,7 @@ def test_fork_in_selects_process_of_wrapper_script(shared_pool, tmp_path):
     [
         ("minimap2", "-o lost.sam", "lost.sam, where the clones' output would be lost"),
         ("bowtie2", "-S lost.sam", "lost.sam, where the clones' output would be lost"),
-        ("bowtie2", "--no-unal", "for --no-unal, run bowtie2-align-s"),
+        ("bowtie2", "--un-bz2 lost.bz2", "give --un* and --al* plain or gzip files"),
         ("STAR", "--chimSegmentMin 20", "junction, where the clones' output would be lost"),
     ],
 )

@@ -12,7 +12,6 @@ from map_jobs import CLONE_COUNT, MapJob, generate_reads, get_aligner_command
 
 READS = generate_reads()[:1]
 OPTION = "--collect-directory=collected"
-WRAPPER = ["env"]  # No merger applies to a command that starts with it.
 JOB_FILE_NAMES = {"collected", "output", "reads1", "report.json"}
 
 
@@ -173,14 +172,6 @@ while os.path.exists('gate'):
     assert_files_equal_standalone_runs(job, ["result"])
 
 
-def test_kraken2_report(shared_pool, tmp_path, index_directory):
-    command = WRAPPER + get_aligner_command("kraken2", index_directory)
-    job = MapJob(tmp_path, [*command, "--report", "taxa", "--classified-out", "classified"], READS)
-    job.run_map(shared_pool, OPTION)
-    assert_files_equal_standalone_runs(job, ["taxa", "classified"])
-    job.assert_tasks_equal_standalone_runs()
-
-
 @pytest.mark.parametrize(
     "aligner, options, merged_name, collected_name",
     [
@@ -198,27 +189,13 @@ def test_only_files_without_merger_are_collected(
     assert (tmp_path / merged_name).read_bytes() == read_files(tmp_path / "standalone")[merged_name]
 
 
-def test_star_gene_counts(shared_pool, tmp_path, index_directory):
-    (tmp_path / "genes.gtf").write_text(
-        "".join(
-            f"contig{index}|kraken:taxid|{2 + index % 2}\ttest\texon\t{start}\t{start + 199}"
-            f'\t.\t+\t.\tgene_id "g{index}"; transcript_id "t{index}";\n'
-            for index in range(10, 60)
-            for start in (1, 301)
-        )
-    )
-    index_command = (
-        "STAR --runMode genomeGenerate --genomeDir star --sjdbGTFfile genes.gtf "
-        "--genomeSAindexNbases 7 --genomeChrBinNbits 9 "
-        f"--genomeFastaFiles {index_directory}/genome.fa"
-    )
-    subprocess.run(index_command.split(), cwd=tmp_path, check=True, capture_output=True)
-    command = [*WRAPPER, *get_aligner_command("STAR", tmp_path), "--quantMode", "GeneCounts"]
-    job = MapJob(tmp_path / "job", [*command, "--outReadsUnmapped", "Fastx"], READS)
-    job.run_map(shared_pool, OPTION)
-    names = ["ReadsPerGene.out.tab", "SJ.out.tab", "Unmapped.out.mate1"]
-    assert_files_equal_standalone_runs(job, names, variable_names=["Log.final.out"])
-    job.assert_tasks_equal_standalone_runs()
+def test_star_sorted_bam_of_each_task(shared_pool, tmp_path, index_directory):
+    options = "--outSAMtype BAM SortedByCoordinate --limitBAMsortRAM 100000000"
+    command = f"STAR --genomeDir {index_directory}/star {options} --readFilesIn {{}}".split()
+    MapJob(tmp_path, command, READS).run_map(shared_pool, OPTION, "--allow-split-dependence")
+    count_command = ["samtools", "view", "--count", "--exclude-flags=SECONDARY"]
+    counts = [subprocess.check_output([*count_command, path]) for path in tmp_path.glob("coll*/*/*")]
+    assert len(counts) > 1 and sum(map(int, counts)) == len(READS[0])
 
 
 def test_star_two_passes_as_two_jobs(shared_pool, tmp_path, index_directory):
@@ -229,11 +206,11 @@ def test_star_two_passes_as_two_jobs(shared_pool, tmp_path, index_directory):
         bases = contig[intron_start - 50 : intron_start] + contig[intron_end : intron_end + 50]
         records.append(f"@read{index}\n{bases}\n+\n{'I' * 100}\n")
     command = get_aligner_command("STAR", index_directory)
-    MapJob(tmp_path / "first", WRAPPER + command, (records,)).run_map(shared_pool, OPTION)
-    junction_paths = sorted(tmp_path.glob("first/collected/*/SJ.out.tab"))
-    assert len(junction_paths) > 1 and all(path.read_text() for path in junction_paths)
+    MapJob(tmp_path / "first", command, (records,)).run_map(shared_pool)
+    junction_path = tmp_path / "first" / "SJ.out.tab"
+    assert junction_path.read_text()
     command += ["--outSAMattributes", "AS", "jM"]
-    junction_arguments = ["--sjdbFileChrStartEnd", *map(str, junction_paths)]
+    junction_arguments = ["--sjdbFileChrStartEnd", str(junction_path)]
     job = MapJob(tmp_path / "second", command + junction_arguments, (records,))
     job.run_map(shared_pool)
     job.command = [*command, "--twopassMode", "Basic"]

@@ -1,11 +1,14 @@
 """The files and summaries that `flockfork map` merges equal those of a plain run."""
 
+import contextlib
 import dataclasses
 import gzip
 import os
+import shlex
 import subprocess
 
 import pytest
+from local_pool import wait_until
 from map_jobs import CLONE_COUNT, MapJob
 from pipeline_data import build_pipeline_indexes, simulate_reads
 
@@ -38,6 +41,37 @@ def create_job(tmp_path, index_directory):
     return create_job_from_text
 
 
+@contextlib.contextmanager
+def serve_parent(pool, job):
+    """Serves the job's command in another directory. Yields the arguments of `flockfork map`."""
+    name = job.directory.name
+    directory = job.directory.with_name(f"{name}-parent")
+    directory.mkdir(exist_ok=True)
+    parent = pool.start_command("serve", name, "--", *job.command, cwd=directory)
+    try:
+        assert parent.stdout.readline() == "ready\n", parent.communicate()
+        arguments = job.format_arguments(f"--parent={name}", "--host=host1")
+        yield arguments[: arguments.index("--")]
+    finally:
+        parent.terminate()
+        parent.communicate()
+
+
+@pytest.fixture(params=["direct", "script", "resident"])
+def run_job(request, shared_pool):
+    """Runs a job with each way of starting its program."""
+
+    def run_job_with_options(job, *options, output="output"):
+        if request.param == "script":
+            job = dataclasses.replace(job, command=["sh", "-c", shlex.join(job.command) + " && :"])
+        context = contextlib.nullcontext(job.format_arguments())
+        with serve_parent(shared_pool, job) if request.param == "resident" else context as arguments:
+            arguments[arguments.index("--output=output")] = f"--output={output}"
+            return shared_pool.run_command("map", *options, *arguments[1:], cwd=job.directory)
+
+    return run_job_with_options
+
+
 def read_lines(path):
     content = path.read_bytes()
     return (gzip.decompress(content) if path.suffix == ".gz" else content).splitlines(True)
@@ -63,6 +97,12 @@ def assert_alignments_equal(job, name, *view_options):
     expected_lines = subprocess.check_output(command, cwd=job.directory / "standalone").splitlines()
     assert expected_lines
     assert subprocess.check_output(command, cwd=job.directory).splitlines() == expected_lines
+
+
+def assert_sorted_bam_equals_a_plain_run(job, name, *view_options):
+    command = ["samtools", "sort", "-o", job.directory / "standalone" / name]
+    subprocess.run(command, input="\n".join(job.run_standalone()), text=True, check=True)
+    assert_alignments_equal(job, name, *view_options)
 
 
 def assert_star_logs_equal(job, name):
@@ -102,11 +142,13 @@ def test_star_default_sam_file_is_merged(shared_pool, create_job):
     assert_alignments_equal(job, "results/Aligned.out.sam")
 
 
-def test_rnaseq_recipe_equals_two_pass_mode(shared_pool, create_job):
+def test_rnaseq_recipe_equals_two_pass_mode(run_job, create_job):
     first_pass = "--readFilesCommand zcat --outSAMtype None --outFileNamePrefix pass1."
-    create_job(f"{RNASEQ} {first_pass}").run_map(shared_pool)
-    job = create_job(f"{RNASEQ} {RNASEQ_OUTPUTS} --sjdbFileChrStartEnd pass1.SJ.out.tab")
-    job.run_map(shared_pool)
+    first_job = create_job(f"{RNASEQ} {first_pass}")
+    run_job(first_job)
+    junction_path = first_job.directory / "pass1.SJ.out.tab"
+    job = create_job(f"{RNASEQ} {RNASEQ_OUTPUTS} --sjdbFileChrStartEnd {junction_path}")
+    run_job(job)
     create_job(f"{RNASEQ} {RNASEQ_OUTPUTS} --twopassMode Basic").run_standalone()
     names = ("SJ.out.tab", "ReadsPerGene.out.tab", "Unmapped.out.mate1", "Unmapped.out.mate2")
     assert_files_equal(job, *(f"sample.{name}" for name in names))
@@ -118,12 +160,12 @@ def test_rnaseq_recipe_equals_two_pass_mode(shared_pool, create_job):
 
 
 @pytest.mark.parametrize("options", ["", "--report-zero-counts", "--confidence 0.5"])
-def test_taxprofiler_recipe_equals_a_plain_run(shared_pool, create_job, options):
+def test_taxprofiler_recipe_equals_a_plain_run(run_job, create_job, options):
     job = create_job(
         f"kraken2 --db REF/kraken --threads 2 --report report.txt --output reads.txt {options}"
         " --classified-out classified#.fq --unclassified-out unclassified#.fq --paired {1} {2}"
     )
-    dataclasses.replace(job, command=[*job.command, "--gzip-compressed"]).run_map(shared_pool)
+    run_job(dataclasses.replace(job, command=[*job.command, "--gzip-compressed"]))
     job.run_standalone()
     names = (f"{prefix}classified_{mate}.fq" for prefix in ("", "un") for mate in (1, 2))
     assert_files_equal(job, "report.txt", "reads.txt", *names)
@@ -146,15 +188,59 @@ def test_files_of_repeated_tasks_count_once(create_pool, create_job):
     assert_files_equal(job, "report.txt", "reads.txt")
 
 
-def test_sarek_recipe_equals_a_plain_run(shared_pool, create_job):
+def test_sarek_recipe_equals_a_plain_run(run_job, create_job):
     job = create_job(r"bwa mem -K 100000000 -Y -B 3 -R @RG\tID:a\tSM:a -t 2 REF/genome.fa {1} {2}")
-    arguments = job.format_arguments("--sort")
-    arguments[arguments.index("--output=output")] = "--output=sample.bam"
-    shared_pool.run_command(*arguments, cwd=job.directory)
-    sam = "\n".join(job.run_standalone())
-    command = ["samtools", "sort", "-o", job.directory / "standalone" / "sample.bam"]
-    subprocess.run(command, input=sam, text=True, check=True)
-    assert_alignments_equal(job, "sample.bam")
+    run_job(job, "--sort", output="sample.bam")
+    assert_sorted_bam_equals_a_plain_run(job, "sample.bam")
+
+
+@pytest.mark.parametrize("program", ["bowtie2", "hisat2 --no-temp-splicesite --summary-file s.txt"])
+def test_unaligned_reads_with_sorted_bam(run_job, create_job, program):
+    job = create_job(f"{program} -x REF/genome -1 {{1}} -2 {{2}} --un-conc-gz un.gz")
+    result = run_job(job, "--sort", r"--read-group=@RG\tID:a", output="sample.bam")
+    assert read_plain_summary(job) in result.stderr
+    assert_files_equal(job, "un.1.gz", "un.2.gz", *(["s.txt"] if "s.txt" in program else []))
+    assert_sorted_bam_equals_a_plain_run(job, "sample.bam", "--remove-tag=RG")
+
+
+def test_script_continues_with_the_merged_files(shared_pool, create_job):
+    job = create_job("hisat2 --no-temp-splicesite -x REF/genome --un un.fq -U {1}")
+    command = shlex.join(job.command).replace("'{1}'", '"../$1"')
+    job.command = ["sh", "-ec", f"mkdir a; cd a; {command} 2> log; gzip un.fq", "sh", "{1}"]
+    job.run_map(shared_pool)
+    job.run_standalone()
+    assert_files_equal(job, "a/un.fq.gz", "a/log")
+
+
+def test_star_filters_of_a_parameter_file(shared_pool, create_job, tmp_path):
+    (tmp_path / "parameters").write_text("outSJfilterOverhangMin 40 35 30 25\n")
+    job = create_job(f"{STAR} --outStd SAM --parametersFiles {tmp_path}/parameters")
+    job.run_map(shared_pool)
+    job.run_standalone()
+    assert_files_equal(job, "SJ.out.tab")
+
+
+def test_samples_of_a_resident_parent_keep_their_files(shared_pool, create_job, tmp_path):
+    job = create_job("kraken2 --db REF/kraken --report report.txt --output /dev/null {1}")
+    job.run_standalone()
+    expected_report = (tmp_path / "standalone" / "report.txt").read_text()
+    with serve_parent(shared_pool, job) as arguments:
+        stream_arguments = [word.replace("=reads1", "=-") for word in arguments]
+        first = shared_pool.start_command(*stream_arguments, cwd=tmp_path, stdin=subprocess.PIPE)
+        first.stdin.write("".join(job.mates[0]) * 4)
+        first.stdin.flush()
+        wait_until(lambda: len(list(tmp_path.glob(".flockfork-map-*"))) == 2, timeout_seconds=120)
+        result = shared_pool.run_command(*arguments, cwd=tmp_path, check=False)
+        assert result.returncode == 1 and "another job is writing report.txt" in result.stderr
+        shared_pool.run_command(*arguments, "--file-prefix=b/b.", cwd=tmp_path)
+        _, log = first.communicate(timeout=120)
+        assert first.returncode == 0, log
+        first_report = (tmp_path / "report.txt").read_text()
+        for _ in range(2):
+            shared_pool.run_command(*arguments, cwd=tmp_path)
+    assert (tmp_path / "report.txt.stale").read_text() == first_report != expected_report
+    for name in ("b/b.report.txt", "report.txt.stale.2", "report.txt"):
+        assert (tmp_path / name).read_text() == expected_report
 
 
 @pytest.mark.parametrize("inputs", ["-U {1}", "-1 {1} -2 {2}", "--no-mixed -1 {1} -2 {2}"])
@@ -183,6 +269,7 @@ def test_summary_section_of_only_one_task_is_kept(shared_pool, create_job):
     ("options", "names"),
     [
         ("--un un.fq --al-gz=al.gz -U {1}", "un.fq al.gz"),
+        ("--no-unal -U {1}", ""),
         ("--un-conc-gz u.gz --al-conc a% --no-unal -1 {1} -2 {2}", "u.1.gz u.2.gz a1 a2"),
     ],
 )
@@ -209,6 +296,7 @@ def test_gzip_file_without_reads_is_valid(shared_pool, create_job):
         (f"{STAR} --outSAMtype BAM SortedByCoordinate", "--sort"),
         (f"{STAR} --outStd SAM --chimSegmentMin 20", "Chimeric.out.junction"),
         ("kraken2 --db REF/kraken --report r --report-minimizer-data {1}", "cannot be merged"),
+        ("kraken2 --db REF/kraken --report output {1}", "would overwrite"),
     ],
 )
 def test_file_without_a_merger_is_refused(shared_pool, create_job, command, expected_text):

@@ -41,9 +41,8 @@ def test_aligner_accepts_its_command_for_gzip_files(
     assert remove_command_lines(job.read_output_lines()) == expected_lines
 
 
-def test_decompression_option_inside_script_is_refused(shared_pool, tmp_path, index_directory):
-    script = f"kraken2 --db {index_directory}/kraken --gzip-compressed {{}}"
-    job = MapJob(tmp_path, ["sh", "-c", script], MATES[:1])
+def test_decompressor_inside_script_is_refused(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["sh", "-c", "gzip -dc {}"], MATES[:1])
     result = job.run_map(shared_pool, check=False)
     assert result.returncode == 1 and "tasks are plain text" in result.stderr
     job.assert_no_output_remains()

@@ -85,19 +85,9 @@ os.system('cd logs; echo new | env -i tee child.log >>appended.log')"""
     assert {path.read_text() for path in log_directory.iterdir()} == {"earlier"}
 
 
-def test_star_files_of_an_earlier_sample_are_renamed(shared_pool, tmp_path, star_command):
-    job = MapJob(tmp_path, ["sh", "-c", '"$@"', "sh", *star_command], READS)  # No merger applies.
-    names = ("Log.final.out", "SJ.out.tab")
-    for name in names:
-        (tmp_path / name).write_text("earlier")
-    job.run_map(shared_pool)
-    for name in names:
-        assert not (tmp_path / name).exists()
-        assert (tmp_path / f"{name}.stale").read_text() == "earlier"
-
-
-def test_merged_star_files_replace_those_of_an_earlier_sample(shared_pool, tmp_path, star_command):
-    job = MapJob(tmp_path, star_command, READS)
+@pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@"', "sh"]])
+def test_merged_star_files_replace_earlier_ones(shared_pool, tmp_path, star_command, wrapper):
+    job = MapJob(tmp_path, wrapper + star_command, READS)
     paths = [tmp_path / "Log.final.out", tmp_path / "SJ.out.tab"]
     for path in paths:
         path.write_text("earlier")
@@ -120,7 +110,7 @@ def test_resident_star_leaves_no_stale_files(shared_pool, tmp_path, star_command
         parent.terminate()
         parent.communicate()
     for name in names:
-        assert not (tmp_path / name).exists()
+        assert "earlier" not in (tmp_path / name).read_text()
         assert (tmp_path / f"{name}.stale").read_text() == "earlier"
 
 

@@ -116,7 +116,11 @@ def test_concurrent_jobs_from_any_host_equal_jobs_with_their_own_parent(
         for index in range(3)
     ]
     jobs = [
-        client.start_job(f"--host=host{index}", inputs=[f"sample{index}/reads{n}" for n in "12"])
+        client.start_job(
+            f"--host=host{index}",
+            f"--file-prefix=sample{index}.",
+            inputs=[f"sample{index}/reads{n}" for n in "12"],
+        )
         for index in range(3)
     ]
     for job, sample in zip(jobs, samples):

@@ -3,7 +3,8 @@ find_path(HTSLIB_INCLUDE_DIRECTORY htslib/sam.h PATH_SUFFIXES flockfork-htslib R
 find_library(HTSLIB_LIBRARY NAMES hts libhts.so.3 REQUIRED)
 
 flockfork_add_library(map_formats
-  SOURCES bam_lane.cc encoder_process.cc encoding_request.cc output_encoding.cc read_group.cc
+  SOURCES bam_lane.cc encoder_process.cc encoding_request.cc output_encoding.cc
+    read_extraction.cc read_group.cc
   LIBRARIES ff_map_common)
 
 # The only target that links htslib.

@@ -13,6 +13,7 @@
 
 #include "base/file_io.h"
 #include "base/subprocess.h"
+#include "base/text_file.h"
 #include "map/formats/encoding_request.h"
 
 namespace flockfork {
@@ -27,8 +28,9 @@ absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd inp
   FF_ASSIGN_OR_RETURN(EncodingRequest fields, ParseEncodingRequest(request));
   input_ = std::move(input);
   error_file_.Reset(memfd_create("encoder-errors", MFD_CLOEXEC));
+  extracted_files_.Reset(memfd_create("extracted-files", MFD_CLOEXEC));
   const UniqueFd request_file(memfd_create("encoding-request", MFD_CLOEXEC));
-  if (!error_file_.IsValid() || !request_file.IsValid())
+  if (!error_file_.IsValid() || !extracted_files_.IsValid() || !request_file.IsValid())
     return MakeErrnoError("memfd_create failed");
   FF_RETURN_IF_ERROR(WriteFully(request_file.Get(), std::as_bytes(std::span(request))));
 
@@ -40,8 +42,10 @@ absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd inp
   posix_spawn_file_actions_adddup2(&actions, output_fd, STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&actions, error_file_.Get(), STDERR_FILENO);
   posix_spawn_file_actions_adddup2(&actions, request_file.Get(), kEncodingRequestFd);
-  // A copy, since the previous actions can replace run_file_fd itself.
+  // Copies, since the previous actions can replace the originals.
+  const UniqueFd extracted_files(fcntl(extracted_files_.Get(), F_DUPFD_CLOEXEC, kRunFileFd));
   const UniqueFd run_file(fcntl(run_file_fd, F_DUPFD_CLOEXEC, kRunFileFd));
+  posix_spawn_file_actions_adddup2(&actions, extracted_files.Get(), kExtractedFilesFd);
   if (run_file.IsValid()) posix_spawn_file_actions_adddup2(&actions, run_file.Get(), kRunFileFd);
   posix_spawn_file_actions_addclosefrom_np(&actions, kRunFileFd + (run_file.IsValid() ? 1 : 0));
   const std::array<char*, 2> arguments{fields.encoder_path.data()};
@@ -80,6 +84,15 @@ absl::Status EncoderProcess::WaitForExit() {
   }
   return absl::UnknownError(absl::StrCat("flockfork-encode ", DescribeWaitStatus(wait_status),
                                          errors.empty() ? "" : ": ", errors));
+}
+
+absl::StatusOr<std::vector<TaskFile>> EncoderProcess::ReadExtractedFiles() const {
+  if (lseek(extracted_files_.Get(), 0, SEEK_END) <= 0) return std::vector<TaskFile>();
+  FF_ASSIGN_OR_RETURN(
+      const std::string bytes,
+      ReadTextFile(absl::StrCat("/proc/thread-self/fd/", extracted_files_.Get()), SSIZE_MAX));
+  FF_ASSIGN_OR_RETURN(TaskOutput output, ParseTaskOutput(bytes));
+  return std::move(output.files);
 }
 
 }  // namespace flockfork

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "base/unique_fd.h"
+#include "map/task_output.h"
 
 namespace flockfork {
 
@@ -32,10 +33,14 @@ class EncoderProcess {
   // Succeeds if no encoder was started.
   absl::Status WaitForExit();
 
+  // Call it after WaitForExit.
+  absl::StatusOr<std::vector<TaskFile>> ReadExtractedFiles() const;
+
  private:
   pid_t pid_ = 0;
   UniqueFd input_;
   UniqueFd error_file_;
+  UniqueFd extracted_files_;
 };
 
 }  // namespace flockfork

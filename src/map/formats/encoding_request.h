@@ -7,14 +7,17 @@
 #include <vector>
 
 #include "base/status.h"
+#include "map/formats/read_extraction.h"
 #include "map/input/task_payload.h"
 
 namespace flockfork {
 
 // The encoder reads the serialized request from this descriptor.
 inline constexpr int kEncodingRequestFd = 3;
+// It writes the files of read_extraction to this one, in the form of map/task_output.h.
+inline constexpr int kExtractedFilesFd = 4;
 // With SortStep::kWriteRuns, it appends the runs to this one.
-inline constexpr int kRunFileFd = 4;
+inline constexpr int kRunFileFd = 5;
 
 enum class OutputFormat { kText, kBgzf, kBam };
 
@@ -34,6 +37,7 @@ struct EncodingRequest {
   int64_t header_line_count = -1;  // As for OutputMerger. Negative for its default.
   bool is_first_task = false;      // Only the first task's output has a header.
   std::string read_group_id;       // Of the task's records.
+  ReadExtraction read_extraction;
   // What the program wrote before the fork, in the form of map/task_output.h.
   SharedBytes parent_output;
 };

@@ -90,6 +90,7 @@ absl::Status OutputEncoding::WriteTrailer(const Writer& write, std::string_view 
     }
     EncodingRequest request = request_;
     request.header_line_count = 0;
+    request.read_extraction = {};
     request.parent_output = CompressParentOutput("");
     if (!read_groups_.empty()) request.read_group_id = read_groups_.back().id;
     TaskPayload payload;

@@ -23,7 +23,9 @@ class OutputEncoding {
                  std::optional<uint64_t> header_line_count);
 
   // Returns false if the output is the program's own bytes, which OutputMerger joins.
-  bool IsEnabled() const { return IsCompressed() || !read_groups_.empty(); }
+  bool IsEnabled() const {
+    return IsCompressed() || !read_groups_.empty() || request_.read_extraction.IsEnabled();
+  }
   // Returns whether each task must be within one lane.
   bool HasSeveralReadGroups() const { return request_.read_group_lines.size() > 1; }
 
@@ -32,7 +34,11 @@ class OutputEncoding {
   // Returns the serialized request for a step that runs without the program.
   std::string FormatSortRequest(SortStep step) const;
 
-  // Call it first, with what the program wrote before the fork.
+  void SetReadExtraction(ReadExtraction extraction) {
+    request_.read_extraction = std::move(extraction);
+  }
+
+  // Call it before AddRequest, with what the program wrote before the fork.
   void SetParentOutput(std::string_view text);
 
   // Has no effect unless IsEnabled.

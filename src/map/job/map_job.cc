@@ -42,23 +42,18 @@ absl::Status WriteReport(const std::string& path, const std::string& text) {
   return status;
 }
 
-// Returns whether both paths name one regular file, which need not exist yet.
-bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& other_path) {
-  std::error_code error;
-  if (exists(path, error))
-    return is_regular_file(path, error) && equivalent(path, other_path, error);
-  const absl::StatusOr<std::filesystem::path> real_path = ResolveOutputPath(path);
-  return real_path.ok() && real_path == ResolveOutputPath(other_path);
-}
-
-absl::Status CheckPaths(const MapOptions& options) {
-  const bool has_report_file = !options.report_path.empty() && options.report_path != "-";
+std::vector<std::string> ListLanePaths(const MapOptions& options) {
   std::vector<std::string> lane_paths;
   for (const std::string& input_value : options.input_values) {
     std::ranges::copy(SplitLanePaths(input_value), std::back_inserter(lane_paths));
   }
   std::ranges::replace(lane_paths, "-", "/dev/stdin");
-  for (const std::string& path : lane_paths) {
+  return lane_paths;
+}
+
+absl::Status CheckPaths(const MapOptions& options) {
+  const bool has_report_file = !options.report_path.empty() && options.report_path != "-";
+  for (const std::string& path : ListLanePaths(options)) {
     // Before the command opens descriptors of its own, which /dev/fd/N could name by mistake.
     if (access(path.c_str(), F_OK) != 0) return MakeErrnoError("cannot open input %s", path);
     if (IsSameFile(path, options.output_path)) {
@@ -97,9 +92,6 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
         output_(std::move(output)),
         encoding_(std::move(encoding)),
         collection_(std::move(collection)) {
-    if (options_.collection_path.has_value() || merged_files_.NeedsTaskFiles()) {
-      queue_.EnableFileCollection();
-    }
     if (!options_.is_sorted) return;
     encoding_.EnableSort();
     sort_ = std::make_unique<SortJob>(queue_, state_, encoding_, output_, options_.output_path);
@@ -110,7 +102,6 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     if (status.ok()) status = SuperviseJob();
     if (status.ok()) status = collection_->CommitFiles();
     if (status.ok()) status = output_.Commit();
-    if (status.ok()) status = merged_files_.CommitFiles();
     if (status.ok() && sort_ != nullptr) status = sort_->GetIndex().CommitIndex();
     status = status.ok() ? ReportSuccess() : AbortJob(status);
     if (signal_number_ != 0 && !status.ok()) {
@@ -159,23 +150,35 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
               ? "the resident parent has one input, {}, but --input is given twice"
               : "the resident parent has two inputs, {1} and {2}; give --input for each mate");
     }
+    FF_RETURN_IF_ERROR(StartMerge(program));
     FF_RETURN_IF_ERROR(StartClones(program));
     if (!program.is_vouched() && !options_.allow_split_dependence) {
       FF_RETURN_IF_ERROR(RunSplitCheck(program, options_.header_line_count, *cutter_, queue_));
       RecordTime(&JobTimeline::split_check_end);
     }
     const OutputMerger::Writer write = std::bind_front(&OutputFile::Write, &output_);
-    FF_RETURN_IF_ERROR(RunTasks(merged_files_.RestoreCommand(program.output()), write));
-    FF_RETURN_IF_ERROR(merged_files_.FinishFiles());
+    FF_RETURN_IF_ERROR(RunTasks(MergedFiles::RestoreHeader(program), write));
 
     const Duration timeout = program.has_log_files() ? kLogPathTimeout : kCloneExitTimeout;
     FF_RETURN_IF_ERROR(
         state_.WaitUntil(&JobProgress::are_clones_final, Clock::now() + timeout).status());
-    FF_ASSIGN_OR_RETURN(const std::string wrapper_output,
-                        parent_->FinishProgram(state_.ReadValue(&JobProgress::side_effects)));
+    SideEffects effects = state_.ReadValue(&JobProgress::side_effects);
+    // A wrapper script can read the merged files.
+    FF_ASSIGN_OR_RETURN(effects.log_text, merged_files_.CommitFiles());
+    FF_ASSIGN_OR_RETURN(const std::string wrapper_output, parent_->FinishProgram(effects));
     FF_RETURN_IF_ERROR(encoding_.WriteTrailer(write, wrapper_output));
     RecordTime(&JobTimeline::merge_end);
     return absl::OkStatus();
+  }
+
+  absl::Status StartMerge(const proto::ProgramDescription& program) {
+    MergeOptions options{options_.file_prefix, options_.collection_path.has_value(),
+                         ListLanePaths(options_)};
+    options.job_paths.insert(options.job_paths.end(), {options_.output_path, options_.report_path});
+    if (options.collects_files || !program.merge_plan().files().empty())
+      queue_.EnableFileCollection();
+    encoding_.SetReadExtraction(GetReadExtraction(program.merge_plan()));
+    return merged_files_.StartMerge(program, std::move(options));
   }
 
   absl::Status RunTasks(std::string_view parent_output, const OutputMerger::Writer& write) {
@@ -186,7 +189,6 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     if (!encoding_.IsEnabled()) FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
     const auto merge = [&](const TaskOutput& task, std::string_view output) -> absl::Status {
       FF_RETURN_IF_ERROR(merged_files_.AddTaskOutput(task));
-      FF_ASSIGN_OR_RETURN(output, merged_files_.ExtractReads(output));
       if (sort_ != nullptr) return sort_->AddTaskOutput(output);
       return encoding_.IsEnabled() ? encoding_.WriteTaskOutput(write, output)
                                    : merger.AppendTaskOutput(output);
@@ -301,7 +303,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   OutputFile output_;
   OutputEncoding encoding_;
   const std::shared_ptr<CollectionDirectory> collection_;
-  MergedFiles merged_files_{options_.merge_plan};
+  MergedFiles merged_files_;
   JobState state_;
   std::shared_ptr<JobParent> parent_;
   std::unique_ptr<TaskCutter> cutter_;
@@ -325,11 +327,6 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   }
   OutputEncoding encoding(GetEncoderPath(), format, std::move(read_groups),
                           options.header_line_count);
-  if (encoding.IsEnabled() && options.merge_plan.read_extractor.IsEnabled()) {
-    return absl::InvalidArgumentError(
-        "the aligner's --un and --al options need plain SAM output without --read-group; for BAM, "
-        "pipe --output - into samtools");
-  }
   const auto collection = std::make_shared<CollectionDirectory>();  // It can contain the output.
   if (options.collection_path.has_value()) {
     FF_RETURN_IF_ERROR(collection->CreateDirectory(*options.collection_path));

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "admin/admin_client.h"
-#include "map/mergers/merge_plan.h"
 #include "map/parent/job_parent.h"
 
 namespace flockfork {
@@ -17,7 +16,7 @@ struct MapOptions {
   std::string output_path;                     // "-" is standard output.
   std::string report_path;                     // Empty for no report.
   std::optional<std::string> collection_path;  // The value of --collect-directory.
-  MergePlan merge_plan;
+  std::optional<std::string> file_prefix;
   std::vector<std::string> read_group_values;
   std::optional<uint64_t> header_line_count;
   bool allow_split_dependence = false;

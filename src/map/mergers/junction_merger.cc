@@ -8,13 +8,12 @@
 
 namespace flockfork {
 
-JunctionMerger::JunctionMerger(JunctionFilter filter,
-                               const std::vector<std::string>& chromosome_names)
-    : filter_(std::move(filter)) {
-  for (const std::string& name : chromosome_names) InternChromosome(name);
+JunctionMerger::JunctionMerger(const proto::MergePlan& plan) : filter_(plan.junction_filter()) {
+  for (const std::string& name : plan.chromosome_names()) InternChromosome(name);
 }
 
 absl::StatusOr<std::string> JunctionMerger::AddContent(std::string content) {
+  constexpr uint64_t kMaxMotif = 6;
   constexpr std::array kColumns{&Junction::start,
                                 &Junction::end,
                                 &Junction::strand,
@@ -30,7 +29,7 @@ absl::StatusOr<std::string> JunctionMerger::AddContent(std::string content) {
     for (size_t index = 0; index < kColumns.size(); ++index) {
       if (!absl::SimpleAtoi(fields[index + 1], &(row.*kColumns[index]))) return MakeLineError(line);
     }
-    if (row.GetMotifClass() >= JunctionFilter::kMotifClassCount) return MakeLineError(line);
+    if (row.motif > kMaxMotif) return MakeLineError(line);
     const auto [entry, is_new] =
         junctions_.try_emplace({row.chromosome_index, row.start, row.end}, row);
     if (is_new) continue;
@@ -67,14 +66,14 @@ size_t JunctionMerger::InternChromosome(const std::string& name) {
 
 bool JunctionMerger::HasEnoughSupport(const Junction& junction) const {
   if (junction.annotation != 0) return true;
-  const size_t motif_class = junction.GetMotifClass();
+  const int motif_class = junction.GetMotifClass();
   const uint64_t read_count = junction.unique_count + junction.multimapper_count;
-  const bool is_too_long =
-      read_count - 1 < filter_.max_intron_lengths.size() &&
-      junction.end - junction.start + 1 > filter_.max_intron_lengths[read_count - 1];
-  return !is_too_long && junction.overhang >= filter_.min_overhangs[motif_class] &&
-         (junction.unique_count >= filter_.min_unique_counts[motif_class] ||
-          read_count >= filter_.min_total_counts[motif_class]);
+  const bool is_too_long = std::cmp_less(read_count - 1, filter_.max_intron_lengths_size()) &&
+                           junction.end - junction.start + 1 >
+                               filter_.max_intron_lengths(static_cast<int>(read_count - 1));
+  return !is_too_long && junction.overhang >= filter_.min_overhangs(motif_class) &&
+         (junction.unique_count >= filter_.min_unique_counts(motif_class) ||
+          read_count >= filter_.min_total_counts(motif_class));
 }
 
 void JunctionMerger::MarkCloseNeighbors(std::vector<Junction*> junctions,
@@ -88,7 +87,7 @@ void JunctionMerger::MarkCloseNeighbors(std::vector<Junction*> junctions,
     if (left->chromosome_index != right->chromosome_index) continue;
     const uint64_t distance = right->*position - left->*position;
     for (Junction* junction : {left, right}) {
-      junction->has_close_neighbor |= distance < filter_.min_distances[junction->GetMotifClass()];
+      junction->has_close_neighbor |= distance < filter_.min_distances(junction->GetMotifClass());
     }
   }
 }

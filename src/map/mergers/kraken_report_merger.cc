@@ -10,8 +10,8 @@
 namespace flockfork {
 namespace {
 
-constexpr size_t kUnclassifiedIndex = 0;  // Its node is all zeros.
-constexpr size_t kRootIndex = 1;
+constexpr int kUnclassifiedIndex = 0;  // Its node is all zeros.
+constexpr int kRootIndex = 1;
 constexpr size_t kColumnCount = 6;
 
 struct TaxonomyHeader {
@@ -21,10 +21,35 @@ struct TaxonomyHeader {
   uint64_t rank_bytes;
 };
 
+// A record of taxo.k2d.
+struct Node {
+  uint64_t parent_index;
+  uint64_t first_child_index;
+  uint64_t child_count;
+  uint64_t name_offset;
+  uint64_t rank_offset;
+  uint64_t taxon_id;
+  uint64_t reserved;
+};
+
 }  // namespace
 
+absl::Status ReadTaxonomy(const std::filesystem::path& path, proto::MergePlan::Taxonomy& taxonomy) {
+  std::ifstream file(path, std::ios::binary);
+  TaxonomyHeader header{};
+  file.read(reinterpret_cast<char*>(&header), sizeof header);
+  for (Node node{};
+       header.node_count-- > 0 && file.read(reinterpret_cast<char*>(&node), sizeof node);) {
+    taxonomy.add_taxon_ids(node.taxon_id);
+    taxonomy.add_child_counts(node.child_count);
+    taxonomy.add_first_child_indexes(node.child_count == 0 ? 0 : node.first_child_index);
+  }
+  if (file && std::string_view(header.magic, sizeof header.magic) == "K2TAXDAT")
+    return absl::OkStatus();
+  return absl::FailedPreconditionError("cannot read the taxonomy " + path.native());
+}
+
 absl::StatusOr<std::string> KrakenReportMerger::AddContent(std::string content) {
-  if (nodes_.empty()) FF_RETURN_IF_ERROR(LoadTaxonomy());
   for (const absl::string_view line : SplitNonEmptyLines(content)) {
     const std::vector<absl::string_view> fields = absl::StrSplit(line, '\t');
     uint64_t clade_count = 0;
@@ -47,31 +72,18 @@ absl::StatusOr<std::string> KrakenReportMerger::FinishFile() {
   AppendClade(kUnclassifiedIndex, text);
   AppendClade(kRootIndex, text);
   if (SplitNonEmptyLines(text).size() == rows_.size()) return text;
-  return absl::FailedPreconditionError(
-      absl::StrCat("a reported taxon is not in ", taxonomy_path_.native()));
+  return absl::FailedPreconditionError("a reported taxon is not in the database's taxo.k2d");
 }
 
-absl::Status KrakenReportMerger::LoadTaxonomy() {
-  std::ifstream file(taxonomy_path_, std::ios::binary);
-  TaxonomyHeader header{};
-  file.read(reinterpret_cast<char*>(&header), sizeof header);
-  for (Node node{}; nodes_.size() < header.node_count &&
-                    file.read(reinterpret_cast<char*>(&node), sizeof node);) {
-    nodes_.push_back(node);
-  }
-  if (file && std::string_view(header.magic, sizeof header.magic) == "K2TAXDAT")
-    return absl::OkStatus();
-  return absl::FailedPreconditionError("cannot read the taxonomy " + taxonomy_path_.native());
-}
-
-const KrakenReportMerger::Row& KrakenReportMerger::GetRow(size_t node_index) const {
+const KrakenReportMerger::Row& KrakenReportMerger::GetRow(int node_index) const {
   static const Row* const empty_row = new Row();
-  const auto entry =
-      node_index < nodes_.size() ? rows_.find(nodes_[node_index].taxon_id) : rows_.end();
+  const auto entry = node_index < taxonomy_.taxon_ids_size()
+                         ? rows_.find(taxonomy_.taxon_ids(node_index))
+                         : rows_.end();
   return entry == rows_.end() ? *empty_row : entry->second;
 }
 
-void KrakenReportMerger::AppendClade(size_t node_index, std::string& text) const {
+void KrakenReportMerger::AppendClade(int node_index, std::string& text) const {
   const Row& row = GetRow(node_index);
   if (row.description.empty()) return;
   const uint64_t read_count =
@@ -82,11 +94,11 @@ void KrakenReportMerger::AppendClade(size_t node_index, std::string& text) const
       row.taxon_count, row.description);
   // kraken2 uses the unstable std::sort, so the order of ties depends on the children without reads
   // too.
-  std::vector<size_t> child_indexes(nodes_[node_index].child_count);
-  std::iota(child_indexes.begin(), child_indexes.end(), nodes_[node_index].first_child_index);
+  std::vector<int> child_indexes(taxonomy_.child_counts(node_index));
+  std::iota(child_indexes.begin(), child_indexes.end(), taxonomy_.first_child_indexes(node_index));
   std::ranges::sort(child_indexes, std::greater(),
-                    [this](size_t index) { return GetRow(index).clade_count; });
-  for (const size_t index : child_indexes) AppendClade(index, text);
+                    [this](int index) { return GetRow(index).clade_count; });
+  for (const int index : child_indexes) AppendClade(index, text);
 }
 
 }  // namespace flockfork

@@ -5,15 +5,18 @@
 #include <unordered_map>
 
 #include "map/mergers/file_merger.h"
+#include "proto/map.pb.h"
 
 namespace flockfork {
+
+// `path` is a database's taxo.k2d.
+absl::Status ReadTaxonomy(const std::filesystem::path& path, proto::MergePlan::Taxonomy& taxonomy);
 
 // Merges the six-column reports of kraken2.
 class KrakenReportMerger : public FileMerger {
  public:
-  // `taxonomy_path` is the database's taxo.k2d.
-  explicit KrakenReportMerger(std::filesystem::path taxonomy_path)
-      : taxonomy_path_(std::move(taxonomy_path)) {}
+  explicit KrakenReportMerger(proto::MergePlan::Taxonomy taxonomy)
+      : taxonomy_(std::move(taxonomy)) {}
 
   absl::StatusOr<std::string> AddContent(std::string content) override;
   absl::StatusOr<std::string> FinishFile() override;
@@ -25,23 +28,10 @@ class KrakenReportMerger : public FileMerger {
     std::string description;  // The last three columns. Empty if no task has reported the taxon.
   };
 
-  // A record of taxo.k2d.
-  struct Node {
-    uint64_t parent_index;
-    uint64_t first_child_index;
-    uint64_t child_count;
-    uint64_t name_offset;
-    uint64_t rank_offset;
-    uint64_t taxon_id;
-    uint64_t reserved;
-  };
+  const Row& GetRow(int node_index) const;
+  void AppendClade(int node_index, std::string& text) const;
 
-  absl::Status LoadTaxonomy();
-  const Row& GetRow(size_t node_index) const;
-  void AppendClade(size_t node_index, std::string& text) const;
-
-  std::filesystem::path taxonomy_path_;
-  std::vector<Node> nodes_;
+  proto::MergePlan::Taxonomy taxonomy_;
   std::unordered_map<uint64_t, Row> rows_;  // By taxon ID.
 };
 

@@ -4,68 +4,98 @@
 
 #include "map/mergers/kraken_report_merger.h"
 #include "map/mergers/option_values.h"
+#include "map/mergers/read_file_options.h"
 #include "map/mergers/star_plan.h"
-#include "map/mergers/summary_merger.h"
 
 namespace flockfork {
 namespace {
 
-// Resolves --db as kraken2 does.
-std::filesystem::path FindKrakenDatabase(std::span<const std::string> command) {
-  const auto get_variable = [](const char* name) {
-    return std::string(absl::NullSafeStringView(getenv(name)));
-  };
-  std::filesystem::path name = GetOptionValue(command, "--db", get_variable("KRAKEN2_DEFAULT_DB"));
-  if (name.has_parent_path()) return name;
-  const std::vector<std::string> directories = absl::StrSplit(get_variable("KRAKEN2_DB_PATH"), ':');
-  for (const std::string& directory : directories) {
-    if (std::error_code error; is_directory(directory / name, error)) return directory / name;
-  }
-  return name;
+using File = proto::MergePlan::File;
+
+// Debian's STAR is a script that selects the executable.
+bool IsStar(const ProcessDescription& process) {
+  return process.executable_name.starts_with("STAR") ||
+         (process.command_name.starts_with("STAR") && !IsScript(process));
 }
 
-absl::Status AddKrakenMergers(MergePlan& plan) {
-  std::string report_path = GetOptionValue(plan.command, "--report");
-  for (const char* option : {"--report-minimizer-data", "--use-mpa-style"}) {
-    if (FindOption(plan.command, option).empty()) continue;
-    report_path.clear();
-    if (plan.collects_files) break;
-    return absl::InvalidArgumentError(absl::StrCat(
-        "reports with ", option,
-        " cannot be merged; remove it, or keep each task's report with --collect-directory"));
-  }
-  if (!report_path.empty()) {
-    plan.file_mergers[report_path] =
-        std::make_shared<KrakenReportMerger>(FindKrakenDatabase(plan.command) / "taxo.k2d");
-  }
-  for (const char* option : {"--output", "--classified-out", "--unclassified-out"}) {
-    const std::string path = GetOptionValue(plan.command, option);
-    if (path.empty()) continue;
-    for (const char* mate_suffix : {"#", "_1", "_2"}) {
-      plan.file_mergers[absl::StrReplaceAll(path, {{"#", mate_suffix}})] =
-          std::make_shared<ConcatenationMerger>();
+bool IsKraken(const ProcessDescription& process) {
+  return process.executable_name == "classify" && !FindOption(process.arguments, "-H").empty();
+}
+
+void AddFile(const std::string& path, File::Format format, proto::MergePlan& plan) {
+  if (path.empty() || path == "-") return;
+  File& file = *plan.add_files();
+  file.set_path(path);
+  file.set_format(format);
+}
+
+absl::Status AddKrakenFiles(const ProcessDescription& process, proto::MergePlan& plan) {
+  for (const char* option : {"-O", "-C", "-U"}) {
+    const std::string path = GetOptionValue(process.arguments, option);
+    AddFile(path, File::CONCATENATED, plan);
+    if (path.find('#') == std::string::npos) continue;
+    for (const char* mate_suffix : {"_1", "_2"}) {
+      AddFile(absl::StrReplaceAll(path, {{"#", mate_suffix}}), File::CONCATENATED, plan);
     }
   }
-  return absl::OkStatus();
+  const std::string report_path = GetOptionValue(process.arguments, "-R");
+  if (report_path.empty() || !plan.refusal_reason().empty()) return absl::OkStatus();
+  AddFile(report_path, File::KRAKEN_REPORT, plan);
+  return ReadTaxonomy(process.working_directory / GetOptionValue(process.arguments, "-t"),
+                      *plan.mutable_taxonomy());
 }
 
-void AddSummaryMergers(MergePlan& plan) {
-  plan.log_merger = std::make_shared<SummaryMerger>();
-  if (const std::string path = GetOptionValue(plan.command, "--summary-file"); !path.empty()) {
-    plan.file_mergers[path] = std::make_shared<SummaryMerger>();
-  }
+void AddStarFiles(const ProcessDescription& process, proto::MergePlan& plan) {
+  const std::string prefix = GetOptionValue(process.arguments, "--outFileNamePrefix");
+  AddFile(prefix + "SJ.out.tab", File::STAR_JUNCTIONS, plan);
+  AddFile(prefix + "ReadsPerGene.out.tab", File::STAR_GENE_COUNTS, plan);
+  AddFile(prefix + "Log.final.out", File::STAR_LOG, plan);
+  AddFile(prefix + "Aligned.out.sam", File::SAM, plan);
+  AddFile(prefix + "Aligned.out.bam", File::BAM, plan);
+  AddFile(prefix + "Aligned.toTranscriptome.out.bam", File::BAM, plan);
+  AddFile(prefix + "Unmapped.out.mate1", File::CONCATENATED, plan);
+  AddFile(prefix + "Unmapped.out.mate2", File::CONCATENATED, plan);
+  for (const std::string& name : ReadStarChromosomeNames(process)) plan.add_chromosome_names(name);
 }
 
 }  // namespace
 
-absl::StatusOr<MergePlan> CreateMergePlan(std::vector<std::string> command, bool collects_files) {
-  const std::string name = std::filesystem::path(command.at(0)).filename();
-  MergePlan plan{.command = std::move(command), .collects_files = collects_files};
-  if (name.starts_with("STAR")) FF_RETURN_IF_ERROR(AddStarMergers(plan));
-  if (name == "kraken2") FF_RETURN_IF_ERROR(AddKrakenMergers(plan));
-  if (name.starts_with("bowtie2") || name.starts_with("hisat2")) AddSummaryMergers(plan);
-  if (name == "bowtie2" || name == "hisat2") plan.read_extractor.TakeOptions(plan.command);
-  return plan;
+absl::StatusOr<std::vector<std::string>> RewriteArguments(const ProcessDescription& process,
+                                                          proto::MergePlan& plan) {
+  if (IsStar(process)) return DisableJunctionFilters(process, plan);
+  if (process.command_name == "bowtie2" || process.command_name == "hisat2") {
+    return TakeReadFileOptions(process, plan);
+  }
+  return process.arguments;
+}
+
+absl::Status AddMergedFiles(const ProcessDescription& process, proto::MergePlan& plan) {
+  plan.set_refusal_reason(DescribeUnmergeableOption(process));
+  if (IsKraken(process)) return AddKrakenFiles(process, plan);
+  if (IsStar(process)) AddStarFiles(process, plan);
+  const std::string& name = process.executable_name;
+  if (name.starts_with("bowtie2-align") || name.starts_with("hisat2-align")) {
+    plan.set_merges_summary(true);
+    AddFile(GetOptionValue(process.arguments, "--summary-file"), File::ALIGNMENT_SUMMARY, plan);
+  }
+  return absl::OkStatus();
+}
+
+std::string DescribeUnmergeableOption(const ProcessDescription& process) {
+  if (IsStar(process) &&
+      std::ranges::count(GetStarOptionValues(process, "--outSAMtype"), "SortedByCoordinate") > 0) {
+    return "--outSAMtype BAM SortedByCoordinate would sort each task alone; use flockfork map "
+           "--sort --output Aligned.sortedByCoord.out.bam -- STAR --outStd SAM, without "
+           "--outSAMtype";
+  }
+  for (const auto& [flag, option] :
+       {std::pair{"-K", "--report-minimizer-data"}, {"-m", "--use-mpa-style"}}) {
+    if (!IsKraken(process) || FindOption(process.arguments, flag).empty()) continue;
+    return absl::StrCat(
+        "reports with ", option,
+        " cannot be merged; remove it, or keep each task's report with --collect-directory");
+  }
+  return "";
 }
 
 }  // namespace flockfork

@@ -2,54 +2,114 @@
 
 #include <absl/strings/str_replace.h>
 
-#include <iostream>
+#include "map/mergers/alignment_mergers.h"
+#include "map/mergers/junction_merger.h"
+#include "map/mergers/kraken_report_merger.h"
+#include "map/mergers/star_count_mergers.h"
+#include "map/mergers/summary_merger.h"
+#include "map/output/output_path.h"
+#include "map/output/path_lock.h"
 
 namespace flockfork {
+namespace {
 
 namespace fs = std::filesystem;
+using PlannedFile = proto::MergePlan::File;
 
-std::string MergedFiles::RestoreCommand(const std::string& header) const {
-  return absl::StrReplaceAll(header, plan_.header_replacements);
+std::unique_ptr<FileMerger> CreateMerger(PlannedFile::Format format, const proto::MergePlan& plan) {
+  switch (format) {
+    case PlannedFile::SAM:
+      return std::make_unique<SamMerger>();
+    case PlannedFile::BAM:
+      return std::make_unique<BamMerger>();
+    case PlannedFile::STAR_JUNCTIONS:
+      return std::make_unique<JunctionMerger>(plan);
+    case PlannedFile::STAR_GENE_COUNTS:
+      return std::make_unique<GeneCountMerger>();
+    case PlannedFile::STAR_LOG:
+      return std::make_unique<StarLogMerger>();
+    case PlannedFile::KRAKEN_REPORT:
+      return std::make_unique<KrakenReportMerger>(plan.taxonomy());
+    case PlannedFile::ALIGNMENT_SUMMARY:
+      return std::make_unique<SummaryMerger>();
+    default:
+      return std::make_unique<ConcatenationMerger>();
+  }
+}
+
+}  // namespace
+
+ReadExtraction GetReadExtraction(const proto::MergePlan& plan) {
+  ReadExtraction extraction{.omits_unaligned_records = plan.omits_unaligned_records()};
+  for (const proto::MergePlan::ReadFile& file : plan.read_files()) {
+    extraction.files.push_back({file.path(), file.flag_mask(), file.flags(), file.is_compressed()});
+  }
+  return extraction;
+}
+
+absl::Status MergedFiles::StartMerge(const proto::ProgramDescription& program,
+                                     MergeOptions options) {
+  const proto::MergePlan& plan = program.merge_plan();
+  if (!plan.refusal_reason().empty() && !options.collects_files) {
+    return absl::InvalidArgumentError(plan.refusal_reason());
+  }
+  options_ = std::move(options);
+  has_shared_paths_ = program.is_resident() && !options_.file_prefix.has_value();
+  const fs::path working_directory = program.working_directory();
+  const auto get_destination = [&](const fs::path& path) -> fs::path {
+    if (options_.file_prefix.has_value() && path.parent_path() != "/dev") {
+      return *options_.file_prefix + path.filename().native();
+    }
+    return program.is_resident() ? path : working_directory / path;
+  };
+  for (const PlannedFile& file : plan.files()) {
+    std::error_code error;
+    const fs::path path = working_directory / file.path();
+    const fs::path real_path = weakly_canonical(path, error);
+    files_.push_back({error ? path : real_path, get_destination(file.path()),
+                      CreateMerger(file.format(), plan)});
+  }
+  for (const proto::MergePlan::ReadFile& file : plan.read_files()) {
+    files_.push_back(
+        {file.path(), get_destination(file.path()), std::make_unique<ConcatenationMerger>()});
+  }
+  if (plan.merges_summary()) log_merger_ = std::make_unique<SummaryMerger>();
+  return absl::OkStatus();
+}
+
+std::string MergedFiles::RestoreHeader(const proto::ProgramDescription& program) {
+  std::map<std::string, std::string> replacements;
+  for (const auto& replacement : program.merge_plan().header_replacements()) {
+    replacements[replacement.text()] = replacement.original_text();
+  }
+  return absl::StrReplaceAll(program.output(), replacements);
 }
 
 absl::Status MergedFiles::AddTaskOutput(const TaskOutput& output) {
-  if (plan_.log_merger != nullptr)
-    FF_RETURN_IF_ERROR(plan_.log_merger->AddContent(output.log_tail).status());
-  if (!NeedsTaskFiles()) return absl::OkStatus();
-  for (const TaskFile& file : output.files) {
-    if (plan_.collects_files && !HasMerger(file)) continue;
-    FF_ASSIGN_OR_RETURN(const fs::path path, FindDestination(file.path));
-    FF_ASSIGN_OR_RETURN(std::string content, DecompressFile(file));
-    FileMerger* const merger = active_mergers_[path] = plan_.file_mergers.at(path).get();
-    FF_RETURN_IF_ERROR(WriteResult(path, merger->AddContent(std::move(content))));
+  if (log_merger_ != nullptr) FF_RETURN_IF_ERROR(log_merger_->AddContent(output.log_tail).status());
+  for (const TaskFile& task_file : output.files) {
+    if (options_.collects_files && !HasMerger(task_file)) continue;
+    FF_ASSIGN_OR_RETURN(const size_t index, FindFileIndex(task_file.path));
+    FF_ASSIGN_OR_RETURN(std::string content, DecompressFile(task_file));
+    File& file = files_[index];
+    if (!std::exchange(file.has_content, true)) FF_RETURN_IF_ERROR(OpenOutput(file));
+    FF_RETURN_IF_ERROR(WriteResult(file, file.merger->AddContent(std::move(content))));
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::string_view> MergedFiles::ExtractReads(std::string_view text) {
-  if (!plan_.read_extractor.IsEnabled()) return text;
-  FF_ASSIGN_OR_RETURN(ReadExtractor::Result result,
-                      plan_.read_extractor.SplitOutput({text.data(), text.size()}));
-  for (auto& [path, content] : result.contents_by_path) {
-    FF_RETURN_IF_ERROR(WriteResult(path, std::move(content)));
+absl::StatusOr<std::string> MergedFiles::CommitFiles() {
+  for (const File& file : files_) {
+    if (file.has_content) FF_RETURN_IF_ERROR(WriteResult(file, file.merger->FinishFile()));
   }
-  remaining_text_ = std::move(result.sam);
-  return std::string_view(remaining_text_);
-}
-
-absl::Status MergedFiles::FinishFiles() {
-  for (const auto& [path, merger] : active_mergers_)
-    FF_RETURN_IF_ERROR(WriteResult(path, merger->FinishFile()));
-  if (plan_.log_merger == nullptr) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(const std::string log, plan_.log_merger->FinishFile());
-  std::cerr << log;
-  return absl::OkStatus();
-}
-
-absl::Status MergedFiles::CommitFiles() {
   const absl::MutexLock lock(&mutex_);
-  for (auto& [path, output] : outputs_) FF_RETURN_IF_ERROR(output.Commit());
-  return absl::OkStatus();
+  if (is_discarded_) return absl::CancelledError();
+  for (auto& [path, output] : outputs_) {
+    if (has_shared_paths_) FF_RETURN_IF_ERROR(RenameEarlierFile(path));
+    FF_RETURN_IF_ERROR(output.Commit());
+  }
+  outputs_.clear();  // A wrapper script can wait for the reader of a FIFO.
+  return log_merger_ == nullptr ? "" : log_merger_->FinishFile();
 }
 
 void MergedFiles::DiscardFiles() {
@@ -59,12 +119,11 @@ void MergedFiles::DiscardFiles() {
 }
 
 // A clone's host can resolve directories differently, so a unique base name matches too.
-absl::StatusOr<fs::path> MergedFiles::FindDestination(const fs::path& task_path) const {
-  std::vector<fs::path> candidates;
-  for (const auto& [path, merger] : plan_.file_mergers) {
-    if (std::error_code error; weakly_canonical(absolute(path, error), error) == task_path)
-      return path;
-    if (path.filename() == task_path.filename()) candidates.push_back(path);
+absl::StatusOr<size_t> MergedFiles::FindFileIndex(const fs::path& task_path) const {
+  std::vector<size_t> candidates;
+  for (size_t index = 0; index < files_.size(); ++index) {
+    if (files_[index].task_path == task_path) return index;
+    if (files_[index].task_path.filename() == task_path.filename()) candidates.push_back(index);
   }
   if (candidates.size() == 1) return candidates[0];
   return absl::FailedPreconditionError(absl::StrCat(
@@ -73,21 +132,36 @@ absl::StatusOr<fs::path> MergedFiles::FindDestination(const fs::path& task_path)
       "or keep each task's files with --collect-directory"));
 }
 
-absl::StatusOr<OutputFile*> MergedFiles::OpenOutput(const fs::path& path) {
-  absl::ReleasableMutexLock lookup_lock(&mutex_);
-  if (outputs_.contains(path)) return &outputs_.at(path);
-  lookup_lock.Release();  // Opening a FIFO can block.
+absl::Status MergedFiles::OpenOutput(File& file) {
+  constexpr char kAdvice[] = "; select other paths for the merged files with --file-prefix";
+  const fs::path& path = file.destination;
+  std::error_code error;
+  create_directories(path.parent_path(), error);
+  if (std::ranges::any_of(options_.job_paths, std::bind_front(IsSameFile, path))) {
+    return absl::InvalidArgumentError(absl::StrCat("the merged file ", path.native(),
+                                                   " would overwrite an input or output of the job",
+                                                   kAdvice));
+  }
+  options_.job_paths.push_back(path);
+  if (has_shared_paths_ && !is_character_file(path, error)) {
+    absl::StatusOr<UniqueFd> lock = LockPath(path);
+    if (!lock.ok()) return {lock.status().code(), absl::StrCat(lock.status().message(), kAdvice)};
+    file.lock = *std::move(lock);
+  }
+  // Without mutex_, since opening a FIFO can block.
   FF_ASSIGN_OR_RETURN(OutputFile output, OutputFile::Create(path, /*allows_gzip=*/true));
   const absl::MutexLock lock(&mutex_);
   if (is_discarded_) output.Discard();
-  return &outputs_.emplace(path, std::move(output)).first->second;
+  outputs_.emplace(path, std::move(output));
+  return absl::OkStatus();
 }
 
-absl::Status MergedFiles::WriteResult(const fs::path& path,
-                                      const absl::StatusOr<std::string>& result) {
-  if (!result.ok()) return AddContext(result.status(), "cannot merge " + path.native());
-  FF_ASSIGN_OR_RETURN(OutputFile* const output, OpenOutput(path));
-  return output->Write(*result);
+absl::Status MergedFiles::WriteResult(const File& file, const absl::StatusOr<std::string>& result) {
+  if (!result.ok()) return AddContext(result.status(), "cannot merge " + file.destination.native());
+  absl::ReleasableMutexLock lock(&mutex_);
+  OutputFile& output = outputs_.at(file.destination);
+  lock.Release();
+  return output.Write(*result);
 }
 
 }  // namespace flockfork

@@ -2,50 +2,64 @@
 
 #include <absl/synchronization/mutex.h>
 
-#include "map/mergers/merge_plan.h"
+#include <map>
+#include <optional>
+
+#include "map/formats/read_extraction.h"
+#include "map/mergers/file_merger.h"
 #include "map/output/output_file.h"
 #include "map/task_output.h"
+#include "proto/map.pb.h"
 
 namespace flockfork {
 
-// Executes a MergePlan. Only HasMerger and DiscardFiles can be concurrent with other calls.
+struct MergeOptions {
+  std::optional<std::string> file_prefix;  // Replaces the directory of each path of the plan.
+  bool collects_files = false;  // --collect-directory receives the files that have no merger.
+  std::vector<std::string> job_paths;  // The inputs and the other outputs.
+};
+
+ReadExtraction GetReadExtraction(const proto::MergePlan& plan);
+
+// Executes the merge plan of a program. Only DiscardFiles and, after StartMerge, HasMerger can be
+// concurrent with other calls.
 class MergedFiles {
  public:
-  explicit MergedFiles(MergePlan plan) : plan_(std::move(plan)) {}
+  absl::Status StartMerge(const proto::ProgramDescription& program, MergeOptions options);
 
-  bool NeedsTaskFiles() const { return !plan_.file_mergers.empty(); }
+  bool HasMerger(const TaskFile& file) const { return FindFileIndex(file.path).ok(); }
 
-  bool HasMerger(const TaskFile& file) const { return FindDestination(file.path).ok(); }
-
-  // Returns the SAM `header` with the user's command in place of the plan's.
-  std::string RestoreCommand(const std::string& header) const;
+  // Returns the program's output before its fork point, with the user's arguments in a SAM header.
+  static std::string RestoreHeader(const proto::ProgramDescription& program);
 
   // Call it once for each task, in input order. Fails for a file that is neither merged nor
   // collected.
   absl::Status AddTaskOutput(const TaskOutput& output);
 
-  // Writes the reads in a task's standard output to their files. Returns the remaining text, which
-  // is valid until the next call.
-  absl::StatusOr<std::string_view> ExtractReads(std::string_view text);
-
-  // Writes what depends on all tasks, and prints the merged log to standard error.
-  absl::Status FinishFiles();
-
-  // Returns once all files are durable under their real paths.
-  absl::Status CommitFiles();
+  // Writes what depends on all tasks. Returns the merged text for the program's standard error,
+  // once all files are durable under their real paths.
+  absl::StatusOr<std::string> CommitFiles();
 
   void DiscardFiles();
 
  private:
-  absl::StatusOr<std::filesystem::path> FindDestination(
-      const std::filesystem::path& task_path) const;
-  absl::StatusOr<OutputFile*> OpenOutput(const std::filesystem::path& path);
-  absl::Status WriteResult(const std::filesystem::path& path,
-                           const absl::StatusOr<std::string>& result);
+  struct File {
+    std::filesystem::path task_path;
+    std::filesystem::path destination;
+    std::unique_ptr<FileMerger> merger;
+    bool has_content = false;
+    UniqueFd lock;
+  };
 
-  const MergePlan plan_;
-  std::map<std::filesystem::path, FileMerger*> active_mergers_;  // Those that have had content.
-  std::string remaining_text_;
+  absl::StatusOr<size_t> FindFileIndex(const std::filesystem::path& task_path) const;
+  absl::Status OpenOutput(File& file);
+  absl::Status WriteResult(const File& file, const absl::StatusOr<std::string>& result);
+
+  MergeOptions options_;
+  bool has_shared_paths_ =
+      false;  // Other jobs of a resident parent can have the same destinations.
+  std::vector<File> files_;
+  std::unique_ptr<FileMerger> log_merger_;  // Can be null.
   absl::Mutex mutex_;
   std::map<std::filesystem::path, OutputFile> outputs_ ABSL_GUARDED_BY(mutex_);
   bool is_discarded_ ABSL_GUARDED_BY(mutex_) = false;

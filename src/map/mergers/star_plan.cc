@@ -7,26 +7,27 @@
 #include <fstream>
 #include <iterator>
 
-#include "map/mergers/alignment_mergers.h"
-#include "map/mergers/junction_merger.h"
 #include "map/mergers/option_values.h"
-#include "map/mergers/star_count_mergers.h"
 
 namespace flockfork {
 namespace {
 
+using Filter = proto::MergePlan::JunctionFilter;
+
 struct FilterOption {
   const char* name;
-  std::vector<uint64_t> JunctionFilter::*field;
+  google::protobuf::RepeatedField<uint64_t>* (Filter::*get_field)();
+  const char* default_values;
   const char* permissive_values;  // With these, every junction passes.
 };
 
 constexpr FilterOption kFilterOptions[] = {
-    {"--outSJfilterCountUniqueMin", &JunctionFilter::min_unique_counts, "1 1 1 1"},
-    {"--outSJfilterCountTotalMin", &JunctionFilter::min_total_counts, "1 1 1 1"},
-    {"--outSJfilterOverhangMin", &JunctionFilter::min_overhangs, "0 0 0 0"},
-    {"--outSJfilterDistToOtherSJmin", &JunctionFilter::min_distances, "0 0 0 0"},
-    {"--outSJfilterIntronMaxVsReadN", &JunctionFilter::max_intron_lengths, "2147483647"},
+    {"--outSJfilterCountUniqueMin", &Filter::mutable_min_unique_counts, "3 1 1 1", "1 1 1 1"},
+    {"--outSJfilterCountTotalMin", &Filter::mutable_min_total_counts, "3 1 1 1", "1 1 1 1"},
+    {"--outSJfilterOverhangMin", &Filter::mutable_min_overhangs, "30 12 12 12", "0 0 0 0"},
+    {"--outSJfilterDistToOtherSJmin", &Filter::mutable_min_distances, "10 0 5 10", "0 0 0 0"},
+    {"--outSJfilterIntronMaxVsReadN", &Filter::mutable_max_intron_lengths, "50000 100000 200000",
+     "2147483647"},
 };
 
 // Formats an option like STAR's @PG line.
@@ -34,13 +35,19 @@ std::string FormatProgramOption(const std::string& name, const std::vector<std::
   return values.empty() ? "" : absl::StrCat("   ", name, " ", absl::StrJoin(values, "   "), "   ");
 }
 
-// Moves the values of `option` from plan.command into `filter`.
-absl::Status ExtractFilterOption(const FilterOption& option, MergePlan& plan,
-                                 JunctionFilter& filter) {
-  std::vector<std::string>& command = plan.command;
-  const std::vector<std::string> values = GetOptionValues(command, option.name);
+void AddHeaderReplacement(std::string text, std::string original_text, proto::MergePlan& plan) {
+  proto::MergePlan::Replacement& replacement = *plan.add_header_replacements();
+  replacement.set_text(std::move(text));
+  replacement.set_original_text(std::move(original_text));
+}
+
+// Moves the `values` of `option` into `plan`, and puts the permissive ones into `arguments`.
+absl::Status ExtractFilterOption(const FilterOption& option, std::vector<std::string> values,
+                                 std::vector<std::string>& arguments, proto::MergePlan& plan) {
   std::vector<std::string> replacement = absl::StrSplit(option.permissive_values, ' ');
-  if (!values.empty()) (filter.*option.field).clear();
+  AddHeaderReplacement(FormatProgramOption(option.name, replacement),
+                       FormatProgramOption(option.name, values), plan);
+  if (values.empty()) values = absl::StrSplit(option.default_values, ' ');
   for (const std::string& value : values) {
     int32_t number = 0;
     if (!absl::SimpleAtoi(value, &number) || values.size() < replacement.size()) {
@@ -48,56 +55,61 @@ absl::Status ExtractFilterOption(const FilterOption& option, MergePlan& plan,
                                                         replacement.size(),
                                                         absl::StrJoin(values, " ")));
     }
-    (filter.*option.field).push_back(number);  // As in STAR, -1 becomes an unreachable limit.
+    // As in STAR, -1 becomes an unreachable limit.
+    (plan.mutable_junction_filter()->*option.get_field)()->Add(number);
   }
-  plan.header_replacements[FormatProgramOption(option.name, replacement)] =
-      FormatProgramOption(option.name, values);
 
-  const std::span<const std::string> original = FindOption(command, option.name);
+  const std::span<const std::string> original = FindOption(arguments, option.name);
   replacement.insert(replacement.begin(), option.name);
-  plan.header_replacements[absl::StrCat(" ", absl::StrJoin(replacement, " "))] =
-      original.empty() ? "" : absl::StrCat(" ", absl::StrJoin(original, " "));
+  AddHeaderReplacement(absl::StrCat(" ", absl::StrJoin(replacement, " ")),
+                       original.empty() ? "" : absl::StrCat(" ", absl::StrJoin(original, " ")),
+                       plan);
   const auto position =
-      original.empty() ? command.end() : command.begin() + (original.data() - command.data());
-  command.insert(command.erase(position, position + std::ssize(original)), replacement.begin(),
-                 replacement.end());
+      original.empty() ? arguments.end() : arguments.begin() + (original.data() - arguments.data());
+  arguments.insert(arguments.erase(position, position + std::ssize(original)), replacement.begin(),
+                   replacement.end());
   return absl::OkStatus();
-}
-
-std::vector<std::string> ReadChromosomeNames(const std::filesystem::path& genome_directory) {
-  std::ifstream file(genome_directory / "chrName.txt");
-  return {std::istream_iterator<std::string>(file), std::istream_iterator<std::string>()};
 }
 
 }  // namespace
 
-absl::Status AddStarMergers(MergePlan& plan) {
-  // Such a file can set the filters and the prefix.
-  if (!FindOption(plan.command, "--parametersFiles").empty()) return absl::OkStatus();
-  if (!plan.collects_files &&
-      std::ranges::count(GetOptionValues(plan.command, "--outSAMtype"), "SortedByCoordinate") > 0) {
-    return absl::InvalidArgumentError(
-        "--outSAMtype BAM SortedByCoordinate would sort each task alone; use flockfork map --sort "
-        "--output Aligned.sortedByCoord.out.bam -- STAR --outStd SAM, without --outSAMtype");
+std::vector<std::string> GetStarOptionValues(const ProcessDescription& star,
+                                             const std::string& name) {
+  std::vector<std::string> values = GetOptionValues(star.arguments, name);
+  if (!values.empty()) return values;
+  for (const std::string& path : GetOptionValues(star.arguments, "--parametersFiles")) {
+    std::ifstream file(star.working_directory / path);
+    for (std::string line; std::getline(file, line);) {
+      const std::vector<std::string> words =
+          absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+      if (!words.empty() && "--" + words[0] == name) values = {words.begin() + 1, words.end()};
+    }
   }
-  JunctionFilter filter;
+  return values;
+}
+
+absl::StatusOr<std::vector<std::string>> DisableJunctionFilters(const ProcessDescription& star,
+                                                                proto::MergePlan& plan) {
+  std::vector<std::string> arguments = star.arguments;
+  for (const std::string& path : GetOptionValues(arguments, "--parametersFiles")) {
+    if (std::error_code error;
+        path != "-" &&
+        (path.starts_with("/dev/fd/") || !is_regular_file(star.working_directory / path, error))) {
+      return absl::InvalidArgumentError("--parametersFiles needs a regular file, not " + path);
+    }
+  }
   for (const FilterOption& option : kFilterOptions) {
-    FF_RETURN_IF_ERROR(ExtractFilterOption(option, plan, filter));
+    FF_RETURN_IF_ERROR(
+        ExtractFilterOption(option, GetStarOptionValues(star, option.name), arguments, plan));
   }
-  const std::string prefix = GetOptionValue(plan.command, "--outFileNamePrefix");
-  plan.file_mergers = {
-      {prefix + "SJ.out.tab",
-       std::make_shared<JunctionMerger>(
-           filter, ReadChromosomeNames(GetOptionValue(plan.command, "--genomeDir", "GenomeDir")))},
-      {prefix + "ReadsPerGene.out.tab", std::make_shared<GeneCountMerger>()},
-      {prefix + "Log.final.out", std::make_shared<StarLogMerger>()},
-      {prefix + "Aligned.out.sam", std::make_shared<SamMerger>()},
-      {prefix + "Aligned.out.bam", std::make_shared<BamMerger>()},
-      {prefix + "Aligned.toTranscriptome.out.bam", std::make_shared<BamMerger>()},
-      {prefix + "Unmapped.out.mate1", std::make_shared<ConcatenationMerger>()},
-      {prefix + "Unmapped.out.mate2", std::make_shared<ConcatenationMerger>()},
-  };
-  return absl::OkStatus();
+  return arguments;
+}
+
+std::vector<std::string> ReadStarChromosomeNames(const ProcessDescription& star) {
+  const std::vector<std::string> paths = GetStarOptionValues(star, "--genomeDir");
+  std::ifstream file(star.working_directory / (paths.empty() ? "GenomeDir" : paths[0]) /
+                     "chrName.txt");
+  return {std::istream_iterator<std::string>(file), std::istream_iterator<std::string>()};
 }
 
 }  // namespace flockfork

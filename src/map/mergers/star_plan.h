@@ -4,7 +4,14 @@
 
 namespace flockfork {
 
-// Adds STAR's mergers to `plan`, and disables the junction filters in plan.command.
-absl::Status AddStarMergers(MergePlan& plan);
+// Returns the values of `name` in the arguments of `star`, or else in its --parametersFiles.
+std::vector<std::string> GetStarOptionValues(const ProcessDescription& star,
+                                             const std::string& name);
+
+// Returns arguments with which every junction passes, and moves the filters into `plan`.
+absl::StatusOr<std::vector<std::string>> DisableJunctionFilters(const ProcessDescription& star,
+                                                                proto::MergePlan& plan);
+
+std::vector<std::string> ReadStarChromosomeNames(const ProcessDescription& star);
 
 }  // namespace flockfork

@@ -79,6 +79,14 @@ bool IsDescriptorLink(const std::filesystem::path& path) {
   return path.native().starts_with("/proc/") && path.parent_path().filename() == "fd";
 }
 
+bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& other_path) {
+  std::error_code error;
+  if (exists(path, error))
+    return is_regular_file(path, error) && equivalent(path, other_path, error);
+  const absl::StatusOr<std::filesystem::path> real_path = ResolveOutputPath(path);
+  return real_path.ok() && real_path == ResolveOutputPath(other_path);
+}
+
 absl::Status DeleteIndexFiles(const std::filesystem::path& path) {
   std::vector<std::string> index_paths;
   for (const char* suffix : {".bai", ".csi", ".sbi", ".tbi", ".gzi", ".fai"}) {

@@ -14,6 +14,9 @@ absl::StatusOr<std::filesystem::path> ResolveOutputPath(const std::filesystem::p
 // Returns whether the canonical `path` has the form /proc/PID/fd/N.
 bool IsDescriptorLink(const std::filesystem::path& path);
 
+// Returns whether both paths name one regular file, which need not exist yet.
+bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& other_path);
+
 // Deletes the files that htslib or htsjdk would use as an index of `path`.
 absl::Status DeleteIndexFiles(const std::filesystem::path& path);
 

@@ -1,5 +1,6 @@
 #include "map/parent/held_program.h"
 
+#include <iostream>
 #include <thread>
 
 #include "base/fd_wait.h"
@@ -21,7 +22,8 @@ constexpr Duration kForkOutcomeTimeout = 10s;
 constexpr Duration kPollInterval = 200ms;
 
 absl::StatusOr<std::string> SelectEncodedPolicy(pid_t pid, const ExpandedCommand& command,
-                                                const ProfileOptions& options) {
+                                                const ProfileOptions& options,
+                                                MergePlanner& planner) {
   const ProcessDescription process = DescribeProcess(pid, command.inputs);
   FF_ASSIGN_OR_RETURN(ProcessPolicy policy, SelectProcessPolicy(process, options));
   if (policy.input_policy == InputPolicy::kProvideRealFile && !command.names_whole_inputs) {
@@ -31,6 +33,10 @@ absl::StatusOr<std::string> SelectEncodedPolicy(pid_t pid, const ExpandedCommand
         " opens the input, but with lanes, a stream or a resident parent, only the process that "
         "--fork-in selects can read it");
   }
+  if (policy.input_policy == InputPolicy::kProvideEmptyFile || MayLeadToFork(process, options)) {
+    FF_ASSIGN_OR_RETURN(policy.replacement_arguments,
+                        planner.SelectReplacementArguments(pid, options));
+  }
   return EncodePolicy(policy);
 }
 
@@ -38,6 +44,7 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(const ProcessDescripti
                                                           const ProfileOptions& options) {
   FF_ASSIGN_OR_RETURN(const ProcessPolicy policy, SelectProcessPolicy(parent, options));
   proto::ProgramDescription program;
+  program.set_working_directory(parent.working_directory.native());
   program.set_has_log_files(!policy.log_file_patterns.empty());
   program.set_batch_base_count(GetBatchBaseCount(parent.executable_name, parent.arguments));
   program.set_is_vouched(IsVouchedCommand(parent, options));
@@ -71,6 +78,7 @@ absl::StatusOr<proto::ProgramDescription> HeldProgram::WaitForForkPoint() {
   FF_ASSIGN_OR_RETURN(
       proto::ProgramDescription program,
       DescribeProgram(DescribeProcess(GetParentPid(), command_.inputs), profile_options_));
+  FF_ASSIGN_OR_RETURN(*program.mutable_merge_plan(), merge_planner_.CreatePlan(GetParentPid()));
   program.set_input_count(command_.inputs.size());
   FF_ASSIGN_OR_RETURN(*program.mutable_output(), process_.ReadOutput(0));
   fork_point_output_bytes_ = program.output().size();
@@ -95,6 +103,7 @@ absl::Status HeldProgram::CheckProgram() {
 }
 
 absl::StatusOr<std::string> HeldProgram::FinishProgram(const SideEffects& effects) {
+  if (!HasWrapper()) std::cerr << effects.log_text;
   FF_RETURN_IF_ERROR(CheckParent().ok() ? ApplySideEffects(effects) : CheckProgram());
   state_.UpdateValue([](State& state) { state.is_parent_released = true; });
   SendOrder({.kind = Order::Kind::kExit});
@@ -152,7 +161,8 @@ absl::Status HeldProgram::ServeConnection(UniqueFd& connection) {
   std::string payload;
   switch (request.operation) {
     case Operation::kGetPolicy: {
-      FF_ASSIGN_OR_RETURN(payload, SelectEncodedPolicy(peer.pid, command_, profile_options_));
+      FF_ASSIGN_OR_RETURN(
+          payload, SelectEncodedPolicy(peer.pid, command_, profile_options_, merge_planner_));
       break;
     }
     case Operation::kAnnounceFork:
@@ -223,6 +233,10 @@ void HeldProgram::SendOrder(const Order& order, const std::string& text) {
 absl::Status HeldProgram::ApplySideEffects(const SideEffects& effects) {
   FF_RETURN_IF_ERROR(
       RenameStaleLogFiles(absl::StrCat("/proc/", GetParentPid(), "/cwd"), effects.log_file_paths));
+  if (HasWrapper() && !effects.log_text.empty()) {  // It can have redirected standard error.
+    SendOrder({.kind = Order::Kind::kWriteLog}, effects.log_text);
+    FF_RETURN_IF_ERROR(WaitForParent(TimePoint::max()));
+  }
   for (const Removal& removal : effects.removals) {
     const Order::Kind kind =
         removal.path.empty() ? Order::Kind::kRemoveSharedSegment : Order::Kind::kRemoveFile;

@@ -7,6 +7,7 @@
 #include "map/parent/command_template.h"
 #include "map/parent/control_socket.h"
 #include "map/parent/job_parent.h"
+#include "map/parent/merge_planner.h"
 #include "map/parent/program_process.h"
 #include "map/profiles/profile_evaluation.h"
 #include "map/shared_state.h"
@@ -17,8 +18,11 @@ namespace flockfork {
 // point. Its threads share ownership of the object, and last as long as the calling process.
 class HeldProgram : public JobParent, public std::enable_shared_from_this<HeldProgram> {
  public:
-  HeldProgram(ExpandedCommand command, ProfileOptions profile_options)
-      : command_(std::move(command)), profile_options_(std::move(profile_options)) {}
+  // `may_collect_files` is as for MergePlanner.
+  HeldProgram(ExpandedCommand command, ProfileOptions profile_options, bool may_collect_files)
+      : command_(std::move(command)),
+        profile_options_(std::move(profile_options)),
+        merge_planner_(may_collect_files) {}
 
   // The calling process must have one thread.
   absl::Status StartProgram(const CommandExecutor& execute);
@@ -61,6 +65,7 @@ class HeldProgram : public JobParent, public std::enable_shared_from_this<HeldPr
   const ExpandedCommand command_;
   const ProfileOptions profile_options_;
   const std::time_t start_time_ = std::time(nullptr);
+  MergePlanner merge_planner_;
   ControlSocket socket_;
   ProgramProcess process_;
   UniqueFd parent_stdout_read_end_;

@@ -13,6 +13,7 @@ namespace flockfork {
 struct SideEffects {
   std::set<Removal> removals;
   std::set<std::string> log_file_paths;
+  std::string log_text;  // For standard error.
 };
 
 // The program that a job forks: its own, or a resident parent. CheckProgram and KillProgram concern

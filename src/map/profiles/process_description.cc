@@ -45,6 +45,16 @@ ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs)
   return process;
 }
 
+bool IsScript(const ProcessDescription& process) {
+  // The script's path can follow one argument of its #! line. The kernel truncates command_name.
+  const std::span arguments(process.arguments);
+  return std::ranges::any_of(arguments.first(std::min<size_t>(2, arguments.size())),
+                             [&process](const std::filesystem::path& path) {
+                               return path.filename().native().starts_with(process.command_name) &&
+                                      !process.arguments[0].starts_with("--");
+                             });
+}
+
 std::vector<std::string> SplitArgumentLists(std::span<const std::string> arguments) {
   std::vector<std::string> items;
   for (const std::string& argument : arguments) {

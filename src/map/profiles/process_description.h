@@ -22,6 +22,9 @@ struct ProcessDescription {
 // Leaves empty what procfs does not reveal. No profile vouches for such a process.
 ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs);
 
+// Returns whether `process` is the interpreter of a script that has its command_name.
+bool IsScript(const ProcessDescription& process);
+
 // Splits `arguments` at the separators of --option=VALUE and of lists such as a.fq,b.fq.
 std::vector<std::string> SplitArgumentLists(std::span<const std::string> arguments);
 

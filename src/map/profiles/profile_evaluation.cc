@@ -125,6 +125,13 @@ absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& proc
   return policy;
 }
 
+bool MayLeadToFork(const ProcessDescription& process, const ProfileOptions& options) {
+  const std::string& pattern = options.process_pattern;
+  return pattern.empty() || MatchesProcess(pattern, process) ||
+         MatchesGlob(pattern, process.command_name + "-align-s") ||
+         MatchesGlob(pattern, process.command_name + "-align-l");
+}
+
 bool IsVouchedCommand(const ProcessDescription& process, const ProfileOptions& options) {
   const ProgramProfile profile = FindProfile(process, options);
   // A script can have any name.

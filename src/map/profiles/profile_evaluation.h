@@ -36,6 +36,10 @@ bool MaySelectDecoderBySuffix(std::span<const std::string> command, const std::s
 absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& process,
                                                   const ProfileOptions& options);
 
+// Returns whether --fork-in permits `process` or, for bowtie2 and hisat2, the aligner that it
+// starts.
+bool MayLeadToFork(const ProcessDescription& process, const ProfileOptions& options);
+
 // Returns whether a profile vouches for the executable and for every argument of `process`.
 bool IsVouchedCommand(const ProcessDescription& process, const ProfileOptions& options);
 

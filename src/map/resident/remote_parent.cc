@@ -24,6 +24,7 @@ absl::StatusOr<std::string> RemoteParent::ForkProgram(const map_protocol::ForkOr
 }
 
 absl::StatusOr<std::string> RemoteParent::FinishProgram(const SideEffects& effects) {
+  std::cerr << effects.log_text;
   if (effects.log_file_paths.empty()) return "";
   proto::ParentCall call;
   for (const std::string& path : effects.log_file_paths) {

@@ -27,7 +27,8 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
  public:
   ResidentParent(const ResidentParentOptions& options, ExpandedCommand command)
       : listener_(options.admin_socket_path, options.name, absl::StrJoin(options.command, " ")),
-        program_(std::make_shared<HeldProgram>(std::move(command), options.profile_options)) {}
+        program_(std::make_shared<HeldProgram>(std::move(command), options.profile_options,
+                                               /*may_collect_files=*/true)) {}
 
   absl::Status ServeJobs(const CommandExecutor& execute) {
     FF_RETURN_IF_ERROR(listener_.ClaimName());
@@ -63,17 +64,13 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
 
   absl::Status LoadProgram() {
     FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, program_->WaitForForkPoint());
-    std::error_code error;
-    program.set_working_directory(
-        std::filesystem::read_symlink(absl::StrCat("/proc/", program_->GetParentPid(), "/cwd"),
-                                      error)
-            .native());
-    if (error) return absl::ErrnoToStatus(error.value(), "cannot read the working directory");
+    program.set_is_resident(true);
     if (constexpr size_t kMaxBytes = kMaxParentResponseBytes - 64;
         program.ByteSizeLong() > kMaxBytes) {
-      return absl::OutOfRangeError(absl::StrFormat(
-          "the program wrote %d bytes before its fork point; a resident parent's limit is %d MiB",
-          program.output().size(), kMaxBytes >> 20));
+      return absl::OutOfRangeError(
+          absl::StrFormat("the program's output before its fork point and its merge plan have %d "
+                          "bytes; a resident parent's limit is %d MiB",
+                          program.ByteSizeLong(), kMaxBytes >> 20));
     }
     FF_RETURN_IF_ERROR(loaded_files_.FinishLog());
     state_.UpdateValue([&](State& state) { state.description = program.SerializeAsString(); });

@@ -55,6 +55,9 @@ absl::StatusOr<ff_cluster*> ForkOnRequest(const ShimConfig& config) {
       case Order::Kind::kRemoveSharedSegment:
         RemoveSharedSegment(static_cast<int>(order.removal_id));
         break;
+      case Order::Kind::kWriteLog:
+        dprintf(STDERR_FILENO, "%s", payload.c_str() + sizeof order);
+        break;
       case Order::Kind::kExit:
         RemoveScheduledFiles();
         WaitForSnapshotDetachment();

@@ -59,6 +59,11 @@ void CallShim(Function function) {
   errno = saved_errno;
 }
 
+// The env of a script's #! line opens no file, and only it has the script's name.
+[[gnu::constructor]] void CreateShim() {
+  CallShim([](Shim&) {});
+}
+
 std::optional<int> InterceptOpen(int directory_fd, const char* path, int flags) {
   std::optional<int> fd;
   if (path != nullptr) {

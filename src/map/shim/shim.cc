@@ -19,6 +19,7 @@
 #include "map/shim/output_guard.h"
 #include "map/shim/pipe_guard.h"
 #include "map/shim/private_heap.h"
+#include "map/shim/process_restart.h"
 #include "map/shim/shared_segments.h"
 #include "map/worker/worker.h"
 
@@ -45,8 +46,8 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   const bool has_input = std::ranges::any_of(config_.inputs, [&](const ShimInput& input) {
     return absl::StrContains(command_line, input.argument);
   });
-  // Asking now lets the command refuse the arguments before the index is loaded. After a failure,
-  // OpenInput asks again.
+  // Asking now lets the command refuse or replace the arguments before the index is loaded. After a
+  // failure, OpenInput asks again.
   if (has_input && clone_pid_ == 0) FetchPolicy().IgnoreError();
 }
 
@@ -56,6 +57,9 @@ absl::Status Shim::FetchPolicy() {
                       map_protocol::CallCommand(
                           config_.socket_path, {.operation = map_protocol::Operation::kGetPolicy}));
   policy_ = DecodePolicy(payload);
+  if (!policy_.replacement_arguments.empty()) {
+    ReportFailureAndExit(RestartProcess(policy_.replacement_arguments));
+  }
   has_policy_ = true;
   return absl::OkStatus();
 }

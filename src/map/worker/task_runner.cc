@@ -72,6 +72,8 @@ class TaskExecution {
     FF_ASSIGN_OR_RETURN(
         std::vector<TaskFile> files,
         file_system_.ReadFiles(task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes()));
+    FF_ASSIGN_OR_RETURN(std::vector<TaskFile> read_files, encoder_process_.ReadExtractedFiles());
+    std::ranges::move(read_files, std::back_inserter(files));
     const std::string_view output =
         encoder_.FinishOutput(removals_, std::move(files), log_tail_, usage_);
     const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());

@@ -28,11 +28,42 @@ absl::Status ReadStandardInput(const OutputMerger::Writer& consume_text) {
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::string> ReadWholeInput() {
+  std::string input;
+  FF_RETURN_IF_ERROR(ReadStandardInput([&input](std::string_view text) {
+    input += text;
+    return absl::OkStatus();
+  }));
+  return input;
+}
+
+// Returns the task's output without the extracted reads, which go to kExtractedFilesFd.
+absl::StatusOr<std::string> ReadTaskText(const ReadExtraction& extraction) {
+  FF_ASSIGN_OR_RETURN(std::string input, ReadWholeInput());
+  if (!extraction.IsEnabled()) return input;
+  FF_ASSIGN_OR_RETURN(ExtractedReads reads, ExtractReads(extraction, input));
+  TaskOutputEncoder encoder;
+  std::vector<TaskFile> files;
+  for (const auto& [path, content] : reads.contents_by_path) {
+    encoder.AppendText(content);
+    files.push_back({path, std::string(encoder.FinishOutput({}))});
+    encoder.StartOutput();
+  }
+  const std::string_view bytes = encoder.FinishOutput({}, std::move(files));
+  FF_RETURN_IF_ERROR(WriteFully(kExtractedFilesFd, std::as_bytes(std::span(bytes))));
+  return std::move(reads.sam);
+}
+
 absl::Status EncodeSam(const EncodingRequest& request, std::string_view parent_text,
                        RunWriter* run_writer, BGZF* output) {
   SamEncoder encoder(request, output, run_writer);
   FF_RETURN_IF_ERROR(encoder.AppendText(parent_text));
-  FF_RETURN_IF_ERROR(ReadStandardInput(std::bind_front(&SamEncoder::AppendText, &encoder)));
+  if (request.read_extraction.IsEnabled()) {
+    FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request.read_extraction));
+    FF_RETURN_IF_ERROR(encoder.AppendText(task_text));
+  } else {
+    FF_RETURN_IF_ERROR(ReadStandardInput(std::bind_front(&SamEncoder::AppendText, &encoder)));
+  }
   return encoder.FinishText();
 }
 
@@ -53,11 +84,7 @@ absl::Status EncodeText(const EncodingRequest& request, std::string_view parent_
   // An empty task represents all earlier ones.
   if (!request.is_first_task) FF_RETURN_IF_ERROR(merger.AppendTaskOutput(""));
   is_discarding = false;
-  std::string task_text;
-  FF_RETURN_IF_ERROR(ReadStandardInput([&task_text](std::string_view text) {
-    task_text += text;
-    return absl::OkStatus();
-  }));
+  FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request.read_extraction));
   return merger.AppendTaskOutput(task_text);
 }
 

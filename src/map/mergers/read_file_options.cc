@@ -1,0 +1,74 @@
+#include "map/mergers/read_file_options.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "map/formats/read_extraction.h"
+#include "map/mergers/option_values.h"
+
+namespace flockfork {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kProperPairFlag = 0x2;
+constexpr uint32_t kFirstMateFlag = 0x40;
+constexpr uint32_t kSecondMateFlag = 0x80;
+constexpr uint32_t kSecondaryFlag = 0x100;
+
+fs::path FormatMatePath(fs::path path, const std::string& mate_number) {
+  std::string name = path.filename();
+  if (absl::StrReplaceAll({{"%", mate_number}}, &name) == 0) {
+    name.insert(std::min(name.rfind('.'), name.size()), "." + mate_number);
+  }
+  return path.replace_filename(name);
+}
+
+void AddReadFiles(const std::string& option, const fs::path& path, proto::MergePlan& plan) {
+  const auto add_file = [&](const fs::path& file_path, uint32_t flag_mask, uint32_t flags) {
+    proto::MergePlan::ReadFile& file = *plan.add_read_files();
+    file.set_path(file_path.native());
+    file.set_flag_mask(flag_mask | kFirstMateFlag | kSecondMateFlag | kSecondaryFlag);
+    file.set_flags(flags);
+    file.set_is_compressed(option.ends_with("-gz"));
+  };
+  const bool is_aligned = option.starts_with("--al");
+  if (option.find("-conc") == std::string::npos) {
+    return add_file(path, kUnalignedFlag, is_aligned ? 0 : kUnalignedFlag);
+  }
+  for (const auto& [number, flag] : {std::pair{"1", kFirstMateFlag}, {"2", kSecondMateFlag}}) {
+    add_file(FormatMatePath(path, number), kProperPairFlag,
+             flag | (is_aligned ? kProperPairFlag : 0));
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<std::string>> TakeReadFileOptions(const ProcessDescription& wrapper,
+                                                             proto::MergePlan& plan) {
+  std::vector<std::string> arguments = wrapper.arguments;
+  // Only standard output is filtered. The wrapper's own filter is refused at the fork point.
+  if (std::ranges::any_of(arguments, [](const std::string& argument) {
+        return argument.starts_with("-S") || argument.starts_with("--output");
+      })) {
+    return arguments;
+  }
+  for (const char* option : {"--un", "--al", "--un-conc", "--al-conc", "--un-gz", "--al-gz",
+                             "--un-conc-gz", "--al-conc-gz"}) {
+    const std::string path = GetOptionValue(arguments, option);
+    std::error_code error;
+    if (path.empty() || is_directory(wrapper.working_directory / path, error)) continue;
+    if (path.starts_with("/dev/fd/") || path.starts_with("/proc/")) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          option, " ", path, " names a descriptor of the program; use a file or a FIFO"));
+    }
+    AddReadFiles(option, path, plan);
+    const auto position =
+        arguments.begin() + (FindOption(arguments, option).data() - arguments.data());
+    arguments.erase(position, position + (*position == option ? 2 : 1));
+  }
+  plan.set_omits_unaligned_records(std::erase(arguments, "--no-unal") > 0);
+  if (arguments != wrapper.arguments) arguments.emplace_back("--passthrough");
+  return arguments;
+}
+
+}  // namespace flockfork

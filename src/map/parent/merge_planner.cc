@@ -1,0 +1,48 @@
+#include "map/parent/merge_planner.h"
+
+#include "base/procfs.h"
+#include "map/mergers/merge_plan.h"
+
+namespace flockfork {
+namespace {
+
+// Only the first rewrite of STAR's arguments has seen the user's filters.
+void AppendRewrite(const proto::MergePlan& rewrite, proto::MergePlan& plan) {
+  if (!plan.has_junction_filter()) plan.MergeFrom(rewrite);
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<std::string>> MergePlanner::SelectReplacementArguments(
+    pid_t pid, const ProfileOptions& options) {
+  const ProcessDescription process = DescribeProcess(pid, /*inputs=*/{});
+  if (const std::string reason = DescribeUnmergeableOption(process);
+      !reason.empty() && !may_collect_files_) {
+    return absl::InvalidArgumentError(reason);
+  }
+  proto::MergePlan rewrite;
+  FF_ASSIGN_OR_RETURN(std::vector<std::string> arguments, RewriteArguments(process, rewrite));
+  arguments.insert(arguments.begin(), process.command_name);
+  arguments = RemoveDecompressionOptions(std::move(arguments), options);
+  arguments.erase(arguments.begin());
+  const absl::MutexLock lock(&mutex_);
+  AppendRewrite(rewrite, rewrites_[pid]);
+  if (arguments == process.arguments) arguments.clear();
+  return arguments;
+}
+
+absl::StatusOr<proto::MergePlan> MergePlanner::CreatePlan(pid_t pid) {
+  std::vector<pid_t> lineage{pid};  // The oldest ancestor first.
+  while (lineage[0] != 0 && lineage[0] != getpid()) {
+    const std::string status_text = ReadProcFile(lineage[0], "status").value_or("");
+    lineage.insert(lineage.begin(),
+                   static_cast<pid_t>(ParseNumber(FindField(status_text, "PPid"))));
+  }
+  proto::MergePlan plan;
+  const absl::MutexLock lock(&mutex_);
+  for (const pid_t ancestor_pid : lineage) AppendRewrite(rewrites_[ancestor_pid], plan);
+  FF_RETURN_IF_ERROR(AddMergedFiles(DescribeProcess(pid, /*inputs=*/{}), plan));
+  return plan;
+}
+
+}  // namespace flockfork
