@@ -35,7 +35,14 @@ only has to ignore them.
 A resident parent does not know whether a job will collect files. The request is therefore a prefix of each task, and a file that is
 open at the fork point is always saved in the parent's memory. Its refusal moved from the fork point to the first task.
 
-## Not solved
+## Listings
 
-A listing of a directory of the host lacks the run's new entries, because `getdents` also writes into the guest.
-A substitute directory of symbolic links would give wrong entry types.
+A listing of a host's directory first lacked the run's new entries, so `cat part*` lost data without an error.
+
+| Option | Result |
+|---|---|
+| Answer `getdents` in the daemon | It writes into the guest, like `stat` |
+| A substitute directory of symbolic links | Wrong entry types |
+| **The shim's `readdir` appends the private entries** | Chosen. `glob`, `scandir` and `nftw`, which STAR uses for its cleanup, call glibc's internal `readdir` and are rebuilt on the shim's |
+
+The shim marks the directories that it merges with a status flag. `getdents` on an unmarked one fails the job if it would miss an entry.

@@ -4,6 +4,11 @@
 // journal/map-file-collection.md has the alternatives.
 #pragma once
 
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
 #include <cstdint>
 
 #include "flockfork.h"
@@ -16,6 +21,19 @@ namespace flockfork::file_delegation {
 // access(2) with this invalid mode succeeds only after ff_delegate_file_output.
 inline constexpr uint32_t kProbeMode = 0x46460000;
 
+// Async-signal-safe, and preserves errno.
+inline bool IsDelegating() {
+  const int saved_errno = errno;
+  const bool is_delegating = syscall(SYS_access, "", kProbeMode) == 0;
+  errno = saved_errno;
+  return is_delegating;
+}
+
+// A flag that open(2) ignores. The delegate opens its own entry, whatever the host has at the path.
+inline constexpr int kOpenPrivateFlag = 1 << 30;
+// The status flag of an open directory whose reader also lists the delegate's entries.
+inline constexpr int kMergedListingFlag = O_APPEND;
+
 enum class Kind : uint16_t {
   kOpen,
   kCreateDirectory,
@@ -24,6 +42,7 @@ enum class Kind : uint16_t {
   kRemove,
   kTruncate,
   kReadLink,
+  kListDirectory,   // getdents without kMergedListingFlag.
   kAccessMetadata,  // A call such as access or chmod, for which the result 0 suffices.
 };
 

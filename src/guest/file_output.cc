@@ -78,6 +78,8 @@ constexpr sock_filter kDelegationFilter[] = {
     SkipUnless(BPF_JEQ, SYS_faccessat), kNotify,
     SkipUnless(BPF_JEQ, SYS_faccessat2), kNotify,
     SkipUnless(BPF_JEQ, SYS_utimensat), kNotify,
+    SkipUnless(BPF_JEQ, SYS_getdents), kNotify,
+    SkipUnless(BPF_JEQ, SYS_getdents64), kNotify,
 };
 // clang-format on
 

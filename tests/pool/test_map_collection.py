@@ -12,6 +12,7 @@ from map_jobs import CLONE_COUNT, MapJob, generate_reads, get_aligner_command
 
 READS = generate_reads()[:1]
 OPTION = "--collect-directory=collected"
+CTYPES_SETUP = "import ctypes; libc = ctypes.CDLL(None); buffer = ctypes.create_string_buffer(999)"
 JOB_FILE_NAMES = {"collected", "output", "reads1", "report.json"}
 
 
@@ -70,6 +71,26 @@ def test_files_of_each_task_are_collected(shared_pool, tmp_path, statement):
     assert_files_equal_standalone_runs(job, ["result"])
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "assert [name for name in os.listdir() if 'res' in name] == ['result']\n"
+        "assert any(entry.name == 'result' and entry.is_file() for entry in os.scandir())\n"
+        "fd = os.open('.', os.O_RDONLY); assert os.listdir(fd) == os.listdir(fd) == os.listdir()\n"
+        "assert libc.glob(b'res*', 0, None, buffer) == 0\n"
+        "assert libc.scandir(b'.', buffer, None, libc.alphasort) == len(os.listdir()) + 2\n"
+        "visit = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(b'./result'.__eq__)\n"
+        "assert libc.nftw(b'.', visit, 8, 1) == 1",
+        format_shell_call("test $(ls | grep res),$(echo res*),$(find . -maxdepth 1 -name 'res*')"
+                          " = result,result,./result"),
+    ],
+)
+def test_listings_contain_the_files_of_the_task(shared_pool, tmp_path, statement):
+    job = create_job(tmp_path, f"open('result', 'w').write(names)\n{statement}", CTYPES_SETUP)
+    job.run_map(shared_pool, OPTION)
+    assert_files_equal_standalone_runs(job, ["result"])
+
+
 @pytest.mark.parametrize("mode", ["w", "a"])
 def test_resident_parent_with_file_open_at_fork_point(shared_pool, tmp_path, mode):
     setup = f"file = open('result', '{mode}'); file.write('a'); file.flush(); file.write('b')"
@@ -117,6 +138,11 @@ if os.path.exists('collected') and not os.path.lexists(marker := names.split('/'
         ([], "open('result', 'w')", "--collect-directory DIR"),
         ([OPTION], "os.mkdir('a'); open('a/result', 'w'); open('result', 'w')", "same base name"),
         ([OPTION], "open('result', 'w'); assert '@read1199/1' not in names", "AssertionError"),
+        (
+            [OPTION],
+            f"{CTYPES_SETUP}; open('result', 'w'); libc.getdents64(os.open('.', 0), buffer, 999)",
+            "would miss the files",
+        ),
     ],
 )
 def test_failed_job_leaves_no_files(shared_pool, tmp_path, options, statement, expected_text):
@@ -194,7 +220,8 @@ def test_star_sorted_bam_of_each_task(shared_pool, tmp_path, index_directory):
     command = f"STAR --genomeDir {index_directory}/star {options} --readFilesIn {{}}".split()
     MapJob(tmp_path, command, READS).run_map(shared_pool, OPTION, "--allow-split-dependence")
     count_command = ["samtools", "view", "--count", "--exclude-flags=SECONDARY"]
-    counts = [subprocess.check_output([*count_command, path]) for path in tmp_path.glob("coll*/*/*")]
+    paths = tmp_path.glob("collected/*/*")
+    counts = [subprocess.check_output([*count_command, path]) for path in paths]
     assert len(counts) > 1 and sum(map(int, counts)) == len(READS[0])
 
 

@@ -55,6 +55,19 @@ std::string MakePortablePath(const std::string& path, const std::string& resolve
   return absl::StrCat(".", portable_path.substr(working_directory.size()));
 }
 
+// Returns InvalidArgument if the kernel's result is right.
+absl::StatusOr<FileOperation> DecodeListing(pid_t tid, int fd) {
+  const absl::StatusOr<std::string> path = ReadProcLink(tid, absl::StrCat("fd/", fd));
+  if (absl::IsNotFound(path.status())) return absl::InvalidArgumentError("no directory");
+  FF_RETURN_IF_ERROR(path.status());
+  FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(tid, absl::StrCat("fdinfo/", fd)));
+  if ((ParseNumber(FindField(text, "flags"), /*base=*/8) & file_delegation::kMergedListingFlag) !=
+      0) {
+    return absl::InvalidArgumentError("the caller merges the listings");
+  }
+  return FileOperation{Kind::kListDirectory, *path};
+}
+
 absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& call,
                                               const std::string& working_directory) {
   const auto& arguments = call.args;
@@ -113,6 +126,9 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
       return decode(Kind::kTruncate, AT_FDCWD, arguments[0], arguments[1]);
     case SYS_readlink:
       return decode(Kind::kReadLink, AT_FDCWD, arguments[0]);
+    case SYS_getdents:
+    case SYS_getdents64:
+      return DecodeListing(tid, static_cast<int>(arguments[0]));
     case SYS_access:
     case SYS_chmod:
     case SYS_listxattr:

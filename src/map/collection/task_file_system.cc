@@ -26,11 +26,24 @@ struct TaskPath {
            !(is_directory(private_path, error) && is_directory(host_path, error));
   }
 
+  // Returns whether the host's directory lacks an entry that the task has created in it.
+  bool HasUnlistedEntry() const {
+    std::error_code error;
+    return is_directory(host_path, error) &&
+           std::ranges::any_of(
+               fs::directory_iterator(private_path, error),
+               [&](const fs::path& path) { return !exists(host_path / path.filename(), error); });
+  }
+
   fs::path host_path;
   fs::path private_path;
 };
 
 int GetErrorNumber(int result) { return result < 0 ? errno : 0; }
+
+bool IgnoresHostEntry(const Request& request) {
+  return request.kind == Kind::kOpen && (request.flags & file_delegation::kOpenPrivateFlag) != 0;
+}
 
 int CopyTree(const fs::path& source, const fs::path& destination, bool removes_source) {
   std::error_code error;
@@ -61,7 +74,8 @@ int RenameOrLink(const Request& request, const TaskPath& source, const TaskPath&
 // Returns the reply. `result_fd` is set by a successful open.
 int ExecuteOperation(const Request& request, const TaskPath& path, UniqueFd& result_fd) {
   const auto flags = static_cast<int>(request.flags);
-  if (!path.IsPrivate()) {
+  if (request.kind == Kind::kListDirectory) return kExecuteInKernel;
+  if (!path.IsPrivate() && !IgnoresHostEntry(request)) {
     std::error_code error;
     if (!request.creates_output || is_directory(path.host_path, error)) return kExecuteInKernel;
     const bool keeps_content = request.kind != Kind::kOpen || (flags & O_TRUNC) == 0;
@@ -130,6 +144,12 @@ absl::Status TaskFileSystem::ServeRequest() {
     return TaskPath{path, GetPrivatePath(path)};
   };
   const TaskPath path = make_path(text.substr(0, request.path_bytes));
+  if (request.kind == Kind::kListDirectory && path.HasUnlistedEntry()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "the program lists %s without glibc's readdir, and would miss the files that its task has "
+        "written there; write them to a directory that the task creates",
+        path.host_path.native()));
+  }
   if (std::error_code ignored_error; request.creates_output) {
     if (is_fifo(path.host_path, ignored_error)) {
       return absl::FailedPreconditionError(absl::StrFormat(
@@ -139,7 +159,8 @@ absl::Status TaskFileSystem::ServeRequest() {
     }
     const bool discards_content = request.kind == Kind::kRename ||
                                   (request.kind == Kind::kOpen && (request.flags & O_TRUNC) != 0);
-    if (discards_content && !path.IsPrivate() && is_regular_file(path.host_path, ignored_error)) {
+    if (discards_content && !IgnoresHostEntry(request) && !path.IsPrivate() &&
+        is_regular_file(path.host_path, ignored_error)) {
       replaced_paths_.insert(path.host_path);
     }
     // The parent's host may have a directory that this host lacks.

@@ -1,9 +1,11 @@
 #include "map/shim/inherited_files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <map>
 
+#include "base/file_delegation.h"
 #include "base/text_file.h"
 #include "map/shim/descriptors.h"
 
@@ -47,8 +49,10 @@ std::vector<std::string> ListDetachedFiles() {
 
 absl::Status ReopenDetachedFiles() {
   for (const auto& [path, file] : GetFilesByPath()) {
-    // A first open with O_TRUNC would mark the parent's file as stale.
-    const UniqueFd private_copy(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+    // The host's file must be neither copied nor marked as stale.
+    const UniqueFd private_copy(
+        open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | file_delegation::kOpenPrivateFlag,
+             DEFFILEMODE));
     FF_RETURN_IF_ERROR(WriteTextFile(path, file.content));
     for (const auto& [flags_and_offset, fds] : file.fds_by_flags_and_offset) {
       const UniqueFd new_fd(open(path.c_str(), flags_and_offset.first | O_CLOEXEC));

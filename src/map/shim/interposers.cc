@@ -1,7 +1,6 @@
 // The libc functions that the shim replaces. Each has a C++ name and libc's name as its symbol, so
 // that it does not collide with the fortified inline definitions in libc's headers.
 
-#include <dlfcn.h>
 #include <fcntl.h>
 
 #include <cstdarg>
@@ -42,11 +41,6 @@ ssize_t InterposeCheckedRead(int fd, void* buffer, size_t size, size_t capacity)
     FF_EXPORT_AS("__read_chk");
 
 namespace {
-
-template <typename Function>
-Function* FindNextDefinition(const char* name) {
-  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
-}
 
 // Calls `function` with the shim, unless the caller is the shim itself. Preserves errno.
 template <typename Function>

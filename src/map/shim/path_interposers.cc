@@ -32,7 +32,7 @@ namespace {
 UniqueFd OpenPathIfCollecting(int directory_fd, const char* path, int at_flags) {
   const int saved_errno = errno;
   UniqueFd fd;
-  if (syscall(SYS_access, "", file_delegation::kProbeMode) == 0) {
+  if (file_delegation::IsDelegating()) {
     const int flags = O_PATH | O_CLOEXEC | ((at_flags & AT_SYMLINK_NOFOLLOW) != 0 ? O_NOFOLLOW : 0);
     fd.Reset(static_cast<int>(TEMP_FAILURE_RETRY(syscall(SYS_openat, directory_fd, path, flags))));
   }
