@@ -17,11 +17,28 @@ neighbor in another task excludes.
 | Derive the junctions from the SAM records | Not built. It parses all output on the submitting host, needs the motifs, and fails with `--outSAMtype None` |
 | Disable the filters in STAR's arguments, and apply them to the sums | Chosen. The file equals a plain run's with three sets of filters in `test_map_mergers.py` |
 
-The arguments must change before STAR starts, so the mergers are selected by the command and not by the forked
-process, as profiles are. That is why scripts and resident parents get none. STAR writes its SAM header before the fork
+STAR writes its SAM header before the fork
 point, so the command can restore the user's arguments in the header of standard output.
 
 A first job's merged `SJ.out.tab`, given to a second job, reproduces the records of `--twopassMode Basic`.
+
+## Scripts and resident parents
+
+The first version selected the mergers by the command's first word, because the arguments must change before STAR starts.
+Behind `sh -c` or `--parent`, STAR then exited with status 0 and without junctions or counts.
+
+| Option | Outcome |
+|---|---|
+| Search the command for the aligner's name | Not built. It cannot see into a script file |
+| Interpose `execve` | Not built. `system` and `posix_spawn` call it inside glibc |
+| The shim asks for its process's arguments at the start, and executes it again if they differ | Chosen. Only a process that gets the input asks, so a script's other runs of STAR keep their filters |
+
+The plan combines the rewrites of the forked process and its ancestors. It contains the chromosome names and the taxonomy's
+tree, since the submitting host of a resident parent may lack the index.
+
+All jobs of a resident parent have the same arguments. A default prefix from the name of `--output` would separate them,
+but pipelines expect a plain run's names, and `--output /dev/null` has none. Refusing an existing file would fail the second
+sample of a user who reads only the SAM output. So an earlier file is renamed, and only a concurrent writer is refused.
 
 ## kraken2's report
 
@@ -38,8 +55,8 @@ counts. Exact values would need every alignment on the submitting host.
 ## Unaligned reads
 
 The wrapper scripts of bowtie2 and hisat2 implement `--un` as a filter behind `--passthrough`. They stay on the parent's
-host and never see a task's output, so the command applies that filter. This excludes output that the clones' hosts
-encode. Moving the filter into the encoder would lift that limit.
+host and never see a task's output, so `flockfork-encode` applies that filter on the clones' hosts. At first the command
+did, which excluded BAM output and compressed all extracted reads on the submitting host.
 
 The mergers' CPU time is not measured. They run on one thread at a time, and `ReadsPerGene.out.tab` costs one line for
 each gene and task.

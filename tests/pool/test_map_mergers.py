@@ -65,7 +65,9 @@ def run_job(request, shared_pool):
         if request.param == "script":
             job = dataclasses.replace(job, command=["sh", "-c", shlex.join(job.command) + " && :"])
         context = contextlib.nullcontext(job.format_arguments())
-        with serve_parent(shared_pool, job) if request.param == "resident" else context as arguments:
+        if request.param == "resident":
+            context = serve_parent(shared_pool, job)
+        with context as arguments:
             arguments[arguments.index("--output=output")] = f"--output={output}"
             return shared_pool.run_command("map", *options, *arguments[1:], cwd=job.directory)
 
