@@ -34,11 +34,21 @@ def _run_pool(
             local_pool.stop_pool()
 
 
+def _provide_pool_factory() -> Iterator[Callable[..., LocalPool]]:
+    with contextlib.ExitStack() as stack:
+        yield lambda host_count, **options: stack.enter_context(_run_pool(host_count, **options))
+
+
 @pytest.fixture
 def create_pool() -> Iterator[Callable[..., LocalPool]]:
     """A function with the arguments of LocalPool.start_pool. Its pools end with the test."""
-    with contextlib.ExitStack() as stack:
-        yield lambda host_count, **options: stack.enter_context(_run_pool(host_count, **options))
+    yield from _provide_pool_factory()
+
+
+@pytest.fixture(scope="module")
+def create_module_pool() -> Iterator[Callable[..., LocalPool]]:
+    """Like create_pool, for pools that end with the module."""
+    yield from _provide_pool_factory()
 
 
 @pytest.fixture(scope="session")

@@ -16,6 +16,7 @@
 #include "store/fork_catalog.h"
 #include "store/host_catalog.h"
 #include "store/job_catalog.h"
+#include "store/queue_store.h"
 
 namespace flockfork {
 namespace {
@@ -91,7 +92,10 @@ absl::Status AdminSession::RunOperation() {
     case Request::INSPECT_FORK: {
       FF_ASSIGN_OR_RETURN(ForkState state, ReadFork());
       AddLiveUsage(context_.channels, request_.live_usage_count(), state);
-      return SendFork(state);
+      if (state.record.phase() != proto::ForkRecord::QUEUED) return SendFork(state);
+      FF_ASSIGN_OR_RETURN(const std::string wait_reason,
+                          QueueStore(context_.etcd).DescribeWait(state.record, GetEtcdDeadline()));
+      return SendFork(state, wait_reason);
     }
     case Request::WATCH_FORK:
       return FollowFork([this](const ForkState& state) -> absl::StatusOr<bool> {
@@ -197,17 +201,22 @@ absl::Status AdminSession::SendHosts() {
 }
 
 absl::Status AdminSession::SendForks() {
-  FF_ASSIGN_OR_RETURN(auto summaries, ForkCatalog(context_.etcd).ListSummaries(GetEtcdDeadline()));
+  ForkCatalog catalog(context_.etcd);
+  // First, so that a fork which ends in between has a final summary.
+  FF_ASSIGN_OR_RETURN(const auto active_forks, catalog.ReadActiveForks(GetEtcdDeadline()));
+  std::map<std::string, const ForkState*> states;
+  for (const ForkState& state : active_forks) states[state.record.fork_id()] = &state;
+  FF_ASSIGN_OR_RETURN(auto summaries, catalog.ListSummaries(GetEtcdDeadline()));
   proto::AdminResponse response;
   for (proto::ForkSummary& summary : summaries) {
     if (!peer_.MayAccess(summary.owner_uid()) || summary.phase() == proto::ForkRecord::PREPARING ||
         summary.phase() == proto::ForkRecord::ABORTED) {
       continue;
     }
-    if (summary.state() == proto::ForkSummary::RUNNING) {
-      const auto state = store_.ReadFork(summary.fork_id(), GetEtcdDeadline());
-      if (absl::IsNotFound(state.status())) continue;
-      FF_RETURN_IF_ERROR(state.status());
+    if (const ForkState* state = states[summary.fork_id()];
+        state != nullptr && summary.state() == proto::ForkSummary::RUNNING) {
+      // Its entry has left the queue with the lease of its host.
+      if (summary.phase() == proto::ForkRecord::QUEUED && !state->has_coordinator) continue;
       summary.set_state(state->GetOverallState());
     }
     *response.add_forks() = std::move(summary);
@@ -215,10 +224,11 @@ absl::Status AdminSession::SendForks() {
   return SendFrame(connection_fd_, response);
 }
 
-absl::Status AdminSession::SendFork(const ForkState& state) const {
+absl::Status AdminSession::SendFork(const ForkState& state, const std::string& wait_reason) const {
   proto::AdminResponse response;
   proto::ForkDetails& fork = *response.mutable_fork();
   fork.set_state(state.GetOverallState());
+  fork.set_wait_reason(wait_reason);
   *fork.mutable_record() = state.record;
   fork.mutable_members()->Assign(state.members.begin(), state.members.end());
   return SendFrame(connection_fd_, response);

@@ -40,7 +40,7 @@ class AdminSession {
 
   absl::Status SendHosts();
   absl::Status SendForks();
-  absl::Status SendFork(const ForkState& state) const;
+  absl::Status SendFork(const ForkState& state, const std::string& wait_reason = "") const;
   absl::Status SendData(std::span<const std::byte> bytes) const;
   absl::Status SendResult();
   absl::Status SendLog();

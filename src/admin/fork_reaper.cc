@@ -17,9 +17,9 @@ absl::Status ForkReaper::RunPass(TimePoint now) {
                       ForkCatalog(context_.etcd).ReadActiveForks(GetEtcdDeadline()));
   absl::Status status;
   for (const ForkState& fork : forks) {
-    const bool is_preparing = fork.record.phase() == proto::ForkRecord::PREPARING;
+    const bool is_launching = IsLaunching(fork.record);
     if (fork.has_coordinator) continue;
-    if (!is_preparing && fork.record.phase() != proto::ForkRecord::COMMITTED) continue;
+    if (!is_launching && fork.record.phase() != proto::ForkRecord::COMMITTED) continue;
 
     Vacancy vacancy{fork.record_revision, now};
     const auto previous = previous_vacancies.find(fork.record.fork_id());
@@ -29,7 +29,7 @@ absl::Status ForkReaper::RunPass(TimePoint now) {
     }
     vacancies_[fork.record.fork_id()] = vacancy;
     if (now - vacancy.start_time < kAbandonedTimeout) continue;
-    if (!is_preparing && now - vacancy.start_time < kTakeoverTimeout) {
+    if (!is_launching && now - vacancy.start_time < kTakeoverTimeout) {
       FF_ASSIGN_OR_RETURN(const bool has_live_participant, HasLiveParticipant(fork));
       if (has_live_participant) continue;
     }

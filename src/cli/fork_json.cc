@@ -83,6 +83,11 @@ Json GetServerNames(const proto::ForkRecord& record, bool is_complete) {
   return names;
 }
 
+std::string GetStateName(proto::ForkSummary::State state, proto::ForkRecord::Phase phase) {
+  if (phase == proto::ForkRecord::QUEUED) return "queued";
+  return absl::AsciiStrToLower(proto::ForkSummary::State_Name(state));
+}
+
 }  // namespace
 
 Json DescribeHost(const proto::HostStatus& host) {
@@ -103,7 +108,7 @@ Json DescribeHost(const proto::HostStatus& host) {
 Json DescribeForkSummary(const proto::ForkSummary& fork) {
   return {{"fork_id", fork.fork_id()},
           {"parent_host", fork.parent_host()},
-          {"state", absl::AsciiStrToLower(proto::ForkSummary::State_Name(fork.state()))},
+          {"state", GetStateName(fork.state(), fork.phase())},
           {"clone_count", fork.clone_count()},
           {"owner_uid", fork.owner_uid()},
           {"created_at", FormatTime(fork.created_unix_us())},
@@ -118,9 +123,10 @@ Json DescribeFork(const proto::ForkDetails& fork) {
     clones.push_back(DescribeClone(clone_id, fork.members(clone_id)));
   }
   return {{"fork_id", record.fork_id()},
-          {"state", absl::AsciiStrToLower(proto::ForkSummary::State_Name(fork.state()))},
+          {"state", GetStateName(fork.state(), record.phase())},
           {"phase", absl::AsciiStrToLower(proto::ForkRecord::Phase_Name(record.phase()))},
           {"abort_reason", record.abort_reason()},
+          {"wait_reason", fork.wait_reason()},
           {"command", record.command()},
           {"label", record.label()},
           {"owner_uid", record.owner_uid()},
@@ -128,6 +134,7 @@ Json DescribeFork(const proto::ForkDetails& fork) {
           {"coordinator", record.coordinator().name()},
           {"epoch", record.epoch()},
           {"created_at", FormatTime(record.created_unix_us())},
+          {"admitted_at", FormatTime(record.admitted_unix_us())},
           {"finished_at", FormatTime(record.finished_unix_us())},
           {"pause_ms", ToMilliseconds(record.pause_us())},
           {"start_ms", ToMilliseconds(record.start_us())},

@@ -73,13 +73,21 @@ absl::Status PrintFrame(const AdminClient& client, const char* prefix) {
   FF_ASSIGN_OR_RETURN(const auto summaries, client.ListForks());
   Json rows = Json::array();
   for (const proto::ForkSummary& summary : summaries) {
-    if (summary.state() != proto::ForkSummary::RUNNING) continue;
+    if (summary.state() != proto::ForkSummary::RUNNING ||
+        summary.phase() == proto::ForkRecord::QUEUED)
+      continue;
     const auto fork = client.InspectFork(summary.fork_id(), kSampledCloneCount);
     if (absl::IsNotFound(fork.status())) continue;
     FF_RETURN_IF_ERROR(fork.status());
     rows.push_back(DescribeProgress(summary, *fork, client.ReadProgress(summary.fork_id())));
   }
-  std::cout << prefix << SummarizeHosts(hosts) << "; running forks: " << rows.size() << "\n\n";
+  std::cout << prefix << SummarizeHosts(hosts) << "; running forks: " << rows.size();
+  if (const auto queued_count =
+          std::ranges::count(summaries, proto::ForkRecord::QUEUED, &proto::ForkSummary::phase);
+      queued_count > 0) {
+    std::cout << "; queued forks: " << queued_count;
+  }
+  std::cout << "\n\n";
   PrintListing(rows, /*is_json=*/false);
   return absl::OkStatus();
 }

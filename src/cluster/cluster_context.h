@@ -8,6 +8,7 @@ namespace flockfork {
 class Admission;
 class ChannelPool;
 class DataDirectory;
+class ForkQueue;
 class ForkStore;
 class HostDirectory;
 class HostRegistry;
@@ -32,6 +33,7 @@ struct ClusterContext {
   Pager& pager;
   ParentHistory& parent_history;
   ResultService& results;
+  ForkQueue& queue;
 };
 
 }  // namespace flockfork

@@ -54,6 +54,7 @@ absl::StatusOr<SharedForkState> ForkView::WaitForState(
     const std::function<bool(const ForkState&)>& predicate, const WaitLimit& limit) const {
   const absl::MutexLock lock(&mutex_);
   while (!state_->is_removed && !(state_->IsCommitted() && predicate(*state_))) {
+    if (state_->record.phase() == proto::ForkRecord::ABORTED) return MakeAbortError(state_->record);
     FF_RETURN_IF_ERROR(limit.CheckLimit());
     changed_.WaitUntil(mutex_, limit.GetNextCheckTime());
   }

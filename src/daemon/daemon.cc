@@ -19,6 +19,7 @@
 #include "cluster/launch/parent_history.h"
 #include "cluster/placement/image_publisher.h"
 #include "cluster/placement/live_placement.h"
+#include "cluster/queue/fork_queue.h"
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
 #include "process/platform.h"
@@ -136,8 +137,10 @@ absl::Status RunDaemon(const DaemonConfig& config) {
       },
       [&pager] { return pager->MeasureObtainableBytes(); });
   ParentHistory parent_history;
-  const ClusterContext context{config,    this_host,       admission, *channels,      forks,  hosts,
-                               *registry, *data_directory, *pager,    parent_history, results};
+  ForkQueue queue(*etcd, *registry, hosts);
+  const ClusterContext context{config, this_host,      admission, *channels,
+                               forks,  hosts,          *registry, *data_directory,
+                               *pager, parent_history, results,   queue};
   ForkTable table(context);
   TimelineRecorder recorder(*etcd, this_host.incarnation());
   TaskService tasks(context, table, recorder);

@@ -93,13 +93,14 @@ class GuestSession {
     const guest_protocol::ForkArguments arguments = request.arguments;
     ForkLaunch launch(context_, table_, guest_, std::move(request));
     FF_RETURN_IF_ERROR(SendGrant({.fork_id = launch.GetForkId()}));
-    const ForkLaunch::GuestChannel channel{connection_.GetFd(), limit_.is_abandoned,
-                                           [this] { return connection_.SendReply(); }};
-    FF_ASSIGN_OR_RETURN(const MemberIdentity parent, launch.LaunchFork(channel));
-    if (arguments.task_queue_id != 0 && context_.this_host.name() == arguments.task_host_name) {
-      tasks_.AttachFork(arguments.task_queue_id, parent.fork_id, guest_.uid);
-    }
-    return SendGrant(parent);
+    const auto return_to_parent = [&](const MemberIdentity& parent) {
+      if (arguments.task_queue_id != 0 && context_.this_host.name() == arguments.task_host_name) {
+        tasks_.AttachFork(arguments.task_queue_id, parent.fork_id, guest_.uid);
+      }
+      SendGrant(parent).IgnoreError();
+    };
+    return launch.LaunchFork({connection_.GetFd(), limit_.is_abandoned,
+                              [this] { return connection_.SendReply(); }, return_to_parent});
   }
 
   // Closes the connection without a reply while the outcome stays unknown; the guest asks again.

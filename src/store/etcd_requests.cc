@@ -32,6 +32,12 @@ etcd::Operation MakeRead(etcd::RangeRequest range) {
   return operation;
 }
 
+etcd::Operation MakeCountRead(const std::string& prefix) {
+  etcd::RangeRequest request = MakePrefixRead(prefix);
+  request.set_count_only(true);
+  return MakeRead(request);
+}
+
 etcd::Operation MakePut(const std::string& key, std::string value, int64_t lease_id) {
   etcd::Operation operation;
   operation.mutable_put()->set_key(key);

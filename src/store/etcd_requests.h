@@ -21,6 +21,7 @@ etcd::RangeRequest MakeKeyRead(const std::string& key);
 etcd::RangeRequest MakePrefixRead(const std::string& prefix);
 
 etcd::Operation MakeRead(etcd::RangeRequest range);
+etcd::Operation MakeCountRead(const std::string& prefix);
 etcd::Operation MakePut(const std::string& key, std::string value, int64_t lease_id = 0);
 etcd::Operation MakeDelete(const std::string& key);
 etcd::Operation MakePrefixDelete(const std::string& prefix);

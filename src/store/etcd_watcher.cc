@@ -37,6 +37,7 @@ struct EtcdWatcher::Registration {
 
   int64_t watch_id = 0;
   std::string prefix;
+  std::string snapshot_prefix;
   CancelableCallback<const WatchUpdate&> callback;
   std::atomic<bool> needs_snapshot = true;
   // Only the watcher's thread uses these two.
@@ -122,7 +123,7 @@ class EtcdWatcher::Stream {
   bool DeliverSnapshot() {
     for (auto& [watch_id, watch] : watches_) {
       if (!watch.is_created || !watch.registration->needs_snapshot.exchange(false)) continue;
-      auto range = client_.ReadRange(MakePrefixRead(watch.registration->prefix),
+      auto range = client_.ReadRange(MakePrefixRead(watch.registration->snapshot_prefix),
                                      Clock::now() + kSnapshotTimeout);
       is_broken_ = !range.ok();
       if (is_broken_) return true;
@@ -213,8 +214,10 @@ class EtcdWatcher::Stream {
   bool is_broken_ = false;
 };
 
-std::unique_ptr<EtcdWatch> EtcdWatcher::WatchPrefix(std::string prefix, WatchCallback callback) {
+std::unique_ptr<EtcdWatch> EtcdWatcher::WatchPrefix(std::string prefix, WatchCallback callback,
+                                                    const std::string& snapshot_prefix) {
   auto registration = std::make_shared<Registration>(std::move(callback));
+  registration->snapshot_prefix = snapshot_prefix.empty() ? prefix : snapshot_prefix;
   registration->prefix = std::move(prefix);
   {
     const absl::MutexLock lock(&mutex_);

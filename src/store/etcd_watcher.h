@@ -38,8 +38,10 @@ class EtcdWatcher {
   explicit EtcdWatcher(EtcdClient& client) : client_(client) {}
 
   // Never blocks. `callback` runs on the watcher's thread and must not block. Events that follow
-  // a callback closely are delivered together, up to 100 ms later.
-  std::unique_ptr<EtcdWatch> WatchPrefix(std::string prefix, WatchCallback callback);
+  // a callback closely are delivered together, up to 100 ms later. A `snapshot_prefix` limits
+  // the snapshots to a part of `prefix`.
+  std::unique_ptr<EtcdWatch> WatchPrefix(std::string prefix, WatchCallback callback,
+                                         const std::string& snapshot_prefix = "");
 
  private:
   friend class EtcdClient;

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "store/etcd_requests.h"
-#include "store/fork_store.h"
 #include "store/schema.h"
 
 namespace flockfork {
@@ -31,15 +30,39 @@ absl::StatusOr<std::vector<proto::ForkSummary>> ForkCatalog::ListSummaries(TimeP
 }
 
 absl::StatusOr<std::vector<ForkState>> ForkCatalog::ReadActiveForks(TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const auto entries, ReadAllEntries(etcd_, kActiveForkPrefix, deadline));
-  ForkStore store(etcd_);
+  FF_ASSIGN_OR_RETURN(const auto ranges, ReadActiveForkKeys(deadline));
   std::vector<ForkState> forks;
-  for (const etcd::KeyValue& entry : entries) {
-    auto fork = store.ReadFork(entry.key().substr(std::strlen(kActiveForkPrefix)), deadline);
-    if (absl::IsNotFound(fork.status())) continue;
-    FF_ASSIGN_OR_RETURN(forks.emplace_back(), std::move(fork));
+  for (const auto& [fork_id, range] : ranges) {
+    ForkDecoder decoder(fork_id, /*keeps_paging_samples=*/false);
+    for (const etcd::KeyValue& entry : range.entries()) FF_RETURN_IF_ERROR(decoder.ApplyPut(entry));
+    ForkState fork = decoder.GetState(range.header().revision());
+    if (fork.record_revision != 0) forks.push_back(std::move(fork));
   }
   return forks;
+}
+
+absl::StatusOr<std::map<std::string, etcd::RangeResponse>> ForkCatalog::ReadActiveForkKeys(
+    TimePoint deadline) {
+  // Bounds the size of a response.
+  constexpr int kFullBatchCloneCount = 512;
+  FF_ASSIGN_OR_RETURN(const auto entries, ReadAllEntries(etcd_, kActiveForkPrefix, deadline));
+  std::map<std::string, etcd::RangeResponse> ranges;
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    std::vector<std::string> fork_ids;
+    std::vector<etcd::Operation> reads;
+    for (int clone_count = 0; entry != entries.end() && clone_count < kFullBatchCloneCount;
+         ++entry) {
+      FF_ASSIGN_OR_RETURN(const auto fork, DecodeRecord<proto::ActiveFork>(*entry));
+      clone_count += fork.clone_host_names_size();
+      fork_ids.push_back(entry->key().substr(std::strlen(kActiveForkPrefix)));
+      reads.push_back(MakeRead(MakePrefixRead(GetForkPrefix(fork_ids.back()))));
+    }
+    FF_ASSIGN_OR_RETURN(auto responses, RunOperations(etcd_, std::move(reads), deadline));
+    for (size_t index = 0; index < fork_ids.size(); ++index) {
+      ranges[fork_ids[index]] = std::move(*responses.at(index).mutable_range());
+    }
+  }
+  return ranges;
 }
 
 absl::StatusOr<absl::flat_hash_set<std::string>> ForkCatalog::FindExistingForks(

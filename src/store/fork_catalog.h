@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/status/statusor.h>
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -31,8 +32,10 @@ class ForkCatalog {
 
   // Oldest first.
   absl::StatusOr<std::vector<proto::ForkSummary>> ListSummaries(TimePoint deadline);
-  // The forks that are PREPARING or COMMITTED.
+  // The forks that have not ended.
   absl::StatusOr<std::vector<ForkState>> ReadActiveForks(TimePoint deadline);
+  // Their keys, by fork ID.
+  absl::StatusOr<std::map<std::string, etcd::RangeResponse>> ReadActiveForkKeys(TimePoint deadline);
   // Returns those of `fork_ids` that have a record.
   absl::StatusOr<absl::flat_hash_set<std::string>> FindExistingForks(
       const std::vector<std::string>& fork_ids, TimePoint deadline);

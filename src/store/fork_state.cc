@@ -30,6 +30,15 @@ proto::ForkSummary::State ForkState::GetOverallState() const {
                                                        : proto::ForkSummary::FAILED;
 }
 
+bool IsLaunching(const proto::ForkRecord& record) {
+  return record.phase() == proto::ForkRecord::PREPARING ||
+         record.phase() == proto::ForkRecord::QUEUED;
+}
+
+absl::Status MakeAbortError(const proto::ForkRecord& record) {
+  return absl::CancelledError("the fork was aborted: " + record.abort_reason());
+}
+
 ForkState MakeInitialState(const proto::ForkRecord& record, int64_t revision) {
   ForkState state{
       .record = record, .record_revision = revision, .has_coordinator = true, .revision = revision};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include <cstdint>
 #include <vector>
 
@@ -30,6 +32,12 @@ struct ForkState {
   // RUNNING until every clone is final, then SUCCEEDED if all succeeded. FAILED if aborted.
   proto::ForkSummary::State GetOverallState() const;
 };
+
+// True in the phases before the commit or the abort.
+bool IsLaunching(const proto::ForkRecord& record);
+
+// Returns Cancelled with the abort_reason of `record`.
+absl::Status MakeAbortError(const proto::ForkRecord& record);
 
 // Returns the state right after `record` was written at `revision`: no member has a key yet.
 ForkState MakeInitialState(const proto::ForkRecord& record, int64_t revision);

@@ -240,7 +240,7 @@ absl::StatusOr<ForkState> ForkStore::UpdateKnownMember(const std::string& fork_i
 
 absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline) {
   const auto mark_killed = [](ForkRecord& record) {
-    if (record.phase() == ForkRecord::PREPARING) {
+    if (IsLaunching(record)) {
       record.set_phase(ForkRecord::ABORTED);
       record.set_abort_reason("killed");
       record.set_finished_unix_us(GetUnixMicroseconds());
@@ -293,15 +293,20 @@ absl::Status ForkStore::MarkResultsCollected(const std::string& fork_id,
   return UpdateClones(fork_id, mark, deadline).status();
 }
 
-absl::StatusOr<std::vector<proto::ActiveFork>> ForkStore::ListActiveForks(TimePoint deadline) {
-  etcd::RangeRequest request = MakePrefixRead(kActiveForkPrefix);
-  request.set_serializable(true);  // A placement hint does not need the leader's round trip.
-  FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range, etcd_.ReadRange(request, deadline));
-  std::vector<proto::ActiveFork> forks;
-  for (const etcd::KeyValue& entry : range.entries()) {
-    FF_ASSIGN_OR_RETURN(forks.emplace_back(), DecodeRecord<proto::ActiveFork>(entry));
+absl::StatusOr<PoolActivity> ForkStore::ReadPoolActivity(TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const auto reads, RunOperations(etcd_,
+                                                      {MakeRead(MakePrefixRead(kActiveForkPrefix)),
+                                                       MakeCountRead(kQueueEntryPrefix),
+                                                       MakeRead(MakeKeyRead(kLastDrainKey))},
+                                                      deadline));
+  PoolActivity activity{.has_queue = reads.at(1).range().count() > 0};
+  for (const etcd::KeyValue& entry : reads.at(0).range().entries()) {
+    FF_ASSIGN_OR_RETURN(activity.forks.emplace_back(), DecodeRecord<proto::ActiveFork>(entry));
   }
-  return forks;
+  for (const etcd::KeyValue& entry : reads.at(2).range().entries()) {
+    activity.drain_revision = entry.mod_revision();
+  }
+  return activity;
 }
 
 std::unique_ptr<ForkWatch> ForkStore::WatchFork(const std::string& fork_id,

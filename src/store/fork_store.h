@@ -19,6 +19,13 @@ namespace flockfork {
 // under a lock that the callback takes.
 using ForkWatch = EtcdWatch;
 
+// What placement needs besides the cached list of hosts.
+struct PoolActivity {
+  std::vector<proto::ActiveFork> forks;
+  bool has_queue = false;      // Some fork waits for hosts.
+  int64_t drain_revision = 1;  // A list of hosts with this revision shows every drain so far.
+};
+
 // Fork records and member records in etcd. Thread-safe.
 //
 // Every write is a compare-and-swap that sets format_version and returns the key's new revision.
@@ -80,8 +87,8 @@ class ForkStore {
   absl::StatusOr<ForkState> UpdateClones(const std::string& fork_id, const CloneMutation& mutate,
                                          TimePoint deadline);
 
-  // Sets is_killed, then fails every running clone with the reason "killed". A fork that is still
-  // PREPARING is aborted instead. The hosts see the records and end the processes.
+  // Sets is_killed, then fails every running clone with the reason "killed". A fork that is not
+  // committed is aborted instead. The hosts see the records and end the processes.
   absl::Status KillFork(const std::string& fork_id, TimePoint deadline);
 
   // Fails every running clone with `reason`. Returns the state after that.
@@ -96,8 +103,8 @@ class ForkStore {
   absl::Status MarkResultsCollected(const std::string& fork_id, const std::set<uint32_t>& clone_ids,
                                     TimePoint deadline);
 
-  // One small read, which may be stale.
-  absl::StatusOr<std::vector<proto::ActiveFork>> ListActiveForks(TimePoint deadline);
+  // One small linearizable read.
+  absl::StatusOr<PoolActivity> ReadPoolActivity(TimePoint deadline);
 
   // Calls `on_change` with the current state and then after each batch of changes, with a revision
   // that never decreases. All watches share one thread, so `on_change` must not block. Never

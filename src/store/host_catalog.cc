@@ -162,6 +162,7 @@ absl::Status HostCatalog::SetDraining(const std::string& host_name, bool is_drai
     record.set_is_draining(is_draining);
     etcd::TxnRequest request = entries.StartUpdate(host_name);
     *request.add_on_success() = MakePut(entries.known.key(), EncodeRecord(record));
+    *request.add_on_success() = MakePut(kLastDrainKey, host_name);
     if (entries.live.mod_revision() != 0) {
       FF_ASSIGN_OR_RETURN(record, DecodeRecord<proto::HostRecord>(entries.live));
       record.set_is_draining(is_draining);

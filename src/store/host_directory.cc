@@ -33,7 +33,7 @@ class HostDirectory::View {
   }
 
   absl::StatusOr<std::vector<proto::HostRecord>> GetLiveHosts(TimePoint deadline,
-                                                              int64_t min_revision = 1) {
+                                                              int64_t min_revision) {
     const absl::MutexLock lock(&mutex_);
     FF_RETURN_IF_ERROR(WaitForSnapshot(deadline, min_revision));
     std::vector<proto::HostRecord> records;
@@ -135,6 +135,7 @@ class HostDirectory::View {
   }
 
   void ApplyEvent(const etcd::Event& event) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (event.entry().key() == kLastDrainKey) return;
     if (event.entry().key().starts_with(kPlatformPrefix)) {
       platforms_[event.entry().key()] = event.entry().value();
       return;
@@ -177,19 +178,8 @@ HostDirectory::HostDirectory(EtcdClient& etcd) : etcd_(etcd), view_(std::make_un
 
 HostDirectory::~HostDirectory() = default;
 
-absl::StatusOr<std::vector<proto::HostRecord>> HostDirectory::GetLiveHosts(TimePoint deadline) {
-  return view_->GetLiveHosts(deadline);
-}
-
-absl::StatusOr<std::vector<proto::HostRecord>> HostDirectory::GetCurrentLiveHosts(
-    TimePoint deadline) {
-  etcd::RangeRequest request = MakePrefixRead(kLiveHostPrefix);
-  request.set_keys_only(true);
-  FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range, etcd_.ReadRange(request, deadline));
-  int64_t min_revision = 1;
-  for (const etcd::KeyValue& entry : range.entries()) {
-    min_revision = std::max(min_revision, entry.mod_revision());
-  }
+absl::StatusOr<std::vector<proto::HostRecord>> HostDirectory::GetLiveHosts(TimePoint deadline,
+                                                                           int64_t min_revision) {
   return view_->GetLiveHosts(deadline, min_revision);
 }
 

@@ -25,11 +25,10 @@ class HostDirectory {
   explicit HostDirectory(EtcdClient& etcd);
   ~HostDirectory();
 
-  // Sorted by name; includes draining hosts. Blocks only if there is no view yet.
-  absl::StatusOr<std::vector<proto::HostRecord>> GetLiveHosts(TimePoint deadline);
-
-  // GetLiveHosts from a view that has every record written before the call, such as a drain.
-  absl::StatusOr<std::vector<proto::HostRecord>> GetCurrentLiveHosts(TimePoint deadline);
+  // Sorted by name; includes draining hosts. Blocks only until there is a view that has the write
+  // of `min_revision`, which must be 1 or the revision of a key under kDirectoryPrefix.
+  absl::StatusOr<std::vector<proto::HostRecord>> GetLiveHosts(TimePoint deadline,
+                                                              int64_t min_revision = 1);
 
   // Returns Unavailable if the host `name` is down.
   absl::StatusOr<proto::HostReference> FindLiveHost(const std::string& name, TimePoint deadline);

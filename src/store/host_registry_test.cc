@@ -5,6 +5,7 @@
 #include "proto/index.pb.h"
 #include "store/etcd_requests.h"
 #include "store/etcd_watcher.h"
+#include "store/fork_store.h"
 #include "store/host_catalog.h"
 #include "store/host_directory.h"
 #include "store/schema.h"
@@ -69,7 +70,7 @@ TEST_F(HostRegistryTest, ListingsReturnTheCurrentPlatform) {
 
 TEST_F(HostRegistryTest, CurrentListingWaitsForAWatchThatLacksADrain) {
   const auto registry = GetValue(Register(1));
-  ASSERT_OK(directory_.GetCurrentLiveHosts(deadline_).status());
+  ASSERT_OK(directory_.GetLiveHosts(deadline_).status());
   std::atomic<bool> is_stalled = false;
   std::atomic<bool> is_released = false;
   // Stalls the thread that also delivers the directory's events.
@@ -80,9 +81,11 @@ TEST_F(HostRegistryTest, CurrentListingWaitsForAWatchThatLacksADrain) {
   ASSERT_TRUE(WaitUntil([&] { return is_stalled.load(); }));
   ASSERT_OK(catalog_.SetDraining("host0", true, deadline_));
   EXPECT_FALSE(GetValue(directory_.GetLiveHosts(deadline_)).at(0).is_draining());
-  EXPECT_FALSE(directory_.GetCurrentLiveHosts(Clock::now() + 100ms).ok());
+  const int64_t revision =
+      GetValue(ForkStore(etcd_.GetClient()).ReadPoolActivity(deadline_)).drain_revision;
+  EXPECT_FALSE(directory_.GetLiveHosts(Clock::now() + 100ms, revision).ok());
   is_released = true;
-  EXPECT_TRUE(GetValue(directory_.GetCurrentLiveHosts(deadline_)).at(0).is_draining());
+  EXPECT_TRUE(GetValue(directory_.GetLiveHosts(deadline_, revision)).at(0).is_draining());
 }
 
 TEST_F(HostRegistryTest, DrainSurvivesARestart) {

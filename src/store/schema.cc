@@ -11,7 +11,13 @@ std::string GetShutdownKey(const proto::HostReference& host) {
 }
 
 std::string GetForkPrefix(const std::string& fork_id) {
-  return absl::StrCat("/flockfork/forks/", fork_id, "/");
+  return absl::StrCat(kAllForksPrefix, fork_id, "/");
+}
+
+std::string ExtractForkId(const std::string& key) {
+  if (!key.starts_with(kAllForksPrefix)) return "";
+  const size_t offset = std::strlen(kAllForksPrefix);
+  return key.substr(offset, key.find('/', offset) - offset);
 }
 
 std::string GetRecordKey(const std::string& fork_id) { return GetForkPrefix(fork_id) + "record"; }

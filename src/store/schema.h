@@ -14,20 +14,29 @@ inline constexpr uint32_t kStoreFormatVersion = 1;
 
 inline constexpr char kPoolKey[] = "/flockfork/pool";
 inline constexpr char kJanitorKey[] = "/flockfork/janitor";
-// One watch on kDirectoryPrefix covers the next three.
+// One watch on kDirectoryPrefix covers the next four.
 inline constexpr char kDirectoryPrefix[] = "/flockfork/directory/";
 inline constexpr char kLiveHostPrefix[] = "/flockfork/directory/hosts/";
 // A platform is ten times the size of the rest of a HostRecord, and most hosts have the same one.
 // So a stored HostRecord holds only the rest of the platform's key.
 inline constexpr char kPlatformPrefix[] = "/flockfork/directory/platforms/";
 inline constexpr char kShutdownPrefix[] = "/flockfork/directory/shutdowns/";
+// Rewritten by each change of a host's is_draining.
+inline constexpr char kLastDrainKey[] = "/flockfork/directory/last-drain";
 inline constexpr char kKnownHostPrefix[] = "/flockfork/known-hosts/";
 inline constexpr char kSummaryPrefix[] = "/flockfork/summaries/";
 inline constexpr char kTombstonePrefix[] = "/flockfork/tombstones/";
 inline constexpr char kActiveForkPrefix[] = "/flockfork/active-forks/";
+// One watch on kForksAndQueuePrefix covers the next three.
+inline constexpr char kForksAndQueuePrefix[] = "/flockfork/fork";
+inline constexpr char kAllForksPrefix[] = "/flockfork/forks/";
+inline constexpr char kQueueEntryPrefix[] = "/flockfork/fork-queue/entries/";
+inline constexpr char kQueueEvaluatorKey[] = "/flockfork/fork-queue/evaluator";
 
 std::string GetShutdownKey(const proto::HostReference& host);
 std::string GetForkPrefix(const std::string& fork_id);
+// Returns an empty string unless `key` is under a fork's prefix.
+std::string ExtractForkId(const std::string& key);
 std::string GetRecordKey(const std::string& fork_id);
 std::string GetCoordinatorKey(const std::string& fork_id);
 std::string GetMemberKey(const std::string& fork_id, uint32_t member_id);

@@ -19,20 +19,62 @@ constexpr Duration kCancellationTimeout = 300ms;
 // After leases have expired together, the healthy hosts are listed again within this time.
 constexpr Duration kRegistrationPeriod = 5s;
 
+uint32_t GetCloneCount(const ProvisioningRequest& request) {
+  return std::min<uint32_t>(request.clone_count,
+                            request.grant ? request.grant->hosts_size() : UINT32_MAX);
+}
+
+// The queue has weighed the hosts' load, so none of them may decline.
+Placement ConvertGrant(const proto::HostGrant& grant) {
+  Placement placement;
+  for (const auto* hosts : {&grant.hosts(), &grant.spare_hosts()}) {
+    for (const auto& host : *hosts)
+      placement.candidates.push_back({.host = host, .clone_count = UINT32_MAX});
+  }
+  return placement;
+}
+
 }  // namespace
 
 CloneProvisioner::CloneProvisioner(const ClusterContext& context, ProvisioningRequest request)
     : context_(context),
       request_(std::move(request)),
-      selector_(*this, {.clone_count = request_.clone_count,
+      selector_(*this, {.clone_count = GetCloneCount(request_),
                         .min_clone_count = request_.min_clone_count,
                         .deadline = request_.deadline,
-                        .seed = GenerateRandom<uint32_t>()}),
+                        .seed = GenerateRandom<uint32_t>(),
+                        .may_queue = request_.may_queue,
+                        .is_elastic = request_.is_elastic || request_.grant}),
       client_(context.channels, request_.fork_id, request_.epoch) {}
 
-CloneProvisioner::~CloneProvisioner() {
+CloneProvisioner::~CloneProvisioner() { CancelReservations(); }
+
+void CloneProvisioner::CancelReservations() {
   selector_.CancelReservations();
   client_.Drain();
+}
+
+void CloneProvisioner::StartNextRound(proto::HostGrant grant, TimePoint deadline) {
+  request_.grant = std::move(grant);
+  request_.deadline = deadline;
+  selector_.StartNextRound(GetCloneCount(request_), deadline);
+}
+
+QueueRequest CloneProvisioner::MakeQueueRequest(uint32_t owner_uid) const {
+  return {.fork_id = request_.fork_id,
+          .owner_uid = owner_uid,
+          .min_clone_count = request_.min_clone_count,
+          .max_clone_count = request_.clone_count,
+          .placement = request_.placement,
+          .refusing_hosts = ListRefusingHosts(),
+          .refusal_summary = SummarizeRefusals(selector_.ListRefusals()),
+          .is_elastic = request_.is_elastic};
+}
+
+std::vector<std::string> CloneProvisioner::ListRefusingHosts() const {
+  std::vector<std::string> names;
+  for (const auto& [name, reason] : selector_.ListRefusals()) names.push_back(name);
+  return names;
 }
 
 std::vector<proto::HostReference> CloneProvisioner::PlaceClones() {
@@ -66,8 +108,9 @@ absl::Status CloneProvisioner::RunSelector(HostSelector::Stage goal) {
   selector_.SetGoal(goal, Clock::now());
   while (!request_.is_cancelled()) {
     if (selector_.NeedsPlacement()) SupplyPlacement();
-    if (auto outcome = selector_.RunStep(Clock::now())) return *std::move(outcome);
-    if (std::exchange(has_only_cancellations_, false)) client_.Drain();
+    std::optional<absl::Status> outcome = selector_.RunStep(Clock::now());
+    if (calls_.empty()) client_.Drain();  // Only cancellations can be in progress.
+    if (outcome) return *std::move(outcome);
     if (!selector_.NeedsPlacement()) {
       client_.Poll(std::min(request_.deadline, Clock::now() + HostSelector::kStepInterval));
     }
@@ -76,7 +119,9 @@ absl::Status CloneProvisioner::RunSelector(HostSelector::Stage goal) {
 }
 
 void CloneProvisioner::SupplyPlacement() {
-  auto placement = PlaceOnLiveHosts(context_, request_.placement, request_.deadline);
+  const auto grant = std::exchange(request_.grant, std::nullopt);
+  auto placement = grant ? ConvertGrant(*grant)
+                         : PlaceOnLiveHosts(context_, request_.placement, request_.deadline);
   const TimePoint now = Clock::now();
   const bool may_lack_hosts = now - kRegistrationPeriod < context_.registry.GetLastExpiryTime();
   selector_.HandlePlacement(std::move(placement), may_lack_hosts, now);
@@ -158,7 +203,6 @@ void CloneProvisioner::CancelReservation(const HostReservation& reservation) {
 void CloneProvisioner::AbandonCalls() {
   client_.CancelCalls();
   calls_.clear();
-  has_only_cancellations_ = true;
 }
 
 }  // namespace flockfork

@@ -11,7 +11,7 @@
 #include "cluster/fork_image.h"
 #include "cluster/launch/host_selector.h"
 #include "cluster/placement/live_placement.h"
-#include "proto/queue.pb.h"
+#include "cluster/queue/queue_request.h"
 
 namespace flockfork {
 
@@ -25,6 +25,8 @@ struct ProvisioningRequest {
   // If set, only its hosts are asked, and it limits clone_count.
   std::optional<proto::HostGrant> grant;
   TimePoint deadline;
+  bool may_queue = false;  // These two are the HostSelector::Options.
+  bool is_elastic = false;
   std::function<bool()> is_cancelled = [] { return false; };
 };
 
@@ -48,6 +50,15 @@ class CloneProvisioner final : private HostSelectorIo {
                                                                   proto::PageGroup group,
                                                                   int64_t known_revision);
 
+  // After a step has failed: returns every reservation, so that the fork holds none while it waits.
+  void CancelReservations();
+  // Makes the next RestoreClones ask the hosts of `grant`.
+  void StartNextRound(proto::HostGrant grant, TimePoint deadline);
+
+  QueueRequest MakeQueueRequest(uint32_t owner_uid) const;
+  std::vector<std::string> ListRefusingHosts() const;
+  const HostSelector& GetSelector() const { return selector_; }
+
   // Exempts the reservation on `host` from cancellation, because the store may assign it a clone.
   void KeepReservation(const proto::HostReference& host) { selector_.KeepReservation(host); }
 
@@ -70,10 +81,9 @@ class CloneProvisioner final : private HostSelectorIo {
   void AbandonCalls() override;
 
   const ClusterContext& context_;
-  const ProvisioningRequest request_;
+  ProvisioningRequest request_;
   HostSelector selector_;
   std::map<uint64_t, std::shared_ptr<TreeCall>> calls_;  // The latest one, by reservation ID.
-  bool has_only_cancellations_ = false;                  // Among the calls in progress.
   const ForkImage* image_ = nullptr;
   proto::RestoreCloneRequest restore_request_;
 

@@ -58,12 +58,17 @@ ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const Gu
       table_(table),
       guest_(guest),
       request_(std::move(request)),
-      deadline_(call_time_ + std::chrono::milliseconds(request_.arguments.timeout_ms)),
+      timeout_(std::chrono::milliseconds(request_.arguments.timeout_ms)),
+      deadline_(call_time_ + timeout_),
       generation_id_(GenerateRandomBytes<sizeof GenerationSecret::id>()) {
   record_.set_created_unix_us(GetUnixMicroseconds());
   record_.set_fork_id(GenerateForkId(record_.created_unix_us()));
   record_.set_owner_uid(guest.uid);
   record_.set_parent_pid(guest.pid);
+  record_.set_is_elastic((request_.arguments.flags & guest_protocol::kElastic) != 0);
+  record_.set_min_clone_count(request_.arguments.min_clone_count);
+  record_.set_max_clone_count(request_.arguments.clone_count);
+  record_.set_queue_timeout_ms(request_.arguments.queue_timeout_ms);
   record_.set_max_attempts(request_.arguments.max_attempts);
   record_.set_stdout_is_result((request_.arguments.flags & guest_protocol::kStdoutIsResult) != 0);
   record_.set_is_standby_disabled((request_.arguments.flags & guest_protocol::kNoStandby) != 0);
@@ -79,42 +84,52 @@ ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const Gu
   record_.add_complete_server_names(context.this_host.name());
 }
 
-absl::StatusOr<MemberIdentity> ForkLaunch::LaunchFork(const GuestChannel& channel) {
-  absl::StatusOr<MemberIdentity> parent = RunSequence(channel);
-  if (!parent.ok()) AbortFork(parent.status());
-  return parent;
+absl::Status ForkLaunch::LaunchFork(const GuestChannel& channel) {
+  is_abandoned_ = channel.is_abandoned;
+  const absl::Status status = RunSequence(channel);
+  if (!status.ok()) AbortFork(status);
+  return has_returned_ ? absl::OkStatus() : status;
 }
 
-absl::StatusOr<MemberIdentity> ForkLaunch::RunSequence(const GuestChannel& channel) {
+absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
   // 1. Capture the guest. Meanwhile, place the clones, create the record and reserve the hosts.
   // The capture starts whatever else fails, because the guest's agent waits for it.
   const absl::Status inspection = InspectGuest();
   auto capture = std::async(std::launch::async, &ForkLaunch::CaptureGuest, this, channel.fd);
   FF_RETURN_IF_ERROR(inspection);
-  FF_ASSIGN_OR_RETURN(const auto preferred_hosts, PlaceClones(channel.is_abandoned));
+  FF_ASSIGN_OR_RETURN(const auto preferred_hosts, PlaceClones());
   NoteStep("placed");
-  auto creation = std::async(std::launch::async, [&] { return CreateRecord(preferred_hosts); });
-  const absl::Status reservation = provisioner_->ReserveHosts();
-  NoteStep("reserved");
-  FF_ASSIGN_OR_RETURN(std::unique_ptr<Snapshot> snapshot, capture.get());
-  FF_RETURN_IF_ERROR(creation.get());
-  FF_RETURN_IF_ERROR(reservation);
+  const absl::Status placement = provisioner_->GetSelector().GetPlacementError();
+  auto reservation = std::async(std::launch::async, [this] {
+    absl::Status status = provisioner_->ReserveHosts();
+    NoteStep("reserved");
+    return status;
+  });
+  const absl::Status creation = CreateRecord(preferred_hosts, placement.ok());
+  FF_ASSIGN_OR_RETURN(snapshot_, capture.get());
+  FF_RETURN_IF_ERROR(creation);
+  FF_RETURN_IF_ERROR(placement);
+  FF_ASSIGN_OR_RETURN(task_source_, FindTaskSource(context_, request_.arguments, deadline_));
+  if (record_.is_elastic()) {
+    FF_RETURN_IF_ERROR(channel.announce_commit());
+    AttachParent();
+    ReturnToParent(channel);
+  }
 
   // 2. Serve the snapshot, and restore the clones up to their wait for an ID.
-  proto::PageGroup group;
-  *group.mutable_servers() = record_.memory_servers();
-  FF_RETURN_IF_ERROR(OpenImage(std::move(snapshot), group));
-  NoteStep("captured");
-  FF_ASSIGN_OR_RETURN(const auto hosts,
-                      provisioner_->RestoreClones(*image_, group, record_revision_));
+  FF_ASSIGN_OR_RETURN(const auto hosts, StartClones(reservation.get()));
   NoteStep("restored");
 
   // 3. Assign the IDs, and commit the member list.
-  FF_RETURN_IF_ERROR(channel.announce_commit());
+  if (!has_returned_) FF_RETURN_IF_ERROR(channel.announce_commit());
   FF_ASSIGN_OR_RETURN(ForkState state, CommitMembers(hosts));
+  grant_waiter_.reset();
 
   // 4. Start the coordinator, whose first step releases the clones.
-  return StartCoordinator(std::move(state));
+  if (!has_returned_) AttachParent();
+  StartCoordinator(std::move(state));
+  if (!has_returned_) ReturnToParent(channel);
+  return absl::OkStatus();
 }
 
 absl::Status ForkLaunch::InspectGuest() {
@@ -159,30 +174,34 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   return snapshot;
 }
 
-absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones(
-    const std::function<bool()>& is_abandoned) {
+absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones() {
   PlacementRequest placement = MakePlacementRequest(record_);
   placement.affinity_key = affinity_key_;
   placement.recent_hosts = context_.parent_history.ListRecentHosts(guest_);
   FF_ASSIGN_OR_RETURN(placement.platform, GetGuestPlatform(guest_.pid));
   // A drain lets running clones finish, which can include their own forks.
   placement.is_refused_while_draining = enclosing_attempt_ == nullptr;
-  provisioner_.emplace(context_,
-                       ProvisioningRequest{.fork_id = GetForkId(),
-                                           .epoch = record_.epoch(),
-                                           .clone_count = request_.arguments.clone_count,
-                                           .min_clone_count = request_.arguments.min_clone_count,
-                                           .memory_bytes = memory_bytes_,
-                                           .placement = std::move(placement),
-                                           .deadline = deadline_,
-                                           .is_cancelled = [this, is_abandoned] {
-                                             return has_capture_failed_ || is_abandoned();
-                                           }});
+  provisioner_.emplace(
+      context_, ProvisioningRequest{.fork_id = GetForkId(),
+                                    .epoch = record_.epoch(),
+                                    .clone_count = request_.arguments.clone_count,
+                                    .min_clone_count = request_.arguments.min_clone_count,
+                                    .memory_bytes = memory_bytes_,
+                                    .placement = std::move(placement),
+                                    .deadline = deadline_,
+                                    .may_queue = true,
+                                    .is_elastic = record_.is_elastic(),
+                                    .is_cancelled = [this] { return !CheckCancellation().ok(); }});
   return provisioner_->PlaceClones();
 }
 
-absl::Status ForkLaunch::CreateRecord(std::span<const proto::HostReference> preferred_hosts) {
+absl::Status ForkLaunch::CreateRecord(std::span<const proto::HostReference> preferred_hosts,
+                                      bool is_placed) {
   proto::ForkRecord record = record_;
+  if (is_placed && preferred_hosts.empty()) {
+    record.set_phase(proto::ForkRecord::QUEUED);
+    queued_lease_id_ = context_.registry.GetLeaseId();
+  }
   for (const auto& host : preferred_hosts) record.add_preferred_host_names(host.name());
   const absl::StatusOr<int64_t> revision = WriteRecord(record, /*expected_revision=*/0, deadline_);
   if (!revision.ok()) {
@@ -195,10 +214,98 @@ absl::Status ForkLaunch::CreateRecord(std::span<const proto::HostReference> pref
   return absl::OkStatus();
 }
 
-absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
-                                   const proto::PageGroup& group) {
-  const proto::Descriptor& descriptor = snapshot->GetDescriptor();
-  record_.set_pause_us(ToMicroseconds(snapshot->GetPauseDuration()));
+void ForkLaunch::AttachParent() {
+  participant_ = table_.JoinFork(GetForkId());
+  participant_->AttachParent(guest_, GetParentIdentity(record_));
+}
+
+void ForkLaunch::ReturnToParent(const GuestChannel& channel) {
+  has_returned_ = true;
+  channel.return_to_parent(GetParentIdentity(record_));
+}
+
+// Each shortage of hosts sends the fork to the queue.
+absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::StartClones(
+    const absl::Status& reservation) {
+  proto::PageGroup group;
+  *group.mutable_servers() = record_.memory_servers();
+  if (!reservation.ok()) FF_RETURN_IF_ERROR(WaitForAdmission(reservation));
+  FF_RETURN_IF_ERROR(OpenImage(group));
+  NoteStep("captured");
+  while (true) {
+    auto hosts = provisioner_->RestoreClones(*image_, group, record_revision_);
+    if (hosts.ok()) return hosts;
+    FF_RETURN_IF_ERROR(WaitForAdmission(hosts.status()));
+  }
+}
+
+// Returns `failure`, the error of the last round, if no further round can help.
+absl::Status ForkLaunch::WaitForAdmission(const absl::Status& failure) {
+  FF_RETURN_IF_ERROR(CheckCancellation());
+  const HostSelector& selector = provisioner_->GetSelector();
+  if (record_.is_elastic() ? selector.HasPersistentFailures() : Clock::now() >= deadline_)
+    return failure;
+  provisioner_->CancelReservations();
+
+  const TimePoint deadline = GetQueueDeadline();
+  const auto check_wait = [&] {
+    if (Clock::now() >= deadline) return DescribeQueueTimeout();
+    RecordQueuedPhase(std::min(deadline, GetStoreDeadline()));
+    return CheckCancellation();
+  };
+  if (!grant_waiter_) grant_waiter_.emplace(context_, GetForkId());
+  FF_ASSIGN_OR_RETURN(proto::HostGrant grant,
+                      grant_waiter_->WaitForGrant(provisioner_->MakeQueueRequest(guest_.uid),
+                                                  deadline, check_wait));
+  admission_time_ = Clock::now();
+  if (record_.is_elastic()) deadline_ = admission_time_ + timeout_;
+  provisioner_->StartNextRound(std::move(grant), deadline_);
+  return absl::OkStatus();
+}
+
+TimePoint ForkLaunch::GetQueueDeadline() const {
+  if (!record_.is_elastic()) return deadline_;
+  if (record_.queue_timeout_ms() == 0) return TimePoint::max();
+  return call_time_ + std::chrono::milliseconds(record_.queue_timeout_ms());
+}
+
+absl::Status ForkLaunch::DescribeQueueTimeout() const {
+  const HostSelector& selector = provisioner_->GetSelector();
+  if (!record_.is_elastic()) return selector.DescribeShortage();
+  return absl::ResourceExhaustedError(
+      absl::StrFormat("the queue timeout of %g s expired before min_clone_count=%d hosts were "
+                      "free%s; add hosts or raise the queue timeout",
+                      static_cast<double>(record_.queue_timeout_ms()) / 1e3,
+                      record_.min_clone_count(), SummarizeRefusals(selector.ListRefusals())));
+}
+
+// Once for each lease, because the janitor aborts a record whose coordinator key has expired.
+void ForkLaunch::RecordQueuedPhase(TimePoint deadline) {
+  const int64_t lease_id = context_.registry.GetLeaseId();
+  if (lease_id == queued_lease_id_) return;
+  proto::ForkRecord record = record_;
+  record.set_phase(proto::ForkRecord::QUEUED);
+  if (const auto revision =
+          context_.forks.WriteRecord(record, record_revision_, lease_id, deadline);
+      revision.ok()) {
+    record_revision_ = *revision;
+    queued_lease_id_ = lease_id;
+  } else if (const auto state = context_.forks.ReadFork(GetForkId(), deadline);
+             state.ok() && IsLaunching(state->record)) {
+    record_revision_ = state->record_revision;  // A write that timed out may have taken effect.
+  }
+}
+
+absl::Status ForkLaunch::CheckCancellation() const {
+  // In this order, because a guest closes the connection once its call has returned.
+  if (has_capture_failed_ || (is_abandoned_() && !has_returned_))
+    return absl::CancelledError("the fork was cancelled");
+  return grant_waiter_ ? grant_waiter_->CheckRecord() : absl::OkStatus();
+}
+
+absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
+  const proto::Descriptor& descriptor = snapshot_->GetDescriptor();
+  record_.set_pause_us(ToMicroseconds(snapshot_->GetPauseDuration()));
   record_.set_image_bytes(CountImageBytes(descriptor.layout()));
 
   proto::GenerationSpec spec;
@@ -206,8 +313,7 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
   spec.set_generation_key(GenerateRandomBytes<sizeof GenerationSecret::key>());
   spec.set_serialized_descriptor(descriptor.SerializeAsString());
   spec.set_owner_uid(guest_.uid);
-  FF_ASSIGN_OR_RETURN(*spec.mutable_task_source(),
-                      FindTaskSource(context_, request_.arguments, deadline_));
+  *spec.mutable_task_source() = task_source_;
   spec.set_stdout_is_result(record_.stdout_is_result());
   // A clone that forks holds only the pages that it has fetched, and its clones may fetch more.
   spec.set_memory_bytes(std::max(memory_bytes_, record_.image_bytes()));
@@ -218,7 +324,7 @@ absl::Status ForkLaunch::OpenImage(std::unique_ptr<Snapshot> snapshot,
   record_.set_descriptor_bytes(spec.serialized_descriptor().size());
 
   FF_ASSIGN_OR_RETURN(image_,
-                      OpenForkImage(context_.pager, std::move(spec), group, std::move(snapshot)));
+                      OpenForkImage(context_.pager, std::move(spec), group, std::move(snapshot_)));
   return absl::OkStatus();
 }
 
@@ -228,6 +334,8 @@ absl::StatusOr<ForkState> ForkLaunch::CommitMembers(std::span<const proto::HostR
     if (provisioner_->IsRestoreRepeated(host)) record_.add_repeated_restore_host_names(host.name());
   }
   record_.set_phase(proto::ForkRecord::COMMITTED);
+  record_.set_admitted_unix_us(record_.created_unix_us() +
+                               ToMicroseconds(admission_time_ - call_time_));
   const absl::StatusOr<int64_t> revision =
       WriteRecord(record_, record_revision_, std::max(deadline_, Clock::now() + 1s));
   absl::StatusOr<ForkState> state;
@@ -245,11 +353,9 @@ absl::StatusOr<ForkState> ForkLaunch::CommitMembers(std::span<const proto::HostR
   return state;
 }
 
-MemberIdentity ForkLaunch::StartCoordinator(ForkState state) {
-  const ForkParticipant::Reference participant = table_.JoinFork(GetForkId());
-  const MemberIdentity identity = GetParentIdentity(record_);
-  participant->AttachParent(guest_, identity);
-  participant->AdoptFork({std::move(state), image_, std::move(namespace_hold_), call_time_});
+void ForkLaunch::StartCoordinator(ForkState state) {
+  std::exchange(participant_, nullptr)
+      ->AdoptFork({std::move(state), image_, std::move(namespace_hold_), admission_time_});
 
   GetMetrics().forks_committed.Increment();
   GetMetrics().pause_seconds.Observe(static_cast<double>(record_.pause_us()) / 1e6);
@@ -260,7 +366,6 @@ MemberIdentity ForkLaunch::StartCoordinator(ForkState state) {
       GetForkId(), record_.clone_hosts_size(), guest_.uid, record_.image_bytes(),
       CountUnchangedBytes(image_->spec.delta()), ToMicroseconds(delta_duration_),
       record_.pause_us(), timeline_);
-  return identity;
 }
 
 // A lease can expire while its host is healthy. The registry then obtains another within a second.
@@ -281,12 +386,18 @@ void ForkLaunch::NoteStep(const char* name) {
 
 void ForkLaunch::AbortFork(const absl::Status& cause) {
   provisioner_.reset();
+  grant_waiter_.reset();
+  snapshot_.reset();
   image_.reset();
   // Best effort: no commit follows, and the janitor aborts a record without a coordinator. A failed
   // commit has resolved the record already.
   if (record_revision_ != 0 && record_.phase() == proto::ForkRecord::PREPARING) {
-    ResolveFork(context_.forks, GetForkId(), std::string(cause.message()), Clock::now() + 1s)
-        .IgnoreError();
+    const std::string reason(cause.message());
+    // Only the record can tell a parent that has returned.
+    while (absl::IsUnavailable(
+               ResolveFork(context_.forks, GetForkId(), reason, Clock::now() + 1s).status()) &&
+           has_returned_) {
+    }
   }
   GetMetrics().forks_failed.Increment();
   spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, cause.ToString());
@@ -301,18 +412,18 @@ MemberIdentity GetParentIdentity(const proto::ForkRecord& record) {
 
 absl::StatusOr<ForkState> ResolveFork(ForkStore& forks, const std::string& fork_id,
                                       const std::string& abort_reason, TimePoint deadline) {
-  const auto abort_if_preparing = [&](proto::ForkRecord& record) {
-    if (record.phase() != proto::ForkRecord::PREPARING) return false;
+  const auto abort_if_launching = [&](proto::ForkRecord& record) {
+    if (!IsLaunching(record)) return false;
     record.set_phase(proto::ForkRecord::ABORTED);
     record.set_abort_reason(abort_reason);
     record.set_finished_unix_us(GetUnixMicroseconds());
     return true;
   };
-  absl::StatusOr<ForkState> state = forks.UpdateRecord(fork_id, abort_if_preparing, deadline);
+  absl::StatusOr<ForkState> state = forks.UpdateRecord(fork_id, abort_if_launching, deadline);
   if (absl::IsNotFound(state.status())) return absl::AbortedError("the fork has been removed");
   if (!state.ok()) return absl::UnavailableError(state.status().message());
   if (!state->IsCommitted()) {
-    return absl::AbortedError(absl::StrCat("the fork was aborted: ", state->record.abort_reason()));
+    return absl::AbortedError(MakeAbortError(state->record).message());
   }
   return state;
 }

@@ -11,11 +11,11 @@
 #include "cluster/host/fork_table.h"
 #include "cluster/launch/clone_provisioner.h"
 #include "cluster/launch/fork_request.h"
+#include "cluster/launch/grant_waiter.h"
 
 namespace flockfork {
 
-// RunSequence has the steps in order. The destructor returns unused reservations, which may take a
-// moment, so answer a successful guest first.
+// RunSequence has the steps in order. The destructor returns unused reservations.
 class ForkLaunch {
  public:
   struct GuestChannel {
@@ -23,6 +23,8 @@ class ForkLaunch {
     std::function<bool()> is_abandoned;
     // A guest that does not get this notice reports failure, so an error prevents the commit.
     std::function<absl::Status()> announce_commit;
+    // Makes the guest's call succeed. The launch does not use the channel afterwards.
+    std::function<void(const MemberIdentity& parent)> return_to_parent;
   };
 
   ForkLaunch(const ClusterContext& context, ForkTable& table, const GuestProcess& guest,
@@ -30,20 +32,28 @@ class ForkLaunch {
 
   const std::string& GetForkId() const { return record_.fork_id(); }
 
-  // Returns the parent of the committed fork. Fails only once a commit is impossible, which can
-  // take as long as etcd has no quorum. Call it once.
-  absl::StatusOr<MemberIdentity> LaunchFork(const GuestChannel& channel);
+  // Returns the error of the guest's call, and only once a commit is impossible, which can take as
+  // long as etcd has no quorum. The call of an elastic fork succeeds before its launch ends. Call
+  // it once.
+  absl::Status LaunchFork(const GuestChannel& channel);
 
  private:
-  absl::StatusOr<MemberIdentity> RunSequence(const GuestChannel& channel);
+  absl::Status RunSequence(const GuestChannel& channel);
   absl::Status InspectGuest();
   absl::StatusOr<std::unique_ptr<Snapshot>> CaptureGuest(int connection_fd);
-  absl::StatusOr<std::vector<proto::HostReference>> PlaceClones(
-      const std::function<bool()>& is_abandoned);
-  absl::Status CreateRecord(std::span<const proto::HostReference> preferred_hosts);
-  absl::Status OpenImage(std::unique_ptr<Snapshot> snapshot, const proto::PageGroup& group);
+  absl::StatusOr<std::vector<proto::HostReference>> PlaceClones();
+  absl::Status CreateRecord(std::span<const proto::HostReference> preferred_hosts, bool is_placed);
+  void AttachParent();
+  void ReturnToParent(const GuestChannel& channel);
+  absl::StatusOr<std::vector<proto::HostReference>> StartClones(const absl::Status& reservation);
+  absl::Status WaitForAdmission(const absl::Status& failure);
+  TimePoint GetQueueDeadline() const;
+  absl::Status DescribeQueueTimeout() const;
+  void RecordQueuedPhase(TimePoint deadline);
+  absl::Status CheckCancellation() const;
+  absl::Status OpenImage(const proto::PageGroup& group);
   absl::StatusOr<ForkState> CommitMembers(std::span<const proto::HostReference> hosts);
-  MemberIdentity StartCoordinator(ForkState state);
+  void StartCoordinator(ForkState state);
   void AbortFork(const absl::Status& cause);
 
   absl::StatusOr<int64_t> WriteRecord(const proto::ForkRecord& record, int64_t expected_revision,
@@ -55,19 +65,28 @@ class ForkLaunch {
   const GuestProcess guest_;
   const ForkRequest request_;
   const TimePoint call_time_ = Clock::now();
-  const TimePoint deadline_;
+  const Duration timeout_;
+  TimePoint admission_time_ = call_time_;
+  TimePoint deadline_;  // Of the capture, and of the current attempt to start the clones.
   const std::string generation_id_;
 
   std::string timeline_;  // The time of each completed step since the call, for the log.
   proto::ForkRecord record_;
   int64_t record_revision_ = 0;
+  int64_t queued_lease_id_ = 0;  // Of the last write with the phase QUEUED.
+  proto::TaskSource task_source_;
   uint64_t memory_bytes_ = 0;
   uint64_t affinity_key_ = 0;
   proto::ImageDelta delta_;
   Duration delta_duration_{};
   std::shared_ptr<CloneAttempt> enclosing_attempt_;  // Set if the guest is a clone.
   std::shared_ptr<void> namespace_hold_;
+  std::unique_ptr<Snapshot> snapshot_;  // Until image_ is opened.
   std::shared_ptr<const ForkImage> image_;
+  ForkParticipant::Reference participant_;
+  std::function<bool()> is_abandoned_;
+  std::atomic<bool> has_returned_ = false;
+  std::optional<GrantWaiter> grant_waiter_;
   std::atomic<bool> has_capture_failed_ = false;
   std::optional<CloneProvisioner> provisioner_;
 };

@@ -7,25 +7,31 @@
 namespace flockfork {
 namespace {
 
-constexpr Duration kMaxRetryDelay = 400ms;
+constexpr Duration kPlacementInterval = 400ms;
+// Beyond one for each clone.
+constexpr size_t kMaxRefusalCountBeforeQueue = 16;
+constexpr size_t kPersistentFailureCount = 5;
+constexpr size_t kPersistentFailureHostCount = 3;
 
 }  // namespace
+
+void HostSelector::StartNextRound(uint32_t clone_count, TimePoint deadline) {
+  options_.clone_count = clone_count;
+  options_.deadline = deadline;
+  ++round_number_;
+  placement_need_ = PlacementNeed::kRequired;
+}
 
 void HostSelector::SetGoal(Stage goal, TimePoint now) {
   goal_ = goal;
   // Near the deadline, fewer clones are better than a commit that has no time left.
-  partial_success_time_ = now + std::min<Duration>((options_.deadline - now) / 2, 1s);
+  partial_success_time_ =
+      now + std::min<Duration>((options_.deadline - now) / 2, options_.is_elastic ? 200ms : 1s);
 }
 
 std::optional<absl::Status> HostSelector::RunStep(TimePoint now) {
   if (!placement_error_.ok()) return placement_error_;
   const bool is_expired = now >= options_.deadline;
-  if (retry_time_) {
-    if (is_expired) return DescribeShortage(0);
-    if (now < *retry_time_) return std::nullopt;
-    retry_time_.reset();
-    placement_need_ = PlacementNeed::kRequired;
-  }
   if (placement_need_ == PlacementNeed::kRequired) return std::nullopt;
 
   Progress progress = MeasureProgress(now);
@@ -44,12 +50,21 @@ std::optional<absl::Status> HostSelector::RunStep(TimePoint now) {
                       (is_only_slow_pending && now >= partial_success_time_))) {
     return absl::OkStatus();
   }
-  if (is_expired) return DescribeShortage(progress.arrived_count);
+  if (is_expired) {
+    for (const auto& [id, reservation] : reservations_) {
+      if (reservation.stage == Stage::kRestoring)
+        failed_host_names_.push_back(reservation.host.name());
+    }
+    return DescribeShortage(progress.arrived_count);
+  }
   const bool is_stalled = progress.pending_count == progress.slow_count + progress.idle_count;
   if (is_stalled && progress.arrived_count + progress.pending_count < options_.min_clone_count) {
-    best_available_count_ = std::max(best_available_count_, progress.arrived_count);
-    StartBackoff(now);
-    return std::nullopt;
+    return EndRound(progress.arrived_count);
+  }
+  if (is_stalled && progress.arrived_count + progress.idle_count < options_.min_clone_count &&
+      IsQueueFasterThanSlowHosts(now)) {
+    slow_host_timeout_ *= 2;
+    return EndRound(progress.arrived_count);
   }
   // With a candidate left, a spare has been asked for each slow host.
   if (candidates_.GetCandidates().empty() && progress.slow_count > 0) ReplaceSlowHosts(now);
@@ -67,6 +82,9 @@ void HostSelector::HandlePlacement(absl::StatusOr<Placement> placement, bool may
     return;
   }
   const size_t usable_count = placement->candidates.size();
+  if (is_required && round_number_ == 1) usable_host_count_ = usable_count;
+  if (is_required && options_.may_queue && placement->has_queue) placement->candidates.clear();
+  round_refusal_count_ = 0;
   std::erase_if(placement->candidates, [this](const Candidate& candidate) {
     return std::ranges::any_of(reservations_, [&](const auto& entry) {
       return entry.second.host.name() == candidate.host.name();
@@ -93,6 +111,11 @@ void HostSelector::HandleAnswer(uint64_t reservation_id, const absl::Status& sta
       full_host_names_.insert(host_name);
     } else {
       full_host_names_.erase(host_name);
+      if (!absl::IsUnavailable(status)) failed_host_names_.push_back(host_name);
+    }
+    if (options_.may_queue &&
+        ++round_refusal_count_ > options_.clone_count + kMaxRefusalCountBeforeQueue) {
+      candidates_.Assign({});
     }
     // A host that refuses the reservation for lack of capacity holds nothing.
     if (!absl::IsResourceExhausted(status) || reservation.stage == Stage::kRestoring) {
@@ -149,6 +172,7 @@ void HostSelector::KeepReservation(const proto::HostReference& host) {
 }
 
 void HostSelector::CancelReservations() {
+  refusals_ = ListRefusals();
   io_.AbandonCalls();
   for (const auto& [id, reservation] : reservations_) io_.CancelReservation(reservation);
   reservations_.clear();
@@ -246,34 +270,52 @@ void HostSelector::ReplaceSlowHosts(TimePoint now) {
       io_.ReconnectHost(reservation);
     }
   }
-  if (now - last_placement_time_ >= kMaxRetryDelay) placement_need_ = PlacementNeed::kOptional;
+  if (now - last_placement_time_ >= kPlacementInterval) placement_need_ = PlacementNeed::kOptional;
 }
 
-void HostSelector::StartBackoff(TimePoint now) {
+// In a full pool, only the queue can replace a host that does not answer its reservation.
+bool HostSelector::IsQueueFasterThanSlowHosts(TimePoint now) const {
+  return options_.may_queue && IsPoolFull() && candidates_.GetCandidates().empty() &&
+         std::ranges::any_of(reservations_,
+                             [&](const auto& entry) {
+                               return entry.second.stage == Stage::kReserving &&
+                                      now - entry.second.call_start_time >= slow_host_timeout_;
+                             }) &&
+         CountReservations(Stage::kRestoring) == 0;
+}
+
+absl::Status HostSelector::EndRound(size_t available_count) {
+  best_available_count_ = std::max(best_available_count_, available_count);
   CancelReservations();
-  // Random, so that coordinators that blocked each other do not return together.
-  std::uniform_int_distribution<Duration::rep> jitter(0, retry_delay_.count());
-  const TimePoint retry_time = now + retry_delay_ / 2 + Duration(jitter(generator_));
-  retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
-  const bool has_time_for_round = retry_time + kMaxRetryDelay / 4 < options_.deadline;
-  retry_time_ = has_time_for_round ? retry_time : options_.deadline;
+  return DescribeShortage();
 }
 
-absl::Status HostSelector::DescribeShortage(size_t available_count) const {
+bool HostSelector::HasPersistentFailures() const {
+  const size_t host_count = std::set(failed_host_names_.begin(), failed_host_names_.end()).size();
+  return failed_host_names_.size() >= kPersistentFailureCount &&
+         (host_count >= kPersistentFailureHostCount ||
+          host_count + options_.min_clone_count > usable_host_count_);
+}
+
+HostRefusals HostSelector::ListRefusals() const {
   HostRefusals refusals = refusals_;
   for (const auto& [id, reservation] : reservations_) {
     if (reservation.stage == Stage::kReserving || reservation.stage == Stage::kRestoring) {
       refusals.emplace(reservation.host.name(), "no answer before the deadline");
     }
   }
+  return refusals;
+}
+
+absl::Status HostSelector::DescribeShortage(size_t available_count) const {
+  const std::string reasons = SummarizeRefusals(ListRefusals());
   const std::string message = absl::StrFormat(
       "only %d of min_clone_count=%d hosts were available within the timeout%s; add hosts, request "
       "fewer clones or raise timeout_ms",
       std::max(available_count, best_available_count_), options_.min_clone_count,
-      SummarizeRefusals(refusals));
-  const bool is_pool_full = !full_host_names_.empty() || reservations_.empty();
-  return is_pool_full ? absl::ResourceExhaustedError(message)
-                      : absl::DeadlineExceededError(message);
+      reasons.empty() ? "; other forks occupy the pool or are ahead in its queue" : reasons);
+  return IsPoolFull() || reservations_.empty() ? absl::ResourceExhaustedError(message)
+                                               : absl::DeadlineExceededError(message);
 }
 
 }  // namespace flockfork

@@ -5,7 +5,6 @@
 
 #include <map>
 #include <optional>
-#include <random>
 #include <set>
 #include <string>
 #include <vector>
@@ -45,7 +44,7 @@ class HostSelectorIo {
 
 // Asks the preferred hosts in parallel, and a spare for each one that refuses, fails or is much
 // slower than the others. If the pool cannot supply min_clone_count hosts, it returns all that it
-// holds before it tries again, so concurrent coordinators cannot deadlock. Not thread-safe.
+// holds and ends the round, so concurrent coordinators cannot deadlock. Not thread-safe.
 class HostSelector {
  public:
   enum class Stage { kReserving, kReserved, kRestoring, kRestored };
@@ -55,12 +54,19 @@ class HostSelector {
     uint32_t min_clone_count = 0;
     TimePoint deadline;
     uint32_t seed = 0;
+    // A shortage sends the fork to the queue, which knows the free hosts. So a round yields to
+    // forks that wait there, and ends before it has asked every host of a large pool.
+    bool may_queue = false;
+    bool is_elastic = false;  // The fork can add clones later, so it hardly waits for slow hosts.
   };
 
   static constexpr Duration kStepInterval = 10ms;
 
   HostSelector(HostSelectorIo& io, const Options& options)
-      : io_(io), options_(options), candidates_(options.seed), generator_(options.seed) {}
+      : io_(io), options_(options), candidates_(options.seed) {}
+
+  // Follows a round that has failed. The first round starts at construction.
+  void StartNextRound(uint32_t clone_count, TimePoint deadline);
 
   // `goal` is kReserved or kRestored.
   void SetGoal(Stage goal, TimePoint now);
@@ -69,6 +75,14 @@ class HostSelector {
   // hosts have reached the goal, or that has failed: with ResourceExhausted and the hosts' reasons,
   // with DeadlineExceeded, or with the error of a placement.
   std::optional<absl::Status> RunStep(TimePoint now);
+
+  // An error here means that no further round can succeed.
+  const absl::Status& GetPlacementError() const { return placement_error_; }
+  // True if so many hosts have failed in spite of capacity that the fork itself must be the cause.
+  bool HasPersistentFailures() const;
+  // Of all rounds so far.
+  HostRefusals ListRefusals() const;
+  absl::Status DescribeShortage(size_t available_count = 0) const;
 
   // True while the selector waits for HandlePlacement, as it does at first.
   bool NeedsPlacement() const { return placement_need_ != PlacementNeed::kNone; }
@@ -113,11 +127,13 @@ class HostSelector {
   size_t StartReservations(size_t count, TimePoint now);
   void StartRestores(TimePoint now);
   void ReplaceSlowHosts(TimePoint now);
-  void StartBackoff(TimePoint now);
-  absl::Status DescribeShortage(size_t available_count) const;
+  bool IsPoolFull() const { return round_number_ > 1 || !full_host_names_.empty(); }
+  bool IsQueueFasterThanSlowHosts(TimePoint now) const;
+  absl::Status EndRound(size_t available_count);
 
   HostSelectorIo& io_;
-  const Options options_;
+  Options options_;
+  uint32_t round_number_ = 1;
   Stage goal_ = Stage::kReserved;
   TimePoint partial_success_time_;  // From then on, slow hosts beyond the minimum are not awaited.
   PlacementNeed placement_need_ = PlacementNeed::kRequired;
@@ -129,9 +145,10 @@ class HostSelector {
   HostRefusals refusals_;
   std::set<std::string> full_host_names_;  // Those in refusals_ that lack capacity.
   size_t best_available_count_ = 0;
-  std::optional<TimePoint> retry_time_;
-  Duration retry_delay_ = 20ms;
-  std::minstd_rand generator_;
+  size_t usable_host_count_ = 0;  // In the first placement.
+  size_t round_refusal_count_ = 0;
+  std::vector<std::string> failed_host_names_;  // One for each failure in spite of capacity.
+  Duration slow_host_timeout_ = 500ms;
 
   // Of the successful calls, in order of completion.
   std::vector<Duration> reserve_durations_;

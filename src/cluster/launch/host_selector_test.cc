@@ -22,14 +22,22 @@ class HostSelectorTest : public testing::Test, private HostSelectorIo {
     Duration latency = 5ms;
     absl::Status reserve_status;
     absl::Status restore_status;
-    Duration refusal_duration = kNoAnswer;  // After it, reserve_status no longer applies.
     uint32_t clone_count = 0;
   };
 
   absl::Status SelectHosts(uint32_t clone_count, uint32_t min_clone_count) {
     selector_.emplace(static_cast<HostSelectorIo&>(*this),
                       HostSelector::Options{clone_count, min_clone_count, kStartTime + kTimeout,
-                                            /*seed=*/1});
+                                            /*seed=*/1, may_queue_, is_elastic_});
+    return RunRound();
+  }
+
+  absl::Status RunNextRound(uint32_t clone_count) {
+    selector_->StartNextRound(clone_count, now_ + kTimeout);
+    return RunRound();
+  }
+
+  absl::Status RunRound() {
     selector_->SetGoal(HostSelector::Stage::kRestored, now_);
     for (;; now_ += 1ms) {
       if (selector_->NeedsPlacement()) selector_->HandlePlacement(PlaceHosts(), false, now_);
@@ -49,6 +57,9 @@ class HostSelectorTest : public testing::Test, private HostSelectorIo {
   Duration GetElapsedTime() const { return now_ - kStartTime; }
 
   std::map<std::string, Host> hosts_;
+  bool may_queue_ = false;
+  bool is_elastic_ = false;
+  bool has_queue_ = false;
   std::optional<HostSelector> selector_;
   std::vector<std::string> restore_call_names_;
   std::vector<std::string> cancelled_names_;
@@ -57,7 +68,7 @@ class HostSelectorTest : public testing::Test, private HostSelectorIo {
 
  private:
   Placement PlaceHosts() const {
-    Placement placement;
+    Placement placement{.has_queue = has_queue_};
     for (const auto& [name, host] : hosts_) {
       Candidate& candidate = placement.candidates.emplace_back();
       candidate.host.set_name(name);
@@ -76,9 +87,7 @@ class HostSelectorTest : public testing::Test, private HostSelectorIo {
           selector_->HandleDecline(reservation.id, host.clone_count);
           return;
         }
-        const bool is_refusing = GetElapsedTime() < host.refusal_duration;
-        selector_->HandleAnswer(reservation.id,
-                                is_refusing ? host.reserve_status : absl::OkStatus(), now_);
+        selector_->HandleAnswer(reservation.id, host.reserve_status, now_);
       });
     }
   }
@@ -153,13 +162,53 @@ TEST_F(HostSelectorTest, AcceptsTheMinimumWhileTimeForTheCommitIsLeft) {
   EXPECT_EQ(GetElapsedTime(), 1s);
 }
 
+TEST_F(HostSelectorTest, ElasticForkHardlyWaitsForADeadHost) {
+  is_elastic_ = true;
+  hosts_ = {{"a", {}}, {"b", {.latency = kNoAnswer}}};
+  ASSERT_OK(SelectHosts(2, 1));
+  EXPECT_EQ(GetElapsedTime(), 200ms);
+}
+
 TEST_F(HostSelectorTest, ReturnsItsReservationsWhileThePoolIsFull) {
-  hosts_ = {
-      {"a", {}},
-      {"b", {.reserve_status = absl::ResourceExhaustedError("full"), .refusal_duration = 1s}}};
-  ASSERT_OK(SelectHosts(2, 2));
-  EXPECT_GE(std::ranges::count(cancelled_names_, "a"), 2);
+  hosts_ = {{"a", {}}, {"b", {.reserve_status = absl::ResourceExhaustedError("full")}}};
+  EXPECT_TRUE(absl::IsResourceExhausted(SelectHosts(2, 2)));
+  EXPECT_TRUE(absl::IsResourceExhausted(RunNextRound(2)));
+  EXPECT_THAT(cancelled_names_, ElementsAre("a", "a"));
+  hosts_["b"] = {};
+  ASSERT_OK(RunNextRound(2));
   EXPECT_THAT(restore_call_names_, ElementsAre("a", "b"));
+}
+
+TEST_F(HostSelectorTest, OnlyANewForkYieldsToTheQueue) {
+  has_queue_ = true;
+  hosts_ = {{"a", {}}};
+  ASSERT_OK(SelectHosts(1, 1));
+  may_queue_ = true;
+  EXPECT_TRUE(absl::IsResourceExhausted(SelectHosts(1, 1)));
+  ASSERT_OK(selector_->GetPlacementError());
+}
+
+TEST_F(HostSelectorTest, AsksFewHostsOfAFullPoolBeforeItQueues) {
+  may_queue_ = true;
+  for (int index = 0; index < 1000; ++index) {
+    hosts_[std::to_string(index)].reserve_status = absl::ResourceExhaustedError("full");
+  }
+  hosts_["0"].latency = kNoAnswer;
+  EXPECT_TRUE(absl::IsResourceExhausted(SelectHosts(1, 1)));
+  EXPECT_LT(selector_->ListRefusals().size(), 20);
+  EXPECT_LT(GetElapsedTime(), 1s);
+  EXPECT_FALSE(selector_->HasPersistentFailures());
+}
+
+TEST_F(HostSelectorTest, OneBrokenHostIsNoPersistentFailure) {
+  hosts_ = {{"a", {.restore_status = absl::InternalError("broken")}},
+            {"b", {.reserve_status = absl::ResourceExhaustedError("full")}}};
+  EXPECT_FALSE(SelectHosts(1, 1).ok());
+  for (int index = 0; index < 10; ++index) EXPECT_FALSE(RunNextRound(1).ok());
+  EXPECT_FALSE(selector_->HasPersistentFailures());
+  hosts_["b"] = hosts_["a"];
+  EXPECT_FALSE(RunNextRound(1).ok());
+  EXPECT_TRUE(selector_->HasPersistentFailures());
 }
 
 TEST_F(HostSelectorTest, FailsAtOnceIfThePoolIsTooSmall) {

@@ -1,7 +1,5 @@
 #include "cluster/placement/live_placement.h"
 
-#include <future>
-
 #include "base/status.h"
 #include "cluster/launch/parent_history.h"
 #include "store/fork_store.h"
@@ -11,12 +9,11 @@ namespace flockfork {
 
 absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
                                            const PlacementRequest& request, TimePoint deadline) {
-  // Starts the read of the host list, which then overlaps the next ones.
+  // Starts the read of the host list, which then overlaps the next one.
   const HostDirectory::Subscription subscription = context.hosts.Subscribe([] {});
-  auto host_read =
-      std::async(std::launch::async, [&] { return context.hosts.GetCurrentLiveHosts(deadline); });
-  FF_ASSIGN_OR_RETURN(const auto active_forks, context.forks.ListActiveForks(deadline));
-  FF_ASSIGN_OR_RETURN(const auto live_hosts, host_read.get());
+  FF_ASSIGN_OR_RETURN(const PoolActivity activity, context.forks.ReadPoolActivity(deadline));
+  FF_ASSIGN_OR_RETURN(const auto live_hosts,
+                      context.hosts.GetLiveHosts(deadline, activity.drain_revision));
   const auto is_this_host_draining = [&](const proto::HostRecord& record) {
     return record.is_draining() && record.host().name() == context.this_host.name();
   };
@@ -26,7 +23,9 @@ absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
         "drain with `flockfork drain %1$s --cancel`",
         context.this_host.name()));
   }
-  return RankHosts(live_hosts, SumPoolUsage(active_forks), request);
+  Placement placement = RankHosts(live_hosts, SumPoolUsage(activity.forks), request);
+  placement.has_queue = activity.has_queue;
+  return placement;
 }
 
 PlacementRequest MakePlacementRequest(const proto::ForkRecord& record) {

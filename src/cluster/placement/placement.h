@@ -61,6 +61,7 @@ using HostRefusals = std::map<std::string, std::string>;
 struct Placement {
   std::vector<Candidate> candidates;  // In order of preference.
   HostRefusals refusals;              // Hosts that are draining, incompatible or too small.
+  bool has_queue = false;             // Other forks wait for hosts.
 };
 
 uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest);

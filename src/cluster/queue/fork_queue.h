@@ -7,8 +7,8 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
-#include <vector>
 
 #include "base/step_thread.h"
 #include "cluster/queue/queue_request.h"
@@ -41,7 +41,7 @@ class QueueTicket {
 };
 
 // Keeps this daemon's tickets in etcd, also across the expiry of its lease. Has no thread before
-// the first ticket, and no watch without one. Thread-safe. Must outlive its tickets.
+// the first ticket, and soon no watch without one. Thread-safe. Must outlive its tickets.
 class ForkQueue {
  public:
   ForkQueue(EtcdClient& etcd, const HostRegistry& registry, HostDirectory& hosts);
@@ -58,11 +58,18 @@ class ForkQueue {
   friend class QueueTicket;
   struct LocalEntry;
 
+  // What the watch shows about the evaluator key.
+  struct EvaluatorRole {
+    int64_t view_revision = 0;
+    int64_t key_revision = 0;  // 0 if the role is vacant.
+    TimePoint claim_time = TimePoint::max();
+  };
+
   void ApplyEntryUpdate(const WatchUpdate& update);
   void ApplyEvaluatorUpdate(const WatchUpdate& update);
   TimePoint RunStep();
   absl::Status WriteEntries();
-  absl::StatusOr<TimePoint> UpdateEvaluator(bool has_entries);
+  absl::Status UpdateEvaluator(const EvaluatorRole& role, bool has_entries);
 
   EtcdClient& etcd_;
   const HostRegistry& registry_;
@@ -70,12 +77,13 @@ class ForkQueue {
 
   absl::Mutex mutex_;
   std::map<std::string, std::shared_ptr<LocalEntry>> entries_ ABSL_GUARDED_BY(mutex_);  // By key.
-  std::vector<std::string> withdrawn_keys_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> withdrawn_keys_ ABSL_GUARDED_BY(mutex_);
   uint64_t ticket_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  // When to claim the evaluator's role. Set while the role is vacant.
-  std::optional<TimePoint> claim_time_ ABSL_GUARDED_BY(mutex_);
+  EvaluatorRole role_ ABSL_GUARDED_BY(mutex_);
 
-  // Only thread_ uses these three.
+  // Only thread_ uses these five.
+  TimePoint last_use_time_;
+  int64_t last_role_revision_ = 0;
   std::unique_ptr<EtcdWatch> entry_watch_;
   std::unique_ptr<EtcdWatch> evaluator_watch_;
   std::unique_ptr<QueueEvaluator> evaluator_;

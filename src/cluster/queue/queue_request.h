@@ -20,9 +20,13 @@ struct QueueRequest {
   // of such failures in a row. These hosts are avoided for a time that grows with that number.
   std::vector<std::string> refusing_hosts;
   uint32_t failed_start_count = 0;
+  std::string refusal_summary;  // For display.
+
+  // After a grant of fewer than max_clone_count hosts, a request for the rest is expected.
+  bool is_elastic = true;
 };
 
 proto::QueueEntry EncodeQueueRequest(const QueueRequest& request);
-PlacementRequest DecodePlacementRequest(const proto::QueueEntry& entry);
+QueueRequest DecodeQueueRequest(const proto::QueueEntry& entry);
 
 }  // namespace flockfork

@@ -11,6 +11,7 @@
 #include "cluster/fork_image.h"
 #include "cluster/host/admission.h"
 #include "cluster/launch/parent_history.h"
+#include "cluster/queue/fork_queue.h"
 #include "config/daemon_config.h"
 #include "paging/testing/test_host.h"
 #include "process/process_socket.h"
@@ -80,9 +81,10 @@ class HostFixture : public testing::Test {
                        [this](uint64_t) { on_memory_change_(); },
                        [] { return UINT64_MAX / 2; }};
   ParentHistory parent_history_;
+  ForkQueue queue_{etcd_.GetClient(), *registry_, hosts_};
   const ClusterContext context_{config_,          this_host_,      admission_, etcd_.GetChannels(),
                                 forks_,           hosts_,          *registry_, *data_directory_,
-                                host_.GetPager(), parent_history_, results_};
+                                host_.GetPager(), parent_history_, results_,   queue_};
 };
 
 }  // namespace flockfork

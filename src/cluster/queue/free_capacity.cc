@@ -1,0 +1,87 @@
+#include "cluster/queue/free_capacity.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+namespace flockfork {
+
+FreeCapacity::FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks)
+    : hosts_(hosts) {
+  for (const auto& [fork_id, fork] : forks) {
+    for (const std::string& name : fork.host_names) usage_[name].AddClone(fork.placement.demand);
+    for (const std::string& name : fork.granted_host_names)
+      usage_[name].AddClone(fork.placement.demand);
+  }
+  for (const proto::HostRecord& record : hosts) {
+    const std::string& name = record.host().name();
+    const Resources capacity = GetHostCapacity(record);
+    if (!record.is_draining() && CanHoldClone(capacity, GetHostUsage(usage_, name), {})) {
+      open_hosts_.emplace_hint(open_hosts_.end(), name, capacity);
+    }
+  }
+}
+
+bool FreeCapacity::HasRoom(const std::string& host_name, const CloneDemand& demand) const {
+  const auto host = open_hosts_.find(host_name);
+  return host != open_hosts_.end() &&
+         CanHoldClone(host->second, GetHostUsage(usage_, host_name), demand);
+}
+
+bool FreeCapacity::IsFreeForFork(const std::string& host_name, const PlacementRequest& placement,
+                                 const ForkOccupancy& fork) const {
+  return !placement.excluded_hosts.contains(host_name) &&
+         (placement.allowed_hosts.empty() || placement.allowed_hosts.contains(host_name)) &&
+         HasRoom(host_name, placement.demand) &&
+         !absl::c_linear_search(fork.host_names, host_name) &&
+         !absl::c_linear_search(fork.granted_host_names, host_name);
+}
+
+std::vector<std::string> FreeCapacity::ListFreeHosts(const PlacementRequest& placement,
+                                                     const ForkOccupancy& fork,
+                                                     size_t max_count) const {
+  std::vector<std::string> names;
+  for (const auto& [name, capacity] : open_hosts_) {
+    if (names.size() == max_count) break;
+    if (IsFreeForFork(name, placement, fork)) names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<Candidate> FreeCapacity::RankFreeHosts(const QueueRequest& request,
+                                                   const ForkOccupancy& fork) const {
+  // Most requests of a long queue end here, without a ranking of all hosts.
+  const size_t min_count = request.min_clone_count;
+  if (ListFreeHosts(request.placement, fork, min_count).size() < min_count) return {};
+  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return !IsFreeForFork(candidate.host.name(), request.placement, fork);
+  });
+  return candidates;
+}
+
+void FreeCapacity::AddClone(const std::string& host_name, const CloneDemand& demand) {
+  usage_[host_name].AddClone(demand);
+  if (!HasRoom(host_name, {})) open_hosts_.erase(host_name);
+}
+
+void FreeCapacity::HoldHostsForRestarts(const ForkOccupancy& fork) {
+  for (const std::string& name : ListFreeHosts(fork.placement, fork, fork.restart_count)) {
+    AddClone(name, fork.placement.demand);
+  }
+}
+
+bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request) {
+  const CloneDemand& demand = request.placement.demand;
+  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
+  if (candidates.size() < request.min_clone_count) return false;
+  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tuple(candidate.is_full, candidate.clone_count,
+                      UINT64_MAX - candidate.free_core_count);
+  });
+  candidates.resize(request.min_clone_count);
+  for (const Candidate& candidate : candidates) AddClone(candidate.host.name(), demand);
+  return true;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,56 @@
+// An estimate of the room on each host, from which one evaluation of the queue subtracts.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/placement/capacity.h"
+#include "cluster/queue/queue_request.h"
+
+namespace flockfork {
+
+// What one unfinished fork occupies.
+struct ForkOccupancy {
+  uint32_t owner_uid = 0;
+  bool is_committed = false;
+  PlacementRequest placement;           // The part that the record has.
+  std::vector<std::string> host_names;  // Of its running clones.
+  std::vector<std::string> granted_host_names;
+  uint32_t restart_count = 0;  // Its lost clones that have no new host yet.
+};
+
+using PoolOccupancy = std::map<std::string, ForkOccupancy>;  // By fork ID.
+
+// Does no I/O. `hosts` must outlive it.
+class FreeCapacity {
+ public:
+  FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks);
+
+  bool HasRoom(const std::string& host_name, const CloneDemand& demand) const;
+  // Returns the hosts with room for a further clone of `fork` in order of preference, or none if
+  // they are evidently fewer than request.min_clone_count.
+  std::vector<Candidate> RankFreeHosts(const QueueRequest& request,
+                                       const ForkOccupancy& fork) const;
+
+  void AddClone(const std::string& host_name, const CloneDemand& demand);
+  void HoldHostsForRestarts(const ForkOccupancy& fork);
+  // Adds min_clone_count clones to the hosts that are closest to having room, so that smaller
+  // clones do not take what becomes free there. Returns false if the pool has too few usable hosts.
+  bool HoldHostsForRequest(const QueueRequest& request);
+
+ private:
+  bool IsFreeForFork(const std::string& host_name, const PlacementRequest& placement,
+                     const ForkOccupancy& fork) const;
+
+  std::vector<std::string> ListFreeHosts(const PlacementRequest& placement,
+                                         const ForkOccupancy& fork, size_t max_count) const;
+
+  const std::span<const proto::HostRecord> hosts_;
+  PoolUsage usage_;
+  // The capacity of each host with room for the smallest possible clone. Few in a full pool.
+  std::map<std::string, Resources> open_hosts_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,208 @@
+#include "cluster/queue/queue_policy.h"
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+#include <queue>
+
+namespace flockfork {
+namespace {
+
+// A smaller image reaches a cold host so quickly that warmth does not affect the order.
+constexpr uint64_t kMinLargeImageBytes = uint64_t{64} << 20;
+// How many of a user's oldest forks are searched for one whose next host is warm.
+constexpr size_t kWarmSearchDepth = 8;
+
+// The state of one request during one evaluation.
+struct Contender {
+  const QueueRequest& request;
+  const ForkOccupancy& fork;
+  bool is_anticipated = false;
+  uint64_t bypass_count = 0;
+  bool exceeds_pool = false;  // The usable hosts are too few even when they are idle.
+  std::optional<std::vector<Candidate>> candidates;  // The most preferred comes last.
+  std::vector<proto::HostReference> granted_hosts;
+};
+
+struct User {
+  uint64_t core_count = 0;
+  std::deque<Contender*> contenders;  // Those that may get another host, oldest first.
+};
+
+uint64_t CountCores(const CloneDemand& demand) { return std::max(demand.core_count, 1U); }
+
+class Evaluation {
+ public:
+  Evaluation(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks,
+             std::span<Contender> contenders)
+      : capacity_(hosts, forks),
+        contenders_(contenders),
+        max_bypass_count_(QueuePolicy::kMaxBypassesPerHost * hosts.size()) {
+    for (const auto& [fork_id, fork] : forks) {
+      users_[fork.owner_uid].core_count +=
+          CountCores(fork.placement.demand) *
+          (fork.host_names.size() + fork.granted_host_names.size());
+      capacity_.HoldHostsForRestarts(fork);
+    }
+  }
+
+  void ServeOverdueForks() {
+    for (Contender& contender : contenders_) {
+      const bool is_overdue = IsOverdue(contender) && !contender.fork.is_committed;
+      if (!is_overdue || ServeContender(contender)) {
+        users_[contender.fork.owner_uid].contenders.push_back(&contender);
+      }
+    }
+  }
+
+  // A user's rank can worsen while others are served, so it is checked when the user comes first.
+  void ServeUsers() {
+    std::priority_queue<Rank, std::vector<Rank>, std::greater<>> ranks;
+    for (const auto& [uid, user] : users_) {
+      if (!user.contenders.empty()) ranks.emplace(user.core_count, user.contenders.front());
+    }
+    while (!ranks.empty()) {
+      const Rank rank = ranks.top();
+      ranks.pop();
+      User& user = users_[rank.second->fork.owner_uid];
+      if (RankUser(user) == rank && !ServeContender(*rank.second)) {
+        user.contenders.erase(std::ranges::find(user.contenders, rank.second));
+      }
+      if (!user.contenders.empty()) ranks.push(RankUser(user));
+    }
+  }
+
+  proto::HostGrant MakeGrant(Contender& contender) {
+    proto::HostGrant grant;
+    *grant.mutable_hosts() = {contender.granted_hosts.begin(), contender.granted_hosts.end()};
+    while (grant.spare_hosts_size() < 4 + grant.hosts_size() / 8 && FindNextHost(contender)) {
+      *grant.add_spare_hosts() = TakeNextHost(contender);
+    }
+    return grant;
+  }
+
+ private:
+  // A user's cores and next fork. Lower is better; contenders_ is sorted by age.
+  using Rank = std::pair<uint64_t, Contender*>;
+
+  bool IsOverdue(const Contender& contender) const {
+    return contender.bypass_count >= max_bypass_count_;
+  }
+
+  // Without the penalty for a cold host, users with equal shares would exchange hosts, and so
+  // images, whenever a clone exits.
+  Rank RankUser(const User& user) {
+    for (size_t index = 0; index < std::min(user.contenders.size(), kWarmSearchDepth); ++index) {
+      Contender& contender = *user.contenders[index];
+      if (!IsNextHostCold(contender)) return {user.core_count, &contender};
+      if (IsOverdue(contender)) break;
+    }
+    return {user.core_count + (user.core_count + 7) / 8, user.contenders.front()};
+  }
+
+  bool IsNextHostCold(Contender& contender) {
+    if (contender.request.placement.demand.image_bytes < kMinLargeImageBytes) return false;
+    const Candidate* candidate = FindNextHost(contender);
+    return candidate != nullptr && candidate->warmth == Warmth::kCold;
+  }
+
+  const Candidate* FindNextHost(Contender& contender) {
+    if (!contender.candidates) {
+      contender.candidates = capacity_.RankFreeHosts(contender.request, contender.fork);
+      std::ranges::reverse(*contender.candidates);
+    }
+    std::vector<Candidate>& candidates = *contender.candidates;
+    while (!candidates.empty() && !HasRoom(contender, candidates.back())) candidates.pop_back();
+    return candidates.empty() ? nullptr : &candidates.back();
+  }
+
+  proto::HostReference TakeNextHost(Contender& contender) {
+    proto::HostReference host = FindNextHost(contender)->host;
+    contender.candidates->pop_back();
+    return host;
+  }
+
+  bool HasRoom(const Contender& contender, const Candidate& candidate) const {
+    return capacity_.HasRoom(candidate.host.name(), contender.request.placement.demand);
+  }
+
+  bool HasFreeHosts(Contender& contender, uint32_t host_count) {
+    if (FindNextHost(contender) == nullptr) return false;
+    const auto has_room = [&](const Candidate& candidate) { return HasRoom(contender, candidate); };
+    return host_count == 1 || std::ranges::count_if(*contender.candidates, has_room) >= host_count;
+  }
+
+  // Grants the minimum, or else one further host. Returns whether the fork may get more.
+  bool ServeContender(Contender& contender) {
+    const QueueRequest& request = contender.request;
+    const bool is_first_grant = contender.granted_hosts.empty();
+    const uint32_t host_count = is_first_grant ? request.min_clone_count : 1;
+    if (!HasFreeHosts(contender, host_count)) {
+      if (is_first_grant && !contender.fork.is_committed && contender.bypass_count >= host_count) {
+        contender.exceeds_pool = !capacity_.HoldHostsForRequest(request);
+      }
+      return false;
+    }
+    for (uint32_t index = 0; index < host_count; ++index) {
+      contender.granted_hosts.push_back(TakeNextHost(contender));
+      capacity_.AddClone(contender.granted_hosts.back().name(), request.placement.demand);
+    }
+    users_[contender.fork.owner_uid].core_count +=
+        host_count * CountCores(request.placement.demand);
+    return contender.granted_hosts.size() < request.max_clone_count;
+  }
+
+  FreeCapacity capacity_;
+  const std::span<Contender> contenders_;
+  const uint64_t max_bypass_count_;
+  std::map<uint32_t, User> users_;
+};
+
+// Returns each user's oldest new fork and oldest running fork, among those that got no host.
+std::vector<const Contender*> ListBypassedForks(std::span<const Contender> contenders) {
+  absl::flat_hash_set<std::pair<uint32_t, bool>> groups;
+  std::vector<const Contender*> bypassed;
+  for (const Contender& contender : contenders) {
+    if (contender.granted_hosts.empty() && !contender.exceeds_pool && !contender.is_anticipated &&
+        groups.emplace(contender.fork.owner_uid, contender.fork.is_committed).second) {
+      bypassed.push_back(&contender);
+    }
+  }
+  return bypassed;
+}
+
+}  // namespace
+
+std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(
+    std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks,
+    std::span<const WaitingRequest> requests) {
+  absl::erase_if(bypass_counts_, [&](const auto& entry) { return !forks.contains(entry.first); });
+  std::vector<Contender> contenders;
+  contenders.reserve(requests.size());
+  for (const auto& [request, is_anticipated] : requests) {
+    contenders.push_back({*request, forks.at(request->fork_id), is_anticipated});
+    const auto entry = bypass_counts_.find(request->fork_id);
+    // A new fork that has a grant is no longer overdue.
+    if (entry != bypass_counts_.end() && (!is_anticipated || contenders.back().fork.is_committed)) {
+      contenders.back().bypass_count = entry->second;
+    }
+  }
+
+  Evaluation evaluation(hosts, forks, contenders);
+  evaluation.ServeOverdueForks();
+  evaluation.ServeUsers();
+
+  std::map<size_t, proto::HostGrant> grants;
+  uint64_t clone_count = 0;
+  for (size_t index = 0; index < contenders.size(); ++index) {
+    if (contenders[index].granted_hosts.empty() || contenders[index].is_anticipated) continue;
+    grants[index] = evaluation.MakeGrant(contenders[index]);
+    clone_count += contenders[index].granted_hosts.size();
+  }
+  for (const Contender* contender : ListBypassedForks(contenders)) {
+    bypass_counts_[contender->request.fork_id] += clone_count;
+  }
+  return grants;
+}
+
+}  // namespace flockfork

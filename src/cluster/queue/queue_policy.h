@@ -1,0 +1,42 @@
+// Decides which waiting forks get the free hosts. Does no I/O and reads no clock.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "cluster/queue/free_capacity.h"
+
+namespace flockfork {
+
+struct WaitingRequest {
+  const QueueRequest* request = nullptr;
+  // The request is expected shortly. The hosts that it would get stay free.
+  bool is_anticipated = false;
+};
+
+// Hosts go, in this order, to
+//   1. the restarts of lost clones;
+//   2. a new fork that has been bypassed by kMaxBypassesPerHost clones for each host of the pool;
+//   3. the user who occupies the fewest cores, and among that user's forks to the oldest.
+// A fork that does not fit is skipped until min_clone_count clones have bypassed it. From then on,
+// the hosts that it needs stay free. Only a user's oldest forks count bypasses.
+//
+// The counts are the only state. Not thread-safe.
+class QueuePolicy {
+ public:
+  static constexpr uint64_t kMaxBypassesPerHost = 2;
+
+  // `requests` are sorted by fork ID, and `forks` has each of their forks. Returns the grants by
+  // index in `requests`.
+  std::map<size_t, proto::HostGrant> GrantHosts(std::span<const proto::HostRecord> hosts,
+                                                const PoolOccupancy& forks,
+                                                std::span<const WaitingRequest> requests);
+
+ private:
+  absl::flat_hash_map<std::string, uint64_t> bypass_counts_;  // By fork ID.
+};
+
+}  // namespace flockfork

@@ -1,0 +1,225 @@
+#include "cluster/queue/queue_policy.h"
+
+#include <absl/strings/str_format.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "process/platform.h"
+
+namespace flockfork {
+namespace {
+
+constexpr uint64_t kLargeImageBytes = uint64_t{3} << 30;
+
+// A pool whose hosts run one clone each and keep the image of their last one. Time is in steps.
+class SimulatedPool {
+ public:
+  struct Job {
+    uint32_t uid = 0;
+    uint32_t min_clone_count = 1;
+    uint32_t max_clone_count = min_clone_count;
+    int64_t work = 10;       // In clone steps.
+    uint64_t index_key = 0;  // If not 0, the job has a large image.
+    int start_step = -1;
+  };
+
+  explicit SimulatedPool(size_t host_count) : hosts(host_count) {
+    for (size_t index = 0; index < host_count; ++index) {
+      hosts[index].mutable_host()->set_name(std::to_string(index));
+      hosts[index].set_platform(platform_.SerializeAsString());
+      hosts[index].set_memory_bytes(uint64_t{8} << 30);
+      hosts[index].set_core_count(2);
+      hosts[index].set_max_clone_count(1);
+    }
+  }
+
+  std::string SubmitJob(const Job& job) {
+    const std::string fork_id = absl::StrFormat("%06d", jobs.size());
+    jobs[fork_id] = job;
+    QueueRequest& request =
+        requests[fork_id] = {fork_id, job.uid, job.min_clone_count, job.max_clone_count};
+    request.placement.platform = platform_;
+    request.placement.affinity_key = job.index_key;
+    request.placement.demand.image_bytes = job.index_key == 0 ? 0 : kLargeImageBytes;
+    forks[fork_id] = {.owner_uid = job.uid, .placement = request.placement};
+    return fork_id;
+  }
+
+  void RunSteps(int count) {
+    for (const int end_step = step + count; step < end_step; ++step) {
+      std::vector<WaitingRequest> waiting;
+      waiting.reserve(requests.size());
+      for (const auto& [fork_id, request] : requests) waiting.push_back({&request});
+      for (const auto& [index, grant] : policy.GrantHosts(hosts, forks, waiting)) {
+        StartClones(std::string(waiting[index].request->fork_id), grant);
+      }
+      std::erase_if(forks, [this](const auto& entry) {
+        const auto& [fork_id, fork] = entry;
+        clone_steps[fork.owner_uid] += std::ssize(fork.host_names);
+        const bool is_finished = (jobs[fork_id].work -= std::ssize(fork.host_names)) <= 0;
+        if (is_finished) requests.erase(fork_id);
+        return is_finished;
+      });
+    }
+  }
+
+  double GetUtilization() const {
+    int64_t sum = 0;
+    for (const auto& [uid, count] : clone_steps) sum += count;
+    return static_cast<double>(sum) / static_cast<double>(hosts.size() * step);
+  }
+
+  QueuePolicy policy;
+  std::vector<proto::HostRecord> hosts;
+  std::map<std::string, Job> jobs;
+  std::map<std::string, QueueRequest> requests;
+  PoolOccupancy forks;
+  int step = 0;
+  std::map<uint32_t, int64_t> clone_steps;  // By user.
+  int start_count = 0;
+  int cold_start_count = 0;
+
+ private:
+  void StartClones(const std::string& fork_id, const proto::HostGrant& grant) {
+    QueueRequest& request = requests[fork_id];
+    ASSERT_GE(grant.hosts_size(), request.min_clone_count);
+    ASSERT_LE(grant.hosts_size(), request.max_clone_count);
+    if (!std::exchange(forks[fork_id].is_committed, true)) jobs[fork_id].start_step = step;
+    for (const proto::HostReference& host : grant.hosts()) {
+      for (const auto& [id, fork] : forks)
+        ASSERT_EQ(std::ranges::count(fork.host_names, host.name()), 0);
+      forks[fork_id].host_names.push_back(host.name());
+      auto& indexes = *hosts[std::stoi(host.name())].mutable_images()->mutable_warm_indexes();
+      if (indexes.empty()) indexes.Add()->set_resident_bytes(kLargeImageBytes);
+      ++start_count;
+      cold_start_count += indexes[0].affinity_key() != request.placement.affinity_key;
+      indexes[0].set_affinity_key(request.placement.affinity_key);
+    }
+    request.min_clone_count = 1;
+    if ((request.max_clone_count -= grant.hosts_size()) == 0) requests.erase(fork_id);
+  }
+
+  const proto::Platform platform_ = DetectPlatform();
+};
+
+TEST(QueuePolicyTest, SmallForksFillAGapUntilTheyHaveBypassedAWideOneByItsWidth) {
+  SimulatedPool pool(4);
+  pool.SubmitJob({.work = 25});
+  pool.RunSteps(1);
+  const std::string wide_id = pool.SubmitJob({.min_clone_count = 4});
+  for (int index = 0; index < 100; ++index) pool.SubmitJob({.work = 5});
+  pool.RunSteps(24);
+  EXPECT_EQ(pool.start_count, 1 + 3 + 3);
+  pool.RunSteps(1);
+  EXPECT_EQ(pool.jobs[wide_id].start_step, 25);
+}
+
+TEST(QueuePolicyTest, WideForkOfTheBusiestUserDoesNotStarve) {
+  SimulatedPool pool(12);
+  pool.SubmitJob({.uid = 1, .min_clone_count = 8, .work = INT32_MAX});
+  for (int index = 0; index < 500; ++index) pool.SubmitJob({.uid = 2, .work = 3 + index % 5});
+  pool.RunSteps(1);
+  const std::string wide_id = pool.SubmitJob({.uid = 1, .min_clone_count = 4});
+  // Four hosts run the permitted bypasses, and one job each before and after them.
+  pool.RunSteps((QueuePolicy::kMaxBypassesPerHost * 12 / 4 + 2) * 7);
+  EXPECT_GT(pool.jobs[wide_id].start_step, 7);
+}
+
+TEST(QueuePolicyTest, ForkThatExceedsThePoolHoldsNoHostAndHidesNoWideFork) {
+  SimulatedPool pool(4);
+  pool.SubmitJob({.min_clone_count = 5});
+  pool.SubmitJob({});
+  const std::string wide_id = pool.SubmitJob({.min_clone_count = 4});
+  for (int index = 0; index < 200; ++index) pool.SubmitJob({.work = 7 + index % 5});
+  pool.RunSteps(200);
+  EXPECT_GT(pool.jobs[wide_id].start_step, 0);
+  EXPECT_GT(pool.GetUtilization(), 0.95);
+}
+
+TEST(QueuePolicyTest, RestartPrecedesEveryRequest) {
+  SimulatedPool pool(3);
+  pool.forks[pool.SubmitJob({.uid = 1})].restart_count = 1;
+  const std::string fork_id = pool.SubmitJob({.uid = 2, .max_clone_count = 3});
+  pool.RunSteps(1);
+  EXPECT_EQ(pool.forks[fork_id].host_names.size(), 1);
+}
+
+TEST(QueuePolicyTest, AnticipatedRequestKeepsItsHostsFree) {
+  SimulatedPool pool(3);
+  const QueueRequest& first = pool.requests[pool.SubmitJob({.max_clone_count = 2})];
+  const QueueRequest& second = pool.requests[pool.SubmitJob({.max_clone_count = 3})];
+  const std::vector<WaitingRequest> requests = {{&first, /*is_anticipated=*/true}, {&second}};
+  const auto grants = pool.policy.GrantHosts(pool.hosts, pool.forks, requests);
+  ASSERT_THAT(grants, testing::ElementsAre(testing::Key(1)));
+  EXPECT_EQ(grants.at(1).hosts_size(), 1);
+  EXPECT_EQ(grants.at(1).spare_hosts_size(), 0);
+}
+
+// User 0 has submitted its whole backlog first. The parameter is the seed.
+class QueueBacklogTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr uint32_t kUserCount = 4;
+  static constexpr int kStepCount = 600;
+
+  void SubmitBacklog(bool is_elastic, uint32_t index_count) {
+    std::mt19937 generator(GetParam());
+    for (uint32_t uid = 0; uid < kUserCount; ++uid) {
+      for (int index = 0; index < 200; ++index) {
+        const uint32_t width = std::max<uint32_t>(1, 16 / (1 + generator() % 12));
+        pool_.SubmitJob({.uid = uid,
+                         .min_clone_count = is_elastic ? 1 : width,
+                         .max_clone_count = width,
+                         .work = static_cast<int64_t>(width * (10 + generator() % 50)),
+                         .index_key = index_count == 0
+                                          ? 0
+                                          : 1 + uid * index_count + generator() % index_count});
+      }
+    }
+  }
+
+  void ExpectEqualShares(double tolerance) {
+    const double mean = pool_.GetUtilization() * 50 * pool_.step / kUserCount;
+    for (uint32_t uid = 0; uid < kUserCount; ++uid) {
+      EXPECT_NEAR(pool_.clone_steps[uid], mean, tolerance * mean) << "uid=" << uid;
+    }
+    RecordProperty("utilization", std::to_string(pool_.GetUtilization()));
+    RecordProperty("cold_start_percent", 100 * pool_.cold_start_count / pool_.start_count);
+  }
+
+  SimulatedPool pool_{50};
+};
+
+TEST_P(QueueBacklogTest, ForksOfFixedWidthShareThePoolAndKeepItBusy) {
+  SubmitBacklog(/*is_elastic=*/false, /*index_count=*/0);
+  pool_.RunSteps(kStepCount);
+  ExpectEqualShares(0.2);
+  EXPECT_GT(pool_.GetUtilization(), 0.9);
+}
+
+TEST_P(QueueBacklogTest, ElasticForksFillThePoolWithoutFragmentsAndStayOnWarmHosts) {
+  SubmitBacklog(/*is_elastic=*/true, /*index_count=*/1);
+  while (pool_.step < kStepCount) {
+    pool_.RunSteps(1);
+    const auto is_partial = [&](const auto& entry) {
+      return pool_.forks[entry.first].is_committed;
+    };
+    // For each user, one that grows and one that has started because it was overdue.
+    ASSERT_LE(std::ranges::count_if(pool_.requests, is_partial), 2 * kUserCount);
+  }
+  ExpectEqualShares(0.1);
+  EXPECT_EQ(pool_.GetUtilization(), 1);
+  EXPECT_LT(pool_.cold_start_count, 50 + pool_.start_count / 50);
+}
+
+TEST_P(QueueBacklogTest, UserWithSeveralIndexesMostlyGetsWarmHosts) {
+  SubmitBacklog(/*is_elastic=*/true, /*index_count=*/3);
+  pool_.RunSteps(kStepCount);
+  ExpectEqualShares(0.1);
+  EXPECT_LT(pool_.cold_start_count, pool_.start_count / 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, QueueBacklogTest, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace flockfork

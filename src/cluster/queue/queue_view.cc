@@ -1,0 +1,147 @@
+#include "cluster/queue/queue_view.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/placement/live_placement.h"
+
+namespace flockfork {
+namespace {
+
+// A host's reason, such as the memory of other processes, can end without an event in etcd.
+Duration GetRetryDelay(uint32_t failed_start_count) {
+  return 10ms * (1 << std::min(failed_start_count, 6U));
+}
+
+void LogError(const absl::Status& status) {
+  if (!status.ok()) spdlog::error("the queue ignores a key: {}", status.ToString());
+}
+
+ForkOccupancy DescribeOccupancy(const ForkState& state) {
+  const proto::ForkRecord& record = state.record;
+  ForkOccupancy fork{.owner_uid = record.owner_uid(),
+                     .is_committed = state.IsCommitted(),
+                     .placement = MakePlacementRequest(record)};
+  if (state.has_coordinator) {
+    fork.host_names = {record.preferred_host_names().begin(), record.preferred_host_names().end()};
+  }
+  for (const proto::MemberRecord& clone : std::span(state.members).subspan(1)) {
+    if (clone.has_exited()) continue;
+    if (clone.has_host()) {
+      fork.host_names.push_back(clone.host().name());
+    } else if (clone.state() == proto::MemberRecord::RUNNING && state.has_coordinator) {
+      ++fork.restart_count;
+    }
+  }
+  return fork;
+}
+
+}  // namespace
+
+void QueueView::AddFork(const std::string& fork_id, const etcd::RangeResponse& entries) {
+  Fork fork{ForkDecoder(fork_id, /*keeps_paging_samples=*/false), entries.header().revision()};
+  for (const etcd::KeyValue& entry : entries.entries()) LogError(fork.decoder.ApplyPut(entry));
+  forks_.insert_or_assign(fork_id, std::move(fork));
+  changed_fork_ids_.insert(fork_id);
+}
+
+void QueueView::ApplyPut(const etcd::KeyValue& entry, TimePoint now) {
+  if (entry.key().starts_with(kQueueEntryPrefix)) {
+    LogError(PutEntry(entry, now));
+  } else if (Fork* fork = FindForkOfEvent(entry)) {
+    LogError(fork->decoder.ApplyPut(entry));
+  }
+}
+
+void QueueView::ApplyDelete(const etcd::KeyValue& entry, TimePoint now) {
+  if (const auto known = entries_.find(entry.key()); known != entries_.end()) {
+    const bool was_granted = !std::exchange(known->second.granted_host_names, {}).empty();
+    known->second.removal_time = was_granted ? now + kGrowthRequestTimeout : now;
+  } else if (Fork* fork = FindForkOfEvent(entry)) {
+    fork->decoder.ApplyDelete(entry.key());
+  }
+}
+
+// Returns null if the event has no effect.
+QueueView::Fork* QueueView::FindForkOfEvent(const etcd::KeyValue& entry) {
+  const std::string fork_id = ExtractForkId(entry.key());
+  if (entry.key() == GetRecordKey(fork_id)) {
+    forks_.try_emplace(fork_id, Fork{ForkDecoder(fork_id, /*keeps_paging_samples=*/false)});
+  }
+  const auto fork = forks_.find(fork_id);
+  if (fork == forks_.end() || entry.mod_revision() <= fork->second.read_revision) return nullptr;
+  changed_fork_ids_.insert(fork_id);
+  return &fork->second;
+}
+
+absl::Status QueueView::PutEntry(const etcd::KeyValue& stored, TimePoint now) {
+  FF_ASSIGN_OR_RETURN(const auto value, DecodeRecord<proto::QueueEntry>(stored));
+  Entry& entry = entries_[stored.key()] = {.stored = stored, .request = DecodeQueueRequest(value)};
+  QueueRequest& request = entry.request;
+  for (const std::string& name : request.refusing_hosts) {
+    if (!request.placement.excluded_hosts.insert(name).second) continue;
+    entry.avoided_host_names.push_back(name);
+    entry.retry_time = now + GetRetryDelay(request.failed_start_count);
+  }
+  if (value.has_grant()) {
+    for (const auto& host : value.grant().hosts()) entry.granted_host_names.push_back(host.name());
+    request.min_clone_count = 1;
+    request.max_clone_count -=
+        request.is_elastic ? value.grant().hosts_size() : request.max_clone_count;
+  }
+  return absl::OkStatus();
+}
+
+void QueueView::UpdateOccupancy() {
+  for (const std::string& fork_id : std::exchange(changed_fork_ids_, {})) {
+    const ForkState state = forks_.at(fork_id).decoder.GetState(/*revision=*/0);
+    if (state.HasEnded() || state.record_revision == 0) {
+      forks_.erase(fork_id);
+      occupancy_.erase(fork_id);
+    } else {
+      occupancy_[fork_id] = DescribeOccupancy(state);
+    }
+  }
+  for (auto& [fork_id, fork] : occupancy_) fork.granted_host_names.clear();
+  for (const auto& [key, entry] : entries_) {
+    const auto fork = occupancy_.find(entry.request.fork_id);
+    if (fork == occupancy_.end()) continue;
+    for (const std::string& name : entry.granted_host_names) {
+      if (absl::c_linear_search(fork->second.host_names, name)) continue;
+      fork->second.granted_host_names.push_back(name);
+    }
+  }
+}
+
+QueueView::Input QueueView::PrepareInput(TimePoint now) {
+  std::erase_if(entries_, [&](const auto& entry) { return entry.second.removal_time <= now; });
+  UpdateOccupancy();
+  Input input;
+  std::map<std::string_view, const Entry*> newest_entries;  // By fork ID.
+  for (auto& [key, entry] : entries_) {
+    if (entry.retry_time <= now) {
+      entry.retry_time = TimePoint::max();
+      for (const std::string& name : entry.avoided_host_names) {
+        entry.request.placement.excluded_hosts.erase(name);
+      }
+    }
+    input.expiry_time = std::min({input.expiry_time, entry.retry_time, entry.removal_time});
+    const Entry*& newest = newest_entries[entry.request.fork_id];
+    if (newest == nullptr || newest->stored.mod_revision() < entry.stored.mod_revision()) {
+      newest = &entry;
+    }
+  }
+  for (const auto& [fork_id, entry] : newest_entries) {
+    if (entry->request.max_clone_count == 0 || !occupancy_.contains(entry->request.fork_id))
+      continue;
+    const bool is_anticipated =
+        !entry->granted_host_names.empty() || entry->removal_time != TimePoint::max();
+    input.requests.push_back({&entry->request, is_anticipated});
+    input.stored_entries.push_back(&entry->stored);
+  }
+  return input;
+}
+
+}  // namespace flockfork

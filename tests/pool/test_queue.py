@@ -1,0 +1,142 @@
+"""The pool's queue, on hosts that run one clone each. Clones run on host2 and host3."""
+
+import errno
+
+import pytest
+from local_pool import wait_until
+
+ELASTIC = 8
+UNTIL_KILLED, ONLY_FIRST_UNTIL_KILLED = -1, -2
+
+
+@pytest.fixture(scope="module")
+def module_pool(create_module_pool):
+    pool = create_module_pool(4, settings={"max_clone_count": 1})
+    pool.environment["FLOCKFORK_CLONE_HOSTS"] = "host2,host3"
+    return pool
+
+
+@pytest.fixture
+def pool(module_pool):
+    yield module_pool
+    for state in ("queued", "running"):
+        for fork_id in list_forks(module_pool, state):
+            module_pool.run_command("kill", fork_id)
+    wait_until(lambda: not read_queue_keys(module_pool, "entries/"))
+
+
+def list_forks(pool, state):
+    return [fork["fork_id"] for fork in pool.read_json("forks") if fork["state"] == state]
+
+
+def read_queue_keys(pool, prefix):
+    key = "/flockfork/fork-queue/" + prefix
+    return pool.run_etcdctl("store0", "get", "--prefix", "--keys-only", key).split()
+
+
+class Job:
+    """A parent whose fork has reached `state`."""
+
+    def __init__(
+        self, pool, state, clone_count, min_clone_count=0, flags=0, queue_timeout_ms=0,
+        duration_ms=UNTIL_KILLED, host="host0",
+    ):
+        self.pool = pool
+        known_ids = {fork["fork_id"] for fork in pool.read_json("forks")}
+        self.parent = pool.start_guest(
+            "queued_fork", clone_count, min_clone_count, flags, queue_timeout_ms, duration_ms,
+            host=host,
+        )
+        (self.fork_id,) = wait_until(lambda: set(list_forks(pool, state)) - known_ids)
+
+    def inspect_fork(self):
+        return self.pool.read_json("inspect", self.fork_id)
+
+    def wait_for_state(self, state):
+        wait_until(lambda: self.inspect_fork()["state"] == state)
+
+    def kill_fork(self):
+        self.pool.run_command("kill", self.fork_id)
+
+    def read_last_line(self):
+        return self.parent.communicate(timeout=60)[0].splitlines()[-1]
+
+
+def test_forks_start_in_order_and_a_killed_one_leaves_the_queue(pool):
+    occupant = Job(pool, "running", 2)
+    killed, first, second = (Job(pool, "queued", 2, host=f"host{index % 2}") for index in range(3))
+    expected_reason = "waiting for room on 2 hosts of its clone hosts, with 2 other forks"
+    wait_until(lambda: first.inspect_fork()["wait_reason"].startswith(expected_reason))
+    killed.kill_fork()
+    assert killed.read_last_line().startswith(f"{-errno.ECANCELED} ")
+    occupant.kill_fork()
+    first.wait_for_state("running")
+    assert first.inspect_fork()["admitted_at"] >= second.inspect_fork()["created_at"]
+    assert list_forks(pool, "queued") == [second.fork_id]
+    first.kill_fork()
+    second.wait_for_state("running")
+
+
+def test_small_forks_bypass_a_wide_one_only_by_its_width(pool):
+    # The exit of one clone frees its host while the fork continues.
+    occupant = Job(pool, "running", 2, duration_ms=ONLY_FIRST_UNTIL_KILLED)
+    wide = Job(pool, "queued", 2)
+    for _ in range(2):
+        Job(pool, "succeeded", 1, duration_ms=0)
+    small = Job(pool, "queued", 1, duration_ms=0)
+    occupant.kill_fork()
+    wide.wait_for_state("running")
+    assert list_forks(pool, "queued") == [small.fork_id]
+
+
+def test_elastic_call_returns_while_queued_and_starts_on_the_free_hosts(pool):
+    occupants = [Job(pool, "running", 1) for _ in range(2)]
+    job = Job(pool, "queued", 2, min_clone_count=1, flags=ELASTIC, duration_ms=0)
+    assert job.parent.stdout.readline().strip() == job.fork_id
+    occupants[0].kill_fork()
+    assert job.read_last_line() == "1 "
+
+
+def test_elastic_fork_ends_with_its_timeout_or_its_parent(pool):
+    Job(pool, "running", 2)
+    result = pool.run_guest("queued_fork", 1, 1, ELASTIC, 300, 0, check=False)
+    assert "the queue timeout of 0.3 s expired" in result.stdout
+    result = pool.run_guest("queued_fork", 3, 3, ELASTIC, 0, 0, check=False)
+    assert result.stdout.startswith(f"{-errno.EAGAIN} ")
+    for flags in (0,):
+        job = Job(pool, "queued", 1, flags=flags)
+        job.parent.terminate()
+        job.wait_for_state("failed")
+
+
+def test_restart_precedes_a_queued_fork(pool):
+    victim, occupant = (Job(pool, "running", 1) for _ in range(2))
+    waiting = Job(pool, "queued", 1)
+    lost_host = victim.inspect_fork()["members"][0]["host"]
+    pool.inject_fault(lost_host, "kill")
+    try:
+        wait_until(lambda: victim.inspect_fork()["members"][0]["earlier_attempts"])
+        occupant.kill_fork()
+        wait_until(lambda: victim.inspect_fork()["members"][0]["host"])
+        assert list_forks(pool, "queued") == [waiting.fork_id]
+    finally:
+        pool.inject_fault(lost_host, "restart")
+    waiting.wait_for_state("running")
+
+
+@pytest.mark.parametrize(("fault", "repair"), [("pause", "resume"), ("kill", "restart")])
+def test_loss_of_the_evaluating_submitter_blocks_no_other_fork(pool, fault, repair):
+    wait_until(lambda: not read_queue_keys(pool, ""))
+    occupant = Job(pool, "running", 2)
+    first = Job(pool, "queued", 2, host="host1")
+    wait_until(lambda: read_queue_keys(pool, "evaluator"))
+    second = Job(pool, "queued", 2, host="host0")
+    pool.inject_fault("host1", fault)
+    try:
+        occupant.kill_fork()
+        second.wait_for_state("running")
+        assert list_forks(pool, "queued") == []
+    finally:
+        pool.inject_fault("host1", repair)
+    second.kill_fork()
+    first.wait_for_state("running" if fault == "pause" else "failed")
