@@ -18,6 +18,7 @@ test_packages=(
   clang clang-format clang-tidy flake8 libclang-rt-14-dev mypy shellcheck
   python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist python3-venv
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star samtools tabix udpcast uftp
+  munge slurm-wlm snakemake
   e2fsprogs kmod qemu-system-x86
   git isal lz4 man-db patchelf zstd
 )
@@ -36,10 +37,17 @@ if ! command -v apt-get >/dev/null; then
   exit 1
 fi
 
+is_installed() {
+  [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$1" 2>/dev/null) == installed ]]
+}
+
 missing_packages=()
 for package in "${packages[@]}"; do
-  state=$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null || true)
-  [[ $state == installed ]] || missing_packages+=("$package")
+  is_installed "$package" || missing_packages+=("$package")
+done
+new_server_packages=()
+for package in etcd-server munge slurmctld slurmd; do
+  is_installed "$package" || new_server_packages+=("$package")
 done
 # libhts-dev and prometheus-cpp-dev need conflicting development packages of libcurl. The headers of
 # htslib use neither, so they are unpacked into this directory, where CMake finds them.
@@ -62,9 +70,10 @@ apt-get -o "APT::Sandbox::User=$(id --user --name)" -qq download libhts-dev
 dpkg-deb --extract libhts-dev_*.deb .
 run_as_root install -D --mode=644 --target-directory="$htslib_directory/htslib" usr/include/htslib/*
 
-# etcd-server enables an unauthenticated server of its own, which Flockfork does not use.
-if [[ -d /run/systemd/system ]]; then
-  for package in "${missing_packages[@]}"; do
-    if [[ $package == etcd-server ]]; then run_as_root systemctl disable --now etcd.service; fi
-  done
-fi
+# These packages enable servers of their own, etcd's without authentication. Flockfork uses none.
+for package in "${new_server_packages[@]}"; do
+  is_installed "$package" || continue
+  unit=${package%-server}.service
+  if command -v systemctl >/dev/null; then run_as_root systemctl disable "$unit"; fi
+  if [[ -d /run/systemd/system ]]; then run_as_root systemctl stop "$unit"; fi
+done

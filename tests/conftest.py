@@ -52,6 +52,12 @@ def create_module_pool() -> Iterator[Callable[..., LocalPool]]:
 
 
 @pytest.fixture(scope="session")
+def run_pool() -> Callable[..., contextlib.AbstractContextManager[LocalPool]]:
+    """Like create_pool, for fixtures of a wider scope: the function returns a context manager."""
+    return _run_pool
+
+
+@pytest.fixture(scope="session")
 def shared_pool() -> Iterator[LocalPool]:
     """Five hosts for tests that inject no fault. It also lists the forks of earlier tests."""
     with _run_pool(5) as local_pool:

@@ -11,7 +11,7 @@ namespace flockfork {
 
 struct GuestLaunchOptions {
   std::string host_name;    // Empty selects host0 of a local pool, or else this machine.
-  std::string clone_hosts;  // Comma-separated. Empty allows every host.
+  std::string clone_hosts;  // A host list. Empty selects the default.
   bool use_huge_pages = true;
   bool use_common_cpu_features = false;
 };

@@ -3,6 +3,7 @@
 
 #include "base/guest_protocol.h"
 #include "cli/admin_connection.h"
+#include "cli/clone_hosts.h"
 #include "cli/command.h"
 #include "cli/guest_launcher.h"
 #include "cli/map_program.h"
@@ -19,17 +20,6 @@ struct MapArguments {
   MapProgram program;
   std::optional<std::string> parent_name;
 };
-
-// The fork would fail too, but only after the program has spent minutes on loading its index.
-absl::Status CheckHostCount(const AdminClient& client, uint32_t clone_count) {
-  FF_ASSIGN_OR_RETURN(const std::vector<proto::HostStatus> hosts, client.ListHosts());
-  const int64_t ready_count = std::ranges::count_if(hosts, &proto::HostStatus::is_up);
-  if (ready_count > clone_count) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "--clones %d needs %d hosts, the parent's included, but %d are ready; add hosts or lower "
-      "--clones",
-      clone_count, clone_count + 1, ready_count));
-}
 
 absl::StatusOr<std::shared_ptr<JobParent>> CreateParent(const MapArguments& arguments,
                                                         const HostLocation& host) {
@@ -54,12 +44,14 @@ absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
   if (!arguments.parent_name.has_value() && arguments.program.command.empty()) {
     return absl::InvalidArgumentError("PROGRAM is required, after --, unless --parent is given");
   }
-  arguments.options.clone_hosts = arguments.program.launch_options.clone_hosts;
+  const std::string& clone_hosts = arguments.program.launch_options.clone_hosts;
+  arguments.options.clone_hosts = ResolveCloneHosts(clone_hosts);
   FF_ASSIGN_OR_RETURN(const HostLocation host,
                       LocateHost(arguments.program.launch_options.host_name));
   setenv(guest_protocol::kSocketPathVariable, host.guest_socket_path.c_str(), /*replace=*/1);
   FF_ASSIGN_OR_RETURN(AdminClient client, ConnectToPool());
-  FF_RETURN_IF_ERROR(CheckHostCount(client, arguments.options.fork_options.clone_count));
+  FF_RETURN_IF_ERROR(CheckCloneHosts(clone_hosts, arguments.parent_name ? nullptr : &host,
+                                     arguments.options.fork_options.clone_count));
   return RunMapJob(arguments.options, std::move(client),
                    [&] { return CreateParent(arguments, host); });
 }

@@ -67,6 +67,8 @@ void ReadLimits(TableReader& reader, DaemonConfig& config) {
   reader.ReadMebibytes("min_free_disk_mib", config.min_free_disk_bytes);
   reader.ReadMebibytes("max_log_mib", config.max_log_bytes);
   reader.ReadSeconds("source_timeout_seconds", config.source_timeout);
+  reader.ReadBoolean("slurm.require_allocation", config.requires_slurm_allocation);
+  reader.ReadSeconds("slurm.outage_timeout_seconds", config.slurm_outage_timeout);
   reader.ReadSeconds("retention.max_age_seconds", config.retention);
   reader.ReadInteger("retention.max_fork_count", config.max_retained_fork_count, 1);
   reader.ReadBoolean("paging.huge_pages", config.is_huge_page_collapse_enabled);

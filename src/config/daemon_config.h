@@ -61,6 +61,11 @@ struct DaemonConfig {
   uint32_t min_tree_clone_count = 24;   // Forks of this size start through a CallTree.
   Duration retention = 24h;             // Lifetime of a finished fork without uncollected results.
   uint32_t max_retained_fork_count = 1000;  // Beyond this, the oldest such forks expire early.
+  // Keeps users from taking nodes that Slurm has given to others. Off because it refuses every
+  // clone on a host without Slurm, and adds a query to each start. Turn it on for the compute nodes
+  // of a Slurm cluster. See journal/slurm-allocations.md.
+  bool requires_slurm_allocation = false;
+  Duration slurm_outage_timeout = 10min;  // Clones outlast this much time without slurmctld.
 
   TransportOptions transport;  // Its endpoint is address and page_port.
   bool is_huge_page_collapse_enabled = true;

@@ -1,10 +1,11 @@
-flockfork_add_library(guest_connection SOURCES guest_connection.cc LIBRARIES ff_guest_error)
+flockfork_add_library(guest_connection SOURCES guest_connection.cc LIBRARIES ff_guest_error ff_slurm)
 flockfork_add_test(guest_connection SOURCES guest_connection_test.cc LIBRARIES ff_guest_connection)
 flockfork_add_fuzzer(guest_connection
   SOURCES guest_connection_fuzzer.cc LIBRARIES ff_guest_connection)
 
 add_executable(flockforkd
-  daemon.cc guest_session.cc main.cc pager_setup.cc process_session.cc task_session.cc)
+  daemon.cc guest_session.cc main.cc pager_setup.cc process_session.cc slurm_enforcement.cc
+  task_session.cc)
 target_link_libraries(flockforkd PRIVATE ff_admin ff_cluster ff_guest_connection ff_tasks)
 target_compile_definitions(flockforkd PRIVATE FLOCKFORK_VERSION="${PROJECT_VERSION}")
 flockfork_install_target(flockforkd)

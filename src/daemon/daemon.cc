@@ -22,6 +22,7 @@
 #include "cluster/queue/fork_queue.h"
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
+#include "daemon/slurm_enforcement.h"
 #include "process/platform.h"
 #include "rpc/control_port.h"
 
@@ -144,7 +145,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   ForkTable table(context);
   TimelineRecorder recorder(*etcd, this_host.incarnation());
   TaskService tasks(context, table, recorder);
-  ControlService control(context, table);
+  ControlService control(context, table, StartSlurmEnforcement(context, table));
   ParentService parents(this_host.incarnation(), [&](uid_t uid, pid_t pid) {
     return CountWarmHosts(context, uid, pid).value_or(0);
   });

@@ -1,7 +1,6 @@
 #include "daemon/guest_connection.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include "base/socket_io.h"
 #include "base/status.h"
 #include "cluster/guest_error.h"
+#include "slurm/host_list.h"
 
 namespace flockfork {
 namespace {
@@ -108,10 +108,12 @@ absl::StatusOr<ForkRequest> GuestConnection::ReceiveForkRequest() {
   }
   std::string clone_hosts(arguments.clone_hosts_bytes, '\0');
   FF_RETURN_IF_ERROR(ReceiveBytes(std::as_writable_bytes(std::span(clone_hosts))));
-  if (!std::ranges::all_of(clone_hosts, absl::ascii_isprint)) {
-    return MakeGuestError(EINVAL, "clone_hosts has a character that no host name can have");
+  const absl::StatusOr<HostNameSet> names = ExpandCloneHosts(clone_hosts);
+  if (!names.ok()) {
+    return MakeGuestError(
+        EINVAL, absl::StrCat("the list of clone hosts is invalid: ", names.status().message()));
   }
-  request.clone_host_names = absl::StrSplit(clone_hosts, absl::ByAnyChar(", "), absl::SkipEmpty());
+  request.clone_host_names.assign(names->begin(), names->end());
   return request;
 }
 

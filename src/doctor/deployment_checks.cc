@@ -4,6 +4,7 @@
 #include "base/unique_fd.h"
 #include "deployment/certificates.h"
 #include "doctor/diagnosis.h"
+#include "slurm/job_query.h"
 
 namespace flockfork {
 namespace {
@@ -68,6 +69,11 @@ std::vector<Diagnosis> DiagnoseDeployment(const DaemonConfig& config) {
   for (const std::string& endpoint : config.etcd_endpoints) {
     diagnoses.push_back({"etcd member " + endpoint, CheckReachable(*ParseEtcdEndpoint(endpoint)),
                          "Start flockfork-store.service on that host, and open its TCP port."});
+  }
+  if (config.requires_slurm_allocation) {
+    diagnoses.push_back({"Slurm node " + config.host_name, CheckIsSlurmNode(config.host_name),
+                         "slurm.require_allocation needs the package slurm-client, a running "
+                         "slurmctld, and a host_name that matches the node's name."});
   }
   return diagnoses;
 }

@@ -18,6 +18,7 @@
 #include "guest/fork_handlers.h"
 #include "guest/hints.h"
 #include "guest/last_error.h"
+#include "slurm/default_clone_hosts.h"
 
 namespace flockfork::guest {
 namespace {
@@ -115,11 +116,15 @@ int ValidateOptions(const ff_fork_options& options) {
   return 0;
 }
 
-std::string_view GetCloneHosts(const ff_fork_attributes& attributes) {
-  if (attributes.clone_hosts != nullptr) return attributes.clone_hosts;
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): only a concurrent setenv is unsafe.
-  const char* hosts = getenv(guest_protocol::kCloneHostsVariable);
-  return hosts != nullptr ? hosts : "";
+template <typename Append>
+void VisitCloneHosts(const char* clone_hosts, Append append) {
+  clone_hosts != nullptr ? append(clone_hosts) : VisitDefaultCloneHosts(append);
+}
+
+size_t MeasureCloneHosts(const char* clone_hosts) {
+  size_t size_bytes = 0;
+  VisitCloneHosts(clone_hosts, [&](std::string_view part) { size_bytes += part.size(); });
+  return size_bytes;
 }
 
 int ValidateAttributes(const ff_fork_attributes& attributes) {
@@ -130,7 +135,7 @@ int ValidateAttributes(const ff_fork_attributes& attributes) {
     return SetLastError(-EINVAL,
                         "ff_fork: the queue's address is not a result of ff_open_task_queue");
   }
-  if (GetCloneHosts(attributes).size() > guest_protocol::kMaxCloneHostsBytes) {
+  if (MeasureCloneHosts(attributes.clone_hosts) > guest_protocol::kMaxCloneHostsBytes) {
     return SetLastError(-EINVAL, "ff_fork: clone_hosts exceeds the limit of %zu bytes",
                         guest_protocol::kMaxCloneHostsBytes);
   }
@@ -148,9 +153,9 @@ class ForkExchange {
                    .core_count = attributes.core_count,
                    .memory_bytes = attributes.memory_bytes,
                    .queue_timeout_ms = attributes.queue_timeout_ms},
-        clone_hosts_(GetCloneHosts(attributes)),
+        clone_hosts_(attributes.clone_hosts),
         deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs) {
-    arguments_.clone_hosts_bytes = clone_hosts_.size();
+    arguments_.clone_hosts_bytes = MeasureCloneHosts(clone_hosts_);
     if (attributes.label != nullptr) {
       std::strncpy(arguments_.label, attributes.label, sizeof arguments_.label - 1);
     }
@@ -191,13 +196,16 @@ class ForkExchange {
     arguments_.timeout_ms = std::max(1, deadline_.GetRemainingMilliseconds());
     arguments_.scratch_range_count = scratch.size();
     arguments_.prefetch_range_count = prefetch.size();
-    int error = connection_.Open({.operation = Operation::kFork,
-                                  .payload_bytes = sizeof arguments_ + scratch.size_bytes() +
-                                                   prefetch.size_bytes() + clone_hosts_.size()});
+    int error =
+        connection_.Open({.operation = Operation::kFork,
+                          .payload_bytes = sizeof arguments_ + scratch.size_bytes() +
+                                           prefetch.size_bytes() + arguments_.clone_hosts_bytes});
     if (error == 0) error = connection_.Send(&arguments_, sizeof arguments_);
     if (error == 0) error = connection_.Send(scratch.data(), scratch.size_bytes());
     if (error == 0) error = connection_.Send(prefetch.data(), prefetch.size_bytes());
-    if (error == 0) error = connection_.Send(clone_hosts_.data(), clone_hosts_.size());
+    VisitCloneHosts(clone_hosts_, [&](std::string_view part) {
+      if (error == 0) error = connection_.Send(part.data(), part.size());
+    });
     if (error != 0) return error;
     return connection_.ReceiveReply(deadline_.Extend(kReplyGraceMs), &grant_, sizeof grant_);
   }
@@ -242,7 +250,7 @@ class ForkExchange {
   }
 
   ForkArguments arguments_;
-  std::string_view clone_hosts_;
+  const char* clone_hosts_;
   Deadline deadline_;
   ForkHints hints_;
   DaemonConnection connection_{GetLocalSocketPath()};

@@ -48,6 +48,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   std::shared_ptr<LocalMember> GetMember() const;
   const RestoredProcess& GetProcess() const { return *process_; }
   const proto::TaskSource& GetTaskSource() const { return image_->spec.task_source(); }
+  uid_t GetOwnerUid() const { return image_->spec.owner_uid(); }
   bool IsStdoutResult() const { return image_->spec.stdout_is_result(); }
 
   // Restores and releases a further process, which must not outlive this object. It is killed when

@@ -43,7 +43,8 @@ grpc::Status ControlService::RestoreClone(grpc::ServerContext* /*call*/,
                                           const proto::RestoreCloneRequest* request,
                                           proto::EmptyReply* /*reply*/) {
   return Dispatch(request->header(), [&](ForkParticipant& participant) {
-    absl::Status status = participant.RestoreClone(*request);
+    absl::Status status = check_owner_(request->generation().owner_uid());
+    if (status.ok()) status = participant.RestoreClone(*request);
     if (!status.ok()) participant.CancelReservation(request->reservation_id());
     return status;
   });
@@ -83,7 +84,8 @@ grpc::Status ControlService::CancelReservation(grpc::ServerContext* /*call*/,
 grpc::Status ControlService::PrepareStandby(grpc::ServerContext* /*call*/,
                                             const proto::PrepareStandbyRequest* request,
                                             proto::EmptyReply* /*reply*/) {
-  return Dispatch(request->header(), [&](ForkParticipant& participant) {
+  return Dispatch(request->header(), [&](ForkParticipant& participant) -> absl::Status {
+    FF_RETURN_IF_ERROR(check_owner_(request->generation().owner_uid()));
     return participant.PrepareStandby(*request);
   });
 }

@@ -8,8 +8,11 @@ namespace flockfork {
 // Checks each call of proto/control.proto and passes it to the fork's participant.
 class ControlService final : public proto::Control::Service {
  public:
-  ControlService(const ClusterContext& context, ForkTable& table)
-      : context_(context), table_(table) {}
+  // Tells whether a user may have a clone or a standby on this host. Can block.
+  using OwnerCheck = std::function<absl::Status(uid_t)>;
+
+  ControlService(const ClusterContext& context, ForkTable& table, OwnerCheck check_owner)
+      : context_(context), table_(table), check_owner_(std::move(check_owner)) {}
 
   grpc::Status ReserveClone(grpc::ServerContext* call, const proto::ReserveCloneRequest* request,
                             proto::ReserveCloneReply* reply) override;
@@ -42,6 +45,7 @@ class ControlService final : public proto::Control::Service {
 
   const ClusterContext& context_;
   ForkTable& table_;
+  const OwnerCheck check_owner_;
 };
 
 }  // namespace flockfork

@@ -92,8 +92,8 @@ Placement RankHosts(std::span<const proto::HostRecord> live_hosts, const PoolUsa
   for (const proto::HostRecord& record : live_hosts) {
     const std::string& name = record.host().name();
     if (request.excluded_hosts.contains(name)) continue;
-    if (!request.allowed_hosts.empty() && !request.allowed_hosts.contains(name)) {
-      placement.refusals[name] = "not in clone_hosts";
+    if (!IsHostAllowed(request.allowed_hosts, name)) {
+      placement.refusals[name] = "outside the clone hosts or the Slurm allocation";
       continue;
     }
     const auto [verdict, is_new] = verdicts.try_emplace(record.platform());

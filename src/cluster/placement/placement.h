@@ -13,6 +13,7 @@
 #include "cluster/placement/capacity.h"
 #include "proto/descriptor.pb.h"
 #include "proto/records.pb.h"
+#include "slurm/host_list.h"
 
 namespace flockfork {
 
@@ -25,7 +26,7 @@ struct PlacementRequest {
   // The incarnations of the hosts that have opened a recent generation of the same parent.
   absl::flat_hash_set<uint64_t> recent_hosts;
   absl::flat_hash_set<std::string> excluded_hosts;
-  absl::flat_hash_set<std::string> allowed_hosts;  // Empty allows every host.
+  HostNameSet allowed_hosts;  // Empty allows every host.
   absl::flat_hash_set<std::string> last_resort_hosts;
   bool is_refused_while_draining = false;  // Refers to the host that places the clones.
   bool is_for_standby = false;             // A standby needs no cores, so warmth outranks load.

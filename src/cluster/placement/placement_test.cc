@@ -78,7 +78,8 @@ TEST_F(PlacementTest, StatedCoresTakeTheBestFitAndFullHostsComeLast) {
   hosts_[4].set_core_count(1);
   EXPECT_THAT(RankNames(), testing::ElementsAre("host3", "host2", "host1"));
   EXPECT_EQ(SummarizeRefusals(RankHosts(hosts_, usage_, request_).refusals),
-            "; host0 and 95 more: not in clone_hosts; host4: short of cores: 2 needed, 1 of "
+            "; host0 and 95 more: outside the clone hosts or the Slurm allocation; host4: short of "
+            "cores: 2 needed, 1 of "
             "core_count=1 free");
   request_.is_for_standby = true;
   EXPECT_THAT(RankNames(), testing::UnorderedElementsAreArray(request_.allowed_hosts));

@@ -31,7 +31,7 @@ bool FreeCapacity::HasRoom(const std::string& host_name, const CloneDemand& dema
 bool FreeCapacity::IsFreeForFork(const std::string& host_name, const PlacementRequest& placement,
                                  const ForkOccupancy& fork) const {
   return !placement.excluded_hosts.contains(host_name) &&
-         (placement.allowed_hosts.empty() || placement.allowed_hosts.contains(host_name)) &&
+         IsHostAllowed(placement.allowed_hosts, host_name) &&
          HasRoom(host_name, placement.demand) &&
          !absl::c_linear_search(fork.host_names, host_name) &&
          !absl::c_linear_search(fork.granted_host_names, host_name);
