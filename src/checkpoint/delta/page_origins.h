@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "checkpoint/delta/equal_runs.h"
+#include "base/equal_runs.h"
 #include "checkpoint/frozen_image.h"
 #include "checkpoint/memory/mapping_capture.h"
 #include "checkpoint/memory/page_map.h"

@@ -6,6 +6,7 @@
 #include "base/available_memory.h"
 #include "base/text_file.h"
 #include "checkpoint/delta/page_origins.h"
+#include "paging/cache/indirect_delta.h"
 
 namespace flockfork {
 namespace {
@@ -25,16 +26,24 @@ struct GenerationHosts {
 proto::ImageDelta EncodeDelta(std::span<const BaseGeneration> bases) {
   proto::ImageDelta delta;
   for (const BaseGeneration& base : bases) {
-    proto::ImageDelta::Base& encoded_base = *delta.add_bases();
-    encoded_base.set_generation_id(base.generation_id);
-    for (const EqualRun& run : base.equal_runs) {
-      proto::ImageDelta::Run& encoded_run = *encoded_base.add_equal_runs();
-      encoded_run.set_first_page(run.first_page);
-      encoded_run.set_base_first_page(run.base_first_page);
-      encoded_run.set_page_count(run.page_count);
-    }
+    *delta.add_bases() = EncodeDeltaBase(base.generation_id, base.equal_runs);
   }
   return delta;
+}
+
+uint64_t CountEqualPages(const BaseGeneration& base) {
+  uint64_t page_count = 0;
+  for (const EqualRun& run : base.equal_runs) page_count += run.page_count;
+  return page_count;
+}
+
+// The oldest base stays while it is nearly as good as the next. It is then common to a long series
+// of generations, and a host can relate any two of them. See DeriveIndirectDelta.
+void RemoveSurplusBase(std::vector<BaseGeneration>& bases) {
+  if (bases.size() <= ParentHistory::kMaxBaseCount) return;
+  const uint64_t page_count = CountEqualPages(bases.end()[-2]);
+  const bool keeps_oldest = CountEqualPages(bases.back()) >= page_count - page_count / 64;
+  bases.erase(bases.end() - (keeps_oldest ? 2 : 1));
 }
 
 auto FindParent(auto& parents, const auto& key) {
@@ -70,7 +79,7 @@ struct ParentHistory::RetainedGeneration {
     size_t remaining_run_count = kMaxRunCount;
     const auto add_base = [&](const std::string& base_id, EqualRuns runs) {
       KeepLongestRuns(runs, remaining_run_count);
-      if (runs.empty() || successor_bases.size() == kMaxBaseCount) return;
+      if (runs.empty()) return;
       remaining_run_count -= runs.size();
       successor_bases.push_back({base_id, std::move(runs)});
     };
@@ -79,6 +88,7 @@ struct ParentHistory::RetainedGeneration {
     for (const BaseGeneration& base : bases) {
       add_base(base.generation_id, ComposeRuns(runs, base.equal_runs));
     }
+    RemoveSurplusBase(successor_bases);
     return successor_bases;
   }
 

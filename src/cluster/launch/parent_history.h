@@ -35,7 +35,7 @@ struct ParentHistoryOptions {
 // `idle_timeout`. Affects speed only. Thread-safe.
 class ParentHistory {
  public:
-  static constexpr size_t kMaxBaseCount = 8;
+  static constexpr size_t kMaxBaseCount = 9;
   static constexpr size_t kMaxRunCount = 32768;  // In all bases together: about 400 KB.
 
   explicit ParentHistory(ParentHistoryOptions options = {});

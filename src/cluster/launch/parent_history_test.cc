@@ -30,13 +30,14 @@ class ParentHistoryTest : public testing::Test {
   const std::shared_ptr<const PageOrigins> origins_ = CaptureEchoGuest()->GetOrigins();
 };
 
-TEST_F(ParentHistoryTest, DescribesAGenerationAgainstTheMostRecentOnes) {
+TEST_F(ParentHistoryTest, DescribesAGenerationAgainstTheMostRecentOnesAndTheFirst) {
   constexpr size_t kGenerationCount = ParentHistory::kMaxBaseCount + 3;
   for (size_t index = 0; index < kGenerationCount; ++index) {
     const auto delta = history_.AddGeneration(parent_, std::to_string(index), origins_);
     ASSERT_EQ(delta.bases_size(), std::min(index, ParentHistory::kMaxBaseCount));
     for (size_t base_index = index; const auto& base : delta.bases()) {
-      EXPECT_EQ(base.generation_id(), std::to_string(--base_index));
+      const bool is_oldest = &base == &*delta.bases().rbegin();
+      EXPECT_EQ(base.generation_id(), std::to_string(is_oldest ? 0 : --base_index));
     }
     proto::HostReference host;
     host.set_incarnation(index);

@@ -46,7 +46,10 @@ void DescribeLoad(const Resources& capacity, const HostUsage& usage,
                   const PlacementRequest& request, Candidate& candidate) {
   const Resources total = usage.GetTotal();
   candidate.clone_count = total.clone_count;
-  if (request.is_for_standby) return;
+  if (request.is_for_standby) {
+    candidate.is_full = capacity.clone_count == 0;  // Such a host keeps no idle image by default.
+    return;
+  }
   candidate.is_full = !CanHoldClone(capacity, usage, request.demand);
   if (request.demand.core_count == 0) return;
   candidate.clone_count = UINT32_MAX;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "paging/cache/indirect_delta.h"
 
 namespace flockfork {
 namespace {
@@ -26,6 +27,12 @@ constexpr Duration kMinPressureInterval = 20ms;
 constexpr Duration kMaxPressureInterval = 1s;
 
 bool IsNearlyAll(uint64_t part, uint64_t whole) { return part >= whole - whole / 16; }
+
+UseFrequency MakeSingleUse() {
+  UseFrequency frequency;
+  frequency.AddUse(Clock::now());
+  return frequency;
+}
 
 // Returns the number of present pages of memory, and that of all its data pages.
 std::pair<uint64_t, uint64_t> CountMemoryPages(const HostImage& image) {
@@ -55,7 +62,8 @@ bool IsFileWorthSharing(const HostImage& image, const HostImage& base,
 absl::StatusOr<ImageCache::OpenedImage> ImageCache::OpenImage(const GenerationConfig& config) {
   Entry entry{.owner_uid = config.owner_uid,
               .affinity_key = config.affinity_key,
-              .generation_id = {config.secret.id.begin(), config.secret.id.end()}};
+              .generation_id = {config.secret.id.begin(), config.secret.id.end()},
+              .delta = config.delta};
   const absl::MutexLock lock(&mutex_);
   const auto earlier = FindEntry(entry.owner_uid, entry.generation_id);
   if (earlier != entries_.end() && earlier->is_open) {
@@ -77,6 +85,7 @@ absl::StatusOr<ImageCache::OpenedImage> ImageCache::OpenImage(const GenerationCo
                           });
     entries_.push_front(std::move(entry));
   }
+  CountUse(entries_.front());
   RemoveObsoleteImages();
   return OpenedImage{entries_.front().image, SelectLenders(entries_.front())};
 }
@@ -91,12 +100,27 @@ ImageCache::EntryIterator ImageCache::FindEntry(uid_t owner_uid, const std::stri
 absl::Status ImageCache::CreateImage(const GenerationConfig& config, Entry& entry) {
   entry.image = std::make_shared<HostImage>(config.layout, config.mappable_ranges, options_);
   entry.parent_number = entry.sequence_number = ++image_count_;
+  if (!options_.is_reuse_enabled) return AttachNewFile(entry);
   for (const proto::ImageDelta::Base& delta : config.delta.bases()) {
     const auto base = FindEntry(entry.owner_uid, delta.generation_id());
-    if (base != entries_.end() && options_.is_reuse_enabled)
-      return DeriveImage(entry, *base, delta);
+    if (base != entries_.end()) return DeriveImage(entry, *base, delta);
+  }
+  for (Entry& base : entries_) {
+    if (base.owner_uid != entry.owner_uid || base.generation_id.empty()) continue;
+    const auto delta =
+        DeriveIndirectDelta(entry.generation_id, entry.delta, base.generation_id, base.delta);
+    if (delta.has_value()) return DeriveImage(entry, base, *delta);
   }
   return AttachNewFile(entry);
+}
+
+void ImageCache::CountUse(Entry& entry) {
+  for (Entry& other : entries_) {
+    if (&other == &entry || other.affinity_key != entry.affinity_key) continue;
+    entry.frequency = std::max(entry.frequency, other.frequency);
+    other.frequency = std::min(other.frequency, MakeSingleUse());
+  }
+  entry.frequency.AddUse(Clock::now());
 }
 
 absl::Status ImageCache::AttachNewFile(Entry& entry) {
@@ -183,6 +207,8 @@ void ImageCache::CloseImage(const HostImage& image) {
     const auto closed = std::ranges::find_if(
         entries_, [&](const Entry& entry) { return entry.image.get() == &image; });
     closed->is_open = false;
+    // The decay during a long fork does not count.
+    closed->frequency = std::max(closed->frequency, MakeSingleUse());
     entries_.splice(entries_.begin(), entries_, closed);
     for (Entry& entry : entries_) {
       entry.is_superseded |= !options_.is_reuse_enabled;
@@ -284,8 +310,9 @@ void ImageCache::EvictBytes(uint64_t size_bytes) {
   const uint64_t initial_bytes = MeasureUsage().idle_bytes;
   const uint64_t target_bytes = initial_bytes - std::min(initial_bytes, size_bytes);
   while (MeasureUsage().idle_bytes > target_bytes) {
-    Entry& entry = *std::find_if(entries_.rbegin(), entries_.rend(),
-                                 [](const Entry& candidate) { return !candidate.is_open; });
+    Entry& entry = *std::ranges::min_element(entries_, {}, [](const Entry& candidate) {
+      return std::pair(candidate.is_open, candidate.frequency);
+    });
     HostImage& image = *entry.image;
     // An image that shares its file can only be removed as a whole.
     PageIndex end = ListFileSharers(entry).empty() ? image.GetIndex().GetAllPages().page_count : 0;

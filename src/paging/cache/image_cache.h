@@ -10,6 +10,7 @@
 
 #include "base/step_thread.h"
 #include "paging/cache/host_image.h"
+#include "paging/cache/use_frequency.h"
 #include "paging/counters.h"
 #include "paging/generation.h"
 #include "paging/resident_image.h"
@@ -50,6 +51,8 @@ class ImageCache {
     uid_t owner_uid = 0;
     uint64_t affinity_key = 0;
     std::string generation_id;
+    proto::ImageDelta delta;
+    UseFrequency frequency;  // The image that was opened last has all uses of its affinity key.
     std::shared_ptr<HostImage> image;
     std::shared_ptr<ImageFile> file;  // That of `image`.
     bool is_open = true;
@@ -70,6 +73,7 @@ class ImageCache {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status CreateImage(const GenerationConfig& config, Entry& entry)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CountUse(Entry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status AttachNewFile(Entry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status DeriveImage(Entry& entry, Entry& base, const proto::ImageDelta::Base& delta)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

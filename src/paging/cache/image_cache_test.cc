@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <random>
+#include <set>
 
 #include "base/procfs.h"
 #include "base/test_support.h"
@@ -104,6 +105,36 @@ TEST_F(ImageCacheTest, RunningForkIsUnaffectedByALaterOneThatSharesItsFile) {
   EXPECT_TRUE(second_fork->SendAndVerifyImage());
   EXPECT_EQ(RunVerifier(*first_fork), 0);
   EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes + kPageSize);
+}
+
+TEST_F(ImageCacheTest, GenerationsWithACommonBaseThatTheHostLacksUseOneFile) {
+  const TestImage common_base = parent_;
+  const auto fork_with_change = [&](PageIndex page) {
+    parent_ = common_base;
+    base_ = std::make_shared<TestImage>(common_base);
+    base_secret_ = {};
+    ChangePage(page);
+    return ForkParent();
+  };
+  ASSERT_TRUE(fork_with_change(5)->SendAndVerifyImage());
+  const auto fork = fork_with_change(700);
+  EXPECT_TRUE(fork->SendAndVerifyImage());
+  EXPECT_TRUE(WaitUntil([&] { return fork->GetSession().GetSentPageCount() == 2; }));
+  EXPECT_EQ(host_.GetPager().GetStoredBytes(), kImageBytes);
+}
+
+TEST_F(ImageCacheTest, PopularIndexOutlastsOneThatWasUsedLater) {
+  TestHost host({.cache_limit_bytes = 2 * kImageBytes, .max_copied_bytes = 0});
+  for (const uid_t key : {1, 1, 1, 2, 3}) {
+    ASSERT_TRUE(TestFork(host, std::make_shared<TestImage>(parent_),
+                         {.owner_uid = key, .affinity_key = key})
+                    .SendAndVerifyImage());
+  }
+  std::set<uint64_t> keys;
+  for (const ResidentImage& image : host.GetPager().ListImages()) {
+    if (image.is_complete) keys.insert(image.affinity_key);
+  }
+  EXPECT_EQ(keys, (std::set<uint64_t>{1, 3}));
 }
 
 TEST_F(ImageCacheTest, PagesThatTheParentHasDiscardedReadZeros) {

@@ -1,4 +1,4 @@
-#include "checkpoint/delta/equal_runs.h"
+#include "base/equal_runs.h"
 
 #include <algorithm>
 
@@ -17,6 +17,19 @@ EqualRuns ComposeRuns(const EqualRuns& runs, const EqualRuns& base_runs) {
     }
   }
   return composed_runs;
+}
+
+EqualRuns InvertRuns(EqualRuns runs) {
+  std::ranges::sort(runs, {}, &EqualRun::base_first_page);
+  EqualRuns inverted_runs;
+  for (const EqualRun& run : runs) {
+    const EqualRun inverted{run.base_first_page, run.first_page, run.page_count};
+    if (inverted.GetEnd() > inverted.first_page &&
+        (inverted_runs.empty() || inverted.first_page >= inverted_runs.back().GetEnd())) {
+      inverted_runs.push_back(inverted);
+    }
+  }
+  return inverted_runs;
 }
 
 void KeepLongestRuns(EqualRuns& runs, size_t max_count) {

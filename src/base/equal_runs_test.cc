@@ -1,9 +1,14 @@
-#include "checkpoint/delta/equal_runs.h"
+#include "base/equal_runs.h"
 
 #include <gtest/gtest.h>
 
 namespace flockfork {
 namespace {
+
+TEST(EqualRunsTest, InversionSortsAndOmitsOverlapsAndOverflows) {
+  EXPECT_EQ(InvertRuns({{0, 20, 5}, {5, 2, 3}, {8, 24, 2}, {10, UINT64_MAX, 2}}),
+            (EqualRuns{{2, 5, 3}, {20, 0, 5}}));
+}
 
 TEST(EqualRunsTest, CompositionKeepsPagesThatAreEqualInBothSteps) {
   const EqualRuns runs = {{0, 50, 5}, {100, 10, 20}, {200, 70, 5}};

@@ -24,6 +24,10 @@ using EqualRuns = std::vector<EqualRun>;
 // runs that relate the image to the older one.
 EqualRuns ComposeRuns(const EqualRuns& runs, const EqualRuns& base_runs);
 
+// Returns the runs that relate the base to the image. Omits a run whose base pages overlap
+// another's.
+EqualRuns InvertRuns(EqualRuns runs);
+
 // Removes all but the `max_count` longest runs.
 void KeepLongestRuns(EqualRuns& runs, size_t max_count);
 
