@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -9,6 +10,7 @@
 #include <array>
 #include <fstream>
 
+#include "base/index_id.h"
 #include "base/pidfd.h"
 #include "base/procfs.h"
 #include "base/text_file.h"
@@ -67,6 +69,16 @@ std::string ReadCommand(pid_t pid) {
   return std::string(absl::StripTrailingAsciiWhitespace(arguments));
 }
 
+std::string ReadIndexId(pid_t pid) {
+  const std::string environment = ReadProcFile(pid, "environ").value_or("");
+  for (absl::string_view entry : absl::StrSplit(environment, '\0')) {
+    if (absl::ConsumePrefix(&entry, kIndexIdVariable) && absl::ConsumePrefix(&entry, "=")) {
+      return std::string(entry);
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 absl::StatusOr<GuestProcess> GuestProcess::OpenPeer(int socket_fd, const PeerIdentity& peer) {
@@ -89,7 +101,9 @@ std::vector<ino_t> GuestProcess::ListNamespaces() const {
 
 absl::StatusOr<GuestSummary> ReadGuestSummary(pid_t pid) {
   FF_ASSIGN_OR_RETURN(const std::string status, ReadProcFile(pid, "status"));
-  GuestSummary summary{.name = std::string(FindField(status, "Name")), .command = ReadCommand(pid)};
+  GuestSummary summary{.name = std::string(FindField(status, "Name")),
+                       .command = ReadCommand(pid),
+                       .index_id = ReadIndexId(pid)};
   for (const char* key : {"VmRSS", "VmSwap"}) {
     uint64_t kibibytes = 0;
     if (absl::SimpleAtoi(absl::StripSuffix(FindField(status, key), "kB"), &kibibytes)) {

@@ -18,6 +18,7 @@ struct GuestSummary {
   std::string name;
   std::string command;        // The arguments, joined by spaces and truncated.
   uint64_t memory_bytes = 0;  // Resident and swapped.
+  std::string index_id;       // See kIndexIdVariable.
 };
 
 absl::StatusOr<GuestSummary> ReadGuestSummary(pid_t pid);

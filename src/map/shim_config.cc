@@ -5,6 +5,8 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
+#include "base/index_id.h"
+
 namespace flockfork {
 
 constexpr char kConfigVariable[] = "FLOCKFORK_MAP_CONFIG_V2";
@@ -32,6 +34,7 @@ std::string EncodePolicy(const ProcessPolicy& policy) { return EncodeValue(polic
 ProcessPolicy DecodePolicy(std::string_view bytes) { return nlohmann::json::from_cbor(bytes); }
 
 void ExportShimConfig(const ShimConfig& config) {
+  setenv(kIndexIdVariable, kInitialIndexId, /*replace=*/1);
   setenv(kConfigVariable, absl::Base64Escape(EncodeValue(config)).c_str(), /*replace=*/1);
 }
 

@@ -130,6 +130,22 @@ def test_concurrent_jobs_from_any_host_equal_jobs_with_their_own_parent(
     parent.terminate()
 
 
+def test_hosts_are_warm_for_a_copy_of_an_index_but_not_for_one_of_similar_size(
+    shared_pool, tmp_path_factory
+):
+    script = "import sys; index = open('index', 'rb').read(); print(end=open(sys.argv[1]).read())"
+    index = os.urandom(16 << 20)
+    clients = []
+    for contents in (index, index, os.urandom(len(index) + 1)):
+        clients.append(Client(shared_pool, tmp_path_factory.mktemp("warmth")))
+        (clients[-1].directory / "index").write_bytes(contents)
+        clients[-1].start_ready_parent(command=[sys.executable, "-c", script, "{}"])
+    original, copy, other = clients
+    assert read_output(original.start_job()) == "".join(MATES[0])
+    wait_until(lambda: copy.list_parents()[0]["warm_host_count"] > 0)
+    assert other.list_parents()[0]["warm_host_count"] == 0
+
+
 def test_listing_describes_the_parent(client):
     client.start_ready_parent(host="host1")
     assert read_output(client.start_job()) == EXPECTED_OUTPUT

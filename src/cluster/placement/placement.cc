@@ -69,8 +69,8 @@ bool Candidate::IsPreferredTo(const Candidate& other) const {
 // Parents that load one index with one program agree in name and, to within 1/16, in size.
 uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest) {
   const int ignored_bit_count = std::max<int>(std::bit_width(guest.memory_bytes) - 5, 26);
-  return HashStably(absl::StrCat(uid, "/", guest.name, "/", ignored_bit_count, "/",
-                                 guest.memory_bytes >> ignored_bit_count));
+  return HashStably(absl::StrCat(uid, "/", guest.name, "/", guest.index_id, "/", ignored_bit_count,
+                                 "/", guest.memory_bytes >> ignored_bit_count));
 }
 
 absl::flat_hash_set<std::string> FindWarmHosts(std::span<const proto::HostRecord> live_hosts,

@@ -14,6 +14,7 @@
 #include "map/shim/clone_marker.h"
 #include "map/shim/deferred_removals.h"
 #include "map/shim/held_parent.h"
+#include "map/shim/index_id.h"
 #include "map/shim/inherited_heap.h"
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/output_guard.h"
@@ -79,6 +80,7 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
   absl::StatusOr<UniqueFd> fd = OpenReplacement(directory_fd, path, flags);
   if (!fd.ok()) ReportFailureAndExit(fd.status());
   if (!fd->IsValid()) {
+    if (clone_pid_ == 0) UpdateIndexId(directory_fd, path, flags);
     const absl::Status status =
         clone_pid_ == 0 ? LogFileOpen(directory_fd, path, flags) : absl::OkStatus();
     if (!status.ok()) ReportFailureAndExit(status);
