@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "cluster/launch/parent_history.h"
+#include "cluster/placement/delay_scheduling.h"
 #include "config/daemon_config.h"
 #include "paging/image/resume_pages.h"
 #include "store/host_registry.h"
@@ -122,6 +123,10 @@ void CloneProvisioner::SupplyPlacement() {
   const auto grant = std::exchange(request_.grant, std::nullopt);
   auto placement = grant ? ConvertGrant(*grant)
                          : PlaceOnLiveHosts(context_, request_.placement, request_.deadline);
+  if (placement.ok() && !grant && request_.may_queue && request_.is_elastic &&
+      GetColdHostDelay(request_.placement.demand) > 0s) {
+    RemoveColdCandidates(placement->candidates, request_.clone_count);
+  }
   const TimePoint now = Clock::now();
   const bool may_lack_hosts = now - kRegistrationPeriod < context_.registry.GetLastExpiryTime();
   selector_.HandlePlacement(std::move(placement), may_lack_hosts, now);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/placement/delay_scheduling.h"
+
 namespace flockfork {
 
 FreeCapacity::FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks)
@@ -49,11 +51,16 @@ std::vector<std::string> FreeCapacity::ListFreeHosts(const PlacementRequest& pla
 }
 
 std::vector<Candidate> FreeCapacity::RankFreeHosts(const QueueRequest& request,
-                                                   const ForkOccupancy& fork) const {
+                                                   const ForkOccupancy& fork,
+                                                   bool avoids_cold_hosts) const {
   // Most requests of a long queue end here, without a ranking of all hosts.
   const size_t min_count = request.min_clone_count;
   if (ListFreeHosts(request.placement, fork, min_count).size() < min_count) return {};
   std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
+  if (avoids_cold_hosts) {
+    RemoveColdCandidates(candidates, fork.host_names.size() + fork.granted_host_names.size() +
+                                         request.max_clone_count);
+  }
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return !IsFreeForFork(candidate.host.name(), request.placement, fork);
   });
@@ -71,10 +78,11 @@ void FreeCapacity::HoldHostsForRestarts(const ForkOccupancy& fork) {
   }
 }
 
-bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request) {
+bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, bool avoids_cold_hosts) {
   const CloneDemand& demand = request.placement.demand;
   std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
   if (candidates.size() < request.min_clone_count) return false;
+  if (avoids_cold_hosts) RemoveColdCandidates(candidates, request.max_clone_count);
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
     return std::tuple(candidate.is_full, candidate.clone_count,
                       UINT64_MAX - candidate.free_core_count);

@@ -31,14 +31,14 @@ class FreeCapacity {
   bool HasRoom(const std::string& host_name, const CloneDemand& demand) const;
   // Returns the hosts with room for a further clone of `fork` in order of preference, or none if
   // they are evidently fewer than request.min_clone_count.
-  std::vector<Candidate> RankFreeHosts(const QueueRequest& request,
-                                       const ForkOccupancy& fork) const;
+  std::vector<Candidate> RankFreeHosts(const QueueRequest& request, const ForkOccupancy& fork,
+                                       bool avoids_cold_hosts) const;
 
   void AddClone(const std::string& host_name, const CloneDemand& demand);
   void HoldHostsForRestarts(const ForkOccupancy& fork);
   // Adds min_clone_count clones to the hosts that are closest to having room, so that smaller
   // clones do not take what becomes free there. Returns false if the pool has too few usable hosts.
-  bool HoldHostsForRequest(const QueueRequest& request);
+  bool HoldHostsForRequest(const QueueRequest& request, bool avoids_cold_hosts);
 
  private:
   bool IsFreeForFork(const std::string& host_name, const PlacementRequest& placement,

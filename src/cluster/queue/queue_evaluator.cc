@@ -81,7 +81,7 @@ absl::StatusOr<TimePoint> QueueEvaluator::EvaluateQueue() {
 
   std::vector<etcd::KeyValue> entries;
   for (auto& [index, grant] :
-       policy_.GrantHosts(*live_hosts_, view_->GetOccupancy(), input.requests)) {
+       policy_.GrantHosts(*live_hosts_, view_->GetOccupancy(), input.requests, start_time)) {
     proto::QueueEntry addition;  // Concatenated messages are parsed as their union.
     *addition.mutable_grant() = std::move(grant);
     addition.AppendToString(entries.emplace_back(*input.stored_entries[index]).mutable_value());
@@ -89,13 +89,14 @@ absl::StatusOr<TimePoint> QueueEvaluator::EvaluateQueue() {
   const TimePoint end_time = Clock::now();
   next_step_time_ =
       end_time + std::min(kPausePerEvaluationDuration * (end_time - start_time), kMaxPause);
-  if (entries.empty()) return input.expiry_time;
+  const TimePoint expiry_time = std::min(input.expiry_time, policy_.GetNextDelayEnd(start_time));
+  if (entries.empty()) return expiry_time;
 
   // An event follows both a write and a conflict, and causes the next evaluation.
   FF_ASSIGN_OR_RETURN(entries, QueueStore(etcd_).RewriteEntries(std::move(entries), role_revision_,
                                                                 GetStoreDeadline()));
   for (const etcd::KeyValue& entry : entries) view_->ApplyPut(entry, Clock::now());
-  return input.expiry_time;
+  return expiry_time;
 }
 
 }  // namespace flockfork

@@ -5,11 +5,11 @@
 #include <optional>
 #include <queue>
 
+#include "cluster/placement/delay_scheduling.h"
+
 namespace flockfork {
 namespace {
 
-// A smaller image reaches a cold host so quickly that warmth does not affect the order.
-constexpr uint64_t kMinLargeImageBytes = uint64_t{64} << 20;
 // How many of a user's oldest forks are searched for one whose next host is warm.
 constexpr size_t kWarmSearchDepth = 8;
 
@@ -18,6 +18,7 @@ struct Contender {
   const QueueRequest& request;
   const ForkOccupancy& fork;
   bool is_anticipated = false;
+  bool avoids_cold_hosts = false;
   uint64_t bypass_count = 0;
   bool exceeds_pool = false;  // The usable hosts are too few even when they are idle.
   std::optional<std::vector<Candidate>> candidates;  // The most preferred comes last.
@@ -108,7 +109,8 @@ class Evaluation {
 
   const Candidate* FindNextHost(Contender& contender) {
     if (!contender.candidates) {
-      contender.candidates = capacity_.RankFreeHosts(contender.request, contender.fork);
+      contender.candidates =
+          capacity_.RankFreeHosts(contender.request, contender.fork, contender.avoids_cold_hosts);
       std::ranges::reverse(*contender.candidates);
     }
     std::vector<Candidate>& candidates = *contender.candidates;
@@ -139,7 +141,8 @@ class Evaluation {
     const uint32_t host_count = is_first_grant ? request.min_clone_count : 1;
     if (!HasFreeHosts(contender, host_count)) {
       if (is_first_grant && !contender.fork.is_committed && contender.bypass_count >= host_count) {
-        contender.exceeds_pool = !capacity_.HoldHostsForRequest(request);
+        contender.exceeds_pool =
+            !capacity_.HoldHostsForRequest(request, contender.avoids_cold_hosts);
       }
       return false;
     }
@@ -173,14 +176,21 @@ std::vector<const Contender*> ListBypassedForks(std::span<const Contender> conte
 
 }  // namespace
 
-std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(
-    std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks,
-    std::span<const WaitingRequest> requests) {
-  absl::erase_if(bypass_counts_, [&](const auto& entry) { return !forks.contains(entry.first); });
+std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto::HostRecord> hosts,
+                                                           const PoolOccupancy& forks,
+                                                           std::span<const WaitingRequest> requests,
+                                                           TimePoint now) {
+  const auto has_ended = [&](const auto& entry) { return !forks.contains(entry.first); };
+  absl::erase_if(bypass_counts_, has_ended);
+  absl::erase_if(delay_end_times_, has_ended);
   std::vector<Contender> contenders;
   contenders.reserve(requests.size());
   for (const auto& [request, is_anticipated] : requests) {
-    contenders.push_back({*request, forks.at(request->fork_id), is_anticipated});
+    const Duration delay = request->is_elastic ? GetColdHostDelay(request->placement.demand) : 0s;
+    const TimePoint delay_end =
+        delay_end_times_.try_emplace(request->fork_id, now + delay).first->second;
+    contenders.push_back({*request, forks.at(request->fork_id), is_anticipated,
+                          /*avoids_cold_hosts=*/now < delay_end});
     const auto entry = bypass_counts_.find(request->fork_id);
     // A new fork that has a grant is no longer overdue.
     if (entry != bypass_counts_.end() && (!is_anticipated || contenders.back().fork.is_committed)) {
@@ -203,6 +213,14 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(
     bypass_counts_[contender->request.fork_id] += clone_count;
   }
   return grants;
+}
+
+TimePoint QueuePolicy::GetNextDelayEnd(TimePoint now) const {
+  TimePoint next_time = TimePoint::max();
+  for (const auto& [fork_id, end_time] : delay_end_times_) {
+    if (end_time > now) next_time = std::min(next_time, end_time);
+  }
+  return next_time;
 }
 
 }  // namespace flockfork

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "base/time.h"
 #include "cluster/queue/free_capacity.h"
 
 namespace flockfork {
@@ -22,9 +23,10 @@ struct WaitingRequest {
 //   2. a new fork that has been bypassed by kMaxBypassesPerHost clones for each host of the pool;
 //   3. the user who occupies the fewest cores, and among that user's forks to the oldest.
 // A fork that does not fit is skipped until min_clone_count clones have bypassed it. From then on,
-// the hosts that it needs stay free. Only a user's oldest forks count bypasses.
+// the hosts that it needs stay free. Only a user's oldest forks count bypasses. An elastic fork
+// gets no cold host for GetColdHostDelay after its first request.
 //
-// The counts are the only state. Not thread-safe.
+// The counts and those times are the only state. Not thread-safe.
 class QueuePolicy {
  public:
   static constexpr uint64_t kMaxBypassesPerHost = 2;
@@ -33,10 +35,14 @@ class QueuePolicy {
   // index in `requests`.
   std::map<size_t, proto::HostGrant> GrantHosts(std::span<const proto::HostRecord> hosts,
                                                 const PoolOccupancy& forks,
-                                                std::span<const WaitingRequest> requests);
+                                                std::span<const WaitingRequest> requests,
+                                                TimePoint now);
+  // Returns when the same input can next have another result.
+  TimePoint GetNextDelayEnd(TimePoint now) const;
 
  private:
-  absl::flat_hash_map<std::string, uint64_t> bypass_counts_;  // By fork ID.
+  absl::flat_hash_map<std::string, uint64_t> bypass_counts_;     // By fork ID.
+  absl::flat_hash_map<std::string, TimePoint> delay_end_times_;  // By fork ID.
 };
 
 }  // namespace flockfork

@@ -51,7 +51,8 @@ class SimulatedPool {
       std::vector<WaitingRequest> waiting;
       waiting.reserve(requests.size());
       for (const auto& [fork_id, request] : requests) waiting.push_back({&request});
-      for (const auto& [index, grant] : policy.GrantHosts(hosts, forks, waiting)) {
+      for (const auto& [index, grant] :
+           policy.GrantHosts(hosts, forks, waiting, TimePoint(step * 1s))) {
         StartClones(std::string(waiting[index].request->fork_id), grant);
       }
       std::erase_if(forks, [this](const auto& entry) {
@@ -150,10 +151,35 @@ TEST(QueuePolicyTest, AnticipatedRequestKeepsItsHostsFree) {
   const QueueRequest& first = pool.requests[pool.SubmitJob({.max_clone_count = 2})];
   const QueueRequest& second = pool.requests[pool.SubmitJob({.max_clone_count = 3})];
   const std::vector<WaitingRequest> requests = {{&first, /*is_anticipated=*/true}, {&second}};
-  const auto grants = pool.policy.GrantHosts(pool.hosts, pool.forks, requests);
+  const auto grants = pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint());
   ASSERT_THAT(grants, testing::ElementsAre(testing::Key(1)));
   EXPECT_EQ(grants.at(1).hosts_size(), 1);
   EXPECT_EQ(grants.at(1).spare_hosts_size(), 0);
+}
+
+// One host is warm and busy for `busy_step_count` steps, and the other is cold and idle.
+std::pair<int, int> GetStartStepAndColdStartCount(int busy_step_count, uint32_t clone_count,
+                                                  bool is_elastic) {
+  SimulatedPool pool(2);
+  pool.SubmitJob({.work = busy_step_count, .index_key = 1});
+  pool.RunSteps(1);
+  const std::string fork_id = pool.SubmitJob({.max_clone_count = clone_count, .index_key = 1});
+  pool.requests[fork_id].placement.demand.core_count = 2;
+  pool.requests[fork_id].is_elastic = is_elastic;
+  pool.RunSteps(1);
+  EXPECT_EQ(pool.policy.GetNextDelayEnd(TimePoint(1s)) < TimePoint(18s), is_elastic);
+  pool.RunSteps(30);
+  return {pool.jobs[fork_id].start_step, pool.cold_start_count - 1};
+}
+
+TEST(DelaySchedulingTest, ElasticForkWaitsForAWarmHostAsLongAsALoadWouldTake) {
+  EXPECT_EQ(GetStartStepAndColdStartCount(5, 1, /*is_elastic=*/true), std::pair(5, 0));
+  EXPECT_EQ(GetStartStepAndColdStartCount(100, 1, /*is_elastic=*/true), std::pair(18, 1));
+}
+
+TEST(DelaySchedulingTest, ForkWithATimeoutOrTooFewWarmHostsDoesNotWait) {
+  EXPECT_EQ(GetStartStepAndColdStartCount(5, 1, /*is_elastic=*/false), std::pair(1, 1));
+  EXPECT_EQ(GetStartStepAndColdStartCount(5, 2, /*is_elastic=*/true), std::pair(1, 1));
 }
 
 // User 0 has submitted its whole backlog first. The parameter is the seed.
