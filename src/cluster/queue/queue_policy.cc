@@ -10,6 +10,7 @@
 namespace flockfork {
 namespace {
 
+constexpr double kColdHostPenalty = 1.125;
 // How many of a user's oldest forks are searched for one whose next host is warm.
 constexpr size_t kWarmSearchDepth = 8;
 
@@ -26,11 +27,11 @@ struct Contender {
 };
 
 struct User {
-  uint64_t core_count = 0;
+  double core_count = 0;
   std::deque<Contender*> contenders;  // Those that may get another host, oldest first.
 };
 
-uint64_t CountCores(const CloneDemand& demand) { return std::max(demand.core_count, 1U); }
+double CountCores(const CloneDemand& demand) { return std::max(demand.core_count, 1U); }
 
 class Evaluation {
  public:
@@ -42,7 +43,7 @@ class Evaluation {
     for (const auto& [fork_id, fork] : forks) {
       users_[fork.owner_uid].core_count +=
           CountCores(fork.placement.demand) *
-          (fork.host_names.size() + fork.granted_host_names.size());
+          static_cast<double>(fork.host_names.size() + fork.granted_host_names.size());
       capacity_.HoldHostsForRestarts(fork);
     }
   }
@@ -84,7 +85,7 @@ class Evaluation {
 
  private:
   // A user's cores and next fork. Lower is better; contenders_ is sorted by age.
-  using Rank = std::pair<uint64_t, Contender*>;
+  using Rank = std::pair<double, Contender*>;
 
   bool IsOverdue(const Contender& contender) const {
     return contender.bypass_count >= max_bypass_count_;
@@ -98,7 +99,7 @@ class Evaluation {
       if (!IsNextHostCold(contender)) return {user.core_count, &contender};
       if (IsOverdue(contender)) break;
     }
-    return {user.core_count + (user.core_count + 7) / 8, user.contenders.front()};
+    return {user.core_count * kColdHostPenalty, user.contenders.front()};
   }
 
   bool IsNextHostCold(Contender& contender) {
