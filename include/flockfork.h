@@ -76,6 +76,7 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
  * empty clone list. The fork then waits in the pool's queue for as long as its task queue lives,
  * starts once min_clone_count hosts are free, and grows to clone_count. timeout_ms bounds the
  * capture and each attempt to start. If the fork is aborted, the task calls fail with the reason.
+ * ff_get_clone_ids returns the clones so far, and ff_wait_barrier returns -EINVAL.
  */
 #define FF_FORK_ELASTIC 8U
 
@@ -222,7 +223,14 @@ typedef struct {
   uint64_t ordered_window_bytes;
   /* ff_submit_task waits while unfinished tasks hold this much input. Default: 256 MiB. */
   uint64_t max_input_bytes;
+  uint64_t flags; /* A bitwise OR of the flags below. */
 } ff_task_queue_options;
+
+/* While other forks wait for hosts, ff_claim_task returns 0 early in the idle clones of an elastic
+ * fork. This flag prevents that, for clones that hold data which later tasks need. */
+#define FF_TASK_QUEUE_KEEP_IDLE_CLONES 1U
+/* max_input_bytes applies for each connected clone, and a quarter of it while there is none. */
+#define FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE 2U
 
 /* Can be copied to other processes and hosts. */
 typedef struct {
@@ -254,6 +262,10 @@ typedef struct {
 /* The general form of ff_fork. */
 int ff_fork_with_attributes(const ff_fork_options* options, const ff_fork_attributes* attributes,
                             ff_cluster** cluster);
+
+/* Parent only. Stores up to `capacity` bytes, without a NUL, of a text that says what a queued fork
+ * waits for. Returns their number, or 0 if the fork is not queued. Each call reads etcd. */
+ssize_t ff_get_wait_reason(const ff_cluster* cluster, char* buffer, size_t capacity);
 
 /* Tells `queue` of a fork that was made for it on another host. Otherwise it learns of that fork
  * from the first ff_claim_task, and cannot report -EHOSTDOWN if all clones fail earlier. */

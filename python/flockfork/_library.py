@@ -15,6 +15,7 @@ from typing import Any, cast
 from .errors import create_error
 
 FF_FORK_DETACH_DESCRIPTORS = 4
+FF_FORK_ELASTIC = 8
 _LIBRARY_NAME = "libflockfork.so.0"
 # Python runs signal handlers, and so raises KeyboardInterrupt, only between library calls.
 _SIGNAL_CHECK_INTERVAL_SECONDS = 0.25
@@ -54,16 +55,34 @@ class TaskRun(ctypes.Structure):
 
 
 class TaskQueueOptions(ctypes.Structure):
-    _fields_ = [("ordered_window_bytes", c_uint64), ("max_input_bytes", c_uint64)]
+    _fields_ = [
+        ("ordered_window_bytes", c_uint64),
+        ("max_input_bytes", c_uint64),
+        ("flags", c_uint64),
+    ]
 
 
 class TaskQueueAddress(ctypes.Structure):
     _fields_ = [("host_name", c_char * 64), ("queue_id", c_uint64)]
 
 
+class ForkAttributes(ctypes.Structure):
+    _fields_ = [
+        ("flags", c_uint32),
+        ("core_count", c_uint32),
+        ("memory_bytes", c_uint64),
+        ("queue_timeout_ms", c_uint64),
+        ("label", c_char_p),
+        ("clone_hosts", c_char_p),
+        ("task_queue", POINTER(TaskQueueAddress)),
+    ]
+
+
 # The return type, followed by the parameter types.
 _SIGNATURES: dict[str, tuple[type | None, ...]] = {
-    "ff_fork_with_flags": (c_int, POINTER(ForkOptions), c_uint32, POINTER(c_void_p)),
+    "ff_fork_with_attributes": (
+        c_int, POINTER(ForkOptions), POINTER(ForkAttributes), POINTER(c_void_p)
+    ),
     "ff_close_cluster": (None, c_void_p),
     "ff_get_last_error": (c_char_p,),
     "ff_get_fork_id": (c_char_p, c_void_p),
@@ -78,9 +97,7 @@ _SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ff_open_task_queue": (
         c_int, POINTER(TaskQueueOptions), POINTER(TaskQueueAddress), POINTER(c_void_p)
     ),
-    "ff_fork_for_task_queue": (
-        c_int, POINTER(ForkOptions), c_uint32, POINTER(TaskQueueAddress), POINTER(c_void_p)
-    ),
+    "ff_get_wait_reason": (c_ssize_t, c_void_p, c_void_p, c_size_t),
     "ff_submit_task": (c_int64, c_void_p, c_void_p, c_size_t, c_int),
     "ff_close_tasks": (c_int, c_void_p),
     "ff_claim_task": (c_int, c_void_p, POINTER(Task), c_int),
@@ -145,7 +162,11 @@ def convert_to_uint32(name: str, value: int) -> int:
     return value
 
 
-def wait_interruptibly(call: Callable[[int], int], timeout: float | None = None) -> int:
+def wait_interruptibly(
+    call: Callable[[int], int],
+    timeout: float | None = None,
+    on_wait: Callable[[], None] = lambda: None,
+) -> int:
     """Repeats `call(timeout_ms)` with short timeouts, and returns its checked result."""
     deadline = math.inf if timeout is None else time.monotonic() + timeout
     while True:
@@ -153,3 +174,4 @@ def wait_interruptibly(call: Callable[[int], int], timeout: float | None = None)
         result = call(math.ceil(seconds * 1000))
         if result != -errno.ETIMEDOUT or time.monotonic() >= deadline:
             return check_result(result)
+        on_wait()

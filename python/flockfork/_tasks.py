@@ -3,7 +3,7 @@
 import contextlib
 import ctypes
 import pickle
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
@@ -21,6 +21,7 @@ class TaskQueue(contextlib.AbstractContextManager["TaskQueue"]):
 
     def __init__(self, ordered_window_bytes: int) -> None:
         self.address = TaskQueueAddress()
+        self.on_wait: Callable[[], None] = lambda: None  # Called while receive_value waits.
         self._handle = ctypes.c_void_p()
         self._task = Task()  # Its buffer is reused.
         options = TaskQueueOptions(ordered_window_bytes)
@@ -46,7 +47,7 @@ class TaskQueue(contextlib.AbstractContextManager["TaskQueue"]):
 
     def receive_value(self) -> Any:
         """Returns the next output, unpickled. A task must be outstanding."""
-        wait_interruptibly(self._receive_run)
+        wait_interruptibly(self._receive_run, on_wait=self.on_wait)
         return pickle.loads(view_memory(self._task.data, self._task.size))
 
 

@@ -16,7 +16,7 @@ from typing import IO, NoReturn
 from ._buffers import Buffer, borrow_buffer
 from ._fork_hooks import Hook, collect_fork_hooks, run_fork_hooks
 from ._interpreter import prefetch_interpreter
-from ._library import ForkOptions, MemberRecord, TaskQueueAddress
+from ._library import FF_FORK_ELASTIC, ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_result, convert_to_uint32, library, wait_interruptibly
 from .errors import CloneFailedError
 from .hints import release_scratch_buffers
@@ -49,14 +49,14 @@ class Cluster:
     if an exception is leaving the block. Results stay readable afterwards.
     """
 
-    def __init__(self, handle: ctypes.c_void_p, member_id: int) -> None:
+    def __init__(self, handle: ctypes.c_void_p, member_id: int, clone_count: int) -> None:
         self.handle = handle
         self._has_joined = False
         self.member_id = member_id
         self.is_clone = member_id > 0
         self.fork_id: str = library.ff_get_fork_id(handle).decode()
         self.attempt: int = library.ff_get_attempt(handle)
-        self.clone_ids = range(1, library.ff_get_clone_ids(handle, None, 0) + 1)
+        self.clone_ids = range(1, clone_count + 1)
 
     def __enter__(self) -> "Cluster":
         return self
@@ -184,35 +184,35 @@ def fork(
 
     By default all clones are required, and each has three attempts.
     """
-    return fork_with_flags(clone_count, min_clone_count, max_attempts, timeout, flags=0)
+    options = create_fork_options(clone_count, min_clone_count, max_attempts, timeout)
+    return fork_with_attributes(options, ForkAttributes())
 
 
-def fork_with_flags(
-    clone_count: int,
-    min_clone_count: int,
-    max_attempts: int,
-    timeout: float,
-    flags: int,
-    queue_address: TaskQueueAddress | None = None,
-) -> Cluster:
-    """fork() with a bitwise OR of FF_FORK_* flags, and optionally for a standalone task queue."""
-    options = ForkOptions(
+def create_fork_options(
+    clone_count: int, min_clone_count: int, max_attempts: int, timeout: float | None
+) -> ForkOptions:
+    timeout_ms = 0 if timeout is None else math.ceil(timeout * 1000) or 1
+    return ForkOptions(
         convert_to_uint32("clone_count", clone_count),
         convert_to_uint32("min_clone_count", min_clone_count),
         convert_to_uint32("max_attempts", max_attempts),
-        convert_to_uint32("timeout in ms", math.ceil(timeout * 1000) or 1),
+        convert_to_uint32("timeout in ms", timeout_ms),
     )
+
+
+def fork_with_attributes(options: ForkOptions, attributes: ForkAttributes) -> Cluster:
     flush_standard_streams()  # Each clone would write the buffered text again.
     prefetch_interpreter()
     fork_hooks = collect_fork_hooks()
     handle = ctypes.c_void_p()
-    if queue_address is None:
-        result = library.ff_fork_with_flags(options, flags, handle)
-    else:
-        result = library.ff_fork_for_task_queue(options, flags, queue_address, handle)
+    result = library.ff_fork_with_attributes(options, attributes, handle)
     if result != -errno.EINVAL:
         release_scratch_buffers()
-    cluster = Cluster(handle, check_result(result))
+    member_id = check_result(result)
+    # The list of an elastic fork would cost a read of etcd, and map() does not use it.
+    is_elastic = attributes.flags & FF_FORK_ELASTIC
+    clone_count = 0 if is_elastic else library.ff_get_clone_ids(handle, None, 0)
+    cluster = Cluster(handle, member_id, clone_count)
     if cluster.is_clone:
         _run_clone_hooks(cluster.member_id, fork_hooks)
     return cluster

@@ -9,9 +9,9 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from ._library import FF_FORK_DETACH_DESCRIPTORS
+from ._map_fork import ForkRequest, WaitReporter
 from ._tasks import MAX_OUTPUT_BYTES, TaskQueue, claim_tasks, complete_task
-from .cluster import Cluster, flush_standard_streams, fork_with_flags
+from .cluster import Cluster, flush_standard_streams
 from .errors import CloneFailedError, FlockforkError
 
 Item = TypeVar("Item")
@@ -45,17 +45,27 @@ def map_items(
     items: Iterable[Item],
     clone_count: int = 64,
     *,
-    min_clone_count: int = 0,
+    min_clone_count: int | None = None,
     max_attempts: int = 0,
-    timeout: float = 5.0,
+    timeout: float | None = None,
+    queue_timeout: float | None = None,
+    core_count: int = 0,
+    memory_mib: int = 0,
 ) -> list[Value]:
     """Returns [function(item) for item in items], computed on at most `clone_count` clones.
 
     The clones inherit `function`, `items` and everything that they refer to. Only the return values
     are pickled. An item can run more than once. If `function` raises, so does this call, with the
-    exception of the first such item. The keyword arguments are those of fork().
+    exception of the first such item.
+
+    The job waits up to `queue_timeout` seconds for `min_clone_count` hosts, by default without
+    limit and for one, and grows to `clone_count`. With `timeout` and no `queue_timeout`, it starts
+    as fork() does and does not grow. Each host sets `core_count` and `memory_mib` aside for it.
     """
-    job = _run_job(function, items, clone_count, min_clone_count, max_attempts, timeout)
+    request = ForkRequest(
+        clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib
+    )
+    job = _run_job(function, items, request)
     next(job, None)
     return list(job)
 
@@ -65,14 +75,18 @@ def imap_items(
     items: Iterable[Item],
     clone_count: int = 64,
     *,
-    min_clone_count: int = 0,
+    min_clone_count: int | None = None,
     max_attempts: int = 0,
-    timeout: float = 5.0,
+    timeout: float | None = None,
+    queue_timeout: float | None = None,
+    core_count: int = 0,
+    memory_mib: int = 0,
 ) -> Generator[Value, None, None]:
     """Like map(), but yields the values while the job runs. Closing the generator ends the job."""
-    job = _run_job(
-        function, items, clone_count, min_clone_count, max_attempts, timeout, _IMAP_WINDOW_BYTES
+    request = ForkRequest(
+        clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib
     )
+    job = _run_job(function, items, request, _IMAP_WINDOW_BYTES)
     next(job, None)
     return job
 
@@ -80,29 +94,21 @@ def imap_items(
 def _run_job(
     function: Callable[[Any], object],
     items: Iterable[Any],
-    clone_count: int,
-    min_clone_count: int,
-    max_attempts: int,
-    timeout: float,
+    request: ForkRequest,
     ordered_window_bytes: int = 0,
 ) -> Generator[Any, None, None]:
     """Yields None once the job has started, and then the values."""
-    if clone_count < 1:
-        raise ValueError(f"clone_count={clone_count} must be at least 1")
     item_list = items if isinstance(items, (list, tuple, range)) else list(items)
     if not item_list:
         return
-    clone_count = min(clone_count, len(item_list))
-    min_clone_count = min(min_clone_count, len(item_list))
+    clone_count = min(request.clone_count, len(item_list))
     with TaskQueue(ordered_window_bytes) as queue:
-        cluster = fork_with_flags(
-            clone_count, min_clone_count, max_attempts, timeout, FF_FORK_DETACH_DESCRIPTORS,
-            queue.address,
-        )
+        cluster = request.fork_clones(clone_count, queue.address)
         if cluster.is_clone:
             with cluster:
                 _execute_tasks(cluster, function, item_list)
         with contextlib.closing(cluster):
+            queue.on_wait = WaitReporter(cluster).report_if_due
             yield from _exchange_tasks(queue, list(_divide_items(len(item_list), clone_count)))
 
 

@@ -75,9 +75,13 @@ enum class Operation : uint32_t {
   kCloseTaskQueue = 17,
   // offset is the ID of the standalone queue for which fork_id was made.
   kAttachFork = 18,
+  // Reply: value is the number of clone IDs so far.
+  kGetCloneCount = 19,
   // Clone only. offset and capacity are its descriptors for the process's standard output and
   // channel. One reply follows the start, and another the exit. Closing the connection kills it.
   kStartProcess = 20,
+  // Reads capacity. Reply payload: the text, without a NUL.
+  kGetWaitReason = 25,
 };
 
 enum class FileRuleKind : char { kTemporaryDirectory = 'T', kLogPattern = 'L', kAdvice = 'A' };
@@ -140,7 +144,7 @@ struct ForkGrant {
   uint32_t clone_count = 0;
   uint32_t attempt = 0;
   int32_t channel_fd = -1;  // A further process sets it to the descriptor attached to this reply.
-  uint32_t reserved = 0;
+  uint32_t is_elastic = 0;  // If 1, clone_count is a lower bound.
   char socket_path[108] = {};  // The guest socket of the member's host.
 };
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <memory>
 
 #include "base/guest_protocol.h"
@@ -82,6 +83,14 @@ void AddResourceOptions(CLI::App& command, ff_fork_attributes& attributes) {
           [&attributes](uint32_t size_mib) { attributes.memory_bytes = uint64_t{size_mib} << 20; },
           "Memory that the job needs on each host, besides the program's shared image")
       ->check(CLI::PositiveNumber);
+  command
+      .add_option_function<double>(
+          "--queue-timeout-seconds",
+          [&attributes](double seconds) {
+            attributes.queue_timeout_ms = std::max(std::llround(seconds * 1000), 1LL);
+          },
+          "How long to wait for hosts (default: no limit)")
+      ->check(CLI::Range(0.0, 1e9));
 }
 
 }  // namespace

@@ -145,7 +145,8 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   ForkTable table(context);
   TimelineRecorder recorder(*etcd, this_host.incarnation());
   TaskService tasks(context, table, recorder);
-  ControlService control(context, table, StartSlurmEnforcement(context, table));
+  ControlService control(context, table, StartSlurmEnforcement(context, table),
+                         std::bind_front(&TaskService::ReadDemand, &tasks));
   ParentService parents(this_host.incarnation(), [&](uid_t uid, pid_t pid) {
     return CountWarmHosts(context, uid, pid).value_or(0);
   });

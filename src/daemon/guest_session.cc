@@ -8,6 +8,7 @@
 #include "cluster/launch/fork_launch.h"
 #include "daemon/process_session.h"
 #include "daemon/task_session.h"
+#include "store/queue_store.h"
 
 namespace flockfork {
 namespace {
@@ -45,6 +46,7 @@ class GuestSession {
   absl::Status Dispatch() {
     if (request_.operation == Operation::kFork) return ServeFork();
     if (request_.operation == Operation::kResolveFork) return ServeResolveFork();
+    if (request_.operation == Operation::kGetWaitReason) return ServeGetWaitReason();
     if (request_.operation == Operation::kPrefetchMemory) return ServePrefetch();
     if (request_.operation == Operation::kReportExit) return ServeReportExit();
     if (request_.operation == Operation::kOpenTaskQueue) return ServeOpenTaskQueue();
@@ -57,6 +59,10 @@ class GuestSession {
     switch (request_.operation) {
       case Operation::kGetMember:
         return ServeGetMember(*member);
+      case Operation::kGetCloneCount: {
+        FF_ASSIGN_OR_RETURN(const uint32_t clone_count, member->ReadCloneCount());
+        return connection_.SendReply(clone_count);
+      }
       case Operation::kSendMessage:
         return ServeSendMessage(*member);
       case Operation::kReceiveMessage:
@@ -113,6 +119,16 @@ class GuestSession {
     if (absl::IsUnavailable(state.status())) return absl::OkStatus();
     if (!state.ok()) return MakeGuestError(ETIMEDOUT, state.status().message());
     return SendGrant(GetParentIdentity(state->record));
+  }
+
+  absl::Status ServeGetWaitReason() {
+    FF_ASSIGN_OR_RETURN(const ForkState state, ReadOwnFork());
+    if (state.record.phase() != proto::ForkRecord::QUEUED) return connection_.SendReply();
+    FF_ASSIGN_OR_RETURN(
+        std::string reason,
+        QueueStore(context_.forks.GetEtcdClient()).DescribeWait(state.record, GetStoreDeadline()));
+    reason.resize(std::min(reason.size(), request_.capacity));
+    return connection_.SendReply(0, std::as_bytes(std::span(reason)));
   }
 
   absl::Status ServePrefetch() {

@@ -41,11 +41,16 @@ struct CallResult {
   bool can_retry = false;
 };
 
+// Only the daemon knows the members of an elastic fork.
+bool MayBeMember(const ff_cluster& cluster, uint32_t member_id) {
+  return member_id <= cluster.grant.clone_count || cluster.grant.is_elastic != 0;
+}
+
 int CheckCall(const ff_cluster* cluster, const Call& call) {
   if (const int error = CheckHandle(call.function_name, cluster, call.role); error != 0) {
     return error;
   }
-  if (call.member_id > cluster->grant.clone_count) {
+  if (!MayBeMember(*cluster, call.member_id)) {
     return SetLastError(-EINVAL, "%s: ID %u is not a member; the IDs are 0 to %u",
                         call.function_name, call.member_id, cluster->grant.clone_count);
   }
@@ -125,7 +130,14 @@ int ff_get_attempt(const ff_cluster* cluster) {
 int ff_get_clone_ids(const ff_cluster* cluster, uint32_t* clone_ids, size_t capacity) {
   const Call call{.function_name = __func__, .buffer = clone_ids, .capacity = capacity};
   if (const int error = CheckCall(cluster, call); error != 0) return error;
-  const uint32_t clone_count = cluster->grant.clone_count;
+  uint32_t clone_count = cluster->grant.clone_count;
+  if (cluster->grant.is_elastic != 0) {
+    const CallResult result = ExecuteCall(
+        cluster,
+        {.function_name = __func__, .operation = Operation::kGetCloneCount, .is_idempotent = true});
+    if (result.error != 0) return result.error;
+    clone_count = result.reply.value;
+  }
   for (uint32_t index = 0; index < clone_count && index < capacity; ++index) {
     clone_ids[index] = index + 1;
   }
@@ -140,6 +152,15 @@ int ff_get_member(const ff_cluster* cluster, uint32_t member_id, ff_member* memb
                   .buffer = member,
                   .capacity = sizeof *member};
   return ExecuteCall(cluster, call).error;
+}
+
+ssize_t ff_get_wait_reason(const ff_cluster* cluster, char* buffer, size_t capacity) {
+  const CallResult result = ExecuteCall(cluster, {.function_name = __func__,
+                                                  .operation = Operation::kGetWaitReason,
+                                                  .role = Role::kParent,
+                                                  .buffer = buffer,
+                                                  .capacity = capacity});
+  return result.error != 0 ? result.error : static_cast<ssize_t>(result.reply.payload_bytes);
 }
 
 int ff_join_clones(ff_cluster* cluster, int timeout_ms) {
@@ -229,7 +250,7 @@ int ff_commit_result_file(ff_cluster* cluster, int fd) {
 
 ssize_t ff_read_result(ff_cluster* cluster, uint32_t clone_id, uint64_t offset, void* buffer,
                        size_t capacity) {
-  if (cluster != nullptr && (clone_id == 0 || clone_id > cluster->grant.clone_count)) {
+  if (cluster != nullptr && (clone_id == 0 || !MayBeMember(*cluster, clone_id))) {
     return SetLastError(-ENOENT, "%s: clone_id=%u is outside the range 1 to %u", __func__, clone_id,
                         cluster->grant.clone_count);
   }

@@ -5,7 +5,6 @@
 #include "admin/timeline/timeline_recorder.h"
 #include "base/status.h"
 #include "cluster/guest_error.h"
-#include "store/fork_store.h"
 
 namespace flockfork {
 namespace {
@@ -18,6 +17,8 @@ constexpr uint64_t kMaxCreditTaskCount = 256;
 constexpr uint64_t kMaxCreditBytes = 1 << 20;
 // By this time, the clones have stopped waiting for an isolated host.
 constexpr Duration kIsolationTimeout = 30s;
+// Without a coordinator, nothing would replace a dismissed worker.
+constexpr Duration kContentionLifetime = 2s;
 
 static_assert(static_cast<int>(RunOutcome::kRedundant) == proto::TaskTimeline::REDUNDANT &&
               static_cast<int>(RunOutcome::kLost) == proto::TaskTimeline::LOST &&
@@ -26,24 +27,6 @@ static_assert(static_cast<int>(RunOutcome::kRedundant) == proto::TaskTimeline::R
 uint64_t GetWindowBytes(const ff_task_queue_options& options, bool is_standalone) {
   if (options.ordered_window_bytes != 0) return options.ordered_window_bytes;
   return is_standalone ? 2 * TaskScheduler::kMaxReadyBytes : 0;
-}
-
-// Returns -EHOSTDOWN if etcd shows that every clone of `fork_ids` is final, and false if etcd is
-// unreachable.
-absl::StatusOr<bool> CheckForRunningClone(ForkStore& forks, const std::set<std::string>& fork_ids) {
-  std::string failure;
-  for (const std::string& fork_id : fork_ids) {
-    const absl::StatusOr<ForkState> state = forks.ReadFork(fork_id, Clock::now() + 500ms);
-    if (absl::IsNotFound(state.status())) continue;
-    if (!state.ok() || state->CountClones(proto::MemberRecord::RUNNING) > 0) return state.ok();
-    for (size_t clone_id = 1; clone_id < state->members.size() && failure.empty(); ++clone_id) {
-      const proto::MemberRecord& clone = state->members[clone_id];
-      if (clone.state() != proto::MemberRecord::FAILED) continue;
-      failure = absl::StrFormat("; clone %d failed: %s; see `flockfork logs %s %d`", clone_id,
-                                clone.failure_reason(), fork_id, clone_id);
-    }
-  }
-  return MakeGuestError(EHOSTDOWN, "tasks remain, and every clone is final" + failure);
 }
 
 }  // namespace
@@ -79,6 +62,7 @@ TaskQueue::TaskQueue(const ClusterContext& context, TimelineRecorder& recorder,
       recorder_(recorder),
       max_input_bytes_(options.max_input_bytes != 0 ? options.max_input_bytes
                                                     : kDefaultMaxInputBytes),
+      flags_(options.flags),
       input_store_(std::make_shared<PayloadStore>(context.admission, context.data_directory,
                                                   max_input_bytes_)),
       output_store_(std::make_shared<PayloadStore>(
@@ -112,8 +96,7 @@ absl::StatusOr<task_protocol::Credit> TaskQueue::WaitForCredit(uint64_t input_by
     const bool has_space = input_store_->HasSpace(input_bytes) ||
                            (inputs_.empty() && input_bytes <= PayloadStore::kMaxForcedBytes);
     is_disk_full = outputs_.GetBacklog().is_storage_full || (!has_space && inputs_.empty());
-    return is_disk_full ||
-           (has_space && inputs_.size() < kMaxUnfinishedCount && input_bytes_ < max_input_bytes_);
+    return is_disk_full || (has_space && !IsInputFull());
   }));
   if (is_disk_full) {
     return MakeGuestError(
@@ -124,7 +107,7 @@ absl::StatusOr<task_protocol::Credit> TaskQueue::WaitForCredit(uint64_t input_by
   return task_protocol::Credit{
       scheduler_.GetNextTaskId(),
       std::min(kMaxCreditTaskCount, kMaxUnfinishedCount - inputs_.size()),
-      std::max(input_bytes, std::min(kMaxCreditBytes, max_input_bytes_ - input_bytes_))};
+      std::max(input_bytes, std::min(kMaxCreditBytes, GetInputLimit() - input_bytes_))};
 }
 
 void TaskQueue::AddTask(std::shared_ptr<const Payload> input) {
@@ -167,7 +150,7 @@ absl::Status TaskQueue::WaitForProgress(const WaitLimit& limit,
     if (workers_.empty() && !inputs_.empty() && !fork_ids_.empty()) {
       const std::set<std::string> fork_ids = fork_ids_;
       mutex_.Unlock();
-      const absl::StatusOr<bool> has_clone = CheckForRunningClone(context_.forks, fork_ids);
+      const absl::StatusOr<bool> has_clone = liveness_.CheckForks(fork_ids);
       mutex_.Lock();
       if (is_done()) break;
       if (!workers_.empty() || fork_ids != fork_ids_) continue;
@@ -194,6 +177,7 @@ void TaskQueue::ServeWorker(const WorkerHello& hello, TaskStream& stream) {
   const WorkerId worker_id = scheduler_.AddWorker(hello.max_attempts);
   workers_.emplace(worker_id, Worker{hello, stream});
   fork_ids_.insert(hello.fork_id);
+  dismissed_clone_ids_.erase(hello.clone_id);
   isolation_deadline_ = TimePoint::max();
   start_lock.Release();
 
@@ -287,16 +271,43 @@ TimePoint TaskQueue::RunDueActions() {
 }
 
 TimePoint TaskQueue::UpdateWorkers() {
-  if (end_reason_.ok() && !AreAllOutputsTaken()) {
-    return scheduler_.StartRuns(outputs_.GetBacklog(), Clock::now());
+  if (!end_reason_.ok() || AreAllOutputsTaken()) {
+    while (!workers_.empty()) DismissWorker(workers_.begin()->first, AreAllOutputsTaken());
+    return TimePoint::max();
   }
-  while (!workers_.empty()) {
-    const auto [worker_id, worker] = *workers_.begin();
-    worker.stream.SendFrame({.type = FrameType::kEnd, .value = AreAllOutputsTaken() ? 1 : 0});
-    worker.stream.FinishSending();
-    RemoveWorker(worker_id);
+  const TimePoint now = Clock::now();
+  const bool is_pool_contended = now < contention_expiry_time_;
+  scheduler_.SetPoolContended(is_pool_contended);
+  const TimePoint next_time = scheduler_.StartRuns(outputs_.GetBacklog(), now);
+  if (!is_pool_contended || (flags_ & FF_TASK_QUEUE_KEEP_IDLE_CLONES) != 0) return next_time;
+  for (const WorkerId worker_id : scheduler_.SelectSurplusWorkers(now)) {
+    dismissed_clone_ids_.insert(workers_.at(worker_id).hello.clone_id);
+    DismissWorker(worker_id, /*has_succeeded=*/true);
   }
-  return TimePoint::max();
+  return next_time;
+}
+
+void TaskQueue::DismissWorker(WorkerId worker_id, bool has_succeeded) {
+  TaskStream& stream = workers_.at(worker_id).stream;
+  stream.SendFrame({.type = FrameType::kEnd, .value = has_succeeded ? 1 : 0});
+  stream.FinishSending();
+  RemoveWorker(worker_id);
+}
+
+proto::TaskDemand TaskQueue::ReadDemand(const proto::ReadTaskDemandRequest& request) {
+  const absl::MutexLock lock(&mutex_);
+  const TimePoint now = Clock::now();
+  // The workers of another fork might not be replaceable.
+  const bool may_dismiss = request.is_pool_contended() && fork_ids_.size() == 1;
+  contention_expiry_time_ = may_dismiss ? now + kContentionLifetime : TimePoint();
+  UpdateWorkers();
+  proto::TaskDemand demand;
+  demand.set_has_ended(!end_reason_.ok() || AreAllOutputsTaken());
+  demand.set_useful_clone_count(scheduler_.CountUsefulWorkers(
+      outputs_.GetBacklog(), !scheduler_.IsClosed() && IsInputFull(), now));
+  demand.set_dismissed_clone_count(dismissed_clone_ids_.size());
+  demand.set_may_have_idle_clones(scheduler_.MayHaveIdleWorkers());
+  return demand;
 }
 
 void TaskQueue::StartRun(WorkerId worker_id, uint64_t task_id, bool is_exclusive) {
@@ -348,6 +359,16 @@ void TaskQueue::SetEndReason(const absl::Status& reason) {
 bool TaskQueue::IsComplete() const {
   const absl::MutexLock lock(&mutex_);
   return AreAllOutputsTaken();
+}
+
+uint64_t TaskQueue::GetInputLimit() const {
+  if ((flags_ & FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE) == 0) return max_input_bytes_;
+  if (workers_.empty()) return max_input_bytes_ / 4 + 1;
+  return workers_.size() * std::min(max_input_bytes_, UINT64_MAX / workers_.size());
+}
+
+bool TaskQueue::IsInputFull() const {
+  return inputs_.size() >= kMaxUnfinishedCount || input_bytes_ >= GetInputLimit();
 }
 
 bool TaskQueue::AreAllOutputsTaken() const {

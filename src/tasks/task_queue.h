@@ -5,6 +5,8 @@
 #include <set>
 
 #include "cluster/cluster_context.h"
+#include "proto/control.pb.h"
+#include "tasks/fork_liveness.h"
 #include "tasks/output_queue.h"
 #include "tasks/task_stream.h"
 
@@ -36,6 +38,9 @@ class TaskQueue : private TaskScheduler::Listener {
   bool AttachFork(const std::string& fork_id);
   std::set<std::string> GetForkIds() const;
 
+  // Serves Control.ReadTaskDemand.
+  proto::TaskDemand ReadDemand(const proto::ReadTaskDemandRequest& request);
+
   // Starts the runs that are due. Returns when to call it again.
   TimePoint RunDueActions();
   // Releases the workers, and makes the consumer's calls fail with the first `reason` given.
@@ -63,9 +68,12 @@ class TaskQueue : private TaskScheduler::Listener {
   void FinishTask(WorkerId worker_id, const FrameHeader& header, TaskScheduler::FinalRun run,
                   std::shared_ptr<const Payload> payload) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   TimePoint UpdateWorkers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void DismissWorker(WorkerId worker_id, bool has_succeeded) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RemoveWorker(WorkerId worker_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SetEndReason(const absl::Status& reason) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
+  uint64_t GetInputLimit() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  bool IsInputFull() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   bool AreAllOutputsTaken() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   absl::Status WaitForProgress(const WaitLimit& limit, const std::function<bool()>& predicate)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -73,8 +81,10 @@ class TaskQueue : private TaskScheduler::Listener {
   const ClusterContext& context_;
   TimelineRecorder& recorder_;
   const uint64_t max_input_bytes_;
+  const uint64_t flags_;
   const std::shared_ptr<PayloadStore> input_store_;
   const std::shared_ptr<PayloadStore> output_store_;
+  ForkLiveness liveness_{context_.forks};
 
   mutable absl::Mutex mutex_;
   ConditionVariable changed_;
@@ -85,6 +95,8 @@ class TaskQueue : private TaskScheduler::Listener {
   std::map<WorkerId, Worker> workers_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> fork_ids_ ABSL_GUARDED_BY(mutex_);
   TimePoint isolation_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
+  TimePoint contention_expiry_time_ ABSL_GUARDED_BY(mutex_);
+  std::set<uint32_t> dismissed_clone_ids_ ABSL_GUARDED_BY(mutex_);
   bool has_submitter_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status end_reason_ ABSL_GUARDED_BY(mutex_);
 };

@@ -90,6 +90,8 @@ std::optional<TaskScheduler::FinalRun> TaskScheduler::FailRun(WorkerId worker_id
 void TaskScheduler::AddRun(WorkerId worker_id, uint64_t task_id, TimePoint now) {
   Task& task = tasks_.at(task_id);
   workers_.at(worker_id).runs[task_id] = {now, /*is_repeat=*/task.run_count++ > 0};
+  workers_.at(worker_id).idle_since.reset();
+  last_run_start_time_ = now;
   task.worker_ids.push_back(worker_id);
   pending_ids_.erase(task_id);
   running_ids_.insert(task_id);
@@ -218,9 +220,12 @@ void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
                  duration_cast<Duration>(median_.turnaround_time *
                                          (samples_.empty() ? 1 : std::max(size_ratio, 1.0))));
     // A task that is slow or crashes everywhere must not occupy every worker.
-    if (const size_t level = task.worker_ids.size() - 1 + task.crash_count; level > 0) {
+    // On a contended pool, its dismissed runs count too.
+    const size_t level =
+        is_pool_contended_ ? task.run_count - 1 : task.worker_ids.size() - 1 + task.crash_count;
+    if (level > 0) {
       expected_time = std::max(expected_time, kMinRepeatedExpectedTime) *
-                      (1 << std::min<size_t>(2 * level - 1, 7));
+                      (1 << std::min<size_t>(2 * level - 1, is_pool_contended_ ? 15 : 7));
     }
 
     const TimePoint start_time = workers_.at(task.worker_ids.back()).runs.at(task_id).start_time;
@@ -237,7 +242,7 @@ void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
     } else if (has_only_slow_workers) {
       (is_window_filling ? urgent_repeats_ : optional_repeats_)
           .push_back({task_id, Eligibility::kFast});
-    } else if (is_near_end && age > expected_time) {
+    } else if (is_near_end && !is_pool_contended_ && age > expected_time) {
       optional_repeats_.push_back({task_id, Eligibility::kIdle});
     }
   }

@@ -85,6 +85,16 @@ class TaskScheduler {
   // Call it after any of the methods above, after a change of `backlog`, and at the returned time.
   TimePoint StartRuns(const OutputBacklog& backlog, TimePoint now);
 
+  // For elastic forks. The pool is contended while another fork waits for hosts.
+  void SetPoolContended(bool is_contended) { is_pool_contended_ = is_contended; }
+  // Returns the number of workers that the unfinished tasks justify, at least the current one.
+  // `is_input_full` means that the submitter has further tasks, which do not fit the queue.
+  size_t CountUsefulWorkers(const OutputBacklog& backlog, bool is_input_full, TimePoint now) const;
+  // True if one of several workers is idle, or will be after its next runs.
+  bool MayHaveIdleWorkers() const;
+  // Returns the workers that a contended pool needs more than this job, which are never all.
+  std::vector<WorkerId> SelectSurplusWorkers(TimePoint now);
+
   bool IsClosed() const { return is_closed_; }
   bool IsUnfinished(uint64_t task_id) const { return tasks_.contains(task_id); }
   size_t GetUnfinishedCount() const { return tasks_.size(); }
@@ -108,6 +118,7 @@ class TaskScheduler {
     bool accepts_prefetch = false;  // Its last run ended with an output.
     bool is_slow = false;           // A later run has overtaken its last one.
     absl::flat_hash_map<uint64_t, TaskRun> runs;
+    std::optional<TimePoint> idle_since;
   };
 
   struct Sample {
@@ -129,6 +140,7 @@ class TaskScheduler {
   std::optional<TaskRun> EndRun(WorkerId worker_id, uint64_t task_id, RunOutcome outcome);
   FinalRun FinishTask(uint64_t task_id, const TaskRun& run);
 
+  bool HasUsefulRun(WorkerId worker_id) const;
   bool IsEligible(const Worker& worker, const Task& task, Eligibility eligibility) const;
   bool TryStartRun(uint64_t task_id, Eligibility eligibility, TimePoint now);
   bool HasOutputSpace(uint64_t task_id, const OutputBacklog& backlog) const;
@@ -140,6 +152,7 @@ class TaskScheduler {
   Listener& listener_;
   const uint64_t window_bytes_;
   bool is_closed_ = false;
+  bool is_pool_contended_ = false;
   uint64_t next_task_id_ = 0;
   WorkerId next_worker_id_ = 0;
   uint64_t peak_blocked_bytes_ = 0;
@@ -152,6 +165,7 @@ class TaskScheduler {
   std::deque<Sample> samples_;  // Of the most recent counted runs.
   Sample median_;
   TimePoint newest_counted_start_time_;
+  std::optional<TimePoint> last_run_start_time_;
   TimePoint next_selection_time_;
   std::vector<Repeat> urgent_repeats_;  // These precede the pending tasks.
   std::vector<Repeat> optional_repeats_;

@@ -20,8 +20,8 @@ constexpr Duration kOwnerCheckInterval = 100ms;
 // How long the clones of a complete standalone queue can take to exit by themselves.
 constexpr Duration kExitTimeout = 2s;
 
-absl::Status MakeQueueLostError() {
-  return MakeGuestError(EHOSTDOWN,
+absl::Status MakeQueueLostError(int error_number = ECONNRESET) {
+  return MakeGuestError(error_number,
                         "flockforkd has restarted on this host, which ends its task queues");
 }
 
@@ -80,7 +80,7 @@ void TaskService::AttachFork(uint64_t queue_id, const std::string& fork_id, uid_
 
 absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::GetParentQueue(const std::string& fork_id) {
   const absl::MutexLock lock(&mutex_);
-  if (!IsParentPresent(fork_id)) return MakeQueueLostError();
+  if (!IsParentPresent(fork_id)) return MakeQueueLostError(EHOSTDOWN);
   std::shared_ptr<TaskQueue>& queue = parent_queues_[fork_id];
   if (queue != nullptr) return queue;
   queue = std::make_shared<TaskQueue>(context_, recorder_, ff_task_queue_options{},
@@ -113,7 +113,7 @@ void TaskService::KillRunningClones(const std::string& fork_id) {
   const auto try_kill = [&]() -> absl::Status {
     FF_ASSIGN_OR_RETURN(const ForkState state,
                         context_.forks.ReadFork(fork_id, GetStoreDeadline()));
-    if (state.CountClones(proto::MemberRecord::RUNNING) == 0) return absl::OkStatus();
+    if (!MayRunClones(state)) return absl::OkStatus();
     return context_.forks.KillFork(fork_id, GetStoreDeadline());
   };
   while (absl::IsUnavailable(try_kill())) {
@@ -159,10 +159,27 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
     // The loss of a redundant run is harmless. That of other work, such as a commit, is a failure.
     const bool has_succeeded =
         is_complete && worker->HoldsTasks() && !remaining_attempt->IsStdoutResult();
-    remaining_attempt->Kill(
-        {has_succeeded ? "" : "its task queue has ended", /*is_retriable=*/false});
+    remaining_attempt->Kill({has_succeeded ? "" : kTaskQueueEndedReason, /*is_retriable=*/false});
   }).detach();
   return worker;
+}
+
+absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::FindQueue(uint64_t queue_id,
+                                                                  const std::string& fork_id,
+                                                                  uid_t owner_uid) {
+  if (queue_id == 0) return GetParentQueue(fork_id);
+  const std::optional<StandaloneQueue> entry = FindStandaloneEntry(queue_id);
+  if (!entry) return MakeQueueLostError();
+  if (entry->owner.uid != owner_uid) return absl::PermissionDeniedError("owner_uid differs");
+  return entry->queue;
+}
+
+proto::TaskDemand TaskService::ReadDemand(const proto::ReadTaskDemandRequest& request) {
+  const auto queue = FindQueue(request.queue_id(), request.header().fork_id(), request.owner_uid());
+  if (queue.ok()) return (*queue)->ReadDemand(request);
+  proto::TaskDemand demand;
+  demand.set_has_ended(true);
+  return demand;
 }
 
 void TaskService::ServeWorkerConnection(UniqueFd socket) {
@@ -173,14 +190,10 @@ void TaskService::ServeWorkerConnection(UniqueFd socket) {
   if (!stream.ok()) {
     return spdlog::info("accepting a task stream failed: {}", stream.status().ToString());
   }
-  if (hello.queue_id == 0) {
-    const auto queue = GetParentQueue(hello.fork_id);
-    if (queue.ok()) return (*queue)->ServeWorker(hello, **stream);
-  } else if (const std::optional<StandaloneQueue> entry = FindStandaloneEntry(hello.queue_id)) {
-    if (entry->owner.uid == hello.owner_uid) return entry->queue->ServeWorker(hello, **stream);
-    return (*stream)->SendOnlyFrame(FrameType::kRefusal);
-  }
-  (*stream)->SendOnlyFrame(FrameType::kEnd);
+  const auto queue = FindQueue(hello.queue_id, hello.fork_id, hello.owner_uid);
+  if (queue.ok()) return (*queue)->ServeWorker(hello, **stream);
+  (*stream)->SendOnlyFrame(absl::IsPermissionDenied(queue.status()) ? FrameType::kRefusal
+                                                                    : FrameType::kEnd);
 }
 
 }  // namespace flockfork

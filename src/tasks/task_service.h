@@ -33,6 +33,9 @@ class TaskService {
   absl::StatusOr<std::shared_ptr<TaskWorker>> GetWorker(
       const std::shared_ptr<CloneAttempt>& attempt);
 
+  // Serves Control.ReadTaskDemand.
+  proto::TaskDemand ReadDemand(const proto::ReadTaskDemandRequest& request);
+
   // Serves the connection of another host's worker, on the calling thread.
   void ServeWorkerConnection(UniqueFd socket);
 
@@ -43,6 +46,9 @@ class TaskService {
   };
 
   std::optional<StandaloneQueue> FindStandaloneEntry(uint64_t queue_id);
+  // Returns the queue of a fork of `owner_uid`, or PermissionDenied if it is another user's.
+  absl::StatusOr<std::shared_ptr<TaskQueue>> FindQueue(uint64_t queue_id,
+                                                       const std::string& fork_id, uid_t owner_uid);
   bool IsParentPresent(const std::string& fork_id) const;
   // Drives the timers of `queue` while `is_owner_present`, and then ends it.
   void RunQueue(TaskQueue& queue, const std::function<bool()>& is_owner_present);

@@ -25,7 +25,7 @@ enum class FrameType : uint32_t {
   // From the queue.
   kTask = 5,  // value is 1 for an exclusive run. Payload: the input.
   kCancel = 6,
-  kEnd = 7,      // value is 1 if the consumer has every output, and 0 if it is gone.
+  kEnd = 7,      // value is 1 if the consumer needs no more of this worker, and 0 if it is gone.
   kRefusal = 8,  // The queue belongs to another user.
 };
 

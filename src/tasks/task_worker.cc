@@ -33,7 +33,7 @@ bool TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision) 
     const auto stream = TaskStream::Connect(context_.channels.GetTlsContext(), host, hello_);
     bool is_queue_lost = false;
     if (stream.ok()) {
-      ServeStream(**stream);
+      is_queue_lost = !ServeStream(**stream);
       last_contact_time = Clock::now();
     } else {
       const HostStatus status = context_.hosts.GetHostStatus(host, revision);
@@ -55,10 +55,10 @@ bool TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision) 
   }
 }
 
-void TaskWorker::ServeStream(TaskStream& stream) {
+bool TaskWorker::ServeStream(TaskStream& stream) {
   {
     const absl::MutexLock lock(&mutex_);
-    if (has_ended_) return;
+    if (has_ended_) return true;
     stream_ = &stream;
     // These have slot_count 0, so the queue assigns nothing before it knows them all.
     for (const auto& [task_id, task] : held_tasks_) {
@@ -70,6 +70,7 @@ void TaskWorker::ServeStream(TaskStream& stream) {
   const absl::MutexLock lock(&mutex_);
   stream_ = nullptr;
   unclaimed_tasks_.clear();
+  return !is_queue_abandoned_;
 }
 
 std::shared_ptr<Payload> TaskWorker::AllocatePayload(const FrameHeader& header) {
@@ -92,6 +93,9 @@ void TaskWorker::HandleFrame(const FrameHeader& header, std::shared_ptr<const Pa
                              [&](const Task& task) { return task.id == task_id; }) > 0) {
       SendFailure(task_id, RunFailure::kReturned);
     }
+  } else if (header.type == FrameType::kEnd && header.value == 0 && hello_.queue_id != 0) {
+    is_queue_abandoned_ = true;
+    stream_->FinishSending();
   } else if (header.type == FrameType::kEnd) {
     is_queue_complete_ = header.value != 0;
     EndWork(absl::OkStatus());

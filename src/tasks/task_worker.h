@@ -53,7 +53,8 @@ class TaskWorker : private TaskStream::Handler {
   void HandleFrame(const FrameHeader& header, std::shared_ptr<const Payload> payload) override;
   TimePoint RunDueActions() override;
 
-  void ServeStream(TaskStream& stream);
+  // Returns false if a standalone queue has ended early.
+  bool ServeStream(TaskStream& stream);
   void EndWork(const absl::Status& claim_status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool CanClaimTask() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   absl::StatusOr<HeldTask> FindHeldTask(uint64_t task_id) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
@@ -77,6 +78,7 @@ class TaskWorker : private TaskStream::Handler {
   bool has_expired_claim_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_queue_abandoned_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_queue_complete_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status claim_status_ ABSL_GUARDED_BY(mutex_);  // What claims return after the end.
 };

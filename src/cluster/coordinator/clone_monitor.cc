@@ -59,9 +59,10 @@ std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState
     } else if (clone.has_host()) {
       const HostStatus host_status = GetMemberHostStatus(io_, state, clone_id);
       if (const auto cause = FindLossCause(observation, host_status, response_timeout, now)) {
-        lost_attempts.push_back({clone_id,
-                                 {.failure_reason = DescribeHostLoss(clone.host(), *cause),
-                                  .is_preempted = host_status == HostStatus::kShutDown}});
+        lost_attempts.push_back(
+            {clone_id,
+             {.failure_reason = DescribeHostLoss(clone.host(), *cause),
+              .is_preempted = state.record.is_elastic() || host_status == HostStatus::kShutDown}});
       }
     }
   }
@@ -124,6 +125,7 @@ void CloneMonitor::StartReleaseCalls(const ForkState& state,
                                      std::vector<CoordinatorIo::ReleaseCall> calls, TimePoint now) {
   proto::ReleaseCloneRequest shared_request;
   shared_request.set_clone_count(state.members.size() - 1);
+  shared_request.set_is_elastic(state.record.is_elastic());
   *shared_request.mutable_state_update() = MakeStateUpdate(state, /*known_revision=*/0);
   io_.ReleaseClones(shared_request, std::move(calls), now + kSuspicionTimeout);
 }

@@ -16,11 +16,16 @@ TimePoint Coordinator::Poll(const ForkState& state, TimePoint now) {
   }
   CheckParent(state, now);
   restarts_.RecordRoundOutcome(state, now);
+  growth_.UpdateDemand(state, now);
+  if (growth_.HasTaskQueueEnded()) restarts_.CancelRestarts(state, kTaskQueueEndedReason, now);
 
   // Waiting for the writes above puts the clones that are lost together into one round.
   if (writer_.IsIdle(state, now)) {
     // A round applies the page group of `state` on this host, which would discard an unlisted copy.
-    if (!standbys_.IsPreparingThisHost(state, now)) restarts_.StartRoundIfDue(state, now);
+    if (!standbys_.IsPreparingThisHost(state, now) && !growth_.IsRoundActive()) {
+      restarts_.StartRoundIfDue(state, now);
+      if (!restarts_.IsRoundActive()) growth_.StartRoundIfDue(state, now);
+    }
     // A new record is sent to every host, which would compete with the releases.
     if (!monitor_.IsReleasing(now)) UpdateRecord(state, now);
   }
@@ -44,7 +49,9 @@ void Coordinator::CheckParent(const ForkState& state, TimePoint now) {
 
 void Coordinator::UpdateRecord(const ForkState& state, TimePoint now) {
   proto::ForkRecord record = state.record;
-  if (options_.call_time && monitor_.GetLastInitialReleaseTime() > *options_.call_time) {
+  const bool may_have_grown = state.record.is_elastic() && record.start_us() != 0;
+  if (!may_have_grown && options_.call_time &&
+      monitor_.GetLastInitialReleaseTime() > *options_.call_time) {
     record.set_start_us(ToMicroseconds(monitor_.GetLastInitialReleaseTime() - *options_.call_time));
   }
   const auto clones = std::span(state.members).subspan(1);
@@ -54,8 +61,11 @@ void Coordinator::UpdateRecord(const ForkState& state, TimePoint now) {
   } else if (!record.is_killed()) {
     standbys_.UpdateServerList(state, record, now);
     // A concurrent round would prefer the same host.
-    if (!restarts_.IsRoundActive()) standbys_.ContinueSearch(state, record, now);
+    if (!restarts_.IsRoundActive() && !growth_.IsRoundActive()) {
+      standbys_.ContinueSearch(state, record, now);
+    }
   }
+  growth_.AppendClones(state, record, now);
   if (record.SerializeAsString() != state.record.SerializeAsString()) {
     writer_.WriteRecord(state, std::move(record));
   }

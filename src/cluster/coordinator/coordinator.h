@@ -1,10 +1,11 @@
-// Drives a committed fork to its end: releases clones, restarts lost ones and keeps a standby.
+// Drives a committed fork to its end: releases, restarts and adds clones, and keeps a standby.
 #pragma once
 
 #include <optional>
 
 #include "cluster/coordinator/clone_monitor.h"
 #include "cluster/coordinator/coordinator_io.h"
+#include "cluster/coordinator/growth_scheduler.h"
 #include "cluster/coordinator/record_writer.h"
 #include "cluster/coordinator/restart_scheduler.h"
 #include "cluster/coordinator/standby_selector.h"
@@ -37,6 +38,7 @@ class Coordinator {
   CloneMonitor monitor_;
   RecordWriter writer_{io_};
   RestartScheduler restarts_{options_, io_, writer_};
+  GrowthScheduler growth_{options_, io_};
   StandbySelector standbys_{options_, io_};
   std::optional<TimePoint> parent_down_since_;
 };

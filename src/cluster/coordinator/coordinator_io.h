@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "cluster/placement/placement.h"
 #include "proto/control.pb.h"
+#include "proto/queue.pb.h"
 #include "store/fork_state.h"
 #include "store/host_status.h"
 
@@ -49,6 +50,7 @@ class CoordinatorIo {
     proto::PageGroup group;
     int64_t known_revision = 0;
     TimePoint deadline;
+    std::optional<proto::HostGrant> grant;  // Set for additional clones.
   };
 
   struct MemberWrite {
@@ -77,6 +79,15 @@ class CoordinatorIo {
                         StatusCallback on_finish) = 0;
   virtual void PrepareStandby(const proto::HostReference& host, proto::PageGroup group,
                               TimePoint deadline, StatusCallback on_finish) = 0;
+  // Calls the host of the fork's task queue. Without an answer, the demand is 0.
+  virtual void ReadTaskDemand(proto::ReadTaskDemandRequest request, TimePoint deadline,
+                              Callback<proto::TaskDemand> on_finish) = 0;
+
+  // See ForkQueue. RequestHosts replaces the fork's ticket, and `host_count` 0 withdraws it.
+  virtual void RequestHosts(const PlacementRequest& placement, uint32_t host_count,
+                            uint32_t failed_start_count) = 0;
+  virtual std::optional<proto::HostGrant> GetGrant() const = 0;
+  virtual void CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_finish) = 0;
 
   virtual void RankLiveHosts(PlacementRequest request,
                              Callback<absl::StatusOr<Placement>> on_finish) = 0;

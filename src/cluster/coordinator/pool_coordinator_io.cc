@@ -17,7 +17,7 @@ namespace {
 
 using Stub = ControlClient::Stub;
 
-constexpr Duration kRankingTimeout = 1s;
+constexpr Duration kReadTimeout = 1s;
 constexpr Duration kTakeoverWriteTimeout = 1s;
 
 }  // namespace
@@ -36,6 +36,7 @@ PoolCoordinatorIo::~PoolCoordinatorIo() { ResetOperations(/*epoch=*/0); }
 void PoolCoordinatorIo::ResetOperations(uint64_t epoch) {
   std::exchange(stop_source_, {}).request_stop();
   FinishRestart(/*unused_hosts=*/{});  // A successor can still release the restored clones.
+  ticket_.reset();
   tree_calls_.clear();
   client_.CancelCalls();
   client_.SetEpoch(epoch);
@@ -155,10 +156,52 @@ void PoolCoordinatorIo::PrepareStandby(const proto::HostReference& host, proto::
                     MakeCallCallback(log_and_finish, /*polls_after_success=*/true));
 }
 
+void PoolCoordinatorIo::ReadTaskDemand(proto::ReadTaskDemandRequest request, TimePoint deadline,
+                                       Callback<proto::TaskDemand> on_finish) {
+  const proto::TaskSource& source = image_->spec.task_source();
+  request.set_queue_id(source.queue_id());
+  request.set_owner_uid(image_->spec.owner_uid());
+  const auto on_reply = [this, &source, on_finish = std::move(on_finish)](
+                            const absl::Status& status, proto::TaskDemand demand) {
+    if (!status.ok() &&
+        HasDaemonExited(GetHostStatus(source.host(), view_->GetState()->record_revision))) {
+      demand.set_has_ended(true);
+    }
+    on_finish(demand, Clock::now());
+    is_poll_requested_ = true;
+  };
+  client_.StartCall(source.host(), &Stub::AsyncReadTaskDemand, request, deadline, on_reply);
+}
+
+void PoolCoordinatorIo::RequestHosts(const PlacementRequest& placement, uint32_t host_count,
+                                     uint32_t failed_start_count) {
+  if (host_count == 0) return ticket_.reset();
+  QueueRequest request{.fork_id = fork_id_,
+                       .owner_uid = image_->spec.owner_uid(),
+                       .max_clone_count = host_count,
+                       .placement = placement,
+                       .failed_start_count = failed_start_count};
+  if (failed_start_count > 0) {
+    const absl::MutexLock lock(&mutex_);
+    request.refusing_hosts = refusing_hosts_;
+  }
+  ticket_ = context_.queue.EnqueueRequest(request, [this] { RequestPoll(); });
+}
+
+std::optional<proto::HostGrant> PoolCoordinatorIo::GetGrant() const {
+  return ticket_ != nullptr ? ticket_->GetGrant() : std::nullopt;
+}
+
+void PoolCoordinatorIo::CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_finish) {
+  RunOnWorker(
+      [this] { return context_.queue.HasOtherWaiters(fork_id_, Clock::now() + kReadTimeout); },
+      std::move(on_finish));
+}
+
 void PoolCoordinatorIo::RankLiveHosts(PlacementRequest request,
                                       Callback<absl::StatusOr<Placement>> on_finish) {
   auto rank_hosts = [this, request = std::move(request)] {
-    return PlaceOnLiveHosts(context_, request, Clock::now() + kRankingTimeout);
+    return PlaceOnLiveHosts(context_, request, Clock::now() + kReadTimeout);
   };
   RunOnWorker(std::move(rank_hosts), std::move(on_finish));
 }
@@ -172,6 +215,7 @@ void PoolCoordinatorIo::StartRestart(RestartRequest request,
       .min_clone_count = 1,
       .memory_bytes = image_->spec.memory_bytes(),
       .placement = request.placement,
+      .grant = request.grant,
       .deadline = request.deadline,
       .is_cancelled = [token = stop_source_.get_token()] { return token.stop_requested(); }};
   StartWorker([this, provisioning, request = std::move(request),
@@ -179,6 +223,10 @@ void PoolCoordinatorIo::StartRestart(RestartRequest request,
                report_result = MakeWorkerCallback(std::move(on_finish))] {
     CloneProvisioner provisioner(context_, provisioning);
     const auto hosts = provisioner.RestoreClones(*image_, request.group, request.known_revision);
+    {
+      const absl::MutexLock lock(&mutex_);
+      refusing_hosts_ = provisioner.ListRefusingHosts();
+    }
     report_result(hosts);
     for (const proto::HostReference& host : hosts.value_or(HostList())) {
       if (std::ranges::none_of(unused_hosts.get(), std::bind_front(IsSameHost, host))) {
@@ -224,10 +272,15 @@ void PoolCoordinatorIo::WriteMember(const ForkState& state, MemberWrite write,
 void PoolCoordinatorIo::WriteRecord(const ForkState& state, proto::ForkRecord record,
                                     StatusCallback on_finish) {
   const bool is_start_new = state.record.start_us() == 0 && record.start_us() > 0;
-  auto write_record = [this, is_start_new, revision = state.record_revision,
+  const int added_count = record.clone_hosts_size() - state.record.clone_hosts_size();
+  auto write_record = [this, is_start_new, added_count, revision = state.record_revision,
                        record = std::move(record)]() -> absl::Status {
     FF_RETURN_IF_ERROR(
         context_.forks.WriteRecord(record, revision, /*lease_id=*/0, GetStoreDeadline()).status());
+    if (added_count > 0) {
+      spdlog::info("fork_id={} grows by {} to clone_count={}", fork_id_, added_count,
+                   record.clone_hosts_size());
+    }
     if (is_start_new) {
       GetMetrics().start_latency_seconds.Observe(static_cast<double>(record.start_us()) / 1e6);
     }

@@ -14,6 +14,7 @@
 #include "cluster/coordinator/coordinator_io.h"
 #include "cluster/fork_image.h"
 #include "cluster/fork_view.h"
+#include "cluster/queue/fork_queue.h"
 
 namespace flockfork {
 
@@ -46,6 +47,12 @@ class PoolCoordinatorIo final : public CoordinatorIo {
                 StatusCallback on_finish) override;
   void PrepareStandby(const proto::HostReference& host, proto::PageGroup group, TimePoint deadline,
                       StatusCallback on_finish) override;
+  void ReadTaskDemand(proto::ReadTaskDemandRequest request, TimePoint deadline,
+                      Callback<proto::TaskDemand> on_finish) override;
+  void RequestHosts(const PlacementRequest& placement, uint32_t host_count,
+                    uint32_t failed_start_count) override;
+  std::optional<proto::HostGrant> GetGrant() const override;
+  void CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_finish) override;
   void RankLiveHosts(PlacementRequest request,
                      Callback<absl::StatusOr<Placement>> on_finish) override;
   void StartRestart(RestartRequest request, Callback<absl::StatusOr<HostList>> on_finish) override;
@@ -79,6 +86,8 @@ class PoolCoordinatorIo final : public CoordinatorIo {
   std::atomic<bool> is_poll_requested_ = false;
   absl::Mutex mutex_;
   std::vector<std::function<void()>> worker_events_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::string> refusing_hosts_ ABSL_GUARDED_BY(mutex_);  // In the last StartRestart.
+  std::unique_ptr<QueueTicket> ticket_;
   std::list<std::future<void>> workers_;  // Last, because they use the members above.
 };
 

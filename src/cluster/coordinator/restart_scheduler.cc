@@ -15,6 +15,21 @@ constexpr Duration kRoundRetryDelay = 250ms;
 
 }  // namespace
 
+CoordinatorIo::RestartRequest MakeRestartRequest(const CoordinatorOptions& options,
+                                                 const ForkState& state, uint32_t clone_count,
+                                                 TimePoint now) {
+  CoordinatorIo::RestartRequest request{
+      .clone_count = clone_count,
+      .placement = options.placement,
+      .group = GetPageGroup(state),
+      .known_revision = std::max(state.revision, std::ranges::max(state.member_revisions)),
+      .deadline = now + kRestoreTimeout};
+  for (const auto& host : request.group.receivers()) {
+    request.placement.excluded_hosts.insert(host.name());
+  }
+  return request;
+}
+
 void RestartScheduler::RecordRoundOutcome(const ForkState& state, TimePoint now) {
   if (!assignments_.empty()) WriteAssignments(state, now);
   if (!restore_status_.ok()) FailOverdueClones(state, now);
@@ -32,13 +47,24 @@ void RestartScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
 
   is_restoring_ = true;
   restore_status_ = absl::OkStatus();
-  io_.StartRestart(
-      {.clone_count = static_cast<uint32_t>(unplaced_since_.size()),
-       .placement = MakeRestartPlacement(state),
-       .group = GetPageGroup(state),
-       .known_revision = std::max(state.revision, std::ranges::max(state.member_revisions)),
-       .deadline = now + kRestoreTimeout},
-      std::bind_front(&RestartScheduler::HandleRestoreOutcome, this));
+  CoordinatorIo::RestartRequest request =
+      MakeRestartRequest(options_, state, unplaced_since_.size(), now);
+  for (const auto& [id, start_time] : unplaced_since_) {
+    for (const auto& earlier : state.members[id.clone_id].earlier_attempts()) {
+      request.placement.last_resort_hosts.insert(earlier.host_name());
+    }
+  }
+  io_.StartRestart(std::move(request),
+                   std::bind_front(&RestartScheduler::HandleRestoreOutcome, this));
+}
+
+void RestartScheduler::CancelRestarts(const ForkState& state, const std::string& reason,
+                                      TimePoint now) {
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    if (NeedsHost(state, {clone_id, state.members[clone_id].attempt()})) {
+      writer_.WriteAttemptEnd(state, clone_id, {reason, /*is_retriable=*/false}, now);
+    }
+  }
 }
 
 bool RestartScheduler::NeedsHost(const ForkState& state, AttemptId id) {
@@ -56,18 +82,6 @@ void RestartScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::
   FF_CHECK(!hosts->empty() && hosts->size() <= unplaced_since_.size());
   auto unplaced = unplaced_since_.begin();
   for (const proto::HostReference& host : *hosts) assignments_.emplace((unplaced++)->first, host);
-}
-
-PlacementRequest RestartScheduler::MakeRestartPlacement(const ForkState& state) const {
-  PlacementRequest placement = options_.placement;
-  const proto::PageGroup group = GetPageGroup(state);
-  for (const auto& host : group.receivers()) placement.excluded_hosts.insert(host.name());
-  for (const auto& [id, start_time] : unplaced_since_) {
-    for (const auto& earlier : state.members[id.clone_id].earlier_attempts()) {
-      placement.last_resort_hosts.insert(earlier.host_name());
-    }
-  }
-  return placement;
 }
 
 void RestartScheduler::WriteAssignments(const ForkState& state, TimePoint now) {
@@ -88,6 +102,8 @@ void RestartScheduler::WriteAssignments(const ForkState& state, TimePoint now) {
 }
 
 void RestartScheduler::FailOverdueClones(const ForkState& state, TimePoint now) {
+  // Its task queue decides how long an elastic fork is needed.
+  if (state.record.is_elastic() && state.record.source_loss_reason().empty()) return;
   Duration timeout = options_.restart_timeout;
   std::string reason = absl::StrCat("no host could restart the clone: ", restore_status_.message());
   // Hosts had capacity, and their restores got no pages from the siblings.

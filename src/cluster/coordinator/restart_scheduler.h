@@ -9,6 +9,11 @@
 
 namespace flockfork {
 
+// Returns the request for `clone_count` clones on hosts that have none of `state`.
+CoordinatorIo::RestartRequest MakeRestartRequest(const CoordinatorOptions& options,
+                                                 const ForkState& state, uint32_t clone_count,
+                                                 TimePoint now);
+
 // Works in rounds: it restores one clone for each unplaced ID, and then assigns the IDs to those
 // hosts in the store. A clone fails if a round fails after its restart timeout. Not thread-safe.
 class RestartScheduler {
@@ -19,6 +24,8 @@ class RestartScheduler {
   // Requests the writes that result from the latest round.
   void RecordRoundOutcome(const ForkState& state, TimePoint now);
   void StartRoundIfDue(const ForkState& state, TimePoint now);
+  // Fails the clones that wait for a host.
+  void CancelRestarts(const ForkState& state, const std::string& reason, TimePoint now);
   bool IsRoundActive() const { return is_restoring_ || !assignments_.empty(); }
 
  private:
@@ -31,7 +38,6 @@ class RestartScheduler {
 
   static bool NeedsHost(const ForkState& state, AttemptId id);
   void HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::HostList>& hosts, TimePoint now);
-  PlacementRequest MakeRestartPlacement(const ForkState& state) const;
   void WriteAssignments(const ForkState& state, TimePoint now);
   void FailOverdueClones(const ForkState& state, TimePoint now);
 

@@ -118,4 +118,12 @@ grpc::Status ControlService::ReadLiveUsage(grpc::ServerContext* /*call*/,
   return grpc::Status::OK;
 }
 
+grpc::Status ControlService::ReadTaskDemand(grpc::ServerContext* /*call*/,
+                                            const proto::ReadTaskDemandRequest* request,
+                                            proto::TaskDemand* reply) {
+  grpc::Status status = CheckHeader(request->header());
+  if (status.ok()) *reply = read_demand_(*request);
+  return status;
+}
+
 }  // namespace flockfork

@@ -10,9 +10,14 @@ class ControlService final : public proto::Control::Service {
  public:
   // Tells whether a user may have a clone or a standby on this host. Can block.
   using OwnerCheck = std::function<absl::Status(uid_t)>;
+  using DemandReader = std::function<proto::TaskDemand(const proto::ReadTaskDemandRequest&)>;
 
-  ControlService(const ClusterContext& context, ForkTable& table, OwnerCheck check_owner)
-      : context_(context), table_(table), check_owner_(std::move(check_owner)) {}
+  ControlService(const ClusterContext& context, ForkTable& table, OwnerCheck check_owner,
+                 DemandReader read_demand)
+      : context_(context),
+        table_(table),
+        check_owner_(std::move(check_owner)),
+        read_demand_(std::move(read_demand)) {}
 
   grpc::Status ReserveClone(grpc::ServerContext* call, const proto::ReserveCloneRequest* request,
                             proto::ReserveCloneReply* reply) override;
@@ -37,6 +42,9 @@ class ControlService final : public proto::Control::Service {
                               proto::EmptyReply* reply) override;
   grpc::Status ReadLiveUsage(grpc::ServerContext* call, const proto::ReadLiveUsageRequest* request,
                              proto::MemberRecord* reply) override;
+  grpc::Status ReadTaskDemand(grpc::ServerContext* call,
+                              const proto::ReadTaskDemandRequest* request,
+                              proto::TaskDemand* reply) override;
 
  private:
   grpc::Status CheckHeader(const proto::CallHeader& header) const;
@@ -46,6 +54,7 @@ class ControlService final : public proto::Control::Service {
   const ClusterContext& context_;
   ForkTable& table_;
   const OwnerCheck check_owner_;
+  const DemandReader read_demand_;
 };
 
 }  // namespace flockfork

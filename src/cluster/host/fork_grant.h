@@ -23,6 +23,7 @@ inline ForkGrantReply MakeForkGrantReply(const MemberIdentity& identity,
   absl::SNPrintF(grant.fork_id, sizeof grant.fork_id, "%s", identity.fork_id);
   grant.member_id = identity.member_id;
   grant.clone_count = identity.clone_count;
+  grant.is_elastic = identity.is_elastic ? 1 : 0;
   grant.attempt = identity.attempt;
   absl::SNPrintF(grant.socket_path, sizeof grant.socket_path, "%s",
                  config.GetGuestSocketPath().string());

@@ -125,6 +125,8 @@ absl::Status ForkParticipant::RestoreClone(const proto::RestoreCloneRequest& req
 }
 
 absl::Status ForkParticipant::ReleaseClone(const proto::ReleaseCloneRequest& request) {
+  // An older state of an elastic fork lacks the clone. Otherwise the clone need not wait for it.
+  if (request.is_elastic()) FF_RETURN_IF_ERROR(ApplyStateUpdate(request.state_update()));
   FF_RETURN_IF_ERROR(StartAttempt(request));
   return ApplyStateUpdate(request.state_update());
 }
@@ -139,7 +141,8 @@ absl::Status ForkParticipant::StartAttempt(const proto::ReleaseCloneRequest& req
   const MemberIdentity identity{.fork_id = fork_id_,
                                 .member_id = request.clone_id(),
                                 .attempt = request.attempt(),
-                                .clone_count = request.clone_count()};
+                                .clone_count = request.clone_count(),
+                                .is_elastic = request.is_elastic()};
   auto member = std::make_shared<LocalMember>(context_, identity,
                                               image_.GetImage()->spec.stdout_is_result(), view_);
   attempts_.StartAttempt(std::move(attempt), std::move(member), AcquireReference());

@@ -407,7 +407,8 @@ MemberIdentity GetParentIdentity(const proto::ForkRecord& record) {
   return {.fork_id = record.fork_id(),
           .member_id = kParentId,
           .attempt = 1,
-          .clone_count = static_cast<uint32_t>(record.clone_hosts_size())};
+          .clone_count = static_cast<uint32_t>(record.clone_hosts_size()),
+          .is_elastic = record.is_elastic()};
 }
 
 absl::StatusOr<ForkState> ResolveFork(ForkStore& forks, const std::string& fork_id,

@@ -39,7 +39,7 @@ LocalMember::LocalMember(const ClusterContext& context, MemberIdentity identity,
       read_account_(context.admission) {}
 
 absl::StatusOr<proto::MemberRecord> LocalMember::ReadMember(uint32_t member_id) {
-  FF_RETURN_IF_ERROR(identity_.CheckMemberId(member_id));
+  FF_RETURN_IF_ERROR(messenger_.CheckMemberId(member_id));
   FF_ASSIGN_OR_RETURN(
       const SharedForkState known,
       view_->WaitForState([](const ForkState&) { return true; }, {.deadline = GetStoreDeadline()}));
@@ -48,6 +48,12 @@ absl::StatusOr<proto::MemberRecord> LocalMember::ReadMember(uint32_t member_id) 
   if (fresh.ok()) view_->ApplyMembers(*fresh);
   const SharedForkState state = view_->GetState();
   return (state->IsCommitted() ? state : known)->members[member_id];
+}
+
+absl::StatusOr<uint32_t> LocalMember::ReadCloneCount() {
+  FF_ASSIGN_OR_RETURN(const ForkState state,
+                      context_.forks.ReadMember(identity_.fork_id, kParentId, GetStoreDeadline()));
+  return state.record.clone_hosts_size();
 }
 
 absl::Status LocalMember::UpdateRecord(const ForkStore::MemberMutation& mutate,
@@ -61,6 +67,10 @@ absl::Status LocalMember::UpdateRecord(const ForkStore::MemberMutation& mutate,
 
 absl::Status LocalMember::WaitBarrier(const WaitLimit& limit,
                                       const std::function<absl::Status()>& send_reply) {
+  if (identity_.is_elastic) {
+    return MakeGuestError(
+        EINVAL, "a fork with FF_FORK_ELASTIC has no barriers, because its clone list can grow");
+  }
   {
     const absl::MutexLock lock(&barrier_mutex_);
     const auto is_idle = [this]() ABSL_SHARED_LOCKS_REQUIRED(barrier_mutex_) {
@@ -206,7 +216,9 @@ absl::Status LocalMember::FetchResult(uint32_t clone_id, uint64_t offset, size_t
     TrackCollection(clone_id, result, offset, size_bytes);
     return absl::OkStatus();
   };
-  if (clone_id > identity_.clone_count) return read_replica({});
+  const absl::Status membership = messenger_.CheckMemberId(clone_id);
+  if (GetGuestErrorNumber(membership) == EINVAL) return read_replica({});
+  FF_RETURN_IF_ERROR(membership);
 
   const SharedForkState known = view_->GetState();
   if (known->IsCommitted() && read_replica(known->members[clone_id]).ok()) return absl::OkStatus();

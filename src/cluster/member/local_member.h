@@ -31,6 +31,8 @@ class LocalMember {
 
   // Linearizable while etcd is reachable; otherwise this host's newest knowledge.
   absl::StatusOr<proto::MemberRecord> ReadMember(uint32_t member_id);
+  // Linearizable.
+  absl::StatusOr<uint32_t> ReadCloneCount();
 
   // Changes this member's record as ForkStore::UpdateMember does.
   absl::Status UpdateRecord(const ForkStore::MemberMutation& mutate, TimePoint deadline);

@@ -20,7 +20,8 @@ bool HasAttemptLeft(const proto::ForkRecord& fork, const MemberRecord& member,
       std::ranges::count_if(earlier_attempts, &proto::EarlierAttempt::is_task_crash);
   if (outcome.is_task_crash) return task_crash_count < kMaxTaskCrashCount;
   const auto attempt_count = member.attempt() - task_crash_count;
-  if (fork.max_attempts() <= 1 || attempt_count >= guest_protocol::kMaxAttempts) return false;
+  if (attempt_count >= guest_protocol::kMaxAttempts) return false;
+  if (fork.max_attempts() <= 1 && !fork.is_elastic()) return false;
   const auto preemption_count =
       std::ranges::count_if(earlier_attempts, &proto::EarlierAttempt::is_preempted);
   return outcome.is_preempted || attempt_count - preemption_count < fork.max_attempts();

@@ -9,6 +9,7 @@
 
 #include "base/guest_protocol.h"
 #include "proto/records.pb.h"
+#include "store/fork_state.h"
 
 namespace flockfork {
 
@@ -24,6 +25,14 @@ inline bool IsSameHost(const proto::HostReference& left, const proto::HostRefere
   return left.name() == right.name() && left.incarnation() == right.incarnation();
 }
 
+inline constexpr char kTaskQueueEndedReason[] = "its task queue has ended";
+
+// True while the fork waits for hosts, or has a clone that is not final.
+inline bool MayRunClones(const ForkState& state) {
+  return state.IsCommitted() ? state.CountClones(proto::MemberRecord::RUNNING) > 0
+                             : !state.HasEnded();
+}
+
 // True if `attempt` must have no process: it is superseded, failed, written off or killed.
 bool IsFenced(const proto::ForkRecord& fork, const proto::MemberRecord& member, uint32_t attempt);
 
@@ -31,14 +40,14 @@ bool IsFenced(const proto::ForkRecord& fork, const proto::MemberRecord& member, 
 struct AttemptOutcome {
   std::string failure_reason;  // Empty for exit status 0.
   bool is_retriable = true;
-  bool is_preempted = false;   // By an orderly shutdown of its daemon.
+  bool is_preempted = false;   // By a daemon's orderly shutdown; if elastic, by any host loss.
   bool is_task_crash = false;  // The clone crashed while it held a task.
 };
 
 // Applies the end of the current attempt. A final state never changes. A running member succeeds,
 // moves to its next attempt without a host, or fails if no attempt remains. Preempted attempts do
-// not count against max_attempts, unless that is 1, which promises that no clone starts twice.
-// Task crashes never count.
+// not count against max_attempts, unless that is 1, which promises that no clone of a fixed-size
+// fork starts twice. Task crashes never count.
 void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, int64_t now_unix_us,
                 proto::MemberRecord& member);
 

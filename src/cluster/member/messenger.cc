@@ -16,6 +16,8 @@ constexpr Duration kSpaceProbeDuration = 1s;
 constexpr Duration kMaxRetryDelay = 100ms;
 // Independent of the caller's timeout, so that a timeout of 0 still returns a queued message.
 constexpr Duration kConfirmationTimeout = 1s;
+// Includes the time after which a host without a coordinator watches the store itself.
+constexpr Duration kViewTimeout = 5s;
 // A larger message is sent only after a probe has reserved memory for it on the recipient's host.
 constexpr uint64_t kMaxEagerBytes = 64 << 10;
 // A lost sender's grant delays the other senders for at most this long.
@@ -29,29 +31,43 @@ bool CanNeverReceive(const proto::MemberRecord& member) {
 
 }  // namespace
 
-absl::Status MemberIdentity::CheckMemberId(uint32_t other_member_id) const {
-  if (other_member_id <= clone_count) return absl::OkStatus();
-  return MakeGuestError(
-      EINVAL, absl::StrFormat("member ID %d is out of range; the fork has 0 to %d", other_member_id,
-                              clone_count));
-}
-
 Messenger::Messenger(const ClusterContext& context, MemberIdentity identity,
                      std::shared_ptr<ForkView> view)
     : channels_(context.channels),
       forks_(context.forks),
       identity_(std::move(identity)),
       view_(std::move(view)),
-      destinations_(identity_.clone_count + 1),
       outbound_account_(context.admission),
       inbound_account_(context.admission),
-      mailbox_(context.admission, context.data_directory),
-      confirmation_times_(identity_.clone_count + 1, TimePoint::min()) {}
+      mailbox_(context.admission, context.data_directory) {}
+
+absl::Status Messenger::CheckMemberId(uint32_t member_id) {
+  uint32_t clone_count = identity_.clone_count;
+  if (member_id > clone_count && identity_.is_elastic) {
+    if (member_id < view_->GetState()->members.size()) return absl::OkStatus();
+    FF_ASSIGN_OR_RETURN(const ForkState state,
+                        forks_.ReadMember(identity_.fork_id, kParentId, GetStoreDeadline()));
+    clone_count = state.record.clone_hosts_size();
+    if (member_id <= clone_count) {
+      // The coordinator sends each new record to every clone's host at once.
+      const auto has_member = [&](const ForkState& known) {
+        return member_id < known.members.size();
+      };
+      return view_->WaitForState(has_member, {.deadline = Clock::now() + kViewTimeout}).status();
+    }
+  }
+  if (member_id <= clone_count) return absl::OkStatus();
+  return MakeGuestError(
+      EINVAL, absl::StrFormat("member ID %d is out of range; the fork has 0 to %d", member_id,
+                              clone_count));
+}
 
 absl::Status Messenger::SendMessage(uint32_t destination_id, uint64_t size_bytes,
                                     const PayloadReader& read_payload, const WaitLimit& limit) {
-  FF_RETURN_IF_ERROR(identity_.CheckMemberId(destination_id));
+  FF_RETURN_IF_ERROR(CheckMemberId(destination_id));
+  absl::ReleasableMutexLock destinations_lock(&destinations_mutex_);
   Destination& destination = destinations_[destination_id];
+  destinations_lock.Release();
   const absl::MutexLock lock(&destination.mutex);
 
   const bool is_eager = size_bytes <= kMaxEagerBytes;
@@ -160,7 +176,7 @@ absl::Status Messenger::ReceiveMessage(const WaitLimit& limit,
 
 absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& request) {
   const uint32_t source_id = request.source().member_id();
-  FF_RETURN_IF_ERROR(identity_.CheckMemberId(source_id));
+  FF_RETURN_IF_ERROR(CheckMemberId(source_id));
   const MessageHeader header{source_id, request.source().attempt(), request.sequence_number()};
   const absl::MutexLock lock(&mailbox_mutex_);
   std::erase_if(transfer_grants_,
@@ -221,7 +237,10 @@ void Messenger::DropSupersededMessages() {
 // covers every earlier message of that source too. See journal/message-fencing.md.
 bool Messenger::IsSourceConfirmed(const MessageHeader& message) const {
   if (message.source_id == kParentId) return true;
-  if (message.arrival_time < confirmation_times_[message.source_id]) return true;
+  const auto confirmation = confirmation_times_.find(message.source_id);
+  if (confirmation != confirmation_times_.end() && message.arrival_time < confirmation->second) {
+    return true;
+  }
   const SharedForkState state = view_->GetState();
   if (!state->IsCommitted()) return false;
   const proto::MemberRecord& source = state->members[message.source_id];
@@ -238,7 +257,7 @@ absl::Status Messenger::ConfirmSource(uint32_t source_id) {
                                   : forks_.ReadMember(identity_.fork_id, source_id, deadline);
   mailbox_mutex_.Lock();
   FF_RETURN_IF_ERROR(state.status());
-  for (uint32_t clone_id = 1; clone_id <= identity_.clone_count; ++clone_id) {
+  for (uint32_t clone_id = 1; clone_id < state->members.size(); ++clone_id) {
     if (!confirms_all && clone_id != source_id) continue;
     mailbox_.SupersedeAttempts(clone_id, state->members[clone_id].attempt());
     confirmation_times_[clone_id] = std::max(confirmation_times_[clone_id], start_time);

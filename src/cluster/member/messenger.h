@@ -5,7 +5,6 @@
 
 #include <map>
 #include <string>
-#include <vector>
 
 #include "base/condition_variable.h"
 #include "cluster/cluster_context.h"
@@ -20,11 +19,10 @@ struct MemberIdentity {
   std::string fork_id;
   uint32_t member_id = 0;
   uint32_t attempt = 0;
-  uint32_t clone_count = 0;
+  uint32_t clone_count = 0;  // An elastic fork can have more by now.
+  bool is_elastic = false;
   // The parent, as a restarted daemon finds it: its messages and barrier position are lost.
   bool is_recovered = false;
-
-  absl::Status CheckMemberId(uint32_t other_member_id) const;
 };
 
 // Both directions for one member attempt. Errors are guest errors. Thread-safe.
@@ -33,6 +31,10 @@ class Messenger {
   using PayloadReader = std::function<absl::StatusOr<std::string>()>;
 
   Messenger(const ClusterContext& context, MemberIdentity identity, std::shared_ptr<ForkView> view);
+
+  // Returns -EINVAL unless the fork has `member_id`. Every later committed state of the view then
+  // has it too.
+  absl::Status CheckMemberId(uint32_t member_id);
 
   // Returns once the message is in the mailbox of the destination's current attempt. Waits while
   // that mailbox is full or the destination is being restarted. Returns -EHOSTDOWN once the
@@ -80,7 +82,8 @@ class Messenger {
   ForkStore& forks_;
   const MemberIdentity identity_;
   const std::shared_ptr<ForkView> view_;
-  std::vector<Destination> destinations_;  // Indexed by member ID.
+  absl::Mutex destinations_mutex_;
+  std::map<uint32_t, Destination> destinations_ ABSL_GUARDED_BY(destinations_mutex_);
   BufferAccount outbound_account_;
   BufferAccount inbound_account_;
 
@@ -89,8 +92,8 @@ class Messenger {
   Mailbox mailbox_ ABSL_GUARDED_BY(mailbox_mutex_);
   std::map<uint32_t, TransferGrant> transfer_grants_
       ABSL_GUARDED_BY(mailbox_mutex_);  // By source ID.
-  // Indexed by member ID: when the last successful read of its record began.
-  std::vector<TimePoint> confirmation_times_ ABSL_GUARDED_BY(mailbox_mutex_);
+  // By member ID: when the last successful read of its record began.
+  std::map<uint32_t, TimePoint> confirmation_times_ ABSL_GUARDED_BY(mailbox_mutex_);
   bool is_delivering_ ABSL_GUARDED_BY(mailbox_mutex_) =
       false;  // One delivery at a time keeps the order if one fails.
 };

@@ -18,6 +18,11 @@ struct TaskPayload {
   std::vector<std::shared_ptr<const void>> owners;
 
   std::string JoinParts() const;
+  uint64_t CountBytes() const {
+    uint64_t size_bytes = 0;
+    for (const std::string_view part : parts) size_bytes += part.size();
+    return size_bytes;
+  }
 };
 
 // Whole records of one lane, as a range of the text that gzip data inflates to.

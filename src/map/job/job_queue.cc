@@ -1,6 +1,8 @@
 #include "map/job/job_queue.h"
 
 #include <algorithm>
+#include <iostream>
+#include <thread>
 
 #include "map/collection/collection_request.h"
 
@@ -12,9 +14,14 @@ constexpr uint64_t kInputBytesPerClone = uint64_t{48} << 20;
 constexpr uint64_t kBatchesPerClone = 4;
 // For each clone: the compressed outputs that can wait for an earlier task.
 constexpr uint64_t kOutputBytesPerClone = uint64_t{64} << 20;
+// The inputs of unreceived tasks can be this multiple of those of unfinished tasks.
+constexpr uint64_t kRetentionFactor = 4;
+constexpr Duration kRecoveryTimeout = 30s;
+constexpr Duration kRecoveryInterval = 200ms;
 
 absl::Status CheckResult(int64_t result) {
   if (result >= 0) return absl::OkStatus();
+  if (result == -EAGAIN) return absl::ResourceExhaustedError(ff_get_last_error());
   if (result == -EHOSTDOWN || result == -ENOSPC) return absl::UnavailableError(ff_get_last_error());
   return absl::UnavailableError(
       absl::StrCat("the task queue on the submitting host failed: ", ff_get_last_error()));
@@ -22,22 +29,95 @@ absl::Status CheckResult(int64_t result) {
 
 }  // namespace
 
-absl::Status JobQueue::OpenQueue(uint32_t clone_count, uint64_t batch_base_count) {
+absl::Status JobQueue::OpenQueue(uint32_t clone_count, uint64_t batch_base_count,
+                                 ForkFunction fork_program) {
   const uint64_t batch_bytes = kBatchesPerClone * batch_base_count;
-  const ff_task_queue_options options{
-      .ordered_window_bytes = clone_count * std::max(kOutputBytesPerClone, batch_bytes),
-      .max_input_bytes = clone_count * std::max(kInputBytesPerClone, batch_bytes)};
-  ff_cluster* handle = nullptr;
-  FF_RETURN_IF_ERROR(CheckResult(ff_open_task_queue(&options, &address_, &handle)));
-  handle_.reset(handle);
+  options_.ordered_window_bytes = clone_count * std::max(kOutputBytesPerClone, batch_bytes);
+  options_.max_input_bytes = std::max(kInputBytesPerClone, batch_bytes);
+  max_retained_bytes_ = kRetentionFactor * clone_count * options_.max_input_bytes;
+  fork_program_ = std::move(fork_program);
+  FF_ASSIGN_OR_RETURN(const Handle handle, OpenAndFork());
+  state_.UpdateValue([&handle](State& state) { state.handle = handle; });
   return absl::OkStatus();
 }
 
-absl::Status JobQueue::AttachFork(const std::string& fork_id) {
-  return CheckResult(ff_attach_fork(handle_.get(), fork_id.c_str()));
+absl::StatusOr<JobQueue::Handle> JobQueue::OpenAndFork() const {
+  ff_task_queue_address address{};
+  ff_cluster* cluster = nullptr;
+  FF_RETURN_IF_ERROR(CheckResult(ff_open_task_queue(&options_, &address, &cluster)));
+  Handle handle(cluster, ff_close_cluster);
+  FF_ASSIGN_OR_RETURN(const std::string fork_id, fork_program_(address));
+  FF_RETURN_IF_ERROR(CheckResult(ff_attach_fork(cluster, fork_id.c_str())));
+  return handle;
+}
+
+absl::Status JobQueue::RecoverFromRestarts() {
+  while (true) {
+    FF_RETURN_IF_ERROR(state_.WaitUntil([](const State& state) { return !state.handle; }).status());
+    std::cerr
+        << "flockfork: flockforkd has stopped on the submitting host; waiting for its restart\n";
+    const TimePoint deadline = Clock::now() + kRecoveryTimeout;
+    absl::StatusOr<Handle> handle;
+    while (!(handle = OpenAndFork()).ok() && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kRecoveryInterval);
+    }
+    state_.RecordError(handle.ok() ? ResubmitTasks(*handle) : handle.status());
+  }
+}
+
+absl::Status JobQueue::ResubmitTasks(const Handle& handle) {
+  auto [inputs, is_closed] = state_.UpdateValue([&handle](State& state) {
+    state.handle = handle;
+    state.is_resubmitting = true;
+    state.task_ids.clear();
+    for (const auto& [task_id, payload] : state.inputs) state.task_ids.push_back(task_id);
+    return std::pair(state.inputs, state.is_closed);
+  });
+  int64_t result = 0;
+  for (; result >= 0 && !inputs.empty(); inputs.erase(inputs.begin())) {
+    result = SendTask(handle, inputs.begin()->second);
+  }
+  if (result >= 0 && is_closed) result = ff_close_tasks(handle.get());
+  FF_RETURN_IF_ERROR(CheckResultOrRecover(handle, result));
+  state_.UpdateValue([](State& state) { state.is_resubmitting = false; });
+  return absl::OkStatus();
+}
+
+absl::Status JobQueue::CheckResultOrRecover(const Handle& handle, int64_t result) {
+  if (result != -ECONNRESET && result != -ECONNREFUSED) return CheckResult(result);
+  state_.UpdateValue([&handle](State& state) {
+    if (state.handle == handle) state.handle.reset();
+  });
+  return absl::OkStatus();
+}
+
+absl::StatusOr<JobQueue::Handle> JobQueue::BeginSubmission(
+    const std::function<void(State&)>& update) {
+  const auto may_submit = [this](const State& state) {
+    return state.handle && !state.is_resubmitting && state.input_bytes < max_retained_bytes_;
+  };
+  while (true) {
+    FF_RETURN_IF_ERROR(state_.WaitUntil(may_submit).status());
+    Handle handle = state_.UpdateValue([&](State& state) -> Handle {
+      if (!may_submit(state)) return nullptr;
+      update(state);
+      return state.handle;
+    });
+    if (handle) return handle;
+  }
 }
 
 absl::Status JobQueue::SubmitTask(const TaskPayload& payload) {
+  const auto retain_input = [&](State& state) {
+    state.task_ids.push_back(next_task_id_);
+    state.inputs.emplace(next_task_id_++, payload);
+    state.input_bytes += payload.CountBytes();
+  };
+  FF_ASSIGN_OR_RETURN(const Handle handle, BeginSubmission(retain_input));
+  return CheckResultOrRecover(handle, SendTask(handle, payload));
+}
+
+int64_t JobQueue::SendTask(const Handle& handle, const TaskPayload& payload) const {
   std::vector<iovec> parts;
   parts.reserve(payload.parts.size() + 1);
   if (collects_files_) {
@@ -46,25 +126,41 @@ absl::Status JobQueue::SubmitTask(const TaskPayload& payload) {
   for (const std::string_view part : payload.parts) {
     parts.push_back({const_cast<char*>(part.data()), part.size()});
   }
-  ++next_task_id_;
-  return CheckResult(
-      ff_submit_task_parts(handle_.get(), parts.data(), parts.size(), /*timeout_ms=*/-1));
+  return ff_submit_task_parts(handle.get(), parts.data(), parts.size(), /*timeout_ms=*/-1);
 }
 
-absl::Status JobQueue::CloseTasks() { return CheckResult(ff_close_tasks(handle_.get())); }
+absl::Status JobQueue::CloseTasks() {
+  FF_ASSIGN_OR_RETURN(const Handle handle,
+                      BeginSubmission([](State& state) { state.is_closed = true; }));
+  return CheckResultOrRecover(handle, ff_close_tasks(handle.get()));
+}
 
 absl::StatusOr<bool> JobQueue::ReceiveTask(ReceivedTask& task) {
-  ff_task output{.data = task.buffer.release()};
-  const int result =
-      ff_receive_task_run(handle_.get(), &output, &task.buffer_bytes, &task.run, /*timeout_ms=*/-1);
-  task.buffer.reset(static_cast<char*>(output.data));
-  task.task_id = output.id;
-  task.failure = result == -ECANCELED ? absl::AbortedError(ff_get_last_error()) : absl::OkStatus();
-  if (!task.failure.ok()) return true;
-  FF_RETURN_IF_ERROR(CheckResult(result));
-  if (result == 0) return false;
-  FF_ASSIGN_OR_RETURN(task.output, ParseTaskOutput({task.buffer.get(), output.size}));
-  return true;
+  while (true) {
+    FF_RETURN_IF_ERROR(state_.WaitUntil(&State::handle).status());
+    const Handle handle = state_.ReadValue(&State::handle);
+    if (!handle) continue;
+    ff_task output{.data = task.buffer.release()};
+    const int result = ff_receive_task_run(handle.get(), &output, &task.buffer_bytes, &task.run,
+                                           /*timeout_ms=*/-1);
+    task.buffer.reset(static_cast<char*>(output.data));
+    if (result == 0) return false;
+    if (result < 0 && result != -ECANCELED) {
+      FF_RETURN_IF_ERROR(CheckResultOrRecover(handle, result));
+      continue;
+    }
+    task.failure = result < 0 ? absl::AbortedError(ff_get_last_error()) : absl::OkStatus();
+    const bool is_current = state_.UpdateValue([&](State& state) {
+      if (state.handle != handle) return false;  // The next queue runs the task again.
+      task.task_id = state.task_ids.at(output.id);
+      state.input_bytes -= state.inputs.extract(task.task_id).mapped().CountBytes();
+      return true;
+    });
+    if (!is_current) continue;
+    if (!task.failure.ok()) return true;
+    FF_ASSIGN_OR_RETURN(task.output, ParseTaskOutput({task.buffer.get(), output.size}));
+    return true;
+  }
 }
 
 }  // namespace flockfork

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "flockfork.h"
 #include "guest/malloc_ptr.h"
 #include "map/input/task_payload.h"
+#include "map/shared_state.h"
 #include "map/task_output.h"
 
 namespace flockfork {
@@ -19,17 +21,24 @@ struct ReceivedTask {
   size_t buffer_bytes = 0;
 };
 
-// A job's task queue in this host's daemon. Its clones end with it. One thread at a time
-// can submit, and one can receive.
+// A job's task queue in this host's daemon. Its clones end with it. The inputs are retained until
+// their outputs are received, so that a new queue and fork can continue after a restart of the
+// daemon. One thread at a time can submit, and one can receive.
 class JobQueue {
  public:
-  // `batch_base_count` is as for TaskCutter.
-  absl::Status OpenQueue(uint32_t clone_count, uint64_t batch_base_count);
-  const ff_task_queue_address& GetAddress() const { return address_; }
-  absl::Status AttachFork(const std::string& fork_id);
+  // Forks the program for the queue at the address, and returns the fork's ID.
+  using ForkFunction = std::function<absl::StatusOr<std::string>(const ff_task_queue_address&)>;
 
-  // The outputs of later tasks include their files.
+  // Call these two before OpenQueue. The outputs then include the tasks' files.
   void EnableFileCollection() { collects_files_ = true; }
+  // For tasks that leave data in their clones.
+  void KeepIdleClones() { options_.flags |= FF_TASK_QUEUE_KEEP_IDLE_CLONES; }
+
+  // `batch_base_count` is as for TaskCutter.
+  absl::Status OpenQueue(uint32_t clone_count, uint64_t batch_base_count,
+                         ForkFunction fork_program);
+  // Replaces each lost queue, on a thread of its own. Returns only with an error.
+  absl::Status RecoverFromRestarts();
 
   // Waits while the queue is full.
   absl::Status SubmitTask(const TaskPayload& payload);
@@ -41,10 +50,32 @@ class JobQueue {
   absl::StatusOr<bool> ReceiveTask(ReceivedTask& task);
 
  private:
-  std::unique_ptr<ff_cluster, void (*)(ff_cluster*)> handle_{nullptr, ff_close_cluster};
-  ff_task_queue_address address_{};
-  uint64_t next_task_id_ = 0;
+  using Handle = std::shared_ptr<ff_cluster>;
+
+  struct State {
+    absl::Status error;
+    Handle handle;  // Null from the loss of a queue until the next one has a fork.
+    bool is_resubmitting = false;
+    bool is_closed = false;
+    std::vector<uint64_t> task_ids;  // Indexed by the task's ID in the current queue.
+    std::map<uint64_t, TaskPayload> inputs;
+    uint64_t input_bytes = 0;
+  };
+
+  absl::StatusOr<Handle> OpenAndFork() const;
+  absl::Status ResubmitTasks(const Handle& handle);
+  int64_t SendTask(const Handle& handle, const TaskPayload& payload) const;
+  // Returns OK also if `result` shows the loss of the queue, and starts the recovery.
+  absl::Status CheckResultOrRecover(const Handle& handle, int64_t result);
+  // Waits until the caller may submit, and then applies `update`.
+  absl::StatusOr<Handle> BeginSubmission(const std::function<void(State&)>& update);
+
+  ff_task_queue_options options_{.flags = FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE};
+  uint64_t max_retained_bytes_ = 0;
+  ForkFunction fork_program_;
   bool collects_files_ = false;
+  uint64_t next_task_id_ = 0;
+  SharedState<State> state_;
 };
 
 }  // namespace flockfork

@@ -31,15 +31,18 @@ nlohmann::ordered_json DescribeTimes(const JobProgress& progress) {
                                                       {last_end, "last_commit"}};
   const JobTimeline& timeline = progress.timeline;
   for (const auto& [name, time] : {std::pair{"fork_point", timeline.fork_point},
-                                   {"fork_end", timeline.fork_end},
                                    {"split_check_end", timeline.split_check_end},
                                    {"planning_end", timeline.planning_end},
                                    {"merge_end", timeline.merge_end},
                                    {"end", timeline.end}}) {
     if (!time.has_value()) continue;
-    names_by_time.emplace(std::chrono::duration<double>(*time - timeline.start).count(), name);
+    names_by_time.emplace(ToSeconds(*time - timeline.start), name);
   }
-  nlohmann::ordered_json times;
+  // The command can learn of the commit after the first task has started, or never.
+  const Duration commit_time = timeline.fork_end.value_or(*timeline.end) - timeline.start;
+  names_by_time.emplace_hint(names_by_time.lower_bound(first_start),
+                             std::min(ToSeconds(commit_time), first_start), "fork_end");
+  nlohmann::ordered_json times = {{"queued", ToSeconds(progress.fork.queued_duration)}};
   for (const auto& [seconds, name] : names_by_time) times[name] = seconds;
   return times;
 }
@@ -71,15 +74,18 @@ std::string FormatJobReport(const JobProgress& progress) {
   const ff_process_usage job_usage = ComputeJobUsage(progress);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  nlohmann::ordered_json report = {{"version", kReportVersion},
-                                   {"fork_id", progress.fork_id},
-                                   {"read_count", CountWrittenReads(progress)},
-                                   {"task_count", progress.tasks.size()},
-                                   {"repeated_task_count", CountRepeatedTasks(progress)},
-                                   {"cpu_seconds", static_cast<double>(job_usage.cpu_us) / 1e6},
-                                   {"peak_clone_memory_bytes", job_usage.clone_peak_memory_bytes},
-                                   {"peak_resident_kib", usage.ru_maxrss},
-                                   {"elapsed_seconds", DescribeTimes(progress)}};
+  nlohmann::ordered_json report = {
+      {"version", kReportVersion},
+      {"fork_id", progress.fork_id},
+      {"clone_count", progress.fork.clone_count},
+      {"start_latency_seconds", ToSeconds(progress.fork.start_latency)},
+      {"read_count", CountWrittenReads(progress)},
+      {"task_count", progress.tasks.size()},
+      {"repeated_task_count", CountRepeatedTasks(progress)},
+      {"cpu_seconds", static_cast<double>(job_usage.cpu_us) / 1e6},
+      {"peak_clone_memory_bytes", job_usage.clone_peak_memory_bytes},
+      {"peak_resident_kib", usage.ru_maxrss},
+      {"elapsed_seconds", DescribeTimes(progress)}};
   if (progress.sort.range_count > 0) {
     report["sort"] = {{"range_count", progress.sort.range_count},
                       {"recomputed_task_count", progress.sort.recomputed_task_count}};

@@ -26,6 +26,10 @@ struct TaskRecord {
   ff_process_usage usage{};
 };
 
+inline double ToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 // The times at which the job passed each step.
 struct JobTimeline {
   TimePoint start = Clock::now();
@@ -44,11 +48,19 @@ struct SortProgress {
   size_t recomputed_task_count = 0;
 };
 
+struct ForkProgress {
+  Duration queued_duration{};
+  Duration start_latency{};  // From the admission until the first clones have all been released.
+  int clone_count = 0;
+  bool are_clones_final = false;
+  std::string wait_reason;  // Empty unless the fork waits for hosts, and has none.
+};
+
 struct JobProgress {
   absl::Status error;
   size_t input_count = 0;
   std::string fork_id;
-  bool are_clones_final = false;
+  ForkProgress fork;
   std::deque<TaskRecord> tasks;  // In input order, without those of the split check.
   size_t written_task_count = 0;
   SideEffects side_effects;

@@ -11,6 +11,7 @@
 #include "map/formats/bam_lane.h"
 #include "map/formats/output_encoding.h"
 #include "map/input/lane_paths.h"
+#include "map/job/fork_watcher.h"
 #include "map/job/job_report.h"
 #include "map/job/progress_display.h"
 #include "map/job/sample_tasks.h"
@@ -75,7 +76,7 @@ map_protocol::ForkOrder MakeForkOrder(const MapOptions& options,
   map_protocol::ForkParameters parameters{options.fork_options, options.fork_attributes,
                                           queue_address};
   // A standby could not save a job that loses its queue with the parent's host.
-  parameters.attributes.flags |= FF_FORK_NO_STANDBY;
+  parameters.attributes.flags |= FF_FORK_ELASTIC | FF_FORK_NO_STANDBY;
   const std::string output_name = std::filesystem::path(options.output_path).filename();
   output_name.copy(parameters.label.data(), parameters.label.size() - 1);
   return {parameters, options.clone_hosts};
@@ -94,6 +95,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
         collection_(std::move(collection)) {
     if (!options_.is_sorted) return;
     encoding_.EnableSort();
+    queue_.KeepIdleClones();
     sort_ = std::make_unique<SortJob>(queue_, state_, encoding_, output_, options_.output_path);
   }
 
@@ -113,9 +115,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   }
 
  private:
-  void StartThread(absl::Status (MapJob::*method)()) {
-    std::thread([job = shared_from_this(), method] {
-      job->state_.RecordError(std::invoke(method, *job));
+  void StartThread(std::function<absl::Status(MapJob&)> run) {
+    std::thread([job = shared_from_this(), run = std::move(run)] {
+      job->state_.RecordError(run(*job));
     }).detach();
   }
 
@@ -160,8 +162,10 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     FF_RETURN_IF_ERROR(RunTasks(MergedFiles::RestoreHeader(program), write));
 
     const Duration timeout = program.has_log_files() ? kLogPathTimeout : kCloneExitTimeout;
-    FF_RETURN_IF_ERROR(
-        state_.WaitUntil(&JobProgress::are_clones_final, Clock::now() + timeout).status());
+    const auto are_clones_final = [](const JobProgress& progress) {
+      return progress.fork.are_clones_final;
+    };
+    FF_RETURN_IF_ERROR(state_.WaitUntil(are_clones_final, Clock::now() + timeout).status());
     SideEffects effects = state_.ReadValue(&JobProgress::side_effects);
     // A wrapper script can read the merged files.
     FF_ASSIGN_OR_RETURN(effects.log_text, merged_files_.CommitFiles());
@@ -213,14 +217,26 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status StartClones(const proto::ProgramDescription& program) {
     cutter_->SetBatchBaseCount(program.batch_base_count());
     if (encoding_.HasSeveralReadGroups()) cutter_->EnableCutsAtLaneEnds();
-    FF_RETURN_IF_ERROR(
-        queue_.OpenQueue(options_.fork_options.clone_count, program.batch_base_count()));
-    FF_ASSIGN_OR_RETURN(const std::string fork_id,
-                        parent_->ForkProgram(MakeForkOrder(options_, queue_.GetAddress())));
-    RecordTime(&JobTimeline::fork_end);
-    state_.UpdateValue([&fork_id](JobProgress& progress) { progress.fork_id = fork_id; });
-    StartThread(&MapJob::WatchFork);
-    return queue_.AttachFork(fork_id);
+    FF_RETURN_IF_ERROR(queue_.OpenQueue(options_.fork_options.clone_count,
+                                        program.batch_base_count(),
+                                        std::bind_front(&MapJob::ForkProgram, this)));
+    StartThread([](MapJob& job) { return job.queue_.RecoverFromRestarts(); });
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<std::string> ForkProgram(const ff_task_queue_address& queue_address) {
+    FF_ASSIGN_OR_RETURN(std::string fork_id,
+                        parent_->ForkProgram(MakeForkOrder(options_, queue_address)));
+    state_.UpdateValue([&fork_id](JobProgress& progress) {
+      progress.fork_id = fork_id;
+      progress.fork.clone_count = 0;
+      progress.fork.are_clones_final = false;
+      progress.fork.wait_reason.clear();
+    });
+    for (const auto watch : {WatchFork, WatchWaitReason}) {
+      StartThread([=](MapJob& job) { return watch(job.client_, fork_id, job.state_); });
+    }
+    return fork_id;
   }
 
   absl::Status SubmitTasks() {
@@ -233,7 +249,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
                         .lane_ranges = std::move(task.lane_ranges),
                         .progress_fraction = task.progress_fraction,
                         .precedes_sort = task.is_last && sort_ != nullptr};
-      for (const std::string_view part : task.payload.parts) record.input_bytes += part.size();
+      record.input_bytes = task.payload.CountBytes();
       state_.UpdateValue(
           [&record](JobProgress& progress) { progress.tasks.push_back(std::move(record)); });
       FF_RETURN_IF_ERROR(queue_.SubmitTask(task.payload));
@@ -241,26 +257,6 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     }
     RecordTime(&JobTimeline::planning_end);
     return sort_ == nullptr ? queue_.CloseTasks() : absl::OkStatus();
-  }
-
-  absl::Status WatchFork() {
-    const auto record_clones = [this](const proto::ForkDetails& fork) {
-      state_.UpdateValue([&fork](JobProgress& progress) {
-        for (const proto::MemberRecord& member : fork.members()) {
-          const auto& paths = member.log_file_paths();
-          progress.side_effects.log_file_paths.insert(paths.begin(), paths.end());
-        }
-        progress.are_clones_final = fork.state() != proto::ForkSummary::RUNNING;
-      });
-      return fork.record().is_killed() ? absl::CancelledError("the fork was killed")
-                                       : absl::OkStatus();
-    };
-    const std::string fork_id = state_.ReadValue(&JobProgress::fork_id);
-    while (true) {  // Tasks do not need etcd, so its absence fails no job.
-      absl::Status status = client_.WaitForFork(fork_id, TimePoint::max(), record_clones).status();
-      if (!absl::IsUnavailable(status)) return status;
-      std::this_thread::sleep_for(kProgressInterval);
-    }
   }
 
   // Returns once all output is written, or with the first error.

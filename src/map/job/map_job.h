@@ -21,7 +21,7 @@ struct MapOptions {
   std::optional<uint64_t> header_line_count;
   bool allow_split_dependence = false;
   bool is_sorted = false;
-  ff_fork_options fork_options{.max_attempts = 3, .timeout_ms = 5000};
+  ff_fork_options fork_options{.min_clone_count = 1, .max_attempts = 3, .timeout_ms = 5000};
   ff_fork_attributes fork_attributes{};
   std::string clone_hosts;
 };

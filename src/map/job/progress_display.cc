@@ -11,10 +11,10 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kLogInterval = 10s;
+constexpr Duration kFirstWaitLineDelay = 500ms;
+constexpr Duration kWaitLineInterval = 60s;
 constexpr size_t kBarWidth = 15;  // So that the line fits 80 columns.
 constexpr char kEraseLine[] = "\x1b[K";
-
-double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 std::string FormatCount(uint64_t count) {
   std::string text = absl::StrCat(count);
@@ -98,11 +98,25 @@ ProgressDisplay::~ProgressDisplay() {
   if (is_terminal_ && last_line_time_.has_value()) std::cerr << '\r' << kEraseLine;
 }
 
+std::string ProgressDisplay::FormatWaitIfDue(const JobProgress& progress, TimePoint now) {
+  if (!next_wait_line_time_.has_value()) next_wait_line_time_ = now + kFirstWaitLineDelay;
+  if (now < *next_wait_line_time_ || progress.fork.wait_reason == last_wait_reason_) return "";
+  next_wait_line_time_ = now + kWaitLineInterval;
+  last_wait_reason_ = progress.fork.wait_reason;
+  return absl::StrCat(is_terminal_ ? absl::StrCat("\r", kEraseLine) : "", "flockfork: fork ",
+                      progress.fork_id, " is ", last_wait_reason_, "\n");
+}
+
 void ProgressDisplay::ShowProgress(const JobState& state) {
   const TimePoint now = Clock::now();
   std::cerr << state.ReadValue([&](const JobProgress& progress) -> std::string {
     if (progress.fork_id.empty()) return "";  // The program's own messages come first.
-    publisher_.PublishProgress(progress.fork_id, MeasureProgress(progress, now));
+    if (progress.fork.clone_count > 0) {
+      publisher_.PublishProgress(progress.fork_id, MeasureProgress(progress, now));
+    }
+    if (!progress.fork.wait_reason.empty()) return FormatWaitIfDue(progress, now);
+    last_wait_reason_.clear();
+    next_wait_line_time_.reset();
     if (!last_line_time_.has_value()) last_line_time_ = now;
     if (is_terminal_)
       return absl::StrCat("\r", FormatBar(progress), FormatProgress(progress, now), kEraseLine);

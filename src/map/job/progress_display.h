@@ -14,7 +14,8 @@ std::string FormatProgress(const JobProgress& progress, TimePoint now);
 std::string FormatSummary(const JobProgress& progress);
 
 // Shows a job's progress on standard error and in `flockfork top`. On a terminal it redraws one
-// line; otherwise it prints one every 10 s.
+// line; otherwise it prints one every 10 s. A wait for hosts gets a line of its own whenever its
+// reason has changed, at most once a minute.
 class ProgressDisplay {
  public:
   explicit ProgressDisplay(AdminClient client) : publisher_(std::move(client)) {}
@@ -24,9 +25,13 @@ class ProgressDisplay {
   void ShowProgress(const JobState& state);
 
  private:
+  std::string FormatWaitIfDue(const JobProgress& progress, TimePoint now);
+
   const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
   ProgressPublisher publisher_;
   std::optional<TimePoint> last_line_time_;  // Set from the fork on.
+  std::string last_wait_reason_;
+  std::optional<TimePoint> next_wait_line_time_;
 };
 
 }  // namespace flockfork

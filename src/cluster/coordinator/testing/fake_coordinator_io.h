@@ -94,6 +94,24 @@ class FakeCoordinatorIo final : public CoordinatorIo {
     StartOperation("prepare " + host.name(), deadline, std::move(on_finish));
   }
 
+  void ReadTaskDemand(proto::ReadTaskDemandRequest request, TimePoint deadline,
+                      Callback<proto::TaskDemand> on_finish) override {
+    last_demand_request = request;
+    StartOperation("demand", deadline, [=, this](const absl::Status&, TimePoint finish_time) {
+      on_finish(task_demand, finish_time);
+    });
+  }
+  void RequestHosts(const PlacementRequest& /*placement*/, uint32_t count,
+                    uint32_t /*failed_start_count*/) override {
+    started_operations.emplace_back("request hosts");
+    requested_host_count = count;
+    grant.reset();
+  }
+  std::optional<proto::HostGrant> GetGrant() const override { return grant; }
+  void CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_finish) override {
+    StartQuery("check waiters", on_finish, [this] { return has_other_waiters; });
+  }
+
   void RankLiveHosts(PlacementRequest request,
                      Callback<absl::StatusOr<Placement>> on_finish) override {
     StartQuery<absl::StatusOr<Placement>>("rank", on_finish,
@@ -132,6 +150,10 @@ class FakeCoordinatorIo final : public CoordinatorIo {
       }
       state.has_coordinator |= record.epoch() > state.record.epoch();
       ChangeRecord() = record;
+      const ForkState initial = MakeInitialState(record, state.revision);
+      state.members.insert(state.members.end(), initial.members.begin() + std::ssize(state.members),
+                           initial.members.end());
+      state.member_revisions.resize(state.members.size());
       return absl::OkStatus();
     });
   }
@@ -148,6 +170,9 @@ class FakeCoordinatorIo final : public CoordinatorIo {
   TimePoint last_election_time = TimePoint::min();
   std::set<std::string> blocked_operations;  // They fail at their deadlines.
   std::map<std::string, absl::Status> operation_errors;
+  proto::TaskDemand task_demand;
+  std::optional<proto::HostGrant> grant;
+  bool has_other_waiters = false;
 
   // Outputs. The maps are keyed by host name.
   std::vector<std::string> started_operations;
@@ -155,6 +180,8 @@ class FakeCoordinatorIo final : public CoordinatorIo {
   std::map<std::string, proto::ReleaseCloneRequest> last_releases;
   std::map<std::string, proto::ForkStateUpdate> last_updates;
   RestartRequest last_restart;
+  proto::ReadTaskDemandRequest last_demand_request;
+  uint32_t requested_host_count = 0;
 
  private:
   struct Operation {

@@ -1,0 +1,125 @@
+#include "cluster/coordinator/growth_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/coordinator/restart_scheduler.h"
+#include "cluster/member/member_rules.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kDemandTimeout = 2s;
+constexpr Duration kWriteTimeout = 3s;
+constexpr Duration kContentionCheckInterval = 1s;
+
+}  // namespace
+
+void GrowthScheduler::UpdateDemand(const ForkState& state, TimePoint now) {
+  if (!state.record.is_elastic()) return;
+  UpdateContention(now);
+  if (now >= next_read_time_) ReadDemand(state, now);
+  if (round_) return;
+  // Each request costs writes to the store, so it does not follow small changes.
+  const uint32_t missing_count = CountMissingClones(state);
+  if (missing_count == 0 || (missing_count >= 2 * requested_host_count_ && !io_.GetGrant())) {
+    RequestHosts(missing_count);
+  }
+}
+
+void GrowthScheduler::RequestHosts(uint32_t host_count) {
+  if (std::exchange(requested_host_count_, host_count) == 0 && host_count == 0) return;
+  io_.RequestHosts(options_.placement, host_count, failed_round_count_);
+}
+
+void GrowthScheduler::UpdateContention(TimePoint now) {
+  if (now < next_contention_check_time_) return;
+  if (!demand_.may_have_idle_clones()) {
+    is_pool_contended_ = false;
+    return;
+  }
+  next_contention_check_time_ = TimePoint::max();
+  io_.CheckForOtherWaiters([this](const absl::StatusOr<bool>& has_waiters, TimePoint finish_time) {
+    is_pool_contended_ = has_waiters.value_or(false);
+    next_contention_check_time_ = finish_time + kContentionCheckInterval;
+  });
+}
+
+// Only a dismissed clone is replaced, so that a program which always exits at once ends its fork.
+uint32_t GrowthScheduler::CountMissingClones(const ForkState& state) const {
+  const proto::ForkRecord& record = state.record;
+  const auto running_count = static_cast<int64_t>(state.CountClones(proto::MemberRecord::RUNNING));
+  if (record.is_killed() || demand_.has_ended() || running_count == 0) return 0;
+  const int64_t max_count = state.record.max_clone_count();
+  const int64_t max_id =
+      std::min<int64_t>(max_count + demand_.dismissed_clone_count(), kMaxElasticCloneId);
+  const int64_t useful_count = std::min<int64_t>(demand_.useful_clone_count(), max_count);
+  return std::max<int64_t>(
+      std::min(useful_count - running_count, max_id - record.clone_hosts_size()), 0);
+}
+
+void GrowthScheduler::ReadDemand(const ForkState& state, TimePoint now) {
+  // Without a memory server, an idle clone's host may have the only copy of a page.
+  const bool can_replace_clones =
+      state.record.source_loss_reason().empty() &&
+      state.record.clone_hosts_size() + state.record.max_clone_count() <= kMaxElasticCloneId;
+  proto::ReadTaskDemandRequest request;
+  request.set_is_pool_contended(is_pool_contended_ && can_replace_clones);
+  next_read_time_ = TimePoint::max();
+  io_.ReadTaskDemand(std::move(request), now + kDemandTimeout,
+                     [this, now](const proto::TaskDemand& demand, TimePoint) {
+                       demand_ = demand;
+                       next_read_time_ = now + kCoordinatorPollInterval;
+                     });
+}
+
+void GrowthScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
+  std::optional<proto::HostGrant> grant = io_.GetGrant();
+  if (round_ || !grant) return;
+  const uint32_t clone_count = std::min<uint32_t>(CountMissingClones(state), grant->hosts_size());
+  if (clone_count == 0) return RequestHosts(0);
+  CoordinatorIo::RestartRequest request = MakeRestartRequest(options_, state, clone_count, now);
+  request.grant = std::move(grant);
+  round_ = {.previous_clone_count = state.record.clone_hosts_size(), .intended_count = clone_count};
+  io_.StartRestart(std::move(request),
+                   std::bind_front(&GrowthScheduler::HandleRestoreOutcome, this));
+}
+
+void GrowthScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::HostList>& hosts,
+                                           TimePoint now) {
+  const bool is_complete = hosts.ok() && hosts->size() == round_->intended_count;
+  failed_round_count_ = is_complete ? 0 : failed_round_count_ + 1;
+  if (hosts.ok()) {
+    round_->hosts = *hosts;
+    round_->write_deadline = now + kWriteTimeout;
+  } else {
+    round_.reset();
+    RequestHosts(0);
+  }
+}
+
+void GrowthScheduler::AppendClones(const ForkState& state, proto::ForkRecord& record,
+                                   TimePoint now) {
+  if (!round_ || round_->hosts.empty()) return;
+  const auto& listed_hosts = state.record.clone_hosts();
+  CoordinatorIo::HostList unused_hosts;
+  if (listed_hosts.size() > round_->previous_clone_count || record.is_killed() ||
+      record.phase() == proto::ForkRecord::FINISHED) {
+    // The new entries can also be the late effect of an earlier round's write.
+    for (const proto::HostReference& host : round_->hosts) {
+      if (std::none_of(listed_hosts.begin() + round_->previous_clone_count, listed_hosts.end(),
+                       std::bind_front(IsSameHost, host))) {
+        unused_hosts.push_back(host);
+      }
+    }
+  } else if (now < round_->write_deadline) {
+    record.mutable_clone_hosts()->Add(round_->hosts.begin(), round_->hosts.end());
+    return;
+  }
+  // After a timeout the reservations are kept, because the write may still take effect.
+  io_.FinishRestart(std::move(unused_hosts));
+  round_.reset();
+  RequestHosts(CountMissingClones(state));
+}
+
+}  // namespace flockfork

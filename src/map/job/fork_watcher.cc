@@ -1,0 +1,75 @@
+#include "map/job/fork_watcher.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kRetryInterval = 200ms;
+// Each query reads the whole queue, which can have thousands of forks.
+constexpr Duration kMinReasonInterval = 1s;
+constexpr Duration kMaxReasonInterval = 64s;
+
+bool HasLostAllHosts(const proto::ForkDetails& fork) {
+  const auto is_placed = [](const proto::MemberRecord& clone) {
+    return clone.has_host() && !clone.has_exited();
+  };
+  return fork.state() == proto::ForkSummary::RUNNING &&
+         std::none_of(fork.members().begin() + 1, fork.members().end(), is_placed);
+}
+
+void RecordCommittedFork(const proto::ForkDetails& fork, JobProgress& progress) {
+  const proto::ForkRecord& record = fork.record();
+  for (const proto::MemberRecord& member : fork.members()) {
+    const auto& paths = member.log_file_paths();
+    progress.side_effects.log_file_paths.insert(paths.begin(), paths.end());
+  }
+  if (!progress.timeline.fork_end) progress.timeline.fork_end = Clock::now();
+  progress.fork = {
+      .queued_duration =
+          std::chrono::microseconds(record.admitted_unix_us() - record.created_unix_us()),
+      .start_latency = std::chrono::microseconds(record.start_us()),
+      .clone_count = record.clone_hosts_size(),
+      .are_clones_final = fork.state() != proto::ForkSummary::RUNNING,
+      .wait_reason = HasLostAllHosts(fork) ? "waiting for hosts to replace the lost ones" : ""};
+}
+
+}  // namespace
+
+absl::Status WatchFork(const AdminClient& client, const std::string& fork_id, JobState& state) {
+  const auto record_fork = [&](const proto::ForkDetails& fork) {
+    return state.UpdateValue([&](JobProgress& progress) {
+      if (progress.fork_id != fork_id) return absl::OkStatus();
+      if (fork.record().is_killed()) return absl::CancelledError("the fork was killed");
+      if (fork.record().clone_hosts_size() > 0) RecordCommittedFork(fork, progress);
+      return absl::OkStatus();
+    });
+  };
+  // Tasks do not need etcd, so its absence fails no job.
+  while (true) {
+    absl::Status status = client.WaitForFork(fork_id, TimePoint::max(), record_fork).status();
+    if (state.ReadValue(&JobProgress::fork_id) != fork_id) return absl::OkStatus();
+    if (!absl::IsUnavailable(status)) return status;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+absl::Status WatchWaitReason(const AdminClient& client, const std::string& fork_id,
+                             JobState& state) {
+  const auto has_left_queue = [&](const JobProgress& progress) {
+    return progress.fork_id != fork_id || progress.fork.clone_count > 0;
+  };
+  for (Duration interval = kMinReasonInterval;;
+       interval = std::min(4 * interval, kMaxReasonInterval)) {
+    if (state.WaitUntil(has_left_queue, Clock::now() + interval).value_or(true))
+      return absl::OkStatus();
+    const auto fork = client.InspectFork(fork_id);
+    state.UpdateValue([&](JobProgress& progress) {
+      if (!fork.ok() || fork->wait_reason().empty() || has_left_queue(progress)) return;
+      progress.fork.wait_reason = absl::StrCat("queued, ", fork->wait_reason());
+    });
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/synchronization/mutex.h>
+
+#include <atomic>
+#include <set>
+#include <string>
+
+#include "store/fork_store.h"
+
+namespace flockfork {
+
+// Finds out whether a task queue without workers can expect one. Thread-safe.
+class ForkLiveness {
+ public:
+  explicit ForkLiveness(ForkStore& forks) : forks_(forks) {}
+
+  // Returns true if one of `fork_ids` waits for hosts or has a running clone, and false if etcd is
+  // unreachable. Otherwise returns -EAGAIN if a fork was aborted, or else -EHOSTDOWN.
+  absl::StatusOr<bool> CheckForks(const std::set<std::string>& fork_ids);
+
+ private:
+  void WatchQueuedFork(const ForkState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  ForkStore& forks_;
+  std::atomic<bool> is_queued_ = false;
+  absl::Mutex mutex_;
+  TimePoint next_read_time_ ABSL_GUARDED_BY(mutex_);  // While is_queued_.
+  std::unique_ptr<ForkWatch> watch_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace flockfork

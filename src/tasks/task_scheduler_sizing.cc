@@ -1,0 +1,76 @@
+// The part of TaskScheduler that decides how many workers an elastic fork needs. See
+// journal/elastic-forks.md.
+#include <algorithm>
+#include <cmath>
+
+#include "tasks/task_scheduler.h"
+
+namespace flockfork {
+namespace {
+
+// A fork grows until each clone has this much work left.
+constexpr Duration kMinWorkPerClone = 500ms;
+constexpr Duration kMinContendedWorkPerClone = 3s;
+// While tasks can still arrive, a worker is surplus after this time without one.
+constexpr Duration kIdleTimeout = 1s;
+
+}  // namespace
+
+// Of a task's runs, the oldest is the furthest, and the newest is the least likely to hang.
+bool TaskScheduler::HasUsefulRun(WorkerId worker_id) const {
+  return std::ranges::any_of(workers_.at(worker_id).runs, [&](const auto& run) {
+    const auto task = tasks_.find(run.first);
+    return task != tasks_.end() && (task->second.worker_ids.front() == worker_id ||
+                                    task->second.worker_ids.back() == worker_id);
+  });
+}
+
+size_t TaskScheduler::CountUsefulWorkers(const OutputBacklog& backlog, bool is_input_full,
+                                         TimePoint now) const {
+  size_t slot_count = 0;
+  for (const auto& [worker_id, worker] : workers_) {
+    if (worker.slot_count > 0 && worker.runs.empty()) return workers_.size();
+    slot_count += worker.slot_count;
+  }
+  const auto is_overdue = [](const Repeat& repeat) {
+    return repeat.eligibility == Eligibility::kAny;
+  };
+  const bool can_start = !pending_ids_.empty() && HasOutputSpace(*pending_ids_.begin(), backlog);
+  if (is_input_full && can_start) return UINT32_MAX;
+  const size_t unstarted_count = (can_start ? pending_ids_.size() : 0) + urgent_repeats_.size() +
+                                 std::ranges::count_if(optional_repeats_, is_overdue);
+
+  // The runs of a worker share its cores. The time without progress is a lower bound, which
+  // corrects the estimate before the first output and while all workers hang.
+  const size_t slots_per_worker = workers_.empty() ? 1 : slot_count / workers_.size();
+  const std::chrono::duration<double> task_time =
+      std::max<Duration>(median_.execution_time / std::max<size_t>(slots_per_worker, 1),
+                         now - last_run_start_time_.value_or(now));
+  const double worker_count = static_cast<double>(tasks_.size()) * task_time /
+                              (is_pool_contended_ ? kMinContendedWorkPerClone : kMinWorkPerClone);
+  return std::clamp(static_cast<size_t>(std::ceil(worker_count)), workers_.size(),
+                    workers_.size() + unstarted_count);
+}
+
+bool TaskScheduler::MayHaveIdleWorkers() const {
+  if (workers_.size() < 2) return false;
+  if (is_closed_ && pending_ids_.size() <= running_ids_.size()) return true;
+  return std::any_of(workers_.begin(), workers_.end(),
+                     [this](const auto& entry) { return !HasUsefulRun(entry.first); });
+}
+
+std::vector<WorkerId> TaskScheduler::SelectSurplusWorkers(TimePoint now) {
+  const bool have_all_tasks_started = is_closed_ && pending_ids_.empty();
+  std::vector<WorkerId> worker_ids;
+  for (auto& [worker_id, worker] : workers_) {
+    if (worker.slot_count == 0 || HasUsefulRun(worker_id)) continue;
+    if (!worker.idle_since) worker.idle_since = now;
+    if (is_pool_contended_ && worker_ids.size() + 1 < workers_.size() &&
+        (have_all_tasks_started || now - *worker.idle_since >= kIdleTimeout)) {
+      worker_ids.push_back(worker_id);
+    }
+  }
+  return worker_ids;
+}
+
+}  // namespace flockfork

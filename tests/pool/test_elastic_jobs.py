@@ -1,0 +1,177 @@
+"""Task jobs on a full pool: they wait, grow, and give idle hosts to other jobs."""
+
+import signal
+
+import map_jobs
+import pytest
+import test_map_sort
+from local_pool import wait_until
+from map_jobs import MapJob
+
+WORKER_COUNT = 3
+# Occupies hosts until the end of its standard input.
+BLOCKER_SCRIPT = """
+import flockfork, sys, time
+with flockfork.fork(int(sys.argv[1]), timeout=60) as cluster:
+    if cluster.is_clone:
+        time.sleep(600)
+    print("started", flush=True)
+    sys.stdin.read()
+    cluster.kill_clones()
+"""
+
+
+@pytest.fixture
+def pool(create_pool):
+    return create_pool(WORKER_COUNT + 1, settings={"max_clone_count": 1})
+
+
+def start_python(pool, script, *arguments):
+    return pool.start_command("run", "--", "/usr/bin/python3", "-c", script, *arguments)
+
+
+def occupy_hosts(pool, host_count):
+    blocker = start_python(pool, BLOCKER_SCRIPT, host_count)
+    assert blocker.stdout.readline() == "started\n", blocker.communicate()
+    return blocker
+
+
+def create_job(directory):
+    return MapJob(directory, ["awk", "NR % 4 == 2", "{}"], map_jobs.generate_reads()[:1])
+
+
+def list_fork_states(pool):
+    return [fork["state"] for fork in pool.read_json("forks")]
+
+
+def list_clones(pool, fork_id):
+    return pool.read_json("inspect", fork_id)["members"]
+
+
+def finish_job(job, process):
+    job.open_gate()
+    test_map_sort.wait_for_exit(process)
+    assert job.read_output_lines() == job.run_standalone()
+
+
+def test_job_waits_for_one_host_and_grows(pool, tmp_path):
+    blockers = [occupy_hosts(pool, 1), occupy_hosts(pool, 2)]
+    job = create_job(tmp_path)
+    process = job.start_gated_map(pool, "--allow-split-dependence")
+    assert "is queued, waiting for" in process.stderr.readline()
+    blockers[0].communicate()
+    wait_until(lambda: list(job.gate_directory.iterdir()))
+    blockers[1].communicate()
+    job.wait_for_clones_at_gate(process)
+    finish_job(job, process)
+
+    report = job.read_report()
+    assert report["elapsed_seconds"]["queued"] > 0 and report["start_latency_seconds"] > 0
+    hosts = {row["clone_id"]: row["host"] for row in list_clones(pool, report["fork_id"])}
+    assert list(hosts) == [1, 2, 3] and len(set(hosts.values())) == report["clone_count"] == 3
+    assert all(hosts[row["clone_id"]] == row["host"] for row in report["slices"])
+
+
+def test_timeouts_and_interrupts_end_the_wait(pool, tmp_path):
+    blocker = occupy_hosts(pool, WORKER_COUNT)
+    job = create_job(tmp_path)
+    result = job.run_map(pool, "--queue-timeout-seconds=0.3", check=False)
+    assert result.returncode == 1 and "timeout" in result.stderr
+
+    process = pool.start_command(*job.format_arguments(), cwd=job.directory)
+    assert "is queued" in process.stderr.readline()
+    process.send_signal(signal.SIGINT)
+    test_map_sort.wait_for_exit(process, 128 + signal.SIGINT)
+    job.assert_no_output_remains()
+
+    script = "import flockfork; print(flockfork.map(abs, range(-4, 0), {}))"
+    for arguments in ("queue_timeout=0.3", "3, timeout=1", "min_clone_count=4"):
+        assert "TooFewHostsError" in start_python(pool, script.format(arguments)).communicate()[1]
+    interrupted, waiting = (start_python(pool, script.format("")) for _ in range(2))
+    for process in (interrupted, waiting):
+        assert "is queued, waiting for" in process.stderr.readline()
+    interrupted.send_signal(signal.SIGINT)
+    assert "KeyboardInterrupt" in interrupted.communicate()[1]
+    wait_until(lambda: list_fork_states(pool).count("queued") == 1)
+    blocker.communicate()
+    assert waiting.communicate()[0] == "[4, 3, 2, 1]\n"
+
+
+def test_idle_clones_make_way_for_a_waiting_fork(pool, tmp_path):
+    script = """
+import flockfork, os, sys, time
+def wait_for_file(item):
+    while item == 0 and not os.path.exists(sys.argv[1]):
+        time.sleep(0.05)
+    return item
+print(flockfork.map(wait_for_file, range(3), min_clone_count=3))
+"""
+    process = start_python(pool, script, tmp_path / "gate")
+    wait_until(lambda: [fork["clone_count"] for fork in pool.read_json("forks")] == [3])
+    occupy_hosts(pool, 1)
+    (tmp_path / "gate").touch()
+    assert process.communicate()[0] == "[0, 1, 2]\n"
+
+
+def test_job_with_stalled_input_shrinks_and_grows_again(pool, tmp_path):
+    job = create_job(tmp_path)
+    job.input_names = ["-"]
+    process = job.start_gated_map(pool, "--allow-split-dependence")
+    process.stdin.write(job.mates[0][0])
+    process.stdin.flush()
+    wait_until(lambda: [fork["clone_count"] for fork in pool.read_json("forks")] == [3])
+    occupy_hosts(pool, 2).communicate()
+    with process.stdin as stream:
+        stream.writelines(job.mates[0][1:])
+    process.stdin = None
+    job.wait_for_clones_at_gate(process)
+    job.input_names = ["reads1"]
+    finish_job(job, process)
+    fork_id = job.read_report()["fork_id"]
+    pool.run_command("wait", fork_id)
+    assert [row["state"] for row in list_clones(pool, fork_id)] == ["succeeded"] * 5
+
+
+def test_job_survives_the_loss_of_all_its_hosts(create_pool, tmp_path):
+    pool = create_pool(2, settings={"restart_timeout_seconds": 1})
+    job = create_job(tmp_path)
+    job.clone_count = 1
+    process = job.start_gated_map(pool, "--allow-split-dependence", "--max-attempts=1")
+    job.wait_for_clones_at_gate(process)
+    pool.inject_fault("host1", "kill")
+    assert any("to replace the lost ones" in line for line in process.stderr)
+    pool.inject_fault("host1", "restart")
+    finish_job(job, process)
+
+
+@pytest.mark.parametrize("fault", ["restart", "kill-daemon"])
+def test_job_survives_restarts_of_the_submitting_daemon(pool, tmp_path, fault):
+    def restart_daemon():
+        for action in dict.fromkeys([fault, "restart"]):
+            pool.inject_fault("host0", action)
+
+    job = create_job(tmp_path / "tasks")
+    process = job.start_gated_map(pool, "--allow-split-dependence")
+    job.wait_for_clones_at_gate(process)
+    restart_daemon()
+    finish_job(job, process)
+
+    job = test_map_sort.create_job(tmp_path / "sort", padding_bytes=2048)
+    process = test_map_sort.sort_with_fault_in_merge(pool, job, restart_daemon)
+    assert "waiting for its restart" in test_map_sort.wait_for_exit(process)
+    test_map_sort.assert_equals_samtools(job)
+
+
+def test_sort_merges_the_runs_of_added_clones(pool, tmp_path):
+    blocker = occupy_hosts(pool, 2)
+    job = test_map_sort.create_job(tmp_path, padding_bytes=2048)
+    gate = f'NR == 1 {{ while (system("test -e {tmp_path}/gate")) system("sleep 0.1") }}'
+    job.command[-2] = gate + test_map_sort.ALIGNER_SCRIPT
+    process = test_map_sort.start_sort(pool, job, "--allow-split-dependence")
+    wait_until(lambda: 1 in [fork["clone_count"] for fork in pool.read_json("forks")])
+    blocker.communicate()
+    wait_until(lambda: 3 in [fork["clone_count"] for fork in pool.read_json("forks")])
+    (tmp_path / "gate").touch()
+    test_map_sort.wait_for_exit(process)
+    assert job.read_report()["sort"]["recomputed_task_count"] == 0
+    test_map_sort.assert_equals_samtools(job)
