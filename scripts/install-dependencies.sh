@@ -19,7 +19,7 @@ test_packages=(
   python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist python3-venv
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star samtools tabix udpcast uftp
   munge slurm-wlm snakemake
-  e2fsprogs kmod qemu-system-x86
+  e2fsprogs kmod qemu-system-x86 systemd
   git isal lz4 man-db patchelf zstd
 )
 

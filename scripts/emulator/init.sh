@@ -34,20 +34,20 @@ while read -r directory; do
   mount --bind "/machine$directory" ".$directory"
 done </visible-directories
 
-cp /command /modprobe run
+cp /command /modprobe /run-command.sh run
 echo /run/modprobe >proc/sys/kernel/modprobe
 hostname localhost
 ip link set lo up
 ulimit -H -n 524288 # As under systemd.
 
-# Under chroot the kernel would refuse to create user namespaces.
-export PATH=/usr/local/bin:/usr/sbin:/usr/bin HOME=/tmp LANG=C.UTF-8 FLOCKFORK_EMULATED=1
-# shellcheck disable=SC2016  # bash expands the variables.
-exec /bin/switch_root . /bin/bash -c '
-  /run/modprobe fuse
-  : >/run/output
-  setsid env --default-signal bash /run/command </dev/null &>>/run/output &
-  tail --follow --bytes=+1 --sleep-interval=0.2 --pid=$! /run/output >/dev/vport*p1
-  wait $!
-  printf %d $? >/dev/ttyS1
-  echo b >/proc/sysrq-trigger'
+# Under chroot the kernel would refuse to create user namespaces. The variable comes from the
+# kernel's command line.
+[ "${service_manager-}" = systemd ] || exec /bin/switch_root . /run/run-command.sh
+
+# systemd sees none of the machine's units and generators, so it starts only the command.
+mkdir -p run/systemd/system
+for name in sysinit basic network-online; do echo '[Unit]' >"run/systemd/system/$name.target"; done
+printf '[Service]\nExecStart=/run/run-command.sh\n' >run/systemd/system/command.service
+export SYSTEMD_UNIT_PATH=/run/systemd/transient:/run/systemd/system
+export SYSTEMD_GENERATOR_PATH=/run/none SYSTEMD_ENVIRONMENT_GENERATOR_PATH=/run/none
+exec /bin/switch_root . /lib/systemd/systemd --unit=command.service

@@ -51,11 +51,15 @@ list_tests() {
 }
 
 scripts/emulator/run.sh uname --kernel-name --kernel-release --kernel-version
-test_ids=$(list_tests "(emulated or emulated_only) and not emulated_parallel")
+test_ids=$(list_tests "(emulated or emulated_only) and not (emulated_parallel or emulated_systemd)")
 parallel_test_ids=$(list_tests emulated_parallel)
+systemd_test_ids=$(list_tests emulated_systemd)
 rm -rf "$LOG_DIRECTORY"
 mkdir "$LOG_DIRECTORY"
 
+mapfile -t shard_ids <<<"$systemd_test_ids"
+start_job "${huge_page_modes[0]}" systemd --service-manager systemd --memory-mib 1536 \
+  "${PYTEST[@]}" --verbose --durations 5 "${shard_ids[@]}"
 for mode in "${huge_page_modes[@]}"; do
   for ((shard_number = 1; shard_number <= shard_count; ++shard_number)); do
     mapfile -t shard_ids < <(sed --quiet "$shard_number~${shard_count}p" <<<"$test_ids")

@@ -9,6 +9,8 @@
 #                            in parallel, and their clock at about an eighth of the real one
 #   --memory-mib SIZE        Default: 3072. The swap space has the same size
 #   --huge-pages MODE        always (the default, as in Debian), madvise or never
+#   --service-manager NAME   none (the default), or systemd, which has only the units in
+#                            /run/systemd/system
 #   --timeout-seconds COUNT  Default: 1800
 #
 # The command starts in the current directory and sees the machine's files read-only. /tmp is an
@@ -24,6 +26,7 @@ kernel_directory=$checkout_directory/.cache/debian-kernel
 core_count=1
 memory_mib=3072
 huge_page_mode=always
+service_manager=none
 timeout_seconds=1800
 
 fail_usage() {
@@ -36,6 +39,7 @@ while [[ ${1-} == --* ]]; do
     --cores=[1-9]*) core_count=$2 ;;
     --memory-mib=[1-9]*) memory_mib=$2 ;;
     --huge-pages=always | --huge-pages=madvise | --huge-pages=never) huge_page_mode=$2 ;;
+    --service-manager=none | --service-manager=systemd) service_manager=$2 ;;
     --timeout-seconds=[1-9]*) timeout_seconds=$2 ;;
     *) fail_usage "invalid option \"$1 ${2-}\"" ;;
   esac
@@ -53,6 +57,7 @@ create_initramfs() (
   printf '%s\n' "$checkout_directory" "$PWD" >"$work_directory/initramfs/visible-directories"
   cd "$work_directory/initramfs"
   cp "$script_directory/init.sh" init
+  cp "$script_directory/run-command.sh" .
   cp "$kernel_directory/bin/busybox" bin
   printf '#!/bin/bash\nexec /sbin/modprobe --dirname %q "$@"\n' "$kernel_directory" >modprobe
   chmod +x modprobe
@@ -91,7 +96,8 @@ timeout --foreground --verbose "$timeout_seconds" qemu-system-x86_64 \
   "${accelerator_options[@]}" -cpu max,la57=off,erms=off,smap=off -smp "$core_count" -m "$memory_mib" \
   -kernel "$kernel_directory/boot/vmlinuz-$kernel_release" -initrd initramfs.cpio \
   -append "console=ttyS0 loglevel=5 oops=panic panic=-1 mitigations=off no_timer_check \
-    $clock_parameters cryptomgr.notests transparent_hugepage=$huge_page_mode" \
+    $clock_parameters cryptomgr.notests transparent_hugepage=$huge_page_mode \
+    service_manager=$service_manager" \
   -virtfs local,path=/,mount_tag=machine,security_model=none,readonly=on,multidevs=remap \
   -drive file=tmp.img,format=raw,if=virtio,cache=unsafe \
   -drive file=swap.img,format=raw,if=virtio,cache=unsafe \

@@ -10,6 +10,7 @@ class ChannelPool;
 class DataDirectory;
 class ForkQueue;
 class ForkStore;
+class HostCgroups;
 class HostDirectory;
 class HostRegistry;
 class Pager;
@@ -34,6 +35,7 @@ struct ClusterContext {
   ParentHistory& parent_history;
   ResultService& results;
   ForkQueue& queue;
+  HostCgroups* cgroups = nullptr;  // Null if clones have no limits.
 };
 
 }  // namespace flockfork

@@ -8,6 +8,7 @@
 #include "admin/admin_server.h"
 #include "admin/parents/parent_service.h"
 #include "admin/timeline/timeline_recorder.h"
+#include "base/cgroup_delegation.h"
 #include "base/clone_userfaultfds.h"
 #include "base/machine.h"
 #include "base/procfs.h"
@@ -20,6 +21,7 @@
 #include "cluster/placement/image_publisher.h"
 #include "cluster/placement/live_placement.h"
 #include "cluster/queue/fork_queue.h"
+#include "cluster/resources/host_cgroups.h"
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
 #include "daemon/slurm_enforcement.h"
@@ -88,6 +90,25 @@ absl::StatusOr<std::unique_ptr<HostRegistry>> RegisterHost(EtcdClient& etcd,
   }
 }
 
+// Returns null if clones get no limits.
+std::unique_ptr<HostCgroups> EnableCloneLimits(const absl::StatusOr<Cgroup>& subtree,
+                                               const DaemonConfig& config, Pager& pager,
+                                               const Admission& admission) {
+  const auto measure_memory = [&pager, &admission] {
+    const uint64_t obtainable_bytes = pager.MeasureObtainableBytes();
+    return HostMemory{pager.GetOpenBytes() + admission.GetUsage().buffer_bytes, obtainable_bytes};
+  };
+  auto cgroups = subtree.ok()
+                     ? HostCgroups::Create(*subtree, config.memory_limit_bytes, measure_memory)
+                     : subtree.status();
+  if (!cgroups.ok()) {
+    spdlog::warn("clone limits are off: {}", std::string(cgroups.status().message()));
+    return nullptr;
+  }
+  spdlog::info("clone limits are on in {}", subtree->GetPath().string());
+  return *std::move(cgroups);
+}
+
 AdminOptions MakeAdminOptions(const DaemonConfig& config, const Pager& pager) {
   AdminOptions options;
   options.socket_path = config.GetAdminSocketPath();
@@ -110,6 +131,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   FF_RETURN_IF_ERROR(CheckIoUringSupport());
   const sigset_t stop_signals = PrepareProcess();
   ProtectFromOomKiller();
+  const absl::StatusOr<Cgroup> cgroup_subtree = ClaimDelegatedCgroup(kDaemonCgroupName);
   if (std::error_code error; !create_directories(config.runtime_directory, error) && error) {
     return absl::ErrnoToStatus(error.value(), "creating " + config.runtime_directory.string());
   }
@@ -130,18 +152,21 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   HostDirectory hosts(*etcd);
   ResultService results(this_host, *data_directory, *channels, hosts);
   ImagePublisher image_publisher(*etcd, *registry, [&pager] { return pager->ListImages(); });
+  std::unique_ptr<HostCgroups> cgroups;
   Admission admission(
       GetHostCapacity(host_record),
       [&](uint64_t total_bytes) {
         pager->ReserveMemory(total_bytes);
         image_publisher.RequestCheck();
       },
-      [&pager] { return pager->MeasureObtainableBytes(); });
+      [&pager] { return pager->MeasureObtainableBytes(); },
+      [&cgroups] { return cgroups != nullptr ? cgroups->GetUnreservedBytes() : 0; });
+  cgroups = EnableCloneLimits(cgroup_subtree, config, *pager, admission);
   ParentHistory parent_history;
   ForkQueue queue(*etcd, *registry, hosts);
-  const ClusterContext context{config, this_host,      admission, *channels,
-                               forks,  hosts,          *registry, *data_directory,
-                               *pager, parent_history, results,   queue};
+  const ClusterContext context{config,  this_host, admission,       *channels, forks,
+                               hosts,   *registry, *data_directory, *pager,    parent_history,
+                               results, queue,     cgroups.get()};
   ForkTable table(context);
   TimelineRecorder recorder(*etcd, this_host.incarnation());
   TaskService tasks(context, table, recorder);

@@ -65,6 +65,7 @@ std::vector<Diagnosis> DiagnoseDeployment(const DaemonConfig& config) {
        /*is_required=*/false},
       {"disk space", CheckFreeDiskSpace(config),
        "Free space, for example with `flockfork remove FORK_ID`."},
+      DiagnoseCloneLimits(config.GetAdminSocketPath()),
   };
   for (const std::string& endpoint : config.etcd_endpoints) {
     diagnoses.push_back({"etcd member " + endpoint, CheckReachable(*ParseEtcdEndpoint(endpoint)),

@@ -19,6 +19,7 @@ TEST(DeploymentChecksTest, SignalsDoNotEndTheConnectionAttempt) {
   DaemonConfig config;
   config.address = "127.0.0.1";
   config.data_directory = testing::TempDir();
+  config.runtime_directory = testing::TempDir();
   config.etcd_endpoints = {absl::StrCat("127.0.0.1:", ntohs(address.sin_port))};
 
   std::signal(SIGUSR1, [](int /*signal_number*/) {});

@@ -26,4 +26,8 @@ std::vector<Diagnosis> DiagnoseLocalPoolSupport();
 // Whether a daemon with `config` can join its pool. Connects to each of its etcd_endpoints.
 std::vector<Diagnosis> DiagnoseDeployment(const DaemonConfig& config);
 
+// Whether the daemon at `socket_path`, or at the first host of a local pool, limits its clones.
+Diagnosis DiagnoseCloneLimits(const std::filesystem::path& socket_path);
+Diagnosis DiagnoseLocalCloneLimits();
+
 }  // namespace flockfork

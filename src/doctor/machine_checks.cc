@@ -137,6 +137,7 @@ std::vector<Diagnosis> DiagnoseLocalPoolSupport() {
        "Run `apt install iproute2 nftables`."},
       {"network of a local pool", CheckEmulatedNetwork(),
        "Run as root on a kernel with veth, bridge, sch_tbf and nftables' netdev and numgen."},
+      DiagnoseLocalCloneLimits(),
   };
 }
 

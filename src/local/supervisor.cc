@@ -14,6 +14,7 @@
 #include <iostream>
 #include <set>
 
+#include "base/cgroup_delegation.h"
 #include "base/service_notification.h"
 #include "base/socket_io.h"
 #include "base/subprocess.h"
@@ -43,8 +44,12 @@ absl::Status RedirectStreams(const std::filesystem::path& output_path) {
 
 // Runs in a new child of the supervisor. Returns only an error.
 absl::Status ExecuteDaemon(const Node& node, const NetworkNamespace& node_namespace,
+                           const std::optional<Cgroup>& pool_cgroup,
                            const char* notify_socket_path) {
   FF_RETURN_IF_ERROR(RedirectStreams(node.GetLogPath()));
+  if (pool_cgroup.has_value() && !node.is_store) {
+    FF_RETURN_IF_ERROR(EnterNewSubtree(pool_cgroup->GetChild(node.name), kDaemonCgroupName));
+  }
   FF_RETURN_IF_ERROR(node_namespace.Enter());
   setsid();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -60,11 +65,22 @@ absl::Status ExecuteDaemon(const Node& node, const NetworkNamespace& node_namesp
   return ExecuteProgram({program, "--config", config_path});
 }
 
+// Without a delegated subtree no process moves, and each daemon logs that its limits are off.
+std::optional<Cgroup> ClaimPoolCgroup() {
+  const absl::StatusOr<Cgroup> subtree = ClaimDelegatedCgroup(kSupervisorCgroupName);
+  if (!subtree.ok()) return std::nullopt;
+  // As in flockfork-store.service.
+  subtree->GetChild(kSupervisorCgroupName).WriteFile("cpu.weight", "10000").IgnoreError();
+  return *subtree;
+}
+
 class Supervisor {
  public:
-  Supervisor(const PoolLayout& layout, const PoolNetwork& network, UniqueFd listener)
+  Supervisor(const PoolLayout& layout, const PoolNetwork& network, std::optional<Cgroup> cgroup,
+             UniqueFd listener)
       : layout_(layout),
         network_(network),
+        cgroup_(std::move(cgroup)),
         listener_(std::move(listener)),
         daemon_pids_(layout.GetNodes().size()) {}
 
@@ -158,7 +174,7 @@ class Supervisor {
     const pid_t pid = fork();
     if (pid == 0) {
       std::cerr << ExecuteDaemon(layout_.GetNodes()[request.node_index],
-                                 network_.node_namespaces[request.node_index],
+                                 network_.node_namespaces[request.node_index], cgroup_,
                                  request.notify_socket_path)
                        .message()
                 << std::endl;
@@ -182,6 +198,7 @@ class Supervisor {
 
   const PoolLayout& layout_;
   const PoolNetwork& network_;
+  const std::optional<Cgroup> cgroup_;
   UniqueFd listener_;
   UniqueFd signal_fd_;
   std::vector<pid_t> daemon_pids_;  // Indexed by Node::index; 0 if the daemon does not run.
@@ -209,11 +226,12 @@ absl::Status StartSupervisor(const PoolLayout& layout, const PoolNetwork& networ
   FF_ASSIGN_OR_RETURN(UniqueFd listener,
                       BindPrivateSocket(layout.GetSupervisorSocketPath(), SOCK_STREAM));
   if (listen(listener.Get(), SOMAXCONN) != 0) return MakeErrnoError("listen failed");
+  std::optional<Cgroup> cgroup = ClaimPoolCgroup();
   const pid_t pid = fork();
   if (pid < 0) return MakeErrnoError("cannot fork the supervisor");
   if (pid > 0) return absl::OkStatus();
 
-  Supervisor supervisor(layout, network, std::move(listener));
+  Supervisor supervisor(layout, network, std::move(cgroup), std::move(listener));
   if (const absl::Status status = supervisor.Detach(); !status.ok()) {
     std::cerr << "flockfork: supervisor: " << status.message() << std::endl;
     _exit(EXIT_FAILURE);

@@ -69,6 +69,8 @@ uint64_t Pager::GetStoredBytes() const { return context_->cache.GetStoredBytes()
 
 uint64_t Pager::GetIdleBytes() const { return context_->cache.GetIdleBytes(); }
 
+uint64_t Pager::GetOpenBytes() const { return context_->cache.GetOpenBytes(); }
+
 uint64_t Pager::MeasureObtainableBytes() { return context_->cache.MeasureObtainableBytes(); }
 
 void Pager::ReserveMemory(uint64_t total_bytes) { context_->cache.ReserveMemory(total_bytes); }

@@ -35,6 +35,8 @@ class Pager {
   uint64_t GetStoredBytes() const;
   // Returns the part of that which belongs to no open generation, and so can be evicted.
   uint64_t GetIdleBytes() const;
+  // Returns the other part.
+  uint64_t GetOpenBytes() const;
   // Returns PagerOptions::read_available_bytes, which must be set, plus what eviction can add.
   uint64_t MeasureObtainableBytes();
 

@@ -62,8 +62,11 @@ static void run_three_processes(ff_cluster* cluster, size_t duration_ms) {
 static void run_unbounded_mode(const char* mode, size_t amount) {
   EXPECT(getenv("FLOCKFORK_EMULATED") != NULL); /* Without limits, these exhaust the machine. */
   if (strcmp(mode, "spin") == 0) {
+    int start_pipe[2]; /* Its end signals that all processes exist. */
+    EXPECT(pipe(start_pipe) == 0);
     while (--amount > 0 && fork() != 0) {
     }
+    EXPECT(close(start_pipe[1]) == 0 && read(start_pipe[0], &amount, 1) == 0);
     for (volatile size_t step = 0;; step = step + 1) {
     }
   }

@@ -45,6 +45,7 @@ void Admission::Allocation::ApplyDemand(const Resources& demand, const ImageIden
 void Admission::MeasureForeignBytes() {
   const uint64_t usable_bytes = get_obtainable_bytes_() + usage_.GetTotal().memory_bytes;
   foreign_bytes_ = capacity_.memory_bytes - std::min(capacity_.memory_bytes, usable_bytes);
+  foreign_bytes_ = std::max(foreign_bytes_, get_unreserved_bytes_());
 }
 
 Resources Admission::GetUsage() const {

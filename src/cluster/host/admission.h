@@ -44,12 +44,16 @@ class Admission {
   // `on_memory_change` receives, after each change and in order, the part of capacity.memory_bytes
   // that is allocated for anything but images, or held by other processes. `get_obtainable_bytes`
   // returns the memory that is free or that the kernel or the pager can reclaim, which accounts for
-  // those processes, such as a parent that is loading its index.
-  Admission(const Resources& capacity, std::function<void(uint64_t)> on_memory_change,
-            std::function<uint64_t()> get_obtainable_bytes)
+  // those processes, such as a parent that is loading its index. `get_unreserved_bytes` returns
+  // what running clones need beyond their allocations.
+  Admission(
+      const Resources& capacity, std::function<void(uint64_t)> on_memory_change,
+      std::function<uint64_t()> get_obtainable_bytes,
+      std::function<uint64_t()> get_unreserved_bytes = [] { return 0; })
       : capacity_(capacity),
         on_memory_change_(std::move(on_memory_change)),
-        get_obtainable_bytes_(std::move(get_obtainable_bytes)) {}
+        get_obtainable_bytes_(std::move(get_obtainable_bytes)),
+        get_unreserved_bytes_(std::move(get_unreserved_bytes)) {}
 
   Resources GetUsage() const;
 
@@ -59,6 +63,7 @@ class Admission {
   const Resources capacity_;
   const std::function<void(uint64_t)> on_memory_change_;
   const std::function<uint64_t()> get_obtainable_bytes_;
+  const std::function<uint64_t()> get_unreserved_bytes_;
   mutable absl::Mutex mutex_;
   HostUsage usage_ ABSL_GUARDED_BY(mutex_);
   uint64_t foreign_bytes_ ABSL_GUARDED_BY(mutex_) =

@@ -41,6 +41,15 @@ TEST_F(AdmissionTest, MemoryOfOtherProcessesIsNeitherPromisedNorLeftToTheCache) 
   EXPECT_EQ(reported_bytes_, 4 * kGibibyte);
 }
 
+TEST_F(AdmissionTest, UnreservedMemoryOfRunningClonesIsNotPromised) {
+  Admission admission(
+      {.memory_bytes = 4 * kGibibyte}, [](uint64_t) {}, [] { return 64 * kGibibyte; },
+      [] { return 3 * kGibibyte; });
+  Admission::Allocation allocation(admission);
+  EXPECT_EQ(allocation.Resize({2 * kGibibyte}).message(),
+            "short of memory: 2048 MiB needed, 1024 MiB free");
+}
+
 TEST_F(AdmissionTest, ShrinkingAndDestructionReturnCapacity) {
   {
     Admission::Allocation allocation(admission_);

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
+#include "cluster/resources/host_cgroups.h"
 #include "metrics/metrics.h"
 #include "store/fork_store.h"
 
@@ -28,12 +29,17 @@ absl::StatusOr<std::shared_ptr<CloneAttempt>> CloneAttempt::Create(const Cluster
   FF_ASSIGN_OR_RETURN(
       auto log, CloneLog::Create(context.data_directory, fork_id, context.config.max_log_bytes));
   FF_ASSIGN_OR_RETURN(auto process, RestoredProcess::CreateNamespaces());
-  return std::make_shared<CloneAttempt>(context, std::move(process), std::move(log));
+  return std::make_shared<CloneAttempt>(context, fork_id, std::move(process), std::move(log));
 }
 
 absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image,
                                           const std::string& resume_pages, TimePoint deadline) {
   image_ = image;
+  if (context_.cgroups != nullptr) {
+    FF_ASSIGN_OR_RETURN(cgroup_,
+                        context_.cgroups->CreateCloneCgroup(fork_id_, image->spec.owner_uid(),
+                                                            image->spec.requirements()));
+  }
   Pipe output;
   if (image->spec.stdout_is_result()) {
     FF_ASSIGN_OR_RETURN(output, CreatePipe());
@@ -51,6 +57,7 @@ absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image
       {.stdout_fd = output.write_end.IsValid() ? output.write_end.Get() : log_->GetFd(),
        .stderr_fd = log_->GetFd(),
        .deadline = deadline,
+       .cgroup = cgroup_.get(),
        .on_paging_failure = on_paging_failure},
       resume_pages);
 }
@@ -86,6 +93,7 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::StartFurtherProces
       process.RestoreImage(image_, {.stdout_fd = stdout_fd,
                                     .stderr_fd = log_->GetFd(),
                                     .deadline = Clock::now() + kFurtherRestoreTimeout,
+                                    .cgroup = cgroup_.get(),
                                     .on_paging_failure = on_paging_failure}));
   const ForkGrantReply reply = MakeForkGrantReply(GetMember()->GetIdentity(), context_.config);
   FF_RETURN_IF_ERROR(process.ReleaseThreads(std::as_bytes(std::span(&reply, 1)), channel_fd));
@@ -94,7 +102,9 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::StartFurtherProces
 
 void CloneAttempt::WaitAndRecordExit() {
   GetMetrics().running_clones.Increment();
-  const AttemptOutcome outcome = WaitForOutcome();
+  AttemptOutcome outcome = WaitForOutcome();
+  if (outcome.is_retriable)
+    outcome.failure_reason = process_->ExplainFailure(outcome.failure_reason);
   MeasureUsage();
   further_processes_.KillProcesses();
   GetMember()->CancelCommit();
@@ -122,14 +132,18 @@ void CloneAttempt::WaitForNamespaceHolds(const AttemptOutcome& outcome) {
   while (IsNamespaceHeld()) changed_.WaitUntil(mutex_, TimePoint::max());
 }
 
-proto::ResourceUsage CloneAttempt::MeasureUsage() {
+ProcessUsage CloneAttempt::MeasureProcesses() {
   ProcessUsage total = further_processes_.MeasureUsage();
   total.private_bytes += process_->MeasureUsage().private_bytes;
   const ProcessUsage peak = process_->GetPeakUsage();
+  return {total.cpu_us + peak.cpu_us, std::max(total.private_bytes, peak.private_bytes)};
+}
+
+proto::ResourceUsage CloneAttempt::MeasureUsage() {
+  const ProcessUsage current = cgroup_ != nullptr ? cgroup_->MeasureUsage() : MeasureProcesses();
   const absl::MutexLock lock(&mutex_);
-  usage_.set_cpu_us(std::max(usage_.cpu_us(), total.cpu_us + peak.cpu_us));
-  usage_.set_peak_memory_bytes(
-      std::max({usage_.peak_memory_bytes(), total.private_bytes, peak.private_bytes}));
+  usage_.set_cpu_us(std::max(usage_.cpu_us(), current.cpu_us));
+  usage_.set_peak_memory_bytes(std::max(usage_.peak_memory_bytes(), current.private_bytes));
   return usage_;
 }
 
@@ -159,7 +173,8 @@ AttemptOutcome CloneAttempt::WaitForOutcome() {
 
   SampleUsageUntilExit();
   std::string reason = GetFailureReason(process_->WaitForExit());
-  if (const bool is_task_crash = RunExitHandler(reason); !reason.empty()) {
+  if (const bool is_task_crash = RunExitHandler(process_->ExplainFailure(reason));
+      !reason.empty()) {
     Kill({.failure_reason = std::move(reason), .is_task_crash = is_task_crash});
   } else if (!stored_output.valid()) {
     return {};

@@ -26,9 +26,12 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // Creates the log and the namespaces, which do not depend on the image.
   static absl::StatusOr<std::shared_ptr<CloneAttempt>> Create(const ClusterContext& context,
                                                               const std::string& fork_id);
-  CloneAttempt(const ClusterContext& context, std::unique_ptr<RestoredProcess> process,
-               std::unique_ptr<CloneLog> log)
-      : context_(context), log_(std::move(log)), process_(std::move(process)) {}
+  CloneAttempt(const ClusterContext& context, std::string fork_id,
+               std::unique_ptr<RestoredProcess> process, std::unique_ptr<CloneLog> log)
+      : context_(context),
+        fork_id_(std::move(fork_id)),
+        log_(std::move(log)),
+        process_(std::move(process)) {}
 
   // See RestoredProcess::RestoreImage.
   absl::Status RestoreProcess(std::shared_ptr<const ForkImage> image,
@@ -72,6 +75,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
 
  private:
   void NoteFailure(AttemptOutcome outcome);
+  ProcessUsage MeasureProcesses();
   void SampleUsageUntilExit();
   AttemptOutcome WaitForOutcome();
   bool RunExitHandler(const std::string& failure_reason);
@@ -83,10 +87,12 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   void RecordOutcome(const AttemptOutcome& outcome, bool has_exited);
 
   const ClusterContext& context_;
+  const std::string fork_id_;
   const std::unique_ptr<CloneLog> log_;
   UniqueFd stdout_pipe_;  // The read end, if standard output is the result.
   int64_t started_unix_us_ = 0;
   std::shared_ptr<const ForkImage> image_;
+  std::shared_ptr<CloneCgroup> cgroup_;  // Null if clones have no limits.
   FurtherProcessSet further_processes_;
   LogFileRecord log_files_;
 

@@ -43,7 +43,9 @@ absl::Status FurtherProcess::WaitForOutcome() {
   }
   const absl::MutexLock lock(&mutex_);
   while (guard_count_ > 0) guard_removed_.WaitUntil(mutex_, TimePoint::max());
-  return outcome_;
+  // A process at its memory limit can also make paging fail.
+  const std::string reason = process_->ExplainFailure(std::string(outcome_.message()));
+  return reason == outcome_.message() ? outcome_ : MakeGuestError(ECHILD, reason);
 }
 
 absl::StatusOr<std::shared_ptr<FurtherProcess>> FurtherProcessSet::CreateProcess() {

@@ -40,6 +40,21 @@ absl::Status RestoredProcess::RestoreImage(std::shared_ptr<const ForkImage> imag
                                            const Options& options,
                                            const std::string& resume_pages) {
   image_ = std::move(image);
+  if (options.cgroup == nullptr) return RestoreIntoCgroup(-1, options, resume_pages);
+  cgroup_leaf_ = options.cgroup->AcquireLeaf();
+  FF_ASSIGN_OR_RETURN(const UniqueFd directory, cgroup_leaf_->OpenDirectory());
+  const absl::Status status = RestoreIntoCgroup(directory.Get(), options, resume_pages);
+  const std::string reason = ExplainFailure(std::string(status.message()));
+  return reason == status.message() ? status : absl::Status(status.code(), reason);
+}
+
+std::string RestoredProcess::ExplainFailure(std::string failure_reason) const {
+  if (cgroup_leaf_ == nullptr) return failure_reason;
+  return cgroup_leaf_->ExplainFailure(std::move(failure_reason));
+}
+
+absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& options,
+                                                const std::string& resume_pages) {
   const auto attach_pager = [&](CloneUserfaultfds userfaultfds, pid_t pid,
                                 int kill_pidfd) -> absl::Status {
     FF_ASSIGN_OR_RETURN(memory_,
@@ -60,7 +75,7 @@ absl::Status RestoredProcess::RestoreImage(std::shared_ptr<const ForkImage> imag
       .on_read_failure = options.on_paging_failure,
       .image_mapping = image_mapping,
       .stdin_fd = options.stdin_fd,
-      .cgroup_fd = options.cgroup_fd,
+      .cgroup_fd = cgroup_fd,
   }));
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(process_->GetPid()));
   // After an exit, the PID can name another process.

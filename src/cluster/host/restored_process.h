@@ -10,6 +10,7 @@
 
 #include "cluster/fork_image.h"
 #include "cluster/guest_process.h"
+#include "cluster/resources/clone_cgroup.h"
 #include "cluster/resources/process_usage.h"
 #include "restore/clone_process.h"
 
@@ -27,8 +28,8 @@ class RestoredProcess {
     int stdin_fd = -1;
     int stdout_fd = -1;
     int stderr_fd = -1;
-    int cgroup_fd = -1;
     TimePoint deadline;
+    CloneCgroup* cgroup = nullptr;  // If set, it must outlive this object.
     // Precedes the kill for a page or a served file that cannot be read. Must not block.
     std::function<void(absl::Status)> on_paging_failure;
   };
@@ -51,6 +52,8 @@ class RestoredProcess {
   int WaitForExit();
   // Returns true once WaitForExit would not block, or false at `deadline`.
   bool PollForExit(TimePoint deadline) const;
+  // See CloneCgroup::Leaf::ExplainFailure. Call it after RestoreImage has returned.
+  std::string ExplainFailure(std::string failure_reason) const;
   // Ends the process and its descendants without waiting.
   void KillNamespace() { process_->Kill(); }
 
@@ -71,6 +74,8 @@ class RestoredProcess {
  private:
   explicit RestoredProcess(std::unique_ptr<CloneProcess> process) : process_(std::move(process)) {}
 
+  absl::Status RestoreIntoCgroup(int cgroup_fd, const Options& options,
+                                 const std::string& resume_pages);
   absl::Status WaitForServer(TimePoint deadline);
   void RecordUsage(const ProcessUsage& usage);
 
@@ -80,6 +85,7 @@ class RestoredProcess {
   mutable absl::Mutex mutex_;
   ProcessUsage peak_usage_ ABSL_GUARDED_BY(mutex_);
   std::stop_source read_stop_source_;
+  std::unique_ptr<CloneCgroup::Leaf> cgroup_leaf_;
   const std::unique_ptr<CloneProcess> process_;
   std::unique_ptr<CloneMemory> memory_;
 };

@@ -11,6 +11,7 @@
 #include "map/control_protocol.h"
 #include "map/shim/guest_mutex.h"
 #include "map/shim/shim_thread.h"
+#include "map/worker/cpu_share.h"
 #include "map/worker/program_threads.h"
 #include "map/worker/slot_policy.h"
 #include "map/worker/task_runner.h"
@@ -42,14 +43,17 @@ class Worker {
   explicit Worker(ff_cluster* cluster) : cluster_(cluster) {}
 
   [[noreturn]] void MonitorLoad() {
+    CpuShare cpu_share(ListProcessCgroups(getpid()));
     double idle_core_count = 0;
     while (true) {
       StartSlots(idle_core_count);
       const TimePoint start_time = Clock::now();
       const double start_idle_seconds = ReadIdleSeconds();
       std::this_thread::sleep_for(kLoadInterval);
-      idle_core_count = std::max(ReadIdleSeconds() - start_idle_seconds, 0.0) /
-                        std::chrono::duration<double>(Clock::now() - start_time).count();
+      const double seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
+      // Another clone that occupies all cores yields them only to runnable threads.
+      idle_core_count = std::max((ReadIdleSeconds() - start_idle_seconds) / seconds,
+                                 cpu_share.MeasureUnusedCoreCount(GetUsableCoreCount(), seconds));
     }
   }
 

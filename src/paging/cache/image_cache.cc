@@ -279,6 +279,12 @@ uint64_t ImageCache::GetIdleBytes() const {
   return MeasureUsage().idle_bytes;
 }
 
+uint64_t ImageCache::GetOpenBytes() const {
+  const absl::MutexLock lock(&mutex_);
+  const Usage usage = MeasureUsage();
+  return usage.total_bytes - usage.idle_bytes;
+}
+
 ImageCache::Usage ImageCache::MeasureUsage() const {
   Usage usage;
   absl::flat_hash_set<const ImageFile*> counted_files = {nullptr};

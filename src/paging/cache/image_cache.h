@@ -44,6 +44,7 @@ class ImageCache {
   std::vector<ResidentImage> ListImages() const;
   uint64_t GetStoredBytes() const;
   uint64_t GetIdleBytes() const;
+  uint64_t GetOpenBytes() const;
   uint64_t MeasureObtainableBytes();
 
  private:
