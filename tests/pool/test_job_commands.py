@@ -32,7 +32,7 @@ def test_commands_follow_a_fork_from_start_to_removal(create_pool, tmp_path):
     pool.run_command("kill", fork.fork_id)
     waited = pool.run_command("wait", fork.fork_id, check=False)
     assert (waited.returncode, waited.stderr) == (1, "flockfork: clone 2 failed: killed\n")
-    assert re.search(r"\n2 +1 +host\d +failed +- +killed\n",
+    assert re.search(r"\n2 +1 +host\d +failed +[\d.]+ +\d+ +- +killed\n",
                      pool.run_command("inspect", fork.fork_id).stdout)
     wait_until(lambda: not any(host["clone_count"] for host in pool.read_json("hosts")))
     pool.run_command("results", fork.fork_id, "--output-directory", tmp_path)
