@@ -45,7 +45,13 @@ absl::StatusOr<std::map<std::string, etcd::RangeResponse>> ForkCatalog::ReadActi
     TimePoint deadline) {
   // Bounds the size of a response.
   constexpr int kFullBatchCloneCount = 512;
-  FF_ASSIGN_OR_RETURN(const auto entries, ReadAllEntries(etcd_, kActiveForkPrefix, deadline));
+  // In one transaction, because a fork moves between the two indexes.
+  FF_ASSIGN_OR_RETURN(auto indexes, RunOperations(etcd_,
+                                                  {MakeRead(MakePrefixRead(kActiveForkPrefix)),
+                                                   MakeRead(MakePrefixRead(kQueuedForkPrefix))},
+                                                  deadline));
+  indexes.at(0).MergeFrom(indexes.at(1));
+  const auto& entries = indexes[0].range().entries();
   std::map<std::string, etcd::RangeResponse> ranges;
   for (auto entry = entries.begin(); entry != entries.end();) {
     std::vector<std::string> fork_ids;
@@ -54,7 +60,7 @@ absl::StatusOr<std::map<std::string, etcd::RangeResponse>> ForkCatalog::ReadActi
          ++entry) {
       FF_ASSIGN_OR_RETURN(const auto fork, DecodeRecord<proto::ActiveFork>(*entry));
       clone_count += fork.clone_host_names_size();
-      fork_ids.push_back(entry->key().substr(std::strlen(kActiveForkPrefix)));
+      fork_ids.push_back(entry->key().substr(entry->key().rfind('/') + 1));
       reads.push_back(MakeRead(MakePrefixRead(GetForkPrefix(fork_ids.back()))));
     }
     FF_ASSIGN_OR_RETURN(auto responses, RunOperations(etcd_, std::move(reads), deadline));
@@ -88,7 +94,8 @@ absl::StatusOr<proto::ForkTombstone> ForkCatalog::DeleteFork(const ForkState& st
       RunOperations(
           etcd_,
           {MakePrefixDelete(GetForkPrefix(fork_id)), MakeDelete(kSummaryPrefix + fork_id),
-           MakeDelete(kActiveForkPrefix + fork_id), MakePrefixDelete(GetJobPrefix(fork_id)),
+           MakeDelete(kActiveForkPrefix + fork_id), MakeDelete(kQueuedForkPrefix + fork_id),
+           MakePrefixDelete(GetJobPrefix(fork_id)),
            MakePut(kTombstonePrefix + fork_id, EncodeRecord(tombstone))},
           deadline)
           .status());

@@ -126,16 +126,18 @@ absl::StatusOr<int64_t> ForkStore::WriteRecord(const ForkRecord& record, int64_t
   *request.add_comparisons() = RequireRevision(GetRecordKey(fork_id), expected_revision);
   *request.add_on_success() = MakePut(GetRecordKey(fork_id), EncodeRecord(record));
   *request.add_on_success() = MakePut(kSummaryPrefix + fork_id, EncodeRecord(SummarizeFork(state)));
-  if (record.phase() == ForkRecord::ABORTED || record.phase() == ForkRecord::FINISHED) {
-    *request.add_on_success() = MakeDelete(kActiveForkPrefix + fork_id);
-    *request.add_on_success() = MakeDelete(GetCoordinatorKey(fork_id));
-  } else {
+  const auto update_index = [&](const std::string& key, bool is_listed) {
     *request.add_on_success() =
-        MakePut(kActiveForkPrefix + fork_id, EncodeRecord(DescribeActiveFork(record)));
-    if (lease_id != 0) {
-      *request.add_on_success() =
-          MakePut(GetCoordinatorKey(fork_id), record.coordinator().name(), lease_id);
-    }
+        is_listed ? MakePut(key, EncodeRecord(DescribeActiveFork(record))) : MakeDelete(key);
+  };
+  const bool is_queued = record.phase() == ForkRecord::QUEUED;
+  update_index(kQueuedForkPrefix + fork_id, is_queued);
+  update_index(kActiveForkPrefix + fork_id, !is_queued && !state.HasEnded());
+  if (state.HasEnded()) {
+    *request.add_on_success() = MakeDelete(GetCoordinatorKey(fork_id));
+  } else if (lease_id != 0) {
+    *request.add_on_success() =
+        MakePut(GetCoordinatorKey(fork_id), record.coordinator().name(), lease_id);
   }
   return CompareAndSwap(std::move(request), fork_id, deadline);
 }

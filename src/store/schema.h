@@ -27,6 +27,8 @@ inline constexpr char kKnownHostPrefix[] = "/flockfork/known-hosts/";
 inline constexpr char kSummaryPrefix[] = "/flockfork/summaries/";
 inline constexpr char kTombstonePrefix[] = "/flockfork/tombstones/";
 inline constexpr char kActiveForkPrefix[] = "/flockfork/active-forks/";
+// Replaces kActiveForkPrefix in the phase QUEUED, so that placement does not read a backlog.
+inline constexpr char kQueuedForkPrefix[] = "/flockfork/queued-forks/";
 // One watch on kForksAndQueuePrefix covers the next three.
 inline constexpr char kForksAndQueuePrefix[] = "/flockfork/fork";
 inline constexpr char kAllForksPrefix[] = "/flockfork/forks/";

@@ -1,9 +1,11 @@
 """The pool's queue, on hosts that run one clone each. Clones run on host2 and host3."""
 
 import errno
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_pool import wait_until
+from test_resident_parents import EXPECTED_OUTPUT, Client
 
 ELASTIC = 8
 UNTIL_KILLED, ONLY_FIRST_UNTIL_KILLED = -1, -2
@@ -103,10 +105,38 @@ def test_elastic_fork_ends_with_its_timeout_or_its_parent(pool):
     assert "the queue timeout of 0.3 s expired" in result.stdout
     result = pool.run_guest("queued_fork", 3, 3, ELASTIC, 0, 0, check=False)
     assert result.stdout.startswith(f"{-errno.EAGAIN} ")
-    for flags in (0,):
+    for flags in (0, ELASTIC):
         job = Job(pool, "queued", 1, flags=flags)
         job.parent.terminate()
         job.wait_for_state("failed")
+
+
+def test_resident_parent_queues_several_jobs_and_drops_that_of_a_lost_host(pool, tmp_path):
+    occupant = Job(pool, "running", 2)
+    client = Client(pool, tmp_path)
+    parent = client.start_ready_parent()
+    jobs = [client.start_job("--host", host) for host in ("host1", "host0", "host0")]
+    wait_until(lambda: len(list_forks(pool, "queued")) == 3)
+    pool.inject_fault("host1", "kill")
+    pool.inject_fault("host1", "restart")
+    wait_until(lambda: len(list_forks(pool, "queued")) == 2)
+    parent.terminate()
+    occupant.kill_fork()
+    with ThreadPoolExecutor() as executor:
+        for output, errors in executor.map(lambda job: job.communicate(timeout=60), jobs[1:]):
+            assert output == EXPECTED_OUTPUT, errors
+
+
+def test_queued_fork_survives_the_expiry_of_all_leases(pool):
+    occupant = Job(pool, "running", 2)
+    job = Job(pool, "queued", 1, flags=ELASTIC, duration_ms=0)
+    wait_until(lambda: read_queue_keys(pool, "evaluator"))
+    lease_ids = pool.run_etcdctl("store0", "lease", "list").splitlines()[1:]
+    for lease_id in lease_ids:
+        pool.run_etcdctl("store0", "lease", "revoke", lease_id, check=False)
+    occupant.kill_fork()
+    assert job.read_last_line() == "1 "
+    wait_until(lambda: all(host["state"] == "ready" for host in pool.read_json("hosts")))
 
 
 def test_restart_precedes_a_queued_fork(pool):

@@ -40,6 +40,16 @@ TEST_F(ForkTableTest, ParticipantThatStartedWithoutFreeDescriptorsEnds) {
   EXPECT_TRUE(WaitForEnd(kForkId));
 }
 
+TEST_F(ForkTableTest, UnusedReservationEndsWithoutTheCoordinatorKey) {
+  proto::ForkRecord record;
+  record.set_fork_id(kForkId);
+  ASSERT_OK(forks_.WriteRecord(record, 0, /*lease_id=*/0, GetTestDeadline()).status());
+  proto::ReserveCloneRequest reservation;
+  reservation.set_lifetime_ms(3'600'000);
+  ASSERT_TRUE(GetValue(table_.JoinFork(kForkId)->ReserveClone(reservation)).is_reserved());
+  EXPECT_TRUE(WaitForEnd(kForkId));
+}
+
 class SlowStandbyTest : public ForkTableTest, public testing::WithParamInterface<SlowOperation> {
  protected:
   // Restores and releases clone 1 of a committed fork.

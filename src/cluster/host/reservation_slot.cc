@@ -4,8 +4,14 @@
 
 #include "base/status.h"
 #include "metrics/metrics.h"
+#include "store/fork_store.h"
 
 namespace flockfork {
+namespace {
+
+constexpr Duration kCoordinatorCheckInterval = 1s;
+
+}  // namespace
 
 absl::StatusOr<proto::ReserveCloneReply> ReservationSlot::ReserveClone(
     const proto::ReserveCloneRequest& request) {
@@ -54,6 +60,7 @@ absl::StatusOr<std::shared_future<absl::Status>> ReservationSlot::AdmitReservati
   const absl::MutexLock lock(&mutex_);
   reservation_ = {.id = id,
                   .expiry_time = expiry_time,
+                  .check_time = Clock::now() + kCoordinatorCheckInterval,
                   .creation_status =
                       std::async(std::launch::deferred, &ReservationSlot::CreateAttempt, this, id)};
   thread_.RequestStep();
@@ -84,7 +91,7 @@ absl::Status ReservationSlot::RestoreClone(const proto::RestoreCloneRequest& req
     const absl::MutexLock lock(&mutex_);
     if (!reservation_ || reservation_->id != request.reservation_id() ||
         reservation_->attempt == nullptr) {
-      return absl::NotFoundError("the reservation has expired");
+      return absl::AbortedError("the reservation has expired");
     }
     reservation = *reservation_;
     if (!reservation.restore_status.valid()) reservation_->restore_status = promise.get_future();
@@ -164,14 +171,31 @@ void ReservationSlot::EndReservationIf(absl::FunctionRef<bool(const Reservation&
   allocation_.RemoveClone();
 }
 
+// Queued forks wait for this host. A restored clone stays, because a commit may still list it.
+void ReservationSlot::EndReservationOfLostCoordinator() {
+  absl::ReleasableMutexLock lock(&mutex_);
+  if (!reservation_ || Clock::now() < reservation_->check_time) return;
+  reservation_->check_time = Clock::now() + kCoordinatorCheckInterval;
+  const auto is_unused = [id = reservation_->id](const Reservation& reservation) {
+    return reservation.id == id && !reservation.restore_status.valid();
+  };
+  if (!is_unused(*reservation_)) return;
+  lock.Release();
+  const auto state =
+      context_.forks.ReadMember(fork_id_, kParentId, Clock::now() + kCoordinatorCheckInterval);
+  if (state.ok() && !state->has_coordinator) EndReservationIf(is_unused, "coordinator lost");
+}
+
 TimePoint ReservationSlot::ExpireReservation() {
+  EndReservationOfLostCoordinator();
   const bool has_ended = view_.GetState()->HasEnded();
   const auto has_expired = [&](const Reservation& reservation) {
     return has_ended || Clock::now() >= reservation.expiry_time;
   };
   EndReservationIf(has_expired, "reservation expired");
   const absl::MutexLock lock(&mutex_);
-  return reservation_ ? reservation_->expiry_time : TimePoint::max();
+  return reservation_ ? std::min(reservation_->expiry_time, reservation_->check_time)
+                      : TimePoint::max();
 }
 
 }  // namespace flockfork

@@ -39,6 +39,7 @@ class ReservationSlot {
   struct Reservation {
     uint64_t id = 0;
     TimePoint expiry_time;
+    TimePoint check_time;  // For EndReservationOfLostCoordinator.
     // Null until its namespaces exist. Destroying it waits for processes, so no lock may be held.
     std::shared_ptr<CloneAttempt> attempt;
     std::optional<int64_t> restored_revision;  // RestoreCloneRequest.known_revision, on success.
@@ -56,6 +57,7 @@ class ReservationSlot {
   absl::Status RestoreAttempt(CloneAttempt& attempt, const proto::RestoreCloneRequest& request,
                               TimePoint deadline);
   void EndReservationIf(absl::FunctionRef<bool(const Reservation&)> predicate, const char* reason);
+  void EndReservationOfLostCoordinator();
   TimePoint ExpireReservation();
 
   const ClusterContext& context_;

@@ -115,19 +115,23 @@ absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
     AttachParent();
     ReturnToParent(channel);
   }
+  if (const absl::Status status = reservation.get(); !status.ok()) {
+    FF_RETURN_IF_ERROR(WaitForAdmission(status));
+  }
 
-  // 2. Serve the snapshot, and restore the clones up to their wait for an ID.
-  FF_ASSIGN_OR_RETURN(const auto hosts, StartClones(reservation.get()));
-  NoteStep("restored");
-
-  // 3. Assign the IDs, and commit the member list.
-  if (!has_returned_) FF_RETURN_IF_ERROR(channel.announce_commit());
-  FF_ASSIGN_OR_RETURN(ForkState state, CommitMembers(hosts));
+  proto::PageGroup group;
+  *group.mutable_servers() = record_.memory_servers();
+  FF_RETURN_IF_ERROR(OpenImage(group));
+  NoteStep("captured");
+  absl::StatusOr<ForkState> state;
+  while (!(state = StartClones(channel, group)).ok()) {
+    FF_RETURN_IF_ERROR(WaitForAdmission(state.status()));
+  }
   grant_waiter_.reset();
 
   // 4. Start the coordinator, whose first step releases the clones.
   if (!has_returned_) AttachParent();
-  StartCoordinator(std::move(state));
+  StartCoordinator(*std::move(state));
   if (!has_returned_) ReturnToParent(channel);
   return absl::OkStatus();
 }
@@ -224,23 +228,21 @@ void ForkLaunch::ReturnToParent(const GuestChannel& channel) {
   channel.return_to_parent(GetParentIdentity(record_));
 }
 
-// Each shortage of hosts sends the fork to the queue.
-absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::StartClones(
-    const absl::Status& reservation) {
-  proto::PageGroup group;
-  *group.mutable_servers() = record_.memory_servers();
-  if (!reservation.ok()) FF_RETURN_IF_ERROR(WaitForAdmission(reservation));
-  FF_RETURN_IF_ERROR(OpenImage(group));
-  NoteStep("captured");
-  while (true) {
-    auto hosts = provisioner_->RestoreClones(*image_, group, record_revision_);
-    if (hosts.ok()) return hosts;
-    FF_RETURN_IF_ERROR(WaitForAdmission(hosts.status()));
-  }
+absl::StatusOr<ForkState> ForkLaunch::StartClones(const GuestChannel& channel,
+                                                  const proto::PageGroup& group) {
+  // 2. Restore the clones up to their wait for an ID.
+  FF_ASSIGN_OR_RETURN(const auto hosts,
+                      provisioner_->RestoreClones(*image_, group, record_revision_));
+  NoteStep("restored");
+
+  // 3. Assign the IDs, and commit the member list.
+  if (!has_returned_) FF_RETURN_IF_ERROR(channel.announce_commit());
+  return CommitMembers(hosts);
 }
 
 // Returns `failure`, the error of the last round, if no further round can help.
 absl::Status ForkLaunch::WaitForAdmission(const absl::Status& failure) {
+  if (!IsLaunching(record_)) return failure;
   FF_RETURN_IF_ERROR(CheckCancellation());
   const HostSelector& selector = provisioner_->GetSelector();
   if (record_.is_elastic() ? selector.HasPersistentFailures() : Clock::now() >= deadline_)
@@ -248,12 +250,19 @@ absl::Status ForkLaunch::WaitForAdmission(const absl::Status& failure) {
   provisioner_->CancelReservations();
 
   const TimePoint deadline = GetQueueDeadline();
-  const auto check_wait = [&] {
+  const auto check_wait = [&]() -> absl::Status {
     if (Clock::now() >= deadline) return DescribeQueueTimeout();
     RecordQueuedPhase(std::min(deadline, GetStoreDeadline()));
+    if (source_probe_) FF_RETURN_IF_ERROR(source_probe_->CheckSource(record_revision_));
     return CheckCancellation();
   };
-  if (!grant_waiter_) grant_waiter_.emplace(context_, GetForkId());
+  if (!grant_waiter_) {
+    grant_waiter_.emplace(context_, GetForkId());
+    if (record_.is_elastic()) source_probe_.emplace(context_, record_, task_source_);
+  } else {
+    spdlog::info("fork_id={} returns to the queue after failed_start_us={}: {}", GetForkId(),
+                 ToMicroseconds(Clock::now() - admission_time_), failure.ToString());
+  }
   FF_ASSIGN_OR_RETURN(proto::HostGrant grant,
                       grant_waiter_->WaitForGrant(provisioner_->MakeQueueRequest(guest_.uid),
                                                   deadline, check_wait));
@@ -329,27 +338,42 @@ absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
 }
 
 absl::StatusOr<ForkState> ForkLaunch::CommitMembers(std::span<const proto::HostReference> hosts) {
-  *record_.mutable_clone_hosts() = {hosts.begin(), hosts.end()};
+  proto::ForkRecord record = record_;
+  *record.mutable_clone_hosts() = {hosts.begin(), hosts.end()};
   for (const proto::HostReference& host : hosts) {
-    if (provisioner_->IsRestoreRepeated(host)) record_.add_repeated_restore_host_names(host.name());
+    if (provisioner_->IsRestoreRepeated(host)) record.add_repeated_restore_host_names(host.name());
   }
-  record_.set_phase(proto::ForkRecord::COMMITTED);
-  record_.set_admitted_unix_us(record_.created_unix_us() +
-                               ToMicroseconds(admission_time_ - call_time_));
+  record.set_phase(proto::ForkRecord::COMMITTED);
+  record.set_admitted_unix_us(record.created_unix_us() +
+                              ToMicroseconds(admission_time_ - call_time_));
   const absl::StatusOr<int64_t> revision =
-      WriteRecord(record_, record_revision_, std::max(deadline_, Clock::now() + 1s));
-  absl::StatusOr<ForkState> state;
-  if (revision.ok()) {
-    state = MakeInitialState(record_, *revision);
-  } else {
-    const std::string reason =
-        absl::StrCat("writing the member list failed: ", revision.status().message());
-    do {
-      state = ResolveFork(context_.forks, GetForkId(), reason, GetStoreDeadline());
-    } while (absl::IsUnavailable(state.status()));
-  }
+      WriteRecord(record, record_revision_, std::max(deadline_, Clock::now() + 1s));
+  absl::StatusOr<ForkState> state =
+      revision.ok() ? MakeInitialState(record, *revision) : ResolveCommit(revision.status());
   if (!state.ok()) return MakeGuestError(ETIMEDOUT, state.status().message());
+  record_ = std::move(record);
   for (const proto::HostReference& host : hosts) provisioner_->KeepReservation(host);
+  return state;
+}
+
+// Any write of the record excludes a commit that is in flight. An elastic fork then stays queued,
+// and any other is aborted.
+absl::StatusOr<ForkState> ForkLaunch::ResolveCommit(const absl::Status& failure) {
+  const std::string reason = absl::StrCat("writing the member list failed: ", failure.message());
+  absl::StatusOr<ForkState> state;
+  if (record_.is_elastic()) {
+    do {
+      state = context_.forks.UpdateRecord(GetForkId(), IsLaunching, GetStoreDeadline());
+    } while (absl::IsUnavailable(state.status()));
+    if (state.ok() && IsLaunching(state->record)) {
+      record_revision_ = state->record_revision;
+      return absl::AbortedError(reason);
+    }
+  }
+  record_.set_phase(proto::ForkRecord::ABORTED);
+  do {
+    state = ResolveFork(context_.forks, GetForkId(), reason, GetStoreDeadline());
+  } while (absl::IsUnavailable(state.status()));
   return state;
 }
 
@@ -391,7 +415,7 @@ void ForkLaunch::AbortFork(const absl::Status& cause) {
   image_.reset();
   // Best effort: no commit follows, and the janitor aborts a record without a coordinator. A failed
   // commit has resolved the record already.
-  if (record_revision_ != 0 && record_.phase() == proto::ForkRecord::PREPARING) {
+  if (record_revision_ != 0 && IsLaunching(record_)) {
     const std::string reason(cause.message());
     // Only the record can tell a parent that has returned.
     while (absl::IsUnavailable(

@@ -12,6 +12,7 @@
 #include "cluster/launch/clone_provisioner.h"
 #include "cluster/launch/fork_request.h"
 #include "cluster/launch/grant_waiter.h"
+#include "cluster/launch/task_source_probe.h"
 
 namespace flockfork {
 
@@ -45,7 +46,7 @@ class ForkLaunch {
   absl::Status CreateRecord(std::span<const proto::HostReference> preferred_hosts, bool is_placed);
   void AttachParent();
   void ReturnToParent(const GuestChannel& channel);
-  absl::StatusOr<std::vector<proto::HostReference>> StartClones(const absl::Status& reservation);
+  absl::StatusOr<ForkState> StartClones(const GuestChannel& channel, const proto::PageGroup& group);
   absl::Status WaitForAdmission(const absl::Status& failure);
   TimePoint GetQueueDeadline() const;
   absl::Status DescribeQueueTimeout() const;
@@ -53,6 +54,7 @@ class ForkLaunch {
   absl::Status CheckCancellation() const;
   absl::Status OpenImage(const proto::PageGroup& group);
   absl::StatusOr<ForkState> CommitMembers(std::span<const proto::HostReference> hosts);
+  absl::StatusOr<ForkState> ResolveCommit(const absl::Status& failure);
   void StartCoordinator(ForkState state);
   void AbortFork(const absl::Status& cause);
 
@@ -87,6 +89,7 @@ class ForkLaunch {
   std::function<bool()> is_abandoned_;
   std::atomic<bool> has_returned_ = false;
   std::optional<GrantWaiter> grant_waiter_;
+  std::optional<TaskSourceProbe> source_probe_;
   std::atomic<bool> has_capture_failed_ = false;
   std::optional<CloneProvisioner> provisioner_;
 };

@@ -8,9 +8,7 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kPlacementInterval = 400ms;
-// Beyond one for each clone.
-constexpr size_t kMaxRefusalCountBeforeQueue = 16;
-constexpr size_t kPersistentFailureCount = 5;
+constexpr size_t kPersistentFailureRoundCount = 5;
 constexpr size_t kPersistentFailureHostCount = 3;
 
 }  // namespace
@@ -52,8 +50,7 @@ std::optional<absl::Status> HostSelector::RunStep(TimePoint now) {
   }
   if (is_expired) {
     for (const auto& [id, reservation] : reservations_) {
-      if (reservation.stage == Stage::kRestoring)
-        failed_host_names_.push_back(reservation.host.name());
+      if (reservation.stage == Stage::kRestoring) NoteFailure(reservation.host.name());
     }
     return DescribeShortage(progress.arrived_count);
   }
@@ -83,7 +80,11 @@ void HostSelector::HandlePlacement(absl::StatusOr<Placement> placement, bool may
   }
   const size_t usable_count = placement->candidates.size();
   if (is_required && round_number_ == 1) usable_host_count_ = usable_count;
-  if (is_required && options_.may_queue && placement->has_queue) placement->candidates.clear();
+  // A fork that is restoring clones has had its turn.
+  if (options_.may_queue && placement->has_queue && CountReservations(Stage::kRestoring) == 0) {
+    placement->candidates.clear();
+    has_yielded_ = true;
+  }
   round_refusal_count_ = 0;
   std::erase_if(placement->candidates, [this](const Candidate& candidate) {
     return std::ranges::any_of(reservations_, [&](const auto& entry) {
@@ -111,12 +112,10 @@ void HostSelector::HandleAnswer(uint64_t reservation_id, const absl::Status& sta
       full_host_names_.insert(host_name);
     } else {
       full_host_names_.erase(host_name);
-      if (!absl::IsUnavailable(status)) failed_host_names_.push_back(host_name);
+      if (!absl::IsUnavailable(status) && !absl::IsAborted(status)) NoteFailure(host_name);
     }
-    if (options_.may_queue &&
-        ++round_refusal_count_ > options_.clone_count + kMaxRefusalCountBeforeQueue) {
+    if (options_.may_queue && ++round_refusal_count_ >= GetMaxRefusalCount())
       candidates_.Assign({});
-    }
     // A host that refuses the reservation for lack of capacity holds nothing.
     if (!absl::IsResourceExhausted(status) || reservation.stage == Stage::kRestoring) {
       io_.CancelReservation(reservation);
@@ -273,6 +272,13 @@ void HostSelector::ReplaceSlowHosts(TimePoint now) {
   if (now - last_placement_time_ >= kPlacementInterval) placement_need_ = PlacementNeed::kOptional;
 }
 
+// A fork that would settle for fewer clones, and never get the others, asks more hosts.
+size_t HostSelector::GetMaxRefusalCount() const {
+  const bool may_stay_partial =
+      !options_.is_elastic && options_.min_clone_count < options_.clone_count;
+  return may_stay_partial ? options_.clone_count + 16 : 3;
+}
+
 // In a full pool, only the queue can replace a host that does not answer its reservation.
 bool HostSelector::IsQueueFasterThanSlowHosts(TimePoint now) const {
   return options_.may_queue && IsPoolFull() && candidates_.GetCandidates().empty() &&
@@ -290,9 +296,14 @@ absl::Status HostSelector::EndRound(size_t available_count) {
   return DescribeShortage();
 }
 
+void HostSelector::NoteFailure(const std::string& host_name) {
+  failed_host_names_.insert(host_name);
+  failed_round_numbers_.insert(round_number_);
+}
+
 bool HostSelector::HasPersistentFailures() const {
-  const size_t host_count = std::set(failed_host_names_.begin(), failed_host_names_.end()).size();
-  return failed_host_names_.size() >= kPersistentFailureCount &&
+  const size_t host_count = failed_host_names_.size();
+  return failed_round_numbers_.size() >= kPersistentFailureRoundCount &&
          (host_count >= kPersistentFailureHostCount ||
           host_count + options_.min_clone_count > usable_host_count_);
 }

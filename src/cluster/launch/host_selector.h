@@ -127,7 +127,9 @@ class HostSelector {
   size_t StartReservations(size_t count, TimePoint now);
   void StartRestores(TimePoint now);
   void ReplaceSlowHosts(TimePoint now);
-  bool IsPoolFull() const { return round_number_ > 1 || !full_host_names_.empty(); }
+  bool IsPoolFull() const { return round_number_ > 1 || has_yielded_ || !full_host_names_.empty(); }
+  void NoteFailure(const std::string& host_name);
+  size_t GetMaxRefusalCount() const;
   bool IsQueueFasterThanSlowHosts(TimePoint now) const;
   absl::Status EndRound(size_t available_count);
 
@@ -146,8 +148,11 @@ class HostSelector {
   std::set<std::string> full_host_names_;  // Those in refusals_ that lack capacity.
   size_t best_available_count_ = 0;
   size_t usable_host_count_ = 0;  // In the first placement.
+  bool has_yielded_ = false;      // To the forks in the queue.
   size_t round_refusal_count_ = 0;
-  std::vector<std::string> failed_host_names_;  // One for each failure in spite of capacity.
+  // Of the failures in spite of capacity.
+  std::set<std::string> failed_host_names_;
+  std::set<uint32_t> failed_round_numbers_;
   Duration slow_host_timeout_ = 500ms;
 
   // Of the successful calls, in order of completion.

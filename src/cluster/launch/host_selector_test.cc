@@ -195,7 +195,7 @@ TEST_F(HostSelectorTest, AsksFewHostsOfAFullPoolBeforeItQueues) {
   }
   hosts_["0"].latency = kNoAnswer;
   EXPECT_TRUE(absl::IsResourceExhausted(SelectHosts(1, 1)));
-  EXPECT_LT(selector_->ListRefusals().size(), 20);
+  EXPECT_LT(selector_->ListRefusals().size(), 8);
   EXPECT_LT(GetElapsedTime(), 1s);
   EXPECT_FALSE(selector_->HasPersistentFailures());
 }

@@ -1,0 +1,73 @@
+#include "cluster/queue/queue_view.h"
+
+#include <gmock/gmock.h>
+
+#include "store/queue_store.h"
+
+namespace flockfork {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class QueueViewTest : public testing::Test {
+ protected:
+  QueueViewTest() {
+    record_.set_phase(proto::ForkRecord::QUEUED);
+    PutValue(GetRecordKey("a"), record_);
+  }
+
+  etcd::KeyValue MakeEvent(const std::string& key, const std::string& value = "") {
+    etcd::KeyValue entry;
+    entry.set_key(key);
+    entry.set_value(value);
+    entry.set_mod_revision(++revision_);
+    return entry;
+  }
+
+  void PutValue(const std::string& key, const auto& value) {
+    view_.ApplyPut(MakeEvent(key, EncodeRecord(value)), now_);
+  }
+
+  const std::string key_ = GetQueueEntryKey({}, "a", 1);
+  const TimePoint now_{1h};
+  int64_t revision_ = 0;
+  proto::ForkRecord record_;
+  QueueView view_;
+};
+
+TEST_F(QueueViewTest, PartialGrantOccupiesItsHostOnceAndAnticipatesTheRestForAWhile) {
+  proto::QueueEntry entry = EncodeQueueRequest({.fork_id = "a", .max_clone_count = 3});
+  entry.mutable_grant()->add_hosts()->set_name("host1");
+  PutValue(key_, entry);
+  EXPECT_EQ(view_.PrepareInput(now_).requests.at(0).request->max_clone_count, 2);
+  EXPECT_THAT(view_.GetOccupancy().at("a").granted_host_names, ElementsAre("host1"));
+
+  record_.set_phase(proto::ForkRecord::COMMITTED);
+  record_.add_clone_hosts()->set_name("host1");
+  PutValue(GetRecordKey("a"), record_);
+  view_.PrepareInput(now_);
+  EXPECT_THAT(view_.GetOccupancy().at("a").host_names, ElementsAre("host1"));
+  EXPECT_THAT(view_.GetOccupancy().at("a").granted_host_names, IsEmpty());
+
+  view_.ApplyDelete(MakeEvent(key_), now_);
+  const QueueView::Input input = view_.PrepareInput(now_);
+  EXPECT_TRUE(input.requests.at(0).is_anticipated);
+  EXPECT_EQ(input.expiry_time, now_ + QueueView::kGrowthRequestTimeout);
+  EXPECT_THAT(view_.PrepareInput(input.expiry_time).requests, IsEmpty());
+  EXPECT_FALSE(view_.HasEntries());
+}
+
+TEST_F(QueueViewTest, RefusingHostIsExcludedOnlyUntilTheRetry) {
+  PutValue(key_, EncodeQueueRequest({.fork_id = "a",
+                                     .placement = {.excluded_hosts = {"host0"}},
+                                     .refusing_hosts = {"host0", "host1"}}));
+  const QueueView::Input input = view_.PrepareInput(now_);
+  EXPECT_EQ(input.requests.at(0).request->placement.excluded_hosts.size(), 2);
+  EXPECT_THAT(
+      view_.PrepareInput(input.expiry_time).requests.at(0).request->placement.excluded_hosts,
+      ElementsAre("host0"));
+}
+
+}  // namespace
+}  // namespace flockfork
