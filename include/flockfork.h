@@ -254,7 +254,7 @@ typedef struct {
   uint64_t memory_bytes;     /* Memory of each clone and its processes, besides the shared image. */
   uint64_t queue_timeout_ms; /* How long an elastic fork waits for hosts. Default: no limit. */
   const char* label;         /* `flockfork forks` shows its first 127 bytes. */
-  /* Comma-separated names of the only hosts to use. Default: $FLOCKFORK_CLONE_HOSTS, or all. */
+  /* The only hosts to use, as "a,n[1-4]". Default: $FLOCKFORK_CLONE_HOSTS, the Slurm job, "all". */
   const char* clone_hosts;
   const ff_task_queue_address* task_queue; /* As in ff_fork_for_task_queue. */
 } ff_fork_attributes;

@@ -12,7 +12,7 @@ from ctypes import c_int64, c_void_p
 from pathlib import Path
 from typing import Any, cast
 
-from .errors import create_error
+from .errors import create_error, use_python_terms
 
 FF_FORK_DETACH_DESCRIPTORS = 4
 FF_FORK_ELASTIC = 8
@@ -152,13 +152,18 @@ def check_result(result: int) -> int:
     """Returns `result`, the value of a library call, or raises its error."""
     if result >= 0:
         return result
-    raise create_error(-result, library.ff_get_last_error().decode(errors="replace"))
+    message = library.ff_get_last_error().decode(errors="replace")
+    raise create_error(-result, use_python_terms(message))
+
+
+def check_range(name: str, value: float, maximum: int) -> None:
+    if not 0 <= value <= maximum:
+        raise create_error(errno.EINVAL, f"{name}={value} is outside the range 0 to {maximum}")
 
 
 def convert_to_uint32(name: str, value: int) -> int:
     """Returns `value`. ctypes would silently truncate one that is out of range."""
-    if not 0 <= value < 1 << 32:
-        raise create_error(errno.EINVAL, f"{name}={value} is outside the range 0 to 2**32 - 1")
+    check_range(name, value, 2**32 - 1)
     return value
 
 

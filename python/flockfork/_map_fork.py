@@ -7,12 +7,13 @@ import time
 from dataclasses import dataclass
 
 from ._library import FF_FORK_DETACH_DESCRIPTORS, FF_FORK_ELASTIC, ForkAttributes, TaskQueueAddress
-from ._library import convert_to_uint32, library
+from ._library import check_range, convert_to_uint32, library
 from .cluster import Cluster, create_fork_options, fork_with_attributes
 
 _FIRST_REPORT_DELAY_SECONDS = 1.0
 _REPORT_INTERVAL_SECONDS = 60.0
 _MAX_QUEUE_TIMEOUT_SECONDS = 1e9
+_MAX_MEMORY_MIB = 1 << 28
 
 
 @dataclass(frozen=True)
@@ -26,18 +27,21 @@ class ForkRequest:
     queue_timeout: float | None
     core_count: int
     memory_mib: int
+    clone_hosts: str
 
     def __post_init__(self) -> None:
         if self.clone_count < 1:
             raise ValueError(f"clone_count={self.clone_count} must be at least 1")
         if self.queue_timeout is not None and self.queue_timeout < 0:
             raise ValueError(f"queue_timeout={self.queue_timeout} must not be negative")
+        check_range("memory_mib", self.memory_mib, _MAX_MEMORY_MIB)
 
     def fork_clones(self, clone_count: int, queue_address: TaskQueueAddress) -> Cluster:
         attributes = ForkAttributes(
             flags=FF_FORK_DETACH_DESCRIPTORS,
             core_count=convert_to_uint32("core_count", self.core_count),
-            memory_bytes=convert_to_uint32("memory_mib", self.memory_mib) << 20,
+            memory_bytes=self.memory_mib << 20,
+            clone_hosts=self.clone_hosts.encode() or None,
             task_queue=ctypes.pointer(queue_address),
         )
         min_clone_count = clone_count

@@ -17,7 +17,7 @@ from ._buffers import Buffer, borrow_buffer
 from ._fork_hooks import Hook, collect_fork_hooks, run_fork_hooks
 from ._interpreter import prefetch_interpreter
 from ._library import FF_FORK_ELASTIC, ForkAttributes, ForkOptions, MemberRecord
-from ._library import check_result, convert_to_uint32, library, wait_interruptibly
+from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
 from .errors import CloneFailedError
 from .hints import release_scratch_buffers
 
@@ -178,25 +178,32 @@ class Cluster:
 
 
 def fork(
-    clone_count: int, *, min_clone_count: int = 0, max_attempts: int = 0, timeout: float = 5.0
+    clone_count: int,
+    *,
+    min_clone_count: int = 0,
+    max_attempts: int = 0,
+    timeout: float = 5.0,
+    clone_hosts: str = "",
 ) -> Cluster:
     """Copies this process to `clone_count` other hosts, and returns in each copy and in the parent.
 
-    By default all clones are required, and each has three attempts.
+    By default all clones are required, and each has three attempts. `clone_hosts` is a list such as
+    "a,n[1-4]" of the only hosts to use.
     """
     options = create_fork_options(clone_count, min_clone_count, max_attempts, timeout)
-    return fork_with_attributes(options, ForkAttributes())
+    return fork_with_attributes(options, ForkAttributes(clone_hosts=clone_hosts.encode() or None))
 
 
 def create_fork_options(
     clone_count: int, min_clone_count: int, max_attempts: int, timeout: float | None
 ) -> ForkOptions:
+    check_range("timeout", timeout or 0, 2**32 // 1000)
     timeout_ms = 0 if timeout is None else math.ceil(timeout * 1000) or 1
     return ForkOptions(
         convert_to_uint32("clone_count", clone_count),
         convert_to_uint32("min_clone_count", min_clone_count),
         convert_to_uint32("max_attempts", max_attempts),
-        convert_to_uint32("timeout in ms", timeout_ms),
+        timeout_ms,
     )
 
 

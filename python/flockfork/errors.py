@@ -1,6 +1,7 @@
 """The exceptions of the package."""
 
 import errno
+import re
 
 
 class FlockforkError(OSError):
@@ -34,6 +35,24 @@ _ERROR_TYPES = {
     errno.ENOENT: NoResultError,
     errno.EHOSTDOWN: CloneFailedError,
 }
+
+_PYTHON_TERMS = {
+    r"^ff_\w+: ": "",
+    r" ff_fork\b": " the fork",
+    r"\bff_(join_clones|kill_clones)\b": r"\1()",
+    # The caller may have given clone_count alone.
+    r"\bmin_clone_count=(\d+) needs that many": r"the fork needs \1",
+    r"\bmin_clone_count=(\d+) hosts": r"\1 required hosts",
+    r"\braise timeout_ms\b": "raise timeout",
+    r"\braise the queue timeout\b": "raise queue_timeout",
+}
+
+
+def use_python_terms(message: str) -> str:
+    """Returns `message`, which names the C API, with the names of this package."""
+    for pattern, replacement in _PYTHON_TERMS.items():
+        message = re.sub(pattern, replacement, message)
+    return message
 
 
 def create_error(error_number: int, message: str) -> FlockforkError:

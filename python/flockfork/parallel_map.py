@@ -51,6 +51,7 @@ def map_items(
     queue_timeout: float | None = None,
     core_count: int = 0,
     memory_mib: int = 0,
+    clone_hosts: str = "",
 ) -> list[Value]:
     """Returns [function(item) for item in items], computed on at most `clone_count` clones.
 
@@ -63,7 +64,8 @@ def map_items(
     as fork() does and does not grow. Each host sets `core_count` and `memory_mib` aside for it.
     """
     request = ForkRequest(
-        clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib
+        clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib,
+        clone_hosts,
     )
     job = _run_job(function, items, request)
     next(job, None)
@@ -81,10 +83,12 @@ def imap_items(
     queue_timeout: float | None = None,
     core_count: int = 0,
     memory_mib: int = 0,
+    clone_hosts: str = "",
 ) -> Generator[Value, None, None]:
     """Like map(), but yields the values while the job runs. Closing the generator ends the job."""
     request = ForkRequest(
-        clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib
+        clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib,
+        clone_hosts,
     )
     job = _run_job(function, items, request, _IMAP_WINDOW_BYTES)
     next(job, None)

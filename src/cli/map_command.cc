@@ -76,13 +76,13 @@ void AddForkOptions(CLI::App& command, ff_fork_options& options) {
 
 void AddResourceOptions(CLI::App& command, ff_fork_attributes& attributes) {
   command.add_option("--cores", attributes.core_count, "Cores that the job needs on each host")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1U, guest_protocol::kMaxCoreCount));
   command
       .add_option_function<uint32_t>(
           "--memory-mib",
           [&attributes](uint32_t size_mib) { attributes.memory_bytes = uint64_t{size_mib} << 20; },
           "Memory that the job needs on each host, besides the program's shared image")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(uint64_t{1}, guest_protocol::kMaxMemoryBytes >> 20));
   command
       .add_option_function<double>(
           "--queue-timeout-seconds",

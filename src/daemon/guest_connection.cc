@@ -17,8 +17,6 @@ using guest_protocol::ForkArguments;
 
 constexpr uint32_t kDefaultMaxAttempts = 3;
 // Far above any real value, and low enough that sums and unit conversions cannot overflow.
-constexpr uint32_t kMaxCoreCount = 65536;
-constexpr uint64_t kMaxMemoryBytes = uint64_t{1} << 48;
 constexpr uint64_t kMaxQueueTimeoutMs = uint64_t{1} << 42;
 
 template <typename Value>
@@ -50,8 +48,9 @@ absl::Status CompleteArguments(ForkArguments& arguments) {
                            guest_protocol::kMaxHintCount));
   status.Update(CheckLimit("the size of clone_hosts", arguments.clone_hosts_bytes, 0,
                            guest_protocol::kMaxCloneHostsBytes));
-  status.Update(CheckLimit("core_count", arguments.core_count, 0, kMaxCoreCount));
-  status.Update(CheckLimit("memory_bytes", arguments.memory_bytes, 0, kMaxMemoryBytes));
+  status.Update(CheckLimit("core_count", arguments.core_count, 0, guest_protocol::kMaxCoreCount));
+  status.Update(
+      CheckLimit("memory_bytes", arguments.memory_bytes, 0, guest_protocol::kMaxMemoryBytes));
   status.Update(CheckLimit("queue_timeout_ms", arguments.queue_timeout_ms, 0, kMaxQueueTimeoutMs));
   return status;
 }

@@ -53,6 +53,11 @@ def get_clone_hosts(pool):
     return {member["host"] for member in pool.read_json("inspect", fork_id)["members"]}
 
 
+def find_running_clones(pool):
+    fork_ids = [row["fork_id"] for row in pool.read_json("forks") if row["state"] == "running"]
+    return fork_ids and pool.read_json("inspect", max(fork_ids))["members"]
+
+
 def start_gated_fork(pool):
     """The parent is outside the allocation, so Slurm does not end it."""
     Path("gate").touch()
@@ -124,6 +129,16 @@ def test_end_of_the_allocation_kills_clones(slurm, cause):
     }
     slurm.run_client(*commands[cause])
     assert "failed: no Slurm allocation" in parent.communicate(timeout=120)[1]
+
+
+def test_job_outside_of_a_cancelled_allocation_fails_with_the_reason(slurm):
+    slurm.allocate_nodes("host[1-2]")
+    script = "import sys, time; open(sys.argv[1]).read() and time.sleep(600)"
+    options = ["--clones=2", "--clone-hosts=host[1-2]", "--allow-split-dependence"]
+    job = slurm.pool.start_command(*MAP_ARGUMENTS, *options, "--", "python3", "-c", script, "{}")
+    wait_until(lambda: find_running_clones(slurm.pool))
+    slurm.cancel_jobs()
+    assert "no Slurm allocation" in job.communicate(timeout=120)[1] and job.returncode == 1
 
 
 def test_outage_refuses_new_clones_and_keeps_running_ones(slurm):

@@ -13,6 +13,7 @@
 #include "map/input/lane_paths.h"
 #include "map/job/fork_watcher.h"
 #include "map/job/job_report.h"
+#include "map/job/option_names.h"
 #include "map/job/progress_display.h"
 #include "map/job/sample_tasks.h"
 #include "map/job/task_collector.h"
@@ -105,7 +106,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     if (status.ok()) status = collection_->CommitFiles();
     if (status.ok()) status = output_.Commit();
     if (status.ok() && sort_ != nullptr) status = sort_->GetIndex().CommitIndex();
-    status = status.ok() ? ReportSuccess() : AbortJob(status);
+    status = status.ok() ? ReportSuccess() : AbortJob(UseOptionNames(status));
     if (signal_number_ != 0 && !status.ok()) {
       std::cerr << "flockfork: " << status.message() << '\n';
       return kSignalExitStatusBase + signal_number_;
