@@ -125,10 +125,10 @@ def summarize_records(
         "errors": errors,
         "reads_per_hour": round(3600 * read_count / (window.end_time - window.start_time)),
         **_describe_workers(records_by_kind["worker"], window, counted_cpu_seconds),
-        "task_count": sum(report.get("task_count", 0) for report in reports),
-        "repeated_task_count": sum(report.get("repeated_task_count", 0) for report in reports),
         "queue_seconds": _describe_distribution(map(_get_queue_seconds, jobs)),
     }
+    for name in "task_count", "repeated_task_count", "clone_count", "cold_clone_count":
+        figures[name] = sum(report.get(name, 0) for report in reports)
     for name in "growth_wait_seconds", "start_latency_seconds":
         figures[name] = _describe_distribution(report[name] for report in reports if name in report)
     if alone_jobs := [job for job in correct_jobs if job["mode"] == "alone"]:

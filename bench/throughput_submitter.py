@@ -14,6 +14,7 @@ import threading
 import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -62,18 +63,24 @@ def serve_parent(pool: BenchmarkPool, user: User, thread_count: int) -> Iterator
             server.terminate()
 
 
-def _compute_growth_wait_seconds(tasks: list[JsonObject], clone_count: int) -> float:
-    """Returns the mean time from the first clone's first task to that of each requested clone."""
-    start_seconds: dict[int, float] = {}
-    for task in tasks:
-        seconds = task["commit_seconds"] - task.get("execution_seconds", task["commit_seconds"])
-        start_seconds[task["clone_id"]] = min(seconds, start_seconds.get(task["clone_id"], seconds))
-    end_seconds = max(task["commit_seconds"] for task in tasks)
-    starts = (sorted(start_seconds.values()) + [end_seconds] * clone_count)[:clone_count]
-    return float(statistics.fmean(starts) - starts[0])
+def _parse_time(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()
 
 
-def _condense_report(report: JsonObject, clone_count: int) -> JsonObject:
+def _describe_clones(fork: JsonObject, clone_count: int, end_time: float) -> JsonObject:
+    """`clone_count` clones were requested. One that never started has waited until `end_time`."""
+    attempts = [[*clone["earlier_attempts"], clone][0] for clone in fork["members"]]
+    # A lost host may not have recorded the start.
+    start_times = [_parse_time(first["started_at"] or fork["admitted_at"]) for first in attempts]
+    start_times = (start_times + [end_time] * clone_count)[:clone_count]
+    received_bytes = [clone["paging"]["received_bytes"] for clone in fork["members"]]
+    return {
+        "growth_wait_seconds": statistics.fmean(start_times) - min(start_times),
+        "cold_clone_count": sum(count > fork["image_bytes"] / 10 for count in received_bytes),
+    }
+
+
+def _condense_report(report: JsonObject) -> JsonObject:
     """Replaces the tasks by the totals of those that finished in each second of the job."""
     tasks = report.pop("slices")
     totals: dict[int, list[float]] = {}
@@ -81,8 +88,6 @@ def _condense_report(report: JsonObject, clone_count: int) -> JsonObject:
         total = totals.setdefault(int(task["commit_seconds"]), [0, 0])
         total[0] += 2 * task["record_count"]
         total[1] += task.get("cpu_seconds", 0)
-    report["growth_wait_seconds"] = _compute_growth_wait_seconds(tasks, clone_count)
-    report["host_count"] = len({task.get("host") for task in tasks})
     report["progress"] = [[second, *total] for second, total in sorted(totals.items())]
     return report
 
@@ -158,7 +163,10 @@ class Submitter:
                 record["error"] = f"exit status {process.returncode}: {log_tail}"
         record["end_time"] = time.time()
         if "error" not in record:
-            record["report"] = _condense_report(json.loads(report_path.read_text()), clone_count)
+            report = record["report"] = _condense_report(json.loads(report_path.read_text()))
+            if "clone_count" in report:  # The forks of 0.3.0 do not grow.
+                fork = self._pool.read_json("inspect", report["fork_id"])
+                report |= _describe_clones(fork, clone_count, record["end_time"])
         return record
 
     def _format_job_arguments(self, job: Job, directory: Path) -> list[str]:
