@@ -52,15 +52,14 @@ std::vector<std::string> FreeCapacity::ListFreeHosts(const PlacementRequest& pla
 
 std::vector<Candidate> FreeCapacity::RankFreeHosts(const QueueRequest& request,
                                                    const ForkOccupancy& fork,
-                                                   bool avoids_cold_hosts) const {
+                                                   uint32_t elapsed_delay_count) const {
   // Most requests of a long queue end here, without a ranking of all hosts.
   const size_t min_count = request.min_clone_count;
   if (ListFreeHosts(request.placement, fork, min_count).size() < min_count) return {};
   std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
-  if (avoids_cold_hosts) {
-    RemoveColdCandidates(candidates, fork.host_names.size() + fork.granted_host_names.size() +
-                                         request.max_clone_count);
-  }
+  RemoveColdCandidates(
+      candidates, fork.host_names.size() + fork.granted_host_names.size() + request.max_clone_count,
+      elapsed_delay_count);
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return !IsFreeForFork(candidate.host.name(), request.placement, fork);
   });
@@ -78,11 +77,11 @@ void FreeCapacity::HoldHostsForRestarts(const ForkOccupancy& fork) {
   }
 }
 
-bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, bool avoids_cold_hosts) {
+bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, uint32_t elapsed_delay_count) {
   const CloneDemand& demand = request.placement.demand;
   std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
   if (candidates.size() < request.min_clone_count) return false;
-  if (avoids_cold_hosts) RemoveColdCandidates(candidates, request.max_clone_count);
+  RemoveColdCandidates(candidates, request.max_clone_count, elapsed_delay_count);
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
     return std::tuple(candidate.is_full, candidate.clone_count,
                       UINT64_MAX - candidate.free_core_count);

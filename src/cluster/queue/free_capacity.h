@@ -32,13 +32,13 @@ class FreeCapacity {
   // Returns the hosts with room for a further clone of `fork` in order of preference, or none if
   // they are evidently fewer than request.min_clone_count.
   std::vector<Candidate> RankFreeHosts(const QueueRequest& request, const ForkOccupancy& fork,
-                                       bool avoids_cold_hosts) const;
+                                       uint32_t elapsed_delay_count) const;
 
   void AddClone(const std::string& host_name, const CloneDemand& demand);
   void HoldHostsForRestarts(const ForkOccupancy& fork);
   // Adds min_clone_count clones to the hosts that are closest to having room, so that smaller
   // clones do not take what becomes free there. Returns false if the pool has too few usable hosts.
-  bool HoldHostsForRequest(const QueueRequest& request, bool avoids_cold_hosts);
+  bool HoldHostsForRequest(const QueueRequest& request, uint32_t elapsed_delay_count);
 
  private:
   bool IsFreeForFork(const std::string& host_name, const PlacementRequest& placement,

@@ -19,7 +19,7 @@ struct Contender {
   const QueueRequest& request;
   const ForkOccupancy& fork;
   bool is_anticipated = false;
-  bool avoids_cold_hosts = false;
+  uint32_t elapsed_delay_count = 0;
   uint64_t bypass_count = 0;
   bool exceeds_pool = false;  // The usable hosts are too few even when they are idle.
   std::optional<std::vector<Candidate>> candidates;  // The most preferred comes last.
@@ -111,7 +111,7 @@ class Evaluation {
   const Candidate* FindNextHost(Contender& contender) {
     if (!contender.candidates) {
       contender.candidates =
-          capacity_.RankFreeHosts(contender.request, contender.fork, contender.avoids_cold_hosts);
+          capacity_.RankFreeHosts(contender.request, contender.fork, contender.elapsed_delay_count);
       std::ranges::reverse(*contender.candidates);
     }
     std::vector<Candidate>& candidates = *contender.candidates;
@@ -143,7 +143,7 @@ class Evaluation {
     if (!HasFreeHosts(contender, host_count)) {
       if (is_first_grant && !contender.fork.is_committed && contender.bypass_count >= host_count) {
         contender.exceeds_pool =
-            !capacity_.HoldHostsForRequest(request, contender.avoids_cold_hosts);
+            !capacity_.HoldHostsForRequest(request, contender.elapsed_delay_count);
       }
       return false;
     }
@@ -183,15 +183,15 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
                                                            TimePoint now) {
   const auto has_ended = [&](const auto& entry) { return !forks.contains(entry.first); };
   absl::erase_if(bypass_counts_, has_ended);
-  absl::erase_if(delay_end_times_, has_ended);
+  absl::erase_if(delays_, has_ended);
   std::vector<Contender> contenders;
   contenders.reserve(requests.size());
   for (const auto& [request, is_anticipated] : requests) {
     const Duration delay = request->is_elastic ? GetColdHostDelay(request->placement.demand) : 0s;
-    const TimePoint delay_end =
-        delay_end_times_.try_emplace(request->fork_id, now + delay).first->second;
-    contenders.push_back({*request, forks.at(request->fork_id), is_anticipated,
-                          /*avoids_cold_hosts=*/now < delay_end});
+    const ColdHostDelays& delays =
+        delays_.try_emplace(request->fork_id, ColdHostDelays{now, delay}).first->second;
+    contenders.push_back(
+        {*request, forks.at(request->fork_id), is_anticipated, delays.CountElapsed(now)});
     const auto entry = bypass_counts_.find(request->fork_id);
     // A new fork that has a grant is no longer overdue.
     if (entry != bypass_counts_.end() && (!is_anticipated || contenders.back().fork.is_committed)) {
@@ -216,10 +216,16 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
   return grants;
 }
 
+uint32_t QueuePolicy::ColdHostDelays::CountElapsed(TimePoint now) const {
+  return now - start_time >= kMaxDelayCount * length ? kMaxDelayCount : (now - start_time) / length;
+}
+
 TimePoint QueuePolicy::GetNextDelayEnd(TimePoint now) const {
   TimePoint next_time = TimePoint::max();
-  for (const auto& [fork_id, end_time] : delay_end_times_) {
-    if (end_time > now) next_time = std::min(next_time, end_time);
+  for (const auto& [fork_id, delays] : delays_) {
+    if (const uint32_t elapsed_count = delays.CountElapsed(now); elapsed_count < kMaxDelayCount) {
+      next_time = std::min(next_time, delays.start_time + (elapsed_count + 1) * delays.length);
+    }
   }
   return next_time;
 }

@@ -24,7 +24,7 @@ struct WaitingRequest {
 //   3. the user who occupies the fewest cores, and among that user's forks to the oldest.
 // A fork that does not fit is skipped until min_clone_count clones have bypassed it. From then on,
 // the hosts that it needs stay free. Only a user's oldest forks count bypasses. An elastic fork
-// gets no cold host for GetColdHostDelay after its first request.
+// avoids cold hosts for some time after its first request; see delay_scheduling.h.
 //
 // The counts and those times are the only state. Not thread-safe.
 class QueuePolicy {
@@ -41,8 +41,15 @@ class QueuePolicy {
   TimePoint GetNextDelayEnd(TimePoint now) const;
 
  private:
-  absl::flat_hash_map<std::string, uint64_t> bypass_counts_;     // By fork ID.
-  absl::flat_hash_map<std::string, TimePoint> delay_end_times_;  // By fork ID.
+  struct ColdHostDelays {
+    uint32_t CountElapsed(TimePoint now) const;
+
+    TimePoint start_time;
+    Duration length;
+  };
+
+  absl::flat_hash_map<std::string, uint64_t> bypass_counts_;  // By fork ID.
+  absl::flat_hash_map<std::string, ColdHostDelays> delays_;   // By fork ID.
 };
 
 }  // namespace flockfork

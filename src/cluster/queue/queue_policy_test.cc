@@ -157,24 +157,34 @@ TEST(QueuePolicyTest, AnticipatedRequestKeepsItsHostsFree) {
   EXPECT_EQ(grants.at(1).spare_hosts_size(), 0);
 }
 
-// One host is warm and busy for `busy_step_count` steps, and the other is cold and idle.
+// The warm hosts are busy for `busy_step_count` steps, and one host is cold and idle.
 std::pair<int, int> GetStartStepAndColdStartCount(int busy_step_count, uint32_t clone_count,
-                                                  bool is_elastic) {
-  SimulatedPool pool(2);
-  pool.SubmitJob({.work = busy_step_count, .index_key = 1});
+                                                  bool is_elastic, uint32_t warm_host_count = 1) {
+  SimulatedPool pool(warm_host_count + 1);
+  pool.SubmitJob({.min_clone_count = warm_host_count,
+                  .work = int64_t{busy_step_count} * warm_host_count,
+                  .index_key = 1});
   pool.RunSteps(1);
   const std::string fork_id = pool.SubmitJob({.max_clone_count = clone_count, .index_key = 1});
   pool.requests[fork_id].placement.demand.core_count = 2;
   pool.requests[fork_id].is_elastic = is_elastic;
   pool.RunSteps(1);
-  EXPECT_EQ(pool.policy.GetNextDelayEnd(TimePoint(1s)) < TimePoint(18s), is_elastic);
-  pool.RunSteps(30);
-  return {pool.jobs[fork_id].start_step, pool.cold_start_count - 1};
+  EXPECT_EQ(pool.policy.GetNextDelayEnd(TimePoint(1s)) < TimePoint(34s), is_elastic);
+  pool.RunSteps(150);
+  return {pool.jobs[fork_id].start_step, pool.cold_start_count - warm_host_count};
 }
 
 TEST(DelaySchedulingTest, ElasticForkWaitsForAWarmHostAsLongAsALoadWouldTake) {
   EXPECT_EQ(GetStartStepAndColdStartCount(5, 1, /*is_elastic=*/true), std::pair(5, 0));
-  EXPECT_EQ(GetStartStepAndColdStartCount(100, 1, /*is_elastic=*/true), std::pair(18, 1));
+  EXPECT_EQ(GetStartStepAndColdStartCount(100, 1, /*is_elastic=*/true), std::pair(34, 1));
+}
+
+TEST(DelaySchedulingTest, WaitGrowsWithTheWarmHostsPerCloneUpToFourLoads) {
+  for (const auto& [warm_host_count, expected_step] : {std::pair(2, 66), {4, 130}, {9, 130}}) {
+    EXPECT_EQ(GetStartStepAndColdStartCount(200, 1, /*is_elastic=*/true, warm_host_count),
+              std::pair(expected_step, 1));
+  }
+  EXPECT_EQ(GetStartStepAndColdStartCount(200, 2, /*is_elastic=*/true, 5), std::pair(66, 1));
 }
 
 TEST(DelaySchedulingTest, ForkWithATimeoutOrTooFewWarmHostsDoesNotWait) {
