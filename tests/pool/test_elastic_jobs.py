@@ -5,6 +5,7 @@ import signal
 import map_jobs
 import pytest
 import test_map_sort
+import test_resident_parents
 from local_pool import wait_until
 from map_jobs import MapJob
 
@@ -72,6 +73,29 @@ def test_job_waits_for_one_host_and_grows(pool, tmp_path):
     assert all(hosts[row["clone_id"]] == row["host"] for row in report["slices"])
 
 
+def test_members_reach_added_clones_and_barriers_are_refused(pool):
+    blocker = occupy_hosts(pool, 2)
+    process = pool.start_guest("elastic_fork")
+    assert process.stdout.readline() == "started\n", process.communicate()
+    blocker.communicate()
+    test_map_sort.wait_for_exit(process)
+
+
+def test_job_grows_onto_a_returning_host_after_a_takeover(pool, tmp_path):
+    pool.inject_fault("host3", "kill")
+    wait_until(lambda: pool.read_json("hosts")[3]["state"] == "down")
+    client = test_resident_parents.Client(pool, tmp_path)
+    client.start_ready_parent()
+    job, row = client.start_gated_job("--host=host1", "--clone-hosts=host2,host3")
+    wait_until(lambda: len(pool.read_json("inspect", row["FORK_ID"])["memory_servers"]) == 2)
+    pool.inject_fault("host0", "kill")
+    pool.inject_fault("host3", "restart")
+    wait_until(lambda: len(list_clones(pool, row["FORK_ID"])) == 2)
+    client.open_gate()
+    assert test_resident_parents.read_output(job) == test_resident_parents.EXPECTED_OUTPUT
+    assert [clone["host"] for clone in list_clones(pool, row["FORK_ID"])] == ["host2", "host3"]
+
+
 def test_timeouts_and_interrupts_end_the_wait(pool, tmp_path):
     blocker = occupy_hosts(pool, WORKER_COUNT)
     job = create_job(tmp_path)
@@ -97,7 +121,7 @@ def test_timeouts_and_interrupts_end_the_wait(pool, tmp_path):
     assert waiting.communicate()[0] == "[4, 3, 2, 1]\n"
 
 
-def test_idle_clones_make_way_for_a_waiting_fork(pool, tmp_path):
+def test_idle_clones_are_dismissed_for_a_waiting_fork(pool, tmp_path):
     script = """
 import flockfork, os, sys, time
 def wait_for_file(item):

@@ -93,7 +93,8 @@ class CoordinatorIo {
                              Callback<absl::StatusOr<Placement>> on_finish) = 0;
 
   // Restores between 1 and `request.clone_count` clones. After a success, call FinishRestart before
-  // the next StartRestart; it cancels the reservations on `unused_hosts`.
+  // the next StartRestart; it cancels the reservations on `unused_hosts`. FailedPrecondition means
+  // that hosts have failed, and none was full.
   virtual void StartRestart(RestartRequest request,
                             Callback<absl::StatusOr<HostList>> on_finish) = 0;
   virtual void FinishRestart(HostList unused_hosts) = 0;

@@ -147,6 +147,24 @@ TEST_F(GrowthTest, LostClonesWaitForHostsUntilTheTaskQueueEnds) {
   EXPECT_EQ(io_.state.members[2].failure_reason(), kTaskQueueEndedReason);
 }
 
+TEST_F(GrowthTest, QueueTimeoutEndsTheWaitOfAForkWithoutHosts) {
+  io_.state.record.set_queue_timeout_ms(100'000);
+  io_.host_count = 3;
+  io_.host_statuses = {{"host1", HostStatus::kCrashed}, {"host2", HostStatus::kCrashed}};
+  AdvanceTime(99s);
+  EXPECT_EQ(io_.state.CountClones(proto::MemberRecord::FAILED), 0);
+  AdvanceTime(3s);
+  EXPECT_EQ(io_.state.CountClones(proto::MemberRecord::FAILED), 2);
+}
+
+TEST_F(GrowthTest, CloneFailsIfFreeHostsCannotRestoreIt) {
+  io_.operation_errors["restart"] = absl::FailedPreconditionError("restore failed");
+  io_.host_statuses = {{"host1", HostStatus::kCrashed}};
+  AdvanceTime(62s);
+  EXPECT_EQ(io_.state.members[1].failure_reason(),
+            "no host could restart the clone: restore failed");
+}
+
 TEST_F(GrowthTest, FixedSizeForkNeverAsks) {
   io_.state.record.set_is_elastic(false);
   AdvanceTime(5s);

@@ -227,6 +227,9 @@ void PoolCoordinatorIo::StartRestart(RestartRequest request,
       const absl::MutexLock lock(&mutex_);
       refusing_hosts_ = provisioner.ListRefusingHosts();
     }
+    if (absl::IsResourceExhausted(hosts.status()) && provisioner.GetSelector().HasOnlyFailures()) {
+      return report_result(absl::FailedPreconditionError(hosts.status().message()));
+    }
     report_result(hosts);
     for (const proto::HostReference& host : hosts.value_or(HostList())) {
       if (std::ranges::none_of(unused_hosts.get(), std::bind_front(IsSameHost, host))) {

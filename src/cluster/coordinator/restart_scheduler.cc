@@ -78,6 +78,8 @@ void RestartScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::
   is_restoring_ = false;
   restore_status_ = hosts.status();
   restore_end_time_ = now;
+  const bool have_hosts_failed = absl::IsFailedPrecondition(restore_status_);
+  failing_since_ = have_hosts_failed ? std::optional(failing_since_.value_or(now)) : std::nullopt;
   if (!hosts.ok()) return;
   FF_CHECK(!hosts->empty() && hosts->size() <= unplaced_since_.size());
   auto unplaced = unplaced_since_.begin();
@@ -102,9 +104,16 @@ void RestartScheduler::WriteAssignments(const ForkState& state, TimePoint now) {
 }
 
 void RestartScheduler::FailOverdueClones(const ForkState& state, TimePoint now) {
-  // Its task queue decides how long an elastic fork is needed.
-  if (state.record.is_elastic() && state.record.source_loss_reason().empty()) return;
   Duration timeout = options_.restart_timeout;
+  const bool is_failure_persistent =
+      failing_since_ && restore_end_time_ - *failing_since_ > timeout;
+  if (state.record.is_elastic() && state.record.source_loss_reason().empty() &&
+      !is_failure_persistent) {
+    const std::chrono::milliseconds queue_timeout(
+        std::min<uint64_t>(state.record.queue_timeout_ms(), UINT32_MAX));
+    if (queue_timeout == 0s || GetPageGroup(state).receivers_size() > 0) return;
+    timeout = std::max<Duration>(timeout, queue_timeout);
+  }
   std::string reason = absl::StrCat("no host could restart the clone: ", restore_status_.message());
   // Hosts had capacity, and their restores got no pages from the siblings.
   if (!state.record.source_loss_reason().empty() && absl::IsDeadlineExceeded(restore_status_)) {

@@ -15,7 +15,8 @@ CoordinatorIo::RestartRequest MakeRestartRequest(const CoordinatorOptions& optio
                                                  TimePoint now);
 
 // Works in rounds: it restores one clone for each unplaced ID, and then assigns the IDs to those
-// hosts in the store. A clone fails if a round fails after its restart timeout. Not thread-safe.
+// hosts in the store. A clone fails if a round fails after its restart timeout, except that an
+// elastic fork waits for capacity. Not thread-safe.
 class RestartScheduler {
  public:
   RestartScheduler(const CoordinatorOptions& options, CoordinatorIo& io, RecordWriter& writer)
@@ -49,6 +50,8 @@ class RestartScheduler {
   bool is_restoring_ = false;
   absl::Status restore_status_;
   TimePoint restore_end_time_;
+  std::optional<TimePoint>
+      failing_since_;  // Since then, every round has failed in spite of capacity.
   std::map<AttemptId, proto::HostReference> assignments_;
 };
 

@@ -94,6 +94,8 @@ class HostSelector {
 
   // The hosts that will be asked first.
   std::vector<proto::HostReference> GetPreferredHosts() const;
+  // True if some host has failed in spite of capacity, and none is full.
+  bool HasOnlyFailures() const { return !failed_host_names_.empty() && full_host_names_.empty(); }
   // At most clone_count of them, in the order in which they were asked.
   std::vector<proto::HostReference> GetRestoredHosts() const;
   // True if `host` has also restored a clone of an earlier round, which was returned.

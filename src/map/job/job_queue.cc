@@ -16,7 +16,7 @@ constexpr uint64_t kBatchesPerClone = 4;
 constexpr uint64_t kOutputBytesPerClone = uint64_t{64} << 20;
 // The inputs of unreceived tasks can be this multiple of those of unfinished tasks.
 constexpr uint64_t kRetentionFactor = 4;
-constexpr Duration kRecoveryTimeout = 30s;
+constexpr Duration kRecoveryTimeout = 15s;
 constexpr Duration kRecoveryInterval = 200ms;
 
 absl::Status CheckResult(int64_t result) {

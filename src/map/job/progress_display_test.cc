@@ -6,7 +6,9 @@ namespace flockfork {
 namespace {
 
 TEST(ProgressDisplayTest, CountsBothMatesAndEstimatesTheRemainingTime) {
-  JobProgress progress{.input_count = 2, .fork_id = "f"};
+  JobProgress progress;
+  progress.input_count = 2;
+  progress.fork_id.push_back('f');
   const TimePoint fork_end = progress.timeline.start + 10s;
   progress.timeline.start_unix_us = 0;
   progress.tasks = {{.record_count = 600'000,
@@ -28,14 +30,15 @@ TEST(ProgressDisplayTest, CountsBothMatesAndEstimatesTheRemainingTime) {
 }
 
 TEST(ProgressDisplayTest, SlowStartDoesNotLowerTheRate) {
-  const JobProgress progress{.input_count = 1,
-                             .tasks = {{.record_count = 100, .progress_fraction = 0.25},
-                                       {.first_record_index = 100,
-                                        .record_count = 100,
-                                        .progress_fraction = 0.5,
-                                        .run = {.assigned_unix_us = 60'000'000}}},
-                             .written_task_count = 2,
-                             .timeline = {.start_unix_us = 0}};
+  JobProgress progress;
+  progress.input_count = 1;
+  progress.written_task_count = 2;
+  progress.timeline.start_unix_us = 0;
+  progress.tasks = {{.record_count = 100, .progress_fraction = 0.25},
+                    {.first_record_index = 100,
+                     .record_count = 100,
+                     .progress_fraction = 0.5,
+                     .run = {.assigned_unix_us = 60'000'000}}};
   EXPECT_EQ(FormatProgress(progress, progress.timeline.start + 61s),
             "50%, 200 reads, 100 reads/s, 2s left");
 }
