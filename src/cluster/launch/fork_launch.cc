@@ -144,7 +144,9 @@ absl::Status ForkLaunch::InspectGuest() {
   memory_bytes_ = summary.memory_bytes;
   record_.set_image_bytes(memory_bytes_);  // An estimate until the capture has ended.
   affinity_key_ = ComputeAffinityKey(guest_.uid, summary);
-  return absl::OkStatus();
+  if (enclosing_attempt_ == nullptr) return absl::OkStatus();
+  const SharedForkState enclosing_fork = enclosing_attempt_->GetMember()->GetView().GetState();
+  return InheritCloneHosts(enclosing_fork->record.requirements(), *record_.mutable_requirements());
 }
 
 absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connection_fd) {

@@ -126,6 +126,21 @@ Placement RankHosts(std::span<const proto::HostRecord> live_hosts, const PoolUsa
   return placement;
 }
 
+absl::Status InheritCloneHosts(const proto::CloneRequirements& enclosing,
+                               proto::CloneRequirements& requirements) {
+  if (enclosing.host_names().empty()) return absl::OkStatus();
+  const HostNameSet stated_names(requirements.host_names().begin(),
+                                 requirements.host_names().end());
+  requirements.clear_host_names();
+  for (const std::string& name : enclosing.host_names()) {
+    if (IsHostAllowed(stated_names, name)) requirements.add_host_names(name);
+  }
+  if (!requirements.host_names().empty()) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "clone_hosts has none of the enclosing fork's clone hosts, such as %s; name one of those",
+      enclosing.host_names(0)));
+}
+
 std::string SummarizeRefusals(const HostRefusals& refusals) {
   // Reasons of one kind differ only after their first colon.
   std::map<std::string, std::vector<const HostRefusals::value_type*>> groups;

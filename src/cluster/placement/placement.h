@@ -75,6 +75,11 @@ absl::flat_hash_set<std::string> FindWarmHosts(std::span<const proto::HostRecord
 Placement RankHosts(std::span<const proto::HostRecord> live_hosts, const PoolUsage& usage,
                     const PlacementRequest& request);
 
+// Limits the clone hosts of a fork to those of the fork in whose clone it starts. Returns
+// InvalidArgument if none remains.
+absl::Status InheritCloneHosts(const proto::CloneRequirements& enclosing,
+                               proto::CloneRequirements& requirements);
+
 // Returns one clause per kind of reason, such as "; host7 and 2 more: draining".
 std::string SummarizeRefusals(const HostRefusals& refusals);
 

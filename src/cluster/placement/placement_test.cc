@@ -85,6 +85,17 @@ TEST_F(PlacementTest, StatedCoresTakeTheBestFitAndFullHostsComeLast) {
   EXPECT_THAT(RankNames(), testing::UnorderedElementsAreArray(request_.allowed_hosts));
 }
 
+TEST(CloneHostsTest, NestedForkCanOnlyNarrowTheList) {
+  proto::CloneRequirements enclosing;
+  proto::CloneRequirements nested;
+  for (const char* name : {"a", "b"}) enclosing.add_host_names(name);
+  for (const char* name : {"b", "c"}) nested.add_host_names(name);
+  EXPECT_TRUE(InheritCloneHosts(enclosing, nested).ok());
+  EXPECT_THAT(nested.host_names(), testing::ElementsAre("b"));
+  nested.set_host_names(0, "c");
+  EXPECT_TRUE(absl::IsInvalidArgument(InheritCloneHosts(enclosing, nested)));
+}
+
 TEST_F(PlacementTest, AffinityKeysSpreadOverAllHosts) {
   std::map<std::string, int> first_choice_counts;
   for (request_.affinity_key = 0; request_.affinity_key < 1500; ++request_.affinity_key) {
