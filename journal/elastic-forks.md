@@ -26,6 +26,10 @@ The share is the time of counted tasks over that of all hosts, from the first su
 With a host killed every 4 s and down for 3 s, seed 1 took 51.3 s and no job failed. Growth and dismissal were not
 measured separately.
 
+An idle pool is no slower. `flockfork map` with a resident `awk`, 600,000 reads and 16 local hosts, 30 alternating runs:
+the median first task started after 0.151 s before and 0.153 s now, and the job ended after 0.61 s and 0.56 s. Every job
+started with all 16 clones.
+
 ## Decisions
 
 - **The coordinator polls the task queue**, five times a second. They can be on different hosts, and after a takeover
