@@ -32,3 +32,16 @@ A grant is reused for 1 s. A refusal never is, because `salloc` followed by `map
 the next query instead.
 
 `slurm.require_allocation` is off by default, because a host without Slurm would refuse every clone.
+
+## Cost
+
+Five alternating pairs of two-clone forks on two local pools, on a machine that was busy with compilation:
+
+| Setting | `start_ms` |
+|---|---|
+| Off | 82, 62, 39, 29, 27 |
+| On | 110, 70, 45, 41, 41 |
+
+The median difference is 12 ms, for one `squeue` on each host. `sdiag` showed that `squeue --user=0` requests all
+jobs, so root's admissions cost slurmctld more than those of other users. The rate of 25 polls per second at 1,000
+hosts is computed, not measured.

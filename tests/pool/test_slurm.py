@@ -107,7 +107,7 @@ def test_allocation_of_another_user_admits_no_clone(slurm):
     options = {"env": slurm.pool.environment | variables, "cwd": slurm.directory}
     shutil.copy("reads.fq", slurm.directory)
     result = slurm.pool.run_command(*arguments, check=False, **options)
-    assert result.returncode == 1
+    assert result.returncode == 1 and "raise" not in result.stderr
     assert "no Slurm allocation: user 0 has no running job on host" in result.stderr
 
     shutil.copytree(BUILD_DIRECTORY / "lib", slurm.directory / "lib")
@@ -115,6 +115,8 @@ def test_allocation_of_another_user_admits_no_clone(slurm):
     options["executable"] = shutil.copy(FLOCKFORK_PATH, slurm.directory / "bin")
     result = slurm.pool.run_command(*arguments, user="nobody", group="nogroup", **options)
     assert result.stdout == READS
+    # slurmctld was asked for the jobs of that user, not for all jobs.
+    assert "REQUEST_JOB_USER_INFO" in slurm.run_client("sdiag").stdout
 
 
 @pytest.mark.parametrize("cause", ["cancellation", "completion", "time limit"])
@@ -135,7 +137,8 @@ def test_job_outside_of_a_cancelled_allocation_fails_with_the_reason(slurm):
     slurm.allocate_nodes("host[1-2]")
     script = "import sys, time; open(sys.argv[1]).read() and time.sleep(600)"
     options = ["--clones=2", "--clone-hosts=host[1-2]", "--allow-split-dependence"]
-    job = slurm.pool.start_command(*MAP_ARGUMENTS, *options, "--", "python3", "-c", script, "{}")
+    program = [sys.executable, "-c", script, "{}"]
+    job = slurm.pool.start_command(*MAP_ARGUMENTS, *options, "--", *program)
     wait_until(lambda: find_running_clones(slurm.pool))
     slurm.cancel_jobs()
     assert "no Slurm allocation" in job.communicate(timeout=120)[1] and job.returncode == 1

@@ -176,6 +176,9 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   } else if (absl::IsResourceExhausted(snapshot.status())) {
     context_.parent_history.RemoveParent(
         guest_);  // Its snapshot counts against the guest's limits.
+  } else if (absl::IsDeadlineExceeded(snapshot.status())) {
+    return absl::DeadlineExceededError(
+        absl::StrCat(snapshot.status().message(), "; raise timeout_ms"));
   }
   return snapshot;
 }

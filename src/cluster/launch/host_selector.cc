@@ -108,6 +108,7 @@ void HostSelector::HandleAnswer(uint64_t reservation_id, const absl::Status& sta
   if (!status.ok()) {
     refusals_[host_name] =
         absl::StrCat(absl::IsUnavailable(status) ? "unreachable: " : "", status.message());
+    is_owner_refused_ = absl::IsPermissionDenied(status);
     if (absl::IsResourceExhausted(status)) {
       full_host_names_.insert(host_name);
     } else {
@@ -321,10 +322,10 @@ HostRefusals HostSelector::ListRefusals() const {
 absl::Status HostSelector::DescribeShortage(size_t available_count) const {
   const std::string reasons = SummarizeRefusals(ListRefusals());
   const std::string message = absl::StrFormat(
-      "only %d of min_clone_count=%d hosts were available within the timeout%s; add hosts, request "
-      "fewer clones or raise timeout_ms",
+      "only %d of min_clone_count=%d hosts were available within the timeout%s%s",
       std::max(available_count, best_available_count_), options_.min_clone_count,
-      reasons.empty() ? "; other forks occupy the pool or are ahead in its queue" : reasons);
+      reasons.empty() ? "; other forks occupy the pool or are ahead in its queue" : reasons,
+      is_owner_refused_ ? "" : "; add hosts, request fewer clones or raise timeout_ms");
   return IsPoolFull() || reservations_.empty() ? absl::ResourceExhaustedError(message)
                                                : absl::DeadlineExceededError(message);
 }

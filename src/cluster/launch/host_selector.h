@@ -148,6 +148,7 @@ class HostSelector {
 
   HostRefusals refusals_;
   std::set<std::string> full_host_names_;  // Those in refusals_ that lack capacity.
+  bool is_owner_refused_ = false;          // By the last refusal.
   size_t best_available_count_ = 0;
   size_t usable_host_count_ = 0;  // In the first placement.
   bool has_yielded_ = false;      // To the forks in the queue.

@@ -14,6 +14,7 @@ absl::Status UseOptionNames(const absl::Status& error) {
                {"start more hosts or request fewer clones",
                 "add hosts, or check --clone-hosts, --cores and --memory-mib"},
                {", request fewer clones or raise timeout_ms", " or raise --fork-timeout-ms"},
+               {"raise timeout_ms", "raise --fork-timeout-ms"},
                {"raise the queue timeout", "raise --queue-timeout-seconds"},
                {" max_attempts=", " --max-attempts="},
                {"ff_fork: ", ""},
