@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from containers import Site
 from local_pool import FLOCKFORK_PATH, LocalPool
 from map_jobs import build_indexes
 
@@ -62,6 +63,12 @@ def shared_pool() -> Iterator[LocalPool]:
     """Five hosts for tests that inject no fault. It also lists the forks of earlier tests."""
     with _run_pool(5) as local_pool:
         yield local_pool
+
+
+@pytest.fixture(scope="session")
+def site(shared_pool: LocalPool) -> Iterator[Site]:
+    with tempfile.TemporaryDirectory(prefix="flockfork-site-", dir="/tmp") as directory:
+        yield Site(shared_pool, Path(directory))
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:

@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "checkpoint/confinement/confinement.h"
 #include "checkpoint/confinement/landlock.h"
 #include "checkpoint/memory/memory_layout.h"
 #include "checkpoint/memory/startup_pages.h"
@@ -62,9 +61,8 @@ absl::Status ImageCapture::OpenMappedFiles() {
 }
 
 absl::Status ImageCapture::ListFilesAndMappings(pid_t caller_tid) {
-  FF_RETURN_IF_ERROR(CheckProcessConfinement(request_.guest.pid));
-  // Namespaces belong to a thread, and the leader of a clone never changes its own.
-  if (caller_tid != request_.guest.pid) FF_RETURN_IF_ERROR(CheckProcessConfinement(caller_tid));
+  FF_RETURN_IF_ERROR(namespaces_.ListNamespaces(request_.guest.pid, caller_tid,
+                                                *descriptor_.mutable_confinement()));
   FF_RETURN_IF_ERROR(DescribeProcessAttributes(request_.guest.pid, descriptor_));
   files_.emplace(request_.guest, hello_.connection_fd, request_.detaches_descriptors, memory_files_,
                  budget_, *image_);
@@ -103,6 +101,7 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
                                  [&] { return mappings_.AdoptSnapshotFlags(*snapshot, deadline); });
   const absl::StatusOr<RangeSet> untouched_ranges =
       FindUntouchedRanges(mappings_.GetMappings(), snapshot->GetPid(), unfetched_ranges_);
+  FF_RETURN_IF_ERROR(namespaces_.CompleteDescription(descriptor_));
   FF_ASSIGN_OR_RETURN(const bool has_all_memory, flags_result.get());
   FF_RETURN_IF_ERROR(snapshot->CheckAlive(deadline));
   if (!has_all_memory) return absl::OkStatus();

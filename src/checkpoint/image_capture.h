@@ -5,6 +5,7 @@
 
 #include "checkpoint/agent/agent_protocol.h"
 #include "checkpoint/capture_request.h"
+#include "checkpoint/confinement/namespace_capture.h"
 #include "checkpoint/delta/page_origins.h"
 #include "checkpoint/files/file_capture.h"
 #include "checkpoint/frozen_image.h"
@@ -50,6 +51,7 @@ class ImageCapture {
   const bool reads_flags_;
   const RangeSet scratch_ranges_;
   MappingCapture mappings_;
+  NamespaceCapture namespaces_;
   RangeSet unfetched_ranges_;
   RangeSet inherited_file_ranges_;
   proto::Descriptor descriptor_;

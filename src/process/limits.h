@@ -8,7 +8,7 @@
 
 namespace flockfork {
 
-inline constexpr uint32_t kDescriptorFormatVersion = 4;
+inline constexpr uint32_t kDescriptorFormatVersion = 5;
 inline constexpr size_t kMaxDescriptorBytes = size_t{32} << 20;
 
 inline constexpr int kMaxThreadCount = 4096;    // Without the idle leader thread.
@@ -17,6 +17,8 @@ inline constexpr int kMaxFdCount = 4096;
 inline constexpr int kMaxFdNumber = 1 << 20;
 inline constexpr int kMaxTimerId = 65535;
 inline constexpr int kMaxPendingSignalCount = 1024;  // For each thread and for the process.
+inline constexpr int kMaxMountCount = 4096;          // In a mount namespace of the process's own.
+inline constexpr size_t kMaxSeccompBytes = size_t{4} << 20;  // Of all distinct filters.
 
 // Memory that fork(2) does not freeze, which the daemon copies during the pause.
 inline constexpr uint64_t kMaxCopiedBytes = uint64_t{16} << 30;

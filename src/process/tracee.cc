@@ -40,7 +40,8 @@ void BackOff(Duration elapsed) {
 
 absl::StatusOr<Tracee> Tracee::Seize(pid_t tid, int options) {
   Tracee tracee(tid);
-  FF_RETURN_IF_ERROR(tracee.SendRequest(PTRACE_SEIZE, options | PTRACE_O_TRACESYSGOOD));
+  tracee.options_ = options | PTRACE_O_TRACESYSGOOD;
+  FF_RETURN_IF_ERROR(tracee.SendRequest(PTRACE_SEIZE, tracee.options_));
   return tracee;
 }
 
@@ -62,6 +63,9 @@ absl::Status Tracee::ContinueToSyscall(int signal_number) const {
   return SendRequest(PTRACE_SYSCALL, signal_number);
 }
 absl::Status Tracee::Detach() const { return SendRequest(PTRACE_DETACH); }
+absl::Status Tracee::SuspendSeccomp() const {
+  return SendRequest(PTRACE_SETOPTIONS, options_ | PTRACE_O_SUSPEND_SECCOMP);
+}
 
 absl::StatusOr<int> Tracee::WaitForStop(TimePoint deadline) const {
   const TimePoint start = Clock::now();
@@ -138,8 +142,11 @@ absl::StatusOr<int64_t> Tracee::ExecuteSyscall(const Syscall& call, TimePoint de
     return absl::InvalidArgumentError(
         absl::StrFormat("thread %d did not enter system call %d", tid_, call.number));
   }
+  // A daemon that cannot suspend filters cannot read them either, and refuses a guest that has one.
+  const bool is_suspended = SuspendSeccomp().ok();
   FF_RETURN_IF_ERROR(ContinueToSyscall());
   FF_RETURN_IF_ERROR(WaitForSyscallStop(deadline));
+  if (is_suspended) FF_RETURN_IF_ERROR(SendRequest(PTRACE_SETOPTIONS, options_));
   FF_ASSIGN_OR_RETURN(const user_regs_struct registers, GetRegisters());
   return static_cast<int64_t>(registers.rax);
 }

@@ -40,6 +40,9 @@ class Tracee {
   absl::Status Continue(int signal_number = 0) const;
   absl::Status ContinueToSyscall(int signal_number = 0) const;
   absl::Status Detach() const;
+  // Exempts the stopped thread, and the threads that it creates, from their seccomp filters until
+  // they are detached. Fails if the calling thread has a filter.
+  absl::Status SuspendSeccomp() const;
 
   // Returns the wait(2) status of the next stop. NotFound: the thread has exited.
   absl::StatusOr<int> WaitForStop(TimePoint deadline) const;
@@ -56,7 +59,7 @@ class Tracee {
   // Sets `registers`, which have the address of a `syscall` instruction in rip, and the arguments.
   absl::Status PrepareSyscall(user_regs_struct registers, const Syscall& call) const;
   // Runs the prepared `call` to its exit stop. The thread must have all signals blocked. Returns
-  // the result, a negative errno value on failure.
+  // the result, a negative errno value on failure, which no seccomp filter of the guest can forge.
   absl::StatusOr<int64_t> ExecuteSyscall(const Syscall& call, TimePoint deadline) const;
   // Both steps.
   absl::StatusOr<int64_t> InjectSyscall(const user_regs_struct& registers, const Syscall& call,
@@ -81,6 +84,7 @@ class Tracee {
   absl::Status SendRequest(int request, uint64_t data = 0) const;
 
   pid_t tid_;
+  int options_ = 0;
 };
 
 }  // namespace flockfork

@@ -24,6 +24,8 @@ namespace {
 using init_protocol::kSocketFd;
 using init_protocol::Step;
 
+constexpr uint64_t kChildSignal = uint64_t{1} << (SIGCHLD - 1);
+
 void SendReport(Step step, int64_t result) {
   static rusage usage;
   InvokeSyscall(SYS_getrusage, RUSAGE_CHILDREN, &usage);
@@ -39,6 +41,11 @@ int64_t RequireSuccess(Step step, int64_t result) {
   ExitProcess(1);
 }
 
+void MountProcfs() {
+  RequireSuccess(Step::kProcMount, InvokeSyscall(SYS_mount, "proc", "/proc", "proc",
+                                                 MS_NOSUID | MS_NODEV | MS_NOEXEC, 0));
+}
+
 void CreateNamespaces() {
   InvokeSyscall(SYS_close_range, kSocketFd + 1, ~0U, 0);
   InvokeSyscall(SYS_setsid);
@@ -46,8 +53,7 @@ void CreateNamespaces() {
   InvokeSyscall(SYS_prctl, PR_SET_NAME, "ff-init");
   InvokeSyscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, 0);  // Leaves the daemon's keyring.
   RequireSuccess(Step::kPrivateMounts, InvokeSyscall(SYS_mount, 0, "/", 0, MS_REC | MS_SLAVE, 0));
-  RequireSuccess(Step::kProcMount, InvokeSyscall(SYS_mount, "proc", "/proc", "proc",
-                                                 MS_NOSUID | MS_NODEV | MS_NOEXEC, 0));
+  MountProcfs();
   // Only children enter the new time namespace, and its offsets can be set until the first does.
   RequireSuccess(Step::kTimeNamespace, InvokeSyscall(SYS_unshare, CLONE_NEWTIME));
   SendReport(Step::kTimeNamespace, 0);
@@ -67,50 +73,74 @@ void SetLastPid(int32_t pid) {
 }
 
 // Returns the attached descriptor, or -1.
-int ReceiveGuestPid(int32_t& pid) {
+int ReceiveGuestRequest(init_protocol::GuestRequest& request) {
   static struct {
     char header[sizeof(cmsghdr)];
     int fd;
   } control;
   static msghdr message;
   static iovec payload;
-  payload = {&pid, sizeof pid};
+  payload = {&request, sizeof request};
   message.msg_iov = &payload;
   message.msg_iovlen = 1;
   message.msg_control = &control;
   message.msg_controllen = sizeof control;
-  if (InvokeSyscall(SYS_recvmsg, kSocketFd, &message, MSG_WAITALL) != sizeof pid ||
+  if (InvokeSyscall(SYS_recvmsg, kSocketFd, &message, MSG_WAITALL) != sizeof request ||
       (message.msg_flags & MSG_CTRUNC) != 0) {
     ExitProcess(0);
   }
   return message.msg_controllen == 0 ? -1 : control.fd;
 }
 
+// Makes the next child start in a further PID namespace, which belongs to a new user namespace.
+// Only a process with one thread can enter a user namespace, and it can then choose the IDs of its
+// threads only in a PID namespace that belongs to it.
+void NestPidNamespace() {
+  // The guest can have every capability in that user namespace. To access a process that is not
+  // dumpable, it would need them in the namespace in which the program was executed.
+  InvokeSyscall(SYS_prctl, PR_SET_DUMPABLE, 0);
+  static int pidfd;
+  if (RequireSuccess(Step::kUserNamespace,
+                     InvokeSyscall(SYS_clone, CLONE_NEWUSER | CLONE_NEWPID | CLONE_PIDFD | SIGCHLD,
+                                   0, &pidfd)) == 0) {
+    InvokeSyscall(SYS_close_range, 0, ~0U, 0);
+    while (true) {
+      if (InvokeSyscall(SYS_wait4, -1, 0, __WALL) < 0) {
+        InvokeSyscall(SYS_rt_sigtimedwait, &kChildSignal, 0, 0, sizeof kChildSignal);
+      }
+    }
+  }
+  RequireSuccess(Step::kUserNamespace, InvokeSyscall(SYS_setns, pidfd, CLONE_NEWPID));
+  InvokeSyscall(SYS_close, pidfd);
+}
+
 // Init stays in the daemon's cgroup, so the guest's load cannot delay the end of the namespace.
 int32_t CreateGuestProcess() {
-  static int32_t pid;
+  static init_protocol::GuestRequest request;
   static clone_args arguments;
-  if (const int cgroup_fd = ReceiveGuestPid(pid); cgroup_fd >= 0) {
+  if (const int cgroup_fd = ReceiveGuestRequest(request); cgroup_fd >= 0) {
     arguments.flags = CLONE_INTO_CGROUP;
     arguments.cgroup = cgroup_fd;
   }
-  SetLastPid(pid);
+  if (request.has_user_namespace != 0) NestPidNamespace();
   arguments.exit_signal = SIGCHLD;
-  arguments.set_tid = reinterpret_cast<uint64_t>(&pid);
+  arguments.set_tid = reinterpret_cast<uint64_t>(&request.pid);
   arguments.set_tid_size = 1;
   const int64_t child_pid =
       RequireSuccess(Step::kGuestProcess, InvokeSyscall(SYS_clone3, &arguments, sizeof arguments));
   if (arguments.cgroup != 0) InvokeSyscall(SYS_close, arguments.cgroup);
-  if (child_pid != 0) return pid;
+  if (child_pid != 0) return static_cast<int32_t>(child_pid);
+  if (request.has_user_namespace != 0) MountProcfs();
+  SetLastPid(request.pid);
   SendReport(Step::kGuestProcess, reinterpret_cast<int64_t>(syscall_instruction));
   while (true) InvokeSyscall(SYS_pause);
 }
 
 // Reaps the namespace's orphans until the daemon closes the socket, which ends the namespace.
 void ReapChildren(int32_t guest_pid) {
-  const uint64_t signals = uint64_t{1} << (SIGCHLD - 1);
   const auto signal_fd = static_cast<int>(RequireSuccess(
-      Step::kGuestExit, InvokeSyscall(SYS_signalfd4, -1, &signals, sizeof signals, SFD_NONBLOCK)));
+      Step::kGuestExit,
+      InvokeSyscall(SYS_signalfd4, -1, &kChildSignal, sizeof kChildSignal, SFD_NONBLOCK)));
   pollfd entries[2] = {{kSocketFd, POLLRDHUP, 0}, {signal_fd, POLLIN, 0}};
   while (entries[0].revents == 0) {
     static signalfd_siginfo signal;

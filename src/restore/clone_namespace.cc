@@ -25,10 +25,13 @@ using init_protocol::Report;
 
 constexpr Duration kInitTimeout = 30s;
 
-constexpr const char* kStepNames[] = {
-    "making the clone's mounts private", "mounting /proc for the clone",
-    "creating a time namespace",         "writing kernel.ns_last_pid",
-    "creating the clone's process",      "waiting for the guest"};
+constexpr const char* kStepNames[] = {"making the clone's mounts private",
+                                      "mounting /proc for the clone",
+                                      "creating a time namespace",
+                                      "creating a user namespace (check user.max_user_namespaces)",
+                                      "writing kernel.ns_last_pid",
+                                      "creating the clone's process",
+                                      "waiting for the guest"};
 
 absl::Status CheckReport(const Report& report) {
   if (report.result >= 0) return absl::OkStatus();
@@ -137,8 +140,9 @@ absl::StatusOr<CloneNamespace::EmptyProcess> CloneNamespace::CreateGuestProcess(
   // The guest must not inherit the daemon's protection from the out-of-memory killer. Lowering the
   // value may be forbidden, which is harmless.
   WriteTextFile(absl::StrCat("/proc/", init_pid_, "/oom_score_adj"), "0").IgnoreError();
-  const int32_t inner_pid = descriptor.threads(0).tid();
-  FF_RETURN_IF_ERROR(SendToProcess(socket_.Get(), &inner_pid, sizeof inner_pid, cgroup_fd));
+  const init_protocol::GuestRequest request{descriptor.threads(0).tid(),
+                                            descriptor.confinement().has_user_namespace() ? 1 : 0};
+  FF_RETURN_IF_ERROR(SendToProcess(socket_.Get(), &request, sizeof request, cgroup_fd));
   Report report{};
   FF_ASSIGN_OR_RETURN(const pid_t pid,
                       ReceiveFromProcess(socket_.Get(), &report, sizeof report, deadline));

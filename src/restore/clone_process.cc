@@ -11,6 +11,7 @@
 #include "process/platform.h"
 #include "process/process_socket.h"
 #include "restore/clone_namespace.h"
+#include "restore/confinement_restore.h"
 #include "restore/credential_restore.h"
 #include "restore/descriptor_validation.h"
 #include "restore/file_restore.h"
@@ -85,11 +86,14 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   EnableKernelFeatures(descriptor, restorer.GetProgram());
   FF_ASSIGN_OR_RETURN(FdTable fd_table, FdTable::Create(restorer, clone_namespace->GetSocket(),
                                                         guest_pidfd.Get(), descriptor));
+  ConfinementRestorer confinement(descriptor, restorer, fd_table);
+  FF_RETURN_IF_ERROR(confinement.PrepareNamespaces(pid, request.socket_path));
   FF_ASSIGN_OR_RETURN(CloneUserfaultfds userfaultfds,
                       RestoreMemory(descriptor, request.image_mapping, restorer, fd_table));
   FF_RETURN_IF_ERROR(
       request.attach_pager(std::move(userfaultfds), pid, clone_namespace->GetInitPidfd()));
 
+  FF_RETURN_IF_ERROR(confinement.EnterConfinement(request.deadline));
   CreateThreads(descriptor, restorer);
   AssumeIdentity(descriptor.threads(0).credentials(), restorer, restorer.GetProgram());
   FF_RETURN_IF_ERROR(RestoreDescriptors(request, restorer, fd_table));

@@ -31,6 +31,8 @@ struct RestoreRequest {
   std::shared_ptr<PageSource> served_files;
   // If set, receives the error of a failed read, on another thread and before the kill.
   std::function<void(absl::Status)> on_read_failure;
+  // The daemon's guest socket, which a clone with mounts of its own gets at the same path.
+  std::string socket_path;
   ImageMapping image_mapping;  // By default, all memory is anonymous.
   // Replaces a standard input that stays with the parent: a pipe, socket or terminal. By default,
   // reads of that fail. Not owned.

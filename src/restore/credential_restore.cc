@@ -8,16 +8,20 @@
 namespace flockfork {
 namespace {
 
-// The daemon runs as root, so after its exec the init process has every capability of this set.
-uint64_t GetAvailableCapabilities() {
-  static const uint64_t capabilities = [] {
-    uint64_t bounding_set = 0;
-    for (int capability = 0; capability < 64; ++capability) {
-      if (prctl(PR_CAPBSET_READ, capability) == 1) bounding_set |= uint64_t{1} << capability;
-    }
-    return bounding_set;
-  }();
+// PR_CAPBSET_READ returns 1 for the bounding set, and 0 for the kernel's other capabilities.
+uint64_t ListCapabilities(int min_result) {
+  uint64_t capabilities = 0;
+  for (int capability = 0; capability < 64; ++capability) {
+    if (prctl(PR_CAPBSET_READ, capability) >= min_result) capabilities |= uint64_t{1} << capability;
+  }
   return capabilities;
+}
+
+// The daemon runs as root, so after its exec the init process has its whole bounding set.
+uint64_t GetAvailableCapabilities(const Restorer& restorer) {
+  static const uint64_t kBoundingSet = ListCapabilities(1);
+  static const uint64_t kFullSet = ListCapabilities(0);
+  return restorer.HasUserNamespace() ? kFullSet : kBoundingSet;
 }
 
 void SetCapabilities(uint64_t effective, uint64_t permitted, uint64_t inheritable,
@@ -26,7 +30,7 @@ void SetCapabilities(uint64_t effective, uint64_t permitted, uint64_t inheritabl
   std::array<__user_cap_data_struct, 2> words{};
   for (int shift = 0; __user_cap_data_struct & word : words) {
     const auto select = [&](uint64_t set) {
-      return static_cast<uint32_t>((set & GetAvailableCapabilities()) >> shift);
+      return static_cast<uint32_t>((set & GetAvailableCapabilities(restorer)) >> shift);
     };
     word = {select(effective), select(permitted), select(inheritable)};
     shift += 32;
@@ -36,8 +40,7 @@ void SetCapabilities(uint64_t effective, uint64_t permitted, uint64_t inheritabl
 
 }  // namespace
 
-void AssumeIdentity(const proto::Credentials& credentials, Restorer& restorer,
-                    SyscallProgram& program) {
+void SetIds(const proto::Credentials& credentials, Restorer& restorer, SyscallProgram& program) {
   const auto& groups = credentials.supplementary_groups();
   const auto& gids = credentials.group_ids();
   const auto& uids = credentials.user_ids();
@@ -49,6 +52,11 @@ void AssumeIdentity(const proto::Credentials& credentials, Restorer& restorer,
   program.AddCall("setfsgid", SYS_setfsgid, gids[3]);
   program.AddCall("setresuid", SYS_setresuid, uids[0], uids[1], uids[2]);
   program.AddCall("setfsuid", SYS_setfsuid, uids[3]);
+}
+
+void AssumeIdentity(const proto::Credentials& credentials, Restorer& restorer,
+                    SyscallProgram& program) {
+  if (!restorer.HasUserNamespace()) SetIds(credentials, restorer, program);
   SetCapabilities(credentials.effective_capabilities(), UINT64_MAX,
                   credentials.inheritable_capabilities(), restorer, program);
 }
@@ -63,8 +71,9 @@ void DropPrivileges(const proto::Credentials& credentials, Restorer& restorer,
                     SyscallProgram& program) {
   RaiseCapabilities(credentials, restorer, program);
   program.AddCall("PR_CAP_AMBIENT", SYS_prctl, PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL);
-  const uint64_t raised = credentials.ambient_capabilities() & GetAvailableCapabilities();
-  const uint64_t dropped = GetAvailableCapabilities() & ~credentials.bounding_capabilities();
+  const uint64_t raised = credentials.ambient_capabilities() & GetAvailableCapabilities(restorer);
+  const uint64_t dropped =
+      GetAvailableCapabilities(restorer) & ~credentials.bounding_capabilities();
   for (int capability = 0; capability < 64; ++capability) {
     if ((raised >> capability & 1) != 0) {
       program.AddCall("PR_CAP_AMBIENT", SYS_prctl, PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE,

@@ -6,8 +6,11 @@
 
 namespace flockfork {
 
+// Sets the IDs, which are those of the daemon's user namespace, and keeps all capabilities.
+void SetIds(const proto::Credentials& credentials, Restorer& restorer, SyscallProgram& program);
+
 // Sets the IDs and effective capabilities, so that the thread can open only what the guest can.
-// It keeps the daemon's permitted capabilities.
+// It keeps its permitted capabilities. In a user namespace, it has the IDs already.
 void AssumeIdentity(const proto::Credentials& credentials, Restorer& restorer,
                     SyscallProgram& program);
 

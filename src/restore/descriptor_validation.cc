@@ -1,6 +1,7 @@
 #include "restore/descriptor_validation.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <linux/filter.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -13,6 +14,7 @@
 #include "base/status.h"
 #include "process/kernel_signals.h"
 #include "process/limits.h"
+#include "process/mounts.h"
 #include "process/range_set.h"
 #include "process/xsave_area.h"
 
@@ -205,6 +207,35 @@ absl::Status ValidateFiles(const proto::Descriptor& descriptor, const RangeSet& 
   return absl::OkStatus();
 }
 
+absl::Status ValidateMount(const proto::Mount& mount) {
+  FF_REQUIRE(IsPath(mount.mount_point()) && mount.mount_point().starts_with('/'));
+  FF_REQUIRE(IsPath(mount.host_path()));
+  FF_REQUIRE(((mount.attributes() | mount.recursive_attributes()) & ~kMountRestrictions) == 0);
+  const std::string& type = mount.file_system_type();
+  FF_REQUIRE(type.empty() || type == "tmpfs" || type == "proc" || type == "devpts");
+  FF_REQUIRE(mount.files().empty() == (type != "tmpfs"));
+  return absl::OkStatus();
+}
+
+absl::Status ValidateConfinement(const proto::Descriptor& descriptor) {
+  constexpr uint32_t kNamespaceFlags = CLONE_NEWNET | CLONE_NEWIPC | CLONE_NEWUTS | CLONE_NEWCGROUP;
+  const proto::Confinement& confinement = descriptor.confinement();
+  FF_REQUIRE((confinement.namespace_flags() & ~kNamespaceFlags) == 0);
+  const auto& mounts = confinement.mounts();
+  FF_REQUIRE(mounts.size() <= kMaxMountCount);
+  FF_REQUIRE(mounts.empty() || (mounts[0].mount_point() == "/" && !mounts[0].is_optional()));
+  for (const proto::Mount& mount : mounts) FF_RETURN_IF_ERROR(ValidateMount(mount));
+  for (const std::string& filter : confinement.seccomp_filters()) {
+    FF_REQUIRE(filter.size() <= BPF_MAXINSNS * sizeof(sock_filter));
+  }
+  for (const proto::Thread& thread : descriptor.threads()) {
+    for (const uint32_t index : thread.seccomp_filter_indexes()) {
+      FF_REQUIRE(std::cmp_less(index, confinement.seccomp_filters_size()));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ValidateProcessState(const proto::Descriptor& descriptor) {
   for (const proto::SignalAction& action : descriptor.signal_actions()) {
     FF_REQUIRE(action.signal_number() <= kSignalCount);
@@ -237,6 +268,7 @@ absl::Status ValidateDescriptor(const proto::Descriptor& descriptor) {
   FF_RETURN_IF_ERROR(ValidateMappings(descriptor));
   FF_RETURN_IF_ERROR(ValidateThreads(descriptor));
   FF_RETURN_IF_ERROR(ValidateFiles(descriptor, file_pages));
+  FF_RETURN_IF_ERROR(ValidateConfinement(descriptor));
   return ValidateProcessState(descriptor);
 }
 

@@ -85,6 +85,13 @@ absl::StatusOr<int> FdTable::SendFile(int fd) {
   return AllocateNumber();
 }
 
+absl::Status FdTable::AddCallOnFile(const char* name, int64_t syscall_number, int fd) {
+  FF_ASSIGN_OR_RETURN(const int number, SendFile(fd));
+  restorer_.GetProgram().AddCall(name, syscall_number, number);
+  CloseNumber(number);
+  return absl::OkStatus();
+}
+
 absl::Status FdTable::InstallFile(int fd, const proto::OpenFile& description) {
   FF_ASSIGN_OR_RETURN(const int received_number, SendFile(fd));
   SyscallProgram& program = restorer_.GetProgram();

@@ -28,6 +28,8 @@ class FdTable {
   absl::StatusOr<int> SendFile(int fd);
   // The same, with the numbers of `description`.
   absl::Status InstallFile(int fd, const proto::OpenFile& description);
+  // Adds a system call whose only argument is a temporary descriptor for `fd`.
+  absl::Status AddCallOnFile(const char* name, int64_t syscall_number, int fd);
 
   void CloseSocket() { CloseNumber(remote_socket_fd_); }
 

@@ -10,6 +10,8 @@
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 
+#include <algorithm>
+
 #include "process/file_identity.h"
 #include "process/kernel_time.h"
 #include "process/process_socket.h"
@@ -72,6 +74,14 @@ absl::StatusOr<UniqueFd> CreateTimer(const OpenFile::Timer& timer) {
 absl::StatusOr<UniqueFd> CreateSignalFd(uint64_t mask) {
   return CheckCreated(static_cast<int>(syscall(SYS_signalfd4, -1, &mask, sizeof mask, SFD_CLOEXEC)),
                       "signalfd");
+}
+
+// A guest can have inherited a stateless device from outside a container that has no /dev.
+absl::StatusOr<UniqueFd> OpenHostPath(const std::string& path, int flags, FdTable& fd_table) {
+  constexpr const char* kDevicePaths[] = {"/dev/null", "/dev/zero", "/dev/full", "/dev/random",
+                                          "/dev/urandom"};
+  if (std::ranges::count(kDevicePaths, path) == 0) return fd_table.OpenFile(path, flags);
+  return CheckCreated(open(path.c_str(), flags | O_CLOEXEC), "opening a device");
 }
 
 absl::Status RestoreFlagsAndOffset(int fd, const OpenFile& description) {
@@ -191,7 +201,7 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateFile(int file_index) {
       return host_files_.open_served_file(file_index);
     }
     case OpenFile::kHostPath:
-      return fd_table_.OpenFile(file.host_path(), open_flags);
+      return OpenHostPath(file.host_path(), open_flags, fd_table_);
     case OpenFile::kMemoryFileIndex:
       return CheckCreated(
           ReopenFile(memory_files_[file.memory_file_index()].Get(), open_flags & O_ACCMODE)

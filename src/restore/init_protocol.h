@@ -2,7 +2,7 @@
 // descriptor 0. Both come from one build, so there is no version.
 //
 //   1. Init sets up the namespaces and sends a Report.
-//   2. The daemon sends the guest's PID as int32_t, and attaches the directory of the guest's
+//   2. The daemon sends a GuestRequest, and attaches the directory of the guest's
 //      cgroup if it has one.
 //   3. Init creates that process, which sends a Report with the address of a `syscall` instruction
 //      and waits to be traced. On failure init sends the Report.
@@ -19,9 +19,15 @@ enum class Step : int64_t {
   kPrivateMounts,
   kProcMount,
   kTimeNamespace,
+  kUserNamespace,
   kLastPid,
   kGuestProcess,
   kGuestExit
+};
+
+struct GuestRequest {
+  int32_t pid;
+  int32_t has_user_namespace;
 };
 
 struct Report {

@@ -13,6 +13,7 @@
 
 #include "process/kernel_signals.h"
 #include "process/kernel_time.h"
+#include "process/mounts.h"
 #include "process/xsave_area.h"
 #include "restore/credential_restore.h"
 #include "restore/file_restore.h"
@@ -23,13 +24,16 @@ namespace {
 
 constexpr int kPrctlSetMdwe = 65;  // PR_SET_MDWE, from Linux 6.3 on.
 
-// Every relative path fails there with ENOENT, so no output goes to an unexpected directory.
+// Every relative path fails there with ENOENT, so no output goes to an unexpected directory. It is
+// on a mount of its own, so that ".." leads to no file of the host.
 absl::StatusOr<UniqueFd> CreateDeletedDirectory() {
-  char path[] = "/tmp/flockfork-XXXXXX";
-  if (mkdtemp(path) == nullptr) return MakeErrnoError("creating a directory in /tmp failed");
-  UniqueFd directory(open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  rmdir(path);
-  if (fchmod(directory.Get(), 0555) != 0) return MakeErrnoError("opening %s failed", path);
+  constexpr char kName[] = "flockfork";
+  FF_ASSIGN_OR_RETURN(const UniqueFd root, CreateDetachedMount("tmpfs", {"mode=0555"}));
+  mkdirat(root.Get(), kName, 0);
+  UniqueFd directory(openat(root.Get(), kName, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (fchmod(directory.Get(), 0555) != 0 || unlinkat(root.Get(), kName, AT_REMOVEDIR) != 0) {
+    return MakeErrnoError("creating a deleted working directory failed");
+  }
   return directory;
 }
 
@@ -39,10 +43,7 @@ absl::Status RestoreWorkingDirectory(const std::string& path, Restorer& restorer
   FF_ASSIGN_OR_RETURN(const int64_t result, restorer.Run());
   if (result == 0) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const UniqueFd directory, CreateDeletedDirectory());
-  FF_ASSIGN_OR_RETURN(const int number, fd_table.SendFile(directory.Get()));
-  restorer.GetProgram().AddCall("fchdir", SYS_fchdir, number);
-  fd_table.CloseNumber(number);
-  return absl::OkStatus();
+  return fd_table.AddCallOnFile("fchdir", SYS_fchdir, directory.Get());
 }
 
 prctl_mm_map DescribeBoundaries(const proto::AddressSpace& space, Restorer& restorer) {

@@ -82,6 +82,10 @@ class Restorer {
   // Runs programs[i] in GetThreads()[i], in parallel.
   absl::Status RunInThreads(const std::vector<SyscallProgram>& programs);
 
+  // Whether the calls so far move the clone into a user namespace.
+  bool HasUserNamespace() const { return has_user_namespace_; }
+  void SetHasUserNamespace() { has_user_namespace_ = true; }
+
   // Unmaps the region. All threads stay stopped, and need new registers.
   absl::Status Uninstall();
 
@@ -105,6 +109,7 @@ class Restorer {
   uint64_t written_bytes_ = 0;
   std::string unwritten_data_;
   SyscallProgram program_;
+  bool has_user_namespace_ = false;
 };
 
 }  // namespace flockfork

@@ -6,7 +6,6 @@
 #include <fuse_lowlevel.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/mount.h>
 
 #include <algorithm>
 #include <future>
@@ -16,6 +15,7 @@
 #include "base/condition_variable.h"
 #include "base/procfs.h"
 #include "process/kernel_time.h"
+#include "process/mounts.h"
 
 namespace flockfork {
 namespace {
@@ -63,20 +63,10 @@ bool IsolateDescriptors(std::array<int, 2> kept_fds) {
 }
 
 absl::StatusOr<UniqueFd> CreateMount(int device_fd) {
-  const UniqueFd context(fsopen("fuse", FSOPEN_CLOEXEC));
-  const auto set_option = [&](const char* key, const std::string& value) {
-    return fsconfig(context.Get(), FSCONFIG_SET_STRING, key, value.c_str(), 0) == 0;
-  };
-  if (context.IsValid() && set_option("fd", absl::StrCat(device_fd)) &&
-      set_option("rootmode", "40000") && set_option("user_id", "0") &&
-      set_option("group_id", "0") &&
-      fsconfig(context.Get(), FSCONFIG_SET_FLAG, "allow_other", nullptr, 0) == 0 &&
-      fsconfig(context.Get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0) {
-    UniqueFd mount(fsmount(context.Get(), FSMOUNT_CLOEXEC,
-                           MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV));
-    if (mount.IsValid()) return mount;
-  }
-  return MakeErrnoError("mounting a FUSE file system failed");
+  return CreateDetachedMount(
+      "fuse",
+      {absl::StrCat("fd=", device_fd), "rootmode=40000", "user_id=0", "group_id=0", "allow_other"},
+      MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "process/xsave_area.h"
+#include "restore/confinement_restore.h"
 #include "restore/credential_restore.h"
 
 namespace flockfork {
@@ -67,6 +68,7 @@ void CreateThreads(const proto::Descriptor& descriptor, Restorer& restorer) {
 absl::Status RestoreThreadState(const proto::Descriptor& descriptor, Restorer& restorer) {
   FF_RETURN_IF_ERROR(restorer.Run().status());
   std::vector<SyscallProgram> programs(descriptor.threads_size());
+  AddThreadFilters(descriptor, restorer, programs);
   for (int index = 0; index < descriptor.threads_size(); ++index) {
     const proto::Thread& thread = descriptor.threads(index);
     if (index > 0) AssumeIdentity(thread.credentials(), restorer, programs[index]);

@@ -10,7 +10,7 @@
 /* Above the size that the capture copies, and that the standby holds of a served file. */
 enum { kSize = 300 * kMebibyte, kOffset = kSize - kPageSize };
 
-/* The mount is invisible to clones, so they cannot reopen the file. */
+/* Another mount covers the working directory, so clones cannot reopen the file. */
 static void enter_file_system(const char* type) {
   EXPECT(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0);
   const char* directories[] = {"root", "lower", "upper", "work"};
@@ -22,7 +22,7 @@ static void enter_file_system(const char* type) {
   } else {
     EXPECT(mount(type, "root", type, 0, options) == 0);
   }
-  EXPECT(chdir("root") == 0);
+  EXPECT(chdir("root") == 0 && mount("tmpfs", "../root", "tmpfs", 0, NULL) == 0);
 }
 
 static volatile char* map_for_writing(void) {

@@ -1,6 +1,7 @@
 /* A clone has a new process ID. Its main thread keeps its own ID and its mutexes, and the idle
  * leader thread neither keeps a privilege nor outlives the program's threads. */
 #include <dirent.h>
+#include <net/if.h>
 
 #include "state.h"
 
@@ -60,12 +61,17 @@ static void verify_user_change_in_nested_fork(bool is_clone) {
   verify_user_change(is_clone);
 }
 
-static void verify_confinement_is_refused(bool is_clone) {
+static void verify_network_is_absent(bool is_clone) {
+  (void)is_clone;
+  EXPECT(if_nametoindex("eth0") == 0);
+}
+
+/* The leader thread stays in the host's namespace. */
+static void fork_from_network_namespace(bool is_clone) {
   if (!is_clone) return;
+  EXPECT(if_nametoindex("eth0") != 0);
   EXPECT(unshare(CLONE_NEWNET) == 0 && setuid(kUser) == 0);
-  ff_cluster* cluster = NULL;
-  EXPECT(ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 60000}, &cluster) == -ENOTSUP);
-  EXPECT(strstr(ff_get_last_error(), "network namespace") != NULL);
+  fork_and_verify(verify_network_is_absent);
 }
 
 static void* outlive_main_thread(void* argument) {
@@ -96,6 +102,6 @@ int main(void) {
   EXPECT(pthread_rwlock_wrlock(&rwlock) == 0);
   fork_and_verify(verify_identity);
   fork_and_verify(verify_user_change_in_nested_fork);
-  fork_and_verify(verify_confinement_is_refused);
+  fork_and_verify(fork_from_network_namespace);
   fork_and_verify(exit_all_threads);
 }

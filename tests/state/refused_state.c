@@ -1,8 +1,6 @@
 /* Creates the state that the first argument names, expects -ENOTSUP, and prints the message. The
  * second argument, "clone" or "descendant", moves that into a clone or its fork(2) child. */
-#include <linux/filter.h>
 #include <linux/landlock.h>
-#include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <netinet/in.h>
 #include <sys/epoll.h>
@@ -14,7 +12,7 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
-#include "state.h"
+#include "seccomp_filter.h"
 
 static atomic_int waiting_tid;
 
@@ -120,10 +118,7 @@ static void start_many_threads(void) {
   for (int index = 0; index < 4096; ++index) start_thread(wait_forever, NULL);
 }
 
-static void install_seccomp_filter(void) {
-  struct sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
-  EXPECT(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow}) == 0);
-}
+static void install_notifying_filter(void) { install_filter(SYS_uname, SECCOMP_RET_USER_NOTIF, 0); }
 
 static void enter_landlock_domain(void) {
   const uint64_t handled_rights = LANDLOCK_ACCESS_FS_WRITE_FILE;
@@ -134,6 +129,11 @@ static void enter_landlock_domain(void) {
 static void enter_landlock_domain_with_no_new_privs(void) {
   EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
   enter_landlock_domain();
+}
+
+static void enter_landlock_domain_and_filter_its_calls(void) {
+  enter_landlock_domain();
+  install_filter(SYS_landlock_create_ruleset, SECCOMP_RET_ERRNO | ENOSYS, 0);
 }
 
 static void* wait_in_landlock_domain(void* has_no_new_privs) {
@@ -158,34 +158,13 @@ static void start_landlock_thread_as_other_user(void) {
   start_landlock_thread();
 }
 
-static void enter_mount_namespace(void) {
+/* The daemon's socket is visible in the new root directory, which is not a mount point. */
+static void change_root(void) {
   EXPECT(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0);
+  EXPECT(mknod("socket", S_IFREG, 0) == 0);
+  EXPECT(mount(getenv("FLOCKFORK_SOCKET"), "socket", NULL, MS_BIND, NULL) == 0);
+  EXPECT(chroot(".") == 0 && setenv("FLOCKFORK_SOCKET", "/socket", 1) == 0);
 }
-
-static void hide_directory(void) {
-  enter_mount_namespace();
-  EXPECT(mkdir("hidden", 0755) == 0 && mount("tmpfs", "hidden", "tmpfs", 0, NULL) == 0);
-  EXPECT(setuid(54321) == 0);
-}
-
-static void make_mount_read_only(void) {
-  enter_mount_namespace();
-  EXPECT(mount(NULL, "/dev", NULL, MS_REMOUNT | MS_BIND | MS_RDONLY, NULL) == 0);
-  EXPECT(setuid(54321) == 0);
-}
-
-static void remove_mount(void) {
-  enter_mount_namespace();
-  EXPECT(umount2("/sys", MNT_DETACH) == 0 && setuid(54321) == 0);
-}
-
-static void enter_ipc_namespace(void) { EXPECT(unshare(CLONE_NEWIPC) == 0 && setuid(54321) == 0); }
-
-static void enter_network_namespace(void) {
-  EXPECT(unshare(CLONE_NEWNET) == 0 && setuid(54321) == 0);
-}
-
-static void enter_user_namespace(void) { EXPECT(unshare(CLONE_NEWUSER) == 0); }
 
 static void keep_saved_user_id(void) { EXPECT(setresuid(54321, 54321, 0) == 0); }
 
@@ -209,18 +188,14 @@ static const struct {
     {"many_descriptors", open_many_descriptors},
     {"many_mappings", create_many_mappings},
     {"many_threads", start_many_threads},
-    {"seccomp", install_seccomp_filter},
+    {"seccomp_supervisor", install_notifying_filter},
     {"landlock", enter_landlock_domain_with_no_new_privs},
     {"privileged_landlock", enter_landlock_domain},
+    {"filtered_landlock", enter_landlock_domain_and_filter_its_calls},
     {"landlock_thread", start_landlock_thread},
     {"privileged_landlock_thread", start_privileged_landlock_thread},
     {"landlock_thread_not_dumpable", start_landlock_thread_as_other_user},
-    {"hidden_directory", hide_directory},
-    {"read_only_mount", make_mount_read_only},
-    {"removed_mount", remove_mount},
-    {"ipc_namespace", enter_ipc_namespace},
-    {"network_namespace", enter_network_namespace},
-    {"user_namespace", enter_user_namespace},
+    {"chroot", change_root},
     {"saved_user_id", keep_saved_user_id},
 };
 

@@ -4,40 +4,18 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fcntl.h>
-#include <linux/capability.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "base/procfs.h"
-#include "checkpoint/confinement/mount_table.h"
 #include "checkpoint/files/source_file.h"
 #include "checkpoint/refusal.h"
 
 namespace flockfork {
 namespace {
 
-// Whether a link in /proc, such as a namespace, leads to the same file for both processes.
-bool IsShared(pid_t pid, pid_t other_pid, absl::string_view link_name) {
-  std::error_code error;
-  return std::filesystem::equivalent(absl::StrCat("/proc/", pid, "/", link_name),
-                                     absl::StrCat("/proc/", other_pid, "/", link_name), error);
-}
-
 // The file is unreadable if no security module labels processes.
 std::string ReadSecurityLabel(pid_t tid) { return ReadProcFile(tid, "attr/current").value_or(""); }
-
-absl::Status CheckMounts(pid_t pid) {
-  FF_ASSIGN_OR_RETURN(const std::string guest_text, ReadProcFile(pid, "mountinfo"));
-  FF_ASSIGN_OR_RETURN(const std::string daemon_text, ReadProcFile(getpid(), "mountinfo"));
-  const MountTable machine(ReadProcFile(1, "mountinfo").value_or(daemon_text));
-  const auto mount_point = MountTable(guest_text).FindRestriction(MountTable(daemon_text), machine);
-  if (!mount_point.has_value()) return absl::OkStatus();
-  return MakeRefusal(
-      "the process is confined to a mount namespace that differs at %s, which its clone would "
-      "leave; start it outside the sandbox",
-      *mount_point);
-}
 
 }  // namespace
 
@@ -97,13 +75,6 @@ absl::Status CheckSnapshotIdentity(const PeerIdentity& guest, const proto::Descr
       guest.pid));
 }
 
-absl::StatusOr<DaemonConfinement> ReadDaemonConfinement(bool has_collapse_filter) {
-  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(getpid(), "status"));
-  return DaemonConfinement{
-      ParseNumber(FindField(status_text, "Seccomp_filters")) + (has_collapse_filter ? 1 : 0),
-      ReadSecurityLabel(getpid())};
-}
-
 bool IsUnconfinedLabel(absl::string_view label) {
   // AppArmor appends a newline, and before it the mode of every profile but its default one.
   if (label == "unconfined\n" || absl::EndsWith(label, " (unconfined)\n")) return true;
@@ -115,49 +86,19 @@ bool IsUnconfinedLabel(absl::string_view label) {
          (fields.size() == 3 || fields[3] == "s0" || fields[3] == "s0-s0:c0.c1023");
 }
 
-absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text,
-                                    const DaemonConfinement& daemon) {
-  if (ParseNumber(FindField(status_text, "Seccomp_filters")) != daemon.seccomp_filter_count) {
-    return MakeRefusal("thread %d has a seccomp filter, which its clone would lack", tid);
-  }
+absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text) {
+  static const std::string kDaemonLabel = ReadSecurityLabel(getpid());
   if (const std::string label = ReadSecurityLabel(tid);
-      label != daemon.security_label && !IsUnconfinedLabel(label)) {
-    return MakeRefusal("thread %d has the security label %s, which its clone would lack", tid,
-                       label);
+      label != kDaemonLabel && !IsUnconfinedLabel(label)) {
+    return MakeRefusal(
+        "thread %d has the security label %s, which its clone would lack; start the program "
+        "without an AppArmor or SELinux profile",
+        tid, absl::StripTrailingAsciiWhitespace(label.c_str()));
   }
   if (absl::StrContains(FindField(status_text, "x86_Thread_features"), "shstk")) {
     return MakeRefusal("thread %d has a shadow stack", tid);
   }
   return absl::OkStatus();
-}
-
-absl::Status CheckProcessConfinement(pid_t pid) {
-  // Capabilities in a child user namespace would become real ones in a clone.
-  if (!IsShared(pid, getpid(), "ns/user")) {
-    return MakeRefusal("the process is in a user namespace other than that of flockforkd");
-  }
-  if (!IsShared(pid, getpid(), "root")) {
-    return MakeRefusal(
-        "the process has a root directory other than that of flockforkd (chroot or a container)");
-  }
-  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(pid, "status"));
-  if ((ParseCredentials(status_text).permitted_capabilities() >> CAP_SYS_ADMIN & 1) != 0) {
-    return absl::OkStatus();  // The process can leave the other namespaces by itself.
-  }
-  // An ordinary user's parent on a local pool stays in the machine's namespaces. The daemon's
-  // parent process has them too, and some containers hide those of PID 1.
-  const auto is_confined = [&](absl::string_view link_name) {
-    return !IsShared(pid, getpid(), link_name) && !IsShared(pid, 1, link_name) &&
-           !IsShared(pid, getppid(), link_name);
-  };
-  if (is_confined("ns/net")) {
-    return MakeRefusal(
-        "the process is confined to a network namespace, which its clone would leave");
-  }
-  if (is_confined("ns/ipc")) {
-    return MakeRefusal("the process is confined to an IPC namespace, which its clone would leave");
-  }
-  return is_confined("ns/mnt") ? CheckMounts(pid) : absl::OkStatus();
 }
 
 }  // namespace flockfork

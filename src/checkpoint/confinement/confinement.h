@@ -19,20 +19,10 @@ absl::Status CheckOwnership(const PeerIdentity& peer, absl::string_view status_t
 absl::Status CheckSnapshotIdentity(const PeerIdentity& guest, const proto::Descriptor& descriptor,
                                    pid_t pid);
 
-// The restrictions that a clone inherits from its daemon, such as those of a container.
-struct DaemonConfinement {
-  uint64_t seccomp_filter_count = 0;
-  std::string security_label;
-};
-// `has_collapse_filter` is as in CaptureRequest.
-absl::StatusOr<DaemonConfinement> ReadDaemonConfinement(bool has_collapse_filter);
-
 // Whether `label`, the text of /proc/PID/attr/current, imposes no restriction.
 bool IsUnconfinedLabel(absl::string_view label);
 
-// These refuse a guest that is restricted in a way that its clone would not be.
-absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text,
-                                    const DaemonConfinement& daemon);
-absl::Status CheckProcessConfinement(pid_t pid);
+// Refuses a thread with a restriction that a clone cannot get.
+absl::Status CheckThreadConfinement(pid_t tid, absl::string_view status_text);
 
 }  // namespace flockfork

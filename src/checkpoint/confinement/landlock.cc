@@ -47,7 +47,10 @@ absl::Status InterpretLandlockResult(int64_t result, absl::string_view subject) 
     return absl::OkStatus();
   }
   if (result == -E2BIG) {
-    return MakeRefusal("%s has Landlock rules, which its clone would lack", subject);
+    return MakeRefusal(
+        "%s has Landlock rules, which its clone would lack; restrict its files with mounts "
+        "instead, as bubblewrap does",
+        subject);
   }
   return absl::ResourceExhaustedError(absl::StrFormat("testing %s for Landlock rules failed: %s",
                                                       subject,

@@ -1,38 +1,151 @@
 #include "checkpoint/confinement/mount_table.h"
 
-#include <absl/strings/match.h>
-#include <absl/strings/str_cat.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
 
 #include "base/procfs.h"
+#include "process/mounts.h"
 
 namespace flockfork {
+namespace {
 
-// Parses lines such as "36 35 98:0 /root /mount/point rw,noatime master:1 - ext4 /dev/vda rw".
-MountTable::MountTable(absl::string_view text) {
-  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
-    const std::vector<absl::string_view> words = SplitWords(line);
-    const absl::string_view mount_point = GetWord(words, 4);
-    const absl::string_view options = GetWord(words, 5);
-    // Each clone has an unrestricted procfs of its own.
-    if (mount_point == "/proc" && absl::StartsWith(options, "rw") &&
-        absl::EndsWith(line, " - proc proc rw")) {
-      continue;
-    }
-    mounts_.emplace(mount_point,
-                    absl::StrCat(GetWord(words, 2), " ", GetWord(words, 3), " ", options));
+using MountsByPath = std::map<std::string, MountEntry>;
+
+constexpr std::pair<const char*, uint64_t> kAttributeNames[] = {
+    {"ro", MOUNT_ATTR_RDONLY},
+    {"nosuid", MOUNT_ATTR_NOSUID},
+    {"nodev", MOUNT_ATTR_NODEV},
+    {"noexec", MOUNT_ATTR_NOEXEC},
+    {"nosymfollow", MOUNT_ATTR_NOSYMFOLLOW}};
+
+std::string UnescapePath(absl::string_view word) {
+  return absl::StrReplaceAll(
+      word, {{R"(\040)", " "}, {R"(\011)", "\t"}, {R"(\012)", "\n"}, {R"(\134)", R"(\)"}});
+}
+
+// Parses a line such as "36 35 98:0 /root /mount/point rw,noatime master:1 - ext4 /dev/vda rw".
+MountEntry ParseMount(absl::string_view line) {
+  const std::pair<absl::string_view, absl::string_view> halves =
+      absl::StrSplit(line, absl::MaxSplits(" - ", 1));
+  const std::vector<absl::string_view> words = absl::StrSplit(halves.first, ' ');
+  const std::vector<absl::string_view> file_system_words = absl::StrSplit(halves.second, ' ');
+  MountEntry mount{.id = ParseNumber(GetWord(words, 0)),
+                   .parent_id = ParseNumber(GetWord(words, 1)),
+                   .device = std::string(GetWord(words, 2)),
+                   .root = UnescapePath(GetWord(words, 3)),
+                   .mount_point = UnescapePath(GetWord(words, 4)),
+                   .receives_mounts = absl::StrContains(GetWord(words, 6), ':'),
+                   .file_system_type = std::string(GetWord(file_system_words, 0)),
+                   .options = absl::StrSplit(GetWord(file_system_words, 2), ',')};
+  std::vector<absl::string_view> flags = absl::StrSplit(GetWord(words, 5), ',');
+  flags.emplace_back(mount.options.front());
+  for (const auto& [name, attribute] : kAttributeNames) {
+    if (std::ranges::count(flags, name) > 0) mount.attributes |= attribute;
+  }
+  mount.options.erase(mount.options.begin());
+  return mount;
+}
+
+// Returns the entry for the longest prefix of `path`, or null.
+const MountEntry* FindLongestPrefix(const MountsByPath& mounts, absl::string_view path) {
+  for (std::string prefix(path);; prefix.resize(std::max<size_t>(prefix.rfind('/'), 1))) {
+    if (const auto entry = mounts.find(prefix); entry != mounts.end()) return &entry->second;
+    if (prefix.size() <= 1 || !prefix.starts_with('/')) return nullptr;
   }
 }
 
-std::optional<std::string> MountTable::FindRestriction(const MountTable& daemon,
-                                                       const MountTable& machine) const {
-  for (const auto& mount : mounts_) {
-    if (!daemon.mounts_.contains(mount) && !machine.mounts_.contains(mount)) return mount.first;
+// Each clone has such a procfs of its own.
+bool IsUnrestrictedProcfs(const MountEntry& mount) {
+  return mount.file_system_type == "proc" && mount.root == "/" && mount.options.empty() &&
+         (mount.attributes & MOUNT_ATTR_RDONLY) == 0;
+}
+
+}  // namespace
+
+MountTable::MountTable(absl::string_view text) {
+  absl::flat_hash_map<uint64_t, MountsByPath> children_by_id;
+  absl::flat_hash_map<uint64_t, MountEntry> root_mounts;
+  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
+    MountEntry mount = ParseMount(line);
+    MountEntry& entry = mount.mount_point == "/"
+                            ? root_mounts[mount.id]
+                            : children_by_id[mount.parent_id][mount.mount_point];
+    entry = std::move(mount);
   }
-  for (const auto& mount : daemon.mounts_) {
-    if (machine.mounts_.contains(mount) && !mounts_.contains(mount)) return mount.first;
+  // A path lookup starts at the lowest of these, and does not enter the mounts on top of it.
+  std::vector<MountEntry> pending_mounts;
+  for (const auto& [id, mount] : root_mounts) {
+    if (mount.parent_id == id || !root_mounts.contains(mount.parent_id)) pending_mounts = {mount};
+  }
+  while (!pending_mounts.empty()) {
+    MountEntry mount = std::move(pending_mounts.back());
+    pending_mounts.pop_back();
+    MountsByPath visible_children;
+    for (auto& [path, child] : std::exchange(children_by_id[mount.id], {})) {
+      if (FindLongestPrefix(visible_children, path) != nullptr) continue;
+      visible_children.try_emplace(path);
+      pending_mounts.push_back(std::move(child));
+    }
+    MountEntry& entry = mounts_[mount.mount_point];  // Replaces the mount that this one covers.
+    entry = std::move(mount);
+  }
+}
+
+const MountEntry& MountTable::FindMount(absl::string_view path) const {
+  const MountEntry* mount = FindLongestPrefix(mounts_, path);
+  FF_CHECK(mount != nullptr);
+  return *mount;
+}
+
+std::vector<const MountEntry*> MountTable::ListMountsBelow(const std::string& directory) const {
+  const std::string prefix = absl::StrCat(absl::StripSuffix(directory, "/"), "/");
+  std::vector<const MountEntry*> mounts;
+  for (auto entry = mounts_.upper_bound(prefix);
+       entry != mounts_.end() && entry->first.starts_with(prefix); ++entry) {
+    mounts.push_back(&entry->second);
+  }
+  return mounts;
+}
+
+bool MountTable::LeadsTo(const std::string& path, const MountEntry& mount) const {
+  const MountEntry& own = FindMount(path);
+  return own.device == mount.device && RebasePath(path, own.mount_point, own.root) == mount.root;
+}
+
+std::optional<std::string> MountTable::FindPath(const MountEntry& mount) const {
+  if (mount.root.ends_with("//deleted")) return std::nullopt;
+  for (const auto& [mount_point, own] : mounts_) {
+    if (own.device != mount.device || !IsWithin(mount.root, own.root)) continue;
+    std::string path = RebasePath(mount.root, own.root, mount_point);
+    if (LeadsTo(path, mount)) return path;
   }
   return std::nullopt;
+}
+
+bool MountTable::HasEqualMount(const MountEntry& mount) const {
+  const auto entry = mounts_.find(mount.mount_point);
+  if (entry == mounts_.end()) return false;
+  const MountEntry& own = entry->second;
+  return own.device == mount.device && own.root == mount.root && own.attributes == mount.attributes;
+}
+
+bool MountTable::HasRestriction(const MountTable& daemon, const MountTable& machine) const {
+  const auto is_exempt = [&](const std::string& path) {
+    return path == "/proc" && mounts_.contains(path) && IsUnrestrictedProcfs(mounts_.at(path));
+  };
+  for (const auto& [path, mount] : mounts_) {
+    if (!is_exempt(path) && !daemon.HasEqualMount(mount) && !machine.HasEqualMount(mount)) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(daemon.mounts_, [&](const auto& entry) {
+    return !is_exempt(entry.first) && machine.HasEqualMount(entry.second) &&
+           !HasEqualMount(entry.second);
+  });
 }
 
 }  // namespace flockfork

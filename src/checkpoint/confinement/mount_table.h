@@ -1,26 +1,52 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 
 namespace flockfork {
 
-// The mounts of a namespace, without the IDs and propagation that differ in a copy of it.
+struct MountEntry {
+  uint64_t id = 0;
+  uint64_t parent_id = 0;
+  std::string device;
+  std::string root;  // The mounted directory or file, within its file system.
+  std::string mount_point;
+  uint64_t attributes = 0;  // Bits of kMountRestrictions.
+  bool receives_mounts = false;
+  std::string file_system_type;
+  std::vector<std::string> options;  // Of the file system, without "rw" and "ro".
+};
+
+// The mounts of a namespace that no other mount covers.
 class MountTable {
  public:
-  // Parses the text of /proc/PID/mountinfo.
+  // Parses the text of /proc/PID/mountinfo. The table is empty if the process's root directory is
+  // not a mount point.
   explicit MountTable(absl::string_view text);
 
-  // Returns a mount point that may hide or protect a path in this table only: a mount that neither
-  // reference has, or the absence of one that both have.
-  std::optional<std::string> FindRestriction(const MountTable& daemon,
-                                             const MountTable& machine) const;
+  // By mount point, so each follows the mounts that enclose it.
+  const std::map<std::string, MountEntry>& GetMounts() const { return mounts_; }
+  // Returns the mount that contains the absolute `path`. The table must not be empty.
+  const MountEntry& FindMount(absl::string_view path) const;
+  std::vector<const MountEntry*> ListMountsBelow(const std::string& directory) const;
+
+  // Whether `path` leads to the source of `mount`, which is of another table.
+  bool LeadsTo(const std::string& path, const MountEntry& mount) const;
+  // Returns such a path.
+  std::optional<std::string> FindPath(const MountEntry& mount) const;
+
+  // Whether this table may hide or protect a path that the others show: it has a mount that neither
+  // has, or lacks one that both have.
+  bool HasRestriction(const MountTable& daemon, const MountTable& machine) const;
 
  private:
-  std::set<std::pair<std::string, std::string>> mounts_;  // The mount point and its attributes.
+  bool HasEqualMount(const MountEntry& mount) const;
+
+  std::map<std::string, MountEntry> mounts_;
 };
 
 }  // namespace flockfork

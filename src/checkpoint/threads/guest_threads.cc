@@ -95,9 +95,8 @@ absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
   FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
   FF_ASSIGN_OR_RETURN(const Tracee caller, SeizeThread(guest.pid, tid));
   FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest.pid));
-  std::unique_ptr<GuestThreads> threads(
-      new GuestThreads(guest, hello, caller, deadline, ChooseTracerCount(thread_count)));
-  FF_ASSIGN_OR_RETURN(threads->daemon_confinement_, ReadDaemonConfinement(has_collapse_filter));
+  std::unique_ptr<GuestThreads> threads(new GuestThreads(
+      guest, hello, caller, has_collapse_filter, deadline, ChooseTracerCount(thread_count)));
   return threads;
 }
 
@@ -211,7 +210,7 @@ absl::Status GuestThreads::QueryShard(Shard& shard) const {
 absl::Status GuestThreads::DescribeCaller() {
   const StoppedThread& caller = shards_.front().threads.back();
   proto::Thread& description = shards_.front().descriptions.back();
-  FF_RETURN_IF_ERROR(DescribeThread(caller, guest_, daemon_confinement_, description));
+  FF_RETURN_IF_ERROR(DescribeThread(caller, guest_, seccomp_, description));
   user_regs_struct registers = caller.GetCloneRegisters();
   registers.orig_rax = kNoSyscall;
   registers.rip = hello_.resume_address;
@@ -273,7 +272,7 @@ absl::Status GuestThreads::VisitStoppedThreads(const Visitor& visit) {
 
 absl::Status GuestThreads::DescribeOtherThreads() {
   return VisitStoppedThreads([this](const StoppedThread& thread, proto::Thread& description) {
-    return DescribeThread(thread, guest_, daemon_confinement_, description);
+    return DescribeThread(thread, guest_, seccomp_, description);
   });
 }
 
@@ -305,6 +304,7 @@ absl::Status GuestThreads::VerifyOtherSecurebits() {
 
 absl::Status GuestThreads::MoveDescriptions(proto::Descriptor& descriptor) {
   descriptor.mutable_pending_signals()->Swap(&shared_pending_signals_);
+  seccomp_.CopyFilters(*descriptor.mutable_confinement());
   descriptor.set_calling_tid(hello_.tid);
   for (Shard& shard : shards_) {
     for (proto::Thread& description : shard.descriptions) {

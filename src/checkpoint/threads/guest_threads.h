@@ -7,7 +7,7 @@
 
 #include "base/peer_identity.h"
 #include "checkpoint/agent/agent_protocol.h"
-#include "checkpoint/confinement/confinement.h"
+#include "checkpoint/confinement/seccomp_capture.h"
 #include "checkpoint/threads/thread_query.h"
 #include "checkpoint/threads/tracer_threads.h"
 #include "proto/descriptor.pb.h"
@@ -59,11 +59,12 @@ class GuestThreads {
   using Visitor = std::function<absl::Status(const StoppedThread&, proto::Thread&)>;
 
   GuestThreads(const PeerIdentity& guest, const agent_protocol::Hello& hello, Tracee caller,
-               TimePoint deadline, size_t tracer_count)
+               bool has_collapse_filter, TimePoint deadline, size_t tracer_count)
       : guest_(guest),
         hello_(hello),
         caller_(caller),
         deadline_(deadline),
+        seccomp_(has_collapse_filter),
         shards_(tracer_count),
         tracers_(tracer_count) {}
 
@@ -85,7 +86,7 @@ class GuestThreads {
   agent_protocol::Hello hello_;
   Tracee caller_;
   TimePoint deadline_;
-  DaemonConfinement daemon_confinement_;
+  SeccompCapture seccomp_;
   google::protobuf::RepeatedPtrField<std::string> shared_pending_signals_;
   std::vector<Shard> shards_;
   TracerGroup tracers_;

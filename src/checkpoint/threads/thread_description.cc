@@ -18,8 +18,7 @@
 namespace flockfork {
 namespace {
 
-absl::Status CheckThread(pid_t tid, absl::string_view status_text, const PeerIdentity& guest,
-                         const DaemonConfinement& daemon) {
+absl::Status CheckThread(pid_t tid, absl::string_view status_text, const PeerIdentity& guest) {
   if (static_cast<pid_t>(ParseNumber(FindField(status_text, "Tgid"))) != guest.pid) {
     return absl::AbortedError(absl::StrFormat("thread ID %d was reused during the capture", tid));
   }
@@ -31,7 +30,7 @@ absl::Status CheckThread(pid_t tid, absl::string_view status_text, const PeerIde
     return MakeRefusal("thread %d has its own descriptor table or working directory", tid);
   }
   FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
-  return CheckThreadConfinement(tid, status_text, daemon);
+  return CheckThreadConfinement(tid, status_text);
 }
 
 absl::Status DescribeRegisters(const StoppedThread& thread, proto::Thread& description) {
@@ -91,10 +90,11 @@ absl::Status AddPrivateState(const StoppedThread& thread, const PrivateThreadSta
 }
 
 absl::Status DescribeThread(const StoppedThread& thread, const PeerIdentity& guest,
-                            const DaemonConfinement& daemon, proto::Thread& description) {
+                            SeccompCapture& seccomp, proto::Thread& description) {
   const pid_t tid = thread.GetTracee().GetTid();
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
-  FF_RETURN_IF_ERROR(CheckThread(tid, status_text, guest, daemon));
+  FF_RETURN_IF_ERROR(CheckThread(tid, status_text, guest));
+  FF_RETURN_IF_ERROR(seccomp.DescribeFilters(thread.GetTracee(), status_text, description));
   description.set_tid(ParseInnerTid(status_text));
   description.set_name(
       absl::StrReplaceAll(FindField(status_text, "Name"), {{R"(\\)", R"(\)"}, {R"(\n)", "\n"}}));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checkpoint/confinement/confinement.h"
+#include "checkpoint/confinement/seccomp_capture.h"
 #include "checkpoint/threads/thread_query.h"
 #include "proto/descriptor.pb.h"
 
@@ -22,7 +23,7 @@ absl::Status AddPrivateState(const StoppedThread& thread, const PrivateThreadSta
 // Adds all the rest, or refuses the thread. It accesses no memory of the guest, so it does not wait
 // for a fork(2) in progress.
 absl::Status DescribeThread(const StoppedThread& thread, const PeerIdentity& guest,
-                            const DaemonConfinement& daemon, proto::Thread& description);
+                            SeccompCapture& seccomp, proto::Thread& description);
 
 // Moves each thread of `descriptor` out of the vDSO sequences that depend on the CPU model.
 // Requires the kernel mappings.

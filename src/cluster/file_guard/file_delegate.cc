@@ -2,32 +2,17 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/mount.h>
 
 #include <array>
 
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
+#include "process/mounts.h"
 
 namespace flockfork {
-namespace {
-
-// The mount has no path, and the kernel frees it with its last descriptor.
-absl::StatusOr<UniqueFd> CreateDetachedTmpfs() {
-  const UniqueFd context(fsopen("tmpfs", FSOPEN_CLOEXEC));
-  if (!context.IsValid() ||
-      fsconfig(context.Get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
-    return MakeErrnoError("cannot create a tmpfs for the files of a task");
-  }
-  UniqueFd root(fsmount(context.Get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV));
-  if (!root.IsValid()) return MakeErrnoError("fsmount of a tmpfs failed");
-  return root;
-}
-
-}  // namespace
 
 absl::StatusOr<UniqueFd> FileDelegate::CreateSocket() {
-  FF_ASSIGN_OR_RETURN(const UniqueFd root, CreateDetachedTmpfs());
+  FF_ASSIGN_OR_RETURN(const UniqueFd root, CreateDetachedMount("tmpfs"));
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateSocketPair(SOCK_STREAM));
   socket_ = std::move(sockets.local);
   fcntl(socket_.Get(), F_SETFL, O_NONBLOCK);  // A delegate must not be able to block the daemon.

@@ -1,15 +1,11 @@
 #include "cluster/file_guard/guest_path.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
-#include <sys/fsuid.h>
-#include <sys/prctl.h>
-
-#include <array>
-#include <climits>
 #include <deque>
 
 #include "base/procfs.h"
+#include "checkpoint/confinement/confinement.h"
+#include "process/file_credentials.h"
+#include "process/mounts.h"
 
 namespace flockfork {
 namespace {
@@ -22,18 +18,12 @@ constexpr int kMaxComponentCount = 1024;
 std::string ReadLink(int root_fd, pid_t inner_tid, const std::filesystem::path& path) {
   // These two name the reader, which is outside the guest's PID namespace.
   if (path == "/proc/self" || path == "/proc/thread-self") return absl::StrCat(inner_tid);
-  std::array<char, PATH_MAX> buffer{};
-  const ssize_t length =
-      readlinkat(root_fd, path.relative_path().c_str(), buffer.data(), buffer.size());
-  const std::string target(buffer.data(), std::max<ssize_t>(length, 0));
+  // The guest can turn an earlier component into a link, which must not lead out of its root.
+  const absl::StatusOr<UniqueFd> link = OpenWithoutLinks(root_fd, path, O_PATH | O_NOFOLLOW);
+  const std::string target = link.ok() ? ReadLinkTarget(link->Get()) : "";
   const bool is_descriptor =
       path.string().starts_with("/proc/") && path.parent_path().filename() == "fd";
   return is_descriptor && target.ends_with(" (deleted)") ? "" : target;
-}
-
-// The fourth value of the "Uid" and "Gid" lines.
-uint32_t ParseFileSystemId(absl::string_view status_text, absl::string_view key) {
-  return ParseNumber(GetWord(SplitWords(FindField(status_text, key)), 3));
 }
 
 }  // namespace
@@ -43,14 +33,9 @@ absl::StatusOr<std::filesystem::path> ResolveGuestPath(pid_t tid, const std::fil
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
   FF_ASSIGN_OR_RETURN(const UniqueFd root, OpenProcFile(tid, "root", O_PATH));
   const pid_t inner_tid = ParseInnerTid(status_text);
-  // The IDs belong to this thread alone, but a change disables the whole daemon's core dumps.
-  const int daemon_gid = setfsgid(ParseFileSystemId(status_text, "Gid"));
-  const int daemon_uid = setfsuid(ParseFileSystemId(status_text, "Uid"));
-  const absl::Cleanup restore_ids = [=] {
-    setfsuid(daemon_uid);
-    setfsgid(daemon_gid);
-    prctl(PR_SET_DUMPABLE, 1);
-  };
+  const proto::Credentials credentials = ParseCredentials(status_text);
+  if (credentials.user_ids().empty()) return absl::NotFoundError("the thread has exited");
+  const ScopedFileCredentials guest_credentials(credentials);
 
   std::filesystem::path resolved_path;
   std::deque<std::filesystem::path> components(path.begin(), path.end());

@@ -8,7 +8,7 @@
 namespace flockfork {
 
 // Returns the absolute `path` without ".", ".." and symbolic links, as the thread `tid` would
-// resolve it. Reads links with that thread's user and group ID, and opens nothing. A component that
+// resolve it. Reads links with that thread's credentials, and opens no file. A component that
 // is missing or inaccessible stays as it is, and so does a link in /proc to a file without a name.
 absl::StatusOr<std::filesystem::path> ResolveGuestPath(pid_t tid, const std::filesystem::path& path,
                                                        bool follows_last_link);

@@ -58,6 +58,7 @@ absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image
        .stderr_fd = log_->GetFd(),
        .deadline = deadline,
        .cgroup = cgroup_.get(),
+       .socket_path = context_.config.GetGuestSocketPath(),
        .on_paging_failure = on_paging_failure},
       resume_pages);
 }
@@ -94,6 +95,7 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::StartFurtherProces
                                     .stderr_fd = log_->GetFd(),
                                     .deadline = Clock::now() + kFurtherRestoreTimeout,
                                     .cgroup = cgroup_.get(),
+                                    .socket_path = context_.config.GetGuestSocketPath(),
                                     .on_paging_failure = on_paging_failure}));
   const ForkGrantReply reply = MakeForkGrantReply(GetMember()->GetIdentity(), context_.config);
   FF_RETURN_IF_ERROR(process.ReleaseThreads(std::as_bytes(std::span(&reply, 1)), channel_fd));

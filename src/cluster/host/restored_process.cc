@@ -73,6 +73,7 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
       .served_files =
           std::make_shared<StoppablePageSource>(image_->generation, read_stop_source_.get_token()),
       .on_read_failure = options.on_paging_failure,
+      .socket_path = options.socket_path,
       .image_mapping = image_mapping,
       .stdin_fd = options.stdin_fd,
       .cgroup_fd = cgroup_fd,

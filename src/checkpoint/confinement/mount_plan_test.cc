@@ -1,0 +1,60 @@
+#include "checkpoint/confinement/mount_plan.h"
+
+#include <gmock/gmock.h>
+
+namespace flockfork {
+namespace {
+
+using testing::ElementsAre;
+
+const std::string kHostText =
+    "1 0 8:1 / / rw - ext4 /dev/sda1 rw\n"
+    "2 1 0:2 / /proc rw - proc proc rw\n"
+    "3 1 0:3 /export /home rw - nfs server:/export rw\n"
+    "4 3 0:4 / /home/a/disk rw - ext4 /dev/sdb rw\n";
+
+// Returns "MOUNT_POINT=SOURCE" for each mount, with "*" if it is recursive and "?" if optional.
+std::vector<std::string> FormatPlan(const std::string& guest_text,
+                                    const std::string& host_text = kHostText) {
+  std::vector<std::string> lines;
+  for (const proto::Mount& mount : PlanMounts(MountTable(guest_text), MountTable(host_text))) {
+    lines.push_back(absl::StrCat(mount.mount_point(), "=", mount.host_path(),
+                                 mount.file_system_type(), mount.is_recursive() ? "*" : "",
+                                 mount.is_optional() ? "?" : ""));
+  }
+  return lines;
+}
+
+TEST(MountPlanTest, MountsOfTheHostBecomeOneRecursiveMount) {
+  EXPECT_THAT(FormatPlan(kHostText + "5 1 8:1 /jobs/7\\040a /tmp rw - ext4 /dev/sda1 rw\n"),
+              ElementsAre("/=/*", "/proc=proc", "/tmp=/jobs/7 a*"));
+}
+
+TEST(MountPlanTest, CoveredMountsAreOmitted) {
+  EXPECT_THAT(FormatPlan(kHostText + "5 3 0:9 / /home rw - tmpfs tmpfs rw\n"),
+              ElementsAre("/=/*", "/home=tmpfs", "/proc=proc"));
+  EXPECT_THAT(FormatPlan(kHostText + "5 3 0:9 / /home/a rw - tmpfs tmpfs rw\n"),
+              ElementsAre("/=/*", "/home/a=tmpfs", "/proc=proc"));
+}
+
+TEST(MountPlanTest, MountThatTheGuestLacksIsNotIncluded) {
+  EXPECT_THAT(FormatPlan(kHostText.substr(0, kHostText.find("4 3 "))),
+              ElementsAre("/=/*", "/home=/home?", "/proc=proc"));
+}
+
+TEST(MountPlanTest, ReadOnlyMountOfTheHostIsListed) {
+  const std::string text = kHostText + "5 1 0:9 / /data rw - nfs server:/data ro\n";
+  EXPECT_THAT(FormatPlan(text, text), ElementsAre("/=/*", "/data=/data*?", "/proc=proc"));
+}
+
+TEST(MountPlanTest, SourceThatTheDaemonCannotNameHasNoPath) {
+  EXPECT_THAT(FormatPlan("9 8 0:9 / / rw - overlay overlay ro\n"
+                         "10 9 0:3 /export/b /bound rw - nfs server:/export rw\n"
+                         "11 9 8:1 /home/b /covered rw - ext4 /dev/sda1 rw\n"
+                         "12 9 8:1 /etc//deleted /deleted rw - ext4 /dev/sda1 rw\n"
+                         "13 9 0:3 /exported /other rw - nfs server:/exported rw\n"),
+              ElementsAre("/=", "/bound=/home/b*", "/covered=", "/deleted=", "/other="));
+}
+
+}  // namespace
+}  // namespace flockfork

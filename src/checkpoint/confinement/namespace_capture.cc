@@ -1,0 +1,249 @@
+#include "checkpoint/confinement/namespace_capture.h"
+
+#include <absl/strings/match.h>
+#include <linux/capability.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/procfs.h"
+#include "base/text_file.h"
+#include "checkpoint/confinement/confinement.h"
+#include "checkpoint/confinement/mount_plan.h"
+#include "checkpoint/confinement/tmpfs_copy.h"
+#include "checkpoint/files/file_writers.h"
+#include "checkpoint/refusal.h"
+#include "process/file_credentials.h"
+#include "process/limits.h"
+#include "process/mounts.h"
+
+namespace flockfork {
+namespace {
+
+constexpr std::pair<const char*, uint32_t> kEmptyNamespaces[] = {{"ns/net", CLONE_NEWNET},
+                                                                 {"ns/ipc", CLONE_NEWIPC},
+                                                                 {"ns/uts", CLONE_NEWUTS},
+                                                                 {"ns/cgroup", CLONE_NEWCGROUP}};
+constexpr size_t kMaxMountTableBytes = size_t{16} << 20;
+constexpr int kMaxMountAttemptCount = 8;
+
+// Whether a link in /proc, such as a namespace, leads to the same file for both processes.
+bool IsShared(pid_t pid, pid_t other_pid, absl::string_view link_name) {
+  std::error_code error;
+  return std::filesystem::equivalent(absl::StrCat("/proc/", pid, "/", link_name),
+                                     absl::StrCat("/proc/", other_pid, "/", link_name), error);
+}
+
+// An ordinary user's parent on a local pool stays in the machine's namespaces. The daemon's parent
+// process has them too, and some containers hide those of PID 1.
+bool HasOwnNamespace(pid_t tid, absl::string_view link_name) {
+  return !IsShared(tid, getpid(), link_name) && !IsShared(tid, 1, link_name) &&
+         !IsShared(tid, getppid(), link_name);
+}
+
+bool HasCapability(const proto::Credentials& credentials, int capability) {
+  return (credentials.permitted_capabilities() >> capability & 1) != 0;
+}
+
+// Such a thread has a network, and could enter the daemon's by itself.
+bool MayUseHostNetwork(pid_t tid) {
+  const std::string routes = ReadProcFile(tid, "net/route").value_or("");
+  return IsShared(tid, getpid(), "ns/user") && std::ranges::count(routes, '\n') > 1 &&
+         HasCapability(ParseCredentials(ReadProcFile(tid, "status").value_or("")), CAP_SYS_ADMIN);
+}
+
+uint32_t GetNamespaceFlags(pid_t tid) {
+  uint32_t flags = 0;
+  for (const auto& [link_name, flag] : kEmptyNamespaces) {
+    if (HasOwnNamespace(tid, link_name) && (flag != CLONE_NEWNET || !MayUseHostNetwork(tid))) {
+      flags |= flag;
+    }
+  }
+  return flags;
+}
+
+absl::Status DescribeUserNamespace(pid_t tid, proto::UserNamespace& description) {
+  FF_ASSIGN_OR_RETURN(*description.mutable_uid_map(), ReadProcFile(tid, "uid_map"));
+  FF_ASSIGN_OR_RETURN(*description.mutable_gid_map(), ReadProcFile(tid, "gid_map"));
+  FF_ASSIGN_OR_RETURN(*description.mutable_setgroups(), ReadProcFile(tid, "setgroups"));
+  return absl::OkStatus();
+}
+
+// A clone sets its IDs before it enters the namespace, in which they may have no mapping, and so
+// before it has threads.
+absl::Status CheckIdsAreUniform(const proto::Descriptor& descriptor) {
+  const proto::Credentials& expected = descriptor.threads(0).credentials();
+  for (const proto::Thread& thread : descriptor.threads()) {
+    const proto::Credentials& actual = thread.credentials();
+    if (!std::ranges::equal(actual.user_ids(), expected.user_ids()) ||
+        !std::ranges::equal(actual.group_ids(), expected.group_ids()) ||
+        !std::ranges::equal(actual.supplementary_groups(), expected.supplementary_groups())) {
+      return MakeRefusal(
+          "thread %d is in a user namespace and has other user or group IDs than the calling "
+          "thread; give all threads the same IDs",
+          thread.tid());
+    }
+  }
+  return absl::OkStatus();
+}
+
+// With CAP_SYS_PTRACE, a clone could take over its init process, which is not confined.
+void RemovePtraceCapability(proto::Credentials& credentials) {
+  if (HasCapability(credentials, CAP_SYS_ADMIN) || !HasCapability(credentials, CAP_SYS_PTRACE)) {
+    return;
+  }
+  constexpr uint64_t kMask = ~(uint64_t{1} << CAP_SYS_PTRACE);
+  credentials.set_inheritable_capabilities(credentials.inheritable_capabilities() & kMask);
+  credentials.set_permitted_capabilities(credentials.permitted_capabilities() & kMask);
+  credentials.set_effective_capabilities(credentials.effective_capabilities() & kMask);
+  credentials.set_bounding_capabilities(credentials.bounding_capabilities() & kMask);
+  credentials.set_ambient_capabilities(credentials.ambient_capabilities() & kMask);
+}
+
+// Returns 0 on failure. With an empty mask, statx(2) succeeds on another user's FUSE mount too.
+uint64_t GetMountId(int directory_fd, const char* path = "") {
+  struct statx status {};
+  statx(directory_fd, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, /*mask=*/0, &status);
+  return status.stx_mnt_id;
+}
+
+// A network file system can deny root what it permits the guest.
+absl::StatusOr<UniqueFd> OpenAsDaemonOrGuest(int root_fd, const std::string& path,
+                                             const proto::Credentials& credentials) {
+  absl::StatusOr<UniqueFd> file = OpenWithoutLinks(root_fd, path, O_PATH | O_NOFOLLOW);
+  if (!absl::IsPermissionDenied(file.status())) return file;
+  const ScopedFileCredentials guest_credentials(credentials);
+  return OpenWithoutLinks(root_fd, path, O_PATH | O_NOFOLLOW);
+}
+
+absl::StatusOr<proto::InodeIdentity> DescribeInode(int fd) {
+  FF_ASSIGN_OR_RETURN(proto::InodeIdentity identity, GetInodeIdentity(fd));
+  if (GetFileSystemKind(fd) == FileSystemKind::kOther) identity.clear_boot_id();
+  return identity;
+}
+
+// Renaming a directory moves the mounts below it, so the mount point of a clone that starts later
+// would not cover the same files.
+bool CanRenameDirectory(const MountTable& guest, const MountTable& daemon,
+                        const std::string& directory) {
+  const MountEntry& enclosing = guest.FindMount(directory);
+  return directory != enclosing.mount_point && (enclosing.attributes & MOUNT_ATTR_RDONLY) == 0 &&
+         daemon.FindPath(enclosing).has_value();
+}
+
+struct MountInspector {
+  // Adds what only the files show. Fails if the mount has moved since `guest` was read.
+  absl::Status InspectMount(proto::Mount& mount) {
+    const std::filesystem::path path = mount.mount_point();
+    FF_ASSIGN_OR_RETURN(const UniqueFd directory,
+                        OpenAsDaemonOrGuest(root_fd, path.parent_path(), credentials));
+    FF_ASSIGN_OR_RETURN(const UniqueFd source,
+                        OpenAsDaemonOrGuest(directory.Get(), path.filename(), credentials));
+    if (GetMountId(source.Get()) != guest.GetMounts().at(path).id) {
+      return absl::AbortedError("it has moved during the fork");
+    }
+    const UniqueFd self(open(absl::StrCat("/proc/self/fd/", source.Get()).c_str(),
+                             O_PATH | O_DIRECTORY | O_CLOEXEC));
+    mount.set_is_directory(self.IsValid());
+    if (CanRenameDirectory(guest, daemon, path.parent_path())) {
+      FF_ASSIGN_OR_RETURN(*mount.mutable_directory_identity(), DescribeInode(directory.Get()));
+    }
+    if (mount.file_system_type() == "tmpfs") {
+      copier.CopyFiles(source.Get(), mount);
+    } else if (!mount.is_directory()) {
+      mount.clear_file_system_type();  // A terminal of a private devpts.
+    }
+    if (mount.host_path().empty() || IsWithin(mount.host_path(), "/proc")) return absl::OkStatus();
+    if (const auto identity = DescribeInode(source.Get()); identity.ok()) {
+      *mount.mutable_source_identity() = *identity;
+    } else {
+      mount.clear_host_path();
+    }
+    return absl::OkStatus();
+  }
+
+  const MountTable& guest;
+  const MountTable& daemon;
+  int root_fd;
+  const proto::Credentials& credentials;
+  TmpfsCopier copier{credentials};
+};
+
+}  // namespace
+
+absl::Status NamespaceCapture::ListNamespaces(pid_t pid, pid_t caller_tid,
+                                              proto::Confinement& confinement) {
+  // Namespaces belong to a thread, and the leader of a clone never changes its own.
+  confinement.set_namespace_flags(GetNamespaceFlags(caller_tid) |
+                                  (pid == caller_tid ? 0 : GetNamespaceFlags(pid)));
+  if ((confinement.namespace_flags() & CLONE_NEWNET) != 0) {
+    confinement.set_has_loopback(
+        absl::StrContains(ReadProcFile(caller_tid, "net/fib_trie").value_or(""), " 127.0.0.1\n"));
+  }
+  if (!IsShared(caller_tid, getpid(), "ns/user")) {
+    FF_RETURN_IF_ERROR(DescribeUserNamespace(caller_tid, *confinement.mutable_user_namespace()));
+  }
+  return OpenMounts(caller_tid);
+}
+
+absl::Status NamespaceCapture::OpenMounts(pid_t tid) {
+  FF_ASSIGN_OR_RETURN(const std::string root_path, ReadProcLink(tid, "root"));
+  if (root_path != "/") {
+    return MakeRefusal(
+        "the process has changed its root directory to %s with chroot; use a container runtime "
+        "that calls pivot_root, such as bubblewrap or Apptainer",
+        root_path);
+  }
+  FF_ASSIGN_OR_RETURN(UniqueFd root, OpenProcFile(tid, "root", O_PATH));
+  // A mount belongs to one namespace.
+  if (GetMountId(root.Get()) == GetMountId(AT_FDCWD, "/")) return absl::OkStatus();
+  root_ = std::move(root);
+  FF_ASSIGN_OR_RETURN(mount_table_, OpenProcFile(tid, "mountinfo", O_RDONLY));
+  return absl::OkStatus();
+}
+
+absl::Status NamespaceCapture::DescribeMounts(proto::Descriptor& descriptor) const {
+  lseek(mount_table_.Get(), 0, SEEK_SET);
+  FF_ASSIGN_OR_RETURN(const std::string guest_text,
+                      ReadToEnd(mount_table_.Get(), "mountinfo", kMaxMountTableBytes));
+  FF_ASSIGN_OR_RETURN(const std::string daemon_text, ReadProcFile(getpid(), "mountinfo"));
+  const MountTable guest(guest_text);
+  const MountTable daemon(daemon_text);
+  if (guest.GetMounts().empty() || daemon.GetMounts().empty()) {
+    return MakeRefusal("the root directory of the process or of flockforkd is not a mount point");
+  }
+  const MountTable machine(ReadProcFile(1, "mountinfo").value_or(daemon_text));
+  if (!guest.HasRestriction(daemon, machine)) return absl::OkStatus();
+  if (guest.GetMounts().size() > kMaxMountCount) {
+    return MakeRefusal("the process has %d mounts, and the limit is %d; bind fewer directories",
+                       guest.GetMounts().size(), kMaxMountCount);
+  }
+  std::vector<proto::Mount> mounts = PlanMounts(guest, daemon);
+  MountInspector inspector{guest, daemon, root_.Get(), descriptor.threads(0).credentials()};
+  for (proto::Mount& mount : mounts) {
+    if (mount.is_optional()) continue;
+    FF_RETURN_IF_ERROR(AddContext(inspector.InspectMount(mount),
+                                  "inspecting the process's mount at " + mount.mount_point()));
+  }
+  descriptor.mutable_confinement()->mutable_mounts()->Assign(mounts.begin(), mounts.end());
+  return absl::OkStatus();
+}
+
+absl::Status NamespaceCapture::CompleteDescription(proto::Descriptor& descriptor) {
+  for (int attempt = 1; root_.IsValid(); ++attempt) {
+    const absl::Status status = DescribeMounts(descriptor);
+    if (status.ok()) break;
+    const bool has_table_changed = absl::IsAborted(status) || absl::IsNotFound(status);
+    if (!has_table_changed || attempt == kMaxMountAttemptCount) return status;
+  }
+  const proto::Confinement& confinement = descriptor.confinement();
+  if (confinement.has_user_namespace()) return CheckIdsAreUniform(descriptor);
+  if (confinement.ByteSizeLong() == 0) return absl::OkStatus();
+  for (proto::Thread& thread : *descriptor.mutable_threads()) {
+    RemovePtraceCapability(*thread.mutable_credentials());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "proto/descriptor.pb.h"
+
+namespace flockfork {
+
+// Copies the structure of the tmpfs mounts of one guest, from which container runtimes assemble the
+// root directory and /dev. Files beyond the limits are omitted, deepest first.
+class TmpfsCopier {
+ public:
+  static constexpr int kMaxFileCountPerMount = 256;
+  static constexpr size_t kMaxFileBytes = size_t{64} << 10;
+  static constexpr size_t kMaxContentBytesPerMount = size_t{128} << 10;
+  static constexpr size_t kMaxTotalBytes = size_t{4} << 20;
+
+  // Copies only what `credentials` may read.
+  explicit TmpfsCopier(const proto::Credentials& credentials) : credentials_(credentials) {}
+
+  // `root_fd` is the root of `mount`, a directory or a file.
+  void CopyFiles(int root_fd, proto::Mount& mount);
+
+ private:
+  void CopyFile(int fd, const std::string& path, proto::Mount& mount);
+  void CopyDirectory(int root_fd, const std::string& path, proto::Mount& mount);
+
+  const proto::Credentials& credentials_;
+  size_t total_bytes_ = 0;
+  // Of the current mount.
+  size_t content_bytes_ = 0;
+  int visited_count_ = 0;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,204 @@
+"""Clones, restarts and nested clones reach what their confined parent reaches, and no more."""
+
+import socket
+import subprocess
+import sys
+
+import pytest
+from containers import GROUP_ID, USER_ID, parse_report
+
+STATUS_KEYS = "Uid Gid Groups CapInh CapPrm CapEff CapBnd CapAmb NoNewPrivs".split()
+
+
+@pytest.fixture(scope="module")
+def endpoints(site):
+    """Probes for a socket and a System V segment that every unconfined process can reach."""
+    path = site.directory / "secret/socket"
+    segment_id = subprocess.check_output(["ipcmk", "-M1", "-p0666"], text=True).split()[-1]
+    with socket.create_server(str(path), family=socket.AF_UNIX):
+        path.chmod(0o777)
+        yield {"path": f"unix:{path}", "shm": f"shm:{segment_id}"}
+    path.unlink()
+    subprocess.run(["ipcrm", "-m", segment_id], check=True)
+
+
+def assert_results(site, prefix, expected_results, is_root=False):
+    probes = [*expected_results, *(f"status:{key}" for key in STATUS_KEYS)]
+    result = site.run_command("run", "--", *prefix, site.probe_path, *probes, is_root=is_root)
+    report = parse_report(result.stdout)
+    assert {probe: report["parent"][probe] for probe in expected_results} == expected_results
+    for role in ("clone", "restarted", "nested"):
+        assert report[role] == report["parent"], role
+
+
+def test_unconfined_clone_reaches_the_files_and_sockets(site, endpoints):
+    expected_results = {endpoints["path"]: "OK", endpoints["shm"]: "OK", "uname:": "OK"}
+    assert_results(site, [], expected_results | {"read:../secret/file": "secret OK"})
+
+
+@pytest.mark.emulated
+def test_bubblewrap(site, endpoints):
+    expected_results = {
+        f"read:{site.directory}/secret/file": "ENOENT",
+        f"read:/../..{site.directory}/secret/file": "ENOENT",
+        "read:../secret/file": "ENOENT",
+        "read:/etc/passwd": "ENOENT",
+        "stat:/sys": "ENOENT",
+        "read:file": "work OK",
+        "read:/data/file": "data OK",
+        "read:/dev/null": "OK",
+        "stat:/bin/sh": "OK",
+        "stat:/dev/pts/ptmx": "OK",
+        "write:/data": "EROFS",
+        "write:.": "OK",
+        "write:/tmp": "OK",
+        "uname:": "EXDEV",
+        endpoints["path"]: "ENOENT",
+        endpoints["shm"]: "EINVAL",
+        "status:Uid": "7 7 7 7 OK",
+        "status:NoNewPrivs": "1 OK",
+        "read:/proc/self/setgroups": "deny OK",
+    }
+    assert_results(site, site.format_bubblewrap("--uid", 7, "--gid", 8), expected_results)
+
+
+@pytest.mark.emulated
+def test_private_tmp(site, endpoints, tmp_path):
+    expected_results = {
+        f"read:{site.directory}/secret/file": "ENOENT",
+        endpoints["path"]: "ENOENT",
+        endpoints["shm"]: "OK",
+        "read:/tmp/file": "private OK",
+        "write:/tmp": "OK",
+        "stat:/etc/passwd": "OK",
+        "stat:/sys/kernel": "OK",
+    }
+    assert_results(site, site.format_private_tmp(tmp_path), expected_results, is_root=True)
+
+
+@pytest.mark.parametrize(
+    "script, expected_results",
+    [
+        ("mount -nt tmpfs tmpfs ../secret", {"read:../secret/file": "ENOENT"}),
+        ("mount -nB /dev/null ../secret/file", {"read:../secret/file": "OK"}),
+        ("mount -nBr ../data ../data", {"write:../data": "EROFS", "write:.": "OK"}),
+        ("mount -no remount,bind,ro /dev/shm", {"write:/dev/shm": "EROFS"}),
+        ("umount -nl /sys", {"stat:/sys/kernel": "ENOENT"}),
+        pytest.param(
+            "mount -nt proc -o subset=pid proc /proc",
+            {"stat:/proc/meminfo": "ENOENT"},
+            marks=pytest.mark.emulated,
+        ),
+        pytest.param(
+            "mount -nt tmpfs tmpfs ../data; echo copy >../data/a; mount -nB ../data/a file",
+            {"read:file": "copy OK", "read:../data/a": "copy OK"},
+            marks=pytest.mark.emulated,
+        ),
+    ],
+    ids="hidden_directory hidden_file read_only_bind read_only_mount unmounted procfs tmpfs".split(),
+)
+def test_mount_namespace(site, script, expected_results):
+    assert_results(site, site.format_mount_namespace(script), expected_results, is_root=True)
+
+
+def test_ipc_namespace(site, endpoints):
+    prefix = site.format_mount_namespace("true", "--ipc")
+    assert_results(site, prefix, {endpoints["shm"]: "EINVAL"}, is_root=True)
+
+
+LISTENER_SCRIPT = """
+import socket, sys
+servers = socket.create_server(("127.0.0.1", 7301)), socket.create_server("\\0probe", family=1)
+print("ready", flush=True)
+sys.stdin.read()
+"""
+
+
+def test_network_namespace(site, shared_pool):
+    listeners = [
+        shared_pool.start_command(
+            "local", "exec", f"host{index}", "--", sys.executable, "-c", LISTENER_SCRIPT
+        )
+        for index in range(5)
+    ]
+    assert [listener.stdout.readline() for listener in listeners] == ["ready\n"] * 5
+    as_user = site.format_mount_namespace("true")
+    for prefix, tcp_result, unix_result in (
+        (as_user, "OK", "OK"),
+        (as_user + site.format_bubblewrap("--share-net"), "OK", "OK"),
+        (as_user + site.format_bubblewrap(), "ECONNREFUSED", "ECONNREFUSED"),
+        (site.format_mount_namespace("true", "--net"), "ENETUNREACH", "ECONNREFUSED"),
+    ):
+        expected_results = {"tcp:7301": tcp_result, "unix:@probe": unix_result}
+        assert_results(site, prefix, expected_results, is_root=True)
+    for listener in listeners:
+        listener.communicate()
+
+
+@pytest.mark.emulated
+def test_root_of_a_user_namespace_gains_nothing_on_the_host(site):
+    expected_results = {
+        "read:/proc/self/uid_map": f"0 {USER_ID} 1 OK",
+        "read:/proc/self/gid_map": f"0 {GROUP_ID} 1 OK",
+        f"write:{site.directory}": "EACCES",
+        "list:/proc/1/root": "EACCES",
+        "read:/proc/1/mem": "EACCES",
+    }
+    assert_results(site, ["unshare", "--map-root-user"], expected_results)
+
+
+@pytest.mark.parametrize(
+    "prefix",
+    [
+        ["unshare", "--map-root-user", "--net"],
+        ["unshare", "--net", "setpriv", "--bounding-set=-sys_admin"],
+    ],
+)
+def test_confined_root_cannot_access_the_init_process(site, prefix):
+    probe = "list:/proc/1/root"
+    result = site.run_command("run", "--", *prefix, site.probe_path, probe, is_root=True)
+    assert parse_report(result.stdout)["clone"] == {probe: "EACCES"}
+
+
+# The first attempt moves a directory and crashes. The second reports what it finds.
+RENAMING_SCRIPT = """
+import errno, os, sys, flockfork
+cluster = flockfork.fork(1, max_attempts=2, timeout=60)
+if cluster.member_id == 0:
+    cluster.join_clones()
+    print(cluster.read_result(1).decode())
+elif cluster.attempt == 1:
+    os.rename("old", "new")
+    os.symlink(sys.argv[1], "old") if sys.argv[1] else os.makedirs("old/file")
+    os.kill(os.getpid(), 9)
+else:
+    try:
+        result = str(os.listdir("/mnt"))
+    except OSError as error:
+        result = errno.errorcode[error.errno]
+    cluster.commit_result(f"{result} {os.path.exists('/mnt/file')}".encode())
+"""
+
+
+def create_user_directory(site, name):
+    path = site.work_directory / name
+    subprocess.run(["mkdir", "-p", path / "old/hidden"], check=True, **site.get_options())
+    return path
+
+
+@pytest.mark.parametrize("link_target", ["", "../../secret"])
+def test_replaced_source_of_a_mount_is_not_followed(site, tmp_path, link_target):
+    directory = create_user_directory(site, tmp_path.name)
+    prefix = site.format_bubblewrap("--bind", directory / "old", "/mnt")
+    command = [*prefix, sys.executable, "-c", RENAMING_SCRIPT, link_target]
+    assert site.run_command("run", "--", *command, cwd=directory).stdout == "EACCES False\n"
+
+
+def test_clone_does_not_start_after_a_hidden_directory_has_moved(site, create_pool, tmp_path):
+    pool = create_pool(2, settings={"restart_timeout_seconds": 1})
+    directory = create_user_directory(site, tmp_path.name)
+    prefix = ["bwrap", "--dev-bind", "/", "/", "--tmpfs", directory / "old/hidden"]
+    command = [*prefix, sys.executable, "-c", RENAMING_SCRIPT, ""]
+    result = pool.run_command("run", "--", *command, cwd=directory, check=False)
+    assert result.returncode != 0 and result.stdout == ""
+    assert "old has been renamed or removed" in result.stderr + pool.read_daemon_log("host0")
