@@ -83,6 +83,12 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
 /* ff_fork with a bitwise OR of FF_FORK_* flags. */
 int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags, ff_cluster** cluster);
 
+/* Pauses and captures the process as ff_fork does, and discards the result. Returns 0, or 1 if
+ * clones would get the mounts of the caller's container instead of their hosts'. -ENOTSUP means
+ * that ff_fork would fail in the same way, which a program can so learn before it loads its data.
+ */
+int ff_check_fork(void);
+
 /* Makes every clone of every later fork call `hook` just before ff_fork returns, for example to
  * reseed a random generator. Hooks run on the forking thread, in order of registration. */
 typedef void (*ff_clone_hook)(uint32_t clone_id, void* context);

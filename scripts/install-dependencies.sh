@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the Debian 12 packages that are missing.
+# Installs the Debian 12 packages that are missing, and for the tests conda-forge's Apptainer.
 #
 # Usage: scripts/install-dependencies.sh [--no-test-tools]
 #
@@ -19,7 +19,7 @@ test_packages=(
   python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist python3-venv
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star samtools tabix udpcast uftp
   munge slurm-wlm snakemake
-  e2fsprogs kmod qemu-system-x86 systemd
+  bubblewrap e2fsprogs kmod qemu-system-x86 systemd
   git isal lz4 man-db patchelf zstd
 )
 
@@ -41,6 +41,24 @@ is_installed() {
   [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$1" 2>/dev/null) == installed ]]
 }
 
+run_as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# Debian 12 has no package of Apptainer.
+install_apptainer() {
+  local prefix=/usr/local/lib/flockfork-apptainer micromamba_path
+  if [[ -x $prefix/bin/apptainer ]] || command -v apptainer >/dev/null; then return; fi
+  if micromamba_path=$(command -v micromamba); then
+    run_as_root "$micromamba_path" create --yes --quiet --prefix "$prefix" \
+      --override-channels --channel conda-forge apptainer
+  else
+    echo "$0: neither apptainer nor micromamba is in PATH, so the tests with Apptainer will" \
+      "fail; install one of them and run this script again" >&2
+  fi
+}
+[[ ${1-} == --no-test-tools ]] || install_apptainer
+
 missing_packages=()
 for package in "${packages[@]}"; do
   is_installed "$package" || missing_packages+=("$package")
@@ -53,10 +71,6 @@ done
 # htslib use neither, so they are unpacked into this directory, where CMake finds them.
 htslib_directory=/usr/local/include/flockfork-htslib
 if ((${#missing_packages[@]} == 0)) && [[ -d $htslib_directory/htslib ]]; then exit 0; fi
-
-run_as_root() {
-  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
-}
 
 echo "Installing the headers of htslib and these packages: ${missing_packages[*]:-none}"
 run_as_root apt-get update -qq

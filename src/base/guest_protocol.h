@@ -38,6 +38,8 @@ enum class Operation : uint32_t {
   //      unknown, and the guest repeats kResolveFork until a daemon answers.
   //   4. The daemon replies with the complete ForkGrant, in the parent and in each clone.
   kFork = 1,
+  // An empty reply, RunCheckpointAgent, and a reply whose value is the result of ff_check_fork.
+  kCheckFork = 30,
   // Reply: the parent's ForkGrant if the fork is committed; otherwise aborts it and fails.
   kResolveFork = 2,
   // Reads member_id. Reply payload: ff_member.

@@ -6,9 +6,11 @@
 #include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <linux/nsfs.h>
+#include <linux/openat2.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <charconv>
@@ -61,6 +63,16 @@ absl::StatusOr<UniqueFd> OpenProcFile(pid_t pid, absl::string_view name, int fla
 
 absl::StatusOr<std::string> ReadProcFile(pid_t pid, absl::string_view name) {
   return ReadTextFile(GetProcPath(pid, name), kMaxProcFileBytes);
+}
+
+UniqueFd OpenPathOfProcess(pid_t pid, const std::string& path) {
+  const UniqueFd root = OpenProcFile(pid, "root", O_PATH).value_or(UniqueFd());
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT};
+  while (true) {
+    UniqueFd file(
+        static_cast<int>(syscall(SYS_openat2, root.Get(), path.c_str(), &how, sizeof how)));
+    if (file.IsValid() || errno != EAGAIN) return file;  // EAGAIN: a rename raced with "..".
+  }
 }
 
 absl::StatusOr<std::string> ReadProcLink(pid_t pid, absl::string_view name) {

@@ -12,6 +12,7 @@
 #include "base/subprocess.h"
 #include "base/text_file.h"
 #include "cli/pool_locator.h"
+#include "map/inherited_path.h"
 #include "process/platform.h"
 
 namespace flockfork {
@@ -25,6 +26,34 @@ void SetVariable(const std::string& name, const std::string& value) {
 void AppendToVariable(const std::string& name, const std::string& item) {
   const char* items = std::getenv(name.c_str());
   SetVariable(name, items == nullptr || *items == '\0' ? item : absl::StrCat(items, ":", item));
+}
+
+std::string GetVariable(const char* name, const std::string& default_value = "") {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : default_value;
+}
+
+// Makes Apptainer, if the command starts it, pass the libraries, the socket and the variables on.
+void ExportToApptainer(const std::filesystem::path& socket_path) {
+  std::string binds = GetVariable("APPTAINER_BIND", GetVariable("SINGULARITY_BIND"));
+  // The library directory itself can be /usr/lib, which must not replace the image's.
+  const std::filesystem::path directory = GetLibraryDirectory();
+  for (const std::string path :
+       {socket_path, directory / "libflockfork.so.0", directory / "libflockfork_huge_pages.so",
+        directory / "libflockfork_map.so", directory / "flockfork"}) {
+    if (path.find_first_of(",:") != std::string::npos || access(path.c_str(), F_OK) != 0) continue;
+    absl::StrAppend(&binds, binds.empty() ? "" : ",", path, ":", path, ":ro");
+  }
+  SetVariable("APPTAINER_BIND", binds);
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (absl::StartsWith(*entry, "FLOCKFORK_")) names.emplace_back(*entry, strcspn(*entry, "="));
+  }
+  for (const std::string& name : names)
+    SetVariable("APPTAINERENV_" + name, GetVariable(name.c_str()));
+  if (const std::string libraries = GetVariable("LD_PRELOAD"); !libraries.empty()) {
+    AppendToVariable("APPTAINERENV_LD_PRELOAD", libraries);
+  }
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
@@ -45,6 +74,9 @@ void CloseUnnamedDescriptorsOnExec(const std::vector<std::string>& command) {
       const int fd = std::stoi(match->str(1));
       if (fcntl(fd, F_GETFD) == 0) named_fds.push_back(fd);  // The command's own have FD_CLOEXEC.
     }
+  }
+  for (const int fd : {kControlSocketFd, kFileLogFd}) {
+    if (FindInheritedPath(fd).has_value()) named_fds.push_back(fd);
   }
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   for (const int fd : named_fds) fcntl(fd, F_SETFD, 0);
@@ -93,6 +125,7 @@ absl::Status ExecuteGuest(const GuestLaunchOptions& options,
   }
   if (options.use_common_cpu_features) FF_RETURN_IF_ERROR(RestrictCpuFeatures(host));
   FF_RETURN_IF_ERROR(EnterHost(host));
+  ExportToApptainer(host.guest_socket_path);
   CloseUnnamedDescriptorsOnExec(command);
   return ExecuteProgram(command);
 }

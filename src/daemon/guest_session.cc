@@ -6,6 +6,7 @@
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
 #include "cluster/launch/fork_launch.h"
+#include "daemon/fork_check.h"
 #include "daemon/process_session.h"
 #include "daemon/task_session.h"
 #include "store/queue_store.h"
@@ -45,6 +46,9 @@ class GuestSession {
   // Sends the reply, except for the error that it returns.
   absl::Status Dispatch() {
     if (request_.operation == Operation::kFork) return ServeFork();
+    if (request_.operation == Operation::kCheckFork) {
+      return ServeForkCheck(context_.config, table_, guest_, connection_);
+    }
     if (request_.operation == Operation::kResolveFork) return ServeResolveFork();
     if (request_.operation == Operation::kGetWaitReason) return ServeGetWaitReason();
     if (request_.operation == Operation::kPrefetchMemory) return ServePrefetch();

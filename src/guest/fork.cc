@@ -302,6 +302,23 @@ extern "C" int ff_fork(const ff_fork_options* options, ff_cluster** cluster) {
   return ff_fork_with_flags(options, /*flags=*/0, cluster);
 }
 
+extern "C" int ff_check_fork() {
+  const Deadline deadline(kDefaultTimeoutMs + kReplyGraceMs);
+  ForkLock lock;
+  DaemonConnection connection(GetLocalSocketPath());
+  int error = lock.Acquire(deadline);
+  if (error == 0) error = connection.Open({.operation = Operation::kCheckFork});
+  if (error == 0) error = connection.ReceiveReply(deadline);
+  if (error != 0) return error;
+  {
+    const ScopedSignalMask signal_mask;
+    AgentRole role = AgentRole::kParent;
+    RunCheckpointAgent(connection.GetFd(), &role);  // After a failure, no reply arrives either.
+  }
+  error = connection.ReceiveReply(deadline);
+  return error != 0 ? error : static_cast<int>(connection.GetReply().value);
+}
+
 extern "C" int ff_register_clone_hook(ff_clone_hook hook, void* context) {
   if (hook == nullptr) return SetLastError(-EINVAL, "%s: hook is NULL", __func__);
   return clone_hooks.Push({hook, context}) ? 0 : SetLastError(-ENOMEM, "%s: no memory", __func__);

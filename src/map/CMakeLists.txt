@@ -32,6 +32,20 @@ endforeach()
 file(GLOB shim_sources CONFIGURE_DEPENDS shim/*.cc)
 add_library(flockfork_map MODULE ${shim_sources})
 target_link_libraries(flockfork_map PRIVATE ff_map_worker)
+# A container image may have only glibc, so the shim comes with copies of its other libraries. Unlike
+# DT_RUNPATH, DT_RPATH also applies to their dependencies.
+set(private_directory ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork)
+target_link_options(flockfork_map PRIVATE LINKER:--disable-new-dtags)
+set_property(TARGET flockfork_map APPEND PROPERTY BUILD_RPATH "$ORIGIN/flockfork")
+set_property(TARGET flockfork_map APPEND PROPERTY INSTALL_RPATH "$ORIGIN/flockfork")
+add_custom_command(TARGET flockfork_map POST_BUILD
+  COMMAND ${CMAKE_COMMAND} -DMODULE=$<TARGET_FILE:flockfork_map> -DDESTINATION=${private_directory}
+          -P ${PROJECT_SOURCE_DIR}/cmake/copy_libraries.cmake)
+install(DIRECTORY ${private_directory} DESTINATION lib FILES_MATCHING PATTERN "*.so*")
+foreach(package libabsl-dev libisal2 libstdc++6 libzstd1)
+  install(FILES /usr/share/doc/${package}/copyright
+    DESTINATION lib/flockfork RENAME ${package}.copyright OPTIONAL)
+endforeach()
 # Lazy binding would make each clone fetch the symbol tables of all libraries.
 target_link_options(flockfork_map PRIVATE LINKER:-z,now
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/shim/exports.map LINKER:--no-undefined)

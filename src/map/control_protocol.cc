@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/socket_io.h"
+#include "map/inherited_path.h"
 
 namespace flockfork::map_protocol {
 namespace {
@@ -40,9 +41,12 @@ absl::StatusOr<UniqueFd> CreateListener(const std::string& socket_path) {
 absl::StatusOr<UniqueFd> SendRequest(const std::string& socket_path, const Request& request,
                                      int attached_fd) {
   UniqueFd directory_fd;
-  FF_ASSIGN_OR_RETURN(const std::string short_path, ShortenSocketPath(socket_path, directory_fd));
+  absl::StatusOr<std::string> short_path = ShortenSocketPath(socket_path, directory_fd);
+  if (const auto path = FindInheritedPath(kControlSocketFd); path && !short_path.ok())
+    short_path = *path;
+  FF_RETURN_IF_ERROR(short_path.status());
   UniqueFd connection;
-  FF_RETURN_IF_ERROR(CheckTransfer(ConnectUnixSocket(short_path.c_str(), connection)));
+  FF_RETURN_IF_ERROR(CheckTransfer(ConnectUnixSocket(short_path->c_str(), connection)));
   FF_RETURN_IF_ERROR(
       CheckTransfer(SendAll(connection.Get(), &request, sizeof request, attached_fd)));
   return connection;

@@ -11,8 +11,7 @@ from typing import Any
 
 from local_pool import BUILD_DIRECTORY, Argument, LocalPool, get_guest_path
 
-USER_ID = 54321
-GROUP_ID = 54322
+USER_ID = GROUP_ID = 33  # Apptainer needs an entry in /etc/passwd, and Debian always has this one.
 APPTAINER_DIRECTORY = "/usr/local/lib/flockfork-apptainer/bin"
 
 

@@ -42,6 +42,11 @@ bool HasContents(const GuestFile& file) {
          !IsKernelFile(file);
 }
 
+// No other host can have such a file, and the descriptor permits no I/O.
+bool IsHandleOfLocalObject(const GuestFile& file) {
+  return (file.flags & O_PATH) != 0 && (S_ISSOCK(file.status.st_mode) || file.status.st_nlink == 0);
+}
+
 bool IsHostPath(const GuestFile& file) {
   return IsStatelessDevice(file) ||
          (file.path.starts_with('/') && !file.IsWritable() &&
@@ -207,7 +212,7 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
     description.set_endpoint(OpenFile::FORK_CONNECTION);
   } else if (channel_ends_.contains(&file)) {
     *description.mutable_channel_end() = channel_ends_.at(&file);
-  } else if (IsDaemonConnection(file)) {
+  } else if (IsDaemonConnection(file) || IsHandleOfLocalObject(file)) {
     description.set_endpoint(OpenFile::CLOSED_CONNECTION);
   } else if (IsHostPath(file)) {
     description.set_host_path(file.path);

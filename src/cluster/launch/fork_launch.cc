@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "cluster/guest_error.h"
+#include "cluster/launch/nested_capture.h"
 #include "cluster/launch/parent_history.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
@@ -160,10 +161,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
       (request_.arguments.flags & guest_protocol::kDetachDescriptors) != 0;
   if (enclosing_attempt_ != nullptr) {
     namespace_hold_ = enclosing_attempt_->HoldNamespace();
-    request.has_collapse_filter = enclosing_attempt_->GetProcess().HasCollapseFilter();
-    request.describe_inherited_memory = [attempt = enclosing_attempt_](uint64_t marker_address) {
-      return attempt->GetProcess().GetMemory().DescribeProcess(marker_address);
-    };
+    DescribeEnclosingAttempt(enclosing_attempt_, request);
   }
   auto snapshot = Snapshot::Capture(request);
   if (absl::Status status = guest_.CheckIsRunning(); !status.ok()) snapshot = std::move(status);

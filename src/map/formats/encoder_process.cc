@@ -14,6 +14,7 @@
 #include "base/file_io.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
+#include "map/formats/encoder_files.h"
 #include "map/formats/encoding_request.h"
 
 namespace flockfork {
@@ -26,6 +27,7 @@ EncoderProcess::~EncoderProcess() {
 absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd input, int output_fd,
                                           int run_file_fd) {
   FF_ASSIGN_OR_RETURN(EncodingRequest fields, ParseEncodingRequest(request));
+  FF_ASSIGN_OR_RETURN(std::vector<std::string> command, GetEncoderCommand(fields.encoder_path));
   input_ = std::move(input);
   error_file_.Reset(memfd_create("encoder-errors", MFD_CLOEXEC));
   extracted_files_.Reset(memfd_create("extracted-files", MFD_CLOEXEC));
@@ -48,7 +50,8 @@ absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd inp
   posix_spawn_file_actions_adddup2(&actions, extracted_files.Get(), kExtractedFilesFd);
   if (run_file.IsValid()) posix_spawn_file_actions_adddup2(&actions, run_file.Get(), kRunFileFd);
   posix_spawn_file_actions_addclosefrom_np(&actions, kRunFileFd + (run_file.IsValid() ? 1 : 0));
-  const std::array<char*, 2> arguments{fields.encoder_path.data()};
+  std::vector<char*> arguments(command.size() + 1);
+  for (size_t index = 0; index < command.size(); ++index) arguments[index] = command[index].data();
   const std::array<char*, 1> environment{};  // Without the program's LD_PRELOAD and library path.
   const int error_number =
       posix_spawn(&pid_, arguments[0], &actions, nullptr, arguments.data(), environment.data());

@@ -6,9 +6,9 @@
 #include <iostream>
 #include <thread>
 
-#include "base/installation.h"
 #include "map/collection/collection_directory.h"
 #include "map/formats/bam_lane.h"
+#include "map/formats/encoder_files.h"
 #include "map/formats/output_encoding.h"
 #include "map/input/lane_paths.h"
 #include "map/job/fork_watcher.h"
@@ -24,10 +24,6 @@
 
 namespace flockfork {
 namespace {
-
-std::string GetEncoderPath() {
-  return GetLibraryDirectory().parent_path() / "bin/flockfork-encode";
-}
 
 constexpr Duration kProgressInterval = 200ms;
 constexpr int kSignalExitStatusBase = 128;

@@ -1,17 +1,24 @@
 #include "map/output/stale_logs.h"
 
+#include <filesystem>
 #include <iostream>
+
+#include "base/procfs.h"
 
 namespace flockfork {
 
-absl::Status RenameStaleLogFiles(const std::filesystem::path& working_directory,
-                                 const std::set<std::string>& log_file_paths) {
+absl::Status RenameStaleLogFiles(pid_t pid, const std::set<std::string>& log_file_paths) {
+  if (log_file_paths.empty()) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const std::filesystem::path working_directory, ReadProcLink(pid, "cwd"));
+  const std::string root = absl::StrCat("/proc/", pid, "/root");
   for (const std::string& log_file_path : log_file_paths) {
+    const UniqueFd file = OpenPathOfProcess(pid, working_directory / log_file_path);
+    const std::string link = absl::StrCat("/proc/self/fd/", file.Get());
     std::error_code error;
-    const std::string path = canonical(working_directory / log_file_path, error);
-    if (!std::filesystem::is_regular_file(path, error)) continue;
+    if (!std::filesystem::is_regular_file(link, error)) continue;
+    const std::string path = std::filesystem::read_symlink(link, error);
     const std::string stale_path = path + ".stale";
-    if (rename(path.c_str(), stale_path.c_str()) == 0) {
+    if (rename((root + path).c_str(), (root + stale_path).c_str()) == 0) {
       std::cerr << "flockfork: " << path << " is not this job's, and was renamed to " << stale_path
                 << "; `flockfork logs` shows what each clone wrote to it\n";
     } else if (errno != ENOENT) {  // A concurrent job may have renamed it.

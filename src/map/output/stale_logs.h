@@ -1,6 +1,7 @@
 #pragma once
 
-#include <filesystem>
+#include <sys/types.h>
+
 #include <set>
 #include <string>
 
@@ -10,7 +11,7 @@ namespace flockfork {
 
 // `log_file_paths` are the files that the clones would have overwritten, had their writes not gone
 // to their logs. Renames each that exists to NAME.stale, so that it cannot pass for this job's.
-absl::Status RenameStaleLogFiles(const std::filesystem::path& working_directory,
-                                 const std::set<std::string>& log_file_paths);
+// The paths are resolved as by process `pid`, which can be in a container.
+absl::Status RenameStaleLogFiles(pid_t pid, const std::set<std::string>& log_file_paths);
 
 }  // namespace flockfork

@@ -6,6 +6,7 @@
 #include "base/fd_wait.h"
 #include "base/peer_identity.h"
 #include "base/socket_io.h"
+#include "map/formats/encoder_files.h"
 #include "map/input/program_batches.h"
 #include "map/output/stale_logs.h"
 #include "map/parent/segment_cleanup.h"
@@ -165,6 +166,8 @@ absl::Status HeldProgram::ServeConnection(UniqueFd& connection) {
           payload, SelectEncodedPolicy(peer.pid, command_, profile_options_, merge_planner_));
       break;
     }
+    case Operation::kGetEncoderFiles:
+      return SendEncoderFiles(connection.Get());
     case Operation::kAnnounceFork:
       FF_RETURN_IF_ERROR(RecordForkPoint(peer.pid, std::move(attached_fd)));
       break;
@@ -231,8 +234,7 @@ void HeldProgram::SendOrder(const Order& order, const std::string& text) {
 }
 
 absl::Status HeldProgram::ApplySideEffects(const SideEffects& effects) {
-  FF_RETURN_IF_ERROR(
-      RenameStaleLogFiles(absl::StrCat("/proc/", GetParentPid(), "/cwd"), effects.log_file_paths));
+  FF_RETURN_IF_ERROR(RenameStaleLogFiles(GetParentPid(), effects.log_file_paths));
   if (HasWrapper() && !effects.log_text.empty()) {  // It can have redirected standard error.
     SendOrder({.kind = Order::Kind::kWriteLog}, effects.log_text);
     FF_RETURN_IF_ERROR(WaitForParent(TimePoint::max()));

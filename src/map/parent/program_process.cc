@@ -10,6 +10,7 @@
 
 #include "base/text_file.h"
 #include "map/control_protocol.h"
+#include "map/inherited_path.h"
 
 namespace flockfork {
 namespace {
@@ -26,6 +27,7 @@ absl::Status ExecuteInChild(const std::vector<std::string>& command, const ShimC
     return MakeErrnoError("cannot set up the process of %s", command[0]);
   }
   ExportShimConfig(config);
+  ExportPath(config.socket_path, kControlSocketFd);
   return execute(command);
 }
 

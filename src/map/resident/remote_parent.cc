@@ -30,11 +30,12 @@ absl::StatusOr<std::string> RemoteParent::FinishProgram(const SideEffects& effec
   for (const std::string& path : effects.log_file_paths) {
     call.add_log_file_paths((working_directory_ / path).native());
   }
-  const absl::StatusOr<std::string> rename_error = CallParent(std::move(call));
+  const absl::StatusOr<std::string> rename_error = CallParent(call);
   if (!rename_error.ok()) {  // A job outlives its parent. The hosts can share the directory.
     std::cerr << "flockfork: stale log files are renamed only on this host: "
               << rename_error.status().message() << '\n';
-    FF_RETURN_IF_ERROR(RenameStaleLogFiles(working_directory_, effects.log_file_paths));
+    const auto& paths = call.log_file_paths();
+    FF_RETURN_IF_ERROR(RenameStaleLogFiles(getpid(), {paths.begin(), paths.end()}));
   } else if (!rename_error->empty()) {
     return absl::FailedPreconditionError(*rename_error);
   }

@@ -72,7 +72,7 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
                           "bytes; a resident parent's limit is %d MiB",
                           program.ByteSizeLong(), kMaxBytes >> 20));
     }
-    FF_RETURN_IF_ERROR(loaded_files_.FinishLog());
+    FF_RETURN_IF_ERROR(loaded_files_.FinishLog(program_->GetParentPid()));
     state_.UpdateValue([&](State& state) { state.description = program.SerializeAsString(); });
     listener_.AnnounceProcess(program_->GetParentPid(), ReadMemoryBytes(program_->GetParentPid()));
     std::cout << "ready" << std::endl;
@@ -89,7 +89,8 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
           call.version(), map_protocol::kVersion));
     }
     if (const auto& paths = call.log_file_paths(); !paths.empty()) {
-      return std::string(RenameStaleLogFiles("/", {paths.begin(), paths.end()}).message());
+      return std::string(
+          RenameStaleLogFiles(program_->GetParentPid(), {paths.begin(), paths.end()}).message());
     }
     for (bool is_ready = false; !is_ready;) {
       if (stop_token.stop_requested()) return absl::CancelledError("the caller has ended");

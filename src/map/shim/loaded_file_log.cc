@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "base/unique_fd.h"
+#include "map/inherited_path.h"
 #include "map/resident/file_log_format.h"
 #include "map/shim/private_heap.h"
 
@@ -50,7 +51,8 @@ absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {
   const FileLogEntry entry{*version, flags, static_cast<uint32_t>(absolute_path.size())};
   const std::string bytes =
       std::string(reinterpret_cast<const char*>(&entry), sizeof entry) + absolute_path;
-  const UniqueFd log_fd(open(log_path, O_WRONLY | O_APPEND | O_CLOEXEC));
+  const UniqueFd log_fd(open(FindInheritedPath(kFileLogFd).value_or(log_path).c_str(),
+                             O_WRONLY | O_APPEND | O_CLOEXEC));
   if (!log_fd.IsValid() || write(log_fd.Get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
     return MakeErrnoError("cannot log the open of %s in %s", absolute_path, log_path);
   }

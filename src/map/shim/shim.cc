@@ -11,6 +11,7 @@
 
 #include "base/text_file.h"
 #include "map/control_protocol.h"
+#include "map/formats/encoder_files.h"
 #include "map/shim/clone_marker.h"
 #include "map/shim/deferred_removals.h"
 #include "map/shim/held_parent.h"
@@ -21,6 +22,7 @@
 #include "map/shim/pipe_guard.h"
 #include "map/shim/private_heap.h"
 #include "map/shim/process_restart.h"
+#include "map/shim/sandbox_check.h"
 #include "map/shim/shared_segments.h"
 #include "map/worker/worker.h"
 
@@ -44,12 +46,16 @@ void IgnoreExitStatus(int exit_status, void* ignored_status) {
 
 Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClonePid().value_or(0)) {
   const std::string command_line = ReadTextFile("/proc/self/cmdline").value_or("");
-  const bool has_input = std::ranges::any_of(config_.inputs, [&](const ShimInput& input) {
+  has_input_argument_ = std::ranges::any_of(config_.inputs, [&](const ShimInput& input) {
     return absl::StrContains(command_line, input.argument);
   });
+  if (!has_input_argument_ || clone_pid_ != 0) return;
   // Asking now lets the command refuse or replace the arguments before the index is loaded. After a
   // failure, OpenInput asks again.
-  if (has_input && clone_pid_ == 0) FetchPolicy().IgnoreError();
+  FetchPolicy().IgnoreError();
+  const absl::StatusOr<bool> may_have_own_mounts = CheckSandbox();
+  if (!may_have_own_mounts.ok()) ReportFailureAndExit(may_have_own_mounts.status());
+  may_have_own_mounts_ = *may_have_own_mounts;
 }
 
 absl::Status Shim::FetchPolicy() {
@@ -95,6 +101,15 @@ void Shim::InterceptRead(int fd) {
   const GuestMutexLock lock(&mutex_);
   if (FindPlaceholder(fd) == nullptr) return;
   if (const absl::Status status = ForkProgram(); !status.ok()) ReportFailureAndExit(status);
+}
+
+// bubblewrap makes the call inside the finished sandbox.
+void Shim::InterceptExecute() {
+  if (!has_input_argument_ || clone_pid_ != 0 ||
+      std::string_view(program_invocation_short_name) != "bwrap")
+    return;
+  if (const absl::Status status = CheckShimIsInherited(); !status.ok())
+    ReportFailureAndExit(status);
 }
 
 bool Shim::IsPlaceholder(int fd) {
@@ -195,6 +210,13 @@ absl::Status Shim::ReplacePlaceholdersWithInputs() {
 }
 
 absl::Status Shim::ForkProgram() {
+  if (may_have_own_mounts_) {
+    FF_ASSIGN_OR_RETURN(
+        const UniqueFd connection,
+        map_protocol::SendRequest(config_.socket_path,
+                                  {.operation = map_protocol::Operation::kGetEncoderFiles}));
+    FF_RETURN_IF_ERROR(MapEncoderFiles(connection.Get()));
+  }
   FF_RETURN_IF_ERROR(DetachPlaceholders());
   FF_RETURN_IF_ERROR(RecordSharedSegments());
   FF_RETURN_IF_ERROR(DetachInputPipes());

@@ -30,6 +30,9 @@ class Shim {
   // Returns whether `fd` stands for an input whose first read is the fork point.
   bool IsPlaceholder(int fd);
 
+  // Called before execvp(3).
+  void InterceptExecute();
+
  private:
   // The write end of a pipe. Like the pipe that replaces it, it is a FIFO, so programs do not seek
   // in it. A read that bypasses the shim fails instead of returning a false end of file.
@@ -55,6 +58,8 @@ class Shim {
   [[noreturn]] void ReportFailureAndExit(const absl::Status& error);
 
   const ShimConfig config_;
+  bool has_input_argument_ = false;
+  bool may_have_own_mounts_ = true;
   // Held during the fork, and for ever in the parent, so that other threads wait for their tasks.
   GuestMutex mutex_;
   bool has_policy_ ABSL_GUARDED_BY(mutex_) = false;

@@ -1,0 +1,222 @@
+"""`run`, `map`, `serve` and Python with bubblewrap, Apptainer and a private /tmp."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from containers import (
+    GROUP_ID,
+    USER_ID,
+    copy_program,
+    create_image_directory,
+    find_apptainer,
+    parse_report,
+)
+from map_jobs import READ_COUNT, generate_reads
+
+MINIMAP2 = ["minimap2", "-t2", "-ax", "sr", "/data/genome.mmi"]
+MAP_OPTIONS = ["--clones=2", "--fork-timeout-ms=60000", "--input=reads.fq"]
+
+
+@pytest.fixture(scope="session")
+def image_directory(site):
+    """The root directory of an image with minimap2."""
+    path = site.directory / "image"
+    create_image_directory(path, Path("/usr/bin/minimap2"))
+    (path / "usr/lib64").symlink_to("lib")
+    return path
+
+
+@pytest.fixture(scope="session", autouse=True)
+def reads_path(site):
+    path = site.work_directory / "reads.fq"
+    path.write_text("".join(generate_reads()[0]))
+    return path
+
+
+@pytest.fixture(scope="session")
+def expected_records(site, index_directory, reads_path):
+    index_path = shutil.copy(index_directory / "genome.mmi", site.directory / "data")
+    command = [*MINIMAP2[:-1], index_path, reads_path]
+    output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    records = [line for line in output.splitlines() if not line.startswith("@")]
+    assert len(records) >= READ_COUNT
+    return records
+
+
+def format_apptainer(site, image, *options):
+    binds = f"{site.directory}/data:/data:ro,{site.work_directory},{site.prefix}/bin"
+    return [find_apptainer(), "--silent", "exec", "--userns", "--bind", binds, *options, image]
+
+
+@pytest.fixture(params=["bubblewrap", "apptainer", "apptainer_contained"])
+def container_prefix(request, site, image_directory):
+    if request.param == "bubblewrap":
+        return site.format_bubblewrap(usr_directory=image_directory / "usr")
+    options = ["--containall", "--net", "--network=none"] * (request.param != "apptainer")
+    return format_apptainer(site, image_directory, *options)
+
+
+def take_records(site, name):
+    path = site.work_directory / name
+    records = subprocess.check_output(["samtools", "view", path], text=True).splitlines()
+    path.unlink()
+    return records
+
+
+def test_map_runs_an_aligner_in_a_container(site, container_prefix, expected_records):
+    command = ["--", *container_prefix, *MINIMAP2, "{}"]
+    site.run_command("map", *MAP_OPTIONS, "--output=out.sam", *command)
+    assert take_records(site, "out.sam") == expected_records
+    site.run_command("map", *MAP_OPTIONS, "--output=out.bam", "--sort", *command)
+    assert sorted(take_records(site, "out.bam")) == sorted(expected_records)
+
+
+# squashfuse needs /dev/fuse, which only root may open on some machines.
+def test_apptainer_image_file(site, image_directory, expected_records, tmp_path):
+    image_path = tmp_path / "image.sif"
+    command = [find_apptainer(), "--silent", "build", image_path, image_directory]
+    subprocess.run(command, check=True, env=site.pool.environment)
+    command = [*format_apptainer(site, image_path), *MINIMAP2, "{}"]
+    site.run_command("map", *MAP_OPTIONS, "--output=sif.bam", "--", *command, is_root=True)
+    assert take_records(site, "sif.bam") == expected_records
+
+
+def test_serve_watches_the_files_of_its_container(site, container_prefix, expected_records):
+    command = ["serve", "contained", "--", *container_prefix, *MINIMAP2, "{}"]
+    with site.pool.start_command(*command, **site.get_options()) as parent:
+        try:
+            assert parent.stdout.readline() == "ready\n", parent.communicate()
+            job = ["map", "--parent=contained", *MAP_OPTIONS, "--output=out.bam"]
+            for _ in range(2):
+                site.run_command(*job)
+                assert take_records(site, "out.bam") == expected_records
+            (site.directory / "data/genome.mmi").touch()
+            assert "/data/genome.mmi has changed" in site.run_command(*job, check=False).stderr
+        finally:
+            parent.terminate()
+
+
+@pytest.mark.parametrize("runtime", ["bubblewrap", "apptainer", "private_tmp"])
+def test_map_command_inside_a_container(site, runtime, expected_records, tmp_path):
+    program = [*MINIMAP2, "{}"]
+    if runtime == "bubblewrap":
+        prefix = site.format_bubblewrap()
+    elif runtime == "apptainer":
+        root = site.directory / "image-with-libraries"
+        create_image_directory(root, Path("/usr/bin/minimap2"))
+        for name in ("flockfork", "flockfork-encode"):
+            copy_program(site.prefix / "bin" / name, root)
+        binds = f"{site.prefix},{site.socket_directory}"
+        prefix = format_apptainer(site, root, "--no-home", "--pid", "--bind", binds)
+    else:
+        prefix = site.format_private_tmp(tmp_path)
+        shutil.copy(site.directory / "data/genome.mmi", tmp_path / "tmp/index")
+        program[-2] = "/tmp/index"
+    environment = site.pool.environment | {
+        "FLOCKFORK_POOL": "",
+        "FLOCKFORK_SOCKET": str(site.socket_directory / "guest.sock"),
+    }
+    command = [site.pool.flockfork_path, "map", *MAP_OPTIONS, "--output=out.bam", "--", *program]
+    options = site.get_options(is_root=runtime == "private_tmp")
+    result = subprocess.run(
+        [*prefix, *command], env=environment, capture_output=True, timeout=120, **options
+    )
+    assert result.returncode == 0, result.stderr.decode()
+    assert take_records(site, "out.bam") == expected_records
+
+
+@pytest.mark.emulated
+def test_task_processes_are_confined(site):
+    expected_results = {
+        "read:../secret/file": "ENOENT",
+        "read:/data/file": "data OK",
+        "write:/data": "EROFS",
+        "uname:": "EXDEV",
+        "read:/proc/sys/net/ipv4/conf/eth0/forwarding": "ENOENT",
+        "status:Uid": "7 7 7 7 OK",
+    }
+    command = [*site.format_bubblewrap("--uid", 7), site.probe_path, "--input", "{}"]
+    options = [*MAP_OPTIONS, "--output=-", "--allow-split-dependence"]
+    result = site.run_command("map", *options, "--", *command, *expected_results)
+    assert parse_report(result.stdout) == {"task": expected_results}
+
+
+def test_apptainer_clone_has_the_binds_and_no_other_files(site, image_directory):
+    expected_results = {
+        "read:/data/file": "data OK",
+        "write:/data": "EROFS",
+        "write:/tmp": "OK",
+        f"read:{site.directory}/secret/file": "ENOENT",
+        "stat:/usr/bin/samtools": "ENOENT",
+        "read:/proc/self/uid_map": f"{USER_ID} {USER_ID} 1 OK",
+        "status:CapBnd": "0000000000000000 OK",
+        "status:NoNewPrivs": "1 OK",
+    }
+    options = ["--containall", "--env", f"LD_LIBRARY_PATH={site.prefix}/lib"]
+    command = [*format_apptainer(site, image_directory, *options), site.probe_path]
+    report = parse_report(site.run_command("run", "--", *command, *expected_results).stdout)
+    assert report == dict.fromkeys(("parent", "clone", "restarted", "nested"), expected_results)
+
+
+PYTHON_SCRIPT = """
+import flockfork
+def read_file(index):
+    with open("/data/file") as file:
+        return file.read() * index
+print(*flockfork.map(read_file, [1, 2], clone_count=2, timeout=60))
+try:
+    list(flockfork.map(read_file, [None], clone_count=1, timeout=60))
+except TypeError:
+    print("TypeError")
+"""
+
+
+@pytest.mark.parametrize("runtime", ["bubblewrap", "apptainer"])
+def test_python_map(site, runtime):
+    prefix = site.format_bubblewrap()
+    if runtime == "apptainer":
+        root = site.directory / "python-image"
+        library_directory = Path(os.__file__).parent
+        modules = library_directory.glob("lib-dynload/_ctypes.*")
+        create_image_directory(root, Path(sys.executable), *modules)
+        ignore = shutil.ignore_patterns("config-*", "sitecustomize.py", "test")
+        shutil.copytree(library_directory, root / library_directory.relative_to("/"), ignore=ignore)
+        prefix = format_apptainer(site, root)
+    result = site.run_command("run", "--", *prefix, sys.executable, "-c", PYTHON_SCRIPT)
+    assert result.stdout == "data datadata\nTypeError\n"
+
+
+# Enters a Landlock domain that forbids making block devices, and executes its arguments.
+LANDLOCK_SCRIPT = """
+import ctypes, os, sys
+libc = ctypes.CDLL(None)
+fd = libc.syscall(444, (1 << 11).to_bytes(8, "little"), 8, 0)
+assert libc.syscall(446, fd, 0) == 0
+os.execvp(sys.argv[1], sys.argv[1:])
+"""
+
+
+@pytest.mark.parametrize(
+    "options, expected_message",
+    [
+        (["--tmpfs", "{sockets}"], r"sandbox lacks /.*/guest.sock; bind its directory"),
+        (["--tmpfs", "{prefix}"], r"sandbox lacks /.*/libflockfork_map.so; bind its directory"),
+        (["--tmpfs", "/proc"], "sandbox lacks /proc; add --proc /proc"),
+        (["--clearenv"], "replace --clearenv with --unsetenv"),
+        (["--as-pid-1"], "has PID 1; start it from an init process"),
+        ([sys.executable, "-c", LANDLOCK_SCRIPT], "has Landlock rules.*; restrict its files with"),
+    ],
+    ids=["socket", "shim", "procfs", "environment", "pid_1", "landlock"],
+)
+def test_refusal_precedes_the_program(site, options, expected_message):
+    options = [word.format(sockets=site.socket_directory, prefix=site.prefix) for word in options]
+    program = [*site.format_bubblewrap(*options), "sh", "-c", ': >started; cat "$0"', "{}"]
+    for command in (["map", *MAP_OPTIONS, "--output=-"], ["serve", "refused"]):
+        result = site.run_command(*command, "--", *program, check=False)
+        assert result.returncode == 1 and re.search(expected_message, result.stderr), result.stderr
+        assert not (site.work_directory / "started").exists()
