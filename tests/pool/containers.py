@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from local_pool import BUILD_DIRECTORY, Argument, LocalPool, get_guest_path
+from local_pool import BUILD_DIRECTORY, Argument, LocalPool
 
 USER_ID = GROUP_ID = 33  # Apptainer needs an entry in /etc/passwd, and Debian always has this one.
 APPTAINER_DIRECTORY = "/usr/local/lib/flockfork-apptainer/bin"
@@ -62,7 +62,7 @@ class Site:
         self.socket_directory = pool.directory / "host0"
         shutil.copytree(BUILD_DIRECTORY / "lib", self.prefix / "lib", symlinks=True)
         (self.prefix / "bin").mkdir()
-        for path in ("bin/flockfork", "bin/flockfork-encode", get_guest_path("access_probe")):
+        for path in ("bin/flockfork", "bin/flockfork-encode", "tests/guests/access_probe"):
             shutil.copy(BUILD_DIRECTORY / path, self.prefix / "bin")
         for name in ("work", "data", "secret"):
             (directory / name).mkdir()
@@ -70,8 +70,8 @@ class Site:
             os.chown(directory / name, USER_ID, GROUP_ID)
         directory.chmod(0o755)
         # Makes uname(2) fail with EXDEV.
-        instructions = [(0x20, 0, 0, 0), (0x15, 0, 1, 63), (6, 0, 0, 0x50012), (6, 0, 0, 0x7FFF0000)]
-        (directory / "filter").write_bytes(b"".join(struct.pack("HBBI", *i) for i in instructions))
+        program = [(0x20, 0, 0, 0), (0x15, 0, 1, 63), (6, 0, 0, 0x50012), (6, 0, 0, 0x7FFF0000)]
+        (directory / "filter").write_bytes(b"".join(struct.pack("HBBI", *row) for row in program))
         self.pool = LocalPool(pool.directory, self.prefix / "bin/flockfork")
         self.pool.environment["HOME"] = str(self.work_directory)
         self.pool.environment["PATH"] = f"/usr/bin:/usr/sbin:{APPTAINER_DIRECTORY}"

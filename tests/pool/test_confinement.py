@@ -95,7 +95,7 @@ def test_private_tmp(site, endpoints, tmp_path):
             marks=pytest.mark.emulated,
         ),
     ],
-    ids="hidden_directory hidden_file read_only_bind read_only_mount unmounted procfs tmpfs".split(),
+    ids="hidden_directory hidden_file read_only_bind remounted unmounted procfs tmpfs".split(),
 )
 def test_mount_namespace(site, script, expected_results):
     assert_results(site, site.format_mount_namespace(script), expected_results, is_root=True)

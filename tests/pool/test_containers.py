@@ -8,14 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from containers import (
-    GROUP_ID,
-    USER_ID,
-    copy_program,
-    create_image_directory,
-    find_apptainer,
-    parse_report,
-)
+from containers import USER_ID, copy_program, create_image_directory, find_apptainer, parse_report
 from map_jobs import READ_COUNT, generate_reads
 
 MINIMAP2 = ["minimap2", "-t2", "-ax", "sr", "/data/genome.mmi"]
