@@ -65,14 +65,14 @@ absl::StatusOr<std::string> ReadProcFile(pid_t pid, absl::string_view name) {
   return ReadTextFile(GetProcPath(pid, name), kMaxProcFileBytes);
 }
 
-UniqueFd OpenPathOfProcess(pid_t pid, const std::string& path) {
+std::string ResolvePathOfProcess(pid_t pid, const std::string& path) {
   const UniqueFd root = OpenProcFile(pid, "root", O_PATH).value_or(UniqueFd());
   const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT};
-  while (true) {
-    UniqueFd file(
-        static_cast<int>(syscall(SYS_openat2, root.Get(), path.c_str(), &how, sizeof how)));
-    if (file.IsValid() || errno != EAGAIN) return file;  // EAGAIN: a rename raced with "..".
-  }
+  UniqueFd file;
+  do {
+    file.Reset(static_cast<int>(syscall(SYS_openat2, root.Get(), path.c_str(), &how, sizeof how)));
+  } while (!file.IsValid() && errno == EAGAIN);  // A rename has raced with "..".
+  return ReadProcLink(getpid(), absl::StrCat("fd/", file.Get())).value_or(path);
 }
 
 absl::StatusOr<std::string> ReadProcLink(pid_t pid, absl::string_view name) {

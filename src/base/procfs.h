@@ -15,9 +15,9 @@ namespace flockfork {
 absl::StatusOr<UniqueFd> OpenProcFile(pid_t pid, absl::string_view name, int flags);
 absl::StatusOr<std::string> ReadProcFile(pid_t pid, absl::string_view name);
 absl::StatusOr<std::string> ReadProcLink(pid_t pid, absl::string_view name);
-// Opens the absolute `path` with O_PATH, within the root directory of `pid`. The result is not
-// valid on failure.
-UniqueFd OpenPathOfProcess(pid_t pid, const std::string& path);
+// Returns the canonical form of the absolute `path` within the root directory of `pid`, or `path`
+// itself if that process cannot reach it.
+std::string ResolvePathOfProcess(pid_t pid, const std::string& path);
 // Returns the sorted entries of "task" or "fd".
 absl::StatusOr<std::vector<int>> ListProcDirectory(pid_t pid, absl::string_view name);
 

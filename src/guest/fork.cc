@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
+#include <cstdio>
 #include <cstring>
 #include <string_view>
 
@@ -245,6 +246,8 @@ class ForkExchange {
       error = connection_.Open(resolve_request);
       if (error == 0) error = connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_);
     }
+    // A container can have the socket at another path than the daemon's.
+    snprintf(grant_.socket_path, sizeof grant_.socket_path, "%s", GetLocalSocketPath());
     if (error == 0) NoteParentHandleOpened();
     return error;
   }

@@ -131,16 +131,21 @@ absl::StatusOr<UniqueFd> MountTree::ReplaceWithTmpfs(const std::string& path, in
   root.set_mode(status.st_mode);
   root.set_uid(status.st_uid);
   root.set_gid(status.st_gid);
-  std::vector<UniqueFd> entry_mounts;
+  std::vector<std::pair<std::string, UniqueFd>> entry_mounts;
   for (const std::string& name : names) {
     const auto entry = OpenWithoutLinks(directory_fd, name, O_PATH | O_NOFOLLOW);
     if (!entry.ok() || fstat(entry->Get(), &status) != 0) continue;
-    absl::StatusOr<UniqueFd> mount = CreateBindMount(entry->Get(), /*is_recursive=*/true);
-    if (!mount.ok()) continue;
-    entry_mounts.push_back(*std::move(mount));
     proto::CopiedFile& file = *files.Add();
     file.set_path(name);
+    if (S_ISLNK(status.st_mode)) {
+      file.set_mode(S_IFLNK);
+      file.set_uid(status.st_uid);
+      file.set_contents(ReadLinkTarget(entry->Get()));
+      continue;
+    }
     file.set_mode(S_ISDIR(status.st_mode) ? S_IFDIR : S_IFSOCK);
+    absl::StatusOr<UniqueFd> mount = CreateBindMount(entry->Get(), /*is_recursive=*/true);
+    if (mount.ok()) entry_mounts.emplace_back(name, *std::move(mount));
   }
   uint64_t attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV;
   if ((file_system.f_flag & ST_NOEXEC) != 0) attributes |= MOUNT_ATTR_NOEXEC;
@@ -150,9 +155,9 @@ absl::StatusOr<UniqueFd> MountTree::ReplaceWithTmpfs(const std::string& path, in
   FF_ASSIGN_OR_RETURN(UniqueFd tmpfs, CreateTmpfs(files));
   FF_ASSIGN_OR_RETURN(UniqueFd directory, OpenWithoutLinks(tmpfs.Get(), "."));
   FF_RETURN_IF_ERROR(AttachMount(std::move(tmpfs), path, directory_fd, attributes));
-  for (int index = 0; const UniqueFd& mount : entry_mounts) {
+  for (const auto& [name, mount] : entry_mounts) {
     // This fails if the entry has been deleted meanwhile.
-    MoveMount(mount.Get(), directory.Get(), files[++index].path().c_str()).IgnoreError();
+    MoveMount(mount.Get(), directory.Get(), name.c_str()).IgnoreError();
   }
   return directory;
 }

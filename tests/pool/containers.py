@@ -1,6 +1,7 @@
 """Sandboxes and container images for the tests of confined parents."""
 
 import collections
+import errno
 import os
 import re
 import shutil
@@ -13,6 +14,8 @@ from local_pool import BUILD_DIRECTORY, Argument, LocalPool
 
 USER_ID = GROUP_ID = 33  # Apptainer needs an entry in /etc/passwd, and Debian always has this one.
 APPTAINER_DIRECTORY = "/usr/local/lib/flockfork-apptainer/bin"
+SYSCALL_UNAME = 63
+SECCOMP_RET_ERRNO = 0x50000
 
 
 def find_apptainer() -> str:
@@ -42,6 +45,13 @@ def create_image_directory(root: Path, *programs: Path) -> None:
         copy_program(path, root)
 
 
+def write_seccomp_filter(path: Path, syscall_number: int, action: int) -> None:
+    """Writes a filter that returns `action` for one system call, and allows the others."""
+    load_number, allow = (0x20, 0, 0, 0), (6, 0, 0, 0x7FFF0000)
+    program = [load_number, (0x15, 0, 1, syscall_number), (6, 0, 0, action), allow]
+    path.write_bytes(b"".join(struct.pack("HBBI", *instruction) for instruction in program))
+
+
 def parse_report(text: str) -> dict[str, dict[str, str]]:
     """Returns the results of the guest access_probe by role and probe."""
     results: dict[str, dict[str, str]] = collections.defaultdict(dict)
@@ -69,9 +79,7 @@ class Site:
             (directory / name / "file").write_text(name)
             os.chown(directory / name, USER_ID, GROUP_ID)
         directory.chmod(0o755)
-        # Makes uname(2) fail with EXDEV.
-        program = [(0x20, 0, 0, 0), (0x15, 0, 1, 63), (6, 0, 0, 0x50012), (6, 0, 0, 0x7FFF0000)]
-        (directory / "filter").write_bytes(b"".join(struct.pack("HBBI", *row) for row in program))
+        write_seccomp_filter(directory / "filter", SYSCALL_UNAME, SECCOMP_RET_ERRNO | errno.EXDEV)
         self.pool = LocalPool(pool.directory, self.prefix / "bin/flockfork")
         self.pool.environment["HOME"] = str(self.work_directory)
         self.pool.environment["PATH"] = f"/usr/bin:/usr/sbin:{APPTAINER_DIRECTORY}"

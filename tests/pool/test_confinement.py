@@ -101,6 +101,28 @@ def test_mount_namespace(site, script, expected_results):
     assert_results(site, site.format_mount_namespace(script), expected_results, is_root=True)
 
 
+def test_deleted_working_directory_does_not_lead_out(site):
+    script = 'cd "$(mktemp -d)"; rmdir "$PWD"; exec "$@"'
+    prefix = site.format_bubblewrap("sh", "-ec", script, "sh")
+    assert_results(site, prefix, {"stat:../../etc/passwd": "ENOENT"})
+
+
+@pytest.mark.emulated
+def test_read_only_root_without_the_path_of_the_socket(site):
+    root = site.directory / "read-only-root"
+    for name in ("mnt", "opt", "proc", "usr"):
+        (root / name).mkdir(parents=True)
+    for name in ("lib", "lib64"):
+        (root / name).symlink_to(f"usr/{name}")
+    command = ["bwrap", "--ro-bind", root, "/", "--ro-bind", "/usr", "/usr", "--proc", "/proc"]
+    command += ["--ro-bind", site.prefix, "/opt", "--ro-bind", site.socket_directory, "/mnt"]
+    command += ["env", "FLOCKFORK_SOCKET=/mnt/guest.sock", "LD_LIBRARY_PATH=/opt/lib"]
+    expected_results = {"write:/": "EROFS", "stat:/lib/os-release": "OK", "stat:/etc": "ENOENT"}
+    result = site.run_command("run", "--", *command, "/opt/bin/access_probe", *expected_results)
+    assert list(parse_report(result.stdout).values()) == [expected_results] * 4
+    assert len(list(root.iterdir())) == 6
+
+
 def test_ipc_namespace(site, endpoints):
     prefix = site.format_mount_namespace("true", "--ipc")
     assert_results(site, prefix, {endpoints["shm"]: "EINVAL"}, is_root=True)
@@ -158,6 +180,21 @@ def test_confined_root_cannot_access_the_init_process(site, prefix):
     probe = "list:/proc/1/root"
     result = site.run_command("run", "--", *prefix, site.probe_path, probe, is_root=True)
     assert parse_report(result.stdout)["clone"] == {probe: "EACCES"}
+
+
+CHROOT_SCRIPT = """
+import os, flockfork
+def list_outermost_directory(_):
+    os.chdir("/")
+    os.chroot("/data")
+    return sorted(os.listdir("../../.."))
+assert flockfork.map(list_outermost_directory, [0], 1, timeout=60) == [sorted(os.listdir("/"))]
+"""
+
+
+def test_chroot_does_not_lead_out(site):
+    prefix = site.format_bubblewrap("--uid", 0, "--cap-add", "ALL")
+    site.run_command("run", "--", *prefix, sys.executable, "-c", CHROOT_SCRIPT)
 
 
 # The first attempt moves a directory and crashes. The second reports what it finds.

@@ -8,7 +8,14 @@ import sys
 from pathlib import Path
 
 import pytest
-from containers import USER_ID, copy_program, create_image_directory, find_apptainer, parse_report
+from containers import (
+    USER_ID,
+    copy_program,
+    create_image_directory,
+    find_apptainer,
+    parse_report,
+    write_seccomp_filter,
+)
 from map_jobs import READ_COUNT, generate_reads
 
 MINIMAP2 = ["minimap2", "-t2", "-ax", "sr", "/data/genome.mmi"]
@@ -121,6 +128,28 @@ def test_map_command_inside_a_container(site, runtime, expected_records, tmp_pat
     )
     assert result.returncode == 0, result.stderr.decode()
     assert take_records(site, "out.bam") == expected_records
+
+
+def test_merged_report_of_a_database_that_only_the_container_has(site, index_directory):
+    database = shutil.copytree(index_directory / "kraken", site.directory / "data/kraken")
+    command = ["kraken2", "--db", database, "--report=expected.txt", "reads.fq"]
+    subprocess.run(command, check=True, capture_output=True, **site.get_options())
+    job = ["map", *MAP_OPTIONS, "--output=-", "--", *site.format_bubblewrap()]
+    job += ["kraken2", "--db=/data/kraken"]
+    site.run_command(*job, "--report=report.txt", "{}")
+    expected = (site.work_directory / "expected.txt").read_text()
+    assert (site.work_directory / "report.txt").read_text() == expected
+    message = site.run_command(*job, "--report=/tmp/report.txt", "{}", check=False).stderr
+    assert "writes to /tmp, which is another directory" in message and "Loading" not in message
+
+
+def test_filter_that_kills_a_fork_is_refused_before_the_program(site):
+    syscall_userfaultfd, kill_process = 323, 0x80000000
+    write_seccomp_filter(site.work_directory / "filter", syscall_userfaultfd, kill_process)
+    script = 'bwrap --dev-bind / / --seccomp 3 touch touched "$0" 3<filter'
+    command = ["map", *MAP_OPTIONS, "--output=-", "--", "sh", "-c", script, "{}"]
+    assert "a seccomp filter kills the program" in site.run_command(*command, check=False).stderr
+    assert not (site.work_directory / "touched").exists()
 
 
 @pytest.mark.emulated

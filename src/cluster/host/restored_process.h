@@ -30,7 +30,7 @@ class RestoredProcess {
     int stderr_fd = -1;
     TimePoint deadline;
     CloneCgroup* cgroup = nullptr;  // If set, it must outlive this object.
-    std::string socket_path;  // As in RestoreRequest.
+    std::string socket_path;        // As in RestoreRequest.
     // Precedes the kill for a page or a served file that cannot be read. Must not block.
     std::function<void(absl::Status)> on_paging_failure;
   };

@@ -41,7 +41,7 @@ absl::Status AddKrakenFiles(const ProcessDescription& process, proto::MergePlan&
   const std::string report_path = GetOptionValue(process.arguments, "-R");
   if (report_path.empty() || !plan.refusal_reason().empty()) return absl::OkStatus();
   AddFile(report_path, File::KRAKEN_REPORT, plan);
-  return ReadTaxonomy(process.working_directory / GetOptionValue(process.arguments, "-t"),
+  return ReadTaxonomy(process.LocateFile(GetOptionValue(process.arguments, "-t")),
                       *plan.mutable_taxonomy());
 }
 

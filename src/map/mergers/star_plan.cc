@@ -78,7 +78,7 @@ std::vector<std::string> GetStarOptionValues(const ProcessDescription& star,
   std::vector<std::string> values = GetOptionValues(star.arguments, name);
   if (!values.empty()) return values;
   for (const std::string& path : GetOptionValues(star.arguments, "--parametersFiles")) {
-    std::ifstream file(star.working_directory / path);
+    std::ifstream file(star.LocateFile(path));
     for (std::string line; std::getline(file, line);) {
       const std::vector<std::string> words =
           absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
@@ -92,9 +92,8 @@ absl::StatusOr<std::vector<std::string>> DisableJunctionFilters(const ProcessDes
                                                                 proto::MergePlan& plan) {
   std::vector<std::string> arguments = star.arguments;
   for (const std::string& path : GetOptionValues(arguments, "--parametersFiles")) {
-    if (std::error_code error;
-        path != "-" &&
-        (path.starts_with("/dev/fd/") || !is_regular_file(star.working_directory / path, error))) {
+    if (std::error_code error; path != "-" && (path.starts_with("/dev/fd/") ||
+                                               !is_regular_file(star.LocateFile(path), error))) {
       return absl::InvalidArgumentError("--parametersFiles needs a regular file, not " + path);
     }
   }
@@ -107,8 +106,7 @@ absl::StatusOr<std::vector<std::string>> DisableJunctionFilters(const ProcessDes
 
 std::vector<std::string> ReadStarChromosomeNames(const ProcessDescription& star) {
   const std::vector<std::string> paths = GetStarOptionValues(star, "--genomeDir");
-  std::ifstream file(star.working_directory / (paths.empty() ? "GenomeDir" : paths[0]) /
-                     "chrName.txt");
+  std::ifstream file(star.LocateFile(paths.empty() ? "GenomeDir" : paths[0]) / "chrName.txt");
   return {std::istream_iterator<std::string>(file), std::istream_iterator<std::string>()};
 }
 

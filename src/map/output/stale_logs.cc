@@ -12,11 +12,9 @@ absl::Status RenameStaleLogFiles(pid_t pid, const std::set<std::string>& log_fil
   FF_ASSIGN_OR_RETURN(const std::filesystem::path working_directory, ReadProcLink(pid, "cwd"));
   const std::string root = absl::StrCat("/proc/", pid, "/root");
   for (const std::string& log_file_path : log_file_paths) {
-    const UniqueFd file = OpenPathOfProcess(pid, working_directory / log_file_path);
-    const std::string link = absl::StrCat("/proc/self/fd/", file.Get());
+    const std::string path = ResolvePathOfProcess(pid, working_directory / log_file_path);
     std::error_code error;
-    if (!std::filesystem::is_regular_file(link, error)) continue;
-    const std::string path = std::filesystem::read_symlink(link, error);
+    if (!is_regular_file(std::filesystem::symlink_status(root + path, error))) continue;
     const std::string stale_path = path + ".stale";
     if (rename((root + path).c_str(), (root + stale_path).c_str()) == 0) {
       std::cerr << "flockfork: " << path << " is not this job's, and was renamed to " << stale_path

@@ -11,6 +11,27 @@ void AppendRewrite(const proto::MergePlan& rewrite, proto::MergePlan& plan) {
   if (!plan.has_junction_filter()) plan.MergeFrom(rewrite);
 }
 
+// The command writes the merged files, by the paths that the program has for them.
+absl::Status CheckOutputDirectories(const ProcessDescription& process, proto::MergePlan plan) {
+  if (process.container_pid == 0) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(AddMergedFiles(process, plan));
+  std::vector<std::string> paths;
+  for (const auto& file : plan.files()) paths.push_back(file.path());
+  for (const auto& file : plan.read_files()) paths.push_back(file.path());
+  for (const std::string& path : paths) {
+    const std::filesystem::path directory = (process.working_directory / path).parent_path();
+    std::error_code error;
+    if (directory == "/dev" || directory == "/dev/fd" ||
+        equivalent(directory, process.LocateFile(directory), error))
+      continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "%s writes to %s, which is another directory outside its container; bind the output "
+        "directory at the same path",
+        process.command_name, directory.native()));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> MergePlanner::SelectReplacementArguments(
@@ -22,6 +43,7 @@ absl::StatusOr<std::vector<std::string>> MergePlanner::SelectReplacementArgument
   }
   proto::MergePlan rewrite;
   FF_ASSIGN_OR_RETURN(std::vector<std::string> arguments, RewriteArguments(process, rewrite));
+  FF_RETURN_IF_ERROR(CheckOutputDirectories(process, rewrite));
   arguments.insert(arguments.begin(), process.command_name);
   arguments = RemoveDecompressionOptions(std::move(arguments), options);
   arguments.erase(arguments.begin());

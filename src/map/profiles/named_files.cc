@@ -52,7 +52,7 @@ std::string DescribeNamedFiles(const ProcessDescription& process) {
   bool follows_input = false;
   for (const std::string& item : SplitArgumentLists(process.arguments)) {
     follows_input |= ContainsInput(item);
-    const std::filesystem::path path = process.working_directory / item;
+    const std::filesystem::path path = process.LocateFile(item);
     const SequenceFormat format = DetectSequenceFormat(path);
     if (format == SequenceFormat::kFastq || (format == SequenceFormat::kFasta && follows_input)) {
       return DescribeNamedReads(item);

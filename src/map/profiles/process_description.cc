@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include "base/procfs.h"
 #include "base/text_file.h"
 
 namespace flockfork {
@@ -25,6 +26,12 @@ void ReplaceListItems(const std::string& item, const std::string& replacement,
 
 }  // namespace
 
+std::filesystem::path ProcessDescription::LocateFile(const std::filesystem::path& path) const {
+  if (container_pid == 0) return working_directory / path;
+  return absl::StrCat("/proc/", container_pid, "/root",
+                      ResolvePathOfProcess(container_pid, working_directory / path));
+}
+
 ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs) {
   const std::filesystem::path directory = absl::StrCat("/proc/", pid);
   const std::string comm_text = ReadTextFile(directory / "comm").value_or("");
@@ -36,6 +43,8 @@ ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs)
       .executable_name = std::filesystem::read_symlink(directory / "exe", error).filename(),
       .working_directory = std::filesystem::read_symlink(directory / "cwd", error),
       .arguments = absl::StrSplit(cmdline_text, '\0')};
+  if (!equivalent(directory / "ns/mnt", "/proc/self/ns/mnt", error) && !error)
+    process.container_pid = pid;
   process.arguments.erase(process.arguments.begin());
   for (std::string& argument : process.arguments) {
     for (size_t index = 0; index < inputs.size(); ++index) {

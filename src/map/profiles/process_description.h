@@ -17,6 +17,10 @@ struct ProcessDescription {
   std::string executable_name;
   std::filesystem::path working_directory;
   std::vector<std::string> arguments;  // Without argv[0], and with {1} and {2} for the inputs.
+  pid_t container_pid = 0;  // The process's ID, if it has another mount namespace than the command.
+
+  // Returns the path by which the command reaches the file that the process names `path`.
+  std::filesystem::path LocateFile(const std::filesystem::path& path) const;
 };
 
 // Leaves empty what procfs does not reveal. No profile vouches for such a process.

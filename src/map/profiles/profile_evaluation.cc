@@ -41,7 +41,7 @@ absl::Status CheckNamedReads(const ProgramProfile& profile, const ProcessDescrip
   }
   const std::span later_operands = std::span(operands).subspan(reference_count);
   for (const std::string& path : SplitArgumentLists(later_operands)) {
-    if (DetectSequenceFormat(process.working_directory / path) != SequenceFormat::kNone) {
+    if (DetectSequenceFormat(process.LocateFile(path)) != SequenceFormat::kNone) {
       return absl::InvalidArgumentError(DescribeNamedReads(path));
     }
   }
@@ -184,7 +184,7 @@ std::vector<uint64_t> ListUnknownNumbers(const ProcessDescription& process,
   const ProgramProfile profile = FindProfile(process, options);
   std::vector<uint64_t> numbers;
   for (const std::string& argument : RemoveMatchingArguments(profile.options, process.arguments)) {
-    if (std::error_code error; exists(process.working_directory / argument, error)) continue;
+    if (std::error_code error; exists(process.LocateFile(argument), error)) continue;
     for (size_t index = 0; index < argument.size(); ++index) {
       if (index > 0 && IsIdentifierCharacter(argument[index - 1]) &&
           !(index == 2 && IsOption(argument))) {

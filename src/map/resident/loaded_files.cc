@@ -58,8 +58,9 @@ absl::Status LoadedFiles::CheckFilesAreUnchanged() const {
 std::optional<FileVersion> LoadedFiles::ReadVersion(const std::string& path,
                                                     bool is_in_container) const {
   if (!is_in_container) return ReadFileVersion(AT_FDCWD, path.c_str());
-  const UniqueFd file = OpenPathOfProcess(parent_pid_, path);
-  return ReadFileVersion(AT_FDCWD, absl::StrCat("/proc/self/fd/", file.Get()).c_str());
+  const std::string resolved_path = ResolvePathOfProcess(parent_pid_, path);
+  return ReadFileVersion(AT_FDCWD,
+                         absl::StrCat("/proc/", parent_pid_, "/root", resolved_path).c_str());
 }
 
 void LoadedFiles::AddEntry(const FileLogEntry& entry, const std::string& path) {
