@@ -19,6 +19,8 @@ LOAD_ARGUMENTS: dict[str, tuple[Argument, ...]] = {
     "allocate": ("allocate", 8),
     "fork": ("fork", 0),
     "fork-and-allocate": ("fork", 8),
+    "fork-inherited": ("fork-inherited", 0),
+    "fork-and-wait": ("fork-and-wait", 0),
 }
 PROCESS_COUNT = 50
 

@@ -36,7 +36,8 @@ class SystemdPool(LocalPool):
         run_program("ip", "address", "add", "127.0.0.2/8", "dev", "lo")
         options = ["--output-directory", str(self.directory), "--store", "127.0.0.1"]
         self.run_command("certificates", *options, "worker=127.0.0.1", "submitter=127.0.0.2")
-        self._add_settings("worker", f"memory_limit_mib = {memory_limit_mib}")
+        # Admission must accept several clones that state their cores.
+        self._add_settings("worker", f"memory_limit_mib = {memory_limit_mib}\ncore_count = 8")
         self._add_settings("submitter", 'runtime_directory = "."')
         self._install_units(has_delegation)
         self.run_command("store", "init")
@@ -50,9 +51,9 @@ class SystemdPool(LocalPool):
     def get_config_path(self, host: str) -> Path:
         return self.directory / host / "flockforkd.toml"
 
-    def _add_settings(self, host: str, line: str) -> None:
+    def _add_settings(self, host: str, settings: str) -> None:
         path = self.get_config_path(host)
-        lines = [line, f'data_directory = "{self.get_data_directory(host)}"', path.read_text()]
+        lines = [settings, f'data_directory = "{self.get_data_directory(host)}"', path.read_text()]
         path.write_text("\n".join(['transport.fan_out = "unicast"', *lines]))
 
     def _install_units(self, has_delegation: bool) -> None:

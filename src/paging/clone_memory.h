@@ -2,12 +2,18 @@
 
 #include <absl/status/statusor.h>
 
+#include <functional>
+
 #include "base/inherited_memory.h"
 #include "base/page.h"
 #include "base/time.h"
 #include "proto/records.pb.h"
 
 namespace flockfork {
+
+// Gets the CPU time that a fault thread has used since the previous call, and returns the time for
+// which that thread should wait. A waiting thread calls it again at intervals.
+using CpuThrottle = std::function<Duration(Duration cpu_time)>;
 
 // Serves the page faults of one clone and of its fork(2) descendants. Thread-safe.
 class CloneMemory {
@@ -28,6 +34,8 @@ class CloneMemory {
   // Describes the process that has an anonymous page at `marker_address`, a random address. The
   // process must be paused. The result is empty if it is not served, as after execve(2).
   virtual absl::StatusOr<InheritedMemory> DescribeProcess(uint64_t marker_address) const = 0;
+
+  virtual void SetCpuThrottle(CpuThrottle throttle) = 0;
 
   virtual proto::PagingSummary GetSummary() const = 0;
 };

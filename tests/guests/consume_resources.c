@@ -71,6 +71,12 @@ static void run_unbounded_mode(const char* mode, size_t amount) {
     }
   }
   while (strcmp(mode, "allocate") == 0) allocate_memory(amount);
+  /* The daemon takes part in each fork of inherited memory. */
+  while (strcmp(mode, "fork-inherited") == 0) fork();
+  while (strcmp(mode, "fork-and-wait") == 0) {
+    if (fork() == 0) _exit(0);
+    wait(NULL);
+  }
   /* Paging itself limits the descendants that have not called execve. */
   EXPECT(strcmp(mode, "fork") == 0);
   char amount_text[32];

@@ -60,6 +60,12 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
     FF_ASSIGN_OR_RETURN(memory_,
                         image_->generation->AttachClone(std::move(userfaultfds), pid, kill_pidfd,
                                                         options.on_paging_failure));
+    if (options.cgroup != nullptr) {
+      memory_->SetCpuThrottle(
+          [&account = options.cgroup->GetDaemonCpuAccount()](Duration cpu_time) {
+            return account.ChargeCpuTime(cpu_time, Clock::now());
+          });
+    }
     return resume_pages.empty() ? absl::OkStatus() : memory_->InstallResumePages(resume_pages);
   };
   const ImageMapping image_mapping = image_->generation->DescribeImageMapping();

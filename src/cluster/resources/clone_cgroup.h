@@ -6,7 +6,9 @@
 #include <set>
 
 #include "base/cgroup.h"
+#include "base/machine.h"
 #include "base/unique_fd.h"
+#include "cluster/resources/daemon_cpu_account.h"
 #include "cluster/resources/process_usage.h"
 
 namespace flockfork {
@@ -50,6 +52,7 @@ class CloneCgroup {
   // Blocks while the kernel ends processes that exceed `limit_bytes`.
   void ApplyMemoryLimit(uint64_t limit_bytes) const;
 
+  DaemonCpuAccount& GetDaemonCpuAccount() { return daemon_cpu_account_; }
   const Cgroup& GetCgroup() const { return cgroup_; }
   uint64_t GetStatedMemoryBytes() const { return stated_memory_bytes_; }
 
@@ -61,6 +64,7 @@ class CloneCgroup {
   const Cgroup cgroup_;
   const Cgroup further_cgroup_ = cgroup_.GetChild("further");
   const uint64_t stated_memory_bytes_;
+  DaemonCpuAccount daemon_cpu_account_{cgroup_, GetUsableCoreCount(), Clock::now()};
   absl::Mutex mutex_;
   std::set<int> used_leaf_indexes_ ABSL_GUARDED_BY(mutex_);
 };

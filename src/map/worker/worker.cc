@@ -4,6 +4,7 @@
 #include <absl/strings/strip.h>
 
 #include "base/available_memory.h"
+#include "base/cpu_share.h"
 #include "base/machine.h"
 #include "base/procfs.h"
 #include "base/text_file.h"
@@ -11,7 +12,6 @@
 #include "map/control_protocol.h"
 #include "map/shim/guest_mutex.h"
 #include "map/shim/shim_thread.h"
-#include "map/worker/cpu_share.h"
 #include "map/worker/program_threads.h"
 #include "map/worker/slot_policy.h"
 #include "map/worker/task_runner.h"
@@ -43,7 +43,7 @@ class Worker {
   explicit Worker(ff_cluster* cluster) : cluster_(cluster) {}
 
   [[noreturn]] void MonitorLoad() {
-    CpuShare cpu_share(ListProcessCgroups(getpid()));
+    std::optional<CpuShare> cpu_share = CpuShare::FindOwnShare();
     double idle_core_count = 0;
     while (true) {
       StartSlots(idle_core_count);
@@ -51,9 +51,12 @@ class Worker {
       const double start_idle_seconds = ReadIdleSeconds();
       std::this_thread::sleep_for(kLoadInterval);
       const double seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
+      idle_core_count = std::max(ReadIdleSeconds() - start_idle_seconds, 0.0) / seconds;
+      if (!cpu_share.has_value()) continue;
       // Another clone that occupies all cores yields them only to runnable threads.
-      idle_core_count = std::max((ReadIdleSeconds() - start_idle_seconds) / seconds,
-                                 cpu_share.MeasureUnusedCoreCount(GetUsableCoreCount(), seconds));
+      idle_core_count =
+          std::max(idle_core_count,
+                   cpu_share->MeasureUnusedCoreCount(GetUsableCoreCount(), seconds).value_or(0));
     }
   }
 

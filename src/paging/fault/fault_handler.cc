@@ -22,6 +22,7 @@ constexpr Duration kMaxSettleDelay = 5s;
 
 constexpr Duration kFaultRetryInterval = 50ms;
 constexpr Duration kIdleTimerInterval = 250ms;
+constexpr Duration kThrottleCheckInterval = 10ms;
 
 absl::Status CheckFaultOutcome(Userfaultfd::Outcome outcome, uint64_t address) {
   if (outcome == Userfaultfd::Outcome::kFileMapping) {
@@ -80,6 +81,11 @@ void FaultHandler::Start() {
       clone_.Kill();
     }
   });
+}
+
+void FaultHandler::SetCpuThrottle(CpuThrottle throttle) {
+  const absl::MutexLock lock(&mutex_);
+  cpu_throttle_ = std::move(throttle);
 }
 
 void FaultHandler::DeliverPages(ConstPageSpan pages) {
@@ -169,12 +175,29 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
       unhandled_faults_.push_back(std::move(fault));
       timeout = kBusyRetryInterval;
     }
-    FF_RETURN_IF_ERROR(WaitAndReadMessages(timeout));
+    ThrottleThread(stop_token);
+    FF_RETURN_IF_ERROR(WaitAndReadMessages(timeout, stop_token));
   }
   return absl::OkStatus();
 }
 
-absl::Status FaultHandler::WaitAndReadMessages(Duration timeout) {
+void FaultHandler::ThrottleThread(const std::stop_token& stop_token) {
+  absl::ReleasableMutexLock lock(&mutex_);
+  const CpuThrottle throttle = cpu_throttle_;
+  lock.Release();
+  // A wait must not use up the time for which MoveThrottle may stop a thread.
+  while (throttle && move_throttle_.IsIdle() && !stop_token.stop_requested()) {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    const Duration cpu_time = time.tv_sec * 1s + time.tv_nsec * 1ns;
+    const Duration delay = throttle(cpu_time - std::exchange(reported_cpu_time_, cpu_time));
+    if (delay <= 0s) return;
+    std::this_thread::sleep_for(std::min(delay + 1ms, kThrottleCheckInterval));
+  }
+}
+
+absl::Status FaultHandler::WaitAndReadMessages(Duration timeout,
+                                               const std::stop_token& stop_token) {
   const AddressSpaces address_spaces = GetAddressSpaces();
   std::vector<pollfd> descriptors;
   descriptors.reserve(address_spaces.size() + 2);
@@ -188,7 +211,9 @@ absl::Status FaultHandler::WaitAndReadMessages(Duration timeout) {
     return absl::OkStatus();
   }
   for (size_t index = 0; index < address_spaces.size(); ++index) {
-    if (descriptors[index].revents != 0) FF_RETURN_IF_ERROR(ReadMessages(address_spaces[index]));
+    if (descriptors[index].revents == 0) continue;
+    FF_RETURN_IF_ERROR(ReadMessages(address_spaces[index]));
+    if (index > 0) ThrottleThread(stop_token);  // Hundreds of descendants can fork at once.
   }
   return descriptors[address_spaces.size()].revents != 0 ? references_.ReleaseForks()
                                                          : absl::OkStatus();

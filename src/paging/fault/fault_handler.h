@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clone_userfaultfds.h"
+#include "paging/clone_memory.h"
 #include "paging/fault/address_space.h"
 #include "paging/fault/block_collapser.h"
 #include "paging/fault/clone_handle.h"
@@ -43,6 +44,7 @@ class FaultHandler {
 
   // Starts the handler's thread.
   void Start();
+  void SetCpuThrottle(CpuThrottle throttle);
 
   // Installs `pages`. If the clone keeps changing its mappings they are left to later faults.
   void DeliverPages(ConstPageSpan pages);
@@ -69,7 +71,8 @@ class FaultHandler {
 
   // These run on the handler's thread.
   absl::Status RunEventLoop(const std::stop_token& stop_token);
-  absl::Status WaitAndReadMessages(Duration timeout);
+  void ThrottleThread(const std::stop_token& stop_token);
+  absl::Status WaitAndReadMessages(Duration timeout, const std::stop_token& stop_token);
   absl::Status ReadMessages(const std::shared_ptr<AddressSpace>& address_space);
   absl::Status AddChildren(const AddressSpace& parent, const AddressSpaces& children);
   CloneHandle::Processes GetProcesses(const AddressSpace& address_space) const;
@@ -86,6 +89,8 @@ class FaultHandler {
   const std::shared_ptr<AddressSpace> clone_space_;
   mutable absl::Mutex mutex_;
   AddressSpaces address_spaces_ ABSL_GUARDED_BY(mutex_);  // The clone's comes first.
+  CpuThrottle cpu_throttle_ ABSL_GUARDED_BY(mutex_);
+  Duration reported_cpu_time_{};
   std::vector<Fault> unhandled_faults_;
   BlockCollapser collapser_;
   MoveThrottle move_throttle_;

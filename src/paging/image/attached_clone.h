@@ -27,6 +27,9 @@ class AttachedClone final : public CloneMemory {
   absl::Status InstallResumePages(const std::string& encoded) override;
   bool WaitForServer(Duration timeout) const override { return image_->WaitForServer(timeout); }
   absl::StatusOr<InheritedMemory> DescribeProcess(uint64_t marker_address) const override;
+  void SetCpuThrottle(CpuThrottle throttle) override {
+    handler_->SetCpuThrottle(std::move(throttle));
+  }
   proto::PagingSummary GetSummary() const override;
 
  private:

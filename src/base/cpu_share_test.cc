@@ -1,4 +1,4 @@
-#include "map/worker/cpu_share.h"
+#include "base/cpu_share.h"
 
 #include "base/test_support.h"
 
@@ -15,15 +15,14 @@ TEST(CpuShareTest, UnusedCoresFollowTheWeightsOfUsersAndClones) {
     return user.GetChild(clone_name);
   };
   const Cgroup clone = add_clone("user-1", "first.1", "300");
-  CpuShare share({clone.GetParent().GetParent(), clone.GetParent(), clone});
-  EXPECT_EQ(share.MeasureUnusedCoreCount(32, 1), 0);
+  CpuShare share(clone);
+  EXPECT_EQ(share.MeasureUnusedCoreCount(32, 1), std::nullopt);
 
   add_clone("user-2", "second.2", "900");
   ASSERT_OK(clone.WriteFile("cpu.stat", "usage_usec 1000000\n"));
   EXPECT_EQ(share.MeasureUnusedCoreCount(32, 0.5), 14);
   add_clone("user-1", "third.3", "100");
   EXPECT_EQ(share.MeasureUnusedCoreCount(32, 1), 12);
-  EXPECT_EQ(CpuShare({clone}).MeasureUnusedCoreCount(32, 1), 0);
 }
 
 }  // namespace
