@@ -73,7 +73,7 @@ class EtcdWatcher::Stream {
   // Returns when the call breaks, the client selects another member, or the watcher stops.
   void ServeWatches() {
     while (!is_broken_ && !watcher_.is_stopping_ && client_.GetSelection() == selection_) {
-      UpdateWatches();
+      if (std::exchange(is_woken_, false)) UpdateWatches();
       StartOperations();
       if (DeliverSnapshot()) continue;
       const TimePoint next_delivery_time = DeliverEvents();
@@ -167,7 +167,10 @@ class EtcdWatcher::Stream {
   void HandleEvent(TimePoint deadline = TimePoint::max()) {
     bool succeeded = false;
     auto* const flag = static_cast<bool*>(watcher_.WaitForEvent(succeeded, deadline));
-    if (flag == nullptr) return;
+    if (flag == nullptr) {
+      is_woken_ = is_woken_ || succeeded;  // It stays false at the deadline.
+      return;
+    }
     *flag = false;
     is_started_ = true;
     if (is_broken_) return;
@@ -208,6 +211,7 @@ class EtcdWatcher::Stream {
   std::deque<etcd::WatchRequest> requests_;
   etcd::WatchResponse response_;
   TimePoint next_probe_time_ = Clock::now() + kProbeInterval;
+  bool is_woken_ = true;  // Each change of the registrations causes a wake-up.
   bool is_started_ = false;
   bool is_writing_ = true;  // The start of the call counts as a write.
   bool is_reading_ = false;

@@ -5,7 +5,7 @@
 namespace flockfork {
 namespace {
 
-constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kCheckInterval = 250ms;
 
 }  // namespace
 

@@ -23,7 +23,7 @@ TaskSourceProbe::TaskSourceProbe(const ClusterContext& context, const proto::For
 
 absl::Status TaskSourceProbe::CheckSource(int64_t record_revision) {
   const TimePoint now = Clock::now();
-  client_.Poll(now);
+  if (next_call_time_ == TimePoint::max()) client_.Poll(now);
   if (has_ended_) return absl::CancelledError("its task queue has ended");
   const HostStatus status = hosts_.GetHostStatus(host_, record_revision);
   if (status == HostStatus::kUp) last_live_time_ = now;

@@ -20,7 +20,7 @@ class TaskSourceProbe {
   const proto::HostReference host_;
   proto::ReadTaskDemandRequest request_;
   bool has_ended_ = false;
-  TimePoint next_call_time_;
+  TimePoint next_call_time_;  // TimePoint::max() during a call.
   TimePoint last_live_time_ = Clock::now();
   ControlClient client_;  // Last, because its callbacks refer to the members above.
 };
