@@ -118,6 +118,7 @@ def test_resident_parent_queues_several_jobs_and_drops_that_of_a_lost_host(pool,
     jobs = [client.start_job("--host", host) for host in ("host1", "host0", "host0")]
     wait_until(lambda: len(list_forks(pool, "queued")) == 3)
     pool.inject_fault("host1", "kill")
+    jobs[0].kill()  # It runs outside the host's namespaces, and would fork again after the restart.
     pool.inject_fault("host1", "restart")
     wait_until(lambda: len(list_forks(pool, "queued")) == 2)
     parent.terminate()
