@@ -3,6 +3,8 @@ add_subdirectory(guests)
 add_subdirectory(image)
 
 add_executable(simulate_qualities simulate_qualities.cc)
+add_executable(digest_records digest_records.cc)
+target_link_libraries(digest_records PRIVATE ff_map_input)
 add_executable(cut_benchmark cut_benchmark.cc)
 target_link_libraries(cut_benchmark PRIVATE ff_map_input)
 

@@ -8,6 +8,12 @@ Generates the inputs, then prints one JSON line for each CASE:
   new-parent  `flockfork map`, which loads the index
   resident    `flockfork map --parent`; the parent is started before the first such case
 
+These cases use the resident parent too, and concern sorted, indexed BAM:
+  sorted         `flockfork map --sort`; it replaces the file of the previous such case
+  samtools-sort  `flockfork map` piped into `samtools sort`
+  digest         stores a digest of the records in any order, as `standalone` does
+  check-sorted   checks the last file of `sorted` against that digest; it needs no other host
+
 `standalone` and `peer` store the expected checksum, and `floors` the floors, beside the inputs.
 An output with another checksum ends the benchmark. The build's programs must be in PATH.
 """
@@ -20,7 +26,9 @@ import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from benchmark_pool import BenchmarkError, JsonObject, find_pool, round_floats
 from host_monitor import monitor_job
@@ -33,8 +41,28 @@ from job_inputs import (
 )
 from output_checksum import compute_record_checksum
 from peer_client import Peer
+from peer_server import wait_for_success
+from sorted_job import (
+    check_sorted_bam,
+    compute_record_digests,
+    describe_sorted_job,
+    run_samtools_sort,
+)
 
-CASES = ("standalone", "peer", "floors", "new-parent", "resident")
+SORTED_CASES = ("sorted", "samtools-sort", "check-sorted")
+CASES = ("standalone", "peer", "floors", "new-parent", "resident", "digest", *SORTED_CASES)
+REFERENCE_FIGURES = {"checksum", "digest", "compressed_output_bytes", "floor_seconds"}
+
+# Reads the standard output of a process.
+OutputConsumer = Callable[[subprocess.Popen[Any]], JsonObject]
+
+
+def checksum_output(process: subprocess.Popen[Any]) -> JsonObject:
+    return {"checksum": compute_record_checksum(process)}
+
+
+def digest_output(process: subprocess.Popen[Any]) -> JsonObject:
+    return dict(zip(("checksum", "digest"), compute_record_digests(process)))
 
 
 class JobBenchmark:
@@ -47,10 +75,13 @@ class JobBenchmark:
         self._read_paths = generate_reads(index_path, options.kind, options.reads, options.seed)
         self._reference_path = self._read_paths[0].with_suffix(".reference.json")
         self._reference: JsonObject = {}
+        self._file_checksums: dict[str, str] = {}  # By case.
         if self._reference_path.exists():
             self._reference = json.loads(self._reference_path.read_text())
 
     def run_case(self, case: str) -> JsonObject:
+        if case in SORTED_CASES:
+            return self._run_sorted_case(case)
         if case == "floors":
             if "compressed_output_bytes" not in self._reference:
                 raise BenchmarkError("the case floors needs the case peer before it")
@@ -63,22 +94,49 @@ class JobBenchmark:
             if "checksum" not in self._reference:
                 raise BenchmarkError(f"the case {case} needs the case standalone or peer before it")
             arguments = ["--", *self._minimap2_command, "{1}", "{2}"]
-            if case == "resident":
-                arguments = [f"--parent={self._options.parent or self._own_parent_name}"]
-            figures = monitor_job(lambda: self._run_map(arguments))
+            if case != "new-parent":
+                arguments = [self._format_parent_option()]
+            consume_output = digest_output if case == "digest" else checksum_output
+            figures = monitor_job(lambda: self._run_map(["--output=-", *arguments], consume_output))
         self._update_reference(figures)
         if "job_seconds" in figures and "floor_seconds" in self._reference:
             floors = figures["floor_seconds"] = self._reference["floor_seconds"]
             figures["floor_ratio"] = figures["job_seconds"] / max(floors.values())
-        if not self._options.details:
-            figures.pop("timeline", None)
         return figures
+
+    def _run_sorted_case(self, case: str) -> JsonObject:
+        if case == "check-sorted":
+            if "digest" not in self._reference:
+                raise BenchmarkError("the case check-sorted needs standalone or digest before it")
+            paths = self._get_bam_path("sorted"), self._get_bam_path("samtools-sort")
+            return check_sorted_bam(*paths, self._reference["digest"])
+        bam_path = self._get_bam_path(case)
+        bam_path.unlink(missing_ok=True)  # The disk may have no space for two.
+        arguments = [self._format_parent_option()]
+        if case == "sorted":
+            arguments += ["--sort", f"--output={bam_path}"]
+            figures = monitor_job(lambda: self._run_map(arguments, lambda _: {}))
+        else:
+            sort_output = functools.partial(run_samtools_sort, bam_path=bam_path)
+            figures = monitor_job(lambda: self._run_map([*arguments, "--output=-"], sort_output))
+        self._update_reference(figures)
+        figures |= describe_sorted_job(figures, bam_path, self._reference)
+        checksum = figures["file_checksum"]
+        if checksum != (expected := self._file_checksums.setdefault(case, checksum)):
+            raise BenchmarkError(f"{bam_path} has the checksum {checksum}, expected {expected}")
+        return figures
+
+    def _get_bam_path(self, case: str) -> Path:
+        return self._read_paths[0].with_suffix(f".{case}.bam")
+
+    def _format_parent_option(self) -> str:
+        return f"--parent={self._options.parent or self._own_parent_name}"
 
     def _update_reference(self, figures: JsonObject) -> None:
         checksum = figures.get("checksum")
         if checksum and checksum != (expected := self._reference.get("checksum", checksum)):
             raise BenchmarkError(f"the output's checksum is {checksum}, expected {expected}")
-        for name in figures.keys() & {"checksum", "compressed_output_bytes", "floor_seconds"}:
+        for name in figures.keys() & REFERENCE_FIGURES:
             self._reference[name] = figures[name]
         # A job can receive faster than the probe did, which proves a lower floor.
         peak_rate = 1e6 * max((step[0] for step in figures.get("timeline", ())), default=0)
@@ -97,7 +155,7 @@ class JobBenchmark:
     def _run_standalone(self) -> JsonObject:
         command = [*self._minimap2_command, *map(str, self._read_paths), f"-t{os.cpu_count()}"]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-            return {"checksum": compute_record_checksum(process)}
+            return digest_output(process)
 
     @functools.cached_property
     def _own_parent_name(self) -> str:
@@ -112,19 +170,20 @@ class JobBenchmark:
             raise BenchmarkError(f"flockfork serve exited with status {server.wait()}")
         return name
 
-    def _run_map(self, arguments: list[str]) -> JsonObject:
+    def _run_map(self, arguments: list[str], consume_output: OutputConsumer) -> JsonObject:
         with tempfile.TemporaryDirectory() as directory:
             report_path = Path(directory) / "report.json"
             process = self._pool.start_command(
-                *("map", f"--clones={self._options.clones}", "--output=-", "--stream-input"),
+                *("map", f"--clones={self._options.clones}", "--stream-input"),
                 *(f"--input={path}" for path in self._read_paths),
                 *(f"--report={report_path}", *self._options.map_option, *arguments),
             )
             with process:
-                checksum = compute_record_checksum(process)
+                figures = consume_output(process)
+                wait_for_success([process])
             report = json.loads(report_path.read_text())
         totals = {name: value for name, value in report.items() if not isinstance(value, list)}
-        return {"checksum": checksum, "report": totals}
+        return figures | {"report": totals}
 
 
 def parse_options() -> argparse.Namespace:
@@ -157,6 +216,8 @@ def main() -> None:
             benchmark = JobBenchmark(options, stack)
             for case in options.cases:
                 figures = round_floats({"case": case} | benchmark.run_case(case))
+                if not options.details:
+                    figures.pop("timeline", None)
                 print(json.dumps(figures), flush=True)
     except (BenchmarkError, OSError, subprocess.CalledProcessError) as error:
         sys.exit(f"benchmark: {error}")

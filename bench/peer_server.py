@@ -17,6 +17,7 @@ import struct
 import subprocess
 import time
 from pathlib import Path
+from typing import Any
 
 from job_inputs import DEFAULT_MEGABASE_COUNT, MATES, format_minimap2_command, generate_index
 
@@ -102,7 +103,7 @@ def start_decompression() -> list[subprocess.Popen[bytes]]:
     return [subprocess.Popen(command, shell=True) for command in commands]
 
 
-def wait_for_success(processes: list[subprocess.Popen[bytes]]) -> None:
+def wait_for_success(processes: list[subprocess.Popen[Any]]) -> None:
     for process in processes:
         if process.wait() != 0:
             raise subprocess.CalledProcessError(process.returncode, process.args)
