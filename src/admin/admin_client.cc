@@ -159,10 +159,6 @@ absl::Status AdminClient::RemoveFork(const std::string& fork_id) const {
   return CallDaemon(MakeRequest(Request::REMOVE_FORK, fork_id));
 }
 
-absl::Status AdminClient::FreeResults(const std::string& fork_id) const {
-  return CallDaemon(MakeRequest(Request::FREE_RESULTS, fork_id));
-}
-
 absl::Status AdminClient::ChangeHost(Request::Operation operation,
                                      const std::string& host_name) const {
   Request request = MakeRequest(operation);

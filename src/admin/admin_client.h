@@ -57,8 +57,6 @@ class AdminClient {
 
   absl::Status KillFork(const std::string& fork_id) const;
   absl::Status RemoveFork(const std::string& fork_id) const;
-  // Deletes the bytes of the committed results. Keeps the fork's records and logs.
-  absl::Status FreeResults(const std::string& fork_id) const;
 
   // `operation` is DRAIN_HOST, RESUME_HOST or FORGET_HOST.
   absl::Status ChangeHost(proto::AdminRequest::Operation operation,

@@ -130,15 +130,20 @@ TEST_F(AdminServerTest, ResultStreamResumesAtAnotherDaemon) {
   EXPECT_EQ(client_.ReadResult("f", 2, AppendTo(text)).code(), StatusCode::kNotFound);
 }
 
-TEST_F(AdminServerTest, FreeingResultsKeepsRecordsAndLogsAndRemovalDeletesThem) {
+TEST_F(AdminServerTest, ForkWithFreedResultsKeepsRecordsAndLogsUntilItsRemoval) {
   const proto::ResultRecord record = CommitResult();
   const auto log = GetValue(CloneLog::Create(*GetHost(2).directory, "f", text_.size()));
   ASSERT_OK(log->Assign(2, 1));
   ASSERT_OK(WriteFully(log->GetFd(), std::as_bytes(std::span(text_))));
   log->Finish();
 
-  ASSERT_OK(client_.FreeResults("f"));
-  EXPECT_TRUE(WaitUntil([&] { return !fs::exists(GetReplicaPath(2, record)); }));
+  // The record that `flockfork map` of release 0.3.0 leaves.
+  const auto free_result = [](uint32_t /*clone_id*/, proto::MemberRecord& clone) {
+    if (clone.has_result()) clone.mutable_result()->clear_replica_hosts();
+    return clone.has_result();
+  };
+  GetValue(store_.UpdateClones("f", free_result, GetTestDeadline()));
+  ASSERT_TRUE(fs::remove(GetReplicaPath(2, record)));
   std::string text;
   EXPECT_THAT(client_.ReadResult("f", 1, AppendTo(text)).ToString(), HasSubstr("has been freed"));
   EXPECT_EQ(GetValue(client_.InspectFork("f")).members(1).state(), proto::MemberRecord::SUCCEEDED);

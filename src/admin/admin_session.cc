@@ -115,10 +115,6 @@ absl::Status AdminSession::RunOperation() {
       FF_ASSIGN_OR_RETURN(const ForkState state, KillFork());
       return RemoveFork(context_.etcd, context_.MakeReplicaClient(), state, GetEtcdDeadline());
     }
-    case Request::FREE_RESULTS:
-      FF_RETURN_IF_ERROR(ReadFork().status());
-      return FreeResults(context_.etcd, context_.MakeReplicaClient(), request_.fork_id(),
-                         GetEtcdDeadline());
     case Request::DRAIN_HOST:
     case Request::RESUME_HOST:
     case Request::FORGET_HOST:

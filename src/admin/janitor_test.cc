@@ -211,7 +211,6 @@ TEST_F(JanitorTest, ConfirmedReplicaSurvivesTheResultOfAnotherAttemptAndTheRemov
   ASSERT_OK(AuditDisk(1));
   EXPECT_TRUE(IsQuarantined(1, confirmed));
 
-  ASSERT_OK(FreeResults(context_.etcd, context_.MakeReplicaClient(), "f", GetTestDeadline()));
   ASSERT_OK(RemoveFork(context_.etcd, context_.MakeReplicaClient(), state, GetTestDeadline()));
   ASSERT_OK(AuditDisk(2));
   EXPECT_TRUE(IsQuarantined(2, confirmed));

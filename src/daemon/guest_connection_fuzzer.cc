@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/socket_io.h"
+#include "base/socket_pair.h"
 #include "base/status.h"
 #include "daemon/guest_connection.h"
 
@@ -36,10 +37,10 @@ void ParseCall(GuestConnection& connection, size_t input_bytes) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  std::array<int, 2> fds{};
-  FF_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, fds.data()) == 0);
-  GuestConnection connection{UniqueFd(fds[0])};
-  FF_CHECK(SendAll(UniqueFd(fds[1]).Get(), data, std::min(size, kMaxInputBytes)) == 0);
+  SocketPair sockets = CreateSocketPair(SOCK_STREAM).value();
+  GuestConnection connection{std::move(sockets.local)};
+  FF_CHECK(SendAll(sockets.remote.Get(), data, std::min(size, kMaxInputBytes)) == 0);
+  sockets.remote.Reset();
   ParseCall(connection, size);
   return 0;
 }

@@ -8,6 +8,7 @@
 #include "cluster/launch/fork_launch.h"
 #include "daemon/fork_check.h"
 #include "daemon/process_session.h"
+#include "daemon/task_queue_calls.h"
 #include "daemon/task_session.h"
 #include "store/queue_store.h"
 
@@ -38,27 +39,44 @@ class GuestSession {
   }
 
   void ServeCall() {
-    if (const absl::Status status = Dispatch(); !status.ok())
+    if (const absl::Status status = DispatchCall(); !status.ok())
       connection_.SendError(status, error_value_);
   }
 
  private:
   // Sends the reply, except for the error that it returns.
-  absl::Status Dispatch() {
-    if (request_.operation == Operation::kFork) return ServeFork();
-    if (request_.operation == Operation::kCheckFork) {
-      return ServeForkCheck(context_.config, table_, guest_, connection_);
+  absl::Status DispatchCall() {
+    const GuestCall call{guest_, request_, connection_};
+    switch (request_.operation) {
+      case Operation::kFork:
+        return ServeFork();
+      case Operation::kCheckFork:
+        return ServeForkCheck(context_.config, table_, guest_, connection_);
+      case Operation::kResolveFork:
+        return ServeResolveFork();
+      case Operation::kGetWaitReason:
+        return ServeGetWaitReason();
+      case Operation::kPrefetchMemory:
+        return ServePrefetch();
+      case Operation::kReportExit:
+        return ServeReportExit();
+      case Operation::kOpenTaskQueue:
+        return ServeOpenTaskQueue(call, tasks_);
+      case Operation::kCloseTaskQueue:
+        return ServeCloseTaskQueue(call, tasks_);
+      case Operation::kAttachFork:
+        return ServeAttachFork(call, tasks_, context_.forks);
+      case Operation::kOpenTaskSession:
+        return ServeTaskSession();
+      case Operation::kStartProcess:
+      case Operation::kForbidFileOutput:
+        return ServeProcessCall(call);
+      default:
+        return DispatchMemberCall();
     }
-    if (request_.operation == Operation::kResolveFork) return ServeResolveFork();
-    if (request_.operation == Operation::kGetWaitReason) return ServeGetWaitReason();
-    if (request_.operation == Operation::kPrefetchMemory) return ServePrefetch();
-    if (request_.operation == Operation::kReportExit) return ServeReportExit();
-    if (request_.operation == Operation::kOpenTaskQueue) return ServeOpenTaskQueue();
-    if (request_.operation == Operation::kOpenTaskSession) return ServeTaskSession();
-    if (request_.operation == Operation::kCloseTaskQueue) return ServeCloseTaskQueue();
-    if (request_.operation == Operation::kAttachFork) return ServeAttachFork();
-    if (request_.operation == Operation::kStartProcess) return ServeProcessCall();
-    if (request_.operation == Operation::kForbidFileOutput) return ServeProcessCall();
+  }
+
+  absl::Status DispatchMemberCall() {
     FF_ASSIGN_OR_RETURN(const std::shared_ptr<LocalMember> member, FindCaller());
     switch (request_.operation) {
       case Operation::kGetMember:
@@ -150,8 +168,7 @@ class GuestSession {
     return connection_.SendReply();
   }
 
-  absl::Status ServeProcessCall() {
-    const ProcessCall call{guest_, request_, connection_};
+  absl::Status ServeProcessCall(const GuestCall& call) {
     const bool is_start = request_.operation == Operation::kStartProcess;
     if (const std::shared_ptr<CloneAttempt> attempt = FindCallerAttempt()) {
       return is_start ? ServeStartProcess(call, *attempt) : ServeFileGuard(call, *attempt, nullptr);
@@ -163,32 +180,6 @@ class GuestSession {
       }
     }
     return MakeGuestError(EPERM, "only a clone can make this call");
-  }
-
-  absl::Status ServeOpenTaskQueue() {
-    FF_ASSIGN_OR_RETURN(const std::string payload, connection_.ReceiveMessage());
-    ff_task_queue_options options{};
-    payload.copy(reinterpret_cast<char*>(&options), sizeof options);
-    FF_ASSIGN_OR_RETURN(const auto address, tasks_.OpenStandaloneQueue(guest_, options));
-    return connection_.SendReply(0, AsBytes(address));
-  }
-
-  absl::Status ServeCloseTaskQueue() {
-    FF_RETURN_IF_ERROR(tasks_.FindStandaloneQueue(request_.offset, guest_).status());
-    tasks_.CloseStandaloneQueue(request_.offset);
-    return connection_.SendReply();
-  }
-
-  absl::Status ServeAttachFork() {
-    FF_RETURN_IF_ERROR(tasks_.FindStandaloneQueue(request_.offset, guest_).status());
-    FF_ASSIGN_OR_RETURN(const ForkState state,
-                        context_.forks.ReadMember(request_.fork_id, kParentId, GetStoreDeadline()));
-    if (state.record.owner_uid() != guest_.uid) {
-      return MakeGuestError(EPERM,
-                            absl::StrFormat("fork %s belongs to another user", request_.fork_id));
-    }
-    tasks_.AttachFork(request_.offset, request_.fork_id, guest_.uid);
-    return connection_.SendReply();
   }
 
   // Keeps this thread after the reply, until the guest closes the session.

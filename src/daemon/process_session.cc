@@ -19,7 +19,7 @@ absl::StatusOr<UniqueFd> CopyGuestFd(const GuestProcess& guest, uint64_t number)
   return fd;
 }
 
-absl::StatusOr<std::shared_ptr<FurtherProcess>> StartProcess(const ProcessCall& call,
+absl::StatusOr<std::shared_ptr<FurtherProcess>> StartProcess(const GuestCall& call,
                                                              CloneAttempt& attempt) {
   FF_ASSIGN_OR_RETURN(const UniqueFd output, CopyGuestFd(call.guest, call.request.offset));
   FF_ASSIGN_OR_RETURN(const UniqueFd channel, CopyGuestFd(call.guest, call.request.capacity));
@@ -27,7 +27,7 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> StartProcess(const ProcessCall& 
 }
 
 // A request with capacity 1 asks for a delegate, whose socket follows the reply with one byte.
-absl::Status SendGuardReply(const ProcessCall& call, FileOutputGuard& guard) {
+absl::Status SendGuardReply(const GuestCall& call, FileOutputGuard& guard) {
   if (call.request.capacity == 0) return call.connection.SendReply();
   FF_ASSIGN_OR_RETURN(const UniqueFd socket, guard.EnableDelegation());
   FF_RETURN_IF_ERROR(call.connection.SendReply());
@@ -37,7 +37,7 @@ absl::Status SendGuardReply(const ProcessCall& call, FileOutputGuard& guard) {
 
 }  // namespace
 
-absl::Status ServeStartProcess(const ProcessCall& call, CloneAttempt& attempt) {
+absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt) {
   FF_ASSIGN_OR_RETURN(const std::shared_ptr<FurtherProcess> process, StartProcess(call, attempt));
   FF_RETURN_IF_ERROR(call.connection.SendReply());
   const std::jthread exit_reporter([&] {
@@ -55,7 +55,7 @@ absl::Status ServeStartProcess(const ProcessCall& call, CloneAttempt& attempt) {
   return absl::OkStatus();
 }
 
-absl::Status ServeFileGuard(const ProcessCall& call, CloneAttempt& attempt,
+absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
                             FurtherProcess* further_process) {
   FF_ASSIGN_OR_RETURN(const std::string rules, call.connection.ReceiveMessage());
   FF_ASSIGN_OR_RETURN(FileOutputPolicy policy, FileOutputPolicy::Parse(rules));

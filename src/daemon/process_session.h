@@ -3,22 +3,16 @@
 #pragma once
 
 #include "cluster/host/clone_attempt.h"
-#include "daemon/guest_connection.h"
+#include "daemon/guest_call.h"
 
 namespace flockfork {
 
-struct ProcessCall {
-  const GuestProcess& guest;
-  const guest_protocol::Request& request;
-  GuestConnection& connection;
-};
-
 // Operation::kStartProcess, from the clone of `attempt`.
-absl::Status ServeStartProcess(const ProcessCall& call, CloneAttempt& attempt);
+absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt);
 
 // Operation::kForbidFileOutput, from `further_process` of `attempt`, or if that is null from its
 // clone.
-absl::Status ServeFileGuard(const ProcessCall& call, CloneAttempt& attempt,
+absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
                             FurtherProcess* further_process);
 
 }  // namespace flockfork

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/syscall.h>
 
+#include "base/pidfd.h"
 #include "base/socket_io.h"
 
 namespace flockfork {
@@ -71,9 +72,10 @@ absl::StatusOr<NetworkNamespace> RunningPool::OpenNamespace(int node_index) cons
 
 absl::Status WaitForProcessExit(pid_t pid) {
   constexpr int kTimeoutMs = 60'000;
-  const UniqueFd pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-  pollfd exit_event{pidfd.Get(), POLLIN};
-  if (!pidfd.IsValid() || poll(&exit_event, 1, kTimeoutMs) > 0) return absl::OkStatus();
+  const absl::StatusOr<UniqueFd> pidfd = OpenPidfd(pid);
+  if (!pidfd.ok()) return absl::OkStatus();
+  pollfd exit_event{pidfd->Get(), POLLIN};
+  if (poll(&exit_event, 1, kTimeoutMs) > 0) return absl::OkStatus();
   return absl::DeadlineExceededError(
       absl::StrFormat("process %d has not exited after %d ms", pid, kTimeoutMs));
 }

@@ -9,6 +9,7 @@
 #include <array>
 
 #include "base/file_io.h"
+#include "base/pipe.h"
 #include "base/status.h"
 
 namespace flockfork {
@@ -33,10 +34,9 @@ absl::StatusOr<std::unique_ptr<CloneLog>> CloneLog::Create(const DataDirectory& 
   FF_ASSIGN_OR_RETURN(TemporaryFile file, directory.CreateFile());
   std::unique_ptr<CloneLog> log(
       new CloneLog(directory, std::move(fork_id), std::move(file), limit_bytes));
-  std::array<int, 2> fds{};
-  if (pipe2(fds.data(), O_CLOEXEC) != 0) return MakeErrnoError("pipe2 for the log failed");
-  log->pipe_reader_.Reset(fds[0]);
-  log->pipe_writer_.Reset(fds[1]);
+  FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
+  log->pipe_reader_ = std::move(pipe.read_end);
+  log->pipe_writer_ = std::move(pipe.write_end);
   log->finish_event_.Reset(eventfd(0, EFD_CLOEXEC));
   if (!log->finish_event_.IsValid()) return MakeErrnoError("eventfd for the log failed");
   return log;

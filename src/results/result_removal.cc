@@ -4,7 +4,6 @@
 
 #include "base/status.h"
 #include "store/fork_catalog.h"
-#include "store/fork_store.h"
 
 namespace flockfork {
 namespace {
@@ -35,29 +34,6 @@ absl::Status RemoveFork(EtcdClient& etcd, const ReplicaClient& client, const For
   *request.mutable_tombstone() = tombstone;
   request.set_includes_logs(true);
   client.DeleteFiles(host_names, request);
-  return absl::OkStatus();
-}
-
-absl::Status FreeResults(EtcdClient& etcd, const ReplicaClient& client, const std::string& fork_id,
-                         TimePoint deadline) {
-  ForkStore store(etcd);
-  FF_ASSIGN_OR_RETURN(const ForkState before, store.ReadFork(fork_id, deadline));
-  const auto free_result = [](uint32_t /*clone_id*/, proto::MemberRecord& clone) {
-    if (clone.result().replica_hosts().empty()) return false;
-    clone.mutable_result()->clear_replica_hosts();
-    clone.mutable_result()->set_is_collected(true);
-    return true;
-  };
-  FF_ASSIGN_OR_RETURN(const ForkState after, store.UpdateClones(fork_id, free_result, deadline));
-  FF_RETURN_IF_ERROR(ForkCatalog(etcd).DeleteReplicaEntries(before, deadline));
-
-  // Clones are named one by one, because another may be about to commit.
-  proto::DeleteFilesRequest request;
-  request.set_fork_id(fork_id);
-  *request.mutable_tombstone() = MakeTombstone(after);
-  if (!request.tombstone().result_clone_ids().empty()) {
-    client.DeleteFiles(GetReplicaHosts(before), request);
-  }
   return absl::OkStatus();
 }
 

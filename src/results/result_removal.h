@@ -12,8 +12,4 @@ namespace flockfork {
 absl::Status RemoveFork(EtcdClient& etcd, const ReplicaClient& client, const ForkState& state,
                         TimePoint deadline);
 
-// Deletes the committed results. Their records keep the size and the digest, and list no replica.
-absl::Status FreeResults(EtcdClient& etcd, const ReplicaClient& client, const std::string& fork_id,
-                         TimePoint deadline);
-
 }  // namespace flockfork

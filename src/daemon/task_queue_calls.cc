@@ -1,0 +1,33 @@
+#include "daemon/task_queue_calls.h"
+
+#include "cluster/guest_error.h"
+
+namespace flockfork {
+
+absl::Status ServeOpenTaskQueue(const GuestCall& call, TaskService& tasks) {
+  FF_ASSIGN_OR_RETURN(const std::string payload, call.connection.ReceiveMessage());
+  ff_task_queue_options options{};
+  payload.copy(reinterpret_cast<char*>(&options), sizeof options);
+  FF_ASSIGN_OR_RETURN(const auto address, tasks.OpenStandaloneQueue(call.guest, options));
+  return call.connection.SendReply(0, std::as_bytes(std::span(&address, 1)));
+}
+
+absl::Status ServeCloseTaskQueue(const GuestCall& call, TaskService& tasks) {
+  FF_RETURN_IF_ERROR(tasks.FindStandaloneQueue(call.request.offset, call.guest).status());
+  tasks.CloseStandaloneQueue(call.request.offset);
+  return call.connection.SendReply();
+}
+
+absl::Status ServeAttachFork(const GuestCall& call, TaskService& tasks, ForkStore& forks) {
+  FF_RETURN_IF_ERROR(tasks.FindStandaloneQueue(call.request.offset, call.guest).status());
+  FF_ASSIGN_OR_RETURN(const ForkState state,
+                      forks.ReadMember(call.request.fork_id, kParentId, GetStoreDeadline()));
+  if (state.record.owner_uid() != call.guest.uid) {
+    return MakeGuestError(EPERM,
+                          absl::StrFormat("fork %s belongs to another user", call.request.fork_id));
+  }
+  tasks.AttachFork(call.request.offset, call.request.fork_id, call.guest.uid);
+  return call.connection.SendReply();
+}
+
+}  // namespace flockfork
