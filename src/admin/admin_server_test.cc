@@ -133,9 +133,9 @@ TEST_F(AdminServerTest, ResultStreamResumesAtAnotherDaemon) {
 TEST_F(AdminServerTest, ForkWithFreedResultsKeepsRecordsAndLogsUntilItsRemoval) {
   const proto::ResultRecord record = CommitResult();
   const auto log = GetValue(CloneLog::Create(*GetHost(2).directory, "f", text_.size()));
-  ASSERT_OK(log->Assign(2, 1));
+  ASSERT_OK(log->AssignAttempt(2, 1));
   ASSERT_OK(WriteFully(log->GetFd(), std::as_bytes(std::span(text_))));
-  log->Finish();
+  log->FinishLog();
 
   // The record that `flockfork map` of release 0.3.0 leaves.
   const auto free_result = [](uint32_t /*clone_id*/, proto::MemberRecord& clone) {

@@ -200,11 +200,11 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     int signal_number = 0;
     sigwait(&stop_signals, &signal_number);
     spdlog::info("host={} stops on signal {}", config.host_name, signal_number);
-    registry->Withdraw();
+    registry->WithdrawHost();
     _exit(EXIT_SUCCESS);
   };
   spdlog::critical("{}", std::string(serve().message()));
-  registry->Withdraw();
+  registry->WithdrawHost();
   _exit(EXIT_FAILURE);
 }
 

@@ -50,13 +50,13 @@ CloneLog::CloneLog(const DataDirectory& directory, std::string fork_id, Temporar
       tail_limit_bytes_(std::min(limit_bytes / 2, kMaxTailBytes)),
       head_limit_bytes_(limit_bytes - tail_limit_bytes_) {}
 
-absl::Status CloneLog::Assign(uint32_t clone_id, uint32_t attempt) {
+absl::Status CloneLog::AssignAttempt(uint32_t clone_id, uint32_t attempt) {
   FF_RETURN_IF_ERROR(directory_.PublishFile(file_, fork_id_, GetLogFileName(clone_id, attempt)));
   thread_ = std::thread(&CloneLog::CopyUntilFinished, this);
   return absl::OkStatus();
 }
 
-void CloneLog::Finish() {
+void CloneLog::FinishLog() {
   if (!thread_.joinable()) return;
   eventfd_write(finish_event_.Get(), 1);
   thread_.join();

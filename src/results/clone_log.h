@@ -14,20 +14,20 @@ namespace flockfork {
 // The output of one clone, which may not have an ID yet. The clone writes to a pipe, and a thread
 // appends the bytes to a file. Of output beyond `limit_bytes` or the disk's limit, the file gets
 // the first bytes, a line that counts the omitted ones, and the last bytes. Leaves no file unless
-// Assign succeeds. Not thread-safe.
+// AssignAttempt succeeds. Not thread-safe.
 class CloneLog {
  public:
   static absl::StatusOr<std::unique_ptr<CloneLog>> Create(const DataDirectory& directory,
                                                           std::string fork_id,
                                                           uint64_t limit_bytes);
-  ~CloneLog() { Finish(); }
+  ~CloneLog() { FinishLog(); }
 
   // The write end of the pipe.
   int GetFd() const { return pipe_writer_.Get(); }
   // Publishes the file as the log of this attempt and starts copying. Call at most once.
-  absl::Status Assign(uint32_t clone_id, uint32_t attempt);
+  absl::Status AssignAttempt(uint32_t clone_id, uint32_t attempt);
   // Completes the file with the output so far. Later output is not copied.
-  void Finish();
+  void FinishLog();
 
  private:
   CloneLog(const DataDirectory& directory, std::string fork_id, TemporaryFile file,

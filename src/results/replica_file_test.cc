@@ -156,9 +156,9 @@ TEST_F(ReplicaFileTest, DetectsTruncationAndAZeroedBlock) {
 TEST_F(ReplicaFileTest, LogKeepsTheFirstAndLastBytesOfOutputBeyondItsLimit) {
   const auto store_output = [this](const std::string& output) {
     const auto log = GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/8));
-    EXPECT_OK(log->Assign(1, 1));
+    EXPECT_OK(log->AssignAttempt(1, 1));
     EXPECT_OK(WriteFully(log->GetFd(), std::as_bytes(std::span(output))));
-    log->Finish();
+    log->FinishLog();
     return GetValue(ReadTextFile(path_ / "forks/f/log-1-1"));
   };
   EXPECT_EQ(store_output("headtail"), "headtail");
@@ -169,9 +169,9 @@ TEST_F(ReplicaFileTest, LogKeepsTheFirstAndLastBytesOfOutputBeyondItsLimit) {
 TEST_F(ReplicaFileTest, LogCountsTheBytesThatWouldBreakTheDiskLimit) {
   directory_ = GetValue(DataDirectory::Open(path_, /*min_free_bytes=*/UINT64_MAX));
   const auto log = GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100));
-  ASSERT_OK(log->Assign(1, 1));
+  ASSERT_OK(log->AssignAttempt(1, 1));
   ASSERT_EQ(write(log->GetFd(), "output", 6), 6);
-  log->Finish();
+  log->FinishLog();
   EXPECT_EQ(GetValue(ReadTextFile(path_ / "forks/f/log-1-1")),
             "\n[flockfork: 6 bytes omitted; the host's disk could not store them]\n");
 }
@@ -187,7 +187,7 @@ TEST_F(ReplicaFileTest, LogExistsOnlyOnceItIsAssigned) {
   GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100));
   EXPECT_TRUE(fs::is_empty(path_ / "temporary"));
   EXPECT_TRUE(directory_->ListForks().empty());
-  ASSERT_OK(GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100))->Assign(3, 2));
+  ASSERT_OK(GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100))->AssignAttempt(3, 2));
   EXPECT_OK(OpenLog(*directory_, "f", 3, 2).status());
   EXPECT_EQ(OpenLog(*directory_, "f", 3, 1).status().code(), absl::StatusCode::kNotFound);
   EXPECT_EQ(directory_->DeleteFile("..", "lock").code(), absl::StatusCode::kNotFound);

@@ -74,7 +74,7 @@ TEST_F(ResultServiceTest, ReadsFromEitherReplicaAndNamesBothWhenBothAreDown) {
 TEST_F(ResultServiceTest, ReadsFromAHostWhoseLeaseHasEnded) {
   const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
   StopHost(1);
-  GetHost(2).registry->Withdraw();
+  GetHost(2).registry->WithdrawHost();
   ASSERT_TRUE(
       WaitUntil([&] { return !GetHost(0).hosts.FindLiveHost("host2", GetTestDeadline()).ok(); }));
   EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);

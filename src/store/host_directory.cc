@@ -74,7 +74,7 @@ class HostDirectory::View {
     return is_replaced ? HostStatus::kCrashed : HostStatus::kLeaseExpired;
   }
 
-  Subscription Subscribe(std::function<void()> on_change) {
+  Subscription SubscribeToChanges(std::function<void()> on_change) {
     auto subscriber = std::make_shared<Subscriber>(std::move(on_change));
     const absl::MutexLock lock(&mutex_);
     KeepWatching();
@@ -197,8 +197,8 @@ HostStatus HostDirectory::GetHostStatus(const proto::HostReference& host, int64_
   return view_->GetHostStatus(host, min_revision);
 }
 
-HostDirectory::Subscription HostDirectory::Subscribe(std::function<void()> on_change) {
-  return view_->Subscribe(std::move(on_change));
+HostDirectory::Subscription HostDirectory::SubscribeToChanges(std::function<void()> on_change) {
+  return view_->SubscribeToChanges(std::move(on_change));
 }
 
 }  // namespace flockfork

@@ -42,7 +42,7 @@ class HostDirectory {
   HostStatus GetHostStatus(const proto::HostReference& host, int64_t min_revision);
 
   // Calls `on_change` on the watch thread after each change of the view. It must not block.
-  [[nodiscard]] Subscription Subscribe(std::function<void()> on_change);
+  [[nodiscard]] Subscription SubscribeToChanges(std::function<void()> on_change);
 
  private:
   class View;

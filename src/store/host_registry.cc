@@ -49,7 +49,7 @@ HostRegistry::HostRegistry(EtcdClient& etcd, proto::HostRecord record)
 
 bool HostRegistry::HasLease() const { return Clock::now() - last_renewal_time_.load() < kLeaseTtl; }
 
-void HostRegistry::Withdraw() {
+void HostRegistry::WithdrawHost() {
   if (!renewal_thread_.joinable()) return;
   // While the lease is still renewed, so that no coordinator takes the shutdown for a crash.
   const absl::Status status =

@@ -23,11 +23,11 @@ class HostRegistry {
   static absl::StatusOr<std::unique_ptr<HostRegistry>> Register(EtcdClient& etcd,
                                                                 proto::HostRecord record,
                                                                 TimePoint deadline);
-  ~HostRegistry() { Withdraw(); }
+  ~HostRegistry() { WithdrawHost(); }
 
   // Records an orderly shutdown and revokes the lease, so that the pool sees at once that this
   // incarnation is down and will not return. Not thread-safe.
-  void Withdraw();
+  void WithdrawHost();
 
   const proto::HostReference& GetHost() const { return record_.host(); }
   int64_t GetLeaseId() const { return lease_id_; }

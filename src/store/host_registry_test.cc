@@ -43,8 +43,8 @@ TEST_F(HostRegistryTest, WithdrawnHostIsListedAsDownUntilItIsForgotten) {
   EXPECT_EQ(GetValue(directory_.FindLiveHost("host0", deadline_)).incarnation(), 1);
   EXPECT_EQ(catalog_.ForgetHost("host0", deadline_).code(), absl::StatusCode::kFailedPrecondition);
   std::atomic<int> change_count = 0;
-  const auto subscription = directory_.Subscribe([&] { ++change_count; });
-  registry->Withdraw();
+  const auto subscription = directory_.SubscribeToChanges([&] { ++change_count; });
+  registry->WithdrawHost();
   ASSERT_TRUE(WaitUntil([&] { return GetValue(directory_.GetLiveHosts(deadline_)).empty(); }));
   EXPECT_TRUE(WaitUntil([&] { return change_count > 0; }));
   EXPECT_FALSE(GetValue(catalog_.ListHosts(deadline_)).at(0).is_up);

@@ -199,7 +199,7 @@ absl::Status GuestThreads::QueryShard(Shard& shard) const {
     queries.push_back(*std::move(query));
   }
   for (size_t index = 0; index < queries.size(); ++index) {
-    const auto state = queries[index].Finish(deadline_ + kCaptureStepGrace);
+    const auto state = queries[index].FinishQuery(deadline_ + kCaptureStepGrace);
     status.Update(state.ok()
                       ? AddPrivateState(shard.threads[index], *state, shard.descriptions[index])
                       : state.status());

@@ -96,7 +96,7 @@ absl::StatusOr<ThreadQuery> ThreadQuery::Start(const StoppedThread& thread,
   return ThreadQuery(thread, trampolines.query_end_address, std::move(stack_bytes));
 }
 
-absl::StatusOr<PrivateThreadState> ThreadQuery::Finish(TimePoint deadline) const {
+absl::StatusOr<PrivateThreadState> ThreadQuery::FinishQuery(TimePoint deadline) const {
   FF_RETURN_IF_ERROR(WaitForEnd(deadline));
   PrivateThreadState state;
   FF_RETURN_IF_ERROR(thread_->GetTracee().ReadMemory(

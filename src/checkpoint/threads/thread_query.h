@@ -30,7 +30,7 @@ class ThreadQuery {
                                            pid_t peer_pid);
 
   // Waits for the answers, and leaves the thread stopped as it was before Start.
-  absl::StatusOr<PrivateThreadState> Finish(TimePoint deadline) const;
+  absl::StatusOr<PrivateThreadState> FinishQuery(TimePoint deadline) const;
 
  private:
   ThreadQuery(const StoppedThread& thread, uint64_t end_address, std::string stack_bytes)

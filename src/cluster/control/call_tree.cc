@@ -31,7 +31,8 @@ absl::Status StartForwardedCall(ControlClient& client, const proto::ForwardCalls
 
 void TreeCall::CallDirectly() {
   if (on_finish_ && !direct_call_id_) {
-    direct_call_id_ = start_direct_call_(std::bind_front(&TreeCall::Finish, shared_from_this()));
+    direct_call_id_ =
+        start_direct_call_(std::bind_front(&TreeCall::FinishCall, shared_from_this()));
   }
 }
 
@@ -40,7 +41,7 @@ void TreeCall::RepeatDirectly() {
   CallDirectly();
 }
 
-void TreeCall::Finish(const absl::Status& status, const std::string& serialized_reply) {
+void TreeCall::FinishCall(const absl::Status& status, const std::string& serialized_reply) {
   if (on_finish_) std::exchange(on_finish_, nullptr)(status, serialized_reply);
 }
 
@@ -94,7 +95,7 @@ void CallTree::StartForwarder(const proto::HostReference& forwarder,
       const absl::Status status(static_cast<absl::StatusCode>(outcome.code()), outcome.message());
       TreeCall& call = *calls[outcome.call_index()];
       // The coordinator may reach a host that the forwarder cannot.
-      absl::IsUnavailable(status) ? call.CallDirectly() : call.Finish(status, outcome.reply());
+      absl::IsUnavailable(status) ? call.CallDirectly() : call.FinishCall(status, outcome.reply());
     }
   };
   client_.StartForwardCalls(forwarder, request, deadline_, on_reply, [calls] {

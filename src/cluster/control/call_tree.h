@@ -43,7 +43,7 @@ class TreeCall : public std::enable_shared_from_this<TreeCall> {
   void CallDirectly();
   // Abandons the direct call, if there is one, and makes another.
   void RepeatDirectly();
-  void Finish(const absl::Status& status, const std::string& serialized_reply);
+  void FinishCall(const absl::Status& status, const std::string& serialized_reply);
 
  private:
   ControlClient& client_;

@@ -56,7 +56,7 @@ void CoordinatorDriver::CoordinateEpoch(const proto::ForkRecord& record,
                                         const std::stop_token& stop_token) {
   io_->ResetOperations(record.epoch());
   const HostDirectory::Subscription subscription =
-      context_.hosts.Subscribe([this] { io_->RequestPoll(); });
+      context_.hosts.SubscribeToChanges([this] { io_->RequestPoll(); });
   Coordinator coordinator({.this_host = context_.this_host,
                            .placement = MakePlacementRequest(context_, *image_, record),
                            .is_standby_enabled = context_.config.is_standby_enabled,

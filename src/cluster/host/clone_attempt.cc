@@ -78,7 +78,7 @@ void CloneAttempt::ReleaseProcess() {
   const MemberIdentity& identity = GetMember()->GetIdentity();
   const ForkGrantReply reply = MakeForkGrantReply(identity, context_.config);
   absl::Status status = process_->ReleaseThreads(std::as_bytes(std::span(&reply, 1)));
-  status.Update(log_->Assign(identity.member_id, identity.attempt));
+  status.Update(log_->AssignAttempt(identity.member_id, identity.attempt));
   if (!status.ok()) Kill({absl::StrCat("release failed: ", status.message())});
 }
 
@@ -118,7 +118,7 @@ void CloneAttempt::WaitAndRecordExit() {
 
   WaitForNamespaceHolds(outcome);
   process_->KillNamespace();
-  log_->Finish();
+  log_->FinishLog();
   RecordOutcome(outcome, /*has_exited=*/true);
   GetMetrics().running_clones.Decrement();
 }

@@ -91,7 +91,7 @@ void HostSelector::HandlePlacement(absl::StatusOr<Placement> placement, bool may
       return entry.second.host.name() == candidate.host.name();
     });
   });
-  candidates_.Assign(std::move(placement->candidates));
+  candidates_.SetCandidates(std::move(placement->candidates));
   refusals_.merge(placement->refusals);
   if (is_required && usable_count < options_.min_clone_count && !may_lack_hosts) {
     placement_error_ = absl::ResourceExhaustedError(absl::StrFormat(
@@ -116,7 +116,7 @@ void HostSelector::HandleAnswer(uint64_t reservation_id, const absl::Status& sta
       if (!absl::IsUnavailable(status) && !absl::IsAborted(status)) NoteFailure(host_name);
     }
     if (options_.may_queue && ++round_refusal_count_ >= GetMaxRefusalCount())
-      candidates_.Assign({});
+      candidates_.SetCandidates({});
     // A host that refuses the reservation for lack of capacity holds nothing.
     if (!absl::IsResourceExhausted(status) || reservation.stage == Stage::kRestoring) {
       io_.CancelReservation(reservation);

@@ -11,7 +11,7 @@ constexpr size_t kWindowSizePerDecline = 4;
 
 }  // namespace
 
-void CandidateQueue::Assign(std::vector<Candidate> candidates) {
+void CandidateQueue::SetCandidates(std::vector<Candidate> candidates) {
   candidates_.assign(std::move_iterator(candidates.begin()), std::move_iterator(candidates.end()));
   decline_count_ = 0;
   prior_decline_counts_.clear();

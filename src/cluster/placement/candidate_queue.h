@@ -22,7 +22,7 @@ class CandidateQueue {
   explicit CandidateQueue(uint32_t seed) : generator_(seed) {}
 
   // Replaces the contents. `candidates` are in order of preference.
-  void Assign(std::vector<Candidate> candidates);
+  void SetCandidates(std::vector<Candidate> candidates);
   const std::deque<Candidate>& GetCandidates() const { return candidates_; }
 
   // Requires a candidate.

@@ -16,7 +16,7 @@ CandidateQueue MakeQueue(uint32_t seed) {
   std::vector<Candidate> candidates(kHostCount);
   for (size_t index = 0; index < kHostCount; ++index) candidates[index].affinity_rank = index;
   CandidateQueue queue(seed);
-  queue.Assign(std::move(candidates));
+  queue.SetCandidates(std::move(candidates));
   return queue;
 }
 

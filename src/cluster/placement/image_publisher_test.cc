@@ -66,7 +66,7 @@ TEST_F(ImagePublisherTest, ImagesSurviveADrainAndANewLeaseButNotTheDaemon) {
   EXPECT_TRUE(is_published());
   ASSERT_OK(etcd_.GetClient().RevokeLease(registry_->GetLeaseId(), GetTestDeadline()));
   EXPECT_TRUE(WaitUntil(is_published));
-  registry_->Withdraw();
+  registry_->WithdrawHost();
   EXPECT_FALSE(is_published());
 }
 

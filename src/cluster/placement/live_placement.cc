@@ -10,7 +10,7 @@ namespace flockfork {
 absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
                                            const PlacementRequest& request, TimePoint deadline) {
   // Starts the read of the host list, which then overlaps the next one.
-  const HostDirectory::Subscription subscription = context.hosts.Subscribe([] {});
+  const HostDirectory::Subscription subscription = context.hosts.SubscribeToChanges([] {});
   FF_ASSIGN_OR_RETURN(const PoolActivity activity, context.forks.ReadPoolActivity(deadline));
   FF_ASSIGN_OR_RETURN(const auto live_hosts,
                       context.hosts.GetLiveHosts(deadline, activity.drain_revision));

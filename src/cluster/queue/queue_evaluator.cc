@@ -21,7 +21,7 @@ QueueEvaluator::QueueEvaluator(EtcdClient& etcd, HostDirectory& hosts, int64_t r
       hosts_(hosts),
       role_revision_(role_revision),
       thread_("ff-evaluator", [this] { return RunStep(); }),
-      host_subscription_(hosts.Subscribe([this] {
+      host_subscription_(hosts.SubscribeToChanges([this] {
         have_hosts_changed_ = true;
         thread_.RequestStep();
       })),

@@ -61,7 +61,7 @@ MappedExtents::MappedExtents(const ImageIndex& index, std::span<const AddressRan
     : pages_(index.GetAllPages().page_count), huge_block_pages_(index.GetAllPages().page_count) {
   for (const Region& region :
        SelectRegions(index, GroupExtents(index, mappable_ranges), max_copied_bytes)) {
-    regions_.Assign(region);
+    regions_.AssignRegion(region);
     pages_.Insert(region.GetPages());
     data_page_count_ += index.CountDataPages(region.GetPages());
     VisitBlocks(region.GetPages(), [&](PageRange block) {

@@ -24,7 +24,7 @@ void Append(const std::vector<Region>& regions, std::vector<Region>& destination
 
 MappingTracker::MappingTracker(const proto::ImageLayout& layout) : layers_(1) {
   for (const proto::MemoryExtent& extent : layout.memory_extents()) {
-    layers_.front().Assign(Region::FromExtent(extent));
+    layers_.front().AssignRegion(Region::FromExtent(extent));
   }
 }
 
@@ -34,10 +34,10 @@ std::vector<Region> MappingTracker::HandleMove(AddressRange source, uint64_t des
   departure.destination = {destination_address, source.size_bytes};
   departure.destination_layer_index = layers_.size();
   RegionTable& layer = layers_.emplace_back();
-  layer.Assign({.range = departure.destination});
+  layer.AssignRegion({.range = departure.destination});
   for (Region region : departure.regions) {
     region.range.address += destination_address - source.address;
-    layer.Assign(region);
+    layer.AssignRegion(region);
   }
   return ambiguous_regions;
 }
@@ -95,8 +95,8 @@ std::vector<Region> MappingTracker::HandleDiscard(AddressRange range) {
   for (RegionTable& layer : layers_) {
     for (const Region& region : layer.FindByAddress(range)) {
       Append(older_regions.FindByAddress(region.range), ambiguous_regions);
-      older_regions.Assign(region);
-      if (region.kind == Region::Kind::kAnonymous) layer.Assign({.range = region.range});
+      older_regions.AssignRegion(region);
+      if (region.kind == Region::Kind::kAnonymous) layer.AssignRegion({.range = region.range});
     }
   }
   return ambiguous_regions;
@@ -105,7 +105,7 @@ std::vector<Region> MappingTracker::HandleDiscard(AddressRange range) {
 void MappingTracker::Wipe(AddressRange range) {
   for (RegionTable& layer : layers_) {
     for (const Region& region : layer.FindByAddress(range)) {
-      layer.Assign({.range = region.range});
+      layer.AssignRegion({.range = region.range});
     }
   }
 }
@@ -138,7 +138,7 @@ std::vector<Region> MappingTracker::Settle(
 
 void MappingTracker::MergeLayers() {
   for (const RegionTable& layer : std::span(layers_).subspan(1)) {
-    for (const Region& region : layer.GetAll()) layers_.front().Assign(region);
+    for (const Region& region : layer.GetAll()) layers_.front().AssignRegion(region);
   }
   layers_.resize(1);
   departures_.clear();
@@ -155,7 +155,7 @@ MappingTracker::Departure& MappingTracker::RemoveOldest(AddressRange range, bool
   for (size_t layer_index = 0; layer_index < layers_.size(); ++layer_index) {
     RegionTable& layer = layers_[layer_index];
     RegionTable candidates;
-    for (const Region& region : layer.FindByAddress(range)) candidates.Assign(region);
+    for (const Region& region : layer.FindByAddress(range)) candidates.AssignRegion(region);
     for (const Region& older : departure.regions) {
       for (const Region& region : candidates.Extract(older.range)) {
         departure.newer_ranges.emplace_back(layer_index, region.range);

@@ -25,7 +25,7 @@ Region Region::ClipToPages(PageRange bounds) const {
   return {{address, pages.page_count * kPageSize}, kind, pages.first_page};
 }
 
-void RegionTable::Assign(const Region& region) {
+void RegionTable::AssignRegion(const Region& region) {
   Extract(region.range);
   Insert(region);
 }

@@ -37,7 +37,7 @@ struct Region {
 class RegionTable {
  public:
   // Replaces whatever `region` overlaps.
-  void Assign(const Region& region);
+  void AssignRegion(const Region& region);
 
   // Removes and returns the parts of all regions within `range`.
   std::vector<Region> Extract(AddressRange range);
