@@ -72,6 +72,7 @@ TEST_F(AdminServerTest, AnotherUserCanNeitherSeeNorChangeAFork) {
   CommitResult();
   const uid_t other_uid = getuid() + 1;
   for (int operation = Request::INSPECT_FORK; operation <= Request::FORGET_HOST; ++operation) {
+    if (!proto::AdminRequest::Operation_IsValid(operation)) continue;
     const proto::AdminResponse response = CallAsUser(other_uid, operation);
     EXPECT_EQ(response.error_code(), static_cast<int>(StatusCode::kPermissionDenied))
         << Request::Operation_Name(operation);
@@ -139,8 +140,9 @@ TEST_F(AdminServerTest, ForkWithFreedResultsKeepsRecordsAndLogsUntilItsRemoval) 
 
   // The record that `flockfork map` of release 0.3.0 leaves.
   const auto free_result = [](uint32_t /*clone_id*/, proto::MemberRecord& clone) {
-    if (clone.has_result()) clone.mutable_result()->clear_replica_hosts();
-    return clone.has_result();
+    if (clone.result().replica_hosts().empty()) return false;
+    clone.mutable_result()->clear_replica_hosts();
+    return true;
   };
   GetValue(store_.UpdateClones("f", free_result, GetTestDeadline()));
   ASSERT_TRUE(fs::remove(GetReplicaPath(2, record)));

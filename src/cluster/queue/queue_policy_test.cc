@@ -152,7 +152,8 @@ TEST(QueuePolicyTest, AnticipatedRequestKeepsItsHostsFree) {
   const QueueRequest& second = pool.requests[pool.SubmitJob({.max_clone_count = 3})];
   const std::vector<WaitingRequest> requests = {{&first, /*is_anticipated=*/true}, {&second}};
   const auto grants = pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint());
-  ASSERT_THAT(grants, testing::ElementsAre(testing::Key(1)));
+  ASSERT_EQ(grants.size(), 1);
+  ASSERT_TRUE(grants.contains(1));
   EXPECT_EQ(grants.at(1).hosts_size(), 1);
   EXPECT_EQ(grants.at(1).spare_hosts_size(), 0);
 }
