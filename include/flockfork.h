@@ -69,8 +69,7 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
  * Saves that transfer for a job that cannot outlive its parent. */
 #define FF_FORK_NO_STANDBY 2U
 /* Accepts descriptors that cannot be forked. In a clone, a file that is open for appending becomes
- * its log. Reads and writes fail on the others, such as sockets and other files open for writing.
- */
+ * its log. Writes fail on the others, and so do reads, except from files of up to 256 MiB. */
 #define FF_FORK_DETACH_DESCRIPTORS 4U
 /* For clones that claim tasks. The call returns in the parent right after the capture, with an
  * empty clone list. The fork then waits in the pool's queue for as long as its task queue lives,
@@ -79,6 +78,11 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
  * ff_get_clone_ids returns the clones so far, and ff_wait_barrier returns -EINVAL.
  */
 #define FF_FORK_ELASTIC 8U
+/* The clones are copies of a short-lived fork(2) child, so only the calling thread continues in
+ * them, and the parent runs its pthread_atfork handlers. With FF_FORK_DETACH_DESCRIPTORS, whatever
+ * that child shares with the parent is detached too: transfers fail on all inherited pipes, socket
+ * pairs and eventfds, and shared memory is read-only, except for POSIX named semaphores. */
+#define FF_FORK_CALLING_THREAD 16U
 
 /* ff_fork with a bitwise OR of FF_FORK_* flags. */
 int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags, ff_cluster** cluster);
@@ -263,6 +267,8 @@ typedef struct {
   /* The only hosts to use, as "a,n[1-4]". Default: $FLOCKFORK_CLONE_HOSTS, the Slurm job, "all". */
   const char* clone_hosts;
   const ff_task_queue_address* task_queue; /* As in ff_fork_for_task_queue. */
+  /* With FF_FORK_CALLING_THREAD, a language runtime's wrapper of fork(2). Default: fork. */
+  pid_t (*fork_function)(void);
 } ff_fork_attributes;
 
 /* The general form of ff_fork. */

@@ -3,15 +3,28 @@
 See journal/fork-detection.md.
 """
 
+import contextlib
 import gc
 import os
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from types import ModuleType
 
 Hook = Callable[[], object]
+
+
+@contextlib.contextmanager
+def unfreeze_objects() -> Iterator[None]:
+    """The searches of the gc module omit frozen objects."""
+    is_frozen = gc.get_freeze_count() > 0
+    gc.unfreeze()
+    try:
+        yield
+    finally:
+        if is_frozen:
+            gc.freeze()
 
 
 def _find_hook_list(parameter_name: str) -> list[Hook]:
@@ -21,11 +34,8 @@ def _find_hook_list(parameter_name: str) -> list[Hook]:
         pass
 
     os.register_at_fork(**{parameter_name: mark_list})
-    is_frozen = gc.get_freeze_count() > 0
-    gc.unfreeze()  # get_referrers omits frozen objects.
-    (hooks,) = [referrer for referrer in gc.get_referrers(mark_list) if isinstance(referrer, list)]
-    if is_frozen:
-        gc.freeze()
+    with unfreeze_objects():
+        (hooks,) = [entry for entry in gc.get_referrers(mark_list) if isinstance(entry, list)]
     hooks.remove(mark_list)
     return hooks
 

@@ -16,9 +16,12 @@ from .errors import create_error, use_python_terms
 
 FF_FORK_DETACH_DESCRIPTORS = 4
 FF_FORK_ELASTIC = 8
+FF_FORK_CALLING_THREAD = 16
 _LIBRARY_NAME = "libflockfork.so.0"
 # Python runs signal handlers, and so raises KeyboardInterrupt, only between library calls.
 _SIGNAL_CHECK_INTERVAL_SECONDS = 0.25
+
+ForkFunction = ctypes.CFUNCTYPE(c_int)
 
 
 class ForkOptions(ctypes.Structure):
@@ -75,6 +78,7 @@ class ForkAttributes(ctypes.Structure):
         ("label", c_char_p),
         ("clone_hosts", c_char_p),
         ("task_queue", POINTER(TaskQueueAddress)),
+        ("fork_function", ForkFunction),
     ]
 
 

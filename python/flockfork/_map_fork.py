@@ -3,10 +3,13 @@
 import ctypes
 import logging
 import math
+import posix
 import time
 from dataclasses import dataclass
 
-from ._library import FF_FORK_DETACH_DESCRIPTORS, FF_FORK_ELASTIC, ForkAttributes, TaskQueueAddress
+from ._fork_hooks import Hook
+from ._library import FF_FORK_CALLING_THREAD, FF_FORK_DETACH_DESCRIPTORS, FF_FORK_ELASTIC
+from ._library import ForkAttributes, ForkFunction, TaskQueueAddress
 from ._library import check_range, convert_to_uint32, library
 from .cluster import Cluster, create_fork_options, fork_with_attributes
 
@@ -36,13 +39,17 @@ class ForkRequest:
             raise ValueError(f"queue_timeout={self.queue_timeout} must not be negative")
         check_range("memory_mib", self.memory_mib, _MAX_MEMORY_MIB)
 
-    def fork_clones(self, clone_count: int, queue_address: TaskQueueAddress) -> Cluster:
+    def fork_clones(
+        self, clone_count: int, queue_address: TaskQueueAddress, prepare_clone: Hook
+    ) -> Cluster:
         attributes = ForkAttributes(
-            flags=FF_FORK_DETACH_DESCRIPTORS,
+            flags=FF_FORK_CALLING_THREAD | FF_FORK_DETACH_DESCRIPTORS,
             core_count=convert_to_uint32("core_count", self.core_count),
             memory_bytes=self.memory_mib << 20,
             clone_hosts=self.clone_hosts.encode() or None,
             task_queue=ctypes.pointer(queue_address),
+            # It is built in, so no KeyboardInterrupt can separate the library from its result.
+            fork_function=ForkFunction(posix.fork),
         )
         min_clone_count = clone_count
         if self.timeout is None or self.queue_timeout is not None:
@@ -54,7 +61,7 @@ class ForkRequest:
             seconds = min(self.queue_timeout, _MAX_QUEUE_TIMEOUT_SECONDS)
             attributes.queue_timeout_ms = math.ceil(seconds * 1000) or 1
         options = create_fork_options(clone_count, min_clone_count, self.max_attempts, self.timeout)
-        return fork_with_attributes(options, attributes)
+        return fork_with_attributes(options, attributes, prepare_clone)
 
 
 class WaitReporter:

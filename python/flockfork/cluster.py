@@ -207,7 +207,10 @@ def create_fork_options(
     )
 
 
-def fork_with_attributes(options: ForkOptions, attributes: ForkAttributes) -> Cluster:
+def fork_with_attributes(
+    options: ForkOptions, attributes: ForkAttributes, prepare_clone: Hook = lambda: None
+) -> Cluster:
+    """Each clone calls `prepare_clone` before the program's hooks."""
     flush_standard_streams()  # Each clone would write the buffered text again.
     prefetch_interpreter()
     fork_hooks = collect_fork_hooks()
@@ -221,7 +224,7 @@ def fork_with_attributes(options: ForkOptions, attributes: ForkAttributes) -> Cl
     clone_count = 0 if is_elastic else library.ff_get_clone_ids(handle, None, 0)
     cluster = Cluster(handle, member_id, clone_count)
     if cluster.is_clone:
-        _run_clone_hooks(cluster.member_id, fork_hooks)
+        _run_clone_hooks(cluster.member_id, prepare_clone, fork_hooks)
     return cluster
 
 
@@ -230,8 +233,9 @@ def register_clone_hook(hook: Callable[[int], object]) -> None:
     _clone_hooks.append(hook)
 
 
-def _run_clone_hooks(clone_id: int, fork_hooks: list[Hook]) -> None:
+def _run_clone_hooks(clone_id: int, prepare_clone: Hook, fork_hooks: list[Hook]) -> None:
     try:
+        prepare_clone()
         run_fork_hooks(fork_hooks)
         for hook in _clone_hooks:
             hook(clone_id)

@@ -9,6 +9,9 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from ._absent_workers import forget_absent_workers
+from ._clone_output import Call, CloneOutput, flush_c_stdout
+from ._inherited_files import InheritedFiles
 from ._map_fork import ForkRequest, WaitReporter
 from ._tasks import MAX_OUTPUT_BYTES, TaskQueue, claim_tasks, complete_task
 from .cluster import Cluster, flush_standard_streams
@@ -106,14 +109,23 @@ def _run_job(
     if not item_list:
         return
     clone_count = min(request.clone_count, len(item_list))
+    files, output = InheritedFiles(), CloneOutput()
+
+    def prepare_clone() -> None:
+        gc.freeze()  # A full collection would fetch every inherited container.
+        files.replace_buffers()
+        output.redirect_output()
+        forget_absent_workers()
+
     with TaskQueue(ordered_window_bytes) as queue:
-        cluster = request.fork_clones(clone_count, queue.address)
+        cluster = request.fork_clones(clone_count, queue.address, prepare_clone)
         if cluster.is_clone:
             with cluster:
-                _execute_tasks(cluster, function, item_list)
+                _Worker(function, item_list, files, output).execute_tasks(cluster)
         with contextlib.closing(cluster):
             queue.on_wait = WaitReporter(cluster).report_if_due
-            yield from _exchange_tasks(queue, list(_divide_items(len(item_list), clone_count)))
+            tasks = list(_divide_items(len(item_list), clone_count))
+            yield from _exchange_tasks(queue, tasks, output)
 
 
 def _divide_items(item_count: int, clone_count: int) -> Iterator[range]:
@@ -127,7 +139,7 @@ def _divide_items(item_count: int, clone_count: int) -> Iterator[range]:
         begin += size
 
 
-def _exchange_tasks(queue: TaskQueue, tasks: list[range]) -> Iterator[Any]:
+def _exchange_tasks(queue: TaskQueue, tasks: list[range], output: CloneOutput) -> Iterator[Any]:
     """Yields as _run_job does."""
 
     def submit_tasks(begin: int, end: int) -> None:
@@ -139,14 +151,15 @@ def _exchange_tasks(queue: TaskQueue, tasks: list[range]) -> Iterator[Any]:
     submitted_count = _MAX_OUTSTANDING_TASK_COUNT
     submit_tasks(0, submitted_count)
     yield None
-    outputs: dict[int, tuple[list[Any], _Failure | None]] = {}
+    outputs: dict[int, tuple[list[Any], _Failure | None, list[Call]]] = {}
     for task_id in range(len(tasks)):
         while task_id not in outputs:
-            output = _receive_output(queue, tasks)
-            outputs[queue.last_task_id] = output
+            task_output = _receive_output(queue, tasks)
+            outputs[queue.last_task_id] = task_output
             submit_tasks(submitted_count, submitted_count + 1)
             submitted_count += 1
-        values, failure = outputs.pop(task_id)
+        values, failure, calls = outputs.pop(task_id)
+        output.replay_calls(calls)
         yield from values
         if failure is not None:
             failure.raise_error()
@@ -160,38 +173,58 @@ def _receive_output(queue: TaskQueue, tasks: list[range]) -> Any:
             raise
         indices = tasks[queue.last_task_id]
         name = f"item {indices[0]}" if len(indices) == 1 else f"items {indices[0]} to {indices[-1]}"
-        raise CloneFailedError(errno.EHOSTDOWN, f"{name} failed: {error.strerror}") from None
+        message = f"{name} failed: {error.strerror}"
+        if "SIGSEGV" in message or "Segmentation" in message:
+            message += "; one cause is a write to shared memory, which is read-only in a clone"
+        raise CloneFailedError(errno.EHOSTDOWN, message) from None
 
 
-def _execute_tasks(
-    cluster: Cluster, function: Callable[[Any], object], items: Sequence[Any]
-) -> None:
-    gc.freeze()  # A full collection would fetch every inherited container.
-    for task_id, data in claim_tasks(cluster.handle):
-        output = _map_range(function, items, range(*map(int, data.split())))
-        flush_standard_streams()  # The clone can be ended once the parent has the output.
-        complete_task(cluster.handle, task_id, output)
+@dataclass
+class _Worker:
+    """A clone's side of the job."""
+
+    function: Callable[[Any], object]
+    items: Sequence[Any]
+    files: InheritedFiles
+    output: CloneOutput
+
+    def execute_tasks(self, cluster: Cluster) -> None:
+        for task_id, data in claim_tasks(cluster.handle):
+            complete_task(cluster.handle, task_id, self._run_task(range(*map(int, data.split()))))
+
+    def _run_task(self, indices: range) -> bytes:
+        function, items = self.function, self.items
+        values = []
+        failure = None
+        try:
+            for item_index in indices:
+                values.append(function(items[item_index]))
+        except Exception as error:
+            failure = _describe_failure(item_index, error)
+        try:  # The clone can be ended once the parent has the output.
+            flush_c_stdout()
+            flush_standard_streams()
+            self.files.flush_files()
+        except OSError as error:
+            if failure is None:
+                values, failure = [], _describe_failure(indices.start, error)
+        return _pickle_task(indices, values, failure, self.output.take_calls())
 
 
-def _map_range(function: Callable[[Any], object], items: Sequence[Any], indices: range) -> bytes:
-    """Returns the pickled values up to the first failure, and that _Failure or None."""
-    values = []
-    failure = None
+def _pickle_task(
+    indices: range, values: list[object], failure: _Failure | None, calls: list[Call]
+) -> bytes:
+    """Returns the pickled values up to the first failure, that _Failure or None, and `calls`."""
     try:
-        for item_index in indices:
-            values.append(function(items[item_index]))
-    except Exception as error:
-        failure = _describe_failure(item_index, error)
-    try:
-        return _pickle_output((values, failure))
+        return _pickle_output((values, failure, calls))
     except Exception as error:
         failure = _describe_failure(indices.start, error)
     for count, value in enumerate(values):
         try:
             _pickle_output(value)
         except Exception as error:
-            return _pickle_output((values[:count], _describe_failure(indices[count], error)))
-    return _pickle_output(([], failure))
+            return _pickle_output((values[:count], _describe_failure(indices[count], error), calls))
+    return _pickle_output(([], failure, []))
 
 
 def _pickle_output(value: object) -> bytes:

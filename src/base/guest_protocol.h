@@ -32,7 +32,8 @@ enum class Operation : uint32_t {
   // Payload: ForkArguments, the scratch and the prefetch AddressRanges, and the clone hosts. Any
   // reply below can be an error instead, which ends the exchange.
   //   1. The daemon replies with a ForkGrant that has only fork_id set.
-  //   2. The guest runs RunCheckpointAgent on the connection.
+  //   2. The guest runs RunCheckpointAgent on the connection. With kCallingThread, a child of the
+  //      guest does, after it has identified itself by echoing one byte of the daemon.
   //   3. Parent only: the daemon sends an empty reply before it tries to commit. If the connection
   //      breaks before this reply, no commit can happen. If it breaks later, the outcome is
   //      unknown, and the guest repeats kResolveFork until a daemon answers.
@@ -120,8 +121,9 @@ inline constexpr uint32_t kStdoutIsResult = 1;
 inline constexpr uint32_t kNoStandby = 2;
 inline constexpr uint32_t kDetachDescriptors = 4;
 inline constexpr uint32_t kElastic = 8;
+inline constexpr uint32_t kCallingThread = 16;
 inline constexpr uint32_t kAllForkFlags =
-    kStdoutIsResult | kNoStandby | kDetachDescriptors | kElastic;
+    kStdoutIsResult | kNoStandby | kDetachDescriptors | kElastic | kCallingThread;
 
 // Zero fields select the defaults of ff_fork_options and ff_fork_attributes.
 struct ForkArguments {

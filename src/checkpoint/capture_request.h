@@ -28,6 +28,9 @@ struct CaptureRequest {
   // place. See journal/file-changes.md.
   bool trusts_file_timestamps = false;
   bool detaches_descriptors = false;  // FF_FORK_DETACH_DESCRIPTORS.
+  // That flag with FF_FORK_CALLING_THREAD: the guest shares its pipes and shared memory with its
+  // parent, so a write to a clone's copy of them would be lost.
+  bool detaches_shared_state = false;
 };
 
 // A step of a capture that has begun may outlast the deadline by this much. Abandoning it is safe,

@@ -51,7 +51,7 @@ ImageCapture::ImageCapture(CaptureRequest request, const agent_protocol::Hello& 
       probe_(std::move(probe)),
       reads_flags_(reads_flags),
       scratch_ranges_(AlignHints(request_.scratch_ranges, Rounding::kInward)),
-      mappings_(request_.guest.pid, request_.trusts_file_timestamps) {
+      mappings_(request_) {
   descriptor_.set_uid(request_.guest.uid);
 }
 
@@ -64,8 +64,7 @@ absl::Status ImageCapture::ListFilesAndMappings(pid_t caller_tid) {
   FF_RETURN_IF_ERROR(namespaces_.ListNamespaces(request_.guest.pid, caller_tid,
                                                 *descriptor_.mutable_confinement()));
   FF_RETURN_IF_ERROR(DescribeProcessAttributes(request_.guest.pid, descriptor_));
-  files_.emplace(request_.guest, hello_.connection_fd, request_.detaches_descriptors, memory_files_,
-                 budget_, *image_);
+  files_.emplace(request_, hello_.connection_fd, memory_files_, budget_, *image_);
   FF_RETURN_IF_ERROR(files_->ListFiles());
   return mappings_.ListMappings(reads_flags_, hello_.marker_address);
 }

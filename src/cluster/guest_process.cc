@@ -1,5 +1,6 @@
 #include "cluster/guest_process.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -10,9 +11,11 @@
 #include <array>
 #include <fstream>
 
+#include "base/fd_wait.h"
 #include "base/index_id.h"
 #include "base/pidfd.h"
 #include "base/procfs.h"
+#include "base/socket_io.h"
 #include "base/text_file.h"
 #include "cluster/guest_error.h"
 
@@ -58,6 +61,32 @@ absl::StatusOr<UniqueFd> OpenPeerPidfd(int socket_fd, const PeerIdentity& peer) 
   return MakeExitedError(peer.pid);
 }
 
+// Sends a byte, and returns the ID that the kernel reports for the process that echoes it.
+absl::StatusOr<pid_t> IdentifySender(int socket_fd, TimePoint deadline) {
+  const auto set_credential_passing = [socket_fd](int value) {
+    setsockopt(socket_fd, SOL_SOCKET, SO_PASSCRED, &value, sizeof value);
+  };
+  set_credential_passing(1);
+  const absl::Cleanup reset = [&] { set_credential_passing(0); };
+  char token = 0;
+  SendAll(socket_fd, &token, sizeof token);  // After a failure, recvmsg(2) fails too.
+  if (!WaitForFdEvents(socket_fd, POLLIN, deadline)) {
+    return absl::DeadlineExceededError("fork(2) and its handlers timed out; raise timeout_ms");
+  }
+  iovec data{&token, sizeof token};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(ucred))] = {};
+  msghdr message{
+      .msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  const cmsghdr* header =
+      recvmsg(socket_fd, &message, MSG_DONTWAIT) == 1 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (header == nullptr || header->cmsg_type != SCM_CREDENTIALS) {
+    return MakeGuestError(ECHILD, "the fork(2) child ended before its capture");
+  }
+  ucred credentials{};
+  std::memcpy(&credentials, CMSG_DATA(header), sizeof credentials);
+  return credentials.pid;
+}
+
 std::string ReadCommand(pid_t pid) {
   std::string arguments(200, '\0');
   std::ifstream file(absl::StrFormat("/proc/%d/cmdline", pid));
@@ -84,6 +113,17 @@ std::string ReadIndexId(pid_t pid) {
 absl::StatusOr<GuestProcess> GuestProcess::OpenPeer(int socket_fd, const PeerIdentity& peer) {
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPeerPidfd(socket_fd, peer));
   return GuestProcess(peer, std::move(pidfd));
+}
+
+absl::StatusOr<GuestProcess> GuestProcess::IdentifyChild(int socket_fd, TimePoint deadline) const {
+  FF_ASSIGN_OR_RETURN(const pid_t child_pid, IdentifySender(socket_fd, deadline));
+  FF_ASSIGN_OR_RETURN(UniqueFd child_pidfd, OpenPidfd(child_pid));
+  FF_ASSIGN_OR_RETURN(const std::string status, ReadProcFile(child_pid, "status"));
+  if (FindField(status, "PPid") != absl::StrCat(pid)) {
+    return MakeGuestError(
+        EPERM, absl::StrFormat("process %d is not a child of process %d", child_pid, pid));
+  }
+  return GuestProcess({child_pid, uid, gid}, std::move(child_pidfd));
 }
 
 absl::Status GuestProcess::CheckIsRunning() const {

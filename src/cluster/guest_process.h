@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/peer_identity.h"
+#include "base/time.h"
 #include "base/unique_fd.h"
 
 namespace flockfork {
@@ -30,6 +31,9 @@ class GuestProcess : public PeerIdentity {
  public:
   // `peer` is the result of GetPeerIdentity(socket_fd).
   static absl::StatusOr<GuestProcess> OpenPeer(int socket_fd, const PeerIdentity& peer);
+
+  // Returns the child of this process that echoes a byte on the connection `socket_fd`.
+  absl::StatusOr<GuestProcess> IdentifyChild(int socket_fd, TimePoint deadline) const;
 
   int GetPidfd() const { return pidfd_->Get(); }
   absl::Status CheckIsRunning() const;

@@ -1,6 +1,7 @@
 // ff_fork: the guest's side of Operation::kFork.
 #include <poll.h>
 #include <pthread.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -13,6 +14,7 @@
 
 #include "checkpoint/agent/guest_agent.h"
 #include "guest/atomic_list.h"
+#include "guest/capture_child.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
 #include "guest/exit_report.h"
@@ -33,6 +35,7 @@ static_assert(FF_FORK_STDOUT_IS_RESULT == guest_protocol::kStdoutIsResult);
 static_assert(FF_FORK_NO_STANDBY == guest_protocol::kNoStandby);
 static_assert(FF_FORK_DETACH_DESCRIPTORS == guest_protocol::kDetachDescriptors);
 static_assert(FF_FORK_ELASTIC == guest_protocol::kElastic);
+static_assert(FF_FORK_CALLING_THREAD == guest_protocol::kCallingThread);
 
 struct CloneHook {
   ff_clone_hook function;
@@ -155,6 +158,7 @@ class ForkExchange {
                    .memory_bytes = attributes.memory_bytes,
                    .queue_timeout_ms = attributes.queue_timeout_ms},
         clone_hosts_(attributes.clone_hosts),
+        fork_function_(attributes.fork_function),
         deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs) {
     arguments_.clone_hosts_bytes = MeasureCloneHosts(clone_hosts_);
     if (attributes.label != nullptr) {
@@ -180,12 +184,26 @@ class ForkExchange {
   int RunSteps() {
     if (const int error = hints_.TakePending(); error != 0) return error;
     if (const int error = RequestFork(); error != 0) return error;
+    const bool captures_child = (arguments_.flags & guest_protocol::kCallingThread) != 0;
+    const pid_t child_pid =
+        captures_child ? StartCaptureChild(fork_function_, connection_.GetFd()) : 0;
+    if (child_pid < 0) return child_pid;
     int agent_error = 0;
-    {
+    if (child_pid > 0) {
+      agent_error = WaitForCaptureChild(child_pid, deadline_.Extend(kReplyGraceMs));
+      // A killed child can have left a message unread, so the daemon's reply cannot be located.
+      if (agent_error == -ECHILD) {
+        return SetLastError(-ECHILD, "ff_fork: a signal killed the fork(2) child");
+      }
+      if (agent_error == -ETIMEDOUT) {
+        return SetLastError(-ETIMEDOUT, "ff_fork: the fork(2) child timed out; raise timeout_ms");
+      }
+    } else {
       const ScopedSignalMask signal_mask;
       AgentRole role = AgentRole::kParent;
       agent_error = RunCheckpointAgent(connection_.GetFd(), &role);
       if (role == AgentRole::kClone) return FinishInClone();
+      if (captures_child) ExitCaptureChild(agent_error);
     }
     return agent_error != 0 ? ReportAgentError(agent_error) : FinishInParent();
   }
@@ -223,6 +241,13 @@ class ForkExchange {
     return 0;
   }
 
+  // The daemon inspects the child until it sends its next reply, which is left for the parent.
+  [[noreturn]] void ExitCaptureChild(int agent_error) const {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (agent_error == 0) connection_.WaitUntilReadable(deadline_.Extend(kReplyGraceMs));
+    _exit(-agent_error);
+  }
+
   // Prefers the daemon's explanation, which names the state that cannot be forked.
   int ReportAgentError(int agent_error) {
     shutdown(connection_.GetFd(), SHUT_WR);
@@ -254,6 +279,7 @@ class ForkExchange {
 
   ForkArguments arguments_;
   const char* clone_hosts_;
+  pid_t (*fork_function_)();
   Deadline deadline_;
   ForkHints hints_;
   DaemonConnection connection_{GetLocalSocketPath()};

@@ -21,6 +21,9 @@ namespace {
 
 using proto::OpenFile;
 
+// A detached file that stays readable has a writer, so it is copied during the pause.
+constexpr uint64_t kMaxDetachedFileBytes = 256 << 20;
+
 // /dev/null, /dev/zero, /dev/full, /dev/random and /dev/urandom.
 bool IsStatelessDevice(const GuestFile& file) {
   constexpr unsigned kMinorNumbers[] = {3, 5, 7, 8, 9};
@@ -148,12 +151,20 @@ absl::Status FileCapture::ListFiles() {
 
 absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& description) {
   const std::shared_ptr<SourceFile>& source_file = source_files_.at(&file);
-  if (const auto index = memory_files_.FindIndex(*source_file); index.has_value()) {
+  const std::optional<uint32_t> index = memory_files_.FindIndex(*source_file);
+  const bool is_detached = index.has_value() ? detaches_shared_state_ : detaches_descriptors_;
+  if (file.IsWritable() && is_detached) {
+    if (!file.IsReadable() || (file.flags & O_APPEND) != 0 ||
+        source_file->GetSize() > kMaxDetachedFileBytes) {
+      return DetachFile(file, description);
+    }
+    description.set_status_flags((file.flags & ~O_ACCMODE) | O_RDONLY);
+  }
+  if (index.has_value()) {
     description.set_memory_file_index(*index);
     return absl::OkStatus();
   }
-  if (file.IsWritable()) {
-    if (detaches_descriptors_) return DetachFile(file, description);
+  if (file.IsWritable() && !is_detached) {
     return MakeRefusal(
         "%s is open for writing, so clones would lose their output or overwrite each other's; "
         "close it before ff_fork, or make it a duplicate of standard error",
@@ -205,6 +216,9 @@ absl::Status FileCapture::DescribeEpollSet(const GuestFile& file, OpenFile::Epol
 absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& description) {
   if (source_files_.contains(&file)) return DescribeRegularFile(file, description);
   if (file.path == "anon_inode:[timerfd]") return DescribeTimer(file, *description.mutable_timer());
+  if (detaches_shared_state_ && file.path.starts_with("anon_inode:[event")) {  // eventfd and epoll.
+    return DetachFile(file, description);
+  }
   if (file.path == "anon_inode:[eventpoll]") {
     return DescribeEpollSet(file, *description.mutable_epoll_set());
   }
@@ -229,7 +243,9 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
 }
 
 absl::Status FileCapture::DescribeFiles(proto::Descriptor& descriptor) {
-  FF_ASSIGN_OR_RETURN(channel_ends_, DescribeChannels(files_, descriptor));
+  if (!detaches_shared_state_) {
+    FF_ASSIGN_OR_RETURN(channel_ends_, DescribeChannels(files_, descriptor));
+  }
   for (const GuestFile& file : files_) {
     if (IsStandardOutput(file)) {
       DescribeStandardStreams(file, descriptor);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/peer_identity.h"
+#include "checkpoint/capture_request.h"
 #include "checkpoint/files/channel_capture.h"
 #include "checkpoint/files/memory_files.h"
 
@@ -13,11 +14,12 @@ namespace flockfork {
 class FileCapture {
  public:
   // `connection_fd` is the guest's descriptor for its connection to the daemon.
-  FileCapture(const PeerIdentity& guest, int connection_fd, bool detaches_descriptors,
-              MemoryFileTable& memory_files, CopyBudget& budget, FrozenImage& image)
-      : guest_(guest),
+  FileCapture(const CaptureRequest& request, int connection_fd, MemoryFileTable& memory_files,
+              CopyBudget& budget, FrozenImage& image)
+      : guest_(request.guest),
         connection_fd_(connection_fd),
-        detaches_descriptors_(detaches_descriptors),
+        detaches_descriptors_(request.detaches_descriptors),
+        detaches_shared_state_(request.detaches_shared_state),
         memory_files_(memory_files),
         budget_(budget),
         image_(image) {}
@@ -36,6 +38,7 @@ class FileCapture {
   PeerIdentity guest_;
   int connection_fd_;
   bool detaches_descriptors_;
+  bool detaches_shared_state_;
   MemoryFileTable& memory_files_;
   CopyBudget& budget_;
   FrozenImage& image_;

@@ -40,6 +40,11 @@ bool IsIgnored(const ProcMapping& mapping) {
                                           absl::StrContains(mapping.name, kForkBarrierFileName)));
 }
 
+// Such as the ring of an io_uring.
+bool BelongsToKernel(const ProcMapping& mapping) {
+  return mapping.name.starts_with("anon_inode:") || mapping.name.starts_with("/[aio]");
+}
+
 // Reading shared memory from its file is faster, and allocates no page for a hole.
 bool IsReadFromFile(const GuestMapping& mapping) {
   return mapping.is_shared && mapping.file->IsMemoryObject() && !mapping.is_paged_by_flockfork;
@@ -104,8 +109,7 @@ absl::StatusOr<std::shared_ptr<SourceFile>> MappingCapture::OpenMappedFile(
   struct stat status {};
   if (fstat(path_fd.Get(), &status) != 0) return MakeErrnoError("fstat of %s failed", mapping.name);
   if (mapping.name == "/dev/zero" && !mapping.is_shared) return nullptr;
-  if (!S_ISREG(status.st_mode) || mapping.name.starts_with("anon_inode:") ||
-      mapping.name.starts_with("/[aio]")) {
+  if (!S_ISREG(status.st_mode) || BelongsToKernel(mapping)) {
     return MakeRefusal("%s belongs to a device or to the kernel; unmap it before ff_fork",
                        mapping.Describe());
   }
@@ -128,7 +132,8 @@ absl::Status MappingCapture::ListMappings(bool reads_flags, uint64_t marker_addr
                        kMaxMappingCount);
   }
   std::erase_if(listed_mappings, [&](const ProcMapping& mapping) {
-    return IsIgnored(mapping) || mapping.range == AddressRange{marker_address, kPageSize};
+    return IsIgnored(mapping) || (detaches_shared_state_ && BelongsToKernel(mapping)) ||
+           mapping.range == AddressRange{marker_address, kPageSize};
   });
   for (ProcMapping& listed_mapping : listed_mappings) {
     GuestMapping& mapping = mappings_.emplace_back(GuestMapping{std::move(listed_mapping)});
@@ -137,6 +142,10 @@ absl::Status MappingCapture::ListMappings(bool reads_flags, uint64_t marker_addr
     }
     FF_ASSIGN_OR_RETURN(mapping.file, OpenMappedFile(mapping));
     if (!mapping.is_shared) continue;
+    // A semaphore holds no output, and a clone must be able to lock its copy.
+    if (detaches_shared_state_ && !mapping.name.starts_with("/dev/shm/sem.")) {
+      mapping.protection &= ~PROT_WRITE;
+    }
     if (mapping.file->IsMemoryObject()) {
       mapping.is_writable_object = IsOpenForWriting(pid_, mapping);
     } else if ((mapping.protection & PROT_WRITE) != 0) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "checkpoint/capture_request.h"
 #include "checkpoint/files/memory_files.h"
 #include "checkpoint/memory/external_pager.h"
 #include "checkpoint/memory/snapshot_process.h"
@@ -36,9 +37,10 @@ absl::flat_hash_set<const SourceFile*> FindProgramFiles(std::span<const GuestMap
 // Lists a guest's mappings, and copies those that fork(2) does not freeze.
 class MappingCapture {
  public:
-  // See CaptureRequest for `trusts_file_timestamps`.
-  MappingCapture(pid_t pid, bool trusts_file_timestamps)
-      : pid_(pid), trusts_file_timestamps_(trusts_file_timestamps) {}
+  explicit MappingCapture(const CaptureRequest& request)
+      : pid_(request.guest.pid),
+        trusts_file_timestamps_(request.trusts_file_timestamps),
+        detaches_shared_state_(request.detaches_shared_state) {}
 
   // Opens the mapped files ahead of the pause. Affects speed only.
   void OpenMappedFiles();
@@ -72,6 +74,7 @@ class MappingCapture {
 
   pid_t pid_;
   bool trusts_file_timestamps_;
+  bool detaches_shared_state_;
   std::map<std::string, std::shared_ptr<SourceFile>> files_;  // By device, inode and name.
   std::vector<GuestMapping> mappings_;
 };

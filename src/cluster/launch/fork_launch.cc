@@ -151,20 +151,28 @@ absl::Status ForkLaunch::InspectGuest() {
 }
 
 absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connection_fd) {
+  const bool captures_child = (request_.arguments.flags & guest_protocol::kCallingThread) != 0;
+  const absl::StatusOr<GuestProcess> process =
+      captures_child ? guest_.IdentifyChild(connection_fd, deadline_) : guest_;
+  has_capture_failed_ = !process.ok();
+  FF_RETURN_IF_ERROR(process.status());
   CaptureRequest request{.connection_fd = connection_fd,
-                         .guest = guest_,
+                         .guest = *process,
                          .scratch_ranges = request_.scratch_ranges,
                          .prefetch_ranges = request_.prefetch_ranges,
                          .deadline = deadline_,
                          .trusts_file_timestamps = context_.config.trusts_file_timestamps};
   request.detaches_descriptors =
       (request_.arguments.flags & guest_protocol::kDetachDescriptors) != 0;
+  request.detaches_shared_state = request.detaches_descriptors && captures_child;
   if (enclosing_attempt_ != nullptr) {
     namespace_hold_ = enclosing_attempt_->HoldNamespace();
     DescribeEnclosingAttempt(enclosing_attempt_, request);
   }
   auto snapshot = Snapshot::Capture(request);
-  if (absl::Status status = guest_.CheckIsRunning(); !status.ok()) snapshot = std::move(status);
+  absl::Status liveness = guest_.CheckIsRunning();
+  if (snapshot.ok()) liveness.Update(process->CheckIsRunning());
+  if (!liveness.ok()) snapshot = std::move(liveness);
   has_capture_failed_ = !snapshot.ok();
   if (snapshot.ok()) {
     const TimePoint start_time = Clock::now();

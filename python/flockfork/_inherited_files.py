@@ -1,0 +1,131 @@
+"""The parent's file objects in the clones of map().
+
+A buffer would hide that a write fails in a clone, would repeat the parent's unwritten bytes, and
+can be locked by a thread that the clone lacks. So each clone replaces the buffers.
+"""
+
+import contextlib
+import errno
+import gc
+import io
+import itertools
+import os
+import sys
+import weakref
+from typing import Any
+
+from ._fork_hooks import unfreeze_objects
+
+_BUFFER_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
+_COMPRESSOR_TYPE_NAMES = {"gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile"}
+_ignore_closed_file = contextlib.suppress(OSError, ValueError, AttributeError)
+
+_known_files: "weakref.WeakSet[Any]" = weakref.WeakSet()
+# The number and the inode of each descriptor for which a complete search found no file object.
+_unbuffered_descriptors: set[tuple[int, int]] = set()
+
+
+def _list_descriptors() -> set[tuple[int, int]]:
+    descriptors = set()
+    for fd in map(int, os.listdir("/proc/self/fd")):
+        with _ignore_closed_file:
+            descriptors.add((fd, os.fstat(fd).st_ino))
+    return descriptors
+
+
+def _get_descriptor(file: Any) -> int:
+    with _ignore_closed_file:
+        return int(file.fileno())
+    return -1
+
+
+def _search_generation(generation: int) -> None:
+    types = {io.TextIOWrapper, *_BUFFER_TYPES}
+    for module_name, type_name in _COMPRESSOR_TYPE_NAMES.items():
+        types.add(getattr(sys.modules.get(module_name), type_name, io.TextIOWrapper))
+    objects = gc.get_objects(generation)
+    _known_files.update(itertools.compress(objects, map(types.__contains__, map(type, objects))))
+
+
+def _remove_known(descriptors: set[tuple[int, int]]) -> set[tuple[int, int]]:
+    known_fds = {0, 1, 2, *map(_get_descriptor, list(_known_files))}
+    return {(fd, inode) for fd, inode in descriptors if fd not in known_fds}
+
+
+def _find_open_files() -> list[Any]:
+    """A search of the oldest generation writes to every container, which the hosts of an earlier
+    job then fetch again. So it happens only for a descriptor that is new since the last one."""
+    _search_generation(0)
+    _search_generation(1)
+    descriptors = _remove_known(_list_descriptors())
+    if not descriptors <= _unbuffered_descriptors:
+        with unfreeze_objects():
+            _search_generation(2)
+    _unbuffered_descriptors.clear()
+    _unbuffered_descriptors.update(_remove_known(descriptors))
+    for stream in (sys.__stdin__, sys.__stdout__, sys.__stderr__, sys.stdout, sys.stderr):
+        with _ignore_closed_file:
+            if type(stream) is io.TextIOWrapper and type(stream.buffer) in _BUFFER_TYPES:
+                _known_files.update((stream, stream.buffer))
+    return [file for file in list(_known_files) if _get_descriptor(file) >= 0]
+
+
+def _refuse_write(data: object) -> int:
+    raise OSError(errno.EBADF, "a clone cannot write to a compressed file of the parent")
+
+
+class InheritedFiles:
+    """Created in the parent, so that the clones need not fetch every object."""
+
+    def __init__(self) -> None:
+        files = _find_open_files()
+        self._buffers = [file for file in files if type(file) in _BUFFER_TYPES]
+        self._text_files = [file for file in files if type(file) is io.TextIOWrapper]
+        self._compressors = set(files).difference(self._buffers, self._text_files)
+        self._writers: list[Any] = []
+        for buffer in self._buffers:
+            if type(buffer) is io.BufferedRandom:  # So that the clones can read those bytes.
+                with _ignore_closed_file:
+                    buffer.flush()
+
+    def replace_buffers(self) -> None:
+        """In a clone. __init__ gives a buffered file a new lock and an empty buffer."""
+        states = []
+        for buffer in self._buffers:
+            with _ignore_closed_file:
+                offset = None
+                with _ignore_closed_file:
+                    offset = buffer.tell()
+                states.append((buffer, buffer.raw, offset))
+                buffer.__init__(io.BytesIO())  # Receives the parent's pending text.
+        for text_file in self._text_files:
+            with _ignore_closed_file:
+                text_file.flush()
+        for buffer, raw, offset in states:
+            with _ignore_closed_file:
+                if offset is not None:
+                    raw.seek(offset)
+            with _ignore_closed_file:
+                buffer.__init__(raw)
+        for compressor in self._compressors:
+            compressor.write = _refuse_write
+        for file in (*self._text_files, *self._buffers):
+            with _ignore_closed_file:
+                if getattr(file, "buffer", None) in self._compressors:
+                    file.buffer.flush = lambda: None  # It would write an empty block.
+                    file.reconfigure(write_through=True)
+                elif file.writable():
+                    self._writers.append(file)
+
+    def flush_files(self) -> None:
+        """Raises OSError if this clone has written to a file whose descriptor is detached."""
+        for file in self._writers:
+            try:
+                if _get_descriptor(file) >= 0:
+                    file.flush()
+            except OSError as error:
+                if error.errno == errno.ESPIPE:  # Mode "a+" seeks in the log after the write.
+                    continue
+                name = getattr(file, "name", None)
+                message = f"a clone cannot write to the parent's file {name!r}; return the data"
+                raise OSError(errno.EBADF, message) from error

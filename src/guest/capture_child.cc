@@ -1,0 +1,89 @@
+#include "guest/capture_child.h"
+
+#include <dlfcn.h>
+#include <link.h>
+#include <poll.h>
+#include <stdio_ext.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <climits>
+#include <csignal>
+#include <cstring>
+
+#include "base/socket_io.h"
+#include "guest/last_error.h"
+
+namespace flockfork::guest {
+namespace {
+
+struct OpenMpSearch {
+  size_t skipped_count;
+  char path[PATH_MAX];
+};
+
+// A callback of dl_iterate_phdr(3). Python packages bring copies such as libgomp-a34b3233.so.
+int FindOpenMpRuntime(dl_phdr_info* module, size_t /*size*/, void* argument) {
+  auto& search = *static_cast<OpenMpSearch*>(argument);
+  if (std::strstr(module->dlpi_name, "/libgomp") == nullptr || search.skipped_count-- > 0) return 0;
+  snprintf(search.path, sizeof search.path, "%s", module->dlpi_name);
+  return 1;
+}
+
+// GNU OpenMP has no fork handler, so a parallel region in a child would wait forever for the
+// calling thread's idle workers. The parent starts new ones at its next region.
+void StopOpenMpWorkers() {
+  constexpr int kSoftPause = 1;  // omp_pause_soft.
+  for (size_t index = 0;; ++index) {
+    OpenMpSearch search{index};
+    if (dl_iterate_phdr(FindOpenMpRuntime, &search) == 0) return;
+    void* const runtime = dlopen(search.path, RTLD_LAZY | RTLD_NOLOAD);
+    if (runtime == nullptr) continue;
+    if (void* const function = dlsym(runtime, "omp_pause_resource_all"); function != nullptr) {
+      reinterpret_cast<int (*)(int)>(function)(kSoftPause);
+    }
+    dlclose(runtime);
+  }
+}
+
+}  // namespace
+
+pid_t StartCaptureChild(pid_t (*fork_function)(), int connection_fd) {
+  StopOpenMpWorkers();
+  const pid_t parent_pid = getpid();
+  errno = 0;
+  const pid_t child_pid = fork_function != nullptr ? fork_function() : fork();
+  if (getpid() == parent_pid) {
+    if (child_pid > 0) return child_pid;
+    const int error = errno != 0 ? -errno : -ECHILD;
+    return SetLastError(error, "ff_fork: fork(2) failed: %s", DescribeError(error));
+  }
+  // The parent writes this text.
+  __fpurge(stdout);
+  __fpurge(stderr);
+  char token = 0;
+  int error = ReceiveAll(connection_fd, &token, sizeof token);
+  if (error == 0) error = SendAll(connection_fd, &token, sizeof token);
+  if (error != 0) _exit(-error);
+  return 0;
+}
+
+int WaitForCaptureChild(pid_t child_pid, Deadline deadline) {
+  const UniqueFd pidfd(static_cast<int>(syscall(SYS_pidfd_open, child_pid, 0)));
+  siginfo_t exit_info{};
+  // If the program has reaped the child, the daemon's reply alone gives the outcome.
+  if (waitid(P_PID, child_pid, &exit_info, WEXITED | WNOHANG | WNOWAIT) != 0) return 0;
+  bool has_timed_out = false;
+  pollfd poll_entry{.fd = pidfd.Get(), .events = POLLIN};
+  while (pidfd.IsValid() && !has_timed_out &&
+         poll(&poll_entry, 1, deadline.GetRemainingMilliseconds()) <= 0) {
+    has_timed_out = deadline.HasExpired();
+  }
+  if (has_timed_out) syscall(SYS_pidfd_send_signal, pidfd.Get(), SIGKILL, nullptr, 0);
+  if (TEMP_FAILURE_RETRY(waitid(P_PID, child_pid, &exit_info, WEXITED)) != 0) return 0;
+  if (exit_info.si_code == CLD_EXITED) return -exit_info.si_status;
+  return has_timed_out ? -ETIMEDOUT : -ECHILD;
+}
+
+}  // namespace flockfork::guest

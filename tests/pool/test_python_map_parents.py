@@ -1,0 +1,274 @@
+"""flockfork.map in the kinds of parent in which multiprocessing works."""
+
+import sys
+import textwrap
+
+import pytest
+from local_pool import wait_until
+
+PRELUDE = """
+import functools, logging, multiprocessing, os, sys, threading, time
+import flockfork
+from pytest import raises
+
+map_items = functools.partial(flockfork.map, clone_count=2, queue_timeout=60, timeout=60)
+
+def start_thread(function, *arguments):
+    threading.Thread(target=function, args=arguments, daemon=True).start()
+"""
+
+
+@pytest.fixture(scope="module")
+def pool(create_module_pool):
+    return create_module_pool(3)
+
+
+@pytest.fixture
+def run_script(pool, tmp_path):
+    def run(script):
+        command = ["env", "-C", tmp_path, "OMP_NUM_THREADS=2", sys.executable, "-c"]
+        return pool.run_command("run", "--", *command, PRELUDE + textwrap.dedent(script)).stdout
+
+    return run
+
+
+def get_last_fork_id(pool):
+    return max(fork["fork_id"] for fork in pool.read_json("forks"))
+
+
+def read_last_log(pool):
+    fork_id = get_last_fork_id(pool)
+    wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "finished")
+    result = pool.run_command("logs", fork_id)
+    return result.stdout + result.stderr
+
+
+def test_other_threads_do_not_act_in_clones(run_script):
+    run_script("""
+        import concurrent.futures
+        os.mkdir("pids")
+        def record_pid():
+            while True:
+                os.makedirs(f"pids/{os.getpid()}", exist_ok=True)
+        def count_threads(_):
+            time.sleep(0.1)
+            return threading.active_count()
+        start_thread(record_pid)
+        assert map_items(count_threads, range(2)) == [1, 1]
+        executor = concurrent.futures.ThreadPoolExecutor(2)
+        assert list(executor.map(map_items, [count_threads] * 2, [[0], [0]])) == [[1], [1]]
+        assert os.listdir("pids") == [str(os.getpid())]
+    """)
+
+
+def test_locks_of_other_threads_are_free_in_clones(run_script):
+    run_script("""
+        import pathlib, select
+        barrier, parent_pid = threading.Barrier(3), os.getpid()
+        handler, process_lock = logging.StreamHandler(), multiprocessing.RLock()
+        logging.root.addHandler(handler)
+        def block_in_parent():
+            if os.getpid() == parent_pid:
+                barrier.wait()
+                threading.Event().wait()
+        def hold_locks():
+            with handler.lock, process_lock:
+                block_in_parent()
+        pathlib.Path("slow.py").write_text("import __main__; __main__.block_in_parent(); value = 7")
+        start_thread(__import__, "slow")
+        start_thread(hold_locks)
+        read_fd, write_fd = os.pipe()
+        writer = open(write_fd, "wb")
+        start_thread(writer.write, bytes(1 << 20))
+        select.select([read_fd], [], [])
+        barrier.wait()
+        def use_locks(_):
+            import slow
+            with process_lock, raises(OSError):
+                logging.warning("from a clone")
+                writer.write(bytes(1 << 20))
+            return slow.value
+        assert map_items(use_locks, [0]) == [7]
+        os._exit(0)
+    """)
+
+
+def test_fork_hooks_run_and_generators_differ_between_clones(run_script):
+    run_script("""
+        import random, ssl
+        calls, tokens = [], []
+        os.register_at_fork(after_in_parent=lambda: calls.append("parent"))
+        os.register_at_fork(after_in_child=lambda: calls.append(os.getpid()))
+        ssl.RAND_bytes(8)
+        flockfork.register_clone_hook(lambda _: tokens.extend([random.random(), ssl.RAND_bytes(8)]))
+        def get_tokens(_):
+            assert calls[-1] == os.getpid()
+            os.makedirs(str(os.getpid()), exist_ok=True)
+            while len(os.listdir()) < 2:
+                time.sleep(0.01)
+            return tokens
+        first, second = map_items(get_tokens, range(2), min_clone_count=2)
+        assert len({*first, *second}) == 4 and calls == ["parent"]
+    """)
+
+
+def test_log_handlers_write_to_the_log_of_the_clone(run_script, pool):
+    run_script("""
+        import pathlib, queue
+        from logging import FileHandler, handlers
+        records = queue.Queue()
+        handlers.QueueListener(records, FileHandler("listener")).start()
+        all_handlers = [FileHandler(mode, mode) for mode in ("a", "w", "x", "a+", "w+")] + [
+            FileHandler("delayed", "w", delay=True),
+            handlers.RotatingFileHandler("rotating", maxBytes=1, backupCount=5),
+            handlers.TimedRotatingFileHandler("timed", "S", interval=0),
+            handlers.WatchedFileHandler("watched"),
+            handlers.MemoryHandler(100, target=FileHandler("memory")),
+            handlers.QueueHandler(records),
+        ]
+        loggers = [logging.getLogger(str(index)) for index in range(len(all_handlers))]
+        for logger, handler in zip(loggers, all_handlers):
+            logger.addHandler(handler)
+        read_files = lambda: {path: path.read_text() for path in pathlib.Path().iterdir()}
+        expected_files = read_files()
+        map_items(lambda logger: logger.warning("<%s>", logger.name), loggers, clone_count=1)
+        assert read_files() == expected_files
+    """)
+    log = read_last_log(pool)
+    assert [log.count(f"<{index}>") for index in range(11)] == [1] * 11
+
+
+def test_buffered_text_is_neither_lost_nor_repeated(run_script, pool):
+    output = run_script("""
+        import contextlib, ctypes, gc, io
+        files = [open(mode, mode) for mode in ("a", "w", "a+", "w+")]
+        for file in (*files, sys.stdout):
+            file.write("<parent>")
+        gc.collect()
+        with contextlib.redirect_stdout(io.StringIO()) as redirected:
+            map_items(print, range(3))
+        assert redirected.getvalue() == "0\\n1\\n2\\n"
+        def write_text(_):
+            for file in (files[0], files[2], sys.stdout):
+                file.write("<clone>")
+            ctypes.CDLL(None).printf(b"<clone>")
+        map_items(write_text, [0])
+        for file in files:
+            file.close()
+            assert open(file.name).read() == "<parent>"
+    """)
+    log = read_last_log(pool)
+    assert (output, log.count("<parent>"), log.count("<clone>")) == ("<parent>", 0, 4)
+
+
+def test_output_that_cannot_reach_the_parent_fails(run_script):
+    run_script("""
+        import csv, gzip, numpy, tempfile
+        queue = multiprocessing.Queue()
+        queue.put("from the parent")
+        for write in [
+            open("text", "w").write, csv.writer(open("table", "w+")).writerow, queue.put,
+            gzip.open("text.gz", "wt").write, tempfile.TemporaryFile("w+").write,
+            multiprocessing.SimpleQueue().put,
+        ]:
+            with raises(OSError) as failure:
+                map_items(write, ["x"])
+            assert not isinstance(failure.value, flockfork.FlockforkError), failure.value
+        for array in (multiprocessing.Array("b", 1), numpy.memmap("array", mode="w+", shape=1)):
+            array[0] = 7
+            assert map_items(array.__getitem__, [0]) == [7]
+            with raises(flockfork.CloneFailedError, match="shared memory"):
+                map_items(lambda index: array.__setitem__(index, 1), [0], max_attempts=1)
+    """)
+
+
+def test_event_loop_with_sockets_and_subprocess_pipes(run_script):
+    run_script("""
+        import asyncio
+        from subprocess import PIPE
+        async def run_parent():
+            server = await asyncio.start_server(lambda _, peer: peer.write(b"x"), "127.0.0.1")
+            reader, writer = await asyncio.open_connection(*server.sockets[0].getsockname())
+            child = await asyncio.create_subprocess_exec("cat", stdin=PIPE, stdout=PIPE)
+            assert map_items(lambda n: asyncio.run(asyncio.sleep(0, n)), [1, 2]) == [1, 2]
+            for file in (writer.get_extra_info("socket"), child.stdin.get_extra_info("pipe")):
+                with raises(OSError):
+                    map_items(lambda data: os.write(file.fileno(), data), [b"clone"])
+            assert await reader.read(1) == b"x"
+            assert await child.communicate(b"parent") == (b"parent", None)
+        asyncio.run(run_parent())
+    """)
+
+
+def test_sqlite_connection_is_readable_in_clones(run_script):
+    run_script("""
+        import sqlite3
+        database, wal_database = sqlite3.connect("database"), sqlite3.connect("wal")
+        wal_database.execute("pragma journal_mode=wal")
+        for connection in (database, wal_database):
+            connection.executescript("create table t(n); insert into t values (7)")
+        execute_query = lambda query: database.execute(query).fetchall()
+        assert map_items(execute_query, ["select n from t"]) == [[(7,)]]
+        with raises(sqlite3.OperationalError):
+            map_items(database.executescript, ["insert into t values (8)"])
+        assert execute_query("select n from t") == [(7,)]
+    """)
+
+
+def test_worker_processes_and_native_thread_pools(run_script):
+    run_script("""
+        import joblib, numpy, threadpoolctl
+        from sklearn.cluster import KMeans
+        points = numpy.repeat([[0.0] * 300, [1.0] * 300], 400, axis=0)
+        def compute_values(_):
+            labels = KMeans(2, n_init=1).fit_predict(points)
+            values = joblib.Parallel(2)(joblib.delayed(abs)(n) for n in (-1, -2))
+            return labels.sum(), (points @ points.T).sum(), values
+        with multiprocessing.Pool(2) as workers:
+            expected = compute_values(0)
+            runtimes = {entry["internal_api"] for entry in threadpoolctl.threadpool_info()}
+            assert runtimes == {"openblas", "openmp"}
+            assert map_items(compute_values, range(2)) == [expected] * 2
+            assert workers.map(abs, [-1]) == [1] and compute_values(0) == expected
+    """)
+
+
+def test_item_can_call_map(run_script):
+    run_script("assert map_items(lambda n: map_items(abs, [n]), [-1]) == [[1]]")
+
+
+def test_jupyter_kernel(run_script, pool):
+    run_script("""
+        from jupyter_client.manager import start_new_kernel
+        # The kernel gets only what a real host provides by default: the socket and the package.
+        environment = {name: os.environ[name] for name in ("FLOCKFORK_SOCKET", "PYTHONPATH")}
+        manager, client = start_new_kernel(env={**environment, "HOME": os.getcwd()})
+        def execute_cell(code):
+            texts = []
+            def record_text(message):
+                content = message["content"]
+                texts.append(content.get("text") or content.get("data", {}).get("text/plain", ""))
+            reply = client.execute_interactive(code, output_hook=record_text, timeout=60)
+            return reply["content"].get("ename") or "".join(texts)
+        def interrupt_job():
+            while not os.path.exists("started"):
+                time.sleep(0.01)
+            manager.interrupt_kernel()
+        try:
+            for code, expected in [
+                ("import flockfork, logging, os, time; logging.basicConfig(); offset = 10", ""),
+                ("flockfork.map(lambda n: n + offset, range(3))", "[10, 11, 12]"),
+                ("print('parent'); flockfork.map(print, range(2));", "parent\\n0\\n1\\n"),
+                ("flockfork.map(display, [7]);", "7"),
+                ("flockfork.map(logging.warning, ['text']);", "WARNING:root:text\\n"),
+                ("flockfork.map(lambda n: 1 / n, [0])", "ZeroDivisionError"),
+            ]:
+                assert (actual := execute_cell(code)) == expected, (code, actual)
+            start_thread(interrupt_job)
+            code = "flockfork.map(lambda _: os.mkdir('started') or time.sleep(999), [0])"
+            assert execute_cell(code) == "KeyboardInterrupt"
+            code = "flockfork.map(abs, [-1, -2], min_clone_count=2)"
+            assert execute_cell(code) == "[1, 2]"
+        finally:
+            manager.shutdown_kernel(now=True)
+    """)
