@@ -75,7 +75,8 @@ absl::Status JobQueue::ResubmitTasks(const Handle& handle) {
   });
   int64_t result = 0;
   for (; result >= 0 && !inputs.empty(); inputs.erase(inputs.begin())) {
-    result = SendTask(handle, inputs.begin()->second);
+    FF_ASSIGN_OR_RETURN(const std::string bytes, LoadPayload(inputs.begin()->second));
+    result = SendTask(handle, {.parts = {bytes}});
   }
   if (result >= 0 && is_closed) result = ff_close_tasks(handle.get());
   FF_RETURN_IF_ERROR(CheckResultOrRecover(handle, result));
@@ -110,7 +111,7 @@ absl::StatusOr<JobQueue::Handle> JobQueue::BeginSubmission(
 absl::Status JobQueue::SubmitTask(const TaskPayload& payload) {
   const auto retain_input = [&](State& state) {
     state.task_ids.push_back(next_task_id_);
-    state.inputs.emplace(next_task_id_++, payload);
+    state.inputs.emplace(next_task_id_++, RetainPayload(payload));
     state.input_bytes += payload.CountBytes();
   };
   FF_ASSIGN_OR_RETURN(const Handle handle, BeginSubmission(retain_input));
@@ -153,7 +154,7 @@ absl::StatusOr<bool> JobQueue::ReceiveTask(ReceivedTask& task) {
     const bool is_current = state_.UpdateValue([&](State& state) {
       if (state.handle != handle) return false;  // The next queue runs the task again.
       task.task_id = state.task_ids.at(output.id);
-      state.input_bytes -= state.inputs.extract(task.task_id).mapped().CountBytes();
+      state.input_bytes -= CountStoredBytes(state.inputs.extract(task.task_id).mapped());
       return true;
     });
     if (!is_current) continue;

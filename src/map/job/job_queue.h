@@ -5,7 +5,7 @@
 
 #include "flockfork.h"
 #include "guest/malloc_ptr.h"
-#include "map/input/task_payload.h"
+#include "map/input/payload_spool.h"
 #include "map/shared_state.h"
 #include "map/task_output.h"
 
@@ -58,7 +58,7 @@ class JobQueue {
     bool is_resubmitting = false;
     bool is_closed = false;
     std::vector<uint64_t> task_ids;  // Indexed by the task's ID in the current queue.
-    std::map<uint64_t, TaskPayload> inputs;
+    std::map<uint64_t, StoredPayload> inputs;
     uint64_t input_bytes = 0;
   };
 

@@ -5,10 +5,10 @@
 #include <set>
 
 #include "map/formats/output_encoding.h"
+#include "map/input/payload_spool.h"
 #include "map/job/job_queue.h"
 #include "map/job/job_state.h"
 #include "map/sort/index_file.h"
-#include "map/sort/payload_spool.h"
 #include "map/sort/range_planner.h"
 
 namespace flockfork {

@@ -30,6 +30,11 @@ class PayloadSpool {
   uint64_t file_bytes_ = 0;
 };
 
+// Like PayloadSpool::StorePayload, but a part without a FileOrigin stays in memory.
+StoredPayload RetainPayload(const TaskPayload& payload);
+
+uint64_t CountStoredBytes(const StoredPayload& payload);
+
 absl::StatusOr<std::string> LoadPayload(const StoredPayload& payload);
 
 }  // namespace flockfork

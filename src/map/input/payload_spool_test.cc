@@ -1,4 +1,4 @@
-#include "map/sort/payload_spool.h"
+#include "map/input/payload_spool.h"
 
 #include <gtest/gtest.h>
 
