@@ -93,11 +93,12 @@ absl::Status OutputFile::Write(std::string_view text) {
   FF_RETURN_IF_ERROR(AddContext(
       can_splice ? SpliceBuffer::SpliceFully(fd_.Get(), bytes) : WriteFully(fd_.Get(), bytes),
       path_.native()));
-  // Starting the writeback early overlaps it with the merge, so that Commit has little to wait for.
+  // This starts the writeback, so that Commit has little to wait for, and frees the pages that are
+  // on disk. The next writes reuse them, instead of evicting the inputs or touching new memory.
   unflushed_bytes_ += text.size();
   if (!temporary_path_.empty() && unflushed_bytes_ >= kWritebackIntervalBytes) {
     unflushed_bytes_ = 0;
-    sync_file_range(fd_.Get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    posix_fadvise(fd_.Get(), 0, 0, POSIX_FADV_DONTNEED);
   }
   return absl::OkStatus();
 }
