@@ -77,8 +77,9 @@ struct RunSummary {
 struct RangeRequest {
   std::vector<RunSlice> slices;
   uint64_t timeout_ms = 0;
+  uint64_t round_index = 0;  // Each recovery of lost runs starts a round.
 
-  void VisitFields(auto visit) { visit(slices), visit(timeout_ms); }
+  void VisitFields(auto visit) { visit(slices), visit(timeout_ms), visit(round_index); }
 };
 
 // Follows the BGZF data in the output of a range task.

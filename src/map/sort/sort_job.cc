@@ -5,9 +5,9 @@ namespace {
 
 constexpr uint64_t kFetchTimeoutMs = 3000;  // Doubles with each recovery without progress.
 constexpr int kMaxRecoveryCount = 8;
-// More ranges would only share the submitting host's link, and occupy its memory.
-constexpr size_t kMaxConcurrentRangeCount = 48;
-constexpr size_t kRangesPerHolder = 2;
+// One more than a host runs at once. An idle host would repeat the ranges that only wait for the
+// submitting host's link. The queue's ordered window bounds their memory.
+constexpr size_t kRangesPerHolder = 3;
 constexpr size_t kRecomputedTasksPerHolder = 8;
 
 TaskPayload CreatePayload(std::string bytes) {
@@ -45,7 +45,7 @@ absl::Status SortJob::WriteSortedOutput() {
 
   FF_RETURN_IF_ERROR(output_.Write(header_));
   FF_RETURN_IF_ERROR(index_.StartIndex(encoding_.FormatSortRequest(SortStep::kIndex), header_));
-  while (true) {
+  for (;; ++round_index_) {
     FF_RETURN_IF_ERROR(MergeRanges());
     if (written_range_count_ == GetRangeCount()) break;
     FF_RETURN_IF_ERROR(RecomputeLostRuns());
@@ -79,13 +79,13 @@ absl::Status SortJob::MergeRanges() {
   for (size_t index = written_range_count_; index < GetRangeCount(); ++index) {
     if (!deferred_ranges_.contains(index)) range_indexes.push_back(index);
   }
-  return RunTasks(range_indexes,
-                  std::min(kRangesPerHolder * CountHolders() + 1, kMaxConcurrentRangeCount),
-                  &SortJob::CreateRangePayload, &SortJob::HandleRangeOutput);
+  return RunTasks(range_indexes, kRangesPerHolder * CountHolders(), &SortJob::CreateRangePayload,
+                  &SortJob::HandleRangeOutput);
 }
 
 absl::StatusOr<TaskPayload> SortJob::CreateRangePayload(size_t range_index) const {
-  RangeRequest request{.timeout_ms = kFetchTimeoutMs << recovery_count_};
+  RangeRequest request{.timeout_ms = kFetchTimeoutMs << recovery_count_,
+                       .round_index = round_index_};
   for (size_t task_index = 0; task_index < summaries_.size(); ++task_index) {
     const SortKey begin_key = splitters_[range_index].GetKeyBound(task_index);
     const SortKey end_key = splitters_[range_index + 1].GetKeyBound(task_index);

@@ -75,6 +75,7 @@ class SortJob {
   // Outputs that follow a range which waits for lost runs, by range index.
   std::map<size_t, StoredPayload> deferred_ranges_;
   std::set<uint64_t> lost_file_ids_;
+  uint64_t round_index_ = 0;
   int recovery_count_ = 0;  // Since the last range was written.
 };
 

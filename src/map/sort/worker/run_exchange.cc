@@ -89,6 +89,20 @@ absl::StatusOr<RunExchange*> RunExchange::GetInstance(ff_cluster* cluster) {
 
 absl::StatusOr<RunExchange::FetchedRange> RunExchange::FetchRange(const RangeRequest& request,
                                                                   uint64_t task_id) {
+  {
+    const GuestMutexLock lock(&mutex_);
+    const std::set<uint64_t>& file_ids = lost_file_ids_by_round_[request.round_index];
+    if (!file_ids.empty()) return FetchedRange{.lost_file_ids = {file_ids.begin(), file_ids.end()}};
+  }
+  FF_ASSIGN_OR_RETURN(FetchedRange range, FetchSlices(request, task_id));
+  const GuestMutexLock lock(&mutex_);
+  lost_file_ids_by_round_[request.round_index].insert(range.lost_file_ids.begin(),
+                                                      range.lost_file_ids.end());
+  return range;
+}
+
+absl::StatusOr<RunExchange::FetchedRange> RunExchange::FetchSlices(const RangeRequest& request,
+                                                                   uint64_t task_id) {
   FF_ASSIGN_OR_RETURN(UniqueFd file, CreateSpoolFile());
   const auto fetch = std::make_shared<Fetch>(std::move(file));
   // Random, since a restarted clone can receive the replies for its earlier attempt.

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "flockfork.h"
 #include "map/shim/guest_mutex.h"
@@ -23,7 +24,8 @@ class RunExchange {
     std::vector<uint64_t> lost_file_ids;
   };
 
-  // Returns Cancelled once the task `task_id` is redundant.
+  // Returns Cancelled once the task `task_id` is redundant. Does not wait again for a file that
+  // an earlier request of the same round has found lost.
   absl::StatusOr<FetchedRange> FetchRange(const RangeRequest& request, uint64_t task_id);
 
  private:
@@ -33,6 +35,7 @@ class RunExchange {
   RunExchange(ff_cluster* cluster, RunFile run_file)
       : cluster_(cluster), run_file_(std::move(run_file)) {}
 
+  absl::StatusOr<FetchedRange> FetchSlices(const RangeRequest& request, uint64_t task_id);
   void RequestSlices(Fetch& fetch, uint64_t fetch_id, const std::vector<RunSlice>& slices);
   [[noreturn]] void ReceiveMessages();
   void HandleMessage(uint32_t clone_id, std::string_view message);
@@ -45,6 +48,7 @@ class RunExchange {
   const RunFile run_file_;
   GuestMutex mutex_;
   std::map<uint64_t, std::shared_ptr<Fetch>> fetches_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, std::set<uint64_t>> lost_file_ids_by_round_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork
