@@ -2,6 +2,9 @@
 // simulated sinks verify every byte.
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <numeric>
+
 #include "scenario.h"
 
 namespace flockfork::simulator {
@@ -338,6 +341,42 @@ TEST_P(DistributionTest, SameSeedGivesTheSameRun) {
   const Figures second = RunToCompletion();
   EXPECT_EQ(first.finish_time, second.finish_time);
   EXPECT_EQ(first.clone_counters.sent_bytes, second.clone_counters.sent_bytes);
+}
+
+TEST(BacklogWindowTest, CompressedFramesBridgeAShortStallOfOneHost) {
+  const auto measure_finish_time = [](Duration stall_duration) {
+    constexpr PageIndex kPageCount = 49152;
+    Simulation simulation({.host_count = 4});
+    Fork fork = simulation.CreateFork(kPageCount, /*servers=*/{0}, /*receivers=*/{1, 2, 3},
+                                      /*random_fraction=*/0.25);
+    fork.shape.prefetch_ranges = {{0, kPageCount}};
+    simulation.OpenSession(0, fork, {.has_snapshot = true});
+    const Participant& clone = simulation.OpenSession(1, fork);
+    for (const size_t host : {2, 3}) simulation.OpenSession(host, fork);
+    simulation.ScheduleAt(250ms,
+                          [&] { simulation.PauseHost(3, stall_duration, /*is_buffering=*/true); });
+    EXPECT_TRUE(simulation.RunUntil([&] { return clone.GetPeer().IsComplete(); }, 10s));
+    return ToSeconds(simulation.GetElapsedTime());
+  };
+  EXPECT_LE(measure_finish_time(200ms), measure_finish_time(0ms) + 0.05);
+}
+
+TEST(OfferSweepTest, RandomFaultsDoNotReorderTheBlocks) {
+  constexpr PageIndex kPageCount = 65536;
+  Simulation simulation({.host_count = 5, .worker_pool_bytes_per_second = 250e6});
+  const Fork fork = simulation.CreateFork(kPageCount, /*servers=*/{0}, /*receivers=*/{1, 2, 3, 4});
+  simulation.OpenSession(0, fork, {.has_snapshot = true});
+  PageList pages(kPageCount);
+  std::iota(pages.begin(), pages.end(), 0);
+  Participant* clone = nullptr;
+  for (size_t host = 1; host <= 4; ++host) {
+    std::ranges::shuffle(pages, simulation.GetRandom());
+    clone = &simulation.OpenSession(host, fork, {.cached_fraction = 1});
+    clone->StartClone(pages);
+  }
+  const PageSet& present_pages = clone->GetPages();
+  ASSERT_TRUE(simulation.RunUntil([&] { return present_pages.GetSize() >= kPageCount / 2; }, 10s));
+  EXPECT_LE(present_pages.Count({kPageCount / 2, kPageCount / 2}), kPageCount / 16);
 }
 
 TEST(WarmCopyTest, SiblingsCountAsHelpersUntilTheColdHostIsComplete) {

@@ -68,5 +68,26 @@ TEST(OverloadTest, CatchUpDoesNotOverflowTheLinkOfAHostThatHasRejoined) {
   EXPECT_EQ(figures.server_counters.slow_receivers, 1U);
 }
 
+class SuccessiveDipTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(FanOut, SuccessiveDipTest, testing::Bool());
+
+// Each host is removed once, so every helper lacks a part of the image too.
+TEST_P(SuccessiveDipTest, NeitherAddsUpTheHostsDelaysNorLeavesTheCatchUpToTheServer) {
+  constexpr Duration kDipDuration = 400ms;
+  Scenario scenario{.clone_count = 16, .image_mib = 256};
+  scenario.simulation.has_multicast = GetParam();
+  scenario.simulation.options.mtu = 60000;
+  scenario.simulation.link = {.min_queue_bytes = 8 << 20, .delay = 1500us};
+  for (size_t host = 0; host < scenario.clone_count; ++host) {
+    const Duration start_time = 200ms + host * 130ms;
+    scenario.link_changes.push_back({start_time, host, LinkChange::Kind::kRate, 100});
+    scenario.link_changes.push_back({start_time + kDipDuration, host, LinkChange::Kind::kReset});
+  }
+  const Figures figures = RunScenario(scenario);
+  EXPECT_LE(figures.disturbed_finish_time, figures.wire_time + 5 * ToSeconds(kDipDuration));
+  EXPECT_LE(figures.server_copies, 1.25);
+}
+
 }  // namespace
 }  // namespace flockfork::simulator

@@ -358,7 +358,10 @@ std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
   std::vector<Endpoint> endpoints;
   for (const auto& [endpoint, member] : members_) {
     const bool is_blocking = is_majority_waiting && !HasWindowSpace(member, 0);
+    // The waits for different members add up, while their catch-ups run in parallel.
+    const bool may_block = !member.is_degraded || members_.size() <= kMaxSmallGroupSize;
     if (member.lagging_duration >= kMaxLaggingDuration || delay_budgets_.IsExhausted(endpoint) ||
+        (is_blocking && !may_block) ||
         GetSilence(member, now) > (is_blocking ? kBlockingSilenceTimeout : kSilenceTimeout)) {
       endpoints.push_back(endpoint);
     }

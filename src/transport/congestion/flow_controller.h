@@ -17,6 +17,9 @@
 
 namespace flockfork {
 
+// In a group of up to this size, one member relays much of the stream.
+inline constexpr size_t kMaxSmallGroupSize = 4;
+
 // How often each of `member_count` receivers reports. The sender gets at most 4,000 reports/s.
 inline Duration GetFeedbackInterval(size_t member_count) {
   return 2ms + member_count * Duration(250us);

@@ -70,9 +70,9 @@ double PathMonitor::GetSeverity() const {
 }
 
 void PathMonitor::MarkDegraded(TimePoint now, Duration min_duration) {
-  if (!IsDegraded(now - kTrialDuration)) {
+  if (!IsInBackoff(now - kTrialDuration)) {
     backoff_ = kMinBackoff;
-  } else if (!IsDegraded(now)) {
+  } else if (!IsInBackoff(now)) {
     backoff_ *= kBackoffFactor;
   } else {
     backoff_ += now - symptom_time_;

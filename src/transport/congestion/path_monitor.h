@@ -26,14 +26,17 @@ class PathMonitor {
   // Marks the path as degraded if it exceeds twice the members' `median` by a tolerance.
   void CompareWithMedian(const PathQuality& median, Duration round_trip_tolerance, TimePoint now);
   void MarkDegraded(TimePoint now, Duration min_duration = {});
+  // Treats the path as degraded until `end_time`. Unlike a symptom, that lengthens no backoff.
+  void StartProbation(TimePoint end_time) { probation_end_time_ = end_time; }
 
   const PathQuality& GetQuality() const { return quality_; }
   // Assumes that there is no further symptom until `time`.
-  bool IsDegraded(TimePoint time) const { return time < symptom_time_ + backoff_; }
+  bool IsDegraded(TimePoint time) const { return IsInBackoff(time) || time < probation_end_time_; }
   // Orders degraded paths, mainly by their present symptoms.
   double GetSeverity() const;
 
  private:
+  bool IsInBackoff(TimePoint time) const { return time < symptom_time_ + backoff_; }
   void CountLostStatuses(uint32_t status_number);
 
   PathQuality quality_;
@@ -45,6 +48,7 @@ class PathMonitor {
   TimePoint symptom_time_;
   // A slow link shows no symptom without load, so each new trial waits longer.
   Duration backoff_{};
+  TimePoint probation_end_time_;
 };
 
 }  // namespace flockfork

@@ -163,8 +163,10 @@ Duration BulkFetcher::FinishUnicastPass(const SourceView& sources, PullPass::Out
     source_timeout_ = std::min(2 * source_timeout_, kMaxSourceTimeout);
   }
   if (stage_ == Stage::kHelper) {
-    const bool is_behind = (sources.stream == nullptr || has_group_been_warm_) &&
-                           outcome == PullPass::Outcome::kDone &&
+    // Each page was requested from only one of the helpers, which may have missed it too.
+    const bool may_helpers_have_more =
+        sources.stream == nullptr || has_group_been_warm_ || sources.helpers.size() > 1;
+    const bool is_behind = may_helpers_have_more && outcome == PullPass::Outcome::kDone &&
                            unicast_pass_->GetReceivedPageCount() >= kMinCatchUpPageCount;
     if (!is_behind) stage_ = Stage::kServer;
     return {};

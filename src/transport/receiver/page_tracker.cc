@@ -25,6 +25,10 @@ struct PageTracker::Delivery {
   PageList new_pages;
   absl::FixedArray<bool> is_present;
 
+  uint64_t GetBacklogBytes() const {
+    return ComputeBacklogBytes(frame.encoding, frame.pages.size(), encoded.size());
+  }
+
   // Runs on a worker thread.
   void WriteToSink(PageSink& sink) {
     thread_local Bytes buffer;
@@ -114,7 +118,7 @@ bool PageTracker::HandleFrame(ByteBuffer encoded, DatagramKind stream_kind,
 }
 
 void PageTracker::SubmitDelivery(const std::shared_ptr<Delivery>& delivery, bool is_urgent) {
-  backlog_bytes_ += ComputeBacklogBytes(delivery->frame.encoding, delivery->frame.pages.size());
+  backlog_bytes_ += delivery->GetBacklogBytes();
   context_.io.SubmitTask(
       {.kind = Task::Kind::kWrite,
        .is_urgent = is_urgent,
@@ -124,7 +128,7 @@ void PageTracker::SubmitDelivery(const std::shared_ptr<Delivery>& delivery, bool
 }
 
 void PageTracker::FinishDelivery(const Delivery& delivery) {
-  backlog_bytes_ -= ComputeBacklogBytes(delivery.frame.encoding, delivery.frame.pages.size());
+  backlog_bytes_ -= delivery.GetBacklogBytes();
   if (delivery.frame.encoding == Encoding::kOffer && !delivery.frame.is_shared &&
       delivery.stream_kind == DatagramKind::kGroupStream) {
     return FinishSpeculativeOffer(delivery);

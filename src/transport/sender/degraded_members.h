@@ -5,9 +5,6 @@
 
 namespace flockfork {
 
-// Up to this size, healthy relays are often taken for degraded.
-inline constexpr size_t kMaxSmallGroupSize = 4;
-
 // Compares the path of each of `hosts` with the median, and sets MemberProgress::is_degraded for at
 // most half of the members of `flow_controller`. See journal/page-liveness.md.
 void SelectDegradedMembers(HostStateMap& hosts, FlowController& flow_controller, bool is_multicast,

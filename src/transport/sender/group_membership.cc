@@ -98,11 +98,18 @@ RejoinPolicy::Traffic GroupMembership::GetTraffic(const HostState& host) const {
           hosts_.size() <= kMaxSmallGroupSize};
 }
 
+// All removed hosts share the one uplink that the relays can spare, so their rates outside a large
+// group do not show whether their links have recovered.
+bool GroupMembership::IsTrialAllowed(const HostState& host) const {
+  return hosts_.size() > kMaxSmallGroupSize && host.rejoin_policy.HasTrialsLeft();
+}
+
 bool GroupMembership::MayJoin(const HostState& host) const {
   if (stream_.IsBusy() && host.rejoin_policy.HasFailed()) {
     // A status without a number is from a host that does not hear the server.
-    if (host.status.number() == 0 || (!host.helpers.empty() && host.path.IsDegraded(context_.now)))
-      return false;
+    if (host.status.number() == 0) return false;
+    if (IsTrialAllowed(host)) return host.rejoin_policy.HasBackoffEnded(host.status, context_.now);
+    if (!host.helpers.empty() && host.path.IsDegraded(context_.now)) return false;
   }
   const auto traffic = stream_.IsBusy() ? std::optional(GetTraffic(host)) : std::nullopt;
   return host.rejoin_policy.MayJoin(host.status, traffic, context_.now);
@@ -118,7 +125,11 @@ void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
     spdlog::info("receiver {} rejoins the group: is_catching_up={}", FormatEndpoint(endpoint),
                  host.status.is_catching_up());
   }
-  if (host.rejoin_policy.HasFailed()) host.path.MarkDegraded(context_.now, kRejoinDegradedDuration);
+  if (IsTrialAllowed(host)) {
+    host.path.StartProbation(context_.now + kRejoinDegradedDuration);
+  } else if (host.rejoin_policy.HasFailed()) {
+    host.path.MarkDegraded(context_.now, kRejoinDegradedDuration);
+  }
   host.rejoin_policy.HandleJoin(context_.now);
   multicast_detector_.AddMember(endpoint);
   offer_policy_.UpdateMember(endpoint, host.status);

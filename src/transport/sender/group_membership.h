@@ -37,6 +37,8 @@ class GroupMembership {
  private:
   bool IsMember(Endpoint endpoint) const;
   RejoinPolicy::Traffic GetTraffic(const HostState& host) const;
+  // Whether `host` may rejoin without evidence that it can keep up.
+  bool IsTrialAllowed(const HostState& host) const;
   bool MayJoin(const HostState& host) const;
   void AddMember(Endpoint endpoint, HostState& host);
   void EraseMember(Endpoint endpoint);

@@ -70,7 +70,10 @@ std::optional<Endpoint> HelperAssignment::SelectHelper(Endpoint endpoint) const 
   std::optional<std::tuple<bool, bool, uint32_t, bool, Endpoint>> best;
   for (const auto& [candidate, member] : members_) {
     const HostState& host = hosts_.at(candidate);
-    if (!is_available(candidate) || (host.status.is_catching_up() && !helpers.empty())) continue;
+    // In a large group every member may have missed a different part.
+    const bool is_useful =
+        !host.status.is_catching_up() || helpers.empty() || members_.size() > kMaxHelperCount;
+    if (!is_available(candidate) || !is_useful) continue;
     const std::tuple rank(host.status.is_catching_up(), member.is_degraded, host.assigned_count,
                           !absl::c_linear_search(context_.config.group.servers, candidate),
                           candidate);

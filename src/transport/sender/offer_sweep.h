@@ -15,6 +15,11 @@ class OfferSweep {
 
   // Returns the pages of the next offer, or none if no offer is due.
   PageList TakePages();
+  // Whether the sweep over every block has begun, and has yet to reach `page`.
+  bool IsPagePending(PageIndex page) const {
+    return next_page_ > 0 && page >= next_page_ && pages_.Contains(page) &&
+           offer_policy_.AreOffersUseful();
+  }
 
  private:
   PageList ListSamplePages() const;

@@ -45,7 +45,10 @@ PageScheduler::FaultResult PageScheduler::HandleFault(const Fault& fault) {
       HandleFaultOnScheduledPage(fault) == FaultResult::kMerged) {
     return FaultResult::kMerged;
   }
-  if (context_.options.is_prefetch_enabled && !fault.is_isolated) {
+  // A host frees a block of its earlier image once it has reused all of it. Two images' blocks are
+  // not aligned, so offers out of order would take fresh memory for up to a quarter of the image.
+  const bool awaits_sweep = fault.is_cacheable && offer_sweep_.IsPagePending(page);
+  if (context_.options.is_prefetch_enabled && !fault.is_isolated && !awaits_sweep) {
     for (const uint64_t block_index : prefetch_policy_.HandleFault(page)) {
       for (const PageIndex block_page :
            context_.data_pages.ListPages(GetBlockRange(block_index), kBlockPageCount)) {

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMinJoinDelay = 100ms;
 constexpr Duration kMinRetryDelay = 500ms;
 constexpr uint32_t kMaxBackoffExponent = 5;
+constexpr uint32_t kMaxTrialCount = 5;
 constexpr Duration kEarlyJoinPeriod = 2s;
 constexpr Duration kStableMembershipDuration = 1s;
 // One pair of hosts may carry only a part of what all relays together deliver.
@@ -45,11 +46,17 @@ void RejoinPolicy::HandleRemoval(TimePoint now) {
 bool RejoinPolicy::MayJoin(const proto::ReceiverStatus& status, std::optional<Traffic> traffic,
                            TimePoint now) const {
   if (!earliest_join_time_) return true;
-  // A status with feedback was sent before the host learned of its removal.
-  if (now < *earliest_join_time_ || status.has_feedback()) return false;
+  if (!HasBackoffEnded(status, now)) return false;
   return !status.is_catching_up() || now < early_join_deadline_ ||
          (traffic && IsRetryDue(*traffic, now));
 }
+
+bool RejoinPolicy::HasBackoffEnded(const proto::ReceiverStatus& status, TimePoint now) const {
+  // A status with feedback was sent before the host learned of its removal.
+  return now >= earliest_join_time_ && !status.has_feedback();
+}
+
+bool RejoinPolicy::HasTrialsLeft() const { return HasFailed() && removal_count_ <= kMaxTrialCount; }
 
 Duration RejoinPolicy::ApplyBackoff(Duration delay) const {
   return delay * (1 << std::min(removal_count_, kMaxBackoffExponent));

@@ -28,6 +28,10 @@ class RejoinPolicy {
   // `traffic` is absent while the stream is idle.
   bool MayJoin(const proto::ReceiverStatus& status, std::optional<Traffic> traffic,
                TimePoint now) const;
+  // The first condition of MayJoin. The backoff doubles with each removal.
+  bool HasBackoffEnded(const proto::ReceiverStatus& status, TimePoint now) const;
+  // Whether it has failed, but only a few times since it last kept up.
+  bool HasTrialsLeft() const;
   bool IsRemoved() const { return earliest_join_time_.has_value(); }
   // Whether it is removed because it did not keep up.
   bool HasFailed() const { return failure_time_.has_value(); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -13,10 +14,15 @@
 
 namespace flockfork {
 
-// A receiver's memory for a frame, in the unit of StreamFeedback.backlog_bytes. An offer takes
-// little, so a warm host that is briefly slow does not hold back the others' offers.
-inline uint64_t ComputeBacklogBytes(Encoding encoding, size_t page_count) {
-  return page_count * (encoding == Encoding::kOffer ? 4 * sizeof(PageDigest) : kPageSize);
+// A receiver's memory for a frame, in the unit of StreamFeedback.backlog_bytes. Frames wait in
+// their encoded form, so the window bridges a longer stall of one host if they are compressed or
+// offers.
+inline uint64_t ComputeBacklogBytes(Encoding encoding, size_t page_count, size_t encoded_bytes) {
+  // Bounds the time that the installation of a whole window takes.
+  constexpr size_t kMinBytesPerDataPage = kPageSize / 4;
+  constexpr size_t kParsedBytesPerPage = sizeof(PageDigest) + 2 * sizeof(PageIndex);
+  if (encoding == Encoding::kOffer) return encoded_bytes + page_count * kParsedBytesPerPage;
+  return std::clamp(encoded_bytes, page_count * kMinBytesPerDataPage, page_count * kPageSize);
 }
 
 // The totals of all frames before a point in a stream.

@@ -117,7 +117,8 @@ size_t StreamSender::SendNextFrame() {
   const PreparedFrame prepared = pipeline_.PopFrame();
   const FrameOrder& order = prepared.order;
   SentFrame& frame =
-      log_.Append(prepared.encoded, ComputeBacklogBytes(order.encoding, order.pages.size()),
+      log_.Append(prepared.encoded,
+                  ComputeBacklogBytes(order.encoding, order.pages.size(), prepared.encoded.size()),
                   max_datagram_bytes_, context_.now);
   TransportCounters& counters = context_.counters;
   (order.encoding == Encoding::kOffer ? counters.offered_pages : counters.sent_pages) +=
