@@ -36,6 +36,7 @@ echo "--- dependencies"
 scripts/check_dependencies.py || failed_linters+=(dependencies)
 run_linter mutexes scripts/check_mutexes.py \
   < <(list_files '.*\.(cc|h)' | grep -Ev '^(\./)?experiments/')
+run_linter links scripts/check_links.py < <(list_files '.*\.md')
 run_linter flake8 /usr/bin/python3 -m flake8 < <(list_files '.*\.py')
 run_linter mypy /usr/bin/python3 -m mypy < <(list_files '.*\.py' | grep -Ev '(^|/)test_[^/]*$')
 # Code under experiments/ is not part of the build, so it has no compilation command.
