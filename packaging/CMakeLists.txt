@@ -10,6 +10,7 @@ function(add_manual_page name section document summary)
   add_custom_command(OUTPUT ${page_path} DEPENDS ${inputs} VERBATIM
     COMMAND ${inputs} ${page_path} ${summary} ${PROJECT_VERSION})
   add_custom_target(${name}_manual_page ALL DEPENDS ${page_path})
+  add_dependencies(installed_programs ${name}_manual_page)
   install(FILES ${page_path} DESTINATION share/man/man${section})
 endfunction()
 
@@ -18,6 +19,8 @@ add_manual_page(flockfork 1 commands.md "inspect and control forks and hosts")
 add_manual_page(flockfork-map 1 map.md "spread an aligner's reads over many hosts")
 add_manual_page(flockfork-serve 1 resident-parents.md "keep an index loaded for later jobs")
 add_manual_page(libflockfork 3 api.md "fork a running process onto many hosts")
+add_manual_page(flockfork-map-output 7 map-output.md "output formats and files of flockfork map")
+add_manual_page(flockfork-map-programs 7 map-programs.md "programs that flockfork map can run")
 add_manual_page(flockforkd 8 operations.md "the daemon of a Flockfork host")
 
 set(CPACK_GENERATOR DEB)

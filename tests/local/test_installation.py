@@ -1,6 +1,7 @@
 """Flockfork outside the build tree: `cmake --install`, and the contents of the Debian package."""
 
 import gzip
+import re
 import shutil
 import subprocess
 import sys
@@ -22,6 +23,8 @@ PYTHON_GUEST = "import flockfork; print(list(flockfork.map(abs, [-1, -2], clone_
 MANUAL_PAGE_TEXTS = {
     "flockfork": "FORK_ID",
     "flockfork-map": "--clones",
+    "flockfork-map-output": "--sort",
+    "flockfork-map-programs": "minimap2",
     "flockfork-serve": "--parent",
     "libflockfork": "ff_fork",
     "flockforkd": "data_directory",
@@ -80,6 +83,16 @@ def test_installation_builds_and_forks_c_and_python_programs(create_pool, tmp_pa
     map_arguments = "map --clones=2 --input=reads.fa --output=out.gz -- cat {}".split()
     pool.run_command(*map_arguments, cwd=tmp_path)
     assert gzip.decompress((tmp_path / "out.gz").read_bytes()) == b">read\nACGT\n"
+
+
+def test_default_target_of_the_build_script_creates_every_installed_file(tmp_path):
+    run_program("cmake", "-S", SOURCE_DIRECTORY, "-B", tmp_path, "-G", "Ninja")
+    scripts = "".join(path.read_text() for path in tmp_path.rglob("cmake_install.cmake"))
+    installed_paths = re.findall(rf'FILES "{re.escape(str(tmp_path))}/([^"]+)"', scripts)
+    unbuilt_paths = {path for path in installed_paths if not (tmp_path / path).exists()}
+    graph = run_program("ninja", "-C", tmp_path, "-t", "graph", "installed_programs")
+    assert "bin/flockfork" in unbuilt_paths
+    assert unbuilt_paths - set(re.findall(r'label="([^"]+)"', graph)) == set()
 
 
 def create_git_url(directory):
