@@ -13,6 +13,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path
@@ -22,6 +23,7 @@ from promises.client import Client, stage_workload
 from promises.history import ANY_HOST, History
 from promises.load import run_load
 from promises.local_check import PROFILES, LocalOptions, start_local_check
+from promises.requests import FULL_POOL_SETTINGS
 from promises.rules import find_violations
 from promises.scenarios import ScenarioLimits
 from promises.summary import count_coverage, format_times
@@ -49,18 +51,26 @@ def print_coverage(coverage: Counter[str]) -> None:
 
 def run_local(arguments: argparse.Namespace) -> int:
     """Start local pools and check them under random faults. Stops after a failed episode."""
-    for transport in arguments.transport:
+    pools = [
+        (transport, has_backlog, list(profiles))
+        for transport in arguments.transport
+        for has_backlog, profiles in itertools.groupby(
+            arguments.profile, lambda profile: str(profile).startswith("backlog")
+        )
+    ]
+    for transport, has_backlog, profiles in pools:
         options = LocalOptions(
             transport=transport,
             host_count=arguments.hosts,
-            job_count=arguments.jobs,
+            job_count=arguments.jobs * (2 if has_backlog else 1),
             max_image_mib=arguments.image_mib,
             episode_seconds=arguments.seconds,
             mtu=arguments.mtu,
+            has_backlog=has_backlog,
             settings=arguments.settings,
         )
         with start_local_check(options) as check:
-            for profile in arguments.profile:
+            for profile in profiles:
                 coverage: Counter[str] = Counter()
                 for index in itertools.count():
                     seed = f"{arguments.seed}-{transport}-{profile}-{index}"
@@ -79,12 +89,17 @@ def create_client(arguments: argparse.Namespace, staging_directory: Path) -> Cli
     workload = shutil.which("promise_workload", path=FLOCKFORK_PATH.parent)
     workload_path = Path(workload or get_guest_path("promise_workload"))
     staged_path = stage_workload(workload_path, BUILD_DIRECTORY / "lib", staging_directory)
-    return Client(FLOCKFORK_PATH, staged_path, arguments.history, dict(os.environ))
+    environment = {**os.environ, "PYTHONPATH": f"{BUILD_DIRECTORY}/lib/python3/dist-packages"}
+    return Client(FLOCKFORK_PATH, staged_path, arguments.history, environment)
 
 
 def run_jobs(arguments: argparse.Namespace, client: Client) -> None:
     """Run random jobs on a pool that is already up."""
     limits = ScenarioLimits(arguments.clones, arguments.image_mib)
+    if arguments.backlog:
+        hosts = tuple(row["host"] for row in client.read_listing("hosts") or [])
+        limits = replace(limits, backlog_hosts=hosts)
+        client.record_event("settings", **FULL_POOL_SETTINGS)
     seed = f"{arguments.seed}-{socket.gethostname()}"
     with run_load(client, seed, arguments.parent_hosts or [None], limits, arguments.jobs):
         time.sleep(arguments.seconds)
@@ -174,6 +189,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--settings", type=json.loads, default={}, help="of the daemons, as JSON")
     load = add_command("load", run_jobs)
     load.add_argument("--parent-hosts", nargs="+", help="for a local pool; default: this host")
+    load.add_argument("--backlog", action="store_true", help=f"needs {FULL_POOL_SETTINGS}")
     for command in (local, load):
         command.add_argument("--seed", default=str(int(time.time())), help="of jobs and faults")
         command.add_argument("--jobs", type=int, default=LocalOptions.job_count, help="at a time")

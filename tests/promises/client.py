@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import socket
 import subprocess
 import tempfile
 import threading
@@ -12,11 +13,13 @@ import time
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
 from pathlib import Path
 from typing import IO, Any
 
 from promises.history import record_event
 from promises.map_scenarios import MapScenario
+from promises.requests import Request
 from promises.scenarios import Plan
 
 COMMAND_TIMEOUT_SECONDS = 30.0
@@ -48,6 +51,14 @@ def stage_workload(workload: Path, library_directory: Path, directory: Path) -> 
     return Path(shutil.copy(workload, directory))
 
 
+def stage_installation(prefix: Path, directory: Path) -> Path:
+    """Copies what `flockfork map` needs from `prefix` to `directory`, and returns the command."""
+    shutil.copytree(prefix / "lib", directory / "lib", symlinks=True)
+    (directory / "bin").mkdir()
+    shutil.copy(prefix / "bin/flockfork-encode", directory / "bin")
+    return Path(shutil.copy(prefix / "bin/flockfork", directory / "bin"))
+
+
 class Client:
     """Uses the local pool in environment["FLOCKFORK_POOL"], or else this machine's daemon."""
 
@@ -65,6 +76,12 @@ class Client:
 
     def record_event(self, kind: str, **fields: Any) -> None:
         record_event(self.history_directory / "driver.jsonl", kind, **fields)
+
+    def record_request(
+        self, job: str, interface: str, request: Request, parent_name: str = ""
+    ) -> None:
+        fields = {"job": job, "interface": interface, "parent_name": parent_name}
+        self.record_event("request", **fields, **asdict(request))
 
     def run_command(
         self, *arguments: object, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS
@@ -103,8 +120,10 @@ class Client:
     def run_map_job(self, job: str, scenario: MapScenario, host: str | None) -> None:
         """Runs `flockfork map` into a pipe or onto an existing file, and records the output."""
         with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as pipe_stack:
-            output_path = Path(directory, "output.bam" if scenario.is_bam else "output")
+            output_path = Path(directory, f"{job}.bam" if scenario.is_bam else job)  # The label.
             output_path.write_bytes(PREVIOUS_MAP_OUTPUT)
+            for owned_path in (output_path.parent, output_path):
+                os.chown(owned_path, scenario.uid, scenario.uid)
             pipe = pipe_stack.enter_context(_open_pipe(output_path)) if scenario.is_piped else None
             options = [*scenario.options, f"--output={'-' if pipe else output_path}"]
             for index, lanes in enumerate(scenario.inputs):
@@ -114,36 +133,50 @@ class Client:
                 options.append(f"--input={','.join(paths)}")
             call_time = time.time()
             arguments = [*options, "--", *scenario.command] if scenario.command else options
-            status = self._run_parent(job, "map", host, *arguments, pipe=pipe)
+            status = self._run_parent(job, "map", host, *arguments, pipe=pipe, uid=scenario.uid)
             pipe_stack.close()
             output = output_path.read_bytes() if output_path.exists() else b""
         if scenario.is_bam and output != PREVIOUS_MAP_OUTPUT:
             view = subprocess.run(["samtools", "view", "-"], input=output, capture_output=True)
             output = view.stdout + view.stderr
-        expected_output = scenario.expected_output
+        fields = {"job": job, "call_time": call_time, "status": status}
+        self._record_output(output, scenario.expected_output, scenario.is_piped, **fields)
+
+    def run_program_job(
+        self, job: str, command: Sequence[str], expected_output: bytes, host: str | None, uid: int
+    ) -> None:
+        """Runs `command` as a parent, and records its standard output."""
+        with tempfile.TemporaryFile() as output:
+            call_time = time.time()
+            status = self._run_parent(job, "run", host, "--", *command, pipe=output, uid=uid)
+            output.seek(0)
+            fields = {"job": job, "call_time": call_time, "status": status}
+            self._record_output(output.read(), expected_output, is_piped=True, **fields)
+
+    def _record_output(
+        self, output: bytes, expected_output: bytes, is_piped: bool, **fields: object
+    ) -> None:
         self.record_event(
             "map",
-            job=job,
-            call_time=call_time,
-            status=status,
+            **fields,
             digest=compute_digest(output),
             expected_digest=compute_digest(expected_output),
             # What a failed job may leave instead.
             failure_digest=compute_digest(
-                expected_output[: len(output)] if scenario.is_piped else PREVIOUS_MAP_OUTPUT
+                expected_output[: len(output)] if is_piped else PREVIOUS_MAP_OUTPUT
             ),
         )
 
     @contextlib.contextmanager
     def serve_parent(
-        self, name: str, command: Sequence[str], host: str | None
+        self, name: str, command: Sequence[str], host: str | None, uid: int = 0
     ) -> Iterator[Callable[[], bool]]:
         """Runs `flockfork serve` during the block. Yields a test of whether it still runs."""
         read_fd, write_fd = os.pipe()
 
         def run_serve() -> None:
             with open(write_fd, "wb") as pipe:
-                self._run_parent(name, "serve", host, name, "--", *command, pipe=pipe)
+                self._run_parent(name, "serve", host, name, "--", *command, pipe=pipe, uid=uid)
 
         with open(read_fd, "rb") as output, ThreadPoolExecutor(1) as executor:
             future = executor.submit(run_serve)
@@ -157,10 +190,19 @@ class Client:
             future.result()
 
     def _run_parent(
-        self, job: str, name: str, host: str | None, *arguments: str, pipe: IO[bytes] | None = None
+        self,
+        job: str,
+        name: str,
+        host: str | None,
+        *arguments: str,
+        pipe: IO[bytes] | None = None,
+        uid: int = 0,
     ) -> int:
         command = [str(self.flockfork), name, *(["--host", host] if host else []), *arguments]
-        self.record_event("job_start", job=job, host=host)
+        command = [*format_user_switch(uid), *command]
+        if uid and host:  # Only root can enter a host of a local pool, where faults reach it.
+            command = [str(self.flockfork), "local", "exec", host, "--", *command]
+        self.record_event("job_start", job=job, host=host or socket.gethostname())
         # A pipe would stay open in a leaked snapshot process, and hide the parent's exit.
         with tempfile.TemporaryFile() as stderr:
             with self._lock:

@@ -6,13 +6,15 @@ import os
 import random
 import signal
 import tempfile
+import threading
 import time
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from local_pool import wait_until
+from local_pool import LocalPool, wait_until
 
 from promises.client import Client
 from promises.history import ORDERLY_RESTART_KIND, STORE_HOSTS
@@ -51,6 +53,9 @@ KILL_SNAPSHOTS_KIND = "kill-snapshots"
 PARTIAL_FAULT_KINDS = (ORDERLY_RESTART_KIND, DEGRADING_LINK_KIND, KILL_SNAPSHOTS_KIND)
 PROCESS_FAULT_KINDS = ("kill", "kill-daemon", "kill-daemon", "pause")
 STORE_FAULT_KINDS = ("kill", "pause", "isolate", "isolate-inbound", "isolate-outbound")
+# In a schedule, stands for the host that evaluates the queue when the fault starts.
+EVALUATOR_HOST = "evaluator"
+EVALUATOR_FAULT_KINDS = ("kill", "kill-daemon", ORDERLY_RESTART_KIND, "pause", "isolate")
 
 
 @dataclass(frozen=True, order=True)
@@ -117,6 +122,19 @@ class FaultSchedule:
             is_long = kind == DEGRADING_LINK_KIND
             self._add_fault(host, kind, MAX_FAULT_SECONDS if is_long else MIN_FAULT_SECONDS)
 
+    def add_worker_faults(self) -> None:
+        """Adds faults of every kind on the hosts that run the fewest parents, and none of etcd."""
+        hosts = self._hosts[len(self._hosts) // 3 :]
+        for _ in range(round(self._duration_seconds / 2)):
+            kinds = (*PROCESS_FAULT_KINDS, *HOST_FAULT_KINDS, *PARTIAL_FAULT_KINDS)
+            host, kind = self._random.choice(hosts), self._random.choice(kinds)
+            self._add_fault(host, kind, MAX_FAULT_SECONDS)
+
+    def add_evaluator_faults(self) -> None:
+        for _ in range(round(self._duration_seconds / 8)):
+            kind = self._random.choice(EVALUATOR_FAULT_KINDS)
+            self._add_fault(EVALUATOR_HOST, kind, MAX_FAULT_SECONDS)
+
     def _add_fault(self, host: str, kind: str, max_seconds: float) -> None:
         start_seconds = self._random.uniform(0, self._duration_seconds - 1)
         end_seconds = start_seconds + draw_log_uniform(self._random, MIN_FAULT_SECONDS, max_seconds)
@@ -128,29 +146,43 @@ class FaultSchedule:
 def apply_schedule(client: Client, schedule: Sequence[Fault]) -> None:
     """Returns once every fault has been injected, ended and recorded."""
     origin = time.monotonic()
+    host_locks: dict[str, threading.Lock] = defaultdict(threading.Lock)
 
     def sleep_until(offset_seconds: float) -> None:
         time.sleep(max(0, origin + offset_seconds - time.monotonic()))
 
+    def apply_fault(fault: Fault, **fields: object) -> None:
+        with host_locks[fault.host]:
+            _restart_crashed_daemons(client, [fault.host])
+            if fault.kind == DRAIN_KIND:
+                with _drain_host(client, fault.host):
+                    sleep_until(fault.end_seconds)
+                return
+            fields |= {"host": fault.host, "action": fault.kind, "start_time": time.time()}
+            with INJECTORS.get(fault.kind, _inject_fault)(client, fault):
+                sleep_until(fault.end_seconds)
+            client.record_event("fault", end_time=time.time(), **fields)
+
     def apply_host_faults(host: str) -> None:
         for fault in (fault for fault in schedule if fault.host == host):
             sleep_until(fault.start_seconds)
-            _restart_crashed_daemons(client, [host])
-            if fault.kind == DRAIN_KIND:
-                with _drain_host(client, host):
-                    sleep_until(fault.end_seconds)
-                continue
-            start_time = time.time()
-            with INJECTORS.get(fault.kind, _inject_fault)(client, fault):
-                sleep_until(fault.end_seconds)
-            client.record_event(
-                "fault", host=host, action=fault.kind, start_time=start_time, end_time=time.time()
-            )
+            if host != EVALUATOR_HOST:
+                apply_fault(fault)
+            elif (evaluator := _find_evaluator(client)) and not host_locks[evaluator].locked():
+                apply_fault(replace(fault, host=evaluator), is_evaluator=True)
 
     hosts = {fault.host for fault in schedule}
     with ThreadPoolExecutor(len(hosts) or 1) as executor:
         list(executor.map(apply_host_faults, hosts))
     _restart_crashed_daemons(client, hosts=None)
+
+
+def _find_evaluator(client: Client) -> str:
+    """Returns "" if no fork is queued, or the first etcd member does not answer."""
+    pool = LocalPool(Path(client.environment["FLOCKFORK_POOL"]))
+    arguments = ("get", "/flockfork/fork-queue/evaluator", "--print-value-only")
+    options = ("--consistency=s", "--command-timeout=1s", "--dial-timeout=1s")
+    return pool.run_etcdctl(STORE_HOSTS[0], *arguments, *options, check=False).strip()
 
 
 def _run_local_command(client: Client, host: str, command: str, *arguments: object) -> None:

@@ -7,6 +7,7 @@ import time
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
+from datetime import datetime
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -41,6 +42,11 @@ def read_file_events(path: Path) -> list[Event]:
 def read_events(directory: Path) -> list[Event]:
     events = [event for path in directory.rglob("*.jsonl") for event in read_file_events(path)]
     return sorted(events, key=lambda event: float(event["time"]))
+
+
+def parse_time(text: str) -> float:
+    """Converts a time of `flockfork inspect` to that of an event."""
+    return datetime.fromisoformat(text).timestamp()
 
 
 class EventList:
@@ -88,6 +94,9 @@ class Fork(EventList):
         # A clone that fails while it waits for a page leaves no event, so only the audit is
         # certain to be later than the fork.
         self.end_time: float = audit["time"] if audit else math.inf
+        self.is_elastic: bool = self.call["is_elastic"]
+        if self.is_elastic and self.audit:
+            self.clone_ids = [member["clone_id"] for member in self.audit["members"]]
 
     @cached_property
     def attempts(self) -> list[Attempt]:
@@ -103,7 +112,7 @@ class Fork(EventList):
         return {attempt.clone_id: attempt for attempt in self.attempts}
 
     def get_attempt_limit(self, clone_id: int) -> int:
-        """An attempt is not counted if it ends by a task's crash or an orderly daemon restart."""
+        """Not counted: a task's crash, an orderly daemon restart, an elastic fork's lost host."""
         exits = self.find_events("planned_exit", member=clone_id)
         uncounted_numbers = {event["attempt"] for event in exits if "task_id" in event}
         restarted_hosts = {
@@ -112,7 +121,8 @@ class Fork(EventList):
             if self.max_attempts > 1 and self.start_time < fault["end_time"]
         }
         for attempt in self.attempts:
-            if attempt.clone_id == clone_id and attempt.host in restarted_hosts:
+            is_host_lost = self.is_elastic and self.is_disturbed((attempt.host, *STORE_HOSTS))
+            if attempt.clone_id == clone_id and (is_host_lost or attempt.host in restarted_hosts):
                 uncounted_numbers.add(attempt.number)
         return self.max_attempts + len(uncounted_numbers)
 
@@ -129,6 +139,13 @@ class Fork(EventList):
         join = self.find_event("join")
         return not join or join["time"] - close["time"] >= QUEUE_EXIT_SECONDS
 
+    def is_abort_error(self, call: Event) -> bool:
+        """Whether `call` reports that a kill or the timeout has ended an elastic fork's wait."""
+        if not self.is_elastic or self.clone_ids or "the fork was aborted" not in call["error"]:
+            return False
+        timeout_seconds = self.call["queue_timeout_ms"] / 1000
+        return self.is_killed or bool(0 < timeout_seconds <= call["time"] - self.start_time)
+
     def is_disturbed(self, hosts: Collection[str] | None = None, until: float = math.inf) -> bool:
         """Whether a fault on one of `hosts` (default: any host) overlapped the fork."""
         return self.history.has_fault(self.start_time, min(until, self.end_time), hosts)
@@ -139,6 +156,40 @@ class Fork(EventList):
         if parent_host is None or self.call.get("is_nested"):
             return self.is_disturbed(until=until)
         return self.is_disturbed((parent_host, *STORE_HOSTS), until)
+
+
+class Job:
+    """A job that has recorded its request, with the audit's reports of its forks."""
+
+    def __init__(self, history: "History", request: Event) -> None:
+        name = request["job"]
+        self.request = request
+        # The output of `flockfork map` or of a Python guest. None for the C workload.
+        self.outcome = history.find_event("map", job=name)
+        self.error: str = (history.find_event("job_exit", job=name) or {"error": ""})["error"]
+        # Those of the command and of its resident parent.
+        self.hosts: list[str] = [
+            start["host"]
+            for job in (name, request["parent_name"])
+            for start in history.find_events("job_start", job=job)
+        ]
+        fork_ids = {fork.fork_id for fork in history.forks if fork.call["job"] == name}
+        audits = history.find_events("inspect", is_audit=True, status=0)
+        self.reports: list[Event] = [
+            report
+            for report in (audit["report"] for audit in audits)
+            if name in (report["label"].removesuffix(".bam"), *report["command"].split())
+            or report["fork_id"] in fork_ids
+            or report["fork_id"] in self.error
+        ]
+
+    @property
+    def has_timed_out(self) -> bool:
+        """Whether the job has reported the expiry of its queue timeout, and not too early."""
+        if not self.outcome or "the queue timeout of" not in self.error:
+            return False
+        duration_seconds = self.outcome["time"] - self.outcome["call_time"]
+        return bool(0 < self.request["queue_timeout_seconds"] <= duration_seconds)
 
 
 class History(EventList):
@@ -157,12 +208,22 @@ class History(EventList):
     def has_fault(
         self, start_time: float, end_time: float, hosts: Collection[str] | None = None
     ) -> bool:
-        return any(
-            fault["start_time"] < end_time
+        return bool(self.list_faults(start_time, end_time, hosts))
+
+    def list_faults(
+        self, start_time: float, end_time: float, hosts: Collection[str] | None = None
+    ) -> list[Event]:
+        return [
+            fault
+            for fault in self.find_events("fault")
+            if fault["start_time"] < end_time
             and start_time < fault["end_time"] + RECOVERY_SECONDS
             and (hosts is None or fault["host"] in (ANY_HOST, *hosts))
-            for fault in self.find_events("fault")
-        )
+        ]
+
+    @cached_property
+    def jobs(self) -> list[Job]:
+        return [Job(self, request) for request in self.find_events("request")]
 
     @cached_property
     def host_by_machine(self) -> dict[str, str]:

@@ -7,7 +7,9 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
+from dataclasses import replace
 
+from promises.backlog import JOB_RUNNERS, BacklogJob
 from promises.client import LIVENESS_SECONDS, Client
 from promises.history import SINGLE_JOB_USER_IDS, read_file_events
 from promises.map_scenarios import (
@@ -16,12 +18,13 @@ from promises.map_scenarios import (
     draw_resident_scenario,
     draw_sort_scenario,
 )
+from promises.requests import USER_IDS, draw_request
 from promises.scenarios import ScenarioGenerator, ScenarioLimits, draw_skewed_index
 
-USER_IDS = (0, 61001, 61002)
 SINGLE_JOB_USER_PROBABILITY = 0.1
 MAP_JOB_PROBABILITY = 0.1
 JOBS_PER_RESIDENT_PARENT = 6
+BACKLOG_INTERFACES = ("resident", "elastic", "map", "python", "sort", "fixed", "elastic")
 MIN_JOB_INTERVAL_SECONDS = 0.25  # Keeps a worker from spinning while its host is down.
 
 
@@ -40,27 +43,42 @@ def run_load(
     """
     stop_event = threading.Event()
 
-    def run_resident_jobs(name: str, parent_host: str | None) -> None:
-        with client.serve_parent(name, RESIDENT_COMMAND, parent_host) as is_serving:
+    def run_resident_jobs(name: str, parent_host: str | None, uid: int = 0) -> None:
+        command = (*RESIDENT_COMMAND, limits.format_task_seconds())
+        with client.serve_parent(name, command, parent_host, uid) as is_serving:
 
             def run_job(job: str) -> None:
                 generator = random.Random(job)
                 scenario = draw_resident_scenario(generator, name, limits.max_clone_count)
-                if is_serving() and not stop_event.is_set():
-                    client.run_map_job(job, scenario, generator.choice(hosts))
+                if not is_serving() or stop_event.is_set():
+                    return
+                if limits.backlog_hosts:
+                    request = draw_request(generator, limits.backlog_hosts, limits.max_clone_count)
+                    request = replace(request, uid=uid)
+                    client.record_request(job, "resident", request, parent_name=name)
+                    scenario = scenario.apply_request(request)
+                client.run_map_job(job, scenario, generator.choice(hosts))
 
             jobs = [f"{name}-{index}" for index in range(JOBS_PER_RESIDENT_PARENT)]
             with ThreadPoolExecutor(2) as job_executor:
                 list(job_executor.map(run_job, jobs))
 
-    def run_jobs(worker_seed: str) -> None:
+    def run_jobs(worker_index: int) -> None:
+        worker_seed = f"{seed}-{worker_index}"
         generator = random.Random(worker_seed)
         scenarios = generator_type(worker_seed, limits)
         for job_index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
             job = f"{worker_seed}-{job_index}"
             next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS
             host = hosts[draw_skewed_index(generator, len(hosts))]
-            if limits.map_kind == "sort":
+            if limits.backlog_hosts:
+                request = draw_request(generator, limits.backlog_hosts, limits.max_clone_count)
+                interface = BACKLOG_INTERFACES[(worker_index + job_index) % len(BACKLOG_INTERFACES)]
+                if interface == "resident":
+                    run_resident_jobs(job, host, request.uid)
+                else:
+                    JOB_RUNNERS[interface](BacklogJob(client, job, host, request, limits))
+            elif limits.map_kind == "sort":
                 client.run_map_job(job, draw_sort_scenario(generator, limits.max_clone_count), host)
             elif limits.map_kind == "resident":
                 run_resident_jobs(job, host)
@@ -74,7 +92,7 @@ def run_load(
             stop_event.wait(next_job_time - time.monotonic())
 
     with ThreadPoolExecutor(job_count) as executor:
-        workers = [executor.submit(run_jobs, f"{seed}-{index}") for index in range(job_count)]
+        workers = [executor.submit(run_jobs, index) for index in range(job_count)]
         try:
             yield
             stop_event.set()

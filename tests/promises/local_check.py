@@ -12,15 +12,17 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import Any
 
 from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, LocalPool, get_guest_path, wait_until
 
 from promises import faults, resources
-from promises.client import LIVENESS_SECONDS, Client, stage_workload
+from promises.client import LIVENESS_SECONDS, Client, stage_installation, stage_workload
 from promises.faults import FaultSchedule
 from promises.history import STORE_HOSTS, Event, History, read_events
 from promises.load import run_load
 from promises.repeat_scenarios import RepeatScenarioGenerator
+from promises.requests import FULL_POOL_SETTINGS
 from promises.scenarios import ScenarioGenerator, ScenarioLimits
 from promises.task_scenarios import TaskScenarioGenerator
 
@@ -43,6 +45,17 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
         TaskScenarioGenerator,
         [FaultSchedule.add_partial_faults, FaultSchedule.add_mixed_faults],
     ),
+    # These need LocalOptions.has_backlog.
+    "backlog-faultless": (ScenarioGenerator, []),
+    "backlog-workers": (ScenarioGenerator, [FaultSchedule.add_worker_faults]),
+    "backlog-partial": (
+        ScenarioGenerator,
+        [FaultSchedule.add_partial_faults, FaultSchedule.add_evaluator_faults],
+    ),
+    "backlog-mixed": (
+        ScenarioGenerator,
+        [FaultSchedule.add_mixed_faults, FaultSchedule.add_evaluator_faults],
+    ),
 }
 MIN_DISK_MIB = 256
 SOURCE_TIMEOUT_SECONDS = 8  # Below MAX_FAULT_SECONDS, so that clones do lose their page source.
@@ -57,12 +70,16 @@ class LocalOptions:
     max_image_mib: int = 32
     episode_seconds: float = 30.0
     mtu: int = 1500  # A page then spans several datagrams.
+    has_backlog: bool = False  # Selects small hosts, and the jobs of backlog.py.
     settings: Mapping[str, object] = field(default_factory=dict)  # Override those of the check.
 
 
 class LocalCheck:
-    def __init__(self, pool: LocalPool, workload: Path, options: LocalOptions) -> None:
+    def __init__(
+        self, pool: LocalPool, flockfork: Path, workload: Path, options: LocalOptions
+    ) -> None:
         self._pool = pool
+        self._flockfork = flockfork
         self._workload = workload
         self._options = options
         self._hosts = [f"host{index}" for index in range(options.host_count)]
@@ -71,13 +88,17 @@ class LocalCheck:
     def run_episode(self, seed: str, profile: str, directory: Path) -> History:
         """Writes the history to `directory`, and the daemons' logs to its subdirectory logs."""
         options = self._options
-        client = Client(FLOCKFORK_PATH, self._workload, directory, self._pool.environment)
+        environment = LocalPool(self._pool.directory, self._flockfork).environment
+        client = Client(self._flockfork, self._workload, directory, environment)
         limits = ScenarioLimits(options.host_count - 3, options.max_image_mib)
         schedule = FaultSchedule(seed, self._hosts, options.episode_seconds)
         generator_type, schedule_steps = PROFILES[profile]
         for add_faults in schedule_steps:
             add_faults(schedule)
-        if profile == "rapid":
+        if options.has_backlog:
+            hosts = tuple(self._hosts)
+            limits = replace(limits, backlog_hosts=hosts, max_clone_seconds=options.episode_seconds)
+        elif profile == "rapid":
             limits = ScenarioLimits(limits.max_clone_count, max_image_mib=4, burst_probability=0.8)
         elif profile.startswith(("resident", "sort")):
             limits = replace(limits, map_kind=profile.partition("-")[0])
@@ -187,16 +208,20 @@ class LocalCheck:
         resources.record_leaks(client, {host: pids[host] for host in self._hosts}, self._baseline)
 
     def _probe_capacity(self, client: Client) -> None:
-        """Needs every reservation of the pool at once: each host forks onto all the others."""
+        """Needs every reservation of the pool at once: each host forks onto its successors."""
+        settings = _get_settings(self._options)
+        clone_count = settings["max_clone_count"]
         plan = {
-            "clone_count": len(self._hosts) - 1,
+            "clone_count": clone_count,
+            "core_count": settings.get("core_count", 0) // clone_count,
             "timeout_ms": 30_000,
             "parent_ending": "close",
             "attempts": [[{"sleep_ms": 3_600_000}]],
         }
         with tempfile.TemporaryDirectory() as directory:
             prober = Client(FLOCKFORK_PATH, self._workload, Path(directory), client.environment)
-            for host in self._hosts:
+            for index, host in enumerate(self._hosts, start=1):
+                plan["clone_hosts"] = ",".join((2 * self._hosts)[index : index + clone_count])
                 prober.run_job(host, {"forks": [plan]}, host)
             outcomes = History(read_events(Path(directory))).find_events("fork")
             if [outcome["result"] for outcome in outcomes] != [0] * len(self._hosts):
@@ -205,7 +230,7 @@ class LocalCheck:
             self._record_leaks(client)
 
 
-def _get_settings(options: LocalOptions) -> dict[str, object]:
+def _get_settings(options: LocalOptions) -> dict[str, Any]:
     return {
         "max_clone_count": options.host_count - 1,
         "max_fork_count": 4 * options.host_count,
@@ -214,6 +239,7 @@ def _get_settings(options: LocalOptions) -> dict[str, object]:
         "restart_timeout_seconds": RESTART_TIMEOUT_SECONDS,
         "min_tree_clone_count": 3,  # Larger forks then start through forwarding hosts.
         "cache.limit_mib": 4 * options.max_image_mib,
+        **(FULL_POOL_SETTINGS if options.has_backlog else {}),
         **options.settings,
     }
 
@@ -224,6 +250,9 @@ def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
         directory = Path(name)
         workload = get_guest_path("promise_workload")
         workload = stage_workload(workload, BUILD_DIRECTORY / "lib", directory)
+        flockfork = FLOCKFORK_PATH
+        if options.has_backlog:  # Other users then run the command.
+            flockfork = stage_installation(BUILD_DIRECTORY, directory)
         os.mkdir(directory / "pool", 0o755)
         pool = LocalPool(directory / "pool")
         try:
@@ -235,6 +264,6 @@ def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
                 disk_mib=max(MIN_DISK_MIB, 4 * options.max_image_mib),
                 mtu=options.mtu,
             )
-            yield LocalCheck(pool, workload, options)
+            yield LocalCheck(pool, flockfork, workload, options)
         finally:
             pool.stop_pool()

@@ -5,8 +5,9 @@ import gzip
 import itertools
 import lzma
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
+from promises.requests import Request
 from promises.scenarios import draw_log_uniform
 
 READ_LENGTH = 150
@@ -16,12 +17,14 @@ LARGE_RECORD_COUNT = 220_000
 
 # Copies its input. Its table is large enough to be mapped from a host's image. Each process
 # verifies the table and then changes it, which no other process may see.
+# In both scripts, an optional second argument is the time for which each task sleeps.
 RESIDENT_SCRIPT = """
 open(RANDOM, "<", "/dev/urandom") and read(RANDOM, $table, 20 << 20) and close(RANDOM) or die;
 $checksum = unpack("%32N*", $table);
 open(INPUT, "<", $ARGV[0]) or die;
 print "wrong table\\n" if unpack("%32N*", $table) != $checksum;
 vec($table, $_ << 20, 8) ^= 1 for 0 .. 19;
+select(undef, undef, undef, $ARGV[1] // 0);
 print while <INPUT>;
 """
 RESIDENT_COMMAND = ("perl", "-e", RESIDENT_SCRIPT, "{}")
@@ -32,6 +35,7 @@ POSITION_STEP = 1237
 ALIGNER_SCRIPT = rf"""
 open(INPUT, "<", $ARGV[0]) or die;
 print "\@SQ\tSN:chr1\tLN:{GENOME_LENGTH}\n";
+select(undef, undef, undef, $ARGV[1] // 0);
 while (<INPUT> =~ /^>(read(\d+))/) {{
   $position = 1 + $2 * {POSITION_STEP} % {POSITION_COUNT};
   chomp($bases = <INPUT>);
@@ -48,6 +52,11 @@ class MapScenario:
     is_piped: bool
     expected_output: bytes
     is_bam: bool = False  # expected_output then has its records as SAM.
+    uid: int = 0
+
+    def apply_request(self, request: Request) -> "MapScenario":
+        options = [option for option in self.options if not option.startswith("--clones=")]
+        return replace(self, options=options + request.format_map_options(), uid=request.uid)
 
 
 def draw_map_scenario(generator: random.Random, max_clone_count: int) -> MapScenario:

@@ -21,6 +21,13 @@ class ScenarioLimits:
     max_image_mib: int
     burst_probability: float = 0.1
     map_kind: str = ""  # "resident" or "sort" replaces all jobs with such `flockfork map` jobs.
+    backlog_hosts: tuple[str, ...] = ()  # The hosts of a full pool. Selects the jobs of backlog.py.
+    # The work of such a job. Beside waiting forks, a fork grows only for 3 s for each clone.
+    max_clone_seconds: float = 30.0
+
+    def format_task_seconds(self) -> str:
+        """Returns the sleep time of a task of `flockfork map`, which has up to about 60 tasks."""
+        return str(self.max_clone_seconds / 60 if self.backlog_hosts else 0)
 
 
 def draw_log_uniform(generator: random.Random, low: float, high: float) -> float:

@@ -5,7 +5,7 @@ import statistics
 from collections import Counter
 from collections.abc import Iterator
 
-from promises.history import Fork, History, group_events
+from promises.history import Fork, History, group_events, parse_time
 
 PAGE_SIZE = 4096
 
@@ -42,6 +42,25 @@ def count_coverage(history: History) -> Counter[str]:
     for kind in ("fork", "commit", "receive", "barrier", "read_result", "task_output"):
         for call in history.find_events(kind):
             counts[f"{kind} {errno.errorcode.get(-call['result'], 'ok')}"] += 1
+    return counts + _count_queue_coverage(history)
+
+
+def _count_queue_coverage(history: History) -> Counter[str]:
+    counts = Counter({"evaluator faults": len(history.find_events("fault", is_evaluator=True))})
+    for job in history.jobs:
+        if job.outcome:
+            state = "failed" if job.outcome["status"] else "ok"
+            counts[f"backlog {job.request['interface']} {state}"] += 1
+            counts[f"jobs forked again {state}"] += len(job.reports) > 1
+        for report in (report for report in job.reports if report["admitted_at"]):
+            admission_time = parse_time(report["admitted_at"])
+            counts["forks queued over 1 s"] += admission_time > parse_time(report["created_at"]) + 1
+            counts["forks grown after 1 s"] += any(
+                member["attempt"] == 1 and parse_time(member["started_at"]) > admission_time + 1
+                for member in report["members"]
+                if member["started_at"]
+            )
+            counts["forks regrown"] += len(report["members"]) > job.request["clone_count"]
     return counts
 
 

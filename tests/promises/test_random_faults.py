@@ -8,10 +8,9 @@ from promises.rules import find_violations
 from promises.summary import count_coverage
 
 
-def run_checked_episode(transport, profile, max_image_mib, tmp_path):
-    options = LocalOptions(
-        transport, host_count=6, job_count=3, max_image_mib=max_image_mib, episode_seconds=15
-    )
+def run_checked_episode(transport, profile, max_image_mib, tmp_path, **overrides):
+    sizes = {"host_count": 6, "job_count": 3, "episode_seconds": 15}
+    options = LocalOptions(transport, max_image_mib=max_image_mib, **(sizes | overrides))
     with start_local_check(options) as check:
         history = check.run_episode(f"1-{transport}", profile, tmp_path)
     violations = [str(violation) for violation in find_violations(history)]
@@ -35,8 +34,11 @@ def test_tasks_keep_the_promises_under_random_faults(tmp_path):
     assert run_checked_episode("multicast", "tasks-mixed", 8, tmp_path)["task outputs"] > 0
 
 
-def test_resident_parents_keep_the_promises_under_random_faults(tmp_path):
-    assert run_checked_episode("relay", "resident-partial", 24, tmp_path)["map ok"] > 0
+def test_backlog_keeps_the_promises_under_random_faults(tmp_path):
+    """Six jobs at a time start with every interface, resident parents included."""
+    overrides = {"has_backlog": True, "job_count": 6, "episode_seconds": 9}
+    coverage = run_checked_episode("relay", "backlog-partial", 24, tmp_path, **overrides)
+    assert coverage["backlog resident ok"] > 0 and coverage["task outputs"] > 0
 
 
 def test_nested_fork_keeps_the_promises_without_a_fault(create_pool, create_client):

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from promises.history import History
-from promises.rules import lifecycle, membership, messages, pages, pool, results, tasks
+from promises.rules import lifecycle, membership, messages, pages, pool, queue, results, tasks
 
 FORK_RULES = [
     rule
@@ -36,6 +36,6 @@ def find_violations(history: History) -> Iterator[Violation]:
         for rule in FORK_RULES:
             for evidence in rule(fork):
                 yield Violation(rule.__name__, str(rule.__doc__), fork.fork_id, evidence)
-    for pool_rule in pool.RULES:
+    for pool_rule in (*pool.RULES, *queue.RULES):
         for evidence in pool_rule(history):
             yield Violation(pool_rule.__name__, str(pool_rule.__doc__), None, evidence)

@@ -9,6 +9,7 @@ from promises.history import Attempt, Event, Fork, group_events
 # The errors that flockfork.h allows in a pool without faults.
 PERMITTED_ERRORS = {
     "barrier": (errno.EHOSTDOWN,),
+    "clone_list": (),
     "commit": (errno.EALREADY,),
     "get_member": (),
     "join": (),
@@ -42,6 +43,13 @@ def _has_ended_in_redundant_run(fork: Fork, attempt: Attempt) -> bool:
     identity = {"member": attempt.clone_id, "attempt": attempt.number}
     claim_count = len(fork.find_events("task_claim", result=1, **identity))
     return fork.call["is_ordered"] and claim_count > len(fork.find_events("task_end", **identity))
+
+
+def _has_waited_until_queue_end(fork: Fork, attempt: Attempt) -> bool:
+    """Whether `attempt` is an elastic fork's restart that found no host while tasks remained."""
+    queue_end = fork.find_event("task_close_call") or fork.find_event("planned_exit", member=0)
+    is_waiting = fork.is_elastic and attempt.number > 1 and not attempt.host
+    return bool(is_waiting and queue_end and "task queue" in attempt.failure_reason)
 
 
 def check_final_states(fork: Fork) -> Iterator[object]:
@@ -86,6 +94,7 @@ def check_failure_has_cause(fork: Fork) -> Iterator[object]:
         planned_exit = _find_exit(fork, attempt)
         has_cause = (
             fork.is_killed
+            or _has_waited_until_queue_end(fork, attempt)
             or (planned_exit is not None and planned_exit["status"] != 0)
             or fork.is_parent_disturbed()
             or fork.is_disturbed([attempt.host])
@@ -98,7 +107,8 @@ def check_restarts(fork: Fork) -> Iterator[object]:
     """While its pages exist, a clone fails only after max_attempts attempts."""
     for attempt in fork.final_attempts.values():
         has_attempts_left = attempt.state == "failed" and attempt.number < fork.max_attempts
-        if has_attempts_left and not fork.is_killed and not fork.is_parent_disturbed():
+        is_ended = fork.is_killed or _has_waited_until_queue_end(fork, attempt)
+        if has_attempts_left and not is_ended and not fork.is_parent_disturbed():
             yield attempt
         if attempt.number > fork.get_attempt_limit(attempt.clone_id):
             yield attempt
@@ -145,7 +155,7 @@ def check_errors(fork: Fork) -> Iterator[object]:
             yield call
     for kind, permitted_errors in PERMITTED_ERRORS.items():
         for call in fork.find_events(kind):
-            if call["result"] >= 0:
+            if call["result"] >= 0 or fork.is_abort_error(call):
                 continue
             is_excused = fork.is_disturbed(until=call["time"]) or (
                 fork.is_killed and call["member"] != 0

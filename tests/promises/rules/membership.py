@@ -12,10 +12,11 @@ SCHEDULING_SLACK_SECONDS = 2.0
 
 
 def check_failed_fork(fork: Fork) -> Iterator[object]:
-    """P2: if ff_fork fails, no thread of any clone runs."""
+    """P2: if ff_fork fails, or an elastic fork is never listed, no thread of any clone runs."""
     outcome = fork.find_event("fork")
     clone_events = fork.clone_starts + fork.find_events("thread_resumed")
-    if outcome and outcome["result"] < 0 and clone_events:
+    is_aborted = fork.is_elastic and not fork.find_event("inspect", is_audit=True)
+    if clone_events and (is_aborted or (outcome and outcome["result"] < 0)):
         yield outcome, clone_events[0]
 
 
@@ -39,6 +40,8 @@ def check_fork_outcome(fork: Fork) -> Iterator[object]:
 
 def check_clone_list(fork: Fork) -> Iterator[object]:
     """P2: all members and the command line have the same list, 1 to N, of a permitted length."""
+    if fork.is_elastic:
+        return
     clone_count = len(fork.clone_ids)
     expected_ids = list(range(1, clone_count + 1))
     min_count = fork.call["min_clone_count"] or fork.call["clone_count"]
@@ -50,6 +53,32 @@ def check_clone_list(fork: Fork) -> Iterator[object]:
     for inspection in fork.find_events("inspect", status=0):
         if [member["clone_id"] for member in inspection["report"]["members"]] != expected_ids:
             yield inspection
+
+
+def check_elastic_clone_list(fork: Fork) -> Iterator[object]:
+    """P2: an elastic fork's list is 1 to N, only grows, and has every clone that has run."""
+    if not fork.is_elastic:
+        return
+    min_count = fork.call["min_clone_count"] or fork.call["clone_count"]
+    lists = [event for event in fork.events if "clone_ids" in event and event["result"] >= 0]
+    for series in group_events(lists, "process").values():
+        for earlier, later in itertools.pairwise(series):
+            if later["result"] < earlier["result"]:
+                yield earlier, later
+    for inspection in fork.find_events("inspect", status=0):
+        clone_ids = [member["clone_id"] for member in inspection["report"]["members"]]
+        lists.append({"member": 0, "clone_ids": clone_ids, "call_time": inspection["call_time"]})
+    join = fork.find_event("join")
+    for event in lists:
+        count = len(event["clone_ids"])
+        is_final = join and join["result"] >= 0 and join["time"] < event.get("call_time", 0)
+        if (
+            event["clone_ids"] != list(range(1, count + 1))
+            or not event["member"] <= count <= len(fork.clone_ids)
+            or 0 < count < min_count
+            or (is_final and event["member"] == 0 and count != len(fork.clone_ids))
+        ):
+            yield event, fork.clone_ids
 
 
 def check_unique_ids(fork: Fork) -> Iterator[object]:
@@ -108,7 +137,7 @@ def check_placement(fork: Fork) -> Iterator[object]:
         for earlier, later in itertools.combinations(starts, 2):
             # Once a clone has begun to commit, it may be final and its host free for a sibling.
             commit = fork.find_event("commit_call", process=earlier["process"])
-            is_first = earlier["attempt"] == later["attempt"] == 1
+            is_first = earlier["attempt"] == later["attempt"] == 1 and not fork.is_elastic
             if is_first or (commit and later["time"] < commit["time"]):
                 yield earlier, later
 
@@ -127,6 +156,7 @@ RULES = (
     check_failed_fork,
     check_fork_outcome,
     check_clone_list,
+    check_elastic_clone_list,
     check_unique_ids,
     check_clone_identity,
     check_only_listed_clones_run,

@@ -19,10 +19,11 @@ def check_forks_end(history: History) -> Iterator[object]:
     """Every parent returns from its calls, and every fork is listed and becomes final."""
     yield from history.find_events("job_timeout")
     for inspection in history.find_events("inspect", is_audit=True):
-        if inspection["status"] != 0 or inspection["report"]["state"] == "running":
+        if inspection["status"] != 0 or inspection["report"]["state"] in ("queued", "running"):
             yield inspection
     for fork in history.forks:
-        if fork.fork_id and not fork.find_event("inspect", is_audit=True):
+        is_committed = fork.clone_starts if fork.is_elastic else fork.fork_id
+        if is_committed and not fork.find_event("inspect", is_audit=True):
             yield "absent from `flockfork forks`", fork.fork_id
 
 
@@ -37,6 +38,7 @@ def check_parents_survive(history: History) -> Iterator[object]:
 
 def check_map_output(history: History) -> Iterator[object]:
     """P4: `flockfork map` exits 0 only with each task once and in order, and else by a fault."""
+    expired_jobs = {job.request["job"] for job in history.jobs if job.has_timed_out}
     for job in history.find_events("map"):
         if job["status"] == 0 and job["digest"] != job["expected_digest"]:
             yield job
@@ -44,7 +46,8 @@ def check_map_output(history: History) -> Iterator[object]:
             yield "a failed job changed the existing file, or piped wrong bytes", job
         if job["status"] != 0 and not history.has_fault(job["call_time"], job["time"]):
             job_exit = history.find_events("job_exit", job=job["job"])[0]
-            if not _is_refused_by_drain(history, job, job_exit["error"]):
+            is_refused = _is_refused_by_drain(history, job, job_exit["error"])
+            if not is_refused and job["job"] not in expired_jobs:
                 yield job, job_exit
 
 

@@ -65,18 +65,20 @@ def check_task_cancellation(fork: Fork) -> Iterator[object]:
 
 
 def check_end_of_claims(fork: Fork) -> Iterator[object]:
-    """ff_claim_task returns 0 only once the tasks are closed or the parent is gone."""
+    """Claims end only with the tasks or the parent, or by a dismissal, which spares one clone."""
+    remaining_ids = set(fork.clone_ids if fork.is_elastic else ())
     causes = fork.find_events("task_close_call") + fork.find_events("planned_exit", member=0)
     for end in fork.find_events("task_claim", result=0):
         is_early = all(fork.history.is_before(end["time"], cause["time"]) for cause in causes)
-        if is_early and not fork.is_killed and not fork.is_parent_disturbed():
+        remaining_ids.discard(end["member"])
+        if is_early and not (remaining_ids or fork.is_killed or fork.is_parent_disturbed()):
             yield end
 
 
 def check_task_job_survives(fork: Fork) -> Iterator[object]:
     """Faults on the clones' hosts fail a task call of the parent only once every clone is final."""
     for call in fork.find_events("task_submit") + fork.find_events("task_output"):
-        if call["result"] >= 0 or call["result"] == -errno.ECANCELED:
+        if call["result"] >= 0 or call["result"] == -errno.ECANCELED or fork.is_abort_error(call):
             continue
         later_commits = [
             commit

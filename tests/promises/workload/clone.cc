@@ -128,7 +128,7 @@ void RunClone(const ForkPlan& plan, ProcessState& state, const Member& member,
   std::this_thread::sleep_for(std::chrono::milliseconds(attempt.sleep_ms));
   state.image.ScanPages(attempt.second_scan, recorder);
   state.file.VerifyRemainder(recorder);
-  member.ObserveMember(1 + GetRandomValue() % member.GetCloneCount());
+  member.ObserveMember(member.DrawCloneId());
   exit_if_planned("before_commit");
   if (plan.stdout_is_result) ExitAsPlanned(recorder, EXIT_SUCCESS);
 
@@ -137,7 +137,7 @@ void RunClone(const ForkPlan& plan, ProcessState& state, const Member& member,
   }
   exit_if_planned("after_commit");
   CommitResult(attempt, member, attempt.result_size / 2 + 16);  // Must give -EALREADY.
-  member.ReadResult(1 + GetRandomValue() % member.GetCloneCount());
+  member.ReadResult(member.DrawCloneId());
   state.image.ScanPages(attempt.scan_after_commit, recorder);
   ExitAsPlanned(recorder, EXIT_SUCCESS);
 }

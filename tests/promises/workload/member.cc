@@ -18,6 +18,14 @@ constexpr size_t kMaxResultReadSize = 2'500'000;
 constexpr int kReceiveTimeoutMs = 2000;
 constexpr int kRestartedReceiveTimeoutMs = 100;  // An earlier attempt may have consumed them all.
 constexpr std::array kStateNames = {"running", "succeeded", "failed"};
+constexpr size_t kMaxCloneIdCount = 1024;
+
+std::vector<uint32_t> GetCloneIds(const ff_cluster* cluster, int& result) {
+  std::vector<uint32_t> clone_ids(kMaxCloneIdCount);
+  result = ff_get_clone_ids(cluster, clone_ids.data(), clone_ids.size());
+  clone_ids.resize(std::max(result, 0));
+  return clone_ids;
+}
 
 }  // namespace
 
@@ -30,14 +38,29 @@ Member::Member(ff_cluster* cluster, uint32_t member_id, const ForkPlan& plan,
       recorder_(fork_recorder.ExtendContext({{"member", member_id},
                                              {"attempt", ff_get_attempt(cluster)},
                                              {"process", GetRandomValue()}})) {
-  std::vector<uint32_t> clone_ids(clone_count_);
-  ff_get_clone_ids(cluster, clone_ids.data(), clone_ids.size());
+  int list_result = 0;
+  const std::vector<uint32_t> clone_ids = GetCloneIds(cluster, list_result);
   start_fields.update({{"fork_id", ff_get_fork_id(cluster)},
                        {"clone_ids", clone_ids},
+                       {"result", list_result},
                        {"reported_id", ff_get_member_id(cluster)},
                        {"machine", GetMachineId()},
                        {"uid", geteuid()}});
   recorder_.RecordEvent("member_start", start_fields);
+}
+
+uint32_t Member::ObserveCloneList() const {
+  if (!plan_.is_elastic) return clone_count_;
+  const double call_time = GetTime();
+  int result = 0;
+  const std::vector<uint32_t> clone_ids = GetCloneIds(cluster_, result);
+  recorder_.RecordReturn("clone_list", call_time, result, {{"clone_ids", clone_ids}});
+  return clone_ids.size();
+}
+
+uint32_t Member::DrawCloneId() const {
+  const uint32_t clone_count = ObserveCloneList();
+  return clone_count == 0 ? 0 : 1 + GetRandomValue() % clone_count;
 }
 
 void Member::ObserveMember(uint32_t member_id) const {

@@ -19,9 +19,12 @@ class Member {
 
   ff_cluster* GetCluster() const { return cluster_; }
   uint32_t GetId() const { return id_; }
-  uint32_t GetCloneCount() const { return clone_count_; }
   const Recorder& GetRecorder() const { return recorder_; }
 
+  // Returns the length of the clone list, which grows in an elastic fork.
+  uint32_t ObserveCloneList() const;
+  // Returns 0 while the list is empty.
+  uint32_t DrawCloneId() const;
   void ObserveMember(uint32_t member_id) const;
   void ReadResult(uint32_t clone_id) const;
 
@@ -36,7 +39,7 @@ class Member {
 
   ff_cluster* cluster_;
   uint32_t id_;
-  uint32_t clone_count_;
+  uint32_t clone_count_;  // When ff_fork returned.
   const ForkPlan& plan_;
   Recorder recorder_;
 };

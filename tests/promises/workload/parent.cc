@@ -18,19 +18,22 @@ std::vector<uint32_t> hook_clone_ids;
 
 void RecordHookCall(uint32_t clone_id, void* /*context*/) { hook_clone_ids.push_back(clone_id); }
 
-void ObserveClones(const Member& member) {
-  for (uint32_t id = 1; id <= member.GetCloneCount(); ++id) member.ObserveMember(id);
+// Returns the number of clones.
+uint32_t ObserveClones(const Member& member) {
+  const uint32_t clone_count = member.ObserveCloneList();
+  for (uint32_t id = 1; id <= clone_count; ++id) member.ObserveMember(id);
+  return clone_count;
 }
 
 void JoinClones(const Member& member) {
   const double call_time = GetTime();
   int result = 0;
   while ((result = ff_join_clones(member.GetCluster(), kJoinIntervalMs)) == -ETIMEDOUT) {
-    member.ObserveMember(1 + GetRandomValue() % member.GetCloneCount());
+    member.ObserveMember(member.DrawCloneId());
   }
   member.GetRecorder().RecordReturn("join", call_time, result);
-  ObserveClones(member);
-  for (uint32_t id = 1; id <= member.GetCloneCount(); ++id) member.ReadResult(id);
+  const uint32_t clone_count = ObserveClones(member);
+  for (uint32_t id = 1; id <= clone_count; ++id) member.ReadResult(id);
 }
 
 void MakeInvalidCalls(const Member& member) {
@@ -92,6 +95,26 @@ Image::Range GiveHints(const ForkPlan& plan, const Image& image, const Recorder&
   return range;
 }
 
+// Uses the simplest form of ff_fork that can express `plan`. `task_queue` can be null.
+int CallFork(const ForkPlan& plan, const ff_task_queue_address* task_queue, ff_cluster** cluster) {
+  const ff_fork_options options = {plan.clone_count, plan.min_clone_count, plan.max_attempts,
+                                   plan.timeout_ms};
+  const uint32_t flags = (plan.stdout_is_result ? FF_FORK_STDOUT_IS_RESULT : 0) |
+                         (plan.has_standby ? 0 : FF_FORK_NO_STANDBY) |
+                         (plan.is_elastic ? FF_FORK_ELASTIC : 0);
+  if (plan.clone_hosts.empty()) {
+    return task_queue == nullptr ? ff_fork_with_flags(&options, flags, cluster)
+                                 : ff_fork_for_task_queue(&options, flags, task_queue, cluster);
+  }
+  const ff_fork_attributes attributes = {.flags = flags,
+                                         .core_count = plan.core_count,
+                                         .memory_bytes = plan.memory_mib << 20,
+                                         .queue_timeout_ms = plan.queue_timeout_ms,
+                                         .clone_hosts = plan.clone_hosts.c_str(),
+                                         .task_queue = task_queue};
+  return ff_fork_with_attributes(&options, &attributes, cluster);
+}
+
 }  // namespace
 
 void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_recorder) {
@@ -115,15 +138,13 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
   }
   const std::unique_ptr<ff_cluster, decltype(&ff_close_cluster)> queue_owner(task_queue,
                                                                              ff_close_cluster);
-  const ff_fork_options options = {plan.clone_count, plan.min_clone_count, plan.max_attempts,
-                                   plan.timeout_ms};
-  const uint32_t flags = (plan.stdout_is_result ? FF_FORK_STDOUT_IS_RESULT : 0) |
-                         (plan.has_standby ? 0 : FF_FORK_NO_STANDBY);
   recorder.RecordEvent("fork_call", {{"clone_count", plan.clone_count},
                                      {"min_clone_count", plan.min_clone_count},
                                      {"max_attempts", plan.max_attempts},
                                      {"timeout_ms", plan.timeout_ms},
                                      {"has_standby", plan.has_standby},
+                                     {"is_elastic", plan.is_elastic},
+                                     {"queue_timeout_ms", plan.queue_timeout_ms},
                                      {"is_ordered", plan.tasks.window_size > 0},
                                      {"model_digest", state.image.ComputeModelDigest()},
                                      {"machine", GetMachineId()},
@@ -132,9 +153,7 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
   WriterThread writer(recorder);
   ff_cluster* cluster = nullptr;
   const double call_time = GetTime();
-  const int result = task_queue == nullptr
-                         ? ff_fork_with_flags(&options, flags, &cluster)
-                         : ff_fork_for_task_queue(&options, flags, &queue_address, &cluster);
+  const int result = CallFork(plan, task_queue == nullptr ? nullptr : &queue_address, &cluster);
   if (result <= 0) {
     recorder.RecordReturn("fork", call_time, result);
     writer.StopInParent();

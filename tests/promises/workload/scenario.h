@@ -79,6 +79,11 @@ struct ForkPlan {
   uint32_t min_clone_count = 0;
   uint32_t max_attempts = 0;
   uint32_t timeout_ms = 0;
+  bool is_elastic = false;
+  uint32_t core_count = 0;
+  uint64_t memory_mib = 0;
+  uint64_t queue_timeout_ms = 0;
+  std::string clone_hosts;  // If not empty, selects ff_fork_with_attributes.
   bool stdout_is_result = false;
   bool has_standby = true;
   bool marks_scratch = false;
@@ -95,10 +100,11 @@ struct ForkPlan {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ForkPlan, delay_ms, changes, parent_write_page_step,
                                                 clone_count, min_clone_count, max_attempts,
-                                                timeout_ms, stdout_is_result, has_standby,
-                                                marks_scratch, prefetches, tasks, message_count,
-                                                max_message_size, barrier_count, parent_ending,
-                                                attempts, nested_forks)
+                                                timeout_ms, is_elastic, core_count, memory_mib,
+                                                queue_timeout_ms, clone_hosts, stdout_is_result,
+                                                has_standby, marks_scratch, prefetches, tasks,
+                                                message_count, max_message_size, barrier_count,
+                                                parent_ending, attempts, nested_forks)
 
 struct ImagePlan {
   uint64_t page_count = 256;
