@@ -122,6 +122,7 @@ def summarize_records(
     figures = {
         "correct_job_count": len(jobs),
         "failed_job_count": len(errors),
+        "withdrawn_job_count": len(records_by_kind["withdrawn_job"]),
         "errors": errors,
         "reads_per_hour": round(3600 * read_count / (window.end_time - window.start_time)),
         **_describe_workers(records_by_kind["worker"], window, counted_cpu_seconds),

@@ -5,6 +5,7 @@ import contextlib
 import json
 import math
 import os
+import select
 import shutil
 import socket
 import statistics
@@ -97,13 +98,16 @@ class Submitter:
         self._pool = pool
         self._options = options
         self._start_time: float = options.start_time or time.time()
+        self._withdrawal_time: float | None = None
         self._concatenation_lock = threading.Lock()
 
     def run_backlog(self, jobs: Iterator[Job], concurrency: int, duration_seconds: float) -> None:
+        """At the end, withdraws the jobs that have no output yet, and waits for the others."""
+        end_time = self._withdrawal_time = self._start_time + duration_seconds
         jobs_lock = threading.Lock()
 
         def submit_jobs(_: int) -> None:
-            while time.time() < self._start_time + duration_seconds:
+            while time.time() < end_time:
                 with jobs_lock:
                     job = next(jobs)
                 self.run_job(job)
@@ -136,7 +140,7 @@ class Submitter:
         with tempfile.TemporaryDirectory(dir=self._options.concatenate_in) as directory:
             shutil.chown(directory, job.user.user_id)
             record |= self._run_map(job, clone_count, Path(directory).resolve())
-        print_record("job", record)
+        print_record("job" if "end_time" in record else "withdrawn_job", record)
 
     def _print_window(self, duration_seconds: float) -> None:
         end_time = self._start_time + duration_seconds
@@ -155,6 +159,9 @@ class Submitter:
                 self._pool, job.user, *arguments, stderr=log, pipesize=PIPE_BYTES
             ) as process,
         ):
+            if not self._wait_for_output(process):
+                process.terminate()
+                return record
             try:
                 if (checksum := compute_record_checksum(process)) != expected_checksum:
                     record["error"] = f"the checksum is {checksum}, expected {expected_checksum}"
@@ -168,6 +175,11 @@ class Submitter:
                 fork = self._pool.read_json("inspect", report["fork_id"])
                 report |= _describe_clones(fork, clone_count, record["end_time"])
         return record
+
+    def _wait_for_output(self, process: subprocess.Popen[str]) -> bool:
+        """Returns False if `process` has neither written nor exited at the withdrawal time."""
+        timeout = self._withdrawal_time and max(0, self._withdrawal_time - time.time())
+        return bool(select.select([process.stdout], [], [], timeout)[0])
 
     def _format_job_arguments(self, job: Job, directory: Path) -> list[str]:
         lane_paths_by_mate = list(zip(*(lane.mate_paths for lane in job.lanes)))

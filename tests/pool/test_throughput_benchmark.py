@@ -11,6 +11,7 @@ import pytest
 from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH
 
 BENCHMARK_PATH = Path(__file__).parents[2] / "bench" / "throughput_benchmark.py"
+OPEN_LOOP = "open-loop --jobs-per-hour=14400"
 TIMED_FLAGS = "--clones=2 --reads-per-clone=400 --max-lanes=3 --seconds=1"
 
 
@@ -58,12 +59,12 @@ def test_summary_counts_the_reads_of_every_mode(benchmark):
     with benchmark.start_command("monitor --interval-seconds=2") as monitor:
         lines = "".join(
             benchmark.run_command(f"{mode} inputs {TIMED_FLAGS}").stdout
-            for mode in ("open-loop --jobs-per-hour=14400", "backlog --concatenate-in=.", "backlog")
+            for mode in (OPEN_LOOP, f"{OPEN_LOOP} --concatenate-in=.", "backlog")
         )
         lines += monitor.stdout.readline()
     records = list(map(json.loads, lines.splitlines()))
     jobs = [record for record in records if record["kind"] == "job"]
-    assert {job["mode"] for job in jobs} == {"open-loop", "backlog"}
+    assert {record.get("mode") for record in records} == {None, "open-loop", "backlog"}
     lines = "".join(f"{json.dumps(record)}\n" for record in (records[0], *jobs, records[-1]))
     lines += benchmark.run_command("alone inputs --clones=2 --lane-counts 1 3").stdout
 
@@ -80,7 +81,7 @@ def test_output_with_another_checksum_fails_the_run(benchmark):
         user["lanes"] = [user["lanes"][0] | {"checksum": user["lanes"][1]["checksum"]}]
     (benchmark.directory / "workload.json").write_text(json.dumps(users))
 
-    lines = benchmark.run_command(f"backlog . {TIMED_FLAGS}").stdout
+    lines = benchmark.run_command(f"{OPEN_LOOP} . {TIMED_FLAGS}").stdout
     exit_status, summary = benchmark.summarize_lines(lines)
     assert (exit_status, summary["correct_job_count"]) == (1, 0)
     assert summary["errors"][0].startswith("the checksum is")
