@@ -1,8 +1,17 @@
 #include "cluster/host/admission.h"
 
+#include <absl/strings/str_format.h>
+
 #include "base/status.h"
 
 namespace flockfork {
+namespace {
+
+bool IsOnlyStandby(const Resources& resources) {
+  return resources.image_bytes > 0 && resources.clone_count == 0;
+}
+
+}  // namespace
 
 absl::Status Admission::Allocation::Resize(const Resources& demand, const ImageIdentity& image) {
   const absl::MutexLock lock(&admission_.mutex_);
@@ -12,6 +21,7 @@ absl::Status Admission::Allocation::Resize(const Resources& demand, const ImageI
   current.memory_bytes += admission_.foreign_bytes_;
   next.memory_bytes += admission_.foreign_bytes_;
   FF_RETURN_IF_ERROR(CheckCapacity(admission_.capacity_, current, next));
+  FF_RETURN_IF_ERROR(CheckStandbyLimit(demand, image));
   ApplyDemand(demand, image);
   return absl::OkStatus();
 }
@@ -29,9 +39,25 @@ HostUsage Admission::Allocation::ComputeUsageAfterResize(const Resources& demand
   return usage;
 }
 
+// Placement does not see standbys, so those of several parents must leave room for a clone.
+absl::Status Admission::Allocation::CheckStandbyLimit(const Resources& demand,
+                                                      const ImageIdentity& image) const {
+  HostUsage usage = admission_.standby_usage_;
+  if (!IsOnlyStandby(demand) || resources_.image_bytes > 0 || usage.GetTotal().image_bytes == 0) {
+    return absl::OkStatus();
+  }
+  usage.AddResources(demand, image);
+  const uint64_t max_bytes = admission_.capacity_.memory_bytes / 2;
+  if (usage.GetTotal().image_bytes <= max_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "short of memory: the images of several standbys are limited to %d MiB", max_bytes >> 20));
+}
+
 void Admission::Allocation::ApplyDemand(const Resources& demand, const ImageIdentity& image) {
   const uint64_t previous_bytes = admission_.usage_.GetTotal().memory_bytes;
   admission_.usage_ = ComputeUsageAfterResize(demand, image);
+  if (IsOnlyStandby(resources_)) admission_.standby_usage_.RemoveResources(resources_, image_);
+  if (IsOnlyStandby(demand)) admission_.standby_usage_.AddResources(demand, image);
   resources_ = demand;
   image_ = image;
   const Resources total = admission_.usage_.GetTotal();

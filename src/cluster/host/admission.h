@@ -33,6 +33,8 @@ class Admission {
    private:
     HostUsage ComputeUsageAfterResize(const Resources& demand, const ImageIdentity& image) const
         ABSL_EXCLUSIVE_LOCKS_REQUIRED(admission_.mutex_);
+    absl::Status CheckStandbyLimit(const Resources& demand, const ImageIdentity& image) const
+        ABSL_EXCLUSIVE_LOCKS_REQUIRED(admission_.mutex_);
     void ApplyDemand(const Resources& demand, const ImageIdentity& image)
         ABSL_EXCLUSIVE_LOCKS_REQUIRED(admission_.mutex_);
 
@@ -66,6 +68,7 @@ class Admission {
   const std::function<uint64_t()> get_unreserved_bytes_;
   mutable absl::Mutex mutex_;
   HostUsage usage_ ABSL_GUARDED_BY(mutex_);
+  HostUsage standby_usage_ ABSL_GUARDED_BY(mutex_);  // The part for images without a clone.
   uint64_t foreign_bytes_ ABSL_GUARDED_BY(mutex_) =
       0;  // Of the capacity, held by other processes at the last admission.
 };

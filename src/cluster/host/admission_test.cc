@@ -50,6 +50,23 @@ TEST_F(AdmissionTest, UnreservedMemoryOfRunningClonesIsNotPromised) {
             "short of memory: 2048 MiB needed, 1024 MiB free");
 }
 
+TEST_F(AdmissionTest, StandbysOfSeveralParentsLeaveRoomForAClone) {
+  const CloneDemand demand{.image_bytes = 3 * kGibibyte};
+  const Resources standby = ComputeForkResources(demand, /*clone_count=*/0);
+  Admission::Allocation first(admission_);
+  Admission::Allocation same_parent(admission_);
+  Admission::Allocation other_parent(admission_);
+  Admission::Allocation clone(admission_);
+  ASSERT_TRUE(first.Resize(standby, {.parent_key = 1}).ok());
+  EXPECT_TRUE(same_parent.Resize(standby, {.parent_key = 1}).ok());
+  EXPECT_TRUE(absl::IsResourceExhausted(other_parent.Resize(standby, {.parent_key = 2})));
+  EXPECT_TRUE(clone.Resize(ComputeForkResources(demand, 1), {.parent_key = 3}).ok());
+
+  first.ForceResize({});
+  same_parent.ForceResize({});
+  EXPECT_TRUE(other_parent.Resize(standby, {.parent_key = 2}).ok());
+}
+
 TEST_F(AdmissionTest, ShrinkingAndDestructionReturnCapacity) {
   {
     Admission::Allocation allocation(admission_);
