@@ -140,6 +140,10 @@ int ff_send_message(ff_cluster* cluster, uint32_t destination_id, const void* da
 ssize_t ff_receive_message(ff_cluster* cluster, uint32_t* source_id, void* buffer, size_t capacity,
                            int timeout_ms);
 
+/* The same without etcd, so that it can return a message of a superseded attempt. */
+ssize_t ff_receive_unfenced_message(ff_cluster* cluster, uint32_t* source_id, void* buffer,
+                                    size_t capacity, int timeout_ms);
+
 /* The n-th call returns when all members, the parent included, have made their n-th call, or with
  * -EHOSTDOWN when a member became final without making it. A call that timed out does not count:
  * the next one waits for the same barrier. A restarted clone does not wait at completed barriers.
@@ -278,6 +282,10 @@ int ff_fork_with_attributes(const ff_fork_options* options, const ff_fork_attrib
 /* Parent only. Stores up to `capacity` bytes, without a NUL, of a text that says what a queued fork
  * waits for. Returns their number, or 0 if the fork is not queued. Each call reads etcd. */
 ssize_t ff_get_wait_reason(const ff_cluster* cluster, char* buffer, size_t capacity);
+
+/* Returns this host's min_free_disk_mib in bytes, which temporary files should leave free.
+ * `cluster` can be a standalone task queue. */
+int64_t ff_get_min_free_disk_bytes(const ff_cluster* cluster);
 
 /* Tells `queue` of a fork that was made for it on another host. Otherwise it learns of that fork
  * from the first ff_claim_task, and cannot report -EHOSTDOWN if all clones fail earlier. */

@@ -87,6 +87,10 @@ enum class Operation : uint32_t {
   kStartProcess = 20,
   // Reads capacity. Reply payload: the text, without a NUL.
   kGetWaitReason = 25,
+  // As kReceiveMessage.
+  kReceiveUnfencedMessage = 26,
+  // Reply: value is the number.
+  kGetMinFreeDiskBytes = 27,
 };
 
 enum class FileRuleKind : char { kTemporaryDirectory = 'T', kLogPattern = 'L', kAdvice = 'A' };

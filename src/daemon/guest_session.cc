@@ -77,6 +77,9 @@ class GuestSession {
   }
 
   absl::Status DispatchMemberCall() {
+    if (request_.operation == Operation::kGetMinFreeDiskBytes) {
+      return connection_.SendReply(static_cast<int64_t>(context_.config.min_free_disk_bytes));
+    }
     FF_ASSIGN_OR_RETURN(const std::shared_ptr<LocalMember> member, FindCaller());
     switch (request_.operation) {
       case Operation::kGetMember:
@@ -88,6 +91,7 @@ class GuestSession {
       case Operation::kSendMessage:
         return ServeSendMessage(*member);
       case Operation::kReceiveMessage:
+      case Operation::kReceiveUnfencedMessage:
         return ServeReceiveMessage(*member);
       case Operation::kWaitBarrier:
         FF_RETURN_IF_ERROR(CheckCanCommunicate(*member));
@@ -266,7 +270,8 @@ class GuestSession {
 
   absl::Status ServeReceiveMessage(LocalMember& member) {
     FF_RETURN_IF_ERROR(CheckCanCommunicate(member));
-    return member.GetMessenger().ReceiveMessage(limit_, [this](const Message& message) {
+    const bool is_fenced = request_.operation == Operation::kReceiveMessage;
+    return member.GetMessenger().ReceiveMessage(limit_, is_fenced, [this](const Message& message) {
       const size_t size_bytes = message.data.size();
       if (size_bytes <= request_.capacity) {
         return connection_.SendReply(message.source_id, std::as_bytes(std::span(message.data)));

@@ -109,6 +109,19 @@ ssize_t ReadChunk(int fd, void* buffer, size_t capacity) {
   }
 }
 
+ssize_t ReceiveMessage(ff_cluster* cluster, const char* function_name, Operation operation,
+                       uint32_t* source_id, void* buffer, size_t capacity, int timeout_ms) {
+  const Call call{.function_name = function_name,
+                  .operation = operation,
+                  .timeout_ms = timeout_ms,
+                  .buffer = buffer,
+                  .capacity = capacity};
+  const CallResult result = ExecuteCall(cluster, call);
+  if (result.error != 0) return result.error;
+  if (source_id != nullptr) *source_id = static_cast<uint32_t>(result.reply.value);
+  return result.reply.payload_bytes;
+}
+
 }  // namespace
 
 extern "C" {
@@ -196,15 +209,23 @@ int ff_send_message(ff_cluster* cluster, uint32_t destination_id, const void* da
 
 ssize_t ff_receive_message(ff_cluster* cluster, uint32_t* source_id, void* buffer, size_t capacity,
                            int timeout_ms) {
-  const Call call{.function_name = __func__,
-                  .operation = Operation::kReceiveMessage,
-                  .timeout_ms = timeout_ms,
-                  .buffer = buffer,
-                  .capacity = capacity};
-  const CallResult result = ExecuteCall(cluster, call);
-  if (result.error != 0) return result.error;
-  if (source_id != nullptr) *source_id = static_cast<uint32_t>(result.reply.value);
-  return result.reply.payload_bytes;
+  return ReceiveMessage(cluster, __func__, Operation::kReceiveMessage, source_id, buffer, capacity,
+                        timeout_ms);
+}
+
+ssize_t ff_receive_unfenced_message(ff_cluster* cluster, uint32_t* source_id, void* buffer,
+                                    size_t capacity, int timeout_ms) {
+  return ReceiveMessage(cluster, __func__, Operation::kReceiveUnfencedMessage, source_id, buffer,
+                        capacity, timeout_ms);
+}
+
+int64_t ff_get_min_free_disk_bytes(const ff_cluster* cluster) {
+  const bool is_queue = cluster != nullptr && cluster->tasks.queue_id != 0;
+  const CallResult result = ExecuteCall(cluster, {.function_name = __func__,
+                                                  .operation = Operation::kGetMinFreeDiskBytes,
+                                                  .role = is_queue ? Role::kConsumer : Role::kAny,
+                                                  .is_idempotent = true});
+  return result.error != 0 ? result.error : result.reply.value;
 }
 
 int ff_wait_barrier(ff_cluster* cluster, int timeout_ms) {

@@ -1,8 +1,10 @@
 """`flockfork map --sort`, compared with `samtools sort` and `samtools index`."""
 
+import functools
 import gzip
 import os
 import random
+import shutil
 import subprocess
 
 import map_jobs
@@ -44,12 +46,12 @@ def create_job(directory, read_count=30_000, padding_bytes=512, reference_length
     return MapJob(directory, ["awk", *variables, ALIGNER_SCRIPT, "{}"], (records,))
 
 
-def start_sort(pool, job, *options):
+def start_sort(pool, job, *options, temporary_directory="temporary"):
     job.output_path = job.directory / "out.bam"
     arguments = job.format_arguments("--sort", *options)
     arguments[arguments.index("--output=output")] = "--output=out.bam"
     (job.directory / "temporary").mkdir(exist_ok=True)
-    environment = pool.environment | {"TMPDIR": str(job.directory / "temporary")}
+    environment = pool.environment | {"TMPDIR": str(job.directory / temporary_directory)}
     return pool.start_command(*arguments, cwd=job.directory, env=environment)
 
 
@@ -159,6 +161,31 @@ def test_runs_of_host_lost_during_merge_are_recomputed(create_pool, tmp_path, ac
     lost_task_count = sum(row["host"] == "host2" for row in report["slices"])
     assert report["sort"]["recomputed_task_count"] >= lost_task_count > 0
     assert_equals_samtools(job)
+
+
+def test_merge_needs_no_etcd_quorum(create_pool, tmp_path):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = create_job(tmp_path, padding_bytes=2048)
+    kill_quorum = functools.partial(pool.inject_fault, "store0,store1", "kill")
+    wait_for_exit(sort_with_fault_in_merge(pool, job, kill_quorum))
+    assert job.read_report()["sort"]["recomputed_task_count"] == 0
+    assert_equals_samtools(job)
+
+
+def test_temporary_files_leave_min_free_disk_mib_free(create_pool, tmp_path):
+    # Only the hosts' data directories, which are sparse, have that much space.
+    min_free_mib = shutil.disk_usage(tmp_path).total >> 20
+    settings = {"min_free_disk_mib": min_free_mib}
+    pool = create_pool(CLONE_COUNT + 1, disk_mib=2 * min_free_mib, settings=settings)
+    large_directory = f"/proc/{pool.get_daemon_pid('host0')}/root{pool.get_data_directory('host0')}"
+    job = create_job(tmp_path, read_count=100)
+    job.command = ["env", f"TMPDIR={tmp_path}", *job.command]
+    for host, directory in (("this host", tmp_path), ("a clone's host", large_directory)):
+        process = start_sort(pool, job, temporary_directory=directory)
+        stderr = wait_for_exit(process, expected_status=1)
+        assert f"/var/tmp on {host}: no space" in stderr
+        assert f"min_free_disk_mib is {min_free_mib}" in stderr
+        job.assert_no_output_remains()
 
 
 def test_runs_of_restarted_clone_are_recomputed(create_pool, tmp_path):

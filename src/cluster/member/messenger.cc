@@ -152,13 +152,13 @@ absl::Status Messenger::CallDestination(const proto::HostReference& host,
       proto::Control::Stub(channels_.GetChannel(host)).DeliverMessage(&context, request, &reply));
 }
 
-absl::Status Messenger::ReceiveMessage(const WaitLimit& limit,
+absl::Status Messenger::ReceiveMessage(const WaitLimit& limit, bool is_fenced,
                                        const std::function<absl::Status(const Message&)>& deliver) {
   const absl::MutexLock lock(&mailbox_mutex_);
   while (true) {
     FF_RETURN_IF_ERROR(AddContext(WaitForMessage(limit), "no message has arrived"));
     const MessageHeader& oldest = *mailbox_.PeekMessage();
-    if (IsSourceConfirmed(oldest)) break;
+    if (!is_fenced || IsSourceConfirmed(oldest)) break;
     const absl::Status status = ConfirmSource(oldest.source_id);
     FF_RETURN_IF_ERROR(
         absl::IsUnavailable(status) ? AddContext(limit.CheckLimit(), status.message()) : status);

@@ -45,9 +45,9 @@ class Messenger {
   absl::Status SendMessage(uint32_t destination_id, uint64_t size_bytes,
                            const PayloadReader& read_payload, const WaitLimit& limit);
 
-  // Passes the oldest message to `deliver`. The message stays queued if that fails. A running
-  // clone's message waits until the store has confirmed that its attempt is not superseded.
-  absl::Status ReceiveMessage(const WaitLimit& limit,
+  // Passes the oldest message to `deliver`. The message stays queued if that fails. If `is_fenced`,
+  // a running clone's message waits until the store has confirmed that its attempt is current.
+  absl::Status ReceiveMessage(const WaitLimit& limit, bool is_fenced,
                               const std::function<absl::Status(const Message&)>& deliver);
 
   // Serves Control.DeliverMessage.

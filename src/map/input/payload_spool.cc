@@ -34,7 +34,7 @@ absl::StatusOr<StoredExtent> PayloadSpool::AppendToFile(std::string_view bytes) 
   if (!file_.IsValid()) {
     FF_ASSIGN_OR_RETURN(file_, CreateSpoolFile());
   }
-  FF_RETURN_IF_ERROR(AddContext(WriteFully(file_.Get(), std::as_bytes(std::span(bytes))),
+  FF_RETURN_IF_ERROR(AddContext(WriteToSpoolFile(file_.Get(), bytes),
                                 "--sort cannot write to TMPDIR or /var/tmp on this host"));
   const auto read_range = [fd = file_.Get()](uint64_t offset, std::span<char> buffer) {
     return ReadFullyAt(fd, offset, std::as_writable_bytes(buffer));

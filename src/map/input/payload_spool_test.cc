@@ -52,5 +52,22 @@ TEST(PayloadSpoolTest, PlainFileIsCopiedInCompressedForm) {
   EXPECT_LT(StoreAndLoadTasks(content), content.size() / 2);
 }
 
+TEST(PayloadSpoolTest, RetainedPayloadKeepsOnlyPartsWithoutFileOrigin) {
+  const auto read_range = [](uint64_t offset, std::span<char> buffer) {
+    return std::string_view("a file").copy(buffer.data(), buffer.size(), offset);
+  };
+  TaskPayload payload;
+  for (const SharedBytes& part :
+       {ShareString("memory, "),
+        AttachFileOrigin({ShareString("file"), read_range, /*offset=*/2})}) {
+    payload.parts.push_back(part.bytes);
+    payload.owners.push_back(part.owner);
+  }
+  const std::weak_ptr<const void> file_buffer = payload.owners[1];
+  const StoredPayload retained_payload = RetainPayload(std::exchange(payload, {}));
+  EXPECT_TRUE(file_buffer.expired());
+  EXPECT_EQ(LoadPayload(retained_payload).value(), "memory, file");
+}
+
 }  // namespace
 }  // namespace flockfork

@@ -73,7 +73,7 @@ absl::Status StreamLane::SpoolAvailableBytes() {
       FF_ASSIGN_OR_RETURN(spool_fd_, CreateSpoolFile());
       spool_read_offset_ = 0;
     }
-    return WriteFully(spool_fd_.Get(), std::as_bytes(std::span(*buffer).first(byte_count)));
+    return WriteToSpoolFile(spool_fd_.Get(), {buffer->data(), byte_count});
   };
   spool_status_.Update(spool_bytes());
   return spool_status_;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "map/collection/collection_request.h"
+#include "map/input/spool_file.h"
 
 namespace flockfork {
 namespace {
@@ -46,6 +47,9 @@ absl::StatusOr<JobQueue::Handle> JobQueue::OpenAndFork() const {
   ff_cluster* cluster = nullptr;
   FF_RETURN_IF_ERROR(CheckResult(ff_open_task_queue(&options_, &address, &cluster)));
   Handle handle(cluster, ff_close_cluster);
+  const int64_t min_free_disk_bytes = ff_get_min_free_disk_bytes(cluster);
+  FF_RETURN_IF_ERROR(CheckResult(min_free_disk_bytes));
+  SetMinFreeDiskBytes(min_free_disk_bytes);
   FF_ASSIGN_OR_RETURN(const std::string fork_id, fork_program_(address));
   FF_RETURN_IF_ERROR(CheckResult(ff_attach_fork(cluster, fork_id.c_str())));
   return handle;

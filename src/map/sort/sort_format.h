@@ -20,8 +20,17 @@ using SortKey = uint64_t;
 // A run has one key sample for this many uncompressed bytes.
 inline constexpr uint64_t kSampleIntervalBytes = 256 << 10;
 
+// The start of a run file.
+struct RunFileHeader {
+  uint64_t file_id = 0;  // Random.
+  uint64_t min_free_disk_bytes = 0;
+};
+
+inline constexpr char kCloneSpoolError[] =
+    "--sort cannot write to TMPDIR or /var/tmp on a clone's host";
+
 // A run is a sorted part of one task's records. In a run file, it is an array of RunBlock followed
-// by one zstd frame for each block. The file starts with a random uint64_t, its ID.
+// by one zstd frame for each block.
 struct RunBlock {
   SortKey first_key = 0;
   SortKey last_key = 0;

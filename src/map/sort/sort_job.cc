@@ -140,7 +140,7 @@ absl::Status SortJob::RecomputeLostRuns() {
   if (++recovery_count_ > kMaxRecoveryCount) {
     return absl::UnavailableError(absl::StrFormat(
         "--sort has lost sorted runs %d times without progress; check that the clones' hosts "
-        "reach each other and etcd",
+        "reach each other",
         recovery_count_));
   }
   std::vector<size_t> task_indexes;

@@ -8,6 +8,7 @@
 #include "base/file_io.h"
 #include "base/unique_fd.h"
 #include "map/formats/encoding_request.h"
+#include "map/input/spool_file.h"
 
 namespace flockfork {
 namespace {
@@ -22,13 +23,14 @@ absl::StatusOr<RunLocation> AppendToRunFile(std::string_view run, uint64_t block
   const UniqueFd file(
       open(absl::StrCat("/proc/self/fd/", kRunFileFd).c_str(), O_RDWR | O_APPEND | O_CLOEXEC));
   if (!file.IsValid()) return MakeErrnoError("cannot open the temporary file of --sort");
+  FF_ASSIGN_OR_RETURN(const auto header, ReadValueAt<RunFileHeader>(file.Get(), 0));
+  SetMinFreeDiskBytes(header.min_free_disk_bytes);
+  FF_RETURN_IF_ERROR(AddContext(CheckSpoolSpace(file.Get(), run.size()), kCloneSpoolError));
   errno = ENOSPC;  // For a short write.
   if (write(file.Get(), run.data(), run.size()) != std::ssize(run)) {
-    return MakeErrnoError("--sort cannot write %d bytes to TMPDIR or /var/tmp on a clone's host",
-                          run.size());
+    return absl::ErrnoToStatus(errno, kCloneSpoolError);
   }
-  FF_ASSIGN_OR_RETURN(const uint64_t file_id, ReadValueAt<uint64_t>(file.Get(), 0));
-  return RunLocation{file_id, lseek(file.Get(), 0, SEEK_CUR) - run.size(), block_count};
+  return RunLocation{header.file_id, lseek(file.Get(), 0, SEEK_CUR) - run.size(), block_count};
 }
 
 void AppendFrame(ZSTD_CCtx* context, std::string_view block, std::string& frames) {

@@ -10,6 +10,9 @@ namespace {
 absl::Status MergeRange(std::string_view encoding_request, UniqueFd slices,
                         TaskOutputEncoder& encoder) {
   FF_ASSIGN_OR_RETURN(const UniqueFd output, CreateSpoolFile());
+  // The output has about the size of the slices.
+  FF_RETURN_IF_ERROR(AddContext(CheckSpoolSpace(output.Get(), lseek(slices.Get(), 0, SEEK_END)),
+                                kCloneSpoolError));
   EncoderProcess process;
   FF_RETURN_IF_ERROR(process.StartEncoder(encoding_request, std::move(slices), output.Get()));
   FF_RETURN_IF_ERROR(process.WaitForExit());

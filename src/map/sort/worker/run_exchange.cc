@@ -44,8 +44,11 @@ class RunExchange::Fetch {
     const auto transfer = extent_offsets_.find(file_id);
     if (transfer == extent_offsets_.end()) return;
     if (offset == 0) transfer->second = std::exchange(file_bytes_, file_bytes_ + total_bytes);
-    write_status_.Update(WriteFullyAt(range_.file.Get(), transfer->second + offset,
-                                      std::as_bytes(std::span(chunk))));
+    write_status_.Update(CheckSpoolSpace(range_.file.Get(), chunk.size()));
+    if (write_status_.ok()) {
+      write_status_ = WriteFullyAt(range_.file.Get(), transfer->second + offset,
+                                   std::as_bytes(std::span(chunk)));
+    }
     if (offset + chunk.size() == total_bytes) extent_offsets_.erase(transfer);
     progress_time_ = Clock::now();
   }
@@ -64,7 +67,7 @@ class RunExchange::Fetch {
     for (const auto& [file_id, offset] : extent_offsets_) range_.lost_file_ids.push_back(file_id);
     extent_offsets_.clear();
     if (write_status_.ok()) return std::move(range_);
-    return AddContext(write_status_, "--sort cannot write to TMPDIR or /var/tmp on a clone's host");
+    return AddContext(write_status_, kCloneSpoolError);
   }
 
  private:
@@ -79,7 +82,10 @@ class RunExchange::Fetch {
 
 absl::StatusOr<RunExchange*> RunExchange::GetInstance(ff_cluster* cluster) {
   static const auto instance = [cluster]() -> absl::StatusOr<RunExchange*> {
-    FF_ASSIGN_OR_RETURN(RunFile run_file, RunFile::Create());
+    const int64_t min_free_bytes = ff_get_min_free_disk_bytes(cluster);
+    if (min_free_bytes < 0) return absl::UnavailableError(ff_get_last_error());
+    SetMinFreeDiskBytes(min_free_bytes);
+    FF_ASSIGN_OR_RETURN(RunFile run_file, RunFile::Create(min_free_bytes));
     auto* const exchange = new RunExchange(cluster, std::move(run_file));
     StartShimThread([exchange] { exchange->ReceiveMessages(); });
     return exchange;
@@ -144,8 +150,9 @@ void RunExchange::ReceiveMessages() {
   std::vector<char> buffer(sizeof(MessageHeader) + RunFile::kMaxChunkBytes);
   while (true) {
     uint32_t clone_id = 0;
-    const ssize_t size =
-        ff_receive_message(cluster_, &clone_id, buffer.data(), buffer.size(), /*timeout_ms=*/-1);
+    // A superseded attempt's message is harmless: runs never change, and all IDs are random.
+    const ssize_t size = ff_receive_unfenced_message(cluster_, &clone_id, buffer.data(),
+                                                     buffer.size(), /*timeout_ms=*/-1);
     if (size >= 0) {
       HandleMessage(clone_id, std::string_view(buffer.data(), size));
     } else if (size == -EMSGSIZE) {

@@ -26,11 +26,11 @@ absl::StatusOr<uint64_t> FindFrameOffset(int fd, const RunLocation& run, SortKey
 
 }  // namespace
 
-absl::StatusOr<RunFile> RunFile::Create() {
+absl::StatusOr<RunFile> RunFile::Create(uint64_t min_free_disk_bytes) {
   FF_ASSIGN_OR_RETURN(UniqueFd fd, CreateSpoolFile());
-  const auto file_id = GenerateRandom<uint64_t>();
-  FF_RETURN_IF_ERROR(WriteFully(fd.Get(), std::as_bytes(std::span(&file_id, 1))));
-  return RunFile(std::move(fd), file_id);
+  const RunFileHeader header{GenerateRandom<uint64_t>(), min_free_disk_bytes};
+  FF_RETURN_IF_ERROR(WriteFully(fd.Get(), std::as_bytes(std::span(&header, 1))));
+  return RunFile(std::move(fd), header.file_id);
 }
 
 absl::Status RunFile::ReadSlices(std::span<const RunSlice> slices,

@@ -16,7 +16,7 @@ class RunFile {
   using ChunkWriter =
       std::function<absl::Status(uint64_t total_bytes, uint64_t offset, std::string_view chunk)>;
 
-  static absl::StatusOr<RunFile> Create();
+  static absl::StatusOr<RunFile> Create(uint64_t min_free_disk_bytes);
 
   int GetFd() const { return fd_.Get(); }
   uint64_t GetFileId() const { return file_id_; }
