@@ -359,9 +359,7 @@ std::vector<Endpoint> FlowController::FindFailedMembers(TimePoint now) const {
   for (const auto& [endpoint, member] : members_) {
     const bool is_blocking = is_majority_waiting && !HasWindowSpace(member, 0);
     // The waits for different members add up, while their catch-ups run in parallel.
-    const bool closes_log_window = member.limit.wire_bytes <= log_.GetEndOffset().wire_bytes;
-    const bool may_block =
-        (!member.is_degraded && !closes_log_window) || members_.size() <= kMaxSmallGroupSize;
+    const bool may_block = !member.is_degraded || members_.size() <= kMaxSmallGroupSize;
     if (member.lagging_duration >= kMaxLaggingDuration || delay_budgets_.IsExhausted(endpoint) ||
         (is_blocking && !may_block) ||
         GetSilence(member, now) > (is_blocking ? kBlockingSilenceTimeout : kSilenceTimeout)) {
