@@ -18,7 +18,8 @@ from ._fork_hooks import unfreeze_objects
 
 _BUFFER_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _COMPRESSOR_TYPE_NAMES = {"gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile"}
-_ignore_closed_file = contextlib.suppress(OSError, ValueError, AttributeError)
+# A file can be closed or unseekable, or can wrap an object of any class.
+_ignore_errors = contextlib.suppress(Exception)
 
 _known_files: "weakref.WeakSet[Any]" = weakref.WeakSet()
 # The number and the inode of each descriptor for which a complete search found no file object.
@@ -28,13 +29,13 @@ _unbuffered_descriptors: set[tuple[int, int]] = set()
 def _list_descriptors() -> set[tuple[int, int]]:
     descriptors = set()
     for fd in map(int, os.listdir("/proc/self/fd")):
-        with _ignore_closed_file:
+        with _ignore_errors:
             descriptors.add((fd, os.fstat(fd).st_ino))
     return descriptors
 
 
 def _get_descriptor(file: Any) -> int:
-    with _ignore_closed_file:
+    with _ignore_errors:
         return int(file.fileno())
     return -1
 
@@ -64,7 +65,7 @@ def _find_open_files() -> list[Any]:
     _unbuffered_descriptors.clear()
     _unbuffered_descriptors.update(_remove_known(descriptors))
     for stream in (sys.__stdin__, sys.__stdout__, sys.__stderr__, sys.stdout, sys.stderr):
-        with _ignore_closed_file:
+        with _ignore_errors:
             if type(stream) is io.TextIOWrapper and type(stream.buffer) in _BUFFER_TYPES:
                 _known_files.update((stream, stream.buffer))
     return [file for file in list(_known_files) if _get_descriptor(file) >= 0]
@@ -85,32 +86,36 @@ class InheritedFiles:
         self._writers: list[Any] = []
         for buffer in self._buffers:
             if type(buffer) is io.BufferedRandom:  # So that the clones can read those bytes.
-                with _ignore_closed_file:
+                with _ignore_errors:
                     buffer.flush()
+
+    def release_files(self) -> None:
+        """In the parent, where a file must close as soon as the program drops it."""
+        self._buffers, self._text_files, self._compressors = [], [], set()
 
     def replace_buffers(self) -> None:
         """In a clone. __init__ gives a buffered file a new lock and an empty buffer."""
         states = []
         for buffer in self._buffers:
-            with _ignore_closed_file:
+            with _ignore_errors:
                 offset = None
-                with _ignore_closed_file:
+                with _ignore_errors:
                     offset = buffer.tell()
                 states.append((buffer, buffer.raw, offset))
                 buffer.__init__(io.BytesIO())  # Receives the parent's pending text.
         for text_file in self._text_files:
-            with _ignore_closed_file:
+            with _ignore_errors:
                 text_file.flush()
         for buffer, raw, offset in states:
-            with _ignore_closed_file:
+            with _ignore_errors:
                 if offset is not None:
                     raw.seek(offset)
-            with _ignore_closed_file:
+            with _ignore_errors:
                 buffer.__init__(raw)
         for compressor in self._compressors:
             compressor.write = _refuse_write
         for file in (*self._text_files, *self._buffers):
-            with _ignore_closed_file:
+            with _ignore_errors:
                 if getattr(file, "buffer", None) in self._compressors:
                     file.buffer.flush = lambda: None  # It would write an empty block.
                     file.reconfigure(write_through=True)

@@ -122,6 +122,7 @@ def _run_job(
         if cluster.is_clone:
             with cluster:
                 _Worker(function, item_list, files, output).execute_tasks(cluster)
+        files.release_files()
         with contextlib.closing(cluster):
             queue.on_wait = WaitReporter(cluster).report_if_due
             tasks = list(_divide_items(len(item_list), clone_count))

@@ -47,6 +47,17 @@ void StopOpenMpWorkers() {
   }
 }
 
+bool IsUnreapedChild(pid_t pid) {
+  siginfo_t exit_info{};
+  return waitid(P_PID, pid, &exit_info, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
+// A reply is longer than the token, and a captured child does not exit before it has arrived.
+bool HasDaemonReplied(int connection_fd) {
+  char bytes[2];
+  return recv(connection_fd, bytes, sizeof bytes, MSG_PEEK | MSG_DONTWAIT) == sizeof bytes;
+}
+
 }  // namespace
 
 pid_t StartCaptureChild(pid_t (*fork_function)(), int connection_fd) {
@@ -55,9 +66,12 @@ pid_t StartCaptureChild(pid_t (*fork_function)(), int connection_fd) {
   errno = 0;
   const pid_t child_pid = fork_function != nullptr ? fork_function() : fork();
   if (getpid() == parent_pid) {
-    if (child_pid > 0) return child_pid;
-    const int error = errno != 0 ? -errno : -ECHILD;
-    return SetLastError(error, "ff_fork: fork(2) failed: %s", DescribeError(error));
+    const int fork_error = errno != 0 ? -errno : -ECHILD;
+    // The result of a ctypes callback that has raised an exception is undefined.
+    if (child_pid > 0 && (IsUnreapedChild(child_pid) || HasDaemonReplied(connection_fd))) {
+      return child_pid;
+    }
+    return SetLastError(fork_error, "ff_fork: fork(2) failed: %s", DescribeError(fork_error));
   }
   // The parent writes this text.
   __fpurge(stdout);
@@ -71,9 +85,8 @@ pid_t StartCaptureChild(pid_t (*fork_function)(), int connection_fd) {
 
 int WaitForCaptureChild(pid_t child_pid, Deadline deadline) {
   const UniqueFd pidfd(static_cast<int>(syscall(SYS_pidfd_open, child_pid, 0)));
-  siginfo_t exit_info{};
   // If the program has reaped the child, the daemon's reply alone gives the outcome.
-  if (waitid(P_PID, child_pid, &exit_info, WEXITED | WNOHANG | WNOWAIT) != 0) return 0;
+  if (!IsUnreapedChild(child_pid)) return 0;
   bool has_timed_out = false;
   pollfd poll_entry{.fd = pidfd.Get(), .events = POLLIN};
   while (pidfd.IsValid() && !has_timed_out &&
@@ -81,6 +94,7 @@ int WaitForCaptureChild(pid_t child_pid, Deadline deadline) {
     has_timed_out = deadline.HasExpired();
   }
   if (has_timed_out) syscall(SYS_pidfd_send_signal, pidfd.Get(), SIGKILL, nullptr, 0);
+  siginfo_t exit_info{};
   if (TEMP_FAILURE_RETRY(waitid(P_PID, child_pid, &exit_info, WEXITED)) != 0) return 0;
   if (exit_info.si_code == CLD_EXITED) return -exit_info.si_status;
   return has_timed_out ? -ETIMEDOUT : -ECHILD;

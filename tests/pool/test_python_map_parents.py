@@ -1,5 +1,6 @@
 """flockfork.map in the kinds of parent in which multiprocessing works."""
 
+import re
 import sys
 import textwrap
 
@@ -233,11 +234,46 @@ def test_worker_processes_and_native_thread_pools(run_script):
     """)
 
 
+def test_partly_read_files_continue_at_their_positions(run_script):
+    run_script("""
+        import gzip
+        for open_file in (open, gzip.open):
+            with open_file("lines", "wt") as file:
+                file.write("first\\n" + "other\\n" * 9999)
+            with open_file("lines", "rt") as file:
+                file.readline()
+                assert map_items(file.read, [-1]) == [file.read()] == ["other\\n" * 9999]
+    """)
+
+
+def test_repeat_map_finds_the_containers_of_the_parent_unchanged(run_script, pool):
+    run_script("""
+        import gc, socket
+        rows, server = [(index,) * 30 for index in range(1 << 18)], socket.socket()
+        gc.collect()
+        for _ in range(2):
+            map_items(abs, [0])
+    """)
+    read_last_log(pool)  # Waits for the end of the fork.
+    assert int(re.findall(r"unchanged_bytes=(\d+)", pool.read_daemon_log("host0"))[-1]) > 64 << 20
+
+
+def test_ignored_sigchld_and_a_failure_of_os_fork(run_script):
+    run_script("""
+        import signal
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        assert map_items(abs, [-1]) == [1]
+        sys.addaudithook(lambda event, _: event == "os.fork" and 1 / 0)
+        with raises(flockfork.FlockforkError, match=r"fork\\(2\\) failed"):
+            map_items(abs, [-1])
+    """)
+
+
 def test_item_can_call_map(run_script):
     run_script("assert map_items(lambda n: map_items(abs, [n]), [-1]) == [[1]]")
 
 
-def test_jupyter_kernel(run_script, pool):
+def test_jupyter_kernel(run_script):
     run_script("""
         from jupyter_client.manager import start_new_kernel
         # The kernel gets only what a real host provides by default: the socket and the package.
@@ -250,10 +286,13 @@ def test_jupyter_kernel(run_script, pool):
                 texts.append(content.get("text") or content.get("data", {}).get("text/plain", ""))
             reply = client.execute_interactive(code, output_hook=record_text, timeout=60)
             return reply["content"].get("ename") or "".join(texts)
+        os.mkfifo("fifo")
+        has_clone_exited = threading.Event()
         def interrupt_job():
-            while not os.path.exists("started"):
-                time.sleep(0.01)
-            manager.interrupt_kernel()
+            with open("fifo") as fifo:
+                manager.interrupt_kernel()
+                fifo.read()
+            has_clone_exited.set()
         try:
             for code, expected in [
                 ("import flockfork, logging, os, time; logging.basicConfig(); offset = 10", ""),
@@ -265,10 +304,10 @@ def test_jupyter_kernel(run_script, pool):
             ]:
                 assert (actual := execute_cell(code)) == expected, (code, actual)
             start_thread(interrupt_job)
-            code = "flockfork.map(lambda _: os.mkdir('started') or time.sleep(999), [0])"
+            code = "flockfork.map(lambda _: (open('fifo', 'w'), time.sleep(999)), [0])"
             assert execute_cell(code) == "KeyboardInterrupt"
-            code = "flockfork.map(abs, [-1, -2], min_clone_count=2)"
-            assert execute_cell(code) == "[1, 2]"
+            assert has_clone_exited.wait(60)
+            assert execute_cell("flockfork.map(abs, [-1, -2])") == "[1, 2]"
         finally:
             manager.shutdown_kernel(now=True)
     """)
