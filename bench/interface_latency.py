@@ -53,17 +53,33 @@ def list_container_prefixes(pool: BenchmarkPool, image: Path) -> dict[str, list[
     }
 
 
+def get_report_path(pool: BenchmarkPool) -> Path:
+    return Path(pool.environment["FLOCKFORK_POOL"]) / "latency-report.json"
+
+
 def list_commands(
     pool: BenchmarkPool, size_mib: int, clone_count: int, reads_path: str, prefix: list[object]
 ) -> dict[str, list[object]]:
     guest = [*prefix, pool.binary_directory / "latency_guest", size_mib]
     python_guest = [sys.executable, BENCH_DIRECTORY / "guests" / "latency_guest.py", size_mib]
     map_flags = [f"--clones={clone_count}", f"--input={reads_path}", "--output=-"]
+    map_flags += [f"--report={get_report_path(pool)}", "--allow-split-dependence"]
     return {
         "c": ["run", "--", *guest, "fork", clone_count],
         "python": ["run", "--", *prefix, *python_guest, clone_count],
         "map": ["map", *map_flags, "--", *guest, "open", "{}"],
     }
+
+
+def measure_latency_ms(pool: BenchmarkPool, command: list[object], clone_count: int) -> float:
+    output = pool.run_command(*command)
+    if command[0] != "map":
+        return max(map(float, output.split()))
+    # The program sees only task processes, which start later than their clones.
+    report = json.loads(get_report_path(pool).read_text())
+    if report["clone_count"] != clone_count:
+        sys.exit(f"map started {report['clone_count']} clones instead of {clone_count}")
+    return 1000 * float(report["elapsed_seconds"]["queued"] + report["start_latency_seconds"])
 
 
 def measure_latencies(
@@ -79,7 +95,7 @@ def measure_latencies(
         for size_mib, (suffix, prefix) in itertools.product(options.size_mib, prefixes.items()):
             commands = list_commands(pool, size_mib, options.clones, reads_path, prefix)
             for name, command in commands.items():
-                slowest_ms = max(map(float, pool.run_command(*command).split()))
+                slowest_ms = measure_latency_ms(pool, command, options.clones)
                 latencies_ms[f"{name} {size_mib} MiB{suffix}"].append(round(slowest_ms, 1))
     return latencies_ms
 

@@ -1,5 +1,5 @@
-// The C and `flockfork map` parents of bench/interface_latency.py. Each member prints the
-// milliseconds from the call until its return.
+// The C and `flockfork map` parents of bench/interface_latency.py. With `fork`, each member
+// prints the milliseconds from the call until its return.
 //
 // Usage: latency_guest SIZE_MIB fork CLONE_COUNT | latency_guest SIZE_MIB open INPUT_PATH
 #include <fcntl.h>
@@ -30,14 +30,13 @@ void TimeFork(uint32_t clone_count) {
   for (const Json& report : GatherReports(cluster)) std::cout << report["latency_ms"] << '\n';
 }
 
-void TimeOpen(const char* path) {
-  UniqueFd input;
-  const double latency_ms = 1000 * MeasureSeconds([&] { input.Reset(open(path, O_RDONLY)); });
+void ReadInput(const char* path) {
+  const UniqueFd input(open(path, O_RDONLY));
   if (!input.IsValid()) ExitWithError(MakeErrnoError("cannot open %s", path).ToString());
   std::this_thread::sleep_for(kIdleDuration);
   for (std::array<char, 4096> buffer{}; read(input.Get(), buffer.data(), buffer.size()) > 0;) {
   }
-  std::cout << latency_ms << '\n';
+  std::cout << "done\n";
 }
 
 }  // namespace
@@ -52,6 +51,6 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   if (std::string_view(arguments[2]) == "fork") {
     bench::TimeFork(std::stoul(arguments[3]));
   } else {
-    bench::TimeOpen(arguments[3]);
+    bench::ReadInput(arguments[3]);
   }
 }
