@@ -114,7 +114,9 @@ class MountRestorer {
     return tree_.CreateTmpfs(files);
   }
 
-  absl::Status CheckDirectoryIsUnmoved(const proto::Mount& mount) const {
+  // A rename on a shared file system is detected. On any other, only an earlier clone of this host
+  // could have made one, which is prevented.
+  absl::Status EnsureDirectoryIsUnmoved(const proto::Mount& mount) const {
     if (!mount.has_directory_identity()) return absl::OkStatus();
     const auto expected_path = std::filesystem::path(mount.mount_point()).parent_path();
     std::filesystem::path path = expected_path;
@@ -123,10 +125,8 @@ class MountRestorer {
     }
     FF_ASSIGN_OR_RETURN(const UniqueFd directory, OpenMountPoint(path));
     const InodeMatch match = CompareInode(directory.Get(), mount.directory_identity());
-    if (match == InodeMatch::kOtherFileSystem ||
-        (match == InodeMatch::kSameInode && path == expected_path)) {
-      return absl::OkStatus();
-    }
+    if (match == InodeMatch::kOtherFileSystem) return tree_.PinDirectory(path);
+    if (match == InodeMatch::kSameInode && path == expected_path) return absl::OkStatus();
     return absl::FailedPreconditionError(
         absl::StrFormat("%s has been renamed or removed since the fork, so the clone could see "
                         "what the mount hides",
@@ -146,7 +146,7 @@ class MountRestorer {
     const bool is_placeholder = placeholder_paths_.contains(path);
     const uint64_t attributes = mount.attributes() | (is_placeholder ? MOUNT_ATTR_RDONLY : 0);
     if (path == "/") return tree_.AttachMount(std::move(source), path, -1, attributes);
-    FF_RETURN_IF_ERROR(CheckDirectoryIsUnmoved(mount));
+    FF_RETURN_IF_ERROR(EnsureDirectoryIsUnmoved(mount));
     absl::StatusOr<UniqueFd> mount_point = OpenMountPoint(path);
     if (mount.is_optional() && (!source.IsValid() || !mount_point.ok())) return absl::OkStatus();
     if (absl::IsNotFound(mount_point.status())) {

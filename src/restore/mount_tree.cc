@@ -162,6 +162,21 @@ absl::StatusOr<UniqueFd> MountTree::ReplaceWithTmpfs(const std::string& path, in
   return directory;
 }
 
+absl::Status MountTree::PinDirectory(const std::filesystem::path& directory) const {
+  std::filesystem::path prefix = "/";
+  for (const std::filesystem::path& name : directory.relative_path()) {
+    FF_ASSIGN_OR_RETURN(const UniqueFd fd, OpenPath(prefix /= name));
+    struct statx status {};
+    statx(fd.Get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, /*mask=*/0, &status);
+    if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) continue;
+    FF_ASSIGN_OR_RETURN(
+        const UniqueFd mount,
+        CreateBindMount(fd.Get(), /*is_recursive=*/true, /*recursive_attributes=*/0, MS_SLAVE));
+    FF_RETURN_IF_ERROR(MoveMount(mount.Get(), fd.Get()));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status MountTree::AttachMount(UniqueFd mount, const std::string& path, int mount_point_fd,
                                     uint64_t attributes) {
   if (path == "/") {

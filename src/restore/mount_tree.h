@@ -31,6 +31,9 @@ class MountTree {
   // Creates `path` and its missing ancestors.
   absl::StatusOr<UniqueFd> CreateMountPoint(const std::filesystem::path& path, bool is_directory);
 
+  // Makes `directory` and its ancestors mount points, which the clone cannot rename.
+  absl::Status PinDirectory(const std::filesystem::path& directory) const;
+
   // The first mount is the root, whose `mount_point_fd` is ignored.
   absl::Status AttachMount(UniqueFd mount, const std::string& path, int mount_point_fd,
                            uint64_t attributes);
