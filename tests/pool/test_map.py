@@ -73,8 +73,10 @@ def test_tasks_equal_standalone_runs_after_host_is_killed(create_pool, tmp_path,
 def test_hosts_need_no_shared_file_system(shared_pool, tmp_path, index_directory, name):
     job = create_aligner_job(tmp_path / "job", ".", name, is_paired=True)
     shutil.copytree(index_directory, job.directory, dirs_exist_ok=True)
-    # The mount is private to the parent, so the clones' hosts see an empty directory.
-    script = 'mkdir private && mount --bind job private && cd private && exec "$@"'
+    # Only the parent has the file system, so the clones see an empty directory.
+    script = """set -e; mkdir private work
+        mount -t overlay -o lowerdir=private,upperdir=job,workdir=work overlay private
+        cd private; exec "$@" """
     command = ["unshare", "--mount", "sh", "-c", script, "sh", FLOCKFORK_PATH]
     subprocess.run(
         command + job.format_arguments(),

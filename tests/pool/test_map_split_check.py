@@ -359,11 +359,12 @@ def test_pipeline_that_starts_with_the_input_is_refused_with_a_remedy(shared_poo
 
 
 def test_child_of_clone_recognizes_input_under_another_device_number(shared_pool, tmp_path):
-    script = "open(sys.argv[1]).read(); os.system('setsid -w wc -c ./' + sys.argv[1])"
+    script = "open(sys.argv[1]).read(); os.system('setsid -w wc -c ../job/' + sys.argv[1])"
     job = MapJob(tmp_path / "job", get_python_command(script), READS)
     # As on NFS, the parent's host and the clones' hosts agree on the inode but not on the device.
-    setup_script = """mkdir ../upper ../work
-        mount -t overlay -o lowerdir=.,upperdir=../upper,workdir=../work overlay .; cd $PWD"""
+    setup_script = """mkdir ../upper ../work ../merged
+        mount -t overlay -o lowerdir=.,upperdir=../upper,workdir=../work overlay ../merged
+        cd ../merged"""
     options = ["--allow-split-dependence", "--max-attempts=1"]
     result = run_in_mount_namespace(shared_pool, job, setup_script, *options)
     assert "only the forked process can open the input, not wc" in result.stderr
