@@ -1,15 +1,16 @@
 # Confinement that a clone would escape
 
 A clone starts from its host's daemon, so it inherits none of the parent's sandbox. Each kind is
-detected and refused.
+detected, and either [rebuilt](containers.md) or refused.
 
 ## Mounts
 
 | Option | Verdict |
 |---|---|
-| Recreate the parent's mounts | Not built: their sources need not exist on another host. |
-| Refuse any mount namespace other than the daemon's | Would refuse every unprivileged clone that forks, and local pools with disk limits. |
-| **Compare the mount tables** | Chosen. A mount that neither the daemon nor PID 1 has is refused, and so is the absence of one that both have. A clone's own `/proc` is ignored. A process with `CAP_SYS_ADMIN` could undo the restriction, and is exempt. |
+| Treat any mount namespace other than the daemon's as a sandbox | Would include every unprivileged clone that forks, and local pools with disk limits. |
+| **Compare the mount tables** | Chosen. A mount that neither the daemon nor PID 1 has counts, and so does the absence of one that both have. A clone's own `/proc` is ignored. |
+
+Such a parent was first refused, because the sources of its mounts need not exist on another host.
 
 ## Landlock
 
