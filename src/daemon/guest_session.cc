@@ -131,8 +131,10 @@ class GuestSession {
       }
       SendGrant(parent).IgnoreError();
     };
-    return launch.LaunchFork({connection_.GetFd(), limit_.is_abandoned,
-                              [this] { return connection_.SendReply(); }, return_to_parent});
+    launch.LaunchFork({connection_.GetFd(), limit_.is_abandoned,
+                       [this] { return connection_.SendReply(); }, return_to_parent,
+                       [this](const absl::Status& error) { connection_.SendError(error); }});
+    return absl::OkStatus();
   }
 
   // Closes the connection without a reply while the outcome stays unknown; the guest asks again.

@@ -199,3 +199,13 @@ def test_sort_merges_the_runs_of_added_clones(pool, tmp_path):
     test_map_sort.wait_for_exit(process)
     assert job.read_report()["sort"]["recomputed_task_count"] == 0
     test_map_sort.assert_equals_samtools(job)
+
+
+def test_fork_that_times_out_while_etcd_is_down_leaves_the_queue(pool):
+    occupy_hosts(pool, WORKER_COUNT)
+    parent = start_python(pool, "import flockfork; flockfork.fork(1, timeout=4)")
+    wait_until(lambda: "queued" in list_fork_states(pool) or parent.poll())
+    pool.inject_fault("store0,store1,store2", "kill")
+    assert "TooFewHostsError" in parent.communicate(timeout=60)[1]
+    pool.inject_fault("store0,store1,store2", "restart")  # The election renews every lease.
+    wait_until(lambda: list_fork_states(pool) == ["running"], timeout_seconds=30)

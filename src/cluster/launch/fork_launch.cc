@@ -85,11 +85,10 @@ ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const Gu
   record_.add_complete_server_names(context.this_host.name());
 }
 
-absl::Status ForkLaunch::LaunchFork(const GuestChannel& channel) {
+void ForkLaunch::LaunchFork(const GuestChannel& channel) {
   is_abandoned_ = channel.is_abandoned;
   const absl::Status status = RunSequence(channel);
-  if (!status.ok()) AbortFork(status);
-  return has_returned_ ? absl::OkStatus() : status;
+  if (!status.ok()) AbortFork(status, channel);
 }
 
 absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
@@ -218,6 +217,7 @@ absl::Status ForkLaunch::CreateRecord(std::span<const proto::HostReference> pref
     queued_lease_id_ = context_.registry.GetLeaseId();
   }
   for (const auto& host : preferred_hosts) record.add_preferred_host_names(host.name());
+  may_have_record_ = true;
   const absl::StatusOr<int64_t> revision = WriteRecord(record, /*expected_revision=*/0, deadline_);
   if (!revision.ok()) {
     return MakeGuestError(
@@ -419,23 +419,24 @@ void ForkLaunch::NoteStep(const char* name) {
   absl::StrAppend(&timeline_, " ", name, "_us=", ToMicroseconds(Clock::now() - call_time_));
 }
 
-void ForkLaunch::AbortFork(const absl::Status& cause) {
+void ForkLaunch::AbortFork(const absl::Status& cause, const GuestChannel& channel) {
   provisioner_.reset();
   grant_waiter_.reset();
   snapshot_.reset();
   image_.reset();
-  // Best effort: no commit follows, and the janitor aborts a record without a coordinator. A failed
-  // commit has resolved the record already.
-  if (record_revision_ != 0 && IsLaunching(record_)) {
-    const std::string reason(cause.message());
-    // Only the record can tell a parent that has returned.
-    while (absl::IsUnavailable(
-               ResolveFork(context_.forks, GetForkId(), reason, Clock::now() + 1s).status()) &&
-           has_returned_) {
-    }
-  }
   GetMetrics().forks_failed.Increment();
   spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, cause.ToString());
+
+  // Returns false while etcd is unavailable. A failed commit has resolved the record already.
+  const auto abort_record = [&, reason = std::string(cause.message())] {
+    return !may_have_record_ || !IsLaunching(record_) ||
+           !absl::IsUnavailable(
+               ResolveFork(context_.forks, GetForkId(), reason, Clock::now() + 1s).status());
+  };
+  bool is_aborted = record_revision_ != 0 && abort_record();
+  if (!has_returned_) channel.report_failure(cause);
+  // This host's lease can outlast an outage of etcd, so the janitor would not abort the record.
+  while (!is_aborted) is_aborted = abort_record();
 }
 
 MemberIdentity GetParentIdentity(const proto::ForkRecord& record) {

@@ -26,6 +26,8 @@ class ForkLaunch {
     std::function<absl::Status()> announce_commit;
     // Makes the guest's call succeed. The launch does not use the channel afterwards.
     std::function<void(const MemberIdentity& parent)> return_to_parent;
+    // Makes the guest's call fail, with the same effect on the channel.
+    std::function<void(const absl::Status& error)> report_failure;
   };
 
   ForkLaunch(const ClusterContext& context, ForkTable& table, const GuestProcess& guest,
@@ -33,10 +35,10 @@ class ForkLaunch {
 
   const std::string& GetForkId() const { return record_.fork_id(); }
 
-  // Returns the error of the guest's call, and only once a commit is impossible, which can take as
+  // Reports a failure only once a commit is impossible, which can take as
   // long as etcd has no quorum. The call of an elastic fork succeeds before its launch ends. Call
   // it once.
-  absl::Status LaunchFork(const GuestChannel& channel);
+  void LaunchFork(const GuestChannel& channel);
 
  private:
   absl::Status RunSequence(const GuestChannel& channel);
@@ -56,7 +58,7 @@ class ForkLaunch {
   absl::StatusOr<ForkState> CommitMembers(std::span<const proto::HostReference> hosts);
   absl::StatusOr<ForkState> ResolveCommit(const absl::Status& failure);
   void StartCoordinator(ForkState state);
-  void AbortFork(const absl::Status& cause);
+  void AbortFork(const absl::Status& cause, const GuestChannel& channel);
 
   absl::StatusOr<int64_t> WriteRecord(const proto::ForkRecord& record, int64_t expected_revision,
                                       TimePoint deadline) const;
@@ -74,6 +76,7 @@ class ForkLaunch {
 
   std::string timeline_;  // The time of each completed step since the call, for the log.
   proto::ForkRecord record_;
+  bool may_have_record_ = false;  // A creation that has timed out can have taken effect.
   int64_t record_revision_ = 0;
   int64_t queued_lease_id_ = 0;  // Of the last write with the phase QUEUED.
   proto::TaskSource task_source_;
