@@ -31,6 +31,22 @@ The first version took 4.3 to 6.0 s for 1 GB. It prefetched 128 such tasks for e
 had not yet unpickled went to disk. Limiting prefetch by output size, together with the batching of short tasks, gave
 0.9, 1.5 and 2.6 s. Pausing the tasks of a standalone queue at 64 MiB then avoided the disk; its gain is within the noise.
 
+After the change to [the calling thread](calling-thread-forks.md), at a load average of 175:
+
+| Workload | `flockfork.map` | `multiprocessing` | With `chunksize=1` |
+|---|---|---|---|
+| Zipf costs, sorted | 5.58, 4.66, 4.16 | 15.14, 13.86, 12.76 | 7.43, 8.49, 6.76 |
+| Zipf costs, shuffled | 4.44, 5.18, 4.60 | 4.89, 7.21, 5.35 | 4.95, 12.99, 6.47 |
+| 1 GB of values | 6.18, 6.55, 5.56 | 4.65, 4.50, 3.57 | 2.08, 2.30, 2.01 |
+| Two million calls of `abs` | 2.42, 1.49, 0.82 | 0.85, 0.66, 0.36 | |
+
+The last two miss the target of 1.2 times `multiprocessing` at that load. At a load average of 115, so does the earlier code:
+
+| Workload | Before the change | After | `multiprocessing` |
+|---|---|---|---|
+| 1 GB of values | 4.32, 4.89, 6.12 | 3.08, 5.25, 3.91 | 2.61, 4.07, 3.79 |
+| Two million calls of `abs` | 2.02, 1.15, 0.58 | 2.30, 1.22, 1.32 | 0.83, 1.00, 0.43 |
+
 ## Sockets and log files
 
 A clone needs some descriptor under each number. A closed socket reports a false end of file, and `/dev/null` is always
