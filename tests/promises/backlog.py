@@ -48,8 +48,13 @@ class BacklogJob:
         thread_us = 2e6 * self._clone_seconds * tasks["thread_count"]
         if tasks["max_pending_count"] >= tasks["thread_count"] * plan["clone_count"]:
             tasks["run_us"] = round(thread_us / max(tasks["task_count"], 50))
+        # The parent has overwritten every page before the first clone reads it.
+        image = ScenarioGenerator(self._job, self._limits).draw_scenario()["image"]
+        full_scan = {"pattern": "shuffled", "read_count": image["page_count"]}
+        plan["attempts"] = self._random.choices([[{}], [{"first_scan": full_scan}]], k=3)
+        scenario = {"image": image, "forks": [plan]}
         self._client.record_request(self._job, "elastic", self._request)
-        self._client.run_job(self._job, {"forks": [plan]}, self._host, self._request.uid)
+        self._client.run_job(self._job, scenario, self._host, self._request.uid)
 
     def run_map(self) -> None:
         scenario = draw_map_scenario(self._random, self._limits.max_clone_count)
