@@ -25,17 +25,19 @@ uint32_t GetCloneCount(const ProvisioningRequest& request) {
                             request.grant ? request.grant->hosts_size() : UINT32_MAX);
 }
 
-// The queue has weighed the hosts' load, so none of them may decline.
-Placement ConvertGrant(const proto::HostGrant& grant) {
+}  // namespace
+
+Placement ConvertGrant(const proto::HostGrant& grant, const PlacementRequest& request) {
   Placement placement;
   for (const auto* hosts : {&grant.hosts(), &grant.spare_hosts()}) {
-    for (const auto& host : *hosts)
+    for (const auto& host : *hosts) {
+      if (request.excluded_hosts.contains(host.name())) continue;
+      // The queue has weighed the hosts' load, so none of them may decline.
       placement.candidates.push_back({.host = host, .clone_count = UINT32_MAX});
+    }
   }
   return placement;
 }
-
-}  // namespace
 
 CloneProvisioner::CloneProvisioner(const ClusterContext& context, ProvisioningRequest request)
     : context_(context),
@@ -121,7 +123,7 @@ absl::Status CloneProvisioner::RunSelector(HostSelector::Stage goal) {
 
 void CloneProvisioner::SupplyPlacement() {
   const auto grant = std::exchange(request_.grant, std::nullopt);
-  auto placement = grant ? ConvertGrant(*grant)
+  auto placement = grant ? ConvertGrant(*grant, request_.placement)
                          : PlaceOnLiveHosts(context_, request_.placement, request_.deadline);
   if (placement.ok() && !grant && request_.may_queue && request_.is_elastic &&
       GetColdHostDelay(request_.placement.demand) > 0s) {

@@ -90,4 +90,8 @@ class CloneProvisioner final : private HostSelectorIo {
   ControlClient client_;  // Last, because its callbacks refer to the members above.
 };
 
+// Omits request.excluded_hosts, because a restart can have put a clone of the fork on a host after
+// that host was granted.
+Placement ConvertGrant(const proto::HostGrant& grant, const PlacementRequest& request);
+
 }  // namespace flockfork
