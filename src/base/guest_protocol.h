@@ -91,6 +91,8 @@ enum class Operation : uint32_t {
   kReceiveUnfencedMessage = 26,
   // Reply: value is the number.
   kGetMinFreeDiskBytes = 27,
+  // Clone only. The reply is followed by one byte, to which the file is attached.
+  kOpenScratchFile = 31,
 };
 
 enum class FileRuleKind : char { kTemporaryDirectory = 'T', kLogPattern = 'L', kAdvice = 'A' };

@@ -77,6 +77,9 @@ class GuestSession {
   }
 
   absl::Status DispatchMemberCall() {
+    if (request_.operation == Operation::kOpenScratchFile) {
+      return ServeScratchFile(connection_, FindCallerAttempt().get());
+    }
     if (request_.operation == Operation::kGetMinFreeDiskBytes) {
       return connection_.SendReply(static_cast<int64_t>(context_.config.min_free_disk_bytes));
     }

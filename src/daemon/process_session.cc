@@ -1,6 +1,7 @@
 #include "daemon/process_session.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <poll.h>
 
 #include <thread>
@@ -9,6 +10,7 @@
 #include "base/socket_io.h"
 #include "cluster/file_guard/file_output_guard.h"
 #include "cluster/guest_error.h"
+#include "process/file_credentials.h"
 
 namespace flockfork {
 namespace {
@@ -26,13 +28,24 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> StartProcess(const GuestCall& ca
   return attempt.StartFurtherProcess(output.Get(), channel.Get());
 }
 
+absl::Status SendReplyAndDescriptor(GuestConnection& connection, int fd) {
+  FF_RETURN_IF_ERROR(connection.SendReply());
+  return absl::ErrnoToStatus(-SendAll(connection.GetFd(), "", 1, fd), "cannot send a descriptor");
+}
+
+// O_EXCL keeps the file from ever getting a name.
+absl::StatusOr<UniqueFd> CreateScratchFile(const proto::Credentials& credentials) {
+  const ScopedFileCredentials guest_credentials(credentials);
+  UniqueFd file(open("/var/tmp", O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
+  if (!file.IsValid()) return MakeErrnoError("cannot create a file in the host's /var/tmp");
+  return file;
+}
+
 // A request with capacity 1 asks for a delegate, whose socket follows the reply with one byte.
 absl::Status SendGuardReply(const GuestCall& call, FileOutputGuard& guard) {
   if (call.request.capacity == 0) return call.connection.SendReply();
   FF_ASSIGN_OR_RETURN(const UniqueFd socket, guard.EnableDelegation());
-  FF_RETURN_IF_ERROR(call.connection.SendReply());
-  return absl::ErrnoToStatus(-SendAll(call.connection.GetFd(), "", 1, socket.Get()),
-                             "cannot send the socket of the file delegate");
+  return SendReplyAndDescriptor(call.connection, socket.Get());
 }
 
 }  // namespace
@@ -53,6 +66,16 @@ absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt) {
   TEMP_FAILURE_RETRY(poll(&closure, 1, -1));
   process->KillNamespace(MakeGuestError(ECANCELED, "process_fd was shut down"));
   return absl::OkStatus();
+}
+
+absl::Status ServeScratchFile(GuestConnection& connection, const CloneAttempt* attempt) {
+  if (attempt == nullptr || attempt->GetDescriptor().confinement().mounts().empty()) {
+    return MakeGuestError(ENOTSUP,
+                          "only a clone with the mounts of a container can make this call");
+  }
+  FF_ASSIGN_OR_RETURN(const UniqueFd file,
+                      CreateScratchFile(attempt->GetDescriptor().threads(0).credentials()));
+  return SendReplyAndDescriptor(connection, file.Get());
 }
 
 absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,

@@ -15,4 +15,7 @@ absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt);
 absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
                             FurtherProcess* further_process);
 
+// Operation::kOpenScratchFile. `attempt` is null unless the caller is its clone.
+absl::Status ServeScratchFile(GuestConnection& connection, const CloneAttempt* attempt);
+
 }  // namespace flockfork

@@ -51,6 +51,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   std::shared_ptr<LocalMember> GetMember() const;
   const RestoredProcess& GetProcess() const { return *process_; }
   const proto::TaskSource& GetTaskSource() const { return image_->spec.task_source(); }
+  const proto::Descriptor& GetDescriptor() const { return image_->descriptor; }
   uid_t GetOwnerUid() const { return image_->spec.owner_uid(); }
   bool IsStdoutResult() const { return image_->spec.stdout_is_result(); }
 

@@ -85,6 +85,7 @@ absl::StatusOr<RunExchange*> RunExchange::GetInstance(ff_cluster* cluster) {
     const int64_t min_free_bytes = ff_get_min_free_disk_bytes(cluster);
     if (min_free_bytes < 0) return absl::UnavailableError(ff_get_last_error());
     SetMinFreeDiskBytes(min_free_bytes);
+    SetDiskFileSource([cluster] { return ff_open_scratch_file(cluster); });
     FF_ASSIGN_OR_RETURN(RunFile run_file, RunFile::Create(min_free_bytes));
     auto* const exchange = new RunExchange(cluster, std::move(run_file));
     StartShimThread([exchange] { exchange->ReceiveMessages(); });
