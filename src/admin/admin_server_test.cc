@@ -89,7 +89,8 @@ TEST_F(AdminServerTest, AnotherUserCanNeitherSeeNorChangeAFork) {
 
 TEST_F(AdminServerTest, NamesBothProtocolVersionsOnAMismatch) {
   EXPECT_THAT(CallAsUser(getuid(), Request::LIST_HOSTS, /*version=*/7).error_message(),
-              HasSubstr("uses admin protocol version 7, but flockforkd uses version 2"));
+              HasSubstr(absl::StrCat("uses admin protocol version 7, but flockforkd uses version ",
+                                     kAdminProtocolVersion)));
 }
 
 TEST_F(AdminServerTest, ListsHostsWithTheirClones) {
