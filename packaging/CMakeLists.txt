@@ -23,6 +23,11 @@ add_manual_page(flockfork-map-output 7 map-output.md "output formats and files o
 add_manual_page(flockfork-map-programs 7 map-programs.md "programs that flockfork map can run")
 add_manual_page(flockforkd 8 operations.md "the daemon of a Flockfork host")
 
+# cpack rewrites this file, so it must not be created by `sudo cmake --install`.
+if(NOT EXISTS ${PROJECT_BINARY_DIR}/install_manifest.txt)
+  file(TOUCH ${PROJECT_BINARY_DIR}/install_manifest.txt)
+endif()
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME flockfork)
 set(CPACK_PACKAGE_CONTACT "The Flockfork developers")

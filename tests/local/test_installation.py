@@ -93,6 +93,8 @@ def test_default_target_of_the_build_script_creates_every_installed_file(tmp_pat
     graph = run_program("ninja", "-C", tmp_path, "-t", "graph", "installed_programs")
     assert "bin/flockfork" in unbuilt_paths
     assert unbuilt_paths - set(re.findall(r'label="([^"]+)"', graph)) == set()
+    # cpack could not rewrite a manifest that `sudo cmake --install` had created.
+    assert (tmp_path / "install_manifest.txt").exists()
 
 
 def create_git_url(directory):
