@@ -3,18 +3,18 @@
 #
 # Usage: scripts/test.sh [STAGE...]
 #
-# The stages are lint, unit, sanitize, fuzz, pool, threads and emulated; the default is all of them.
+# The stages are unit, pool, lint, sanitize, fuzz, threads and emulated; the default is all of them.
 # Every selected stage runs even if an earlier one fails. The tests need root, and use sudo otherwise.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/job-count.sh
 
-readonly ALL_STAGES=(lint unit sanitize fuzz pool threads emulated)
+readonly ALL_STAGES=(unit pool lint sanitize fuzz threads emulated)
 readonly FUZZ_SECONDS=10
 # Debian's modules belong to /usr/bin/python3, which need not be the python3 in PATH. Each worker
 # runs a pool of several daemons. Root must leave no cache files in the user's checkout.
 readonly PYTEST_COMMAND=(env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest
-  -p no:cacheprovider --numprocesses $((FLOCKFORK_JOB_COUNT / 6)) --durations 10)
+  -p no:cacheprovider --numprocesses $((FLOCKFORK_JOB_COUNT / 4)) --durations 10)
 readonly THREAD_SANITIZER_POOL_TESTS=(
   tests/pool/test_failover.py::test_clone_of_a_lost_host_restarts_elsewhere
   tests/pool/test_failover.py::test_fork_survives_two_successive_memory_servers
@@ -49,25 +49,30 @@ run_unit_tests() {
     --output-on-failure --no-tests=error
 }
 
-run_lint_stage() { scripts/lint.sh; }
+# Starts the part of stage $1 that only computes. Such jobs run one at a time, on the cores that the
+# tests of earlier stages leave idle.
+start_background_job() {
+  : >"build/$1.log"
+  env --default-signal=INT chrt --idle 0 flock build/background-job.lock "${@:2}" &>"build/$1.log" &
+  background_pids[$1]=$!
+}
+
+wait_for_background_job() {
+  tail --lines=+1 --follow --pid="${background_pids[$1]}" "build/$1.log"
+  wait "${background_pids[$1]}"
+}
+
+run_lint_stage() { wait_for_background_job lint; }
 
 run_unit_stage() { run_unit_tests build; }
 
-# Builds target $2 in directory $1 with the remaining CMake options. Clang compiles instrumented
-# code in two thirds of GCC's time.
-build_instrumented() {
-  FLOCKFORK_BUILD_DIRECTORY=$1 scripts/build.sh "${@:2}" -DFLOCKFORK_PRECOMPILE_HEADERS=ON \
-    -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
-    -DCMAKE_BUILD_TYPE=Debug '-DCMAKE_C_FLAGS_DEBUG=-O1 -g1' '-DCMAKE_CXX_FLAGS_DEBUG=-O1 -g1'
-}
-
 run_sanitize_stage() {
-  build_instrumented build-sanitize unit_tests -DFLOCKFORK_SANITIZE=ON
+  wait_for_background_job sanitize
   run_unit_tests build-sanitize
 }
 
 run_fuzz_stage() {
-  build_instrumented build-fuzz fuzzers -DFLOCKFORK_SANITIZE=ON -DFLOCKFORK_FUZZ=ON
+  wait_for_background_job fuzz
   for fuzzer in build-fuzz/fuzzers/*_fuzzer; do
     echo "--- $fuzzer"
     "$fuzzer" -max_total_time="$FUZZ_SECONDS" -verbosity=0 -print_final_stats=1 -print_funcs=0 \
@@ -79,7 +84,7 @@ run_fuzz_stage() {
 run_pool_stage() { run_as_root build "${PYTEST_COMMAND[@]}"; }
 
 run_threads_stage() {
-  build_instrumented build-threads thread_sanitizer_programs -DFLOCKFORK_SANITIZE_THREADS=ON
+  wait_for_background_job threads
   run_unit_tests build-threads scripts/thread-sanitizer/run.sh
   run_as_root build-threads scripts/thread-sanitizer/run.sh "${PYTEST_COMMAND[@]}" \
     "${THREAD_SANITIZER_POOL_TESTS[@]}"
@@ -98,6 +103,14 @@ done
 
 scripts/install-dependencies.sh
 scripts/build.sh all
+
+declare -A background_pids
+for stage in "${stages[@]}"; do
+  case $stage in
+    lint) start_background_job lint scripts/lint.sh ;;
+    sanitize | fuzz | threads) start_background_job "$stage" scripts/build-instrumented.sh "$stage" ;;
+  esac
+done
 
 failed_stages=()
 for stage in "${stages[@]}"; do
