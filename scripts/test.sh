@@ -12,9 +12,10 @@ source scripts/job-count.sh
 readonly ALL_STAGES=(unit pool lint sanitize fuzz threads emulated)
 readonly FUZZ_SECONDS=10
 # Debian's modules belong to /usr/bin/python3, which need not be the python3 in PATH. Each worker
-# runs a pool of several daemons. Root must leave no cache files in the user's checkout.
-readonly PYTEST_COMMAND=(env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest
-  -p no:cacheprovider --numprocesses $((FLOCKFORK_JOB_COUNT / 4)) --durations 10)
+# runs a pool of several daemons. Root must leave no cache files in the user's checkout. Tests
+# interrupt programs, which would inherit an ignored SIGINT if this script ran in the background.
+readonly PYTEST_COMMAND=(env --default-signal PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3
+  -m pytest -p no:cacheprovider --numprocesses $((FLOCKFORK_JOB_COUNT / 4)) --durations 10)
 readonly THREAD_SANITIZER_POOL_TESTS=(
   tests/pool/test_failover.py::test_clone_of_a_lost_host_restarts_elsewhere
   tests/pool/test_failover.py::test_fork_survives_two_successive_memory_servers
@@ -52,14 +53,17 @@ run_unit_tests() {
 # Starts the part of stage $1 that only computes. Such jobs run one at a time, on the cores that the
 # tests of earlier stages leave idle.
 start_background_job() {
+  rm -f "build/$1.passed"
   : >"build/$1.log"
-  env --default-signal=INT chrt --idle 0 flock build/background-job.lock "${@:2}" &>"build/$1.log" &
+  env --default-signal=INT chrt --idle 0 flock build/background-job.lock "${@:2}" &>"build/$1.log" &&
+    touch "build/$1.passed" &
   background_pids[$1]=$!
 }
 
+# A stage is a subshell, so it cannot use `wait`.
 wait_for_background_job() {
   tail --lines=+1 --follow --pid="${background_pids[$1]}" "build/$1.log"
-  wait "${background_pids[$1]}"
+  [[ -e build/$1.passed ]]
 }
 
 run_lint_stage() { wait_for_background_job lint; }
