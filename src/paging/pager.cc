@@ -55,11 +55,16 @@ absl::StatusOr<std::shared_ptr<Generation>> Pager::OpenGeneration(GenerationConf
   if (config.snapshot == nullptr) {
     return ReceivingGeneration::Open(std::move(config), *transport_, *context_);
   }
-  FF_ASSIGN_OR_RETURN(auto session, transport_->OpenSession(
-                                        {.secret = config.secret,
-                                         .image = ImageIndex(std::move(config.layout)).GetShape(),
-                                         .group = std::move(config.group),
-                                         .snapshot = config.snapshot}));
+  ImageShape shape = ImageIndex(std::move(config.layout)).GetShape();
+  if (!config.delta.bases().empty()) {
+    for (const proto::ImageDelta::Run& run : config.delta.bases(0).equal_runs()) {
+      shape.unchanged_ranges.push_back({run.first_page(), run.page_count()});
+    }
+  }
+  FF_ASSIGN_OR_RETURN(auto session, transport_->OpenSession({.secret = config.secret,
+                                                             .image = std::move(shape),
+                                                             .group = std::move(config.group),
+                                                             .snapshot = config.snapshot}));
   return std::make_shared<SnapshotGeneration>(std::move(config.snapshot), std::move(session));
 }
 

@@ -55,7 +55,8 @@ absl::Status ValidateConfig(const SessionConfig& config) {
   }
   for (const auto* ranges :
        {&image.data_ranges, &image.startup_ranges, &image.constant_startup_ranges,
-        &image.prefetch_ranges, &image.standby_excluded_ranges, &config.present_ranges}) {
+        &image.unchanged_ranges, &image.prefetch_ranges, &image.standby_excluded_ranges,
+        &config.present_ranges}) {
     for (const PageRange& range : *ranges) {
       if (range.first_page > image.page_count ||
           range.page_count > image.page_count - range.first_page) {

@@ -27,6 +27,9 @@ struct ImageShape {
   std::vector<PageRange> startup_ranges;
   // The startup pages that are worth an offer. A miss on the others would cost a round trip.
   std::vector<PageRange> constant_startup_ranges;
+  // Equal to the parent's previous generation, so a group of only warm hosts is not sent them as
+  // startup pages. Only the host with the snapshot needs them.
+  std::vector<PageRange> unchanged_ranges;
   std::vector<PageRange> prefetch_ranges;
   std::vector<PageRange> standby_excluded_ranges;
 };

@@ -361,6 +361,22 @@ TEST(BacklogWindowTest, CompressedFramesBridgeAShortStallOfOneHost) {
   EXPECT_LE(measure_finish_time(200ms), measure_finish_time(0ms) + 0.05);
 }
 
+TEST(StartupPushTest, UnchangedPagesAreSentOnlyIfAHostIsCold) {
+  for (const bool is_last_host_warm : {true, false}) {
+    Simulation simulation({.host_count = 4});
+    Fork fork = simulation.CreateFork(4096, /*servers=*/{0}, /*receivers=*/{1, 2, 3});
+    fork.shape.startup_ranges = {{0, 200}};
+    fork.shape.constant_startup_ranges = {{100, 100}};
+    fork.shape.unchanged_ranges = {{20, 4076}};
+    const Participant& server = simulation.OpenSession(0, fork, {.has_snapshot = true});
+    const Participant::Config warm_config{.cached_fraction = 1, .is_cache_inherited = true};
+    for (const size_t host : {1, 2}) simulation.OpenSession(host, fork, warm_config);
+    simulation.OpenSession(3, fork, is_last_host_warm ? warm_config : Participant::Config{});
+    simulation.RunFor(200ms);
+    EXPECT_EQ(server.GetPeer().GetCounters().sent_pages, is_last_host_warm ? 20 : 200);
+  }
+}
+
 TEST(OfferSweepTest, RandomFaultsDoNotReorderTheBlocks) {
   constexpr PageIndex kPageCount = 65536;
   Simulation simulation({.host_count = 5, .worker_pool_bytes_per_second = 250e6});

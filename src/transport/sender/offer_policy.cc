@@ -66,6 +66,13 @@ uint64_t OfferPolicy::GetWarmPageCount() const {
   return FindWarmPageCount(page_counts);
 }
 
+bool OfferPolicy::AreAllMembersWarm() const {
+  const uint64_t min_page_count = GetMinWarmPageCount(GetWarmPageCount());
+  return min_page_count > 0 && std::ranges::all_of(members_, [&](const auto& entry) {
+           return entry.second.reusable_page_count >= min_page_count;
+         });
+}
+
 bool OfferPolicy::HaveMostMembersHit(uint64_t page_count) const {
   const size_t member_count = std::ranges::count_if(members_, [&](const auto& entry) {
     return entry.second.speculative_hit_count >= page_count;

@@ -48,6 +48,7 @@ class OfferPolicy {
   uint64_t GetOfferedPageCount() const { return offered_count_; }
   // See FindWarmPageCount.
   uint64_t GetWarmPageCount() const;
+  bool AreAllMembersWarm() const;
   // Whether speculative offers have found `page_count` pages in at least half of the caches.
   bool HaveMostMembersHit(uint64_t page_count) const;
 

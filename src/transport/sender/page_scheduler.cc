@@ -144,23 +144,29 @@ uint64_t PageScheduler::CountOfferedPages(const PageList& pages) const {
 }
 
 void PageScheduler::QueueInitialPages() {
+  if (context_.options.is_startup_push_enabled) QueueStartupPages();
+  // Warm members request the hinted pages that they lack.
+  if (offer_policy_.GetWarmPageCount() > 0) return;
+  for (const PageRange& range : context_.config.image.prefetch_ranges) {
+    for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) QueuePage(page);
+  }
+}
+
+void PageScheduler::QueueStartupPages() {
   const ImageShape& image = context_.config.image;
-  const auto queue_ranges = [this](const std::vector<PageRange>& ranges) {
-    for (const PageRange& range : ranges) {
-      for (PageIndex page = range.first_page; page < range.GetEnd(); ++page) QueuePage(page);
-    }
-  };
-  if (context_.options.is_startup_push_enabled) {
-    queue_ranges(image.constant_startup_ranges);
-    for (const PageRange& range : image.startup_ranges) {
-      for (const PageIndex page : context_.data_pages.ListPages(range, range.page_count)) {
-        if (context_.HasPage(page) && !sent_pages_.Contains(page) && !offer_queue_.Contains(page))
-          data_queue_.Push(page);
-      }
+  PageSet needed_pages = context_.data_pages;
+  if (offer_policy_.AreAllMembersWarm()) {
+    for (const PageRange& range : image.unchanged_ranges) needed_pages.Erase(range);
+  }
+  for (const PageRange& range : image.constant_startup_ranges) {
+    for (const PageIndex page : needed_pages.ListPages(range, range.page_count)) QueuePage(page);
+  }
+  for (const PageRange& range : image.startup_ranges) {
+    for (const PageIndex page : needed_pages.ListPages(range, range.page_count)) {
+      if (context_.HasPage(page) && !sent_pages_.Contains(page) && !offer_queue_.Contains(page))
+        data_queue_.Push(page);
     }
   }
-  // Warm members request the hinted pages that they lack.
-  if (offer_policy_.GetWarmPageCount() == 0) queue_ranges(image.prefetch_ranges);
 }
 
 void PageScheduler::QueuePage(PageIndex page) {

@@ -71,6 +71,7 @@ class PageScheduler {
   FaultResult HandleFaultOnScheduledPage(const Fault& fault);
   void SubmitWaitingReplies();
   void SubmitFaultReply(const Reply& reply);
+  void QueueStartupPages();
   bool SubmitSpeculativeOffer();
   void SubmitFrame(FrameOrder order);
 
