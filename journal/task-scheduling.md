@@ -17,6 +17,23 @@ has the chosen rules. The alternatives below were rejected by argument, not by m
 - **Exclude a slow host.** It can then never show that it has recovered. Instead its tasks are repeated at once until it
   wins again, which wastes only its own capacity.
 
+## A full link
+
+Outputs that wait for the submitting host's link make their runs overdue, while the hosts are idle and repeat them. Both
+outputs then cross that link. This showed in the gather of `--sort`: 55 ranges of 2.2 MB from 9 local hosts over 80 Mbit/s, which
+need 12.0 s. The machine's load average was over 100, the builds did not alternate, and the rules accumulate.
+
+| Rule | Gather, s | Received for 120 MB |
+|---|---|---|
+| None | 23.6, 20.0, 28.6 | |
+| No repeat for a host that is sending at a third of an equal share or more | 21.9, 18.9, 20.5 | 200 MB |
+| A slower sender is repeated only if it blocks the window or the link is not full; and the expected time doubles while most hosts are overdue | 15.2, 15.3, 15.1 | 134 MB |
+
+The first rule was expected to suffice. But most repeats were of the first ranges, while the median was still that of the
+shorter alignment tasks, and BBR gave some connections almost nothing for seconds. The last two rules were measured only
+together. The link's capacity is the best rate of any 500 ms. Cancelling an output in transit was not built: most of one
+is already in a socket buffer.
+
 ## The ordered window
 
 A fixed limit on undelivered output must cover a hung task, which is gigabytes, and a slow consumer would always fill

@@ -32,6 +32,7 @@ class Payload {
   }
 
   uint64_t GetSize() const { return size_bytes_; }
+  uint64_t GetWrittenBytes() const { return written_bytes_; }
   // False if the bytes were dropped, for lack of space or after an error of the disk.
   bool IsStored() const { return is_in_memory_ || file_ != nullptr; }
 

@@ -36,13 +36,17 @@ class TaskQueue::WorkerHandler : public TaskStream::Handler {
   WorkerHandler(TaskQueue& queue, WorkerId worker_id) : queue_(queue), worker_id_(worker_id) {}
 
   std::shared_ptr<Payload> AllocatePayload(const FrameHeader& header) override {
-    return queue_.AllocateOutput(header);
+    incoming_payload_ = queue_.AllocateOutput(header);
+    return incoming_payload_;
   }
   void HandleFrame(const FrameHeader& header, std::shared_ptr<const Payload> payload) override {
+    incoming_payload_.reset();
+    completed_bytes_ += payload->GetSize();
     queue_.HandleFrame(worker_id_, header, std::move(payload));
     has_new_frames_ = true;
   }
   TimePoint RunDueActions() override {
+    RecordTransfer();
     if (std::exchange(has_new_frames_, false)) {
       queue_.RunDueActions();
       queue_.changed_.NotifyAll();
@@ -51,8 +55,22 @@ class TaskQueue::WorkerHandler : public TaskStream::Handler {
   }
 
  private:
+  void RecordTransfer() {
+    const bool is_sending = incoming_payload_ != nullptr;
+    const uint64_t total_bytes =
+        completed_bytes_ + (is_sending ? incoming_payload_->GetWrittenBytes() : 0);
+    const uint64_t new_bytes = total_bytes - std::exchange(recorded_bytes_, total_bytes);
+    if (new_bytes == 0) return;
+    const absl::MutexLock lock(&queue_.mutex_);
+    if (!queue_.workers_.contains(worker_id_)) return;
+    queue_.scheduler_.RecordTransfer(worker_id_, new_bytes, is_sending);
+  }
+
   TaskQueue& queue_;
   const WorkerId worker_id_;
+  std::shared_ptr<Payload> incoming_payload_;
+  uint64_t completed_bytes_ = 0;
+  uint64_t recorded_bytes_ = 0;
   bool has_new_frames_ = true;
 };
 

@@ -1,6 +1,7 @@
 #include "tasks/task_scheduler.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 namespace flockfork {
@@ -36,6 +37,7 @@ void TaskScheduler::RemoveWorker(WorkerId worker_id) {
   const auto runs = workers_.at(worker_id).runs;
   for (const auto& [task_id, run] : runs) EndRun(worker_id, task_id, RunOutcome::kLost);
   workers_.erase(worker_id);
+  RecordTransfer(worker_id, /*received_bytes=*/0, /*is_sending=*/false);
 }
 
 void TaskScheduler::SetSlotCount(WorkerId worker_id, uint32_t slot_count) {
@@ -134,6 +136,7 @@ TimePoint TaskScheduler::StartRuns(const OutputBacklog& backlog, TimePoint now) 
   if (now >= next_selection_time_) {
     next_selection_time_ = now + kSelectionInterval;
     UpdateMedians();
+    transfers_.UpdateRates(now);
     SelectRepeats(backlog, now);
   }
   StartRepeats(urgent_repeats_, now);
@@ -205,14 +208,29 @@ void TaskScheduler::UpdateMedians() {
              compute_median(&Sample::input_bytes), compute_median(&Sample::output_bytes)};
 }
 
+bool TaskScheduler::AreMostWorkersOverdue(TimePoint now) const {
+  const auto is_overdue = [&](const auto& run) {
+    return IsUnfinished(run.first) && now - run.second.start_time > 2 * median_.turnaround_time;
+  };
+  const auto has_overdue_run = [&](const auto& worker) {
+    return std::ranges::any_of(worker.second.runs, is_overdue);
+  };
+  return 2 * std::count_if(workers_.begin(), workers_.end(), has_overdue_run) >
+         std::ssize(workers_);
+}
+
 void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
   urgent_repeats_.clear();
   optional_repeats_.clear();
   const bool is_near_end = is_closed_ && pending_ids_.empty();
   const bool is_window_filling =
       backlog.blocked_bytes > std::min(window_bytes_ / 16, kMaxReadyBytes);
+  // The median is then outdated, as when a job goes on to another kind of task.
+  const size_t min_level = AreMostWorkersOverdue(now) ? 1 : 0;
   for (const uint64_t task_id : running_ids_) {
     const Task& task = tasks_.at(task_id);
+    const auto is_link_limited = std::bind_front(&TransferMonitor::IsLinkLimited, &transfers_);
+    if (std::ranges::any_of(task.worker_ids, is_link_limited)) continue;
     const double size_ratio = (static_cast<double>(task.input_bytes) + kFixedCostBytes) /
                               (static_cast<double>(median_.input_bytes) + kFixedCostBytes);
     Duration expected_time =
@@ -222,7 +240,8 @@ void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
     // A task that is slow or crashes everywhere must not occupy every worker.
     // On a contended pool, its dismissed runs count too.
     const size_t level =
-        is_pool_contended_ ? task.run_count - 1 : task.worker_ids.size() - 1 + task.crash_count;
+        min_level +
+        (is_pool_contended_ ? task.run_count - 1 : task.worker_ids.size() - 1 + task.crash_count);
     if (level > 0) {
       expected_time = std::max(expected_time, kMinRepeatedExpectedTime) *
                       (1 << std::min<size_t>(2 * level - 1, is_pool_contended_ ? 15 : 7));
@@ -246,6 +265,10 @@ void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
       optional_repeats_.push_back({task_id, Eligibility::kIdle});
     }
   }
+  // A slow sender's rate can rise once the others have finished.
+  std::erase_if(optional_repeats_, [this](const Repeat& repeat) {
+    return transfers_.IsSendingOnFullLink(tasks_.at(repeat.task_id).worker_ids.back());
+  });
 }
 
 void TaskScheduler::StartRepeats(std::vector<Repeat>& repeats, TimePoint now) {

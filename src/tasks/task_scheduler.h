@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "tasks/transfer_monitor.h"
 
 namespace flockfork {
 
@@ -76,6 +77,9 @@ class TaskScheduler {
   void SetSlotCount(WorkerId worker_id, uint32_t slot_count);
   // Records a run that the worker's clone began during an earlier connection.
   void ResumeRun(WorkerId worker_id, uint64_t task_id, TimePoint now);
+  void RecordTransfer(WorkerId worker_id, uint64_t received_bytes, bool is_sending) {
+    transfers_.RecordTransfer(worker_id, received_bytes, is_sending);
+  }
 
   // These two end a run, and return it if that finishes its task. They ignore an unknown run.
   std::optional<FinalRun> CompleteRun(WorkerId worker_id, uint64_t task_id, Duration execution_time,
@@ -146,6 +150,7 @@ class TaskScheduler {
   bool HasOutputSpace(uint64_t task_id, const OutputBacklog& backlog) const;
 
   void UpdateMedians();
+  bool AreMostWorkersOverdue(TimePoint now) const;
   void SelectRepeats(const OutputBacklog& backlog, TimePoint now);
   void StartRepeats(std::vector<Repeat>& repeats, TimePoint now);
 
@@ -164,6 +169,7 @@ class TaskScheduler {
 
   std::deque<Sample> samples_;  // Of the most recent counted runs.
   Sample median_;
+  TransferMonitor transfers_;
   TimePoint newest_counted_start_time_;
   std::optional<TimePoint> last_run_start_time_;
   TimePoint next_selection_time_;

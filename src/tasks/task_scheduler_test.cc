@@ -55,6 +55,9 @@ class SimulatedJob : public TaskScheduler::Listener {
     }
   }
   void SetSpeed(WorkerId worker_id, double speed) { hosts_.at(worker_id).speed = speed; }
+  void SendOutputPart(WorkerId worker_id, uint64_t size_bytes) {
+    scheduler_.RecordTransfer(worker_id, size_bytes, /*is_sending=*/true);
+  }
   WorkerId PickHost() {
     return std::next(hosts_.begin(), static_cast<int>(random() % hosts_.size()))->first;
   }
@@ -169,6 +172,43 @@ double ComputeWorstSlowdown(double finished_share,
     slowdown = std::max(slowdown, job.RunUntilShare(1) / SimulatedJob(options).RunUntilShare(1));
   }
   return slowdown;
+}
+
+TEST(TaskSchedulerTest, RepeatsOnlySendersFarBelowTheirShareOfTheLink) {
+  const std::vector<uint64_t> bytes_per_step = {1000, 1500, 500, 1000, 50, 0};
+  SimulatedJob job({.task_count = 300});
+  for (int step = 0; step < 500; ++step) {
+    for (WorkerId worker_id = 0; worker_id < bytes_per_step.size(); ++worker_id) {
+      job.SetSpeed(worker_id, 0);
+      job.SendOutputPart(worker_id, bytes_per_step[worker_id]);
+    }
+    job.RunStep();
+  }
+  // The first task of each worker has the worker's ID.
+  for (uint64_t task_id = 0; task_id < bytes_per_step.size(); ++task_id) {
+    EXPECT_EQ(job.finished_ids.contains(task_id), task_id >= 4) << task_id;
+  }
+}
+
+TEST(TaskSchedulerTest, RepeatsASlowSenderThatBlocksNothingOnceTheLinkIsFree) {
+  SimulatedJob job({.task_count = 2});
+  for (const uint64_t fast_bytes : {1000, 0}) {
+    EXPECT_LE(job.run_count, 2);
+    for (int step = 0; step < 500; ++step) {
+      for (const WorkerId worker_id : {0, 1}) job.SetSpeed(worker_id, 0);
+      job.SendOutputPart(0, fast_bytes);
+      job.SendOutputPart(1, 10);
+      job.RunStep();
+    }
+  }
+  EXPECT_TRUE(job.finished_ids.contains(1));
+}
+
+TEST(TaskSchedulerTest, RepeatsNothingWhenAllTasksTakeThreeTimesTheMedian) {
+  SimulatedJob job({.task_count = 64});
+  std::ranges::fill(job.task_seconds, 3);
+  job.RunUntilShare(1);
+  EXPECT_EQ(job.run_count, 64);
 }
 
 TEST(TaskSchedulerTest, UndisturbedJobRepeatsFewTasks) {
