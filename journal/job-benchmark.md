@@ -66,6 +66,29 @@ same parent, the largest overhead of any clone was 1.70, 1.20, 1.38, 1.41, 2.14 
   only after 33 to 48 s. E's second cold job repeated it: 62 hosts left 122 times, mostly while the stream offered over 100 MB/s and they
   received 10 to 30. The two faster cold jobs had 2 removals each, and the cold forks of 17.0 and 22.9 s had 0 and 31. The cause is unknown.
 
+## The submitting host's output path
+
+`experiments/output_path` has a mock aligner, with which six hosts of 3 cores keep 5.7 of the submitting host's 8 cores busy.
+The job has 24 million reads and 11.2 GB of SAM.
+
+| Change | Before | After |
+|---|---|---|
+| Sleep for 150 µs on a full pipe, instead of a wake-up for each read of 64 KiB. Alternating jobs, s | 13.4, 13.8, 13.7 | 13.5, 13.4, 13.2 |
+| CPU seconds of the command without inflation, and of `cksum` | 22.9, 25.6, 25.0 | 24.7, 23.2, 22.2 |
+| `pipe_writer` alone, 4 GiB beside seven busy cores, s | 2.66, 3.29 | 2.26, 2.34 |
+| Retain inputs from gzip files as offsets. The command's peak memory in a sort of 48 million reads, MiB; other commits lie between | 757 | 455 |
+
+A pipe of 16 MiB was refused without `CAP_SYS_RESOURCE`. No parameter of zstd pays for itself on 30 MB of minimap2's SAM:
+
+| Parameters | Ratio | Compression, MB/s, on a loaded machine |
+|---|---|---|
+| **Level 1** | 5.14 | 281 |
+| Minimum match of 5, of 6 | 5.04, 5.14 | 315, 277 |
+| Hash table of 2^8, of 2^10 entries, for fewer chance matches in bases | 4.66, 5.12 | 459, 290 |
+| `lazy2`, `btopt`, with small tables | 5.38, 5.63 | 72, 14 |
+
+`lazy2` would save 4.5% of the bytes for about 1,000 CPU seconds a job, which a full pool does not have.
+
 ## Mistakes
 
 - The first link probe, 4 s to all hosts, gave an output floor of 96 s, which the job beat. The best of four probes still gave 92 s.

@@ -28,8 +28,13 @@ from then on the submitting host's link carries the whole file, while each other
   samples at equal quantiles would form as many clusters as one run has samples.
 - **Runs** are zstd frames of 16 KiB. A range fetches about one frame too many from each run: by calculation 30%
   more than its own bytes in the main job. That share grows in proportion to the job.
-- **The exchange** uses member messages, which already have TLS, fencing and a memory bound. Each costs its
-  recipient up to one etcd read, about 65,000 in the main job. Alignment needs no etcd, but the merge does.
+- **The exchange** uses member messages, which already have TLS and a memory bound. Their fencing cost the recipient
+  up to one etcd read each, about 65,000 in the main job, and stopped the merge without a quorum. Runs never change and
+  have random IDs, so a superseded attempt can do no harm, and workers use `ff_receive_unfenced_message`.
+- **Three ranges for each host** are in progress. The first rule allowed 48, which by Little's law fill a link of
+  310 MB/s only if each takes under 2.8 s. That limit binds only above 23 hosts, and its removal was not measured there. With
+  6 hosts, 13 and 18 ranges took 17.5 and 17.6 s. A worker remembers a lost run file until the next recovery, so that
+  the waiting ranges do not each add a timeout.
 - **Inputs** are retained for recomputation. A copy of the main job's would double the submitting host's disk writes,
   and a second pass over the input takes as long as the first. So a task from a gzip file is kept as its decoder
   snapshot and file offsets. A replica of each run would need no input, but doubles the exchange and the disk space,
@@ -50,3 +55,28 @@ minimap2 `-t2 -ax sr` aligned 1.5 million pairs, as three equal lanes, on 8 clon
 
 Both files and both indexes were equal. The timeout accounts for 3 s of the difference. For one lane in 189 ranges,
 the file had 63,510,491 bytes, against 63,464,795 from `samtools sort`.
+
+### Separate machines
+
+The submitting host has 8 cores and also runs etcd, and six hosts have 3. Reads are from an 80 Mbp genome. One run each.
+
+- With minimap2, 24 million reads took 110.5 s to align and 19.2 s to gather; to SAM in a pipe they took 110.9 s. The encoder
+  had 4.7% of a host's samples during the alignment, 1.9% in zstd, and was left alone.
+- The hosts' cores limit the gather here, at 60 to 80 MB/s. The command then needs under one core, so a parallel
+  writer and a cheaper index replay were not built, nor was the over-fetch reduced.
+- With `experiments/output_path/mock_aligner.c` and 48 million reads, unfenced messages reduced etcd's CPU time from 13.6
+  to 3.4 s. The gather took 25.8 instead of 29.3 s, but the machines' speed changed by more between those runs.
+- **The page cache would have limited 64 hosts.** These machines fault in memory from the hypervisor, and a buffered
+  write reached 153 MB/s beside other work, and 193 MB/s in a job. An earlier gather on 64 hosts had run at 196 MB/s.
+
+| Writing the output | `write` of 1.6 GB, two runs | A job with 11.2 GB of SAM | Its command, without inflation |
+|---|---|---|---|
+| `sync_file_range` | | 58.0 s | 72 CPU s |
+| **`POSIX_FADV_DONTNEED`**, which also frees the written pages | 1.7, 1.8 GB/s | 17.2 s | 24 CPU s |
+| `O_DIRECT`; needs aligned buffers and a second path for other file systems | 2.8, 4.0 GB/s | Not built | |
+
+The next program of a pipeline now reads the file from the disk. The final `fsync` and the exit took 0.2 s.
+
+When the submitting host's link is the limit, repeated ranges took a third of it: see [task-scheduling.md](task-scheduling.md#a-full-link).
+In that gather of 15.2 s, one of eight hosts was killed after 3 s, and in another run paused. These took 17.6 and 16.6 s, and
+wrote the same bytes.

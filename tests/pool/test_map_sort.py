@@ -4,7 +4,6 @@ import functools
 import gzip
 import os
 import random
-import shutil
 import subprocess
 
 import map_jobs
@@ -173,14 +172,14 @@ def test_merge_needs_no_etcd_quorum(create_pool, tmp_path):
 
 
 def test_temporary_files_leave_min_free_disk_mib_free(create_pool, tmp_path):
-    # Only the hosts' data directories, which are sparse, have that much space.
-    min_free_mib = shutil.disk_usage(tmp_path).total >> 20
+    # The hosts' data directories, which are sparse, have that much space, and /dev/shm has not.
+    min_free_mib = 1_000_000
     settings = {"min_free_disk_mib": min_free_mib}
-    pool = create_pool(CLONE_COUNT + 1, disk_mib=2 * min_free_mib, settings=settings)
+    pool = create_pool(CLONE_COUNT + 1, disk_mib=1 << 20, settings=settings)
     large_directory = f"/proc/{pool.get_daemon_pid('host0')}/root{pool.get_data_directory('host0')}"
     job = create_job(tmp_path, read_count=100)
-    job.command = ["env", f"TMPDIR={tmp_path}", *job.command]
-    for host, directory in (("this host", tmp_path), ("a clone's host", large_directory)):
+    job.command = ["env", "TMPDIR=/dev/shm", *job.command]
+    for host, directory in (("this host", "/dev/shm"), ("a clone's host", large_directory)):
         process = start_sort(pool, job, temporary_directory=directory)
         stderr = wait_for_exit(process, expected_status=1)
         assert f"/var/tmp on {host}: no space" in stderr

@@ -5,9 +5,19 @@
 #include <sys/mman.h>
 #include <sys/uio.h>
 
+#include <thread>
+
 #include "base/text_file.h"
+#include "base/time.h"
 
 namespace flockfork {
+namespace {
+
+// Each read wakes a writer that is blocked on a full pipe, so the writer sleeps first. A reader
+// would need 5 GB/s to empty a pipe of 1 MiB meanwhile. See journal/job-benchmark.md.
+constexpr Duration kFullPipeDelay = 150us;
+
+}  // namespace
 
 std::unique_ptr<SpliceBuffer> SpliceBuffer::Create() {
   const absl::StatusOr<std::string> mode =
@@ -36,6 +46,7 @@ absl::Status SpliceBuffer::SpliceFully(int pipe_fd, std::span<const std::byte> b
     const ssize_t byte_count = TEMP_FAILURE_RETRY(vmsplice(pipe_fd, &part, 1, /*flags=*/0));
     if (byte_count < 0) return MakeErrnoError("cannot write %d bytes", bytes.size());
     bytes = bytes.subspan(byte_count);
+    if (!bytes.empty()) std::this_thread::sleep_for(kFullPipeDelay);
   }
   return absl::OkStatus();
 }
