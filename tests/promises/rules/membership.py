@@ -148,7 +148,10 @@ def check_drained_hosts(fork: Fork) -> Iterator[object]:
     for drain in fork.history.find_events("drain"):
         if outcome and drain["start_time"] < fork.start_time <= outcome["time"] < drain["end_time"]:
             for attempt in fork.attempts:
-                if attempt.number == 1 and attempt.host == drain["host"]:
+                # The clones of an elastic fork can start long after the call.
+                start = fork.find_event("member_start", member=attempt.clone_id)
+                is_later = fork.is_elastic and not (start and start["time"] < drain["end_time"])
+                if attempt.number == 1 and attempt.host == drain["host"] and not is_later:
                     yield drain, attempt
 
 
