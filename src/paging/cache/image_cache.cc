@@ -232,19 +232,28 @@ void ImageCache::CloseImage(const HostImage& image) {
 // takes up to ten times as long as the copy.
 bool ImageCache::PrepareBlock() {
   const absl::MutexLock lock(&mutex_);
-  const bool is_full = MeasureUsage().total_bytes + options_.memory_limit_bytes / 8 >
-                       options_.memory_limit_bytes - reserved_bytes_;
-  for (Entry& entry : entries_) {
-    if (entry.is_open || (entry.is_protected && !is_full) || !ListFileSharers(entry).empty()) {
-      continue;
-    }
-    const uint64_t page_count = entry.image->EvictLentBlock(
-        is_full ? kRetainedLentBlockCountWhenFull : kRetainedLentBlockCount);
-    entry.recycled_page_count += page_count;
-    counters_.recycled_pages += page_count;
-    if (page_count > 0) break;
+  const uint64_t max_bytes = options_.memory_limit_bytes - reserved_bytes_;
+  const bool is_full = MeasureUsage().total_bytes + options_.memory_limit_bytes / 8 > max_bytes;
+  RecycleLentBlock(is_full ? kRetainedLentBlockCountWhenFull : kRetainedLentBlockCount, is_full);
+  // EnforceLimits would evict blocks that have yet to be lent.
+  while (MeasureUsage().total_bytes > max_bytes) {
+    if (!RecycleLentBlock(/*retained_count=*/1, /*includes_protected=*/true)) break;
   }
   return EnforceLimits();
+}
+
+bool ImageCache::RecycleLentBlock(size_t retained_count, bool includes_protected) {
+  for (Entry& entry : entries_) {
+    if (entry.is_open || (entry.is_protected && !includes_protected) ||
+        !ListFileSharers(entry).empty()) {
+      continue;
+    }
+    const uint64_t page_count = entry.image->EvictLentBlock(retained_count);
+    entry.recycled_page_count += page_count;
+    counters_.recycled_pages += page_count;
+    if (page_count > 0) return true;
+  }
+  return false;
 }
 
 void ImageCache::ReserveMemory(uint64_t total_bytes) {

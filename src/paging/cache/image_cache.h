@@ -86,6 +86,8 @@ class ImageCache {
   Usage MeasureUsage() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool EnforceLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void EvictBytes(uint64_t size_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool RecycleLentBlock(size_t retained_count, bool includes_protected)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RemoveObsoleteImages() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns the available memory, after evicting what is needed to keep a minimum of it.
   uint64_t RelieveMemoryPressure() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -92,7 +92,9 @@ TEST_F(ReceivedImageTest, KeepsThePagesOfACloneThatOverwritesAndUnmapsThem) {
 
 TEST_F(ReceivedImageTest, NewParentNeedsNoMemoryForASecondImage) {
   constexpr uint64_t kBlockCount = 128;
-  TestHost host({.memory_limit_bytes = kBlockCount * kHugePageSize * 9 / 8});
+  // Less than the blocks that are prepared ahead and the lent blocks that are retained.
+  constexpr uint64_t kSpareBlockCount = 12;
+  TestHost host({.memory_limit_bytes = (kBlockCount + kSpareBlockCount) * kHugePageSize});
   const auto image = std::make_shared<TestImage>(kBlockCount * kPagesPerHugePage);
   RunFork(host, image);
   const std::span<std::byte> bytes = image->GetPages().bytes;
