@@ -54,6 +54,11 @@ class BenchmarkPool:
         hosts = self.read_json("hosts")
         return {host["host"]: host["address"] for host in hosts if host["state"] == "ready"}
 
+    def get_node_pids(self) -> dict[str, int]:
+        """Maps each running daemon and etcd member of a local pool to its process ID."""
+        nodes = self.read_json("local", "status")
+        return {node["host"]: node["pid"] for node in nodes if node["pid"]}
+
     @functools.cached_property
     def clock_address(self) -> str:
         """This machine's address in the pool, or "" on a local pool, whose hosts share a clock."""

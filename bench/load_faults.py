@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from benchmark_pool import BenchmarkPool
-from pool_resources import read_store_statuses
+from etcd_member import list_etcd_members
 
 HOST_FAILURE_INTERVAL_SECONDS = 10
 OUTAGE_SECONDS = 20
@@ -36,9 +36,8 @@ def inject_faults(pool: BenchmarkPool, hosts: Sequence[str], load_seconds: float
     def kill_store_leader() -> None:
         if is_finished.wait(load_seconds / 3):
             return
-        for store, status in read_store_statuses(pool).items():
-            if status["leader"] == status["header"]["member_id"]:
-                cause_outage(store, "kill", "restart", OUTAGE_SECONDS)
+        for leader in [member for member in list_etcd_members(pool) if member.is_leader()]:
+            cause_outage(leader.name, "kill", "restart", OUTAGE_SECONDS)
 
     def isolate_hosts() -> None:
         if isolated_count > 0 and not is_finished.wait(load_seconds * 2 / 3):

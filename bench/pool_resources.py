@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from benchmark_pool import BenchmarkPool, JsonObject, attach_pool
+from etcd_member import list_etcd_members
 
 
 def read_cpu_seconds(pid: int) -> float:
@@ -28,21 +29,6 @@ def read_process_usage(pid: int) -> dict[str, float]:
     }
 
 
-def read_store_statuses(pool: BenchmarkPool) -> dict[str, JsonObject]:
-    """Maps each running etcd member to the output of `etcdctl endpoint status`."""
-    statuses = {}
-    for node in pool.read_json("local", "status"):
-        if node["host"].startswith("store") and node["pid"]:
-            files = Path(pool.environment["FLOCKFORK_POOL"], node["host"])
-            output = pool.run_command(
-                *("local", "exec", node["host"], "--", "etcdctl", "endpoint", "status"),
-                *(f"--endpoints=https://{node['address']}:2379", f"--cacert={files}/ca.crt"),
-                *(f"--cert={files}/host.crt", f"--key={files}/host.key", "--write-out=json"),
-            )
-            statuses[node["host"]] = json.loads(output)[0]["Status"]
-    return statuses
-
-
 def summarize_usage(usages: list[dict[str, float]]) -> JsonObject:
     columns = {name: [usage[name] for usage in usages] for name in usages[0]}
     return {
@@ -52,7 +38,7 @@ def summarize_usage(usages: list[dict[str, float]]) -> JsonObject:
 
 
 def measure_pool(pool: BenchmarkPool, seconds: float) -> JsonObject:
-    pids = {node["host"]: node["pid"] for node in pool.read_json("local", "status") if node["pid"]}
+    pids = pool.get_node_pids()
     initial_cpu_seconds = {name: read_cpu_seconds(pid) for name, pid in pids.items()}
     time.sleep(seconds)
     usages = {
@@ -61,10 +47,10 @@ def measure_pool(pool: BenchmarkPool, seconds: float) -> JsonObject:
     }
     for name, pid in pids.items():
         usages[name] |= read_process_usage(pid)
-    statuses = read_store_statuses(pool)
-    for name, status in statuses.items():
-        usages[name]["database_mib"] = status["dbSize"] / 2**20
-    store_usages = [usages.pop(name) for name in statuses]
+    store_usages = [
+        usages.pop(member.name) | {"database_mib": member.read_database_bytes() / 2**20}
+        for member in list_etcd_members(pool)
+    ]
     return {
         "daemon_count": len(usages),
         "daemons": summarize_usage(list(usages.values())),

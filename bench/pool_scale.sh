@@ -8,6 +8,11 @@
 #   idle       the resources of idle daemons, after the disk audits that follow a start
 #   sizes      lone forks of 64 and of 256 clones, alternately, from one host
 #   rate       FORK_COUNT (500) forks of 64 clones at 3,000 per hour
+#   indexes    the same with three images of Zipf popularity. With UP_FLAGS="--set cache.enabled=true"
+#              and IMAGE_MIB=64, hosts keep and list them, and placement prefers the warm hosts
+#   burst      JOB_COUNT (1,000) Python jobs at once, from all hosts, and further ones whose submitters
+#              die in the queue. Needs UP_FLAGS="--set max_clone_count=1"
+#   host-burst the same, with all jobs from one host
 #   lone       forks of 64 clones, one at a time
 #   overlap    FORK_COUNT (40) forks of 64 clones at 300 per hour that run for 180 s, so 15 at once;
 #              SPEEDUP (1) multiplies the rate and divides the duration
@@ -18,30 +23,20 @@
 # HOST_COUNT (1000) and IMAGE_MIB (32) set the scale, and SEED fixes the arrivals. All hosts share
 # this machine's CPUs and memory, so reuse caches and the collapse into huge pages are off; UP_FLAGS
 # can override that. They would also share one disk with etcd, so the pool's files are on a tmpfs.
+# FLOCKFORK_BUILD_DIRECTORY (build) can be that of another release.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 FLOCKFORK_POOL=$(mktemp --directory --tmpdir=/dev/shm)
-export FLOCKFORK_POOL PATH=$PWD/build/bin:$PATH
+binary_directory=$(realpath "${FLOCKFORK_BUILD_DIRECTORY:-build}/bin")
+export FLOCKFORK_POOL PATH=$binary_directory:$PATH
 trap 'flockfork local down && rm -r "$FLOCKFORK_POOL"' EXIT
 
-# Prints the time, in hundredths of a second, that this machine's CPUs have not been idle.
-read_busy_time() { awk '$1 == "cpu" { print $2 + $3 + $4 + $7 + $8 }' /proc/stat; }
-
-# Prints the JSON output of the command after $1 on one line, labelled with $1.
-run_step() {
-  local label=$1 output initial_busy_time
-  shift
-  initial_busy_time=$(read_busy_time)
-  output=$("$@") || exit_status=1
-  echo "{\"$label\": $(tr --delete '\n' <<<"$output" | tr --squeeze-repeats ' ')," \
-    "\"machine_cpu_seconds\": $((($(read_busy_time) - initial_busy_time) / 100))}"
-}
+# Prints the output of the benchmark after $1 and its costs on one line, labelled with $1.
+run_step() { bench/measure_costs.py "$@" --binary-directory "$binary_directory" || exit_status=1; }
 
 run_load() {
-  local label=$1
-  shift
-  run_step "$label" bench/load_generator.py --image-mib "${IMAGE_MIB:-32}" ${SEED:+--seed "$SEED"} "$@"
+  run_step "$1" bench/load_generator.py --image-mib "${IMAGE_MIB:-32}" ${SEED:+--seed "$SEED"} "${@:2}"
 }
 
 run_checker() { PYTHONPATH=tests python3 -m promises "$@"; }
@@ -69,6 +64,9 @@ run_case() {
       done
       ;;
     rate) run_load rate --forks "${FORK_COUNT:-500}" --forks-per-hour 3000 ;;
+    indexes) run_load indexes --forks "${FORK_COUNT:-500}" --forks-per-hour 3000 --indexes 3 ;;
+    burst) run_step burst bench/queue_burst.py --jobs "${JOB_COUNT:-1000}" ;;
+    host-burst) run_step host_burst bench/queue_burst.py --jobs "${JOB_COUNT:-1000}" --parents host0 ;;
     lone) run_load lone --forks 10 --forks-per-hour 0 ;;
     overlap) run_load overlap "${overlap_flags[@]}" ;;
     faults)

@@ -21,7 +21,7 @@ test_packages=(
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star samtools tabix udpcast uftp
   munge slurm-wlm snakemake
   bubblewrap e2fsprogs kmod qemu-system-x86 systemd
-  git isal lz4 man-db patchelf zstd
+  curl git isal lz4 man-db patchelf zstd
 )
 
 case "${1-}" in
