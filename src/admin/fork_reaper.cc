@@ -66,7 +66,7 @@ absl::Status ForkReaper::EndFork(const ForkState& fork) {
     record.set_phase(proto::ForkRecord::FINISHED);
   } else {
     record.set_phase(proto::ForkRecord::ABORTED);
-    record.set_abort_reason("the parent's host was lost before the commit");
+    record.set_abort_reason(kParentHostLossReason);
   }
   record.set_finished_unix_us(GetUnixMicroseconds());
   FF_RETURN_IF_ERROR(store.WriteRecord(record, revision, 0, GetEtcdDeadline()).status());

@@ -36,6 +36,9 @@ struct ForkState {
 // True in the phases before the commit or the abort.
 bool IsLaunching(const proto::ForkRecord& record);
 
+// The abort_reason that the janitor writes.
+inline constexpr char kParentHostLossReason[] = "the parent's host was lost before the commit";
+
 // Returns Cancelled with the abort_reason of `record`.
 absl::Status MakeAbortError(const proto::ForkRecord& record);
 

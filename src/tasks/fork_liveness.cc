@@ -10,6 +10,11 @@ namespace {
 // A watch does not report that etcd is unreachable.
 constexpr Duration kQueuedReadInterval = 30s;
 
+int GetAbortErrorNumber(const proto::ForkRecord& record) {
+  if (record.is_killed()) return EHOSTDOWN;
+  return record.abort_reason() == kParentHostLossReason ? ECONNRESET : EAGAIN;
+}
+
 }  // namespace
 
 absl::StatusOr<bool> ForkLiveness::CheckForks(const std::set<std::string>& fork_ids) {
@@ -24,7 +29,7 @@ absl::StatusOr<bool> ForkLiveness::CheckForks(const std::set<std::string>& fork_
     if (state->record.phase() == proto::ForkRecord::QUEUED) WatchQueuedFork(*state);
     if (MayRunClones(*state)) return true;
     if (!state->IsCommitted()) {
-      return MakeGuestError(state->record.is_killed() ? EHOSTDOWN : EAGAIN,
+      return MakeGuestError(GetAbortErrorNumber(state->record),
                             MakeAbortError(state->record).message());
     }
     for (size_t clone_id = 1; clone_id < state->members.size() && failure.empty(); ++clone_id) {

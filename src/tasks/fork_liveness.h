@@ -16,7 +16,8 @@ class ForkLiveness {
   explicit ForkLiveness(ForkStore& forks) : forks_(forks) {}
 
   // Returns true if one of `fork_ids` waits for hosts or has a running clone, and false if etcd is
-  // unreachable. Otherwise returns -EAGAIN if a fork was aborted, or else -EHOSTDOWN.
+  // unreachable. Otherwise returns -ECONNRESET if a queued fork has lost its daemon, -EAGAIN if
+  // it was aborted for another reason, or else -EHOSTDOWN.
   absl::StatusOr<bool> CheckForks(const std::set<std::string>& fork_ids);
 
  private:
