@@ -151,7 +151,9 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   ForkStore forks(*etcd);
   HostDirectory hosts(*etcd);
   ResultService results(this_host, *data_directory, *channels, hosts);
-  ImagePublisher image_publisher(*etcd, *registry, [&pager] { return pager->ListImages(); });
+  ImagePublisher image_publisher(*etcd, *registry, [&] {
+    return config.cache.is_enabled ? pager->ListImages() : std::vector<ResidentImage>();
+  });
   std::unique_ptr<HostCgroups> cgroups;
   Admission admission(
       GetHostCapacity(host_record),

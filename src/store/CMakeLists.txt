@@ -1,8 +1,8 @@
 flockfork_add_library(store
   SOURCES
     etcd_client.cc etcd_requests.cc etcd_watcher.cc fork_catalog.cc fork_state.cc fork_store.cc
-    host_catalog.cc host_directory.cc host_registry.cc job_catalog.cc lease_renewer.cc
-    parent_catalog.cc queue_store.cc schema.cc
+    host_catalog.cc host_directory.cc host_registry.cc image_listings.cc job_catalog.cc
+    lease_renewer.cc parent_catalog.cc queue_store.cc schema.cc
   LIBRARIES ff_etcd_proto ff_index_proto ff_jobs_proto ff_metrics ff_queue_proto ff_rpc)
 
 if(FLOCKFORK_BUILD_TESTS)

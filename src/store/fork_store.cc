@@ -295,13 +295,30 @@ absl::Status ForkStore::MarkResultsCollected(const std::string& fork_id,
   return UpdateClones(fork_id, mark, deadline).status();
 }
 
-absl::StatusOr<PoolActivity> ForkStore::ReadPoolActivity(TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const auto reads, RunOperations(etcd_,
-                                                      {MakeRead(MakePrefixRead(kActiveForkPrefix)),
-                                                       MakeCountRead(kQueueEntryPrefix),
-                                                       MakeRead(MakeKeyRead(kLastDrainKey))},
-                                                      deadline));
-  PoolActivity activity{.has_queue = reads.at(1).range().count() > 0};
+absl::Status ForkStore::WriteOccupiedHosts(const ForkState& state,
+                                           std::span<const std::string> host_names,
+                                           TimePoint deadline) {
+  const std::string& fork_id = state.record.fork_id();
+  proto::ActiveFork fork = DescribeActiveFork(state.record);
+  *fork.mutable_clone_host_names() = {host_names.begin(), host_names.end()};
+  FF_ASSIGN_OR_RETURN(
+      const bool is_written,
+      RunOperationIf(etcd_, RequireRevision(GetRecordKey(fork_id), state.record_revision),
+                     MakePut(kActiveForkPrefix + fork_id, EncodeRecord(fork)), deadline));
+  return is_written ? absl::OkStatus() : absl::AbortedError("record_revision has changed");
+}
+
+absl::StatusOr<PoolActivity> ForkStore::ReadPoolActivity(uint64_t affinity_key,
+                                                         TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(
+      const auto reads,
+      RunOperations(etcd_,
+                    {MakeRead(MakePrefixRead(kActiveForkPrefix)), MakeCountRead(kQueueEntryPrefix),
+                     MakeRead(MakeKeyRead(kLastDrainKey)),
+                     MakeRead(MakePrefixRead(GetImageListingPrefix(affinity_key)))},
+                    deadline));
+  PoolActivity activity{.has_queue = reads.at(1).range().count() > 0,
+                        .images = PoolImageListings(reads.at(3).range())};
   for (const etcd::KeyValue& entry : reads.at(0).range().entries()) {
     FF_ASSIGN_OR_RETURN(activity.forks.emplace_back(), DecodeRecord<proto::ActiveFork>(entry));
   }

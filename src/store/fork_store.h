@@ -6,12 +6,14 @@
 #include <functional>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
 
 #include "proto/records.pb.h"
 #include "store/etcd_client.h"
 #include "store/etcd_watcher.h"
 #include "store/fork_state.h"
+#include "store/image_listings.h"
 
 namespace flockfork {
 
@@ -24,6 +26,7 @@ struct PoolActivity {
   std::vector<proto::ActiveFork> forks;
   bool has_queue = false;      // Some fork waits for hosts.
   int64_t drain_revision = 1;  // A list of hosts with this revision shows every drain so far.
+  PoolImageListings images;    // Of one affinity key.
 };
 
 // Fork records and member records in etcd. Thread-safe.
@@ -103,8 +106,13 @@ class ForkStore {
   absl::Status MarkResultsCollected(const std::string& fork_id, const std::set<uint32_t>& clone_ids,
                                     TimePoint deadline);
 
+  // Replaces the clone hosts of the fork's ActiveFork until the next write of its record, which
+  // must still have the revision of `state`.
+  absl::Status WriteOccupiedHosts(const ForkState& state, std::span<const std::string> host_names,
+                                  TimePoint deadline);
+
   // One small linearizable read.
-  absl::StatusOr<PoolActivity> ReadPoolActivity(TimePoint deadline);
+  absl::StatusOr<PoolActivity> ReadPoolActivity(uint64_t affinity_key, TimePoint deadline);
 
   // Calls `on_change` with the current state and then after each batch of changes, with a revision
   // that never decreases. All watches share one thread, so `on_change` must not block. Never

@@ -135,7 +135,7 @@ TEST_F(ForkStoreTest, ListingsFollowThePhase) {
   record.set_command("program\xff argument");  // Not UTF-8.
   const int64_t revision = CreateFork(record);
   CreateFork(MakeTestRecord("e", 2));
-  const auto active_forks = GetValue(store_.ReadPoolActivity(deadline_)).forks;
+  const auto active_forks = GetValue(store_.ReadPoolActivity(/*affinity_key=*/0, deadline_)).forks;
   ASSERT_EQ(active_forks.size(), 2);
   EXPECT_THAT(active_forks[0].clone_host_names(), UnorderedElementsAre("host1", "host2"));
   EXPECT_THAT(active_forks[1].clone_host_names(), UnorderedElementsAre("host1"));
@@ -184,9 +184,12 @@ TEST_F(ForkStoreTest, CountsThePreferredHostsOfAForkThatIsPreparing) {
   record.set_phase(ForkRecord::PREPARING);
   record.add_preferred_host_names("host7");
   CreateFork(record);
-  ASSERT_TRUE(
-      WaitUntil([&] { return !GetValue(store_.ReadPoolActivity(deadline_)).forks.empty(); }));
-  EXPECT_THAT(GetValue(store_.ReadPoolActivity(deadline_)).forks.at(0).clone_host_names(),
+  ASSERT_TRUE(WaitUntil([&] {
+    return !GetValue(store_.ReadPoolActivity(/*affinity_key=*/0, deadline_)).forks.empty();
+  }));
+  EXPECT_THAT(GetValue(store_.ReadPoolActivity(/*affinity_key=*/0, deadline_))
+                  .forks.at(0)
+                  .clone_host_names(),
               testing::UnorderedElementsAre("host7"));
 }
 

@@ -8,6 +8,7 @@
 
 #include "proto/index.pb.h"
 #include "store/etcd_requests.h"
+#include "store/image_listings.h"
 #include "store/schema.h"
 
 namespace flockfork {
@@ -109,29 +110,14 @@ absl::Status HostCatalog::PublishHost(proto::HostRecord record, int64_t lease_id
   }
 }
 
-absl::Status HostCatalog::PublishImages(const std::string& host_name, int64_t lease_id,
-                                        const proto::ResidentImages& images, TimePoint deadline) {
-  while (true) {
-    FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
-    if (entries.live.lease_id() != lease_id) {
-      return absl::NotFoundError(
-          absl::StrCat("host ", host_name, " is not listed under lease_id=", lease_id));
-    }
-    FF_ASSIGN_OR_RETURN(auto record, DecodeRecord<proto::HostRecord>(entries.live));
-    *record.mutable_images() = images;
-    etcd::TxnRequest request = entries.StartUpdate(host_name);
-    *request.add_on_success() = MakePut(entries.live.key(), EncodeRecord(record), lease_id);
-    FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
-    if (result.response.succeeded()) return absl::OkStatus();
-  }
-}
-
 absl::StatusOr<std::vector<KnownHost>> HostCatalog::ListHosts(TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const auto reads, RunOperations(etcd_,
-                                                      {MakeRead(MakePrefixRead(kLiveHostPrefix)),
-                                                       MakeRead(MakePrefixRead(kKnownHostPrefix)),
-                                                       MakeRead(MakePrefixRead(kPlatformPrefix))},
-                                                      deadline));
+  FF_ASSIGN_OR_RETURN(const auto reads,
+                      RunOperations(etcd_,
+                                    {MakeRead(MakePrefixRead(kLiveHostPrefix)),
+                                     MakeRead(MakePrefixRead(kKnownHostPrefix)),
+                                     MakeRead(MakePrefixRead(kPlatformPrefix)),
+                                     MakeRead(MakePrefixRead(kImageListingPrefix))},
+                                    deadline));
   absl::flat_hash_map<std::string, const etcd::KeyValue*> live_entries;
   for (const etcd::KeyValue& entry : reads.at(0).range().entries()) {
     live_entries[entry.key()] = &entry;
@@ -139,6 +125,7 @@ absl::StatusOr<std::vector<KnownHost>> HostCatalog::ListHosts(TimePoint deadline
   std::map<std::string, std::string> platforms;
   for (const etcd::KeyValue& entry : reads.at(2).range().entries())
     platforms[entry.key()] = entry.value();
+  const PoolImageListings images(reads.at(3).range());
   std::vector<KnownHost> hosts;
   for (const etcd::KeyValue& entry : reads.at(1).range().entries()) {
     KnownHost& host = hosts.emplace_back();
@@ -148,6 +135,7 @@ absl::StatusOr<std::vector<KnownHost>> HostCatalog::ListHosts(TimePoint deadline
     FF_ASSIGN_OR_RETURN(host.record,
                         DecodeRecord<proto::HostRecord>(host.is_up ? *live_entry : entry));
     host.record.set_platform(platforms[kPlatformPrefix + host.record.platform()]);
+    images.CopyToRecord(host.record);
   }
   return hosts;
 }

@@ -30,10 +30,6 @@ class HostCatalog {
   // Lists the host under `lease_id`, with the is_draining flag of its previous run.
   absl::Status PublishHost(proto::HostRecord record, int64_t lease_id, TimePoint deadline);
 
-  // Updates the entry that PublishHost has made. Returns NotFound if `lease_id` no longer holds it.
-  absl::Status PublishImages(const std::string& host_name, int64_t lease_id,
-                             const proto::ResidentImages& images, TimePoint deadline);
-
   // Sorted by name.
   absl::StatusOr<std::vector<KnownHost>> ListHosts(TimePoint deadline);
   // Returns the host's last run, whether or not it holds a lease.

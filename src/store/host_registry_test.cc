@@ -82,7 +82,8 @@ TEST_F(HostRegistryTest, CurrentListingWaitsForAWatchThatLacksADrain) {
   ASSERT_OK(catalog_.SetDraining("host0", true, deadline_));
   EXPECT_FALSE(GetValue(directory_.GetLiveHosts(deadline_)).at(0).is_draining());
   const int64_t revision =
-      GetValue(ForkStore(etcd_.GetClient()).ReadPoolActivity(deadline_)).drain_revision;
+      GetValue(ForkStore(etcd_.GetClient()).ReadPoolActivity(/*affinity_key=*/0, deadline_))
+          .drain_revision;
   EXPECT_FALSE(directory_.GetLiveHosts(Clock::now() + 100ms, revision).ok());
   is_released = true;
   EXPECT_TRUE(GetValue(directory_.GetLiveHosts(deadline_, revision)).at(0).is_draining());

@@ -24,6 +24,7 @@ inline constexpr char kShutdownPrefix[] = "/flockfork/directory/shutdowns/";
 // Rewritten by each change of a host's is_draining.
 inline constexpr char kLastDrainKey[] = "/flockfork/directory/last-drain";
 inline constexpr char kKnownHostPrefix[] = "/flockfork/known-hosts/";
+inline constexpr char kImageListingPrefix[] = "/flockfork/images/";
 inline constexpr char kSummaryPrefix[] = "/flockfork/summaries/";
 inline constexpr char kTombstonePrefix[] = "/flockfork/tombstones/";
 inline constexpr char kActiveForkPrefix[] = "/flockfork/active-forks/";

@@ -128,6 +128,28 @@ def test_resident_parent_queues_several_jobs_and_drops_that_of_a_lost_host(pool,
             assert output == EXPECTED_OUTPUT, errors
 
 
+def test_queued_job_forks_again_after_a_restart_of_its_parents_daemon(pool, tmp_path):
+    occupant = Job(pool, "running", 2, host="host1")
+    client = Client(pool, tmp_path)
+    parent = client.start_ready_parent()
+    job = client.start_job("--host", "host1")
+    wait_until(lambda: "queued, waiting for room" in job.stderr.readline())
+    pool.inject_fault("host0", "kill-daemon")
+    pool.inject_fault("host0", "restart")
+    occupant.kill_fork()
+    output, errors = job.communicate(timeout=90)
+    parent.terminate()
+    assert output == EXPECTED_OUTPUT, errors
+
+
+def test_placement_stops_counting_a_clone_that_has_exited(pool):
+    job = Job(pool, "running", 2, duration_ms=ONLY_FIRST_UNTIL_KILLED)
+    running_host, freed_host = (member["host"] for member in job.inspect_fork()["members"])
+    arguments = ("get", f"/flockfork/active-forks/{job.fork_id}", "--write-out=fields")
+    wait_until(lambda: freed_host not in pool.run_etcdctl("store0", *arguments))
+    assert running_host in pool.run_etcdctl("store0", *arguments)
+
+
 def test_queued_fork_survives_the_expiry_of_all_leases(pool):
     occupant = Job(pool, "running", 2)
     job = Job(pool, "queued", 1, flags=ELASTIC, duration_ms=0)

@@ -95,7 +95,7 @@ def list_warm_hosts(pool):
     return {host["host"] for host in hosts if host["image_bytes"] >= MIN_UNCHANGED_BYTES}
 
 
-def test_forks_get_the_warm_hosts_and_rewrite_no_host_record(create_pool):
+def test_forks_get_the_warm_hosts_and_rewrite_no_image_listing(create_pool):
     pool = create_pool(5, settings={"standby": False})
     parent = pool.start_guest("repeated_forks", 2, MEMORY_MIB)
     # Without images, placement prefers the hosts of the first fork. They lose theirs.
@@ -110,13 +110,15 @@ def test_forks_get_the_warm_hosts_and_rewrite_no_host_record(create_pool):
     wait_until(lambda: all(host["state"] == "ready" for host in pool.read_json("hosts")))
     wait_until(lambda: list_warm_hosts(pool) == warm_hosts)
 
-    def read_revisions():
-        arguments = ("get", "--prefix", "/flockfork/directory/hosts/", "--write-out=json")
-        entries = json.loads(pool.run_etcdctl("store0", *arguments))["kvs"]
-        return [entry["mod_revision"] for entry in entries]
+    def read_entries(prefix):
+        arguments = ("get", "--prefix", f"/flockfork/{prefix}", "--write-out=json")
+        return json.loads(pool.run_etcdctl("store0", *arguments))["kvs"]
 
-    revisions = read_revisions()
+    # Every submitting daemon watches the host records, so images must not change them.
+    entries = read_entries("directory/hosts/")
+    assert sum(entry["version"] > 1 for entry in entries) <= len(first_hosts)
+    listings = read_entries("images/")
     for _ in range(2):
         assert run_fork(pool, parent) == warm_hosts
-    assert read_revisions() == revisions
+    assert read_entries("images/") == listings
     assert run_fork(pool, pool.start_guest("repeated_forks", 2, MEMORY_MIB)) == warm_hosts

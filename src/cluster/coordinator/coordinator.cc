@@ -29,6 +29,7 @@ TimePoint Coordinator::Poll(const ForkState& state, TimePoint now) {
     // A new record is sent to every host, which would compete with the releases.
     if (!monitor_.IsReleasing(now)) UpdateRecord(state, now);
   }
+  occupancy_.PublishChanges(state, now);
   return std::min(now + kCoordinatorPollInterval, monitor_.GetBypassTime());
 }
 

@@ -6,6 +6,7 @@
 #include "cluster/coordinator/clone_monitor.h"
 #include "cluster/coordinator/coordinator_io.h"
 #include "cluster/coordinator/growth_scheduler.h"
+#include "cluster/coordinator/occupancy_publisher.h"
 #include "cluster/coordinator/record_writer.h"
 #include "cluster/coordinator/restart_scheduler.h"
 #include "cluster/coordinator/standby_selector.h"
@@ -40,6 +41,7 @@ class Coordinator {
   RestartScheduler restarts_{options_, io_, writer_};
   GrowthScheduler growth_{options_, io_};
   StandbySelector standbys_{options_, io_};
+  OccupancyPublisher occupancy_{io_};
   std::optional<TimePoint> parent_down_since_;
 };
 

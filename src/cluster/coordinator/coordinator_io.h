@@ -89,6 +89,8 @@ class CoordinatorIo {
   virtual std::optional<proto::HostGrant> GetGrant() const = 0;
   virtual void CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_finish) = 0;
 
+  // Of the cached list of hosts, whatever their load. UINT32_MAX while there is no such list.
+  virtual uint32_t CountUsableHosts(const PlacementRequest& request) = 0;
   virtual void RankLiveHosts(PlacementRequest request,
                              Callback<absl::StatusOr<Placement>> on_finish) = 0;
 
@@ -104,6 +106,8 @@ class CoordinatorIo {
   virtual void WriteMember(const ForkState& state, MemberWrite write, StatusCallback on_finish) = 0;
   virtual void WriteRecord(const ForkState& state, proto::ForkRecord record,
                            StatusCallback on_finish) = 0;
+  virtual void WriteOccupiedHosts(const ForkState& state, std::vector<std::string> host_names,
+                                  StatusCallback on_finish) = 0;
   // Also puts the coordinator key under this host's lease.
   virtual void WriteTakeover(const ForkState& state, proto::ForkRecord record,
                              StatusCallback on_finish) = 0;

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kDemandTimeout = 2s;
 constexpr Duration kWriteTimeout = 3s;
 constexpr Duration kContentionCheckInterval = 1s;
+constexpr Duration kHostCountInterval = 1s;
 
 }  // namespace
 
@@ -20,6 +21,7 @@ void GrowthScheduler::UpdateDemand(const ForkState& state, TimePoint now) {
   UpdateContention(now);
   if (now >= next_read_time_) ReadDemand(state, now);
   if (round_) return;
+  UpdateUsableHostCount(state, now);
   // Each request costs writes to the store, so it does not follow small changes.
   const uint32_t missing_count = CountMissingClones(state);
   if (missing_count == 0 || (missing_count >= 2 * requested_host_count_ && !io_.GetGrant())) {
@@ -30,6 +32,18 @@ void GrowthScheduler::UpdateDemand(const ForkState& state, TimePoint now) {
 void GrowthScheduler::RequestHosts(uint32_t host_count) {
   if (std::exchange(requested_host_count_, host_count) == 0 && host_count == 0) return;
   io_.RequestHosts(options_.placement, host_count, failed_round_count_);
+}
+
+// A request that the pool cannot grant even when it is idle would count as contention for ever.
+void GrowthScheduler::UpdateUsableHostCount(const ForkState& state, TimePoint now) {
+  const uint32_t target_count =
+      std::min(demand_.useful_clone_count(), state.record.max_clone_count());
+  if (now < next_host_count_time_ ||
+      state.CountClones(proto::MemberRecord::RUNNING) >= target_count) {
+    return;
+  }
+  next_host_count_time_ = now + kHostCountInterval;
+  usable_host_count_ = io_.CountUsableHosts(options_.placement);
 }
 
 void GrowthScheduler::UpdateContention(TimePoint now) {
@@ -53,7 +67,8 @@ uint32_t GrowthScheduler::CountMissingClones(const ForkState& state) const {
   const int64_t max_count = state.record.max_clone_count();
   const int64_t max_id =
       std::min<int64_t>(max_count + demand_.dismissed_clone_count(), kMaxElasticCloneId);
-  const int64_t useful_count = std::min<int64_t>(demand_.useful_clone_count(), max_count);
+  const int64_t useful_count =
+      std::min<int64_t>({demand_.useful_clone_count(), max_count, usable_host_count_});
   return std::max<int64_t>(
       std::min(useful_count - running_count, max_id - record.clone_hosts_size()), 0);
 }

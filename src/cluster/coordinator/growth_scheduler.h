@@ -36,6 +36,7 @@ class GrowthScheduler {
 
   uint32_t CountMissingClones(const ForkState& state) const;
   void RequestHosts(uint32_t host_count);
+  void UpdateUsableHostCount(const ForkState& state, TimePoint now);
   void UpdateContention(TimePoint now);
   void ReadDemand(const ForkState& state, TimePoint now);
   void HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::HostList>& hosts, TimePoint now);
@@ -47,6 +48,8 @@ class GrowthScheduler {
   TimePoint next_read_time_;
   bool is_pool_contended_ = false;
   TimePoint next_contention_check_time_;
+  uint32_t usable_host_count_ = 0;
+  TimePoint next_host_count_time_;
   uint32_t requested_host_count_ = 0;
   uint32_t failed_round_count_ = 0;  // Consecutive rounds that restored fewer clones than intended.
   std::optional<Round> round_;

@@ -70,6 +70,30 @@ TEST_F(GrowthTest, ReleasesGrantedClonesOnlyAfterTheRecordListsThem) {
   EXPECT_EQ(io_.state.record.start_us(), 30'000);
 }
 
+TEST_F(GrowthTest, RequestsOnlyHostsThatThePoolHas) {
+  io_.host_count = 3;
+  AdvanceTime(5s);
+  EXPECT_EQ(io_.CountOperations("request hosts"), 0);
+  io_.host_count = 4;
+  AdvanceTime(2s);
+  EXPECT_EQ(io_.requested_host_count, 1);
+  io_.host_count = 3;
+  AdvanceTime(2s);
+  EXPECT_EQ(io_.requested_host_count, 0);
+}
+
+TEST_F(GrowthTest, UnlistsAnExitedCloneOnceForEachRevisionOfTheRecord) {
+  AdvanceTime(5s);
+  EXPECT_EQ(io_.CountOperations("write occupied hosts"), 0);
+  RecordExit(1);
+  AdvanceTime(5s);
+  EXPECT_THAT(io_.occupied_host_names, ElementsAre("host2"));
+  EXPECT_EQ(io_.CountOperations("write occupied hosts"), 1);
+  io_.ChangeRecord().set_label("changed");
+  AdvanceTime(5s);
+  EXPECT_EQ(io_.CountOperations("write occupied hosts"), 2);
+}
+
 TEST_F(GrowthTest, AppendsOnceAfterAConflictingWrite) {
   AdvanceTime(1s);
   io_.blocked_operations = {"write record"};

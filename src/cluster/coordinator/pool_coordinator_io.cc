@@ -198,6 +198,11 @@ void PoolCoordinatorIo::CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_f
       std::move(on_finish));
 }
 
+uint32_t PoolCoordinatorIo::CountUsableHosts(const PlacementRequest& request) {
+  const auto hosts = context_.hosts.GetLiveHosts(/*deadline=*/Clock::now());
+  return hosts.ok() ? RankHosts(*hosts, /*usage=*/{}, request).candidates.size() : UINT32_MAX;
+}
+
 void PoolCoordinatorIo::RankLiveHosts(PlacementRequest request,
                                       Callback<absl::StatusOr<Placement>> on_finish) {
   auto rank_hosts = [this, request = std::move(request)] {
@@ -290,6 +295,15 @@ void PoolCoordinatorIo::WriteRecord(const ForkState& state, proto::ForkRecord re
     return absl::OkStatus();
   };
   RunOnWorker(std::move(write_record), std::move(on_finish));
+}
+
+void PoolCoordinatorIo::WriteOccupiedHosts(const ForkState& state,
+                                           std::vector<std::string> host_names,
+                                           StatusCallback on_finish) {
+  auto write_hosts = [this, state, host_names = std::move(host_names)] {
+    return context_.forks.WriteOccupiedHosts(state, host_names, GetStoreDeadline());
+  };
+  RunOnWorker(std::move(write_hosts), std::move(on_finish));
 }
 
 void PoolCoordinatorIo::WriteTakeover(const ForkState& state, proto::ForkRecord record,

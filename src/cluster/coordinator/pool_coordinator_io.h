@@ -53,6 +53,7 @@ class PoolCoordinatorIo final : public CoordinatorIo {
                     uint32_t failed_start_count) override;
   std::optional<proto::HostGrant> GetGrant() const override;
   void CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_finish) override;
+  uint32_t CountUsableHosts(const PlacementRequest& request) override;
   void RankLiveHosts(PlacementRequest request,
                      Callback<absl::StatusOr<Placement>> on_finish) override;
   void StartRestart(RestartRequest request, Callback<absl::StatusOr<HostList>> on_finish) override;
@@ -60,6 +61,8 @@ class PoolCoordinatorIo final : public CoordinatorIo {
   void WriteMember(const ForkState& state, MemberWrite write, StatusCallback on_finish) override;
   void WriteRecord(const ForkState& state, proto::ForkRecord record,
                    StatusCallback on_finish) override;
+  void WriteOccupiedHosts(const ForkState& state, std::vector<std::string> host_names,
+                          StatusCallback on_finish) override;
   void WriteTakeover(const ForkState& state, proto::ForkRecord record,
                      StatusCallback on_finish) override;
 

@@ -1,44 +1,31 @@
 #include "cluster/placement/image_publisher.h"
 
 #include <algorithm>
-#include <map>
 
 #include "cluster/cluster_context.h"
-#include "store/host_catalog.h"
 #include "store/host_registry.h"
 
 namespace flockfork {
 namespace {
 
-using WarmIndex = proto::ResidentImages::WarmIndex;
-
-constexpr size_t kMaxWarmIndexCount = 16;  // Bounds the host list that a coordinator reads.
 // An incomplete image that has not grown for this long has all that its clones need.
 constexpr Duration kGrowthTimeout = 2s;
+// Between writes that change only image_count and image_bytes, which placement does not use.
+constexpr Duration kTotalsInterval = 30s;
 constexpr Duration kBusyCheckInterval = 100ms;
 constexpr Duration kIdleCheckInterval = 1s;
 constexpr Duration kRetryInterval = 2s;
 
-proto::ResidentImages SummarizeImages(std::span<const ResidentImage> images) {
-  proto::ResidentImages summary;
-  std::map<uint64_t, uint64_t> bytes_by_key;
+HostImageListings SummarizeImages(std::span<const ResidentImage> images) {
+  HostImageListings listings;
   for (const ResidentImage& image : images) {
     if (image.resident_bytes == 0) continue;
-    summary.set_image_count(summary.image_count() + 1);
-    summary.set_image_bytes(summary.image_bytes() + image.resident_bytes);
-    uint64_t& largest_bytes = bytes_by_key[image.affinity_key];
-    largest_bytes = std::max(largest_bytes, image.resident_bytes);
+    proto::ImageListing& listing = listings[image.affinity_key];
+    listing.set_image_count(listing.image_count() + 1);
+    listing.set_image_bytes(listing.image_bytes() + image.resident_bytes);
+    listing.set_largest_image_bytes(std::max(listing.largest_image_bytes(), image.resident_bytes));
   }
-  while (bytes_by_key.size() > kMaxWarmIndexCount) {
-    bytes_by_key.erase(
-        std::ranges::min_element(bytes_by_key, {}, [](const auto& entry) { return entry.second; }));
-  }
-  for (const auto& [affinity_key, resident_bytes] : bytes_by_key) {
-    WarmIndex& index = *summary.add_warm_indexes();
-    index.set_affinity_key(affinity_key);
-    index.set_resident_bytes(resident_bytes);
-  }
-  return summary;
+  return listings;
 }
 
 bool IsSimilarSize(uint64_t left_bytes, uint64_t right_bytes) {
@@ -46,32 +33,42 @@ bool IsSimilarSize(uint64_t left_bytes, uint64_t right_bytes) {
   return max_bytes - min_bytes <= max_bytes / 16;
 }
 
-bool IsSimilarIndex(const WarmIndex& left, const WarmIndex& right) {
-  return left.affinity_key() == right.affinity_key() &&
-         IsSimilarSize(left.resident_bytes(), right.resident_bytes());
+bool HaveSimilarTotals(const proto::ImageListing& left, const proto::ImageListing& right) {
+  return left.image_count() == right.image_count() &&
+         IsSimilarSize(left.image_bytes(), right.image_bytes());
 }
 
 }  // namespace
 
-std::optional<proto::ResidentImages> ImagePublicationPolicy::FindUpdate(
-    std::span<const ResidentImage> images, const proto::ResidentImages& published, TimePoint now) {
-  proto::ResidentImages summary = SummarizeImages(images);
-  if (std::exchange(image_bytes_, summary.image_bytes()) != summary.image_bytes()) {
-    last_change_time_ = now;
-  }
+HostImageListings ImagePublicationPolicy::TakeChanges(std::span<const ResidentImage> images,
+                                                      TimePoint now) {
+  uint64_t image_bytes = 0;
+  for (const ResidentImage& image : images) image_bytes += image.resident_bytes;
+  if (std::exchange(image_bytes_, image_bytes) != image_bytes) last_change_time_ = now;
   const bool may_grow = std::ranges::any_of(
       images, [](const ResidentImage& image) { return image.is_in_use && !image.is_complete; });
-  if (may_grow && now - last_change_time_ < kGrowthTimeout) return std::nullopt;
-  if (!std::ranges::equal(summary.warm_indexes(), published.warm_indexes(), IsSimilarIndex)) {
-    return summary;
-  }
+  if (may_grow && now - last_change_time_ < kGrowthTimeout) return {};
+
   // While a fork runs, its image can exist beside the one that it will replace.
-  if (std::ranges::any_of(images, &ResidentImage::is_in_use) ||
-      (summary.image_count() == published.image_count() &&
-       IsSimilarSize(summary.image_bytes(), published.image_bytes()))) {
-    return std::nullopt;
-  }
-  return summary;
+  const bool are_totals_due =
+      now >= next_totals_time_ && std::ranges::none_of(images, &ResidentImage::is_in_use);
+  HostImageListings changes = SummarizeImages(images);
+  for (const auto& [affinity_key, listing] : published_) changes.try_emplace(affinity_key);
+  std::erase_if(changes, [&](const auto& change) {
+    const auto& [affinity_key, listing] = change;
+    const auto published = published_.find(affinity_key);
+    return listing.image_count() > 0 && published != published_.end() &&
+           IsSimilarSize(listing.largest_image_bytes(), published->second.largest_image_bytes()) &&
+           (!are_totals_due || HaveSimilarTotals(listing, published->second));
+  });
+  for (const auto& [affinity_key, listing] : changes) published_[affinity_key] = listing;
+  std::erase_if(published_, [](const auto& entry) { return entry.second.image_count() == 0; });
+  if (!changes.empty()) next_totals_time_ = now + kTotalsInterval;
+  return changes;
+}
+
+void ImagePublicationPolicy::NoteFailedWrite(const HostImageListings& changes) {
+  for (const auto& [affinity_key, listing] : changes) published_[affinity_key].Clear();
 }
 
 ImagePublisher::ImagePublisher(EtcdClient& etcd, const HostRegistry& registry,
@@ -87,15 +84,14 @@ TimePoint ImagePublisher::PublishChanges() {
   if (Clock::now() < next_write_time_) return next_write_time_;
   if (const int64_t lease_id = registry_.GetLeaseId(); lease_id != lease_id_) {
     lease_id_ = lease_id;
-    published_.Clear();
+    policy_ = {};
   }
   const std::vector<ResidentImage> images = list_images_();
-  if (auto update = policy_.FindUpdate(images, published_, Clock::now())) {
-    const absl::Status status = HostCatalog(etcd_).PublishImages(
-        registry_.GetHost().name(), lease_id_, *update, GetStoreDeadline());
-    published_ = *std::move(update);
-    if (!status.ok()) {
-      published_.add_warm_indexes();  // The stored value is unknown. No summary equals this one.
+  if (const HostImageListings changes = policy_.TakeChanges(images, Clock::now());
+      !changes.empty()) {
+    const std::string& host_name = registry_.GetHost().name();
+    if (!WriteImageListings(etcd_, host_name, lease_id_, changes, GetStoreDeadline()).ok()) {
+      policy_.NoteFailedWrite(changes);
       next_write_time_ = Clock::now() + kRetryInterval;
     }
   }

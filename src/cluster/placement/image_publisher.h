@@ -2,34 +2,34 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/step_thread.h"
 #include "paging/resident_image.h"
-#include "proto/records.pb.h"
+#include "store/image_listings.h"
 
 namespace flockfork {
 
-class EtcdClient;
 class HostRegistry;
 
-// Decides when the host's record is rewritten. A fork of an index that is warm already causes no
+// Decides when the host's listings are rewritten. A fork of an index that is warm already causes no
 // write. Not thread-safe.
 class ImagePublicationPolicy {
  public:
-  // Returns the value that should replace `published`, if any.
-  std::optional<proto::ResidentImages> FindUpdate(std::span<const ResidentImage> images,
-                                                  const proto::ResidentImages& published,
-                                                  TimePoint now);
+  // Returns the listings to write, as for WriteImageListings, and assumes that they are written.
+  HostImageListings TakeChanges(std::span<const ResidentImage> images, TimePoint now);
+  // Makes TakeChanges return the affinity keys of `changes` again.
+  void NoteFailedWrite(const HostImageListings& changes);
 
  private:
+  HostImageListings published_;
   uint64_t image_bytes_ = 0;
   TimePoint last_change_time_;
+  TimePoint next_totals_time_;
 };
 
-// Keeps HostRecord.images current. Thread-safe.
+// Keeps the host's ImageListing keys current. Thread-safe.
 class ImagePublisher {
  public:
   ImagePublisher(EtcdClient& etcd, const HostRegistry& registry,
@@ -44,9 +44,8 @@ class ImagePublisher {
   EtcdClient& etcd_;
   const HostRegistry& registry_;
   const std::function<std::vector<ResidentImage>()> list_images_;
-  ImagePublicationPolicy policy_;
   int64_t lease_id_ = 0;
-  proto::ResidentImages published_;  // Under lease_id_.
+  ImagePublicationPolicy policy_;  // For lease_id_.
   TimePoint next_write_time_;
   StepThread thread_;
 };

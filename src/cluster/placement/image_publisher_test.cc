@@ -10,13 +10,12 @@ class ImagePublicationPolicyTest : public testing::Test {
  protected:
   // Returns whether the policy writes after `elapsed_time`.
   bool ReportImages(const std::vector<ResidentImage>& images, Duration elapsed_time = 100ms) {
-    const auto update = policy_.FindUpdate(images, published_, now_ += elapsed_time);
-    published_ = update.value_or(published_);
-    return update.has_value();
+    changes_ = policy_.TakeChanges(images, now_ += elapsed_time);
+    return !changes_.empty();
   }
 
   ImagePublicationPolicy policy_;
-  proto::ResidentImages published_;
+  HostImageListings changes_;
   TimePoint now_;
 };
 
@@ -26,11 +25,11 @@ TEST_F(ImagePublicationPolicyTest, ColdForkAndEvictionCauseOneWriteEach) {
     EXPECT_FALSE(ReportImages({image}));
   image.is_complete = true;
   EXPECT_TRUE(ReportImages({image}));
-  EXPECT_EQ(published_.warm_indexes(0).affinity_key(), 7);
+  EXPECT_EQ(changes_.at(7).largest_image_bytes(), 1000);
   image.is_in_use = false;
   EXPECT_FALSE(ReportImages({image}));
   EXPECT_TRUE(ReportImages({}));
-  EXPECT_EQ(published_.ByteSizeLong(), 0);
+  EXPECT_EQ(changes_.at(7).image_count(), 0);
 }
 
 TEST_F(ImagePublicationPolicyTest, WarmForkCausesNoWriteUnlessItLeavesAnotherImage) {
@@ -42,8 +41,20 @@ TEST_F(ImagePublicationPolicyTest, WarmForkCausesNoWriteUnlessItLeavesAnotherIma
   image.is_in_use = false;
   EXPECT_FALSE(ReportImages({image}));
   EXPECT_TRUE(ReportImages({base, image}));
-  EXPECT_EQ(published_.image_count(), 2);
-  EXPECT_EQ(published_.image_bytes(), 2010);
+  EXPECT_EQ(changes_.at(7).image_count(), 2);
+  EXPECT_EQ(changes_.at(7).image_bytes(), 2010);
+  EXPECT_FALSE(ReportImages({image}, 29s));
+  EXPECT_TRUE(ReportImages({image}, 1s));
+}
+
+TEST_F(ImagePublicationPolicyTest, FailedPutsAndDeletionsAreRepeated) {
+  for (const auto& images : {std::vector<ResidentImage>{{.resident_bytes = 10}}, {}}) {
+    ASSERT_TRUE(ReportImages(images));
+    policy_.NoteFailedWrite(changes_);
+    ASSERT_TRUE(ReportImages(images));
+    EXPECT_EQ(changes_.at(0).image_count(), images.size());
+    EXPECT_FALSE(ReportImages(images));
+  }
 }
 
 TEST_F(ImagePublicationPolicyTest, PartialImageIsPublishedOnceItStopsGrowing) {

@@ -6,14 +6,26 @@
 #include "store/host_directory.h"
 
 namespace flockfork {
+namespace {
+
+// The records have the drains and the images of `activity`.
+absl::StatusOr<std::vector<proto::HostRecord>> ListLiveHosts(const ClusterContext& context,
+                                                             const PoolActivity& activity,
+                                                             TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(auto records, context.hosts.GetLiveHosts(deadline, activity.drain_revision));
+  for (proto::HostRecord& record : records) activity.images.CopyToRecord(record);
+  return records;
+}
+
+}  // namespace
 
 absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
                                            const PlacementRequest& request, TimePoint deadline) {
   // Starts the read of the host list, which then overlaps the next one.
   const HostDirectory::Subscription subscription = context.hosts.SubscribeToChanges([] {});
-  FF_ASSIGN_OR_RETURN(const PoolActivity activity, context.forks.ReadPoolActivity(deadline));
-  FF_ASSIGN_OR_RETURN(const auto live_hosts,
-                      context.hosts.GetLiveHosts(deadline, activity.drain_revision));
+  FF_ASSIGN_OR_RETURN(const PoolActivity activity,
+                      context.forks.ReadPoolActivity(request.affinity_key, deadline));
+  FF_ASSIGN_OR_RETURN(const auto live_hosts, ListLiveHosts(context, activity, deadline));
   const auto is_this_host_draining = [&](const proto::HostRecord& record) {
     return record.is_draining() && record.host().name() == context.this_host.name();
   };
@@ -46,8 +58,11 @@ PlacementRequest MakePlacementRequest(const ClusterContext& context, const ForkI
 
 absl::StatusOr<uint32_t> CountWarmHosts(const ClusterContext& context, uid_t uid, pid_t pid) {
   FF_ASSIGN_OR_RETURN(const GuestSummary summary, ReadGuestSummary(pid));
-  FF_ASSIGN_OR_RETURN(const auto live_hosts, context.hosts.GetLiveHosts(GetStoreDeadline()));
-  auto warm_hosts = FindWarmHosts(live_hosts, ComputeAffinityKey(uid, summary));
+  const uint64_t affinity_key = ComputeAffinityKey(uid, summary);
+  const TimePoint deadline = GetStoreDeadline();
+  FF_ASSIGN_OR_RETURN(const auto activity, context.forks.ReadPoolActivity(affinity_key, deadline));
+  FF_ASSIGN_OR_RETURN(const auto live_hosts, ListLiveHosts(context, activity, deadline));
+  auto warm_hosts = FindWarmHosts(live_hosts, affinity_key);
   warm_hosts.erase(context.this_host.name());
   return warm_hosts.size();
 }

@@ -25,6 +25,8 @@ QueueEvaluator::QueueEvaluator(EtcdClient& etcd, HostDirectory& hosts, int64_t r
         have_hosts_changed_ = true;
         thread_.RequestStep();
       })),
+      image_watch_(etcd.GetWatcher().WatchPrefix(
+          kImageListingPrefix, std::bind_front(&QueueEvaluator::ApplyImageUpdate, this))),
       watch_(etcd.GetWatcher().WatchPrefix(
           kForksAndQueuePrefix,
           [this](const WatchUpdate& update) {
@@ -43,14 +45,27 @@ TimePoint QueueEvaluator::RunStep() {
   return next_step_time_ = Clock::now() + kRetryDelay;
 }
 
+void QueueEvaluator::ApplyImageUpdate(const WatchUpdate& update) {
+  if (update.IsHeartbeat()) return;
+  const absl::MutexLock lock(&mutex_);
+  if (update.is_snapshot) images_ = {};
+  for (const etcd::Event& event : update.events) images_.ApplyEntry(event.entry());
+  have_images_changed_ = true;
+  thread_.RequestStep();
+}
+
 absl::Status QueueEvaluator::ApplyUpdates() {
   if (have_hosts_changed_.exchange(false)) live_hosts_.reset();
-  if (!live_hosts_) {
+  const bool needs_hosts = !live_hosts_;
+  if (needs_hosts) {
     FF_ASSIGN_OR_RETURN(live_hosts_, hosts_.GetLiveHosts(GetStoreDeadline()));
   }
   {
     const absl::MutexLock lock(&mutex_);
     std::ranges::move(std::exchange(received_updates_, {}), std::back_inserter(pending_updates_));
+    if (std::exchange(have_images_changed_, false) || needs_hosts) {
+      for (proto::HostRecord& record : *live_hosts_) images_.CopyToRecord(record);
+    }
   }
   for (; !pending_updates_.empty(); pending_updates_.pop_front()) {
     if (pending_updates_.front().is_snapshot) {

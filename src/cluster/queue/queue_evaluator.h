@@ -10,6 +10,7 @@
 #include "cluster/queue/queue_view.h"
 #include "store/etcd_watcher.h"
 #include "store/host_directory.h"
+#include "store/image_listings.h"
 
 namespace flockfork {
 
@@ -26,6 +27,7 @@ class QueueEvaluator {
 
  private:
   TimePoint RunStep();
+  void ApplyImageUpdate(const WatchUpdate& update);
   absl::Status ApplyUpdates();
   // Returns when it must run again if no event occurs.
   absl::StatusOr<TimePoint> EvaluateQueue();
@@ -37,6 +39,8 @@ class QueueEvaluator {
   std::atomic<bool> have_hosts_changed_ = true;
   absl::Mutex mutex_;
   std::vector<WatchUpdate> received_updates_ ABSL_GUARDED_BY(mutex_);
+  PoolImageListings images_ ABSL_GUARDED_BY(mutex_);
+  bool have_images_changed_ ABSL_GUARDED_BY(mutex_) = false;
 
   // Only thread_ uses these five.
   std::deque<WatchUpdate> pending_updates_;
@@ -47,6 +51,8 @@ class QueueEvaluator {
 
   StepThread thread_;
   const HostDirectory::Subscription host_subscription_;
+  // In this order, so that the listings arrive before the first evaluation.
+  const std::unique_ptr<EtcdWatch> image_watch_;
   const std::unique_ptr<EtcdWatch> watch_;
 };
 

@@ -112,6 +112,9 @@ class FakeCoordinatorIo final : public CoordinatorIo {
     StartQuery("check waiters", on_finish, [this] { return has_other_waiters; });
   }
 
+  uint32_t CountUsableHosts(const PlacementRequest& request) override {
+    return ListCandidates(request).candidates.size();
+  }
   void RankLiveHosts(PlacementRequest request,
                      Callback<absl::StatusOr<Placement>> on_finish) override {
     StartQuery<absl::StatusOr<Placement>>("rank", on_finish,
@@ -157,6 +160,13 @@ class FakeCoordinatorIo final : public CoordinatorIo {
       return absl::OkStatus();
     });
   }
+  void WriteOccupiedHosts(const ForkState& /*known*/, std::vector<std::string> host_names,
+                          StatusCallback on_finish) override {
+    StartQuery("write occupied hosts", on_finish, [=, this] {
+      occupied_host_names = host_names;
+      return absl::OkStatus();
+    });
+  }
   void WriteTakeover(const ForkState& known, proto::ForkRecord record,
                      StatusCallback on_finish) override {
     WriteRecord(known, std::move(record), std::move(on_finish));
@@ -182,6 +192,7 @@ class FakeCoordinatorIo final : public CoordinatorIo {
   RestartRequest last_restart;
   proto::ReadTaskDemandRequest last_demand_request;
   uint32_t requested_host_count = 0;
+  std::vector<std::string> occupied_host_names;
 
  private:
   struct Operation {
