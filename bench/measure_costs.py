@@ -27,10 +27,10 @@ def read_machine_cpu_seconds() -> int:
 def read_node_counters(pool: BenchmarkPool) -> dict[tuple[str, int], Counter[str]]:
     """The keys are the node's name and process ID."""
     counters = {member.name: member.read_counters() for member in list_etcd_members(pool)}
-    return {
-        (name, pid): Counter(counters.get(name, {}), cpu_ms=round(1000 * read_cpu_seconds(pid)))
-        for name, pid in pool.get_node_pids().items()
-    }
+    pids = pool.get_node_pids()
+    for name, pid in pids.items():
+        counters.setdefault(name, Counter())["cpu_ms"] = round(1000 * read_cpu_seconds(pid))
+    return {(name, pid): counters[name] for name, pid in pids.items()}
 
 
 def main() -> int:

@@ -137,6 +137,7 @@ def run_burst(pool: BenchmarkPool, options: argparse.Namespace) -> JsonObject:
     return {
         "job_count": options.jobs,
         "failed_job_count": errors.total(),
+        "fork_states": Counter(fork["state"] for fork in pool.read_json("forks")),
         "submission_seconds": round(submission_seconds, 1),
         "duration_seconds": round(duration_seconds, 1),
         "floor_seconds": round(options.jobs * options.tasks * options.task_seconds / len(hosts), 1),
