@@ -1,5 +1,6 @@
 #include "daemon/daemon.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -31,12 +32,21 @@
 namespace flockfork {
 namespace {
 
+// In a process with several threads, each doubling of the descriptor table blocks every allocation
+// of a descriptor for an RCU grace period, about 25 ms.
+void PreallocateDescriptorTable(rlim_t max_fd_count) {
+  constexpr rlim_t kFdCount = 8192;
+  const UniqueFd last_fd(
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(kFdCount, max_fd_count) - 1));
+}
+
 // Blocks the signals that end the daemon, in every future thread, and returns them.
 sigset_t PrepareProcess() {
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);
   open_files.rlim_cur = open_files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &open_files);
+  PreallocateDescriptorTable(open_files.rlim_cur);
   std::signal(SIGPIPE, SIG_IGN);
 
   sigset_t stop_signals;
