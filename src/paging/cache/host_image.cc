@@ -83,8 +83,8 @@ void HostImage::StoreRun(ConstPageSpan pages, bool is_in_file) {
     if (!is_in_file) {
       // Saves a fault for each page, but holds the lock that every mmap of this process needs.
       madvise(destination.data(), destination.size(), MADV_POPULATE_WRITE);
-    } else if (unpromoted_pages_.Contains(part.first_page)) {
-      // Unlike a store through the view, pwrite(2) allocates small pages.
+    } else if (!uses_huge_pages_ || unpromoted_pages_.Contains(part.first_page)) {
+      // Unlike a store through the view, pwrite(2) allocates small pages, and without faults.
       const uint64_t offset = GetFileOffset(part.first_page);
       const absl::ReaderMutexLock lock(&file_->GetBlockMutex(offset));
       if (!WriteFullyAt(file_->GetWritableFd(), offset, source).ok()) {
