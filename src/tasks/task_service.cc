@@ -15,7 +15,7 @@
 namespace flockfork {
 namespace {
 
-constexpr int kMaxStandaloneQueuesPerUser = 256;
+constexpr int kMaxStandaloneQueuesPerUser = 1024;
 constexpr Duration kOwnerCheckInterval = 100ms;
 // How long the clones of a complete standalone queue can take to exit by themselves.
 constexpr Duration kExitTimeout = 2s;
@@ -152,13 +152,18 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
     const std::weak_ptr weak_worker = worker;
     const bool is_complete = std::exchange(worker, nullptr)->ServeQueue(source.host(), revision);
     if (source.queue_id() == 0) return;
+    const auto holds_tasks = [&] {
+      const std::shared_ptr<TaskWorker> current_worker = weak_worker.lock();
+      return current_worker != nullptr && current_worker->HoldsTasks();
+    };
+    const bool had_tasks = holds_tasks();
     std::this_thread::sleep_for(kExitTimeout);
+    // A clone that has just finished a redundant run has had no time to exit.
+    if (had_tasks && !holds_tasks()) std::this_thread::sleep_for(kExitTimeout);
     const std::shared_ptr<CloneAttempt> remaining_attempt = weak_attempt.lock();
-    worker = weak_worker.lock();
-    if (remaining_attempt == nullptr || worker == nullptr) return;
+    if (remaining_attempt == nullptr || weak_worker.expired()) return;
     // The loss of a redundant run is harmless. That of other work, such as a commit, is a failure.
-    const bool has_succeeded =
-        is_complete && worker->HoldsTasks() && !remaining_attempt->IsStdoutResult();
+    const bool has_succeeded = is_complete && holds_tasks() && !remaining_attempt->IsStdoutResult();
     remaining_attempt->Kill({has_succeeded ? "" : kTaskQueueEndedReason, /*is_retriable=*/false});
   }).detach();
   return worker;
