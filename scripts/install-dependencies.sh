@@ -13,14 +13,14 @@ build_packages=(
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
   protobuf-compiler protobuf-compiler-grpc zlib1g-dev
 )
-runtime_packages=(etcd-client etcd-server iproute2 minimap2 nftables util-linux)
+runtime_packages=(etcd-client etcd-server iproute2 minimap2 nftables samtools util-linux)
 test_packages=(
   clang clang-format clang-tidy flake8 libclang-rt-14-dev mypy shellcheck
   python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist python3-venv
   libopenblas0-pthread python3-ipykernel python3-jupyter-client python3-sklearn
-  bowtie2 bwa hisat2 kraken2 ragout-examples rna-star samtools tabix udpcast uftp
+  bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
   munge slurm-wlm snakemake
-  bubblewrap e2fsprogs kmod qemu-system-x86 systemd
+  bubblewrap ca-certificates e2fsprogs kmod qemu-system-x86 systemd
   curl git isal lz4 man-db patchelf zstd
 )
 
@@ -50,45 +50,50 @@ run_as_root() {
 install_apptainer() {
   local prefix=/usr/local/lib/flockfork-apptainer micromamba_path
   if [[ -x $prefix/bin/apptainer ]] || command -v apptainer >/dev/null; then return; fi
-  if micromamba_path=$(command -v micromamba); then
-    run_as_root "$micromamba_path" create --yes --quiet --prefix "$prefix" \
-      --override-channels --channel conda-forge apptainer
-  else
-    echo "$0: neither apptainer nor micromamba is in PATH, so the tests with Apptainer will" \
-      "fail; install one of them and run this script again" >&2
+  # --quiet would also suppress the errors.
+  if micromamba_path=$(command -v micromamba) &&
+    run_as_root "$micromamba_path" create --yes --prefix "$prefix" \
+      --override-channels --channel conda-forge apptainer >/dev/null; then
+    return
   fi
+  echo "$0: apptainer is not in PATH, and micromamba is missing or has failed, so the tests with" \
+    "Apptainer will fail; install one of them and run this script again" >&2
 }
+
+install_debian_packages() {
+  missing_packages=()
+  for package in "${packages[@]}"; do
+    is_installed "$package" || missing_packages+=("$package")
+  done
+  new_server_packages=()
+  for package in etcd-server munge slurmctld slurmd; do
+    is_installed "$package" || new_server_packages+=("$package")
+  done
+  # libhts-dev and prometheus-cpp-dev need conflicting development packages of libcurl. The headers
+  # of htslib use neither, so they are unpacked into this directory, where CMake finds them.
+  htslib_directory=/usr/local/include/flockfork-htslib
+  if ((${#missing_packages[@]} == 0)) && [[ -d $htslib_directory/htslib ]]; then return; fi
+
+  echo "Installing the headers of htslib and these packages: ${missing_packages[*]:-none}"
+  run_as_root apt-get update -qq
+  run_as_root env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -y -qq --no-install-recommends "${missing_packages[@]}"
+
+  download_directory=$(mktemp --directory)
+  trap 'rm -rf "$download_directory"' EXIT
+  cd "$download_directory"
+  apt-get -o "APT::Sandbox::User=$(id --user --name)" -qq download libhts-dev
+  dpkg-deb --extract libhts-dev_*.deb .
+  run_as_root install -D --mode=644 --target-directory="$htslib_directory/htslib" usr/include/htslib/*
+
+  # These packages enable servers of their own, etcd's without authentication. Flockfork uses none.
+  for package in "${new_server_packages[@]}"; do
+    is_installed "$package" || continue
+    unit=${package%-server}.service
+    if command -v systemctl >/dev/null; then run_as_root systemctl disable "$unit"; fi
+    if [[ -d /run/systemd/system ]]; then run_as_root systemctl stop "$unit"; fi
+  done
+}
+
+install_debian_packages
 [[ ${1-} == --no-test-tools ]] || install_apptainer
-
-missing_packages=()
-for package in "${packages[@]}"; do
-  is_installed "$package" || missing_packages+=("$package")
-done
-new_server_packages=()
-for package in etcd-server munge slurmctld slurmd; do
-  is_installed "$package" || new_server_packages+=("$package")
-done
-# libhts-dev and prometheus-cpp-dev need conflicting development packages of libcurl. The headers of
-# htslib use neither, so they are unpacked into this directory, where CMake finds them.
-htslib_directory=/usr/local/include/flockfork-htslib
-if ((${#missing_packages[@]} == 0)) && [[ -d $htslib_directory/htslib ]]; then exit 0; fi
-
-echo "Installing the headers of htslib and these packages: ${missing_packages[*]:-none}"
-run_as_root apt-get update -qq
-run_as_root env DEBIAN_FRONTEND=noninteractive \
-  apt-get install -y -qq --no-install-recommends "${missing_packages[@]}"
-
-download_directory=$(mktemp --directory)
-trap 'rm -rf "$download_directory"' EXIT
-cd "$download_directory"
-apt-get -o "APT::Sandbox::User=$(id --user --name)" -qq download libhts-dev
-dpkg-deb --extract libhts-dev_*.deb .
-run_as_root install -D --mode=644 --target-directory="$htslib_directory/htslib" usr/include/htslib/*
-
-# These packages enable servers of their own, etcd's without authentication. Flockfork uses none.
-for package in "${new_server_packages[@]}"; do
-  is_installed "$package" || continue
-  unit=${package%-server}.service
-  if command -v systemctl >/dev/null; then run_as_root systemctl disable "$unit"; fi
-  if [[ -d /run/systemd/system ]]; then run_as_root systemctl stop "$unit"; fi
-done
