@@ -10,4 +10,4 @@ target_link_libraries(cut_benchmark PRIVATE ff_map_input)
 
 # What scripts/demo.sh needs, without the tests.
 add_custom_target(demo_programs)
-add_dependencies(demo_programs align fork_guest generate_genome installed_programs)
+add_dependencies(demo_programs fork_guest generate_genome installed_programs)
