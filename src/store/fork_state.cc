@@ -30,6 +30,13 @@ proto::ForkSummary::State ForkState::GetOverallState() const {
                                                        : proto::ForkSummary::FAILED;
 }
 
+std::optional<uint32_t> FindRunningClone(const ForkState& state) {
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    if (state.members[clone_id].state() == proto::MemberRecord::RUNNING) return clone_id;
+  }
+  return std::nullopt;
+}
+
 bool IsLaunching(const proto::ForkRecord& record) {
   return record.phase() == proto::ForkRecord::PREPARING ||
          record.phase() == proto::ForkRecord::QUEUED;

@@ -3,6 +3,7 @@
 #include <absl/status/status.h>
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "proto/index.pb.h"
@@ -32,6 +33,9 @@ struct ForkState {
   // RUNNING until every clone is final, then SUCCEEDED if all succeeded. FAILED if aborted.
   proto::ForkSummary::State GetOverallState() const;
 };
+
+// Returns the lowest ID of a clone that is not final.
+std::optional<uint32_t> FindRunningClone(const ForkState& state);
 
 // True in the phases before the commit or the abort.
 bool IsLaunching(const proto::ForkRecord& record);

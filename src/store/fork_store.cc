@@ -113,7 +113,8 @@ absl::StatusOr<ForkState> ForkStore::ReadMember(const std::string& fork_id, uint
 }
 
 absl::StatusOr<int64_t> ForkStore::WriteRecord(const ForkRecord& record, int64_t expected_revision,
-                                               int64_t lease_id, TimePoint deadline) {
+                                               int64_t lease_id, TimePoint deadline,
+                                               const std::optional<etcd::Comparison>& condition) {
   const std::string& fork_id = record.fork_id();
   FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
   ForkState state = MakeInitialState(record, expected_revision);
@@ -124,6 +125,7 @@ absl::StatusOr<int64_t> ForkStore::WriteRecord(const ForkRecord& record, int64_t
 
   etcd::TxnRequest request;
   *request.add_comparisons() = RequireRevision(GetRecordKey(fork_id), expected_revision);
+  if (condition) *request.add_comparisons() = *condition;
   *request.add_on_success() = MakePut(GetRecordKey(fork_id), EncodeRecord(record));
   *request.add_on_success() = MakePut(kSummaryPrefix + fork_id, EncodeRecord(SummarizeFork(state)));
   const auto update_index = [&](const std::string& key, bool is_listed) {
@@ -140,6 +142,18 @@ absl::StatusOr<int64_t> ForkStore::WriteRecord(const ForkRecord& record, int64_t
         MakePut(GetCoordinatorKey(fork_id), record.coordinator().name(), lease_id);
   }
   return CompareAndSwap(std::move(request), fork_id, deadline);
+}
+
+absl::Status ForkStore::ReplaceRecord(const ForkState& state, const ForkRecord& record,
+                                      TimePoint deadline) {
+  std::optional<etcd::Comparison> condition;
+  if (record.clone_hosts_size() > state.record.clone_hosts_size()) {
+    const std::optional<uint32_t> clone_id = FindRunningClone(state);
+    if (!clone_id) return absl::AbortedError("cannot add clones, because every clone is final");
+    condition = RequireRevision(GetMemberKey(record.fork_id(), *clone_id),
+                                state.member_revisions[*clone_id]);
+  }
+  return WriteRecord(record, state.record_revision, /*lease_id=*/0, deadline, condition).status();
 }
 
 absl::StatusOr<int64_t> ForkStore::WriteMember(const std::string& fork_id, uint32_t member_id,

@@ -62,9 +62,15 @@ class ForkStore {
   // `expected_revision` 0 creates the record. The same transaction puts the coordinator key under
   // `lease_id` unless that is 0, or deletes the key if the phase is ABORTED or FINISHED. Returns
   // FailedPrecondition, without effect, if the lease has expired. Write FINISHED only after every
-  // clone's member record is final.
-  absl::StatusOr<int64_t> WriteRecord(const proto::ForkRecord& record, int64_t expected_revision,
-                                      int64_t lease_id, TimePoint deadline);
+  // clone's member record is final. The write also requires `condition`.
+  absl::StatusOr<int64_t> WriteRecord(
+      const proto::ForkRecord& record, int64_t expected_revision, int64_t lease_id,
+      TimePoint deadline, const std::optional<etcd::Comparison>& condition = std::nullopt);
+
+  // Replaces the record of the committed fork `state`. Clones are added only while another is still
+  // running, so that a join and the fork's final state hold for the final list.
+  absl::Status ReplaceRecord(const ForkState& state, const proto::ForkRecord& record,
+                             TimePoint deadline);
 
   // `expected_revision` 0 means that the member has no key. Unless `record_revision` is 0, the fork
   // record must have that revision, which fences a superseded coordinator.

@@ -70,6 +70,18 @@ TEST_F(ForkStoreTest, StaleRevisionsAbortWrites) {
   EXPECT_EQ(store_.WriteMember("f", 1, {}, 0, 0, deadline_).status().code(), StatusCode::kAborted);
 }
 
+TEST_F(ForkStoreTest, AddsNoCloneAfterEveryCloneIsFinal) {
+  CreateFork(MakeTestRecord("f", 1));
+  ASSERT_OK(store_.ReplaceRecord(ReadFork(), MakeTestRecord("f", 2), deadline_));
+  const ForkState stale_state = ReadFork();
+  ASSERT_OK(store_.FailRunningClones("f", "crashed", deadline_).status());
+  for (const ForkState& state : {stale_state, ReadFork()}) {
+    EXPECT_EQ(store_.ReplaceRecord(state, MakeTestRecord("f", 3), deadline_).code(),
+              StatusCode::kAborted);
+  }
+  ASSERT_OK(store_.ReplaceRecord(stale_state, MakeTestRecord("f", 2), deadline_));
+}
+
 TEST_F(ForkStoreTest, ConcurrentUpdatesAllTakeEffect) {
   CreateFork(MakeTestRecord("f", 1));
   const auto set_bit = [](size_t index, const ForkRecord&, MemberRecord& member) {

@@ -119,7 +119,7 @@ void GrowthScheduler::AppendClones(const ForkState& state, proto::ForkRecord& re
   const auto& listed_hosts = state.record.clone_hosts();
   CoordinatorIo::HostList unused_hosts;
   if (listed_hosts.size() > round_->previous_clone_count || record.is_killed() ||
-      record.phase() == proto::ForkRecord::FINISHED) {
+      !FindRunningClone(state)) {
     // The new entries can also be the late effect of an earlier round's write.
     for (const proto::HostReference& host : round_->hosts) {
       if (std::none_of(listed_hosts.begin() + round_->previous_clone_count, listed_hosts.end(),

@@ -115,6 +115,16 @@ TEST_F(GrowthTest, CancelsRestoredClonesOfAKilledFork) {
   EXPECT_EQ(io_.requested_host_count, 0);
 }
 
+TEST_F(GrowthTest, CancelsRestoredClonesOnceEveryListedCloneIsFinal) {
+  io_.blocked_operations = {"restart"};
+  GrantHosts(1);
+  for (const uint32_t id : {1, 2}) io_.ChangeMember(id).set_state(proto::MemberRecord::SUCCEEDED);
+  io_.blocked_operations.clear();
+  AdvanceTime(1s);
+  EXPECT_THAT(ListCloneHosts(), ElementsAre("host1", "host2"));
+  EXPECT_EQ(io_.CountOperations("cancel host3"), 1);
+}
+
 TEST_F(GrowthTest, SuccessorContinuesTheGrowth) {
   GrantHosts(1);
   StartCoordinator();

@@ -281,10 +281,9 @@ void PoolCoordinatorIo::WriteRecord(const ForkState& state, proto::ForkRecord re
                                     StatusCallback on_finish) {
   const bool is_start_new = state.record.start_us() == 0 && record.start_us() > 0;
   const int added_count = record.clone_hosts_size() - state.record.clone_hosts_size();
-  auto write_record = [this, is_start_new, added_count, revision = state.record_revision,
+  auto write_record = [this, is_start_new, added_count, state,
                        record = std::move(record)]() -> absl::Status {
-    FF_RETURN_IF_ERROR(
-        context_.forks.WriteRecord(record, revision, /*lease_id=*/0, GetStoreDeadline()).status());
+    FF_RETURN_IF_ERROR(context_.forks.ReplaceRecord(state, record, GetStoreDeadline()));
     if (added_count > 0) {
       spdlog::info("fork_id={} grows by {} to clone_count={}", fork_id_, added_count,
                    record.clone_hosts_size());

@@ -18,13 +18,6 @@ namespace {
 // A read holds a chunk in its message, encoded and decoded.
 constexpr uint64_t kReadOverheadBytes = 3 * kChunkBytes;
 
-std::optional<uint32_t> FindRunningClone(const ForkState& state) {
-  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
-    if (!IsFinal(state.members[clone_id])) return clone_id;
-  }
-  return std::nullopt;
-}
-
 bool AreAllClonesFinal(const ForkState& state) { return !FindRunningClone(state); }
 
 }  // namespace
