@@ -7,6 +7,7 @@ To add the fixture of a release, build that release and run, as root:
 
 import base64
 import json
+import stat
 import sys
 import tempfile
 import zlib
@@ -26,6 +27,10 @@ with flockfork.fork(1) as cluster:
         cluster.commit_result(bytes(range(251)) * 800)
 print(cluster.fork_id)
 """
+MAP_ARGUMENTS = (
+    "map --clones=1 --cores=1 --memory-mib=256 --clone-hosts=host[1-2] --input=reads.fa "
+    "--output=out.fa --report=report.json -- cat {}"
+).split()
 
 
 def encode_bytes(data: bytes) -> str:
@@ -61,7 +66,8 @@ def save_pool(pool: LocalPool) -> dict[str, Any]:
         for path in sorted(pool.get_data_directory(host).rglob("*"))
         if path.is_file()
     }
-    return {"records": records, "files": files}
+    modes = {name: stat.S_IMODE((pool.directory / name).stat().st_mode) for name in files}
+    return {"records": records, "files": files, "file_modes": modes}
 
 
 def load_pool(pool: LocalPool, archive: dict[str, Any]) -> None:
@@ -80,11 +86,18 @@ def load_pool(pool: LocalPool, archive: dict[str, Any]) -> None:
     for name, text in archive["files"].items():
         (pool.directory / name).parent.mkdir(parents=True, exist_ok=True)
         (pool.directory / name).write_bytes(decode_bytes(text))
+    # Since 0.4.0, the mode of a replica shows whether it is confirmed.
+    for name, mode in archive.get("file_modes", {}).items():
+        (pool.directory / name).chmod(mode)
     pool.inject_fault("all", "restart")
 
 
 def run_forks(pool: LocalPool) -> list[str]:
-    """Leaves results of no, one and many blocks, logs, a restart and a kill."""
+    """Leaves results of no, one and many blocks, logs, a restart, a kill, a removal and a job."""
+    removed_fork_id = pool.run_guest("stream_result", 1, 1).stdout.strip()
+    pool.run_command("wait", removed_fork_id)
+    pool.run_command("remove", removed_fork_id)
+
     fork_ids = [pool.run_guest("stream_result", 1, 0).stdout.strip()]
     pool.run_command("wait", fork_ids[0])
 
@@ -97,6 +110,12 @@ def run_forks(pool: LocalPool) -> list[str]:
     fork_ids.append(fork.fork_id)
 
     fork_ids.append(pool.run_command("run", "--", sys.executable, "-c", GUEST).stdout.strip())
+
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "reads.fa").write_text(">read\nACGT\n")
+        pool.run_command(*MAP_ARGUMENTS, cwd=directory)
+        fork_ids.append(json.loads(Path(directory, "report.json").read_text())["fork_id"])
+
     wait_until(lambda: {pool.read_json("inspect", id)["phase"] for id in fork_ids} == {"finished"})
     return fork_ids
 
@@ -107,7 +126,7 @@ def record_fixture(output_path: Path) -> None:
         try:
             pool.start_pool(HOST_COUNT)
             fork_ids = run_forks(pool)
-            # Saved before the results are collected, so that the forks never expire.
+            # Saved before the results are collected, so that their forks never expire.
             archive = save_pool(pool)
             archive["forks"] = {fork_id: read_fork(pool, fork_id) for fork_id in fork_ids}
         finally:

@@ -21,7 +21,8 @@ def remove_new_fields(actual, expected):
 @pytest.mark.parametrize("fixture_path", FIXTURE_PATHS, ids=lambda path: path.stem)
 def test_pool_of_an_earlier_release_opens_whole_and_forks_again(create_pool, fixture_path):
     archive = json.loads(fixture_path.read_text())
-    pool = create_pool(HOST_COUNT)
+    # A job of `flockfork map` has no uncollected result that would prevent its expiry.
+    pool = create_pool(HOST_COUNT, settings={"retention.max_age_seconds": 1e9})
     load_pool(pool, archive)
 
     assert [fork["fork_id"] for fork in pool.read_json("forks")] == list(archive["forks"])
