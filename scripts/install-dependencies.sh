@@ -84,7 +84,8 @@ install_debian_packages() {
   cd "$download_directory"
   apt-get -o "APT::Sandbox::User=$(id --user --name)" -qq download libhts-dev
   dpkg-deb --extract libhts-dev_*.deb .
-  run_as_root install -D --mode=644 --target-directory="$htslib_directory/htslib" usr/include/htslib/*
+  run_as_root install -D --mode=644 --target-directory="$htslib_directory/htslib" \
+    usr/include/htslib/*
 
   # These packages enable servers of their own, etcd's without authentication. Flockfork uses none.
   for package in "${new_server_packages[@]}"; do
