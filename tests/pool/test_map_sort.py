@@ -188,8 +188,14 @@ def test_temporary_files_leave_min_free_disk_mib_free(create_pool, tmp_path):
 
 
 def test_runs_of_restarted_clone_are_recomputed(create_pool, tmp_path):
+    """The long reads exceed the 192 MiB of inputs that the command retains for one clone."""
     pool = create_pool(3)
     job = create_job(tmp_path, padding_bytes=2048)
+    records = job.mates[0]
+    sequence = ("A" * 1023 + "\n") * (28 << 10)
+    long_reads = [f">long{index} 4 * 0 *\n{sequence}" for index in range(7)]
+    records[-10:-10] = long_reads
+    (tmp_path / "reads1").write_bytes(gzip.compress("".join(records).encode(), compresslevel=0))
     job.clone_count = 1
 
     def kill_host_of_clone():

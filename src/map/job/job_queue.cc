@@ -98,9 +98,7 @@ absl::Status JobQueue::CheckResultOrRecover(const Handle& handle, int64_t result
 
 absl::StatusOr<JobQueue::Handle> JobQueue::BeginSubmission(
     const std::function<void(State&)>& update) {
-  const auto may_submit = [this](const State& state) {
-    return state.handle && !state.is_resubmitting && state.input_bytes < max_retained_bytes_;
-  };
+  const auto may_submit = [](const State& state) { return state.handle && !state.is_resubmitting; };
   while (true) {
     FF_RETURN_IF_ERROR(state_.WaitUntil(may_submit).status());
     Handle handle = state_.UpdateValue([&](State& state) -> Handle {
@@ -110,6 +108,14 @@ absl::StatusOr<JobQueue::Handle> JobQueue::BeginSubmission(
     });
     if (handle) return handle;
   }
+}
+
+bool JobQueue::HasInputSpace() const {
+  return state_.ReadValue(std::bind_front(&JobQueue::IsBelowInputLimit, this));
+}
+
+absl::Status JobQueue::WaitForInputSpace() const {
+  return state_.WaitUntil(std::bind_front(&JobQueue::IsBelowInputLimit, this)).status();
 }
 
 absl::Status JobQueue::SubmitTask(const TaskPayload& payload) {

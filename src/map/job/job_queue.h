@@ -40,7 +40,12 @@ class JobQueue {
   // Replaces each lost queue, on a thread of its own. Returns only with an error.
   absl::Status RecoverFromRestarts();
 
-  // Waits while the queue is full.
+  // Whether the retained inputs are below their limit. Only ReceiveTask frees them, so the thread
+  // that receives must not wait for that.
+  bool HasInputSpace() const;
+  absl::Status WaitForInputSpace() const;
+
+  // Waits while the daemon's queue is full.
   absl::Status SubmitTask(const TaskPayload& payload);
   uint64_t GetNextTaskId() const { return next_task_id_; }
   absl::Status CloseTasks();
@@ -62,6 +67,9 @@ class JobQueue {
     uint64_t input_bytes = 0;
   };
 
+  bool IsBelowInputLimit(const State& state) const {
+    return state.input_bytes < max_retained_bytes_;
+  }
   absl::StatusOr<Handle> OpenAndFork() const;
   absl::Status ResubmitTasks(const Handle& handle);
   int64_t SendTask(const Handle& handle, const TaskPayload& payload) const;

@@ -249,6 +249,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
       record.input_bytes = task.payload.CountBytes();
       state_.UpdateValue(
           [&record](JobProgress& progress) { progress.tasks.push_back(std::move(record)); });
+      FF_RETURN_IF_ERROR(queue_.WaitForInputSpace());
       FF_RETURN_IF_ERROR(queue_.SubmitTask(task.payload));
       is_last = task.is_last;
     }

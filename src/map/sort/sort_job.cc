@@ -62,7 +62,7 @@ absl::Status SortJob::RunTasks(std::span<const size_t> indexes, size_t window_ta
   const uint64_t first_task_id = queue_.GetNextTaskId();
   ReceivedTask task;
   for (size_t submitted_count = 0, received_count = 0;; ++received_count) {
-    while (lost_file_ids_.empty() &&
+    while (lost_file_ids_.empty() && queue_.HasInputSpace() &&
            submitted_count < std::min(indexes.size(), received_count + window_task_count)) {
       FF_ASSIGN_OR_RETURN(const TaskPayload payload,
                           (this->*create_payload)(indexes[submitted_count++]));
