@@ -1,11 +1,15 @@
 """Task jobs on a full pool: they wait, grow, and give idle hosts to other jobs."""
 
+import contextlib
+import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import map_jobs
 import pytest
 import test_map_sort
 import test_resident_parents
+import test_reuse
 from local_pool import wait_until
 from map_jobs import MapJob
 
@@ -47,6 +51,12 @@ def list_fork_states(pool):
 
 def list_clones(pool, fork_id):
     return pool.read_json("inspect", fork_id)["members"]
+
+
+def send_signal(pids, signal_number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
 
 
 def finish_job(job, process):
@@ -198,6 +208,32 @@ def test_sort_merges_the_runs_of_added_clones(pool, tmp_path):
     (tmp_path / "gate").touch()
     test_map_sort.wait_for_exit(process)
     assert job.read_report()["sort"]["recomputed_task_count"] == 0
+    test_map_sort.assert_equals_samtools(job)
+
+
+def test_sort_grows_during_the_merge(pool, tmp_path):
+    blocker = occupy_hosts(pool, 2)
+    job = test_map_sort.create_job(tmp_path, padding_bytes=2048)
+
+    def resume_after_growth(fork_id, pids):
+        try:
+            wait_until(lambda: len(list_clones(pool, fork_id)) > 1)
+        finally:
+            send_signal(pids, signal.SIGCONT)
+
+    def stop_clone():
+        """Its merge tasks become overdue, so they are repeated by clones that hold no run."""
+        fork_id = pool.read_json("forks")[-1]["fork_id"]
+        (clone,) = list_clones(pool, fork_id)
+        pids = test_reuse.list_descendants(pool.get_daemon_pid(clone["host"]))
+        send_signal(pids, signal.SIGSTOP)
+        blocker.communicate()
+        futures.append(executor.submit(resume_after_growth, fork_id, pids))
+
+    futures = []
+    with ThreadPoolExecutor() as executor:
+        test_map_sort.wait_for_exit(test_map_sort.sort_with_fault_in_merge(pool, job, stop_clone))
+    futures[0].result()
     test_map_sort.assert_equals_samtools(job)
 
 
