@@ -9,7 +9,6 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
-#include <cstring>
 #include <string_view>
 
 #include "checkpoint/agent/guest_agent.h"
@@ -18,10 +17,10 @@
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
 #include "guest/exit_report.h"
+#include "guest/fork_arguments.h"
 #include "guest/fork_handlers.h"
 #include "guest/hints.h"
 #include "guest/last_error.h"
-#include "slurm/default_clone_hosts.h"
 
 namespace flockfork::guest {
 namespace {
@@ -30,12 +29,6 @@ using guest_protocol::ForkArguments;
 using guest_protocol::ForkGrant;
 using guest_protocol::kDefaultTimeoutMs;
 using guest_protocol::Operation;
-
-static_assert(FF_FORK_STDOUT_IS_RESULT == guest_protocol::kStdoutIsResult);
-static_assert(FF_FORK_NO_STANDBY == guest_protocol::kNoStandby);
-static_assert(FF_FORK_DETACH_DESCRIPTORS == guest_protocol::kDetachDescriptors);
-static_assert(FF_FORK_ELASTIC == guest_protocol::kElastic);
-static_assert(FF_FORK_CALLING_THREAD == guest_protocol::kCallingThread);
 
 struct CloneHook {
   ff_clone_hook function;
@@ -97,78 +90,14 @@ class ScopedSignalMask {
   sigset_t previous_mask_{};
 };
 
-int ValidateOptions(const ff_fork_options& options) {
-  if (options.clone_count == 0) {
-    return SetLastError(-EINVAL, "ff_fork: clone_count must be at least 1");
-  }
-  if (options.min_clone_count > options.clone_count) {
-    return SetLastError(-EINVAL, "ff_fork: min_clone_count=%u exceeds clone_count=%u",
-                        options.min_clone_count, options.clone_count);
-  }
-  // As in fork(2), a limit on the number of processes gives EAGAIN.
-  const uint32_t required_count =
-      options.min_clone_count != 0 ? options.min_clone_count : options.clone_count;
-  if (required_count > guest_protocol::kMaxCloneCount) {
-    return SetLastError(-EAGAIN,
-                        "ff_fork: %u clones are required, but a fork uses at most %u hosts",
-                        required_count, guest_protocol::kMaxCloneCount);
-  }
-  if (options.max_attempts > guest_protocol::kMaxAttempts) {
-    return SetLastError(-EINVAL, "ff_fork: max_attempts=%u exceeds the limit of %u",
-                        options.max_attempts, guest_protocol::kMaxAttempts);
-  }
-  return 0;
-}
-
-template <typename Append>
-void VisitCloneHosts(const char* clone_hosts, Append append) {
-  clone_hosts != nullptr ? append(clone_hosts) : VisitDefaultCloneHosts(append);
-}
-
-size_t MeasureCloneHosts(const char* clone_hosts) {
-  size_t size_bytes = 0;
-  VisitCloneHosts(clone_hosts, [&](std::string_view part) { size_bytes += part.size(); });
-  return size_bytes;
-}
-
-int ValidateAttributes(const ff_fork_attributes& attributes) {
-  if ((attributes.flags & ~guest_protocol::kAllForkFlags) != 0) {
-    return SetLastError(-EINVAL, "ff_fork: flags=%#x has an unknown bit", attributes.flags);
-  }
-  if (attributes.task_queue != nullptr && attributes.task_queue->queue_id == 0) {
-    return SetLastError(-EINVAL,
-                        "ff_fork: the queue's address is not a result of ff_open_task_queue");
-  }
-  if (MeasureCloneHosts(attributes.clone_hosts) > guest_protocol::kMaxCloneHostsBytes) {
-    return SetLastError(-EINVAL, "ff_fork: clone_hosts exceeds the limit of %zu bytes",
-                        guest_protocol::kMaxCloneHostsBytes);
-  }
-  return 0;
-}
-
 // The steps of one fork, numbered as in guest_protocol.h.
 class ForkExchange {
  public:
   ForkExchange(const ff_fork_options& options, const ff_fork_attributes& attributes)
-      : arguments_{.clone_count = std::min(options.clone_count, guest_protocol::kMaxCloneCount),
-                   .min_clone_count = options.min_clone_count,
-                   .max_attempts = options.max_attempts,
-                   .flags = attributes.flags,
-                   .core_count = attributes.core_count,
-                   .memory_bytes = attributes.memory_bytes,
-                   .queue_timeout_ms = attributes.queue_timeout_ms},
+      : arguments_(MakeForkArguments(options, attributes)),
         clone_hosts_(attributes.clone_hosts),
         fork_function_(attributes.fork_function),
-        deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs) {
-    arguments_.clone_hosts_bytes = MeasureCloneHosts(clone_hosts_);
-    if (attributes.label != nullptr) {
-      std::strncpy(arguments_.label, attributes.label, sizeof arguments_.label - 1);
-    }
-    if (const ff_task_queue_address* queue = attributes.task_queue; queue != nullptr) {
-      arguments_.task_queue_id = queue->queue_id;
-      std::memcpy(arguments_.task_host_name, queue->host_name, sizeof queue->host_name);
-    }
-  }
+        deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs) {}
 
   // Fills `handle` and returns 0 in the parent and in each clone, or fails in the parent alone.
   int Run(ff_cluster& handle) {
@@ -295,8 +224,7 @@ extern "C" int ff_fork_with_attributes(const ff_fork_options* options,
     return SetLastError(-EINVAL, "ff_fork: options and cluster must not be NULL");
   }
   if (attributes == nullptr) return SetLastError(-EINVAL, "%s: attributes is NULL", __func__);
-  if (const int error = ValidateOptions(*options); error != 0) return error;
-  if (const int error = ValidateAttributes(*attributes); error != 0) return error;
+  if (const int error = ValidateForkCall(*options, *attributes); error != 0) return error;
   // Allocated first, because nothing may fail after the commit.
   MallocPtr<ff_cluster> handle = AllocateZeroed<ff_cluster>();
   if (!handle) return SetLastError(-ENOMEM, "ff_fork: no memory for the handle");

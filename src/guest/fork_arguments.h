@@ -1,0 +1,23 @@
+// Checks the arguments of ff_fork_with_attributes, and converts them for the daemon.
+#pragma once
+
+#include "base/guest_protocol.h"
+#include "flockfork.h"
+#include "slurm/default_clone_hosts.h"
+
+namespace flockfork::guest {
+
+// Returns 0, or sets the last error and returns a negative errno value.
+int ValidateForkCall(const ff_fork_options& options, const ff_fork_attributes& attributes);
+
+// Leaves timeout_ms and the range counts 0.
+guest_protocol::ForkArguments MakeForkArguments(const ff_fork_options& options,
+                                                const ff_fork_attributes& attributes);
+
+// Calls `append` with the consecutive parts of `clone_hosts`, or of the default if that is null.
+template <typename Append>
+void VisitCloneHosts(const char* clone_hosts, Append append) {
+  clone_hosts != nullptr ? append(clone_hosts) : VisitDefaultCloneHosts(append);
+}
+
+}  // namespace flockfork::guest
