@@ -6,6 +6,7 @@
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
 #include "cluster/launch/fork_launch.h"
+#include "cluster/launch/fork_record.h"
 #include "daemon/fork_check.h"
 #include "daemon/process_session.h"
 #include "daemon/task_queue_calls.h"

@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "cluster/guest_error.h"
+#include "cluster/launch/fork_record.h"
 #include "cluster/launch/nested_capture.h"
 #include "cluster/launch/parent_history.h"
 #include "config/daemon_config.h"
@@ -18,11 +19,6 @@
 
 namespace flockfork {
 namespace {
-
-// Sorts by creation time.
-std::string GenerateForkId(int64_t now_unix_us) {
-  return absl::StrFormat("%013x-%08x", now_unix_us, GenerateRandom<uint32_t>());
-}
 
 template <size_t kSize>
 std::string GenerateRandomBytes() {
@@ -61,29 +57,8 @@ ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const Gu
       request_(std::move(request)),
       timeout_(std::chrono::milliseconds(request_.arguments.timeout_ms)),
       deadline_(call_time_ + timeout_),
-      generation_id_(GenerateRandomBytes<sizeof GenerationSecret::id>()) {
-  record_.set_created_unix_us(GetUnixMicroseconds());
-  record_.set_fork_id(GenerateForkId(record_.created_unix_us()));
-  record_.set_owner_uid(guest.uid);
-  record_.set_parent_pid(guest.pid);
-  record_.set_is_elastic((request_.arguments.flags & guest_protocol::kElastic) != 0);
-  record_.set_min_clone_count(request_.arguments.min_clone_count);
-  record_.set_max_clone_count(request_.arguments.clone_count);
-  record_.set_queue_timeout_ms(request_.arguments.queue_timeout_ms);
-  record_.set_max_attempts(request_.arguments.max_attempts);
-  record_.set_stdout_is_result((request_.arguments.flags & guest_protocol::kStdoutIsResult) != 0);
-  record_.set_is_standby_disabled((request_.arguments.flags & guest_protocol::kNoStandby) != 0);
-  record_.set_label(request_.arguments.label);
-  proto::CloneRequirements& requirements = *record_.mutable_requirements();
-  requirements.set_core_count(request_.arguments.core_count);
-  requirements.set_memory_bytes(request_.arguments.memory_bytes);
-  for (const std::string& name : request_.clone_host_names) requirements.add_host_names(name);
-  record_.set_epoch(1);
-  *record_.mutable_parent_host() = context.this_host;
-  *record_.mutable_coordinator() = context.this_host;
-  *record_.add_memory_servers() = context.this_host;
-  record_.add_complete_server_names(context.this_host.name());
-}
+      generation_id_(GenerateRandomBytes<sizeof GenerationSecret::id>()),
+      record_(MakeForkRecord(request_, guest, context.this_host)) {}
 
 void ForkLaunch::LaunchFork(const GuestChannel& channel) {
   is_abandoned_ = channel.is_abandoned;
@@ -179,8 +154,8 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
         context_.parent_history.AddGeneration(guest_, generation_id_, (*snapshot)->GetOrigins());
     delta_duration_ = Clock::now() - start_time;
   } else if (absl::IsResourceExhausted(snapshot.status())) {
-    context_.parent_history.RemoveParent(
-        guest_);  // Its snapshot counts against the guest's limits.
+    // The retained snapshot counts against the guest's limits.
+    context_.parent_history.RemoveParent(guest_);
   } else if (absl::IsDeadlineExceeded(snapshot.status())) {
     return absl::DeadlineExceededError(
         absl::StrCat(snapshot.status().message(), "; raise timeout_ms"));
@@ -437,32 +412,6 @@ void ForkLaunch::AbortFork(const absl::Status& cause, const GuestChannel& channe
   if (!has_returned_) channel.report_failure(cause);
   // This host's lease can outlast an outage of etcd, so the janitor would not abort the record.
   while (!is_aborted) is_aborted = abort_record();
-}
-
-MemberIdentity GetParentIdentity(const proto::ForkRecord& record) {
-  return {.fork_id = record.fork_id(),
-          .member_id = kParentId,
-          .attempt = 1,
-          .clone_count = static_cast<uint32_t>(record.clone_hosts_size()),
-          .is_elastic = record.is_elastic()};
-}
-
-absl::StatusOr<ForkState> ResolveFork(ForkStore& forks, const std::string& fork_id,
-                                      const std::string& abort_reason, TimePoint deadline) {
-  const auto abort_if_launching = [&](proto::ForkRecord& record) {
-    if (!IsLaunching(record)) return false;
-    record.set_phase(proto::ForkRecord::ABORTED);
-    record.set_abort_reason(abort_reason);
-    record.set_finished_unix_us(GetUnixMicroseconds());
-    return true;
-  };
-  absl::StatusOr<ForkState> state = forks.UpdateRecord(fork_id, abort_if_launching, deadline);
-  if (absl::IsNotFound(state.status())) return absl::AbortedError("the fork has been removed");
-  if (!state.ok()) return absl::UnavailableError(state.status().message());
-  if (!state->IsCommitted()) {
-    return absl::AbortedError(MakeAbortError(state->record).message());
-  }
-  return state;
 }
 
 }  // namespace flockfork

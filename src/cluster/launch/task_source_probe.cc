@@ -1,6 +1,7 @@
 #include "cluster/launch/task_source_probe.h"
 
 #include "base/status.h"
+#include "cluster/member/member_rules.h"
 #include "store/host_directory.h"
 
 namespace flockfork {
@@ -24,7 +25,7 @@ TaskSourceProbe::TaskSourceProbe(const ClusterContext& context, const proto::For
 absl::Status TaskSourceProbe::CheckSource(int64_t record_revision) {
   const TimePoint now = Clock::now();
   if (next_call_time_ == TimePoint::max()) client_.Poll(now);
-  if (has_ended_) return absl::CancelledError("its task queue has ended");
+  if (has_ended_) return absl::CancelledError(kTaskQueueEndedReason);
   const HostStatus status = hosts_.GetHostStatus(host_, record_revision);
   if (status == HostStatus::kUp) last_live_time_ = now;
   if (HasDaemonExited(status) || now - last_live_time_ > kHostLossTimeout) {

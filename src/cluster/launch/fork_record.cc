@@ -1,0 +1,70 @@
+#include "cluster/launch/fork_record.h"
+
+#include <absl/strings/str_format.h>
+
+#include "base/random.h"
+
+namespace flockfork {
+namespace {
+
+// Sorts by creation time.
+std::string GenerateForkId(int64_t now_unix_us) {
+  return absl::StrFormat("%013x-%08x", now_unix_us, GenerateRandom<uint32_t>());
+}
+
+}  // namespace
+
+proto::ForkRecord MakeForkRecord(const ForkRequest& request, const PeerIdentity& guest,
+                                 const proto::HostReference& this_host) {
+  proto::ForkRecord record;
+  record.set_created_unix_us(GetUnixMicroseconds());
+  record.set_fork_id(GenerateForkId(record.created_unix_us()));
+  record.set_owner_uid(guest.uid);
+  record.set_parent_pid(guest.pid);
+  record.set_is_elastic((request.arguments.flags & guest_protocol::kElastic) != 0);
+  record.set_min_clone_count(request.arguments.min_clone_count);
+  record.set_max_clone_count(request.arguments.clone_count);
+  record.set_queue_timeout_ms(request.arguments.queue_timeout_ms);
+  record.set_max_attempts(request.arguments.max_attempts);
+  record.set_stdout_is_result((request.arguments.flags & guest_protocol::kStdoutIsResult) != 0);
+  record.set_is_standby_disabled((request.arguments.flags & guest_protocol::kNoStandby) != 0);
+  record.set_label(request.arguments.label);
+  proto::CloneRequirements& requirements = *record.mutable_requirements();
+  requirements.set_core_count(request.arguments.core_count);
+  requirements.set_memory_bytes(request.arguments.memory_bytes);
+  for (const std::string& name : request.clone_host_names) requirements.add_host_names(name);
+  record.set_epoch(1);
+  *record.mutable_parent_host() = this_host;
+  *record.mutable_coordinator() = this_host;
+  *record.add_memory_servers() = this_host;
+  record.add_complete_server_names(this_host.name());
+  return record;
+}
+
+MemberIdentity GetParentIdentity(const proto::ForkRecord& record) {
+  return {.fork_id = record.fork_id(),
+          .member_id = guest_protocol::kParentId,
+          .attempt = 1,
+          .clone_count = static_cast<uint32_t>(record.clone_hosts_size()),
+          .is_elastic = record.is_elastic()};
+}
+
+absl::StatusOr<ForkState> ResolveFork(ForkStore& forks, const std::string& fork_id,
+                                      const std::string& abort_reason, TimePoint deadline) {
+  const auto abort_if_launching = [&](proto::ForkRecord& record) {
+    if (!IsLaunching(record)) return false;
+    record.set_phase(proto::ForkRecord::ABORTED);
+    record.set_abort_reason(abort_reason);
+    record.set_finished_unix_us(GetUnixMicroseconds());
+    return true;
+  };
+  absl::StatusOr<ForkState> state = forks.UpdateRecord(fork_id, abort_if_launching, deadline);
+  if (absl::IsNotFound(state.status())) return absl::AbortedError("the fork has been removed");
+  if (!state.ok()) return absl::UnavailableError(state.status().message());
+  if (!state->IsCommitted()) {
+    return absl::AbortedError(MakeAbortError(state->record).message());
+  }
+  return state;
+}
+
+}  // namespace flockfork
