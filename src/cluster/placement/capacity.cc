@@ -38,11 +38,6 @@ Shortage FindShortage(const Resources& capacity, const Resources& current, const
   return Shortage::kNone;
 }
 
-Resources GetTotalWithClone(HostUsage usage, const CloneDemand& demand) {
-  usage.AddClone(demand);
-  return usage.GetTotal();
-}
-
 }  // namespace
 
 Resources ComputeForkResources(const CloneDemand& demand, uint32_t clone_count) {
@@ -156,13 +151,9 @@ absl::Status CheckCapacity(const Resources& capacity, const Resources& current,
 }
 
 bool CanHoldClone(const Resources& capacity, const HostUsage& usage, const CloneDemand& demand) {
-  return FindShortage(capacity, usage.GetTotal(), GetTotalWithClone(usage, demand)) ==
-         Shortage::kNone;
-}
-
-absl::Status CheckCanHoldClone(const Resources& capacity, const HostUsage& usage,
-                               const CloneDemand& demand) {
-  return CheckCapacity(capacity, usage.GetTotal(), GetTotalWithClone(usage, demand));
+  HostUsage next_usage = usage;
+  next_usage.AddClone(demand);
+  return FindShortage(capacity, usage.GetTotal(), next_usage.GetTotal()) == Shortage::kNone;
 }
 
 }  // namespace flockfork

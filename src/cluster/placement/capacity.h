@@ -87,10 +87,7 @@ Resources GetHostCapacity(const proto::HostRecord& record);
 absl::Status CheckCapacity(const Resources& capacity, const Resources& current,
                            const Resources& next);
 
-// Both tell whether a host has room for one more clone. With an empty `usage`, they tell whether it
-// ever can. CanHoldClone allocates no memory.
+// Returns whether a host has room for one more clone. Allocates no memory.
 bool CanHoldClone(const Resources& capacity, const HostUsage& usage, const CloneDemand& demand);
-absl::Status CheckCanHoldClone(const Resources& capacity, const HostUsage& usage,
-                               const CloneDemand& demand);
 
 }  // namespace flockfork

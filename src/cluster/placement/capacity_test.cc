@@ -22,8 +22,11 @@ TEST(CapacityTest, CoresAreOversubscribedOnlyWhileNoCloneStatesThem) {
   HostUsage unstated_usage;
   unstated_usage.AddClone({});
   EXPECT_EQ(FillHost({.core_count = 2}, unstated_usage), 1);
-  EXPECT_EQ(CheckCanHoldClone(kCapacity, unstated_usage, {.core_count = 4}).message(),
-            "short of cores: 4 needed, 3 of core_count=4 free");
+  HostUsage excessive_usage = unstated_usage;
+  excessive_usage.AddClone({.core_count = 4});
+  EXPECT_EQ(
+      CheckCapacity(kCapacity, unstated_usage.GetTotal(), excessive_usage.GetTotal()).message(),
+      "short of cores: 4 needed, 3 of core_count=4 free");
   HostUsage stated_usage;
   stated_usage.AddClone({.core_count = 3});
   EXPECT_EQ(FillHost({}, stated_usage), 1);
