@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_format.h>
 
+#include <thread>
+
 #include "base/random.h"
 
 namespace flockfork {
@@ -60,7 +62,11 @@ absl::StatusOr<ForkState> ResolveFork(ForkStore& forks, const std::string& fork_
   };
   absl::StatusOr<ForkState> state = forks.UpdateRecord(fork_id, abort_if_launching, deadline);
   if (absl::IsNotFound(state.status())) return absl::AbortedError("the fork has been removed");
-  if (!state.ok()) return absl::UnavailableError(state.status().message());
+  if (!state.ok()) {
+    // Callers retry, and etcd refuses a write at once if its quota is exceeded.
+    std::this_thread::sleep_until(deadline);
+    return absl::UnavailableError(state.status().message());
+  }
   if (!state->IsCommitted()) {
     return absl::AbortedError(MakeAbortError(state->record).message());
   }

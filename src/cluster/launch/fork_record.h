@@ -17,7 +17,7 @@ proto::ForkRecord MakeForkRecord(const ForkRequest& request, const PeerIdentity&
 MemberIdentity GetParentIdentity(const proto::ForkRecord& record);
 
 // Decides the outcome of a fork whose commit may be in flight: aborts it unless it is committed.
-// Returns its state if it is committed, Aborted if it never will be, or Unavailable.
+// Returns its state if it is committed, Aborted if it never will be, or Unavailable at `deadline`.
 absl::StatusOr<ForkState> ResolveFork(ForkStore& forks, const std::string& fork_id,
                                       const std::string& abort_reason, TimePoint deadline);
 
