@@ -12,6 +12,7 @@
 #include "map/formats/output_encoding.h"
 #include "map/input/lane_paths.h"
 #include "map/job/fork_watcher.h"
+#include "map/job/job_paths.h"
 #include "map/job/job_report.h"
 #include "map/job/option_names.h"
 #include "map/job/progress_display.h"
@@ -38,34 +39,6 @@ absl::Status WriteReport(const std::string& path, const std::string& text) {
   if (status.ok()) status = file.Commit();
   if (!status.ok()) file.Discard();
   return status;
-}
-
-std::vector<std::string> ListLanePaths(const MapOptions& options) {
-  std::vector<std::string> lane_paths;
-  for (const std::string& input_value : options.input_values) {
-    std::ranges::copy(SplitLanePaths(input_value), std::back_inserter(lane_paths));
-  }
-  std::ranges::replace(lane_paths, "-", "/dev/stdin");
-  return lane_paths;
-}
-
-absl::Status CheckPaths(const MapOptions& options) {
-  const bool has_report_file = !options.report_path.empty() && options.report_path != "-";
-  for (const std::string& path : ListLanePaths(options)) {
-    // Before the command opens descriptors of its own, which /dev/fd/N could name by mistake.
-    if (access(path.c_str(), F_OK) != 0) return MakeErrnoError("cannot open input %s", path);
-    if (IsSameFile(path, options.output_path)) {
-      return absl::InvalidArgumentError(absl::StrCat("--output would overwrite the input ", path));
-    }
-    if (has_report_file && IsSameFile(path, options.report_path)) {
-      return absl::InvalidArgumentError(absl::StrCat("--report would overwrite the input ", path));
-    }
-  }
-  if (has_report_file && IsSameFile(options.report_path, options.output_path)) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("--report would overwrite the output ", options.output_path));
-  }
-  return absl::OkStatus();
 }
 
 map_protocol::ForkOrder MakeForkOrder(const MapOptions& options,
@@ -310,7 +283,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 
 absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
                               const ParentFactory& create_parent) {
-  FF_RETURN_IF_ERROR(CheckPaths(options));
+  FF_RETURN_IF_ERROR(CheckJobPaths(options));
   const size_t lane_count = SplitLanePaths(options.input_values.at(0)).size();
   FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
                       ParseReadGroups(options.read_group_values, lane_count));
