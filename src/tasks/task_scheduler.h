@@ -91,7 +91,8 @@ class TaskScheduler {
 
   // For elastic forks. The pool is contended while another fork waits for hosts.
   void SetPoolContended(bool is_contended) { is_pool_contended_ = is_contended; }
-  // Returns the number of workers that the unfinished tasks justify, at least the current one.
+  // Returns the number of workers that the unfinished tasks justify, or 0 if the current ones
+  // suffice. Their count would make the caller replace those that are dismissed after this call.
   // `is_input_full` means that the submitter has further tasks, which do not fit the queue.
   size_t CountUsefulWorkers(const OutputBacklog& backlog, bool is_input_full, TimePoint now) const;
   // True if one of several workers is idle, or will be after its next runs.

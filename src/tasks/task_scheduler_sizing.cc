@@ -29,7 +29,7 @@ size_t TaskScheduler::CountUsefulWorkers(const OutputBacklog& backlog, bool is_i
                                          TimePoint now) const {
   size_t slot_count = 0;
   for (const auto& [worker_id, worker] : workers_) {
-    if (worker.slot_count > 0 && worker.runs.empty()) return workers_.size();
+    if (worker.slot_count > 0 && worker.runs.empty()) return 0;
     slot_count += worker.slot_count;
   }
   const auto is_overdue = [](const Repeat& repeat) {
@@ -48,8 +48,9 @@ size_t TaskScheduler::CountUsefulWorkers(const OutputBacklog& backlog, bool is_i
                          now - last_run_start_time_.value_or(now));
   const double worker_count = static_cast<double>(tasks_.size()) * task_time /
                               (is_pool_contended_ ? kMinContendedWorkPerClone : kMinWorkPerClone);
-  return std::clamp(static_cast<size_t>(std::ceil(worker_count)), workers_.size(),
-                    workers_.size() + unstarted_count);
+  const size_t useful_count =
+      std::min(static_cast<size_t>(std::ceil(worker_count)), workers_.size() + unstarted_count);
+  return useful_count > workers_.size() ? useful_count : 0;
 }
 
 bool TaskScheduler::MayHaveIdleWorkers() const {

@@ -50,13 +50,13 @@ TEST_F(SizingTest, DemandFollowsTheRemainingWork) {
 
 TEST_F(SizingTest, StalledConsumerNeedsNoFurtherWorker) {
   StartJob(/*worker_count=*/2, /*task_count=*/100);
-  EXPECT_EQ(scheduler_.CountUsefulWorkers({.ready_bytes = 1000}, /*is_input_full=*/true, now_), 2);
+  EXPECT_EQ(scheduler_.CountUsefulWorkers({.ready_bytes = 1000}, /*is_input_full=*/true, now_), 0);
 }
 
 TEST_F(SizingTest, HangingLastWorkerGetsASecondOne) {
   scheduler_.SetPoolContended(true);
   StartJob(/*worker_count=*/1, /*task_count=*/1);
-  EXPECT_EQ(CountUsefulWorkers(), 1);
+  EXPECT_EQ(CountUsefulWorkers(), 0);
   scheduler_.StartRuns({}, now_ += 10s);
   EXPECT_EQ(CountUsefulWorkers(), 2);
 }
@@ -70,6 +70,14 @@ TEST_F(SizingTest, ContendedTailFreesWorkersInsteadOfRepeating) {
   scheduler_.StartRuns({}, now_ += 500ms);
   EXPECT_EQ(run_count_, 2);
   EXPECT_THAT(scheduler_.SelectSurplusWorkers(now_), ElementsAre(0));
+}
+
+TEST_F(SizingTest, TailDemandsNoSuccessorsForWorkersThatAreStillBusy) {
+  scheduler_.SetPoolContended(true);
+  StartJob(/*worker_count=*/4, /*task_count=*/5);
+  scheduler_.CloseTasks();
+  CompleteFirstRun(0, 1s);
+  EXPECT_EQ(CountUsefulWorkers(), 0);
 }
 
 TEST_F(SizingTest, ExpensiveTaskKeepsItsOldestAndNewestRun) {
