@@ -180,10 +180,14 @@ bool TaskScheduler::IsEligible(const Worker& worker, const Task& task,
 
 bool TaskScheduler::TryStartRun(uint64_t task_id, Eligibility eligibility, TimePoint now) {
   const Task& task = tasks_.at(task_id);
+  // If the input or the consumer limits the job, packing leaves whole workers idle for dismissal.
+  const bool should_pack = is_pool_contended_ && !IsInLastRound() && task.run_count == 0;
   std::optional<std::tuple<bool, bool, size_t, WorkerId>> best;
   for (const auto& [worker_id, worker] : workers_) {
     const size_t run_count = worker.runs.size();
-    const std::tuple rank(run_count >= worker.slot_count, worker.is_slow, run_count, worker_id);
+    const bool is_full = run_count >= worker.slot_count;
+    const std::tuple rank(is_full, worker.is_slow, should_pack && !is_full ? 0 : run_count,
+                          worker_id);
     if ((!best || rank < *best) && IsEligible(worker, task, eligibility) &&
         !worker.runs.contains(task_id)) {
       best = rank;

@@ -95,7 +95,7 @@ class TaskScheduler {
   // suffice. Their count would make the caller replace those that are dismissed after this call.
   // `is_input_full` means that the submitter has further tasks, which do not fit the queue.
   size_t CountUsefulWorkers(const OutputBacklog& backlog, bool is_input_full, TimePoint now) const;
-  // True if one of several workers is idle, or will be after its next runs.
+  // True if one of several workers has a free slot, or will have after its next runs.
   bool MayHaveIdleWorkers() const;
   // Returns the workers that a contended pool needs more than this job, which are never all.
   std::vector<WorkerId> SelectSurplusWorkers(TimePoint now);
@@ -145,6 +145,7 @@ class TaskScheduler {
   std::optional<TaskRun> EndRun(WorkerId worker_id, uint64_t task_id, RunOutcome outcome);
   FinalRun FinishTask(uint64_t task_id, const TaskRun& run);
 
+  bool IsInLastRound() const { return is_closed_ && pending_ids_.size() <= running_ids_.size(); }
   bool HasUsefulRun(WorkerId worker_id) const;
   bool IsEligible(const Worker& worker, const Task& task, Eligibility eligibility) const;
   bool TryStartRun(uint64_t task_id, Eligibility eligibility, TimePoint now);

@@ -35,7 +35,9 @@ size_t TaskScheduler::CountUsefulWorkers(const OutputBacklog& backlog, bool is_i
   const auto is_overdue = [](const Repeat& repeat) {
     return repeat.eligibility == Eligibility::kAny;
   };
-  const bool can_start = !pending_ids_.empty() && HasOutputSpace(*pending_ids_.begin(), backlog);
+  const bool is_consumer_behind = window_bytes_ > 0 && backlog.ready_bytes >= kMaxReadyBytes;
+  const bool can_start = !pending_ids_.empty() && !is_consumer_behind &&
+                         HasOutputSpace(*pending_ids_.begin(), backlog);
   if (is_input_full && can_start) return UINT32_MAX;
   const size_t unstarted_count = (can_start ? pending_ids_.size() : 0) + urgent_repeats_.size() +
                                  std::ranges::count_if(optional_repeats_, is_overdue);
@@ -55,9 +57,10 @@ size_t TaskScheduler::CountUsefulWorkers(const OutputBacklog& backlog, bool is_i
 
 bool TaskScheduler::MayHaveIdleWorkers() const {
   if (workers_.size() < 2) return false;
-  if (is_closed_ && pending_ids_.size() <= running_ids_.size()) return true;
-  return std::any_of(workers_.begin(), workers_.end(),
-                     [this](const auto& entry) { return !HasUsefulRun(entry.first); });
+  if (IsInLastRound()) return true;
+  return std::any_of(workers_.begin(), workers_.end(), [this](const auto& entry) {
+    return entry.second.runs.size() < entry.second.slot_count || !HasUsefulRun(entry.first);
+  });
 }
 
 std::vector<WorkerId> TaskScheduler::SelectSurplusWorkers(TimePoint now) {

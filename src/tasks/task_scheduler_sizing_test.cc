@@ -12,8 +12,9 @@ using testing::IsEmpty;
 // Worker N gets task N first.
 class SizingTest : public testing::Test, private TaskScheduler::Listener {
  protected:
-  void StartJob(int worker_count, int task_count) {
-    while (worker_count-- > 0) scheduler_.SetSlotCount(scheduler_.AddWorker(/*max_attempts=*/3), 1);
+  void StartJob(int worker_count, int task_count, uint32_t slot_count = 1) {
+    while (worker_count-- > 0)
+      scheduler_.SetSlotCount(scheduler_.AddWorker(/*max_attempts=*/3), slot_count);
     while (task_count-- > 0) scheduler_.AddTask(/*input_bytes=*/1);
     scheduler_.StartRuns({}, now_);
   }
@@ -27,7 +28,7 @@ class SizingTest : public testing::Test, private TaskScheduler::Listener {
   }
 
   TimePoint now_ = TimePoint() + 1h;
-  TaskScheduler scheduler_{*this, /*window_bytes=*/1000};
+  TaskScheduler scheduler_{*this, /*window_bytes=*/4 * TaskScheduler::kMaxReadyBytes};
   int run_count_ = 0;
 
  private:
@@ -50,7 +51,10 @@ TEST_F(SizingTest, DemandFollowsTheRemainingWork) {
 
 TEST_F(SizingTest, StalledConsumerNeedsNoFurtherWorker) {
   StartJob(/*worker_count=*/2, /*task_count=*/100);
-  EXPECT_EQ(scheduler_.CountUsefulWorkers({.ready_bytes = 1000}, /*is_input_full=*/true, now_), 0);
+  scheduler_.StartRuns({.blocked_bytes = TaskScheduler::kMaxReadyBytes}, now_);
+  EXPECT_EQ(scheduler_.CountUsefulWorkers({.ready_bytes = TaskScheduler::kMaxReadyBytes},
+                                          /*is_input_full=*/true, now_),
+            0);
 }
 
 TEST_F(SizingTest, HangingLastWorkerGetsASecondOne) {
@@ -86,6 +90,18 @@ TEST_F(SizingTest, ExpensiveTaskKeepsItsOldestAndNewestRun) {
   while (run_count_ < 4) scheduler_.StartRuns({}, now_ += 1s);
   scheduler_.SetPoolContended(true);
   EXPECT_THAT(scheduler_.SelectSurplusWorkers(now_), ElementsAre(1, 2));
+}
+
+TEST_F(SizingTest, SlowInputIsPackedOntoFewWorkersOfAContendedPool) {
+  StartJob(/*worker_count=*/4, /*task_count=*/4, /*slot_count=*/2);
+  EXPECT_TRUE(scheduler_.MayHaveIdleWorkers());
+  scheduler_.SetPoolContended(true);
+  for (WorkerId worker_id = 0; worker_id < 4; ++worker_id) {
+    scheduler_.AddTask(/*input_bytes=*/1);
+    CompleteFirstRun(worker_id, 10ms);
+  }
+  EXPECT_THAT(scheduler_.SelectSurplusWorkers(now_), IsEmpty());
+  EXPECT_THAT(scheduler_.SelectSurplusWorkers(now_ + 1s), ElementsAre(2, 3));
 }
 
 TEST_F(SizingTest, StalledInputFreesAllWorkersButOne) {
