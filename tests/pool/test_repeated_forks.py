@@ -120,5 +120,5 @@ def test_forks_get_the_warm_hosts_and_rewrite_no_image_listing(create_pool):
     listings = read_entries("images/")
     for _ in range(2):
         assert run_fork(pool, parent) == warm_hosts
-    assert read_entries("images/") == listings
+    assert (read_entries("images/"), read_entries("directory/hosts/")) == (listings, entries)
     assert run_fork(pool, pool.start_guest("repeated_forks", 2, MEMORY_MIB)) == warm_hosts
