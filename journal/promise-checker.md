@@ -2,7 +2,7 @@
 
 The problem: the fault tests of each component are written by its author and share its blind spots.
 The checker was written from the requirements, `flockfork.h` and `docs/`, without reading `src/` or `proto/`.
-For releases 0.2.0 and 0.3.0 another model drew the list of promises again, and also read the changes.
+For each later release another model drew the list of promises again, and also read the changes.
 
 ## Decisions
 
@@ -17,6 +17,9 @@ For releases 0.2.0 and 0.3.0 another model drew the list of promises again, and 
 | Clocks of separate machines | Assume a bound; measure it | Each host exchanges 20 UDP probes with one server before and after the run, and its times are shifted by the result. The offsets ranged from -225 to +56 ms, and 13 ms of error remained |
 | Files that a removal cannot reach | Wait the 7 minutes that the disk audit may take; age the files and restart the daemon | The second. It takes seconds, and the count of such files is in the coverage line |
 | Mapping calls | More edits in the workload's model; the parent's kernel as the reference | The kernel. `random_mappings` makes the same calls in a parent and its clone, so it needs no model of `mremap`. It found in minutes what 20,000 forks of the workload had not |
+| What a fault excuses in a job of `map` | Any fault in the pool; only one of etcd, the submitting host or the parent's host | The second, for backlog episodes. The first had excused nearly every failed job, since some fault is always active. The `workers` schedule spares etcd and most parents for the same reason |
+| Capacity and clone hosts of jobs whose programs cannot record | The daemons' counters; start and end times from `inspect`, against the request that the client recorded | The second, for successful attempts only: a lost attempt's recorded end is seconds late |
+| The queue's order | A model of the policy; only equal requests of one user | The second. A model would repeat the implementation. Shares and backfill are left to the policy's simulation |
 | Testing the checker | Edited histories; a defective library | Both. Linker wrappers corrupt a real clone, which tests the guest's detection. Edited events cover the other rules in milliseconds |
 
 ## What it found
@@ -36,9 +39,13 @@ For releases 0.2.0 and 0.3.0 another model drew the list of promises again, and 
 | A superseded attempt received five messages that another had sent 3.7 s after its own successor started | 70 machines, one of 498 forks. Both were on the minority side of a partition, which the local pool cannot make | A host fences messages by its own view of the fork, and neither had learned of the restarts. Fixed (`message-fencing.md`) |
 | `ff_fork` held its reservations and failed at its timeout, although the missing host was back after 1.5 s | The first attempt to force a repeated restore | After a retry, hosts that were reserved but not yet restoring counted as progress, so no further retry followed. Fixed |
 | A `map` job succeeded although a clone's child had written a file through a symbolic link or `/proc/self/cwd` | 30 shell commands against the new check of child processes; 4 got through | The check compared paths as text. Fixed (`map-file-output.md`) |
+| `ff_join_clones` returned 3, and clones 4 and 5 then ran and committed | A backlog, in about one episode of three. It needs no fault | A growth round that was under way appended its clones after all others were final. The write now requires a running clone's record to be unchanged |
+| A fork stayed `queued` after its `ff_fork` had failed | A backlog, when the timeout expired while etcd had no quorum | The abort had one second and then relied on the janitor, but the election had renewed the host's lease. A `PREPARING` record had the same flaw. The daemon now keeps trying |
+| Two running clones of one fork shared a host | `check_fork_width`, once in about 2,000 jobs | A restart took a host that the queue had granted for growth, and the growth round trusted the grant. Fixed |
+| A restart of a resident parent's daemon failed its queued jobs; a killed snapshot was reported as a shortage of hosts; 5 of 718 successful jobs had a clone that failed with the end of the queue | No rule. A table of all error messages by the faults that overlapped them | Each had an excuse by the letter of the documents |
 
-The random workload never saw a wrong page, a zeroed page, a duplicate ID, a lost result or a doubly
-counted result.
+The random workload never saw a wrong page, a zeroed page, a duplicate ID, a lost result, a doubly
+counted result or a wrong output of `map`.
 
 ## Wrong guesses
 
@@ -79,6 +86,9 @@ counted result.
 - "Restart after a fault" counts from the attempt's last event. It showed 24 s for a clone that had
   been waiting for a lost page source long before its host was cut off, and 0.1 s for one that kept
   running behind a partition. Published restart times count from the fault.
+- Five rules for fixed forks fired on documented behavior of elastic ones: a dismissal, a queue timeout, a join
+  after an abort, a restart that waits until the queue ends, and growth onto a host after its drain. Each
+  exception applies only to elastic forks and has a condition of its own, such as the elapsed timeout.
 
 ## The isolation rule fired without a leak
 
