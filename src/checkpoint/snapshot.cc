@@ -114,6 +114,7 @@ absl::StatusOr<std::shared_ptr<SnapshotProcess>> CaptureAttempt::ForkAndResume(
   status.Update(SnapshotProcess::WaitForFork(connection_fd, request_.deadline));
   FF_RETURN_IF_ERROR(status);
   FF_RETURN_IF_ERROR(threads.VerifyOtherSecurebits());
+  FF_RETURN_IF_ERROR(threads.VerifyOtherLandlockResults());
   threads.ResumeThreads();
   return snapshot;
 }

@@ -136,9 +136,12 @@ static void enter_landlock_domain_and_filter_its_calls(void) {
   install_filter(SYS_landlock_create_ruleset, SECCOMP_RET_ERRNO | ENOSYS, 0);
 }
 
+static void (*install_thread_filters)(void);
+
 static void* wait_in_landlock_domain(void* has_no_new_privs) {
   if (*(bool*)has_no_new_privs) EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
   enter_landlock_domain();
+  if (install_thread_filters != NULL) install_thread_filters();
   waiting_tid = gettid();
   return wait_forever(NULL);
 }
@@ -151,6 +154,20 @@ static void start_landlock_thread_with(bool has_no_new_privs) {
 static void start_landlock_thread(void) { start_landlock_thread_with(true); }
 
 static void start_privileged_landlock_thread(void) { start_landlock_thread_with(false); }
+
+static void forge_kcmp(void) { install_filter(SYS_kcmp, SECCOMP_RET_ERRNO, 0); }
+
+static void deny_clone(void) { install_filter(SYS_clone, SECCOMP_RET_ERRNO | EPERM, 0); }
+
+static void start_landlock_thread_that_forges_kcmp(void) {
+  install_thread_filters = forge_kcmp;
+  start_landlock_thread();
+}
+
+static void start_landlock_thread_that_denies_clone(void) {
+  install_thread_filters = deny_clone;
+  start_landlock_thread();
+}
 
 /* The change of user makes the process not dumpable. */
 static void start_landlock_thread_as_other_user(void) {
@@ -195,6 +212,8 @@ static const struct {
     {"landlock_thread", start_landlock_thread},
     {"privileged_landlock_thread", start_privileged_landlock_thread},
     {"landlock_thread_not_dumpable", start_landlock_thread_as_other_user},
+    {"landlock_thread_forged_success", start_landlock_thread_that_forges_kcmp},
+    {"landlock_thread_forged_error", start_landlock_thread_that_denies_clone},
     {"chroot", change_root},
     {"saved_user_id", keep_saved_user_id},
 };

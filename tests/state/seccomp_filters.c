@@ -43,6 +43,7 @@ int main(void) {
   install_filter(SYS_clone3, SECCOMP_RET_ERRNO | ENOSYS, 0);
   install_filter(SYS_userfaultfd, SECCOMP_RET_ERRNO | EPERM, 0);
   install_filter(SYS_kcmp, SECCOMP_RET_ERRNO | EPERM, 0);
+  install_filter(SYS_landlock_create_ruleset, SECCOMP_RET_ERRNO | EPERM, 0);
   install_filter(SYS_uname, SECCOMP_RET_ERRNO | EXDEV, 0);
   fork_and_verify(add_filter_to_all_threads);
   pthread_barrier_init(&barrier, NULL, 2);

@@ -52,6 +52,8 @@ EXPECTED_REFUSALS = {
     "filtered_landlock": r"the process has Landlock rules",
     "landlock_thread": r"thread \d+ has Landlock rules",
     "privileged_landlock_thread": r"thread \d+ has Landlock rules",
+    "landlock_thread_forged_success": r"thread \d+ may have Landlock rules",
+    "landlock_thread_forged_error": r"thread \d+ may have Landlock rules",
     "landlock_thread_not_dumpable": r"thread \d+ has Landlock rules",
     "chroot": r"the process has changed its root directory to /.* with chroot; use a container",
     "saved_user_id": r"thread \d+ has a user or group ID other than uid=54321",

@@ -122,7 +122,7 @@ int64_t CreateSnapshot(int socket_fd) {
 }
 
 // An exited child, which has the credentials and the Landlock domain of the calling thread. It has
-// no exit signal, so the guest's wait(2) does not see it. Affects speed only.
+// no exit signal, so the guest's wait(2) does not see it.
 class PeerProcess {
  public:
   PeerProcess() {

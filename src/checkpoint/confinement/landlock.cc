@@ -41,6 +41,10 @@ absl::StatusOr<int64_t> StackLayers(const Tracee& process, const user_regs_struc
 
 }  // namespace
 
+bool IsLandlockAvailable() {
+  return syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) > 0;
+}
+
 absl::Status InterpretLandlockResult(int64_t result, absl::string_view subject) {
   // The errors mean that Landlock is unavailable. EPERM comes from a container's seccomp filter.
   if (result == 0 || result == -ENOSYS || result == -EOPNOTSUPP || result == -EPERM) {

@@ -10,6 +10,8 @@
 
 namespace flockfork {
 
+bool IsLandlockAvailable();
+
 // `result` is that of the last system call of the test, made for `subject`, such as "thread 7".
 absl::Status InterpretLandlockResult(int64_t result, absl::string_view subject);
 

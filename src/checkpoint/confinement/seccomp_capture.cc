@@ -1,6 +1,5 @@
 #include "checkpoint/confinement/seccomp_capture.h"
 
-#include <linux/filter.h>
 #include <linux/seccomp.h>
 
 #include <algorithm>
@@ -27,8 +26,12 @@ bool MayNotifySupervisor(const sock_filter& instruction) {
           (instruction.k & SECCOMP_RET_ACTION_FULL) == SECCOMP_RET_USER_NOTIF);
 }
 
+bool ForgesSuccess(const sock_filter& instruction) {
+  return instruction.code == (BPF_RET | BPF_K) && instruction.k == SECCOMP_RET_ERRNO;
+}
+
 // Index 0 is the oldest filter.
-absl::StatusOr<std::string> ReadFilter(const Tracee& thread, uint64_t index) {
+absl::StatusOr<std::vector<sock_filter>> ReadFilter(const Tracee& thread, uint64_t index) {
   FF_ASSIGN_OR_RETURN(const int64_t instruction_count,
                       thread.CallPtrace(PTRACE_SECCOMP_GET_FILTER, index, nullptr));
   std::vector<sock_filter> instructions(instruction_count);
@@ -40,8 +43,7 @@ absl::StatusOr<std::string> ReadFilter(const Tracee& thread, uint64_t index) {
         "use filters that return constants other than SECCOMP_RET_USER_NOTIF",
         thread.GetTid());
   }
-  return std::string(reinterpret_cast<const char*>(instructions.data()),
-                     instructions.size() * sizeof(sock_filter));
+  return instructions;
 }
 
 }  // namespace
@@ -68,21 +70,34 @@ absl::Status SeccompCapture::DescribeFilters(const Tracee& thread, absl::string_
         thread.GetTid());
   }
   for (uint64_t index = inherited_filter_count_; index < filter_count; ++index) {
-    FF_ASSIGN_OR_RETURN(const std::string filter, ReadFilter(thread, index));
+    FF_ASSIGN_OR_RETURN(const auto filter, ReadFilter(thread, index));
     FF_ASSIGN_OR_RETURN(const uint32_t filter_index, AddFilter(filter));
     description.add_seccomp_filter_indexes(filter_index);
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<uint32_t> SeccompCapture::AddFilter(const std::string& filter) {
+absl::StatusOr<uint32_t> SeccompCapture::AddFilter(const std::vector<sock_filter>& instructions) {
+  const std::string filter(reinterpret_cast<const char*>(instructions.data()),
+                           instructions.size() * sizeof(sock_filter));
   const absl::MutexLock lock(&mutex_);
+  may_forge_success_ |= std::ranges::any_of(instructions, ForgesSuccess);
   const auto [entry, is_new] = indexes_by_filter_.try_emplace(filter, indexes_by_filter_.size());
   if (is_new) total_bytes_ += filter.size();
   if (total_bytes_ > kMaxSeccompBytes) {
     return MakeRefusal("the threads' seccomp filters exceed %d bytes", kMaxSeccompBytes);
   }
   return entry->second;
+}
+
+bool SeccompCapture::HasFilters() {
+  const absl::MutexLock lock(&mutex_);
+  return !indexes_by_filter_.empty();
+}
+
+bool SeccompCapture::MayForgeSuccess() {
+  const absl::MutexLock lock(&mutex_);
+  return may_forge_success_;
 }
 
 void SeccompCapture::CopyFilters(proto::Confinement& confinement) {

@@ -1,7 +1,10 @@
 #include "checkpoint/threads/guest_threads.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <linux/kcmp.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstring>
@@ -10,6 +13,7 @@
 #include "base/machine.h"
 #include "base/procfs.h"
 #include "checkpoint/capture_request.h"
+#include "checkpoint/confinement/landlock.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/threads/thread_description.h"
 #include "process/limits.h"
@@ -200,6 +204,7 @@ absl::Status GuestThreads::QueryShard(Shard& shard) const {
   }
   for (size_t index = 0; index < queries.size(); ++index) {
     const auto state = queries[index].FinishQuery(deadline_ + kCaptureStepGrace);
+    if (state.ok()) shard.landlock_results.push_back(state->landlock_result);
     status.Update(state.ok()
                       ? AddPrivateState(shard.threads[index], *state, shard.descriptions[index])
                       : state.status());
@@ -278,8 +283,9 @@ absl::Status GuestThreads::DescribeOtherThreads() {
 
 absl::Status GuestThreads::VerifySecurebits(const StoppedThread& thread,
                                             const proto::Thread& description) const {
-  FF_ASSIGN_OR_RETURN(const uint32_t securebits,
-                      ReadSecurebits(thread, hello_.trampolines, deadline_ + kCaptureStepGrace));
+  FF_ASSIGN_OR_RETURN(const int64_t securebits,
+                      ExecuteVerifiedSyscall(thread, {SYS_prctl, {PR_GET_SECUREBITS}},
+                                             hello_.trampolines, deadline_ + kCaptureStepGrace));
   if (securebits == description.credentials().securebits()) return absl::OkStatus();
   return absl::PermissionDeniedError(
       absl::StrFormat("thread %d reported false securebits", description.tid()));
@@ -299,6 +305,37 @@ absl::Status GuestThreads::VerifyOtherSecurebits() {
   if (std::ranges::all_of(shards_, is_uniform)) return absl::OkStatus();
   return VisitStoppedThreads([&](const StoppedThread& thread, const proto::Thread& description) {
     return matches_caller(description) ? absl::OkStatus() : VerifySecurebits(thread, description);
+  });
+}
+
+// The query has run under the thread's filters, which can forge both an error and success.
+bool GuestThreads::MayHideLandlockDomain(const Shard& shard, size_t index) {
+  const proto::Thread& description = shard.descriptions[index];
+  return !description.seccomp_filter_indexes().empty() &&
+         (shard.landlock_results[index] != 0 || seccomp_.MayForgeSuccess()) &&
+         IsLandlockAvailable();
+}
+
+absl::Status GuestThreads::VerifyOtherLandlockResults() {
+  if (!seccomp_.HasFilters()) return absl::OkStatus();
+  const auto peer_pid = static_cast<uint64_t>(hello_.peer_pid);
+  const Syscall call{SYS_kcmp, {peer_pid, peer_pid, KCMP_VM}};
+  return tracers_.RunTask([&](size_t shard_index) -> absl::Status {
+    const Shard& shard = shards_[shard_index];
+    for (size_t index = 0; index < shard.threads.size(); ++index) {
+      if (!MayHideLandlockDomain(shard, index)) continue;
+      const StoppedThread& thread = shard.threads[index];
+      FF_ASSIGN_OR_RETURN(
+          const int64_t result,
+          ExecuteVerifiedSyscall(thread, call, hello_.trampolines, deadline_ + kCaptureStepGrace));
+      if (result == 0) continue;
+      return MakeRefusal(
+          "thread %d may have Landlock rules, and its seccomp filter prevents the test for them; "
+          "use no Landlock rules, and a filter that allows clone and landlock_* and never returns "
+          "errno 0",
+          thread.GetTracee().GetTid());
+    }
+    return absl::OkStatus();
   });
 }
 

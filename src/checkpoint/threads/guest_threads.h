@@ -42,8 +42,9 @@ class GuestThreads {
   absl::Status ResumeCaller();
   // May overlap the guest's fork(2).
   absl::Status DescribeOtherThreads();
-  // Must follow the fork(2), because it writes to the threads' stacks.
+  // These must follow the fork(2), because they write to the threads' stacks.
   absl::Status VerifyOtherSecurebits();
+  absl::Status VerifyOtherLandlockResults();
   // Resumes every thread that is still stopped.
   void ResumeThreads();
   // Adds the threads and the pending signals to `descriptor`.
@@ -55,6 +56,7 @@ class GuestThreads {
     std::vector<Tracee> running_threads;
     std::vector<StoppedThread> threads;
     std::vector<proto::Thread> descriptions;
+    std::vector<int64_t> landlock_results;
   };
   using Visitor = std::function<absl::Status(const StoppedThread&, proto::Thread&)>;
 
@@ -78,6 +80,7 @@ class GuestThreads {
                                          proto::Thread& description) const;
   absl::Status VerifySecurebits(const StoppedThread& thread,
                                 const proto::Thread& description) const;
+  bool MayHideLandlockDomain(const Shard& shard, size_t index);
   bool IsCaller(const StoppedThread& thread) const {
     return thread.GetTracee().GetTid() == caller_.GetTid();
   }

@@ -1,8 +1,6 @@
 #include "checkpoint/threads/thread_query.h"
 
 #include <linux/landlock.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
 
 #include "base/page.h"
 #include "checkpoint/agent/trampoline_frame.h"
@@ -135,10 +133,9 @@ absl::Status ThreadQuery::StepToEnd(int signal_number, TimePoint deadline) const
   }
 }
 
-absl::StatusOr<uint32_t> ReadSecurebits(const StoppedThread& thread,
-                                        const agent_protocol::Trampolines& trampolines,
-                                        TimePoint deadline) {
-  const Syscall call{SYS_prctl, {PR_GET_SECUREBITS}};
+absl::StatusOr<int64_t> ExecuteVerifiedSyscall(const StoppedThread& thread, const Syscall& call,
+                                               const agent_protocol::Trampolines& trampolines,
+                                               TimePoint deadline) {
   const Tracee& tracee = thread.GetTracee();
   FF_ASSIGN_OR_RETURN(const std::string stack_bytes, WriteRecoveryFrame(thread, /*peer_pid=*/0));
   FF_RETURN_IF_ERROR(
@@ -146,8 +143,7 @@ absl::StatusOr<uint32_t> ReadSecurebits(const StoppedThread& thread,
   FF_RETURN_IF_ERROR(tracee.SetSignalMask(kAllSignals));
   FF_ASSIGN_OR_RETURN(const int64_t result, tracee.ExecuteSyscall(call, deadline));
   FF_RETURN_IF_ERROR(RemoveRecoveryFrame(thread, stack_bytes));
-  if (result < 0) return absl::ErrnoToStatus(static_cast<int>(-result), "PR_GET_SECUREBITS failed");
-  return static_cast<uint32_t>(result);
+  return result;
 }
 
 }  // namespace flockfork

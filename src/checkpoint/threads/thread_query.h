@@ -44,9 +44,10 @@ class ThreadQuery {
   std::string stack_bytes_;  // What the recovery frame has replaced.
 };
 
-// Returns the securebits of `thread` as the kernel reports them, which costs two more wake-ups.
-absl::StatusOr<uint32_t> ReadSecurebits(const StoppedThread& thread,
-                                        const agent_protocol::Trampolines& trampolines,
-                                        TimePoint deadline);
+// Returns the kernel's own result of `call` in `thread`, which neither the guest's code nor a
+// seccomp filter can forge. It costs two more wake-ups.
+absl::StatusOr<int64_t> ExecuteVerifiedSyscall(const StoppedThread& thread, const Syscall& call,
+                                               const agent_protocol::Trampolines& trampolines,
+                                               TimePoint deadline);
 
 }  // namespace flockfork
