@@ -20,6 +20,12 @@ void TransferCapabilities(int syscall_number, std::array<__user_cap_data_struct,
 
 }  // namespace
 
+proto::Credentials GetHostCredentials(const proto::Descriptor& descriptor) {
+  proto::Credentials credentials = descriptor.threads(0).credentials();
+  if (descriptor.confinement().has_user_namespace()) credentials.clear_effective_capabilities();
+  return credentials;
+}
+
 // The C library's setgroups would apply to all threads.
 ScopedFileCredentials::ScopedFileCredentials(const proto::Credentials& credentials)
     : daemon_groups_(getgroups(0, nullptr)) {

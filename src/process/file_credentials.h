@@ -10,6 +10,10 @@
 
 namespace flockfork {
 
+// Returns the credentials with which the guest accesses the host's files. The capabilities of a
+// user namespace do not apply to those.
+proto::Credentials GetHostCredentials(const proto::Descriptor& descriptor);
+
 // Gives the calling thread the file system IDs and groups of a guest, and takes away the
 // capabilities that override file permissions unless the guest is root and has them.
 class ScopedFileCredentials {

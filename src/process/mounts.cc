@@ -4,6 +4,7 @@
 #include <absl/strings/strip.h>
 #include <dirent.h>
 #include <linux/openat2.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -11,6 +12,7 @@
 
 #include "base/text_file.h"
 #include "process/file_identity.h"
+#include "process/kernel_time.h"
 
 namespace flockfork {
 
@@ -54,13 +56,20 @@ absl::StatusOr<std::vector<std::string>> ListDirectory(int directory_fd, size_t 
   return names;
 }
 
-absl::StatusOr<proto::InodeIdentity> GetInodeIdentity(int fd) {
+absl::StatusOr<proto::InodeIdentity> GetInodeIdentity(int fd, bool is_local) {
   static const std::string kBootId = ReadTextFile("/proc/sys/kernel/random/boot_id").value_or("");
   FF_ASSIGN_OR_RETURN(const proto::FileIdentity file, GetFileIdentity(fd));
   proto::InodeIdentity identity;
   identity.set_file_system_id(file.file_system_id());
   identity.set_inode(file.inode());
+  if (!is_local) return identity;
   identity.set_boot_id(kBootId);
+  struct statx status {};
+  if (statx(fd, "", AT_EMPTY_PATH, STATX_BTIME, &status) != 0) {
+    return MakeErrnoError("statx(fd=%d) failed", fd);
+  }
+  const timespec birth_time{status.stx_btime.tv_sec, status.stx_btime.tv_nsec};
+  identity.set_inode(file.inode() ^ ToNanoseconds(birth_time));
   return identity;
 }
 

@@ -34,8 +34,9 @@ std::string ReadLinkTarget(int fd);
 // Returns at most `max_count` names, without "." and "..". `directory_fd` may have O_PATH.
 absl::StatusOr<std::vector<std::string>> ListDirectory(int directory_fd, size_t max_count);
 
-// The result has this machine's boot ID.
-absl::StatusOr<proto::InodeIdentity> GetInodeIdentity(int fd);
+// With `is_local`, the result has this machine's boot ID, and its inode field includes the birth
+// time, because file systems reuse inode numbers.
+absl::StatusOr<proto::InodeIdentity> GetInodeIdentity(int fd, bool is_local);
 
 // Returns the root of a new mount without a path, which the kernel frees with its last descriptor.
 // `context_fd` comes from fsopen(2), and an option is "KEY=VALUE" or "FLAG".

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/text_file.h"
+#include "process/file_credentials.h"
 #include "process/mounts.h"
 #include "restore/credential_restore.h"
 #include "restore/mount_restore.h"
@@ -82,7 +83,7 @@ absl::Status ConfinementRestorer::PrepareNamespaces(pid_t pid, const std::string
         RunOnDetachedThread(std::bind_front(CreateNetworkNamespace, confinement.has_loopback()));
   }
   if (!confinement.mounts().empty()) {
-    MountRequest request{confinement.mounts(), descriptor_.threads(0).credentials(), socket_path};
+    MountRequest request{confinement.mounts(), GetHostCredentials(descriptor_), socket_path};
     FF_ASSIGN_OR_RETURN(request.mount_namespace, OpenProcFile(pid, "ns/mnt", O_RDONLY));
     for (const proto::Mount& mount : confinement.mounts()) {
       if (mount.file_system_type() != "proc" || mount.options().empty()) continue;

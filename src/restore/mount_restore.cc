@@ -2,7 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "base/procfs.h"
 #include "process/file_credentials.h"
+#include "process/mount_table.h"
 #include "restore/mount_tree.h"
 
 namespace flockfork {
@@ -12,36 +14,61 @@ enum class InodeMatch { kOtherFileSystem, kOtherInode, kSameInode };
 
 // The local file systems of machines that were installed from one disk image have equal IDs.
 InodeMatch CompareInode(int fd, const proto::InodeIdentity& expected) {
-  const absl::StatusOr<proto::InodeIdentity> actual = GetInodeIdentity(fd);
+  const absl::StatusOr<proto::InodeIdentity> actual =
+      GetInodeIdentity(fd, /*is_local=*/!expected.boot_id().empty());
   if (!actual.ok()) return InodeMatch::kOtherInode;
   if (actual->file_system_id() != expected.file_system_id() ||
-      (!expected.boot_id().empty() && actual->boot_id() != expected.boot_id())) {
+      actual->boot_id() != expected.boot_id()) {
     return InodeMatch::kOtherFileSystem;
   }
   return actual->inode() == expected.inode() ? InodeMatch::kSameInode : InodeMatch::kOtherInode;
 }
 
+// On a file system that the parent's host has too, a source must be the same file. The guest must
+// also be able to reach it, because the private /tmp of another job may have the same path. Only a
+// local file system is exempt: NFS and FUSE report no ID, and a user's server chooses inode
+// numbers.
+bool IsPermittedSource(const proto::Mount& mount, int source_fd, bool is_reachable) {
+  if (!mount.has_source_identity()) return is_reachable;
+  const InodeMatch match = CompareInode(source_fd, mount.source_identity());
+  if (is_reachable) return match != InodeMatch::kOtherInode;
+  return match == InodeMatch::kSameInode && !mount.source_identity().boot_id().empty();
+}
+
+// Does not ask a file server. Another user's FUSE mount reports no type.
+bool IsDirectory(int fd) {
+  struct statx status {};
+  return statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
+         S_ISDIR(status.stx_mode);
+}
+
 class MountRestorer {
  public:
-  explicit MountRestorer(const MountRequest& request) : request_(request) {}
+  MountRestorer(const MountRequest& request, MountTable host_mounts)
+      : request_(request), host_mounts_(std::move(host_mounts)), tree_(request.credentials) {}
 
   absl::StatusOr<UniqueFd> BuildRoot() {
-    std::vector<UniqueFd> sources = OpenHostSources();
+    OpenHostSources();
     // A bind mount of the root directory would include the mounts that the next steps put there.
-    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::BindHostSource, sources));
-    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::CreateOwnSource, sources));
-    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::AttachSource, sources));
+    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::BindHostSource));
+    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::MaskOmittedHostMounts));
+    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::CreateOwnSource));
+    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::AttachSource));
     FF_RETURN_IF_ERROR(AddContext(AttachSocket(), "mounting " + request_.socket_path));
     return tree_.FinishTree();
   }
 
  private:
+  struct PendingMount {
+    proto::Mount mount;
+    UniqueFd source;
+  };
   using Step = absl::Status (MountRestorer::*)(const proto::Mount&, UniqueFd& source);
 
-  absl::Status ApplyStep(Step step, std::vector<UniqueFd>& sources) {
-    for (int index = 0; const proto::Mount& mount : request_.mounts) {
-      FF_RETURN_IF_ERROR(AddContext((this->*step)(mount, sources[index++]),
-                                    "restoring the mount at " + mount.mount_point()));
+  absl::Status ApplyStep(Step step) {
+    for (auto& [path, entry] : mounts_) {
+      FF_RETURN_IF_ERROR(
+          AddContext((this->*step)(entry.mount, entry.source), "restoring the mount at " + path));
     }
     return absl::OkStatus();
   }
@@ -52,25 +79,45 @@ class MountRestorer {
     return OpenWithoutLinks(host_root_.Get(), mount.host_path(), flags).value_or(UniqueFd());
   }
 
-  // On a file system that the parent's host has too, a source must be the same file. Elsewhere the
-  // guest must be able to reach it: the private /tmp of another job may have the same path.
-  std::vector<UniqueFd> OpenHostSources() const {
-    std::vector<UniqueFd> sources;
+  void OpenHostSources() {
     {
       const ScopedFileCredentials guest_credentials(request_.credentials);
-      for (const proto::Mount& mount : request_.mounts) sources.push_back(OpenHostPath(mount));
-    }
-    for (int index = 0; const proto::Mount& mount : request_.mounts) {
-      UniqueFd& source = sources[index++];
-      const bool is_reachable = source.IsValid();
-      if (!is_reachable) source = OpenHostPath(mount);
-      if (!source.IsValid() || !mount.has_source_identity()) continue;
-      const InodeMatch match = CompareInode(source.Get(), mount.source_identity());
-      if (match == InodeMatch::kOtherInode || (match != InodeMatch::kSameInode && !is_reachable)) {
-        source.Reset();
+      for (const proto::Mount& mount : request_.mounts) {
+        mounts_[mount.mount_point()] = {mount, OpenHostPath(mount)};
       }
     }
-    return sources;
+    for (auto entry = mounts_.begin(); entry != mounts_.end();) {
+      auto& [mount, source] = entry->second;
+      const bool is_reachable = source.IsValid();
+      if (!is_reachable) source = OpenHostPath(mount);
+      if (!source.IsValid()) {
+        entry = mount.is_optional() ? mounts_.erase(entry) : std::next(entry);
+        continue;
+      }
+      if (mount.is_optional()) mount.set_is_directory(IsDirectory(source.Get()));
+      if (!IsPermittedSource(mount, source.Get(), is_reachable)) source.Reset();
+      ++entry;
+    }
+  }
+
+  // A bind mount that omits a mount of this host would show the files below that one, which the
+  // kernel lets no user do. Adds a placeholder for each.
+  absl::Status MaskOmittedHostMounts(const proto::Mount& mount, UniqueFd& source) {
+    if (!source.IsValid() || mount.host_path().empty()) return absl::OkStatus();
+    for (const MountEntry* entry : host_mounts_.ListMountsBelow(mount.host_path())) {
+      if (mount.is_recursive() && !entry->is_unbindable) continue;
+      const std::string path =
+          RebasePath(entry->mount_point, mount.host_path(), mount.mount_point());
+      std::filesystem::path enclosing_path = path;
+      while (!mounts_.contains(enclosing_path)) enclosing_path = enclosing_path.parent_path();
+      if (enclosing_path != mount.mount_point()) continue;
+      const auto root = OpenWithoutLinks(host_root_.Get(), entry->mount_point);
+      proto::Mount& placeholder = mounts_[path].mount;
+      placeholder.set_mount_point(path);
+      placeholder.set_is_optional(true);
+      placeholder.set_is_directory(!root.ok() || IsDirectory(root->Get()));
+    }
+    return absl::OkStatus();
   }
 
   absl::Status BindHostSource(const proto::Mount& mount, UniqueFd& source) {
@@ -88,7 +135,7 @@ class MountRestorer {
   }
 
   absl::Status CreateOwnSource(const proto::Mount& mount, UniqueFd& source) {
-    if (source.IsValid() || mount.is_optional()) return absl::OkStatus();
+    if (source.IsValid()) return absl::OkStatus();
     FF_ASSIGN_OR_RETURN(source, CreateFileSystem(mount));
     return absl::OkStatus();
   }
@@ -148,7 +195,7 @@ class MountRestorer {
     if (path == "/") return tree_.AttachMount(std::move(source), path, -1, attributes);
     FF_RETURN_IF_ERROR(EnsureDirectoryIsUnmoved(mount));
     absl::StatusOr<UniqueFd> mount_point = OpenMountPoint(path);
-    if (mount.is_optional() && (!source.IsValid() || !mount_point.ok())) return absl::OkStatus();
+    if (mount.is_optional() && !mount_point.ok()) return absl::OkStatus();
     if (absl::IsNotFound(mount_point.status())) {
       mount_point = tree_.CreateMountPoint(path, mount.is_directory());
     }
@@ -163,7 +210,8 @@ class MountRestorer {
     const std::string path = std::filesystem::canonical(request_.socket_path, error);
     if (error) return absl::OkStatus();
     FF_ASSIGN_OR_RETURN(const UniqueFd socket, OpenWithoutLinks(host_root_.Get(), path));
-    FF_ASSIGN_OR_RETURN(const proto::InodeIdentity identity, GetInodeIdentity(socket.Get()));
+    FF_ASSIGN_OR_RETURN(const proto::InodeIdentity identity,
+                        GetInodeIdentity(socket.Get(), /*is_local=*/true));
     // The clone uses the configured path, in which the tree may have the host's symbolic links.
     std::string target = std::filesystem::path(request_.socket_path).lexically_normal();
     absl::StatusOr<UniqueFd> mount_point = tree_.CreateMountPoint(target, /*is_directory=*/false);
@@ -177,17 +225,24 @@ class MountRestorer {
 
   const MountRequest& request_;
   const UniqueFd host_root_{open("/", O_PATH | O_CLOEXEC)};
+  const MountTable host_mounts_;
   MountTree tree_;
+  std::map<std::string, PendingMount> mounts_;  // By mount point.
   std::set<std::string> placeholder_paths_;
 };
 
 }  // namespace
 
 absl::StatusOr<UniqueFd> RestoreMounts(const MountRequest& request) {
+  // The clone's procfs does not show this thread.
+  FF_ASSIGN_OR_RETURN(const UniqueFd thread_directory, OpenProcFile(gettid(), ".", O_PATH));
   if (unshare(CLONE_FS) != 0 || setns(request.mount_namespace.Get(), CLONE_NEWNS) != 0) {
     return MakeErrnoError("entering the clone's mount namespace failed");
   }
-  return MountRestorer(request).BuildRoot();
+  FF_ASSIGN_OR_RETURN(const UniqueFd mountinfo,
+                      OpenWithoutLinks(thread_directory.Get(), "mountinfo", O_RDONLY));
+  FF_ASSIGN_OR_RETURN(MountTable host_mounts, ReadMountTable(mountinfo.Get()));
+  return MountRestorer(request, std::move(host_mounts)).BuildRoot();
 }
 
 }  // namespace flockfork

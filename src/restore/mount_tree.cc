@@ -4,6 +4,7 @@
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 
+#include "process/file_credentials.h"
 #include "process/limits.h"
 
 namespace flockfork {
@@ -12,6 +13,7 @@ namespace {
 // A listing of such a directory fails, instead of omitting what the parent sees there.
 constexpr mode_t kSearchOnlyMode = 0111;
 constexpr char kSingleFileName[] = "file";
+constexpr uint64_t kStatfsNoSymfollow = 0x2000;  // ST_NOSYMFOLLOW, which glibc 2.36 lacks.
 
 // Returns 0 on failure. Does not ask the server of a network file system.
 dev_t GetDevice(int fd) {
@@ -33,6 +35,19 @@ absl::Status MoveMount(int mount_fd, int directory_fd, const char* path = "") {
     return MakeErrnoError("move_mount failed");
   }
   return absl::OkStatus();
+}
+
+// Returns the mode bits of each permission that the guest lacks, which an ACL can cause too.
+mode_t GetDeniedModeBits(int directory_fd, const proto::Credentials& credentials) {
+  const ScopedFileCredentials guest_credentials(credentials);
+  mode_t bits = 0;
+  for (const int permission : {R_OK, W_OK, X_OK}) {
+    if (faccessat(directory_fd, "", permission, AT_EACCESS | AT_EMPTY_PATH) != 0 &&
+        errno != EROFS) {
+      bits |= permission * 0111;
+    }
+  }
+  return bits;
 }
 
 bool CreateNode(int directory_fd, const char* name, const proto::CopiedFile& file) {
@@ -128,7 +143,7 @@ absl::StatusOr<UniqueFd> MountTree::ReplaceWithTmpfs(const std::string& path, in
   }
   google::protobuf::RepeatedPtrField<proto::CopiedFile> files;
   proto::CopiedFile& root = *files.Add();
-  root.set_mode(status.st_mode);
+  root.set_mode(status.st_mode & ~GetDeniedModeBits(directory_fd, credentials_));
   root.set_uid(status.st_uid);
   root.set_gid(status.st_gid);
   std::vector<std::pair<std::string, UniqueFd>> entry_mounts;
@@ -149,6 +164,7 @@ absl::StatusOr<UniqueFd> MountTree::ReplaceWithTmpfs(const std::string& path, in
   }
   uint64_t attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV;
   if ((file_system.f_flag & ST_NOEXEC) != 0) attributes |= MOUNT_ATTR_NOEXEC;
+  if ((file_system.f_flag & kStatfsNoSymfollow) != 0) attributes |= MOUNT_ATTR_NOSYMFOLLOW;
   if ((file_system.f_flag & ST_RDONLY) != 0 || !IsTemporaryDirectory(path)) {
     attributes |= MOUNT_ATTR_RDONLY;
   }

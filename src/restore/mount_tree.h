@@ -20,6 +20,9 @@ bool IsTemporaryDirectory(const std::string& path);
 // entered the clone's mount namespace. Nothing is ever created in a file system of the host.
 class MountTree {
  public:
+  // `credentials` are the guest's.
+  explicit MountTree(const proto::Credentials& credentials) : credentials_(credentials) {}
+
   // Returns a detached tmpfs with `files`, the first of which is its root. Call it before the
   // first AttachMount.
   absl::StatusOr<UniqueFd> CreateTmpfs(
@@ -44,6 +47,7 @@ class MountTree {
  private:
   absl::StatusOr<UniqueFd> ReplaceWithTmpfs(const std::string& path, int directory_fd);
 
+  const proto::Credentials& credentials_;
   UniqueFd root_;
   std::set<dev_t> own_devices_;
   std::vector<std::pair<UniqueFd, uint64_t>> deferred_attributes_;

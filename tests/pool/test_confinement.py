@@ -101,6 +101,15 @@ def test_mount_namespace(site, script, expected_results):
     assert_results(site, site.format_mount_namespace(script), expected_results, is_root=True)
 
 
+def test_mount_below_an_inaccessible_directory_of_the_container_stays_inaccessible(site):
+    script = "mount -nt ramfs -o mode=700 ramfs ../data; mount -nB --mkdir ../secret ../data/a"
+    probe = "read:../data/a/file"
+    command = [*site.format_mount_namespace(script), site.probe_path, probe]
+    report = parse_report(site.run_command("run", "--", *command, is_root=True).stdout)
+    assert report.pop("parent") == {probe: "EACCES"}
+    assert list(report.values()) == [{probe: "ENOENT"}] * 3
+
+
 def test_deleted_working_directory_does_not_lead_out(site):
     script = 'cd "$(mktemp -d)"; rmdir "$PWD"; exec "$@"'
     prefix = site.format_bubblewrap("sh", "-ec", script, "sh")

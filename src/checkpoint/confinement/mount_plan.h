@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "checkpoint/confinement/mount_table.h"
+#include "process/mount_table.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {

@@ -47,6 +47,11 @@ TEST(MountPlanTest, ReadOnlyMountOfTheHostIsListed) {
   EXPECT_THAT(FormatPlan(text, text), ElementsAre("/=/*", "/data=/data*?", "/proc=proc"));
 }
 
+TEST(MountPlanTest, IdMappedMountIsNotReplacedWithItsUnmappedSource) {
+  EXPECT_THAT(FormatPlan(kHostText + "5 1 8:1 /data /mnt rw,idmapped - ext4 /dev/sda1 rw\n"),
+              ElementsAre("/=/*", "/mnt=", "/proc=proc"));
+}
+
 TEST(MountPlanTest, SourceThatTheDaemonCannotNameHasNoPath) {
   EXPECT_THAT(FormatPlan("9 8 0:9 / / rw - overlay overlay ro\n"
                          "10 9 0:3 /export/b /bound rw - nfs server:/export rw\n"

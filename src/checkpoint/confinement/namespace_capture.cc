@@ -25,7 +25,6 @@ constexpr std::pair<const char*, uint32_t> kEmptyNamespaces[] = {{"ns/net", CLON
                                                                  {"ns/ipc", CLONE_NEWIPC},
                                                                  {"ns/uts", CLONE_NEWUTS},
                                                                  {"ns/cgroup", CLONE_NEWCGROUP}};
-constexpr size_t kMaxMountTableBytes = size_t{16} << 20;
 constexpr int kMaxMountAttemptCount = 8;
 
 // Whether a link in /proc, such as a namespace, leads to the same file for both processes.
@@ -118,9 +117,12 @@ absl::StatusOr<UniqueFd> OpenAsDaemonOrGuest(int root_fd, const std::string& pat
 }
 
 absl::StatusOr<proto::InodeIdentity> DescribeInode(int fd) {
-  FF_ASSIGN_OR_RETURN(proto::InodeIdentity identity, GetInodeIdentity(fd));
-  if (GetFileSystemKind(fd) == FileSystemKind::kOther) identity.clear_boot_id();
-  return identity;
+  return GetInodeIdentity(fd, /*is_local=*/GetFileSystemKind(fd) != FileSystemKind::kOther);
+}
+
+bool IsAccessDenied(int root_fd, const std::string& path, const proto::Credentials& credentials) {
+  const ScopedFileCredentials guest_credentials(credentials);
+  return !OpenWithoutLinks(root_fd, path, O_PATH | O_NOFOLLOW).ok();
 }
 
 // Renaming a directory moves the mounts below it, so the mount point of a clone that starts later
@@ -148,6 +150,11 @@ struct MountInspector {
     mount.set_is_directory(self.IsValid());
     if (CanRenameDirectory(guest, daemon, path.parent_path())) {
       FF_ASSIGN_OR_RETURN(*mount.mutable_directory_identity(), DescribeInode(directory.Get()));
+    }
+    // The clone may lack the directory that denies the access.
+    if (IsAccessDenied(root_fd, path, credentials)) {
+      mount.clear_host_path();
+      mount.clear_file_system_type();
     }
     if (mount.file_system_type() == "tmpfs") {
       copier.CopyFiles(source.Get(), mount);
@@ -204,11 +211,8 @@ absl::Status NamespaceCapture::OpenMounts(pid_t tid) {
 }
 
 absl::Status NamespaceCapture::DescribeMounts(proto::Descriptor& descriptor) const {
-  lseek(mount_table_.Get(), 0, SEEK_SET);
-  FF_ASSIGN_OR_RETURN(const std::string guest_text,
-                      ReadToEnd(mount_table_.Get(), "mountinfo", kMaxMountTableBytes));
+  FF_ASSIGN_OR_RETURN(const MountTable guest, ReadMountTable(mount_table_.Get()));
   FF_ASSIGN_OR_RETURN(const std::string daemon_text, ReadProcFile(getpid(), "mountinfo"));
-  const MountTable guest(guest_text);
   const MountTable daemon(daemon_text);
   if (guest.GetMounts().empty() || daemon.GetMounts().empty()) {
     return MakeRefusal("the root directory of the process or of flockforkd is not a mount point");
@@ -220,7 +224,8 @@ absl::Status NamespaceCapture::DescribeMounts(proto::Descriptor& descriptor) con
                        guest.GetMounts().size(), kMaxMountCount);
   }
   std::vector<proto::Mount> mounts = PlanMounts(guest, daemon);
-  MountInspector inspector{guest, daemon, root_.Get(), descriptor.threads(0).credentials()};
+  const proto::Credentials credentials = GetHostCredentials(descriptor);
+  MountInspector inspector{guest, daemon, root_.Get(), credentials};
   for (proto::Mount& mount : mounts) {
     if (mount.is_optional()) continue;
     FF_RETURN_IF_ERROR(AddContext(inspector.InspectMount(mount),

@@ -12,11 +12,12 @@ namespace flockfork {
 struct MountEntry {
   uint64_t id = 0;
   uint64_t parent_id = 0;
-  std::string device;
-  std::string root;  // The mounted directory or file, within its file system.
+  std::string device;  // With a suffix for an ID-mapped mount, whose files have other owners.
+  std::string root;    // The mounted directory or file, within its file system.
   std::string mount_point;
   uint64_t attributes = 0;  // Bits of kMountRestrictions.
   bool receives_mounts = false;
+  bool is_unbindable = false;
   std::string file_system_type;
   std::vector<std::string> options;  // Of the file system, without "rw" and "ro".
 };
@@ -48,5 +49,8 @@ class MountTable {
 
   std::map<std::string, MountEntry> mounts_;
 };
+
+// Parses the open file /proc/PID/mountinfo from its start.
+absl::StatusOr<MountTable> ReadMountTable(int mountinfo_fd);
 
 }  // namespace flockfork

@@ -1,13 +1,15 @@
-#include "checkpoint/confinement/mount_table.h"
+#include "process/mount_table.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "base/procfs.h"
+#include "base/text_file.h"
 #include "process/mounts.h"
 
 namespace flockfork {
@@ -39,6 +41,7 @@ MountEntry ParseMount(absl::string_view line) {
                    .root = UnescapePath(GetWord(words, 3)),
                    .mount_point = UnescapePath(GetWord(words, 4)),
                    .receives_mounts = absl::StrContains(GetWord(words, 6), ':'),
+                   .is_unbindable = GetWord(words, 6) == "unbindable",
                    .file_system_type = std::string(GetWord(file_system_words, 0)),
                    .options = absl::StrSplit(GetWord(file_system_words, 2), ',')};
   std::vector<absl::string_view> flags = absl::StrSplit(GetWord(words, 5), ',');
@@ -46,6 +49,7 @@ MountEntry ParseMount(absl::string_view line) {
   for (const auto& [name, attribute] : kAttributeNames) {
     if (std::ranges::count(flags, name) > 0) mount.attributes |= attribute;
   }
+  if (std::ranges::count(flags, "idmapped") > 0) mount.device += " idmapped";
   mount.options.erase(mount.options.begin());
   return mount;
 }
@@ -146,6 +150,13 @@ bool MountTable::HasRestriction(const MountTable& daemon, const MountTable& mach
     return !is_exempt(entry.first) && machine.HasEqualMount(entry.second) &&
            !HasEqualMount(entry.second);
   });
+}
+
+absl::StatusOr<MountTable> ReadMountTable(int mountinfo_fd) {
+  constexpr size_t kMaxTextBytes = size_t{16} << 20;
+  lseek(mountinfo_fd, 0, SEEK_SET);
+  FF_ASSIGN_OR_RETURN(const std::string text, ReadToEnd(mountinfo_fd, "mountinfo", kMaxTextBytes));
+  return MountTable(text);
 }
 
 }  // namespace flockfork
