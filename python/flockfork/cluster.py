@@ -15,6 +15,7 @@ from typing import IO, NoReturn
 
 from ._buffers import Buffer, borrow_buffer
 from ._fork_hooks import Hook, collect_fork_hooks, run_fork_hooks
+from ._import_guard import install_import_guard, record_module_names
 from ._interpreter import prefetch_interpreter
 from ._library import FF_FORK_ELASTIC, ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
@@ -212,6 +213,7 @@ def fork_with_attributes(
 ) -> Cluster:
     """Each clone calls `prepare_clone` before the program's hooks."""
     flush_standard_streams()  # Each clone would write the buffered text again.
+    record_module_names()
     prefetch_interpreter()
     fork_hooks = collect_fork_hooks()
     handle = ctypes.c_void_p()
@@ -235,6 +237,7 @@ def register_clone_hook(hook: Callable[[int], object]) -> None:
 
 def _run_clone_hooks(clone_id: int, prepare_clone: Hook, fork_hooks: list[Hook]) -> None:
     try:
+        install_import_guard()
         prepare_clone()
         run_fork_hooks(fork_hooks)
         for hook in _clone_hooks:
