@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "checkpoint/confinement/landlock.h"
+#include "checkpoint/confinement/snapshot_checks.h"
 #include "checkpoint/memory/memory_layout.h"
 #include "checkpoint/memory/startup_pages.h"
 #include "checkpoint/process_capture.h"
@@ -93,8 +93,8 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
   const TimePoint deadline = request_.deadline;
   const bool is_clone = request_.describe_inherited_memory != nullptr;
   FF_RETURN_IF_ERROR(snapshot->Open(request_.guest, descriptor_, is_clone, deadline));
-  FF_RETURN_IF_ERROR(CheckLandlock(request_.guest, descriptor_, snapshot->GetPid(),
-                                   hello_.trampolines.syscall_address, deadline));
+  FF_RETURN_IF_ERROR(CheckSnapshotConfinement(request_.guest, descriptor_, snapshot->GetPid(),
+                                              hello_.trampolines.syscall_address, deadline));
   // The two steps use different fields of the mappings.
   auto flags_result = std::async(std::launch::async,
                                  [&] { return mappings_.AdoptSnapshotFlags(*snapshot, deadline); });

@@ -11,7 +11,7 @@
 #include "base/procfs.h"
 #include "base/socket_io.h"
 #include "checkpoint/confinement/confinement.h"
-#include "checkpoint/confinement/landlock.h"
+#include "checkpoint/confinement/snapshot_checks.h"
 #include "checkpoint/memory/startup_pages.h"
 #include "checkpoint/testing/test_guest.h"
 #include "process/process_socket.h"
@@ -156,8 +156,8 @@ TEST_F(SnapshotTest, LandlockCheckInjectsNoCallIntoAProcessOfAnotherUser) {
   ASSERT_EQ(CaptureGuest().status(), absl::OkStatus());  // Waits for the guest's start.
   absl::Status status;
   std::thread([&] {
-    status = CheckLandlock({.uid = 54321}, proto::Descriptor(), guest_pid_, /*syscall_address=*/0,
-                           Clock::now() + 1min);
+    status = CheckSnapshotConfinement({.uid = 54321}, proto::Descriptor(), guest_pid_,
+                                      /*syscall_address=*/0, Clock::now() + 1min);
   }).join();
   EXPECT_THAT(std::string(status.message()),
               testing::HasSubstr("has a user or group ID other than uid=54321"));

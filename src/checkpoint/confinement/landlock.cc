@@ -8,10 +8,8 @@
 
 #include "base/page.h"
 #include "checkpoint/agent/trampoline_frame.h"
-#include "checkpoint/confinement/confinement.h"
 #include "checkpoint/refusal.h"
 #include "process/shared_core.h"
-#include "process/tracee.h"
 
 namespace flockfork {
 namespace {
@@ -61,20 +59,10 @@ absl::Status InterpretLandlockResult(int64_t result, absl::string_view subject) 
                                                       std::strerror(static_cast<int>(-result))));
 }
 
-absl::Status CheckLandlock(const PeerIdentity& guest, const proto::Descriptor& descriptor,
-                           pid_t snapshot_pid, uint64_t syscall_address, TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const Tracee snapshot, Tracee::Seize(snapshot_pid, PTRACE_O_EXITKILL));
-  FF_RETURN_IF_ERROR(snapshot.Interrupt());
-  FF_RETURN_IF_ERROR(snapshot.WaitForInterrupt(deadline));
-  // The guest chose `syscall_address`, so this is repeated now that the process cannot exec.
-  FF_RETURN_IF_ERROR(CheckSnapshotIdentity(guest, descriptor, snapshot_pid));
-  FF_ASSIGN_OR_RETURN(const user_regs_struct original_registers, snapshot.GetRegisters());
-  user_regs_struct registers = original_registers;
-  registers.rip = syscall_address;
-  FF_ASSIGN_OR_RETURN(const int64_t result, StackLayers(snapshot, registers, deadline));
-  FF_RETURN_IF_ERROR(InterpretLandlockResult(result, "the process"));
-  FF_RETURN_IF_ERROR(snapshot.SetRegisters(original_registers));
-  return snapshot.Detach();
+absl::Status CheckLandlock(const Tracee& process, const user_regs_struct& registers,
+                           TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const int64_t result, StackLayers(process, registers, deadline));
+  return InterpretLandlockResult(result, "the process");
 }
 
 }  // namespace flockfork
