@@ -27,7 +27,7 @@ absl::StatusOr<UniqueFd> ConnectToDaemon(const std::string& socket_path) {
   return absl::UnavailableError(absl::StrCat(
       absl::ErrnoToStatus(-error, "no flockforkd listens on " + socket_path).message(),
       "; start it with `systemctl start flockforkd`, or set FLOCKFORK_POOL and run `flockfork "
-      "local up`"));
+      "local up`; in a container, bind the socket's directory"));
 }
 
 absl::Status SendFrame(int socket_fd, const google::protobuf::MessageLite& message,

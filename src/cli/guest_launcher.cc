@@ -8,10 +8,13 @@
 
 #include "admin/admin_client.h"
 #include "base/guest_protocol.h"
+#include "base/init_process.h"
 #include "base/installation.h"
+#include "base/socket_io.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
 #include "cli/pool_locator.h"
+#include "config/daemon_config.h"
 #include "map/inherited_path.h"
 #include "process/platform.h"
 
@@ -33,18 +36,20 @@ std::string GetVariable(const char* name, const std::string& default_value = "")
   return value != nullptr ? value : default_value;
 }
 
+// Returns the path to bind. A bind mount of the socket itself would not outlive its daemon.
+std::filesystem::path ExportSocketToApptainer(const std::filesystem::path& socket_path) {
+  std::filesystem::path directory = socket_path.parent_path() / kContainerDirectoryName;
+  const std::filesystem::path link_path = directory / kGuestSocketName;
+  sockaddr_un address{};
+  if (access(link_path.c_str(), F_OK) != 0 || MakeUnixAddress(link_path.c_str(), address) != 0) {
+    return socket_path;
+  }
+  SetVariable(absl::StrCat("APPTAINERENV_", guest_protocol::kSocketPathVariable), link_path);
+  return directory;
+}
+
 // Makes Apptainer, if the command starts it, pass the libraries, the socket and the variables on.
 void ExportToApptainer(const std::filesystem::path& socket_path) {
-  std::string binds = GetVariable("APPTAINER_BIND", GetVariable("SINGULARITY_BIND"));
-  // The library directory itself can be /usr/lib, which must not replace the image's.
-  const std::filesystem::path directory = GetLibraryDirectory();
-  for (const std::string path :
-       {socket_path, directory / "libflockfork.so.0", directory / "libflockfork_huge_pages.so",
-        directory / "libflockfork_map.so", directory / "flockfork"}) {
-    if (path.find_first_of(",:") != std::string::npos || access(path.c_str(), F_OK) != 0) continue;
-    absl::StrAppend(&binds, binds.empty() ? "" : ",", path, ":", path, ":ro");
-  }
-  SetVariable("APPTAINER_BIND", binds);
   std::vector<std::string> names;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     if (absl::StartsWith(*entry, "FLOCKFORK_")) names.emplace_back(*entry, strcspn(*entry, "="));
@@ -54,6 +59,17 @@ void ExportToApptainer(const std::filesystem::path& socket_path) {
   if (const std::string libraries = GetVariable("LD_PRELOAD"); !libraries.empty()) {
     AppendToVariable("APPTAINERENV_LD_PRELOAD", libraries);
   }
+  std::string binds = GetVariable("APPTAINER_BIND", GetVariable("SINGULARITY_BIND"));
+  // The library directory itself can be /usr/lib, which must not replace the image's.
+  const std::filesystem::path directory = GetLibraryDirectory();
+  for (const std::string path :
+       {ExportSocketToApptainer(socket_path), directory / "libflockfork.so.0",
+        directory / "libflockfork_huge_pages.so", directory / "libflockfork_map.so",
+        directory / "flockfork"}) {
+    if (path.find_first_of(",:") != std::string::npos || access(path.c_str(), F_OK) != 0) continue;
+    absl::StrAppend(&binds, binds.empty() ? "" : ",", path, ":", path, ":ro");
+  }
+  SetVariable("APPTAINER_BIND", binds);
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
@@ -127,6 +143,7 @@ absl::Status ExecuteGuest(const GuestLaunchOptions& options,
   FF_RETURN_IF_ERROR(EnterHost(host));
   ExportToApptainer(host.guest_socket_path);
   CloseUnnamedDescriptorsOnExec(command);
+  FF_RETURN_IF_ERROR(LeaveInitProcess());
   return ExecuteProgram(command);
 }
 

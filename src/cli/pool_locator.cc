@@ -55,10 +55,9 @@ absl::Status EnterHost(const HostLocation& host) {
   if (host.host_name.empty() || geteuid() != 0) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const PoolLayout layout, PoolLayout::Load(GetPoolDirectory()));
   FF_ASSIGN_OR_RETURN(const Node node, layout.FindNode(host.host_name));
-  FF_ASSIGN_OR_RETURN(const NetworkNamespace node_namespace,
-                      RunningPool(layout).OpenNamespace(node));
-  absl::Status status = node_namespace.Enter();
-  // Root without CAP_SYS_ADMIN is as unprivileged as any other user.
+  const absl::StatusOr<NetworkNamespace> node_namespace = RunningPool(layout).OpenNamespace(node);
+  absl::Status status = node_namespace.ok() ? node_namespace->Enter() : node_namespace.status();
+  // Root of a user namespace or without CAP_SYS_ADMIN is as unprivileged as any other user.
   return absl::IsPermissionDenied(status) ? absl::OkStatus() : status;
 }
 

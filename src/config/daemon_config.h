@@ -17,6 +17,7 @@ namespace flockfork {
 inline constexpr int kConfigFormatVersion = 1;
 inline constexpr char kDefaultConfigPath[] = "/etc/flockfork/flockforkd.toml";
 inline constexpr char kDefaultRuntimeDirectory[] = "/run/flockfork";
+inline constexpr char kContainerDirectoryName[] = "container";  // In the runtime directory.
 inline constexpr char kGuestSocketName[] = "guest.sock";
 inline constexpr char kAdminSocketName[] = "admin.sock";
 

@@ -23,6 +23,7 @@
 #include "cluster/placement/live_placement.h"
 #include "cluster/queue/fork_queue.h"
 #include "cluster/resources/host_cgroups.h"
+#include "daemon/container_socket.h"
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
 #include "daemon/slurm_enforcement.h"
@@ -205,6 +206,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
           ServeGuestCall(context, table, tasks, guest, connection);
         });
     FF_RETURN_IF_ERROR(guest_server.status());
+    FF_RETURN_IF_ERROR(LinkContainerSocket(config));
 
     spdlog::info("host={} is ready at {}:{}", config.host_name, config.address,
                  config.control_port);

@@ -23,7 +23,9 @@ absl::Status CheckThread(pid_t tid, absl::string_view status_text, const PeerIde
     return absl::AbortedError(absl::StrFormat("thread ID %d was reused during the capture", tid));
   }
   if (ParseInnerTid(status_text) == 1) {
-    return MakeRefusal("the process has PID 1; start it from an init process or a shell");
+    return MakeRefusal(
+        "the process has PID 1; start it from an init process, or put sh -c '\"$@\"; exit' sh "
+        "before its command");
   }
   for (const int resource : {KCMP_FILES, KCMP_FS}) {
     if (syscall(SYS_kcmp, guest.pid, tid, resource, 0, 0) == 0) continue;

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/init_process.h"
 #include "base/text_file.h"
 #include "map/control_protocol.h"
 #include "map/formats/encoder_files.h"
@@ -50,6 +51,7 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
     return absl::StrContains(command_line, input.argument);
   });
   if (!has_input_argument_ || clone_pid_ != 0) return;
+  LeaveInitProcess().IgnoreError();  // CheckSandbox refuses a process that still has PID 1.
   // Asking now lets the command refuse or replace the arguments before the index is loaded. After a
   // failure, OpenInput asks again.
   FetchPolicy().IgnoreError();
