@@ -39,6 +39,24 @@ installed before the threads exist, since `TSYNC`, which the file guard uses, co
 forge the result of the Landlock test or of `PR_GET_SECUREBITS`, so it is suspended for an injected call, once the entry
 stop has shown that the call is the expected one.
 
+The other threads test themselves for Landlock under their filters, so a filter could hide a domain. Suspending it there
+would run the guest's code unfiltered, and an injected `kcmp` for every thread costs two wake-ups each. It is therefore
+injected only after an error, or if some filter can return errno 0.
+
+## Faults that a review found
+
+Each was first reproduced by a test, except the last two, which come from reading.
+
+| A clone gained | Because | Now |
+|---|---|---|
+| Files below a mount of its host | Root may bind without the submounts, and a recursive bind skips unbindable ones. For a user, they are locked. | A placeholder covers each. |
+| A mount below a directory of mode 0700 | That directory was missing, and its substitute has mode 0111. | The capture tests the parent's access. |
+| An unreachable source | It only had to have the same inode number, which ext4 reuses and a FUSE server chooses. Optional mounts had no test at all. | Only on a local file system, with the same birth time |
+| A directory that an ACL denies, and symbolic links despite `nosymfollow` | The tmpfs that takes a missing mount point copied only the mode. | It gets the guest's real access and the flag. |
+| User namespaces despite `--disable-userns` | The limit belongs to an enclosing namespace, which is not rebuilt. | Refused |
+| Other owners of files | An ID-mapped mount passed for its source. | Missing |
+| `CAP_DAC_OVERRIDE` during the lookup of sources | Capabilities of root's user namespace counted on the host. | They do not. |
+
 ## `map` outside the container
 
 | Problem | Options | Choice |
@@ -46,6 +64,9 @@ stop has shown that the call is the expected one.
 | The shim needs 30 libraries | Static linking failed: Debian's Abseil archives have `R_X86_64_TPOFF32` relocations, and ISA-L has no archive. Binding each library would add 30 mounts to every task. | Copies in `lib/flockfork` |
 | The control socket is in a hidden `/tmp` | An abstract socket fails without a network. Rewriting bubblewrap's arguments misses wrapper scripts. | An inherited `O_PATH` descriptor of the socket. One of its directory would lead out of the sandbox. |
 | Clones cannot see `flockfork-encode` | Binding the daemon's copy shows files that the parent cannot see. Open descriptors would be restored for every task. | The parent maps the encoder and its libraries, and each worker runs copies from memfds. |
+| A bound socket is dead after a restart of the daemon | Binding its directory exposes `admin.sock`. | A subdirectory with a hard link |
+| The program is PID 1, which is init's ID in a clone | Another thread ID would contradict the one that glibc has stored. | The shim forks at the start. |
+| Python's `except ImportError` silently chose a fallback for a module of the image | The paths of an overlay's layers are the guest's claim, so they are not bound. | The clone raises another error for a name that the parent has listed. |
 | The refusal came late | A separate list of checks would repeat those of the capture, and miss Landlock and killing filters. | A real capture of a child at the program's start. It took 14 to 46 ms at a load average of 100, for each process whose arguments name the input. |
 
 ## Start latency

@@ -16,6 +16,7 @@ from containers import (
     parse_report,
     write_seccomp_filter,
 )
+from local_pool import wait_until
 from map_jobs import READ_COUNT, generate_reads
 
 MINIMAP2 = ["minimap2", "-t2", "-ax", "sr", "/data/genome.mmi"]
@@ -74,6 +75,39 @@ def test_map_runs_an_aligner_in_a_container(site, container_prefix, expected_rec
     assert take_records(site, "out.sam") == expected_records
     site.run_command("map", *MAP_OPTIONS, "--output=out.bam", "--sort", *command)
     assert sorted(take_records(site, "out.bam")) == sorted(expected_records)
+
+
+def test_map_runs_a_program_that_starts_as_pid_1(site, expected_records):
+    job = ["map", *MAP_OPTIONS, "--output=out.sam", "--", *site.format_bubblewrap("--as-pid-1")]
+    site.run_command(*job, *MINIMAP2, "{}")
+    assert take_records(site, "out.sam") == expected_records
+    assert "status 7" in site.run_command(*job, "sh", "-c", "exit 7", "{}", check=False).stderr
+
+
+def test_run_command_as_pid_1_and_root_of_a_user_namespace(site):
+    command = ["unshare", "-Urmpf", site.pool.flockfork_path, "run", "--", site.probe_path]
+    report = parse_report(site.run_command("run", "--", *command, "uname:").stdout)
+    assert report["clone"] == {"uname:": "OK"}
+
+
+def test_apptainer_parent_survives_a_restart_of_its_daemon(
+    site, create_pool, image_directory, expected_records
+):
+    pool = create_pool(3)
+    pool.environment["PATH"] = site.pool.environment["PATH"]
+    options = site.get_options(is_root=True)
+    prefix = format_apptainer(site, image_directory, "--containall")
+    script = 'test -S "$FLOCKFORK_SOCKET" && ! test -e "${FLOCKFORK_SOCKET%/*}/admin.sock"'
+    pool.run_command("run", "--", *prefix, "sh", "-c", script, **options)
+    with pool.start_command("serve", "kept", "--", *prefix, *MINIMAP2, "{}", **options) as parent:
+        try:
+            assert parent.stdout.readline() == "ready\n", parent.communicate()
+            pool.inject_fault("host0", "restart")
+            wait_until(lambda: pool.read_json("parents"))
+            pool.run_command("map", "--parent=kept", *MAP_OPTIONS, "--output=out.sam", **options)
+            assert take_records(site, "out.sam") == expected_records
+        finally:
+            parent.terminate()
 
 
 # squashfuse needs /dev/fuse, which only root may open on some machines.
@@ -195,22 +229,34 @@ try:
     list(flockfork.map(read_file, [None], clone_count=1, timeout=60))
 except TypeError:
     print("TypeError")
+def import_optional_module(name):
+    try:
+        return __import__(name).__name__
+    except ImportError:
+        return "absent"
+    except RuntimeError as error:
+        return str(error).split("; ")[-1]
+names = ["colorsys", "encodings.cp850", "no_such_module"]
+print(*flockfork.map(import_optional_module, names, clone_count=1, timeout=60), sep=", ")
 """
 
 
-@pytest.mark.parametrize("runtime", ["bubblewrap", "apptainer"])
+@pytest.mark.parametrize("runtime", ["bubblewrap", "apptainer", "apptainer_underlay"])
 def test_python_map(site, runtime):
     prefix = site.format_bubblewrap()
-    if runtime == "apptainer":
-        root = site.directory / "python-image"
+    if runtime != "bubblewrap":
+        root = site.directory / f"python-{runtime}"
         library_directory = Path(os.__file__).parent
         modules = library_directory.glob("lib-dynload/_ctypes.*")
         create_image_directory(root, Path(sys.executable), *modules)
         ignore = shutil.ignore_patterns("config-*", "sitecustomize.py", "test")
         shutil.copytree(library_directory, root / library_directory.relative_to("/"), ignore=ignore)
-        prefix = format_apptainer(site, root)
+        prefix = format_apptainer(site, root, *["--underlay"] * (runtime != "apptainer"))
     result = site.run_command("run", "--", *prefix, sys.executable, "-c", PYTHON_SCRIPT)
-    assert result.stdout == "data datadata\nTypeError\n"
+    imports = "colorsys, encodings"
+    if runtime == "apptainer":
+        imports = "import colorsys before the fork, import encodings.cp850 before the fork"
+    assert result.stdout == f"data datadata\nTypeError\n{imports}, absent\n"
 
 
 # Enters a Landlock domain that forbids making block devices, and executes its arguments.
@@ -230,10 +276,10 @@ os.execvp(sys.argv[1], sys.argv[1:])
         (["--tmpfs", "{prefix}"], r"sandbox lacks /.*/libflockfork_map.so; bind its directory"),
         (["--tmpfs", "/proc"], "sandbox lacks /proc; add --proc /proc"),
         (["--clearenv"], "replace --clearenv with --unsetenv"),
-        (["--as-pid-1"], "has PID 1; start it from an init process"),
+        (["--unshare-user", "--disable-userns"], "may not create user namespaces"),
         ([sys.executable, "-c", LANDLOCK_SCRIPT], "has Landlock rules.*; restrict its files with"),
     ],
-    ids=["socket", "shim", "procfs", "environment", "pid_1", "landlock"],
+    ids=["socket", "shim", "procfs", "environment", "user_namespaces", "landlock"],
 )
 def test_refusal_precedes_the_program(site, options, expected_message):
     options = [word.format(sockets=site.socket_directory, prefix=site.prefix) for word in options]
