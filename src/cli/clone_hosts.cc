@@ -3,15 +3,12 @@
 #include <sys/utsname.h>
 
 #include "cli/admin_connection.h"
+#include "cli/environment.h"
 #include "slurm/default_clone_hosts.h"
 #include "slurm/host_list.h"
 
 namespace flockfork {
 namespace {
-
-std::string GetVariable(const char* name) {
-  return std::string(absl::NullSafeStringView(std::getenv(name)));  // NOLINT(concurrency-mt-unsafe)
-}
 
 bool IsListFromUser(const std::string& option_value) {
   return !option_value.empty() || !GetVariable(guest_protocol::kCloneHostsVariable).empty();

@@ -13,6 +13,7 @@
 #include "base/socket_io.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
+#include "cli/environment.h"
 #include "cli/pool_locator.h"
 #include "config/daemon_config.h"
 #include "map/inherited_path.h"
@@ -27,13 +28,8 @@ void SetVariable(const std::string& name, const std::string& value) {
 }
 
 void AppendToVariable(const std::string& name, const std::string& item) {
-  const char* items = std::getenv(name.c_str());
-  SetVariable(name, items == nullptr || *items == '\0' ? item : absl::StrCat(items, ":", item));
-}
-
-std::string GetVariable(const char* name, const std::string& default_value = "") {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : default_value;
+  const std::string items = GetVariable(name.c_str());
+  SetVariable(name, items.empty() ? item : absl::StrCat(items, ":", item));
 }
 
 // Returns the path to bind. A bind mount of the socket itself would not outlive its daemon.
