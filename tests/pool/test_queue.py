@@ -163,14 +163,14 @@ def test_queued_fork_survives_the_expiry_of_all_leases(pool):
 
 
 def test_restart_precedes_a_queued_fork(pool):
-    victim, occupant = (Job(pool, "running", 1) for _ in range(2))
+    failing_job, occupant = (Job(pool, "running", 1) for _ in range(2))
     waiting = Job(pool, "queued", 1)
-    lost_host = victim.inspect_fork()["members"][0]["host"]
+    lost_host = failing_job.inspect_fork()["members"][0]["host"]
     pool.inject_fault(lost_host, "kill")
     try:
-        wait_until(lambda: victim.inspect_fork()["members"][0]["earlier_attempts"])
+        wait_until(lambda: failing_job.inspect_fork()["members"][0]["earlier_attempts"])
         occupant.kill_fork()
-        wait_until(lambda: victim.inspect_fork()["members"][0]["host"])
+        wait_until(lambda: failing_job.inspect_fork()["members"][0]["host"])
         assert list_forks(pool, "queued") == [waiting.fork_id]
     finally:
         pool.inject_fault(lost_host, "restart")
