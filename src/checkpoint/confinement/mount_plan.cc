@@ -73,9 +73,10 @@ class MountPlanner {
     if (!is_at_host_path) path = daemon_.FindPath(entry);
     if (!path.has_value()) return false;
     mount.set_host_path(*path);
-    mount.set_recursive_attributes(entry.attributes & ~daemon_.FindMount(*path).attributes);
-    mount.set_is_optional(is_at_host_path &&
-                          (mount.recursive_attributes() & ~enclosing->attributes()) == 0);
+    const uint64_t own_attributes = entry.attributes & ~daemon_.FindMount(*path).attributes;
+    // Below a read-only mount of this host, another host can have a writable one.
+    mount.set_recursive_attributes(own_attributes | (entry.attributes & MOUNT_ATTR_RDONLY));
+    mount.set_is_optional(is_at_host_path && (own_attributes & ~enclosing->attributes()) == 0);
     return true;
   }
 

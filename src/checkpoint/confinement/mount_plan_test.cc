@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "process/mounts.h"
+
 namespace flockfork {
 namespace {
 
@@ -45,6 +47,8 @@ TEST(MountPlanTest, MountThatTheGuestLacksIsNotIncluded) {
 TEST(MountPlanTest, ReadOnlyMountOfTheHostIsListed) {
   const std::string text = kHostText + "5 1 0:9 / /data rw - nfs server:/data ro\n";
   EXPECT_THAT(FormatPlan(text, text), ElementsAre("/=/*", "/data=/data*?", "/proc=proc"));
+  EXPECT_EQ(PlanMounts(MountTable(text), MountTable(text)).at(1).recursive_attributes(),
+            MOUNT_ATTR_RDONLY);
 }
 
 TEST(MountPlanTest, IdMappedMountIsNotReplacedWithItsUnmappedSource) {
