@@ -86,7 +86,9 @@ def test_installation_builds_and_forks_c_and_python_programs(create_pool, tmp_pa
 
 
 def test_default_target_of_the_build_script_creates_every_installed_file(tmp_path):
-    run_program("cmake", "-S", SOURCE_DIRECTORY, "-B", tmp_path, "-G", "Ninja")
+    # Nothing is linked, and pkg-config needs a second for each full traversal of gRPC's modules.
+    depth_option = "-DPKG_CONFIG_ARGN=--maximum-traverse-depth=2"
+    run_program("cmake", "-S", SOURCE_DIRECTORY, "-B", tmp_path, "-G", "Ninja", depth_option)
     scripts = "".join(path.read_text() for path in tmp_path.rglob("cmake_install.cmake"))
     installed_paths = re.findall(rf'FILES "{re.escape(str(tmp_path))}/([^"]+)"', scripts)
     unbuilt_paths = {path for path in installed_paths if not (tmp_path / path).exists()}
