@@ -1,6 +1,8 @@
 # grpc_runtime.cc redefines internal functions of this release. The soname of libgrpc++ has the minor
 # version, so the programs cannot load another one either.
-pkg_check_modules(pinned_grpc REQUIRED grpc++>=1.51 grpc++<1.52)
+if(NOT grpc_VERSION MATCHES "^1[.]51[.]")
+  message(FATAL_ERROR "gRPC has version '${grpc_VERSION}', but grpc_runtime.cc needs 1.51")
+endif()
 
 flockfork_add_library(rpc
   SOURCES channel_pool.cc control_port.cc grpc_runtime.cc tls_connection.cc tls_files.cc
