@@ -24,10 +24,6 @@ namespace {
 // Above the size of smaps for the largest forkable process.
 constexpr size_t kMaxProcFileBytes = size_t{256} << 20;
 
-std::string GetProcPath(pid_t pid, absl::string_view name) {
-  return absl::StrCat("/proc/", pid, "/", name);
-}
-
 // Removes the text up to the next `delimiter`, and the delimiter, from `text` and returns it.
 absl::string_view ConsumeToken(absl::string_view& text, char delimiter) {
   const absl::string_view token = text.substr(0, text.find(delimiter));
@@ -53,6 +49,10 @@ ProcMapping ParseMappingHeader(absl::string_view line) {
 }
 
 }  // namespace
+
+std::string GetProcPath(pid_t pid, absl::string_view name) {
+  return absl::StrCat("/proc/", pid, "/", name);
+}
 
 absl::StatusOr<UniqueFd> OpenProcFile(pid_t pid, absl::string_view name, int flags) {
   const std::string path = GetProcPath(pid, name);

@@ -12,6 +12,8 @@
 
 namespace flockfork {
 
+std::string GetProcPath(pid_t pid, absl::string_view name);
+
 absl::StatusOr<UniqueFd> OpenProcFile(pid_t pid, absl::string_view name, int flags);
 absl::StatusOr<std::string> ReadProcFile(pid_t pid, absl::string_view name);
 absl::StatusOr<std::string> ReadProcLink(pid_t pid, absl::string_view name);

@@ -10,6 +10,10 @@ using TimePoint = Clock::time_point;
 using Duration = Clock::duration;
 using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 
+inline double ToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 inline int64_t ToMicroseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::microseconds>(duration).count();
 }

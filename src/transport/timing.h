@@ -12,10 +12,6 @@ namespace flockfork {
 
 inline constexpr TimePoint kNever = TimePoint::max();
 
-inline double ToSeconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 inline Duration FromSeconds(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }

@@ -26,10 +26,6 @@ struct TaskRecord {
   ff_process_usage usage{};
 };
 
-inline double ToSeconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 // The times at which the job passed each step.
 struct JobTimeline {
   TimePoint start = Clock::now();

@@ -10,7 +10,7 @@ namespace flockfork {
 absl::Status RenameStaleLogFiles(pid_t pid, const std::set<std::string>& log_file_paths) {
   if (log_file_paths.empty()) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const std::filesystem::path working_directory, ReadProcLink(pid, "cwd"));
-  const std::string root = absl::StrCat("/proc/", pid, "/root");
+  const std::string root = GetProcPath(pid, "root");
   for (const std::string& log_file_path : log_file_paths) {
     const std::string path = ResolvePathOfProcess(pid, working_directory / log_file_path);
     std::error_code error;

@@ -28,7 +28,7 @@ void ReplaceListItems(const std::string& item, const std::string& replacement,
 
 std::filesystem::path ProcessDescription::LocateFile(const std::filesystem::path& path) const {
   if (container_pid == 0) return working_directory / path;
-  return absl::StrCat("/proc/", container_pid, "/root",
+  return absl::StrCat(GetProcPath(container_pid, "root"),
                       ResolvePathOfProcess(container_pid, working_directory / path));
 }
 

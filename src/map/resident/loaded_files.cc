@@ -60,7 +60,7 @@ std::optional<FileVersion> LoadedFiles::ReadVersion(const std::string& path,
   if (!is_in_container) return ReadFileVersion(AT_FDCWD, path.c_str());
   const std::string resolved_path = ResolvePathOfProcess(parent_pid_, path);
   return ReadFileVersion(AT_FDCWD,
-                         absl::StrCat("/proc/", parent_pid_, "/root", resolved_path).c_str());
+                         absl::StrCat(GetProcPath(parent_pid_, "root"), resolved_path).c_str());
 }
 
 void LoadedFiles::AddEntry(const FileLogEntry& entry, const std::string& path) {
