@@ -61,4 +61,6 @@ Python has no list of its file objects. In 3.11 their types are static, so `gc.g
 | The same in the parent, for each job | Writes every reference count, so repeat jobs fetch the containers again |
 | The same in a further child | Copies those pages for each job |
 | Watch the young generations through `gc.callbacks` | Slows the whole program, and a callback swallows `KeyboardInterrupt` |
-| **Search the oldest generation only if a descriptor is new** | Chosen, and the only one built. With a million lists, 39 ms and then 0.2 ms. It misses an object that was put around an old descriptor and has aged |
+| Search the oldest generation only if a descriptor is new | Built first. With a million lists, 39 ms and then 0.2 ms. It missed an object that was put around an old descriptor and had aged, and so lost its writes |
+| An audit hook for `open` | Slows the whole program, and wrapping a socket or a file object raises no event |
+| **`gc.get_referrers`, while the static types have a `tp_traverse` that returns 1** | Chosen. It reads every container for each job, and writes none |

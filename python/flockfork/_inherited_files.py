@@ -8,13 +8,13 @@ import contextlib
 import errno
 import gc
 import io
-import itertools
-import os
 import sys
 import weakref
+from types import SimpleNamespace
 from typing import Any
 
 from ._fork_hooks import unfreeze_objects
+from ._instance_search import find_instances
 
 _BUFFER_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _COMPRESSOR_TYPE_NAMES = {"gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile"}
@@ -22,16 +22,8 @@ _COMPRESSOR_TYPE_NAMES = {"gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFil
 _ignore_errors = contextlib.suppress(Exception)
 
 _known_files: "weakref.WeakSet[Any]" = weakref.WeakSet()
-# The number and the inode of each descriptor for which a complete search found no file object.
-_unbuffered_descriptors: set[tuple[int, int]] = set()
-
-
-def _list_descriptors() -> set[tuple[int, int]]:
-    descriptors = set()
-    for fd in map(int, os.listdir("/proc/self/fd")):
-        with _ignore_errors:
-            descriptors.add((fd, os.fstat(fd).st_ino))
-    return descriptors
+# gc.get_freeze_count() after the last search.
+_searched_frozen_count = 0
 
 
 def _get_descriptor(file: Any) -> int:
@@ -40,34 +32,16 @@ def _get_descriptor(file: Any) -> int:
     return -1
 
 
-def _search_generation(generation: int) -> None:
-    types = {io.TextIOWrapper, *_BUFFER_TYPES}
+def _find_open_files() -> list[Any]:
+    global _searched_frozen_count
+    types: set[type] = {io.TextIOWrapper, *_BUFFER_TYPES}
     for module_name, type_name in _COMPRESSOR_TYPE_NAMES.items():
         types.add(getattr(sys.modules.get(module_name), type_name, io.TextIOWrapper))
-    objects = gc.get_objects(generation)
-    _known_files.update(itertools.compress(objects, map(types.__contains__, map(type, objects))))
-
-
-def _remove_known(descriptors: set[tuple[int, int]]) -> set[tuple[int, int]]:
-    known_fds = {0, 1, 2, *map(_get_descriptor, list(_known_files))}
-    return {(fd, inode) for fd, inode in descriptors if fd not in known_fds}
-
-
-def _find_open_files() -> list[Any]:
-    """A search of the oldest generation writes to every container, which the hosts of an earlier
-    job then fetch again. So it happens only for a descriptor that is new since the last one."""
-    _search_generation(0)
-    _search_generation(1)
-    descriptors = _remove_known(_list_descriptors())
-    if not descriptors <= _unbuffered_descriptors:
-        with unfreeze_objects():
-            _search_generation(2)
-    _unbuffered_descriptors.clear()
-    _unbuffered_descriptors.update(_remove_known(descriptors))
-    for stream in (sys.__stdin__, sys.__stdout__, sys.__stderr__, sys.stdout, sys.stderr):
-        with _ignore_errors:
-            if type(stream) is io.TextIOWrapper and type(stream.buffer) in _BUFFER_TYPES:
-                _known_files.update((stream, stream.buffer))
+    # A search of the frozen objects freezes all others too, so it is not repeated without need.
+    are_frozen_files_known = gc.get_freeze_count() == _searched_frozen_count
+    with contextlib.nullcontext() if are_frozen_files_known else unfreeze_objects():
+        _known_files.update(find_instances(types))
+    _searched_frozen_count = gc.get_freeze_count()
     return [file for file in list(_known_files) if _get_descriptor(file) >= 0]
 
 
@@ -114,6 +88,9 @@ class InheritedFiles:
                 buffer.__init__(raw)
         for compressor in self._compressors:
             compressor.write = _refuse_write
+            # For a write method that the parent has bound.
+            encoder = SimpleNamespace(compress=_refuse_write, flush=lambda *mode: b"")
+            compressor.compress = compressor._compressor = encoder
         for file in (*self._text_files, *self._buffers):
             with _ignore_errors:
                 if getattr(file, "buffer", None) in self._compressors:

@@ -66,14 +66,14 @@ def test_locks_of_other_threads_are_free_in_clones(run_script):
     run_script("""
         import pathlib, select
         barrier, parent_pid = threading.Barrier(3), os.getpid()
-        handler, process_lock = logging.StreamHandler(), multiprocessing.RLock()
+        handler, array = logging.StreamHandler(), multiprocessing.Array("b", [1])
         logging.root.addHandler(handler)
         def block_in_parent():
             if os.getpid() == parent_pid:
                 barrier.wait()
                 threading.Event().wait()
         def hold_locks():
-            with handler.lock, process_lock:
+            with handler.lock, array.get_lock():
                 block_in_parent()
         pathlib.Path("slow.py").write_text("import __main__; __main__.block_in_parent(); value = 7")
         start_thread(__import__, "slow")
@@ -85,10 +85,10 @@ def test_locks_of_other_threads_are_free_in_clones(run_script):
         barrier.wait()
         def use_locks(_):
             import slow
-            with process_lock, raises(OSError):
+            with raises(OSError):
                 logging.warning("from a clone")
                 writer.write(bytes(1 << 20))
-            return slow.value
+            return slow.value * array[0]
         assert map_items(use_locks, [0]) == [7]
         os._exit(0)
     """)
@@ -180,6 +180,44 @@ def test_output_that_cannot_reach_the_parent_fails(run_script):
             assert map_items(array.__getitem__, [0]) == [7]
             with raises(flockfork.CloneFailedError, match="shared memory"):
                 map_items(lambda index: array.__setitem__(index, 1), [0], max_attempts=1)
+    """)
+
+
+def test_file_objects_around_older_descriptors_lose_no_write(run_script):
+    run_script("""
+        import gc, gzip, io, socket
+        fd, connection = os.open("a", os.O_WRONLY | os.O_CREAT), socket.socket()
+        raw_file, binary_file = open("b", "wb", buffering=0), open("c", "wb")
+        map_items(abs, [0])
+        for wrap_file, data, age_objects in [
+            (lambda: os.fdopen(fd, "wb"), b"x", gc.collect),
+            (lambda: connection.makefile("w"), "x", gc.collect),
+            (lambda: gzip.GzipFile(fileobj=raw_file, mode="wb"), b"x", gc.collect),
+            (lambda: io.TextIOWrapper(binary_file), "x", gc.freeze),
+        ]:
+            file = wrap_file()
+            age_objects()
+            with raises(OSError, match="a clone cannot write"):
+                map_items(file.write, [data])
+    """)
+
+
+def test_multiprocessing_synchronization_fails_in_clones(run_script):
+    run_script("""
+        lock, event = multiprocessing.Lock(), multiprocessing.Event()
+        semaphore, barrier = multiprocessing.Semaphore(2), multiprocessing.Barrier(2)
+        value = multiprocessing.Value("i", 7)
+        def check_refusal(function):
+            with raises(OSError, match="a clone cannot use a multiprocessing"):
+                function()
+            with multiprocessing.Lock():
+                return value.value
+        functions = [
+            lock.__enter__, event.set, event.is_set, event.wait, barrier.wait,
+            lambda: semaphore.acquire(), lambda: semaphore.release(),
+        ]
+        assert map_items(check_refusal, functions) == [7] * len(functions)
+        assert lock.acquire(False) and not event.is_set()
     """)
 
 

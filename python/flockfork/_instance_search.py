@@ -1,0 +1,40 @@
+"""Finds the instances of some types without a write to any other object.
+
+gc.get_objects would write every reference count, and the hosts of an earlier job would then fetch
+every container again. See journal/calling-thread-forks.md.
+"""
+
+import ctypes
+import gc
+from collections.abc import Collection
+from functools import partial
+from operator import methodcaller
+from typing import Any
+
+_PY_TPFLAGS_HEAPTYPE = 1 << 9
+# That of tp_traverse in PyTypeObject.
+_TRAVERSE_OFFSET = object.__basicsize__ + 21 * ctypes.sizeof(ctypes.c_void_p)
+# A C function that ignores its arguments and returns 1.
+_MATCH_FUNCTION_ADDRESS = ctypes.cast(ctypes.pythonapi.Py_IsInitialized, ctypes.c_void_p).value
+
+
+def find_instances(types: Collection[type]) -> list[Any]:
+    """Returns the objects of exactly these `types` that the collector tracks and has not frozen.
+
+    gc.get_referrers lists each object whose tp_traverse returns nonzero. That of a heap type visits
+    the type. That of a static type, as in the io module before Python 3.12, is replaced meanwhile.
+    """
+    heap_types = [entry for entry in types if entry.__flags__ & _PY_TPFLAGS_HEAPTYPE]
+    slots = [
+        ctypes.c_void_p.from_address(id(static_type) + _TRAVERSE_OFFSET)
+        for static_type in types
+        if static_type not in heap_types
+    ]
+    calls = [
+        *(partial(setattr, slot, "value", _MATCH_FUNCTION_ADDRESS) for slot in slots),
+        partial(gc.get_referrers, *heap_types),
+        *(partial(setattr, slot, "value", slot.value) for slot in slots),
+    ]
+    # No bytecode runs between the calls, so neither does another thread or a signal handler.
+    results: list[Any] = list(map(methodcaller("__call__"), calls))
+    return [referrer for referrer in results[len(slots)] if type(referrer) in types]
