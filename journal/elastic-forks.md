@@ -53,3 +53,10 @@ arrived, and that fork then waited for the task. Now only a task's oldest and ne
 The task queue is in that daemon. `map` cannot read a stream again, so it keeps a reference to each input until it has
 received the output, and submits those to a new queue and fork. That holds the unfinished input twice on the submitting
 host, which was not measured at full size. `--sort` finds its runs missing, and recomputes them as after a host's loss.
+
+## The state of a complete job
+
+About 1 successful job in 150 was listed as failed, because a clone that was added or restarting at the end found no queue.
+Counting such clones as succeeded would not cover one that had failed earlier with its host, since a final state never changes.
+So the queue stores its outcome in the fork record, and only then releases its workers; otherwise `flockfork wait` could
+return first. That adds one read and one write of etcd before the clones exit.

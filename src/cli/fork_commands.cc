@@ -96,7 +96,7 @@ int WaitForFork(const ForkArguments& arguments) {
     return absl::IsDeadlineExceeded(fork.status()) ? kTimeoutStatus : kWaitErrorStatus;
   }
   if (fork->state() == proto::ForkSummary::SUCCEEDED) return EXIT_SUCCESS;
-  if (fork->record().phase() == proto::ForkRecord::ABORTED) {
+  if (!fork->record().abort_reason().empty()) {
     std::cerr << "flockfork: the fork was aborted: " << fork->record().abort_reason() << '\n';
   }
   for (int clone_id = 1; clone_id < fork->members_size(); ++clone_id) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/end_reasons.h"
+
 namespace flockfork {
 
 bool ForkState::IsCommitted() const {
@@ -22,12 +24,14 @@ size_t ForkState::CountClones(proto::MemberRecord::State state) const {
 }
 
 proto::ForkSummary::State ForkState::GetOverallState() const {
-  if (record.phase() == proto::ForkRecord::ABORTED) return proto::ForkSummary::FAILED;
-  if (!IsCommitted() || CountClones(proto::MemberRecord::RUNNING) > 0) {
+  const bool is_aborted = record.phase() == proto::ForkRecord::ABORTED;
+  if (!is_aborted && (!IsCommitted() || CountClones(proto::MemberRecord::RUNNING) > 0)) {
     return proto::ForkSummary::RUNNING;
   }
-  return CountClones(proto::MemberRecord::FAILED) == 0 ? proto::ForkSummary::SUCCEEDED
-                                                       : proto::ForkSummary::FAILED;
+  const bool has_succeeded = !is_aborted && record.abort_reason().empty()
+                                 ? CountClones(proto::MemberRecord::FAILED) == 0
+                                 : record.abort_reason() == kTasksCompleteReason;
+  return has_succeeded ? proto::ForkSummary::SUCCEEDED : proto::ForkSummary::FAILED;
 }
 
 std::optional<uint32_t> FindRunningClone(const ForkState& state) {

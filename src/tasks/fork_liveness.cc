@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/member_rules.h"
+#include "store/end_reasons.h"
 
 namespace flockfork {
 namespace {
@@ -12,7 +13,8 @@ constexpr Duration kQueuedReadInterval = 30s;
 
 int GetAbortErrorNumber(const proto::ForkRecord& record) {
   if (record.is_killed()) return EHOSTDOWN;
-  return record.abort_reason() == kParentHostLossReason ? ECONNRESET : EAGAIN;
+  const std::string& reason = record.abort_reason();
+  return reason == kParentHostLossReason || reason == kSnapshotLossReason ? ECONNRESET : EAGAIN;
 }
 
 }  // namespace

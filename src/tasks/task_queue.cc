@@ -87,7 +87,8 @@ TaskQueue::TaskQueue(const ClusterContext& context, TimelineRecorder& recorder,
           context.admission, context.data_directory,
           std::max(GetWindowBytes(options, is_standalone), kOutputMemoryBytes))),
       scheduler_(*this, GetWindowBytes(options, is_standalone)),
-      outputs_(output_store_, /*is_ordered=*/options.ordered_window_bytes != 0) {}
+      outputs_(output_store_, /*is_ordered=*/options.ordered_window_bytes != 0),
+      retains_workers_(is_standalone) {}
 
 absl::Status TaskQueue::AcquireSubmitterRole(const WaitLimit& limit) {
   const absl::MutexLock lock(&mutex_);
@@ -266,6 +267,7 @@ void TaskQueue::FinishTask(WorkerId worker_id, const FrameHeader& header,
 
   const WorkerHello& hello = workers_.at(worker_id).hello;
   const bool is_cancelled = header.type == FrameType::kFailure;
+  has_cancelled_task_ |= is_cancelled;
   const int64_t now_unix_us = GetUnixMicroseconds();
   task_protocol::OutputHeader output{
       .task_id = header.task_id,
@@ -289,6 +291,10 @@ TimePoint TaskQueue::RunDueActions() {
 }
 
 TimePoint TaskQueue::UpdateWorkers() {
+  if (retains_workers_ && end_reason_.ok() && AreAllOutputsTaken()) {
+    completion_event_.Notify();
+    return TimePoint::max();
+  }
   if (!end_reason_.ok() || AreAllOutputsTaken()) {
     while (!workers_.empty()) DismissWorker(workers_.begin()->first, AreAllOutputsTaken());
     return TimePoint::max();
@@ -320,7 +326,7 @@ proto::TaskDemand TaskQueue::ReadDemand(const proto::ReadTaskDemandRequest& requ
   contention_expiry_time_ = may_dismiss ? now + kContentionLifetime : TimePoint();
   UpdateWorkers();
   proto::TaskDemand demand;
-  demand.set_has_ended(!end_reason_.ok() || AreAllOutputsTaken());
+  demand.set_has_ended(!end_reason_.ok() || (AreAllOutputsTaken() && !retains_workers_));
   demand.set_useful_clone_count(scheduler_.CountUsefulWorkers(
       outputs_.GetBacklog(), !scheduler_.IsClosed() && IsInputFull(), now));
   demand.set_dismissed_clone_count(dismissed_clone_ids_.size());
@@ -377,6 +383,17 @@ void TaskQueue::SetEndReason(const absl::Status& reason) {
 bool TaskQueue::IsComplete() const {
   const absl::MutexLock lock(&mutex_);
   return AreAllOutputsTaken();
+}
+
+bool TaskQueue::HasCancelledTask() const {
+  const absl::MutexLock lock(&mutex_);
+  return has_cancelled_task_;
+}
+
+void TaskQueue::ReleaseWorkers() {
+  const absl::MutexLock lock(&mutex_);
+  retains_workers_ = false;
+  UpdateWorkers();
 }
 
 uint64_t TaskQueue::GetInputLimit() const {

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/step_thread.h"
 #include "cluster/cluster_context.h"
 #include "proto/control.pb.h"
 #include "tasks/fork_liveness.h"
@@ -47,6 +48,12 @@ class TaskQueue : private TaskScheduler::Listener {
   void EndQueue(const absl::Status& reason);
   // True if the tasks are closed and all outputs are taken.
   bool IsComplete() const;
+  bool HasCancelledTask() const;
+  // Returns at `deadline`, or once when the queue has become complete.
+  void WaitForCompletion(TimePoint deadline) { completion_event_.WaitUntil(deadline); }
+  // A complete standalone queue keeps its workers until this call, so that its forks cannot end
+  // before their outcome is recorded.
+  void ReleaseWorkers();
 
  private:
   class WorkerHandler;
@@ -85,6 +92,7 @@ class TaskQueue : private TaskScheduler::Listener {
   const std::shared_ptr<PayloadStore> input_store_;
   const std::shared_ptr<PayloadStore> output_store_;
   ForkLiveness liveness_{context_.forks};
+  WakeEvent completion_event_;
 
   mutable absl::Mutex mutex_;
   ConditionVariable changed_;
@@ -97,6 +105,8 @@ class TaskQueue : private TaskScheduler::Listener {
   TimePoint isolation_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
   TimePoint contention_expiry_time_ ABSL_GUARDED_BY(mutex_);
   std::set<uint32_t> dismissed_clone_ids_ ABSL_GUARDED_BY(mutex_);
+  bool retains_workers_ ABSL_GUARDED_BY(mutex_);
+  bool has_cancelled_task_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_submitter_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status end_reason_ ABSL_GUARDED_BY(mutex_);
 };

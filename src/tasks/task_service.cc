@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "cluster/guest_error.h"
 #include "rpc/channel_pool.h"
+#include "store/end_reasons.h"
 #include "tasks/task_queue.h"
 #include "tasks/task_worker.h"
 
@@ -41,13 +42,24 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
   }
   standalone_queues_.emplace(address.queue_id, StandaloneQueue{owner, queue});
   std::thread([this, queue, owner, queue_id = address.queue_id]() mutable {
-    RunQueue(*queue, [&] { return owner.CheckIsRunning().ok() && FindStandaloneEntry(queue_id); });
+    bool is_complete = false;
+    RunQueue(*queue, [&] {
+      const bool is_owner_present = owner.CheckIsRunning().ok() && FindStandaloneEntry(queue_id);
+      if (!is_complete && queue->IsComplete()) {
+        is_complete = true;
+        RecordOutcome(*queue);
+        queue->ReleaseWorkers();
+      }
+      return is_owner_present;
+    });
     CloseStandaloneQueue(queue_id);
-    const std::set<std::string> fork_ids = queue->GetForkIds();
-    const bool is_complete = queue->IsComplete();
-    queue.reset();
     // Connected workers end their clones earlier, and can end them as succeeded.
-    if (is_complete) std::this_thread::sleep_for(2 * kExitTimeout);
+    const TimePoint kill_time = Clock::now() + (is_complete ? 2 * kExitTimeout : 0s);
+    // A fork can have been attached after the last task, or etcd can have been down.
+    while (is_complete && !RecordOutcome(*queue)) std::this_thread::sleep_for(kOwnerCheckInterval);
+    const std::set<std::string> fork_ids = queue->GetForkIds();
+    queue.reset();
+    std::this_thread::sleep_until(kill_time);
     for (const std::string& fork_id : fork_ids) KillRunningClones(fork_id);
   }).detach();
   return address;
@@ -107,6 +119,24 @@ void TaskService::RunQueue(TaskQueue& queue, const std::function<bool()>& is_own
   }
   queue.EndQueue(MakeGuestError(EINVAL, "the task queue is closed"));
   for (const std::string& fork_id : queue.GetForkIds()) recorder_.FinishFork(fork_id);
+}
+
+bool TaskService::RecordOutcome(const TaskQueue& queue) {
+  const char* const reason = queue.HasCancelledTask() ? kTaskCancelledReason : kTasksCompleteReason;
+  const auto set_reason = [reason](proto::ForkRecord& record) {
+    // With stdout_is_result, a failed clone means a missing result.
+    if (!record.abort_reason().empty() || record.stdout_is_result()) return false;
+    record.set_abort_reason(reason);
+    if (IsLaunching(record)) {
+      record.set_phase(proto::ForkRecord::ABORTED);
+      record.set_finished_unix_us(GetUnixMicroseconds());
+    }
+    return true;
+  };
+  return std::ranges::none_of(queue.GetForkIds(), [&](const std::string& fork_id) {
+    return absl::IsUnavailable(
+        context_.forks.UpdateRecord(fork_id, set_reason, GetStoreDeadline()).status());
+  });
 }
 
 void TaskService::KillRunningClones(const std::string& fork_id) {

@@ -52,6 +52,9 @@ class TaskService {
   bool IsParentPresent(const std::string& fork_id) const;
   // Drives the timers of `queue` while `is_owner_present`, and then ends it.
   void RunQueue(TaskQueue& queue, const std::function<bool()>& is_owner_present);
+  // Stores the outcome of a complete `queue` in the records of its forks. Returns false if that
+  // must be repeated.
+  bool RecordOutcome(const TaskQueue& queue);
   void KillRunningClones(const std::string& fork_id);
 
   const ClusterContext& context_;

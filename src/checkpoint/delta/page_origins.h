@@ -24,6 +24,8 @@ class PageOrigins {
   // Returns pages that are provably equal to pages of `base`, normally without reading them.
   EqualRuns FindEqualRuns(const PageOrigins& base) const;
 
+  bool HasSnapshotExited() const { return process_->HasExited(); }
+
   // Declares that no page will be read any more. See SnapshotProcess::MakeIdle.
   void ReleaseImage() const { process_->MakeIdle(released_ranges_); }
 

@@ -65,6 +65,8 @@ absl::Status SnapshotProcess::CheckAlive(TimePoint deadline) {
   return absl::OkStatus();
 }
 
+bool SnapshotProcess::HasExited() const { return HasProcessExited(pidfd_.Get()); }
+
 // Only smaps has the flags, and it inspects every resident page, which takes 40 ms per GiB. So they
 // are read from a child of the snapshot that inherits just the start of each large mapping.
 absl::StatusOr<std::vector<ProcMapping>> SnapshotProcess::ReadMappingFlags(

@@ -41,6 +41,7 @@ class SnapshotProcess : public ByteSource {
   void MakeIdle(std::span<const AddressRange> released_ranges);
 
   pid_t GetPid() const { return pid_; }
+  bool HasExited() const;
 
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
 

@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "base/status.h"
+#include "checkpoint/delta/page_origins.h"
 #include "cluster/guest_error.h"
 #include "cluster/launch/fork_record.h"
 #include "cluster/launch/nested_capture.h"
@@ -14,6 +15,7 @@
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "process/platform.h"
+#include "store/end_reasons.h"
 #include "store/host_directory.h"
 #include "store/host_registry.h"
 
@@ -90,9 +92,9 @@ absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
     AttachParent();
     ReturnToParent(channel);
   }
-  if (const absl::Status status = reservation.get(); !status.ok()) {
-    FF_RETURN_IF_ERROR(WaitForAdmission(status));
-  }
+  const absl::Status reservation_status = reservation.get();
+  origins_ = snapshot_->GetOrigins();  // The reserving thread calls CheckCancellation.
+  if (!reservation_status.ok()) FF_RETURN_IF_ERROR(WaitForAdmission(reservation_status));
 
   proto::PageGroup group;
   *group.mutable_servers() = record_.memory_servers();
@@ -103,6 +105,7 @@ absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
     FF_RETURN_IF_ERROR(WaitForAdmission(state.status()));
   }
   grant_waiter_.reset();
+  origins_.reset();
 
   // 4. Start the coordinator, whose first step releases the clones.
   if (!has_returned_) AttachParent();
@@ -295,6 +298,8 @@ absl::Status ForkLaunch::CheckCancellation() const {
   // In this order, because a guest closes the connection once its call has returned.
   if (has_capture_failed_ || (is_abandoned_() && !has_returned_))
     return absl::CancelledError("the fork was cancelled");
+  if (origins_ && origins_->HasSnapshotExited())
+    return MakeGuestError(ECONNRESET, kSnapshotLossReason);
   return grant_waiter_ ? grant_waiter_->CheckRecord() : absl::OkStatus();
 }
 
@@ -398,6 +403,7 @@ void ForkLaunch::AbortFork(const absl::Status& cause, const GuestChannel& channe
   provisioner_.reset();
   grant_waiter_.reset();
   snapshot_.reset();
+  origins_.reset();
   image_.reset();
   GetMetrics().forks_failed.Increment();
   spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, cause.ToString());

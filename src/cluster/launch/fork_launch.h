@@ -87,6 +87,7 @@ class ForkLaunch {
   std::shared_ptr<CloneAttempt> enclosing_attempt_;  // Set if the guest is a clone.
   std::shared_ptr<void> namespace_hold_;
   std::unique_ptr<Snapshot> snapshot_;  // Until image_ is opened.
+  std::shared_ptr<const PageOrigins> origins_;
   std::shared_ptr<const ForkImage> image_;
   ForkParticipant::Reference participant_;
   std::function<bool()> is_abandoned_;
