@@ -3,10 +3,13 @@
 import contextlib
 import errno
 import gc
+import logging
 import pickle
+import time
 import traceback
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 
 from ._absent_workers import forget_absent_workers
@@ -19,11 +22,15 @@ from .errors import CloneFailedError, FlockforkError
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
+# Yields an empty list once it has forked, and then the values of each task.
+_Job = Generator[list[Any], None, None]
 
 _TASKS_PER_CLONE = 128
 # Below the limit at which ff_submit_task blocks.
 _MAX_OUTSTANDING_TASK_COUNT = 32768
 _IMAP_WINDOW_BYTES = 1 << 30
+_RECOVERY_TIMEOUT_SECONDS = 15.0
+_RECOVERY_INTERVAL_SECONDS = 0.2
 
 
 @dataclass
@@ -70,9 +77,22 @@ def map_items(
         clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib,
         clone_hosts,
     )
-    job = _run_job(function, items, request)
-    next(job, None)
-    return list(job)
+    item_list = _convert_to_sequence(items)
+    values: list[Value] = []
+    job = _start_job(function, item_list, request)
+    while True:
+        try:
+            for task_values in job:
+                values += task_values
+            return values
+        except FlockforkError as error:
+            # An exception of `function` has a cause.
+            if error.errno not in (errno.ECONNRESET, errno.ECONNREFUSED) or error.__cause__:
+                raise
+            logging.getLogger("flockfork").warning("flockfork: %s; forking again", error.strerror)
+        finally:
+            job.close()
+        job = _restart_job(partial(_start_job, function, item_list, request, len(values)))
 
 
 def imap_items(
@@ -93,22 +113,50 @@ def imap_items(
         clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib,
         clone_hosts,
     )
-    job = _run_job(function, items, request, _IMAP_WINDOW_BYTES)
+
+    def generate_values() -> Generator[Any, None, None]:
+        job = _start_job(function, _convert_to_sequence(items), request, 0, _IMAP_WINDOW_BYTES)
+        with contextlib.closing(job):
+            yield None
+            for task_values in job:
+                yield from task_values
+
+    values = generate_values()
+    next(values)
+    return values
+
+
+def _convert_to_sequence(items: Iterable[Item]) -> Sequence[Item]:
+    return items if isinstance(items, (list, tuple, range)) else list(items)
+
+
+def _start_job(*arguments: Any) -> _Job:
+    """Takes the arguments of _run_job."""
+    job = _run_job(*arguments)
     next(job, None)
     return job
 
 
+def _restart_job(start_job: Callable[[], _Job]) -> _Job:
+    deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(FlockforkError):
+            return start_job()
+        time.sleep(_RECOVERY_INTERVAL_SECONDS)
+    return start_job()
+
+
 def _run_job(
     function: Callable[[Any], object],
-    items: Iterable[Any],
+    item_list: Sequence[Any],
     request: ForkRequest,
+    first_index: int = 0,
     ordered_window_bytes: int = 0,
-) -> Generator[Any, None, None]:
-    """Yields None once the job has started, and then the values."""
-    item_list = items if isinstance(items, (list, tuple, range)) else list(items)
-    if not item_list:
+) -> _Job:
+    indices = range(first_index, len(item_list))
+    if not indices:
         return
-    clone_count = min(request.clone_count, len(item_list))
+    clone_count = min(request.clone_count, len(indices))
     files, output = InheritedFiles(), CloneOutput()
 
     def prepare_clone() -> None:
@@ -125,24 +173,23 @@ def _run_job(
         files.release_files()
         with contextlib.closing(cluster):
             queue.on_wait = WaitReporter(cluster).report_if_due
-            tasks = list(_divide_items(len(item_list), clone_count))
+            tasks = list(_divide_items(indices, clone_count))
             yield from _exchange_tasks(queue, tasks, output)
 
 
-def _divide_items(item_count: int, clone_count: int) -> Iterator[range]:
+def _divide_items(indices: range, clone_count: int) -> Iterator[range]:
     """Yields the indices of each task. Tasks are smallest at both ends of the list, where sorted
     input has its most expensive items."""
+    item_count = len(indices)
     max_size = item_count // (_TASKS_PER_CLONE * clone_count)
     begin = 0
     while begin < item_count:
         size = max(1, min(max_size, min(begin, item_count - begin) // (16 * clone_count)))
-        yield range(begin, begin + size)
+        yield indices[begin : begin + size]
         begin += size
 
 
-def _exchange_tasks(queue: TaskQueue, tasks: list[range], output: CloneOutput) -> Iterator[Any]:
-    """Yields as _run_job does."""
-
+def _exchange_tasks(queue: TaskQueue, tasks: list[range], output: CloneOutput) -> _Job:
     def submit_tasks(begin: int, end: int) -> None:
         for indices in tasks[begin:end]:
             queue.submit_task(b"%d %d" % (indices.start, indices.stop))
@@ -151,7 +198,7 @@ def _exchange_tasks(queue: TaskQueue, tasks: list[range], output: CloneOutput) -
 
     submitted_count = _MAX_OUTSTANDING_TASK_COUNT
     submit_tasks(0, submitted_count)
-    yield None
+    yield []
     outputs: dict[int, tuple[list[Any], _Failure | None, list[Call]]] = {}
     for task_id in range(len(tasks)):
         while task_id not in outputs:
@@ -161,7 +208,7 @@ def _exchange_tasks(queue: TaskQueue, tasks: list[range], output: CloneOutput) -
             submitted_count += 1
         values, failure, calls = outputs.pop(task_id)
         output.replay_calls(calls)
-        yield from values
+        yield values
         if failure is not None:
             failure.raise_error()
 

@@ -1,0 +1,78 @@
+"""The state in which a task job ends, and the losses after which Python's map forks again."""
+
+import os
+import signal
+
+import pytest
+from local_pool import wait_until
+from test_elastic_jobs import list_clones, occupy_hosts, start_python
+from test_repeated_forks import list_snapshots
+
+# Items from 2 on wait for the file "gate".
+SCRIPT = """
+import flockfork, os, sys, time
+os.chdir(sys.argv[1])
+def wait_for_gate(item):
+    while item >= 2 and not os.path.exists("gate"):
+        open("started", "w").close()
+        time.sleep(0.05)
+    return item
+print(flockfork.map(wait_for_gate, range(4), {}))
+"""
+EXPECTED_OUTPUT = "[0, 1, 2, 3]\n"
+
+
+@pytest.fixture
+def pool(create_pool):
+    return create_pool(3, settings={"max_clone_count": 1})
+
+
+@pytest.mark.parametrize("arguments", ["2, min_clone_count=2", "2, timeout=60, max_attempts=1"])
+def test_complete_job_succeeds_despite_a_failed_clone(pool, tmp_path, arguments):
+    process = start_python(pool, SCRIPT.format(arguments), tmp_path)
+    wait_until((tmp_path / "started").exists)
+    fork_id = pool.read_json("forks")[0]["fork_id"]
+    pool.inject_fault("host1", "kill")
+    wait_until(lambda: any(
+        clone["attempt"] == 2 or clone["state"] == "failed" for clone in list_clones(pool, fork_id)
+    ))
+    (tmp_path / "gate").touch()
+    pool.run_command("wait", fork_id)
+    assert process.communicate()[0] == EXPECTED_OUTPUT
+    assert "failed" in [clone["state"] for clone in list_clones(pool, fork_id)]
+    assert pool.read_json("forks")[0]["state"] == "succeeded"
+
+
+def test_job_with_a_cancelled_task_fails(pool):
+    script = "import flockfork, os; flockfork.map(os._exit, [3], max_attempts=1)"
+    assert "CloneFailedError" in start_python(pool, script).communicate()[1]
+    fork_id = pool.read_json("forks")[0]["fork_id"]
+    result = pool.run_command("wait", fork_id, check=False)
+    assert result.returncode == 1 and "one of its tasks was cancelled" in result.stderr
+
+
+def test_queued_job_forks_again_after_the_loss_of_its_snapshot_or_daemon(pool, tmp_path):
+    blocker = occupy_hosts(pool, 2)
+    blocker_snapshots = set(list_snapshots(pool))
+    process = start_python(pool, SCRIPT.format(""), tmp_path)
+    assert "is queued" in process.stderr.readline()
+    (snapshot_pid,) = set(list_snapshots(pool)) - blocker_snapshots
+    os.kill(snapshot_pid, signal.SIGKILL)
+    assert "snapshot process was killed" in process.stderr.readline()
+    assert "is queued" in process.stderr.readline()
+    pool.inject_fault("host0", "restart")
+    assert "forking again" in process.stderr.readline()
+    (tmp_path / "gate").touch()
+    blocker.communicate()
+    assert process.communicate()[0] == EXPECTED_OUTPUT
+
+
+@pytest.mark.parametrize("actions", [["restart"], ["kill-daemon", "restart"]])
+def test_python_map_survives_a_restart_of_its_daemon(pool, tmp_path, actions):
+    process = start_python(pool, SCRIPT.format("1"), tmp_path)
+    wait_until((tmp_path / "started").exists)
+    for action in actions:
+        pool.inject_fault("host0", action)
+    (tmp_path / "gate").touch()
+    output, log = process.communicate()
+    assert output == EXPECTED_OUTPUT and "forking again" in log, log
