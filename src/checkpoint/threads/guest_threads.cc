@@ -98,6 +98,9 @@ absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
   FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
   FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
   FF_ASSIGN_OR_RETURN(const Tracee caller, SeizeThread(guest.pid, tid));
+  // Until it was seized, the thread could execute a set-user-ID program, or its ID be reused.
+  FF_ASSIGN_OR_RETURN(const std::string seized_status_text, ReadProcFile(tid, "status"));
+  FF_RETURN_IF_ERROR(CheckOwnership(guest, seized_status_text));
   FF_ASSIGN_OR_RETURN(const size_t thread_count, CountThreads(guest.pid));
   std::unique_ptr<GuestThreads> threads(new GuestThreads(
       guest, hello, caller, has_collapse_filter, deadline, ChooseTracerCount(thread_count)));
