@@ -47,6 +47,19 @@ The last two miss the target of 1.2 times `multiprocessing` at that load. At a l
 | 1 GB of values | 4.32, 4.89, 6.12 | 3.08, 5.25, 3.91 | 2.61, 4.07, 3.79 |
 | Two million calls of `abs` | 2.02, 1.15, 0.58 | 2.30, 1.22, 1.32 | 0.83, 1.00, 0.43 |
 
+A profile at a load average of 30 to 80, with 6 clones and three alternating calls in one process. Seconds, with the
+parent's processor time in parentheses; that of the daemons and the workers was not measured.
+
+| Workload | `flockfork.map` | `multiprocessing` |
+|---|---|---|
+| 1 GB of values | 2.28 (0.70), 3.26 (1.43), 2.49 (0.79) | 4.25 (3.82), 5.54 (4.72), 4.05 (3.45) |
+| Two million calls of `abs` | 1.07 (0.27), 1.23 (0.23), 1.04 (0.24) | 0.46 (0.38), 0.52 (0.37), 0.63 (0.37) |
+| Six calls of `abs` | 0.32 (0.02), 0.40 (0.03), 0.45 (0.03) | 0.11 (0.09), 0.08 (0.05), 0.07 (0.05) |
+
+With 1 GB, 86% of the parent's time is in `pickle.loads`. The cheap items still miss the target, and the cost of an empty job
+is about half of the gap. In a quieter minute, repeats of that job took 106 to 150 ms, of which 90 to 133 ms passed before the
+first clone ran Python. `map` now extends its list by whole tasks instead of yielding each value; that was not timed by itself.
+
 ## Sockets and log files
 
 A clone needs some descriptor under each number. A closed socket reports a false end of file, and `/dev/null` is always
