@@ -43,6 +43,10 @@ absl::StatusOr<Tracee> SeizeThread(pid_t pid, pid_t tid) {
   constexpr int kMaxAttemptCount = 8;  // The pager can detach before the status is read.
   for (int attempt = 1;; ++attempt) {
     absl::StatusOr<Tracee> tracee = Tracee::Seize(tid, PTRACE_O_TRACEEXEC);
+    // `tid` can have been reused since it was listed. The tracer's exit detaches that thread.
+    if (tracee.ok() && syscall(SYS_tgkill, pid, tid, 0) != 0 && errno == ESRCH) {
+      return absl::AbortedError(absl::StrFormat("thread %d has left process %d", tid, pid));
+    }
     if (!absl::IsPermissionDenied(tracee.status())) return tracee;
     FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
     if (const auto tracer = FindField(status_text, "TracerPid"); tracer != "0") {
