@@ -40,10 +40,15 @@ MountEntry ParseMount(absl::string_view line) {
                    .device = std::string(GetWord(words, 2)),
                    .root = UnescapePath(GetWord(words, 3)),
                    .mount_point = UnescapePath(GetWord(words, 4)),
-                   .receives_mounts = absl::StrContains(GetWord(words, 6), ':'),
                    .is_unbindable = GetWord(words, 6) == "unbindable",
                    .file_system_type = std::string(GetWord(file_system_words, 0)),
                    .options = absl::StrSplit(GetWord(file_system_words, 2), ',')};
+  for (size_t index = 6; index < words.size(); ++index) {
+    for (const char* tag : {"shared:", "master:", "propagate_from:"}) {
+      absl::string_view word = words[index];
+      if (absl::ConsumePrefix(&word, tag)) mount.peer_group_ids.push_back(ParseNumber(word));
+    }
+  }
   std::vector<absl::string_view> flags = absl::StrSplit(GetWord(words, 5), ',');
   flags.emplace_back(mount.options.front());
   for (const auto& [name, attribute] : kAttributeNames) {

@@ -16,7 +16,8 @@ struct MountEntry {
   std::string root;    // The mounted directory or file, within its file system.
   std::string mount_point;
   uint64_t attributes = 0;  // Bits of kMountRestrictions.
-  bool receives_mounts = false;
+  // The peer groups from which mounts propagate to this one: its own, and those of its masters.
+  std::vector<uint64_t> peer_group_ids;
   bool is_unbindable = false;
   std::string file_system_type;
   std::vector<std::string> options;  // Of the file system, without "rw" and "ro".

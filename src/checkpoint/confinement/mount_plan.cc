@@ -17,6 +17,13 @@ bool IsPortableOption(const std::string& option) {
   return std::ranges::any_of(kPrefixes, [&](const char* key) { return option.starts_with(key); });
 }
 
+// A slave of a peer group that only a third namespace has may receive them too, but neither table
+// shows that.
+bool ReceivesHostMounts(const MountEntry& guest_mount, const MountEntry& host_mount) {
+  return std::ranges::find_first_of(guest_mount.peer_group_ids, host_mount.peer_group_ids) !=
+         guest_mount.peer_group_ids.end();
+}
+
 class MountPlanner {
  public:
   MountPlanner(const MountTable& guest, const MountTable& daemon)
@@ -51,7 +58,7 @@ class MountPlanner {
       // In the clone's namespace, this path leads into its own procfs.
       if (!entry.root.ends_with("//deleted")) mount.set_host_path("/proc" + entry.root);
     } else if (type != "proc" && DescribeHostSource(entry, enclosing, mount)) {
-      mount.set_receives_mounts(entry.receives_mounts);
+      mount.set_receives_mounts(ReceivesHostMounts(entry, daemon_.FindMount(mount.host_path())));
       mount.set_is_recursive(HasAllHostMounts(mount));
     } else if (type == "proc" || type == "tmpfs" || type == "devpts") {
       mount.set_file_system_type(type);
@@ -97,6 +104,10 @@ class MountPlanner {
       return false;
     }
     const MountEntry& source = daemon_.FindMount(mount.host_path());
+    if (enclosing->receives_mounts() && !mount.receives_mounts() &&
+        !source.peer_group_ids.empty()) {
+      return false;
+    }
     return source.mount_point == mount.host_path() &&
            mount.attributes() ==
                ((source.attributes & ~MOUNT_ATTR_RDONLY) | enclosing->recursive_attributes());

@@ -51,6 +51,37 @@ TEST(MountPlanTest, ReadOnlyMountOfTheHostIsListed) {
             MOUNT_ATTR_RDONLY);
 }
 
+TEST(MountPlanTest, OnlyPeerGroupOfTheHostReceivesItsMounts) {
+  const auto create_table = [](const std::string& tags) {
+    return MountTable("1 0 8:1 / / rw" + tags + " - ext4 /dev/sda1 rw\n");
+  };
+  const std::tuple<const char*, const char*, bool> cases[] = {
+      {" shared:1", " shared:1", true},
+      {" master:1", " shared:1", true},
+      {" shared:7 master:1", " shared:1", true},
+      {" master:7 propagate_from:1", " shared:1", true},
+      {" master:1", " shared:5 master:1", true},
+      {"", " shared:1", false},
+      {" shared:7", " shared:1", false},
+      {" master:7", " shared:1", false},
+      {" shared:7", "", false}};
+  for (const auto& [guest_tags, host_tags, expected] : cases) {
+    EXPECT_EQ(PlanMounts(create_table(guest_tags), create_table(host_tags)).at(0).receives_mounts(),
+              expected)
+        << "guest:" << guest_tags << ", host:" << host_tags;
+  }
+}
+
+TEST(MountPlanTest, PrivateMountBelowSlaveMountIsListed) {
+  const std::string root_text = "1 0 8:1 / / rw master:1 - ext4 /dev/sda1 rw\n";
+  const std::string guest_text = root_text + "2 1 8:2 / /data rw - ext4 /dev/sda2 rw\n";
+  const std::string host_text = root_text + "2 1 8:2 / /data rw shared:2 - ext4 /dev/sda2 rw\n";
+  EXPECT_THAT(FormatPlan(host_text, host_text), ElementsAre("/=/*"));
+  EXPECT_THAT(FormatPlan(guest_text, guest_text), ElementsAre("/=/*"));
+  ASSERT_THAT(FormatPlan(guest_text, host_text), ElementsAre("/=/*", "/data=/data*?"));
+  EXPECT_FALSE(PlanMounts(MountTable(guest_text), MountTable(host_text)).at(1).receives_mounts());
+}
+
 TEST(MountPlanTest, IdMappedMountIsNotReplacedWithItsUnmappedSource) {
   EXPECT_THAT(FormatPlan(kHostText + "5 1 8:1 /data /mnt rw,idmapped - ext4 /dev/sda1 rw\n"),
               ElementsAre("/=/*", "/mnt=", "/proc=proc"));
