@@ -31,6 +31,11 @@ struct ProcessPolicy {
   std::string stdout_advice =
       "write there directly, pass {} as an argument to the last program of a pipeline, name log "
       "files with --log-file, and create temporary files with mktemp";
+  // A profile vouches for the arguments, so the process reaches its fork point with the standard
+  // output that it started with.
+  bool is_vouched = false;
+  // The aligner's own wrapper reads standard output, because of an option in stdout_advice.
+  bool has_wrapper_pipe = false;
   // An exit status that only means that the program has selected no record of its task.
   int no_match_exit_status = 0;
   // If not empty, the process starts again with these after argv[0].

@@ -225,8 +225,43 @@ def test_fork_in_selects_process_of_wrapper_script(shared_pool, tmp_path):
 
 
 @pytest.mark.parametrize(
+    "script",
+    [
+        # The index is absent, so only a refusal before it is loaded gives the expected message.
+        "bwa mem absent.fa {} | samtools sort -o x.bam",
+        "minimap2 -a absent.mmi {} > x.sam",
+        "STAR --genomeDir absent --outStd SAM --readFilesIn {} | cat",
+        "sed -n p {} > x.txt",  # Has no profile, and is refused at its fork point.
+    ],
+)
+def test_redirected_stdout_is_refused_with_remedy(shared_pool, tmp_path, script):
+    result = MapJob(tmp_path, ["bash", "-c", script], READS).run_map(shared_pool, check=False)
+    assert result.returncode == 1
+    assert "--output x.bam --sort" in result.stderr and "remove -o" not in result.stderr
+
+
+def test_command_can_have_another_prefix_than_daemons(shared_pool, tmp_path):
+    prefix = tmp_path / "prefix"
+    shutil.copytree(FLOCKFORK_PATH.parents[1] / "lib", prefix / "lib", symlinks=True)
+    (prefix / "bin").mkdir()
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    command = [shutil.copy(FLOCKFORK_PATH, prefix / "bin"), *job.format_arguments()]
+    subprocess.run(command, cwd=tmp_path, env=shared_pool.environment, check=True, timeout=120)
+    assert job.output_path.read_text() == "".join(READS[0])
+
+
+def test_aligner_can_restore_redirected_stdout(shared_pool, tmp_path, index_directory):
+    job = create_aligner_job(tmp_path, index_directory, "minimap2")
+    script = 'minimap2 --version {} > /dev/null; "$@" -o /dev/fd/3 3>&1 > /dev/null'
+    job.command = ["bash", "-c", script, "bash", *job.command]
+    job.run_map(shared_pool)
+    assert any(not line.startswith("@") for line in job.read_output_lines())
+
+
+@pytest.mark.parametrize(
     "name, extra_arguments, expected_text",
     [
+        ("bwa", "-o lost.sam", "remove -o"),
         ("minimap2", "-o lost.sam", "lost.sam, where the clones' output would be lost"),
         ("bowtie2", "-S lost.sam", "lost.sam, where the clones' output would be lost"),
         ("bowtie2", "--un-bz2 lost.bz2", "give --un* and --al* plain or gzip files"),

@@ -121,7 +121,10 @@ absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& proc
   if (std::ranges::any_of(process.arguments, ContainsInput)) {
     FF_RETURN_IF_ERROR(CheckNamedReads(profile, process));
     FF_RETURN_IF_ERROR(CheckRefusedOptions(profile, process.arguments));
+    policy.is_vouched =
+        policy.input_policy != InputPolicy::kRefuse && IsVouchedCommand(process, options);
   }
+  policy.has_wrapper_pipe = std::ranges::count(process.arguments, "--passthrough") > 0;
   return policy;
 }
 

@@ -71,6 +71,15 @@ std::vector<const char*> MakeNullTerminatedArray(const std::vector<std::string>&
 
 }  // namespace
 
+absl::Status MakeRedirectionError(const ProcessPolicy& policy) {
+  constexpr char kAdvice[] =
+      "remove the pipe or redirection from the command, and give flockfork map --output FILE, "
+      "--output x.bam --sort, or --output - | PROGRAM; or pass {} as an argument to the last "
+      "program of a pipeline, if that is the one to fork";
+  return MakeLostOutputError(GetDescriptorTarget(STDOUT_FILENO),
+                             policy.has_wrapper_pipe ? FormatAdvice(policy) : kAdvice);
+}
+
 absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProcessPolicy& policy, FileId expected_stdout) {
   if (GetFileId(STDOUT_FILENO) != expected_stdout) {
     return MakeLostOutputError(GetDescriptorTarget(STDOUT_FILENO), FormatAdvice(policy));

@@ -11,6 +11,9 @@
 
 namespace flockfork {
 
+// Returns the error for a process that was started with a pipe or a file as standard output.
+absl::Status MakeRedirectionError(const ProcessPolicy& policy);
+
 // Called at the fork point. Fails unless standard output is still `expected_stdout`. Redirects open
 // log files to standard error, and detaches the other files that are open for writing.
 //

@@ -50,11 +50,15 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   has_input_argument_ = std::ranges::any_of(config_.inputs, [&](const ShimInput& input) {
     return absl::StrContains(command_line, input.argument);
   });
+  was_stdout_redirected_at_start_ = IsStdoutRedirected();
   if (!has_input_argument_ || clone_pid_ != 0) return;
   LeaveInitProcess().IgnoreError();  // CheckSandbox refuses a process that still has PID 1.
   // Asking now lets the command refuse or replace the arguments before the index is loaded. After a
   // failure, OpenInput asks again.
   FetchPolicy().IgnoreError();
+  if (policy_.is_vouched && was_stdout_redirected_at_start_) {
+    ReportFailureAndExit(MakeRedirectionError(policy_));
+  }
   const absl::StatusOr<bool> may_have_own_mounts = CheckSandbox();
   if (!may_have_own_mounts.ok()) ReportFailureAndExit(may_have_own_mounts.status());
   may_have_own_mounts_ = *may_have_own_mounts;
@@ -211,7 +215,12 @@ absl::Status Shim::ReplacePlaceholdersWithInputs() {
   return absl::OkStatus();
 }
 
+bool Shim::IsStdoutRedirected() const {
+  return GetFileId(STDOUT_FILENO) != FileId{config_.stdout_device, config_.stdout_inode};
+}
+
 absl::Status Shim::ForkProgram() {
+  if (was_stdout_redirected_at_start_ && IsStdoutRedirected()) return MakeRedirectionError(policy_);
   if (may_have_own_mounts_) {
     FF_ASSIGN_OR_RETURN(
         const UniqueFd connection,

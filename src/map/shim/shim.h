@@ -51,6 +51,7 @@ class Shim {
   absl::StatusOr<UniqueFd> CreatePlaceholder(uint32_t input_index)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Placeholder* FindPlaceholder(int fd) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool IsStdoutRedirected() const;
   absl::Status DetachPlaceholders() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ReplacePlaceholdersWithInputs() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ForkProgram() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -59,6 +60,7 @@ class Shim {
 
   const ShimConfig config_;
   bool has_input_argument_ = false;
+  bool was_stdout_redirected_at_start_ = false;
   bool may_have_own_mounts_ = true;
   // Held during the fork, and for ever in the parent, so that other threads wait for their tasks.
   GuestMutex mutex_;
