@@ -37,6 +37,11 @@ Warmth GetWarmth(bool is_warm, bool is_recent) {
 absl::Status CheckHostIsUsable(const proto::HostRecord& record, const PlacementRequest& request,
                                const absl::Status& platform_verdict) {
   if (record.is_draining()) return absl::UnavailableError("draining");
+  // Such a release computes another vdso_digest for the same kernel.
+  if (!platform_verdict.ok() && !record.has_max_clone_count()) {
+    return absl::FailedPreconditionError(
+        "its flockforkd is older than 0.4; install the same release on all hosts, and restart it");
+  }
   FF_RETURN_IF_ERROR(platform_verdict);
   return CheckCapacity(GetHostCapacity(record), /*current=*/{},
                        ComputeForkResources(request.demand, request.is_for_standby ? 0 : 1));
