@@ -85,7 +85,8 @@ class BacklogJob:
         # The comment puts the job's name into the part of the command that `inspect` shows.
         script = f"# {self._job} \n{script}"
         command = ["/usr/bin/python3", "-c", script, self._job, json.dumps(plan)]
-        self._client.record_request(self._job, "python", self._request)
+        interface = "python imap" if plan["is_lazy"] else "python map"
+        self._client.record_request(self._job, interface, self._request)
         self._client.run_program_job(
             self._job, command, b"".join(values), self._host, self._request.uid
         )

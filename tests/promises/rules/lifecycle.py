@@ -135,11 +135,19 @@ def check_kill(fork: Fork) -> Iterator[object]:
 
 
 def check_commands(fork: Fork) -> Iterator[object]:
-    """The fork's state and the exit status of `flockfork wait` follow from the clones' states."""
+    """The fork's state and the exit status of `flockfork wait` follow from its clones or tasks."""
     if not fork.audit or fork.audit["state"] == "running":
         return
-    has_succeeded = all(attempt.state == "succeeded" for attempt in fork.final_attempts.values())
-    if fork.audit["state"] != ("succeeded" if has_succeeded else "failed"):
+    verdicts = {all(attempt.state == "succeeded" for attempt in fork.final_attempts.values())}
+    is_closed = fork.find_event("task_close_call")
+    if is_closed and fork.call["is_ordered"] and not fork.call["stdout_is_result"]:
+        task_verdict = not fork.find_event("task_output", result=-errno.ECANCELED)
+        if fork.is_parent_disturbed():  # The queue may have ended before it recorded its outcome.
+            verdicts.add(task_verdict)
+        elif fork.find_event("task_output", result=0):
+            verdicts = {task_verdict}
+    has_succeeded = fork.audit["state"] == "succeeded"
+    if has_succeeded not in verdicts:
         yield fork.audit
     for wait in fork.find_events("wait"):
         is_verdict = wait["is_audit"] or wait["status"] in (0, 1)

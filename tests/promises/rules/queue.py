@@ -10,7 +10,7 @@ from promises.history import STORE_HOSTS, Event, History, Job, group_events, par
 Item = TypeVar("Item")
 
 SCHEDULING_SLACK_SECONDS = 2.0
-# `flockfork map` gives its daemon 15 s, in which the daemon must also register and capture.
+# A job gives its daemon 15 s, in which the daemon must also register and capture.
 MAX_DAEMON_DOWNTIME_SECONDS = 10.0
 DAEMON_FAULT_KINDS = ("kill-daemon", "restart")
 
@@ -111,10 +111,19 @@ def check_queue_timeout(history: History) -> Iterator[object]:
                 yield job.request, report
 
 
+def check_job_state(history: History) -> Iterator[object]:
+    """The fork of a successful job is listed as succeeded, even if it has lost clones."""
+    for job in history.jobs:
+        if job.outcome and job.outcome["status"] == 0:
+            times = (job.outcome["call_time"], job.outcome["time"] + SCHEDULING_SLACK_SECONDS)
+            if not history.has_fault(*times, (*job.hosts, *STORE_HOSTS)):
+                yield from (report for report in job.reports if report["state"] != "succeeded")
+
+
 def _is_survivable(job: Job, fault: Event) -> bool:
-    """Whether `fault` is a short restart of the daemon of a `flockfork map` that has forked."""
+    """Whether `fault` is a short restart of the daemon of a job that can fork again."""
     return (
-        job.request["interface"] in ("map", "sort")
+        job.request["interface"] in ("map", "sort", "python map")
         and fault["action"] in DAEMON_FAULT_KINDS
         and fault["end_time"] - fault["start_time"] < MAX_DAEMON_DOWNTIME_SECONDS
         and any(
@@ -150,5 +159,6 @@ RULES = (
     check_fork_width,
     check_queue_order,
     check_queue_timeout,
+    check_job_state,
     check_job_survives,
 )

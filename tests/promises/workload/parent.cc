@@ -144,6 +144,7 @@ void RunFork(const ForkPlan& plan, ProcessState& state, const Recorder& job_reco
                                      {"timeout_ms", plan.timeout_ms},
                                      {"has_standby", plan.has_standby},
                                      {"is_elastic", plan.is_elastic},
+                                     {"stdout_is_result", plan.stdout_is_result},
                                      {"queue_timeout_ms", plan.queue_timeout_ms},
                                      {"is_ordered", plan.tasks.window_size > 0},
                                      {"model_digest", state.image.ComputeModelDigest()},
