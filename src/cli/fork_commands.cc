@@ -96,7 +96,10 @@ int WaitForFork(const ForkArguments& arguments) {
     return absl::IsDeadlineExceeded(fork.status()) ? kTimeoutStatus : kWaitErrorStatus;
   }
   if (fork->state() == proto::ForkSummary::SUCCEEDED) return EXIT_SUCCESS;
-  if (!fork->record().abort_reason().empty()) {
+  if (fork->record().task_outcome() == proto::ForkRecord::TASK_CANCELLED) {
+    std::cerr << "flockfork: the fork failed: one of its tasks was cancelled\n";
+  }
+  if (fork->record().phase() == proto::ForkRecord::ABORTED) {
     std::cerr << "flockfork: the fork was aborted: " << fork->record().abort_reason() << '\n';
   }
   for (int clone_id = 1; clone_id < fork->members_size(); ++clone_id) {

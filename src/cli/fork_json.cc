@@ -122,29 +122,28 @@ Json DescribeFork(const proto::ForkDetails& fork) {
   for (int clone_id = 1; clone_id < fork.members_size(); ++clone_id) {
     clones.push_back(DescribeClone(clone_id, fork.members(clone_id)));
   }
-  return {
-      {"fork_id", record.fork_id()},
-      {"state", GetStateName(fork.state(), record.phase())},
-      {"phase", absl::AsciiStrToLower(proto::ForkRecord::Phase_Name(record.phase()))},
-      {"abort_reason", record.phase() == proto::ForkRecord::ABORTED ? record.abort_reason() : ""},
-      {"wait_reason", fork.wait_reason()},
-      {"command", record.command()},
-      {"label", record.label()},
-      {"owner_uid", record.owner_uid()},
-      {"parent_host", record.parent_host().name()},
-      {"coordinator", record.coordinator().name()},
-      {"epoch", record.epoch()},
-      {"created_at", FormatTime(record.created_unix_us())},
-      {"admitted_at", FormatTime(record.admitted_unix_us())},
-      {"finished_at", FormatTime(record.finished_unix_us())},
-      {"pause_ms", ToMilliseconds(record.pause_us())},
-      {"start_ms", ToMilliseconds(record.start_us())},
-      {"descriptor_bytes", record.descriptor_bytes()},
-      {"image_bytes", record.image_bytes()},
-      {"memory_servers", GetServerNames(record, /*is_complete=*/true)},
-      {"filling_standbys", GetServerNames(record, /*is_complete=*/false)},
-      {"repeated_restore_hosts", record.repeated_restore_host_names()},
-      {"members", clones}};
+  return {{"fork_id", record.fork_id()},
+          {"state", GetStateName(fork.state(), record.phase())},
+          {"phase", absl::AsciiStrToLower(proto::ForkRecord::Phase_Name(record.phase()))},
+          {"abort_reason", record.abort_reason()},
+          {"wait_reason", fork.wait_reason()},
+          {"command", record.command()},
+          {"label", record.label()},
+          {"owner_uid", record.owner_uid()},
+          {"parent_host", record.parent_host().name()},
+          {"coordinator", record.coordinator().name()},
+          {"epoch", record.epoch()},
+          {"created_at", FormatTime(record.created_unix_us())},
+          {"admitted_at", FormatTime(record.admitted_unix_us())},
+          {"finished_at", FormatTime(record.finished_unix_us())},
+          {"pause_ms", ToMilliseconds(record.pause_us())},
+          {"start_ms", ToMilliseconds(record.start_us())},
+          {"descriptor_bytes", record.descriptor_bytes()},
+          {"image_bytes", record.image_bytes()},
+          {"memory_servers", GetServerNames(record, /*is_complete=*/true)},
+          {"filling_standbys", GetServerNames(record, /*is_complete=*/false)},
+          {"repeated_restore_hosts", record.repeated_restore_host_names()},
+          {"members", clones}};
 }
 
 void PrintForkTables(const Json& fork) {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "store/end_reasons.h"
-
 namespace flockfork {
 
 bool ForkState::IsCommitted() const {
@@ -28,9 +26,10 @@ proto::ForkSummary::State ForkState::GetOverallState() const {
   if (!is_aborted && (!IsCommitted() || CountClones(proto::MemberRecord::RUNNING) > 0)) {
     return proto::ForkSummary::RUNNING;
   }
-  const bool has_succeeded = !is_aborted && record.abort_reason().empty()
-                                 ? CountClones(proto::MemberRecord::FAILED) == 0
-                                 : record.abort_reason() == kTasksCompleteReason;
+  const bool has_succeeded =
+      !is_aborted && record.task_outcome() == proto::ForkRecord::NO_TASK_OUTCOME
+          ? CountClones(proto::MemberRecord::FAILED) == 0
+          : record.task_outcome() == proto::ForkRecord::TASKS_COMPLETE;
   return has_succeeded ? proto::ForkSummary::SUCCEEDED : proto::ForkSummary::FAILED;
 }
 

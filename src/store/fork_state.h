@@ -43,6 +43,11 @@ bool IsLaunching(const proto::ForkRecord& record);
 // The abort_reason that the janitor writes.
 inline constexpr char kParentHostLossReason[] = "the parent's host was lost before the commit";
 
+// The abort_reason of a queued fork that has lost its image.
+inline constexpr char kSnapshotLossReason[] =
+    "the parent's snapshot process was killed before the clones started, possibly by the OOM "
+    "killer";
+
 // Returns Cancelled with the abort_reason of `record`.
 absl::Status MakeAbortError(const proto::ForkRecord& record);
 

@@ -3,7 +3,6 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/member_rules.h"
-#include "store/end_reasons.h"
 
 namespace flockfork {
 namespace {

@@ -9,7 +9,6 @@
 #include "base/random.h"
 #include "cluster/guest_error.h"
 #include "rpc/channel_pool.h"
-#include "store/end_reasons.h"
 #include "tasks/task_queue.h"
 #include "tasks/task_worker.h"
 
@@ -122,20 +121,22 @@ void TaskService::RunQueue(TaskQueue& queue, const std::function<bool()>& is_own
 }
 
 bool TaskService::RecordOutcome(const TaskQueue& queue) {
-  const char* const reason = queue.HasCancelledTask() ? kTaskCancelledReason : kTasksCompleteReason;
-  const auto set_reason = [reason](proto::ForkRecord& record) {
+  const auto outcome = queue.HasCancelledTask() ? proto::ForkRecord::TASK_CANCELLED
+                                                : proto::ForkRecord::TASKS_COMPLETE;
+  const auto set_outcome = [outcome](proto::ForkRecord& record) {
     // With stdout_is_result, a failed clone means a missing result.
-    if (!record.abort_reason().empty() || record.stdout_is_result()) return false;
-    record.set_abort_reason(reason);
+    if (record.task_outcome() == outcome || record.stdout_is_result()) return false;
+    record.set_task_outcome(outcome);
     if (IsLaunching(record)) {
       record.set_phase(proto::ForkRecord::ABORTED);
+      record.set_abort_reason(kTaskQueueEndedReason);
       record.set_finished_unix_us(GetUnixMicroseconds());
     }
     return true;
   };
   return std::ranges::none_of(queue.GetForkIds(), [&](const std::string& fork_id) {
     return absl::IsUnavailable(
-        context_.forks.UpdateRecord(fork_id, set_reason, GetStoreDeadline()).status());
+        context_.forks.UpdateRecord(fork_id, set_outcome, GetStoreDeadline()).status());
   });
 }
 

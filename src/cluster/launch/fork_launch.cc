@@ -15,7 +15,6 @@
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "process/platform.h"
-#include "store/end_reasons.h"
 #include "store/host_directory.h"
 #include "store/host_registry.h"
 
