@@ -109,6 +109,30 @@ queue, and ended every probe of the majority's rate. Only a majority now ends su
 The widened bounds still detect the original fault. On the transport of 0.3.0, seven of the eight `LinkDropTest` cases exceed
 both time bounds and the server's bound (5.5 to 9.8 copies against 4), and four the total. None exceeds the recovery bound.
 
+## A stale page count hid a warm group
+
+Seed 320208 has three clones that cache 76% of the image, and a cold standby. One link falls to 0.2 Mbit/s during the speculative
+offers, so that member's count of reusable pages stays at 5,760 while the others reach 24,347. Two of four are no warm
+majority. The standby therefore requested its pages from the group instead of copying them from a sibling, and the healthy clones'
+misses queued behind pages that they already had.
+
+| Version | Lost time | Images that the server sent |
+|---|---|---|
+| Before | 2.55 s | 1.03 |
+| Degraded members excluded from the vote on a member's misses (rejected) | 1.55 s | 0.97 |
+| A degraded member counts as warm as far as its unreported offers allow | 0.53 s | 0.26 |
+
+**Wrong guess:** that the vote was the cause, since it counts a degraded member as cold. That change met the bound, but the trace
+showed that the group was still sent 23,113 of the standby's misses.
+
+Without a degraded member, the final version computes the same count as before.
+
+| Runs | Result |
+|---|---|
+| Seeds 600,000 to 601,599 | No violation. The 804 with one link change lost at most 0.92 s |
+| The first 600 seeds with warm clones from 700,000 | No violation before or after. The 300 with one change lost at most 0.72 s, and their undisturbed times stayed within 2 ms. 16 seeds changed; the healthy clones finished between 0.24 s sooner and 0.62 s later |
+| 42 undisturbed `page_simulator` scenarios, 2 to 16 clones, half to all of them warm | Identical output |
+
 ## Not solved
 
 A queue of about 20 ms or less on a slow link can overflow while the jitter estimate hides it. Seed 44620 takes 2.4 s longer without

@@ -28,7 +28,7 @@ INSTANTIATE_TEST_SUITE_P(RareCases, RandomScheduleTest,
 // Small groups on slow links, which journal/page-liveness.md describes.
 INSTANTIATE_TEST_SUITE_P(SmallGroups, RandomScheduleTest,
                          testing::Values(21549, 44620, 47408, 53223, 59321, 70462, 76111, 77310,
-                                         88890, 92625, 96214, 97656),
+                                         88890, 92625, 96214, 97656, 320208),
                          testing::PrintToStringParamName());
 
 TEST_P(RandomScheduleTest, MeetsTheLivenessBounds) {

@@ -62,8 +62,23 @@ void OfferPolicy::RemoveMember(Endpoint member) {
 uint64_t OfferPolicy::GetWarmPageCount() const {
   std::vector<uint64_t> page_counts;
   page_counts.reserve(members_.size());
-  for (const auto& [endpoint, member] : members_) page_counts.push_back(member.reusable_page_count);
+  for (const auto& [endpoint, member] : members_) {
+    if (!member.is_degraded) page_counts.push_back(member.reusable_page_count);
+  }
+  const uint64_t healthy_page_count = FindWarmPageCount(page_counts);
+  if (page_counts.size() == members_.size()) return healthy_page_count;
+  // A degraded member's reusable_page_count is only a lower bound while it has unreported offers.
+  // It is assumed to equal healthy_page_count, as far as those offers allow.
+  for (const auto& [endpoint, member] : members_) {
+    if (!member.is_degraded) continue;
+    page_counts.push_back(std::clamp(healthy_page_count, member.reusable_page_count,
+                                     member.reusable_page_count + CountUnreportedOffers(member)));
+  }
   return FindWarmPageCount(page_counts);
+}
+
+uint64_t OfferPolicy::CountUnreportedOffers(const Member& member) const {
+  return SubtractSaturating(offered_count_, member.counts.offered_count);
 }
 
 bool OfferPolicy::AreAllMembersWarm() const {
@@ -134,8 +149,7 @@ OfferPolicy::MissAction OfferPolicy::SelectMissAction(
   size_t warmer_count = 0;
   for (const auto& [endpoint, other] : members_) {
     const uint64_t miss_count = other.counts.GetMissCount();
-    const uint64_t unreported_count =
-        SubtractSaturating(offered_count_, other.counts.offered_count);
+    const uint64_t unreported_count = CountUnreportedOffers(other);
     if (endpoint == member || other.is_degraded ||
         kMaxMissCountRatio * miss_count + kMissCountTolerance >= own_miss_count) {
       ++equally_cold_count;

@@ -73,6 +73,7 @@ class OfferPolicy {
     uint64_t speculative_hit_count = 0;
   };
 
+  uint64_t CountUnreportedOffers(const Member& member) const;
   void AddSample(OfferCounts sample);
   MissAction SelectMissAction(Endpoint member, uint64_t page_count,
                               absl::FunctionRef<bool(Endpoint)> has_processed_stream);

@@ -84,5 +84,25 @@ TEST_F(OfferPolicyTest, StopsOfferingWhenMembersLackDifferentPages) {
   EXPECT_TRUE(policy_.AreOffersUseful());
 }
 
+TEST(WarmPageCountTest, CountsADegradedMemberAsWarmUntilItReportsMisses) {
+  OfferPolicy policy(/*data_page_count=*/100'000);
+  policy.RecordOffer(kOfferedCount);
+  const auto report_counts = [&](uint16_t port, uint32_t offered_count, uint32_t reusable_count) {
+    proto::ReceiverStatus status;
+    status.set_offered_page_count(offered_count);
+    status.set_reusable_page_count(reusable_count);
+    policy.UpdateMember({.port = port}, status);
+  };
+  report_counts(0, kOfferedCount, kOfferedCount);
+  report_counts(1, kOfferedCount, kOfferedCount);
+  report_counts(2, kOfferedCount, /*reusable_count=*/0);
+  report_counts(3, kOfferedCount / 4, kOfferedCount / 4);
+  EXPECT_EQ(policy.GetWarmPageCount(), 0);
+  policy.SetDegraded({.port = 3}, /*is_degraded=*/true);
+  EXPECT_EQ(policy.GetWarmPageCount(), kOfferedCount);
+  report_counts(3, kOfferedCount, kOfferedCount / 4);
+  EXPECT_EQ(policy.GetWarmPageCount(), 0);
+}
+
 }  // namespace
 }  // namespace flockfork
