@@ -2,15 +2,17 @@
 
 import argparse
 import contextlib
+import fcntl
 import json
 import math
 import os
-import select
 import shutil
 import socket
 import statistics
 import subprocess
+import sys
 import tempfile
+import termios
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -27,6 +29,8 @@ from throughput_workload import Job, User
 PARENT_NAME = "throughput"
 ERROR_TAIL_LENGTH = 1000
 MAX_OPEN_JOB_COUNT = 1000
+MAX_HEADER_BYTES = 64 << 10
+OUTPUT_POLL_SECONDS = 0.05
 
 _output_lock = threading.Lock()
 
@@ -102,7 +106,7 @@ class Submitter:
         self._concatenation_lock = threading.Lock()
 
     def run_backlog(self, jobs: Iterator[Job], concurrency: int, duration_seconds: float) -> None:
-        """At the end, withdraws the jobs that have no output yet, and waits for the others."""
+        """At the end, withdraws the jobs that have no records yet, and waits for the others."""
         end_time = self._withdrawal_time = self._start_time + duration_seconds
         jobs_lock = threading.Lock()
 
@@ -159,7 +163,7 @@ class Submitter:
                 self._pool, job.user, *arguments, stderr=log, pipesize=PIPE_BYTES
             ) as process,
         ):
-            if not self._wait_for_output(process):
+            if not self._wait_for_records(process):
                 process.terminate()
                 return record
             try:
@@ -176,10 +180,17 @@ class Submitter:
                 report |= _describe_clones(fork, clone_count, record["end_time"])
         return record
 
-    def _wait_for_output(self, process: subprocess.Popen[str]) -> bool:
-        """Returns False if `process` has neither written nor exited at the withdrawal time."""
-        timeout = self._withdrawal_time and max(0, self._withdrawal_time - time.time())
-        return bool(select.select([process.stdout], [], [], timeout)[0])
+    def _wait_for_records(self, process: subprocess.Popen[str]) -> bool:
+        """Returns False if the withdrawal time comes first. A queued job has written its header."""
+        assert process.stdout is not None
+        while self._withdrawal_time and process.poll() is None:
+            unread_bytes = fcntl.ioctl(process.stdout, termios.FIONREAD, bytes(4))
+            if int.from_bytes(unread_bytes, sys.byteorder) > MAX_HEADER_BYTES:
+                break
+            if time.time() >= self._withdrawal_time:
+                return False
+            time.sleep(OUTPUT_POLL_SECONDS)
+        return True
 
     def _format_job_arguments(self, job: Job, directory: Path) -> list[str]:
         lane_paths_by_mate = list(zip(*(lane.mate_paths for lane in job.lanes)))

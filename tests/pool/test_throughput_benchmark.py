@@ -19,7 +19,7 @@ class Benchmark:
     def __init__(self, pool, directory):
         self.directory = directory
         search_path = f"{directory}/bin:{BUILD_DIRECTORY}/bin:{pool.environment['PATH']}"
-        environment = pool.environment | {"PATH": search_path}
+        environment = self.environment = pool.environment | {"PATH": search_path}
         self._options = dict(cwd=directory, env=environment, stdout=subprocess.PIPE, text=True)
 
     def run_command(self, arguments, check=True, **options):
@@ -85,3 +85,15 @@ def test_output_with_another_checksum_fails_the_run(benchmark):
     exit_status, summary = benchmark.summarize_lines(lines)
     assert (exit_status, summary["correct_job_count"]) == (1, 0)
     assert summary["errors"][0].startswith("the checksum is")
+
+
+def test_backlog_withdraws_a_job_that_has_written_only_its_header(benchmark, monkeypatch):
+    monkeypatch.setitem(benchmark.environment, "PATH", f"stub:{benchmark.environment['PATH']}")
+    stub_path = benchmark.directory / "stub" / "flockfork"
+    stub_path.parent.mkdir()
+    stub_path.write_text("#!/bin/sh\necho @PG\nexec sleep infinity\n")
+    stub_path.chmod(0o755)
+
+    lines = benchmark.run_command(f"backlog inputs {TIMED_FLAGS}").stdout
+    _, summary = benchmark.summarize_lines(lines)
+    assert (summary["withdrawn_job_count"], summary["failed_job_count"]) == (2, 0)
