@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from local_pool import wait_until
-from test_elastic_jobs import list_clones, occupy_hosts, start_python
+from test_elastic_jobs import create_job, list_clones, occupy_hosts, start_python
 from test_repeated_forks import list_snapshots
 
 # Items from 2 on wait for the file "gate".
@@ -76,3 +76,21 @@ def test_python_map_survives_a_restart_of_its_daemon(pool, tmp_path, actions):
     (tmp_path / "gate").touch()
     output, log = process.communicate()
     assert output == EXPECTED_OUTPUT and "forking again" in log, log
+
+
+def test_job_fails_after_the_loss_of_its_snapshot_and_its_only_clone(create_pool, tmp_path):
+    pool = create_pool(4, settings={"restart_timeout_seconds": 2})
+    job = create_job(tmp_path)
+    job.clone_count = 1
+    process = job.start_gated_map(pool)
+    job.wait_for_clones_at_gate(process)
+    (fork,) = pool.read_json("forks")
+    (clone,) = pool.read_json("inspect", fork["fork_id"])["members"]
+    for pid in list_snapshots(pool):
+        os.kill(pid, signal.SIGKILL)
+    # During an orderly shutdown, the host would still supply pages to its replacement.
+    for action in ("kill-daemon", "restart"):
+        pool.inject_fault(clone["host"], action)
+    assert "no host could restart the clone" in process.communicate(timeout=40)[1]
+    assert process.returncode == 1
+    job.assert_no_output_remains()

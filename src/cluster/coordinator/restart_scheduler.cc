@@ -78,7 +78,9 @@ void RestartScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::
   is_restoring_ = false;
   restore_status_ = hosts.status();
   restore_end_time_ = now;
-  const bool have_hosts_failed = absl::IsFailedPrecondition(restore_status_);
+  // Restores time out if the memory server is alive but cannot read its snapshot.
+  const bool have_hosts_failed =
+      absl::IsFailedPrecondition(restore_status_) || absl::IsDeadlineExceeded(restore_status_);
   failing_since_ = have_hosts_failed ? std::optional(failing_since_.value_or(now)) : std::nullopt;
   if (!hosts.ok()) return;
   FF_CHECK(!hosts->empty() && hosts->size() <= unplaced_since_.size());
