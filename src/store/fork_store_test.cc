@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "store/etcd_requests.h"
 #include "store/fork_catalog.h"
+#include "store/queue_store.h"
 #include "store/schema.h"
 #include "store/testing/test_etcd.h"
 
@@ -37,6 +38,21 @@ class ForkStoreTest : public ::testing::Test {
   ForkCatalog catalog_{etcd_.GetClient()};
   const TimePoint deadline_ = GetTestDeadline();
 };
+
+TEST_F(ForkStoreTest, QueueSampleOmitsGrantedEntriesAndTheExcludedFork) {
+  for (const std::string fork_id : {"excluded", "granted", "waiting"}) {
+    proto::QueueEntry entry;
+    entry.set_fork_id(fork_id);
+    if (fork_id == "granted") entry.mutable_grant()->add_hosts();
+    GetValue(RunOperations(etcd_.GetClient(),
+                           {MakePut(GetQueueEntryKey({}, fork_id, 1), EncodeRecord(entry))},
+                           deadline_));
+  }
+  const QueueSample sample =
+      GetValue(QueueStore(etcd_.GetClient()).SampleEntries("excluded", deadline_));
+  EXPECT_FALSE(sample.is_partial);
+  EXPECT_THAT(sample.waiting_fork_ids, UnorderedElementsAre("waiting"));
+}
 
 TEST_F(ForkStoreTest, MembersWithoutKeysRunAttemptOneOnTheListedHosts) {
   const int64_t revision = CreateFork(MakeTestRecord("f", 2));

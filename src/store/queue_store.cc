@@ -60,16 +60,21 @@ absl::StatusOr<std::vector<etcd::KeyValue>> QueueStore::RewriteEntries(
   return entries;
 }
 
-absl::StatusOr<bool> QueueStore::HasEntryOfOtherFork(const std::string& fork_id,
-                                                     TimePoint deadline) {
+absl::StatusOr<QueueSample> QueueStore::SampleEntries(const std::string& excluded_fork_id,
+                                                      TimePoint deadline) {
+  constexpr int kSampleSize = 6;
   etcd::RangeRequest request = MakePrefixRead(kQueueEntryPrefix);
   request.set_serializable(true);
-  request.set_keys_only(true);
-  request.set_limit(3);  // A fork has two entries while it replaces one.
+  request.set_limit(kSampleSize);
   FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range, etcd_.ReadRange(request, deadline));
-  return std::ranges::any_of(range.entries(), [&](const etcd::KeyValue& entry) {
-    return !absl::StrContains(entry.key(), absl::StrCat("/", fork_id, "/"));
-  });
+  QueueSample sample{.is_partial = range.entries_size() == kSampleSize};
+  for (const etcd::KeyValue& entry : range.entries()) {
+    FF_ASSIGN_OR_RETURN(const auto value, DecodeRecord<proto::QueueEntry>(entry));
+    if (!value.has_grant() && value.fork_id() != excluded_fork_id) {
+      sample.waiting_fork_ids.insert(value.fork_id());
+    }
+  }
+  return sample;
 }
 
 absl::StatusOr<std::string> QueueStore::DescribeWait(const proto::ForkRecord& record,

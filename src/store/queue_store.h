@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,11 @@ namespace flockfork {
 std::string GetQueueEntryPrefix(const proto::HostReference& host);
 std::string GetQueueEntryKey(const proto::HostReference& host, const std::string& fork_id,
                              uint64_t ticket_number);
+
+struct QueueSample {
+  bool is_partial = false;                 // The queue may have further entries.
+  std::set<std::string> waiting_fork_ids;  // Those without a grant.
+};
 
 // The keys of the pool's queue. Thread-safe.
 class QueueStore {
@@ -32,7 +38,8 @@ class QueueStore {
                                                              int64_t role_revision,
                                                              TimePoint deadline);
 
-  absl::StatusOr<bool> HasEntryOfOtherFork(const std::string& fork_id, TimePoint deadline);
+  absl::StatusOr<QueueSample> SampleEntries(const std::string& excluded_fork_id,
+                                            TimePoint deadline);
 
   // Returns a clause for a user that says what the queued fork `record` waits for.
   absl::StatusOr<std::string> DescribeWait(const proto::ForkRecord& record, TimePoint deadline);

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <thread>
+
 #include "base/random.h"
 #include "cluster/cluster_context.h"
 #include "cluster/queue/queue_evaluator.h"
@@ -70,7 +73,16 @@ std::unique_ptr<QueueTicket> ForkQueue::EnqueueRequest(const QueueRequest& reque
 }
 
 absl::StatusOr<bool> ForkQueue::HasOtherWaiters(const std::string& fork_id, TimePoint deadline) {
-  return QueueStore(etcd_).HasEntryOfOtherFork(fork_id, deadline);
+  // A fork that grows has an entry even on an idle pool, which grants it within this time.
+  constexpr Duration kGrantDelay = 300ms;
+  QueueStore store(etcd_);
+  FF_ASSIGN_OR_RETURN(const QueueSample first, store.SampleEntries(fork_id, deadline));
+  if (first.is_partial || first.waiting_fork_ids.empty()) return first.is_partial;
+  std::this_thread::sleep_for(kGrantDelay);
+  FF_ASSIGN_OR_RETURN(const QueueSample second, store.SampleEntries(fork_id, deadline));
+  return std::ranges::any_of(first.waiting_fork_ids, [&](const std::string& waiting_id) {
+    return second.waiting_fork_ids.contains(waiting_id);
+  });
 }
 
 void ForkQueue::ApplyEntryUpdate(const WatchUpdate& update) {

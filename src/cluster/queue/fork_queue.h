@@ -51,7 +51,8 @@ class ForkQueue {
   std::unique_ptr<QueueTicket> EnqueueRequest(const QueueRequest& request,
                                               std::function<void()> on_grant);
 
-  // Returns whether a fork other than `fork_id` waits for hosts. One small read of etcd.
+  // Returns whether a fork other than `fork_id` waits for busy hosts. One or two small reads of
+  // etcd.
   absl::StatusOr<bool> HasOtherWaiters(const std::string& fork_id, TimePoint deadline);
 
  private:
