@@ -10,9 +10,8 @@
 #   rate       FORK_COUNT (500) forks of 64 clones at 3,000 per hour
 #   indexes    the same with three images of Zipf popularity. With UP_FLAGS="--set cache.enabled=true"
 #              and IMAGE_MIB=64, hosts keep and list them, and placement prefers the warm hosts
-#   burst      JOB_COUNT (1,000) Python jobs at once, from all hosts, and further ones whose submitters
-#              die in the queue. Needs UP_FLAGS="--set max_clone_count=1"
-#   host-burst the same, with all jobs from one host
+#   burst      1,000 Python jobs at once, and further ones whose submitters die in the queue. Needs
+#              UP_FLAGS="--set max_clone_count=1". BURST_FLAGS are passed to queue_burst.py
 #   lone       forks of 64 clones, one at a time
 #   overlap    FORK_COUNT (40) forks of 64 clones at 300 per hour that run for 180 s, so 15 at once;
 #              SPEEDUP (1) multiplies the rate and divides the duration
@@ -65,8 +64,10 @@ run_case() {
       ;;
     rate) run_load rate --forks "${FORK_COUNT:-500}" --forks-per-hour 3000 ;;
     indexes) run_load indexes --forks "${FORK_COUNT:-500}" --forks-per-hour 3000 --indexes 3 ;;
-    burst) run_step burst bench/queue_burst.py --jobs "${JOB_COUNT:-1000}" ;;
-    host-burst) run_step host_burst bench/queue_burst.py --jobs "${JOB_COUNT:-1000}" --parents host0 ;;
+    burst)
+      read -ra burst_flags <<<"${BURST_FLAGS-}"
+      run_step burst bench/queue_burst.py "${burst_flags[@]}"
+      ;;
     lone) run_load lone --forks 10 --forks-per-hour 0 ;;
     overlap) run_load overlap "${overlap_flags[@]}" ;;
     faults)

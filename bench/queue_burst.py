@@ -7,6 +7,7 @@ Exits with status 1 if a job failed, a killed one was started, or etcd keeps an 
 """
 
 import argparse
+import functools
 import json
 import subprocess
 import sys
@@ -36,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add_flag("--tasks", type=int, default=24, help="tasks per job")
     add_flag("--task-seconds", type=float, default=2, help="duration of a task")
     add_flag("--timeout-seconds", type=float, default=600, help="limit for one job")
+    add_flag("--usable-hosts", type=int, help="drains the others, which saves threads")
     add_flag("--parents", nargs="+", help="submitting hosts; by default all but the killed ones")
     add_flag("--binary-directory", type=Path, default=BENCH_DIRECTORY.parent / "build" / "bin")
     return parser.parse_args()
@@ -108,8 +110,18 @@ def kill_queued_submitters(
     }
 
 
+def select_hosts(pool: BenchmarkPool, host_count: int | None) -> list[str]:
+    """Returns `host_count` of the ready hosts, and drains the others."""
+    ready_hosts = sorted(pool.get_ready_addresses())
+    hosts = ready_hosts[:host_count]
+    with ThreadPoolExecutor(16) as executor:
+        drain_host = functools.partial(pool.run_command, "drain", "--no-wait")
+        list(executor.map(drain_host, ready_hosts[len(hosts) :]))
+    return hosts
+
+
 def run_burst(pool: BenchmarkPool, options: argparse.Namespace) -> JsonObject:
-    hosts = sorted(pool.get_ready_addresses())
+    hosts = select_hosts(pool, options.usable_hosts)
     victim_hosts = hosts[-2 * VICTIM_COUNT :]
     parents = options.parents or hosts[: -len(victim_hosts)]
     etcd = list_etcd_members(pool)[0]
