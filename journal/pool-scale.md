@@ -188,3 +188,37 @@ skips, left those 18 MB as they were, and was dropped (`experiments/arena_trimmi
 
 With 1,000 hosts and 2,000 small forks, the median was 29, 35, 36 and 36 MiB after each 500, but the worst daemon had
 41, 43, 46 and 50 MiB. Whether that is one daemon, such as the janitor, or the maximum of more samples was not recorded.
+
+## Release 0.4.0
+
+**Image listings were quadratic.** They were part of the host records, which every daemon watches for a minute after a fork. A burst of
+100 jobs on 100 hosts caused 88,000 watch events. A rate limit would still send each host's first listing to every submitter. So each
+listing has its own key, a fork reads those of its affinity key in the transaction that it makes anyway, and only the queue's evaluator
+watches them. 300 jobs on 300 hosts then caused 21,000 events.
+
+**A daemon's first fork stalled for 25 ms.** The guesses were Nagle's algorithm and the removed OpenSSL overrides; preloading those
+changed nothing. A trace of context switches showed `expand_files` in `synchronize_rcu`: the capture's descriptors had passed 64.
+The daemon now sizes its table while it has one thread.
+
+**Wrong guess:** that the 40 transactions per fork beyond two for each clone were conflicts of member writes. A trace showed none.
+Most are the disk audits of newly started daemons.
+
+**Cold forks start more slowly than in 0.3.0.** `SEED=N FORK_COUNT=50 bench/pool_scale.sh rate` on 32 quiet cores, alternately. Reuse is off and no
+fork waits, so neither the queue nor the listings take part. No fork failed.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Median start, ms | 138, 129, 116 | 242, 222, 209 |
+| Worst start, ms | 964, 325, 644 | 1,536, 668, 935 |
+| The daemons' CPU seconds | 653, 585, 559 | 839, 818, 835 |
+| etcd: thousands of reads and transactions | 19.3, 18.7, 18.9 | 19.4, 19.0, 18.9 |
+| etcd: MB in both directions | 44.9, 42.2, 42.0 | 49.5, 48.1, 47.8 |
+| etcd: CPU seconds | 88, 86, 82 | 90, 92, 96 |
+
+A profile puts most of the added CPU time into allocating and freeing the image file's small pages. With huge pages, one run had 592
+instead of 782 CPU seconds, and a median of 186 instead of 232 ms, against 476 and 133 in 0.3.0. The removed priority boosts and OpenSSL
+overrides also cost most where 64 hosts share the cores. The three shares were not separated.
+
+**Bursts reach the limits of one machine.** With 1,000 Python jobs, 1,000 daemons exceeded `kernel.pid_max` of 32,768, also when only
+250 took clones. Daemons that could not start a thread aborted. From one host, 753 jobs failed at that daemon's limit of 20,000
+descriptors; the shipped unit allows 524,288. On 500 daemons, all finished in 60.5 s against a floor of 48 s.

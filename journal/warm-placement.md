@@ -8,7 +8,7 @@ load has moved to other hosts, and a cold host then costs a transfer of the whol
 | Ask the hosts during placement | Not built. It takes a call to each of 1,000 hosts, or else finds only those that the hash has chosen |
 | Publish every generation in etcd | Not built. It adds 64 writes to each fork, and an event for each daemon that watches the host list |
 | A key of its own for each host's images | Not built. A daemon that has been idle for a minute reads the host list for its next fork, and would read twice the keys |
-| **Affinity keys and sizes in the host's record** | Chosen. About 17 bytes for each index, at most 16 of them, and no further request in a warm fork |
+| **Affinity keys and sizes in the host's record** | Chosen, and later moved to [keys of their own](pool-scale.md#release-040). About 17 bytes for each index, at most 16 of them, and no further request in a warm fork |
 | **Generations in the memory of the parent's daemon** | Chosen. Only that daemon can make a delta, so nobody else needs to know |
 
 On a local pool, six forks of a 3 GiB parent rewrote the records of the clone's host and the standby once each, in the
