@@ -77,6 +77,17 @@ void __wrap__ZN4absl7debian35MutexD1Ev(void* mutex) {
   __tsan_mutex_destroy(mutex, __tsan_mutex_not_static);
 }
 
+// A grpc::ClientContext can release the last reference to a channel that ChannelPool has replaced.
+// The decrement is inside gRPC, so the deallocation would seem to race with the channel's users.
+void AnnotateIgnoreWritesBegin(const char* file, int line);
+void AnnotateIgnoreWritesEnd(const char* file, int line);
+void __real__ZN4grpc13ClientContextD1Ev(void* context);
+void __wrap__ZN4grpc13ClientContextD1Ev(void* context) {
+  AnnotateIgnoreWritesBegin(__FILE__, __LINE__);
+  __real__ZN4grpc13ClientContextD1Ev(context);
+  AnnotateIgnoreWritesEnd(__FILE__, __LINE__);
+}
+
 // ThreadSanitizer's interceptor treats every clone(2) as a fork(2), which with CLONE_VM corrupts
 // its state in the parent.
 int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
