@@ -62,9 +62,9 @@ same parent, the largest overhead of any clone was 1.70, 1.20, 1.38, 1.41, 2.14 
   3.1 s. Padding the heap would leave the freed blocks, and a thread with its own arena would make every program multithreaded;
   neither was built. A program that copies its own arguments to the heap still shifts its index.
 - **A new parent's image went to fresh memory** in A, where a first touch costs up to 3.5 s per GB, although the earlier parents had exited.
-- **Not fixed:** in C's cold fork, 49 hosts left the group 93 times in 11 s, with queueing delays of 10 to 290 ms in a sample, and 42 rejoined
+- **Cold delivery collapsed.** In C's cold fork, 49 hosts left the group 93 times in 11 s, with queueing delays of 10 to 290 ms in a sample, and 42 rejoined
   only after 33 to 48 s. E's second cold job repeated it: 62 hosts left 122 times, mostly while the stream offered over 100 MB/s and they
-  received 10 to 30. The two faster cold jobs had 2 removals each, and the cold forks of 17.0 and 22.9 s had 0 and 31. The cause is unknown.
+  received 10 to 30. The two faster cold jobs had 2 removals each, and the cold forks of 17.0 and 22.9 s had 0 and 31. See [page-successive-stalls.md](page-successive-stalls.md).
 
 ## The submitting host's output path
 
@@ -89,6 +89,38 @@ A pipe of 16 MiB was refused without `CAP_SYS_RESOURCE`. No parameter of zstd pa
 
 `lazy2` would save 4.5% of the bytes for about 1,000 CPU seconds a job, which a full pool does not have.
 
+## The runs for release 0.4.0
+
+Other machines, alternately with 0.3.0. Another pool of up to 250 hosts was busy until the second cold job. Every host sent every other one a datagram each 10 s,
+because the first packet to an idle peer took 25 ms instead of 3.7. Seconds, in the order of the runs.
+
+| Fork overhead (median clone) | 6a53c49, 62 clones, an earlier pool | d7bd10e | f355bbb | 0.3.0 |
+|---|---|---|---|---|
+| Cold | 12.5 (12.3); 11.9 without the cap, on a shorter slice | 13.9 (14.0) | 16.7 (16.2), 16.1 (16.0) | 16.9 (16.1), 15.7 (15.4) |
+| Its removals | 0 | 0 | 21, 18 | 0, 0 |
+| One cold host | | 10.8 (0.51) | 9.5 (0.43), 9.4 (0.46) | |
+| New parent | 2.02 (1.61) | 1.77 (1.38) | 1.39 (1.25), 1.90 (1.26) | 4.26 (3.55) |
+| Same parent | 1.26 (0.34), 1.06 (0.31) | 0.40 (0.36) | 0.70 (0.37), 1.29 (0.32) | 5.58 (4.45) |
+| Resident time | | | 0.155, 0.164, 0.163; 1.47 for a new parent | |
+| Incompressible, cold | | | 26.7 (26.0) | |
+
+| Job | 1d2ae4b | 0.3.0 |
+|---|---|---|
+| Resident parent | 68.3, 72.6, 65.6 | |
+| Cold pool, new parent (its load) | 93.7 (12.0), 102.7 (10.4), 99.9 (14.7), with 6, 87 and 71 removals | 245.5 (13.3), 201.0 (5.5), 225.6 (9.3) |
+| 2 million reads | 1.80, 1.51, 1.55; 1.78, 1.90, 2.04; 1.86, 1.96, 1.92 | 14.7, 17.1 with the load |
+| The same with one host that has just started | 2.40; 2.23, 2.15, 2.42 | |
+| The same as a parent's first job | 2.79, 3.12, 2.82 | |
+| Sorted BAM | 88.3, 90.8, 92.2 | |
+| The same with a power loss in the alignment; in the gather | 102.7; 109.5 | |
+| 40 million reads, sorted; piped into `samtools sort` | 25.9, 25.7; 73.7, 79.0 | |
+
+The peer took 215.3 s. The floors were 47.6 s for compute, 42.6 for input and 44.0 for output, and the sorted file needed 22.7 s on the link. The job became faster,
+but its floor fell by more, because this submitting host received 414 MB/s. Its eight cores need 52 to 57 s for the job. The faults and input kinds were not repeated.
+
+A host was lost during the first job of 0.3.0. The first run with a power loss in the gather failed on a full disk, which afterwards had 1 GB more free than the file
+needs. The second used at most 0.3 GB more. The cause is unknown.
+
 ## Mistakes
 
 - The first link probe, 4 s to all hosts, gave an output floor of 96 s, which the job beat. The best of four probes still gave 92 s.
@@ -98,3 +130,4 @@ A pipe of 16 MiB was refused without `CAP_SYS_RESOURCE`. No parameter of zstd pa
 - With pipes of the default size the peer's `igzip` was busy for 56% of the time. Larger pipes gained little, because the
   submitting host's cores limit the peer: its zstd takes 340 CPU seconds to compress and 240 to decompress. `seqkit split2` was not tried.
 - A fork of 63 clones leaves no cold host for a fork of 64, because its standby is warm too.
+- A cold run began 10 to 20 s after the daemons had been restarted, which probably disturbed it ([page-successive-stalls.md](page-successive-stalls.md)).

@@ -48,6 +48,20 @@ minimap2, the parent sent 0.7% of the image to four warm hosts and a cold one.
   group's allowance for misses overflowed its link together. A host that has missed the sample now gets no allowance.
 - Rotating a fault's retries over three helpers before the server gained nothing, and was removed.
 
+## The order of a new parent's offers
+
+With 62 clones on separate machines, the median clone lost 1.6 s. A profile of one host showed 2.0 of the daemon's 3.1 CPU seconds in the kernel's zeroing of
+huge pages, and only 0.2 s in the copy. That is the cost of fresh memory, although the earlier image was being recycled. The clones' faults selected blocks at random,
+ahead of the sweep. Two parents' blocks are not aligned, so an old block is free only once two new ones are complete: with a share f of the new blocks, f² of the
+old ones. Up to a quarter of the image therefore went to fresh memory. The sweep also took 1.3 s, because an offer counted 128 bytes per page in the backlog window.
+
+Faults ahead of the sweep now select nothing, and an offer counts its real 80 bytes. Together, and on other machines, the median clone lost 1.25 to 1.38 s.
+
+## Startup pages
+
+A repeat fork pushed all startup pages to hosts that had most of them. If no member is cold, it now leaves out those that equal the previous generation's. On a local pool of
+four clones, the group stream of such a fork fell from 510 to 30 KB. With a cold member they are still sent, since it would fault on each in turn.
+
 ## Byte planes
 
 Frames of 112 KiB from the memory of minimap2 with a 250 Mbp index, on one core, without the transposition's time:
@@ -66,7 +80,7 @@ The last row needs a parameter outside zstd's stable API. With the sample and th
 
 ## Not solved
 
-A repeat fork still pushes its startup pages, about 1 MB before compression, to hosts that have most of them.
+A new parent's sweep still waits for the slowest host's backlog window after 0.45 s, and ends after 1.0 s. No host has been profiled since the order was fixed.
 
 Each helper's stream starts at 25 MB/s, which together probably overflows a slow link. Two cold hosts among six warm ones, with
 48 MiB at 200 Mbit/s, take 1.10 to 1.33 W instead of 1.03 to 1.15 W, while the server sends 0.02 copies instead of up to 0.27.
