@@ -6,9 +6,9 @@ Two cold deliveries to 64 separate hosts took three to four times as long as the
 11 s, one after another. A removed host typically received 10 to 30 MB/s behind a queue of 10 to 650 ms, while the stream's rate stayed
 at 50 to 130 MB/s. The protocol's response could be reproduced, but the trigger is only probable.
 
-**The probable trigger is free page reporting.** Every such episode began within 25 s of a restart of the daemons, which frees gigabytes. These virtual machines
+**The probable trigger is free page reporting.** Every such episode began within about 30 s of a restart of the daemons, which frees gigabytes. These virtual machines
 return free memory to their hypervisor in steps, 2 s apart. In one test, a machine freed 6 GiB while it received one TCP stream. Its worst 200 ms of each second had
-12 to 21 MB/s before. For the next 19 s, every other second had one of 2 to 9 MB/s. But four cold forks after such a restart had no removal, and neither had two of release 0.3.0.
+12 to 21 MB/s before. For the next 19 s, every other second had one of 2 to 9 MB/s. But two cold forks after such a restart had no removal, and neither had two of release 0.3.0.
 
 **Wrong guess:** that a stalled sender or relay was blamed on the receivers. A host reports the *lowest* delay over all relays, and the hosts'
 episodes did not coincide.
