@@ -222,3 +222,22 @@ overrides also cost most where 64 hosts share the cores. The three shares were n
 **Bursts reach the limits of one machine.** With 1,000 Python jobs, 1,000 daemons exceeded `kernel.pid_max` of 32,768, also when only
 250 took clones. Daemons that could not start a thread aborted. From one host, 753 jobs failed at that daemon's limit of 20,000
 descriptors; the shipped unit allows 524,288. On 500 daemons, all finished in 60.5 s against a floor of 48 s.
+On 1,000 daemons of which 100 took clones, all finished in 48.3 s against a floor of 40 s. A killed process left the queue
+within 0.2 s, and a killed host's fork 3.1 s after the last of four `flockfork local fault` commands had returned.
+
+**With reuse and huge pages, the defaults, the tail is shorter than in 0.3.0.** The case `indexes` with `FORK_COUNT=25` at `b2988cc`, alternately.
+The three seeds gave 4,050, 2,090 and 2,850 forks per hour. No fork failed.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Median start, ms | 737, 209, 249 | 324, 213, 304 |
+| Worst start, ms | 3,825, 676, 1,044 | 852, 580, 608 |
+| The daemons' CPU seconds | 810, 380, 404 | 336, 356, 333 |
+| etcd: thousands of reads and transactions | 14.0, 11.7, 11.7 | 9.2, 12.1, 11.7 |
+| etcd: MB in both directions | 40.8, 23.8, 24.3 | 21.9, 25.9, 24.2 |
+| etcd: CPU seconds | 53, 49, 48 | 43, 56, 50 |
+
+**Repeated starts of 64 local clones take over twice as long as in 0.3.0.** The guess was that a warm group now gets only the changed
+startup pages. But two runs had medians of 157 and 159 ms with that change, and 160 and 179 ms without it. The restore step takes 88 to
+105 ms of that. In single runs on a busy machine it took 76 to 87 ms against 31 to 62 ms in 0.3.0, but with 2 clones only 9 to 11 against
+7 to 9 ms. Their profile shows `madvise`, huge-page faults and page copies, which now precede the start on 64 hosts that share the cores.
