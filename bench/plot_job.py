@@ -15,7 +15,7 @@ def plot_tasks(axes: Any, tasks: list[dict[str, Any]]) -> None:
         [task["clone_id"] for task in tasks],
         [task["execution_seconds"] for task in tasks],
         left=[task["commit_seconds"] - task["execution_seconds"] for task in tasks],
-        alpha=0.45, linewidth=0, label="Task",
+        height=1, alpha=0.45, linewidth=0, label="Task",
     )
     axes.set(xlabel="Seconds since the command started", ylabel="Clone")
     axes.margins(x=0.01, y=0.01)
