@@ -7,4 +7,4 @@ endif()
 flockfork_add_library(rpc
   SOURCES channel_pool.cc control_port.cc grpc_runtime.cc tls_connection.cc tls_files.cc
   LIBRARIES absl::synchronization ff_base ff_records_proto OpenSSL::SSL PkgConfig::grpc)
-flockfork_add_test(rpc SOURCES grpc_runtime_test.cc LIBRARIES ff_rpc)
+flockfork_add_test(rpc SOURCES channel_pool_test.cc grpc_runtime_test.cc LIBRARIES ff_rpc)

@@ -34,27 +34,6 @@ constexpr auto kFlowControlArguments = std::to_array<std::pair<const char*, int>
     {GRPC_ARG_HTTP2_MAX_FRAME_SIZE, 1 << 20},
 });
 
-grpc::ChannelArguments MakeChannelArguments(int keepalive_interval_ms) {
-  grpc::ChannelArguments arguments;
-  arguments.SetSslTargetNameOverride(kPoolServerName);
-  arguments.SetMaxReceiveMessageSize(kMaxRpcMessageBytes);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
-  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
-  // A shared subchannel would carry its back-off over to the host's next incarnation.
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 1000);
-  // Despite its name, this is the timeout of one connection attempt.
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 5000);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_interval_ms);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  arguments.SetInt(GRPC_ARG_CLIENT_IDLE_TIMEOUT_MS, static_cast<int>(kIdleTimeout.count()));
-  for (const auto& [name, value] : kFlowControlArguments) arguments.SetInt(name, value);
-  return arguments;
-}
-
 std::string GetControlEndpoint(const proto::HostReference& host) {
   return absl::StrCat(host.address(), ":", host.control_port());
 }
@@ -76,6 +55,29 @@ void ConnectChannels(const std::vector<std::shared_ptr<grpc::Channel>>& channels
 }
 
 }  // namespace
+
+grpc::ChannelArguments MakeChannelArguments(int keepalive_interval_ms) {
+  grpc::ChannelArguments arguments;
+  arguments.SetSslTargetNameOverride(kPoolServerName);
+  arguments.SetMaxReceiveMessageSize(kMaxRpcMessageBytes);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+  // gRPC's retry filter aborts the process if a stream ends without a status.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  // A shared subchannel would carry its back-off over to the host's next incarnation.
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 1000);
+  // Despite its name, this is the timeout of one connection attempt.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 5000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_interval_ms);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  arguments.SetInt(GRPC_ARG_CLIENT_IDLE_TIMEOUT_MS, static_cast<int>(kIdleTimeout.count()));
+  for (const auto& [name, value] : kFlowControlArguments) arguments.SetInt(name, value);
+  return arguments;
+}
 
 absl::StatusOr<std::unique_ptr<ChannelPool>> ChannelPool::Create(const TlsFiles& files) {
   ConfigureGrpcRuntime();

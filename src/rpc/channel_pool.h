@@ -79,4 +79,7 @@ class ChannelPool {
 std::unique_ptr<grpc::Server> BuildServer(grpc::ServerBuilder& builder,
                                           const std::vector<grpc::Service*>& services);
 
+// Returns the arguments of every channel that a ChannelPool creates.
+grpc::ChannelArguments MakeChannelArguments(int keepalive_interval_ms);
+
 }  // namespace flockfork
