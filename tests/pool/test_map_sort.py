@@ -1,13 +1,16 @@
 """`flockfork map --sort`, compared with `samtools sort` and `samtools index`."""
 
+import fcntl
 import functools
 import gzip
 import os
 import random
 import subprocess
+import termios
 
 import map_jobs
 import pytest
+from local_pool import wait_until
 from map_jobs import CLONE_COUNT, MapJob, get_aligner_command
 
 REFERENCE_LENGTH = 3_000_000
@@ -87,15 +90,21 @@ def sort_with_fault_in_merge(pool, job, inject_fault, *options):
     """Calls `inject_fault` while the first ranges wait in a FIFO, and returns the process."""
     fifo_path = job.directory / "out.bam"
     os.mkfifo(fifo_path)
-    process = start_sort(pool, job, *options)
-    with fifo_path.open("rb", buffering=0) as fifo:
-        content = b""
-        while len(content) < 1000:  # More than the header.
-            chunk = fifo.read(1000)
-            assert chunk, process.communicate()
-            content += chunk
+    with open(os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as fifo:
+        # The command enlarges the FIFO to 1 MiB, which would hold the whole output.
+        fcntl.fcntl(fifo, fcntl.F_SETPIPE_SZ, 1 << 20)
+        filler_bytes = fifo_path.write_bytes(bytes(960 << 10))
+        process = start_sort(pool, job, *options)
+
+        def has_more_than_header():
+            assert process.poll() is None, process.communicate()
+            unread_bytes = int.from_bytes(fcntl.ioctl(fifo, termios.FIONREAD, bytes(4)), "little")
+            return unread_bytes >= filler_bytes + 1000
+
+        wait_until(has_more_than_header, timeout_seconds=180)
         inject_fault()
-        content += fifo.readall()
+        os.set_blocking(fifo.fileno(), True)
+        content = fifo.readall()[filler_bytes:]
     fifo_path.unlink()
     fifo_path.write_bytes(content)
     os.utime(fifo_path, (0, 0))  # This copy must not be newer than the index.
