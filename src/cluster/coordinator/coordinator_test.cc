@@ -373,6 +373,16 @@ TEST_F(StandbySelectorTest, OnlyCompleteCopyStaysListedUntilItsDaemonHasExited) 
   EXPECT_THAT(io_.state.record.source_loss_reason(), testing::HasSubstr("was host0"));
 }
 
+TEST_F(StandbySelectorTest, CompleteStandbyPrecedesAnOlderOneThatIsStillFilling) {
+  AdvanceTime(0s);
+  io_.host_statuses["host0"] = HostStatus::kLeaseExpired;
+  AdvanceTime(1s);
+  ASSERT_THAT(ListServerNames(), ElementsAre("host0", "host3", "host4"));
+  io_.ChangeRecord().add_complete_server_names("host4");
+  AdvanceTime(1s);
+  EXPECT_THAT(ListServerNames(), ElementsAre("host4", "host3"));
+}
+
 TEST_F(StandbySelectorTest, SourceIsLostOnlyWhileNoStandbyIsComplete) {
   AdvanceTime(0s);
   io_.host_statuses["host0"] = HostStatus::kShutDown;

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/standby_selector.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/status.h"
@@ -74,6 +75,10 @@ void StandbySelector::RemoveLostServers(const ForkState& state, proto::ForkRecor
                                                     server.name(), DescribeHostStatus(status)));
     }
   }
+  // Only the first live host serves, and a host that serves stops filling its copy.
+  auto& listed_servers = *record.mutable_memory_servers();
+  std::stable_partition(listed_servers.begin(), listed_servers.end(),
+                        [&](const auto& server) { return HasCompleteCopy(state.record, server); });
   // Also after a loss, if a standby has completed its copy from the clones' hosts.
   if (!record.complete_server_names().empty()) record.clear_source_loss_reason();
 }
