@@ -81,7 +81,7 @@ void __wrap__ZN4absl7debian35MutexD1Ev(void* mutex) {
 // The decrement is inside gRPC, so the deallocation would seem to race with the channel's users.
 void AnnotateIgnoreWritesBegin(const char* file, int line);
 void AnnotateIgnoreWritesEnd(const char* file, int line);
-void __real__ZN4grpc13ClientContextD1Ev(void* context);
+[[gnu::weak]] void __real__ZN4grpc13ClientContextD1Ev(void* context);  // Some programs lack gRPC.
 void __wrap__ZN4grpc13ClientContextD1Ev(void* context) {
   AnnotateIgnoreWritesBegin(__FILE__, __LINE__);
   __real__ZN4grpc13ClientContextD1Ev(context);
