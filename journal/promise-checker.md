@@ -43,9 +43,32 @@ For each later release another model drew the list of promises again, and also r
 | A fork stayed `queued` after its `ff_fork` had failed | A backlog, when the timeout expired while etcd had no quorum | The abort had one second and then relied on the janitor, but the election had renewed the host's lease. A `PREPARING` record had the same flaw. The daemon now keeps trying |
 | Two running clones of one fork shared a host | `check_fork_width`, once in about 2,000 jobs | A restart took a host that the queue had granted for growth, and the growth round trusted the grant. Fixed |
 | A restart of a resident parent's daemon failed its queued jobs; a killed snapshot was reported as a shortage of hosts; 5 of 718 successful jobs had a clone that failed with the end of the queue | No rule. A table of all error messages by the faults that overlapped them | Each had an excuse by the letter of the documents |
+| A job waited for ever after the loss of its snapshot and its only clone | The backlog episode of the test suite | Restores that timed out counted as a shortage of hosts, which an elastic fork outwaits. Fixed |
+| A daemon aborted inside gRPC as a peer shut down | 12 machines, once in three runs. It showed as 32 jobs that failed without a recorded fault | gRPC's retry filter dereferences the status of a stream that ends without one. A mock server gives the same assertion with a `HEADERS` frame, but not with an empty `DATA` frame. The filter is now off |
+| A clone got 64 KiB every 3.2 s for minutes after all faults had ended | `repeat-mixed`, once. The parent's host was paused for 6 s and then cut off | Inferred from the logs and the record: a filling standby stayed listed before a newer, complete one, and only the first serves. A unit test reproduces that order, but not the slow faults. Complete copies now come first |
 
 The random workload never saw a wrong page, a zeroed page, a duplicate ID, a lost result, a doubly
 counted result or a wrong output of `map`.
+
+## Results for 0.4.0
+
+A job is a run of `flockfork map` or of Python's `map`. Local pools have 9 hosts. The 12 separate machines have two cores
+each, and ran a backlog for 6 minutes while daemons and etcd members were killed, paused and restarted. Each of those runs also
+had one partition of 4 against 8, and six links at 20 Mbit/s with 5% loss, reordering and duplicates. All faults were recorded, so
+every rule applied.
+
+| Commit | Pool | Faults | Forks of the C workload | Correct jobs | Failed jobs | Pages verified | Violations |
+|---|---|---|---|---|---|---|---|
+| `fff5421` | 12 machines | 126 | 166 | 492 | 129 | 0.6 million | None |
+| `b2988cc` | Local, 38 episodes | 927 | 1,644 | 1,745 | 434 | 22.6 million | The slow clone |
+| `b2988cc` | 12 machines | 146 | 163 | 503 | 189 | 2.5 million | The abort in gRPC |
+| `87cff64` | Local, 24 episodes | 565 | 865 | 894 | 236 | 16.9 million | None |
+| `87cff64` | 12 machines | 137 | 189 | 535 | 138 | 2.9 million | None |
+
+At `87cff64`, 36 faults hit the queue's evaluator, 1,326 forks waited over 1 s, 475 grew more than 1 s after their admission, and 67
+jobs succeeded in a second fork. Of its 138 failed jobs on separate machines, 106 found their own daemon down or lost it, 31 reached
+their queue timeout of 1 or 3 s, and one had no ready clone host. Each violation at `b2988cc` appeared once in all runs, so the clean
+runs say little about those two fixes; their unit tests do. Images had at most 160 MiB, and clones had no cgroup limits.
 
 ## Wrong guesses
 

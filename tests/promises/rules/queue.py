@@ -137,7 +137,7 @@ def _has_no_usable_host(history: History, job: Job, outcome: Event) -> bool:
     """Whether the job was refused while all its clone hosts were down."""
     hosts = set(job.request["clone_hosts"]) - {job.hosts[-1]}
     are_down = all(history.has_fault(outcome["call_time"], outcome["time"], [h]) for h in hosts)
-    return bool(hosts) and are_down and "needs a usable host" in job.error
+    return bool(hosts) and are_down and "host besides the parent's" in job.error
 
 
 def check_job_survives(history: History) -> Iterator[object]:
