@@ -14,7 +14,7 @@
 namespace flockfork {
 namespace {
 
-using std::literals::string_view_literals::operator""sv;
+using std::literals::string_view_literals::operator""sv;  // NOLINT(misc-unused-using-decls)
 
 constexpr char kMethod[] = "/Test/Call";
 constexpr std::string_view kSettingsFrame = "\0\0\0\4\0\0\0\0\0"sv;
