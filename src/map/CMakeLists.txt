@@ -7,7 +7,7 @@ add_subdirectory(input)
 
 # The code that the command and the shim share.
 set(common_sources
-  collection/task_file_system.cc control_protocol.cc shim_config.cc task_output.cc)
+  collection/task_file_system.cc control_protocol.cc file_checksum.cc shim_config.cc task_output.cc)
 flockfork_add_library(map_common
   SOURCES ${common_sources} LIBRARIES ff_map_input nlohmann_json::nlohmann_json PkgConfig::zstd)
 add_subdirectory(formats)

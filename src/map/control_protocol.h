@@ -17,11 +17,17 @@
 
 namespace flockfork::map_protocol {
 
-inline constexpr uint32_t kVersion = 4;
+inline constexpr uint32_t kVersion = 5;
 
 enum class Operation : uint32_t {
   // Reply: the ProcessPolicy of the calling process. A refused process gets no reply.
   kGetPolicy = 1,
+  // Like kGetPolicy, for a process that opens an input, whatever its arguments are.
+  kGetPolicyAtOpen = 5,
+  // The calling process executes the program `text` without the shim, and passes it a substitute.
+  kAnnounceExecution = 6,
+  // The calling process creates a System V shared memory segment.
+  kAnnounceSegment = 7,
   // The program is at its fork point. Carries a descriptor that the command keeps open.
   kAnnounceFork = 2,
   // Instead of a reply, the command calls SendEncoderFiles.
@@ -58,8 +64,9 @@ struct ForkOrder {
 struct Order {
   enum class Kind : uint32_t {
     kExit,
-    kFork,        // The clone hosts follow the Order.
-    kRemoveFile,  // At the exit, if the path that follows the Order has the inode removal_id.
+    kExitWithoutMatch,  // With the no_match_exit_status.
+    kFork,              // The clone hosts follow the Order.
+    kRemoveFile,        // At the exit, if the path that follows the Order has the inode removal_id.
     kRemoveSharedSegment,
     kWriteLog,  // The text for standard error follows the Order.
   };

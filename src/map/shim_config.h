@@ -40,6 +40,8 @@ struct ProcessPolicy {
   int no_match_exit_status = 0;
   // If not empty, the process starts again with these after argv[0].
   std::vector<std::string> replacement_arguments;
+  // An argument is an input, or the process opens one. Otherwise it has to ask again when it does.
+  bool has_input = false;
 };
 
 // Whole records for one run of the program: one text for each input.
@@ -51,6 +53,7 @@ struct ShimInput {
   // Set if the command also names the file literally, as its reference. Only opens of `argument`
   // are then opens of the input. Otherwise any path to the file is.
   bool is_matched_by_spelling = false;
+  bool is_substitute = false;  // The file is an empty one of the installation.
   // These identify the file on every host. A device number does not, because each client of a
   // network file system assigns its own.
   uint64_t inode = 0;

@@ -9,7 +9,10 @@ namespace flockfork {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Removal, id, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskFile, path, encoded_content, replaces_host_file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files, log_tail, usage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileVersion, inode, size_bytes, change_time_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenedFile, path, version, checksum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files, log_tail, usage,
+                                   opened_files, has_no_match)
 
 namespace {
 
@@ -19,6 +22,20 @@ using FrameSize = uint64_t;
 constexpr int kCompressionLevel = 1;
 
 }  // namespace
+
+std::string EncodeOpenedFiles(std::span<const OpenedFile> files) {
+  std::string bytes;
+  nlohmann::json::to_cbor(std::vector(files.begin(), files.end()), bytes);
+  return bytes;
+}
+
+absl::StatusOr<std::vector<OpenedFile>> DecodeOpenedFiles(std::string_view bytes) {
+  try {
+    return nlohmann::json::from_cbor(bytes).get<std::vector<OpenedFile>>();
+  } catch (const std::exception& error) {
+    return absl::DataLossError(absl::StrCat("a list of opened files is malformed: ", error.what()));
+  }
+}
 
 absl::StatusOr<TaskOutput> ParseTaskOutput(std::string_view bytes) {
   try {
@@ -68,7 +85,9 @@ void TaskOutputEncoder::AppendText(std::string_view text) {
 
 std::string_view TaskOutputEncoder::FinishOutput(std::span<const Removal> removals,
                                                  std::vector<TaskFile> files, std::string log_tail,
-                                                 ff_process_usage usage) {
+                                                 ff_process_usage usage,
+                                                 std::vector<OpenedFile> opened_files,
+                                                 bool has_no_match) {
   CompressText({}, ZSTD_e_end);
   const FrameSize frame_bytes = encoded_bytes_ - sizeof frame_bytes;
   std::memcpy(buffer_.data(), &frame_bytes, sizeof frame_bytes);
@@ -77,7 +96,9 @@ std::string_view TaskOutputEncoder::FinishOutput(std::span<const Removal> remova
                                      .removals = {removals.begin(), removals.end()},
                                      .files = std::move(files),
                                      .log_tail = std::move(log_tail),
-                                     .usage = usage},
+                                     .usage = usage,
+                                     .opened_files = std::move(opened_files),
+                                     .has_no_match = has_no_match},
                           buffer_);
   return buffer_;
 }

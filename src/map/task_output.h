@@ -12,6 +12,7 @@
 
 #include "base/status.h"
 #include "flockfork.h"
+#include "map/resident/file_log_format.h"
 
 namespace flockfork {
 
@@ -30,6 +31,16 @@ struct TaskFile {
   bool replaces_host_file = false;  // A plain run would have overwritten a file at `path`.
 };
 
+// A file of the clone's host that a task has opened for reading, or has failed to find.
+struct OpenedFile {
+  std::string path;       // Relative only if the host lacks the working directory.
+  FileVersion version;    // All 0 if the file is missing.
+  uint64_t checksum = 0;  // From ComputeFileChecksum.
+};
+
+std::string EncodeOpenedFiles(std::span<const OpenedFile> files);
+absl::StatusOr<std::vector<OpenedFile>> DecodeOpenedFiles(std::string_view bytes);
+
 struct TaskOutput {
   std::string_view compressed_text;  // The program's standard output.
   uint64_t text_bytes = 0;
@@ -37,6 +48,8 @@ struct TaskOutput {
   std::vector<TaskFile> files;
   std::string log_tail;  // The end of the program's standard error.
   ff_process_usage usage{};
+  std::vector<OpenedFile> opened_files;
+  bool has_no_match = false;  // The program has exited with its no_match_exit_status.
 };
 
 // The result refers to `bytes`.
@@ -58,7 +71,9 @@ class TaskOutputEncoder {
   size_t GetEncodedBytes() const { return encoded_bytes_; }
   // The result is valid until the next StartOutput.
   std::string_view FinishOutput(std::span<const Removal> removals, std::vector<TaskFile> files = {},
-                                std::string log_tail = {}, ff_process_usage usage = {});
+                                std::string log_tail = {}, ff_process_usage usage = {},
+                                std::vector<OpenedFile> opened_files = {},
+                                bool has_no_match = false);
 
  private:
   void CompressText(std::string_view text, ZSTD_EndDirective directive);

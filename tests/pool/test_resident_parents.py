@@ -47,9 +47,9 @@ class Client:
         (directory / "index").write_text("one")
         (directory / "reads.fq.gz").write_bytes(gzip.compress("".join(MATES[0]).encode()))
 
-    def start_parent(self, host="host0", command=PROGRAM):
+    def start_parent(self, host="host0", command=PROGRAM, options=()):
         return self.pool.start_command(
-            "serve", self.name, "--host", host, "--", *command, **self.options
+            "serve", self.name, "--host", host, *options, "--", *command, **self.options
         )
 
     def start_ready_parent(self, **options):
@@ -232,6 +232,34 @@ def test_running_job_finishes_after_its_parent_is_stopped(create_pool, tmp_path,
     parent.send_signal(signal_number)
     assert parent.wait(timeout=60) == 0
     assert "no resident parent" in read_error(client.start_job())
+    client.open_gate()
+    assert read_output(job) == EXPECTED_OUTPUT
+
+
+def test_job_does_not_fork_a_later_parent_of_the_same_name(create_pool, tmp_path):
+    client = Client(create_pool(CLONE_COUNT + 2), tmp_path)
+    parent = client.start_ready_parent()
+    job, _ = client.start_gated_job("--host=host1")
+    parent.terminate()
+    assert parent.wait(timeout=60) == 0
+    (tmp_path / "index").write_text("two")
+    client.start_ready_parent()
+    client.pool.inject_fault("host1", "restart")
+    client.open_gate()
+    stdout, stderr = job.communicate(timeout=120)
+    assert job.returncode == 1 and "another `flockfork serve` has its name" in stderr
+    assert "two" not in stdout
+
+
+def test_job_with_log_file_finishes_while_the_next_parent_loads(create_pool, tmp_path):
+    client = Client(create_pool(CLONE_COUNT + 1), tmp_path)
+    command = [sys.executable, "-c", SCRIPT + "open('run.log', 'w')", "{}"]
+    parent = client.start_ready_parent(command=command, options=["--log-file=run.log"])
+    job, _ = client.start_gated_job()
+    parent.terminate()
+    assert parent.wait(timeout=60) == 0
+    client.start_parent(command=["sh", "-c", "touch loading; sleep 3600; cat {}"])
+    wait_until((tmp_path / "loading").exists)
     client.open_gate()
     assert read_output(job) == EXPECTED_OUTPUT
 

@@ -29,10 +29,14 @@ class JobQueue {
   // Forks the program for the queue at the address, and returns the fork's ID.
   using ForkFunction = std::function<absl::StatusOr<std::string>(const ff_task_queue_address&)>;
 
-  // Call these two before OpenQueue. The outputs then include the tasks' files.
+  // Call these three before OpenQueue. The outputs then include the tasks' files.
   void EnableFileCollection() { collects_files_ = true; }
   // For tasks that leave data in their clones.
   void KeepIdleClones() { options_.flags |= FF_TASK_QUEUE_KEEP_IDLE_CLONES; }
+  // ReceiveTask fails if `check` fails for the output.
+  void SetOutputCheck(std::function<absl::Status(const TaskOutput&)> check) {
+    check_output_ = std::move(check);
+  }
 
   // `batch_base_count` is as for TaskCutter.
   absl::Status OpenQueue(uint32_t clone_count, uint64_t batch_base_count,
@@ -81,6 +85,7 @@ class JobQueue {
   ff_task_queue_options options_{.flags = FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE};
   uint64_t max_retained_bytes_ = 0;
   ForkFunction fork_program_;
+  std::function<absl::Status(const TaskOutput&)> check_output_;
   bool collects_files_ = false;
   uint64_t next_task_id_ = 0;
   SharedState<State> state_;

@@ -20,6 +20,7 @@
 #include "map/job/task_collector.h"
 #include "map/mergers/merged_files.h"
 #include "map/output/output_path.h"
+#include "map/parent/opened_file_check.h"
 #include "map/sort/sort_job.h"
 #include "map/stop_signals.h"
 
@@ -163,6 +164,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     if (!encoding_.IsEnabled()) FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
     const auto merge = [&](const TaskOutput& task, std::string_view output) -> absl::Status {
       FF_RETURN_IF_ERROR(merged_files_.AddTaskOutput(task));
+      state_.UpdateValue([&task](JobProgress& progress) {
+        progress.side_effects.has_match |= !task.has_no_match;
+      });
       if (sort_ != nullptr) return sort_->AddTaskOutput(output);
       return encoding_.IsEnabled() ? encoding_.WriteTaskOutput(write, output)
                                    : merger.AppendTaskOutput(output);
@@ -187,6 +191,8 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status StartClones(const proto::ProgramDescription& program) {
     cutter_->SetBatchBaseCount(program.batch_base_count());
     if (encoding_.HasSeveralReadGroups()) cutter_->EnableCutsAtLaneEnds();
+    queue_.SetOutputCheck(
+        std::bind_front(&OpenedFileCheck::CheckTaskOutput, OpenedFileCheck(*parent_)));
     FF_RETURN_IF_ERROR(queue_.OpenQueue(options_.fork_options.clone_count,
                                         program.batch_base_count(),
                                         std::bind_front(&MapJob::ForkProgram, this)));

@@ -11,7 +11,6 @@
 #include "map/output/path_lock.h"
 
 namespace flockfork {
-namespace {
 
 namespace fs = std::filesystem;
 using PlannedFile = proto::MergePlan::File;
@@ -36,8 +35,6 @@ std::unique_ptr<FileMerger> CreateMerger(PlannedFile::Format format, const proto
       return std::make_unique<ConcatenationMerger>();
   }
 }
-
-}  // namespace
 
 ReadExtraction GetReadExtraction(const proto::MergePlan& plan) {
   ReadExtraction extraction{.omits_unaligned_records = plan.omits_unaligned_records()};

@@ -19,6 +19,9 @@ struct MergeOptions {
   std::vector<std::string> job_paths;  // The inputs and the other outputs.
 };
 
+std::unique_ptr<FileMerger> CreateMerger(proto::MergePlan::File::Format format,
+                                         const proto::MergePlan& plan);
+
 ReadExtraction GetReadExtraction(const proto::MergePlan& plan);
 
 // Executes the merge plan of a program. Only DiscardFiles and, after StartMerge, HasMerger can be

@@ -9,6 +9,7 @@
 #include "map/formats/encoder_files.h"
 #include "map/input/program_batches.h"
 #include "map/output/stale_logs.h"
+#include "map/parent/opened_file_check.h"
 #include "map/parent/segment_cleanup.h"
 #include "map/profiles/named_files.h"
 
@@ -76,9 +77,9 @@ absl::Status HeldProgram::StartProgram(const CommandExecutor& execute) {
 
 absl::StatusOr<proto::ProgramDescription> HeldProgram::WaitForForkPoint() {
   FF_RETURN_IF_ERROR(WaitForParent(TimePoint::max()));
-  FF_ASSIGN_OR_RETURN(
-      proto::ProgramDescription program,
-      DescribeProgram(DescribeProcess(GetParentPid(), command_.inputs), profile_options_));
+  parent_ = DescribeProcess(GetParentPid(), command_.inputs);
+  FF_ASSIGN_OR_RETURN(proto::ProgramDescription program,
+                      DescribeProgram(parent_, profile_options_));
   FF_ASSIGN_OR_RETURN(*program.mutable_merge_plan(), merge_planner_.CreatePlan(GetParentPid()));
   program.set_input_count(command_.inputs.size());
   FF_ASSIGN_OR_RETURN(*program.mutable_output(), process_.ReadOutput(0));
@@ -97,6 +98,13 @@ absl::StatusOr<std::string> HeldProgram::ForkProgram(const map_protocol::ForkOrd
   const map_protocol::Request outcome = state_.ReadValue(&State::order_outcome);
   if (outcome.has_failed) return absl::UnknownError("cannot fork: " + outcome.GetText());
   return outcome.GetText();
+}
+
+absl::Status HeldProgram::CheckOpenedFiles(std::span<const OpenedFile> files) {
+  const absl::Status status = CompareWithParentFiles(parent_, files);
+  // The files of a container can be reached only through its process.
+  std::error_code error;
+  return status.ok() || exists(parent_.LocateFile("/"), error) ? status : absl::OkStatus();
 }
 
 absl::Status HeldProgram::CheckProgram() {

@@ -29,6 +29,7 @@ class HeldProgram : public JobParent, public std::enable_shared_from_this<HeldPr
 
   absl::StatusOr<proto::ProgramDescription> WaitForForkPoint() override;
   absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkOrder& order) override;
+  absl::Status CheckOpenedFiles(std::span<const OpenedFile> files) override;
   absl::Status CheckProgram() override;
   absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) override;
   void KillProgram() override;
@@ -68,6 +69,7 @@ class HeldProgram : public JobParent, public std::enable_shared_from_this<HeldPr
   MergePlanner merge_planner_;
   ControlSocket socket_;
   ProgramProcess process_;
+  ProcessDescription parent_;  // Set by WaitForForkPoint.
   UniqueFd parent_stdout_read_end_;
   std::atomic<uint64_t> fork_point_output_bytes_ = 0;
   // Held from a fork order until its outcome.

@@ -13,7 +13,8 @@ namespace flockfork {
 struct SideEffects {
   std::set<Removal> removals;
   std::set<std::string> log_file_paths;
-  std::string log_text;  // For standard error.
+  std::string log_text;    // For standard error.
+  bool has_match = false;  // Not all tasks have exited with the no_match_exit_status.
 };
 
 // The program that a job forks: its own, or a resident parent. CheckProgram and KillProgram concern
@@ -25,6 +26,9 @@ class JobParent {
   virtual absl::StatusOr<proto::ProgramDescription> WaitForForkPoint() = 0;
   // Returns the ID of the fork.
   virtual absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkOrder& order) = 0;
+
+  // Calls CompareWithParentFiles on the parent's host. Succeeds if the parent is lost.
+  virtual absl::Status CheckOpenedFiles(std::span<const OpenedFile> files) = 0;
 
   // Fails once FinishProgram can no longer succeed.
   virtual absl::Status CheckProgram() { return absl::OkStatus(); }

@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "admin/framing.h"
 #include "map/output/stale_logs.h"
 
 namespace flockfork {
@@ -13,6 +14,7 @@ absl::StatusOr<proto::ProgramDescription> RemoteParent::WaitForForkPoint() {
     return absl::DataLossError("the description of the resident parent " + name_ + " is malformed");
   }
   working_directory_ = program.working_directory();
+  parent_id_ = program.parent_id();
   return program;
 }
 
@@ -21,6 +23,17 @@ absl::StatusOr<std::string> RemoteParent::ForkProgram(const map_protocol::ForkOr
   call.set_fork_order(&order.parameters, sizeof order.parameters);
   call.mutable_fork_order()->append(order.clone_hosts);
   return CallParent(std::move(call));
+}
+
+absl::Status RemoteParent::CheckOpenedFiles(std::span<const OpenedFile> files) {
+  proto::ParentCall call;
+  call.set_opened_files(EncodeOpenedFiles(files));
+  if (call.opened_files().size() > kMaxAdminRequestBytes / 2 && files.size() > 1) {
+    FF_RETURN_IF_ERROR(CheckOpenedFiles(files.first(files.size() / 2)));
+    return CheckOpenedFiles(files.subspan(files.size() / 2));
+  }
+  const std::string error = CallParent(std::move(call)).value_or("");  // A job outlives its parent.
+  return error.empty() ? absl::OkStatus() : absl::FailedPreconditionError(error);
 }
 
 absl::StatusOr<std::string> RemoteParent::FinishProgram(const SideEffects& effects) {
@@ -44,6 +57,7 @@ absl::StatusOr<std::string> RemoteParent::FinishProgram(const SideEffects& effec
 
 absl::StatusOr<std::string> RemoteParent::CallParent(proto::ParentCall call) const {
   call.set_version(map_protocol::kVersion);
+  call.set_parent_id(parent_id_);
   return client_.CallParent(name_, call.SerializeAsString());
 }
 

@@ -7,7 +7,8 @@
 
 namespace flockfork {
 
-// The resident parent `name` of the calling user, on any host.
+// The resident parent `name` of the calling user, on any host. Once WaitForForkPoint has returned,
+// a later parent of that name is not used.
 class RemoteParent : public JobParent {
  public:
   // Uses only the daemon at `admin_socket_path`, so that no fork is ordered twice.
@@ -16,6 +17,7 @@ class RemoteParent : public JobParent {
 
   absl::StatusOr<proto::ProgramDescription> WaitForForkPoint() override;
   absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkOrder& order) override;
+  absl::Status CheckOpenedFiles(std::span<const OpenedFile> files) override;
   absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) override;
 
  private:
@@ -23,7 +25,9 @@ class RemoteParent : public JobParent {
 
   const AdminClient client_;
   const std::string name_;
-  std::filesystem::path working_directory_;  // Set by WaitForForkPoint.
+  // Set by WaitForForkPoint.
+  std::filesystem::path working_directory_;
+  uint64_t parent_id_ = 0;
 };
 
 }  // namespace flockfork

@@ -8,6 +8,7 @@
 #include "admin/parents/parent_limits.h"
 #include "admin/parents/parent_listener.h"
 #include "base/procfs.h"
+#include "base/random.h"
 #include "map/output/stale_logs.h"
 #include "map/parent/held_program.h"
 #include "map/resident/loaded_files.h"
@@ -65,6 +66,7 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
   absl::Status LoadProgram() {
     FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, program_->WaitForForkPoint());
     program.set_is_resident(true);
+    program.set_parent_id(parent_id_);
     if (constexpr size_t kMaxBytes = kMaxParentResponseBytes - 64;
         program.ByteSizeLong() > kMaxBytes) {
       return absl::OutOfRangeError(
@@ -88,6 +90,15 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
           "`flockfork serve`",
           call.version(), map_protocol::kVersion));
     }
+    if (call.parent_id() != 0 && call.parent_id() != parent_id_) {
+      return absl::NotFoundError(
+          "the job's resident parent has ended, and another `flockfork serve` has its name");
+    }
+    if (!call.opened_files().empty()) {
+      FF_ASSIGN_OR_RETURN(const std::vector<OpenedFile> files,
+                          DecodeOpenedFiles(call.opened_files()));
+      return std::string(program_->CheckOpenedFiles(files).message());
+    }
     if (const auto& paths = call.log_file_paths(); !paths.empty()) {
       return std::string(
           RenameStaleLogFiles(program_->GetParentPid(), {paths.begin(), paths.end()}).message());
@@ -107,6 +118,7 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
     return program_->ForkProgram(order);
   }
 
+  const uint64_t parent_id_ = GenerateRandom<uint64_t>() | 1;  // Never 0.
   ParentListener listener_;
   LoadedFiles loaded_files_;
   const std::shared_ptr<HeldProgram> program_;
