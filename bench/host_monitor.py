@@ -39,7 +39,7 @@ def sample_host() -> HostSample:
 
 def read_stat_file(directory: Path) -> tuple[str, int]:
     """Returns the name and the CPU ticks of the process or thread of `directory` in /proc."""
-    head, _, tail = (directory / "stat").read_text().rpartition(")")
+    head, _, tail = (directory / "stat").read_text(errors="replace").rpartition(")")
     return head.partition(" (")[2], sum(map(int, tail.split()[11:13]))
 
 
@@ -47,7 +47,7 @@ def read_thread_ticks() -> Counter[ThreadKey]:
     ticks: Counter[ThreadKey] = Counter()
     for process_directory in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            process_name = (process_directory / "comm").read_text().strip()
+            process_name = (process_directory / "comm").read_text(errors="replace").strip()
             if process_name.startswith("kworker/"):  # Its name changes with each work item.
                 continue
             for thread_directory in (process_directory / "task").iterdir():

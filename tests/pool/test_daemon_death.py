@@ -26,7 +26,7 @@ def get_wait_channels(state_path):
     channels = []
     for directory in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if (directory / "comm").read_text().strip() != "blocked_reader":
+            if (directory / "comm").read_text(errors="replace").strip() != "blocked_reader":
                 continue
             if str(state_path) in (directory / "maps").read_text():
                 channels += [path.read_text() for path in directory.glob("task/*/wchan")]

@@ -39,7 +39,7 @@ def list_snapshots(pool):
     pids = []
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):  # The process has exited.
-            name = (process / "comm").read_text()
+            name = (process / "comm").read_text(errors="replace")
             if name == "ff-snapshot\n" and os.readlink(process / "ns/net") == namespace:
                 pids.append(int(process.name))
     return pids

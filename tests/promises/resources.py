@@ -19,7 +19,8 @@ ALL_HOSTS_GROUP = "010000E0"  # 224.0.0.1, which every interface joins.
 
 
 def _read_status(pid: int) -> dict[str, str]:
-    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    # The name of a process can hold any bytes, such as a truncated UTF-8 sequence.
+    lines = os.fsdecode(Path(f"/proc/{pid}/status").read_bytes()).split("\n")
     return {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
 
 
