@@ -8,20 +8,22 @@ import contextlib
 import errno
 import gc
 import io
+import socket
 import sys
 import weakref
 from types import SimpleNamespace
 from typing import Any
 
 from ._fork_hooks import unfreeze_objects
-from ._instance_search import find_instances
+from ._instance_search import find_instances, list_subclasses
+from ._library_buffers import LibraryBuffers, create_write_error, is_file_type, is_output_file
 
 _BUFFER_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _COMPRESSOR_TYPE_NAMES = {"gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile"}
 # A file can be closed or unseekable, or can wrap an object of any class.
 _ignore_errors = contextlib.suppress(Exception)
 
-_known_files: "weakref.WeakSet[Any]" = weakref.WeakSet()
+_known_files: "weakref.WeakValueDictionary[int, Any]" = weakref.WeakValueDictionary()
 # gc.get_freeze_count() after the last search.
 _searched_frozen_count = 0
 
@@ -32,17 +34,42 @@ def _get_descriptor(file: Any) -> int:
     return -1
 
 
-def _find_open_files() -> list[Any]:
+def _get_loaded_types(names: dict[str, str]) -> tuple[type, ...]:
+    """Maps the names of modules to those of types. Omits the modules that are not imported."""
+    types = (getattr(sys.modules.get(module), name, None) for module, name in names.items())
+    return tuple(entry for entry in types if isinstance(entry, type))
+
+
+def _select_instances(instances: list[Any], *types: type) -> list[Any]:
+    """isinstance would run the code of a proxy."""
+    return [instance for instance in instances if issubclass(type(instance), types)]
+
+
+def _find_files(connection_types: tuple[type, ...]) -> list[Any]:
+    """Returns every object with the methods of a file, and the instances of `connection_types`."""
     global _searched_frozen_count
-    types: set[type] = {io.TextIOWrapper, *_BUFFER_TYPES}
-    for module_name, type_name in _COMPRESSOR_TYPE_NAMES.items():
-        types.add(getattr(sys.modules.get(module_name), type_name, io.TextIOWrapper))
+    types = [
+        entry
+        for entry in list_subclasses(object)
+        if is_file_type(entry) or issubclass(entry, connection_types)
+    ]
     # A search of the frozen objects freezes all others too, so it is not repeated without need.
     are_frozen_files_known = gc.get_freeze_count() == _searched_frozen_count
     with contextlib.nullcontext() if are_frozen_files_known else unfreeze_objects():
-        _known_files.update(find_instances(types))
+        files = {id(file): file for file in find_instances(types)}
     _searched_frozen_count = gc.get_freeze_count()
-    return [file for file in list(_known_files) if _get_descriptor(file) >= 0]
+    for file_id, file in files.items():
+        try:
+            _known_files[file_id] = file
+        except TypeError:  # Its type has no weak references, so the next search must find it.
+            _searched_frozen_count = 0
+    return list({**_known_files.copy(), **files}.values())
+
+
+def _reset_buffer(buffer: Any, raw: object) -> None:
+    """Gives a buffered file a new lock and an empty buffer."""
+    base: Any = next(entry for entry in _BUFFER_TYPES if isinstance(buffer, entry))
+    base.__init__(buffer, raw)
 
 
 def _refuse_write(data: object) -> int:
@@ -53,30 +80,44 @@ class InheritedFiles:
     """Created in the parent, so that the clones need not fetch every object."""
 
     def __init__(self) -> None:
-        files = _find_open_files()
-        self._buffers = [file for file in files if type(file) in _BUFFER_TYPES]
-        self._text_files = [file for file in files if type(file) is io.TextIOWrapper]
-        self._compressors = set(files).difference(self._buffers, self._text_files)
+        connection_types = _get_loaded_types({"sqlite3": "Connection"})
+        files = _find_files(connection_types)
+
+        def select_open_files(*types: type) -> list[Any]:
+            return [file for file in _select_instances(files, *types) if _get_descriptor(file) >= 0]
+
+        self._buffers = select_open_files(*_BUFFER_TYPES)
+        self._text_files = select_open_files(io.TextIOWrapper)
+        self._compressors = select_open_files(*_get_loaded_types(_COMPRESSOR_TYPE_NAMES))
+        self._connections = _select_instances(files, *connection_types)
+        known_ids = set(map(id, (*self._buffers, *self._text_files, sys.stdout, sys.stderr)))
+        self._other_outputs = [
+            file for file in files if id(file) not in known_ids and is_output_file(file)
+        ]
         self._writers: list[Any] = []
-        for buffer in self._buffers:
-            if type(buffer) is io.BufferedRandom:  # So that the clones can read those bytes.
-                with _ignore_errors:
-                    buffer.flush()
+        for file in (*self._text_files, *self._buffers):
+            with _ignore_errors:
+                if isinstance(getattr(file, "buffer", file), io.BufferedRandom):
+                    file.flush()  # So that the clones can read those bytes.
 
     def release_files(self) -> None:
         """In the parent, where a file must close as soon as the program drops it."""
-        self._buffers, self._text_files, self._compressors = [], [], set()
+        vars(self).clear()
 
     def replace_buffers(self) -> None:
-        """In a clone. __init__ gives a buffered file a new lock and an empty buffer."""
+        """In a clone."""
         states = []
         for buffer in self._buffers:
             with _ignore_errors:
+                # Only a descriptor can repeat the bytes that were read ahead, or refuse the read.
+                has_descriptor = isinstance(buffer.raw, (io.FileIO, socket.SocketIO))
+                if not has_descriptor and not isinstance(buffer, io.BufferedWriter):
+                    continue
                 offset = None
                 with _ignore_errors:
-                    offset = buffer.tell()
+                    offset = buffer.tell() if has_descriptor else None
                 states.append((buffer, buffer.raw, offset))
-                buffer.__init__(io.BytesIO())  # Receives the parent's pending text.
+                _reset_buffer(buffer, io.BytesIO())  # Receives the parent's pending text.
         for text_file in self._text_files:
             with _ignore_errors:
                 text_file.flush()
@@ -85,7 +126,7 @@ class InheritedFiles:
                 if offset is not None:
                     raw.seek(offset)
             with _ignore_errors:
-                buffer.__init__(raw)
+                _reset_buffer(buffer, raw)
         for compressor in self._compressors:
             compressor.write = _refuse_write
             # For a write method that the parent has bound.
@@ -98,6 +139,7 @@ class InheritedFiles:
                     file.reconfigure(write_through=True)
                 elif file.writable():
                     self._writers.append(file)
+        self._library_buffers = LibraryBuffers(self._other_outputs, self._connections)
 
     def flush_files(self) -> None:
         """Raises OSError if this clone has written to a file whose descriptor is detached."""
@@ -108,6 +150,5 @@ class InheritedFiles:
             except OSError as error:
                 if error.errno == errno.ESPIPE:  # Mode "a+" seeks in the log after the write.
                     continue
-                name = getattr(file, "name", None)
-                message = f"a clone cannot write to the parent's file {name!r}; return the data"
-                raise OSError(errno.EBADF, message) from error
+                raise create_write_error(getattr(file, "name", None)) from error
+        self._library_buffers.check_unwritten()

@@ -18,6 +18,17 @@ _TRAVERSE_OFFSET = object.__basicsize__ + 21 * ctypes.sizeof(ctypes.c_void_p)
 _MATCH_FUNCTION_ADDRESS = ctypes.cast(ctypes.pythonapi.Py_IsInitialized, ctypes.c_void_p).value
 
 
+def list_subclasses(root: type) -> list[type]:
+    """Returns `root` and all classes that derive from it."""
+    classes, class_ids = [root], {id(root)}
+    for base in classes:
+        for subclass in type.__subclasses__(base):
+            if id(subclass) not in class_ids:  # A metaclass can make its classes unhashable.
+                class_ids.add(id(subclass))
+                classes.append(subclass)
+    return classes
+
+
 def find_instances(types: Collection[type]) -> list[Any]:
     """Returns the objects of exactly these `types` that the collector tracks and has not frozen.
 

@@ -5,39 +5,24 @@ otherwise fetch them at one round trip each. See journal/python-start-latency.md
 """
 
 import ctypes
-from collections.abc import Iterator
-from pathlib import Path
-from typing import NamedTuple
 
 from ._library import library
+from ._mappings import read_mappings
 
 # Modules, types and their code are allocated first. The program's data follows.
 _MAX_HEAP_BYTES = 4 << 20
 _MAX_ARENA_BYTES = 8 << 20
 
 
-class _Mapping(NamedTuple):
-    addresses: range
-    permissions: bytes
-    name: bytes
-
-
-def _read_mappings() -> Iterator[_Mapping]:
-    for line in Path("/proc/self/maps").read_bytes().splitlines():
-        bounds, permissions, _, _, _, *name = line.split(maxsplit=5)
-        start, end = (int(bound, 16) for bound in bounds.split(b"-"))
-        yield _Mapping(range(start, end), permissions, b"".join(name))
-
-
 def _find_base_ranges() -> list[range]:
     """Returns the addresses of the interpreter's code and static data, and of its first objects."""
     code_address = ctypes.cast(ctypes.pythonapi.Py_Initialize, ctypes.c_void_p).value or 0
-    mappings = list(_read_mappings())
+    mappings = list(read_mappings())
     interpreter_name = next(entry.name for entry in mappings if code_address in entry.addresses)
     ranges = []
     remaining_arena_bytes = _MAX_ARENA_BYTES
     # The kernel assigns addresses downwards, so this is the order of allocation.
-    for addresses, permissions, name in reversed(mappings):
+    for addresses, permissions, _, name in reversed(mappings):
         if name == b"[heap]":
             ranges.append(addresses[:_MAX_HEAP_BYTES])
         elif not name:

@@ -6,6 +6,7 @@ import math
 import os
 import shutil
 import time
+from collections import deque
 from collections.abc import Callable
 from ctypes import POINTER, c_char, c_char_p, c_int, c_size_t, c_ssize_t, c_uint32, c_uint64
 from ctypes import c_int64, c_void_p
@@ -90,6 +91,7 @@ _SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ff_close_cluster": (None, c_void_p),
     "ff_get_last_error": (c_char_p,),
     "ff_get_fork_id": (c_char_p, c_void_p),
+    "ff_get_member_id": (c_int, c_void_p),
     "ff_get_attempt": (c_int, c_void_p),
     "ff_get_clone_ids": (c_int, c_void_p, c_void_p, c_size_t),
     "ff_get_member": (c_int, c_void_p, c_uint32, POINTER(MemberRecord)),
@@ -175,12 +177,23 @@ def wait_interruptibly(
     call: Callable[[int], int],
     timeout: float | None = None,
     on_wait: Callable[[], None] = lambda: None,
+    keep_result: Callable[[int], None] = lambda result: None,
 ) -> int:
-    """Repeats `call(timeout_ms)` with short timeouts, and returns its checked result."""
+    """Repeats `call(timeout_ms)` with short timeouts, and returns its checked result.
+
+    If a signal handler raises although the call has succeeded, `keep_result` gets the result.
+    """
     deadline = math.inf if timeout is None else time.monotonic() + timeout
-    while True:
-        seconds = min(max(deadline - time.monotonic(), 0), _SIGNAL_CHECK_INTERVAL_SECONDS)
-        result = call(math.ceil(seconds * 1000))
-        if result != -errno.ETIMEDOUT or time.monotonic() >= deadline:
-            return check_result(result)
-        on_wait()
+    results: deque[int] = deque(maxlen=1)
+    try:
+        while True:
+            seconds = min(max(deadline - time.monotonic(), 0), _SIGNAL_CHECK_INTERVAL_SECONDS)
+            # No bytecode, and so no handler, runs between the call and the storing of its result.
+            results.extend(map(call, [math.ceil(seconds * 1000)]))
+            if results[0] != -errno.ETIMEDOUT or time.monotonic() >= deadline:
+                return check_result(results[0])
+            on_wait()
+    except BaseException:
+        if results and results[0] >= 0:
+            keep_result(results[0])
+        raise

@@ -5,12 +5,15 @@ import logging
 import math
 import posix
 import time
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
+from operator import methodcaller
 
 from ._fork_hooks import Hook
 from ._library import FF_FORK_CALLING_THREAD, FF_FORK_DETACH_DESCRIPTORS, FF_FORK_ELASTIC
 from ._library import ForkAttributes, ForkFunction, TaskQueueAddress
-from ._library import check_range, convert_to_uint32, library
+from ._library import check_range, convert_to_uint32
 from .cluster import Cluster, create_fork_options, fork_with_attributes
 
 _FIRST_REPORT_DELAY_SECONDS = 1.0
@@ -31,6 +34,7 @@ class ForkRequest:
     core_count: int
     memory_mib: int
     clone_hosts: str
+    scratch_views: list[memoryview]
 
     def __post_init__(self) -> None:
         if self.clone_count < 1:
@@ -40,16 +44,23 @@ class ForkRequest:
         check_range("memory_mib", self.memory_mib, _MAX_MEMORY_MIB)
 
     def fork_clones(
-        self, clone_count: int, queue_address: TaskQueueAddress, prepare_clone: Hook
+        self,
+        clone_count: int,
+        queue_address: TaskQueueAddress,
+        prepare_child: Callable[[], None],
+        prepare_clone: Hook,
     ) -> Cluster:
+        """The child that the daemon captures calls `prepare_child` first."""
+        # The parent runs no bytecode, so no KeyboardInterrupt separates the library from the PID.
+        functions = (posix.fork, prepare_child)
+        results: Iterator[int] = filter(None, map(methodcaller("__call__"), functions))
         attributes = ForkAttributes(
             flags=FF_FORK_CALLING_THREAD | FF_FORK_DETACH_DESCRIPTORS,
             core_count=convert_to_uint32("core_count", self.core_count),
             memory_bytes=self.memory_mib << 20,
             clone_hosts=self.clone_hosts.encode() or None,
             task_queue=ctypes.pointer(queue_address),
-            # It is built in, so no KeyboardInterrupt can separate the library from its result.
-            fork_function=ForkFunction(posix.fork),
+            fork_function=ForkFunction(partial(next, results, 0)),
         )
         min_clone_count = clone_count
         if self.timeout is None or self.queue_timeout is not None:
@@ -61,26 +72,25 @@ class ForkRequest:
             seconds = min(self.queue_timeout, _MAX_QUEUE_TIMEOUT_SECONDS)
             attributes.queue_timeout_ms = math.ceil(seconds * 1000) or 1
         options = create_fork_options(clone_count, min_clone_count, self.max_attempts, self.timeout)
-        return fork_with_attributes(options, attributes, prepare_clone)
+        return fork_with_attributes(options, attributes, self.scratch_views, prepare_clone)
 
 
 class WaitReporter:
     """Logs what a queued fork waits for, whenever that has changed, at most once a minute."""
 
-    def __init__(self, cluster: Cluster) -> None:
-        self._cluster = cluster
+    def __init__(self, describe_wait: Callable[[], str | None]) -> None:
+        """`describe_wait` returns "" if the fork is not queued, and None if that is unknown."""
+        self._describe_wait = describe_wait
         self._report_time = time.monotonic() + _FIRST_REPORT_DELAY_SECONDS
-        self._last_reason = b""
+        self._last_description: str | None = None
+        self.has_started = False
 
     def report_if_due(self) -> None:
-        if time.monotonic() < self._report_time:
+        if self.has_started or time.monotonic() < self._report_time:
             return
-        buffer = ctypes.create_string_buffer(1024)
-        size = library.ff_get_wait_reason(self._cluster.handle, buffer, len(buffer))
-        self._report_time = time.monotonic() + _REPORT_INTERVAL_SECONDS if size else math.inf
-        if size > 0 and buffer.value != self._last_reason:
-            self._last_reason = buffer.value
-            reason = buffer.value.decode(errors="replace")
-            logging.getLogger("flockfork").warning(
-                "flockfork: fork %s is queued, %s", self._cluster.fork_id, reason
-            )
+        description = self._describe_wait()
+        self._report_time = time.monotonic() + _REPORT_INTERVAL_SECONDS
+        self.has_started = description == ""
+        if description and description != self._last_description:
+            self._last_description = description
+            logging.getLogger("flockfork").warning("flockfork: %s", description)

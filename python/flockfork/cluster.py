@@ -1,12 +1,16 @@
 """fork(), and the handle that it returns."""
 
+import contextlib
 import ctypes
 import enum
 import errno
+import io
 import math
 import os
 import sys
+import tempfile
 import traceback
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -19,8 +23,8 @@ from ._import_guard import install_import_guard, record_module_names
 from ._interpreter import prefetch_interpreter
 from ._library import FF_FORK_ELASTIC, ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
-from .errors import CloneFailedError
-from .hints import release_scratch_buffers
+from .errors import CloneFailedError, FlockforkError
+from .hints import apply_scratch_marks, take_scratch_views
 
 MAX_MESSAGE_BYTES = 16 << 20
 _SMALL_BUFFER_BYTES = 64 << 10
@@ -53,6 +57,9 @@ class Cluster:
     def __init__(self, handle: ctypes.c_void_p, member_id: int, clone_count: int) -> None:
         self.handle = handle
         self._has_joined = False
+        # The outcomes of calls that a signal handler's exception has kept from returning.
+        self._undelivered_messages: deque[tuple[int, bytes]] = deque()
+        self._unreported_barriers: deque[int] = deque()
         self.member_id = member_id
         self.is_clone = member_id > 0
         self.fork_id: str = library.ff_get_fork_id(handle).decode()
@@ -82,8 +89,7 @@ class Cluster:
 
     def close(self) -> None:
         """Frees the handle. The clones continue."""
-        handle, self.handle = self.handle, ctypes.c_void_p()
-        library.ff_close_cluster(handle)
+        _close_handle(self.handle)
 
     def get_member(self, member_id: int) -> Member:
         record = MemberRecord()
@@ -103,25 +109,36 @@ class Cluster:
 
     def receive_message(self, timeout: float | None = None) -> tuple[int, bytes]:
         """Returns the sender's ID and the message."""
+        if self._undelivered_messages:
+            with contextlib.suppress(IndexError):  # Another thread has taken it.
+                return self._undelivered_messages.popleft()
+        try:
+            return self._receive_into_buffer(_SMALL_BUFFER_BYTES, timeout)
+        except FlockforkError as error:
+            if error.errno != errno.EMSGSIZE:
+                raise
+        return self._receive_into_buffer(MAX_MESSAGE_BYTES, timeout)
+
+    def _receive_into_buffer(self, capacity: int, timeout: float | None) -> tuple[int, bytes]:
         source_id = ctypes.c_uint32()
-        buffer = ctypes.create_string_buffer(_SMALL_BUFFER_BYTES)
-
-        def receive_once(timeout_ms: int) -> int:
-            nonlocal buffer
-            size = library.ff_receive_message(
-                self.handle, source_id, buffer, len(buffer), timeout_ms
-            )
-            if size != -errno.EMSGSIZE:
-                return int(size)
-            buffer = ctypes.create_string_buffer(MAX_MESSAGE_BYTES)
-            return receive_once(timeout_ms)
-
-        size = wait_interruptibly(receive_once, timeout)
-        return source_id.value, ctypes.string_at(buffer, size)
+        buffer = ctypes.create_string_buffer(capacity)
+        sizes: list[int] = []
+        receive = partial(library.ff_receive_message, self.handle, source_id, buffer, capacity)
+        try:
+            sizes += [wait_interruptibly(receive, timeout, keep_result=sizes.append)]
+            return source_id.value, ctypes.string_at(buffer, sizes[0])
+        except BaseException:
+            for size in sizes:
+                self._undelivered_messages.append((source_id.value, ctypes.string_at(buffer, size)))
+            raise
 
     def wait_barrier(self, timeout: float | None = None) -> None:
         """Waits until the parent and every clone have made the same number of calls."""
-        wait_interruptibly(partial(library.ff_wait_barrier, self.handle), timeout)
+        if self._unreported_barriers:
+            self._unreported_barriers.pop()
+            return
+        wait = partial(library.ff_wait_barrier, self.handle)
+        wait_interruptibly(wait, timeout, keep_result=self._unreported_barriers.append)
 
     def commit_result(self, data: Buffer) -> None:
         """Clone only. Stores the clone's one result on two hosts."""
@@ -130,11 +147,21 @@ class Cluster:
 
     def commit_result_file(self, file: IO[bytes]) -> None:
         """Like commit_result, with the bytes from the position of `file` to its end."""
-        file.flush()
-        if file.seekable():
-            # A buffered reader's descriptor is ahead of its position.
-            os.lseek(file.fileno(), file.tell(), os.SEEK_SET)
-        check_result(library.ff_commit_result_file(self.handle, file.fileno()))
+        binary_file = getattr(file, "buffer", file)
+        raw = getattr(binary_file, "raw", binary_file)
+        if type(raw) is io.FileIO and (raw is file or file.seekable()):
+            file.flush()
+            if file.seekable():
+                # A buffered reader's descriptor is ahead of its position.
+                os.lseek(file.fileno(), file.tell(), os.SEEK_SET)
+            check_result(library.ff_commit_result_file(self.handle, file.fileno()))
+            return
+        # The bytes of any other object, such as a decompressor, are not those of its descriptor.
+        with tempfile.TemporaryFile() as copy:
+            while (chunk := file.read(_SMALL_BUFFER_BYTES)) != b"":
+                copy.write(chunk)  # Raises for text, and for the None of a non-blocking file.
+            copy.seek(0)
+            self.commit_result_file(copy)
 
     def read_result(self, clone_id: int, offset: int = 0, size: int | None = None) -> bytes:
         """Returns up to `size` bytes of a result from `offset`, by default all that remain."""
@@ -191,8 +218,10 @@ def fork(
     By default all clones are required, and each has three attempts. `clone_hosts` is a list such as
     "a,n[1-4]" of the only hosts to use.
     """
+    scratch_views = take_scratch_views()
     options = create_fork_options(clone_count, min_clone_count, max_attempts, timeout)
-    return fork_with_attributes(options, ForkAttributes(clone_hosts=clone_hosts.encode() or None))
+    attributes = ForkAttributes(clone_hosts=clone_hosts.encode() or None)
+    return fork_with_attributes(options, attributes, scratch_views)
 
 
 def create_fork_options(
@@ -209,7 +238,10 @@ def create_fork_options(
 
 
 def fork_with_attributes(
-    options: ForkOptions, attributes: ForkAttributes, prepare_clone: Hook = lambda: None
+    options: ForkOptions,
+    attributes: ForkAttributes,
+    scratch_views: list[memoryview],
+    prepare_clone: Hook = lambda: None,
 ) -> Cluster:
     """Each clone calls `prepare_clone` before the program's hooks."""
     flush_standard_streams()  # Each clone would write the buffered text again.
@@ -217,17 +249,29 @@ def fork_with_attributes(
     prefetch_interpreter()
     fork_hooks = collect_fork_hooks()
     handle = ctypes.c_void_p()
-    result = library.ff_fork_with_attributes(options, attributes, handle)
-    if result != -errno.EINVAL:
-        release_scratch_buffers()
-    member_id = check_result(result)
-    # The list of an elastic fork would cost a read of etcd, and map() does not use it.
-    is_elastic = attributes.flags & FF_FORK_ELASTIC
-    clone_count = 0 if is_elastic else library.ff_get_clone_ids(handle, None, 0)
-    cluster = Cluster(handle, member_id, clone_count)
-    if cluster.is_clone:
-        _run_clone_hooks(cluster.member_id, prepare_clone, fork_hooks)
-    return cluster
+    try:
+        apply_scratch_marks(scratch_views)
+        member_id = check_result(library.ff_fork_with_attributes(options, attributes, handle))
+        # The list of an elastic fork would cost a read of etcd, and map() does not use it.
+        is_elastic = attributes.flags & FF_FORK_ELASTIC
+        clone_count = 0 if is_elastic else library.ff_get_clone_ids(handle, None, 0)
+        cluster = Cluster(handle, member_id, clone_count)
+        if cluster.is_clone:
+            _run_clone_hooks(cluster.member_id, prepare_clone, fork_hooks)
+        return cluster
+    except BaseException:
+        # A signal that arrives before the capture raises in the parent and in every clone.
+        if handle and library.ff_get_member_id(handle) > 0:
+            os._exit(1)
+        if handle:
+            library.ff_kill_clones(handle)
+            _close_handle(handle)
+        raise
+
+
+def _close_handle(handle: ctypes.c_void_p) -> None:
+    address, handle.value = handle.value, None
+    library.ff_close_cluster(address)
 
 
 def register_clone_hook(hook: Callable[[int], object]) -> None:
@@ -248,7 +292,7 @@ def _run_clone_hooks(clone_id: int, prepare_clone: Hook, fork_hooks: list[Hook])
 
 def flush_standard_streams() -> None:
     for stream in (sys.stdout, sys.stderr):
-        if stream is not None and not stream.closed:
+        if hasattr(stream, "flush") and not getattr(stream, "closed", False):
             stream.flush()
 
 

@@ -183,6 +183,81 @@ def test_output_that_cannot_reach_the_parent_fails(run_script):
     """)
 
 
+@pytest.mark.parametrize("setup", [
+    "libc.fopen.restype = ctypes.c_void_p; file = ctypes.c_void_p(libc.fopen(b'out', b'w'));"
+    "write = lambda: libc.fputs(b'x', file)",
+    "file = tarfile.open('out', 'w|gz'); write = lambda: file.addfile(tarfile.TarInfo('x'))",
+    "file = zipfile.ZipFile('out', 'w', zipfile.ZIP_DEFLATED).open('member', 'w');"
+    "write = functools.partial(file.write, b'x')",
+    "file = sqlite3.connect('out'); file.execute('create table t(n)');"
+    "write = lambda: file.execute('insert into t values (1)').rowcount",
+    "file = type('Writer', (io.BufferedWriter,), {})(io.FileIO('out', 'w'));"
+    "write = lambda: file.write(b'x')",
+    *(
+        f"file = pysam.AlignmentFile('out', '{mode}', header=dict(SQ=[dict(SN='a', LN=9)]));"
+        "record = pysam.AlignedSegment(file.header); record.query_name = 'read';"
+        "write = functools.partial(file.write, record)"
+        for mode in ("w", "wb")
+    ),
+], ids=["stdio", "tarfile", "zipfile", "sqlite", "subclass", "sam", "bam"])
+def test_write_into_the_buffer_of_a_library_fails(run_script, setup):
+    run_script(f"""
+        import ctypes, io, pysam, sqlite3, tarfile, zipfile
+        libc = ctypes.CDLL(None)
+        {setup}
+        write()
+        assert map_items(abs, [-1]) == [1]
+        with raises(OSError, match="a clone cannot write"):
+            map_items(lambda _: write(), [0])
+    """)
+
+
+def test_stored_methods_and_the_buffer_of_a_replaced_stdout_reach_the_parent(run_script):
+    run_script("""
+        import contextlib, csv, io
+        class Tee:
+            text = ""
+            def write(self, text):
+                self.text += text
+        def write_rows(stream):
+            with contextlib.redirect_stdout(stream):
+                writer = csv.writer(sys.stdout, lineterminator=";")
+                def write_row(index):
+                    writer.writerow([index])
+                    if hasattr(stream, "buffer"):
+                        sys.stdout.buffer.write(b"b")
+                    print("t", end="")
+                map_items(write_row, range(2))
+            return stream
+        assert write_rows(Tee()).text == write_rows(io.StringIO()).getvalue() == "0;t1;t"
+        assert write_rows(io.TextIOWrapper(io.BytesIO())).detach().getvalue() == b"0;bt1;bt"
+        write_rows(open("rows", "w")).close()
+        assert open("rows").read() == "0;bt1;bt"
+    """)
+
+
+def test_reads_through_several_buffers_give_the_bytes_of_the_parent(run_script):
+    run_script("""
+        import gzip, io
+        with gzip.open("records", "wb") as file:
+            file.write(b"".join(b"%07d\\n" % index for index in range(2000)))
+        readers = [io.BufferedReader(gzip.open("records")) for _ in range(30)]
+        def read_record(reader):
+            reader.seek(1500 * 8)
+            return reader.readline()
+        assert {reader.readline() for reader in readers} == {b"0000000\\n"}
+        assert set(map_items(read_record, readers)) == {b"0001500\\n"}
+    """)
+
+
+def test_unflushed_text_of_the_parent_is_readable(run_script):
+    run_script("""
+        file = open("text", "w+")
+        file.write("unflushed")
+        assert map_items(lambda _: (file.seek(0), file.read()), [0]) == [(0, "unflushed")]
+    """)
+
+
 def test_file_objects_around_older_descriptors_lose_no_write(run_script):
     run_script("""
         import gc, gzip, io, socket

@@ -90,6 +90,53 @@ def test_result_file_is_committed_from_its_position_and_only_once(run_script):
     """)
 
 
+def test_result_file_can_be_a_buffered_pipe_or_a_decompressor(run_script):
+    run_script("""
+        import gzip, subprocess
+        text = subprocess.check_output(["seq", "10000"])
+        with fork(2) as cluster:
+            if cluster.member_id == 1:
+                file = subprocess.Popen(["seq", "10000"], stdout=subprocess.PIPE).stdout
+            elif cluster.member_id == 2:
+                compressed_file = tempfile.TemporaryFile()
+                compressed_file.write(gzip.compress(text))
+                compressed_file.seek(0)
+                file = gzip.open(compressed_file)
+            if cluster.is_clone:
+                file.readline()
+                cluster.commit_result_file(file)
+        assert cluster.read_result(1) == cluster.read_result(2) == text[2:]
+    """)
+
+
+@pytest.mark.parametrize("clone_call, parent_call, expected", [
+    ("send_message(0, b'x')", "receive_message", (1, b"x")),
+    ("wait_barrier()", "wait_barrier", None),
+])
+def test_call_that_succeeds_during_an_interrupt_is_repeatable(
+    run_script, clone_call, parent_call, expected
+):
+    run_script(f"""
+        import signal
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        flockfork._library._SIGNAL_CHECK_INTERVAL_SECONDS = 60
+        with fork(1) as cluster:
+            if cluster.is_clone:
+                cluster.receive_message()
+                cluster.{clone_call}
+                cluster.receive_message()
+            else:
+                def interrupt_and_release():
+                    signal.raise_signal(signal.SIGALRM)
+                    cluster.send_message(1, b"")
+                with expect_error(KeyboardInterrupt):
+                    threading.Timer(0.5, interrupt_and_release).start()
+                    cluster.{parent_call}()
+                assert cluster.{parent_call}(timeout=20) == {expected}
+                cluster.send_message(1, b"")
+    """)
+
+
 def test_handle_is_refused_in_a_fork_child_and_in_the_wrong_role(run_script):
     run_script("""
         with fork(1) as cluster:
@@ -140,6 +187,26 @@ def test_exception_in_the_parent_kills_the_clones(run_script):
             raise KeyError
         assert cluster.join_clones(timeout=60) == 0
     """)
+
+
+def test_interrupted_fork_raises_only_in_the_parent_and_leaves_no_clone(run_script, shared_pool):
+    fork_id = run_script("""
+        from flockfork._library import library
+        fork_in_library = library.ff_fork_with_attributes
+        def fork_with_pending_signal(options, attributes, handle):
+            fork_in_library(options, attributes, handle)
+            raise KeyboardInterrupt(library.ff_get_fork_id(handle).decode())
+        library.ff_fork_with_attributes = fork_with_pending_signal
+        parent_pid = os.getpid()
+        try:
+            fork(2)
+        except KeyboardInterrupt as interrupt:
+            print(interrupt, flush=True)
+            if os.getpid() != parent_pid:
+                threading.Event().wait(20)
+    """).strip()
+    assert shared_pool.run_command("wait", fork_id, check=False).returncode == 1
+    assert fork_id not in shared_pool.run_command("logs", fork_id, 1, check=False).stdout
 
 
 def test_clones_reseed_and_run_hooks(run_script):
@@ -201,6 +268,47 @@ def test_map_raises_the_exception_of_the_first_failed_item(run_script):
     """)
 
 
+@pytest.mark.parametrize("error", [
+    "StopIteration(7)", "SystemExit()", "ReadError('r1', 5)", "create_local_error()",
+    "FileNotFoundError(2, 'missing', 'path')", "json.JSONDecodeError('invalid', 'text', 1)",
+    "subprocess.CalledProcessError(returncode=1, cmd='false')",
+])
+def test_map_raises_an_equal_exception(run_script, error):
+    run_script(f"""
+        import json, subprocess
+        class ReadError(Exception):
+            def __init__(self, name, position):
+                super().__init__(f"base {{position}} of {{name}}")
+                self.position = position
+        def create_local_error():
+            class LocalError(KeyError):
+                pass
+            return LocalError(1)
+        def raise_error(error):
+            raise error
+        expected = {error}
+        try:
+            map_items(raise_error, [expected])
+        except BaseException as error:
+            actual = error
+        assert (type(actual), str(actual)) == (type(expected), str(expected))
+        assert vars(actual) == vars(expected)
+    """)
+
+
+def test_crash_is_reported_after_the_items_before_it(run_script):
+    run_script("""
+        import time
+        def compute_value(index):
+            time.sleep(2 if index == 0 else 0)
+            return os._exit(1) if index == 1 else index
+        values = []
+        with expect_error(flockfork.CloneFailedError, "item 1 failed"):
+            values.extend(imap_items(compute_value, range(2), 2, max_attempts=1))
+        assert values == [0]
+    """)
+
+
 def test_map_raises_without_waiting_for_later_items(run_script):
     run_script("""
         def compute_inverse(number):
@@ -241,7 +349,7 @@ def test_imap_yields_values_while_later_items_run(run_script):
 
 def test_imap_yields_all_values_before_a_failed_item(run_script):
     run_script("""
-        flockfork.parallel_map._MAX_OUTSTANDING_TASK_COUNT = 7
+        flockfork._map_job._MAX_OUTSTANDING_TASK_COUNT = 7
         assert list(imap_items(abs, range(9999), clone_count=2)) == list(range(9999))
         for error_type, fail in [(ZeroDivisionError, lambda: 1 / 0), (TypeError, threading.Lock)]:
             values = []
@@ -292,6 +400,17 @@ def test_hints_take_numpy_arrays(run_script):
             return scratch.sum(), discarded.sum(), kept.sum()
         assert map_items(sum_arrays, [0]) == [(0, 0, 1e6)]
         assert scratch.sum() == 1e6
+    """)
+
+
+@pytest.mark.parametrize("call", ["fork(-1)", "map_items(abs, [])"])
+def test_call_without_clones_consumes_scratch_marks(run_script, call):
+    run_script(f"""
+        buffer = bytearray([1]) * 10000
+        flockfork.mark_scratch(buffer)
+        with contextlib.suppress(flockfork.FlockforkError):
+            {call}
+        assert map_items(sum, [buffer]) == [10000]
     """)
 
 

@@ -1,0 +1,74 @@
+"""An item's exception, on its way from a clone to the parent."""
+
+import contextlib
+import errno
+import io
+import pickle
+import traceback
+from dataclasses import dataclass
+from types import MethodDescriptorType
+from typing import Any, NoReturn
+
+from ._instance_search import list_subclasses
+from .errors import CloneFailedError
+
+
+@dataclass
+class ItemFailure:
+    message: str
+    pickled_error: bytes | None = None
+
+    def raise_error(self) -> NoReturn:
+        cause = CloneFailedError(errno.EHOSTDOWN, self.message)
+        error = None
+        with contextlib.suppress(Exception):  # Its class can exist only in the clone.
+            error = pickle.loads(self.pickled_error or b"")
+        if not isinstance(error, BaseException):
+            raise cause
+        raise error from cause
+
+
+def _rebuild_error(error_type: Any, arguments: tuple[Any, ...]) -> Any:
+    """Skips the program's constructor, whose parameters need not be the exception's `args`."""
+    if isinstance(error_type, tuple):
+        (error_type,) = (
+            entry
+            for entry in list_subclasses(BaseException)
+            if (id(entry), entry.__qualname__) == error_type
+        )
+    base = next(entry for entry in error_type.__mro__
+                if entry.__module__ == "builtins" and issubclass(entry, BaseException))
+    error = base.__new__(error_type, *arguments)
+    base.__init__(error, *arguments)
+    return error
+
+
+class _ErrorPickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        error_type: Any = type(value)
+        if not isinstance(value, BaseException) or not all(
+            isinstance(method, MethodDescriptorType)
+            and method.__objclass__.__module__ == "builtins"
+            for method in (error_type.__reduce__, error_type.__reduce_ex__)
+        ):
+            return NotImplemented
+        reduction: Any = value.__reduce__()
+        state = dict(*reduction[2:])
+        for base in error_type.__mro__:
+            slot_names = set(vars(base).get("__slots__", ())) - {"__dict__", "__weakref__"}
+            state.update((name, getattr(value, name)) for name in slot_names & set(dir(value))
+                         if hasattr(value, name))
+        # Pickle cannot name such a class. The parent has it at the same address.
+        if "<locals>" in error_type.__qualname__:
+            error_type = (id(error_type), error_type.__qualname__)
+        return _rebuild_error, (error_type, reduction[1]), state or None
+
+
+def describe_failure(item_index: int, error: BaseException) -> ItemFailure:
+    """Call it while `error` is being handled."""
+    failure = ItemFailure(f"item {item_index} failed in a clone:\n{traceback.format_exc()}")
+    with contextlib.suppress(Exception):  # An attribute can be unpicklable.
+        stream = io.BytesIO()
+        _ErrorPickler(stream).dump(error)
+        failure.pickled_error = stream.getvalue()
+    return failure

@@ -1,0 +1,202 @@
+"""The parent's side of map() and imap(): its forks, and the exchange of tasks."""
+
+import contextlib
+import ctypes
+import dataclasses
+import errno
+import logging
+import time
+from collections.abc import Callable, Generator, Iterator, Sequence
+from functools import partial
+from typing import Any
+
+from ._clone_output import Call, CloneOutput
+from ._inherited_files import InheritedFiles
+from ._item_failure import ItemFailure
+from ._library import TaskQueueAddress, library
+from ._map_fork import ForkRequest, WaitReporter
+from ._map_worker import Worker
+from ._retained_process import RetainedProcess
+from ._tasks import TaskQueue
+from .cluster import Cluster
+from .errors import FlockforkError
+
+# Yields an empty list once it has forked, and then the values of each task.
+_Batches = Generator[list[Any], None, None]
+
+_TASKS_PER_CLONE = 128
+# Below the limit at which ff_submit_task blocks.
+_MAX_OUTSTANDING_TASK_COUNT = 32768
+_RECOVERY_TIMEOUT_SECONDS = 15.0
+_RECOVERY_INTERVAL_SECONDS = 0.2
+
+
+class MapJob:
+    """Its generators end early at the first failed item, and set `failure`."""
+
+    def __init__(
+        self, function: Callable[[Any], object], items: Sequence[Any], request: ForkRequest
+    ) -> None:
+        self.failure: ItemFailure | None = None
+        self._request = request
+        self._remaining_indices = range(len(items))
+        self._worker = Worker(function, items, InheritedFiles(), CloneOutput())
+        self._cluster: Cluster | None = None
+        self._retained_process: RetainedProcess | None = None
+
+    def run_once(self, ordered_window_bytes: int) -> _Batches:
+        if not self._remaining_indices:
+            return
+        with contextlib.ExitStack() as resources:
+            queue = resources.enter_context(TaskQueue(ordered_window_bytes))
+            resources.callback(self._close_cluster)
+            self._fork_clones(queue.address)
+            self._worker.files.release_files()
+            yield from self._exchange_tasks(queue, WaitReporter(self._describe_wait))
+
+    def run_with_recovery(self) -> _Batches:
+        """Forks again after the loss of the daemon or of the snapshot."""
+        if not self._remaining_indices:
+            return
+        with RetainedProcess(self) as process, contextlib.ExitStack() as resources:
+            self._retained_process = process
+            wait_start_time = time.monotonic()
+            queue = resources.enter_context(TaskQueue(0))
+            resources.callback(self._close_cluster)
+            self._fork_clones(queue.address, partial(process.start_process, self._close_cluster))
+            self._worker.files.release_files()
+            reporter = WaitReporter(self._describe_wait)
+            while True:
+                try:
+                    yield from self._exchange_tasks(queue, reporter)
+                    return
+                except FlockforkError as error:
+                    if error.errno not in (errno.ECONNRESET, errno.ECONNREFUSED):
+                        raise
+                    logging.getLogger("flockfork").warning(
+                        "flockfork: %s; forking again", error.strerror
+                    )
+                # A job that has outlasted its queue timeout has started too.
+                if reporter.has_started or self._get_queue_timeout(wait_start_time) == 0:
+                    wait_start_time = time.monotonic()
+                queue = self._restart_job(process, resources, wait_start_time)
+                reporter = WaitReporter(partial(process.call_method, "_describe_wait"))
+
+    def _get_queue_timeout(self, wait_start_time: float) -> float | None:
+        if self._request.queue_timeout is None:
+            return None
+        return max(wait_start_time + self._request.queue_timeout - time.monotonic(), 0)
+
+    def _restart_job(
+        self, process: RetainedProcess, resources: contextlib.ExitStack, wait_start_time: float
+    ) -> TaskQueue:
+        deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
+        while True:
+            is_last_attempt = time.monotonic() >= deadline
+            resources.close()
+            try:
+                queue = resources.enter_context(TaskQueue(0))
+                process.call_method(
+                    "_fork_again", bytes(queue.address), self._remaining_indices,
+                    self._get_queue_timeout(wait_start_time),
+                )
+                return queue
+            except FlockforkError as error:
+                if is_last_attempt or error.errno == errno.ESTALE:
+                    raise
+            time.sleep(_RECOVERY_INTERVAL_SECONDS)
+
+    def _fork_again(self, address: bytes, indices: range, queue_timeout: float | None) -> None:
+        """In the retained process. No task is submitted unless it returns."""
+        assert self._retained_process is not None
+        self._close_cluster()
+        self._remaining_indices = indices
+        self._request = dataclasses.replace(self._request, queue_timeout=queue_timeout)
+        self._fork_clones(TaskQueueAddress.from_buffer_copy(address))
+        self._retained_process.shared_state.check_unchanged()
+
+    def _fork_clones(
+        self, address: TaskQueueAddress, prepare_child: Callable[[], None] = lambda: None
+    ) -> None:
+        """Returns only in the parent."""
+        self._cluster = self._request.fork_clones(
+            self._get_clone_count(), address, prepare_child, self._prepare_clone
+        )
+        if self._cluster.is_clone:
+            with self._cluster:
+                self._worker.execute_tasks(self._cluster)
+
+    def _prepare_clone(self) -> None:
+        self._worker.prepare_clone()
+        if self._retained_process is not None:
+            self._retained_process.restore_settings()
+
+    def _get_clone_count(self) -> int:
+        return min(self._request.clone_count, len(self._remaining_indices))
+
+    def _close_cluster(self) -> None:
+        if self._cluster is not None:
+            self._cluster.close()
+
+    def _describe_wait(self) -> str | None:
+        assert self._cluster is not None
+        buffer = ctypes.create_string_buffer(1024)
+        size = library.ff_get_wait_reason(self._cluster.handle, buffer, len(buffer))
+        if size <= 0:
+            return "" if size == 0 else None
+        return f"fork {self._cluster.fork_id} is queued, {buffer.value.decode(errors='replace')}"
+
+    def _exchange_tasks(self, queue: TaskQueue, reporter: WaitReporter) -> _Batches:
+        tasks = list(_divide_items(self._remaining_indices, self._get_clone_count()))
+
+        def submit_tasks(begin: int, end: int) -> None:
+            for indices in tasks[begin:end]:
+                queue.submit_task(b"%d %d" % (indices.start, indices.stop))
+            if begin < len(tasks) <= end:
+                queue.close_tasks()
+
+        queue.on_wait = reporter.report_if_due
+        submitted_count = _MAX_OUTSTANDING_TASK_COUNT
+        submit_tasks(0, submitted_count)
+        yield []
+        outputs: dict[int, tuple[list[Any], ItemFailure | None, list[Call]]] = {}
+        for task_id, indices in enumerate(tasks):
+            while task_id not in outputs:
+                task_output = _receive_output(queue, tasks)
+                outputs[queue.last_task_id] = task_output
+                reporter.has_started = True
+                submit_tasks(submitted_count, submitted_count + 1)
+                submitted_count += 1
+            values, self.failure, calls = outputs.pop(task_id)
+            self._worker.output.replay_calls(calls)
+            self._remaining_indices = self._remaining_indices[len(indices) :]
+            yield values
+            if self.failure is not None:
+                return
+
+
+def _divide_items(indices: range, clone_count: int) -> Iterator[range]:
+    """Yields the indices of each task. Tasks are smallest at both ends of the list, where sorted
+    input has its most expensive items."""
+    item_count = len(indices)
+    max_size = item_count // (_TASKS_PER_CLONE * clone_count)
+    begin = 0
+    while begin < item_count:
+        size = max(1, min(max_size, min(begin, item_count - begin) // (16 * clone_count)))
+        yield indices[begin : begin + size]
+        begin += size
+
+
+def _receive_output(queue: TaskQueue, tasks: list[range]) -> Any:
+    """A crash is an output too, because it must wait for the items before it."""
+    try:
+        return queue.receive_value()
+    except FlockforkError as error:
+        if error.errno != errno.ECANCELED:
+            raise
+        indices = tasks[queue.last_task_id]
+        name = f"item {indices[0]}" if len(indices) == 1 else f"items {indices[0]} to {indices[-1]}"
+        message = f"{name} failed: {error.strerror}"
+        if "SIGSEGV" in message or "Segmentation" in message:
+            message += "; one cause is a write to shared memory, which is read-only in a clone"
+        return [], ItemFailure(message), []

@@ -1,0 +1,78 @@
+"""Runs the items of map() in a clone."""
+
+import gc
+import os
+import pickle
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from ._absent_workers import forget_absent_workers
+from ._clone_output import Call, CloneOutput, flush_c_stdout
+from ._inherited_files import InheritedFiles
+from ._item_failure import ItemFailure, describe_failure
+from ._tasks import MAX_OUTPUT_BYTES, claim_tasks, complete_task
+from .cluster import Cluster, flush_standard_streams
+
+
+@dataclass
+class Worker:
+    """A clone's side of the job."""
+
+    function: Callable[[Any], object]
+    items: Sequence[Any]
+    files: InheritedFiles
+    output: CloneOutput
+
+    def prepare_clone(self) -> None:
+        gc.freeze()  # A full collection would fetch every inherited container.
+        self.files.replace_buffers()
+        self.output.redirect_output()
+        forget_absent_workers()
+
+    def execute_tasks(self, cluster: Cluster) -> None:
+        for task_id, data in claim_tasks(cluster.handle):
+            complete_task(cluster.handle, task_id, self._run_task(range(*map(int, data.split()))))
+
+    def _run_task(self, indices: range) -> bytes:
+        function, items, clone_pid = self.function, self.items, os.getpid()
+        values = []
+        failure = None
+        try:
+            for item_index in indices:
+                values.append(function(items[item_index]))
+        except BaseException as error:  # SystemExit is the item's outcome too.
+            if os.getpid() != clone_pid:  # A child that the item has forked is exiting.
+                raise
+            failure = describe_failure(item_index, error)
+        try:  # The clone can be ended once the parent has the output.
+            flush_c_stdout()
+            flush_standard_streams()
+            self.files.flush_files()
+        except OSError as error:
+            if failure is None:
+                values, failure = [], describe_failure(indices.start, error)
+        return _pickle_task(indices, values, failure, self.output.take_calls())
+
+
+def _pickle_task(
+    indices: range, values: list[object], failure: ItemFailure | None, calls: list[Call]
+) -> bytes:
+    """Returns the pickled values up to the first failure, that failure or None, and `calls`."""
+    try:
+        return _pickle_output((values, failure, calls))
+    except Exception as error:
+        failure = describe_failure(indices.start, error)
+    for count, value in enumerate(values):
+        try:
+            _pickle_output(value)
+        except Exception as error:
+            return _pickle_output((values[:count], describe_failure(indices[count], error), calls))
+    return _pickle_output(([], failure, []))
+
+
+def _pickle_output(value: object) -> bytes:
+    output = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
+    if len(output) > MAX_OUTPUT_BYTES:
+        raise ValueError(f"the values of one task have {len(output)} bytes; the limit is 1 GiB")
+    return output

@@ -1,0 +1,112 @@
+"""What fork(2) does not freeze: descriptors, the contents of files, and shared memory."""
+
+import contextlib
+import errno
+import fcntl
+import hashlib
+import os
+import stat
+from collections.abc import Iterator
+
+from ._mappings import MemoryMapping, read_mappings
+from .errors import create_error
+
+_MAX_HASHED_BYTES = 256 << 20
+_CHUNK_BYTES = 1 << 20
+
+
+def _list_descriptors() -> Iterator[tuple[int, os.stat_result, int]]:
+    """Yields each descriptor with its file's status and its flags."""
+    for fd in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):  # That of the listing is closed.
+            yield fd, os.fstat(fd), fcntl.fcntl(fd, fcntl.F_GETFL)
+
+
+def _is_standard_output(fd: int) -> bool:
+    for standard_fd in (1, 2):
+        with contextlib.suppress(OSError):
+            if os.path.sameopenfile(fd, standard_fd):
+                return True
+    return False
+
+
+def _is_input_file(fd: int, status: os.stat_result, flags: int) -> bool:
+    is_readable = not flags & (os.O_WRONLY | os.O_APPEND | os.O_PATH)
+    return stat.S_ISREG(status.st_mode) and is_readable and not _is_standard_output(fd)
+
+
+def unshare_descriptors(kept_fd: int) -> None:
+    """In a child: makes its file offsets private, and lets the peers of the parent's pipes and
+    sockets see when the parent closes them. Transfers on those fail in a clone in any case."""
+    descriptors = list(_list_descriptors())
+    placeholder_fd, _ = os.pipe()
+    for fd, status, flags in descriptors:
+        if _is_input_file(fd, status, flags):
+            with contextlib.suppress(OSError):  # SharedState then detects a changed offset.
+                offset = os.lseek(fd, 0, os.SEEK_CUR)
+                new_fd = os.open(f"/proc/self/fd/{fd}", flags & ~(os.O_NOFOLLOW | os.O_TMPFILE))
+                os.lseek(new_fd, offset, os.SEEK_SET)
+                os.dup2(new_fd, fd, os.get_inheritable(fd))
+                os.close(new_fd)
+        elif stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode):
+            if fd != kept_fd and not _is_standard_output(fd):
+                os.dup2(placeholder_fd, fd, os.get_inheritable(fd))
+
+
+def _is_shared_memory(mapping: MemoryMapping) -> bool:
+    """A write to it can leave the timestamps of its file unchanged."""
+    is_in_memory = mapping.name.startswith(b"/dev/shm/") or mapping.name.endswith(b" (deleted)")
+    return mapping.permissions.endswith(b"s") and (is_in_memory or b"w" in mapping.permissions)
+
+
+def _hash_memory(addresses: range) -> bytes:
+    digest = hashlib.sha256()
+    with open("/proc/self/mem", "rb", buffering=0) as memory:
+        for address in addresses[::_CHUNK_BYTES]:
+            size_bytes = min(_CHUNK_BYTES, addresses.stop - address)
+            digest.update(os.pread(memory.fileno(), size_bytes, address))
+    return digest.digest()
+
+
+class SharedState:
+    """Records the state that clones can read and that another process can change."""
+
+    def __init__(self) -> None:
+        self._fds = [entry[0] for entry in _list_descriptors() if _is_input_file(*entry)]
+        self._mappings = [
+            mapping
+            for mapping in read_mappings()
+            if mapping.name.startswith(b"/") and not mapping.name.startswith(b"/dev/shm/sem.")
+        ]
+        self._error: OSError | None = None
+        try:
+            self._versions = dict(self._read_versions())
+        except OSError as error:
+            self._error = error
+
+    def check_unchanged(self) -> None:
+        """Raises a FlockforkError with ESTALE unless the state is the recorded one."""
+        try:
+            if self._error is not None:
+                raise self._error
+            for name, version in self._read_versions():
+                if self._versions.get(name) != version:
+                    raise OSError(f"{name} has changed since the call")
+        except OSError as error:
+            raise create_error(errno.ESTALE, f"the job cannot fork again: {error}") from None
+
+    def _read_versions(self) -> Iterator[tuple[str, object]]:
+        for fd in self._fds:
+            status, offset = os.fstat(fd), os.lseek(fd, 0, os.SEEK_CUR)
+            yield f"the file of descriptor {fd}", (status.st_size, status.st_mtime_ns, offset)
+        shared_mappings = list(filter(_is_shared_memory, self._mappings))
+        if sum(len(mapping.addresses) for mapping in shared_mappings) > _MAX_HASHED_BYTES:
+            raise OSError("the parent has over 256 MiB of shared memory, which may have changed")
+        for mapping in shared_mappings:
+            name = f"the shared memory {os.fsdecode(mapping.name)} at {mapping.addresses.start:#x}"
+            yield name, _hash_memory(mapping.addresses)
+        for path, inode in {(mapping.name, mapping.inode) for mapping in self._mappings}:
+            # A mapping keeps the bytes of a file that is removed or replaced.
+            with contextlib.suppress(OSError):
+                if (status := os.stat(path)).st_ino == inode:
+                    yield f"the file {os.fsdecode(path)}", (status.st_size, status.st_mtime_ns)

@@ -1,0 +1,108 @@
+"""After a restart of its daemon, flockfork.map continues from the instant of its call."""
+
+import sys
+import textwrap
+
+import pytest
+
+# Calls change_state and restarts the daemon while item 1 runs.
+PRELUDE = """
+import os, pathlib, subprocess, sys, threading, time
+import flockfork
+from pytest import raises
+
+def restart_daemon():
+    for action in ("kill-daemon", "restart"):
+        subprocess.run([sys.argv[1], "local", "fault", "host0", action], check=True)
+
+def wait_for_file(path):
+    while not os.path.exists(path):
+        time.sleep(0.01)
+
+def map_across_restart(function, change_state):
+    def run_item(index):
+        if index == 1:
+            pathlib.Path("started").touch()
+            wait_for_file("gate")
+        return function()
+    def inject_fault():
+        wait_for_file("started")
+        change_state()
+        restart_daemon()
+        pathlib.Path("gate").touch()
+    threading.Thread(target=inject_fault, daemon=True).start()
+    return flockfork.map(run_item, range(2), 1, timeout=60, queue_timeout=60)
+"""
+
+
+@pytest.fixture
+def run_script(create_pool, tmp_path):
+    pool = create_pool(2, settings={"max_clone_count": 1})
+    return lambda script: pool.run_command(
+        "run", "--", "env", "-C", tmp_path, sys.executable, "-c",
+        PRELUDE + textwrap.dedent(script), pool.flockfork_path,
+    )
+
+
+def test_remaining_items_see_the_state_of_the_call(run_script):
+    run_script("""
+        import asyncio, gc, signal
+        loop = asyncio.new_event_loop()
+        child = subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        pathlib.Path("input").write_text("text")
+        versions, scratch, file = [1], bytearray([7]) * 10000, open("input", "rb", buffering=0)
+        def read_state():
+            with raises(OSError):
+                child.stdout.read(1)
+            signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [])
+            return versions[-1], sum(scratch), file.tell(), signal_mask, gc.isenabled()
+        def change_state():
+            versions.append(2)
+            file.read()
+            child.communicate()  # It must see the end of its input.
+        flockfork.mark_scratch(scratch)
+        assert map_across_restart(read_state, change_state) == [(1, 0, 0, set(), True)] * 2
+    """)
+
+
+@pytest.mark.parametrize("setup", [
+    "memory = mmap.mmap(-1, 1); read = lambda: memory[0]; change = lambda: memory.write(b'x')",
+    "file = open('input', 'w+b', buffering=0); read = file.read; change = lambda: file.write(b'x')",
+], ids=["shared_memory", "file"])
+def test_changed_shared_state_fails_the_job(run_script, setup):
+    run_script(f"""
+        import mmap
+        {setup}
+        with raises(flockfork.FlockforkError, match="has changed since the call"):
+            map_across_restart(read, change)
+    """)
+
+
+def test_restart_during_the_submission(run_script):
+    run_script("""
+        queue_type = flockfork._tasks.TaskQueue
+        submit_task = queue_type.submit_task
+        def restart_and_submit(*arguments):
+            queue_type.submit_task = submit_task
+            submit_task(*arguments)
+            restart_daemon()
+        queue_type.submit_task = restart_and_submit
+        assert flockfork.map(abs, [-1, -2], timeout=60, queue_timeout=60) == [1, 2]
+    """)
+
+
+def test_restart_does_not_renew_the_queue_timeout(run_script):
+    run_script("""
+        import logging, re
+        if flockfork.fork(1, timeout=60).is_clone:
+            threading.Event().wait()
+        handler = logging.Handler()
+        def restart_once(record):
+            handler.emit = lambda record: None
+            restart_daemon()
+        handler.emit = restart_once  # The first record says that the job is queued.
+        logging.getLogger("flockfork").addHandler(handler)
+        with raises(flockfork.TooFewHostsError) as failure:
+            flockfork.map(abs, [1], timeout=60, queue_timeout=10)
+        assert float(re.search("queue timeout of (.*) s expired", str(failure.value))[1]) < 10
+    """)
