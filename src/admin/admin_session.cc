@@ -318,7 +318,6 @@ absl::Status AdminSession::ChangeHost() {
     return catalog.SetDraining(host_name, request_.operation() == Request::DRAIN_HOST,
                                GetEtcdDeadline());
   }
-  // The janitor repairs only the replicas of listed hosts.
   FF_ASSIGN_OR_RETURN(const auto replicas,
                       ForkCatalog(context_.etcd).ListReplicas(host_name, GetEtcdDeadline()));
   if (!replicas.empty()) {

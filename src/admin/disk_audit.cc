@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <random>
 
 #include "admin/replica_repair.h"
 #include "base/random.h"
@@ -12,6 +13,9 @@
 
 namespace flockfork {
 namespace {
+
+// Verifying other hosts' replicas must not delay the next restoration for long.
+constexpr Duration kSurplusTimeout = 20s;
 
 DataDirectory::FileKey GetFileKey(const ReplicaEntry& entry) {
   return {entry.fork_id, GetReplicaFileName(entry.clone_id, entry.digest)};
@@ -28,7 +32,8 @@ DiskAudit::DiskAudit(const HostContext& context)
 bool DiskAudit::TakeNewDamage() {
   const size_t known_count = damaged_files_.size();
   damaged_files_.merge(directory_.TakeDamageReports());
-  return damaged_files_.size() > known_count;
+  const bool was_accessible = std::exchange(was_accessible_, directory_.IsAccessible());
+  return damaged_files_.size() > known_count || (was_accessible && !was_accessible_);
 }
 
 absl::Status DiskAudit::RunPass(const std::stop_token& stop_token) {
@@ -39,9 +44,10 @@ absl::Status DiskAudit::RunPass(const std::stop_token& stop_token) {
       ForkCatalog(context_.etcd).ListReplicas(context_.GetHostName(), GetEtcdDeadline()));
   // Deletion comes first, because it makes room for the restored replicas.
   absl::Status status = CleanForksWithoutRecord();
+  std::vector<UnlistedReplica> surplus_replicas;
   for (const UnlistedReplica& replica : ListUnlistedReplicas(entries)) {
     if (absl::IsUnavailable(status) || stop_token.stop_requested()) break;
-    status.Update(CleanUnlistedReplica(replica));
+    status.Update(CleanUnlistedReplica(replica, surplus_replicas));
   }
 
   const auto suspects = std::exchange(damaged_files_, {});
@@ -55,6 +61,7 @@ absl::Status DiskAudit::RunPass(const std::stop_token& stop_token) {
     status.Update(replica_status);
   }
   ConfirmListedReplicas(entries);
+  status.Update(CleanSurplusReplicas(std::move(surplus_replicas), stop_token));
   return status;
 }
 
@@ -102,22 +109,29 @@ std::vector<DiskAudit::UnlistedReplica> DiskAudit::ListUnlistedReplicas(
   return replicas;
 }
 
-// For replicas that were restored, that an earlier release wrote, or whose ConfirmReplica was lost.
+// For replicas that were restored, that an earlier release wrote, or whose commit was interrupted.
 void DiskAudit::ConfirmListedReplicas(const std::vector<ReplicaEntry>& entries) const {
   for (const ReplicaEntry& entry : entries) {
     directory_.ConfirmFile(entry.fork_id, GetFileKey(entry).second).IgnoreError();
   }
 }
 
-absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica) {
+absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica,
+                                             std::vector<UnlistedReplica>& surplus_replicas) {
   const auto& [fork_id, clone_id, file] = replica;
   const auto state = ForkStore(context_.etcd).ReadMember(fork_id, clone_id, GetEtcdDeadline());
+  // A clone runs only once the record lists it, so etcd has lost that write.
+  if (absl::IsOutOfRange(state.status())) return QuarantineFile(fork_id, file.name);
   if (!state.ok()) return absl::IsUnavailable(state.status()) ? state.status() : absl::OkStatus();
   const proto::MemberRecord& clone = state->members[clone_id];
   // While a clone runs, the commit of any of its files may be waiting for etcd.
   if (clone.state() == proto::MemberRecord::RUNNING) return absl::OkStatus();
   const proto::ResultRecord& result = clone.result();
   const bool is_in_ledger = GetReplicaFileName(clone_id, result.digest()) == file.name;
+  if (is_in_ledger && !result.replica_hosts().empty()) {
+    surplus_replicas.push_back(replica);
+    return absl::OkStatus();
+  }
   // etcd has lost the commit, so the record describes another attempt.
   if (file.is_confirmed && !is_in_ledger) return QuarantineFile(fork_id, file.name);
   if (clone.is_result_ruled_out()) return directory_.DeleteFile(fork_id, file.name);
@@ -128,18 +142,66 @@ absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica) {
   }
   // Either the clone's host was lost just before the commit, or etcd has lost the commit.
   if (!clone.has_result()) return QuarantineFile(fork_id, file.name);
-
-  if (is_in_ledger && !result.replica_hosts().empty()) {
-    if (std::ranges::count(result.replica_hosts(), context_.GetHostName()) > 0) {
-      return absl::OkStatus();
-    }
-    // If etcd has lost the move of the result to this host, the listed replicas no longer exist.
-    const absl::Status read_status = context_.MakeReplicaClient().ReadResult(
-        MakeResultReference(fork_id, clone_id, result), /*offset=*/0, /*size=*/1,
-        [](auto&&...) { return absl::OkStatus(); });
-    if (!read_status.ok()) return absl::OkStatus();
-  }
   return directory_.DeleteFile(fork_id, file.name);
+}
+
+absl::Status DiskAudit::CleanSurplusReplicas(std::vector<UnlistedReplica> replicas,
+                                             const std::stop_token& stop_token) {
+  std::ranges::shuffle(replicas, std::minstd_rand(GenerateRandom<uint32_t>()));
+  const TimePoint deadline = Clock::now() + kSurplusTimeout;
+  absl::Status status;
+  for (const UnlistedReplica& replica : replicas) {
+    if (stop_token.stop_requested()) break;
+    if (Clock::now() >= deadline) {
+      return absl::DeadlineExceededError("the next pass continues to check the surplus replicas");
+    }
+    status.Update(directory_.DeleteFileIf(replica.fork_id, replica.file.name, [&] {
+      return CheckSurplusReplica(replica, stop_token);
+    }));
+  }
+  return status;
+}
+
+absl::StatusOr<bool> DiskAudit::CheckSurplusReplica(const UnlistedReplica& replica,
+                                                    const std::stop_token& stop_token) {
+  using Request = proto::VerifyReplicaRequest;
+  const auto& [fork_id, clone_id, file] = replica;
+  const auto state = ForkStore(context_.etcd).ReadMember(fork_id, clone_id, GetEtcdDeadline());
+  if (absl::IsNotFound(state.status())) return false;
+  FF_RETURN_IF_ERROR(state.status());
+  const auto result = MakeResultReference(fork_id, clone_id, state->members[clone_id].result());
+  const auto& host_names = result.record().replica_hosts();
+  if (GetReplicaFileName(clone_id, result.record().digest()) != file.name ||
+      HasReplicaOn(result.record(), context_.GetHostName())) {
+    return false;
+  }
+
+  const bool is_old = file.age >= kMinOrphanAge;
+  const ReplicaClient client = context_.MakeReplicaClient();
+  std::set<std::string> proven_names;
+  std::string lost_name;
+  absl::Status failure;
+  for (const std::string& name : host_names) {
+    absl::Status status = context_.hosts.FindLiveHost(name, GetEtcdDeadline()).status();
+    if (!status.ok() && lost_name.empty()) lost_name = name;
+    if (status.ok()) {
+      status = client.VerifyReplica(
+          name, result, is_old ? Request::CONFIRM_AND_READ : Request::CONFIRM, stop_token);
+    }
+    if (status.ok()) proven_names.insert(name);
+    if (absl::IsDataLoss(status)) lost_name = name;
+    failure.Update(AddContext(status, absl::StrCat("fork_id=", fork_id, " clone_id=", clone_id,
+                                                   " keeps a surplus replica: ", name)));
+  }
+  if (failure.ok()) return is_old && proven_names.size() >= kReplicaCount;
+  if (!proven_names.empty() || lost_name.empty()) return failure;
+
+  // This host was renamed, or etcd has lost the move of the result, or both listed hosts are lost.
+  FF_RETURN_IF_ERROR(
+      client.VerifyReplica(context_.GetHostName(), result, Request::CONFIRM_AND_READ, stop_token));
+  FF_RETURN_IF_ERROR(ReplicaPlacement(context_.etcd, client, stop_token)
+                         .ReplaceHost(result, lost_name, context_.GetHostName()));
+  return false;
 }
 
 absl::Status DiskAudit::QuarantineFile(const std::string& fork_id, const std::string& file_name) {
@@ -173,7 +235,9 @@ absl::Status DiskAudit::CheckReplica(const ReplicaEntry& entry, bool should_veri
   if (status.ok() || absl::IsUnavailable(status) || absl::IsDataLoss(status)) {
     return AddContext(status, subject);
   }
-  return MoveReplica(context_, host_name, *result, stop_token);  // This disk is full or broken.
+  // This disk is full or broken.
+  return ReplicaPlacement(context_.etcd, context_.MakeReplicaClient(), stop_token)
+      .MoveReplica(*result, host_name, ReplicaPlacement::MoveReason::kLoss);
 }
 
 }  // namespace flockfork

@@ -23,7 +23,7 @@ class DiskAudit {
 
   explicit DiskAudit(const HostContext& context);
 
-  // Returns true if a read has found damage that is not yet known.
+  // Returns true if a read has found damage that is not yet known, or the disk has just failed.
   bool TakeNewDamage();
   absl::Status RunPass(const std::stop_token& stop_token);
 
@@ -38,7 +38,15 @@ class DiskAudit {
   absl::Status CleanForkWithoutRecord(const std::string& fork_id);
   std::vector<UnlistedReplica> ListUnlistedReplicas(const std::vector<ReplicaEntry>& entries) const;
   void ConfirmListedReplicas(const std::vector<ReplicaEntry>& entries) const;
-  absl::Status CleanUnlistedReplica(const UnlistedReplica& replica);
+  // Adds `replica` to `surplus_replicas` if it is a further copy of a result in the ledger.
+  absl::Status CleanUnlistedReplica(const UnlistedReplica& replica,
+                                    std::vector<UnlistedReplica>& surplus_replicas);
+  absl::Status CleanSurplusReplicas(std::vector<UnlistedReplica> replicas,
+                                    const std::stop_token& stop_token);
+  // Returns true if two other hosts have proved that they hold the result. If no listed host holds
+  // it, lists this host instead.
+  absl::StatusOr<bool> CheckSurplusReplica(const UnlistedReplica& replica,
+                                           const std::stop_token& stop_token);
   absl::Status QuarantineFile(const std::string& fork_id, const std::string& file_name);
   absl::Status CheckReplica(const ReplicaEntry& entry, bool should_verify,
                             const std::stop_token& stop_token);
@@ -46,6 +54,7 @@ class DiskAudit {
   const HostContext& context_;
   const DataDirectory& directory_;
   std::set<DataDirectory::FileKey> damaged_files_;
+  bool was_accessible_ = true;
   uint64_t pass_number_;
 };
 

@@ -23,7 +23,7 @@ inline TimePoint GetEtcdDeadline() { return Clock::now() + 5s; }
 struct HostContext {
   const std::string& GetHostName() const { return registry.GetHost().name(); }
   ReplicaClient MakeReplicaClient() const {
-    return {GetHostName(), data_directory, channels, hosts, read_balancer};
+    return {registry.GetHost(), data_directory, channels, hosts, read_balancer};
   }
 
   EtcdClient& etcd;

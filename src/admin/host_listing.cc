@@ -45,10 +45,9 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd) {
     const proto::HostReference& reference = known_host.record.host();
     proto::HostStatus& host = hosts.emplace_back();
     host.set_is_up(known_host.is_up);
-    if (known_host.is_up) {
-      host.set_clone_count(loads[reference.incarnation()].clone_count);
-      host.set_served_fork_count(loads[reference.incarnation()].served_fork_count);
-    }
+    // Also without a lease: the host's clones run until the ledger shows their end.
+    host.set_clone_count(loads[reference.incarnation()].clone_count);
+    host.set_served_fork_count(loads[reference.incarnation()].served_fork_count);
     if (known_host.record.is_draining()) {
       FF_ASSIGN_OR_RETURN(const auto replicas,
                           catalog.ListReplicas(reference.name(), GetEtcdDeadline()));

@@ -19,6 +19,7 @@ constexpr Duration kElectionInterval = 4s;
 constexpr int64_t kCandidatesPerElection = 32;
 constexpr uint64_t kCyclesPerHousekeeping = 4;
 constexpr Duration kPoolDutyInterval = 2s;
+constexpr Duration kRepairWaitTimeout = 250ms;
 // The interval doubles from one to the other. A commit that was under way during a restart can
 // add a missing replica shortly after the first audit.
 constexpr Duration kMinAuditInterval = 4s;
@@ -105,7 +106,7 @@ void Janitor::UpdateRole() {
   pool_duty_threads_.emplace_back([this](const std::stop_token& stop_token) {
     ReplicaRepair repair(context_);
     RepeatDuty("replica repair", stop_token,
-               [&] { return repair.RunPass(Clock::now(), stop_token); });
+               [&] { return repair.RunPass(Clock::now(), stop_token, kRepairWaitTimeout); });
   });
   pool_duty_threads_.emplace_back([this](const std::stop_token& stop_token) {
     Retention retention(context_, retention_rule_);

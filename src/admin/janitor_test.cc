@@ -2,9 +2,11 @@
 
 #include "admin/disk_audit.h"
 #include "admin/fork_reaper.h"
+#include "admin/host_listing.h"
 #include "admin/replica_repair.h"
 #include "admin/retention.h"
 #include "admin/testing/admin_fixture.h"
+#include "results/replica_file.h"
 #include "results/result_removal.h"
 #include "store/host_catalog.h"
 
@@ -99,6 +101,9 @@ TEST_F(JanitorTest, RepairReplacesAHostThatStaysDownAndTheAuditDeletesItsOldCopy
 
   StartHost(1);
   AgeFiles(1);
+  EXPECT_TRUE(absl::IsUnavailable(AuditDisk(1)));
+  EXPECT_TRUE(fs::exists(GetReplicaPath(1, original)));  // Only one other host has proved its copy.
+  StartHost(2);
   ASSERT_OK(AuditDisk(1));
   EXPECT_FALSE(fs::exists(GetReplicaPath(1, original)));
 }
@@ -181,6 +186,21 @@ TEST_F(JanitorTest, AuditQuarantinesTheFilesOfAForkWithoutRecordOrTombstone) {
   EXPECT_TRUE(IsQuarantined(1, record));
 }
 
+TEST_F(JanitorTest, AuditQuarantinesTheReplicaOfACloneThatTheRecordLacks) {
+  CreateFork(MakeTestRecord("f", 0));
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_TRUE(IsQuarantined(1, record));
+}
+
+TEST_F(JanitorTest, HostWithoutALeaseIsListedWithItsClones) {
+  ForkRecord record = MakeTestRecord("f", 1);
+  *record.mutable_clone_hosts(0) = GetHost(1).registry->GetHost();
+  CreateFork(record);
+  StopHost(1);
+  EXPECT_EQ(GetValue(DescribeHosts(context_.etcd)).at(1).clone_count(), 1);
+}
+
 TEST_F(JanitorTest, ReplicaWhoseCommitIsNotInTheLedgerSurvivesTheAuditAndTheRemoval) {
   CreateFork(MakeTestRecord("f", 1));
   const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
@@ -217,7 +237,7 @@ TEST_F(JanitorTest, ConfirmedReplicaSurvivesTheResultOfAnotherAttemptAndTheRemov
   EXPECT_FALSE(IsQuarantined(2, state.members[1].result()));
 }
 
-TEST_F(JanitorTest, AuditKeepsAnUnlistedReplicaIfTheListedOnesAreMissing) {
+TEST_F(JanitorTest, AuditListsAnUnlistedReplicaIfTheListedOnesAreMissing) {
   CreateFork(MakeTestRecord("f", 1));
   const proto::ResultRecord record = CommitResult();
   fs::rename(GetDataPath(1) / "forks/f", GetDataPath(3) / "forks/f");
@@ -225,6 +245,69 @@ TEST_F(JanitorTest, AuditKeepsAnUnlistedReplicaIfTheListedOnesAreMissing) {
   AgeFiles(3);
   ASSERT_OK(AuditDisk(3));
   EXPECT_TRUE(fs::exists(GetReplicaPath(3, record)));
+  EXPECT_TRUE(GetValue(ReadResult(0, ReadResultRecord())) == text_);
+}
+
+TEST_F(JanitorTest, AuditKeepsAnUnlistedReplicaWhileAListedOneIsCorrupt) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord record = CommitResult();
+  fs::copy(GetDataPath(1) / "forks/f", GetDataPath(3) / "forks/f");
+  FlipFileByte(GetReplicaPath(2, record), kChunkBytes * 3 / 2);
+  AgeFiles(3);
+  EXPECT_TRUE(absl::IsDataLoss(AuditDisk(3)));
+  EXPECT_TRUE(fs::exists(GetReplicaPath(3, record)));
+  ASSERT_OK(AuditDisk(2));
+  ASSERT_OK(AuditDisk(3));
+  EXPECT_FALSE(fs::exists(GetReplicaPath(3, record)));
+}
+
+TEST_F(JanitorTest, AuditMovesAReplicaThatCannotBeOpened) {
+  CreateFork(MakeTestRecord("f", 1));
+  CommitResult();
+  const HostContext context = GetContext(1);
+  DiskAudit audit(context);
+  EXPECT_FALSE(audit.TakeNewDamage());
+  fs::remove_all(GetDataPath(1));
+  fs::create_symlink(GetDataPath(1), GetDataPath(1));  // Every access gives ELOOP.
+  EXPECT_TRUE(audit.TakeNewDamage());
+  ASSERT_OK(audit.RunPass({}));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), ElementsAre(AnyOf("host0", "host3"), "host2"));
+}
+
+TEST_F(JanitorTest, RepairReplacesAHostThatIsNotInThePool) {
+  CreateFork(MakeTestRecord("f", 1));
+  CommitResult();
+  StopHost(1);
+  ASSERT_OK(HostCatalog(etcd_.GetClient()).ForgetHost("host1", GetTestDeadline()));
+  ReplicaRepair repair(context_);
+  ASSERT_OK(repair.RunPass(start_, {}));
+  ASSERT_OK(repair.RunPass(start_ + ReplicaRepair::kDownTimeout, {}));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), ElementsAre(AnyOf("host0", "host3"), "host2"));
+}
+
+TEST_F(JanitorTest, ConfirmationReplacesAReplicaThatWasLostBeforeTheLedgerListedIt) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord record = CommitResult();
+  StopHost(0);
+  StopHost(2);
+  ASSERT_OK(ReplicaPlacement(etcd_.GetClient(), GetContext(1).MakeReplicaClient(), {})
+                .ConfirmResult(MakeResultReference("f", 1, record)));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), ElementsAre("host1", "host3"));
+  for (const int index : {1, 3})
+    EXPECT_TRUE(GetHost(index).directory->ListFiles("f").at(0).is_confirmed);
+}
+
+TEST_F(JanitorTest, RemovalByADaemonThatSendsNoTombstoneDeletesConfirmedReplicas) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord record = CommitResult();
+  ASSERT_OK(AuditDisk(1));
+  proto::DeleteFilesRequest request;
+  request.set_fork_id("f");
+  request.add_result_clone_ids(1);
+  EXPECT_TRUE(WaitUntil([&] {
+    context_.MakeReplicaClient().DeleteFiles({"host1"}, request);
+    return !fs::exists(GetReplicaPath(1, record));
+  }));
 }
 
 TEST_F(JanitorTest, TrimmingKeepsTheTombstonesOfTheLatestRemovals) {

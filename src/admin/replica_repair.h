@@ -1,12 +1,13 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <future>
+#include <map>
 #include <optional>
 #include <stop_token>
 #include <string>
 
 #include "admin/host_context.h"
+#include "results/replica_placement.h"
 #include "store/fork_catalog.h"
 
 namespace flockfork {
@@ -16,11 +17,8 @@ namespace flockfork {
 absl::StatusOr<std::optional<proto::ResultReference>> ResolveReplicaEntry(
     const HostContext& context, const std::string& host_name, const ReplicaEntry& entry);
 
-// Copies `result` to another host, which then replaces `host_name` in the ledger.
-absl::Status MoveReplica(const HostContext& context, const std::string& host_name,
-                         const proto::ResultReference& result, const std::stop_token& stop_token);
-
-// Moves replicas away from hosts that are down or draining.
+// Moves replicas away from hosts that are down, draining or no longer in the pool. Each host has a
+// thread of its own, so that a long copy delays no other host's repair.
 class ReplicaRepair {
  public:
   // A host that restarts within this time keeps its replicas.
@@ -28,16 +26,27 @@ class ReplicaRepair {
 
   explicit ReplicaRepair(const HostContext& context) : context_(context) {}
 
-  // Call periodically: the timeout counts from the first pass that saw a host down.
-  absl::Status RunPass(TimePoint now, const std::stop_token& stop_token);
+  // Call periodically: the timeout counts from the first pass that saw a host down. Copies that
+  // outlast `wait_timeout` continue until `stop_token` is triggered, and the destructor waits for
+  // them.
+  absl::Status RunPass(TimePoint now, const std::stop_token& stop_token,
+                       Duration wait_timeout = 1h);
 
  private:
-  // Returns the number of entries that the host had.
-  absl::StatusOr<size_t> EvacuateHost(const std::string& host_name,
-                                      const std::stop_token& stop_token);
+  using MoveReason = ReplicaPlacement::MoveReason;
+
+  struct Evacuation {
+    MoveReason reason = MoveReason::kLoss;
+    TimePoint due_time;
+    std::future<absl::Status> outcome;  // Valid while it runs.
+  };
+
+  absl::Status StartEvacuations(TimePoint now, const std::stop_token& stop_token);
+  absl::Status EvacuateHost(const std::string& host_name, const std::vector<ReplicaEntry>& entries,
+                            MoveReason reason, const std::stop_token& stop_token) const;
 
   const HostContext& context_;
-  absl::flat_hash_map<std::string, TimePoint> evacuation_times_;  // Keyed by host name.
+  std::map<std::string, Evacuation> evacuations_;  // Keyed by host name.
 };
 
 }  // namespace flockfork

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "proto/control.grpc.pb.h"
 #include "results/result_removal.h"
+#include "rpc/status.h"
 #include "store/etcd_requests.h"
 #include "store/fork_catalog.h"
 #include "store/fork_store.h"
@@ -15,6 +17,7 @@ namespace {
 
 // Uncollected forks can be many, so each pass reads only a few of them again, in rotation.
 constexpr int kMaxRechecksPerPass = 16;
+constexpr Duration kProcessLookupTimeout = 2s;
 
 }  // namespace
 
@@ -72,12 +75,33 @@ absl::StatusOr<bool> Retention::IsInUse(const ForkState& fork) const {
       std::ranges::any_of(fork.members, is_uncollected)) {
     return true;
   }
-  // The parent has not closed its handle, and its daemon would have recorded its exit.
-  if (fork.members[0].state() != proto::MemberRecord::RUNNING) return false;
-  FF_ASSIGN_OR_RETURN(const auto live_hosts, context_.hosts.GetLiveHosts(GetEtcdDeadline()));
-  return std::ranges::any_of(live_hosts, [&](const proto::HostRecord& record) {
-    return record.host().incarnation() == fork.record.parent_host().incarnation();
-  });
+  return MayHoldHandle(fork);
+}
+
+// A parent outlives its daemon and its host's lease, so only its host can tell that it has ended.
+absl::StatusOr<bool> Retention::MayHoldHandle(const ForkState& fork) const {
+  const proto::MemberRecord& parent = fork.members[0];
+  if (parent.is_handle_released() || parent.state() == proto::MemberRecord::SUCCEEDED) return false;
+  const proto::HostReference& original_host = fork.record.parent_host();
+  const auto host = context_.hosts.FindKnownHost(original_host.name(), GetEtcdDeadline());
+  if (absl::IsNotFound(host.status())) return false;  // After `flockfork forget`.
+  FF_RETURN_IF_ERROR(host.status());
+  if (parent.state() == proto::MemberRecord::RUNNING &&
+      host->incarnation() == original_host.incarnation()) {
+    return true;  // That daemon records the parent's end.
+  }
+  if (fork.record.parent_start_id().empty()) return false;
+  if (!context_.hosts.FindLiveHost(host->name(), GetEtcdDeadline()).ok()) return true;
+
+  proto::FindProcessRequest request;
+  request.set_host_name(host->name());
+  request.set_pid(fork.record.parent_pid());
+  request.set_start_id(fork.record.parent_start_id());
+  grpc::ClientContext call;
+  SetDeadline(call, Clock::now() + kProcessLookupTimeout);
+  proto::EmptyReply reply;
+  proto::Control::Stub stub(context_.channels.GetChannel(*host));
+  return stub.FindProcess(&call, request, &reply).error_code() != grpc::NOT_FOUND;
 }
 
 absl::Status Retention::CompactHistory(TimePoint now) {

@@ -30,6 +30,7 @@ class Retention {
  private:
   absl::StatusOr<std::vector<std::string>> ListExpiredForks(int64_t now_unix_us) const;
   absl::StatusOr<bool> IsInUse(const ForkState& fork) const;
+  absl::StatusOr<bool> MayHoldHandle(const ForkState& fork) const;
 
   const HostContext& context_;
   RetentionRule rule_;

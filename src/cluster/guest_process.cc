@@ -160,9 +160,14 @@ absl::StatusOr<GuestSummary> GuestProcess::ReadSummary() const {
 }
 
 absl::StatusOr<std::string> GuestProcess::ReadStartId() const {
+  FF_ASSIGN_OR_RETURN(std::string start_id, ReadProcessStartId(pid));
+  FF_RETURN_IF_ERROR(CheckIsRunning());
+  return start_id;
+}
+
+absl::StatusOr<std::string> ReadProcessStartId(pid_t pid) {
   FF_ASSIGN_OR_RETURN(const std::string boot_id, ReadTextFile("/proc/sys/kernel/random/boot_id"));
   FF_ASSIGN_OR_RETURN(const std::string stat, ReadProcFile(pid, "stat"));
-  FF_RETURN_IF_ERROR(CheckIsRunning());
   return absl::StrCat(absl::StripAsciiWhitespace(boot_id), "/",
                       ParseStatField(stat, kStartTimeField));
 }

@@ -24,6 +24,9 @@ struct GuestSummary {
 
 absl::StatusOr<GuestSummary> ReadGuestSummary(pid_t pid);
 
+// See GuestProcess::ReadStartId. Returns NotFound if no process has `pid`.
+absl::StatusOr<std::string> ReadProcessStartId(pid_t pid);
+
 // The process that opened a guest connection. A connection can outlive its process, and the kernel
 // then reuses `pid`. So whatever is looked up by `pid` belongs to this process only if
 // CheckIsRunning succeeds afterwards. Immutable.

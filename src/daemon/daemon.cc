@@ -89,7 +89,9 @@ absl::StatusOr<std::unique_ptr<HostRegistry>> RegisterHost(EtcdClient& etcd,
   // lost history.
   etcd.SetRollbackHandler([] { _exit(EXIT_FAILURE); });
   while (true) {
-    auto registry = HostRegistry::Register(etcd, record, Clock::now() + 5s);
+    // Records name hosts, so a daemon that has lost its name must not act under it.
+    auto registry =
+        HostRegistry::Register(etcd, record, Clock::now() + 5s, [] { _exit(EXIT_FAILURE); });
     if (!absl::IsUnavailable(registry.status())) return registry;
     spdlog::warn(
         "waiting for etcd; check that it runs and that etcd_endpoints and the certificates "

@@ -18,9 +18,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Version 2 can hold compressed replicas, which earlier releases would take for corrupt ones.
-constexpr char kFormatVersion[] = "2";
-constexpr char kPreviousFormatVersion[] = "1";
+// The highest format of a replica in the directory, which earlier releases would take for corrupt.
+constexpr char kFormatVersion[] = "3";
+constexpr char kInitialFormatVersion[] = "2";
 constexpr char kFormatFileName[] = "format-version";
 constexpr char kLockFileName[] = "lock";
 constexpr char kForksName[] = "forks";
@@ -110,7 +110,8 @@ absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::Open(const fs::pat
   if (error) return absl::ErrnoToStatus(error.value(), "cannot create " + path.string());
   FF_ASSIGN_OR_RETURN(UniqueFd lock, LockDirectory(path));
   const std::string version = ReadMetadataFile(path / kFormatFileName);
-  if (!version.empty() && version != kFormatVersion && version != kPreviousFormatVersion) {
+  const bool needs_upgrade = version.empty() || version == "1";
+  if (!needs_upgrade && version != kInitialFormatVersion && version != kFormatVersion) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "data directory %s has format version %s, but this flockforkd reads version %s; run the "
         "release that wrote it, or choose another data_directory",
@@ -121,11 +122,22 @@ absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::Open(const fs::pat
   FF_RETURN_IF_ERROR(CreateDirectory(path / kForksName));
   std::unique_ptr<DataDirectory> directory(
       new DataDirectory(path, std::move(lock), min_free_bytes));
-  if (version != kFormatVersion) {
-    FF_RETURN_IF_ERROR(directory->WriteMetadataFile(kFormatFileName, kFormatVersion));
+  directory->has_current_version_ = version == kFormatVersion;
+  if (needs_upgrade) {
+    FF_RETURN_IF_ERROR(directory->WriteMetadataFile(kFormatFileName, kInitialFormatVersion));
     FF_RETURN_IF_ERROR(SyncDirectory(path / ".."));
   }
   return directory;
+}
+
+absl::Status DataDirectory::RaiseFormatVersion() const {
+  if (!has_current_version_) FF_RETURN_IF_ERROR(WriteMetadataFile(kFormatFileName, kFormatVersion));
+  has_current_version_ = true;
+  return absl::OkStatus();
+}
+
+bool DataDirectory::IsAccessible() const {
+  return !ReadMetadataFile(path_ / kFormatFileName).empty();
 }
 
 absl::Status DataDirectory::CheckDiskSpace(uint64_t size_bytes) const {
@@ -164,6 +176,7 @@ absl::Status DataDirectory::PublishFile(const TemporaryFile& file, const std::st
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
   FF_RETURN_IF_ERROR(CreateDirectory(fork_path));
   const absl::MutexLock lock(&confirmation_mutex_);
+  CancelDeletions({fork_id, file_name});
   if (IsConfirmed(fork_path / file_name) &&
       (fchmod(file.GetFd(), S_IRUSR) != 0 || fsync(file.GetFd()) != 0)) {
     return MakeErrnoError("cannot make %s read-only", file.GetPath().string());
@@ -175,6 +188,7 @@ absl::Status DataDirectory::ConfirmFile(const std::string& fork_id,
                                         const std::string& file_name) const {
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
   absl::ReleasableMutexLock lock(&confirmation_mutex_);
+  CancelDeletions({fork_id, file_name});
   if (IsConfirmed(fork_path / file_name)) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const UniqueFd file, OpenFile(fork_id, file_name));
   if (fchmod(file.Get(), S_IRUSR) != 0) return MakeErrnoError("cannot chmod %s", file_name);
@@ -209,6 +223,23 @@ absl::Status DataDirectory::DeleteFile(const std::string& fork_id,
                                        const std::string& file_name) const {
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
   return DeleteTree(fork_path / file_name);
+}
+
+absl::Status DataDirectory::DeleteFileIf(
+    const std::string& fork_id, const std::string& file_name,
+    absl::FunctionRef<absl::StatusOr<bool>()> is_obsolete) const {
+  absl::ReleasableMutexLock start_lock(&confirmation_mutex_);
+  const auto deletion = pending_deletions_.emplace(FileKey(fork_id, file_name), true);
+  start_lock.Release();
+  const absl::StatusOr<bool> should_delete = is_obsolete();
+  const absl::MutexLock lock(&confirmation_mutex_);
+  const bool is_allowed = pending_deletions_.extract(deletion).mapped();
+  return is_allowed && should_delete.value_or(false) ? DeleteFile(fork_id, file_name)
+                                                     : should_delete.status();
+}
+
+void DataDirectory::CancelDeletions(const FileKey& file) const {
+  for (auto& [key, is_allowed] : pending_deletions_) is_allowed = is_allowed && key != file;
 }
 
 void DataDirectory::DeleteForkIfEmpty(const std::string& fork_id) const {

@@ -6,12 +6,14 @@
 
 #include <atomic>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/unique_fd.h"
+#include "results/chunk_hash_cache.h"
 
 namespace flockfork {
 
@@ -38,6 +40,11 @@ class DataDirectory {
   // Creates `path` if necessary. Fails if it has another format version or another process uses it.
   static absl::StatusOr<std::unique_ptr<DataDirectory>> Open(const std::filesystem::path& path,
                                                              uint64_t min_free_bytes);
+
+  // Precedes the first replica of format 3. Until then, earlier releases can open the directory.
+  absl::Status RaiseFormatVersion() const;
+  // Returns false if the disk has failed, or the directory has been deleted.
+  bool IsAccessible() const;
 
   // Returns ResourceExhausted unless `size_bytes` more would leave `min_free_bytes` free.
   absl::Status CheckDiskSpace(uint64_t size_bytes) const;
@@ -66,28 +73,40 @@ class DataDirectory {
   std::vector<Entry> ListForks() const;
   std::vector<Entry> ListFiles(const std::string& fork_id) const;
   absl::Status DeleteFile(const std::string& fork_id, const std::string& file_name) const;
+  // Deletes the file if `is_obsolete` returns true, unless it was published or confirmed during
+  // that call: another host then relies on it.
+  absl::Status DeleteFileIf(const std::string& fork_id, const std::string& file_name,
+                            absl::FunctionRef<absl::StatusOr<bool>()> is_obsolete) const;
   void DeleteForkIfEmpty(const std::string& fork_id) const;
 
   // Moves a file to the directory `quarantine`, where nothing deletes it.
   absl::Status QuarantineFile(const std::string& fork_id, const std::string& file_name) const;
 
   // Tells the disk audit that a read has found a file corrupt or missing.
-  using FileKey = std::pair<std::string, std::string>;  // The fork ID and the file name.
+  using FileKey = ChunkHashCache::FileKey;
   void ReportDamage(FileKey file) const;
   // Returns and forgets the reports.
   std::set<FileKey> TakeDamageReports() const;
+
+  ChunkHashCache& GetChunkHashCache() const { return chunk_hashes_; }
 
  private:
   DataDirectory(std::filesystem::path path, UniqueFd lock, uint64_t min_free_bytes)
       : path_(std::move(path)), lock_(std::move(lock)), min_free_bytes_(min_free_bytes) {}
   absl::Status WriteMetadataFile(const std::string& file_name, const std::string& text) const;
   absl::StatusOr<std::filesystem::path> GetForkPath(const std::string& fork_id) const;
+  void CancelDeletions(const FileKey& file) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(confirmation_mutex_);
 
   std::filesystem::path path_;
   UniqueFd lock_;
   uint64_t min_free_bytes_;
   mutable std::atomic<uint64_t> pending_write_bytes_ = 0;
-  mutable absl::Mutex confirmation_mutex_;  // Guards no data. Orders ConfirmFile and PublishFile.
+  mutable std::atomic<bool> has_current_version_ = false;
+  mutable ChunkHashCache chunk_hashes_;
+  mutable absl::Mutex confirmation_mutex_;  // Orders ConfirmFile, PublishFile and DeleteFileIf.
+  // For each call of DeleteFileIf: whether the deletion is still allowed.
+  mutable std::multimap<FileKey, bool> pending_deletions_ ABSL_GUARDED_BY(confirmation_mutex_);
   mutable absl::Mutex mutex_;
   mutable std::set<FileKey> damaged_files_ ABSL_GUARDED_BY(mutex_);
 };

@@ -28,8 +28,18 @@ absl::Status ReceiveChunks(TimedStream<Request, proto::Chunk>& stream, const Req
   for (Duration timeout = response_timeout;; timeout = kExtendedResponseTimeout) {
     FF_ASSIGN_OR_RETURN(const bool has_chunk, stream.Read(chunk, timeout));
     if (!has_chunk) return absl::OkStatus();
-    if (!chunk.data().empty()) FF_RETURN_IF_ERROR(consume(ViewChunk(chunk)));
+    FF_RETURN_IF_ERROR(consume(ViewChunk(chunk)));
   }
+}
+
+proto::ReadReplicaRequest MakeReadRequest(const proto::ResultReference& result, uint64_t offset,
+                                          uint64_t size) {
+  const uint64_t result_bytes = result.record().size_bytes();
+  proto::ReadReplicaRequest request;
+  *request.mutable_result() = result;
+  request.set_offset(offset);
+  request.set_size(std::min(size, result_bytes - std::min(offset, result_bytes)));
+  return request;
 }
 
 absl::Status MakeReadError(const proto::CloneKey& key,
@@ -73,19 +83,35 @@ class ConcurrentCalls {
 
 }  // namespace
 
+absl::Status CheckResponder(const proto::ResultRecord& response, const std::string& host_name) {
+  if (response.replica_hosts().empty()) {
+    return absl::UnavailableError(
+        "its flockforkd writes replica format 2, and this one format 3; upgrade it");
+  }
+  if (response.replica_hosts(0) == host_name) return absl::OkStatus();
+  return absl::UnavailableError("its address now belongs to " + response.replica_hosts(0));
+}
+
 absl::Status ReplicaClient::ReadResult(const proto::ResultReference& result, uint64_t offset,
                                        uint64_t size, const ChunkConsumer& consume,
                                        const std::stop_token& stop_token) {
+  return ReadRange(
+      MakeReadRequest(result, offset, size),
+      [&](EncodedChunk chunk) { return chunk.data.empty() ? absl::OkStatus() : consume(chunk); },
+      stop_token);
+}
+
+// `consume` also receives the empty chunks that show progress.
+absl::Status ReplicaClient::ReadRange(proto::ReadReplicaRequest request,
+                                      const ChunkConsumer& consume,
+                                      const std::stop_token& stop_token) {
+  const proto::ResultReference& result = request.result();
   const proto::ResultRecord& record = result.record();
   if (record.replica_hosts().empty()) {
     return absl::NotFoundError(absl::StrFormat("the result of clone %d of fork %s has been freed",
                                                result.key().clone_id(), result.key().fork_id()));
   }
-  if (offset >= record.size_bytes() || size == 0) return absl::OkStatus();
-  proto::ReadReplicaRequest request;
-  *request.mutable_result() = result;
-  request.set_offset(offset);
-  request.set_size(std::min(size, record.size_bytes() - offset));
+  if (request.size() == 0) return absl::OkStatus();
 
   absl::Status consumer_status;
   const ChunkConsumer advance = [&](EncodedChunk chunk) -> absl::Status {
@@ -99,7 +125,7 @@ absl::Status ReplicaClient::ReadResult(const proto::ResultReference& result, uin
   std::vector<std::string> sources(record.replica_hosts().begin(), record.replica_hosts().end());
   const auto active_read = balancer_->StartRead(sources);
   std::stable_partition(sources.begin(), sources.end(),
-                        [&](const auto& name) { return name == host_name_; });
+                        [&](const auto& name) { return name == this_host_.name(); });
   std::map<std::string, absl::Status> errors;
   // Gives up after two rounds over the replicas without progress.
   for (size_t try_count = 0, failure_count = 0; failure_count < 2 * sources.size(); ++try_count) {
@@ -121,8 +147,9 @@ absl::Status ReplicaClient::ReadReplica(const std::string& host_name,
                                         const proto::ReadReplicaRequest& request,
                                         bool is_last_resort, const ChunkConsumer& consume,
                                         const std::stop_token& stop_token) {
-  if (host_name == host_name_) {
-    return ReadReplicaFile(directory_, request.result(), request.offset(), request.size(), consume);
+  if (host_name == this_host_.name()) {
+    return ReadReplicaFile(directory_, request.result(), request.offset(), request.size(), consume,
+                           request.accepts_checksums());
   }
   const auto read_from = [&](const Stub& stub, Duration response_timeout) {
     TimedStream stream(stub, &Stub::PrepareAsyncReadReplica, stop_token);
@@ -143,18 +170,32 @@ absl::Status ReplicaClient::ReadReplica(const std::string& host_name,
 absl::Status ReplicaClient::RestoreLocalReplica(const proto::ResultReference& result,
                                                 const std::function<absl::Status()>& on_progress,
                                                 const std::stop_token& stop_token) {
-  const uint64_t size_bytes = result.record().size_bytes();
-  FF_ASSIGN_OR_RETURN(auto writer, ReplicaWriter::Create(directory_, result.key(), size_bytes));
+  proto::ReadReplicaRequest request = MakeReadRequest(result, 0, UINT64_MAX);
+  absl::Status status = WriteLocalReplica(request, on_progress, stop_token);
+  if (!absl::IsDataLoss(status) ||
+      result.record().digest_kind() != proto::ResultRecord::BLOCK_CHECKSUMS) {
+    return status;
+  }
+  request.set_accepts_checksums(true);
+  return WriteLocalReplica(request, on_progress, stop_token);
+}
+
+absl::Status ReplicaClient::WriteLocalReplica(const proto::ReadReplicaRequest& request,
+                                              const std::function<absl::Status()>& on_progress,
+                                              const std::stop_token& stop_token) {
+  const proto::ResultReference& result = request.result();
+  FF_ASSIGN_OR_RETURN(
+      auto writer, ReplicaWriter::Create(directory_, result.key(), result.record().digest_kind()));
   // A read from offset 0 yields whole chunks, also across a change of replica.
   const auto append = [&](EncodedChunk chunk) {
-    FF_RETURN_IF_ERROR(writer.AppendChunk(chunk));
+    if (!chunk.data.empty()) FF_RETURN_IF_ERROR(writer.AppendChunk(chunk));
     return on_progress();
   };
-  FF_RETURN_IF_ERROR(ReadResult(result, 0, size_bytes, append, stop_token));
-  FF_ASSIGN_OR_RETURN(const proto::ResultRecord record, writer.CommitReplica());
-  if (record.digest() != result.record().digest()) {
+  FF_RETURN_IF_ERROR(ReadRange(request, append, stop_token));
+  if (writer.ComputeDigest() != result.record().digest()) {
     return absl::DataLossError("the copy of the result has the wrong digest");
   }
+  FF_RETURN_IF_ERROR(writer.CommitReplica().status());
   GetMetrics().restored_replicas.Increment();
   return absl::OkStatus();
 }
@@ -165,8 +206,10 @@ absl::Status ReplicaClient::CopyReplica(const proto::HostReference& target,
   TimedStream stream(MakeStub(target), &Stub::PrepareAsyncCopyReplica, stop_token);
   FF_RETURN_IF_ERROR(stream.Write(result, kReplicaResponseTimeout));
   proto::ResultRecord progress;
-  for (Duration timeout = kReplicaResponseTimeout;; timeout = kReplicaProgressTimeout) {
-    FF_ASSIGN_OR_RETURN(const bool is_running, stream.Read(progress, timeout));
+  FF_RETURN_IF_ERROR(stream.Read(progress, kReplicaResponseTimeout).status());
+  FF_RETURN_IF_ERROR(CheckResponder(progress, target.name()));
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const bool is_running, stream.Read(progress, kReplicaProgressTimeout));
     if (!is_running) return absl::OkStatus();
   }
 }
@@ -176,7 +219,10 @@ absl::Status ReplicaClient::ReadLog(const std::string& host_name,
                                     const ByteConsumer& consume) {
   FF_ASSIGN_OR_RETURN(Stub stub, FindStub(host_name));
   TimedStream stream(stub, &Stub::PrepareAsyncReadLog);
-  return ReceiveChunks(stream, request, kExtendedResponseTimeout, CreateDecodingConsumer(consume));
+  return ReceiveChunks(stream, request, kExtendedResponseTimeout,
+                       CreateDecodingConsumer([&](std::span<const std::byte> bytes) {
+                         return bytes.empty() ? absl::OkStatus() : consume(bytes);
+                       }));
 }
 
 void ReplicaClient::DeleteFiles(const std::set<std::string>& host_names,
@@ -189,20 +235,25 @@ void ReplicaClient::DeleteFiles(const std::set<std::string>& host_names,
   }
 }
 
-void ReplicaClient::ConfirmReplicas(const proto::ResultReference& result,
-                                    const std::vector<proto::HostReference>& known_hosts) const {
-  ConcurrentCalls calls;
-  for (const std::string& name : result.record().replica_hosts()) {
-    if (name == host_name_) continue;
-    // Not FindStub, which would make every clone's host watch the whole list of hosts.
-    const auto known_host = std::ranges::find(known_hosts, name, &proto::HostReference::name);
-    const absl::StatusOr<proto::HostReference> host =
-        known_host != known_hosts.end()
-            ? *known_host
-            : hosts_.FindKnownHost(name, Clock::now() + kHostLookupTimeout);
-    if (host.ok()) calls.StartCall(MakeStub(*host), &Stub::AsyncConfirmReplica, result);
+absl::Status ReplicaClient::VerifyReplica(const std::string& host_name,
+                                          const proto::ResultReference& result,
+                                          proto::VerifyReplicaRequest::Mode mode,
+                                          const std::stop_token& stop_token) const {
+  const auto host = hosts_.FindKnownHost(host_name, Clock::now() + kHostLookupTimeout);
+  if (absl::IsNotFound(host.status())) return absl::DataLossError(host.status().message());
+  FF_RETURN_IF_ERROR(host.status());
+  const auto check_stop = [&](EncodedChunk) {
+    return stop_token.stop_requested() ? absl::CancelledError("stopping") : absl::OkStatus();
+  };
+  if (host->incarnation() == this_host_.incarnation()) {
+    return VerifyReplicaFile(directory_, result, mode, check_stop);
   }
-  ConfirmReplicaFile(directory_, result).IgnoreError();  // NotFound unless this host has a replica.
+  proto::VerifyReplicaRequest request;
+  *request.mutable_result() = result;
+  request.set_host_name(host_name);
+  request.set_mode(mode);
+  TimedStream stream(MakeStub(*host), &Stub::PrepareAsyncVerifyReplica, stop_token);
+  return ReceiveChunks(stream, request, kReplicaResponseTimeout, check_stop);
 }
 
 absl::StatusOr<Stub> ReplicaClient::FindStub(const std::string& host_name) const {

@@ -17,19 +17,25 @@
 
 namespace flockfork {
 
+inline constexpr int kReplicaCount = 2;
+
 // A host that does not answer a request within this time is passed over for another one.
 inline constexpr Duration kReplicaResponseTimeout = 2s;
 // For each step of a transfer under way, fsync included. The channel's keepalive detects a dead or
 // paused host sooner; this covers a hung disk.
 inline constexpr Duration kReplicaProgressTimeout = 60s;
 
+// An address can outlive its host's name. Returns Unavailable unless `response`, the first of
+// WriteReplica or CopyReplica, comes from `host_name`.
+absl::Status CheckResponder(const proto::ResultRecord& response, const std::string& host_name);
+
 // Operations on the replicas and logs of any host, this one included. Thread-safe.
 class ReplicaClient {
  public:
-  ReplicaClient(std::string host_name, const DataDirectory& directory, ChannelPool& channels,
-                HostDirectory& hosts,
+  ReplicaClient(proto::HostReference this_host, const DataDirectory& directory,
+                ChannelPool& channels, HostDirectory& hosts,
                 std::shared_ptr<ReadBalancer> balancer = std::make_shared<ReadBalancer>())
-      : host_name_(std::move(host_name)),
+      : this_host_(std::move(this_host)),
         directory_(directory),
         channels_(channels),
         hosts_(hosts),
@@ -51,10 +57,11 @@ class ReplicaClient {
   absl::Status CopyReplica(const proto::HostReference& target, const proto::ResultReference& result,
                            const std::stop_token& stop_token);
 
-  // Marks the replicas of `result`, which the ledger lists, as confirmed. `known_hosts` saves reads
-  // of addresses from etcd. A host that misses the request sets the mark in its next disk audit.
-  void ConfirmReplicas(const proto::ResultReference& result,
-                       const std::vector<proto::HostReference>& known_hosts) const;
+  // Succeeds if the daemon that etcd now lists as `host_name` has that name and holds `result`. Two
+  // names therefore prove two data directories. Returns DataLoss if it certainly does not.
+  absl::Status VerifyReplica(const std::string& host_name, const proto::ResultReference& result,
+                             proto::VerifyReplicaRequest::Mode mode,
+                             const std::stop_token& stop_token) const;
 
   // Passes the log from request.offset() to its current end to `consume`.
   absl::Status ReadLog(const std::string& host_name, const proto::ReadLogRequest& request,
@@ -68,13 +75,20 @@ class ReplicaClient {
     return {channels_.GetChannel(host)};
   }
 
+  HostDirectory& GetHosts() const { return hosts_; }
+
  private:
+  absl::Status WriteLocalReplica(const proto::ReadReplicaRequest& request,
+                                 const std::function<absl::Status()>& on_progress,
+                                 const std::stop_token& stop_token);
+  absl::Status ReadRange(proto::ReadReplicaRequest request, const ChunkConsumer& consume,
+                         const std::stop_token& stop_token);
   absl::StatusOr<proto::ReplicaServiceV1::Stub> FindStub(const std::string& host_name) const;
   absl::Status ReadReplica(const std::string& host_name, const proto::ReadReplicaRequest& request,
                            bool is_last_resort, const ChunkConsumer& consume,
                            const std::stop_token& stop_token);
 
-  std::string host_name_;
+  proto::HostReference this_host_;
   const DataDirectory& directory_;
   ChannelPool& channels_;
   HostDirectory& hosts_;

@@ -6,7 +6,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/file_io.h"
 #include "base/page.h"
@@ -16,6 +15,94 @@ namespace flockfork {
 namespace {
 
 constexpr uint64_t kWritebackBytes = 8 << 20;
+
+// One read of this host's replica.
+class ReplicaRead {
+ public:
+  ReplicaRead(const DataDirectory& directory, const proto::ResultReference& result,
+              const ChunkConsumer& consume, bool accepts_checksums)
+      : directory_(directory),
+        record_(result.record()),
+        key_(result.key().fork_id(), GetReplicaFileName(result.key().clone_id(), record_.digest())),
+        consume_(consume),
+        accepts_checksums_(accepts_checksums) {}
+
+  absl::Status ReadRange(uint64_t offset, uint64_t end) {
+    const auto file = directory_.OpenFile(key_.first, key_.second);
+    // A lack of descriptors or memory says nothing about the file.
+    if (absl::IsResourceExhausted(file.status())) return file.status();
+    if (!file.ok()) return ReportDamage(file.status());
+    absl::StatusOr<ReplicaReader> reader = ReplicaReader::Open(file->Get(), record_);
+    if (!reader.ok()) return ReportDamage(reader.status());
+    if (offset == end) return absl::OkStatus();
+
+    FF_ASSIGN_OR_RETURN(const std::vector<ChunkHash> hashes, LoadChunkHashes(*reader));
+    while (offset < end) {
+      FF_ASSIGN_OR_RETURN(const DecodedChunk chunk, ReadChunk(*reader, offset / kChunkBytes));
+      if (!hashes.empty() && ComputeChunkHash(chunk.bytes) != hashes[offset / kChunkBytes]) {
+        return ReportDamage(absl::DataLossError(absl::StrCat("wrong hash at offset ", offset)));
+      }
+      auto bytes = chunk.bytes.subspan(offset % kChunkBytes);
+      bytes = bytes.first(std::min(bytes.size(), end - offset));
+      FF_RETURN_IF_ERROR(
+          consume_(bytes.size() == chunk.bytes.size() ? chunk.encoded : EncodedChunk{bytes}));
+      offset += bytes.size();
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  struct DecodedChunk {
+    EncodedChunk encoded;
+    std::span<const std::byte> bytes;
+  };
+
+  absl::StatusOr<DecodedChunk> ReadChunk(ReplicaReader& reader, uint64_t chunk_index) {
+    const absl::StatusOr<EncodedChunk> chunk = reader.ReadChunk(chunk_index);
+    if (!chunk.ok()) return ReportDamage(chunk.status());
+    const auto bytes = decoder_.Decode(*chunk);
+    if (!bytes.ok()) return ReportDamage(bytes.status());
+    return DecodedChunk{*chunk, *bytes};
+  }
+
+  absl::StatusOr<std::vector<ChunkHash>> LoadChunkHashes(ReplicaReader& reader) {
+    if (record_.digest_kind() != proto::ResultRecord::BLOCK_CHECKSUMS) {
+      auto hashes = reader.ReadChunkHashes();
+      if (!hashes.ok()) return ReportDamage(hashes.status());
+      return hashes;
+    }
+    // Only the whole file can be checked against this kind of digest.
+    ChunkHashCache& cache = directory_.GetChunkHashCache();
+    if (auto hashes = cache.FindHashes(key_); !hashes.empty()) return hashes;
+    ResultHasher hasher(record_.digest_kind());
+    while (hasher.GetSize() < record_.size_bytes()) {
+      const auto chunk = ReadChunk(reader, hasher.GetSize() / kChunkBytes);
+      if (!chunk.ok() && accepts_checksums_) return std::vector<ChunkHash>();
+      FF_RETURN_IF_ERROR(chunk.status());
+      hasher.AppendChunk(chunk->bytes);
+      FF_RETURN_IF_ERROR(consume_({}));
+    }
+    if (hasher.MakeRecord().digest() != record_.digest()) {
+      return ReportDamage(absl::DataLossError("the contents do not match the digest"));
+    }
+    cache.AddHashes(key_, hasher.GetChunkHashes());
+    return hasher.GetChunkHashes();
+  }
+
+  absl::Status ReportDamage(const absl::Status& cause) const {
+    directory_.ReportDamage(key_);
+    if (absl::IsNotFound(cause)) return absl::DataLossError("the replica is missing");
+    GetMetrics().corrupt_replicas.Increment();
+    return absl::DataLossError(absl::StrCat("the replica is corrupt: ", cause.message()));
+  }
+
+  const DataDirectory& directory_;
+  const proto::ResultRecord& record_;
+  const DataDirectory::FileKey key_;
+  const ChunkConsumer& consume_;
+  const bool accepts_checksums_;
+  ChunkDecoder decoder_;
+};
 
 }  // namespace
 
@@ -50,17 +137,19 @@ proto::ResultReference MakeResultReference(const std::string& fork_id, uint32_t 
 }
 
 absl::StatusOr<ReplicaWriter> ReplicaWriter::Create(const DataDirectory& directory,
-                                                    proto::CloneKey key, uint64_t min_size_bytes) {
-  FF_RETURN_IF_ERROR(directory.CheckDiskSpace(GetSizeWithChecksums(min_size_bytes)));
+                                                    proto::CloneKey key,
+                                                    proto::ResultRecord::DigestKind digest_kind) {
+  FF_RETURN_IF_ERROR(directory.CheckDiskSpace(GetSizeWithChecksums(kChunkBytes)));
+  if (digest_kind != proto::ResultRecord::BLOCK_CHECKSUMS) {
+    FF_RETURN_IF_ERROR(directory.RaiseFormatVersion());
+  }
   FF_ASSIGN_OR_RETURN(TemporaryFile file, directory.CreateFile());
-  return ReplicaWriter(directory, std::move(key), std::move(file));
+  return ReplicaWriter(directory, std::move(key), std::move(file), digest_kind);
 }
 
 ReplicaWriter::ReplicaWriter(const DataDirectory& directory, proto::CloneKey key,
-                             TemporaryFile file)
-    : directory_(&directory), key_(std::move(key)), file_(std::move(file)) {
-  FF_CHECK(EVP_DigestInit_ex(digest_.get(), EVP_sha256(), nullptr) == 1);
-}
+                             TemporaryFile file, proto::ResultRecord::DigestKind digest_kind)
+    : directory_(&directory), key_(std::move(key)), file_(std::move(file)), hasher_(digest_kind) {}
 
 absl::Status ReplicaWriter::AppendChunk(EncodedChunk chunk) {
   FF_ASSIGN_OR_RETURN(const auto bytes, decoder_.Decode(chunk));
@@ -68,30 +157,25 @@ absl::Status ReplicaWriter::AppendChunk(EncodedChunk chunk) {
 }
 
 absl::Status ReplicaWriter::AppendChunk(EncodedChunk chunk, std::span<const std::byte> bytes) {
-  if (bytes.empty() || bytes.size() > kChunkBytes || size_bytes_ % kChunkBytes != 0) {
+  if (bytes.empty() || bytes.size() > kChunkBytes || hasher_.GetSize() % kChunkBytes != 0) {
     return absl::InvalidArgumentError(absl::StrFormat(
-        "cannot append %d bytes to a replica of %d bytes", bytes.size(), size_bytes_));
+        "cannot append %d bytes to a replica of %d bytes", bytes.size(), hasher_.GetSize()));
   }
-  // The digest covers the decoded bytes, so that it does not depend on the compressor.
-  const uint64_t chunk_index = chunk_end_offsets_.size();
-  std::vector<uint64_t> checksums = ComputeChecksums(chunk_index, bytes);
-  FF_CHECK(EVP_DigestUpdate(digest_.get(), checksums.data(), std::span(checksums).size_bytes()) ==
-           1);
-  size_bytes_ += bytes.size();
+  hasher_.AppendChunk(bytes);
   // Only its smaller size marks a chunk as compressed in the file.
   if (chunk.data.size() < bytes.size()) {
     bytes = chunk.data;
-    checksums = ComputeChecksums(chunk_index, bytes);
     format_version_ = ReplicaHeader::kCompressedVersion;
   }
-  // CommitReplica appends the table of chunks.
-  const uint64_t table_bytes = std::span(chunk_end_offsets_).size_bytes();
+  const std::vector<uint64_t> checksums = ComputeChecksums(chunk_end_offsets_.size(), bytes);
+  // CommitReplica appends the hashes and the table of chunks.
+  const uint64_t table_bytes = chunk_end_offsets_.size() * (sizeof(ChunkHash) + sizeof(uint64_t));
   FF_RETURN_IF_ERROR(directory_->WriteWithinLimit(
       GetSizeWithChecksums(bytes.size()) + table_bytes,
       [&] { return WriteBlocks(file_.GetFd(), file_bytes_, bytes, checksums); }));
   file_bytes_ += GetSizeWithChecksums(bytes.size());
   chunk_end_offsets_.push_back(file_bytes_);
-  if (size_bytes_ % kWritebackBytes == 0) {
+  if (hasher_.GetSize() % kWritebackBytes == 0) {
     // Starts the disk now, so that the final fsync has little left to do. It reports any error.
     sync_file_range(file_.GetFd(), 0, static_cast<off_t>(RoundDown(file_bytes_, kPageSize)),
                     SYNC_FILE_RANGE_WRITE);
@@ -100,14 +184,14 @@ absl::Status ReplicaWriter::AppendChunk(EncodedChunk chunk, std::span<const std:
 }
 
 absl::StatusOr<proto::ResultRecord> ReplicaWriter::CommitReplica() {
-  std::array<unsigned char, sizeof(ReplicaHeader::digest)> digest{};
-  FF_CHECK(EVP_DigestUpdate(digest_.get(), &size_bytes_, sizeof size_bytes_) == 1);
-  FF_CHECK(EVP_DigestFinal_ex(digest_.get(), digest.data(), nullptr) == 1);
-  proto::ResultRecord record;
-  record.set_size_bytes(size_bytes_);
-  record.set_digest(digest.data(), digest.size());
-
-  if (format_version_ == ReplicaHeader::kCompressedVersion) {
+  proto::ResultRecord record = hasher_.MakeRecord();
+  if (record.digest_kind() != proto::ResultRecord::BLOCK_CHECKSUMS) {
+    format_version_ = ReplicaHeader::kHashedVersion;
+    const auto hashes = std::as_bytes(std::span(hasher_.GetChunkHashes()));
+    FF_RETURN_IF_ERROR(WriteFullyAt(file_.GetFd(), file_bytes_, hashes));
+    file_bytes_ += hashes.size();
+  }
+  if (format_version_ != ReplicaHeader::kPlainVersion) {
     FF_RETURN_IF_ERROR(
         WriteFullyAt(file_.GetFd(), file_bytes_, std::as_bytes(std::span(chunk_end_offsets_))));
   }
@@ -118,54 +202,33 @@ absl::StatusOr<proto::ResultRecord> ReplicaWriter::CommitReplica() {
   FF_RETURN_IF_ERROR(directory_->PublishFile(file_, key_.fork_id(),
                                              GetReplicaFileName(key_.clone_id(), record.digest())));
   FF_RETURN_IF_ERROR(directory_->SyncNames(key_.fork_id()));
-  GetMetrics().stored_result_bytes.Increment(static_cast<double>(size_bytes_));
+  GetMetrics().stored_result_bytes.Increment(static_cast<double>(record.size_bytes()));
   return record;
 }
 
-absl::Status ConfirmReplicaFile(const DataDirectory& directory,
-                                const proto::ResultReference& result) {
+absl::Status VerifyReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,
+                               proto::VerifyReplicaRequest::Mode mode,
+                               const ChunkConsumer& on_progress) {
+  const bool reads_chunks = mode == proto::VerifyReplicaRequest::CONFIRM_AND_READ;
+  FF_RETURN_IF_ERROR(ReadReplicaFile(directory, result, 0,
+                                     reads_chunks ? result.record().size_bytes() : 0,
+                                     [&](EncodedChunk) { return on_progress({}); }));
+  if (mode == proto::VerifyReplicaRequest::CHECK_HEADER) return absl::OkStatus();
   return directory.ConfirmFile(
       result.key().fork_id(),
       GetReplicaFileName(result.key().clone_id(), result.record().digest()));
 }
 
 absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,
-                             uint64_t offset, uint64_t size, const ChunkConsumer& consume) {
+                             uint64_t offset, uint64_t size, const ChunkConsumer& consume,
+                             bool accepts_checksums) {
   const uint64_t result_bytes = result.record().size_bytes();
   if (offset > result_bytes || size > result_bytes - offset) {
     return absl::OutOfRangeError(absl::StrFormat(
         "%d bytes at offset %d exceed a result of %d bytes", size, offset, result_bytes));
   }
-  const std::string name = GetReplicaFileName(result.key().clone_id(), result.record().digest());
-  const auto report_damage = [&](const absl::Status& cause) {
-    directory.ReportDamage({result.key().fork_id(), name});
-    if (!absl::IsNotFound(cause)) GetMetrics().corrupt_replicas.Increment();
-    return absl::DataLossError(absl::IsNotFound(cause)
-                                   ? "the replica is missing"
-                                   : absl::StrCat("the replica is corrupt: ", cause.message()));
-  };
-  const auto file = directory.OpenFile(result.key().fork_id(), name);
-  if (!file.ok())
-    return absl::IsNotFound(file.status()) ? report_damage(file.status()) : file.status();
-  absl::StatusOr<ReplicaReader> reader = ReplicaReader::Open(file->Get(), result.record());
-  if (!reader.ok()) return report_damage(reader.status());
-
-  ChunkDecoder decoder;
-  for (const uint64_t end = offset + size; offset < end;) {
-    absl::StatusOr<EncodedChunk> chunk = reader->ReadChunk(offset / kChunkBytes);
-    if (!chunk.ok()) return report_damage(chunk.status());
-    const uint64_t chunk_offset = RoundDown(offset, kChunkBytes);
-    const uint64_t chunk_end = std::min(result_bytes, chunk_offset + kChunkBytes);
-    if (offset > chunk_offset || end < chunk_end) {
-      const auto bytes = decoder.Decode(*chunk);
-      if (!bytes.ok()) return report_damage(bytes.status());
-      chunk =
-          EncodedChunk{bytes->subspan(offset - chunk_offset, std::min(end, chunk_end) - offset)};
-    }
-    FF_RETURN_IF_ERROR(consume(*chunk));
-    offset = chunk_end;
-  }
-  return absl::OkStatus();
+  return ReplicaRead(directory, result, consume, accepts_checksums)
+      .ReadRange(offset, offset + size);
 }
 
 }  // namespace flockfork

@@ -2,9 +2,7 @@
 #pragma once
 
 #include <absl/status/statusor.h>
-#include <openssl/evp.h>
 
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -32,41 +30,48 @@ proto::ResultReference MakeResultReference(const std::string& fork_id, uint32_t 
 // Leaves no file unless CommitReplica succeeds. After an error the writer must be discarded.
 class ReplicaWriter {
  public:
-  // Returns ResourceExhausted unless the disk has room for `min_size_bytes`.
+  // Returns ResourceExhausted unless the disk has room for one chunk. The size of the file is not
+  // known in advance, because chunks can be compressed.
   static absl::StatusOr<ReplicaWriter> Create(const DataDirectory& directory, proto::CloneKey key,
-                                              uint64_t min_size_bytes);
+                                              proto::ResultRecord::DigestKind digest_kind);
 
   // `chunk` must decode to kChunkBytes, or to at least one byte if it is the last. Returns
   // ResourceExhausted if it would leave less than min_free_disk_mib.
   absl::Status AppendChunk(EncodedChunk chunk);
   // For a caller that has the decoded `bytes` of `chunk` already.
   absl::Status AppendChunk(EncodedChunk chunk, std::span<const std::byte> bytes);
+  std::string ComputeDigest() const { return hasher_.MakeRecord().digest(); }
   // Returns the size and the digest once the file and its name are durable.
   absl::StatusOr<proto::ResultRecord> CommitReplica();
 
  private:
-  ReplicaWriter(const DataDirectory& directory, proto::CloneKey key, TemporaryFile file);
+  ReplicaWriter(const DataDirectory& directory, proto::CloneKey key, TemporaryFile file,
+                proto::ResultRecord::DigestKind digest_kind);
 
   const DataDirectory* directory_;
   proto::CloneKey key_;
   TemporaryFile file_;
-  std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> digest_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+  ResultHasher hasher_;
   ChunkDecoder decoder_;
-  uint64_t size_bytes_ = 0;
   uint64_t file_bytes_ = sizeof(ReplicaHeader);
   uint32_t format_version_ = ReplicaHeader::kPlainVersion;
   std::vector<uint64_t> chunk_end_offsets_;
 };
 
-// See DataDirectory::ConfirmFile.
-absl::Status ConfirmReplicaFile(const DataDirectory& directory,
-                                const proto::ResultReference& result);
+// Serves VerifyReplica. Calls `on_progress` with an empty chunk after each one that it has read.
+absl::Status VerifyReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,
+                               proto::VerifyReplicaRequest::Mode mode,
+                               const ChunkConsumer& on_progress);
 
 // Passes bytes [offset, offset + size) of this host's replica of `result` to `consume`, in verified
 // chunks. Those that the range covers whole keep their stored encoding. The range must lie within
-// the result; an empty one checks only the header and the file size. A missing or corrupt replica
-// gives DataLoss and a damage report.
+// the result; an empty one checks only the header and the file size. A missing, unreadable or
+// corrupt replica gives DataLoss and a damage report. The first read of a file of format 1 or 2
+// verifies all of it, and meanwhile passes empty chunks as a sign of progress. If that finds a
+// corrupt chunk, the others are passed on only with `accepts_checksums`, which is for a caller that
+// combines two replicas and verifies the digest itself.
 absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,
-                             uint64_t offset, uint64_t size, const ChunkConsumer& consume);
+                             uint64_t offset, uint64_t size, const ChunkConsumer& consume,
+                             bool accepts_checksums = false);
 
 }  // namespace flockfork

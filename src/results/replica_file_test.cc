@@ -23,8 +23,8 @@ std::string MakeRandomBases(size_t size) {
 class ReplicaFileTest : public ::testing::Test {
  protected:
   proto::ResultReference WriteReplica(const std::string& text, bool should_compress = true) {
-    auto writer =
-        GetValue(ReplicaWriter::Create(*directory_, MakeResultReference("f", 1, {}).key(), 0));
+    auto writer = GetValue(
+        ReplicaWriter::Create(*directory_, MakeResultReference("f", 1, {}).key(), digest_kind_));
     for (size_t offset = 0; offset < text.size(); offset += kChunkBytes) {
       const std::string chunk = text.substr(offset, kChunkBytes);
       const auto bytes = std::as_bytes(std::span(chunk));
@@ -63,6 +63,7 @@ class ReplicaFileTest : public ::testing::Test {
     return path_ / "forks/f" / GetReplicaFileName(1, result.record().digest());
   }
 
+  proto::ResultRecord::DigestKind digest_kind_ = proto::ResultRecord::CHUNK_HASHES;
   TemporaryDirectory temporary_;
   const fs::path path_ = temporary_.GetPath();
   std::unique_ptr<DataDirectory> directory_ = GetValue(DataDirectory::Open(path_, 0));
@@ -124,6 +125,17 @@ TEST_F(ReplicaFileTest, DetectsDamageToCompressedFile) {
 TEST_F(ReplicaFileTest, KeepsItsFormat) {
   EXPECT_EQ(absl::BytesToHexString(GetValue(ReadTextFile(GetPath(WriteReplica("123456789"))))),
             "4646524553554c54"
+            "03000000"
+            "00000100"
+            "0900000000000000"
+            "99ba29e1c0c2a6dcdbb690c1bec2e1035d26b503182541d7991e7b420a8c367b"
+            "313233343536373839"
+            "fa3919dfbbc95d99"
+            "15e2b0d3c33891ebb0f1ef609ec419420c20e320ce94c65fbc8c3312448eb225"
+            "4900000000000000");
+  digest_kind_ = proto::ResultRecord::BLOCK_CHECKSUMS;
+  EXPECT_EQ(absl::BytesToHexString(GetValue(ReadTextFile(GetPath(WriteReplica("123456789"))))),
+            "4646524553554c54"
             "01000000"
             "00000100"
             "0900000000000000"
@@ -144,12 +156,52 @@ TEST_F(ReplicaFileTest, DetectsAFlippedBitInEachPartOfTheFile) {
   }
 }
 
+TEST_F(ReplicaFileTest, ResultsThatEndInTheirOwnChecksumHaveDifferentDigests) {
+  const auto append_checksum = [](const std::string& text) {
+    const uint64_t checksum = ComputeChecksums(0, std::as_bytes(std::span(text))).at(0);
+    return text + std::string(reinterpret_cast<const char*>(&checksum), sizeof checksum);
+  };
+  const std::string text = append_checksum("attempt 2");
+  const proto::ResultReference result = WriteReplica(text);
+  WriteReplica(append_checksum("attempt 1"));
+  EXPECT_EQ(GetValue(ReadRange(result, 0, text.size())), text);
+}
+
+TEST_F(ReplicaFileTest, RangeReadDetectsIntactBlocksOfAnotherResultInEveryFormat) {
+  for (const auto kind :
+       {proto::ResultRecord::CHUNK_HASHES, proto::ResultRecord::BLOCK_CHECKSUMS}) {
+    digest_kind_ = kind;
+    const proto::ResultReference result = WriteReplica(MakeRandomBytes(3 * kChunkBytes, 1));
+    const std::string other_bytes =
+        GetValue(ReadTextFile(GetPath(WriteReplica(MakeRandomBytes(3 * kChunkBytes, 2)))));
+    // The second size also replaces the hashes.
+    for (const size_t size : {kChunkBytes * 5 / 2, other_bytes.size()}) {
+      std::string bytes = GetValue(ReadTextFile(GetPath(result)));
+      bytes.replace(sizeof(ReplicaHeader), size, other_bytes, sizeof(ReplicaHeader), size);
+      ASSERT_OK(WriteTextFile(GetPath(result), bytes));
+      EXPECT_TRUE(absl::IsDataLoss(ReadRange(result, kChunkBytes + 1, 10).status())) << kind;
+    }
+  }
+}
+
+TEST_F(ReplicaFileTest, PublicationOrConfirmationCancelsAPendingDeletion) {
+  const fs::path path = GetPath(WriteReplica("text"));
+  ASSERT_OK(directory_->DeleteFileIf("f", path.filename(),
+                                     [&] { return WriteReplica("text").has_key(); }));
+  ASSERT_OK(directory_->DeleteFileIf(
+      "f", path.filename(), [&] { return directory_->ConfirmFile("f", path.filename()).ok(); }));
+  EXPECT_TRUE(fs::exists(path));
+  ASSERT_OK(directory_->DeleteFileIf("f", path.filename(), [] { return true; }));
+  EXPECT_FALSE(fs::exists(path));
+}
+
 TEST_F(ReplicaFileTest, DetectsTruncationAndAZeroedBlock) {
   const proto::ResultReference result = WriteReplica(MakeRandomBytes(kReplicaBlockBytes));
-  const size_t file_size = fs::file_size(GetPath(result));
+  std::string bytes = GetValue(ReadTextFile(GetPath(result)));
   fs::resize_file(GetPath(result), 56);
   EXPECT_EQ(ReadRange(result, 0, 1).status().code(), absl::StatusCode::kDataLoss);
-  fs::resize_file(GetPath(result), file_size);
+  std::fill_n(bytes.begin() + 56, GetSizeWithChecksums(kReplicaBlockBytes), 0);
+  ASSERT_OK(WriteTextFile(GetPath(result), bytes));
   EXPECT_THAT(ReadRange(result, 0, 1).status().ToString(), HasSubstr("wrong checksum at offset 0"));
 }
 
@@ -196,18 +248,22 @@ TEST_F(ReplicaFileTest, LogExistsOnlyOnceItIsAssigned) {
 TEST_F(ReplicaFileTest, DataDirectoryNamesAFullDiskAndAnotherFormatVersion) {
   EXPECT_EQ(GetValue(DataDirectory::Open(path_, UINT64_MAX))->CheckDiskSpace(0).code(),
             absl::StatusCode::kResourceExhausted);
-  ASSERT_OK(WriteTextFile(path_ / "format-version", "3\n"));
+  ASSERT_OK(WriteTextFile(path_ / "format-version", "4\n"));
   EXPECT_THAT(DataDirectory::Open(path_, 0).status().ToString(),
-              HasSubstr("has format version 3, but this flockforkd reads version 2"));
+              HasSubstr("has format version 4, but this flockforkd reads version 3"));
 }
 
 TEST_F(ReplicaFileTest, DataDirectoryOfVersion1IsUpgradedWithItsReplicas) {
+  digest_kind_ = proto::ResultRecord::BLOCK_CHECKSUMS;
   const std::string text = MakeRandomBases(kChunkBytes + 1);
   const proto::ResultReference result = WriteReplica(text, /*should_compress=*/false);
   ASSERT_OK(WriteTextFile(path_ / "format-version", "1\n"));
   directory_ = GetValue(DataDirectory::Open(path_, 0));
   EXPECT_EQ(GetValue(ReadTextFile(path_ / "format-version")), "2\n");
   EXPECT_TRUE(GetValue(ReadRange(result, 0, text.size())) == text);
+  digest_kind_ = proto::ResultRecord::CHUNK_HASHES;
+  WriteReplica(text);
+  EXPECT_EQ(GetValue(ReadTextFile(path_ / "format-version")), "3\n");
 }
 
 TEST(ChunkCodecTest, CompressesOnlyDataThatShrinks) {

@@ -1,6 +1,7 @@
 #include "results/replica_format.h"
 
 #include <isa-l/crc64.h>
+#include <openssl/sha.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -46,7 +47,42 @@ absl::StatusOr<Value> ReadValue(int fd, uint64_t file_offset) {
   return absl::DataLossError("wrong file size");
 }
 
+// `summary` holds the hashes of all chunks, or the checksums of all blocks.
+std::string ComputeDigest(std::span<const std::byte> summary, uint64_t size_bytes) {
+  std::string input(reinterpret_cast<const char*>(summary.data()), summary.size());
+  input.append(reinterpret_cast<const char*>(&size_bytes), sizeof size_bytes);
+  const ChunkHash hash = ComputeChunkHash(std::as_bytes(std::span(input)));
+  return {hash.begin(), hash.end()};
+}
+
 }  // namespace
+
+ChunkHash ComputeChunkHash(std::span<const std::byte> bytes) {
+  ChunkHash hash{};
+  FF_CHECK(SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+                  hash.data()) != nullptr);
+  return hash;
+}
+
+void ResultHasher::AppendChunk(std::span<const std::byte> bytes) {
+  if (kind_ == proto::ResultRecord::BLOCK_CHECKSUMS) {
+    std::ranges::copy(ComputeChecksums(chunk_hashes_.size(), bytes),
+                      std::back_inserter(checksums_));
+  }
+  chunk_hashes_.push_back(ComputeChunkHash(bytes));
+  size_bytes_ += bytes.size();
+}
+
+proto::ResultRecord ResultHasher::MakeRecord() const {
+  proto::ResultRecord record;
+  record.set_size_bytes(size_bytes_);
+  record.set_digest_kind(kind_);
+  record.set_digest(ComputeDigest(kind_ == proto::ResultRecord::BLOCK_CHECKSUMS
+                                      ? std::as_bytes(std::span(checksums_))
+                                      : std::as_bytes(std::span(chunk_hashes_)),
+                                  size_bytes_));
+  return record;
+}
 
 ReplicaHeader MakeReplicaHeader(const proto::ResultRecord& record, uint32_t format_version) {
   ReplicaHeader header{.format_version = format_version, .size_bytes = record.size_bytes()};
@@ -79,15 +115,20 @@ absl::Status WriteBlocks(int fd, uint64_t file_offset, std::span<const std::byte
 
 absl::StatusOr<ReplicaReader> ReplicaReader::Open(int fd, const proto::ResultRecord& record) {
   FF_ASSIGN_OR_RETURN(const auto header, ReadValue<ReplicaHeader>(fd, 0));
-  if (header != MakeReplicaHeader(record, ReplicaHeader::kPlainVersion) &&
-      header != MakeReplicaHeader(record, ReplicaHeader::kCompressedVersion)) {
+  const auto has_version = [&](uint32_t version) {
+    return header == MakeReplicaHeader(record, version);
+  };
+  if (record.digest_kind() == proto::ResultRecord::BLOCK_CHECKSUMS
+          ? !has_version(ReplicaHeader::kPlainVersion) &&
+                !has_version(ReplicaHeader::kCompressedVersion)
+          : !has_version(ReplicaHeader::kHashedVersion)) {
     return absl::DataLossError("wrong header");
   }
   struct stat status {};
   if (fstat(fd, &status) != 0) return MakeErrnoError("fstat failed");
   ReplicaReader reader(fd, header, status.st_size);
   FF_ASSIGN_OR_RETURN(const uint64_t end_offset, reader.ReadChunkOffset(reader.GetChunkCount()));
-  if (end_offset + reader.GetTableBytes() != reader.file_bytes_) {
+  if (end_offset + reader.GetHashBytes() + reader.GetTableBytes() != reader.file_bytes_) {
     return absl::DataLossError("wrong file size");
   }
   return reader;
@@ -122,12 +163,26 @@ absl::StatusOr<EncodedChunk> ReplicaReader::ReadChunk(uint64_t chunk_index) {
   return chunk;
 }
 
+absl::StatusOr<std::vector<ChunkHash>> ReplicaReader::ReadChunkHashes() const {
+  std::vector<ChunkHash> hashes(GetChunkCount());
+  const auto bytes = std::as_writable_bytes(std::span(hashes));
+  FF_RETURN_IF_ERROR(
+      ReadFullyAt(fd_, file_bytes_ - GetTableBytes() - GetHashBytes(), bytes).status());
+  if (std::ranges::equal(ComputeDigest(bytes, header_.size_bytes), header_.digest)) return hashes;
+  return absl::DataLossError("the hashes of the chunks do not match the digest");
+}
+
+uint64_t ReplicaReader::GetHashBytes() const {
+  const bool has_hashes = header_.format_version == ReplicaHeader::kHashedVersion;
+  return has_hashes ? GetChunkCount() * sizeof(ChunkHash) : 0;
+}
+
 uint64_t ReplicaReader::GetChunkCount() const {
   return CountUnits(header_.size_bytes, kChunkBytes);
 }
 
 uint64_t ReplicaReader::GetTableBytes() const {
-  const bool has_table = header_.format_version == ReplicaHeader::kCompressedVersion;
+  const bool has_table = header_.format_version != ReplicaHeader::kPlainVersion;
   return has_table ? GetChunkCount() * sizeof(uint64_t) : 0;
 }
 

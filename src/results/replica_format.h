@@ -9,6 +9,7 @@
 
 #include "proto/records.pb.h"
 #include "results/chunk_codec.h"
+#include "results/chunk_hash_cache.h"
 
 namespace flockfork {
 
@@ -17,6 +18,7 @@ inline constexpr size_t kReplicaBlockBytes = 64 << 10;
 struct ReplicaHeader {
   static constexpr uint32_t kPlainVersion = 1;
   static constexpr uint32_t kCompressedVersion = 2;  // The file ends with a table of its chunks.
+  static constexpr uint32_t kHashedVersion = 3;      // Their hashes precede that table.
 
   std::array<char, 8> magic = {'F', 'F', 'R', 'E', 'S', 'U', 'L', 'T'};
   uint32_t format_version = kPlainVersion;
@@ -40,7 +42,29 @@ std::vector<uint64_t> ComputeChecksums(uint64_t chunk_index, std::span<const std
 absl::Status WriteBlocks(int fd, uint64_t file_offset, std::span<const std::byte> data,
                          std::span<const uint64_t> checksums);
 
-// Reads and verifies the chunks of one file. Every error means that the file is damaged.
+ChunkHash ComputeChunkHash(std::span<const std::byte> bytes);
+
+// Computes the digest of a result. It covers the decoded bytes, and so does not depend on the
+// compressor.
+class ResultHasher {
+ public:
+  explicit ResultHasher(proto::ResultRecord::DigestKind kind) : kind_(kind) {}
+
+  void AppendChunk(std::span<const std::byte> bytes);
+  uint64_t GetSize() const { return size_bytes_; }
+  const std::vector<ChunkHash>& GetChunkHashes() const { return chunk_hashes_; }
+  // Returns the size, the digest and its kind.
+  proto::ResultRecord MakeRecord() const;
+
+ private:
+  proto::ResultRecord::DigestKind kind_;
+  uint64_t size_bytes_ = 0;
+  std::vector<ChunkHash> chunk_hashes_;
+  std::vector<uint64_t> checksums_;  // Only for BLOCK_CHECKSUMS.
+};
+
+// Reads the chunks of one file and verifies their checksums. Every error means that the file is
+// damaged.
 class ReplicaReader {
  public:
   // Checks the header and the file size against `record`. `fd` must outlive the reader.
@@ -48,6 +72,8 @@ class ReplicaReader {
 
   // The result is valid until the next call.
   absl::StatusOr<EncodedChunk> ReadChunk(uint64_t chunk_index);
+  // Requires kHashedVersion. Verifies the hashes against the digest.
+  absl::StatusOr<std::vector<ChunkHash>> ReadChunkHashes() const;
 
  private:
   ReplicaReader(int fd, const ReplicaHeader& header, uint64_t file_bytes)
@@ -55,6 +81,7 @@ class ReplicaReader {
 
   uint64_t GetChunkCount() const;
   uint64_t GetTableBytes() const;
+  uint64_t GetHashBytes() const;
   // For the index after the last chunk, returns the end of that chunk.
   absl::StatusOr<uint64_t> ReadChunkOffset(uint64_t chunk_index) const;
 

@@ -32,12 +32,13 @@ ChunkConsumer CreateChunkSender(Stream<Request, proto::Chunk>& stream) {
   };
 }
 
-absl::Status ReceiveReplica(const DataDirectory& directory,
+absl::Status ReceiveReplica(const DataDirectory& directory, const proto::ResultRecord& acceptance,
                             Stream<proto::WriteReplicaRequest, proto::ResultRecord>& stream) {
   proto::WriteReplicaRequest request;
   FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
-  FF_ASSIGN_OR_RETURN(auto writer, ReplicaWriter::Create(directory, request.key(), kChunkBytes));
-  FF_RETURN_IF_ERROR(SendResponse(stream));
+  FF_ASSIGN_OR_RETURN(auto writer,
+                      ReplicaWriter::Create(directory, request.key(), request.digest_kind()));
+  FF_RETURN_IF_ERROR(SendResponse(stream, acceptance));
   while (true) {
     FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
     if (!request.has_chunk()) break;
@@ -47,11 +48,11 @@ absl::Status ReceiveReplica(const DataDirectory& directory,
   return SendResponse(stream, record);
 }
 
-absl::Status FetchReplica(ReplicaClient& client,
+absl::Status FetchReplica(ReplicaClient& client, const proto::ResultRecord& acceptance,
                           Stream<proto::ResultReference, proto::ResultRecord>& stream) {
   proto::ResultReference result;
   FF_RETURN_IF_ERROR(ReceiveRequest(stream, result));
-  FF_RETURN_IF_ERROR(SendResponse(stream));
+  FF_RETURN_IF_ERROR(SendResponse(stream, acceptance));
   return client.RestoreLocalReplica(result, [&] { return SendResponse(stream); });
 }
 
@@ -62,7 +63,19 @@ absl::Status SendReplica(const DataDirectory& directory,
   // An empty chunk shows that this host is alive, however slow its disk or link.
   FF_RETURN_IF_ERROR(SendResponse(stream));
   return ReadReplicaFile(directory, request.result(), request.offset(), request.size(),
-                         CreateChunkSender(stream));
+                         CreateChunkSender(stream), request.accepts_checksums());
+}
+
+absl::Status ServeVerification(const DataDirectory& directory,
+                               const proto::ResultRecord& acceptance,
+                               Stream<proto::VerifyReplicaRequest, proto::Chunk>& stream) {
+  proto::VerifyReplicaRequest request;
+  FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
+  if (const absl::Status status = CheckResponder(acceptance, request.host_name()); !status.ok()) {
+    return absl::DataLossError(status.message());
+  }
+  FF_RETURN_IF_ERROR(SendResponse(stream));
+  return VerifyReplicaFile(directory, request.result(), request.mode(), CreateChunkSender(stream));
 }
 
 absl::Status SendLog(const DataDirectory& directory,
@@ -87,7 +100,8 @@ absl::Status DeleteForkFiles(const DataDirectory& directory,
                              const proto::DeleteFilesRequest& request) {
   for (const DataDirectory::Entry& file : directory.ListFiles(request.fork_id())) {
     const std::optional<uint32_t> clone_id = ParseReplicaFileName(file.name);
-    if (clone_id ? IsReplicaObsolete(request.tombstone(), *clone_id, file)
+    if (clone_id ? IsReplicaObsolete(request.tombstone(), *clone_id, file) ||
+                       std::ranges::count(request.result_clone_ids(), *clone_id) > 0
                  : request.includes_logs()) {
       FF_RETURN_IF_ERROR(directory.DeleteFile(request.fork_id(), file.name));
     }
@@ -101,18 +115,17 @@ absl::Status DeleteForkFiles(const DataDirectory& directory,
 grpc::Status ReplicaServer::WriteReplica(
     grpc::ServerContext* /*context*/,
     Stream<proto::WriteReplicaRequest, proto::ResultRecord>* stream) {
-  return ToGrpcStatus(ReceiveReplica(directory_, *stream));
+  return ToGrpcStatus(ReceiveReplica(directory_, acceptance_, *stream));
 }
 
 grpc::Status ReplicaServer::CopyReplica(
     grpc::ServerContext* /*context*/, Stream<proto::ResultReference, proto::ResultRecord>* stream) {
-  return ToGrpcStatus(FetchReplica(client_, *stream));
+  return ToGrpcStatus(FetchReplica(client_, acceptance_, *stream));
 }
 
-grpc::Status ReplicaServer::ConfirmReplica(grpc::ServerContext* /*context*/,
-                                           const proto::ResultReference* result,
-                                           proto::EmptyReplicaResponse* /*response*/) {
-  return ToGrpcStatus(ConfirmReplicaFile(directory_, *result));
+grpc::Status ReplicaServer::VerifyReplica(
+    grpc::ServerContext* /*context*/, Stream<proto::VerifyReplicaRequest, proto::Chunk>* stream) {
+  return ToGrpcStatus(ServeVerification(directory_, acceptance_, *stream));
 }
 
 grpc::Status ReplicaServer::ReadReplica(grpc::ServerContext* /*context*/,

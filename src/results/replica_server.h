@@ -13,16 +13,18 @@ class ReplicaServer : public proto::ReplicaServiceV1::Service {
   template <typename Request, typename Response>
   using Stream = grpc::ServerReaderWriter<Response, Request>;
 
-  ReplicaServer(const DataDirectory& directory, ReplicaClient& client)
-      : directory_(directory), client_(client) {}
+  ReplicaServer(const std::string& host_name, const DataDirectory& directory, ReplicaClient& client)
+      : directory_(directory), client_(client) {
+    acceptance_.add_replica_hosts(host_name);
+  }
 
   grpc::Status WriteReplica(
       grpc::ServerContext* context,
       Stream<proto::WriteReplicaRequest, proto::ResultRecord>* stream) override;
   grpc::Status CopyReplica(grpc::ServerContext* context,
                            Stream<proto::ResultReference, proto::ResultRecord>* stream) override;
-  grpc::Status ConfirmReplica(grpc::ServerContext* context, const proto::ResultReference* result,
-                              proto::EmptyReplicaResponse* response) override;
+  grpc::Status VerifyReplica(grpc::ServerContext* context,
+                             Stream<proto::VerifyReplicaRequest, proto::Chunk>* stream) override;
   grpc::Status ReadReplica(grpc::ServerContext* context,
                            Stream<proto::ReadReplicaRequest, proto::Chunk>* stream) override;
   grpc::Status ReadLog(grpc::ServerContext* context,
@@ -33,6 +35,7 @@ class ReplicaServer : public proto::ReplicaServiceV1::Service {
  private:
   const DataDirectory& directory_;
   ReplicaClient& client_;
+  proto::ResultRecord acceptance_;  // Names this host.
 };
 
 }  // namespace flockfork

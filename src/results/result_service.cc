@@ -35,9 +35,8 @@ struct ResultService::Parts {
     auto records = hosts.GetLiveHosts(Clock::now() + kHostListTimeout);
     if (!records.ok()) return candidates;
     std::ranges::shuffle(*records, std::minstd_rand(GenerateRandom<uint32_t>()));
-    for (const proto::HostRecord& record : *records) {
-      if (!record.is_draining()) add_candidate(record.host(), kMaxCandidateCount);
-    }
+    std::ranges::stable_sort(*records, {}, &proto::HostRecord::is_draining);
+    for (const auto& record : *records) add_candidate(record.host(), kMaxCandidateCount);
     return candidates;
   }
 
@@ -45,19 +44,19 @@ struct ResultService::Parts {
   const DataDirectory& directory;
   HostDirectory& hosts;
   ReplicaClient client;
-  ReplicaServer server{directory, client};
+  ReplicaServer server{host_name, directory, client};
 };
 
 ResultService::ResultService(const proto::HostReference& this_host, const DataDirectory& directory,
                              ChannelPool& channels, HostDirectory& hosts)
     : parts_(new Parts{this_host.name(), directory, hosts,
-                       ReplicaClient(this_host.name(), directory, channels, hosts)}) {}
+                       ReplicaClient(this_host, directory, channels, hosts)}) {}
 
 ResultService::~ResultService() = default;
 
 grpc::Service& ResultService::GetRpcService() { return parts_->server; }
 
-const ReplicaClient& ResultService::GetReplicaClient() const { return parts_->client; }
+ReplicaClient& ResultService::GetReplicaClient() { return parts_->client; }
 
 absl::StatusOr<proto::ResultRecord> ResultService::ReplicateResult(
     const std::string& fork_id, uint32_t clone_id, uint32_t attempt, const ResultReader& read,
@@ -70,6 +69,16 @@ absl::StatusOr<proto::ResultRecord> ResultService::ReplicateResult(
   FF_ASSIGN_OR_RETURN(proto::ResultRecord record, upload.UploadResult(read));
   record.set_attempt(attempt);
   return record;
+}
+
+absl::StatusOr<proto::ResultRecord> ResultService::ReplaceLostReplicas(
+    const std::string& fork_id, uint32_t clone_id, const proto::ResultRecord& result,
+    const std::stop_token& stop_token) {
+  ResultUpload upload(
+      MakeResultReference(fork_id, clone_id, {}).key(), parts_->host_name, parts_->directory,
+      parts_->client, [&](CandidateScope scope) { return parts_->ListCandidates({}, scope); },
+      stop_token);
+  return upload.ReplaceLostReplicas(result);
 }
 
 absl::StatusOr<size_t> ResultService::ReadResult(const std::string& fork_id, uint32_t clone_id,

@@ -33,16 +33,24 @@ class ResultService {
 
   // Serves this host's replicas and logs. Pass it to ChannelPool::StartServer.
   grpc::Service& GetRpcService();
-  const ReplicaClient& GetReplicaClient() const;
+  ReplicaClient& GetReplicaClient();
 
   // Returns once the bytes of `read` are fsynced on two hosts: this one, unless its disk fails, and
-  // the first that work among `get_candidates`, then among the pool's other hosts. While one
-  // replica exists it retries until `stop_token` is triggered, or for 60 s if every host refuses.
-  // Errors of `read` are returned unchanged.
+  // the first that work among `get_candidates`, then among the pool's other hosts, draining ones
+  // last. While one replica exists it retries until `stop_token` is triggered, or for 60 s if every
+  // host refuses. Errors of `read` are returned unchanged.
   absl::StatusOr<proto::ResultRecord> ReplicateResult(const std::string& fork_id, uint32_t clone_id,
                                                       uint32_t attempt, const ResultReader& read,
                                                       const CandidateSource& get_candidates,
                                                       const std::stop_token& stop_token);
+
+  // For a `result` of ReplicateResult that is not in the ledger yet, and that nothing else repairs.
+  // Returns it with two hosts that hold it now, Unavailable if neither of its hosts answers, or
+  // DataLoss if both have lost it.
+  absl::StatusOr<proto::ResultRecord> ReplaceLostReplicas(const std::string& fork_id,
+                                                          uint32_t clone_id,
+                                                          const proto::ResultRecord& result,
+                                                          const std::stop_token& stop_token);
 
   // Reads like pread(2), but is short only at the end of the result. Verifies checksums and falls
   // back to the other replica. Returns Unavailable if no replica is reachable, DataLoss if all are

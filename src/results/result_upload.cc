@@ -60,8 +60,10 @@ class RemoteDestination : public ResultUpload::Destination {
   absl::Status Open(const proto::CloneKey& key) {
     proto::WriteReplicaRequest request;
     *request.mutable_key() = key;
+    request.set_digest_kind(proto::ResultRecord::CHUNK_HASHES);
     FF_RETURN_IF_ERROR(stream_.Write(request, kReplicaResponseTimeout));
-    return ReadResponse(kReplicaResponseTimeout).status();
+    FF_ASSIGN_OR_RETURN(const proto::ResultRecord response, ReadResponse(kReplicaResponseTimeout));
+    return CheckResponder(response, GetHostName());
   }
 
   absl::Status AppendChunk(EncodedChunk chunk, std::span<const std::byte> /*bytes*/) override {
@@ -117,9 +119,30 @@ ResultUpload::~ResultUpload() = default;
 absl::StatusOr<proto::ResultRecord> ResultUpload::UploadResult(const ResultReader& read) {
   FF_RETURN_IF_ERROR(StreamInput(read));
   FF_RETURN_IF_ERROR(CommitDestinations());
-  if (result_.record().replica_hosts_size() < kReplicaCount) {
-    FF_RETURN_IF_ERROR(AddMissingReplica());
+  FF_RETURN_IF_ERROR(AddMissingReplica());
+  return result_.record();
+}
+
+absl::StatusOr<proto::ResultRecord> ResultUpload::ReplaceLostReplicas(proto::ResultRecord record) {
+  *result_.mutable_record() = record;
+  record.clear_replica_hosts();
+  bool may_exist = false;
+  for (const std::string& host_name : result_.record().replica_hosts()) {
+    const absl::Status status = client_.VerifyReplica(
+        host_name, result_, proto::VerifyReplicaRequest::CHECK_HEADER, stop_token_);
+    may_exist = may_exist || !absl::IsDataLoss(status);
+    if (status.ok()) {
+      record.add_replica_hosts(host_name);
+    } else {
+      RecordFailure(host_name, status);
+    }
   }
+  if (record.replica_hosts().empty()) {
+    return absl::Status(may_exist ? absl::StatusCode::kUnavailable : absl::StatusCode::kDataLoss,
+                        absl::StrCat("no host has the stored result: ", last_failure_.message()));
+  }
+  *result_.mutable_record() = std::move(record);
+  FF_RETURN_IF_ERROR(AddMissingReplica());
   return result_.record();
 }
 
@@ -138,7 +161,9 @@ absl::Status ResultUpload::StreamInput(const ResultReader& read) {
 }
 
 void ResultUpload::OpenDestinations() {
-  if (auto writer = ReplicaWriter::Create(directory_, result_.key(), kChunkBytes); writer.ok()) {
+  if (auto writer =
+          ReplicaWriter::Create(directory_, result_.key(), proto::ResultRecord::CHUNK_HASHES);
+      writer.ok()) {
     destinations_.push_back(std::make_unique<LocalDestination>(host_name_, *std::move(writer)));
   } else {
     RecordFailure(host_name_, writer.status());
@@ -188,6 +213,7 @@ absl::Status ResultUpload::CommitDestinations() {
 }
 
 absl::Status ResultUpload::AddMissingReplica() {
+  if (result_.record().replica_hosts_size() == kReplicaCount) return absl::OkStatus();
   const std::string source_name = result_.record().replica_hosts(0);
   const TimePoint refusal_deadline = Clock::now() + kRefusalTimeout;
   do {

@@ -13,8 +13,6 @@
 
 namespace flockfork {
 
-inline constexpr int kReplicaCount = 2;
-
 // The pool's hosts are a last resort, because listing them starts a watch on all their keys.
 enum class CandidateScope { kFork, kPool };
 using HostSource = std::function<std::vector<proto::HostReference>(CandidateScope)>;
@@ -32,6 +30,8 @@ class ResultUpload {
 
   // Returns the size, the digest and the replica hosts.
   absl::StatusOr<proto::ResultRecord> UploadResult(const ResultReader& read);
+  // See ResultService::ReplaceLostReplicas.
+  absl::StatusOr<proto::ResultRecord> ReplaceLostReplicas(proto::ResultRecord record);
 
   class Destination;
 

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <set>
 
 #include "store/etcd_requests.h"
 #include "store/schema.h"
@@ -149,6 +150,35 @@ absl::StatusOr<std::vector<ReplicaEntry>> ForkCatalog::ListReplicas(const std::s
     if (absl::SimpleAtoi(ids.second, &replica.clone_id)) replicas.push_back(std::move(replica));
   }
   return replicas;
+}
+
+// Reads the first key of each gap between the prefixes, because the index can be large.
+absl::StatusOr<std::vector<std::string>> ForkCatalog::ListOtherReplicaHosts(
+    const std::vector<std::string>& host_names, TimePoint deadline) {
+  std::string index_prefix = GetReplicaPrefix("");
+  index_prefix.pop_back();
+  std::set<std::string> prefixes = {GetPrefixEnd(index_prefix)};
+  for (const std::string& name : host_names) prefixes.insert(GetReplicaPrefix(name));
+  std::vector<std::string> other_names;
+  for (size_t prefix_count = 0; std::exchange(prefix_count, prefixes.size()) < prefixes.size();) {
+    std::vector<etcd::Operation> reads;
+    etcd::RangeRequest gap = MakeKeyRead(index_prefix);
+    gap.set_limit(1);
+    for (const std::string& prefix : prefixes) {
+      gap.set_range_end(prefix);
+      reads.push_back(MakeRead(gap));
+      gap.set_key(GetPrefixEnd(prefix));
+    }
+    FF_ASSIGN_OR_RETURN(const auto responses, RunOperations(etcd_, std::move(reads), deadline));
+    for (const etcd::OperationResponse& response : responses) {
+      for (const etcd::KeyValue& entry : response.range().entries()) {
+        const std::string path = entry.key().substr(index_prefix.size());
+        other_names.push_back(path.substr(0, path.find('/')));
+        prefixes.insert(GetReplicaPrefix(other_names.back()));
+      }
+    }
+  }
+  return other_names;
 }
 
 absl::Status ForkCatalog::DeleteReplicaEntry(const std::string& host_name,

@@ -50,6 +50,9 @@ class ForkCatalog {
 
   absl::StatusOr<std::vector<ReplicaEntry>> ListReplicas(const std::string& host_name,
                                                          TimePoint deadline);
+  // Returns the hosts that have entries and are not among `host_names`.
+  absl::StatusOr<std::vector<std::string>> ListOtherReplicaHosts(
+      const std::vector<std::string>& host_names, TimePoint deadline);
   // Deletes the entries of every replica that `state` lists.
   absl::Status DeleteReplicaEntries(const ForkState& state, TimePoint deadline);
   // Has no effect if the entry has been written again since it was listed.

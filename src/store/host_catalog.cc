@@ -88,7 +88,8 @@ absl::Status HostCatalog::PublishHost(proto::HostRecord record, int64_t lease_id
     if (entries.known.mod_revision() != 0) {
       FF_ASSIGN_OR_RETURN(const auto previous, DecodeRecord<proto::HostRecord>(entries.known));
       if (entries.live.mod_revision() != 0 &&
-          previous.host().address() != record.host().address()) {
+          (previous.host().address() != record.host().address() ||
+           previous.host().control_port() != record.host().control_port())) {
         return absl::AlreadyExistsError(
             absl::StrFormat("the daemon at %s is already registered as \"%s\"; give each host its "
                             "own host_name",

@@ -29,11 +29,12 @@ TimePoint GetNextRenewalTime() {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<HostRegistry>> HostRegistry::Register(EtcdClient& etcd,
-                                                                     proto::HostRecord record,
-                                                                     TimePoint deadline) {
+absl::StatusOr<std::unique_ptr<HostRegistry>> HostRegistry::Register(
+    EtcdClient& etcd, proto::HostRecord record, TimePoint deadline,
+    std::function<void()> on_displacement) {
   FF_RETURN_IF_ERROR(HostCatalog(etcd).CheckFormatVersion(deadline));
   std::unique_ptr<HostRegistry> registry(new HostRegistry(etcd, std::move(record)));
+  registry->on_displacement_ = std::move(on_displacement);
   absl::Status status;
   do {  // On a busy etcd the lease can expire before the host's key is written.
     status = registry->PublishHost(deadline);
@@ -89,6 +90,10 @@ void HostRegistry::KeepRegistered(const std::stop_token& stop_token) {
     if (!is_published) {
       status = PublishHost(Clock::now() + kLeaseTtl);
       is_published = status.ok();
+      if (absl::IsAlreadyExists(status)) {
+        spdlog::critical("{}", std::string(status.message()));
+        on_displacement_();
+      }
     }
     if (was_healthy && !status.ok()) spdlog::warn("lease renewal failed: {}", status.ToString());
     was_healthy = status.ok();

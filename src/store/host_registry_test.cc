@@ -60,6 +60,24 @@ TEST_F(HostRegistryTest, RegistersAgainAfterItsLeaseEnds) {
   EXPECT_TRUE(GetValue(catalog_.ListHosts(deadline_)).at(0).is_up);
 }
 
+TEST_F(HostRegistryTest, SecondDaemonWithOneNameIsRefusedOrDisplacesTheFirst) {
+  proto::HostRecord record;
+  record.mutable_host()->set_name("host0");
+  std::atomic<bool> is_displaced = false;
+  EtcdClient& etcd = etcd_.GetClient();
+  const auto registry =
+      GetValue(HostRegistry::Register(etcd, record, deadline_, [&] { is_displaced = true; }));
+  proto::HostRecord other = record;
+  other.mutable_host()->set_control_port(1);
+  const int64_t lease_id = GetValue(etcd.GrantLease(600s, deadline_));
+  ASSERT_TRUE(WaitUntil([&] {
+    etcd.RevokeLease(registry->GetLeaseId(), deadline_).IgnoreError();
+    return catalog_.PublishHost(other, lease_id, deadline_).ok();
+  }));
+  EXPECT_TRUE(absl::IsAlreadyExists(HostRegistry::Register(etcd, record, deadline_).status()));
+  EXPECT_TRUE(WaitUntil([&] { return is_displaced.load(); }));
+}
+
 TEST_F(HostRegistryTest, ListingsReturnTheCurrentPlatform) {
   GetValue(Register(1));
   const auto registry = GetValue(Register(2));

@@ -41,14 +41,18 @@ def decode_bytes(text: str) -> bytes:
     return zlib.decompress(base64.b64decode(text))
 
 
+def read_result_checksums(pool: LocalPool, fork_id: str) -> dict[str, int]:
+    with tempfile.TemporaryDirectory() as directory:
+        pool.run_command("results", fork_id, "--output-directory", directory)
+        paths = sorted(Path(directory).iterdir())
+        return {path.name: zlib.crc32(path.read_bytes()) for path in paths}
+
+
 def read_fork(pool: LocalPool, fork_id: str) -> dict[str, Any]:
     """Returns what the commands show of a fork. Its results then count as collected."""
     description = pool.read_json("inspect", fork_id)
     logs = pool.run_command("logs", fork_id).stdout
-    with tempfile.TemporaryDirectory() as directory:
-        pool.run_command("results", fork_id, "--output-directory", directory)
-        paths = sorted(Path(directory).iterdir())
-        checksums = {path.name: zlib.crc32(path.read_bytes()) for path in paths}
+    checksums = read_result_checksums(pool, fork_id)
     return {"description": description, "logs": logs, "result_checksums": checksums}
 
 

@@ -1,11 +1,13 @@
 """Results through the loss of hosts, disks and blocks, and their retention."""
 
+import os
 import shutil
 import struct
+import sys
 
 import pytest
 from local_pool import wait_until
-from scripted_fork import ScriptedFork
+from scripted_fork import SUCCEEDED, ScriptedFork
 
 MEBIBYTE = 1 << 20
 
@@ -134,3 +136,115 @@ def test_retention_removes_a_fork_only_after_its_results_are_collected(create_po
     wait_until(lambda: [fork["fork_id"] for fork in pool.read_json("forks")] == [uncollected_id])
     wait_until(lambda: not find_replica(pool, "host1", collected_id))
     check_results(pool, uncollected_id, tmp_path, 1, 1)
+
+
+def run_python(pool, source, *options):
+    """Returns the fork ID. `source` is one line, which the only clone runs."""
+    program = (
+        "import flockfork, os\nwith flockfork.fork(1, timeout=60) as cluster:\n"
+        f"    if cluster.is_clone: {source}\nprint(cluster.fork_id)"
+    )
+    return pool.run_command("run", *options, "--", sys.executable, "-c", program).stdout.strip()
+
+
+def rename_host(pool, host, new_name):
+    path = pool.directory / host / "flockforkd.toml"
+    lines = [line for line in path.read_text().splitlines() if not line.startswith("host_name")]
+    path.write_text("\n".join([f"host_name = '{new_name}'", *lines]))
+
+
+def list_fork_ids(pool):
+    return [fork["fork_id"] for fork in pool.read_json("forks")]
+
+
+def commit_and_read(pool):
+    fork = ScriptedFork(pool, 1)
+    assert fork.call_clone(1, "commit 0 answer") == (0, "")
+    fork.post_command(1, "exit 0")
+    assert fork.call_parent("read 1") == (6, "answer")
+    wait_until(lambda: fork.inspect_fork()["phase"] == "finished")
+    return fork
+
+
+def test_retention_spares_the_results_of_a_crashed_parent_and_of_an_open_handle(
+    create_pool, tmp_path
+):
+    pool = create_pool(2, settings={"retention.max_age_seconds": 1})
+    crashed_fork, open_fork = commit_and_read(pool), commit_and_read(pool)
+    crashed_fork.parent.communicate("exit 3\n")
+    pool.run_command("results", open_fork.fork_id, "--output-directory", tmp_path)
+    pool.inject_fault("host0", "restart")
+
+    closed_fork = commit_and_read(pool)
+    closed_fork.parent.communicate()
+    wait_until(lambda: closed_fork.fork_id not in list_fork_ids(pool))
+    assert open_fork.call_parent("read 1") == (6, "answer")
+
+    pool.inject_fault("host0", "kill-daemon")  # No daemon sees this parent's exit.
+    open_fork.parent.communicate("exit 0\n")
+    pool.inject_fault("host0", "restart")
+    wait_until(lambda: open_fork.fork_id not in list_fork_ids(pool))
+    assert list_fork_ids(pool) == [crashed_fork.fork_id]
+
+
+def test_result_survives_new_names_of_both_its_hosts(create_pool, tmp_path):
+    pool = create_pool(2)
+    fork_id = run_fork(pool, 1, 1)
+    pool.inject_fault("all", "kill")
+    for host in ("host0", "host1"):
+        os.utime(find_replica(pool, host, fork_id), (0, 0))
+        rename_host(pool, host, f"new-{host}")
+    pool.inject_fault("all", "restart")
+    wait_until(lambda: sorted(get_replica_hosts(pool, fork_id)) == ["new-host0", "new-host1"])
+    check_results(pool, fork_id, tmp_path, 1, 1)
+
+
+def test_commit_does_not_name_a_host_that_was_replaced_at_its_address(create_pool):
+    pool = create_pool(3, settings={"standby": False})
+    fork = ScriptedFork(pool, 2)
+    host = fork.get_member(2)["host"]
+    fork.post_command(2, "exit 0")
+    wait_until(lambda: fork.call_parent("member 2")[0] == SUCCEEDED)
+    rename_host(pool, host, "replacement")
+    pool.inject_fault(host, "wipe")
+    assert fork.call_clone(1, "commit 0 answer") == (0, "")
+    assert host not in get_replica_hosts(pool, fork.fork_id)
+
+
+def test_commit_replaces_a_replica_that_is_lost_while_it_waits_for_etcd(create_pool):
+    pool = create_pool(2)
+    fork = ScriptedFork(pool, 1)
+    # A draining host takes a replica if no other host can.
+    pool.run_command("drain", "host0", "--no-wait")
+    pool.add_input_rules("host0", "tcp dport 7420 reject with tcp reset")
+    fork.post_command(1, "commit 0 answer")
+    wait_until(lambda: find_replica(pool, "host1", fork.fork_id))
+    pool.inject_fault("store1,store2", "pause")
+    pool.delete_input_rules("host0")
+    wait_until(lambda: find_replica(pool, "host0", fork.fork_id)).unlink()
+    pool.inject_fault("store1,store2", "resume")
+    assert fork.receive_answer() == (0, "")
+    for host in ("host0", "host1"):
+        assert find_replica(pool, host, fork.fork_id).stat().st_mode & 0o777 == 0o400
+
+
+def test_compressed_result_is_restored_on_a_disk_that_is_smaller_than_the_result(create_pool):
+    pool = create_pool(2, disk_mib=16, settings={"min_free_disk_mib": 1})
+    fork_id = run_python(pool, "cluster.commit_result(bytes(32 << 20))")
+    pool.inject_fault("host0", "wipe")
+    wait_until(lambda: f"{fork_id} clone_id=1 replica restored" in pool.read_daemon_log("host0"))
+
+
+def test_slow_drain_does_not_delay_the_repair_of_a_lost_host(create_pool):
+    pool = create_pool(5)
+    pool.inject_fault("host2,host3,host4", "kill")
+    large_id = run_python(pool, "cluster.commit_result(os.urandom(48 << 20))", "--clone-hosts=host1")
+    pool.inject_fault("host2,host3,host4", "restart")
+    pool.set_link("host0,host1", link_mbit=2)
+    for host in ("host0", "host1"):
+        pool.run_command("drain", host, "--no-wait")
+    small_id = pool.run_guest("stream_result", 2, 0, host="host2").stdout.strip()
+    pool.run_command("wait", small_id)
+    pool.inject_fault("host4", "kill")
+    wait_until(lambda: "host4" not in get_replica_hosts(pool, small_id))
+    assert "host0" in get_replica_hosts(pool, large_id)

@@ -22,6 +22,12 @@ constexpr Duration kMinSampleInterval = 200ms;
 constexpr Duration kMaxSampleInterval = 2s;
 constexpr int kSampleCostRatio = 100;  // Between those intervals, sampling takes 1% of a core.
 
+// Opening /dev/stdout or /dev/fd/N checks the permissions of the pipe itself.
+absl::Status SetPipeOwner(int fd, uid_t uid) {
+  if (fchown(fd, uid, static_cast<gid_t>(-1)) == 0) return absl::OkStatus();
+  return MakeErrnoError("fchown(uid=%d) of an output pipe failed", uid);
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<CloneAttempt>> CloneAttempt::Create(const ClusterContext& context,
@@ -40,9 +46,11 @@ absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image
                         context_.cgroups->CreateCloneCgroup(fork_id_, image->spec.owner_uid(),
                                                             image->spec.requirements()));
   }
+  FF_RETURN_IF_ERROR(SetPipeOwner(log_->GetFd(), GetOwnerUid()));
   Pipe output;
   if (image->spec.stdout_is_result()) {
     FF_ASSIGN_OR_RETURN(output, CreatePipe());
+    FF_RETURN_IF_ERROR(SetPipeOwner(output.write_end.Get(), GetOwnerUid()));
     stdout_pipe_ = std::move(output.read_end);
     fcntl(stdout_pipe_.Get(), F_SETPIPE_SZ, kStdoutPipeBytes);  // Affects speed only.
   }
@@ -182,7 +190,8 @@ AttemptOutcome CloneAttempt::WaitForOutcome() {
     return {};
   } else {
     const auto result = stored_output.get();
-    const absl::Status status = result.ok() ? GetMember()->RecordResult(*result) : result.status();
+    const absl::Status status =
+        result.ok() ? GetMember()->RecordResult(*result, /*is_fresh=*/false) : result.status();
     if (status.ok()) return {};
     Kill({absl::StrCat("committing standard output failed: ", status.message())});
   }

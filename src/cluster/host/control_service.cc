@@ -126,4 +126,17 @@ grpc::Status ControlService::ReadTaskDemand(grpc::ServerContext* /*call*/,
   return status;
 }
 
+grpc::Status ControlService::FindProcess(grpc::ServerContext* /*call*/,
+                                         const proto::FindProcessRequest* request,
+                                         proto::EmptyReply* /*reply*/) {
+  if (request->host_name() != context_.this_host.name()) {
+    return {grpc::UNAVAILABLE, "the address now belongs to " + context_.this_host.name()};
+  }
+  const absl::StatusOr<std::string> start_id = ReadProcessStartId(request->pid());
+  if (start_id.ok() && *start_id != request->start_id()) {
+    return {grpc::NOT_FOUND, "the PID belongs to a later process"};
+  }
+  return ToGrpcStatus(start_id.status());
+}
+
 }  // namespace flockfork

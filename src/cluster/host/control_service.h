@@ -45,6 +45,8 @@ class ControlService final : public proto::Control::Service {
   grpc::Status ReadTaskDemand(grpc::ServerContext* call,
                               const proto::ReadTaskDemandRequest* request,
                               proto::TaskDemand* reply) override;
+  grpc::Status FindProcess(grpc::ServerContext* call, const proto::FindProcessRequest* request,
+                           proto::EmptyReply* reply) override;
 
  private:
   grpc::Status CheckHeader(const proto::CallHeader& header) const;

@@ -55,7 +55,7 @@ void ParentMember::RecordProgressUntilEnd(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     poll(events.data(), outcome ? 0 : events.size(), kStepIntervalMs);
     if (!outcome) outcome = DetermineOutcome();
-    if (absl::IsUnavailable(member_->RecordCollectedResults())) continue;
+    if (absl::IsUnavailable(member_->RecordReadResults())) continue;
     if (outcome && !absl::IsUnavailable(RecordEnd(*outcome))) break;
   }
   has_ended_ = true;
@@ -78,13 +78,20 @@ std::optional<AttemptOutcome> ParentMember::DetermineOutcome() const {
 
 absl::Status ParentMember::RecordEnd(const AttemptOutcome& outcome) {
   const auto end_parent = [&](const proto::ForkRecord& fork, proto::MemberRecord& parent) {
-    if (parent.has_exited()) return false;
+    if (parent.is_handle_released()) return false;
+    parent.set_is_handle_released(true);
     EndAttempt(fork, outcome, GetUnixMicroseconds(), parent);
     return true;
   };
-  return context_.forks
-      .UpdateMember(member_->GetIdentity().fork_id, kParentId, end_parent, Clock::now() + 1s)
-      .status();
+  const std::string& fork_id = member_->GetIdentity().fork_id;
+  FF_ASSIGN_OR_RETURN(
+      const ForkState state,
+      context_.forks.UpdateMember(fork_id, kParentId, end_parent, Clock::now() + 1s));
+  // A parent that has failed may not have saved what it has read.
+  const auto& clone_ids = state.members[kParentId].read_clone_ids();
+  if (clone_ids.empty() || !outcome.failure_reason.empty()) return absl::OkStatus();
+  return context_.forks.MarkResultsCollected(fork_id, {clone_ids.begin(), clone_ids.end()},
+                                             GetStoreDeadline());
 }
 
 }  // namespace flockfork

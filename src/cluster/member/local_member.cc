@@ -5,11 +5,12 @@
 
 #include <thread>
 
+#include "base/sleep.h"
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/member_rules.h"
-#include "results/replica_client.h"
 #include "results/replica_file.h"
+#include "results/replica_placement.h"
 #include "store/fork_store.h"
 
 namespace flockfork {
@@ -17,6 +18,7 @@ namespace {
 
 // A read holds a chunk in its message, encoded and decoded.
 constexpr uint64_t kReadOverheadBytes = 3 * kChunkBytes;
+constexpr Duration kCommitRetryDelay = 200ms;
 
 bool AreAllClonesFinal(const ForkState& state) { return !FindRunningClone(state); }
 
@@ -136,7 +138,7 @@ absl::Status LocalMember::CommitResult(const ResultReader& read) {
     return MakeGuestError(EALREADY, "this clone ID has already committed its result");
   }
   FF_ASSIGN_OR_RETURN(const proto::ResultRecord result, StoreResult(read));
-  return RecordResult(result);
+  return RecordResult(result, /*is_fresh=*/true);
 }
 
 absl::StatusOr<proto::ResultRecord> LocalMember::StoreResult(const ResultReader& read) {
@@ -151,24 +153,41 @@ absl::StatusOr<proto::ResultRecord> LocalMember::StoreResult(const ResultReader&
   return result;
 }
 
-absl::Status LocalMember::RecordResult(const proto::ResultRecord& result) {
+absl::Status LocalMember::RecordResult(proto::ResultRecord result, bool is_fresh) {
   const auto accept = [&](const proto::ForkRecord&,
                           proto::MemberRecord& member) -> absl::StatusOr<bool> {
     // Only this call writes a result of this attempt, so that is the effect of an earlier try.
-    if (member.has_result() && member.result().attempt() == identity_.attempt) return false;
+    if (member.has_result() && member.result().attempt() == identity_.attempt) {
+      result = member.result();
+      return false;
+    }
     FF_RETURN_IF_ERROR(AcceptResult(result, GetUnixMicroseconds(), member));
     return true;
   };
-  while (!commit_stop_source_.stop_requested()) {
-    absl::Status status = UpdateRecord(accept, GetStoreDeadline());
-    if (status.ok()) {
-      has_committed_ = true;
-      context_.results.GetReplicaClient().ConfirmReplicas(
-          MakeResultReference(identity_.fork_id, identity_.member_id, result), ListReplicaHosts());
+  const std::stop_token stop_token = commit_stop_source_.get_token();
+  const auto write_ledger = [&]() -> absl::Status {
+    if (stop_token.stop_requested()) return absl::CancelledError("the attempt has ended");
+    if (!std::exchange(is_fresh, false)) {
+      FF_ASSIGN_OR_RETURN(
+          ForkState state,
+          context_.forks.ReadMember(identity_.fork_id, identity_.member_id, GetStoreDeadline()));
+      view_->ApplyMembers(state);
+      FF_ASSIGN_OR_RETURN(const bool needs_write,
+                          accept(state.record, state.members[identity_.member_id]));
+      if (!needs_write) return absl::OkStatus();
+      FF_ASSIGN_OR_RETURN(result, context_.results.ReplaceLostReplicas(
+                                      identity_.fork_id, identity_.member_id, result, stop_token));
     }
-    if (!absl::IsUnavailable(status)) return status;
-  }
-  return absl::CancelledError("the attempt has ended");
+    return UpdateRecord(accept, GetStoreDeadline());
+  };
+  absl::Status status;
+  while (absl::IsUnavailable(status = write_ledger()))
+    SleepUnlessStopped(kCommitRetryDelay, stop_token);
+  FF_RETURN_IF_ERROR(status);
+  has_committed_ = true;
+  return ReplicaPlacement(context_.forks.GetEtcdClient(), context_.results.GetReplicaClient(),
+                          stop_token)
+      .ConfirmResult(MakeResultReference(identity_.fork_id, identity_.member_id, result));
 }
 
 // Starts with the next clone's host, so that each host of a fork stores two results.
@@ -230,19 +249,24 @@ void LocalMember::TrackCollection(uint32_t clone_id, const proto::ResultRecord& 
   uint64_t& prefix_bytes = read_prefix_bytes_[clone_id];
   if (offset > prefix_bytes) return;
   prefix_bytes = std::max(prefix_bytes, offset + size_bytes);
-  if (prefix_bytes >= result.size_bytes()) collected_clone_ids_.insert(clone_id);
+  if (prefix_bytes >= result.size_bytes()) read_clone_ids_.insert(clone_id);
 }
 
-absl::Status LocalMember::RecordCollectedResults() {
+absl::Status LocalMember::RecordReadResults() {
   absl::ReleasableMutexLock lock(&collection_mutex_);
-  std::set<uint32_t> clone_ids = std::exchange(collected_clone_ids_, {});
+  std::set<uint32_t> clone_ids = std::exchange(read_clone_ids_, {});
   lock.Release();
   if (clone_ids.empty()) return absl::OkStatus();
-  absl::Status status =
-      context_.forks.MarkResultsCollected(identity_.fork_id, clone_ids, Clock::now() + 1s);
+  const auto add_ids = [&](const proto::ForkRecord&, proto::MemberRecord& parent) {
+    clone_ids.insert(parent.read_clone_ids().begin(), parent.read_clone_ids().end());
+    if (std::cmp_equal(clone_ids.size(), parent.read_clone_ids_size())) return false;
+    parent.mutable_read_clone_ids()->Assign(clone_ids.begin(), clone_ids.end());
+    return true;
+  };
+  absl::Status status = UpdateRecord(add_ids, Clock::now() + 1s);
   if (absl::IsUnavailable(status)) {
     const absl::MutexLock retry_lock(&collection_mutex_);
-    collected_clone_ids_.merge(clone_ids);
+    read_clone_ids_.merge(clone_ids);
   }
   return status;
 }

@@ -46,7 +46,8 @@ class LocalMember {
   absl::Status CommitResult(const ResultReader& read);
   // The two halves of CommitResult, for a fork whose result is the clone's standard output.
   absl::StatusOr<proto::ResultRecord> StoreResult(const ResultReader& read);
-  absl::Status RecordResult(const proto::ResultRecord& result);
+  // Unless `is_fresh`, time has passed since StoreResult, and the replicas are checked first.
+  absl::Status RecordResult(proto::ResultRecord result, bool is_fresh);
   bool HasCommitted() const { return has_committed_; }
   void CancelCommit() { commit_stop_source_.request_stop(); }
 
@@ -55,8 +56,8 @@ class LocalMember {
                           const WaitLimit& limit,
                           const std::function<absl::Status(std::span<const std::byte>)>& deliver);
 
-  // Marks the results that the parent has read completely, in one write. Call it periodically.
-  absl::Status RecordCollectedResults();
+  // Lists the results that the parent has read completely in its record. Call it periodically.
+  absl::Status RecordReadResults();
 
   // Returns the number of clones that succeeded.
   absl::StatusOr<size_t> JoinClones(const WaitLimit& limit);
@@ -89,8 +90,8 @@ class LocalMember {
 
   absl::Mutex collection_mutex_;
   std::map<uint32_t, uint64_t> read_prefix_bytes_
-      ABSL_GUARDED_BY(collection_mutex_);                                      // By clone ID.
-  std::set<uint32_t> collected_clone_ids_ ABSL_GUARDED_BY(collection_mutex_);  // Not yet recorded.
+      ABSL_GUARDED_BY(collection_mutex_);                                 // By clone ID.
+  std::set<uint32_t> read_clone_ids_ ABSL_GUARDED_BY(collection_mutex_);  // Not yet recorded.
 };
 
 }  // namespace flockfork

@@ -1,0 +1,129 @@
+#include "results/replica_placement.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/random.h"
+#include "base/sleep.h"
+#include "base/status.h"
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kMaxTargetTries = 8;
+constexpr Duration kStoreTimeout = 5s;
+// A commit replaces a host that has not answered for this long while the other one has.
+constexpr Duration kSilenceTimeout = 3s;
+constexpr Duration kRetryDelay = 500ms;
+
+}  // namespace
+
+bool HasReplicaOn(const proto::ResultRecord& record, const std::string& host_name) {
+  return std::ranges::count(record.replica_hosts(), host_name) > 0;
+}
+
+absl::Status ReplicaPlacement::ConfirmResult(proto::ResultReference result) {
+  const proto::CloneKey& key = result.key();
+  TimePoint move_time = TimePoint::max();
+  while (true) {
+    std::string failed_host_name;
+    absl::Status failure;
+    int loss_count = 0;
+    bool has_intact_replica = false;
+    for (const std::string& host_name : result.record().replica_hosts()) {
+      const absl::Status status = client_.VerifyReplica(
+          host_name, result, proto::VerifyReplicaRequest::CONFIRM, stop_token_);
+      has_intact_replica = has_intact_replica || status.ok();
+      if (absl::IsDataLoss(status)) ++loss_count;
+      if (status.ok() || absl::IsDataLoss(failure)) continue;
+      failed_host_name = host_name;
+      failure = AddContext(status, host_name);
+    }
+    if (failure.ok()) return failure;
+    move_time =
+        has_intact_replica ? std::min(move_time, Clock::now() + kSilenceTimeout) : TimePoint::max();
+    const bool is_moved = (loss_count > 0 || Clock::now() >= move_time) &&
+                          MoveReplica(result, failed_host_name, MoveReason::kLoss).ok();
+    if (!is_moved && !SleepUnlessStopped(kRetryDelay, stop_token_)) {
+      return absl::CancelledError("the commit was canceled");
+    }
+    const auto state =
+        store_.ReadMember(key.fork_id(), key.clone_id(), Clock::now() + kStoreTimeout);
+    if (absl::IsUnavailable(state.status())) continue;
+    FF_RETURN_IF_ERROR(state.status());
+    const proto::ResultRecord& current = state->members[key.clone_id()].result();
+    if (current.digest() != result.record().digest()) {
+      return absl::DataLossError("etcd has lost the record of the result");
+    }
+    if (loss_count == current.replica_hosts_size() && !is_moved &&
+        std::ranges::equal(current.replica_hosts(), result.record().replica_hosts())) {
+      return AddContext(failure, "both replicas of the result were lost");
+    }
+    *result.mutable_record() = current;
+  }
+}
+
+absl::StatusOr<std::vector<proto::HostRecord>> ReplicaPlacement::ListTargets(
+    const proto::ResultRecord& record, const std::string& host_name, MoveReason reason) const {
+  FF_ASSIGN_OR_RETURN(auto hosts, client_.GetHosts().GetLiveHosts(Clock::now() + kStoreTimeout));
+  const auto is_listed = [&](const proto::HostRecord& host) {
+    return HasReplicaOn(record, host.host().name());
+  };
+  if (std::ranges::none_of(hosts, is_listed))
+    return absl::UnavailableError("both replica hosts are down");
+  const auto is_last_resort = [&](const proto::HostRecord& host) {
+    return host.is_draining() || is_listed(host);
+  };
+  std::erase_if(hosts, [&](const proto::HostRecord& host) {
+    return reason == MoveReason::kDrain ? is_last_resort(host)
+                                        : is_listed(host) && host.host().name() != host_name;
+  });
+  std::ranges::shuffle(hosts, std::minstd_rand(GenerateRandom<uint32_t>()));
+  std::ranges::stable_sort(hosts, {}, is_last_resort);
+  hosts.resize(std::min(hosts.size(), kMaxTargetTries));
+  if (hosts.empty()) return absl::UnavailableError("no other host is ready");
+  return hosts;
+}
+
+absl::Status ReplicaPlacement::MoveReplica(const proto::ResultReference& result,
+                                           const std::string& host_name, MoveReason reason) {
+  const auto targets = ListTargets(result.record(), host_name, reason);
+  absl::Status status = targets.status();
+  for (const proto::HostRecord& target : targets.value_or(std::vector<proto::HostRecord>())) {
+    status = client_.CopyReplica(target.host(), result, stop_token_);
+    if (status.ok()) return ReplaceHost(result, host_name, target.host().name());
+    if (absl::IsDataLoss(status) || stop_token_.stop_requested()) break;
+  }
+  return AddContext(status,
+                    absl::StrFormat("fork_id=%s clone_id=%d cannot move the replica on %s",
+                                    result.key().fork_id(), result.key().clone_id(), host_name));
+}
+
+absl::Status ReplicaPlacement::ReplaceHost(const proto::ResultReference& result,
+                                           const std::string& old_name,
+                                           const std::string& new_name) {
+  const proto::CloneKey& key = result.key();
+  auto new_names = result.record().replica_hosts();
+  std::ranges::replace(new_names, old_name, new_name);
+  const auto replace_hosts = [&](const proto::ForkRecord&,
+                                 proto::MemberRecord& clone) -> absl::StatusOr<bool> {
+    if (std::ranges::equal(clone.result().replica_hosts(), new_names)) return false;
+    if (!std::ranges::equal(clone.result().replica_hosts(), result.record().replica_hosts())) {
+      return absl::AbortedError("another host has moved a replica of the result");
+    }
+    *clone.mutable_result()->mutable_replica_hosts() = new_names;
+    return true;
+  };
+  FF_RETURN_IF_ERROR(
+      store_
+          .UpdateMember(key.fork_id(), key.clone_id(), replace_hosts, Clock::now() + kStoreTimeout)
+          .status());
+  spdlog::info("fork_id={} clone_id={} replica moved from {} to {}", key.fork_id(), key.clone_id(),
+               old_name, new_name);
+  // A host that has lost the file since the copy learns of that here, and restores it.
+  return client_.VerifyReplica(new_name, result, proto::VerifyReplicaRequest::CONFIRM, stop_token_);
+}
+
+}  // namespace flockfork

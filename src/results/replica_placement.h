@@ -1,0 +1,46 @@
+// Changes of the hosts that the ledger lists for a result.
+#pragma once
+
+#include <stop_token>
+#include <string>
+
+#include "results/replica_client.h"
+#include "store/fork_store.h"
+
+namespace flockfork {
+
+bool HasReplicaOn(const proto::ResultRecord& record, const std::string& host_name);
+
+// Every method takes a `result` that has been read from the ledger, and changes the ledger only if
+// that still lists the same hosts. Otherwise it returns Aborted.
+class ReplicaPlacement {
+ public:
+  enum class MoveReason { kDrain, kLoss };
+
+  ReplicaPlacement(EtcdClient& etcd, ReplicaClient client, std::stop_token stop_token)
+      : store_(etcd), client_(std::move(client)), stop_token_(std::move(stop_token)) {}
+
+  // Returns once the two hosts that the ledger lists hold confirmed replicas, and replaces those
+  // that do not. Fails only after a stop request, the fork's removal, or the loss of both.
+  absl::Status ConfirmResult(proto::ResultReference result);
+
+  // Copies `result` to a host that then replaces `host_name`. After a loss, the last resorts are
+  // `host_name` itself and draining hosts.
+  absl::Status MoveReplica(const proto::ResultReference& result, const std::string& host_name,
+                           MoveReason reason);
+
+  // Lists `new_name`, which has the file, in place of `old_name`, and confirms its replica.
+  absl::Status ReplaceHost(const proto::ResultReference& result, const std::string& old_name,
+                           const std::string& new_name);
+
+ private:
+  absl::StatusOr<std::vector<proto::HostRecord>> ListTargets(const proto::ResultRecord& record,
+                                                             const std::string& host_name,
+                                                             MoveReason reason) const;
+
+  ForkStore store_;
+  ReplicaClient client_;
+  std::stop_token stop_token_;
+};
+
+}  // namespace flockfork
