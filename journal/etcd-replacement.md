@@ -21,6 +21,8 @@ have been connected for 5 s, so a wipe right after `local up` takes 5.2 s.
 
 ## Data from a backup
 
+This section describes 0.4.0. [etcd-start-policy.md](etcd-start-policy.md) has what replaced it.
+
 A restored member has forgotten votes and entries too, but its directory looks like that of a member
 that was merely down.
 

@@ -64,8 +64,10 @@ void SetConfigHandler(CLI::App& command, absl::Status (*handler)(const DaemonCon
 void AddStoreCommands(CLI::App& app) {
   CLI::App& store = *app.add_subcommand("store", "Manage this host's member of the etcd cluster");
   store.require_subcommand(1);
-  SetConfigHandler(*store.add_subcommand("init", "Prepare a member of a new cluster; run once"),
+  SetConfigHandler(*store.add_subcommand("init", "Prepare a member of a new or restored cluster"),
                    InitializeEtcdMember);
+  SetConfigHandler(*store.add_subcommand("confirm", "State that the member's data is no backup"),
+                   ConfirmEtcdMember);
   SetConfigHandler(*store.add_subcommand("run", "Run the member, replacing it if it has no data"),
                    ExecuteEtcdMember);
 }

@@ -1,9 +1,9 @@
 // Starts the etcd member of a host whose address is one of its own etcd_endpoints.
 //
-// A member that has lost its disk has forgotten its votes and the entries that it acknowledged, so
-// it must not come back under its old member ID. An empty directory therefore never starts a new
-// cluster by itself: only InitializeEtcdMember allows that, for one start. The same holds for data
-// from a backup, which is recognized by its age or by the inode of its directory.
+// A member with an empty or old disk has forgotten its votes and the entries that it acknowledged,
+// and an old disk can look exactly like a current one. So a member starts only on evidence from
+// outside its data: a quorum of the others, a record in the runtime directory, the logs of all
+// members, or the operator's command.
 #pragma once
 
 #include "base/status.h"
@@ -11,13 +11,14 @@
 
 namespace flockfork {
 
-// Makes the next ExecuteEtcdMember start as a founding member of a new cluster, or accept data that
-// was copied into place. Returns FailedPrecondition if the member has other data.
+// Once this has run on every member, they start a cluster with a new ID, from the newest data that
+// any of them has. Returns FailedPrecondition while this member's etcd runs.
 absl::Status InitializeEtcdMember(const DaemonConfig& config);
 
-// Replaces this process with etcd; returns only an error. A member without data first waits until
-// a quorum of the others has removed its old ID and added a new one. A member whose data is a
-// copy waits for that quorum too, and one whose data is old uses it if it exists.
+// Records the operator's statement that this member's data does not come from a backup.
+absl::Status ConfirmEtcdMember(const DaemonConfig& config);
+
+// Waits until the member may start, and replaces this process with etcd. Returns only an error.
 absl::Status ExecuteEtcdMember(const DaemonConfig& config);
 
 }  // namespace flockfork

@@ -3,6 +3,7 @@
 #include "base/fd_wait.h"
 #include "base/unique_fd.h"
 #include "deployment/certificates.h"
+#include "deployment/etcd_cluster.h"
 #include "doctor/diagnosis.h"
 #include "slurm/job_query.h"
 
@@ -70,6 +71,14 @@ std::vector<Diagnosis> DiagnoseDeployment(const DaemonConfig& config) {
   for (const std::string& endpoint : config.etcd_endpoints) {
     diagnoses.push_back({"etcd member " + endpoint, CheckReachable(*ParseEtcdEndpoint(endpoint)),
                          "Start flockfork-store.service on that host, and open its TCP port."});
+  }
+  if (const absl::StatusOr<EtcdCluster> cluster = EtcdCluster::Create(config); cluster.ok()) {
+    for (const EtcdMember& member : cluster->members) {
+      const EtcdEndpoint endpoint = member.GetReportEndpoint();
+      diagnoses.push_back({absl::StrCat("etcd report port ", endpoint.address, ":", endpoint.port),
+                           CheckReachable(endpoint),
+                           "Open this TCP port between the members, which need it after a boot."});
+    }
   }
   if (config.requires_slurm_allocation) {
     diagnoses.push_back({"Slurm node " + config.host_name, CheckIsSlurmNode(config.host_name),

@@ -79,7 +79,9 @@ absl::Status WriteNodeFiles(const PoolLayout& layout, const LocalPoolOptions& op
                       CertificateAuthority::Open(layout.GetStores()[0].directory));
   const HostConfigTemplate config_template = MakeConfigTemplate(layout, options);
   return ForEachNode(layout.GetNodes(), [&](const Node& node) {
-    FF_RETURN_IF_ERROR(WriteHostConfig(config_template, node.name, node.address, node.directory));
+    HostConfigTemplate node_template = config_template;
+    if (node.is_store) node_template.settings.emplace_back("runtime_directory=.");
+    FF_RETURN_IF_ERROR(WriteHostConfig(node_template, node.name, node.address, node.directory));
     FF_RETURN_IF_ERROR(authority.IssueCertificate(node.name, node.address, node.directory));
     std::filesystem::create_directory(node.GetDataDirectory());
     if (!node.is_store) return absl::OkStatus();

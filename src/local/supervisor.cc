@@ -29,7 +29,7 @@ using supervisor_protocol::Operation;
 using supervisor_protocol::Reply;
 using supervisor_protocol::Request;
 
-constexpr int kSocketCheckIntervalMs = 1000;
+constexpr int kSocketCheckIntervalMs = 50;
 constexpr timeval kRequestTimeout = {.tv_sec = 5};
 
 absl::Status RedirectStreams(const std::filesystem::path& output_path) {
@@ -74,14 +74,22 @@ std::optional<Cgroup> ClaimPoolCgroup() {
   return *subtree;
 }
 
+// Returns 0 if the socket has been deleted. A bound socket keeps its inode allocated, so the socket
+// of a later pool in the same directory has another number.
+ino_t GetSocketInode(const PoolLayout& layout) {
+  struct stat attributes {};
+  return stat(layout.GetSupervisorSocketPath().c_str(), &attributes) == 0 ? attributes.st_ino : 0;
+}
+
 class Supervisor {
  public:
   Supervisor(const PoolLayout& layout, const PoolNetwork& network, std::optional<Cgroup> cgroup,
-             UniqueFd listener)
+             UniqueFd listener, ino_t socket_inode)
       : layout_(layout),
         network_(network),
         cgroup_(std::move(cgroup)),
         listener_(std::move(listener)),
+        socket_inode_(socket_inode),
         daemon_pids_(layout.GetNodes().size()) {}
 
   // Leaves the session of the command that forked this process.
@@ -104,9 +112,7 @@ class Supervisor {
     while (!is_shut_down_) {
       std::array<pollfd, 2> events = {{{listener_.Get(), POLLIN}, {signal_fd_.Get(), POLLIN}}};
       poll(events.data(), events.size(), kSocketCheckIntervalMs);
-      if (ConsumeSignals() || access(layout_.GetSupervisorSocketPath().c_str(), F_OK) != 0) {
-        return ShutDown();
-      }
+      if (ConsumeSignals() || GetSocketInode(layout_) != socket_inode_) return ShutDown();
       ReapChildren(WNOHANG);
       if (events[0].revents != 0) ServeConnection();
     }
@@ -200,6 +206,7 @@ class Supervisor {
   const PoolNetwork& network_;
   const std::optional<Cgroup> cgroup_;
   UniqueFd listener_;
+  const ino_t socket_inode_;
   UniqueFd signal_fd_;
   std::vector<pid_t> daemon_pids_;  // Indexed by Node::index; 0 if the daemon does not run.
   bool is_shut_down_ = false;
@@ -226,12 +233,14 @@ absl::Status StartSupervisor(const PoolLayout& layout, const PoolNetwork& networ
   FF_ASSIGN_OR_RETURN(UniqueFd listener,
                       BindPrivateSocket(layout.GetSupervisorSocketPath(), SOCK_STREAM));
   if (listen(listener.Get(), SOMAXCONN) != 0) return MakeErrnoError("listen failed");
+  const ino_t socket_inode = GetSocketInode(layout);
+  if (socket_inode == 0) return MakeErrnoError("cannot stat the supervisor's socket");
   std::optional<Cgroup> cgroup = ClaimPoolCgroup();
   const pid_t pid = fork();
   if (pid < 0) return MakeErrnoError("cannot fork the supervisor");
   if (pid > 0) return absl::OkStatus();
 
-  Supervisor supervisor(layout, network, std::move(cgroup), std::move(listener));
+  Supervisor supervisor(layout, network, std::move(cgroup), std::move(listener), socket_inode);
   if (const absl::Status status = supervisor.Detach(); !status.ok()) {
     std::cerr << "flockfork: supervisor: " << status.message() << std::endl;
     _exit(EXIT_FAILURE);

@@ -174,6 +174,11 @@ absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) 
 
 bool EtcdClient::UpdateKnownRevision(const etcd::ResponseHeader& header,
                                      int64_t expected_revision) {
+  uint64_t cluster_id = 0;
+  if (!cluster_id_.compare_exchange_strong(cluster_id, header.cluster_id()) &&
+      cluster_id != header.cluster_id()) {
+    return false;
+  }
   int64_t known_revision = known_revision_;
   while (known_revision < header.revision() &&
          !known_revision_.compare_exchange_weak(known_revision, header.revision())) {
@@ -184,8 +189,9 @@ bool EtcdClient::UpdateKnownRevision(const etcd::ResponseHeader& header,
 absl::Status EtcdClient::CheckForRollback(const etcd::ResponseHeader& header,
                                           int64_t expected_revision) {
   if (!UpdateKnownRevision(header, expected_revision) && !is_rolled_back_.exchange(true)) {
-    spdlog::critical("{}: its revision was {} and is now {}", kRollbackMessage, expected_revision,
-                     header.revision());
+    spdlog::critical("{}: its revision was {} in cluster {:x} and is now {} in cluster {:x}",
+                     kRollbackMessage, expected_revision, cluster_id_.load(), header.revision(),
+                     header.cluster_id());
     on_rollback_();
   }
   return is_rolled_back_ ? absl::DataLossError(kRollbackMessage) : absl::OkStatus();

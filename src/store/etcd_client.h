@@ -52,8 +52,9 @@ class EtcdClient {
   // The highest revision in any response so far.
   int64_t GetKnownRevision() const { return known_revision_; }
   // A linearizable response below a revision that was known before its request proves that the
-  // cluster has lost writes, as after a restore from a backup. That call and all later ones fail
-  // with DataLoss, and `on_rollback` runs once before that. Set it before the first call.
+  // cluster has lost writes, as after a restore from a backup. So does another cluster ID, which
+  // `flockfork store init` assigns. That call and all later ones fail with DataLoss, and
+  // `on_rollback` runs once before that. Set it before the first call.
   void SetRollbackHandler(std::function<void()> on_rollback) {
     on_rollback_ = std::move(on_rollback);
   }
@@ -69,7 +70,7 @@ class EtcdClient {
   EtcdClient();
   // Repeats `call` until it succeeds, fails permanently or `deadline` passes.
   absl::Status CallWithFailover(TimePoint deadline, const Call& call);
-  // Returns false if `header` is older than `expected_revision`.
+  // Returns false if `header` is older than `expected_revision`, or from another cluster.
   bool UpdateKnownRevision(const etcd::ResponseHeader& header, int64_t expected_revision);
   absl::Status CheckForRollback(const etcd::ResponseHeader& header, int64_t expected_revision);
 
@@ -82,6 +83,7 @@ class EtcdClient {
 
   std::vector<std::unique_ptr<Member>> members_;
   std::atomic<uint64_t> selection_;
+  std::atomic<uint64_t> cluster_id_ = 0;  // Of the first response.
   std::atomic<int64_t> known_revision_ = 0;
   std::atomic<bool> is_rolled_back_ = false;
   std::function<void()> on_rollback_ = [] {};

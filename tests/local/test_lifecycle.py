@@ -60,6 +60,23 @@ def test_no_process_or_mount_outlives_the_pool(create_pool, ending):
     assert [pid for pid in pids if read_process_state(pid)] == []
 
 
+def test_deleted_pool_ends_although_a_new_one_has_its_directory(create_pool):
+    pool = create_pool(1)
+    supervisor_pid = read_parent_pid(pool.get_daemon_pid("host0"))
+    pool.inject_fault("host0,store0,store1,store2", "pause")
+    os.kill(supervisor_pid, signal.SIGSTOP)
+    try:
+        shutil.rmtree(pool.directory)
+        pool.start_pool(1, network_only=True)
+    finally:
+        os.kill(supervisor_pid, signal.SIGCONT)
+    try:
+        wait_until(lambda: read_process_state(supervisor_pid) is None)
+    except TimeoutError:
+        os.kill(supervisor_pid, signal.SIGTERM)
+        raise
+
+
 def test_up_refuses_a_running_pool_and_replaces_a_crashed_one(create_pool):
     pool = create_pool(1)
     refusal = pool.run_command("local", "up", "--hosts", 1, check=False)

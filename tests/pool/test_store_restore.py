@@ -1,5 +1,6 @@
 """etcd members whose data comes back from a backup."""
 
+import json
 import os
 import shutil
 
@@ -18,13 +19,39 @@ def back_up_stores(pool, stores, backup_directory):
 
 
 def restore_store(pool, store, backup_directory, method):
-    """`method` "copy" creates a new directory; "snapshot" keeps its inode and sets old times."""
+    """`method` "copy" creates a new directory. Others keep it, and "snapshot" sets old times."""
     directory = pool.get_data_directory(store) / "etcd"
     shutil.rmtree(directory if method == "copy" else directory / "member")
     shutil.copytree(backup_directory / store, directory, dirs_exist_ok=True)
     if method == "snapshot":
         for path in directory.rglob("*"):
             os.utime(path, (0, 0))
+
+
+def run_store_command(pool, command, stores):
+    for store in stores:
+        pool.run_command("store", command, "--config", pool.directory / store / "flockforkd.toml")
+
+
+def power_off(pool, stores):
+    """A boot empties the runtime directory."""
+    pool.inject_fault(",".join(stores), "kill")
+    for store in stores:
+        for path in (pool.directory / store).glob("etcd-position-*"):
+            path.unlink()
+
+
+def start_waiting_stores(pool, stores, message="waiting for a healthy quorum"):
+    log_sizes = {store: len(pool.read_daemon_log(store)) for store in stores}
+    restart = pool.start_command("local", "fault", ",".join(stores), "restart")
+    for store in stores:
+        wait_until(lambda: message in pool.read_daemon_log(store)[log_sizes[store]:])
+    return restart
+
+
+def read_key(pool, store):
+    arguments = ("get", "key", "--print-value-only", "--command-timeout=2s")
+    return wait_until(lambda: pool.run_etcdctl(store, *arguments, check=False)).strip()
 
 
 def commit_result(pool):
@@ -48,6 +75,137 @@ def test_member_from_a_backup_catches_up_as_a_new_member(create_pool, tmp_path, 
     assert fork.call_parent("read 1") == (9, "confirmed")
 
 
+@pytest.mark.parametrize("is_power_cut", [False, True])
+def test_old_disk_and_lagging_member_elect_no_leader(create_pool, tmp_path, is_power_cut):
+    pool = create_pool(1)
+    pool.run_etcdctl("store1", "put", "key", "old")
+    back_up_stores(pool, ["store1"], tmp_path)
+    pool.run_etcdctl("store1", "put", "key", "lagging")
+    pool.inject_fault("store2", "kill")
+    put = ("put", "key", "confirmed", "--command-timeout=2s")
+    wait_until(lambda: pool.run_etcdctl("store1", *put, check=False))
+    pool.inject_fault("store0,store1", "kill")
+    if is_power_cut:
+        power_off(pool, STORES)
+    restore_store(pool, "store1", tmp_path, "snapshot")
+
+    pool.start_command("local", "fault", "store2", "restart")
+    start_waiting_stores(pool, ["store1"])
+    pool.inject_fault("store0", "restart")
+    assert [read_key(pool, store) for store in STORES] == ["confirmed"] * 3
+
+
+def test_follower_behind_its_acknowledged_entries_is_replaced(create_pool, tmp_path):
+    pool = create_pool(1)
+
+    def is_follower(store):
+        (row,) = json.loads(pool.run_etcdctl(store, "endpoint", "status", "--write-out=json"))
+        return row["Status"]["leader"] != row["Status"]["header"]["member_id"]
+
+    follower = next(filter(is_follower, STORES))
+    back_up_stores(pool, [follower], tmp_path)
+    for value in ("acknowledged", "confirmed"):
+        pool.run_etcdctl(follower, "put", "key", value)
+    power_off(pool, [follower])
+    restore_store(pool, follower, tmp_path, "contents")
+    pool.inject_fault(follower, "restart")
+    assert read_key(pool, follower) == "confirmed"
+
+
+def test_pool_that_has_lost_a_member_needs_the_operator_only_after_a_boot(create_pool):
+    pool = create_pool(1)
+    pool.run_etcdctl("store0", "put", "key", "confirmed")
+    pool.inject_fault(",".join(STORES), "kill")
+    survivors = ["store1", "store2"]
+    pool.inject_fault(",".join(survivors), "restart")
+    assert read_key(pool, "store1") == "confirmed"
+
+    power_off(pool, survivors)
+    start_waiting_stores(pool, survivors, "run `flockfork store confirm`")
+    run_store_command(pool, "confirm", survivors)
+    assert read_key(pool, "store2") == "confirmed"
+    assert pool.get_daemon_pid("host0")
+
+
+def restore_snapshot(pool, store, snapshot_path, *options):
+    directory = pool.get_data_directory(store) / "etcd"
+    shutil.rmtree(directory, ignore_errors=True)
+    pool.run_etcdctl(store, "snapshot", "restore", snapshot_path, "--data-dir", directory, *options)
+
+
+def test_member_from_an_etcdctl_snapshot_joins_its_cluster(create_pool, tmp_path):
+    pool = create_pool(1)
+    pool.run_etcdctl("store0", "put", "key", "old")
+    pool.run_etcdctl("store0", "snapshot", "save", tmp_path / "backup.db")
+    pool.run_etcdctl("store0", "put", "key", "confirmed")
+    power_off(pool, ["store0"])
+    restore_snapshot(pool, "store0", tmp_path / "backup.db")
+    pool.inject_fault("store0", "restart")
+    assert read_key(pool, "store0") == "confirmed"
+
+
+def test_wiped_member_of_five_rejoins_while_another_is_down(create_pool):
+    pool = create_pool(5, network_only=True)
+    hosts = {row["host"]: row["address"] for row in pool.read_json("local", "status")[:5]}
+    arguments = ["--output-directory", pool.directory, "--store", ",".join(hosts.values())]
+    arguments += ["--set=data_directory=data", "--set=runtime_directory=."]
+    pool.run_command("certificates", *arguments, *map("=".join, hosts.items()))
+
+    def start_member(host):
+        command = [pool.flockfork_path, "store", "run", "--config", "flockforkd.toml"]
+        with open(pool.directory / host / "log", "a") as log:
+            options = {"cwd": pool.directory / host, "stdout": log, "stderr": log}
+            pool.start_command("local", "exec", host, "--", *command, **options)
+
+    run_store_command(pool, "init", hosts)
+    for host in hosts:
+        start_member(host)
+    wait_until(lambda: pool.run_etcdctl("host3", "put", "key", "confirmed", check=False))
+    power_off(pool, ["host3", "host4"])
+    shutil.rmtree(pool.get_data_directory("host3") / "etcd")
+    start_member("host3")
+    assert read_key(pool, "host3") == "confirmed"
+
+
+def test_documented_backup_restores_a_cluster_whose_members_wait(create_pool, tmp_path):
+    pool = create_pool(2)
+    saved_fork = commit_result(pool)
+    pool.run_etcdctl("store1", "get", "key")  # Waits until this member has applied the commit.
+    pool.run_etcdctl("store1", "snapshot", "save", tmp_path / "backup.db")
+    later_fork = commit_result(pool)
+    power_off(pool, ["host0", "host1", *STORES])
+    for store in STORES:
+        shutil.rmtree(pool.get_data_directory(store) / "etcd")
+    start_waiting_stores(pool, STORES)
+
+    restore_snapshot(pool, "store1", tmp_path / "backup.db")
+    run_store_command(pool, "init", STORES)
+    pool.inject_fault("host0,host1", "restart")
+    check_result_is_quarantined(pool, later_fork)
+    pool.run_command("results", saved_fork.fork_id, "--output-directory", tmp_path / "results")
+    assert (tmp_path / "results/1").read_text() == "confirmed"
+
+
+def test_init_keeps_the_last_write_of_the_only_surviving_member(create_pool):
+    pool = create_pool(1)
+    database_path = pool.get_data_directory("store0") / "etcd/member/snap/db"
+    pool.run_etcdctl("store0", "put", "key", "old")
+    pool.run_etcdctl("store0", "endpoint", "hashkv")  # Flushes the database file.
+    pool.inject_fault("store0", "pause")
+    lagging_database = database_path.read_bytes()
+    pool.inject_fault("store0", "resume")
+    put = ("put", "key", "confirmed", "--command-timeout=2s")
+    wait_until(lambda: pool.run_etcdctl("store0", *put, check=False))
+    power_off(pool, STORES)
+    database_path.write_bytes(lagging_database)  # Only the log has the last write.
+    for store in ("store1", "store2"):
+        shutil.rmtree(pool.get_data_directory(store) / "etcd")
+
+    run_store_command(pool, "init", STORES)
+    pool.inject_fault(",".join(STORES), "restart")
+    assert [read_key(pool, store) for store in STORES] == ["confirmed"] * 3
+
+
 def restore_cluster(pool, backup_directory):
     pool.inject_fault(",".join(STORES), "kill")
     for store in STORES:
@@ -55,8 +213,7 @@ def restore_cluster(pool, backup_directory):
     restart = pool.start_command("local", "fault", ",".join(STORES), "restart")
     for store in STORES:
         wait_until(lambda: "is a copy" in pool.read_daemon_log(store))
-    for store in STORES:
-        pool.run_command("store", "init", "--config", pool.directory / store / "flockforkd.toml")
+    run_store_command(pool, "init", STORES)
     assert restart.wait() == 0
 
 
@@ -78,6 +235,22 @@ def test_hosts_keep_the_results_that_a_restored_cluster_has_lost(create_pool, tm
     assert "etcd has returned to an earlier state" in pool.read_daemon_log("host1")
     pool.inject_fault("host0,host1", "restart")
     check_result_is_quarantined(pool, fork)
+
+
+def test_daemon_notices_a_restore_whose_revision_has_passed_its_own(create_pool, tmp_path):
+    pool = create_pool(1)
+
+    def advance_revision():
+        output = pool.run_etcdctl("store0", "put", "key", "value", "--write-out=json")
+        return json.loads(output)["header"]["revision"]
+
+    pool.inject_fault("host0", "pause")
+    revision = advance_revision()
+    back_up_stores(pool, STORES, tmp_path)
+    restore_cluster(pool, tmp_path)
+    wait_until(lambda: advance_revision() > revision)
+    pool.start_command("local", "fault", "host0", "resume")
+    wait_until(lambda: "etcd has returned to an earlier state" in pool.read_daemon_log("host0"))
 
 
 def test_stopped_hosts_keep_the_results_that_a_recent_backup_lacks(create_pool, tmp_path):
@@ -102,7 +275,11 @@ def test_report_of_a_superseded_attempt_deletes_no_result_of_its_successor(creat
     assert fork.call_clone(1, "commit 0 confirmed") == (0, "")
     replica_hosts = fork.get_member(1)["result"]["replica_hosts"]
     pool.inject_fault(",".join(replica_hosts), "kill")
-    restore_cluster(pool, tmp_path)
+    # Without `store init`, the cluster keeps its ID.
+    power_off(pool, STORES)
+    for store in STORES:
+        restore_store(pool, store, tmp_path, "snapshot")
+    pool.inject_fault(",".join(STORES), "restart")
 
     # The backup has every revision that this daemon knows, so it reports the end of attempt 1.
     pool.inject_fault(paused_host, "resume")

@@ -1,0 +1,55 @@
+// Reads etcd's write-ahead log, so that members can compare their data without a quorum.
+#pragma once
+
+#include <compare>
+#include <filesystem>
+#include <istream>
+
+#include "base/status.h"
+
+namespace flockfork {
+
+// Ordered as Raft orders logs in an election.
+struct LogPosition {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+struct LogState {
+  uint64_t cluster_id = 0;  // 0 if there is no readable log.
+  uint64_t member_id = 0;
+  LogPosition last_entry;
+  // `etcdctl snapshot restore` has written the log, which therefore says nothing about the keys.
+  bool is_restored_snapshot = false;
+
+  bool operator==(const LogState&) const = default;
+};
+
+// Follows a log to which etcd may be appending.
+class EtcdLog {
+ public:
+  explicit EtcdLog(const std::filesystem::path& member_directory)
+      : directory_(member_directory / "wal") {}
+
+  const std::filesystem::path& GetDirectory() const { return directory_; }
+
+  // Reads up to the first incomplete or corrupt record.
+  const LogState& ReadNewRecords();
+
+  // Appends a record that marks every entry as committed. Only for a copy that no etcd has open.
+  absl::Status CommitAllEntries();
+
+ private:
+  void ReadSegment();
+  bool ReadRecord(std::istream& segment);
+
+  std::filesystem::path directory_;
+  std::filesystem::path segment_path_;
+  uint64_t offset_ = 0;  // Of the next record in segment_path_.
+  uint32_t checksum_ = 0;
+  LogState state_;
+};
+
+}  // namespace flockfork

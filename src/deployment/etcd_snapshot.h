@@ -1,0 +1,17 @@
+// Converts a member's data to a snapshot, and a snapshot to the data of a member of a new cluster.
+#pragma once
+
+#include "deployment/etcd_cluster.h"
+#include "deployment/member_files.h"
+
+namespace flockfork {
+
+// Writes files.GetSnapshotPath() with the effect of every entry of the log, and returns its
+// revision. Leaves the member's data unchanged.
+absl::StatusOr<int64_t> CreateSnapshot(const MemberFiles& files);
+
+// Discards the member's data, and replaces it with the keys of `snapshot`.
+absl::Status RestoreSnapshot(const MemberFiles& files, const EtcdCluster& cluster,
+                             const std::string& cluster_token, const std::string& snapshot);
+
+}  // namespace flockfork

@@ -1,0 +1,127 @@
+#include "deployment/member_files.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "base/file_io.h"
+#include "base/random.h"
+#include "base/text_file.h"
+
+namespace flockfork {
+namespace {
+
+constexpr char kFounderMarkerName[] = "founder";
+constexpr char kIdentityName[] = "directory-identity";
+
+}  // namespace
+
+MemberFiles::MemberFiles(const DaemonConfig& config)
+    : name_(config.address),
+      directory_(config.data_directory / "etcd"),
+      position_path_(config.runtime_directory / ("etcd-position-" + name_)) {
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_;
+}
+
+bool MemberFiles::HasWriteAheadLog() const {
+  return std::filesystem::exists(GetMemberDirectory() / "wal");
+}
+
+MemberReport MemberFiles::CreateReport(const LogState& log) const {
+  MemberReport report{.name = name_, .log = log};
+  std::ifstream(directory_ / kFounderMarkerName) >> report.init_id >> report.init_revision;
+  if (log.cluster_id == 0) return report;
+  // Such a marker was left by `store init` before the data was copied into the directory.
+  if (report.init_revision == 0) report.init_id = 0;
+  const std::optional<RecordedLog> recorded = ReadRecordedLog();
+  if (IsDataCopied()) {
+    report.rollback_evidence = "is a copy";
+  } else if (recorded.has_value()) {
+    const bool has_same_ids =
+        log.cluster_id == recorded->log.cluster_id && log.member_id == recorded->log.member_id;
+    report.is_current = has_same_ids && log.last_entry >= recorded->log.last_entry;
+    if (!report.is_current && (!has_same_ids || log.last_entry < recorded->durable_entry)) {
+      report.rollback_evidence = "lacks entries that this member has written";
+    }
+  }
+  if (!report.is_current && log.is_restored_snapshot) {
+    report.rollback_evidence = "is a restored snapshot";
+  }
+  return report;
+}
+
+absl::StatusOr<UniqueFd> MemberFiles::LockMember() const {
+  std::filesystem::create_directories(position_path_.parent_path());
+  UniqueFd lock(open(position_path_.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!lock.IsValid()) return MakeErrnoError("cannot open %s", position_path_.string());
+  if (flock(lock.Get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the etcd member in %s is running; stop flockfork-store first", directory_.string()));
+}
+
+// A copy of the directory has another inode number or, if that is reused, another creation time.
+std::string MemberFiles::GetDirectoryIdentity() const {
+  struct statx attributes {};
+  statx(AT_FDCWD, directory_.c_str(), 0, STATX_INO | STATX_BTIME, &attributes);
+  return absl::StrFormat("%d %d.%09d\n", attributes.stx_ino, attributes.stx_btime.tv_sec,
+                         attributes.stx_btime.tv_nsec);
+}
+
+absl::Status MemberFiles::RecordDirectoryIdentity() const {
+  std::filesystem::create_directories(directory_);
+  std::filesystem::permissions(directory_, std::filesystem::perms::owner_all);
+  const std::string identity = GetDirectoryIdentity();
+  if (ReadTextFile(directory_ / kIdentityName).value_or("") == identity) return absl::OkStatus();
+  return WriteTextFile(directory_ / kIdentityName, identity);
+}
+
+bool MemberFiles::IsDataCopied() const {
+  const std::string identity = ReadTextFile(directory_ / kIdentityName).value_or("");
+  return !identity.empty() && identity != GetDirectoryIdentity();
+}
+
+absl::Status MemberFiles::RecordCurrentLog(const RecordedLog& record) const {
+  const auto& [log, durable_entry] = record;
+  // One write of a constant size, so that a killed process leaves a complete record.
+  const std::string text = absl::StrFormat(
+      "%s %020d %020d %020d %020d %020d %020d\n", boot_id_, log.cluster_id, log.member_id,
+      log.last_entry.term, log.last_entry.index, durable_entry.term, durable_entry.index);
+  const UniqueFd file(open(position_path_.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file.IsValid()) return MakeErrnoError("cannot open %s", position_path_.string());
+  return WriteFully(file.Get(), std::as_bytes(std::span(text)));
+}
+
+std::optional<RecordedLog> MemberFiles::ReadRecordedLog() const {
+  std::ifstream file(position_path_);
+  std::string boot_id;
+  RecordedLog record;
+  auto& [log, durable_entry] = record;
+  file >> boot_id >> log.cluster_id >> log.member_id >> log.last_entry.term >>
+      log.last_entry.index >> durable_entry.term >> durable_entry.index;
+  return file && boot_id == boot_id_ ? std::optional(record) : std::nullopt;
+}
+
+absl::Status MemberFiles::WriteFounderMarker(int64_t snapshot_revision) const {
+  return WriteTextFile(directory_ / kFounderMarkerName,
+                       absl::StrCat(GenerateRandom<uint64_t>() | 1, " ", snapshot_revision, "\n"));
+}
+
+absl::Status MemberFiles::RemoveFounderMarker() const {
+  if (!std::filesystem::remove(directory_ / kFounderMarkerName)) return absl::OkStatus();
+  const UniqueFd directory(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (fsync(directory.Get()) == 0) return absl::OkStatus();
+  return MakeErrnoError("cannot fsync %s", directory_.string());
+}
+
+void MemberFiles::DiscardData() const {
+  if (!std::filesystem::exists(GetMemberDirectory())) return;
+  const std::filesystem::path discarded_path = directory_ / "discarded-member";
+  spdlog::warn("moving this member's former data to {}", discarded_path.string());
+  std::filesystem::remove_all(discarded_path);
+  std::filesystem::rename(GetMemberDirectory(), discarded_path);
+}
+
+}  // namespace flockfork

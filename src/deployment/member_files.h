@@ -1,0 +1,51 @@
+// The files of this host's etcd member, and what they show about the age of its data.
+#pragma once
+
+#include "base/unique_fd.h"
+#include "config/daemon_config.h"
+#include "deployment/start_policy.h"
+
+namespace flockfork {
+
+struct RecordedLog {
+  LogState log;               // A log that reaches this state is current.
+  LogPosition durable_entry;  // One that ends before this entry is from a backup.
+};
+
+class MemberFiles {
+ public:
+  explicit MemberFiles(const DaemonConfig& config);
+
+  const std::filesystem::path& GetEtcdDirectory() const { return directory_; }
+  std::filesystem::path GetMemberDirectory() const { return directory_ / "member"; }
+  std::filesystem::path GetSnapshotPath() const { return directory_ / "init-snapshot.db"; }
+  std::filesystem::path GetTemporaryDirectory() const { return directory_ / "temporary"; }
+  bool HasWriteAheadLog() const;
+
+  MemberReport CreateReport(const LogState& log) const;
+
+  // Returns FailedPrecondition while etcd runs or another command changes the files.
+  absl::StatusOr<UniqueFd> LockMember() const;
+  // Creates the directory if necessary, and makes it count as the original instead of a copy.
+  absl::Status RecordDirectoryIdentity() const;
+  // The record is valid until the next boot. It is in the runtime directory, which a restore of the
+  // data does not affect.
+  absl::Status RecordCurrentLog(const RecordedLog& record) const;
+
+  absl::Status WriteFounderMarker(int64_t snapshot_revision) const;
+  absl::Status RemoveFounderMarker() const;
+  // Moves etcd's data, if there is any, to discarded-member.
+  void DiscardData() const;
+
+ private:
+  std::string GetDirectoryIdentity() const;
+  bool IsDataCopied() const;
+  std::optional<RecordedLog> ReadRecordedLog() const;
+
+  std::string name_;
+  std::filesystem::path directory_;
+  std::filesystem::path position_path_;
+  std::string boot_id_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,107 @@
+#include "deployment/member_reporter.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include "base/parallel.h"
+#include "base/pidfd.h"
+#include "base/text_file.h"
+
+namespace flockfork {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogState, cluster_id, member_id, last_entry)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, log, is_current, rollback_evidence, init_id,
+                                   init_revision, cluster_token)
+
+namespace {
+
+constexpr int kMemberReportVersion = 1;
+constexpr timespec kLogPollInterval = {.tv_nsec = 100'000'000};
+
+std::string GetResourcePath(absl::string_view name) {
+  return absl::StrCat("/v", kMemberReportVersion, "/", name);
+}
+
+}  // namespace
+
+void MemberReporter::PublishReport(MemberReport report) {
+  const absl::MutexLock lock(&mutex_);
+  report_ = std::move(report);
+  if (server_thread_.joinable()) return;
+  server_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    https_.ServeRequests(listener_.Get(), std::bind_front(&MemberReporter::GetBody, this),
+                         stop_token);
+  });
+}
+
+absl::StatusOr<std::string> MemberReporter::GetBody(const std::string& path) {
+  if (path == GetResourcePath("snapshot")) {
+    return ReadTextFile(files_.GetSnapshotPath(), std::numeric_limits<ssize_t>::max());
+  }
+  if (path != GetResourcePath("report")) return absl::NotFoundError(path);
+  const absl::MutexLock lock(&mutex_);
+  return nlohmann::json(report_).dump();
+}
+
+absl::StatusOr<std::vector<MemberReport>> MemberReporter::FetchReports() const {
+  std::vector<absl::StatusOr<std::string>> bodies(cluster_.members.size());
+  RunInParallel(bodies.size(), bodies.size(), [&](size_t index) {
+    bodies[index] =
+        https_.FetchBody(cluster_.members[index].GetReportEndpoint(), GetResourcePath("report"));
+  });
+  std::vector<MemberReport> reports;
+  for (const absl::StatusOr<std::string>& body : bodies) {
+    FF_RETURN_IF_ERROR(body.status());
+    reports.push_back(nlohmann::json::parse(*body));
+  }
+  return reports;
+}
+
+absl::StatusOr<std::string> MemberReporter::FetchSnapshot(size_t member_index) const {
+  return https_.FetchBody(cluster_.members[member_index].GetReportEndpoint(),
+                          GetResourcePath("snapshot"));
+}
+
+absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition required_entry) {
+  FF_ASSIGN_OR_RETURN(const UniqueFd etcd_pidfd, OpenPidfd(getpid()));
+  server_thread_ = {};  // The child must inherit no lock that another thread holds.
+  const pid_t pid = fork();
+  if (pid != 0) return pid > 0 ? absl::OkStatus() : MakeErrnoError("cannot fork the log monitor");
+
+  prctl(PR_SET_NAME, "ff-log-monitor");
+  // It has to record the entries that etcd writes during its shutdown.
+  for (const int signal_number : {SIGTERM, SIGINT}) signal(signal_number, SIG_IGN);
+  // Both a write to the log and etcd's exit send this signal.
+  sigset_t wake_signals;
+  sigemptyset(&wake_signals);
+  sigaddset(&wake_signals, SIGIO);
+  sigprocmask(SIG_BLOCK, &wake_signals, nullptr);
+  prctl(PR_SET_PDEATHSIG, SIGIO);
+
+  EtcdLog log(files_.GetMemberDirectory());
+  UniqueFd log_directory;
+  LogState recorded_log;
+  for (bool has_etcd_exited = false; !has_etcd_exited;) {
+    PublishReport(report);
+    if (!log_directory.IsValid()) {
+      log_directory.Reset(open(log.GetDirectory().c_str(), O_RDONLY | O_CLOEXEC));
+      fcntl(log_directory.Get(), F_NOTIFY, DN_MODIFY | DN_MULTISHOT);
+    }
+    sigtimedwait(&wake_signals, nullptr, &kLogPollInterval);
+    has_etcd_exited = HasProcessExited(etcd_pidfd.Get());
+    report.log = log.ReadNewRecords();
+    if (report.log == recorded_log || report.log.last_entry < required_entry) continue;
+    // etcd makes its entries durable before it writes further ones.
+    const absl::Status status = files_.RecordCurrentLog({report.log, recorded_log.last_entry});
+    if (!status.ok())
+      spdlog::error("cannot record the position of etcd's log: {}", status.ToString());
+    recorded_log = report.log;
+    report.is_current = true;
+    report.rollback_evidence.clear();
+  }
+  _exit(EXIT_SUCCESS);
+}
+
+}  // namespace flockfork
