@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_join.h>
 
+#include <set>
+
 #include "base/parallel.h"
 #include "base/subprocess.h"
 
@@ -111,14 +113,30 @@ absl::StatusOr<bool> EtcdLeader::CanContinueLog(const LogState& log) const {
   return acknowledged.index == 0 || acknowledged <= log.last_entry;
 }
 
-absl::StatusOr<std::string> EtcdLeader::ReplaceMember() const {
-  const EtcdMember& self = cluster_.GetSelf();
-  FF_ASSIGN_OR_RETURN(nlohmann::json listing, RunEtcdctl({"member", "list"}));
-  if (const uint64_t id = FindMemberId(listing, self); id != 0) {
-    FF_RETURN_IF_ERROR(RunEtcdctl({"member", "remove", absl::StrCat(absl::Hex(id))}).status());
+absl::Status EtcdLeader::RemoveMember(uint64_t former_id) const {
+  FF_ASSIGN_OR_RETURN(const nlohmann::json listing, RunEtcdctl({"member", "list"}));
+  std::set<uint64_t> unconfigured_ids;
+  for (const nlohmann::json& entry : listing.at("members")) {
+    unconfigured_ids.insert(entry.at("ID").get<uint64_t>());
   }
-  FF_ASSIGN_OR_RETURN(
-      listing, RunEtcdctl({"member", "add", self.GetName(), "--peer-urls", self.GetPeerUrl()}));
+  for (const EtcdMember& member : cluster_.members) {
+    unconfigured_ids.erase(FindMemberId(listing, member));
+  }
+  uint64_t id = FindMemberId(listing, cluster_.GetSelf());
+  if (id == 0 && unconfigured_ids.contains(former_id)) id = former_id;
+  if (id != 0) return RunEtcdctl({"member", "remove", absl::StrCat(absl::Hex(id))}).status();
+  if (listing.at("members").size() < cluster_.members.size()) return absl::OkStatus();
+  // A further member would raise the quorum.
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the cluster has a member that is not in etcd_endpoints; run `etcdctl member remove %x`",
+      *unconfigured_ids.begin()));
+}
+
+absl::StatusOr<std::string> EtcdLeader::ReplaceMember(uint64_t former_id) const {
+  const EtcdMember& self = cluster_.GetSelf();
+  FF_RETURN_IF_ERROR(RemoveMember(former_id));
+  FF_ASSIGN_OR_RETURN(const nlohmann::json listing, RunEtcdctl({"member", "add", self.GetName(),
+                                                                "--peer-urls", self.GetPeerUrl()}));
   std::vector<std::string> entries;
   for (const nlohmann::json& member : listing.at("members")) {
     // A member has no name until it has started; only this member's own name is significant.

@@ -44,11 +44,12 @@ class EtcdLeader {
   // that the leader will not send again.
   absl::StatusOr<bool> CanContinueLog(const LogState& log) const;
   // Gives this member a new ID, and returns the value of --initial-cluster with which it joins.
-  // Safe to repeat after a failure at any step.
-  absl::StatusOr<std::string> ReplaceMember() const;
+  // `former_id` identifies it after a change of its address. Safe to repeat after any failure.
+  absl::StatusOr<std::string> ReplaceMember(uint64_t former_id) const;
 
  private:
   EtcdLeader(const EtcdCluster& cluster, std::string client_url, nlohmann::json raft_status);
+  absl::Status RemoveMember(uint64_t former_id) const;
   absl::StatusOr<nlohmann::json> RunEtcdctl(const std::vector<std::string>& arguments) const;
 
   const EtcdCluster& cluster_;

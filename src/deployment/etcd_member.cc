@@ -29,6 +29,11 @@ absl::StatusOr<UniqueFd> RetryUntilMonitorExits(
   }
 }
 
+// etcd and etcdctl would otherwise reach the members through https_proxy.
+void DisableProxies() {
+  for (const char* name : {"NO_PROXY", "no_proxy"}) setenv(name, "*", /*overwrite=*/1);
+}
+
 struct StartPlan {
   std::vector<std::string> arguments = {kExistingClusterOption};
   LogPosition required_entry;  // The member's log is current once it has reached this entry.
@@ -116,7 +121,7 @@ class MemberLauncher {
     if (can_continue && report_.rollback_evidence.empty()) return StartPlan{};
     files_.DiscardData();
     spdlog::warn("asking the other members to replace this one");
-    FF_ASSIGN_OR_RETURN(const std::string members, leader.ReplaceMember());
+    FF_ASSIGN_OR_RETURN(const std::string members, leader.ReplaceMember(initial_log_->member_id));
     return StartPlan{.arguments = {kExistingClusterOption, "--initial-cluster=" + members}};
   }
 
@@ -213,7 +218,7 @@ absl::Status ConfirmEtcdMember(const DaemonConfig& config) {
   FF_ASSIGN_OR_RETURN(const UniqueFd lock,
                       RetryUntilMonitorExits([&] { return files.LockMember(); }));
   FF_RETURN_IF_ERROR(files.RemoveFounderMarker());
-  return files.RecordCurrentLog(log);
+  return files.RecordCurrentLog({log, log.last_entry});
 }
 
 absl::Status ExecuteEtcdMember(const DaemonConfig& config) {
@@ -225,6 +230,7 @@ absl::Status ExecuteEtcdMember(const DaemonConfig& config) {
                         return CreateListener(self.GetReportEndpoint());
                       }));
   signal(SIGPIPE, SIG_IGN);
+  DisableProxies();
   RaisePriority();
   MemberLauncher launcher(config, cluster, https, std::move(listener));
   FF_ASSIGN_OR_RETURN(std::vector<std::string> command, launcher.PrepareStart());

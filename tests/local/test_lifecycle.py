@@ -184,6 +184,14 @@ def test_wiped_etcd_member_rejoins_under_a_new_id_with_all_data(create_pool):
     assert pool.run_etcdctl("store2", "get", "key", "--print-value-only") == "value\n"
 
 
+def test_etcd_members_ignore_proxy_variables(create_pool, monkeypatch):
+    for name in ("https_proxy", "HTTPS_PROXY"):
+        monkeypatch.setenv(name, "http://127.0.0.1:9")
+    for name in ("no_proxy", "NO_PROXY"):
+        monkeypatch.delenv(name, raising=False)
+    assert get_host_states(create_pool(1)) == {"host0": "ready"}
+
+
 def test_etcd_members_without_data_never_found_a_new_cluster(create_pool):
     pool = create_pool(1)
     stores = ["store0", "store1", "store2"]

@@ -144,27 +144,43 @@ def test_member_from_an_etcdctl_snapshot_joins_its_cluster(create_pool, tmp_path
     assert read_key(pool, "store0") == "confirmed"
 
 
-def test_wiped_member_of_five_rejoins_while_another_is_down(create_pool):
-    pool = create_pool(5, network_only=True)
-    hosts = {row["host"]: row["address"] for row in pool.read_json("local", "status")[:5]}
-    arguments = ["--output-directory", pool.directory, "--store", ",".join(hosts.values())]
+def start_members(pool, member_hosts, starting_hosts, is_new_cluster=False):
+    """Runs `store run` on `starting_hosts`, with `member_hosts` as etcd_endpoints."""
+    addresses = {row["host"]: row["address"] for row in pool.read_json("local", "status")}
+    arguments = ["--store", ",".join(map(addresses.get, member_hosts))]
     arguments += ["--set=data_directory=data", "--set=runtime_directory=."]
-    pool.run_command("certificates", *arguments, *map("=".join, hosts.items()))
-
-    def start_member(host):
-        command = [pool.flockfork_path, "store", "run", "--config", "flockforkd.toml"]
+    arguments += [f"{host}={addresses[host]}" for host in starting_hosts]
+    pool.run_command("certificates", "--output-directory", pool.directory, *arguments)
+    if is_new_cluster:
+        run_store_command(pool, "init", starting_hosts)
+    command = [pool.flockfork_path, "store", "run", "--config", "flockforkd.toml"]
+    for host in starting_hosts:
         with open(pool.directory / host / "log", "a") as log:
             options = {"cwd": pool.directory / host, "stdout": log, "stderr": log}
             pool.start_command("local", "exec", host, "--", *command, **options)
 
-    run_store_command(pool, "init", hosts)
-    for host in hosts:
-        start_member(host)
+
+def test_wiped_member_of_five_rejoins_while_another_is_down(create_pool):
+    pool = create_pool(5, network_only=True)
+    hosts = [f"host{index}" for index in range(5)]
+    start_members(pool, hosts, hosts, is_new_cluster=True)
     wait_until(lambda: pool.run_etcdctl("host3", "put", "key", "confirmed", check=False))
     power_off(pool, ["host3", "host4"])
     shutil.rmtree(pool.get_data_directory("host3") / "etcd")
-    start_member("host3")
+    start_members(pool, hosts, ["host3"])
     assert read_key(pool, "host3") == "confirmed"
+
+
+def test_member_with_a_new_address_replaces_its_former_entry(create_pool):
+    pool = create_pool(4, network_only=True)
+    hosts = ["host0", "host1", "host2"]
+    start_members(pool, hosts, hosts, is_new_cluster=True)
+    wait_until(lambda: pool.run_etcdctl("host2", "put", "key", "confirmed", check=False))
+    power_off(pool, ["host2"])
+    (pool.get_data_directory("host2") / "etcd").rename(pool.get_data_directory("host3") / "etcd")
+    start_members(pool, ["host0", "host1", "host3"], ["host3"])
+    assert read_key(pool, "host3") == "confirmed"
+    assert len(pool.run_etcdctl("host3", "member", "list").splitlines()) == 3
 
 
 def test_documented_backup_restores_a_cluster_whose_members_wait(create_pool, tmp_path):
