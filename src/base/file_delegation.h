@@ -31,6 +31,8 @@ inline bool IsDelegating() {
 
 // A flag that open(2) ignores. The delegate opens its own entry, whatever the host has at the path.
 inline constexpr int kOpenPrivateFlag = 1 << 30;
+// A flag that unlinkat(2) rejects. The delegate hides the host's entry from the caller's task.
+inline constexpr int kHideEntryFlag = 1 << 30;
 // The status flag of an open directory whose reader also lists the delegate's entries.
 inline constexpr int kMergedListingFlag = O_APPEND;
 

@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "base/deadlock_detection.h"
+#include "base/standard_descriptors.h"
 #include "cli/command.h"
 
 namespace flockfork {
@@ -32,6 +33,7 @@ int RunCommandLine(int argument_count, char** arguments) {
 }  // namespace flockfork
 
 int main(int argument_count, char** arguments) {
+  flockfork::ReserveStandardDescriptors();
   flockfork::DisableDeadlockDetection();
   try {
     return flockfork::RunCommandLine(argument_count, arguments);

@@ -2,6 +2,7 @@
 #include <cmath>
 #include <memory>
 
+#include "base/descriptor_limit.h"
 #include "base/guest_protocol.h"
 #include "cli/admin_connection.h"
 #include "cli/clone_hosts.h"
@@ -53,8 +54,11 @@ absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
   FF_ASSIGN_OR_RETURN(AdminClient client, ConnectToPool());
   FF_RETURN_IF_ERROR(CheckCloneHosts(clone_hosts, arguments.parent_name ? nullptr : &host,
                                      arguments.options.fork_options.clone_count));
-  return RunMapJob(arguments.options, std::move(client),
-                   [&] { return CreateParent(arguments, host); });
+  return RunMapJob(arguments.options, std::move(client), [&] {
+    auto parent = CreateParent(arguments, host);
+    RaiseDescriptorLimit();  // Every lane stays open. The program keeps the caller's limit.
+    return parent;
+  });
 }
 
 void AddForkOptions(CLI::App& command, ff_fork_options& options) {

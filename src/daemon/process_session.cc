@@ -82,6 +82,7 @@ absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
                             FurtherProcess* further_process) {
   FF_ASSIGN_OR_RETURN(const std::string rules, call.connection.ReceiveMessage());
   FF_ASSIGN_OR_RETURN(FileOutputPolicy policy, FileOutputPolicy::Parse(rules));
+  policy.ShareTemporaryNames(attempt.GetTemporaryNames());
   FF_ASSIGN_OR_RETURN(FileOutputGuard guard,
                       FileOutputGuard::Create(call.guest.pid, static_cast<int>(call.request.offset),
                                               std::move(policy)));

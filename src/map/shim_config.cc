@@ -15,9 +15,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimInput, argument, absolute_path, is_matche
                                    is_substitute, inode, size_bytes, modify_time_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimConfig, inputs, socket_path, stdout_device, stdout_inode)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessPolicy, input_policy, refusal_reason, log_file_patterns,
-                                   collected_log_patterns, stdout_advice, is_vouched,
-                                   has_wrapper_pipe, no_match_exit_status, replacement_arguments,
-                                   has_input)
+                                   collected_log_patterns, merged_file_paths, stdout_advice,
+                                   is_vouched, has_wrapper_pipe, no_match_exit_status,
+                                   replacement_arguments, has_input)
 
 namespace {
 

@@ -27,6 +27,7 @@ struct ProcessPolicy {
   std::vector<std::string> log_file_patterns;
   // Those of log_file_patterns whose files --collect-directory keeps instead.
   std::vector<std::string> collected_log_patterns;
+  std::vector<std::string> merged_file_paths;  // Absolute. Empty unless the process can be forked.
   // How to make the program write its output to standard output.
   std::string stdout_advice =
       "write there directly, pass {} as an argument to the last program of a pipeline, name log "

@@ -357,6 +357,69 @@ def test_report_cannot_overwrite_input_or_output(shared_pool, tmp_path, report_p
     job.assert_no_output_remains()
 
 
+def run_map_in_shell(pool, job, script, *replacements):
+    """Runs the job as "$@" of `script`, with each pair of `replacements` applied to its options."""
+    arguments = job.format_arguments()
+    for old_text, new_text in replacements:
+        arguments = [word.replace(old_text, new_text) for word in arguments]
+    return subprocess.run(
+        ["bash", "-c", script, "bash", pool.flockfork_path, *arguments],
+        cwd=job.directory,
+        env=pool.environment,
+        capture_output=True,
+        text=True,
+        timeout=120,
+    )
+
+
+@pytest.mark.parametrize(
+    "script, output_path, report_path, expected_text",
+    [
+        ('"$@" >out.txt', "-", "out.txt", "--report would overwrite the output"),
+        ('"$@"', "-", "-", "--report would overwrite the output"),
+        ('"$@"', "out.gz", "out.gz.gzi", "--report would overwrite the output"),
+        ('"$@" >>reads1', "-", "report.json", "--output would overwrite the input"),
+        ('"$@"', "output", "absent/report.json", "cannot create output absent/report.json"),
+        ('"$@"', "output", "/dev/full", "No space left on device"),
+    ],
+)
+def test_unusable_report_or_standard_output_fails_without_output(
+    shared_pool, tmp_path, script, output_path, report_path, expected_text
+):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    replacements = ("=output", f"={output_path}"), ("report.json", report_path)
+    result = run_map_in_shell(shared_pool, job, script, *replacements)
+    assert result.returncode == 1 and expected_text in result.stderr
+    job.assert_no_output_remains()
+
+
+@pytest.mark.parametrize(
+    "script, wrapper_script",
+    [('"$@" 2>&-', '"$@"'), ('"$@" <&- >&- 2>&-', '"$@"'), ('"$@"', 'exec "$@" <&- 2>&-')],
+)
+def test_standard_descriptors_can_be_closed(shared_pool, tmp_path, script, wrapper_script):
+    job = MapJob(tmp_path, ["sh", "-c", wrapper_script, "sh", "cat", "{}"], READS)
+    result = run_map_in_shell(shared_pool, job, script)
+    assert result.returncode == 0, result.stderr
+    assert job.output_path.read_text() == "".join(READS[0])
+
+
+def test_failure_of_wrapper_is_noticed_with_sigchld_ignored(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["sh", "-c", "cat {}; exit 3"], READS)
+    result = run_map_in_shell(shared_pool, job, 'env --ignore-signal=CHLD "$@"')
+    assert result.returncode == 1 and "exited with status 3" in result.stderr
+    job.assert_no_output_remains()
+
+
+def test_lanes_and_worker_are_not_bound_by_soft_descriptor_limit(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["sh", "-c", 'ulimit -Sn 16; exec cat "$0"', "{}"], (READS[0][:9],))
+    job.input_names = [",".join(["reads1"] * 300)]
+    result = run_map_in_shell(shared_pool, job, 'ulimit -Sn 256; "$@"', ("=output", "=out.gz"))
+    assert result.returncode == 0, result.stderr
+    text = gzip.decompress((tmp_path / "out.gz").read_bytes()).decode()
+    assert text == "".join(*job.mates) * 300
+
+
 def test_report_extends_a_file_that_is_open_for_appending(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["cat", "{}"], READS)
     arguments = [word.replace("report.json", "/dev/stdout") for word in job.format_arguments()]

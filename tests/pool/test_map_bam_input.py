@@ -74,3 +74,17 @@ def test_damaged_file_is_refused(shared_pool, tmp_path, damage):
     run_script(job, f"samtools import -0 reads1 -o a.bam; ({damage}) > reads1")
     assert "BAM file is truncated" in job.run_map(shared_pool, check=False).stderr
     job.assert_no_output_remains()
+
+
+def test_file_that_changes_during_the_job_is_refused(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["cat", "{}"], MATES[:1])
+    write_bam(job, zip("ab", [4, 4]))
+    job.input_names = ["-,reads1"]
+    arguments = job.format_arguments()
+    process = shared_pool.start_command(*arguments, cwd=tmp_path, stdin=subprocess.PIPE)
+    # This exceeds the pipe's capacity, so all lanes are open once it is written.
+    process.stdin.write("".join(MATES[0]) * 8)
+    write_bam(job, zip("abc", [4, 4, 4]))
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 1 and "the file was modified" in stderr
+    job.assert_no_output_remains()

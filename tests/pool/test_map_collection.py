@@ -62,6 +62,9 @@ def format_shell_call(script):
         "assert os.path.getsize('result') == len(names); shutil.rmtree('a')",
         format_shell_call("echo $FIRST > part; echo line >> part; test -s part; mv part result"),
         format_shell_call("mkdir -p a/b; echo $FIRST > a/b/c; cat a/b/* > result; rm -r a"),
+        format_shell_call("echo $FIRST > part; sort part | uniq > result; rm part"),
+        f"{CTYPES_SETUP}; os.write(libc.creat(b'result', 0o644), names.encode())\n"
+        "assert libc.__xstat(1, b'result', buffer) == 0",
     ],
 )
 def test_files_of_each_task_are_collected(shared_pool, tmp_path, statement):

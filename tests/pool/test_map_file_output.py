@@ -47,6 +47,34 @@ def test_file_of_any_process_of_a_clone_fails_job(shared_pool, tmp_path, stateme
     assert not list(tmp_path.rglob("lost.txt"))
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.truncate(path, 0)",
+        "os.open(path, os.O_RDONLY | os.O_TRUNC)",
+        "os.makedirs('temporary/results', mode=0o700, exist_ok=True); open(path, 'w')",
+        "import tempfile; os.rename(path, tempfile.mkdtemp() + '/moved')",
+    ],
+)
+def test_existing_file_of_the_host_stays_intact(shared_pool, tmp_path, statement):
+    path = tmp_path / "temporary" / "results" / "names.txt"
+    job = create_job(tmp_path, f"path = '{path}'; {statement}")
+    path.parent.mkdir()
+    path.write_text("earlier")
+    result = job.run_map(shared_pool, "--allow-split-dependence", check=False)
+    assert result.returncode == 1 and "names.txt" in result.stderr
+    assert path.read_text() == "earlier"
+
+
+@pytest.mark.parametrize("options", [[], ["--collect-directory=parts"]])
+def test_private_directory_with_fixed_name_is_not_temporary(shared_pool, tmp_path, options):
+    statement = "os.makedirs('temporary/a', 0o700, exist_ok=True); open('temporary/a/lost', 'w')"
+    job = create_job(tmp_path, statement)
+    job.clone_count = 1
+    result = job.run_map(shared_pool, "--allow-split-dependence", *options, check=False)
+    assert result.returncode == 1 and "its name is not random" in result.stderr
+
+
 def test_child_processes_can_write_temporary_files_devices_and_logs(shared_pool, tmp_path):
     script = """set -e
         file=$(mktemp); echo b > $file; echo a >> $file

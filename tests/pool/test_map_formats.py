@@ -192,3 +192,75 @@ def test_impossible_output_is_refused(
     result = run_map(shared_pool, job, *arguments, check=False)
     assert result.returncode == 1 and expected_error in result.stderr
     job.assert_no_output_remains()
+
+
+REFERENCE_A, REFERENCE_B = (f"@SQ\tSN:{name}\tLN:9\n" for name in "ab")
+RECORD_FIELDS = "\t0\tb\t1\t0\t1M\t*\t0\t0\t*\t*"
+OUTPUTS = [["out.sam"], ["out.gz"], ["out.bam"], ["out.bam", "--sort"]]
+
+
+def create_sam_job(directory, first_header, later_header, wrapper_script='"$@"'):
+    """Each task writes its header and a record for each read, or nothing if its header is None."""
+    script = f"""import sys
+names = open(sys.argv[1]).read().split()[::4]
+header = {first_header!r} if "@read0/1" in names else {later_header!r}
+if header is not None:
+    print(header + "".join(name[1:] + {RECORD_FIELDS!r} + "\\n" for name in names), end="")"""
+    command = ["sh", "-c", wrapper_script, "sh", sys.executable, "-c", script, "{}"]
+    return MapJob(directory, command, MATES[:1])
+
+
+@pytest.mark.parametrize(
+    "later_header, arguments, expected_error",
+    [
+        *((REFERENCE_B + "@SQ\tSN:c\tLN:9\n", arguments, "SN:c") for arguments in OUTPUTS),
+        (REFERENCE_A + REFERENCE_B + "@RG\tID:x\n", ["out.sam"], "ID:x"),
+        *((REFERENCE_B + REFERENCE_A, arguments, "another index") for arguments in OUTPUTS[2:]),
+    ],
+)
+def test_task_with_another_header_fails_job(
+    shared_pool, tmp_path, later_header, arguments, expected_error
+):
+    job = create_sam_job(tmp_path, REFERENCE_A + REFERENCE_B, later_header)
+    result = run_map(shared_pool, job, *arguments, "--allow-split-dependence", check=False)
+    assert result.returncode == 1 and expected_error in result.stderr
+    job.assert_no_output_remains()
+
+
+def test_sam_output_permits_any_order_of_references(shared_pool, tmp_path):
+    job = create_sam_job(tmp_path, REFERENCE_A + REFERENCE_B, REFERENCE_B + REFERENCE_A)
+    run_map(shared_pool, job, "out.sam", "--allow-split-dependence")
+    assert job.read_output_lines() == job.run_standalone()
+
+
+@pytest.mark.parametrize("arguments", OUTPUTS)
+def test_header_is_kept_if_first_task_writes_nothing(shared_pool, tmp_path, arguments):
+    job = create_sam_job(tmp_path, None, REFERENCE_B)
+    run_map(shared_pool, job, *arguments, "--allow-split-dependence")
+    indexes = range(job.read_task_record_counts()[0], map_jobs.READ_COUNT)
+    lines = [line for line in decode_output_lines(job) if not line.startswith("@HD")]
+    assert lines == [REFERENCE_B.strip(), *(f"read{index}/1{RECORD_FIELDS}" for index in indexes)]
+
+
+@pytest.mark.parametrize("arguments", [*OUTPUTS, ["out.sam", r"--read-group=@RG\tID:a"]])
+def test_text_before_the_fork_point_appears_once(shared_pool, tmp_path, arguments):
+    script = f"printf '{REFERENCE_B}control{RECORD_FIELDS}\nprefix_'; \"$@\""
+    job = create_sam_job(tmp_path, "", "", script)
+    run_map(shared_pool, job, *arguments, "--allow-split-dependence")
+    names, expected_names = (
+        [line.split()[0] for line in lines if line[0] != "@"]
+        for lines in (decode_output_lines(job), job.run_standalone())
+    )
+    assert names == expected_names
+
+
+@pytest.mark.parametrize("wrapper_header", ["", REFERENCE_B])
+def test_records_of_wrapper_use_the_header_of_the_output(shared_pool, tmp_path, wrapper_header):
+    header = REFERENCE_A + REFERENCE_B
+    script = f"\"$@\"; echo '{wrapper_header}last{RECORD_FIELDS}'"
+    job = create_sam_job(tmp_path, header, header, script)
+    run_map(shared_pool, job, "out.bam", "--allow-split-dependence")
+    assert decode_output_lines(job)[-1] == "last" + RECORD_FIELDS
+    job.command[2] = script.replace("b", "c")
+    result = run_map(shared_pool, job, "other.bam", "--allow-split-dependence", check=False)
+    assert result.returncode == 1 and "the output of the wrapper script" in result.stderr

@@ -286,6 +286,83 @@ def test_unaligned_reads_equal_a_plain_run(shared_pool, create_job, program, opt
     assert_files_equal(job, *names.split())
 
 
+def convert_records(job, format_record):
+    """Returns the job with each record replaced by `format_record` of its index and its lines."""
+    mates = tuple(
+        [format_record(index, record.splitlines()) for index, record in enumerate(records)]
+        for records in job.mates
+    )
+    return dataclasses.replace(job, mates=mates)
+
+
+def test_unaligned_reads_of_hisat2_can_lack_bases(shared_pool, create_job):
+    job = create_job(
+        "hisat2 --no-temp-splicesite --no-head -x REF/genome -1 {1} -2 {2} --un-conc u"
+    )
+    job = convert_records(
+        job, lambda index, lines: "@empty\n\n+\n\n" if index == 20 else "\n".join(lines) + "\n"
+    )
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == job.run_standalone()
+    assert_files_equal(job, "u.1", "u.2")
+
+
+def test_paired_fasta_of_kraken2_equals_a_plain_run(run_job, create_job):
+    job = create_job("kraken2 --db REF/kraken --unclassified-out u#.fa --paired {1} {2}")
+    job = convert_records(job, lambda index, lines: f">read{index}\n{lines[1]}\n")
+    run_job(job)
+    assert job.read_output_lines() == job.run_standalone()
+    assert_files_equal(job, "u_1.fa", "u_2.fa")
+
+
+HISAT2_FOR_FASTA = "hisat2 -f --no-head --no-temp-splicesite -x REF/genome -U {1}"
+
+
+@pytest.mark.parametrize("command", ["kraken2 --db REF/kraken {1}", HISAT2_FOR_FASTA])
+def test_fasta_records_without_bases_are_kept(shared_pool, create_job, command):
+    job = convert_records(
+        create_job(command), lambda index, lines: f">read{index}\n{lines[1] * (index % 3 > 0)}\n"
+    )
+    job.run_map(shared_pool)
+    assert len(job.read_task_record_counts()) > 3
+    assert job.read_output_lines() == job.run_standalone()
+
+
+def test_reads_that_the_aligner_would_number_are_refused(shared_pool, create_job):
+    job = convert_records(
+        create_job(HISAT2_FOR_FASTA), lambda index, lines: f">{index % 900 or ''}\n{lines[1]}\n"
+    )
+    assert "the read has no name" in job.run_map(shared_pool, check=False).stderr
+
+
+def test_parent_of_star_keeps_earlier_merged_files(run_job, create_job, tmp_path):
+    job = create_job(f"{STAR} --outSAMtype BAM Unsorted --outFileNamePrefix {tmp_path}/")
+    (tmp_path / "Aligned.out.bam").write_text("earlier")
+    run_job(job, "--file-prefix=b.")
+    assert (tmp_path / "Aligned.out.bam").read_text() == "earlier"
+    (tmp_path / "b.Aligned.out.bam").rename(tmp_path / "Aligned.out.bam")
+    create_job(f"{STAR} --outSAMtype BAM Unsorted").run_standalone()
+    assert_alignments_equal(job, "Aligned.out.bam")
+
+
+def test_merged_files_can_have_any_path(shared_pool, create_job, tmp_path):
+    options = "--report a/s.xz --output b/s.xz --classified-out link --unclassified-out fifo"
+    job = create_job(f"kraken2 --db REF/kraken {options} {{1}}")
+    for name in ("a", "b", "standalone/a", "standalone/b"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "link").symlink_to("a/target")
+    os.mkfifo(tmp_path / "fifo")
+    reader = subprocess.Popen(["cp", "fifo", "received"], cwd=tmp_path)
+    try:
+        job.run_map(shared_pool)
+        assert reader.wait(timeout=120) == 0
+    finally:
+        reader.kill()
+    (tmp_path / "received").replace(tmp_path / "fifo")
+    job.run_standalone()
+    assert_files_equal(job, "a/s.xz", "b/s.xz", "link", "fifo")
+
+
 def test_gzip_file_without_reads_is_valid(shared_pool, create_job):
     job = create_job("bowtie2 -x REF/genome --un-gz unpaired.gz -1 {1} -2 {2}")
     job.run_map(shared_pool)
@@ -299,6 +376,8 @@ def test_gzip_file_without_reads_is_valid(shared_pool, create_job):
         (f"{STAR} --outStd SAM --chimSegmentMin 20", "Chimeric.out.junction"),
         ("kraken2 --db REF/kraken --report r --report-minimizer-data {1}", "cannot be merged"),
         ("kraken2 --db REF/kraken --report output {1}", "would overwrite"),
+        ("kraken2 --db REF/kraken --report /dev/stderr {1}", "the parts cannot be merged"),
+        (f"{HISAT2_FOR_FASTA} -q --summary-file /dev/stdout", "the parts cannot be merged"),
     ],
 )
 def test_file_without_a_merger_is_refused(shared_pool, create_job, command, expected_text):

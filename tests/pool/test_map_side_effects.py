@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import pytest
+from local_pool import wait_until
 from map_jobs import (
     READ_COUNT,
     MapJob,
@@ -112,6 +113,35 @@ def test_resident_star_leaves_no_stale_files(shared_pool, tmp_path, star_command
     for name in names:
         assert "earlier" not in (tmp_path / name).read_text()
         assert (tmp_path / f"{name}.stale").read_text() == "earlier"
+
+
+@pytest.mark.parametrize("is_in_container", [False, True])
+def test_stale_logs_after_the_end_of_a_resident_parent(shared_pool, tmp_path, is_in_container):
+    statement = """import time
+open('logs/run.log', 'w').close()
+os.symlink('absent', 'started')
+while not os.path.exists('gate'): time.sleep(0.05)"""
+    sandbox = f"bwrap --bind / / --proc /proc --dev /dev --tmpfs {tmp_path}/logs" * is_in_container
+    command = create_job(tmp_path, statement, f'exec {sandbox} "$@"').command
+    job = MapJob(tmp_path, [], (READS[0][:1],), clone_count=1)
+    (tmp_path / "logs").mkdir()
+    for name in ("run.log", "run.log.stale"):
+        (tmp_path / "logs" / name).write_text(name)
+    arguments = ["serve", tmp_path.name, "--log-file=run.log", "--", *command]
+    with shared_pool.start_command(*arguments, cwd=tmp_path) as parent:
+        try:
+            assert parent.stdout.readline() == "ready\n"
+            arguments = job.format_arguments(f"--parent={tmp_path.name}")
+            process = shared_pool.start_command(*arguments, cwd=tmp_path)
+            wait_until((tmp_path / "started").is_symlink, timeout_seconds=120)
+        finally:
+            parent.terminate()
+    (tmp_path / "gate").touch()
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 0, stderr
+    expected_name = "run.log" if is_in_container else "run.log.stale.2"
+    contents = {path.name: path.read_text() for path in (tmp_path / "logs").iterdir()}
+    assert contents == {expected_name: "run.log", "run.log.stale": "run.log.stale"}
 
 
 # STAR has one segment for the genome and one for the count of its users.

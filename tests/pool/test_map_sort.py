@@ -1,5 +1,6 @@
 """`flockfork map --sort`, compared with `samtools sort` and `samtools index`."""
 
+import contextlib
 import fcntl
 import functools
 import gzip
@@ -7,6 +8,7 @@ import os
 import random
 import subprocess
 import termios
+from pathlib import Path
 
 import map_jobs
 import pytest
@@ -230,6 +232,63 @@ def test_different_alignments_after_loss_fail_the_job(create_pool, tmp_path):
     process = sort_with_fault_in_merge(pool, job, change_alignments_and_kill_host)
     assert "differently when it ran again" in wait_for_exit(process, expected_status=1)
     assert not list(tmp_path.glob("out.bam.*"))
+
+
+def open_run_file(job):
+    """Returns a descriptor of the file in which the job's only clone has its runs, or None."""
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            for link in (path / "fd").iterdir():
+                is_spool = os.readlink(link).startswith(f"{job.directory}/clone_disk/")
+                if is_spool and link.stat().st_size > 100_000:
+                    return os.open(link, os.O_RDWR)
+    return None
+
+
+def sort_with_corrupt_run(pool, job, corrupt_run_file):
+    """Calls `corrupt_run_file` with the first run's frame offset, before the input has ended."""
+    (job.directory / "clone_disk").mkdir()
+    job.command = ["env", f"TMPDIR={job.directory}/clone_disk", *job.command]
+    job.clone_count = 1
+    input_path = job.directory / "reads1"
+    input_path.unlink()
+    os.mkfifo(input_path)
+    process = start_sort(pool, job, "--allow-split-dependence")
+    with input_path.open("w") as stream:
+        print(*job.mates[0], sep="", file=stream, flush=True)
+        fd = wait_until(lambda: open_run_file(job), timeout_seconds=180)
+        corrupt_run_file(fd, os.pread(fd, 100_000, 0).index(b"\x28\xb5\x2f\xfd"))
+        os.close(fd)
+    wait_for_exit(process)
+    assert job.read_report()["sort"]["recomputed_task_count"] > 0
+
+
+@pytest.mark.parametrize("part", ["table", "frame"])
+def test_corrupt_run_is_recomputed(shared_pool, tmp_path, part):
+    def overwrite_part(fd, frame_offset):
+        file_header_bytes = 16
+        if part == "table":
+            os.pwrite(fd, bytes(frame_offset - file_header_bytes), file_header_bytes)
+        else:
+            os.pwrite(fd, bytes([os.pread(fd, 1, frame_offset + 99)[0] ^ 1]), frame_offset + 99)
+
+    job = create_job(tmp_path)
+    sort_with_corrupt_run(shared_pool, job, overwrite_part)
+    assert_equals_samtools(job, ["*"])
+
+
+def test_output_file_is_written_again_after_different_alignments(shared_pool, tmp_path):
+    def change_alignments_and_corrupt_last_block(fd, frame_offset):
+        (tmp_path / "shift").write_text("1\n")
+        # Only a late range reads the last entry of the first run's block table.
+        os.pwrite(fd, bytes(8), frame_offset - 8)
+
+    job = create_job(tmp_path, padding_bytes=2048)
+    # Only the first task is affected, which has finished before the change.
+    rule = f'/^>read0-/ {{ getline shift < "{tmp_path}/shift"; if (shift) $0 = $1 " 0 b 1 9M" }}'
+    job.command[-2] = rule + ALIGNER_SCRIPT
+    sort_with_corrupt_run(shared_pool, job, change_alignments_and_corrupt_last_block)
+    assert_equals_samtools(job, ["b:1-1"])
 
 
 def test_record_that_cannot_be_indexed_leaves_no_file(shared_pool, tmp_path):

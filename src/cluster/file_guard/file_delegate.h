@@ -14,8 +14,10 @@ class FileDelegate {
   absl::StatusOr<UniqueFd> CreateSocket();
 
   // Until the first output, the delegate has no file that an operation could refer to.
-  bool NeedsOperation(bool creates_output) const {
-    return socket_.IsValid() && (creates_output || has_output_);
+  bool NeedsOperation(const FileOperation& operation, bool creates_output) const {
+    const bool hides_entry = operation.kind == FileOperation::Kind::kRemove &&
+                             operation.flags == file_delegation::kHideEntryFlag;
+    return socket_.IsValid() && (creates_output || hides_entry || has_output_);
   }
 
   // Stops waiting for the reply once no process uses the seccomp listener `listener_fd`.

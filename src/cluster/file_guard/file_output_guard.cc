@@ -77,9 +77,13 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
                         ReadPath(tid, static_cast<int>(directory_fd), path_address));
     const bool follows_last_link = kind == Kind::kOpen && (flags & O_NOFOLLOW) == 0;
     FF_ASSIGN_OR_RETURN(const auto resolved_path, ResolveGuestPath(tid, path, follows_last_link));
-    return FileOperation{kind, resolved_path,
-                         kind == Kind::kTruncate ? flags : static_cast<uint32_t>(flags),
-                         MakePortablePath(path, resolved_path, working_directory)};
+    FileOperation operation{kind, resolved_path,
+                            kind == Kind::kTruncate ? flags : static_cast<uint32_t>(flags),
+                            MakePortablePath(path, resolved_path, working_directory)};
+    if (operation.MayCreateTemporaryEntry()) {
+      FF_ASSIGN_OR_RETURN(operation.has_existing_entry, HasGuestEntry(tid, resolved_path));
+    }
+    return operation;
   };
   const auto decode_move = [&](Kind kind, uint64_t source_directory_fd, uint64_t source_address,
                                uint64_t directory_fd, uint64_t path_address,
@@ -102,7 +106,7 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
       return decode(Kind::kOpen, arguments[0], arguments[1], flags);
     }
     case SYS_creat:
-      return decode(Kind::kOpen, AT_FDCWD, arguments[0], O_WRONLY);
+      return decode(Kind::kOpen, AT_FDCWD, arguments[0], O_WRONLY | O_CREAT | O_TRUNC);
     case SYS_mkdir:
       return decode(Kind::kCreateDirectory, AT_FDCWD, arguments[0], arguments[1]);
     case SYS_mkdirat:
@@ -197,9 +201,10 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
   const bool creates_output =
       decision == FileDecision::kForbid || decision == FileDecision::kAllowOutputDirectory;
   if (operation.ok() && (creates_output || decision == FileDecision::kAllow) &&
-      delegate_.NeedsOperation(creates_output)) {
+      delegate_.NeedsOperation(*operation, creates_output)) {
     return DelegateOperation(notification.id, *operation, creates_output);
   }
+  absl::string_view advice = policy_.GetAdvice();
   switch (decision) {
     case FileDecision::kAllow:
     case FileDecision::kAllowOutputDirectory:
@@ -208,6 +213,15 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
     case FileDecision::kRedirectToLog:
       SendDescriptor(notification.id, log_.Get(), operation->flags);
       return absl::OkStatus();
+    case FileDecision::kIgnore:
+    case FileDecision::kFailAsCrossDevice:
+      SendResponse(notification.id, decision == FileDecision::kIgnore ? 0 : EXDEV);
+      return absl::OkStatus();
+    case FileDecision::kForbidSharedTemporaryPath:
+      advice =
+          "another task has created that path like a temporary one, so its name is not "
+          "random; use mktemp, or a directory outside TMPDIR and /tmp";
+      break;
     case FileDecision::kTooManyLogFiles:
       return absl::OutOfRangeError(absl::StrFormat(
           "the paths of the clone's log files exceed %d bytes in total; write fewer, or create "
@@ -218,7 +232,7 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
   }
   return absl::FailedPreconditionError(
       absl::StrCat(ReadProcessName(tid), " writes to ", absl::CHexEscape(operation->path.string()),
-                   ", where the clones' output would be lost; ", policy_.GetAdvice()));
+                   ", where the clones' output would be lost; ", advice));
 }
 
 absl::Status FileOutputGuard::DelegateOperation(uint64_t notification_id,

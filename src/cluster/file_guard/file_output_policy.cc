@@ -34,22 +34,23 @@ bool IsNonOutputPath(const std::string& path) {
                              [&](const char* pattern) { return MatchesPattern(pattern, path); });
 }
 
-// cp and mv also create their destination exclusively, but for writing only.
-bool CreatesTemporaryEntry(const FileOperation& operation) {
-  if (operation.kind == Kind::kCreateDirectory) return operation.flags == S_IRWXU;
-  return operation.kind == Kind::kOpen &&
-         (operation.flags & (O_ACCMODE | O_EXCL)) == (O_RDWR | O_EXCL);
-}
-
 bool WritesToPath(const FileOperation& operation) {
   if (operation.kind == Kind::kOpen) {
-    return (operation.flags & O_ACCMODE) != O_RDONLY && (operation.flags & O_TMPFILE) != O_TMPFILE;
+    return (operation.flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY &&
+           (operation.flags & O_TMPFILE) != O_TMPFILE;
   }
   return operation.kind == Kind::kCreateDirectory || operation.kind == Kind::kRename ||
          operation.kind == Kind::kLink || operation.kind == Kind::kTruncate;
 }
 
 }  // namespace
+
+// cp and mv also create their destination exclusively, but for writing only.
+bool FileOperation::MayCreateTemporaryEntry() const {
+  if (kind == Kind::kCreateDirectory) return flags == S_IRWXU;
+  return kind == Kind::kOpen &&
+         (flags & (O_ACCMODE | O_CREAT | O_EXCL)) == (O_RDWR | O_CREAT | O_EXCL);
+}
 
 absl::StatusOr<FileOutputPolicy> FileOutputPolicy::Parse(absl::string_view encoded_rules) {
   if (encoded_rules.size() > guest_protocol::kMaxFileRuleBytes) {
@@ -87,24 +88,38 @@ absl::StatusOr<FileOutputPolicy> FileOutputPolicy::Parse(absl::string_view encod
 FileDecision FileOutputPolicy::CheckOperation(const FileOperation& operation) {
   const bool is_open = operation.kind == Kind::kOpen;
   const std::filesystem::path& path = operation.path;
-  if (!WritesToPath(operation) || TrackTemporaryPath(operation, path) || IsNonOutputPath(path)) {
-    return FileDecision::kAllow;
+  if (!WritesToPath(operation)) return FileDecision::kAllow;
+  const FileDecision kernel_decision =
+      MovesHostEntry(operation) ? FileDecision::kFailAsCrossDevice : FileDecision::kAllow;
+  if (TrackTemporaryPath(operation) || IsNonOutputPath(path)) return kernel_decision;
+  if (HasTemporaryName(clone_names_, path) && !IsLogPath(path)) {
+    return FileDecision::kForbidSharedTemporaryPath;
   }
   if (operation.kind == Kind::kCreateDirectory) {
     return IsNonOutputPath(path / "") ? FileDecision::kAllow : FileDecision::kAllowOutputDirectory;
   }
-  const std::string name = path.filename();
-  const bool is_log = name.size() <= NAME_MAX &&
-                      std::ranges::any_of(log_patterns_, [&](const std::string& pattern) {
-                        return MatchesPattern(pattern, name);
-                      });
-  if (!is_log) return FileDecision::kForbid;
+  if (!IsLogPath(path)) return FileDecision::kForbid;
   const bool is_append = is_open && (operation.flags & (O_APPEND | O_TRUNC)) == O_APPEND;
   if (!is_append && log_file_paths_.insert(operation.portable_path).second) {
     log_path_bytes_ += operation.portable_path.size();
     if (log_path_bytes_ > kMaxLogPathBytes) return FileDecision::kTooManyLogFiles;
   }
-  return is_open ? FileDecision::kRedirectToLog : FileDecision::kAllow;
+  if (operation.kind == Kind::kTruncate) return FileDecision::kIgnore;
+  return is_open ? FileDecision::kRedirectToLog : kernel_decision;
+}
+
+bool FileOutputPolicy::IsLogPath(const std::filesystem::path& path) const {
+  const std::string name = path.filename();
+  return name.size() <= NAME_MAX &&
+         std::ranges::any_of(log_patterns_, [&](const std::string& pattern) {
+           return MatchesPattern(pattern, name);
+         });
+}
+
+bool FileOutputPolicy::MovesHostEntry(const FileOperation& operation) const {
+  const std::filesystem::path& path = operation.source_path;
+  return operation.kind == Kind::kRename && !IsTemporaryPath(path) && !IsNonOutputPath(path) &&
+         !IsLogPath(path);
 }
 
 std::optional<std::filesystem::path> FileOutputPolicy::RemoveTemporaryDirectory(
@@ -117,25 +132,28 @@ std::optional<std::filesystem::path> FileOutputPolicy::RemoveTemporaryDirectory(
   return std::nullopt;
 }
 
-bool FileOutputPolicy::IsTemporaryPath(const std::string& path) const {
+bool FileOutputPolicy::HasTemporaryName(const TemporaryNames* names,
+                                        const std::string& path) const {
   const std::optional<std::filesystem::path> relative_path = RemoveTemporaryDirectory(path);
-  return relative_path.has_value() && temporary_names_.contains(relative_path->begin()->native());
+  return names != nullptr && relative_path.has_value() && names->HasName(*relative_path->begin());
 }
 
-// Returns whether `path` is a temporary file, or is inside a temporary directory of the clone.
-bool FileOutputPolicy::TrackTemporaryPath(const FileOperation& operation, const std::string& path) {
-  const std::optional<std::filesystem::path> relative_path = RemoveTemporaryDirectory(path);
-  if (!relative_path.has_value()) return false;
-  const std::string name = *relative_path->begin();
-  if (temporary_names_.contains(name)) return true;
-  if (*relative_path != name || name.size() > NAME_MAX || !CreatesTemporaryEntry(operation)) {
+bool FileOutputPolicy::IsTemporaryPath(const std::string& path) const {
+  return HasTemporaryName(own_names_.get(), path);
+}
+
+// Returns whether the path is a temporary file or is inside a temporary directory of the clone, or
+// the call is an attempt to create one that the kernel fails with EEXIST.
+bool FileOutputPolicy::TrackTemporaryPath(const FileOperation& operation) {
+  if (IsTemporaryPath(operation.path)) return true;
+  const std::string name = operation.path.filename();
+  if (RemoveTemporaryDirectory(operation.path) != name || name.size() > NAME_MAX ||
+      !operation.MayCreateTemporaryEntry()) {
     return false;
   }
-  temporary_names_.insert(temporary_names_by_age_.emplace_back(name));
-  if (temporary_names_by_age_.size() > kMaxTemporaryNameCount) {
-    temporary_names_.erase(temporary_names_by_age_.front());
-    temporary_names_by_age_.pop_front();
-  }
+  if (operation.has_existing_entry) return true;
+  own_names_->AddName(name);
+  if (clone_names_ != nullptr) clone_names_->AddName(name);
   return true;
 }
 

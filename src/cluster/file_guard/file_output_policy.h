@@ -2,17 +2,17 @@
 // journal/map-file-output.md has the alternatives.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/status/statusor.h>
 
-#include <deque>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/file_delegation.h"
+#include "cluster/file_guard/temporary_names.h"
 
 namespace flockfork {
 
@@ -20,31 +20,40 @@ namespace flockfork {
 struct FileOperation {
   using Kind = file_delegation::Kind;
 
+  // Returns whether the call has the flags or the mode of one by mkstemp or mkdtemp.
+  bool MayCreateTemporaryEntry() const;
+
   Kind kind = Kind::kOpen;
   std::filesystem::path path;         // Canonical. For kRename and kLink, the new path.
   uint64_t flags = 0;                 // As in file_delegation::Request.
   std::string portable_path;          // `path` as in MemberRecord.log_file_paths.
   std::filesystem::path source_path;  // The canonical old path of kRename and kLink.
+  bool has_existing_entry = false;    // At `path`. Set only if MayCreateTemporaryEntry.
 };
 
 enum class FileDecision {
   kAllow,
   kAllowOutputDirectory,
   kRedirectToLog,
+  kIgnore,             // The call succeeds without an effect.
+  kFailAsCrossDevice,  // A rename would move a file of the host to where it is discarded.
   kForbid,
+  kForbidSharedTemporaryPath,  // Also with a delegate, which has missed another process's files.
   kTooManyLogFiles
 };
 
 // Not thread-safe.
 class FileOutputPolicy {
  public:
-  // The oldest temporary files beyond this count are treated as output files.
-  static constexpr size_t kMaxTemporaryNameCount = 65536;
   // The total size of GetLogFilePaths, which goes into the member record.
   static constexpr size_t kMaxLogPathBytes = 8192;
 
   // `encoded_rules` is the payload of guest_protocol::Operation::kForbidFileOutput.
   static absl::StatusOr<FileOutputPolicy> Parse(absl::string_view encoded_rules);
+
+  // `clone_names` receives the temporary names of all guarded processes of one clone. A name that
+  // two of them use is not random, so what they write there is output.
+  void ShareTemporaryNames(TemporaryNames& clone_names) { clone_names_ = &clone_names; }
 
   FileDecision CheckOperation(const FileOperation& operation);
 
@@ -57,16 +66,18 @@ class FileOutputPolicy {
 
  private:
   std::optional<std::filesystem::path> RemoveTemporaryDirectory(const std::string& path) const;
-  bool TrackTemporaryPath(const FileOperation& operation, const std::string& path);
+  bool HasTemporaryName(const TemporaryNames* names, const std::string& path) const;
+  bool TrackTemporaryPath(const FileOperation& operation);
+  bool IsLogPath(const std::filesystem::path& path) const;
+  bool MovesHostEntry(const FileOperation& operation) const;
 
   std::vector<std::string> temporary_directories_;  // Each ends with '/'.
   std::vector<std::string> log_patterns_;
   std::string advice_;
   std::set<std::string> log_file_paths_;
   size_t log_path_bytes_ = 0;
-  // The entries of temporary directories that the clone has created as mkstemp and mkdtemp do.
-  absl::flat_hash_set<std::string> temporary_names_;
-  std::deque<std::string> temporary_names_by_age_;
+  std::unique_ptr<TemporaryNames> own_names_ = std::make_unique<TemporaryNames>();
+  TemporaryNames* clone_names_ = nullptr;
 };
 
 }  // namespace flockfork

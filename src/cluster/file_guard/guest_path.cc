@@ -26,16 +26,32 @@ std::string ReadLink(int root_fd, pid_t inner_tid, const std::filesystem::path& 
   return is_descriptor && target.ends_with(" (deleted)") ? "" : target;
 }
 
+struct GuestView {
+  UniqueFd root;
+  pid_t inner_tid = 0;
+  proto::Credentials credentials;
+};
+
+absl::StatusOr<GuestView> OpenGuestView(pid_t tid) {
+  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
+  FF_ASSIGN_OR_RETURN(UniqueFd root, OpenProcFile(tid, "root", O_PATH));
+  GuestView view{std::move(root), ParseInnerTid(status_text), ParseCredentials(status_text)};
+  if (view.credentials.user_ids().empty()) return absl::NotFoundError("the thread has exited");
+  return view;
+}
+
 }  // namespace
+
+absl::StatusOr<bool> HasGuestEntry(pid_t tid, const std::filesystem::path& path) {
+  FF_ASSIGN_OR_RETURN(const GuestView view, OpenGuestView(tid));
+  const ScopedFileCredentials guest_credentials(view.credentials);
+  return OpenWithoutLinks(view.root.Get(), path, O_PATH | O_NOFOLLOW).ok();
+}
 
 absl::StatusOr<std::filesystem::path> ResolveGuestPath(pid_t tid, const std::filesystem::path& path,
                                                        bool follows_last_link) {
-  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
-  FF_ASSIGN_OR_RETURN(const UniqueFd root, OpenProcFile(tid, "root", O_PATH));
-  const pid_t inner_tid = ParseInnerTid(status_text);
-  const proto::Credentials credentials = ParseCredentials(status_text);
-  if (credentials.user_ids().empty()) return absl::NotFoundError("the thread has exited");
-  const ScopedFileCredentials guest_credentials(credentials);
+  FF_ASSIGN_OR_RETURN(const GuestView view, OpenGuestView(tid));
+  const ScopedFileCredentials guest_credentials(view.credentials);
 
   std::filesystem::path resolved_path;
   std::deque<std::filesystem::path> components(path.begin(), path.end());
@@ -49,7 +65,7 @@ absl::StatusOr<std::filesystem::path> ResolveGuestPath(pid_t tid, const std::fil
     if (name.empty() || name == ".") continue;
     resolved_path = name == ".." ? resolved_path.parent_path() : resolved_path / name;
     if (components.size() == 1 && !follows_last_link) break;
-    const std::filesystem::path target = ReadLink(root.Get(), inner_tid, resolved_path);
+    const std::filesystem::path target = ReadLink(view.root.Get(), view.inner_tid, resolved_path);
     if (target.empty()) continue;
     if (++link_count > kMaxLinkCount) return absl::InvalidArgumentError("too many symbolic links");
     resolved_path = resolved_path.parent_path();

@@ -13,4 +13,7 @@ namespace flockfork {
 absl::StatusOr<std::filesystem::path> ResolveGuestPath(pid_t tid, const std::filesystem::path& path,
                                                        bool follows_last_link);
 
+// Returns whether the thread `tid` finds an entry at `path`, a result of ResolveGuestPath.
+absl::StatusOr<bool> HasGuestEntry(pid_t tid, const std::filesystem::path& path);
+
 }  // namespace flockfork

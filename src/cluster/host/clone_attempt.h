@@ -9,6 +9,7 @@
 #include "base/condition_variable.h"
 #include "cluster/cluster_context.h"
 #include "cluster/file_guard/log_file_record.h"
+#include "cluster/file_guard/temporary_names.h"
 #include "cluster/host/further_process.h"
 #include "cluster/host/restored_process.h"
 #include "cluster/member/local_member.h"
@@ -63,6 +64,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   absl::Status RecordLogFiles(const std::set<std::string>& paths) {
     return log_files_.RecordPaths(*GetMember(), paths);
   }
+  TemporaryNames& GetTemporaryNames() { return temporary_names_; }
 
   // Called after the exit, before it is recorded. `crash_reason` is empty unless the process has
   // failed by itself. Returns true if that crash counts against tasks and not against the clone.
@@ -96,6 +98,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   std::shared_ptr<CloneCgroup> cgroup_;  // Null if clones have no limits.
   FurtherProcessSet further_processes_;
   LogFileRecord log_files_;
+  TemporaryNames temporary_names_;
 
   mutable absl::Mutex mutex_;
   ConditionVariable changed_;

@@ -47,6 +47,12 @@ absl::Status CollectionDirectory::WriteFile(uint64_t task_index, const TaskFile&
     return MakeErrnoError("cannot create %s", directory.native());
   }
   const UniqueFd fd(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));
+  if (!fd.IsValid() && errno == EEXIST) {
+    return absl::FailedPreconditionError(
+        absl::StrCat(file.path,
+                     " and another file of its task have the same base name, so "
+                     "--collect-directory cannot hold both"));
+  }
   if (!fd.IsValid()) return MakeErrnoError("cannot create %s", path);
   lock.Release();
   FF_RETURN_IF_ERROR(AddContext(WriteFully(fd.Get(), std::as_bytes(std::span(content))), path));

@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include <cstdio>
-#include <map>
 
 #include "base/socket_io.h"
 
@@ -22,8 +21,9 @@ struct TaskPath {
   bool IsPrivate() const {
     std::error_code error;
     // A directory of the host has a private counterpart only to hold the task's entries.
-    return exists(private_path, error) &&
-           !(is_directory(private_path, error) && is_directory(host_path, error));
+    return host_path.empty() ||
+           (exists(private_path, error) &&
+            !(is_directory(private_path, error) && is_directory(host_path, error)));
   }
 
   // Returns whether the host's directory lacks an entry that the task has created in it.
@@ -35,7 +35,7 @@ struct TaskPath {
                [&](const fs::path& path) { return !exists(host_path / path.filename(), error); });
   }
 
-  fs::path host_path;
+  fs::path host_path;  // Empty if the host's entry is hidden.
   fs::path private_path;
 };
 
@@ -98,9 +98,9 @@ int ExecuteOperation(const Request& request, const TaskPath& path, UniqueFd& res
     case Kind::kTruncate:
       return GetErrorNumber(truncate(private_path, static_cast<off_t>(request.flags)));
     case Kind::kAccessMetadata:
-      return 0;
-    default:
-      return EINVAL;  // The result of readlink, since no private file is a symbolic link.
+      return GetErrorNumber(access(private_path, F_OK));
+    default:  // readlink. No private file is a symbolic link.
+      return access(private_path, F_OK) == 0 ? EINVAL : errno;
   }
 }
 
@@ -140,8 +140,12 @@ absl::Status TaskFileSystem::ServeRequest() {
     socket_.Reset();
     return absl::OkStatus();
   }
+  if (request.kind == Kind::kRemove && request.flags == file_delegation::kHideEntryFlag) {
+    hidden_paths_.insert(text);
+    request.flags = AT_REMOVEDIR;  // For the empty counterpart of a directory.
+  }
   const auto make_path = [this](const std::string& path) {
-    return TaskPath{path, GetPrivatePath(path)};
+    return TaskPath{IsHidden(path) ? "" : path, GetPrivatePath(path)};
   };
   const TaskPath path = make_path(text.substr(0, request.path_bytes));
   if (request.kind == Kind::kListDirectory && path.HasUnlistedEntry()) {
@@ -151,7 +155,8 @@ absl::Status TaskFileSystem::ServeRequest() {
         path.host_path.native()));
   }
   if (std::error_code ignored_error; request.creates_output) {
-    if (is_fifo(path.host_path, ignored_error)) {
+    const bool uses_host_entry = !IgnoresHostEntry(request) && !path.IsPrivate();
+    if (uses_host_entry && is_fifo(path.host_path, ignored_error)) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "the program writes to the FIFO %s, which cannot be collected; create it in a directory "
           "from mktemp -d",
@@ -159,8 +164,7 @@ absl::Status TaskFileSystem::ServeRequest() {
     }
     const bool discards_content = request.kind == Kind::kRename ||
                                   (request.kind == Kind::kOpen && (request.flags & O_TRUNC) != 0);
-    if (discards_content && !IgnoresHostEntry(request) && !path.IsPrivate() &&
-        is_regular_file(path.host_path, ignored_error)) {
+    if (discards_content && uses_host_entry && is_regular_file(path.host_path, ignored_error)) {
       replaced_paths_.insert(path.host_path);
     }
     // The parent's host may have a directory that this host lacks.
@@ -171,6 +175,9 @@ absl::Status TaskFileSystem::ServeRequest() {
       request.source_path_bytes > 0
           ? RenameOrLink(request, make_path(text.substr(request.path_bytes)), path)
           : ExecuteOperation(request, path, result_fd));
+  if (request.kind == Kind::kRename && reply == 0 && !request.is_source_temporary) {
+    hidden_paths_.insert(text.substr(request.path_bytes));
+  }
   SendAll(socket_.Get(), &reply, sizeof reply, result_fd.Get());  // Fails only after an exit.
   return absl::OkStatus();
 }
@@ -179,24 +186,24 @@ absl::StatusOr<std::vector<TaskFile>> TaskFileSystem::ReadFiles(size_t max_encod
   std::vector<TaskFile> files;
   if (!root_.IsValid()) return files;
   const std::string root_path = GetPrivatePath("");
-  std::map<std::string, std::string> paths_by_name;
   std::error_code error;
   for (fs::recursive_directory_iterator entry(root_path, error); entry != end(entry);
        entry.increment(error)) {
     if (!entry->is_regular_file(error)) continue;
     const std::string path = entry->path().native().substr(root_path.size());
-    const auto [other, is_new] = paths_by_name.emplace(entry->path().filename(), path);
-    if (!is_new) {
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "%s and %s have the same base name, so --collect-directory cannot hold both",
-          other->second, path));
-    }
     FF_ASSIGN_OR_RETURN(std::string content, EncodeFile(entry->path(), max_encoded_bytes));
     max_encoded_bytes -= content.size();
     files.push_back({path, std::move(content), replaced_paths_.contains(path)});
   }
   if (error) return absl::ErrnoToStatus(error.value(), "cannot list the files of a task");
   return files;
+}
+
+bool TaskFileSystem::IsHidden(fs::path path) const {
+  for (; !hidden_paths_.empty() && path.has_relative_path(); path = path.parent_path()) {
+    if (hidden_paths_.contains(path)) return true;
+  }
+  return false;
 }
 
 fs::path TaskFileSystem::GetPrivatePath(const std::string& path) const {

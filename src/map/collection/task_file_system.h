@@ -23,15 +23,16 @@ class TaskFileSystem {
   // Call it when the socket is readable.
   absl::Status ServeRequest();
 
-  // Returns FailedPrecondition if two files have the same base name, or if they exceed
-  // `max_encoded_bytes` in total.
+  // Returns FailedPrecondition if the files exceed `max_encoded_bytes` in total.
   absl::StatusOr<std::vector<TaskFile>> ReadFiles(size_t max_encoded_bytes) const;
 
  private:
+  bool IsHidden(std::filesystem::path path) const;
   std::filesystem::path GetPrivatePath(const std::string& path) const;
 
   UniqueFd socket_;
   UniqueFd root_;
+  std::set<std::string> hidden_paths_;  // The host's entries that the task has deleted or renamed.
   std::set<std::string> replaced_paths_;  // See TaskFile::replaces_host_file.
 };
 

@@ -4,7 +4,7 @@ find_library(HTSLIB_LIBRARY NAMES hts libhts.so.3 REQUIRED)
 
 flockfork_add_library(map_formats
   SOURCES bam_lane.cc encoder_process.cc encoding_request.cc output_encoding.cc
-    encoder_files.cc read_extraction.cc read_group.cc
+    encoder_files.cc read_extraction.cc read_group.cc task_header.cc
   LIBRARIES ff_map_common)
 
 # The only target that links htslib.

@@ -16,8 +16,10 @@ namespace {
 
 class BamLane : public StreamLane {
  public:
-  BamLane(std::string path, UniqueFd file, Pipe pipe, const EncodingRequest& request)
-      : StreamLane(std::move(path), std::move(pipe.read_end)),
+  BamLane(std::unique_ptr<LaneFile> bam_lane, UniqueFd file, Pipe pipe,
+          const EncodingRequest& request)
+      : StreamLane(bam_lane->GetPath(), std::move(pipe.read_end)),
+        bam_lane_(std::move(bam_lane)),
         file_(std::move(file)),
         write_end_(std::move(pipe.write_end)) {
     TaskPayload payload;
@@ -33,11 +35,15 @@ class BamLane : public StreamLane {
       FF_RETURN_IF_ERROR(encoder_.StartEncoder(request_, std::move(file_), write_end.Get()));
     }
     FF_ASSIGN_OR_RETURN(const size_t byte_count, StreamLane::ReadBytes(buffer, stop_token));
-    if (byte_count == 0) exit_status_.Update(encoder_.WaitForExit());
+    if (byte_count == 0) {
+      exit_status_.Update(bam_lane_->ReadRange(0, {}).status());  // Fails if the file has changed.
+      exit_status_.Update(encoder_.WaitForExit());
+    }
     FF_RETURN_IF_ERROR(exit_status_);
     return byte_count;
   }
 
+  const std::unique_ptr<LaneFile> bam_lane_;
   UniqueFd file_;
   UniqueFd write_end_;
   std::string request_;
@@ -80,7 +86,7 @@ absl::Status ConvertBamLanes(const std::string& encoder_path,
       const EncodingRequest request{
           .encoder_path = encoder_path,
           .fastq_mates = SelectMates(lanes_by_input, input_index, lane_index)};
-      lane = std::make_unique<BamLane>(lane->GetPath(), std::move(file), std::move(pipe), request);
+      lane = std::make_unique<BamLane>(std::move(lane), std::move(file), std::move(pipe), request);
     }
   }
   return absl::OkStatus();

@@ -29,6 +29,9 @@ enum class SortStep { kNone, kWriteRuns, kMerge, kIndex };
 enum class MateSelection { kNone, kAll, kOneKind, kFirst, kSecond };
 
 struct EncodingRequest {
+  // Returns whether the text is parsed as SAM.
+  bool IsSam() const { return format == OutputFormat::kBam || !read_group_lines.empty(); }
+
   std::string encoder_path;
   OutputFormat format = OutputFormat::kText;
   SortStep sort_step = SortStep::kNone;
@@ -40,6 +43,14 @@ struct EncodingRequest {
   ReadExtraction read_extraction;
   // What the program wrote before the fork, in the form of map/task_output.h.
   SharedBytes parent_output;
+};
+
+// Follows the encoded output of a task, as a trailer of map/sort/sort_format.h.
+struct TaskSummary {
+  std::vector<char> header;  // The text that the task itself has added to the header.
+  bool has_output = false;   // The task has written anything.
+
+  void VisitFields(auto visit) { visit(header), visit(has_output); }
 };
 
 void PrependEncodingRequest(const EncodingRequest& request, TaskPayload& payload);

@@ -8,6 +8,8 @@
 #include "base/file_io.h"
 #include "base/text_file.h"
 #include "map/formats/encoder_process.h"
+#include "map/formats/task_header.h"
+#include "map/sort/sort_format.h"
 #include "map/task_output.h"
 
 namespace flockfork {
@@ -55,7 +57,10 @@ std::string OutputEncoding::FormatSortRequest(SortStep step) const {
 }
 
 void OutputEncoding::SetParentOutput(std::string_view text) {
-  if (IsEnabled()) request_.parent_output = CompressParentOutput(text);
+  if (!IsEnabled()) return;
+  request_.parent_output = CompressParentOutput(text);
+  parent_partial_line_ = text.substr(text.rfind('\n') + 1);
+  parent_header_ = FindHeader(text.substr(0, text.size() - parent_partial_line_.size()));
 }
 
 void OutputEncoding::AddRequest(InputTask& task) const {
@@ -71,35 +76,84 @@ void OutputEncoding::AddRequest(InputTask& task) const {
   PrependEncodingRequest(request, task.payload);
 }
 
-absl::Status OutputEncoding::WriteTaskOutput(const Writer& write, std::string_view output) const {
-  if (!IsCompressed()) return write(output);
-  if (!output.ends_with(kEndMarker)) {
-    return absl::DataLossError(
-        absl::StrCat("a task output of ", output.size(), " bytes lacks the BGZF end marker"));
+absl::Status OutputEncoding::WriteTaskOutput(const Writer& write, std::string_view output) {
+  FF_ASSIGN_OR_RETURN(const auto summary, TakeTrailer<TaskSummary>(output));
+  const std::string task_header(summary.header.begin(), summary.header.end());
+  if (output_header_.has_value()) {
+    FF_RETURN_IF_ERROR(CheckTaskHeader(*output_header_, parent_partial_line_ + task_header,
+                                       request_.format == OutputFormat::kBam));
+  } else if (!summary.has_output) {
+    if (!withheld_blocks_.has_value()) withheld_blocks_ = output;
+    return absl::OkStatus();
+  } else {
+    if (withheld_blocks_.has_value() && !task_header.empty()) {
+      EncodingRequest request = request_;
+      request.is_first_task = true;
+      FF_ASSIGN_OR_RETURN(withheld_blocks_, EncodeText(std::move(request), task_header));
+    }
+    output_header_ = parent_partial_line_ + task_header;
+    FF_RETURN_IF_ERROR(FinishHeader(write));
   }
-  return write(output.substr(0, output.size() - kEndMarker.size()));
+  return WriteBlocks(write, output);
 }
 
-absl::Status OutputEncoding::WriteTrailer(const Writer& write, std::string_view text) const {
+absl::Status OutputEncoding::FinishHeader(const Writer& write) {
+  if (!output_header_.has_value()) output_header_ = parent_partial_line_;
+  const std::optional<std::string> blocks = std::exchange(withheld_blocks_, std::nullopt);
+  return blocks.has_value() ? WriteBlocks(write, *blocks) : absl::OkStatus();
+}
+
+absl::Status OutputEncoding::WriteBlocks(const Writer& write, std::string_view blocks) const {
+  if (!IsCompressed()) return write(blocks);
+  if (!blocks.ends_with(kEndMarker)) {
+    return absl::DataLossError(
+        absl::StrCat("a task output of ", blocks.size(), " bytes lacks the BGZF end marker"));
+  }
+  return write(blocks.substr(0, blocks.size() - kEndMarker.size()));
+}
+
+absl::Status OutputEncoding::WriteTrailer(const Writer& write, std::string_view text) {
   if (!IsEnabled()) return write(text);
+  FF_RETURN_IF_ERROR(FinishHeader(write));
   if (!text.empty()) {
     if (request_.sort_step != SortStep::kNone) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "--sort cannot include the %d bytes that the wrapper script wrote after the program",
           text.size()));
     }
-    EncodingRequest request = request_;
-    request.header_line_count = 0;
-    request.read_extraction = {};
-    request.parent_output = CompressParentOutput("");
-    if (!read_groups_.empty()) request.read_group_id = read_groups_.back().id;
-    TaskPayload payload;
-    PrependEncodingRequest(request, payload);
-    const absl::StatusOr<std::string> output = RunEncoder(payload, text);
-    FF_RETURN_IF_ERROR(AddContext(output.status(), "the output of the wrapper script"));
-    FF_RETURN_IF_ERROR(WriteTaskOutput(write, *output));
+    const absl::StatusOr<std::string> blocks = EncodeWrapperOutput(text);
+    FF_RETURN_IF_ERROR(AddContext(blocks.status(), "the output of the wrapper script"));
+    FF_RETURN_IF_ERROR(WriteBlocks(write, *blocks));
   }
   return write(IsCompressed() ? kEndMarker : "");
+}
+
+absl::StatusOr<std::string> OutputEncoding::EncodeWrapperOutput(std::string_view text) const {
+  std::string header;
+  if (request_.IsSam()) {
+    // The records belong under the output's header, also if they have one of their own.
+    header = parent_header_ + std::string(FindHeader(output_header_.value_or("")));
+    const std::string wrapper_header(TakePrefix(text, FindHeader(text).size()));
+    FF_RETURN_IF_ERROR(CheckTaskHeader(header, wrapper_header));
+  }
+  EncodingRequest request = request_;
+  request.header_line_count = 0;
+  request.parent_output = CompressParentOutput(header);
+  if (!read_groups_.empty()) request.read_group_id = read_groups_.back().id;
+  return EncodeText(std::move(request), text);
+}
+
+absl::StatusOr<std::string> OutputEncoding::EncodeText(EncodingRequest request,
+                                                       std::string_view text) const {
+  request.read_extraction = {};
+  TaskPayload payload;
+  PrependEncodingRequest(request, payload);
+  FF_ASSIGN_OR_RETURN(const std::string output, RunEncoder(payload, text));
+  std::string_view blocks = output;
+  if (request.sort_step != SortStep::kNone)
+    FF_RETURN_IF_ERROR(TakeTrailer<RunSummary>(blocks).status());
+  FF_RETURN_IF_ERROR(TakeTrailer<TaskSummary>(blocks).status());
+  return std::string(blocks);
 }
 
 absl::StatusOr<std::string> RunEncoder(const TaskPayload& payload, std::string_view text) {

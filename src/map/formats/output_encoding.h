@@ -13,7 +13,8 @@ namespace flockfork {
 // Returns the format that the extension of `path` selects.
 OutputFormat SelectOutputFormat(const std::filesystem::path& path);
 
-// The command's part in an output that the clones' hosts encode. Its const methods are thread-safe.
+// The command's part in an output that the clones' hosts encode. AddRequest and
+// FormatSortRequest can be concurrent with the methods that write.
 class OutputEncoding {
  public:
   using Writer = std::function<absl::Status(std::string_view)>;
@@ -44,17 +45,32 @@ class OutputEncoding {
   // Has no effect unless IsEnabled.
   void AddRequest(InputTask& task) const;
 
-  // Takes the encoded outputs of the tasks in their order.
-  absl::Status WriteTaskOutput(const Writer& write, std::string_view output) const;
+  // Takes the encoded outputs of the tasks in their order. The header is that of the first task
+  // with any output. Fails if a later one disagrees with it.
+  absl::Status WriteTaskOutput(const Writer& write, std::string_view output);
+
+  // Call it after the last task. Writes the header if no task had any output.
+  absl::Status FinishHeader(const Writer& write);
+
+  // Writes encoded `blocks` without their end marker.
+  absl::Status WriteBlocks(const Writer& write, std::string_view blocks) const;
 
   // Ends the output with `text`, which the program's wrapper script wrote after the last task.
-  absl::Status WriteTrailer(const Writer& write, std::string_view text) const;
+  absl::Status WriteTrailer(const Writer& write, std::string_view text);
 
  private:
   bool IsCompressed() const { return request_.format != OutputFormat::kText; }
+  // Encodes `text` on this host, without read extraction. With --sort it must have no records.
+  absl::StatusOr<std::string> EncodeText(EncodingRequest request, std::string_view text) const;
+  absl::StatusOr<std::string> EncodeWrapperOutput(std::string_view text) const;
 
   EncodingRequest request_;  // The fields that all tasks share.
   std::vector<ReadGroup> read_groups_;
+  std::string parent_header_;  // The complete SAM header lines that precede the fork.
+  std::string parent_partial_line_;
+  std::optional<std::string> output_header_;  // From parent_partial_line_ on.
+  // Those of the first task, for as long as no task has had any output.
+  std::optional<std::string> withheld_blocks_;
 };
 
 // Runs the encoder on this host for the request in `payload`, and returns its output for `text`.

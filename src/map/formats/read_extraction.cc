@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include "map/input/gzip_codec.h"
 
@@ -23,9 +24,12 @@ absl::StatusOr<ExtractedReads> ExtractReads(const ReadExtraction& extraction,
   const std::vector<ReadExtraction::File>& files = extraction.files;
   ExtractedReads result;
   std::vector<std::string> escaped_reads(files.size());
-  const std::vector<absl::string_view> lines = absl::StrSplit(task_output, '\n', absl::SkipEmpty());
+  // hisat2 writes an empty line for a FASTQ read without bases.
+  const std::vector<absl::string_view> lines =
+      absl::StrSplit(absl::StripSuffix(task_output, "\n"), '\n');
   for (size_t line_index = 0; line_index < lines.size(); ++line_index) {
     const absl::string_view line = lines[line_index];
+    if (line.empty()) continue;
     uint32_t flags = 0;
     if (line[0] != '@') {
       const std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(line, '\t');

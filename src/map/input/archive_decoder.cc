@@ -1,5 +1,6 @@
 #include "map/input/archive_decoder.h"
 
+#include <absl/strings/match.h>
 #include <archive.h>
 
 namespace flockfork {
@@ -81,6 +82,12 @@ absl::Status ArchiveDecoder::FillText() {
 absl::Status ArchiveDecoder::MakeDecodingError() const {
   FF_RETURN_IF_ERROR(read_status_);
   const char* const cause = archive_error_string(archive_);
+  // libarchive passes on zstd's message, and has no option for the window size.
+  if (cause != nullptr && absl::StrContains(cause, "Frame requires too much memory")) {
+    return absl::OutOfRangeError(
+        "the file has a zstd window above the limit of 128 MiB; convert it with `zstd -dc "
+        "--long=31`");
+  }
   return absl::DataLossError(absl::StrCat("the file is truncated or corrupt: ",
                                           cause != nullptr ? cause : "decompression failed"));
 }

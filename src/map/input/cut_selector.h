@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "map/input/record_parser.h"
 
@@ -42,7 +43,8 @@ class CutSelector {
         batch_base_count_(batch_base_count) {}
 
   // Call it for the record of each input, and then FinishRecords.
-  void AddRead(const RecordSize& size) {
+  void AddRead(const RecordSize& size, bool is_fasta) {
+    has_empty_fasta_record_ |= is_fasta && size.base_count == 0;
     // Counting headers bounds a task of reads without bases.
     weight_ += std::max(size.base_count, size.header_bytes);
     base_count_ += size.base_count;
@@ -51,6 +53,7 @@ class CutSelector {
 
   // bseq_read in bwa.c ends a batch once it has enough bases and an even number of reads.
   void FinishRecords() {
+    ends_with_empty_fasta_record_ = std::exchange(has_empty_fasta_record_, false);
     is_at_batch_end_ = base_count_ - batch_start_ >= batch_base_count_ && read_count_ % 2 == 0;
     if (is_at_batch_end_) batch_start_ = base_count_;
   }
@@ -62,7 +65,9 @@ class CutSelector {
   // Call it for the next record of the first input whenever HasReachedTarget is true. A program
   // with batches relates no records across their ends, whatever their names.
   bool ShouldCutBefore(uint64_t record_index, std::string_view template_name) {
-    return batch_base_count_ > 0 || mate_tracker_.AddRecord(record_index, template_name);
+    if (batch_base_count_ > 0) return true;
+    // kraken2 and hisat2 drop a FASTA record without bases at the end of their input.
+    return mate_tracker_.AddRecord(record_index, template_name) && !ends_with_empty_fasta_record_;
   }
 
   uint64_t GetBaseCount() const { return base_count_; }
@@ -75,6 +80,8 @@ class CutSelector {
   uint64_t read_count_ = 0;
   uint64_t batch_start_ = 0;  // base_count_ at the start of the current batch.
   bool is_at_batch_end_ = false;
+  bool has_empty_fasta_record_ = false;  // Since the last FinishRecords.
+  bool ends_with_empty_fasta_record_ = false;
   MateTracker mate_tracker_;
 };
 

@@ -6,8 +6,6 @@ namespace flockfork {
 namespace {
 
 constexpr size_t kMaxExtraFieldBytes = 65535;
-// bgzip fills a member with 65,280 bytes of text, or up to the last line end within them.
-constexpr size_t kMinFullBgzfMemberBytes = 65000;
 
 // ISA-L does not write to its input.
 uint8_t* GetInputPointer(std::string_view bytes) {
@@ -75,7 +73,7 @@ absl::StatusOr<TextBlock> GzipDecoder::ReadBlock() {
   block.gzip_checkpoint = SaveCheckpoint();
   FF_ASSIGN_OR_RETURN(block.text.bytes, ReadText(*buffer));
   block.stored_end_offset = state_->stored_offset;
-  block.may_be_truncated = MayBeTruncated();
+  block.unmarked_bgzf_end = GetUnmarkedBgzfEnd();
   block.gzip_parts = consumed_parts_;
   return block;
 }
@@ -129,12 +127,11 @@ void GzipDecoder::SkipBlocks(std::string_view text, uint64_t end_bit_offset, uin
   unread_chunk_ = {};
 }
 
-// Returns whether the file ends as BGZF that was cut between two members does: without the final
-// empty member, and after a full member or inside a line.
-bool GzipDecoder::MayBeTruncated() const {
+// The end marker is an empty member.
+std::optional<UnmarkedBgzfEnd> GzipDecoder::GetUnmarkedBgzfEnd() const {
   const size_t member_text_bytes = state_->inflater.total_out;
-  return state_->is_bgzf_member && member_text_bytes > 0 &&
-         (member_text_bytes >= kMinFullBgzfMemberBytes || state_->last_text_byte != '\n');
+  if (!state_->is_bgzf_member || member_text_bytes == 0) return std::nullopt;
+  return UnmarkedBgzfEnd{member_text_bytes, state_->last_text_byte != '\n'};
 }
 
 // Leaves unread_chunk_ empty only at the end of the file.

@@ -64,7 +64,7 @@ class GzipDecoder {
   };
   static constexpr size_t kWindowOffset = offsetof(State, inflater.tmp_out_buffer);
 
-  bool MayBeTruncated() const;
+  std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const;
   absl::Status FillChunk();
   int CallInflater(const std::function<int(inflate_state*)>& function,
                    uint64_t end_offset = kNoStopOffset);

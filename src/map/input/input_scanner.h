@@ -37,7 +37,7 @@ class InputScanner : private TextSource {
 
  private:
   absl::StatusOr<std::string_view> ReadText() override;
-  bool MayBeTruncated() const override { return may_be_truncated_; }
+  std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const override { return unmarked_bgzf_end_; }
 
   void StartLane(size_t lane_index);
   void FinishSegment();
@@ -54,7 +54,7 @@ class InputScanner : private TextSource {
   std::optional<RecordParser> parser_;
   SegmentBuilder segment_builder_;
   uint64_t cut_record_index_ = 0;
-  bool may_be_truncated_ = false;
+  std::optional<UnmarkedBgzfEnd> unmarked_bgzf_end_;
 };
 
 }  // namespace flockfork

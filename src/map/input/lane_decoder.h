@@ -19,7 +19,9 @@ class LaneDecoder : public TextSource {
   absl::StatusOr<TextBlock> ReadBlock(bool may_speculate);
 
   absl::StatusOr<std::string_view> ReadText() override;
-  bool MayBeTruncated() const override { return last_block_.may_be_truncated; }
+  std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const override {
+    return last_block_.unmarked_bgzf_end;
+  }
 
   bool IsParallel() const { return parallel_gzip_.has_value(); }
 

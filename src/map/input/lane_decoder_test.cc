@@ -101,5 +101,11 @@ TEST(LaneDecoderTest, RejectsWrongChecksumAndTrailingGarbage) {
   EXPECT_THAT(DecodeFile(bytes).status().ToString(), HasSubstr("checksum mismatch"));
 }
 
+TEST(LaneDecoderTest, NamesConversionOfZstdWithLongWindow) {
+  // A frame with a window of 256 MiB and one uncompressed byte.
+  const std::string bytes("\x28\xb5\x2f\xfd\x00\x90\x09\x00\x00\n", 10);
+  EXPECT_THAT(DecodeFile(bytes).status().ToString(), HasSubstr("zstd -dc --long=31"));
+}
+
 }  // namespace
 }  // namespace flockfork

@@ -115,15 +115,15 @@ absl::StatusOr<std::vector<LaneFiles>> OpenInputLanes(std::span<const std::strin
   std::vector<StreamLane*> streams;
   StreamIds stream_ids;
   for (const std::string& input : inputs) {
-    const std::vector<StreamLane*> mate_streams = streams;
     LaneFiles& lanes = lanes_by_input.emplace_back();
     for (const std::string& path : SplitLanePaths(input)) {
       if (path.empty()) {
         return absl::InvalidArgumentError(absl::StrFormat("--input '%s' has an empty path", input));
       }
       FF_ASSIGN_OR_RETURN(lanes.emplace_back(), OpenLane(path, stream_ids));
-      if (auto* const stream = dynamic_cast<StreamLane*>(lanes.back().get())) {
-        for (StreamLane* const mate_stream : mate_streams) stream->LinkMateStream(*mate_stream);
+      auto* const stream = dynamic_cast<StreamLane*>(lanes.back().get());
+      if (stream != nullptr && inputs.size() > 1) {
+        for (StreamLane* const other_stream : streams) stream->LinkStream(*other_stream);
         streams.push_back(stream);
       }
     }

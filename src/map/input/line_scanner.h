@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "map/input/text_block.h"
 
 namespace flockfork {
 
@@ -17,8 +18,8 @@ class TextSource {
   // Returns the next piece of text, which is valid until the next call, and empty at the end.
   virtual absl::StatusOr<std::string_view> ReadText() = 0;
 
-  // Valid at the end. Returns whether the compressed form suggests that text is missing.
-  virtual bool MayBeTruncated() const { return false; }
+  // Valid at the end.
+  virtual std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const { return std::nullopt; }
 };
 
 class StringSource : public TextSource {
@@ -54,7 +55,7 @@ class LineScanner {
   // Returns the offset of the current line, or of the end of the text.
   uint64_t GetOffset() const { return line_.has_value() ? line_offset_ : GetUnreadOffset(); }
   const absl::Status& GetStatus() const { return status_; }
-  bool MayBeTruncated() const { return source_.MayBeTruncated(); }
+  std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const { return source_.GetUnmarkedBgzfEnd(); }
 
  private:
   static std::string_view StripCarriageReturns(std::string_view line) {

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <array>
 
 #include "map/input/input_format.h"
@@ -43,7 +44,10 @@ std::optional<std::string_view> RecordParser::SkipBlankLines() {
 absl::StatusOr<bool> RecordParser::FindRecord() {
   const std::optional<std::string_view> line = SkipBlankLines();
   if (!lines_.GetStatus().ok()) return MakeRecordError("");
-  if (!line.has_value()) return false;
+  if (!line.has_value()) {
+    FF_RETURN_IF_ERROR(CheckFileEnd());
+    return false;
+  }
 
   header_ = *line;
   if (header_marker_ == '\0') {
@@ -55,6 +59,21 @@ absl::StatusOr<bool> RecordParser::FindRecord() {
                                            header_marker_, QuoteLineStart(header_)));
   }
   return true;
+}
+
+// A BGZF writer ends a block where the next line or record does not fit.
+absl::Status RecordParser::CheckFileEnd() const {
+  constexpr size_t kMaxBlockBytes = 65280;
+  constexpr size_t kLengthMarginBytes = 280;
+  const std::optional<UnmarkedBgzfEnd> end = lines_.GetUnmarkedBgzfEnd();
+  if (!end.has_value()) return absl::OkStatus();
+  const bool is_block_full =
+      end->block_bytes + max_unit_bytes_ + kLengthMarginBytes >= kMaxBlockBytes;
+  // Unlike a FASTQ record, a FASTA record does not show whether it is complete.
+  if (!is_block_full && !(IsFasta() && end->is_inside_line)) return absl::OkStatus();
+  return MakeRecordError(
+      "the file seems truncated: it lacks the bgzip end-of-file marker, and ends after a full "
+      "block or inside a line; if it is complete, convert it with `gzip -dc`");
 }
 
 absl::Status RecordParser::CheckFirstHeader() const {
@@ -71,9 +90,12 @@ absl::Status RecordParser::CheckFirstHeader() const {
 
 absl::Status RecordParser::ReadRecord(std::string* text) {
   last_record_size_ = {.header_bytes = header_.size()};
+  const uint64_t start_offset = GetOffset();
   AppendText(text, header_, "\n");
   lines_.ConsumeLine();
   FF_RETURN_IF_ERROR(header_marker_ == kFastqMarker ? ReadFastqBody(text) : ReadFastaBody(text));
+  max_unit_bytes_ = std::max(
+      max_unit_bytes_, IsFasta() ? last_record_size_.header_bytes : GetOffset() - start_offset);
   ++record_index_;
   return absl::OkStatus();
 }
@@ -101,6 +123,7 @@ bool RecordParser::ReadNormalizedRecord(std::string* text) {
   }
   if (text != nullptr) text->append(buffer.data(), record_bytes);
   lines_.ConsumeBufferedLines(record_bytes);
+  max_unit_bytes_ = std::max(max_unit_bytes_, record_bytes);
   last_record_size_ = {header.size(), bases.size()};
   ++record_index_;
   return true;
@@ -179,13 +202,9 @@ absl::Status RecordParser::ReadFastaBody(std::string* text) {
     const std::string_view bases = StripTrailingSpace(*line);
     if (!bases.empty()) AppendText(text, bases, "\n");
     last_record_size_.base_count += bases.size();
+    max_unit_bytes_ = std::max(max_unit_bytes_, line->size());
   }
-  // Unlike a FASTQ record, a FASTA record does not show whether it is complete.
-  if (!line.has_value() && lines_.MayBeTruncated()) {
-    return MakeRecordError(
-        "the file seems truncated: it lacks the bgzip end-of-file marker, and ends after a full "
-        "block or inside a line; if it is complete, convert it with `gzip -dc`");
-  }
+  if (!line.has_value()) FF_RETURN_IF_ERROR(CheckFileEnd());
   return lines_.GetStatus().ok() ? absl::OkStatus() : MakeRecordError("");
 }
 

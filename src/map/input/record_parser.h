@@ -41,6 +41,14 @@ class RecordParser {
   uint64_t GetRecordIndex() const { return record_index_; }
   const RecordSize& GetLastRecordSize() const { return last_record_size_; }
   char GetHeaderMarker() const { return header_marker_; }
+  bool IsFasta() const { return header_marker_ == '>'; }
+  // Returns true only if another record follows and has a name. Reads no text.
+  bool IsBeforeNamedRecord() const {
+    const std::string_view text = lines_.GetBufferedText();
+    return text.size() > 1 && text[0] == header_marker_ && text[1] > ' ';
+  }
+  // Of the record that FindRecord found.
+  bool HasEmptyHeader() const { return header_.size() == 1; }
 
   absl::Status MakeRecordError(absl::string_view cause) const;
 
@@ -50,6 +58,7 @@ class RecordParser {
   absl::Status ReadFastqBody(std::string* text);
   absl::Status ReadQuality(size_t base_count, size_t sequence_line_count, std::string* text);
   absl::Status ReadFastaBody(std::string* text);
+  absl::Status CheckFileEnd() const;
 
   std::string path_;
   LineScanner lines_;
@@ -58,6 +67,7 @@ class RecordParser {
   char header_marker_ = '\0';  // '@' or '>', as in the first record.
   std::string_view header_;
   RecordSize last_record_size_;
+  size_t max_unit_bytes_ = 0;  // The longest FASTA line or FASTQ record so far.
 };
 
 }  // namespace flockfork

@@ -146,5 +146,18 @@ TEST(RecordParserTest, NamesRecordAtWhichGzipIsTruncated) {
             "reads: record 3: the file is truncated: the gzip stream ends unexpectedly");
 }
 
+TEST(RecordParserTest, RejectsBgzfWithoutEndMarkerThatHasNoRoomForAnotherRecord) {
+  const std::string bases(15'000, 'A');
+  for (const std::string& record : {">a\n" + bases + "\n", "@a\n" + bases + "\n+\n" + bases + "\n",
+                                    std::string("@a\nA\n+\nI\n")}) {
+    std::string text;
+    while (text.size() + record.size() <= 65280) text += record;
+    EXPECT_THAT(NormalizeFile(CompressBgzf(text, /*has_end_marker=*/false)).substr(0, 99),
+                HasSubstr("truncated"));
+    EXPECT_TRUE(NormalizeFile(CompressBgzf(text)) == text);
+    EXPECT_TRUE(NormalizeFile(CompressBgzf(record, /*has_end_marker=*/false)) == record);
+  }
+}
+
 }  // namespace
 }  // namespace flockfork

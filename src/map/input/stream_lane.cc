@@ -21,9 +21,9 @@ StreamLane::StreamLane(std::string path, UniqueFd fd)
   fcntl(fd_.Get(), F_SETPIPE_SZ, kPipeCapacityBytes);  // A failure only costs context switches.
 }
 
-void StreamLane::LinkMateStream(StreamLane& mate_stream) {
-  mate_streams_.push_back(&mate_stream);
-  mate_stream.mate_streams_.push_back(this);
+void StreamLane::LinkStream(StreamLane& other_stream) {
+  linked_streams_.push_back(&other_stream);
+  other_stream.linked_streams_.push_back(this);
 }
 
 absl::StatusOr<size_t> StreamLane::ReadBytes(std::span<char> buffer,
@@ -45,19 +45,19 @@ absl::StatusOr<size_t> StreamLane::ReadBytes(std::span<char> buffer,
 // Can return before a byte is available.
 absl::Status StreamLane::WaitForBytes(bool is_stalled) {
   std::vector<pollfd> entries;
-  for (StreamLane* const stream : mate_streams_) {
+  for (StreamLane* const stream : linked_streams_) {
     entries.push_back({is_stalled && !stream->HasEnded() ? stream->fd_.Get() : -1, POLLIN});
   }
   entries.push_back({fd_.Get(), POLLIN});
   if (poll(entries.data(), entries.size(), kStopCheckIntervalMs) < 0 && errno != EINTR) {
     return MakeErrnoError("poll failed");
   }
-  for (size_t index = 0; index < mate_streams_.size(); ++index) {
+  for (size_t index = 0; index < linked_streams_.size(); ++index) {
     if (entries[index].revents == 0) continue;
     FF_RETURN_IF_ERROR(AddContext(
-        mate_streams_[index]->SpoolAvailableBytes(),
-        absl::StrFormat("the stream has stalled, and its mate %s cannot be buffered in TMPDIR",
-                        mate_streams_[index]->GetPath())));
+        linked_streams_[index]->SpoolAvailableBytes(),
+        absl::StrFormat("the stream has stalled, and the stream %s cannot be buffered in TMPDIR",
+                        linked_streams_[index]->GetPath())));
   }
   return absl::OkStatus();
 }

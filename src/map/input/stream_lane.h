@@ -9,14 +9,14 @@ namespace flockfork {
 
 // A lane that is a pipe, a FIFO, a socket or standard input.
 //
-// One writer can feed both mates, and be blocked on the mate that is ahead. A reader whose stream
-// has stalled therefore moves the bytes of the mate's streams into temporary files.
+// One writer can feed both mates, and be blocked on any of their lanes. A reader whose stream
+// has stalled therefore moves the bytes of all linked streams into temporary files.
 class StreamLane : public LaneFile {
  public:
   StreamLane(std::string path, UniqueFd fd);
 
   // Call it before either stream is read.
-  void LinkMateStream(StreamLane& mate_stream);
+  void LinkStream(StreamLane& other_stream);
 
   std::optional<uint64_t> GetSize() const override { return std::nullopt; }
 
@@ -36,7 +36,7 @@ class StreamLane : public LaneFile {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const UniqueFd fd_;
-  std::vector<StreamLane*> mate_streams_;
+  std::vector<StreamLane*> linked_streams_;
 
   absl::Mutex mutex_;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;

@@ -1,11 +1,13 @@
 #include "map/input/task_cutter.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 
 #include <deque>
 
 #include "map/input/cut_selector.h"
 #include "map/input/input_scanner.h"
+#include "map/input/mate_name_check.h"
 
 namespace flockfork {
 namespace {
@@ -18,6 +20,7 @@ class LockstepCutter : public TaskCutter {
       : inputs_(inputs.begin(), inputs.end()), lanes_by_input_(std::move(lanes_by_input)) {
     for (const LaneFiles& lanes : lanes_by_input_) {
       scanners_.push_back(std::make_unique<InputScanner>(lanes));
+      has_mate_lanes_ |= inputs_.size() > 1 && lanes.size() > 1;
     }
   }
 
@@ -29,6 +32,8 @@ class LockstepCutter : public TaskCutter {
   }
 
   void EnableCutsAtLaneEnds() override { cuts_at_lane_ends_ = true; }
+  void EnableBlankLinesAtFastaCuts() override { adds_blank_lines_ = true; }
+  void RequireReadNames() override { requires_read_names_ = true; }
 
   absl::StatusOr<InputTask> CutTask(const std::stop_token& stop_token) override {
     FF_RETURN_IF_ERROR(PeekTask(0, stop_token).status());
@@ -61,6 +66,9 @@ class LockstepCutter : public TaskCutter {
     for (const auto& scanner : scanners_) {
       InputScanner::Records records = scanner->CutRecords();
       if (segments_by_input.empty()) task.lane_ranges = std::move(records.lane_ranges);
+      if (adds_blank_lines_ && has_record && scanner->GetParser().IsFasta()) {
+        records.segments.back().blank_line_count = 1;
+      }
       segments_by_input.push_back(std::move(records.segments));
     }
     task.record_count = record_index_ - task.first_record_index;
@@ -74,6 +82,7 @@ class LockstepCutter : public TaskCutter {
   absl::Status ScanUntilCut(CutSelector& selector) {
     InputScanner& scanner = *scanners_[0];
     for (;; ++record_index_) {
+      if (has_mate_lanes_ || requires_read_names_) FF_RETURN_IF_ERROR(CheckNextNames());
       const bool has_reached_target = selector.HasReachedTarget();
       if (has_reached_target || !scanner.GetParser().ReadNormalizedRecord(/*text=*/nullptr)) {
         FF_ASSIGN_OR_RETURN(const bool has_record, scanner.FindRecord());
@@ -86,13 +95,41 @@ class LockstepCutter : public TaskCutter {
         }
         FF_RETURN_IF_ERROR(scanner.GetParser().ReadRecord(/*text=*/nullptr));
       }
-      selector.AddRead(scanner.GetParser().GetLastRecordSize());
+      selector.AddRead(scanner.GetParser().GetLastRecordSize(), scanner.GetParser().IsFasta());
       if (scanners_.size() > 1) {
         FF_RETURN_IF_ERROR(SkipMate());
-        selector.AddRead(scanners_[1]->GetParser().GetLastRecordSize());
+        const RecordParser& mate_parser = scanners_[1]->GetParser();
+        selector.AddRead(mate_parser.GetLastRecordSize(), mate_parser.IsFasta());
       }
       selector.FinishRecords();
     }
+  }
+
+  absl::Status CheckNextNames() {
+    const auto continues_lane = [](const auto& scanner) {
+      return scanner->GetParser().IsBeforeNamedRecord();
+    };
+    if (std::ranges::all_of(scanners_, continues_lane)) return absl::OkStatus();
+    bool starts_lane = false;
+    for (const auto& scanner : scanners_) {
+      FF_ASSIGN_OR_RETURN(const bool has_record, scanner->FindRecord());
+      if (!has_record) return absl::OkStatus();
+      const RecordParser& parser = scanner->GetParser();
+      if (requires_read_names_ && task_index_ > 1 && parser.HasEmptyHeader()) {
+        return parser.MakeRecordError(
+            "the read has no name, so the program's output for it would depend on the cuts; give "
+            "every read a name");
+      }
+      starts_lane |= parser.GetRecordIndex() == 0;
+    }
+    if (!has_mate_lanes_ || !starts_lane) return absl::OkStatus();
+    const std::string name(scanners_[0]->GetParser().GetTemplateName());
+    const std::string mate_name(scanners_[1]->GetParser().GetTemplateName());
+    if (mate_name_check_.AddPair(name, mate_name)) return absl::OkStatus();
+    return scanners_[1]->GetParser().MakeRecordError(
+        absl::StrFormat("the read %s would be the mate of %s; list the lanes of both --input "
+                        "options in the same order",
+                        absl::CHexEscape(mate_name), absl::CHexEscape(name)));
   }
 
   absl::Status SkipMate() {
@@ -115,6 +152,10 @@ class LockstepCutter : public TaskCutter {
   std::vector<std::unique_ptr<InputScanner>> scanners_;
   uint64_t batch_base_count_ = 0;
   bool cuts_at_lane_ends_ = false;
+  bool adds_blank_lines_ = false;
+  bool requires_read_names_ = false;
+  bool has_mate_lanes_ = false;
+  MateNameCheck mate_name_check_;
   uint64_t task_index_ = 0;
   uint64_t record_index_ = 0;
   std::deque<InputTask> pending_tasks_;

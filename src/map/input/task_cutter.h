@@ -57,6 +57,14 @@ class TaskCutter {
   // Makes a task also end with each lane of the first input. Call it before the first task too.
   virtual void EnableCutsAtLaneEnds() = 0;
 
+  // Makes each FASTA task but the last end with a blank line, for a program that reads the last
+  // line of its input twice. Call it before the first task too.
+  virtual void EnableBlankLinesAtFastaCuts() = 0;
+
+  // Refuses a read without a name, for a program that names it by its index in the task. Call it
+  // before the first task too.
+  virtual void RequireReadNames() = 0;
+
   // Returns the next task. Must not be called after a task with is_last. An input without records
   // has one empty task. A stop request makes the call fail with kCancelled; all errors are final.
   virtual absl::StatusOr<InputTask> CutTask(const std::stop_token& stop_token) = 0;

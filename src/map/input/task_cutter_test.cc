@@ -281,5 +281,32 @@ TEST_F(TaskCutterTest, DecoderRejectsDamagedPayloads) {
               AllOf(HasSubstr("checkpoint"), HasSubstr("corrupt")));
 }
 
+TEST_F(TaskCutterTest, RefusesMateLanesInDifferentOrders) {
+  const auto create_lanes = [this](const char* first_name, const char* second_name) {
+    return CreateFile(GenerateFasta({first_name})) + "," + CreateFile(GenerateFasta({second_name}));
+  };
+  EXPECT_THAT(GetCutError({create_lanes("r17/1", "r23/1"), create_lanes("r23/2", "r17/2")}),
+              HasSubstr("record 1: the read r23 would be the mate of r17"));
+  EXPECT_THAT(GetCutError({create_lanes("run1.1", "run2.1"), create_lanes("run2.1", "run1.1")}),
+              HasSubstr("same order"));
+  EXPECT_EQ(GetCutError({create_lanes("a.1", "b_forward"), create_lanes("a.2", "b_reverse")}), "");
+}
+
+TEST_F(TaskCutterTest, ReadsLanesOfMatesFromOneWriterInAnyOrder) {
+  std::string text;  // More than the cutter reads ahead.
+  while (text.size() < size_t{32} << 20) text += GenerateFasta({absl::StrCat(text.size())});
+  const std::string later_text = text.substr(0, text.find('>', size_t{2} << 20));
+  const std::vector paths = {CreateFifo("a1"), CreateFifo("b1"), CreateFifo("a2"),
+                             CreateFifo("b2")};
+  const std::jthread writer([&] {
+    for (const size_t index : {2, 3, 1, 0}) {
+      WriteText(UniqueFd(open(paths[index].c_str(), O_WRONLY)), index % 2 == 0 ? text : later_text);
+    }
+  });
+  const CutInput input =
+      GetValue(CutAllTasks({paths[0] + "," + paths[1], paths[2] + "," + paths[3]}));
+  EXPECT_TRUE(input.texts == std::vector(2, text + later_text));
+}
+
 }  // namespace
 }  // namespace flockfork

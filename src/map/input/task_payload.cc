@@ -16,6 +16,7 @@ struct SegmentHeader {
   uint64_t gzip_bytes = 0;
   uint64_t skipped_bytes = 0;
   uint64_t text_bytes = 0;
+  uint64_t blank_line_count = 0;
 };
 
 constexpr uint64_t kMaxReservedBytes = uint64_t{256} << 20;
@@ -97,9 +98,11 @@ absl::Status DecodeSegment(std::string_view& payload, std::string& text) {
   while (true) {
     if (parser.ReadNormalizedRecord(&text)) continue;
     FF_ASSIGN_OR_RETURN(const bool has_record, parser.FindRecord());
-    if (!has_record) return absl::OkStatus();
+    if (!has_record) break;
     FF_RETURN_IF_ERROR(parser.ReadRecord(&text));
   }
+  if (header.blank_line_count > 0) text += '\n';
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -129,7 +132,8 @@ TaskPayload EncodeTaskPayload(std::span<const std::vector<PayloadSegment>> segme
       const std::string checkpoint = CompressWithGzip(segment.gzip_checkpoint);
       SegmentHeader header{.checkpoint_bytes = checkpoint.size(),
                            .skipped_bytes = segment.skipped_bytes,
-                           .text_bytes = segment.text_bytes};
+                           .text_bytes = segment.text_bytes,
+                           .blank_line_count = segment.blank_line_count};
       for (const SharedBytes& part : segment.gzip_parts) header.gzip_bytes += part.bytes.size();
       append_part(ShareString(SerializeValue(header) + checkpoint));
       std::ranges::for_each(segment.gzip_parts, append_part);

@@ -31,6 +31,7 @@ struct PayloadSegment {
   std::vector<SharedBytes> gzip_parts;
   uint64_t skipped_bytes = 0;
   uint64_t text_bytes = 0;
+  uint64_t blank_line_count = 0;  // After the last record: 0 or 1.
 };
 
 PayloadSegment CompressSegment(std::string_view text);

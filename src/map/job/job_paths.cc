@@ -9,6 +9,30 @@
 #include "map/output/output_path.h"
 
 namespace flockfork {
+namespace {
+
+// Returns `path` and the indexes that its commit replaces or deletes.
+std::vector<std::string> ListReplacedPaths(const std::string& path) {
+  if (path.empty()) return {};
+  if (path == "-") return {"/dev/stdout"};
+  std::vector<std::string> paths = {path};
+  for (const std::filesystem::path& name : {ResolveOutputPath(path).value_or(path), {path}}) {
+    std::ranges::move(ListIndexPaths(name), std::back_inserter(paths));
+  }
+  return paths;
+}
+
+absl::Status CheckPathsAreDistinct(const std::vector<std::string>& written_paths,
+                                   const std::vector<std::string>& paths, const char* message) {
+  for (const std::string& path : paths) {
+    if (std::ranges::any_of(written_paths, std::bind_front(IsSameFile, path))) {
+      return absl::InvalidArgumentError(message + path);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 std::vector<std::string> ListLanePaths(const MapOptions& options) {
   std::vector<std::string> lane_paths;
@@ -19,23 +43,23 @@ std::vector<std::string> ListLanePaths(const MapOptions& options) {
   return lane_paths;
 }
 
+std::vector<std::string> ListWrittenPaths(const MapOptions& options) {
+  std::vector<std::string> paths = ListReplacedPaths(options.output_path);
+  std::ranges::move(ListReplacedPaths(options.report_path), std::back_inserter(paths));
+  return paths;
+}
+
 absl::Status CheckJobPaths(const MapOptions& options) {
-  const bool has_report_file = !options.report_path.empty() && options.report_path != "-";
-  for (const std::string& path : ListLanePaths(options)) {
+  const std::vector<std::string> inputs = ListLanePaths(options);
+  for (const std::string& path : inputs) {
     // Before the command opens descriptors of its own, which /dev/fd/N could name by mistake.
     if (access(path.c_str(), F_OK) != 0) return MakeErrnoError("cannot open input %s", path);
-    if (IsSameFile(path, options.output_path)) {
-      return absl::InvalidArgumentError(absl::StrCat("--output would overwrite the input ", path));
-    }
-    if (has_report_file && IsSameFile(path, options.report_path)) {
-      return absl::InvalidArgumentError(absl::StrCat("--report would overwrite the input ", path));
-    }
   }
-  if (has_report_file && IsSameFile(options.report_path, options.output_path)) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("--report would overwrite the output ", options.output_path));
-  }
-  return absl::OkStatus();
+  const std::vector<std::string> outputs = ListReplacedPaths(options.output_path);
+  const std::vector<std::string> reports = ListReplacedPaths(options.report_path);
+  FF_RETURN_IF_ERROR(CheckPathsAreDistinct(outputs, inputs, "--output would overwrite the input "));
+  FF_RETURN_IF_ERROR(CheckPathsAreDistinct(reports, inputs, "--report would overwrite the input "));
+  return CheckPathsAreDistinct(reports, outputs, "--report would overwrite the output ");
 }
 
 }  // namespace flockfork

@@ -34,12 +34,13 @@ constexpr Duration kCloneExitTimeout = 500ms;
 // Applies if the clones' records can name log files.
 constexpr Duration kLogPathTimeout = 10s;
 
-absl::Status WriteReport(const std::string& path, const std::string& text) {
-  FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::Create(path));
-  absl::Status status = file.Write(text);
-  if (status.ok()) status = file.Commit();
-  if (!status.ok()) file.Discard();
-  return status;
+// The reader of a FIFO may open it only later.
+absl::Status CheckReportIsWritable(const std::string& path) {
+  if (std::error_code error; path.empty() || std::filesystem::is_fifo(path, error))
+    return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const OutputFile file, OutputFile::Create(path));
+  file.Discard();
+  return absl::OkStatus();
 }
 
 map_protocol::ForkOrder MakeForkOrder(const MapOptions& options,
@@ -73,10 +74,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::StatusOr<int> RunJob(const ParentFactory& create_parent) {
     absl::Status status = StartJob(create_parent);
     if (status.ok()) status = SuperviseJob();
-    if (status.ok()) status = collection_->CommitFiles();
-    if (status.ok()) status = output_.Commit();
-    if (status.ok() && sort_ != nullptr) status = sort_->GetIndex().CommitIndex();
-    status = status.ok() ? ReportSuccess() : AbortJob(UseOptionNames(status));
+    if (status.ok()) status = CommitFiles();
+    if (!status.ok()) status = AbortJob(UseOptionNames(status));
+    if (status.ok()) std::cerr << "flockfork: " + state_.ReadValue(FormatSummary) + "\n";
     if (signal_number_ != 0 && !status.ok()) {
       std::cerr << "flockfork: " << status.message() << '\n';
       return kSignalExitStatusBase + signal_number_;
@@ -149,7 +149,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status StartMerge(const proto::ProgramDescription& program) {
     MergeOptions options{options_.file_prefix, options_.collection_path.has_value(),
                          ListLanePaths(options_)};
-    options.job_paths.insert(options.job_paths.end(), {options_.output_path, options_.report_path});
+    std::ranges::move(ListWrittenPaths(options_), std::back_inserter(options.job_paths));
     if (options.collects_files || !program.merge_plan().files().empty())
       queue_.EnableFileCollection();
     encoding_.SetReadExtraction(GetReadExtraction(program.merge_plan()));
@@ -191,6 +191,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status StartClones(const proto::ProgramDescription& program) {
     cutter_->SetBatchBaseCount(program.batch_base_count());
     if (encoding_.HasSeveralReadGroups()) cutter_->EnableCutsAtLaneEnds();
+    if (program.merge_plan().repeats_last_fasta_line()) cutter_->EnableBlankLinesAtFastaCuts();
+    if (program.merge_plan().needs_read_names() && !options_.allow_split_dependence)
+      cutter_->RequireReadNames();
     queue_.SetOutputCheck(
         std::bind_front(&OpenedFileCheck::CheckTaskOutput, OpenedFileCheck(*parent_)));
     FF_RETURN_IF_ERROR(queue_.OpenQueue(options_.fork_options.clone_count,
@@ -249,16 +252,25 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     }
   }
 
-  absl::Status ReportSuccess() {
+  // Replaces no file until all are complete and durable.
+  absl::Status CommitFiles() {
+    FF_RETURN_IF_ERROR(output_.PrepareCommit());
     RecordTime(&JobTimeline::end);
-    std::cerr << "flockfork: " + state_.ReadValue(FormatSummary) + "\n";
-    if (options_.report_path.empty()) return absl::OkStatus();
-    return WriteReport(options_.report_path, state_.ReadValue(FormatJobReport));
+    if (!options_.report_path.empty()) {
+      FF_ASSIGN_OR_RETURN(report_, OutputFile::Create(options_.report_path));
+      FF_RETURN_IF_ERROR(report_->Write(state_.ReadValue(FormatJobReport)));
+      FF_RETURN_IF_ERROR(report_->PrepareCommit());
+    }
+    FF_RETURN_IF_ERROR(collection_->CommitFiles());
+    FF_RETURN_IF_ERROR(output_.Commit());
+    if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->GetIndex().CommitIndex());
+    return report_.has_value() ? report_->Commit() : absl::OkStatus();
   }
 
   // Returns `error` with what the user needs to know about the fork.
   absl::Status AbortJob(const absl::Status& error) {
     output_.Discard();
+    if (report_.has_value()) report_->Discard();
     collection_->DiscardFiles();
     merged_files_.DiscardFiles();
     if (sort_ != nullptr) sort_->GetIndex().DiscardIndex();
@@ -274,6 +286,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   const MapOptions options_;
   const AdminClient client_;
   OutputFile output_;
+  std::optional<OutputFile> report_;
   OutputEncoding encoding_;
   const std::shared_ptr<CollectionDirectory> collection_;
   MergedFiles merged_files_;
@@ -290,6 +303,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
                               const ParentFactory& create_parent) {
   FF_RETURN_IF_ERROR(CheckJobPaths(options));
+  FF_RETURN_IF_ERROR(CheckReportIsWritable(options.report_path));
   const size_t lane_count = SplitLanePaths(options.input_values.at(0)).size();
   FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
                       ParseReadGroups(options.read_group_values, lane_count));

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "map/formats/task_header.h"
 #include "map/job/output_decoder.h"
 
 namespace flockfork {
@@ -43,12 +44,17 @@ absl::StatusOr<std::string> ExtractHeaderBlocks(const std::string& content) {
 }  // namespace
 
 absl::StatusOr<std::string> SamMerger::AddContent(std::string content) {
-  if (!std::exchange(has_header_, true)) return content;
   size_t offset = 0;
   while (offset < content.size() && content[offset] == '@') {
     offset = std::min(content.find('\n', offset), content.size()) + 1;
   }
-  content.erase(0, offset);
+  std::string header = content.substr(0, offset);
+  if (!header_.has_value()) {
+    if (!content.empty()) header_ = std::move(header);
+    return content;
+  }
+  FF_RETURN_IF_ERROR(CheckTaskHeader(*header_, header));
+  content.erase(0, header.size());
   return content;
 }
 

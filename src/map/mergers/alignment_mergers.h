@@ -1,6 +1,8 @@
 // Mergers for unsorted alignments. They keep the header of the first task.
 #pragma once
 
+#include <optional>
+
 #include "map/mergers/file_merger.h"
 
 namespace flockfork {
@@ -10,7 +12,7 @@ class SamMerger : public FileMerger {
   absl::StatusOr<std::string> AddContent(std::string content) override;
 
  private:
-  bool has_header_ = false;
+  std::optional<std::string> header_;
 };
 
 // Joins BGZF blocks without recompression, so the header must end at a block boundary.

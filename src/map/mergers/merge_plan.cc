@@ -6,6 +6,7 @@
 #include "map/mergers/option_values.h"
 #include "map/mergers/read_file_options.h"
 #include "map/mergers/star_plan.h"
+#include "map/output/output_path.h"
 
 namespace flockfork {
 namespace {
@@ -29,7 +30,7 @@ void AddFile(const std::string& path, File::Format format, proto::MergePlan& pla
   file.set_format(format);
 }
 
-absl::Status AddKrakenFiles(const ProcessDescription& process, proto::MergePlan& plan) {
+void AddKrakenFiles(const ProcessDescription& process, proto::MergePlan& plan) {
   for (const char* option : {"-O", "-C", "-U"}) {
     const std::string path = GetOptionValue(process.arguments, option);
     AddFile(path, File::CONCATENATED, plan);
@@ -38,11 +39,8 @@ absl::Status AddKrakenFiles(const ProcessDescription& process, proto::MergePlan&
       AddFile(absl::StrReplaceAll(path, {{"#", mate_suffix}}), File::CONCATENATED, plan);
     }
   }
-  const std::string report_path = GetOptionValue(process.arguments, "-R");
-  if (report_path.empty() || !plan.refusal_reason().empty()) return absl::OkStatus();
-  AddFile(report_path, File::KRAKEN_REPORT, plan);
-  return ReadTaxonomy(process.LocateFile(GetOptionValue(process.arguments, "-t")),
-                      *plan.mutable_taxonomy());
+  if (!DescribeUnmergeableOption(process).empty()) return;
+  AddFile(GetOptionValue(process.arguments, "-R"), File::KRAKEN_REPORT, plan);
 }
 
 void AddStarFiles(const ProcessDescription& process, proto::MergePlan& plan) {
@@ -55,13 +53,47 @@ void AddStarFiles(const ProcessDescription& process, proto::MergePlan& plan) {
   AddFile(prefix + "Aligned.toTranscriptome.out.bam", File::BAM, plan);
   AddFile(prefix + "Unmapped.out.mate1", File::CONCATENATED, plan);
   AddFile(prefix + "Unmapped.out.mate2", File::CONCATENATED, plan);
-  for (const std::string& name : ReadStarChromosomeNames(process)) plan.add_chromosome_names(name);
+}
+
+bool WritesSummary(const ProcessDescription& process) {
+  const std::string& name = process.executable_name;
+  return name.starts_with("bowtie2-align") || name.starts_with("hisat2-align");
+}
+
+// Returns a plan that has only the files.
+proto::MergePlan PlanFiles(const ProcessDescription& process) {
+  proto::MergePlan plan;
+  if (IsKraken(process)) AddKrakenFiles(process, plan);
+  if (IsStar(process)) AddStarFiles(process, plan);
+  if (WritesSummary(process)) {
+    AddFile(GetOptionValue(process.arguments, "--summary-file"), File::ALIGNMENT_SUMMARY, plan);
+  }
+  return plan;
+}
+
+// What a task writes to a descriptor or a device reaches no merger.
+absl::Status CheckFilesAreMergeable(const ProcessDescription& process) {
+  const proto::MergePlan plan = PlanFiles(process);
+  for (const File& file : plan.files()) {
+    const std::filesystem::path path =
+        ResolveOutputPath(process.working_directory / file.path()).value_or("");
+    std::error_code error;
+    const bool is_mergeable = IsDescriptorLink(path)
+                                  ? path.filename() == "1" && file.format() == File::CONCATENATED
+                                  : path == "/dev/null" || !is_character_file(path, error);
+    if (is_mergeable) continue;
+    return absl::InvalidArgumentError(absl::StrCat(
+        "each task would write its own part to ", file.path(),
+        ", where the parts cannot be merged; give the program a file or a FIFO instead"));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> RewriteArguments(const ProcessDescription& process,
                                                           proto::MergePlan& plan) {
+  FF_RETURN_IF_ERROR(CheckFilesAreMergeable(process));
   if (IsStar(process)) return DisableJunctionFilters(process, plan);
   if (process.command_name == "bowtie2" || process.command_name == "hisat2") {
     return TakeReadFileOptions(process, plan);
@@ -71,14 +103,28 @@ absl::StatusOr<std::vector<std::string>> RewriteArguments(const ProcessDescripti
 
 absl::Status AddMergedFiles(const ProcessDescription& process, proto::MergePlan& plan) {
   plan.set_refusal_reason(DescribeUnmergeableOption(process));
-  if (IsKraken(process)) return AddKrakenFiles(process, plan);
-  if (IsStar(process)) AddStarFiles(process, plan);
-  const std::string& name = process.executable_name;
-  if (name.starts_with("bowtie2-align") || name.starts_with("hisat2-align")) {
-    plan.set_merges_summary(true);
-    AddFile(GetOptionValue(process.arguments, "--summary-file"), File::ALIGNMENT_SUMMARY, plan);
+  FF_RETURN_IF_ERROR(CheckFilesAreMergeable(process));
+  plan.MergeFrom(PlanFiles(process));
+  plan.set_merges_summary(WritesSummary(process));
+  plan.set_needs_read_names(WritesSummary(process) || IsKraken(process));
+  if (IsStar(process)) {
+    for (const std::string& name : ReadStarChromosomeNames(process))
+      plan.add_chromosome_names(name);
   }
-  return absl::OkStatus();
+  if (!IsKraken(process)) return absl::OkStatus();
+  plan.set_repeats_last_fasta_line(!FindOption(process.arguments, "-P").empty() ||
+                                   !FindOption(process.arguments, "-S").empty());
+  if (std::ranges::count(plan.files(), File::KRAKEN_REPORT, &File::format) == 0)
+    return absl::OkStatus();
+  return ReadTaxonomy(process.LocateFile(GetOptionValue(process.arguments, "-t")),
+                      *plan.mutable_taxonomy());
+}
+
+std::vector<std::string> ListMergedPaths(const ProcessDescription& process) {
+  const proto::MergePlan plan = PlanFiles(process);
+  std::vector<std::string> paths;
+  for (const File& file : plan.files()) paths.push_back(process.working_directory / file.path());
+  return paths;
 }
 
 std::string DescribeUnmergeableOption(const ProcessDescription& process) {

@@ -16,6 +16,9 @@ absl::StatusOr<std::vector<std::string>> RewriteArguments(const ProcessDescripti
 // Adds the files of the forked `process`.
 absl::Status AddMergedFiles(const ProcessDescription& process, proto::MergePlan& plan);
 
+// Returns the absolute paths of the files that `process` may write and that have a merger.
+std::vector<std::string> ListMergedPaths(const ProcessDescription& process);
+
 // Returns the refusal for an option of `process` whose file cannot be merged, or an empty string.
 std::string DescribeUnmergeableOption(const ProcessDescription& process);
 

@@ -62,7 +62,7 @@ absl::Status MergedFiles::StartMerge(const proto::ProgramDescription& program,
   for (const PlannedFile& file : plan.files()) {
     std::error_code error;
     const fs::path path = working_directory / file.path();
-    const fs::path real_path = weakly_canonical(path, error);
+    const fs::path real_path = weakly_canonical(ResolveOutputPath(path).value_or(path), error);
     files_.push_back({error ? path : real_path, get_destination(file.path()),
                       CreateMerger(file.format(), plan)});
   }
@@ -84,9 +84,15 @@ std::string MergedFiles::RestoreHeader(const proto::ProgramDescription& program)
 
 absl::Status MergedFiles::AddTaskOutput(const TaskOutput& output) {
   if (log_merger_ != nullptr) FF_RETURN_IF_ERROR(log_merger_->AddContent(output.log_tail).status());
+  std::map<size_t, std::string> paths_by_index;
   for (const TaskFile& task_file : output.files) {
     if (options_.collects_files && !HasMerger(task_file)) continue;
     FF_ASSIGN_OR_RETURN(const size_t index, FindFileIndex(task_file.path));
+    if (const auto [other, is_new] = paths_by_index.emplace(index, task_file.path); !is_new) {
+      return absl::FailedPreconditionError(
+          absl::StrFormat("%s and %s have the same base name, but only one has a merger",
+                          other->second, task_file.path));
+    }
     FF_ASSIGN_OR_RETURN(std::string content, DecompressFile(task_file));
     File& file = files_[index];
     if (!std::exchange(file.has_content, true)) FF_RETURN_IF_ERROR(OpenOutput(file));
@@ -101,6 +107,9 @@ absl::StatusOr<std::string> MergedFiles::CommitFiles() {
   }
   const absl::MutexLock lock(&mutex_);
   if (is_discarded_) return absl::CancelledError();
+  for (auto& [path, output] : outputs_) {
+    if (!has_shared_paths_) FF_RETURN_IF_ERROR(output.PrepareCommit());
+  }
   for (auto& [path, output] : outputs_) {
     if (has_shared_paths_) FF_RETURN_IF_ERROR(RenameEarlierFile(path));
     FF_RETURN_IF_ERROR(output.Commit());
@@ -146,7 +155,7 @@ absl::Status MergedFiles::OpenOutput(File& file) {
     file.lock = *std::move(lock);
   }
   // Without mutex_, since opening a FIFO can block.
-  FF_ASSIGN_OR_RETURN(OutputFile output, OutputFile::Create(path, /*allows_gzip=*/true));
+  FF_ASSIGN_OR_RETURN(OutputFile output, OutputFile::CreateUnchecked(path));
   const absl::MutexLock lock(&mutex_);
   if (is_discarded_) output.Discard();
   outputs_.emplace(path, std::move(output));

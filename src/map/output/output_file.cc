@@ -1,12 +1,14 @@
 #include "map/output/output_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
 #include "base/file_io.h"
 #include "base/procfs.h"
 #include "base/random.h"
+#include "base/text_file.h"
 #include "map/output/output_path.h"
 
 namespace flockfork {
@@ -34,6 +36,15 @@ UniqueFd OpenStream(const std::filesystem::path& real_path) {
 }  // namespace
 
 absl::StatusOr<OutputFile> OutputFile::Create(const std::string& path, bool allows_gzip) {
+  return OpenDestination(path, OutputFormatCheck::Create(path, allows_gzip));
+}
+
+absl::StatusOr<OutputFile> OutputFile::CreateUnchecked(const std::string& path) {
+  return OpenDestination(path, OutputFormatCheck());
+}
+
+absl::StatusOr<OutputFile> OutputFile::OpenDestination(
+    const std::string& path, absl::StatusOr<OutputFormatCheck> format_check) {
   const bool is_stdout = path == "-";
   FF_ASSIGN_OR_RETURN(const std::filesystem::path real_path,
                       ResolveOutputPath(is_stdout ? "/proc/self/fd/1" : path));
@@ -46,12 +57,12 @@ absl::StatusOr<OutputFile> OutputFile::Create(const std::string& path, bool allo
     return OutputFile(is_stdout ? "standard output" : path, {}, std::move(fd), {});
   }
 
-  FF_ASSIGN_OR_RETURN(OutputFormatCheck format_check, OutputFormatCheck::Create(path, allows_gzip));
+  FF_RETURN_IF_ERROR(format_check.status());
   if (exists(status) && faccessat(AT_FDCWD, real_path.c_str(), W_OK, AT_EACCESS) != 0) {
     return MakeErrnoError("cannot overwrite output %s", path);
   }
   // An existing file may be private. Its mode is copied in Commit.
-  return CreateTemporary(path, real_path, exists(status) ? 0600 : 0666, std::move(format_check));
+  return CreateTemporary(path, real_path, exists(status) ? 0600 : 0666, *std::move(format_check));
 }
 
 absl::StatusOr<OutputFile> OutputFile::CreateNew(const std::filesystem::path& path) {
@@ -71,6 +82,7 @@ absl::StatusOr<OutputFile> OutputFile::CreateTemporary(const std::string& path,
   }
   OutputFile file(real_path, temporary_path, std::move(fd), std::move(format_check));
   file.given_path_ = path;
+  file.has_private_mode_ = mode != DEFFILEMODE;
   return file;
 }
 
@@ -103,12 +115,29 @@ absl::Status OutputFile::Write(std::string_view text) {
   return absl::OkStatus();
 }
 
-absl::Status OutputFile::Commit() {
-  if (temporary_path_.empty()) return absl::OkStatus();
+absl::Status OutputFile::TruncateFile() {
+  FF_CHECK(!IsStream());
+  if (ftruncate(fd_.Get(), 0) == 0 && lseek(fd_.Get(), 0, SEEK_SET) == 0) return absl::OkStatus();
+  return MakeErrnoError("cannot truncate %s", temporary_path_.native());
+}
+
+absl::Status OutputFile::PrepareCommit() {
+  if (IsStream()) return absl::OkStatus();
   FF_RETURN_IF_ERROR(format_check_.CheckEnd());
-  FF_RETURN_IF_ERROR(DeleteIndexFiles(given_path_));
-  FF_RETURN_IF_ERROR(DeleteIndexFiles(path_));
-  return ReplaceFile(fd_.Get(), temporary_path_, path_);
+  return PrepareReplacement(fd_.Get(), path_);
+}
+
+absl::Status OutputFile::Commit() {
+  if (IsStream()) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(format_check_.CheckEnd());
+  if (std::error_code error; has_private_mode_ && !exists(path_, error)) {
+    // umask(2) cannot read the mask without changing it for all threads.
+    FF_ASSIGN_OR_RETURN(const std::string status_text, ReadTextFile("/proc/self/status"));
+    fchmod(fd_.Get(), DEFFILEMODE & ~ParseNumber(FindField(status_text, "Umask"), /*base=*/8));
+  }
+  std::vector<std::string> index_paths = ListIndexPaths(path_);
+  std::ranges::move(ListIndexPaths(given_path_), std::back_inserter(index_paths));
+  return ReplaceFile(fd_.Get(), temporary_path_, path_, index_paths);
 }
 
 void OutputFile::Discard() const {

@@ -23,6 +23,9 @@ class OutputFile {
   // The path "-" selects standard output. OutputFormatCheck defines `allows_gzip`.
   static absl::StatusOr<OutputFile> Create(const std::string& path, bool allows_gzip = false);
 
+  // Like Create, for content of any format, whatever the extension of `path` is.
+  static absl::StatusOr<OutputFile> CreateUnchecked(const std::string& path);
+
   // For a regular file that inherits nothing from the entry at `path`, which is deleted before
   // Commit.
   static absl::StatusOr<OutputFile> CreateNew(const std::filesystem::path& path);
@@ -33,6 +36,14 @@ class OutputFile {
   BufferAllocator CreateBufferAllocator();
 
   absl::Status Write(std::string_view text);
+
+  bool IsStream() const { return temporary_path_.empty(); }
+  // Discards what has been written. Must not be called for a stream.
+  absl::Status TruncateFile();
+
+  // Does those steps of Commit that take time or can lack disk space, and replaces nothing. A job
+  // calls it for all its files before it commits the first.
+  absl::Status PrepareCommit();
 
   // Returns once the file is durable under its real name. First deletes the indexes of the file
   // that it replaces.
@@ -49,6 +60,9 @@ class OutputFile {
         fd_(std::move(fd)),
         format_check_(std::move(format_check)) {}
 
+  // `format_check` applies only to a regular file.
+  static absl::StatusOr<OutputFile> OpenDestination(const std::string& path,
+                                                    absl::StatusOr<OutputFormatCheck> format_check);
   static absl::StatusOr<OutputFile> CreateTemporary(const std::string& path,
                                                     const std::filesystem::path& real_path,
                                                     mode_t mode, OutputFormatCheck format_check);
@@ -59,6 +73,7 @@ class OutputFile {
   UniqueFd fd_;
   OutputFormatCheck format_check_;
   std::vector<std::unique_ptr<SpliceBuffer>> splice_buffers_;
+  bool has_private_mode_ = false;  // Until it gets the mode of the file that it replaces.
   uint64_t unflushed_bytes_ = 0;
 };
 

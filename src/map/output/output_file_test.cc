@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
 #include <array>
+#include <thread>
 
 #include "base/test_support.h"
 #include "base/text_file.h"
@@ -93,6 +95,31 @@ TEST_F(OutputDestinationTest, KeepsHardLinks) {
   ASSERT_OK(WriteOutput(GetPath("link")));
   EXPECT_EQ(ReadTextFile(existing_path_).value(), "new");
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory_.GetPath()), {}), 2);
+}
+
+TEST_F(OutputDestinationTest, LinkedFileStaysIntactWithoutSpaceForTheCopy) {
+  std::thread([this] {  // The mount ends with the thread.
+    ASSERT_EQ(unshare(CLONE_NEWNS), 0) << "the test needs root";
+    ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+    ASSERT_EQ(mount("tmpfs", directory_.GetPath().c_str(), "tmpfs", 0, "size=1m,huge=never"), 0);
+    ASSERT_OK(WriteTextFile(existing_path_, "earlier"));
+    create_hard_link(existing_path_, GetPath("link"));
+    ASSERT_OK(WriteTextFile(GetPath("existing.tbi"), "index"));
+    OutputFile output = GetValue(OutputFile::Create(existing_path_));
+    ASSERT_OK(output.Write(std::string(700'000, 'a')));
+    EXPECT_THAT(output.Commit().ToString(), testing::HasSubstr("is unchanged"));
+    EXPECT_TRUE(ReadTextFile(existing_path_).value() == "earlier");
+    EXPECT_TRUE(exists(GetPath("existing.tbi")));
+  })
+      .join();
+}
+
+TEST_F(OutputDestinationTest, GetsDefaultModeIfTheEarlierFileHasGone) {
+  OutputFile output = GetValue(OutputFile::Create(existing_path_));
+  remove(existing_path_);
+  ASSERT_OK(output.Commit());
+  ASSERT_OK(WriteOutput(GetPath("new")));
+  EXPECT_EQ(status(existing_path_).permissions(), status(GetPath("new")).permissions());
 }
 
 TEST_F(OutputDestinationTest, KeepsOwnerModeAndExtendedAttributes) {

@@ -21,20 +21,23 @@ class OutputMerger {
       : write_(std::move(write)), header_line_count_(header_line_count) {}
 
   // Call it first, with what the program wrote before the fork. Every task's output continues that
-  // text, possibly in the middle of a line.
+  // text, possibly in the middle of a line, but only the start of a compressed stream is repeated.
   absl::Status AppendParentOutput(std::string_view text);
 
+  // The header is that of the first task with any output. Fails if a later one disagrees with it.
   absl::Status AppendTaskOutput(std::string_view text);
+
+  // Returns the prefix of a task's `text` that belongs to the header.
+  std::string_view FindTaskHeader(std::string_view text) const;
 
  private:
   absl::Status CheckFormat(std::string_view output_start) const;
-  bool IsHeaderLine(std::string_view line_start, uint64_t line_index) const;
 
   Writer write_;
-  std::optional<uint64_t> header_line_count_;
-  uint64_t parent_line_count_ = 0;
+  std::optional<uint64_t> header_line_count_;  // Without the parent's complete lines.
+  std::string binary_prefix_;
   std::string parent_partial_line_;
-  bool is_first_task_ = true;
+  std::optional<std::string> output_header_;  // From parent_partial_line_ on.
 };
 
 }  // namespace flockfork

@@ -59,5 +59,23 @@ TEST(OutputMergerTest, RepeatsWholeGzipPrefixThatPrecedesTheFork) {
   EXPECT_EQ(MergeOutputs(prefix, {"a", "b"}, 0).value(), prefix + "a" + prefix + "b");
 }
 
+TEST(OutputMergerTest, WritesPartialLineOfWrapperOnce) {
+  EXPECT_EQ(MergeOutputs("a: ", {"@HD\tVN:1\nr1\n", "@HD\tVN:1\nr2\n"}).value(),
+            "a: @HD\tVN:1\nr1\nr2\n");
+}
+
+TEST(OutputMergerTest, TakesHeaderFromFirstTaskWithOutput) {
+  EXPECT_EQ(MergeOutputs("", {"", "names\na\n", "", "names\nb\n"}, 1).value(), "names\na\nb\n");
+  EXPECT_FALSE(MergeOutputs("", {"title\n", "title\nnames\na\n"}, 2).ok());
+}
+
+TEST(OutputMergerTest, RefusesDeclarationsThatTheOutputLacks) {
+  const std::string header = "@SQ\tSN:a\tLN:1\n@RG\tID:x\tDT:1\tSM:s\n@CO\t12:00\n";
+  EXPECT_EQ(MergeOutputs("", {header, "@RG\tID:x\tDT:2\tSM:s\n@CO\t12:01\n"}).value(), header);
+  for (const char* line : {"@SQ\tSN:b\tLN:1\n", "@SQ\tSN:a\tLN:2\n", "@RG\tID:x\tSM:t\n"}) {
+    EXPECT_THAT(MergeOutputs("", {header, line}).status().ToString(), testing::HasSubstr("lacks"));
+  }
+}
+
 }  // namespace
 }  // namespace flockfork

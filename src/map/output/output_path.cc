@@ -8,6 +8,9 @@
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
+#include <array>
+#include <iostream>
+
 #include "base/unique_fd.h"
 
 namespace flockfork {
@@ -31,23 +34,53 @@ bool CopyExtendedAttributes(int source_fd, int target_fd) {
   return true;
 }
 
-// Returns whether `target_fd` now differs from `source_fd` only in its contents.
+// Returns whether renaming `target_fd` over `source_fd` now changes only the contents.
 bool CopyMetadata(int source_fd, int target_fd) {
-  struct stat status {};
-  return fstat(source_fd, &status) == 0 && status.st_nlink == 1 &&
-         fchown(target_fd, status.st_uid, status.st_gid) == 0 &&
+  struct statx status {};
+  return statx(source_fd, "", AT_EMPTY_PATH, STATX_BASIC_STATS, &status) == 0 &&
+         status.stx_nlink == 1 && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
+         fchown(target_fd, status.stx_uid, status.stx_gid) == 0 &&
          CopyExtendedAttributes(source_fd, target_fd) &&
-         fchmod(target_fd, status.st_mode & ACCESSPERMS) == 0;
+         fchmod(target_fd, status.stx_mode & ACCESSPERMS) == 0;
 }
 
 // Sets errno on failure.
 bool CopyContents(int source_fd, int target_fd) {
-  if (ftruncate(target_fd, 0) != 0) return false;
   off_t offset = 0;
   while (true) {
     const ssize_t byte_count = sendfile(target_fd, source_fd, &offset, kCopyBytes);
-    if (byte_count <= 0) return byte_count == 0 && fsync(target_fd) == 0;
+    if (byte_count < 0) return false;
+    if (byte_count == 0) return ftruncate(target_fd, offset) == 0 && fsync(target_fd) == 0;
   }
+}
+
+// Allocates the blocks that CopyContents needs, if the file system can. Sets errno on failure.
+bool ReserveSpace(int source_fd, int target_fd) {
+  struct stat source {};
+  struct stat target {};
+  if (fstat(source_fd, &source) != 0 || fstat(target_fd, &target) != 0) return false;
+  if (source.st_size == 0) return true;
+  const int result =
+      TEMP_FAILURE_RETRY(fallocate(target_fd, FALLOC_FL_KEEP_SIZE, 0, source.st_size));
+  const int error_number = result == 0 || errno == EOPNOTSUPP ? 0 : errno;
+  // The truncation frees a partial allocation. The earlier contents must not look new.
+  if (error_number != 0 && ftruncate(target_fd, target.st_size) != 0) return false;
+  futimens(target_fd, std::array{target.st_atim, target.st_mtim}.data());
+  errno = error_number;
+  return error_number == 0;
+}
+
+// Returns the existing file if a rename cannot replace it, and otherwise no descriptor.
+absl::StatusOr<UniqueFd> PrepareDestination(int fd, const std::filesystem::path& path) {
+  UniqueFd existing_fd(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (existing_fd.IsValid() && CopyMetadata(existing_fd.Get(), fd)) existing_fd.Reset();
+  if (fsync(fd) != 0) return MakeErrnoError("cannot synchronize output %s", path.string());
+  if (existing_fd.IsValid() && !ReserveSpace(fd, existing_fd.Get())) {
+    return MakeErrnoError(
+        "%s is unchanged: keeping its links and owner needs space for a second copy of the output",
+        path.string());
+  }
+  return existing_fd;
 }
 
 absl::Status SynchronizeDirectory(const std::filesystem::path& path) {
@@ -80,14 +113,16 @@ bool IsDescriptorLink(const std::filesystem::path& path) {
 }
 
 bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& other_path) {
-  std::error_code error;
-  if (exists(path, error))
-    return is_regular_file(path, error) && equivalent(path, other_path, error);
+  if (struct stat status{}, other_status{}; stat(path.c_str(), &status) == 0) {
+    return (S_ISREG(status.st_mode) || S_ISFIFO(status.st_mode)) &&
+           stat(other_path.c_str(), &other_status) == 0 && status.st_dev == other_status.st_dev &&
+           status.st_ino == other_status.st_ino;
+  }
   const absl::StatusOr<std::filesystem::path> real_path = ResolveOutputPath(path);
   return real_path.ok() && real_path == ResolveOutputPath(other_path);
 }
 
-absl::Status DeleteIndexFiles(const std::filesystem::path& path) {
+std::vector<std::string> ListIndexPaths(const std::filesystem::path& path) {
   std::vector<std::string> index_paths;
   for (const char* suffix : {".bai", ".csi", ".sbi", ".tbi", ".gzi", ".fai"}) {
     index_paths.push_back(path.native() + suffix);
@@ -97,27 +132,40 @@ absl::Status DeleteIndexFiles(const std::filesystem::path& path) {
       index_paths.push_back(std::filesystem::path(path).replace_extension(extension));
     }
   }
+  return index_paths;
+}
+
+absl::Status PrepareReplacement(int fd, const std::filesystem::path& path) {
+  return PrepareDestination(fd, path).status();
+}
+
+absl::Status ReplaceFile(int fd, const std::filesystem::path& temporary_path,
+                         const std::filesystem::path& path,
+                         const std::vector<std::string>& index_paths) {
+  FF_ASSIGN_OR_RETURN(const UniqueFd existing_fd, PrepareDestination(fd, path));
   for (const std::string& index_path : index_paths) {
     if (unlink(index_path.c_str()) != 0 && errno != ENOENT && errno != ENAMETOOLONG) {
       return MakeErrnoError("cannot delete the outdated index %s", index_path);
     }
   }
-  return absl::OkStatus();
-}
-
-absl::Status ReplaceFile(int fd, const std::filesystem::path& temporary_path,
-                         const std::filesystem::path& path) {
-  const UniqueFd existing_fd(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
-  const bool can_rename = !existing_fd.IsValid() || CopyMetadata(existing_fd.Get(), fd);
-  if (fsync(fd) != 0) return MakeErrnoError("cannot synchronize output %s", path.string());
-  if (can_rename && rename(temporary_path.c_str(), path.c_str()) == 0) {
-    return SynchronizeDirectory(path.parent_path());
-  }
-  // The rename also fails if `path` is a mount point.
-  if (!existing_fd.IsValid() || !CopyContents(fd, existing_fd.Get())) {
+  // Without its leading dot, the temporary name is one that no failed job deletes.
+  const std::filesystem::path new_path =
+      existing_fd.IsValid() ? path.parent_path() / temporary_path.filename().native().substr(1)
+                            : path;
+  if (rename(temporary_path.c_str(), new_path.c_str()) != 0) {
     return MakeErrnoError("cannot save output %s", path.string());
   }
-  unlink(temporary_path.c_str());
+  FF_RETURN_IF_ERROR(SynchronizeDirectory(path.parent_path()));
+  if (!existing_fd.IsValid()) return absl::OkStatus();
+  std::cerr << absl::StrFormat(
+      "flockfork: overwriting %s in place, to keep its links and owner; if that is interrupted, "
+      "the complete output stays in %s\n",
+      path.string(), new_path.string());
+  if (!CopyContents(fd, existing_fd.Get())) {
+    return MakeErrnoError("the complete output is in %s, but overwriting %s with it failed",
+                          new_path.string(), path.string());
+  }
+  unlink(new_path.c_str());
   return absl::OkStatus();
 }
 

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -14,16 +16,24 @@ absl::StatusOr<std::filesystem::path> ResolveOutputPath(const std::filesystem::p
 // Returns whether the canonical `path` has the form /proc/PID/fd/N.
 bool IsDescriptorLink(const std::filesystem::path& path);
 
-// Returns whether both paths name one regular file, which need not exist yet.
+// Returns whether both paths name one regular file or FIFO, which need not exist yet.
 bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& other_path);
 
-// Deletes the files that htslib or htsjdk would use as an index of `path`.
-absl::Status DeleteIndexFiles(const std::filesystem::path& path);
+// Returns the paths at which htslib or htsjdk would look for an index of `path`.
+std::vector<std::string> ListIndexPaths(const std::filesystem::path& path);
 
-// Durably moves the contents of `temporary_path`, which is open as `fd` for reading and writing, to
-// `path`. An existing file keeps its owner, mode, extended attributes and hard links. If a rename
-// cannot preserve them, the contents are copied, which is not atomic.
+// In these two, `fd` is a temporary file beside `path`, open for reading and writing.
+
+// Makes `fd` durable, and does the other steps of ReplaceFile that can lack disk space. Leaves the
+// contents of `path` unchanged.
+absl::Status PrepareReplacement(int fd, const std::filesystem::path& path);
+
+// Durably moves the contents of `temporary_path` to `path`, and deletes `index_paths` just before.
+// An existing file keeps its owner, mode, extended attributes and hard links. If a rename cannot
+// preserve them, the contents are copied. Until that copy is durable, they have a further name,
+// which is printed to standard error.
 absl::Status ReplaceFile(int fd, const std::filesystem::path& temporary_path,
-                         const std::filesystem::path& path);
+                         const std::filesystem::path& path,
+                         const std::vector<std::string>& index_paths);
 
 }  // namespace flockfork

@@ -26,22 +26,29 @@ absl::StatusOr<UniqueFd> LockPath(const std::filesystem::path& path) {
   return absl::AlreadyExistsError("another job is writing " + path.native());
 }
 
+absl::StatusOr<std::string> RenameToStaleName(const std::string& path) {
+  for (int number = 1;; ++number) {
+    std::string suffix = number == 1 ? ".stale" : absl::StrCat(".stale.", number);
+    const std::string stale_path = path + suffix;
+    // Reserves the name, since NFS lacks RENAME_NOREPLACE.
+    const bool is_reserved = mknod(stale_path.c_str(), S_IFREG, /*dev=*/0) == 0;
+    if (!is_reserved && errno == EEXIST) continue;
+    if (is_reserved && rename(path.c_str(), stale_path.c_str()) == 0) return suffix;
+    const absl::Status error = MakeErrnoError("cannot add %s to its name", suffix);
+    if (is_reserved) unlink(stale_path.c_str());
+    return error;
+  }
+}
+
 absl::Status RenameEarlierFile(const std::filesystem::path& path) {
   std::error_code error;
   const std::string real_path = canonical(path, error);
   if (!is_regular_file(path, error)) return absl::OkStatus();
-  for (int number = 1;; ++number) {
-    const std::string stale_path =
-        real_path + (number == 1 ? ".stale" : absl::StrCat(".stale.", number));
-    // Reserves the name, since NFS lacks RENAME_NOREPLACE.
-    const bool is_reserved = mknod(stale_path.c_str(), S_IFREG, /*dev=*/0) == 0;
-    if (!is_reserved && errno == EEXIST) continue;
-    if (!is_reserved || rename(real_path.c_str(), stale_path.c_str()) != 0) {
-      return MakeErrnoError("cannot rename the earlier file %s to %s", real_path, stale_path);
-    }
-    std::cerr << "flockfork: the earlier " << path.native() << " is now " << stale_path << '\n';
-    return absl::OkStatus();
-  }
+  const absl::StatusOr<std::string> suffix = RenameToStaleName(real_path);
+  FF_RETURN_IF_ERROR(AddContext(suffix.status(), "the earlier file " + real_path));
+  std::cerr << "flockfork: the earlier " << path.native() << " is now " << real_path << *suffix
+            << '\n';
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

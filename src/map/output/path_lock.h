@@ -12,7 +12,11 @@ namespace flockfork {
 // if it is reserved already.
 absl::StatusOr<UniqueFd> LockPath(const std::filesystem::path& path);
 
-// Renames a regular file at `path` to the first unused one of NAME.stale, NAME.stale.2, and so on.
+// Renames the entry `path` to the first unused one of NAME.stale, NAME.stale.2, and so on. Returns
+// the suffix that it has added.
+absl::StatusOr<std::string> RenameToStaleName(const std::string& path);
+
+// Renames a regular file at `path` with RenameToStaleName, and says so on standard error.
 absl::Status RenameEarlierFile(const std::filesystem::path& path);
 
 }  // namespace flockfork

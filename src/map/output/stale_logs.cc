@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "base/procfs.h"
+#include "map/output/path_lock.h"
 
 namespace flockfork {
 
@@ -15,12 +16,13 @@ absl::Status RenameStaleLogFiles(pid_t pid, const std::set<std::string>& log_fil
     const std::string path = ResolvePathOfProcess(pid, working_directory / log_file_path);
     std::error_code error;
     if (!is_regular_file(std::filesystem::symlink_status(root + path, error))) continue;
-    const std::string stale_path = path + ".stale";
-    if (rename((root + path).c_str(), (root + stale_path).c_str()) == 0) {
-      std::cerr << "flockfork: " << path << " is not this job's, and was renamed to " << stale_path
-                << "; `flockfork logs` shows what each clone wrote to it\n";
-    } else if (errno != ENOENT) {  // A concurrent job may have renamed it.
-      return MakeErrnoError("%s is not this job's; remove it, since renaming it failed", path);
+    const absl::StatusOr<std::string> suffix = RenameToStaleName(root + path);
+    if (suffix.ok()) {
+      std::cerr << "flockfork: " << path << " is not this job's, and was renamed to " << path
+                << *suffix << "; `flockfork logs` shows what each clone wrote to it\n";
+    } else if (!absl::IsNotFound(suffix.status())) {  // A concurrent job may have renamed it.
+      return AddContext(suffix.status(),
+                        path + " is not this job's; remove it, since renaming it failed");
     }
   }
   return absl::OkStatus();

@@ -8,6 +8,7 @@
 #include "base/socket_io.h"
 #include "map/formats/encoder_files.h"
 #include "map/input/program_batches.h"
+#include "map/mergers/merge_plan.h"
 #include "map/output/stale_logs.h"
 #include "map/parent/opened_file_check.h"
 #include "map/parent/segment_cleanup.h"
@@ -39,6 +40,8 @@ absl::StatusOr<std::string> SelectEncodedPolicy(pid_t pid, const ExpandedCommand
     FF_ASSIGN_OR_RETURN(policy.replacement_arguments,
                         planner.SelectReplacementArguments(pid, options));
   }
+  if (MayLeadToFork(process, options))
+    policy.merged_file_paths = ListMergedPaths(DescribeProcess(pid, /*inputs=*/{}));
   return EncodePolicy(policy);
 }
 
@@ -81,6 +84,7 @@ absl::StatusOr<proto::ProgramDescription> HeldProgram::WaitForForkPoint() {
   FF_ASSIGN_OR_RETURN(proto::ProgramDescription program,
                       DescribeProgram(parent_, profile_options_));
   FF_ASSIGN_OR_RETURN(*program.mutable_merge_plan(), merge_planner_.CreatePlan(GetParentPid()));
+  program.set_is_in_container(parent_.container_pid != 0);
   program.set_input_count(command_.inputs.size());
   FF_ASSIGN_OR_RETURN(*program.mutable_output(), process_.ReadOutput(0));
   fork_point_output_bytes_ = program.output().size();

@@ -46,6 +46,7 @@ absl::Status ProgramProcess::Start(const std::vector<std::string>& command, Shim
   config.stdout_device = status.st_dev;
   config.stdout_inode = status.st_ino;
 
+  signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status.
   const pid_t pid = fork();
   if (pid < 0) return MakeErrnoError("fork failed");
   if (pid == 0) {
@@ -59,7 +60,7 @@ absl::Status ProgramProcess::Start(const std::vector<std::string>& command, Shim
 
 int ProgramProcess::WaitForExit() const {
   siginfo_t info{};
-  while (waitid(P_PID, pid_, &info, WEXITED | WNOWAIT) != 0 && errno == EINTR) continue;
+  FF_CHECK(TEMP_FAILURE_RETRY(waitid(P_PID, pid_, &info, WEXITED | WNOWAIT)) == 0);
   return info.si_code == CLD_EXITED ? W_EXITCODE(info.si_status, 0) : info.si_status;
 }
 

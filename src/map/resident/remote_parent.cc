@@ -15,6 +15,7 @@ absl::StatusOr<proto::ProgramDescription> RemoteParent::WaitForForkPoint() {
   }
   working_directory_ = program.working_directory();
   parent_id_ = program.parent_id();
+  is_in_container_ = program.is_in_container();
   return program;
 }
 
@@ -44,7 +45,12 @@ absl::StatusOr<std::string> RemoteParent::FinishProgram(const SideEffects& effec
     call.add_log_file_paths((working_directory_ / path).native());
   }
   const absl::StatusOr<std::string> rename_error = CallParent(call);
-  if (!rename_error.ok()) {  // A job outlives its parent. The hosts can share the directory.
+  if (!rename_error.ok() && is_in_container_) {
+    std::cerr
+        << "flockfork: stale log files are not renamed, since only the parent's container can "
+           "resolve their paths: "
+        << rename_error.status().message() << '\n';
+  } else if (!rename_error.ok()) {  // A job outlives its parent. The hosts can share the directory.
     std::cerr << "flockfork: stale log files are renamed only on this host: "
               << rename_error.status().message() << '\n';
     const auto& paths = call.log_file_paths();

@@ -28,6 +28,7 @@ class RemoteParent : public JobParent {
   // Set by WaitForForkPoint.
   std::filesystem::path working_directory_;
   uint64_t parent_id_ = 0;
+  bool is_in_container_ = false;
 };
 
 }  // namespace flockfork

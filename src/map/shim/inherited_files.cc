@@ -8,6 +8,7 @@
 #include "base/file_delegation.h"
 #include "base/text_file.h"
 #include "map/shim/descriptors.h"
+#include "map/shim/merged_file_guard.h"
 
 namespace flockfork {
 namespace {
@@ -28,9 +29,10 @@ std::map<std::string, DetachedFile>& GetFilesByPath() {
 absl::Status DetachOutputFile(int fd) {
   const UniqueFd duplicate(fcntl(fd, F_DUPFD_CLOEXEC, 0));
   FF_ASSIGN_OR_RETURN(const UniqueFd null_fd, OpenNullDevice());
-  const std::string path = GetDescriptorTarget(fd);
+  const std::string path = FindReplacedPath(fd).value_or(GetDescriptorTarget(fd));
   FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, null_fd.Get()));
-  absl::StatusOr<std::string> content = ReadTextFile(path);
+  absl::StatusOr<std::string> content =
+      ReadTextFile(absl::StrCat("/proc/self/fd/", duplicate.Get()));
   FF_RETURN_IF_ERROR(AddContext(content.status(),
                                 "a file is open for writing at the fork point, and "
                                 "--collect-directory would need a copy for each task"));

@@ -10,6 +10,7 @@
 #include "base/file_delegation.h"
 #include "base/page.h"
 #include "map/shim/inherited_files.h"
+#include "map/shim/merged_file_guard.h"
 
 namespace flockfork {
 namespace {
@@ -37,7 +38,8 @@ bool IsLogFile(const ProcessPolicy& policy, const std::filesystem::path& path) {
 
 bool IsWritableRegularFile(int fd) {
   struct stat status {};
-  return fstat(fd, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink > 0 &&
+  return fstat(fd, &status) == 0 && S_ISREG(status.st_mode) &&
+         (status.st_nlink > 0 || FindReplacedPath(fd).has_value()) &&
          (fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY;
 }
 

@@ -25,6 +25,20 @@ int InterposeStatAt64(int directory_fd, const char* path, void* status, int flag
 int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigned mask,
                           void* status) FF_EXPORT_AS("statx");
 int InterposeChangeDirectory(const char* path) FF_EXPORT_AS("chdir");
+int InterposeEffectiveAccess(const char* path, int mode) FF_EXPORT_AS("euidaccess");
+int InterposeShortEffectiveAccess(const char* path, int mode) FF_EXPORT_AS("eaccess")
+    FF_ALIAS_OF("euidaccess");
+// Programs that were linked against a glibc before 2.33, such as Bioconda's, call these instead.
+int InterposeOldStat(int version, const char* path, void* status) FF_EXPORT_AS("__xstat");
+int InterposeOldStat64(int version, const char* path, void* status) FF_EXPORT_AS("__xstat64")
+    FF_ALIAS_OF("__xstat");
+int InterposeOldLinkStat(int version, const char* path, void* status) FF_EXPORT_AS("__lxstat");
+int InterposeOldLinkStat64(int version, const char* path, void* status) FF_EXPORT_AS("__lxstat64")
+    FF_ALIAS_OF("__lxstat");
+int InterposeOldStatAt(int version, int directory_fd, const char* path, void* status, int flags)
+    FF_EXPORT_AS("__fxstatat");
+int InterposeOldStatAt64(int version, int directory_fd, const char* path, void* status, int flags)
+    FF_EXPORT_AS("__fxstatat64") FF_ALIAS_OF("__fxstatat");
 
 namespace {
 
@@ -61,6 +75,25 @@ int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigne
   return CallWithPath(directory_fd, path, flags, [=](int fd, const char* name, int at_flags) {
     return syscall(SYS_statx, fd, name, at_flags, mask, status);
   });
+}
+
+// glibc's own would call a stat that cannot be interposed.
+int InterposeEffectiveAccess(const char* path, int mode) {
+  return faccessat(AT_FDCWD, path, mode, AT_EACCESS);
+}
+
+// x86-64 has one version of struct stat.
+int InterposeOldStatAt(int /*version*/, int directory_fd, const char* path, void* status,
+                       int flags) {
+  return InterposeStatAt(directory_fd, path, status, flags);
+}
+
+int InterposeOldStat(int /*version*/, const char* path, void* status) {
+  return InterposeStat(path, status);
+}
+
+int InterposeOldLinkStat(int /*version*/, const char* path, void* status) {
+  return InterposeLinkStat(path, status);
 }
 
 int InterposeStat(const char* path, void* status) {

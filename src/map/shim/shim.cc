@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "base/init_process.h"
+#include "base/standard_descriptors.h"
 #include "base/text_file.h"
 #include "map/control_protocol.h"
 #include "map/formats/encoder_files.h"
@@ -19,6 +20,7 @@
 #include "map/shim/index_id.h"
 #include "map/shim/inherited_heap.h"
 #include "map/shim/loaded_file_log.h"
+#include "map/shim/merged_file_guard.h"
 #include "map/shim/output_guard.h"
 #include "map/shim/pipe_guard.h"
 #include "map/shim/private_heap.h"
@@ -70,6 +72,7 @@ absl::Status Shim::FetchPolicy() {
                       map_protocol::CallCommand(
                           config_.socket_path, {.operation = map_protocol::Operation::kGetPolicy}));
   policy_ = DecodePolicy(payload);
+  SetMergedFilePaths(policy_.merged_file_paths);
   if (!policy_.replacement_arguments.empty()) {
     ReportFailureAndExit(RestartProcess(policy_.replacement_arguments));
   }
@@ -149,6 +152,10 @@ absl::StatusOr<UniqueFd> Shim::OpenReplacement(int directory_fd, const char* pat
   }
   // A new open would have its own offset, and with O_TRUNC would erase earlier output.
   if (IsStdoutPath(path)) return DuplicateDescriptor(STDOUT_FILENO);
+  if (IsMergedFile(directory_fd, path)) {
+    if (clone_pid_ == 0) return OpenMergedFileInParent(directory_fd, path, flags);
+    HideMergedFifo(directory_fd, path);
+  }
   const bool is_clone_log = channel_ != nullptr && std::string_view(path) == "/dev/stderr";
   return is_clone_log ? DuplicateDescriptor(STDERR_FILENO) : UniqueFd();
 }
@@ -221,6 +228,7 @@ bool Shim::IsStdoutRedirected() const {
 
 absl::Status Shim::ForkProgram() {
   if (was_stdout_redirected_at_start_ && IsStdoutRedirected()) return MakeRedirectionError(policy_);
+  ReserveStandardDescriptors();  // Otherwise a channel of the worker or a task could get one.
   if (may_have_own_mounts_) {
     FF_ASSIGN_OR_RETURN(
         const UniqueFd connection,

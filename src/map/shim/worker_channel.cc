@@ -28,7 +28,11 @@ absl::Status WorkerChannel::AttachFileSocket(int socket_fd) {
 }
 
 absl::Status WorkerChannel::RedirectStandardError() {
-  if (GetFileId(STDERR_FILENO) == GetFileId(STDOUT_FILENO)) return absl::OkStatus();
+  // A program without standard error can have opened a file that it reads as descriptor 2.
+  if (GetFileId(STDERR_FILENO) == GetFileId(STDOUT_FILENO) ||
+      (fcntl(STDERR_FILENO, F_GETFL) & O_ACCMODE) == O_RDONLY) {
+    return absl::OkStatus();
+  }
   FF_ASSIGN_OR_RETURN(const Pipe pipe, CreatePipe());
   const GuestMutexLock lock(&mutex_);
   FF_RETURN_IF_ERROR(

@@ -18,6 +18,7 @@ std::string GetIndexPath(const std::string& bam_path, bool is_csi) {
 absl::Status IndexFile::StartIndex(std::string_view encoding_request, std::string_view header) {
   FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
   encoder_input_ = std::move(pipe.write_end);
+  encoder_.WaitForExit().IgnoreError();  // That of an abandoned index.
   encoder_output_.Reset(memfd_create("bam-index", MFD_CLOEXEC));
   if (!encoder_output_.IsValid()) return MakeErrnoError("memfd_create failed");
   FF_RETURN_IF_ERROR(

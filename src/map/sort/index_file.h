@@ -15,7 +15,7 @@ class IndexFile {
  public:
   explicit IndexFile(std::string bam_path) : bam_path_(std::move(bam_path)) {}
 
-  // `header` is the BGZF blocks with which the BAM file starts.
+  // `header` is the BGZF blocks with which the BAM file starts. Discards earlier ranges.
   absl::Status StartIndex(std::string_view encoding_request, std::string_view header);
   // Takes the entries for the next `range_bytes` of the BAM file.
   absl::Status AddRange(std::vector<IndexEntry> entries, uint64_t range_bytes);

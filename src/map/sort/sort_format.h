@@ -2,6 +2,8 @@
 // them belong to one installation, so the structures are copied in their memory layout.
 #pragma once
 
+#include <isa-l.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <span>
@@ -36,6 +38,12 @@ struct RunBlock {
   SortKey last_key = 0;
   uint64_t begin_offset = 0;  // Of the frame, from the end of the array.
   uint64_t end_offset = 0;
+  uint64_t checksum = 0;  // Of the other fields. The frame has its own.
+
+  uint64_t ComputeChecksum() const {
+    return crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(this),
+                           sizeof *this - sizeof checksum);
+  }
 };
 
 struct RunLocation {
@@ -95,8 +103,9 @@ struct RangeRequest {
 struct RangeSummary {
   std::vector<IndexEntry> index_entries;  // With offsets from the start of the range.
   std::vector<uint64_t> lost_file_ids;    // If there are any, the range has not been merged.
+  uint64_t checksum = 0;  // As in RunSummary. The sums over all ranges and all tasks are equal.
 
-  void VisitFields(auto visit) { visit(index_entries), visit(lost_file_ids); }
+  void VisitFields(auto visit) { visit(index_entries), visit(lost_file_ids), visit(checksum); }
 };
 
 template <typename Value>

@@ -26,11 +26,19 @@ absl::Status SortJob::RetainInput(const InputTask& task) {
 
 absl::Status SortJob::AddTaskOutput(std::string_view output) {
   FF_ASSIGN_OR_RETURN(summaries_.emplace_back(), TakeTrailer<RunSummary>(output));
-  const auto append_header = [this](std::string_view blocks) {
-    header_ += blocks;
-    return absl::OkStatus();
-  };
-  return encoding_.WriteTaskOutput(append_header, output);
+  return encoding_.WriteTaskOutput(std::bind_front(&SortJob::AppendHeader, this), output);
+}
+
+absl::Status SortJob::AppendHeader(std::string_view blocks) {
+  header_ += blocks;
+  return absl::OkStatus();
+}
+
+absl::Status SortJob::StartOutput() {
+  written_range_count_ = 0;
+  written_checksum_ = 0;
+  FF_RETURN_IF_ERROR(output_.Write(header_));
+  return index_.StartIndex(encoding_.FormatSortRequest(SortStep::kIndex), header_);
 }
 
 absl::Status SortJob::WriteSortedOutput() {
@@ -43,12 +51,20 @@ absl::Status SortJob::WriteSortedOutput() {
   }
   splitters_ = SelectSplitters(std::move(samples));
 
-  FF_RETURN_IF_ERROR(output_.Write(header_));
-  FF_RETURN_IF_ERROR(index_.StartIndex(encoding_.FormatSortRequest(SortStep::kIndex), header_));
+  FF_RETURN_IF_ERROR(encoding_.FinishHeader(std::bind_front(&SortJob::AppendHeader, this)));
+  FF_RETURN_IF_ERROR(StartOutput());
   for (;; ++round_index_) {
     FF_RETURN_IF_ERROR(MergeRanges());
     if (written_range_count_ == GetRangeCount()) break;
     FF_RETURN_IF_ERROR(RecomputeLostRuns());
+  }
+  uint64_t expected_checksum = 0;
+  for (const RunSummary& summary : summaries_) expected_checksum += summary.checksum;
+  if (written_checksum_ != expected_checksum) {
+    return absl::DataLossError(absl::StrFormat(
+        "the sorted records have the checksum %016x, but those that the program wrote have %016x; "
+        "check the disks and the memory of the clones' hosts",
+        written_checksum_, expected_checksum));
   }
   FF_RETURN_IF_ERROR(queue_.CloseTasks());
   ReceivedTask end_of_tasks;
@@ -77,7 +93,7 @@ absl::Status SortJob::RunTasks(std::span<const size_t> indexes, size_t window_ta
 absl::Status SortJob::MergeRanges() {
   std::vector<size_t> range_indexes;
   for (size_t index = written_range_count_; index < GetRangeCount(); ++index) {
-    if (!deferred_ranges_.contains(index)) range_indexes.push_back(index);
+    range_indexes.push_back(index);
   }
   return RunTasks(range_indexes, kRangesPerHolder * CountHolders(), &SortJob::CreateRangePayload,
                   &SortJob::HandleRangeOutput);
@@ -101,32 +117,22 @@ absl::StatusOr<TaskPayload> SortJob::CreateRangePayload(size_t range_index) cons
 
 absl::Status SortJob::HandleRangeOutput(size_t range_index, const ReceivedTask& task) {
   FF_RETURN_IF_ERROR(AddContext(task.failure, "a merge task of --sort failed"));
-  FF_ASSIGN_OR_RETURN(const std::string_view output, ReadText(task));
-  std::string_view blocks = output;
-  FF_ASSIGN_OR_RETURN(const auto summary, TakeTrailer<RangeSummary>(blocks));
-  if (!summary.lost_file_ids.empty()) {
-    lost_file_ids_.insert(summary.lost_file_ids.begin(), summary.lost_file_ids.end());
-    return absl::OkStatus();
-  }
-  if (range_index != written_range_count_) {
-    FF_ASSIGN_OR_RETURN(deferred_ranges_[range_index], spool_.StorePayload({.parts = {output}}));
-    return absl::OkStatus();
-  }
-  FF_RETURN_IF_ERROR(WriteRange(output));
-  while (const auto node = deferred_ranges_.extract(written_range_count_)) {
-    FF_ASSIGN_OR_RETURN(const std::string deferred_output, LoadPayload(node.mapped()));
-    FF_RETURN_IF_ERROR(WriteRange(deferred_output));
-  }
-  return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(std::string_view blocks, ReadText(task));
+  FF_ASSIGN_OR_RETURN(auto summary, TakeTrailer<RangeSummary>(blocks));
+  lost_file_ids_.insert(summary.lost_file_ids.begin(), summary.lost_file_ids.end());
+  // A range after a failed one is merged again, since storing it could fill this host's disk.
+  if (!lost_file_ids_.empty()) return absl::OkStatus();
+  FF_CHECK(range_index == written_range_count_);
+  return WriteRange(std::move(summary), blocks);
 }
 
-absl::Status SortJob::WriteRange(std::string_view output) {
-  FF_ASSIGN_OR_RETURN(auto summary, TakeTrailer<RangeSummary>(output));
-  const auto write_blocks = [&](std::string_view blocks) -> absl::Status {
-    FF_RETURN_IF_ERROR(index_.AddRange(std::move(summary.index_entries), blocks.size()));
-    return output_.Write(blocks);
+absl::Status SortJob::WriteRange(RangeSummary summary, std::string_view blocks) {
+  const auto write_bytes = [&](std::string_view bytes) -> absl::Status {
+    FF_RETURN_IF_ERROR(index_.AddRange(std::move(summary.index_entries), bytes.size()));
+    return output_.Write(bytes);
   };
-  FF_RETURN_IF_ERROR(encoding_.WriteTaskOutput(write_blocks, output));
+  FF_RETURN_IF_ERROR(encoding_.WriteBlocks(write_bytes, blocks));
+  written_checksum_ += summary.checksum;
   ++written_range_count_;
   recovery_count_ = 0;
   state_.UpdateValue([this](JobProgress& progress) {
@@ -168,13 +174,18 @@ absl::Status SortJob::ReplaceRuns(size_t task_index, const ReceivedTask& task) {
   FF_RETURN_IF_ERROR(AddContext(task.failure, "the task for " + records + " failed"));
   FF_ASSIGN_OR_RETURN(std::string_view output, ReadText(task));
   FF_ASSIGN_OR_RETURN(auto summary, TakeTrailer<RunSummary>(output));
-  // A read that has moved across the bound of a finished range would be lost or duplicated.
-  const bool has_finished_range = written_range_count_ > 0 || !deferred_ranges_.empty();
-  if (has_finished_range && summary.checksum != summaries_[task_index].checksum) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "a host was lost while the sorted output was being written, and the program aligned %s "
-        "differently when it ran again; give the program a fixed random seed",
-        records));
+  const auto discard_header = [](std::string_view) { return absl::OkStatus(); };
+  FF_RETURN_IF_ERROR(encoding_.WriteTaskOutput(discard_header, output));
+  // A read that has moved across the bound of a written range would be lost or duplicated.
+  if (written_range_count_ > 0 && summary.checksum != summaries_[task_index].checksum) {
+    if (output_.IsStream()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "a host was lost while the sorted output was being written to a stream, and the program "
+          "aligned %s differently when it ran again; make --output a regular file",
+          records));
+    }
+    FF_RETURN_IF_ERROR(output_.TruncateFile());
+    FF_RETURN_IF_ERROR(StartOutput());
   }
   summaries_[task_index] = std::move(summary);
   clone_ids_[task_index] = task.run.clone_id;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <set>
 
 #include "map/formats/output_encoding.h"
@@ -17,7 +16,7 @@ namespace flockfork {
 // merge them. See journal/sorted-output.md.
 class SortJob {
  public:
-  SortJob(JobQueue& queue, JobState& state, const OutputEncoding& encoding, OutputFile& output,
+  SortJob(JobQueue& queue, JobState& state, OutputEncoding& encoding, OutputFile& output,
           std::string output_path)
       : queue_(queue),
         state_(state),
@@ -46,10 +45,12 @@ class SortJob {
 
   absl::Status RunTasks(std::span<const size_t> indexes, size_t window_task_count,
                         PayloadFactory create_payload, OutputHandler handle_output);
+  absl::Status AppendHeader(std::string_view blocks);
+  absl::Status StartOutput();
   absl::Status MergeRanges();
   absl::StatusOr<TaskPayload> CreateRangePayload(size_t range_index) const;
   absl::Status HandleRangeOutput(size_t range_index, const ReceivedTask& task);
-  absl::Status WriteRange(std::string_view output);
+  absl::Status WriteRange(RangeSummary summary, std::string_view blocks);
   absl::Status RecomputeLostRuns();
   absl::StatusOr<TaskPayload> LoadInput(size_t task_index) const;
   absl::Status ReplaceRuns(size_t task_index, const ReceivedTask& task);
@@ -60,7 +61,7 @@ class SortJob {
 
   JobQueue& queue_;
   JobState& state_;
-  const OutputEncoding& encoding_;
+  OutputEncoding& encoding_;
   OutputFile& output_;
   IndexFile index_;
   PayloadSpool spool_;
@@ -72,8 +73,7 @@ class SortJob {
   std::vector<uint32_t> clone_ids_;
   std::vector<Splitter> splitters_;
   size_t written_range_count_ = 0;
-  // Outputs that follow a range which waits for lost runs, by range index.
-  std::map<size_t, StoredPayload> deferred_ranges_;
+  uint64_t written_checksum_ = 0;  // The sum over the written ranges.
   std::set<uint64_t> lost_file_ids_;
   uint64_t round_index_ = 0;
   int recovery_count_ = 0;  // Since the last range was written.

@@ -12,7 +12,8 @@ struct HostLoad {
   uint32_t core_count = 1;
   double idle_core_count = 0;  // The mean of the last interval.
   uint64_t available_bytes = 0;
-  uint64_t peak_process_bytes = 0;  // The largest private memory of a task's process so far.
+  uint64_t peak_process_bytes = 0;         // The largest private memory of a task's process so far.
+  uint64_t descriptor_limit = UINT64_MAX;  // Of the worker.
   uint32_t slot_count = 0;
   bool has_finished_task = false;
   bool has_waiting_slot = false;  // A slot has no task.
@@ -27,6 +28,13 @@ inline uint64_t CountFittingProcesses(const HostLoad& load) {
   return load.available_bytes / 2 / std::max(load.peak_process_bytes, kMinProcessBytes);
 }
 
+// One share of the descriptors is for the worker itself and the program's open files.
+inline uint64_t CountSlotsWithDescriptors(const HostLoad& load) {
+  constexpr uint64_t kDescriptorsPerSlot = 32;
+  const uint64_t share_count = load.descriptor_limit / kDescriptorsPerSlot;
+  return share_count - std::min<uint64_t>(share_count, load.slot_count + 1);
+}
+
 inline uint32_t CountNewSlots(const HostLoad& load) {
   if (load.slot_count == 0) return 1;
   if (load.has_waiting_slot || load.slot_count > load.core_count) return 0;
@@ -37,7 +45,7 @@ inline uint32_t CountNewSlots(const HostLoad& load) {
       load.slot_count < kPermanentSlotCount ? 1 : std::lround(usable_core_count);
   // The count at most doubles, because one more process can occupy many cores.
   return std::min<uint64_t>({needed_count, load.slot_count, load.core_count + 1 - load.slot_count,
-                             CountFittingProcesses(load)});
+                             CountFittingProcesses(load), CountSlotsWithDescriptors(load)});
 }
 
 // Returns whether a slot that has finished a task claims another.

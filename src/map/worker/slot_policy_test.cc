@@ -47,5 +47,15 @@ TEST(SlotPolicyTest, InsufficientMemoryLeavesOneSlot) {
   EXPECT_FALSE(ShouldKeepSlot(load));
 }
 
+TEST(SlotPolicyTest, DescriptorLimitBoundsTheSlotCount) {
+  HostLoad load{.core_count = 128,
+                .idle_core_count = 128,
+                .available_bytes = 512 * kGibibyte,
+                .descriptor_limit = 1024,
+                .has_finished_task = true};
+  while (const uint32_t new_count = CountNewSlots(load)) load.slot_count += new_count;
+  EXPECT_EQ(load.slot_count, 31);
+}
+
 }  // namespace
 }  // namespace flockfork

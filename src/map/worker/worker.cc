@@ -5,6 +5,7 @@
 
 #include "base/available_memory.h"
 #include "base/cpu_share.h"
+#include "base/descriptor_limit.h"
 #include "base/machine.h"
 #include "base/procfs.h"
 #include "base/text_file.h"
@@ -110,7 +111,9 @@ class Worker {
 
   ff_cluster* const cluster_;
   GuestMutex mutex_;
-  HostLoad load_ ABSL_GUARDED_BY(mutex_){.core_count = GetUsableCoreCount()};
+  // The tasks' processes are restored with the program's own descriptor limit.
+  HostLoad load_ ABSL_GUARDED_BY(mutex_){.core_count = GetUsableCoreCount(),
+                                         .descriptor_limit = RaiseDescriptorLimit()};
   uint32_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 

@@ -54,10 +54,10 @@ absl::StatusOr<std::string> ReadTaskText(const ReadExtraction& extraction) {
   return std::move(reads.sam);
 }
 
-absl::Status EncodeSam(const EncodingRequest& request, std::string_view parent_text,
-                       RunWriter* run_writer, BGZF* output) {
+absl::StatusOr<TaskSummary> EncodeSam(const EncodingRequest& request, std::string_view parent_text,
+                                      RunWriter* run_writer, BGZF* output) {
   SamEncoder encoder(request, output, run_writer);
-  FF_RETURN_IF_ERROR(encoder.AppendText(parent_text));
+  FF_RETURN_IF_ERROR(encoder.AppendParentText(parent_text));
   if (request.read_extraction.IsEnabled()) {
     FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request.read_extraction));
     FF_RETURN_IF_ERROR(encoder.AppendText(task_text));
@@ -67,11 +67,11 @@ absl::Status EncodeSam(const EncodingRequest& request, std::string_view parent_t
   return encoder.FinishText();
 }
 
-absl::Status EncodeText(const EncodingRequest& request, std::string_view parent_text,
-                        BGZF* output) {
-  bool is_discarding = !request.is_first_task;
+absl::StatusOr<TaskSummary> EncodeText(const EncodingRequest& request, std::string_view parent_text,
+                                       BGZF* output) {
+  size_t skipped_bytes = request.is_first_task ? 0 : SIZE_MAX;  // Of each write.
   const auto write_text = [&](std::string_view text) {
-    if (is_discarding) return absl::OkStatus();
+    text.remove_prefix(std::min(skipped_bytes, text.size()));
     // A gzip stream of the program is not compressed again.
     return text.starts_with("\x1f\x8b\x08")
                ? WriteFully(STDOUT_FILENO, std::as_bytes(std::span(text)))
@@ -81,11 +81,11 @@ absl::Status EncodeText(const EncodingRequest& request, std::string_view parent_
   if (request.header_line_count >= 0) header_line_count = request.header_line_count;
   OutputMerger merger(write_text, header_line_count);
   FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_text));
-  // An empty task represents all earlier ones.
-  if (!request.is_first_task) FF_RETURN_IF_ERROR(merger.AppendTaskOutput(""));
-  is_discarding = false;
   FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request.read_extraction));
-  return merger.AppendTaskOutput(task_text);
+  const std::string_view header = merger.FindTaskHeader(task_text);
+  if (!request.is_first_task) skipped_bytes = header.size();
+  FF_RETURN_IF_ERROR(merger.AppendTaskOutput(task_text));
+  return TaskSummary{{header.begin(), header.end()}, !task_text.empty()};
 }
 
 absl::Status WriteStandardOutput(OutputFormat format,
@@ -119,14 +119,18 @@ absl::Status EncodeTaskOutput() {
   std::string parent_text(parent_output.text_bytes, '\0');
   FF_RETURN_IF_ERROR(DecompressText(parent_output, parent_text));
 
-  const bool is_sam = request.format == OutputFormat::kBam || !request.read_group_lines.empty();
   const auto run_writer =
       request.sort_step == SortStep::kWriteRuns ? std::make_unique<RunWriter>() : nullptr;
-  const auto write_content = [&](BGZF* output) {
-    return is_sam ? EncodeSam(request, parent_text, run_writer.get(), output)
-                  : EncodeText(request, parent_text, output);
+  TaskSummary summary;
+  const auto write_content = [&](BGZF* output) -> absl::Status {
+    FF_ASSIGN_OR_RETURN(summary, request.IsSam()
+                                     ? EncodeSam(request, parent_text, run_writer.get(), output)
+                                     : EncodeText(request, parent_text, output));
+    return absl::OkStatus();
   };
   FF_RETURN_IF_ERROR(WriteStandardOutput(request.format, write_content));
+  const std::string trailer = SerializeTrailer(std::move(summary));
+  FF_RETURN_IF_ERROR(WriteFully(STDOUT_FILENO, std::as_bytes(std::span(trailer))));
   return run_writer == nullptr ? absl::OkStatus() : run_writer->FinishRuns(STDOUT_FILENO);
 }
 

@@ -45,7 +45,15 @@ absl::Status WriteToBgzf(BGZF* output, std::string_view text) {
   return MakeErrnoError("bgzf_write failed");
 }
 
+absl::Status SamEncoder::AppendParentText(std::string_view text) {
+  FF_RETURN_IF_ERROR(AppendText(text));
+  is_in_parent_text_ = false;
+  parent_line_bytes_ = line_.size();
+  return absl::OkStatus();
+}
+
 absl::Status SamEncoder::AppendText(std::string_view text) {
+  summary_.has_output |= !is_in_parent_text_ && !text.empty();
   for (size_t end = text.find('\n'); end != std::string_view::npos; end = text.find('\n')) {
     line_ += text.substr(0, end);
     FF_RETURN_IF_ERROR(EncodeLine());
@@ -56,18 +64,29 @@ absl::Status SamEncoder::AppendText(std::string_view text) {
   return absl::OkStatus();
 }
 
-absl::Status SamEncoder::FinishText() {
-  if (!line_.empty()) FF_RETURN_IF_ERROR(EncodeLine());
-  return FinishHeader();
+absl::StatusOr<TaskSummary> SamEncoder::FinishText() {
+  // A later task without output does not complete the parent's last line.
+  if (!line_.empty() && (request_.is_first_task || summary_.has_output)) {
+    FF_RETURN_IF_ERROR(EncodeLine());
+  }
+  FF_RETURN_IF_ERROR(FinishHeader());
+  return std::move(summary_);
+}
+
+bool SamEncoder::IsHeaderLine() const {
+  return is_in_header_ && line_.size() > 3 && line_[0] == '@' && line_[3] == '\t';
 }
 
 absl::Status SamEncoder::EncodeLine() {
   if (line_.ends_with('\r')) line_.pop_back();
-  if (is_in_header_ && line_.size() > 3 && line_[0] == '@' && line_[3] == '\t') {
-    AddHeaderLine();
+  size_t parent_bytes = std::min(std::exchange(parent_line_bytes_, 0), line_.size());
+  if (!request_.is_first_task && !IsHeaderLine()) line_.erase(0, std::exchange(parent_bytes, 0));
+  if (IsHeaderLine()) {
+    AddHeaderLine(parent_bytes);
     return absl::OkStatus();
   }
   FF_RETURN_IF_ERROR(FinishHeader());
+  if (is_in_parent_text_ && !request_.is_first_task) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const MandatoryFields fields, SplitRecord(line_));
   const bool is_bam = request_.format == OutputFormat::kBam;
   if (is_bam) {
@@ -82,8 +101,14 @@ absl::Status SamEncoder::EncodeLine() {
   return WriteToBgzf(output_, line_);
 }
 
-void SamEncoder::AddHeaderLine() {
-  if (line_.starts_with("@RG") && !request_.read_group_lines.empty()) return;
+void SamEncoder::AddHeaderLine(size_t parent_bytes) {
+  const bool is_replaced = line_.starts_with("@RG") && !request_.read_group_lines.empty();
+  if (!is_in_parent_text_ && (!is_replaced || parent_bytes > 0)) {
+    const std::string_view task_part = std::string_view(line_).substr(parent_bytes);
+    summary_.header.insert(summary_.header.end(), task_part.begin(), task_part.end());
+    summary_.header.push_back('\n');
+  }
+  if (is_replaced) return;
   if (line_.starts_with("@PG")) AddReadGroupLines();
   absl::StrAppend(&header_text_, line_, "\n");
 }

@@ -21,13 +21,16 @@ class SamEncoder {
   SamEncoder(const EncodingRequest& request, BGZF* output, RunWriter* run_writer)
       : request_(request), output_(output), run_writer_(run_writer) {}
 
+  // Call it first, with what the program wrote before the fork. Only the first task writes that.
+  absl::Status AppendParentText(std::string_view text);
   // Takes the header and the records in pieces of any size.
   absl::Status AppendText(std::string_view text);
-  absl::Status FinishText();
+  absl::StatusOr<TaskSummary> FinishText();
 
  private:
   absl::Status EncodeLine();
-  void AddHeaderLine();
+  bool IsHeaderLine() const;
+  void AddHeaderLine(size_t parent_bytes);
   void AddReadGroupLines();
   absl::Status FinishHeader();
   void SetReadGroupTag(size_t tags_offset);
@@ -39,6 +42,9 @@ class SamEncoder {
   RunWriter* const run_writer_;
   std::string line_;  // Without its line end.
   std::string header_text_;
+  TaskSummary summary_;
+  size_t parent_line_bytes_ = 0;  // The prefix of line_ that precedes the fork.
+  bool is_in_parent_text_ = true;
   bool is_in_header_ = true;
   bool has_read_group_lines_ = false;
   std::unique_ptr<sam_hdr_t, decltype(&sam_hdr_destroy)> header_{nullptr, sam_hdr_destroy};

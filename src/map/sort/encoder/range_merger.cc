@@ -36,6 +36,7 @@ class SliceCursor {
   }
 
   const bam1_t& GetRecord() const { return record_; }
+  uint64_t GetFileId() const { return slice_.location.file_id; }
   std::pair<SortKey, uint32_t> GetMergeKey() const { return {key_, slice_.run_index}; }
 
  private:
@@ -43,7 +44,8 @@ class SliceCursor {
     const std::string_view frame =
         TakePrefix(frames_, ZSTD_findFrameCompressedSize(frames_.data(), frames_.size()));
     const uint64_t block_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
-    block_.resize(block_bytes < ZSTD_CONTENTSIZE_ERROR ? block_bytes : 0);
+    // A corrupt size must not be allocated. zstd needs 4 bytes for each 128 KiB.
+    block_.resize(block_bytes / ZSTD_BLOCKSIZE_MAX <= frame.size() / 4 ? block_bytes : 0);
     unread_bytes_ = block_;
     const size_t result =
         ZSTD_decompressDCtx(context, block_.data(), block_.size(), frame.data(), frame.size());
@@ -87,18 +89,17 @@ absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
                                                                      ZSTD_freeDCtx);
   using HeapEntry = std::pair<std::pair<SortKey, uint32_t>, SliceCursor*>;
   std::priority_queue<HeapEntry, std::vector<HeapEntry>, std::greater<>> heap;
-  const auto advance_cursor = [&](SliceCursor& cursor) -> absl::Status {
-    FF_ASSIGN_OR_RETURN(const bool has_record, cursor.ReadRecord(context.get()));
-    if (has_record) heap.emplace(cursor.GetMergeKey(), &cursor);
-    return absl::OkStatus();
+  const auto advance_cursor = [&](SliceCursor& cursor) {
+    const absl::StatusOr<bool> has_record = cursor.ReadRecord(context.get());
+    if (!has_record.ok()) summary_.lost_file_ids.push_back(cursor.GetFileId());
+    if (has_record.value_or(false)) heap.emplace(cursor.GetMergeKey(), &cursor);
   };
   std::deque<SliceCursor> cursors;
   for (std::string_view input(static_cast<const char*>(mapping), input_bytes); !input.empty();) {
     const auto header = TakeValue<SliceHeader>(input);
-    FF_RETURN_IF_ERROR(
-        advance_cursor(cursors.emplace_back(header.slice, TakePrefix(input, header.frame_bytes))));
+    advance_cursor(cursors.emplace_back(header.slice, TakePrefix(input, header.frame_bytes)));
   }
-  for (uint64_t offset = 0; !heap.empty();) {
+  for (uint64_t offset = 0; !heap.empty() && summary_.lost_file_ids.empty();) {
     SliceCursor& cursor = *heap.top().second;
     heap.pop();
     const int record_bytes = bam_write1(output, &cursor.GetRecord());
@@ -108,7 +109,8 @@ absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
     }
     offset += record_bytes;
     AddToIndex(cursor.GetRecord(), offset, summary_.index_entries);
-    FF_RETURN_IF_ERROR(advance_cursor(cursor));
+    summary_.checksum += ComputeRecordChecksum(cursor.GetRecord());
+    advance_cursor(cursor);
   }
   return absl::OkStatus();
 }

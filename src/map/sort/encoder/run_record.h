@@ -2,6 +2,8 @@
 
 #include <htslib/sam.h>
 
+#include <array>
+
 #include "map/sort/sort_format.h"
 
 namespace flockfork {
@@ -19,6 +21,14 @@ inline SortKey ComputeSortKey(const bam1_core_t& core) {
   constexpr int kReferenceShift = 33;
   return static_cast<uint64_t>(core.tid) << kReferenceShift |
          static_cast<uint64_t>(core.pos + 1) << 1 | ((core.flag & BAM_FREVERSE) != 0 ? 1 : 0);
+}
+
+// The term of one record in RunSummary::checksum.
+inline uint64_t ComputeRecordChecksum(const bam1_t& record) {
+  const std::hash<std::string_view> hash;
+  const std::array<uint64_t, 3> identity{hash(bam_get_qname(&record)), ComputeSortKey(record.core),
+                                         record.core.flag};
+  return hash(ViewBytes(identity));
 }
 
 }  // namespace flockfork

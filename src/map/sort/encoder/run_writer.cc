@@ -36,8 +36,8 @@ absl::StatusOr<RunLocation> AppendToRunFile(std::string_view run, uint64_t block
 void AppendFrame(ZSTD_CCtx* context, std::string_view block, std::string& frames) {
   const size_t offset = frames.size();
   frames.resize(offset + ZSTD_compressBound(block.size()));
-  const size_t frame_bytes = ZSTD_compressCCtx(context, &frames[offset], frames.size() - offset,
-                                               block.data(), block.size(), kCompressionLevel);
+  const size_t frame_bytes =
+      ZSTD_compress2(context, &frames[offset], frames.size() - offset, block.data(), block.size());
   FF_CHECK(ZSTD_isError(frame_bytes) == 0);
   frames.resize(offset + frame_bytes);
 }
@@ -64,8 +64,7 @@ absl::Status RunWriter::AddRecord(const bam1_t& record) {
   records_ += ViewBytes(header);
   records_.append(reinterpret_cast<const char*>(record.data), header.data_bytes);
   records_.resize(offset + size);
-  identity_.assign(bam_get_qname(&record)).append(ViewBytes(key));
-  summary_.checksum += std::hash<std::string>()(identity_.append(ViewBytes(record.core.flag)));
+  summary_.checksum += ComputeRecordChecksum(record);
   return absl::OkStatus();
 }
 
@@ -81,6 +80,8 @@ absl::Status RunWriter::WriteRun() {
   SampleKeys();
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                      ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
   std::vector<RunBlock> blocks;
   std::string block;
   std::string run;
@@ -93,6 +94,7 @@ absl::Status RunWriter::WriteRun() {
     block.clear();
     blocks.back().last_key = reference.key;
     blocks.back().end_offset = run.size();
+    blocks.back().checksum = blocks.back().ComputeChecksum();
   }
   records_.clear();
   references_.clear();

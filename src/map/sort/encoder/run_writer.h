@@ -26,7 +26,6 @@ class RunWriter {
 
   std::string records_;
   std::vector<RecordReference> references_;
-  std::string identity_;  // A buffer for the fields that RunSummary::checksum covers.
   RunSummary summary_;
 };
 

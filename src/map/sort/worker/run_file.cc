@@ -14,6 +14,9 @@ absl::StatusOr<uint64_t> FindFrameOffset(int fd, const RunLocation& run, SortKey
     const uint64_t middle = (low + high) / 2;
     FF_ASSIGN_OR_RETURN(const RunBlock block,
                         ReadValueAt<RunBlock>(fd, run.offset + middle * sizeof(RunBlock)));
+    if (block.checksum != block.ComputeChecksum()) {
+      return absl::DataLossError("the file of sorted runs is corrupt");
+    }
     if (block.*field < key) {
       low = middle + 1;
       frame_offset = block.end_offset;

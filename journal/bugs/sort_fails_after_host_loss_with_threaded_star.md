@@ -1,0 +1,14 @@
+# A host's loss failed `--sort` of a random aligner
+
+**Found by** a tester (a model), area `followup_map`, with the script `sort_fails_after_host_loss_with_threaded_star`.
+
+**How it showed.** The job failed with the advice to fix a seed that was fixed.
+
+**Cause.** Recomputed records can cross the bounds of ranges that are already written.
+
+**Fix.** The command truncates the temporary file, starts a new index, and merges all ranges again. A FIFO, which the
+script uses to time its fault, cannot be rewound, so that job still fails and names this cause. Only a second copy of
+every run could save it.
+
+**Test.** `test_output_file_is_written_again_after_different_alignments` in `tests/pool/test_map_sort.py`. Seen to fail
+with 0.4.0.
