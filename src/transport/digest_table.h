@@ -15,6 +15,9 @@
 namespace flockfork {
 
 // The server's digests of an image's pages, as far as they are known. Thread-safe.
+//
+// A MADV_FREE page has two valid contents, its bytes and zeros. Once both digests have been
+// inserted, the page has no known digest, because a host can hold either.
 class DigestTable {
  public:
   void InsertDigests(std::span<const PageIndex> pages, std::span<const PageDigest> digests) {
@@ -22,7 +25,8 @@ class DigestTable {
     for (size_t index = 0; index < pages.size(); ++index) {
       std::unique_ptr<Chunk>& chunk = chunks_[pages[index] / kChunkPageCount];
       if (chunk == nullptr) chunk = std::make_unique<Chunk>();
-      (*chunk)[pages[index] % kChunkPageCount] = digests[index];
+      PageDigest& entry = (*chunk)[pages[index] % kChunkPageCount];
+      entry = entry == PageDigest{} || entry == digests[index] ? digests[index] : kAmbiguousDigest;
     }
   }
 
@@ -34,9 +38,8 @@ class DigestTable {
     for (const PageIndex page : pages) {
       const auto chunk = chunks_.find(page / kChunkPageCount);
       if (chunk == chunks_.end()) return std::nullopt;
-      if (digests.emplace_back((*chunk->second)[page % kChunkPageCount]) == PageDigest{}) {
-        return std::nullopt;
-      }
+      const PageDigest& digest = digests.emplace_back((*chunk->second)[page % kChunkPageCount]);
+      if (digest == PageDigest{} || digest == kAmbiguousDigest) return std::nullopt;
     }
     return digests;
   }

@@ -160,8 +160,10 @@ uint64_t HostImage::LendPages(HostImage& borrower, PageIndex first_page,
     if (run.first_page == ImageDigests::kNoPage) return;
     VisitPages(run, [&](ConstPageSpan pages) {
       const size_t index = run_index + (pages.first_page - run.first_page);
-      new_page_count += borrower.WritePages({first_page + index, pages.bytes},
-                                            digests.subspan(index, pages.GetRange().page_count));
+      const auto run_digests = digests.subspan(index, pages.GetRange().page_count);
+      // Since FindPages, a page can have been evicted and fetched again with other bytes.
+      if (!digests_.HasDigests(pages.first_page, run_digests)) return;
+      new_page_count += borrower.WritePages({first_page + index, pages.bytes}, run_digests);
     });
     record_loan(run);
   });

@@ -28,7 +28,12 @@ void ImageDigests::SetDigests(PageIndex first_page, std::span<const PageDigest> 
     std::shared_ptr<Block>& block = blocks_[page / kPagesPerHugePage];
     if (block == nullptr) block = std::make_shared<Block>();
     // A page that is fetched again after its eviction can have readers of its digest.
-    if (PageDigest& entry = (*block)[page++ % kPagesPerHugePage]; entry != digest) entry = digest;
+    PageDigest& entry = (*block)[page++ % kPagesPerHugePage];
+    if (entry == PageDigest{}) {
+      entry = digest;
+    } else if (entry != digest) {
+      entry = kAmbiguousDigest;  // An image that shares the block still has the earlier bytes.
+    }
   }
 }
 
@@ -75,6 +80,13 @@ PageList ImageDigests::FindPages(std::span<const PageDigest> digests) const {
     pages.push_back(is_found ? entry->second : kNoPage);
   }
   return pages;
+}
+
+bool ImageDigests::HasDigests(PageIndex first_page, std::span<const PageDigest> digests) const {
+  for (PageIndex page = first_page; const PageDigest& digest : digests) {
+    if (GetDigest(page++) != digest) return false;
+  }
+  return true;
 }
 
 uint64_t ImageDigests::CountUniquePages(PageRange block) const {

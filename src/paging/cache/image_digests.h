@@ -30,6 +30,8 @@ class ImageDigests {
 
   // Returns an indexed page with each of `digests`, or kNoPage.
   PageList FindPages(std::span<const PageDigest> digests) const;
+  // Whether the present pages from `first_page` on have `digests`.
+  bool HasDigests(PageIndex first_page, std::span<const PageDigest> digests) const;
 
   // Returns how many pages of `block` FindPages can return, or 0 if one of them also stands for
   // other pages with the same digest.

@@ -67,12 +67,12 @@ struct FramePipeline::Preparation {
       failed_pages.insert(failed_pages.end(), pages.begin(), pages.end());
       return;
     }
-    auto digests = context.digests.FindDigests(pages);
-    if (!digests) {
-      ComputePageDigests(buffer.first(pages.size() * kPageSize), digests.emplace(pages.size()));
-      context.digests.InsertDigests(pages, *digests);
-    }
-    AppendPages(pages, *digests, content);
+    // A known digest can be outdated: the kernel zeroes a MADV_FREE page of the snapshot at any
+    // time.
+    std::vector<PageDigest> digests(pages.size());
+    ComputePageDigests(buffer.first(pages.size() * kPageSize), digests);
+    context.digests.InsertDigests(pages, digests);
+    AppendPages(pages, digests, content);
   }
 
   // The same for those of `pages` that the sink has unmodified.

@@ -21,11 +21,12 @@ class RecordingPeerIo final : public PeerIo {
   size_t GetSendQueueBytes() const override { return 0; }
   InterfaceCounters ReadInterfaceCounters() override { return {}; }
   void SetMulticastMembership(bool /*is_member*/) override {}
-  void SubmitTask(Task /*task*/) override {}
+  void SubmitTask(Task task) override { tasks.push_back(std::move(task)); }
   SenderId GenerateSenderId() override { return {}; }
   HostLinkUsage& GetLinkUsage() override { return link_usage_; }
 
   std::vector<Batch> batches;
+  std::vector<Task> tasks;
 
  private:
   HostLinkUsage link_usage_;
