@@ -221,7 +221,7 @@ void ImageCache::CloseImage(const HostImage& image) {
                              entry.recycled_page_count > entry.image->GetPresentPages().GetSize();
     }
     RemoveObsoleteImages();
-    EnforceLimits();
+    EnforceLimits(MeasureUsage());
     if (entries_.empty()) return;
   }
   pressure_thread_.RequestStep();
@@ -235,11 +235,14 @@ bool ImageCache::PrepareBlock() {
   const uint64_t max_bytes = options_.memory_limit_bytes - reserved_bytes_;
   const bool is_full = MeasureUsage().total_bytes + options_.memory_limit_bytes / 8 > max_bytes;
   RecycleLentBlock(is_full ? kRetainedLentBlockCountWhenFull : kRetainedLentBlockCount, is_full);
-  // EnforceLimits would evict blocks that have yet to be lent.
-  while (MeasureUsage().total_bytes > max_bytes) {
-    if (!RecycleLentBlock(/*retained_count=*/1, /*includes_protected=*/true)) break;
+  // EnforceLimits would evict blocks that have yet to be lent. It gets the same measurement as the
+  // loop, because other threads allocate blocks meanwhile.
+  Usage usage = MeasureUsage();
+  while (usage.total_bytes > max_bytes &&
+         RecycleLentBlock(/*retained_count=*/1, /*includes_protected=*/true)) {
+    usage = MeasureUsage();
   }
-  return EnforceLimits();
+  return EnforceLimits(usage);
 }
 
 bool ImageCache::RecycleLentBlock(size_t retained_count, bool includes_protected) {
@@ -259,7 +262,7 @@ bool ImageCache::RecycleLentBlock(size_t retained_count, bool includes_protected
 void ImageCache::ReserveMemory(uint64_t total_bytes) {
   const absl::MutexLock lock(&mutex_);
   reserved_bytes_ = std::min(total_bytes, options_.memory_limit_bytes);
-  EnforceLimits();
+  EnforceLimits(MeasureUsage());
 }
 
 std::vector<ResidentImage> ImageCache::ListImages() const {
@@ -311,8 +314,7 @@ ImageCache::Usage ImageCache::MeasureUsage() const {
   return usage;
 }
 
-bool ImageCache::EnforceLimits() {
-  const Usage usage = MeasureUsage();
+bool ImageCache::EnforceLimits(const Usage& usage) {
   const uint64_t open_bytes = usage.total_bytes - usage.idle_bytes;
   const uint64_t unreserved_bytes = options_.memory_limit_bytes - reserved_bytes_;
   const uint64_t max_idle_bytes = std::min(

@@ -84,7 +84,7 @@ class ImageCache {
   std::vector<Entry*> ListFileSharers(const Entry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Usage MeasureUsage() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool EnforceLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool EnforceLimits(const Usage& usage) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void EvictBytes(uint64_t size_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool RecycleLentBlock(size_t retained_count, bool includes_protected)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
