@@ -48,7 +48,10 @@ AddressSpace::AddressSpace(UniqueFd userfaultfd, const AddressSpace& parent)
       converting_range_(parent.converting_range_),
       installed_pages_(parent.installed_pages_),
       faulted_blocks_(image_.GetAllPages().page_count),
-      pending_faults_(counters_) {}
+      pending_faults_(counters_) {
+  tracker_.MarkOvertakingEvents(
+      [&](uint64_t address) { return userfaultfd_.ProbePage(address) == Outcome::kDone; });
+}
 
 absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
     absl::FunctionRef<bool()> has_one_thread,
@@ -85,6 +88,9 @@ absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
           {message.arg.remap.from, message.arg.remap.len}, message.arg.remap.to));
     }
     messages.tracking_status.Update(CheckAmbiguousRegions(ApplyEvent(message, messages)));
+    if (!is_ordered && message.event == UFFD_EVENT_FORK) {
+      unordered_children_.push_back(messages.children.back());
+    }
     has_ordered_move_ = is_ordered && message.event == UFFD_EVENT_REMAP;
     if (is_ordered && !has_ordered_move_) tracker_.MergeLayers();
   }
@@ -149,6 +155,10 @@ std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& 
           new AddressSpace(UniqueFd(static_cast<int>(message.arg.fork.ufd)), *this));
       break;
     case UFFD_EVENT_REMAP: {
+      for (const auto& child : unordered_children_) {
+        child->HandleUnorderedMove({message.arg.remap.from, message.arg.remap.len},
+                                   message.arg.remap.to);
+      }
       const absl::MutexLock lock(&detector_mutex_);
       collapse_detector_.HandleMove({message.arg.remap.to, message.arg.remap.len});
       if (message.arg.remap.to == kConversionAddress) {
@@ -158,6 +168,9 @@ std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& 
                                  message.arg.remap.to);
     }
     case UFFD_EVENT_UNMAP:
+      for (const auto& child : unordered_children_) {
+        child->RemoveUnmappedParts(std::array{GetRemovedRange(message)});
+      }
       if (GetRemovedRange(message) == converting_range_) converting_range_ = {};
       return tracker_.HandleUnmap(GetRemovedRange(message));
     case UFFD_EVENT_REMOVE: {
@@ -173,6 +186,14 @@ std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& 
   return {};
 }
 
+void AddressSpace::HandleUnorderedMove(AddressRange source, uint64_t destination) {
+  // After the move, the destination would be registered.
+  if (userfaultfd_.ProbePage(destination) == Outcome::kNotRegistered) return;
+  const absl::MutexLock lock(&mutex_);
+  tracker_.MarkUnknown(source);
+  tracker_.MarkUnknown({destination, source.size_bytes});
+}
+
 bool AddressSpace::HasMissingPages(const Region& region) const {
   if (!region.HasImagePages()) return false;
   // The bytes of a file mapping are needed again after a discard, and those of the image file
@@ -184,12 +205,13 @@ bool AddressSpace::HasMissingPages(const Region& region) const {
 
 absl::StatusOr<bool> AddressSpace::TrySettle() {
   if (const absl::ReaderMutexLock lock(&mutex_);
-      tracker_.IsSettled() && raced_block_address_ == 0) {
+      tracker_.IsSettled() && raced_block_address_ == 0 && unordered_children_.empty()) {
     return true;
   }
   const absl::MutexLock lock(&mutex_);
   if (userfaultfd_.ProbePage(kProbeAddress) == Outcome::kBusy) return false;
   raced_block_address_ = 0;
+  unordered_children_.clear();
   const std::vector<Region> ambiguous_regions =
       tracker_.Settle([&](uint64_t address) -> std::optional<bool> {
         const Outcome outcome = userfaultfd_.ProbePage(address);
@@ -210,6 +232,11 @@ bool AddressSpace::HasUnorderedMoves() const {
   return tracker_.HasUnsettledMoves() && !has_ordered_move_;
 }
 
+bool AddressSpace::HasUnorderedForks() const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return !unordered_children_.empty();
+}
+
 AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {
   const absl::ReaderMutexLock lock(&mutex_);
   if (!CanFill() || address - converting_range_.address < converting_range_.size_bytes) {
@@ -227,6 +254,8 @@ AddressSpace::FaultResolution AddressSpace::ResolveFault(uint64_t address) {
     outcome = FillGrowth(MakeRange(address, block_address + kHugePageSize));
   } else if (address < region->range.address) {
     outcome = FillGrowth(MakeRange(address, region->range.address));
+  } else if (region->kind == Region::Kind::kUnknown) {
+    outcome = Outcome::kUnknownRegion;
   } else if (!region->HasImagePages()) {
     outcome = userfaultfd_.ProbeAnonymousPage(address);
     if (outcome == Outcome::kDone) outcome = Fill(region->range, nullptr);
@@ -319,6 +348,15 @@ std::vector<Region> AddressSpace::FindImageRegions(AddressRange range) const {
   std::vector<Region> regions = tracker_.FindInAllLayers(range);
   std::erase_if(regions, [](const Region& region) { return !region.HasImagePages(); });
   return regions;
+}
+
+std::vector<AddressRange> AddressSpace::FindUnknownRanges() const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  std::vector<AddressRange> ranges;
+  for (const Region& region : tracker_.FindInAllLayers({0, UINT64_MAX})) {
+    if (region.kind == Region::Kind::kUnknown) ranges.push_back(region.range);
+  }
+  return ranges;
 }
 
 // Fills the pages of `region`, which is at most a block, that are zero by the image's records.

@@ -59,6 +59,9 @@ class AddressSpace {
   bool IsSettled() const;
   // Whether moves await reconciliation whose order among the other events is unknown.
   bool HasUnorderedMoves() const;
+  // Whether an event can still arrive that took effect before a reported fork(2). The child must
+  // not run until TrySettle has ruled that out.
+  bool HasUnorderedForks() const;
 
   // Answers a fault on a zero page, or returns the image page that belongs at `address`.
   FaultResolution ResolveFault(uint64_t address);
@@ -83,6 +86,8 @@ class AddressSpace {
 
   // Returns the regions with image pages in `range`, in no particular order.
   std::vector<Region> FindImageRegions(AddressRange range) const;
+  // Returns the ranges of Region::Kind::kUnknown.
+  std::vector<AddressRange> FindUnknownRanges() const;
 
   const Userfaultfd& GetUserfaultfd() const { return userfaultfd_; }
   PendingFaults& GetPendingFaults() { return pending_faults_; }
@@ -102,6 +107,8 @@ class AddressSpace {
   }
   std::vector<Region> ApplyEvent(const uffd_msg& message, Messages& messages)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // For a child that has not run: its parent has reported a move that may precede the fork(2).
+  void HandleUnorderedMove(AddressRange source, uint64_t destination);
   absl::Status CheckSharedMemoryMove(AddressRange source, uint64_t destination)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status CheckAmbiguousRegions(const std::vector<Region>& regions)
@@ -125,6 +132,7 @@ class AddressSpace {
   CollapseDetector collapse_detector_ ABSL_GUARDED_BY(detector_mutex_){host_image_, userfaultfd_};
   // The only unsettled event is a single thread's move, whose size its next event can correct.
   bool has_ordered_move_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<std::shared_ptr<AddressSpace>> unordered_children_ ABSL_GUARDED_BY(mutex_);
   bool is_tracking_lost_ ABSL_GUARDED_BY(mutex_) = false;
   AddressRange converting_range_ ABSL_GUARDED_BY(mutex_);  // See kConversionAddress.
   // The address of a block that was collapsed while an event was outstanding, or 0.

@@ -32,6 +32,12 @@ absl::Status CheckFaultOutcome(Userfaultfd::Outcome outcome, uint64_t address) {
         "the shared memory open",
         address));
   }
+  if (outcome == Userfaultfd::Outcome::kUnknownRegion) {
+    return absl::AbortedError(
+        absl::StrFormat("a thread remapped address %#x while another called fork(2), and the "
+                        "kernel did not report in which order",
+                        address));
+  }
   if (outcome != Userfaultfd::Outcome::kFailed) return absl::OkStatus();
   return absl::InternalError(MakeErrnoError("cannot fill address %#x", address).message());
 }
@@ -204,7 +210,11 @@ absl::Status FaultHandler::WaitAndReadMessages(Duration timeout,
   for (const auto& address_space : address_spaces) {
     descriptors.push_back({.fd = address_space->GetUserfaultfd().GetFd(), .events = POLLIN});
   }
-  descriptors.push_back({.fd = references_.GetBarrierEventFd(), .events = POLLIN});
+  const auto can_release_forks = [&] {
+    return std::ranges::none_of(address_spaces, &AddressSpace::HasUnorderedForks);
+  };
+  descriptors.push_back(
+      {.fd = can_release_forks() ? references_.GetBarrierEventFd() : -1, .events = POLLIN});
   descriptors.push_back({.fd = stop_event_.Get(), .events = POLLIN});
   const timespec interval{.tv_nsec = std::chrono::nanoseconds(timeout).count()};
   if (ppoll(descriptors.data(), descriptors.size(), &interval, nullptr) <= 0) {
@@ -215,8 +225,9 @@ absl::Status FaultHandler::WaitAndReadMessages(Duration timeout,
     FF_RETURN_IF_ERROR(ReadMessages(address_spaces[index]));
     if (index > 0) ThrottleThread(stop_token);  // Hundreds of descendants can fork at once.
   }
-  return descriptors[address_spaces.size()].revents != 0 ? references_.ReleaseForks()
-                                                         : absl::OkStatus();
+  return descriptors[address_spaces.size()].revents != 0 && can_release_forks()
+             ? references_.ReleaseForks()
+             : absl::OkStatus();
 }
 
 absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& address_space) {

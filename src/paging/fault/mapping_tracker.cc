@@ -114,6 +114,24 @@ void MappingTracker::Remove(AddressRange range) {
   for (RegionTable& layer : layers_) layer.Extract(range);
 }
 
+void MappingTracker::MarkUnknown(AddressRange range) {
+  Remove(range);
+  layers_.front().AssignRegion({.range = range, .kind = Region::Kind::kUnknown});
+}
+
+void MappingTracker::MarkOvertakingEvents(absl::FunctionRef<bool(uint64_t)> is_mapped) {
+  for (const Departure& departure : departures_) {
+    for (const Region& region : departure.regions) {
+      if (!region.HasImagePages() || !FindInAllLayers({region.range.address, kPageSize}).empty() ||
+          !is_mapped(region.range.address)) {
+        continue;
+      }
+      MarkUnknown(region.range);
+      MarkUnknown(departure.destination);
+    }
+  }
+}
+
 std::vector<Region> MappingTracker::Settle(
     absl::FunctionRef<std::optional<bool>(uint64_t)> is_mapped) {
   std::vector<Region> ambiguous_regions;

@@ -43,6 +43,11 @@ class MappingTracker {
   void Wipe(AddressRange range);
   // Removes `range`, as MADV_DONTFORK does in a child.
   void Remove(AddressRange range);
+  // Makes `range` a region of Region::Kind::kUnknown.
+  void MarkUnknown(AddressRange range);
+  // For the tracker of a new fork(2) child. An event can overtake the fork event although it took
+  // effect later. Marks the ranges of each unsettled event whose source `is_mapped` in the child.
+  void MarkOvertakingEvents(absl::FunctionRef<bool(uint64_t address)> is_mapped);
 
   // Call while the kernel has no outstanding event. `is_mapped(address)` returns whether the page
   // is registered, or std::nullopt if a new event is outstanding, which leaves the tracker as is.

@@ -15,6 +15,7 @@ struct Region {
     kAnonymous,  // Image pages, which a discard turns into kBlank.
     kFile,       // Image pages of a file mapping, which a discard brings back.
     kBlank,      // Discarded, or moved growth, within one mapping. Zeros if that is anonymous.
+    kUnknown,    // Remapped by another thread during the fork(2) that created the process.
   };
 
   static Region FromExtent(const proto::MemoryExtent& extent);

@@ -28,8 +28,9 @@ class Userfaultfd {
     kBusy,           // An event is outstanding. Read it, then retry; see userfaultfd(2).
     kNotRegistered,  // The page is in no registered mapping.
     kProcessExited,
-    kFileMapping,  // The page stands for a file or shared memory, so it must not become zeros.
-    kFailed,       // errno has the cause.
+    kFileMapping,    // The page stands for a file or shared memory, so it must not become zeros.
+    kUnknownRegion,  // See Region::Kind::kUnknown.
+    kFailed,         // errno has the cause.
   };
 
   struct FillResult {

@@ -73,6 +73,8 @@ absl::StatusOr<InheritedMemory> AttachedClone::DescribeProcess(uint64_t marker_a
   if (address_space == nullptr) return memory;
   memory.userfaultfd.Reset(fcntl(address_space->GetUserfaultfd().GetFd(), F_DUPFD_CLOEXEC, 0));
   if (!memory.userfaultfd.IsValid()) return MakeErrnoError("duplicating a userfaultfd failed");
+  // A nested fork must not take these for untouched memory.
+  memory.unfetched_ranges = address_space->FindUnknownRanges();
   // A settled address space has one layer, whose regions are in order.
   for (const Region& region : address_space->FindImageRegions({0, kAddressLimit})) {
     if (region.kind == Region::Kind::kFile) memory.file_ranges.push_back(region.range);
@@ -80,6 +82,7 @@ absl::StatusOr<InheritedMemory> AttachedClone::DescribeProcess(uint64_t marker_a
         region.GetPages(), [&](PageIndex page) { return image_->GetIndex().IsData(page); },
         [&](PageRange run) { memory.unfetched_ranges.push_back(region.ClipToPages(run).range); });
   }
+  std::ranges::sort(memory.unfetched_ranges, {}, &AddressRange::address);
   return memory;
 }
 
