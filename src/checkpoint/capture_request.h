@@ -15,6 +15,7 @@ namespace flockfork {
 struct CaptureRequest {
   int connection_fd = -1;  // A blocking socket whose peer runs RunCheckpointAgent. Not owned.
   PeerIdentity guest;
+  pid_t parent_pid = 0;  // With FF_FORK_CALLING_THREAD, the process whose child the guest is.
   std::vector<AddressRange> scratch_ranges;  // As the guest sent them: unsorted and unaligned.
   std::vector<AddressRange> prefetch_ranges;
   TimePoint deadline;

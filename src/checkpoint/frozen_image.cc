@@ -105,6 +105,18 @@ void FrozenImage::SetZeroRanges(std::span<const AddressRange> ranges) {
   *layout_.mutable_zero_runs() = TranslateRanges(ranges);
 }
 
+void FrozenImage::SetZeroBytes(const RangeSet& ranges) {
+  std::vector<AddressRange> offsets;
+  for (const proto::MemoryExtent& extent : layout_.memory_extents()) {
+    for (const AddressRange& part :
+         ranges.FindOverlaps({extent.address(), extent.page_count() * kPageSize})) {
+      offsets.push_back(
+          {extent.first_page() * kPageSize + (part.address - extent.address()), part.size_bytes});
+    }
+  }
+  zero_bytes_ = RangeSet(std::move(offsets));
+}
+
 absl::Status FrozenImage::CopySmallFiles() {
   std::vector<Segment*> candidates;
   for (Segment& segment : segments_) {
@@ -143,12 +155,17 @@ absl::Status FrozenImage::ReadPages(PageIndex first_page, std::span<std::byte> d
         absl::StrFormat("%d bytes from page %d are not whole pages of an image of %d pages",
                         destination.size(), first_page, layout_.page_count()));
   }
-  return ReadByRange(
+  absl::Status status = ReadByRange(
       first_page, destination, layout_.zero_runs(), ToPageRange,
       [](const proto::PageRun& /*run*/, PageIndex /*page*/, std::span<std::byte> part) {
         return FillZeros(part);
       },
       [this](PageIndex page, std::span<std::byte> part) { return ReadSegments(page, part); });
+  const uint64_t offset = first_page * kPageSize;
+  for (const AddressRange& part : zero_bytes_.FindOverlaps({offset, destination.size()})) {
+    status.Update(FillZeros(destination.subspan(part.address - offset, part.size_bytes)));
+  }
+  return status;
 }
 
 }  // namespace flockfork

@@ -6,6 +6,7 @@
 #include "base/page_source.h"
 #include "checkpoint/byte_source.h"
 #include "checkpoint/files/file_version.h"
+#include "process/range_set.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
@@ -42,6 +43,8 @@ class FrozenImage : public PageSource {
 
   // Makes `ranges` read as zeros and records them in the layout.
   void SetZeroRanges(std::span<const AddressRange> ranges);
+  // Makes the memory at `ranges`, which need no alignment, read as zeros. Its pages remain data.
+  void SetZeroBytes(const RangeSet& ranges);
 
   // Copies the smallest data files, so that the parent may rewrite them after the fork.
   absl::Status CopySmallFiles();
@@ -64,6 +67,7 @@ class FrozenImage : public PageSource {
   std::vector<Segment> segments_;
   std::vector<ServedFile> served_files_;
   proto::ImageLayout layout_;
+  RangeSet zero_bytes_;  // Offsets in the image.
   uint64_t standby_file_bytes_ = 0;
 };
 

@@ -15,15 +15,16 @@
 namespace flockfork {
 namespace {
 
-enum class Rounding { kInward, kOutward };
+enum class Rounding { kNone, kInward, kOutward };
 
 RangeSet AlignHints(const std::vector<AddressRange>& hints, Rounding rounding) {
   const bool is_inward = rounding == Rounding::kInward;
+  const uint64_t alignment = rounding == Rounding::kNone ? 1 : kPageSize;
   std::vector<AddressRange> ranges;
   for (const AddressRange& hint : hints) {
     if (hint.address > kUserAddressLimit || hint.size_bytes > kUserAddressLimit) continue;
-    const uint64_t start = (is_inward ? RoundUp : RoundDown)(hint.address, kPageSize);
-    const uint64_t end = (is_inward ? RoundDown : RoundUp)(hint.GetEnd(), kPageSize);
+    const uint64_t start = (is_inward ? RoundUp : RoundDown)(hint.address, alignment);
+    const uint64_t end = (is_inward ? RoundDown : RoundUp)(hint.GetEnd(), alignment);
     if (start < end) ranges.push_back({start, end - start});
   }
   return RangeSet(std::move(ranges));
@@ -45,12 +46,12 @@ absl::Status CheckSize(const proto::Descriptor& descriptor) {
 }  // namespace
 
 ImageCapture::ImageCapture(CaptureRequest request, const agent_protocol::Hello& hello,
-                           std::shared_ptr<const RegistrationProbe> probe, bool reads_flags)
+                           std::shared_ptr<const RegistrationProbes> probe, bool reads_flags)
     : request_(std::move(request)),
       hello_(hello),
       probe_(std::move(probe)),
       reads_flags_(reads_flags),
-      scratch_ranges_(AlignHints(request_.scratch_ranges, Rounding::kInward)),
+      scratch_ranges_(AlignHints(request_.scratch_ranges, Rounding::kNone)),
       mappings_(request_) {
   descriptor_.set_uid(request_.guest.uid);
 }
@@ -106,12 +107,20 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
   if (!has_all_memory) return absl::OkStatus();
   FF_RETURN_IF_ERROR(untouched_ranges.status());
 
-  const RangeSet hinted_ranges = scratch_ranges_.Unite(FindWipedRanges(mappings_.GetMappings()));
+  const RangeSet hinted_ranges = AlignHints(scratch_ranges_.GetRanges(), Rounding::kInward)
+                                     .Unite(FindWipedRanges(mappings_.GetMappings()));
   const RangeSet zero_ranges = untouched_ranges->Unite(hinted_ranges);
   FF_RETURN_IF_ERROR(DescribeLayout(snapshot, zero_ranges));
+  // A page that is partly scratch differs from the snapshot's.
+  const RangeSet altered_ranges =
+      zero_ranges.Unite(AlignHints(scratch_ranges_.GetRanges(), Rounding::kOutward));
   FF_ASSIGN_OR_RETURN(
-      origins_, PageOrigins::Describe(snapshot, mappings_.GetMappings(), zero_ranges, *image_));
+      origins_, PageOrigins::Describe(snapshot, mappings_.GetMappings(), altered_ranges, *image_));
   FF_RETURN_IF_ERROR(snapshot->CheckAlive(deadline));
+  if (request_.parent_pid != 0) {
+    FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(request_.parent_pid, "status"));
+    descriptor_.set_parent_pid(ParseInnerTid(status_text));
+  }
   descriptor_.set_format_version(kDescriptorFormatVersion);
   FF_ASSIGN_OR_RETURN(*descriptor_.mutable_platform(), GetGuestPlatform(request_.guest.pid));
   is_complete_ = true;
@@ -122,6 +131,7 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
                                           const RangeSet& zero_ranges) {
   const std::vector<GuestMapping>& mappings = mappings_.GetMappings();
   DescribeMemory(mappings, snapshot, zero_ranges, inherited_file_ranges_, *image_, descriptor_);
+  image_->SetZeroBytes(scratch_ranges_.Subtract(zero_ranges));
   FF_RETURN_IF_ERROR(image_->CopySmallFiles());
   RemoveUnwritableFutexPages(mappings, descriptor_);
   MoveThreadsToPortableInstructions(descriptor_);

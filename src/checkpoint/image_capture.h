@@ -19,7 +19,7 @@ class ImageCapture {
  public:
   // With `reads_flags` the pause is longer, and covers memory that fork(2) omits.
   ImageCapture(CaptureRequest request, const agent_protocol::Hello& hello,
-               std::shared_ptr<const RegistrationProbe> probe, bool reads_flags);
+               std::shared_ptr<const RegistrationProbes> probe, bool reads_flags);
 
   // Before the pause. Affects speed only.
   absl::Status OpenMappedFiles();
@@ -47,7 +47,7 @@ class ImageCapture {
 
   const CaptureRequest request_;
   const agent_protocol::Hello hello_;
-  const std::shared_ptr<const RegistrationProbe> probe_;
+  const std::shared_ptr<const RegistrationProbes> probe_;
   const bool reads_flags_;
   const RangeSet scratch_ranges_;
   MappingCapture mappings_;

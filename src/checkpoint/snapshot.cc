@@ -17,7 +17,7 @@ namespace {
 class CaptureAttempt {
  public:
   CaptureAttempt(const CaptureRequest& request, const agent_protocol::Hello& hello,
-                 std::shared_ptr<const RegistrationProbe> probe, BlockingWorker& worker,
+                 std::shared_ptr<const RegistrationProbes> probe, BlockingWorker& worker,
                  bool reads_flags)
       : request_(request),
         hello_(hello),
@@ -149,7 +149,11 @@ absl::StatusOr<std::unique_ptr<Snapshot>> Snapshot::Capture(const CaptureRequest
   FF_RETURN_IF_ERROR(SetSenderReporting(request.connection_fd, true));
   FF_ASSIGN_OR_RETURN(const auto worker, BlockingWorker::Start(request.guest.uid));
   FF_ASSIGN_OR_RETURN(const agent_protocol::Hello hello, ReceiveHello(request));
-  const auto probe = std::make_shared<RegistrationProbe>(request.guest.pid, hello.userfaultfd);
+  const auto probe = std::make_shared<RegistrationProbes>(
+      RegistrationProbes{{request.guest.pid, hello.userfaultfd}});
+  if (request.parent_pid != 0) {
+    probe->parent.emplace(request.parent_pid, static_cast<int>(hello.parent_userfaultfd));
+  }
 
   // Reading the mappings' flags would lengthen every pause for the sake of few guests, so those
   // that need it are paused twice. See journal/capture-pause.md.

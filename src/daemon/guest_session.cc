@@ -23,6 +23,17 @@ std::span<const std::byte> AsBytes(const Value& value) {
   return std::as_bytes(std::span(&value, 1));
 }
 
+// Returns RestoredProcess::VerifyInheritedState for `attempt`, which it does not keep alive.
+// `attempt` is null for a parent that is not a clone.
+std::function<absl::Status()> MakeVerifier(const std::shared_ptr<CloneAttempt>& attempt) {
+  if (attempt == nullptr) return absl::OkStatus;
+  return [weak_attempt = std::weak_ptr(attempt)] {
+    const std::shared_ptr<CloneAttempt> live_attempt = weak_attempt.lock();
+    return live_attempt != nullptr ? live_attempt->GetProcess().VerifyInheritedState()
+                                   : absl::CancelledError("the attempt has ended");
+  };
+}
+
 class GuestSession {
  public:
   GuestSession(const ClusterContext& context, ForkTable& table, TaskService& tasks,
@@ -101,8 +112,7 @@ class GuestSession {
         FF_RETURN_IF_ERROR(CheckCanCommunicate(*member));
         return member->WaitBarrier(limit_, [this] { return connection_.SendReply(); });
       case Operation::kCommitResult:
-        return ReplyIfOk(member->CommitResult(
-            std::bind_front(&GuestConnection::ReceiveResultBytes, &connection_)));
+        return ServeCommitResult(*member);
       case Operation::kJoinClones:
         return ServeJoinClones(*member);
       case Operation::kReadResult:
@@ -199,8 +209,9 @@ class GuestSession {
       FF_ASSIGN_OR_RETURN(queue, tasks_.FindStandaloneQueue(request_.offset, guest_));
     } else if (auto attempt = FindCallerAttempt();
                attempt && attempt->GetMember()->GetIdentity().fork_id == request_.fork_id) {
+      const auto verify_clone = MakeVerifier(attempt);
       FF_ASSIGN_OR_RETURN(const auto worker, tasks_.GetWorker(std::exchange(attempt, nullptr)));
-      if (connection_.SendReply().ok()) ServeCloneSession(connection_, *worker);
+      if (connection_.SendReply().ok()) ServeCloneSession(connection_, *worker, verify_clone);
       return absl::OkStatus();
     } else {
       FF_RETURN_IF_ERROR(FindCaller().status());
@@ -270,8 +281,24 @@ class GuestSession {
   absl::Status ServeSendMessage(LocalMember& member) {
     FF_RETURN_IF_ERROR(CheckCanCommunicate(member));
     FF_ASSIGN_OR_RETURN(const uint64_t size_bytes, connection_.GetMessageSize());
-    return ReplyIfOk(member.GetMessenger().SendMessage(
-        request_.member_id, size_bytes, [this] { return connection_.ReceiveMessage(); }, limit_));
+    const auto receive_message = [this, verify_clone =
+                                            MakeVerifier(table_.FindEnclosingAttempt(guest_))] {
+      auto message = connection_.ReceiveMessage();
+      if (absl::Status status = verify_clone(); !status.ok()) message = std::move(status);
+      return message;
+    };
+    return ReplyIfOk(
+        member.GetMessenger().SendMessage(request_.member_id, size_bytes, receive_message, limit_));
+  }
+
+  absl::Status ServeCommitResult(LocalMember& member) {
+    const auto verify_clone = MakeVerifier(FindCallerAttempt());
+    return ReplyIfOk(
+        member.CommitResult([&](std::span<std::byte> buffer) -> absl::StatusOr<size_t> {
+          FF_ASSIGN_OR_RETURN(const size_t size_bytes, connection_.ReceiveResultBytes(buffer));
+          if (size_bytes == 0) FF_RETURN_IF_ERROR(verify_clone());
+          return size_bytes;
+        }));
   }
 
   absl::Status ServeReceiveMessage(LocalMember& member) {

@@ -159,8 +159,9 @@ class ConsumerSession : public TaskSession {
 
 class CloneSession : public TaskSession {
  public:
-  CloneSession(GuestConnection& connection, TaskWorker& worker)
-      : TaskSession(connection), worker_(worker) {}
+  CloneSession(GuestConnection& connection, TaskWorker& worker,
+               std::function<absl::Status()> verify_clone)
+      : TaskSession(connection), worker_(worker), verify_clone_(std::move(verify_clone)) {}
 
  private:
   absl::Status ServeCall(const Call& call, const WaitLimit& limit) override {
@@ -188,6 +189,7 @@ class CloneSession : public TaskSession {
   absl::Status ServeCompleteTask(const Call& call) {
     std::shared_ptr<Payload> output = worker_.AllocateOutput(call.task_id, call.size_bytes);
     FF_RETURN_IF_ERROR(ReceivePayload(*output));
+    FF_RETURN_IF_ERROR(verify_clone_());
     return SendStatus(worker_.CompleteTask(call.task_id, std::move(output)));
   }
 
@@ -199,11 +201,13 @@ class CloneSession : public TaskSession {
     }
     std::string reason(call.size_bytes, '\0');
     FF_RETURN_IF_ERROR(ReceiveBytes(reason.data(), reason.size()));
+    FF_RETURN_IF_ERROR(verify_clone_());
     return SendStatus(
         worker_.FailTask(call.task_id, static_cast<RunFailure>(call.failure), reason));
   }
 
   TaskWorker& worker_;
+  const std::function<absl::Status()> verify_clone_;
 };
 
 }  // namespace
@@ -212,8 +216,9 @@ void ServeConsumerSession(GuestConnection& connection, std::weak_ptr<TaskQueue> 
   ConsumerSession(connection, std::move(queue)).ServeCalls();
 }
 
-void ServeCloneSession(GuestConnection& connection, TaskWorker& worker) {
-  CloneSession(connection, worker).ServeCalls();
+void ServeCloneSession(GuestConnection& connection, TaskWorker& worker,
+                       std::function<absl::Status()> verify_clone) {
+  CloneSession(connection, worker, std::move(verify_clone)).ServeCalls();
 }
 
 }  // namespace flockfork

@@ -1,6 +1,7 @@
 // The daemon's end of base/task_protocol.h. Nothing that a guest sends is trusted.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "daemon/guest_connection.h"
@@ -13,6 +14,8 @@ class TaskWorker;
 // Each serves calls on the calling thread, until the guest closes `connection` or violates the
 // protocol.
 void ServeConsumerSession(GuestConnection& connection, std::weak_ptr<TaskQueue> queue);
-void ServeCloneSession(GuestConnection& connection, TaskWorker& worker);
+// The outcome of a task counts only if `verify_clone` succeeds after it has arrived.
+void ServeCloneSession(GuestConnection& connection, TaskWorker& worker,
+                       std::function<absl::Status()> verify_clone);
 
 }  // namespace flockfork

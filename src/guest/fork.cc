@@ -1,8 +1,11 @@
 // ff_fork: the guest's side of Operation::kFork.
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -21,6 +24,7 @@
 #include "guest/fork_handlers.h"
 #include "guest/hints.h"
 #include "guest/last_error.h"
+#include "guest/own_mappings.h"
 
 namespace flockfork::guest {
 namespace {
@@ -93,11 +97,13 @@ class ScopedSignalMask {
 // The steps of one fork, numbered as in guest_protocol.h.
 class ForkExchange {
  public:
-  ForkExchange(const ff_fork_options& options, const ff_fork_attributes& attributes)
+  ForkExchange(const ff_fork_options& options, const ff_fork_attributes& attributes,
+               const ForkHints& hints)
       : arguments_(MakeForkArguments(options, attributes)),
         clone_hosts_(attributes.clone_hosts),
         fork_function_(attributes.fork_function),
-        deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs) {}
+        deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs),
+        hints_(hints) {}
 
   // Fills `handle` and returns 0 in the parent and in each clone, or fails in the parent alone.
   int Run(ff_cluster& handle) {
@@ -111,9 +117,12 @@ class ForkExchange {
 
  private:
   int RunSteps() {
-    if (const int error = hints_.TakePending(); error != 0) return error;
     if (const int error = RequestFork(); error != 0) return error;
     const bool captures_child = (arguments_.flags & guest_protocol::kCallingThread) != 0;
+    const int parent_userfaultfd =
+        captures_child ? static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY))
+                       : -1;
+    UniqueFd userfaultfd_owner(parent_userfaultfd);
     const pid_t child_pid =
         captures_child ? StartCaptureChild(fork_function_, connection_.GetFd()) : 0;
     if (child_pid < 0) return child_pid;
@@ -129,8 +138,10 @@ class ForkExchange {
       }
     } else {
       const ScopedSignalMask signal_mask;
+      const ScopedProbeExclusion probe_exclusion;
       AgentRole role = AgentRole::kParent;
-      agent_error = RunCheckpointAgent(connection_.GetFd(), &role);
+      userfaultfd_owner.Reset();
+      agent_error = RunCheckpointAgent(connection_.GetFd(), &role, parent_userfaultfd);
       if (role == AgentRole::kClone) return FinishInClone();
       if (captures_child) ExitCaptureChild(agent_error);
     }
@@ -139,7 +150,7 @@ class ForkExchange {
 
   // Step 1.
   int RequestFork() {
-    const std::span scratch = hints_.GetScratchPages();
+    const std::span scratch = hints_.GetScratchRanges();
     const std::span prefetch = hints_.GetPrefetchRanges();
     arguments_.timeout_ms = std::max(1, deadline_.GetRemainingMilliseconds());
     arguments_.scratch_range_count = scratch.size();
@@ -160,7 +171,6 @@ class ForkExchange {
 
   // Step 4. A clone without a grant is unlisted and must not return.
   int FinishInClone() {
-    hints_.ZeroScratchEdges();
     UniqueFd channel;
     if (connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_, &channel) != 0) {
       _exit(EXIT_FAILURE);
@@ -210,7 +220,7 @@ class ForkExchange {
   const char* clone_hosts_;
   pid_t (*fork_function_)();
   Deadline deadline_;
-  ForkHints hints_;
+  const ForkHints& hints_;
   DaemonConnection connection_{GetLocalSocketPath()};
   ForkGrant grant_;
 };
@@ -220,6 +230,9 @@ class ForkExchange {
 extern "C" int ff_fork_with_attributes(const ff_fork_options* options,
                                        const ff_fork_attributes* attributes, ff_cluster** cluster) {
   if (cluster != nullptr) *cluster = nullptr;
+  // Before any check, because a failed call consumes the hints too.
+  ForkHints hints;
+  if (const int error = hints.TakePending(); error != 0) return error;
   if (options == nullptr || cluster == nullptr) {
     return SetLastError(-EINVAL, "ff_fork: options and cluster must not be NULL");
   }
@@ -231,7 +244,9 @@ extern "C" int ff_fork_with_attributes(const ff_fork_options* options,
   ForkHandlers fork_handlers;
   if (const int error = fork_handlers.CollectHandlers(); error != 0) return error;
 
-  if (const int error = ForkExchange(*options, *attributes).Run(*handle); error != 0) return error;
+  if (const int error = ForkExchange(*options, *attributes, hints).Run(*handle); error != 0) {
+    return error;
+  }
   const uint32_t member_id = handle->grant.member_id;
   *cluster = handle.release();
   if (member_id != 0) {
@@ -269,6 +284,7 @@ extern "C" int ff_check_fork() {
   if (error != 0) return error;
   {
     const ScopedSignalMask signal_mask;
+    const ScopedProbeExclusion probe_exclusion;
     AgentRole role = AgentRole::kParent;
     RunCheckpointAgent(connection.GetFd(), &role);  // After a failure, no reply arrives either.
   }

@@ -98,7 +98,7 @@ TEST_F(ForkTest, TimesOutIfTheDaemonNeverAnswers) {
   EXPECT_EQ(CallFork({.clone_count = 1, .timeout_ms = 1}), -ETIMEDOUT);
 }
 
-TEST_F(ForkTest, SendsTheWholePagesOfAScratchRangeWithTheNextForkOnly) {
+TEST_F(ForkTest, SendsAScratchRangeWithTheNextForkOnly) {
   alignas(kPageSize) static char memory[4 * kPageSize];
   const auto address = reinterpret_cast<uintptr_t>(memory);
   StartListening();
@@ -106,7 +106,7 @@ TEST_F(ForkTest, SendsTheWholePagesOfAScratchRangeWithTheNextForkOnly) {
   ASSERT_EQ(ff_prefetch_memory(memory + 5, 7), 0);
   const ForkRequest fork = RefuseFork("refused");
   EXPECT_EQ(fork.arguments.scratch_range_count, 1);
-  EXPECT_THAT(fork.ranges, testing::ElementsAre(AddressRange{address + kPageSize, 2 * kPageSize},
+  EXPECT_THAT(fork.ranges, testing::ElementsAre(AddressRange{address + 1, 3 * kPageSize},
                                                 AddressRange{address + 5, 7}));
   EXPECT_THAT(RefuseFork("refused").ranges, testing::IsEmpty());
 }

@@ -9,6 +9,7 @@
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
 #include "guest/last_error.h"
+#include "guest/own_mappings.h"
 
 namespace flockfork::guest {
 namespace {
@@ -78,20 +79,6 @@ void ZeroBytes(AddressRange range) {
   if (range.size_bytes > 0) std::memset(ToPointer(range.address), 0, range.size_bytes);
 }
 
-// Zeroes private anonymous `pages` without touching them. Returns false on failure.
-bool DropAnonymousPages(AddressRange pages) {
-  void* address = ToPointer(pages.address);
-  if (GetCloneDepth() == 0) return madvise(address, pages.size_bytes, MADV_DONTNEED) == 0;
-  // A clone's anonymous memory may stand for a file mapping of the parent, whose bytes would
-  // return after MADV_DONTNEED. A new mapping is zero in both cases.
-  if (mmap(address, pages.size_bytes, PROT_READ | PROT_WRITE,
-           MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
-    return false;
-  }
-  madvise(address, pages.size_bytes, MADV_HUGEPAGE);
-  return true;
-}
-
 // Zeroes whole pages by dropping them where that yields zeros, and by writing elsewhere.
 void ZeroPages(AddressRange pages) {  // NOLINT(misc-no-recursion): the depth is log2(page count).
   if (pages.size_bytes == 0) return;
@@ -99,13 +86,44 @@ void ZeroPages(AddressRange pages) {  // NOLINT(misc-no-recursion): the depth is
     return madvise(ToPointer(pages.address), pages.size_bytes, advice) == 0;
   };
   // Only private anonymous memory accepts MADV_FREE, and only shared memory MADV_REMOVE.
-  if ((advise(MADV_FREE) && DropAnonymousPages(pages)) || advise(MADV_REMOVE)) return;
+  if ((advise(MADV_FREE) && advise(MADV_DONTNEED)) || advise(MADV_REMOVE)) return;
   // EPERM comes from a clone's paged shared memory, every part of which would fail alike.
   if (pages.size_bytes == kPageSize || errno == EPERM) return ZeroBytes(pages);
   // The range may span mappings of several kinds.
   const uint64_t half_bytes = RoundDown(pages.size_bytes / 2, kPageSize);
   ZeroPages({pages.address, half_bytes});
   ZeroPages({pages.address + half_bytes, pages.size_bytes - half_bytes});
+}
+
+// The bytes of a file mapping return after MADV_DONTNEED, so only a new mapping zeroes them without
+// a fetch. Each one splits a mapping, which counts against vm.max_map_count.
+bool ReplaceWithAnonymousPages(AddressRange pages) {
+  constexpr size_t kMaxReplacementCount = 1024;
+  static std::atomic<size_t> replacement_count = 0;
+  MappingPart part;
+  if (++replacement_count > kMaxReplacementCount ||
+      !FindMappingPart(pages, /*reads_flags=*/true, part) ||
+      mmap(ToPointer(pages.address), pages.size_bytes, part.protection,
+           MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
+    return false;
+  }
+  CopyAdvice(part, pages.address);
+  return true;
+}
+
+// A clone's private memory can stand for a file mapping of the parent.
+void ZeroClonePages(AddressRange pages) {
+  for (MappingPart part; FindMappingPart(pages, /*reads_flags=*/false, part);) {
+    if (part.is_shared || !MayStandForFileMapping(part.range)) {
+      ZeroPages(part.range);
+    } else if (!ReplaceWithAnonymousPages(part.range)) {
+      ZeroBytes(part.range);
+    }
+    // The listing can omit a mapping that another thread changes.
+    ZeroBytes({pages.address, part.range.address - pages.address});
+    pages = {part.range.GetEnd(), pages.GetEnd() - part.range.GetEnd()};
+  }
+  ZeroBytes(pages);
 }
 
 int RequestPrefetch(const ff_cluster& clone, AddressRange range) {
@@ -133,23 +151,15 @@ bool ForkHints::RangeArray::Append(AddressRange range) {
 
 int ForkHints::TakePending() {
   bool is_complete = true;
-  pending_scratch.Drain([&](AddressRange range) {
-    const auto [head, whole_pages, tail] = SplitAtPageBoundaries(range);
-    is_complete &= scratch_pages_.Append(whole_pages) && scratch_edges_.Append(head) &&
-                   scratch_edges_.Append(tail);
-  });
+  pending_scratch.Drain([&](AddressRange range) { is_complete &= scratch_ranges_.Append(range); });
   pending_prefetch.Drain([&](AddressRange range) { prefetch_ranges_.Append(range); });
   return is_complete ? 0 : SetLastError(-ENOMEM, "ff_fork: no memory for the scratch ranges");
-}
-
-void ForkHints::ZeroScratchEdges() const {
-  for (const AddressRange edge : scratch_edges_.GetSpan()) ZeroBytes(edge);
 }
 
 extern "C" int ff_discard_memory(void* address, size_t size) {
   if (const int error = CheckMapped(__func__, ToRange(address, size)); error != 0) return error;
   const auto [head, whole_pages, tail] = SplitAtPageBoundaries(ToRange(address, size));
-  ZeroPages(whole_pages);
+  (GetCloneDepth() == 0 ? ZeroPages : ZeroClonePages)(whole_pages);
   ZeroBytes(head);
   ZeroBytes(tail);
   return 0;

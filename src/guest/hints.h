@@ -13,12 +13,8 @@ class ForkHints {
   // Takes every hint recorded since the previous call. Returns 0 or -ENOMEM.
   int TakePending();
 
-  // The whole pages of each scratch range, which the daemon records as zero.
-  std::span<const AddressRange> GetScratchPages() const { return scratch_pages_.GetSpan(); }
+  std::span<const AddressRange> GetScratchRanges() const { return scratch_ranges_.GetSpan(); }
   std::span<const AddressRange> GetPrefetchRanges() const { return prefetch_ranges_.GetSpan(); }
-
-  // In a clone: zeroes the scratch bytes outside GetScratchPages().
-  void ZeroScratchEdges() const;
 
  private:
   class RangeArray {
@@ -32,8 +28,7 @@ class ForkHints {
     size_t range_count_ = 0;
   };
 
-  RangeArray scratch_pages_;
-  RangeArray scratch_edges_;
+  RangeArray scratch_ranges_;
   RangeArray prefetch_ranges_;
 };
 

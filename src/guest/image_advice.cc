@@ -2,7 +2,7 @@
 // which the kernel refuses MADV_FREE and MADV_WIPEONFORK. See docs/paging.md.
 //
 // Allocators call madvise, so nothing here allocates memory.
-#include <fcntl.h>
+
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -12,21 +12,16 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
-#include <utility>
 
 #include "base/image_mapping.h"
+#include "guest/own_mappings.h"
 
 namespace flockfork {
 namespace {
 
-constexpr size_t kMaxLineBytes = 160;
+constexpr int kAdviceGuardInstall = 102;  // MADV_GUARD_INSTALL, from Linux 6.13 on.
 constexpr int kMaxReservationAttemptCount = 60'000;
 constexpr useconds_t kReservationRetryMicroseconds = 1000;
-
-constexpr std::pair<const char*, int> kAdviceByFlag[] = {{" dc", MADV_DONTFORK},
-                                                         {" dd", MADV_DONTDUMP},
-                                                         {" hg", MADV_HUGEPAGE},
-                                                         {" nh", MADV_NOHUGEPAGE}};
 
 char* ToPointer(uint64_t address) {
   return reinterpret_cast<char*>(address);  // NOLINT(performance-no-int-to-ptr)
@@ -36,57 +31,12 @@ int AdviseKernel(AddressRange range, int advice) {
   return static_cast<int>(syscall(SYS_madvise, range.address, range.size_bytes, advice));
 }
 
-class LineReader {
- public:
-  explicit LineReader(const char* path) : fd_(open(path, O_RDONLY | O_CLOEXEC)) {}
-  LineReader(const LineReader&) = delete;
-  ~LineReader() { close(fd_); }
-
-  // Truncates a long line. Returns false at the end of the file.
-  bool ReadLine(char (&line)[kMaxLineBytes]) {
-    for (size_t length = 0;;) {
-      if (offset_ >= size_bytes_) {
-        offset_ = 0;
-        size_bytes_ = read(fd_, buffer_, sizeof buffer_);
-        if (size_bytes_ <= 0) return false;
-      }
-      const char character = buffer_[offset_++];
-      line[length] = '\0';
-      if (character == '\n') return true;
-      if (length + 1 < kMaxLineBytes) line[length++] = character;
-    }
-  }
-
- private:
-  int fd_;
-  char buffer_[1024] = {};
-  ssize_t offset_ = 0;
-  ssize_t size_bytes_ = 0;
-};
-
-struct ImagePart {
-  AddressRange range;
-  int protection = 0;
-  char flags[kMaxLineBytes] = {};  // The line "VmFlags" of smaps.
-};
-
-// Finds the first part of `range` that maps the image file.
-bool FindImagePart(AddressRange range, bool reads_flags, ImagePart& part) {
-  LineReader reader(reads_flags ? "/proc/self/smaps" : "/proc/self/maps");
-  for (char line[kMaxLineBytes]; reader.ReadLine(line);) {
-    const char* name = std::strchr(line, '/');
-    if (name == nullptr || std::strcmp(name, kImageMappingName) != 0) continue;
-    char* field = nullptr;
-    const uint64_t start = std::max<uint64_t>(range.address, std::strtoull(line, &field, 16));
-    const uint64_t end = std::min<uint64_t>(range.GetEnd(), std::strtoull(field + 1, &field, 16));
-    if (start >= end) continue;
-    part.range = {start, end - start};
-    part.protection = (field[1] == 'r' ? PROT_READ : 0) | (field[2] == 'w' ? PROT_WRITE : 0) |
-                      (field[3] == 'x' ? PROT_EXEC : 0);
-    while (reads_flags && reader.ReadLine(part.flags)) {
-      if (std::strstr(part.flags, "VmFlags:") != nullptr) return true;
-    }
-    return !reads_flags;
+// Finds the first part of `range` that maps the image file in place of anonymous memory, unless one
+// that stands for a file mapping precedes it.
+bool FindImagePart(AddressRange range, bool reads_flags, MappingPart& part) {
+  while (FindMappingPart(range, reads_flags, part)) {
+    if (part.maps_image) return !MayStandForFileMapping(part.range);
+    range = {part.range.GetEnd(), range.GetEnd() - part.range.GetEnd()};
   }
   return false;
 }
@@ -98,7 +48,7 @@ int FreePages(AddressRange range) {
     if (AdviseKernel(part, advice) != 0) error_number = errno;
     return error_number == 0 || error_number == ENOMEM;  // The kernel too continues after a hole.
   };
-  for (ImagePart part; FindImagePart(range, /*reads_flags=*/false, part);) {
+  for (MappingPart part; FindImagePart(range, /*reads_flags=*/false, part);) {
     if (!advise({range.address, part.range.address - range.address}, MADV_FREE) ||
         !advise(part.range, MADV_DONTNEED)) {
       return -1;
@@ -124,7 +74,7 @@ bool ReserveConversionAddress(uint64_t size_bytes) {
 }
 
 // See kConversionAddress. `copy` is new anonymous memory of the part's size.
-bool ReplaceWithCopy(const ImagePart& part, char* copy) {
+bool ReplaceWithCopy(const MappingPart& part, char* copy) {
   constexpr int kMoveFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
   const uint64_t size_bytes = part.range.size_bytes;
   char* const memory = ToPointer(part.range.address);
@@ -139,9 +89,7 @@ bool ReplaceWithCopy(const ImagePart& part, char* copy) {
       const bool is_zero = page[0] == 0 && std::memcmp(page, page + 1, kPageSize - 1) == 0;
       if (!is_zero) std::memcpy(copy + offset, page, kPageSize);
     }
-    for (const auto& [flag, advice] : kAdviceByFlag) {
-      if (std::strstr(part.flags, flag) != nullptr) syscall(SYS_madvise, copy, size_bytes, advice);
-    }
+    CopyAdvice(part, reinterpret_cast<uint64_t>(copy));
     // The process must not continue without its memory.
     if (mprotect(copy, size_bytes, part.protection) != 0 ||
         mremap(copy, size_bytes, size_bytes, kMoveFlags, memory) != memory) {
@@ -152,7 +100,7 @@ bool ReplaceWithCopy(const ImagePart& part, char* copy) {
   return is_moved;
 }
 
-bool ConvertToAnonymous(const ImagePart& part) {
+bool ConvertToAnonymous(const MappingPart& part) {
   // The calling thread would wait for itself if its own stack or variables were moved.
   for (const void* variable : {static_cast<const void*>(&part), static_cast<const void*>(&errno)}) {
     if (reinterpret_cast<uint64_t>(variable) - part.range.address < part.range.size_bytes) {
@@ -173,9 +121,8 @@ bool ConvertToAnonymous(const ImagePart& part) {
 }
 
 int WipeOnFork(AddressRange range) {
-  for (ImagePart part; FindImagePart(range, /*reads_flags=*/true, part);) {
-    // "uw" marks a mapping that is a file mapping in the parent too.
-    if (std::strstr(part.flags, " uw") != nullptr || !ConvertToAnonymous(part)) break;
+  for (MappingPart part; FindImagePart(range, /*reads_flags=*/true, part);) {
+    if (!ConvertToAnonymous(part)) break;
   }
   return AdviseKernel(range, MADV_WIPEONFORK);
 }
@@ -189,6 +136,10 @@ extern "C" [[gnu::visibility("default")]] int madvise(void* address, size_t size
   using flockfork::kPageSize;
   flockfork::AddressRange range{reinterpret_cast<uint64_t>(address), size_bytes};
   const int result = flockfork::AdviseKernel(range, advice);
+  // A guard discards its pages without a userfaultfd event. This raises one and keeps the guard.
+  if (result == 0 && advice == flockfork::kAdviceGuardInstall) {
+    flockfork::AdviseKernel(range, MADV_DONTNEED);
+  }
   if (result == 0 || errno != EINVAL || (advice != MADV_FREE && advice != MADV_WIPEONFORK) ||
       range.address % kPageSize != 0 || size_bytes > flockfork::kUserAddressLimit) {
     return result;

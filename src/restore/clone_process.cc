@@ -39,6 +39,7 @@ struct CloneProcess::State {
   std::unique_ptr<CloneNamespace> clone_namespace;
   UniqueFd guest_pidfd;
   std::unique_ptr<ServedFileSystem> served_files;  // Mounted when the first file needs it.
+  ReopenedFiles reopened_files;
   UniqueFd connection;
   UniqueFd release_event;
   std::atomic<pid_t> pid = 0;
@@ -73,7 +74,7 @@ absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& reque
   connection = std::move(sockets.local);
   return RestoreFiles(request.descriptor,
                       {request.stdin_fd, request.stdout_fd, request.stderr_fd, sockets.remote.Get(),
-                       request.served_files.get(), open_served_file},
+                       request.served_files.get(), open_served_file, &reopened_files},
                       restorer, fd_table);
 }
 
@@ -175,6 +176,10 @@ absl::Status CloneProcess::Release(std::span<const std::byte> reply, int attache
   if (state_->tracer.joinable()) state_->tracer.join();
   const UniqueFd connection = std::move(state_->connection);
   return SendToProcess(connection.Get(), reply.data(), reply.size(), attached_fd);
+}
+
+absl::Status CloneProcess::CheckReopenedFiles() const {
+  return state_->reopened_files.CheckUnchanged();
 }
 
 pid_t CloneProcess::GetPid() const { return state_->pid; }

@@ -60,6 +60,9 @@ class CloneProcess {
   // Lets all threads run and writes `reply` to the guest's connection.
   absl::Status Release(std::span<const std::byte> reply, int attached_fd = -1);
 
+  // See ReopenedFiles::CheckUnchanged. Requires that Restore has succeeded.
+  absl::Status CheckReopenedFiles() const;
+
   // The guest's ID in the daemon's PID namespace, or 0 before Restore has created it.
   pid_t GetPid() const;
   bool HasExited() const;

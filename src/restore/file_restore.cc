@@ -47,6 +47,14 @@ absl::StatusOr<UniqueFd> CreateMemoryFile(const proto::FileContents& contents, P
       return MakeErrnoError("filling a memory file of %d bytes failed", contents.size_bytes());
     }
   }
+  // Only a mapping reaches the rest of the last page.
+  if (contents.size_bytes() % kPageSize != 0) {
+    void* const page = mmap(nullptr, kPageSize, PROT_WRITE, MAP_SHARED, file.Get(),
+                            static_cast<off_t>(RoundDown(contents.size_bytes(), kPageSize)));
+    if (page == MAP_FAILED) return MakeErrnoError("mapping the last page of a memory file failed");
+    std::ranges::copy(std::span(buffer).last(kPageSize), static_cast<std::byte*>(page));
+    munmap(page, kPageSize);
+  }
   return file;
 }
 
@@ -194,10 +202,14 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateFile(int file_index) {
       static_cast<int>(file.status_flags() & (O_ACCMODE | O_PATH | O_DIRECTORY));
   switch (file.kind_case()) {
     case OpenFile::kRegularFile: {
-      FF_ASSIGN_OR_RETURN(
-          UniqueFd same_file,
-          OpenSameFile(file.regular_file().path(), file.regular_file().identity(), fd_table_));
-      if (same_file.IsValid()) return same_file;
+      const OpenFile::RegularFile& regular_file = file.regular_file();
+      if (regular_file.is_always_served()) return host_files_.open_served_file(file_index);
+      FF_ASSIGN_OR_RETURN(UniqueFd same_file,
+                          OpenSameFile(regular_file.path(), regular_file.identity(), fd_table_));
+      if (same_file.IsValid() &&
+          host_files_.reopened_files->AddFile(same_file.Get(), regular_file, descriptor_.uid())) {
+        return same_file;
+      }
       return host_files_.open_served_file(file_index);
     }
     case OpenFile::kHostPath:

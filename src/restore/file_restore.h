@@ -4,6 +4,7 @@
 
 #include "base/page_source.h"
 #include "restore/fd_table.h"
+#include "restore/reopened_files.h"
 
 namespace flockfork {
 
@@ -16,6 +17,7 @@ struct HostFiles {
   PageSource* pages = nullptr;  // For memory files.
   // Opens descriptor.open_files(file_index), a regular file that this host lacks.
   std::function<absl::StatusOr<UniqueFd>(int file_index)> open_served_file;
+  ReopenedFiles* reopened_files = nullptr;
 };
 
 // Opens `path` for reading in the clone. The result is not valid if that fails or is another file.

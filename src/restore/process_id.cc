@@ -9,7 +9,7 @@
 namespace flockfork {
 
 pid_t FindUnusedPid(const proto::Descriptor& descriptor, pid_t min_pid) {
-  absl::flat_hash_set<pid_t> tids;
+  absl::flat_hash_set<pid_t> tids = {descriptor.parent_pid()};
   for (const proto::Thread& thread : descriptor.threads()) tids.insert(thread.tid());
   while (tids.contains(min_pid)) ++min_pid;
   return min_pid;

@@ -1,5 +1,7 @@
 /* Files that the host has are reopened, with their offsets, flags and duplicates. */
 #include <dirent.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include "state.h"
 
@@ -7,12 +9,13 @@ enum { kSize = 10000, kHighFd = 900, kManyCount = 100 };
 static int fd, end_fd, random_fd, status_fd, many_fds[kManyCount];
 static DIR* directory;
 static struct stat file_status;
+static bool is_on_disk;
 
 static void verify(bool is_clone) {
   (void)is_clone;
   unsigned char byte = 0;
   struct stat status;
-  EXPECT(fstat(fd, &status) == 0 && status.st_ino == file_status.st_ino);
+  EXPECT(fstat(fd, &status) == 0 && (status.st_ino == file_status.st_ino || !is_on_disk));
   EXPECT(read(fd, &byte, 1) == 1 && byte == get_pattern_byte(5000, 1));
   EXPECT(lseek(kHighFd, 0, SEEK_CUR) == 5001);
   EXPECT(read(end_fd, &byte, 1) == 0); /* minimap2 relies on this for its index. */
@@ -30,6 +33,10 @@ static void verify(bool is_clone) {
 
 int main(void) {
   write_pattern_file("input", kSize, 1);
+  wait_until_file_settles("input");
+  struct statfs file_system;
+  EXPECT(statfs("input", &file_system) == 0);
+  is_on_disk = file_system.f_type != TMPFS_MAGIC;
   fd = open("input", O_RDONLY | O_CLOEXEC);
   end_fd = open("input", O_RDONLY | O_NONBLOCK);
   EXPECT(lseek(fd, 5000, SEEK_SET) == 5000 && lseek(end_fd, 0, SEEK_END) == kSize);

@@ -12,9 +12,7 @@ enum { kSize = 300 * kMebibyte, kOffset = kSize - kPageSize };
 
 /* Another mount covers the working directory, so clones cannot reopen the file. */
 static void enter_file_system(const char* type) {
-  EXPECT(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0);
-  const char* directories[] = {"root", "lower", "upper", "work"};
-  for (int index = 0; index < 4; ++index) EXPECT(mkdir(directories[index], 0755) == 0);
+  prepare_overlay_mount();
   const char* options =
       strcmp(type, "overlay") == 0 ? "lowerdir=lower,upperdir=upper,workdir=work" : "";
   if (strcmp(type, "disk") == 0) {

@@ -1,5 +1,6 @@
 /* Creates the state that the first argument names, expects -ENOTSUP, and prints the message. The
- * second argument, "clone" or "descendant", moves that into a clone or its fork(2) child. */
+ * second argument, "clone" or "descendant", moves that into a clone or its fork(2) child.
+ * With "calling_thread", the fork has FF_FORK_CALLING_THREAD. */
 #include <linux/landlock.h>
 #include <linux/userfaultfd.h>
 #include <netinet/in.h>
@@ -224,6 +225,7 @@ static void* wait_at_barrier(void* barrier) {
 }
 
 static const char* case_name;
+static uint32_t fork_flags;
 
 static void expect_refusal(void) {
   for (size_t index = 0; index < sizeof kCases / sizeof kCases[0]; ++index) {
@@ -233,7 +235,8 @@ static void expect_refusal(void) {
   pthread_barrier_init(&barrier, NULL, 2);
   const pthread_t thread = start_thread(wait_at_barrier, &barrier);
   ff_cluster* cluster = NULL;
-  EXPECT(ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 60000}, &cluster) == -ENOTSUP);
+  EXPECT(ff_fork_with_flags(&(ff_fork_options){.clone_count = 1, .timeout_ms = 60000}, fork_flags,
+                            &cluster) == -ENOTSUP);
   EXPECT(puts(ff_get_last_error()) >= 0 && fflush(stdout) == 0);
   pthread_barrier_wait(&barrier);
   EXPECT(pthread_join(thread, NULL) == 0);
@@ -243,7 +246,10 @@ int main(int argument_count, char** arguments) {
   EXPECT(argument_count >= 2);
   case_name = arguments[1];
   ff_cluster* cluster = NULL;
-  if (argument_count > 2 && fork_clones(1, &cluster) == 0) {
+  if (argument_count > 2 && strcmp(arguments[2], "calling_thread") == 0) {
+    fork_flags = FF_FORK_CALLING_THREAD;
+  }
+  if (argument_count > 2 && fork_flags == 0 && fork_clones(1, &cluster) == 0) {
     expect_clones_succeed(cluster);
   } else if (argument_count > 2 && strcmp(arguments[2], "descendant") == 0) {
     EXPECT(run_in_child(expect_refusal) == 0);

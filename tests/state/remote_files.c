@@ -1,5 +1,6 @@
 /* Maps or opens a file of a FUSE file system, which stands in for any that has a server.
  * "hidden_write": a write after the fork that sets no timestamp never reaches the clone.
+ * "open_file": the same for a file that is open and has just changed.
  * "stalled_server": ff_fork fails, and does not hang, while the server is stopped. */
 #define FUSE_USE_VERSION 35
 #include <fuse.h>
@@ -13,12 +14,15 @@
 enum { kSize = 24 * kMebibyte };
 static char* contents;
 static char* mapping;
+static int fd;
+static time_t change_time;
 
 static int get_attributes(const char* path, struct stat* status, struct fuse_file_info* file) {
   (void)file;
   status->st_mode = strcmp(path, "/") == 0 ? S_IFDIR | 0755 : S_IFREG | 0644;
   status->st_nlink = 1;
   status->st_size = kSize;
+  status->st_ctime = change_time;
   return 0;
 }
 
@@ -54,14 +58,22 @@ static void write_through_mapping(void) {
 
 static void verify_mapping(void) { EXPECT(has_pattern(mapping, kSize, 1)); }
 
+static void verify_descriptor(void) {
+  mapping = map_memory(kSize, MAP_PRIVATE, fd);
+  verify_mapping();
+}
+
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
+  if (strcmp(arguments[1], "open_file") == 0) change_time = time(NULL) - 3;
   const pid_t server_pid = start_server();
-  const int fd = open("mount/data", O_RDONLY);
+  fd = open("mount/data", O_RDONLY);
   if (strcmp(arguments[1], "hidden_write") == 0) {
     mapping = map_memory(kSize, MAP_PRIVATE, fd);
     EXPECT(close(fd) == 0);
     fork_change_and_verify(write_through_mapping, verify_mapping);
+  } else if (strcmp(arguments[1], "open_file") == 0) {
+    fork_change_and_verify(write_through_mapping, verify_descriptor);
   } else {
     EXPECT(kill(server_pid, SIGSTOP) == 0 && waitpid(server_pid, NULL, WUNTRACED) == server_pid);
     ff_cluster* cluster = NULL;

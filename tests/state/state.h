@@ -11,6 +11,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -41,6 +42,13 @@ static inline void fork_change_and_verify(void (*change)(void), void (*verify)(v
     exit(0);
   }
   expect_clones_succeed(cluster);
+}
+
+/* Waits for the only clone. The line is empty if it has succeeded. */
+static inline void print_failure_reason(ff_cluster* cluster) {
+  ff_member clone;
+  EXPECT(ff_join_clones(cluster, -1) >= 0 && ff_get_member(cluster, 1, &clone) == 0);
+  puts(clone.failure_reason);
 }
 
 static inline void* map_memory(size_t size, int flags, int fd) {
@@ -90,6 +98,13 @@ static inline void wait_until_file_settles(const char* path) {
   status.st_ctim.tv_sec += status.st_ctim.tv_nsec / 1000000000;
   status.st_ctim.tv_nsec %= 1000000000;
   EXPECT(clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &status.st_ctim, NULL) == 0);
+}
+
+/* Enters a mount namespace, and creates the directories of an overlay. */
+static inline void prepare_overlay_mount(void) {
+  EXPECT(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0);
+  const char* directories[] = {"root", "lower", "upper", "work"};
+  for (int index = 0; index < 4; ++index) EXPECT(mkdir(directories[index], 0755) == 0);
 }
 
 /* Returns the length of the text. */

@@ -16,6 +16,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "collapsed_memory",
     "image_advice",
     "file_growth",
+    "fork_beside_mremap",
     "fork_handlers",
     "mapped_writers",
     "moved_shared_memory",
@@ -23,6 +24,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "random_generators",
     "refused_state",
     "remote_files",
+    "reopened_file",
     "shrinking_move",
     "standard_streams",
     "swapped_memory",
@@ -165,6 +167,23 @@ def test_collapse_into_huge_pages_keeps_unfetched_pages(create_pool, tmp_path):
         run_program(pool, tmp_path, name)
 
 
+def test_external_pager_is_refused_for_the_calling_thread(shared_pool, tmp_path):
+    case = "external_pager_without_fork_events"
+    message = run_program(shared_pool, tmp_path, "refused_state", case, "calling_thread")
+    assert re.search(EXPECTED_REFUSALS[case], message), message
+
+
+def test_child_never_reads_zeros_after_a_concurrent_move(shared_pool, tmp_path):
+    reason = run_program(shared_pool, tmp_path, "fork_beside_mremap").strip()
+    assert reason == "" or "remapped address" in reason
+
+
+@pytest.mark.parametrize("report", ["result", "message", "exit"])
+def test_later_write_to_a_reopened_file_never_counts(shared_pool, tmp_path, report):
+    reason = run_program(shared_pool, tmp_path, "reopened_file", report).strip()
+    assert reason == "" or re.search(r"/input, .* changed after the fork", reason)
+
+
 def test_advice_on_the_image_has_anonymous_semantics(shared_pool, tmp_path):
     run_program(shared_pool, tmp_path, "image_advice")
 
@@ -184,6 +203,8 @@ def test_paged_shared_memory_stays_shared(shared_pool, tmp_path):
 def test_write_that_a_remote_file_system_hides_is_never_read(create_pool, tmp_path):
     pool = create_pool(3, settings={"standby": False})
     run_program(pool, tmp_path, "remote_files", "hidden_write")
+    (tmp_path / "mount").rmdir()
+    run_program(pool, tmp_path, "remote_files", "open_file")
 
 
 def test_stalled_file_server_fails_the_fork(shared_pool, tmp_path):

@@ -11,7 +11,7 @@
 
 namespace flockfork::agent_protocol {
 
-inline constexpr uint32_t kVersion = 4;
+inline constexpr uint32_t kVersion = 5;
 
 // See trampolines.S.
 struct Trampolines {
@@ -25,9 +25,10 @@ struct Hello {
   int32_t leader_tid = 0;  // See LeaderThread for these two.
   int32_t main_tid = 0;
   int32_t connection_fd = -1;
-  int32_t userfaultfd = -1;     // For RegistrationProbe. Open until the first command, or -1.
-  int32_t peer_pid = 0;         // For ThreadQuery. Exists until kFinish, or 0.
-  uint64_t marker_address = 0;  // For CloneMemory::DescribeProcess. Mapped until kFinish, or 0.
+  int32_t userfaultfd = -1;         // For RegistrationProbe. Open until the first command, or -1.
+  int32_t peer_pid = 0;             // For ThreadQuery. Exists until kFinish, or 0.
+  int64_t parent_userfaultfd = -1;  // Like `userfaultfd`, in CaptureRequest::parent_pid.
+  uint64_t marker_address = 0;      // For CloneMemory::DescribeProcess. Mapped until kFinish, or 0.
   Trampolines trampolines;
   // A clone's calling thread starts with a call of resume_address(resume_argument) on this stack.
   uint64_t resume_address = 0;

@@ -221,7 +221,7 @@ struct AgentContext {
 }
 
 // Not inlined: a clone overwrites this frame, and needs that of the caller intact.
-[[gnu::noinline]] int ServeCapture(AgentContext& context) {
+[[gnu::noinline]] int ServeCapture(AgentContext& context, int parent_userfaultfd) {
   const int connection_fd = context.connection_fd;
   // This kind needs no privilege.
   UniqueFd userfaultfd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
@@ -234,6 +234,7 @@ struct AgentContext {
       .connection_fd = connection_fd,
       .userfaultfd = userfaultfd.Get(),
       .peer_pid = peer.GetPid(),
+      .parent_userfaultfd = parent_userfaultfd,
       .marker_address = marker.GetAddress(),
       .trampolines = {reinterpret_cast<uint64_t>(flockfork_syscall_trampoline),
                       reinterpret_cast<uint64_t>(flockfork_query_trampoline),
@@ -255,12 +256,12 @@ struct AgentContext {
 
 }  // namespace
 
-int RunCheckpointAgent(int connection_fd, AgentRole* role) {
+int RunCheckpointAgent(int connection_fd, AgentRole* role, int parent_userfaultfd) {
   AgentContext context{.connection_fd = connection_fd, .leader = StartLeaderThread()};
   // The builtin needs no page of the C library, each of which would cost a clone a page fault.
   if (__builtin_setjmp(context.jump_buffer) == 0) {
     *role = AgentRole::kParent;
-    const int error = ServeCapture(context);
+    const int error = ServeCapture(context, parent_userfaultfd);
     if (context.leader.tid > 0) StopLeaderThread();
     return error;
   }

@@ -13,6 +13,9 @@ enum class AgentRole { kParent, kClone };
 //
 // The calling thread must have all signals blocked. At most one thread of a process may be in this
 // function at a time.
-int RunCheckpointAgent(int connection_fd, AgentRole* role);
+//
+// If this process is a fork(2) child that stands for its parent, `parent_userfaultfd` is the number
+// of an unused userfaultfd there.
+int RunCheckpointAgent(int connection_fd, AgentRole* role, int parent_userfaultfd = -1);
 
 }  // namespace flockfork

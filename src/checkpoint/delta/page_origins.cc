@@ -46,7 +46,9 @@ absl::Status PageOrigins::AddMemory(const GuestMapping& mapping, const MemoryOri
           {part, extent.GetPage(part.address), file, mapping.range.address - mapping.file_offset});
     }
   };
-  const auto version = mapping.file == nullptr ? nullptr : mapping.file->GetVersion();
+  const auto version = mapping.file == nullptr || mapping.lower_layer_bytes.has_value()
+                           ? nullptr
+                           : mapping.file->GetVersion();
   anonymous_ranges.push_back({extent.range.GetEnd(), 0});
   uint64_t gap_start = extent.range.address;
   for (const AddressRange& range : anonymous_ranges) {

@@ -174,7 +174,9 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
   ImageSource source{.bytes = MakeCheckedSource(source_file, source_file, guest_.uid),
                      .is_data_file = true,
                      .version = source_file->GetVersion()};
-  if (source_file->IsVolatile() && size_bytes > 0) {
+  const bool is_volatile =
+      source_file->IsVolatile() || (source_file->MayHaveRemoteWriter() && !trusts_file_timestamps_);
+  if (is_volatile && size_bytes > 0) {
     FF_RETURN_IF_ERROR(budget_.Charge(size_bytes, file.GetName()));
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(size_bytes));
     FF_RETURN_IF_ERROR(copy->CopyRange({0, size_bytes}, *source_file, 0));
@@ -182,6 +184,8 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
   }
   OpenFile::RegularFile& regular_file = *description.mutable_regular_file();
   regular_file.set_path(file.path);
+  regular_file.set_is_always_served(is_volatile ||
+                                    GetFileSystemKind(file.fd.Get()) == FileSystemKind::kInMemory);
   FF_ASSIGN_OR_RETURN(*regular_file.mutable_identity(), GetFileIdentity(file.fd.Get()));
   regular_file.set_modification_time_ns(ToNanoseconds(file.status.st_mtim));
   *regular_file.mutable_contents() =

@@ -18,6 +18,7 @@ class FileCapture {
               CopyBudget& budget, FrozenImage& image)
       : guest_(request.guest),
         connection_fd_(connection_fd),
+        trusts_file_timestamps_(request.trusts_file_timestamps),
         detaches_descriptors_(request.detaches_descriptors),
         detaches_shared_state_(request.detaches_shared_state),
         memory_files_(memory_files),
@@ -37,6 +38,7 @@ class FileCapture {
 
   PeerIdentity guest_;
   int connection_fd_;
+  bool trusts_file_timestamps_;
   bool detaches_descriptors_;
   bool detaches_shared_state_;
   MemoryFileTable& memory_files_;

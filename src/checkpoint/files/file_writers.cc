@@ -12,6 +12,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <map>
 
 namespace flockfork {
 namespace {
@@ -38,6 +39,57 @@ bool WriteBackDirtyPages(int fd) {
   fiemap request{.fm_length = 1, .fm_flags = FIEMAP_FLAG_SYNC};
   return ioctl(fd, FS_IOC_FIEMAP, &request) == 0;
 }
+
+// The inotify instance of all ModificationWatch objects. Each watch ends with its first event.
+class SharedInotify {
+ public:
+  static SharedInotify& GetInstance() {
+    static auto* const instance = new SharedInotify;
+    return *instance;
+  }
+
+  // Returns the watch descriptor, or -1.
+  int AddWatch(int fd) {
+    const absl::MutexLock lock(&mutex_);
+    if (!events_.IsValid()) events_.Reset(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+    const int watch_descriptor =
+        inotify_add_watch(events_.Get(), absl::StrCat("/proc/self/fd/", fd).c_str(),
+                          IN_MODIFY | IN_CLOSE_WRITE | IN_ONESHOT | IN_MASK_ADD);
+    if (watch_descriptor >= 0) ++reference_counts_[watch_descriptor];
+    return watch_descriptor;
+  }
+
+  void RemoveWatch(int watch_descriptor) {
+    const absl::MutexLock lock(&mutex_);
+    const auto entry = reference_counts_.find(watch_descriptor);
+    if (entry != reference_counts_.end() && --entry->second == 0) {
+      inotify_rm_watch(events_.Get(), watch_descriptor);
+    }
+    ReadEvents();
+  }
+
+  bool HasEnded(int watch_descriptor) {
+    const absl::MutexLock lock(&mutex_);
+    ReadEvents();
+    return !reference_counts_.contains(watch_descriptor);
+  }
+
+ private:
+  void ReadEvents() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    inotify_event event{};
+    while (read(events_.Get(), &event, sizeof event) > 0) {
+      reference_counts_.erase(event.wd);
+      if (event.mask != IN_Q_OVERFLOW) continue;
+      for (const auto& entry : std::exchange(reference_counts_, {})) {
+        inotify_rm_watch(events_.Get(), entry.first);
+      }
+    }
+  }
+
+  absl::Mutex mutex_;
+  UniqueFd events_ ABSL_GUARDED_BY(mutex_);
+  std::map<int, size_t> reference_counts_ ABSL_GUARDED_BY(mutex_);  // By watch descriptor.
+};
 
 }  // namespace
 
@@ -70,10 +122,24 @@ bool MayHaveHiddenWriters(int fd, FileSystemKind kind, bool is_private_descripti
   return type == OVERLAYFS_SUPER_MAGIC && !WriteBackDirtyPages(fd);
 }
 
+ModificationWatch::ModificationWatch(int fd)
+    : fd_(fd), watch_descriptor_(SharedInotify::GetInstance().AddWatch(fd)) {}
+
+ModificationWatch::~ModificationWatch() {
+  SharedInotify::GetInstance().RemoveWatch(watch_descriptor_);
+}
+
+// The kernel queues IN_CLOSE_WRITE before the writer stops counting for the lease.
+bool ModificationWatch::MayBeModified() const {
+  return ProbeReadLease(fd_) != 0 || SharedInotify::GetInstance().HasEnded(watch_descriptor_);
+}
+
 std::unique_ptr<WriterWatch> WriterWatch::Create(int fd) {
   UniqueFd events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   const std::string path = absl::StrCat("/proc/self/fd/", fd);
-  if (inotify_add_watch(events.Get(), path.c_str(), IN_OPEN | IN_CLOSE_WRITE) < 0) return nullptr;
+  if (inotify_add_watch(events.Get(), path.c_str(), IN_OPEN | IN_MODIFY | IN_CLOSE_WRITE) < 0) {
+    return nullptr;
+  }
   return std::unique_ptr<WriterWatch>(new WriterWatch(fd, std::move(events)));
 }
 

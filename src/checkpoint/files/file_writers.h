@@ -25,6 +25,24 @@ FileSystemKind GetFileSystemKind(int fd);
 // with no other process.
 bool MayHaveHiddenWriters(int fd, FileSystemKind kind, bool is_private_description);
 
+// Tells a write to a local file whose modification time was set back from a change of its names or
+// permissions. Unlike WriterWatch, it needs no inotify instance of its own. Thread-safe.
+class ModificationWatch {
+ public:
+  // `fd` is a private description that outlives this object.
+  explicit ModificationWatch(int fd);
+  ModificationWatch(const ModificationWatch&) = delete;
+  ~ModificationWatch();
+
+  // Whether the file has been truncated or open for writing since the construction. Always true if
+  // a limit of inotify(7) was reached.
+  bool MayBeModified() const;
+
+ private:
+  const int fd_;
+  const int watch_descriptor_;
+};
+
 // Detects that a process opens a file for writing. Thread-safe.
 class WriterWatch {
  public:

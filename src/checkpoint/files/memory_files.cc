@@ -68,9 +68,9 @@ absl::Status MemoryFileTable::CopyFiles(CopyBudget& budget, FrozenImage& image,
     }
     FF_RETURN_IF_ERROR(budget.Charge(size_bytes, entry.file->GetPath()));
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(std::max<uint64_t>(size_bytes, 1)));
-    const RangeSet copied_ranges =
-        RangeSet(entry.readable_ranges).Subtract(RangeSet(entry.scratch_ranges));
-    for (const AddressRange& range : copied_ranges.FindOverlaps({0, size_bytes})) {
+    // mremap(2) can extend a mapping to any part of the object.
+    const AddressRange whole_pages{0, RoundUp(size_bytes, kPageSize)};
+    for (const AddressRange& range : RangeSet(entry.scratch_ranges).FindGaps(whole_pages)) {
       FF_RETURN_IF_ERROR(copy->CopyRange(range, *entry.file, range.address));
     }
     entry.index = descriptor.memory_files_size();

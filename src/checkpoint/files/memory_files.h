@@ -34,7 +34,7 @@ class MemoryFileTable {
     std::shared_ptr<SourceFile> file;
     bool is_writable = false;
     bool has_descriptor = false;
-    std::vector<AddressRange> readable_ranges;  // File offsets. No other byte may reach a clone.
+    std::vector<AddressRange> readable_ranges;  // File offsets.
     std::vector<AddressRange> scratch_ranges;   // File offsets.
     std::optional<uint32_t> index;
   };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -10,12 +11,16 @@
 
 #include "base/time.h"
 #include "process/kernel_time.h"
+#include "process/tracee.h"
 
 namespace flockfork {
 namespace {
 
 constexpr int64_t kFineTimestampResolutionUs = 20'000;  // Two ticks of the slowest kernel clock.
 constexpr int64_t kCoarseTimestampResolutionUs = 2'000'000;
+
+// Linux writes a dirty page back after 35 s. The rest allows for the clocks of two machines.
+constexpr int64_t kRemoteWritebackDelayUs = 60'000'000;
 
 // A smaller file in memory is copied, because a user has only 128 inotify instances by default.
 constexpr uint64_t kMinWatchedBytes = uint64_t{4} << 20;
@@ -56,6 +61,9 @@ absl::StatusOr<std::shared_ptr<SourceFile>> SourceFile::Open(int fd, std::string
     return MakeErrnoError("fstat of %s failed", file->path_);
   }
   file->file_system_kind_ = GetFileSystemKind(file->GetFd());
+  if (file->file_system_kind_ == FileSystemKind::kLocal && is_reopened) {
+    file->modification_watch_.emplace(file->GetFd());
+  }
   const auto may_have_writers = [&] {
     return MayHaveHiddenWriters(file->GetFd(), file->file_system_kind_, is_reopened);
   };
@@ -65,9 +73,11 @@ absl::StatusOr<std::shared_ptr<SourceFile>> SourceFile::Open(int fd, std::string
     // A writer may have opened the file just before the watch began.
     file->is_volatile_ = file->watch_ == nullptr || may_have_writers();
   }
+  const int64_t file_system_type = file->IsRemote() ? 0 : GetFileSystemType(file->GetFd());
+  file->is_on_overlay_ = file_system_type == OVERLAYFS_SUPER_MAGIC;
   // On hugetlbfs, the page map does not tell a migrating private page from a page of the file.
   if (!file->is_volatile_ && !file->IsRemote() && is_reopened &&
-      GetFileSystemType(file->GetFd()) != HUGETLBFS_MAGIC) {
+      file_system_type != HUGETLBFS_MAGIC) {
     file->version_ =
         FileVersion::Create(file->GetFd(), file->status_, file->file_system_kind_, file->watch_);
   }
@@ -77,6 +87,17 @@ absl::StatusOr<std::shared_ptr<SourceFile>> SourceFile::Open(int fd, std::string
 // close(2) waits for the server too.
 SourceFile::~SourceFile() {
   if (IsRemote()) std::thread([fd = std::move(fd_)] {}).detach();
+}
+
+bool SourceFile::MayHaveRemoteWriter() const {
+  return IsRemote() && std::abs(GetUnixMicroseconds() - ToNanoseconds(status_.st_ctim) / 1000) <
+                           kRemoteWritebackDelayUs;
+}
+
+// Whether a new change time can stem from a write. Nothing shows the writers of a remote file.
+bool SourceFile::MayBeModified() const {
+  if (modification_watch_.has_value()) return modification_watch_->MayBeModified();
+  return watch_ == nullptr || watch_->HasSeenWriter();
 }
 
 bool SourceFile::IsMemoryObject() const {
@@ -90,9 +111,9 @@ absl::Status SourceFile::CheckUnchanged(AttributeCache cache) const {
   }
   const int sync_flag = cache == AttributeCache::kUse ? AT_STATX_DONT_SYNC : AT_STATX_FORCE_SYNC;
   FF_ASSIGN_OR_RETURN(const struct statx current, ReadAttributes(*this, sync_flag));
-  // Unlinking, as by a package upgrade, sets the change time and leaves the contents alone.
+  // Renaming and unlinking set only the change time, and so does a write by `cp -p`.
   if (current.stx_size == GetSize() && IsSameTime(current.stx_mtime, status_.st_mtim) &&
-      (IsSameTime(current.stx_ctime, status_.st_ctim) || current.stx_nlink != status_.st_nlink)) {
+      (IsSameTime(current.stx_ctime, status_.st_ctim) || !MayBeModified())) {
     return absl::OkStatus();
   }
   return absl::DataLossError(
@@ -122,7 +143,22 @@ absl::Status SourceFile::ReadBytes(uint64_t offset, std::span<std::byte> destina
         absl::StrFormat("reading %d bytes at offset %d of %s failed", size_bytes, offset, path_));
   }
   std::ranges::fill(destination.subspan(size_bytes), std::byte{0});
-  return absl::OkStatus();
+  const uint64_t tail_offset = offset + size_bytes;
+  const uint64_t tail_end = std::min(offset + destination.size(), RoundUp(GetSize(), kPageSize));
+  if (tail_offset >= tail_end || !IsMemoryObject() || IsRemote()) return absl::OkStatus();
+  return ReadLastPage(tail_offset, destination.subspan(size_bytes, tail_end - tail_offset));
+}
+
+absl::Status SourceFile::ReadLastPage(uint64_t offset, std::span<std::byte> destination) const {
+  void* const page = mmap(nullptr, kPageSize, PROT_READ, MAP_SHARED, GetFd(),
+                          static_cast<off_t>(RoundDown(offset, kPageSize)));
+  if (page == MAP_FAILED) return MakeErrnoError("mapping the last page of %s failed", path_);
+  // A direct access would raise SIGBUS after a truncation.
+  absl::Status status =
+      Tracee(gettid()).ReadMemory(reinterpret_cast<uint64_t>(page) + offset % kPageSize,
+                                  destination.data(), destination.size());
+  munmap(page, kPageSize);
+  return status;
 }
 
 }  // namespace flockfork

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,10 @@ class SourceFile : public ByteSource {
   bool IsVolatile() const { return is_volatile_; }
   // Whether the file may have a server, which can hide a change or never respond.
   bool IsRemote() const { return file_system_kind_ == FileSystemKind::kOther; }
+  // Whether a remote file changed so recently that a mapping on another machine can still have a
+  // dirty page, through which a write sets no timestamp.
+  bool MayHaveRemoteWriter() const;
+  bool IsOnOverlay() const { return is_on_overlay_; }
   // Whether the file is shared memory or a temporary file, whose contents nobody looks for later.
   bool IsMemoryObject() const;
   // Returns null if a later capture could not prove that the contents are unchanged.
@@ -45,18 +50,24 @@ class SourceFile : public ByteSource {
   // rest are holes.
   std::vector<AddressRange> FindDataRanges(AddressRange range) const;
 
-  // Bytes past the end of the file read as zeros.
+  // Bytes past the end of the file read as zeros, except in the last page of a memory object, where
+  // a mapping can hold data.
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
 
  private:
   SourceFile() = default;
+
+  bool MayBeModified() const;
+  absl::Status ReadLastPage(uint64_t offset, std::span<std::byte> destination) const;
 
   UniqueFd fd_;
   std::string path_;
   struct stat status_ {};
   FileSystemKind file_system_kind_ = FileSystemKind::kOther;
   bool is_volatile_ = false;
+  bool is_on_overlay_ = false;
   std::shared_ptr<WriterWatch> watch_;  // Set if writes need not set the timestamps.
+  std::optional<ModificationWatch> modification_watch_;  // Set on a local file system.
   std::shared_ptr<const FileVersion> version_;
 };
 

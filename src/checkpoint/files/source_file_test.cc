@@ -36,6 +36,30 @@ class TmpfsFileTest : public testing::Test {
   std::string path_ = "/dev/shm/flockfork-test-XXXXXX";
 };
 
+class LocalFileTest : public TmpfsFileTest {
+ protected:
+  LocalFileTest() { path_ = testing::TempDir() + "flockfork-test-XXXXXX"; }
+};
+
+TEST_F(LocalFileTest, RenamingIsNotAChange) {
+  const auto file = OpenSettledFile();
+  ASSERT_NE(file, nullptr);
+  OpenSettledFile();  // Its watch is the same one.
+  const std::string old_path = std::exchange(path_, path_ + ".old");
+  ASSERT_EQ(rename(old_path.c_str(), path_.c_str()), 0);
+  EXPECT_EQ(file->CheckUnchanged(), absl::OkStatus());
+}
+
+TEST_F(LocalFileTest, UnlinkingHidesNoWriteThatKeepsTheModificationTime) {
+  const auto file = OpenSettledFile();
+  ASSERT_NE(file, nullptr);
+  ASSERT_EQ(write(OpenFile(O_WRONLY).Get(), "x", 1), 1);
+  const timespec times[] = {file->GetStatus().st_atim, file->GetStatus().st_mtim};
+  ASSERT_EQ(utimensat(AT_FDCWD, path_.c_str(), times, 0), 0);
+  ASSERT_EQ(unlink(path_.c_str()), 0);
+  EXPECT_TRUE(absl::IsDataLoss(file->CheckUnchanged()));
+}
+
 TEST_F(TmpfsFileTest, ReadersAndUnlinkingAreNotChanges) {
   const auto file = OpenSettledFile();
   ASSERT_NE(file, nullptr);

@@ -2,6 +2,7 @@
 // untouched, and a fork(2) child reads them as zeros. See journal/external-pagers.md.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "base/procfs.h"
@@ -21,6 +22,12 @@ class RegistrationProbe {
 
  private:
   UniqueFd userfaultfd_;
+};
+
+struct RegistrationProbes {
+  RegistrationProbe guest;
+  // For CaptureRequest::parent_pid. Without fork events, a child loses the registrations.
+  std::optional<RegistrationProbe> parent;
 };
 
 // Whether `mapping` of a paused guest is registered with `userfaultfd`, which is that of

@@ -47,7 +47,8 @@ bool BelongsToKernel(const ProcMapping& mapping) {
 
 // Reading shared memory from its file is faster, and allocates no page for a hole.
 bool IsReadFromFile(const GuestMapping& mapping) {
-  return mapping.is_shared && mapping.file->IsMemoryObject() && !mapping.is_paged_by_flockfork;
+  return mapping.is_shared && mapping.file->IsMemoryObject() && !mapping.is_paged_by_flockfork &&
+         !mapping.lower_layer_bytes.has_value();
 }
 
 // The memory of a paused guest. Offsets are addresses.
@@ -78,6 +79,7 @@ class GuestMemory : public ByteSource {
 
 AddressRange GuestMapping::GetBackedRange() const {
   if (file == nullptr) return range;
+  if (lower_layer_bytes.has_value()) return {range.address, *lower_layer_bytes};
   const uint64_t file_end = RoundUp(file->GetSize(), kPageSize);
   return {range.address, std::min(range.size_bytes, file_end - std::min(file_end, file_offset))};
 }
@@ -122,7 +124,21 @@ absl::StatusOr<std::shared_ptr<SourceFile>> MappingCapture::OpenMappedFile(
 void MappingCapture::OpenMappedFiles() {
   const auto mappings = ReadMappings(pid_, "maps");
   if (!mappings.ok()) return;
-  for (const ProcMapping& mapping : *mappings) OpenMappedFile(mapping).IgnoreError();
+  for (const ProcMapping& mapping : *mappings) {
+    MayMapLowerLayer(mapping, OpenMappedFile(mapping).value_or(nullptr));
+  }
+}
+
+// A later mapping of an unchanged file is of the same layer, so a negative result stays valid.
+bool MappingCapture::MayMapLowerLayer(const ProcMapping& mapping,
+                                      const std::shared_ptr<SourceFile>& file) {
+  if (file == nullptr || !file->IsOnOverlay() ||
+      current_overlay_mappings_.contains({file, mapping.range.address})) {
+    return false;
+  }
+  if (!SharesPagesWithFile(pid_, mapping, file->GetFd())) return true;
+  current_overlay_mappings_.emplace(file, mapping.range.address);
+  return false;
 }
 
 absl::Status MappingCapture::ListMappings(bool reads_flags, uint64_t marker_address) {
@@ -141,6 +157,9 @@ absl::Status MappingCapture::ListMappings(bool reads_flags, uint64_t marker_addr
       return MakeRefusal("%s lies above the 47-bit address space", mapping.Describe());
     }
     FF_ASSIGN_OR_RETURN(mapping.file, OpenMappedFile(mapping));
+    if (MayMapLowerLayer(mapping, mapping.file)) {
+      FF_ASSIGN_OR_RETURN(mapping.lower_layer_bytes, MeasureAccessibleBytes(pid_, mapping.range));
+    }
     if (!mapping.is_shared) continue;
     // A semaphore holds no output, and a clone must be able to lock its copy.
     if (detaches_shared_state_ && !mapping.name.starts_with("/dev/shm/sem.")) {
@@ -158,15 +177,24 @@ absl::Status MappingCapture::ListMappings(bool reads_flags, uint64_t marker_addr
   return absl::OkStatus();
 }
 
-absl::Status MappingCapture::CheckPagers(const RegistrationProbe& probe,
+absl::Status MappingCapture::CheckPagers(const RegistrationProbes& probes,
                                          const UniqueFd& clone_userfaultfd) {
   std::vector<AddressRange> candidates;
   for (GuestMapping& mapping : mappings_) {
-    if (!probe.MayBeRegistered(mapping.range)) continue;
+    if (!probes.guest.MayBeRegistered(mapping.range)) continue;
     mapping.is_paged_by_flockfork = IsPagedByFlockfork(mapping, clone_userfaultfd);
     if (!mapping.is_paged_by_flockfork) candidates.push_back(mapping.range);
   }
-  return CheckNoExternalPager(pid_, candidates);
+  FF_RETURN_IF_ERROR(CheckNoExternalPager(pid_, candidates));
+  if (!probes.parent.has_value()) return absl::OkStatus();
+  const RegistrationProbe& parent_probe = *probes.parent;
+  candidates.clear();
+  for (const GuestMapping& mapping : mappings_) {
+    if (!mapping.is_paged_by_flockfork && parent_probe.MayBeRegistered(mapping.range)) {
+      candidates.push_back(mapping.range);
+    }
+  }
+  return CheckNoExternalPager(parent_pid_, candidates);
 }
 
 void MappingCapture::AddSharedMappings(const RangeSet& scratch_ranges,

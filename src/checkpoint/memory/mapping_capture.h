@@ -5,10 +5,12 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "checkpoint/capture_request.h"
 #include "checkpoint/files/memory_files.h"
 #include "checkpoint/memory/external_pager.h"
+#include "checkpoint/memory/overlay_mapping.h"
 #include "checkpoint/memory/snapshot_process.h"
 #include "process/range_set.h"
 
@@ -21,6 +23,9 @@ struct GuestMapping : ProcMapping {
   std::vector<AddressRange> copied_ranges;    // The rest of `copy` is untouched memory.
   bool is_writable_object = false;            // Shared memory that is writable or can be made so.
   bool is_paged_by_flockfork = false;         // Memory that the guest has inherited as a clone.
+
+  // Set if the mapping may be of another layer of an overlay than `file`: its accessible size.
+  std::optional<uint64_t> lower_layer_bytes;
 
   // Returns the part of the mapping that can be accessed, which ends with its file.
   AddressRange GetBackedRange() const;
@@ -39,6 +44,7 @@ class MappingCapture {
  public:
   explicit MappingCapture(const CaptureRequest& request)
       : pid_(request.guest.pid),
+        parent_pid_(request.parent_pid),
         trusts_file_timestamps_(request.trusts_file_timestamps),
         detaches_shared_state_(request.detaches_shared_state) {}
 
@@ -52,7 +58,7 @@ class MappingCapture {
   absl::Status ListMappings(bool reads_flags, uint64_t marker_address);
   // Refuses a mapping whose missing pages another process supplies. `clone_userfaultfd` is that of
   // InheritedMemory, or invalid.
-  absl::Status CheckPagers(const RegistrationProbe& probe, const UniqueFd& clone_userfaultfd);
+  absl::Status CheckPagers(const RegistrationProbes& probes, const UniqueFd& clone_userfaultfd);
   void AddSharedMappings(const RangeSet& scratch_ranges, MemoryFileTable& memory_files) const;
   // Follows MemoryFileTable::CopyFiles.
   absl::Status CopyUnfrozenMemory(const MemoryFileTable& memory_files,
@@ -66,6 +72,7 @@ class MappingCapture {
 
  private:
   absl::StatusOr<std::shared_ptr<SourceFile>> OpenMappedFile(const ProcMapping& mapping);
+  bool MayMapLowerLayer(const ProcMapping& mapping, const std::shared_ptr<SourceFile>& file);
   bool CanChangeUnnoticed(const GuestMapping& mapping) const;
   absl::StatusOr<std::vector<AddressRange>> FindRangesToCopy(
       const GuestMapping& mapping, const RangeSet& unfetched_ranges) const;
@@ -73,9 +80,12 @@ class MappingCapture {
                            CopyBudget& budget) const;
 
   pid_t pid_;
+  pid_t parent_pid_;
   bool trusts_file_timestamps_;
   bool detaches_shared_state_;
   std::map<std::string, std::shared_ptr<SourceFile>> files_;  // By device, inode and name.
+  // The addresses at which an overlay file is known to be mapped with its present contents.
+  std::set<std::pair<std::shared_ptr<SourceFile>, uint64_t>> current_overlay_mappings_;
   std::vector<GuestMapping> mappings_;
 };
 

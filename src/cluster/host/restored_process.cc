@@ -1,5 +1,7 @@
 #include "cluster/host/restored_process.h"
 
+#include <csignal>
+
 #include "base/fd_wait.h"
 #include "base/procfs.h"
 #include "base/status.h"
@@ -40,6 +42,7 @@ absl::Status RestoredProcess::RestoreImage(std::shared_ptr<const ForkImage> imag
                                            const Options& options,
                                            const std::string& resume_pages) {
   image_ = std::move(image);
+  on_paging_failure_ = options.on_paging_failure;
   if (options.cgroup == nullptr) return RestoreIntoCgroup(-1, options, resume_pages);
   cgroup_leaf_ = options.cgroup->AcquireLeaf();
   FF_ASSIGN_OR_RETURN(const UniqueFd directory, cgroup_leaf_->OpenDirectory());
@@ -92,12 +95,22 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
   return resume_pages.empty() ? absl::OkStatus() : WaitForServer(options.deadline);
 }
 
+absl::Status RestoredProcess::VerifyInheritedState() const {
+  absl::Status status = process_->CheckReopenedFiles();
+  if (status.ok()) return status;
+  status = absl::AbortedError(status.message());  // Another attempt can succeed.
+  if (on_paging_failure_) on_paging_failure_(status);
+  process_->Kill();
+  return status;
+}
+
 int RestoredProcess::WaitForExit() {
   const GuestExit guest_exit = process_->GetNamespace().WaitForGuest();
   // A lower bound for a peak between two measurements: the resident size includes the image.
   const uint64_t image_bytes = CountImageBytes(image_->descriptor.layout());
   RecordUsage(
       {guest_exit.cpu_us, std::max(guest_exit.max_resident_bytes, image_bytes) - image_bytes});
+  if (guest_exit.wait_status == 0 && !VerifyInheritedState().ok()) return SIGKILL;
   return guest_exit.wait_status;
 }
 

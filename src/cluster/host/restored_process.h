@@ -49,7 +49,12 @@ class RestoredProcess {
   absl::Status ReleaseThreads(std::span<const std::byte> reply, int attached_fd = -1) {
     return process_->Release(reply, attached_fd);
   }
-  // Returns the wait(2) status. Descendants of the process keep running and paging.
+  // Call it between receiving output of the process and letting that count. If the process may have
+  // read other bytes than those of the fork instant, reports that to Options::on_paging_failure,
+  // kills the process and fails. Thread-safe after RestoreImage has succeeded.
+  absl::Status VerifyInheritedState() const;
+  // Returns the wait(2) status, which is 0 only if VerifyInheritedState succeeds. Descendants of
+  // the process keep running and paging.
   int WaitForExit();
   // Returns true once WaitForExit would not block, or false at `deadline`.
   bool PollForExit(TimePoint deadline) const;
@@ -81,6 +86,7 @@ class RestoredProcess {
   void RecordUsage(const ProcessUsage& usage);
 
   std::shared_ptr<const ForkImage> image_;
+  std::function<void(absl::Status)> on_paging_failure_;
   ino_t pid_namespace_inode_ = 0;
   bool has_collapse_filter_ = false;
   mutable absl::Mutex mutex_;

@@ -138,6 +138,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
                          .prefetch_ranges = request_.prefetch_ranges,
                          .deadline = deadline_,
                          .trusts_file_timestamps = context_.config.trusts_file_timestamps};
+  if (captures_child) request.parent_pid = guest_.pid;
   request.detaches_descriptors =
       (request_.arguments.flags & guest_protocol::kDetachDescriptors) != 0;
   request.detaches_shared_state = request.detaches_descriptors && captures_child;
@@ -148,6 +149,9 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   auto snapshot = Snapshot::Capture(request);
   absl::Status liveness = guest_.CheckIsRunning();
   if (snapshot.ok()) liveness.Update(process->CheckIsRunning());
+  if (enclosing_attempt_ != nullptr) {
+    liveness.Update(enclosing_attempt_->GetProcess().VerifyInheritedState());
+  }
   if (!liveness.ok()) snapshot = std::move(liveness);
   has_capture_failed_ = !snapshot.ok();
   if (snapshot.ok()) {
