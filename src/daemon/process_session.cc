@@ -83,9 +83,10 @@ absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
   FF_ASSIGN_OR_RETURN(const std::string rules, call.connection.ReceiveMessage());
   FF_ASSIGN_OR_RETURN(FileOutputPolicy policy, FileOutputPolicy::Parse(rules));
   policy.ShareTemporaryNames(attempt.GetTemporaryNames());
-  FF_ASSIGN_OR_RETURN(FileOutputGuard guard,
-                      FileOutputGuard::Create(call.guest.pid, static_cast<int>(call.request.offset),
-                                              std::move(policy)));
+  FF_ASSIGN_OR_RETURN(
+      FileOutputGuard guard,
+      FileOutputGuard::Create(call.guest.pid, static_cast<int>(call.request.offset),
+                              std::move(policy), attempt.GetDescriptor().working_directory()));
   FF_RETURN_IF_ERROR(call.guest.CheckIsRunning());
   if (further_process != nullptr) further_process->AddFileGuard();
   const absl::Cleanup remove_guard = [further_process] {

@@ -56,6 +56,9 @@ bool CreateNode(int directory_fd, const char* name, const proto::CopiedFile& fil
   if (!S_ISREG(file.mode())) return mknodat(directory_fd, name, file.mode(), file.device()) == 0;
   const UniqueFd fd(openat(directory_fd, name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0));
   const std::string& contents = file.contents();
+  if (!fd.IsValid()) return false;
+  if (contents.empty()) return ftruncate(fd.Get(), static_cast<off_t>(file.omitted_bytes())) == 0;
+  errno = ENOSPC;  // For a short write.
   return write(fd.Get(), contents.data(), contents.size()) == std::ssize(contents);
 }
 

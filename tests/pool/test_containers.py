@@ -259,6 +259,27 @@ def test_python_map(site, runtime):
     assert result.stdout == f"data datadata\nTypeError\n{imports}, absent\n"
 
 
+TMPFS_SCRIPT = """
+import flockfork, pathlib
+for name, size_bytes, file_count in ("complete", 9, 2), ("large", 99999, 1), ("x/many", 1, 300):
+    pathlib.Path("/tmp", name).mkdir(parents=True)
+    for index in range(file_count):
+        pathlib.Path("/tmp", name, str(index)).write_bytes(b"a" * size_bytes)
+def count_bytes(name):
+    try:
+        paths = pathlib.Path("/tmp", name).iterdir()
+        return sum(len(path.read_bytes()) for path in paths if path.is_file())
+    except PermissionError:
+        return "error"
+print(*flockfork.map(count_bytes, ["complete", "large", "x/many"], clone_count=1, timeout=60))
+"""
+
+
+def test_files_beyond_the_limits_of_a_tmpfs_copy_give_errors(site):
+    command = [*site.format_bubblewrap(), sys.executable, "-c", TMPFS_SCRIPT]
+    assert site.run_command("run", "--", *command).stdout == "18 error error\n"
+
+
 # Enters a Landlock domain that forbids making block devices, and executes its arguments.
 LANDLOCK_SCRIPT = """
 import ctypes, os, sys

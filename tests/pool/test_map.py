@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import termios
 
 import map_jobs
 import pytest
@@ -69,22 +70,35 @@ def test_tasks_equal_standalone_runs_after_host_is_killed(create_pool, tmp_path,
         job.assert_tasks_equal_standalone_runs()
 
 
+def run_map_on_private_file_system(pool, job):
+    """Only the parent has the job's directory, so the clones see an empty one or none."""
+    script = """set -e; mkdir private work
+        mount -t overlay -o lowerdir=private,upperdir=job,workdir=work overlay private
+        cd "private/$0"; exec "$@" """
+    base_directory, _, subdirectory = str(job.directory).rpartition("/job")
+    command = ["unshare", "--mount", "sh", "-c", script, subdirectory, FLOCKFORK_PATH]
+    subprocess.run(
+        command + job.format_arguments(),
+        cwd=base_directory,
+        env=pool.environment,
+        timeout=120,
+        check=True,
+    )
+
+
+def test_files_of_tasks_need_no_working_directory(shared_pool, tmp_path, index_directory):
+    (tmp_path / "job").mkdir()
+    command = [*get_aligner_command("STAR", index_directory), "--outReadsUnmapped", "Fastx"]
+    job = MapJob(tmp_path / "job" / "sample", command, ([*READS[0], "@unmapped\nN\n+\nI\n"],))
+    run_map_on_private_file_system(shared_pool, job)
+    assert "@unmapped" in (job.directory / "Unmapped.out.mate1").read_text()
+
+
 @pytest.mark.parametrize("name", ALIGNERS)
 def test_hosts_need_no_shared_file_system(shared_pool, tmp_path, index_directory, name):
     job = create_aligner_job(tmp_path / "job", ".", name, is_paired=True)
     shutil.copytree(index_directory, job.directory, dirs_exist_ok=True)
-    # Only the parent has the file system, so the clones see an empty directory.
-    script = """set -e; mkdir private work
-        mount -t overlay -o lowerdir=private,upperdir=job,workdir=work overlay private
-        cd private; exec "$@" """
-    command = ["unshare", "--mount", "sh", "-c", script, "sh", FLOCKFORK_PATH]
-    subprocess.run(
-        command + job.format_arguments(),
-        cwd=tmp_path,
-        env=shared_pool.environment,
-        timeout=120,
-        check=True,
-    )
+    run_map_on_private_file_system(shared_pool, job)
     assert all(row["streamed_bytes"] > 0 for row in job.read_report()["slices"])
     shutil.copytree(index_directory, job.directory / "standalone")
     job.assert_tasks_equal_standalone_runs()
@@ -450,6 +464,22 @@ def test_signal_ends_clones(shared_pool, tmp_path, signal_number):
     if signal_number == signal.SIGINT:
         assert exit_status == 128 + signal.SIGINT
         job.assert_no_output_remains()
+
+
+def test_signal_ends_job_whose_standard_error_blocks(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    controller_fd, terminal_fd = pty.openpty()
+    termios.tcflow(terminal_fd, termios.TCOOFF)  # As by Ctrl-S.
+    process = job.start_gated_map(shared_pool, stderr=terminal_fd)
+    try:
+        job.wait_for_clones_at_gate(process)
+        process.terminate()
+        assert process.wait(timeout=60) == 128 + signal.SIGTERM
+    finally:
+        process.kill()
+        for fd in (controller_fd, terminal_fd):
+            os.close(fd)
+    job.assert_no_output_remains()
 
 
 @pytest.mark.parametrize("action", ["kill", "kill-daemon", "isolate"])

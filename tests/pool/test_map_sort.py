@@ -173,6 +173,21 @@ def test_runs_of_host_lost_during_merge_are_recomputed(create_pool, tmp_path, ac
     assert_equals_samtools(job)
 
 
+def test_partition_between_clone_hosts_only_delays_the_merge(create_pool, tmp_path):
+    pool = create_pool(3)
+    job = create_job(tmp_path, padding_bytes=2048)
+    job.clone_count = 2
+    addresses = {row["host"]: row["address"].split(":")[0] for row in pool.read_json("hosts")}
+
+    def separate_clone_hosts():
+        for host, other_host in (("host1", "host2"), ("host2", "host1")):
+            pool.add_input_rules(host, f"ip saddr {addresses[other_host]} drop")
+
+    wait_for_exit(sort_with_fault_in_merge(pool, job, separate_clone_hosts, "--max-attempts=1"))
+    assert job.read_report()["sort"]["recomputed_task_count"] > 0
+    assert_equals_samtools(job, ["*"])
+
+
 def test_merge_needs_no_etcd_quorum(create_pool, tmp_path):
     pool = create_pool(CLONE_COUNT + 1)
     job = create_job(tmp_path, padding_bytes=2048)

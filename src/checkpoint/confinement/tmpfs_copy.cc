@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/text_file.h"
@@ -16,25 +17,42 @@ void TmpfsCopier::CopyFiles(int root_fd, proto::Mount& mount) {
   const ScopedFileCredentials guest_credentials(credentials_);
   CopyFile(root_fd, "", mount);
   for (int index = 0; index < mount.files_size(); ++index) {
-    if (S_ISDIR(mount.files(index).mode()))
-      CopyDirectory(root_fd, mount.files(index).path(), mount);
+    proto::CopiedFile& file = *mount.mutable_files(index);
+    if (S_ISDIR(file.mode()) && !CopyDirectory(root_fd, file.path(), mount)) {
+      file.set_mode(file.mode() & ~(S_IRUSR | S_IRGRP | S_IROTH));
+    }
   }
   if (mount.files().empty()) mount.clear_file_system_type();
 }
 
-void TmpfsCopier::CopyFile(int fd, const std::string& path, proto::Mount& mount) {
+void TmpfsCopier::MakeUnopenable(proto::CopiedFile& file, uint64_t size_bytes) const {
+  // Permissions do not stop a privileged guest, but nobody can open a socket.
+  const bool is_privileged = credentials_.permitted_capabilities() != 0 ||
+                             std::ranges::count(credentials_.user_ids(), 0) > 0;
+  file.set_mode(S_ISREG(file.mode()) && !is_privileged ? S_IFREG : S_IFSOCK);
+  file.set_uid(0);  // The guest must not be able to change the mode.
+  file.set_omitted_bytes(size_bytes);
+}
+
+bool TmpfsCopier::CopyFile(int fd, const std::string& path, proto::Mount& mount) {
   struct statx status {};
   if (total_bytes_ >= kMaxTotalBytes ||
-      statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) != 0 ||
-      (!path.empty() && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)) {
-    return;
+      statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) != 0) {
+    return false;
   }
+  // A mount point is created with its mount.
+  if (!path.empty() && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) return true;
   proto::CopiedFile file;
-  if (S_ISREG(status.stx_mode)) {
-    const size_t max_bytes = std::min(kMaxFileBytes, kMaxContentBytesPerMount - content_bytes_);
-    if (status.stx_size > max_bytes) return;
-    const auto contents = ReadTextFile(absl::StrCat("/proc/self/fd/", fd), max_bytes);
-    if (!contents.ok()) return;
+  file.set_path(path);
+  file.set_mode(status.stx_mode & ~(S_ISUID | S_ISGID));
+  file.set_uid(status.stx_uid);
+  file.set_gid(status.stx_gid);
+  const size_t max_bytes = std::min(kMaxFileBytes, kMaxContentBytesPerMount - content_bytes_);
+  absl::StatusOr<std::string> contents;
+  if (S_ISREG(status.stx_mode) && status.stx_size <= max_bytes) {
+    contents = ReadTextFile(absl::StrCat("/proc/self/fd/", fd), max_bytes);
+  }
+  if (contents.ok()) {
     content_bytes_ += contents->size();
     file.set_contents(*contents);
   } else if (S_ISLNK(status.stx_mode)) {
@@ -42,25 +60,27 @@ void TmpfsCopier::CopyFile(int fd, const std::string& path, proto::Mount& mount)
   } else if (S_ISCHR(status.stx_mode)) {
     file.set_device(makedev(status.stx_rdev_major, status.stx_rdev_minor));
   } else if (!S_ISDIR(status.stx_mode)) {
-    return;
+    if (path.empty()) return false;  // The mount is then a missing one.
+    MakeUnopenable(file, status.stx_size);
   }
-  file.set_path(path);
-  file.set_mode(status.stx_mode & ~(S_ISUID | S_ISGID));
-  file.set_uid(status.stx_uid);
-  file.set_gid(status.stx_gid);
   total_bytes_ += file.ByteSizeLong();
   *mount.add_files() = std::move(file);
+  return true;
 }
 
-void TmpfsCopier::CopyDirectory(int root_fd, const std::string& path, proto::Mount& mount) {
+bool TmpfsCopier::CopyDirectory(int root_fd, const std::string& path, proto::Mount& mount) {
   const absl::StatusOr<UniqueFd> directory = OpenWithoutLinks(root_fd, path);
-  if (!directory.ok()) return;
-  const auto names = ListDirectory(directory->Get(), kMaxFileCountPerMount - visited_count_);
+  if (!directory.ok()) return false;
+  const auto names = ListDirectory(directory->Get(), kMaxFileCountPerMount - visited_count_ + 1);
+  bool is_complete = names.ok();
   for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    if (visited_count_ == kMaxFileCountPerMount) return false;
     ++visited_count_;
     const auto file = OpenWithoutLinks(directory->Get(), name, O_PATH | O_NOFOLLOW);
-    if (file.ok()) CopyFile(file->Get(), std::filesystem::path(path) / name, mount);
+    is_complete &= file.ok() ? CopyFile(file->Get(), std::filesystem::path(path) / name, mount)
+                             : absl::IsNotFound(file.status());
   }
+  return is_complete;
 }
 
 }  // namespace flockfork

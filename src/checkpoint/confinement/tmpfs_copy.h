@@ -5,7 +5,8 @@
 namespace flockfork {
 
 // Copies the structure of the tmpfs mounts of one guest, from which container runtimes assemble the
-// root directory and /dev. Files beyond the limits are omitted, deepest first.
+// root directory and /dev. A file that cannot be copied becomes one that cannot be opened. Entries
+// beyond the count limit are omitted, deepest first, and their directory cannot be listed.
 class TmpfsCopier {
  public:
   static constexpr int kMaxFileCountPerMount = 256;
@@ -20,8 +21,10 @@ class TmpfsCopier {
   void CopyFiles(int root_fd, proto::Mount& mount);
 
  private:
-  void CopyFile(int fd, const std::string& path, proto::Mount& mount);
-  void CopyDirectory(int root_fd, const std::string& path, proto::Mount& mount);
+  void MakeUnopenable(proto::CopiedFile& file, uint64_t size_bytes) const;
+  // These two return false if they have omitted an entry.
+  bool CopyFile(int fd, const std::string& path, proto::Mount& mount);
+  bool CopyDirectory(int root_fd, const std::string& path, proto::Mount& mount);
 
   const proto::Credentials& credentials_;
   size_t total_bytes_ = 0;

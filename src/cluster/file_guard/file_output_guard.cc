@@ -19,6 +19,9 @@ namespace {
 using file_delegation::kExecuteInKernel;
 using Kind = FileOperation::Kind;
 
+// The link to the directory that restore/process_restore.cc substitutes for a missing one.
+constexpr char kMissingDirectoryLink[] = "/flockfork (deleted)";
+
 // Returns fewer bytes than `size_bytes` if the range ends in unmapped memory. Unlike a read of
 // /proc/PID/mem, this waits for pages that the clone has not fetched.
 absl::StatusOr<std::string> ReadMemory(pid_t tid, uint64_t address, size_t size_bytes) {
@@ -32,7 +35,8 @@ absl::StatusOr<std::string> ReadMemory(pid_t tid, uint64_t address, size_t size_
 }
 
 // Returns InvalidArgument for arguments that the kernel would reject too.
-absl::StatusOr<std::filesystem::path> ReadPath(pid_t tid, int directory_fd, uint64_t address) {
+absl::StatusOr<std::filesystem::path> ReadPath(pid_t tid, int directory_fd, uint64_t address,
+                                               const std::string& working_directory) {
   FF_ASSIGN_OR_RETURN(const std::string bytes, ReadMemory(tid, address, PATH_MAX));
   const size_t length = bytes.find('\0');
   if (length == 0 || length == std::string::npos) return absl::InvalidArgumentError("no path");
@@ -42,7 +46,7 @@ absl::StatusOr<std::filesystem::path> ReadPath(pid_t tid, int directory_fd, uint
       ReadProcLink(tid, directory_fd == AT_FDCWD ? "cwd" : absl::StrCat("fd/", directory_fd));
   if (absl::IsNotFound(directory.status())) return absl::InvalidArgumentError("no directory");
   FF_RETURN_IF_ERROR(directory.status());
-  return *directory / path;
+  return (*directory == kMissingDirectoryLink ? working_directory : *directory) / path;
 }
 
 // Symbolic links are left to the parent's host, except for those that name a process. The working
@@ -73,8 +77,8 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
   const auto& arguments = call.args;
   const auto decode = [&](Kind kind, uint64_t directory_fd, uint64_t path_address,
                           uint64_t flags = 0) -> absl::StatusOr<FileOperation> {
-    FF_ASSIGN_OR_RETURN(const auto path,
-                        ReadPath(tid, static_cast<int>(directory_fd), path_address));
+    FF_ASSIGN_OR_RETURN(const auto path, ReadPath(tid, static_cast<int>(directory_fd), path_address,
+                                                  working_directory));
     const bool follows_last_link = kind == Kind::kOpen && (flags & O_NOFOLLOW) == 0;
     FF_ASSIGN_OR_RETURN(const auto resolved_path, ResolveGuestPath(tid, path, follows_last_link));
     FileOperation operation{kind, resolved_path,
@@ -150,7 +154,8 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
 }  // namespace
 
 absl::StatusOr<FileOutputGuard> FileOutputGuard::Create(pid_t pid, int remote_listener_fd,
-                                                        FileOutputPolicy policy) {
+                                                        FileOutputPolicy policy,
+                                                        const std::string& parent_directory) {
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(pid));
   FF_ASSIGN_OR_RETURN(UniqueFd listener, DuplicateRemoteFd(pidfd.Get(), remote_listener_fd));
   FF_ASSIGN_OR_RETURN(UniqueFd log, DuplicateRemoteFd(pidfd.Get(), STDERR_FILENO));
@@ -161,6 +166,9 @@ absl::StatusOr<FileOutputGuard> FileOutputGuard::Create(pid_t pid, int remote_li
     return MakeGuestError(EBADF, absl::StrFormat("fd=%d is not a listener", remote_listener_fd));
   }
   FF_ASSIGN_OR_RETURN(std::string working_directory, ReadProcLink(pid, "cwd"));
+  if (working_directory == kMissingDirectoryLink && parent_directory.starts_with('/')) {
+    working_directory = parent_directory;
+  }
   FF_ASSIGN_OR_RETURN(auto background_processes,
                       BackgroundProcesses::Create(pid, std::move(pidfd)));
   return FileOutputGuard(std::move(listener), std::move(log), std::move(working_directory),

@@ -16,9 +16,12 @@ namespace flockfork {
 // check. Not thread-safe.
 class FileOutputGuard {
  public:
-  // `remote_listener_fd` is the filter's listener in the descriptor table of the clone `pid`.
+  // `remote_listener_fd` is the filter's listener in the descriptor table of the clone `pid`. If
+  // its host lacks `parent_directory`, the working directory of the fork instant, relative paths
+  // are still resolved from there.
   static absl::StatusOr<FileOutputGuard> Create(pid_t pid, int remote_listener_fd,
-                                                FileOutputPolicy policy);
+                                                FileOutputPolicy policy,
+                                                const std::string& parent_directory);
 
   // Returns OK when no process uses the filter any more. Returns an error when a process is about
   // to write a forbidden file. Its system call then waits until the guard is destroyed.

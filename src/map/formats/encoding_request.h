@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,6 +36,7 @@ struct EncodingRequest {
   std::string encoder_path;
   OutputFormat format = OutputFormat::kText;
   SortStep sort_step = SortStep::kNone;
+  std::set<uint64_t> excluded_file_ids;  // The run files of the workers that must leave the sort.
   MateSelection fastq_mates = MateSelection::kNone;  // Otherwise the input is BAM, not a task's.
   std::vector<std::string> read_group_lines;         // For the header.
   int64_t header_line_count = -1;  // As for OutputMerger. Negative for its default.

@@ -52,7 +52,8 @@ OutputEncoding::OutputEncoding(std::string encoder_path, OutputFormat format,
 
 std::string OutputEncoding::FormatSortRequest(SortStep step) const {
   TaskPayload payload;
-  PrependEncodingRequest({request_.encoder_path, request_.format, step}, payload);
+  PrependEncodingRequest({request_.encoder_path, request_.format, step, request_.excluded_file_ids},
+                         payload);
   return payload.JoinParts();
 }
 

@@ -32,6 +32,10 @@ class OutputEncoding {
 
   // Makes the tasks write sorted runs in place of their records.
   void EnableSort() { request_.sort_step = SortStep::kWriteRuns; }
+  // Applies to all later requests.
+  void ExcludeWorkers(const std::set<uint64_t>& file_ids) {
+    request_.excluded_file_ids.insert(file_ids.begin(), file_ids.end());
+  }
   // Returns the serialized request for a step that runs without the program.
   std::string FormatSortRequest(SortStep step) const;
 

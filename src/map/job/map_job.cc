@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstring>
 #include <filesystem>
+#include <future>
 #include <iostream>
 #include <thread>
 
@@ -29,18 +30,20 @@ namespace {
 
 constexpr Duration kProgressInterval = 200ms;
 constexpr int kSignalExitStatusBase = 128;
+// How long the last messages can delay the exit after a signal.
+constexpr Duration kMessageTimeout = 3s;
 // After the last output, clones are final within milliseconds unless their host hangs or is lost.
 constexpr Duration kCloneExitTimeout = 500ms;
 // Applies if the clones' records can name log files.
 constexpr Duration kLogPathTimeout = 10s;
 
-// The reader of a FIFO may open it only later.
-absl::Status CheckReportIsWritable(const std::string& path) {
-  if (std::error_code error; path.empty() || std::filesystem::is_fifo(path, error))
-    return absl::OkStatus();
+// Returns whether the report goes to a stream. The reader of a FIFO may open it only later.
+absl::StatusOr<bool> ProbeReportPath(const std::string& path) {
+  if (path.empty()) return false;
+  if (std::error_code error; std::filesystem::is_fifo(path, error)) return true;
   FF_ASSIGN_OR_RETURN(const OutputFile file, OutputFile::Create(path));
   file.Discard();
-  return absl::OkStatus();
+  return file.IsStream();
 }
 
 map_protocol::ForkOrder MakeForkOrder(const MapOptions& options,
@@ -59,12 +62,13 @@ map_protocol::ForkOrder MakeForkOrder(const MapOptions& options,
 class MapJob : public std::enable_shared_from_this<MapJob> {
  public:
   MapJob(MapOptions options, AdminClient client, OutputFile output, OutputEncoding encoding,
-         std::shared_ptr<CollectionDirectory> collection)
+         std::shared_ptr<CollectionDirectory> collection, bool is_report_stream)
       : options_(std::move(options)),
         client_(std::move(client)),
         output_(std::move(output)),
         encoding_(std::move(encoding)),
-        collection_(std::move(collection)) {
+        collection_(std::move(collection)),
+        is_report_stream_(is_report_stream) {
     if (!options_.is_sorted) return;
     encoding_.EnableSort();
     queue_.KeepIdleClones();
@@ -73,9 +77,14 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 
   absl::StatusOr<int> RunJob(const ParentFactory& create_parent) {
     absl::Status status = StartJob(create_parent);
+    state_.RecordError(status);
+    std::thread display(&MapJob::DisplayProgress, this);
     if (status.ok()) status = SuperviseJob();
+    state_.RecordError(status);
     if (status.ok()) status = CommitFiles();
     if (!status.ok()) status = AbortJob(UseOptionNames(status));
+    exit_status_.set_value(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+    display.join();
     if (status.ok()) std::cerr << "flockfork: " + state_.ReadValue(FormatSummary) + "\n";
     if (signal_number_ != 0 && !status.ok()) {
       std::cerr << "flockfork: " << status.message() << '\n';
@@ -111,7 +120,11 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 
   absl::Status WatchSignals() {
     signal_number_ = WaitForStopSignal();
-    return absl::CancelledError(absl::StrCat("interrupted by SIG", sigabbrev_np(signal_number_)));
+    state_.RecordError(
+        absl::CancelledError(absl::StrCat("interrupted by SIG", sigabbrev_np(signal_number_))));
+    const bool has_succeeded = exit_status_.get_future().get() == EXIT_SUCCESS;
+    std::this_thread::sleep_for(kMessageTimeout);  // Standard error can be blocked.
+    _exit(has_succeeded ? EXIT_SUCCESS : kSignalExitStatusBase + signal_number_);
   }
 
   absl::Status ProduceOutput() {
@@ -143,6 +156,13 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     FF_ASSIGN_OR_RETURN(const std::string wrapper_output, parent_->FinishProgram(effects));
     FF_RETURN_IF_ERROR(encoding_.WriteTrailer(write, wrapper_output));
     RecordTime(&JobTimeline::merge_end);
+    FF_RETURN_IF_ERROR(output_.PrepareCommit());
+    RecordTime(&JobTimeline::end);
+    if (is_report_stream_) {  // Not on the main thread, since it can block.
+      FF_ASSIGN_OR_RETURN(OutputFile stream, OutputFile::Create(options_.report_path));
+      FF_RETURN_IF_ERROR(stream.Write(state_.ReadValue(FormatJobReport)));
+    }
+    state_.UpdateValue([](JobProgress& progress) { progress.is_output_written = true; });
     return absl::OkStatus();
   }
 
@@ -239,24 +259,32 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     return sort_ == nullptr ? queue_.CloseTasks() : absl::OkStatus();
   }
 
-  // Returns once all output is written, or with the first error.
-  absl::Status SuperviseJob() {
-    ProgressDisplay display(client_);
-    const auto is_written = [](const JobProgress& progress) { return progress.timeline.merge_end; };
+  // Calls `run_step` periodically. Returns once all output is written, or with the first error.
+  absl::Status RepeatUntilWritten(const std::function<absl::Status()>& run_step) {
     while (true) {
-      FF_ASSIGN_OR_RETURN(const bool is_done,
-                          state_.WaitUntil(is_written, Clock::now() + kProgressInterval));
+      FF_ASSIGN_OR_RETURN(const bool is_done, state_.WaitUntil(&JobProgress::is_output_written,
+                                                               Clock::now() + kProgressInterval));
       if (is_done) return absl::OkStatus();
-      FF_RETURN_IF_ERROR(parent_->CheckProgram());
-      display.ShowProgress(state_);
+      FF_RETURN_IF_ERROR(run_step());
     }
+  }
+
+  absl::Status SuperviseJob() {
+    return RepeatUntilWritten(std::bind_front(&JobParent::CheckProgram, parent_));
+  }
+
+  void DisplayProgress() {
+    ProgressDisplay display(client_);
+    const auto show_progress = [&] {
+      display.ShowProgress(state_);
+      return absl::OkStatus();
+    };
+    RepeatUntilWritten(show_progress).IgnoreError();
   }
 
   // Replaces no file until all are complete and durable.
   absl::Status CommitFiles() {
-    FF_RETURN_IF_ERROR(output_.PrepareCommit());
-    RecordTime(&JobTimeline::end);
-    if (!options_.report_path.empty()) {
+    if (!options_.report_path.empty() && !is_report_stream_) {
       FF_ASSIGN_OR_RETURN(report_, OutputFile::Create(options_.report_path));
       FF_RETURN_IF_ERROR(report_->Write(state_.ReadValue(FormatJobReport)));
       FF_RETURN_IF_ERROR(report_->PrepareCommit());
@@ -289,6 +317,8 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   std::optional<OutputFile> report_;
   OutputEncoding encoding_;
   const std::shared_ptr<CollectionDirectory> collection_;
+  const bool is_report_stream_;
+  std::promise<int> exit_status_;  // Set once only messages remain to be written.
   MergedFiles merged_files_;
   JobState state_;
   std::shared_ptr<JobParent> parent_;
@@ -303,7 +333,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
                               const ParentFactory& create_parent) {
   FF_RETURN_IF_ERROR(CheckJobPaths(options));
-  FF_RETURN_IF_ERROR(CheckReportIsWritable(options.report_path));
+  FF_ASSIGN_OR_RETURN(const bool is_report_stream, ProbeReportPath(options.report_path));
   const size_t lane_count = SplitLanePaths(options.input_values.at(0)).size();
   FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
                       ParseReadGroups(options.read_group_values, lane_count));
@@ -325,7 +355,7 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
     return output.status();
   }
   return std::make_shared<MapJob>(options, std::move(client), *std::move(output),
-                                  std::move(encoding), collection)
+                                  std::move(encoding), collection, is_report_stream)
       ->RunJob(create_parent);
 }
 

@@ -104,8 +104,12 @@ struct RangeSummary {
   std::vector<IndexEntry> index_entries;  // With offsets from the start of the range.
   std::vector<uint64_t> lost_file_ids;    // If there are any, the range has not been merged.
   uint64_t checksum = 0;  // As in RunSummary. The sums over all ranges and all tasks are equal.
+  uint64_t reporter_file_id =
+      0;  // That of the task's worker, if it could not fetch the lost files.
 
-  void VisitFields(auto visit) { visit(index_entries), visit(lost_file_ids), visit(checksum); }
+  void VisitFields(auto visit) {
+    visit(index_entries), visit(lost_file_ids), visit(checksum), visit(reporter_file_id);
+  }
 };
 
 template <typename Value>

@@ -120,6 +120,10 @@ absl::Status SortJob::HandleRangeOutput(size_t range_index, const ReceivedTask& 
   FF_ASSIGN_OR_RETURN(std::string_view blocks, ReadText(task));
   FF_ASSIGN_OR_RETURN(auto summary, TakeTrailer<RangeSummary>(blocks));
   lost_file_ids_.insert(summary.lost_file_ids.begin(), summary.lost_file_ids.end());
+  for (const uint64_t file_id : summary.lost_file_ids) {
+    if (summary.reporter_file_id != 0)
+      partition_detector_.AddFailure(summary.reporter_file_id, file_id);
+  }
   // A range after a failed one is merged again, since storing it could fill this host's disk.
   if (!lost_file_ids_.empty()) return absl::OkStatus();
   FF_CHECK(range_index == written_range_count_);
@@ -149,6 +153,9 @@ absl::Status SortJob::RecomputeLostRuns() {
         "reach each other",
         recovery_count_));
   }
+  const std::set<uint64_t> excluded_file_ids = partition_detector_.FinishRound();
+  encoding_.ExcludeWorkers(excluded_file_ids);
+  lost_file_ids_.insert(excluded_file_ids.begin(), excluded_file_ids.end());
   std::vector<size_t> task_indexes;
   for (size_t index = 0; index < summaries_.size(); ++index) {
     const std::vector<RunLocation>& runs = summaries_[index].runs;

@@ -8,6 +8,7 @@
 #include "map/job/job_queue.h"
 #include "map/job/job_state.h"
 #include "map/sort/index_file.h"
+#include "map/sort/partition_detector.h"
 #include "map/sort/range_planner.h"
 
 namespace flockfork {
@@ -75,6 +76,7 @@ class SortJob {
   size_t written_range_count_ = 0;
   uint64_t written_checksum_ = 0;  // The sum over the written ranges.
   std::set<uint64_t> lost_file_ids_;
+  PartitionDetector partition_detector_;
   uint64_t round_index_ = 0;
   int recovery_count_ = 0;  // Since the last range was written.
 };

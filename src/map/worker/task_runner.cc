@@ -256,7 +256,9 @@ absl::Status CompleteClaimedTask(ff_cluster* cluster, const ff_task& task,
   const FileMode file_mode =
       TakeCollectionRequest(payload) ? FileMode::kCollect : FileMode::kForbid;
   const std::string encoding_request(TakeEncodingRequest(payload));
-  if (GetSortStep(encoding_request) == SortStep::kMerge) {
+  const SortStep sort_step = GetSortStep(encoding_request);
+  if (sort_step != SortStep::kNone) FF_RETURN_IF_ERROR(ExitIfExcluded(cluster, encoding_request));
+  if (sort_step == SortStep::kMerge) {
     return CompleteRangeTask(cluster, task.id, encoding_request, payload, encoder);
   }
   FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, DecodeTaskPayload(payload));

@@ -1,6 +1,7 @@
 #include "map/sort/worker/range_task.h"
 
 #include "map/formats/encoder_process.h"
+#include "map/formats/encoding_request.h"
 #include "map/input/spool_file.h"
 #include "map/sort/worker/run_exchange.h"
 
@@ -28,6 +29,14 @@ absl::Status MergeRange(std::string_view encoding_request, UniqueFd slices,
 
 }  // namespace
 
+absl::Status ExitIfExcluded(ff_cluster* cluster, std::string_view encoding_request) {
+  FF_ASSIGN_OR_RETURN(const EncodingRequest request, ParseEncodingRequest(encoding_request));
+  FF_ASSIGN_OR_RETURN(const RunExchange* const exchange, RunExchange::GetInstance(cluster));
+  // The clone is not restarted, and its tasks go to the others.
+  if (request.excluded_file_ids.contains(exchange->GetRunFileId())) _exit(EXIT_SUCCESS);
+  return absl::OkStatus();
+}
+
 absl::Status CompleteRangeTask(ff_cluster* cluster, uint64_t task_id,
                                std::string_view encoding_request, std::string_view payload,
                                TaskOutputEncoder& encoder) {
@@ -38,7 +47,8 @@ absl::Status CompleteRangeTask(ff_cluster* cluster, uint64_t task_id,
   if (range.lost_file_ids.empty()) {
     FF_RETURN_IF_ERROR(MergeRange(encoding_request, std::move(range.file), encoder));
   } else {
-    encoder.AppendText(SerializeTrailer(RangeSummary{.lost_file_ids = range.lost_file_ids}));
+    encoder.AppendText(SerializeTrailer(RangeSummary{
+        .lost_file_ids = range.lost_file_ids, .reporter_file_id = exchange->GetRunFileId()}));
   }
   const std::string_view output = encoder.FinishOutput({});
   const int error = ff_complete_task(cluster, task_id, output.data(), output.size());

@@ -18,6 +18,7 @@ class RunExchange {
   static absl::StatusOr<RunExchange*> GetInstance(ff_cluster* cluster);
 
   int GetRunFileFd() const { return run_file_.GetFd(); }
+  uint64_t GetRunFileId() const { return run_file_.GetFileId(); }
 
   struct FetchedRange {
     UniqueFd file;  // The input of a merge. It is incomplete if there are lost_file_ids.
