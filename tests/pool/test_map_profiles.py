@@ -1,5 +1,6 @@
 """Users' profiles, and programs that expect compressed input, under `flockfork map`."""
 
+import subprocess
 import sys
 
 import map_jobs
@@ -27,6 +28,8 @@ def remove_command_lines(lines):
         ("bowtie2", ""),
         ("STAR", "--readFilesCommand zcat"),
         ("STAR", "--readFilesCommand gunzip -c"),
+        ("STAR", "--readFilesCommand zcat -f"),
+        ("STAR", "--readFilesCommand pigz -dc -p 4"),
         ("kraken2", "--gzip-compressed"),
     ],
 )
@@ -34,6 +37,7 @@ def test_aligner_accepts_its_command_for_gzip_files(
     shared_pool, tmp_path, index_directory, name, extra_arguments
 ):
     job = MapJob(tmp_path, get_aligner_command(name, index_directory, is_paired=True), MATES)
+    job.command += ["--outSAMattrRGline", "ID:s"] * (name == "STAR")  # It takes any further value.
     expected_lines = remove_command_lines(job.run_standalone())
     job.command += extra_arguments.split()
     add_gzip_suffixes(job)
@@ -82,3 +86,74 @@ def test_profile_stops_job(shared_pool, tmp_path, text, expected_error):
         (tmp_path / "cat.toml").write_text(text)
     result = job.run_map(shared_pool, "--profile=cat.toml", check=False)
     assert result.returncode != 0 and expected_error in result.stderr
+
+
+def write_script(path, text):
+    path.write_text(text)
+    path.chmod(0o755)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "--outFilterType=BySJout --readFilesIn $0",
+        "--parametersFiles parameters --readFilesIn $0",
+        "--outFilterType BySJout --readFilesIn $(realpath $0)",
+        "--outFilterType BySJout --readFilesIn link",
+    ],
+)
+def test_refused_option_is_found_in_any_form(shared_pool, tmp_path, index_directory, arguments):
+    script = f"STAR --genomeDir {index_directory}/star --outStd SAM {arguments}"
+    job = MapJob(tmp_path, ["sh", "-c", script, "{}"], MATES[:1])
+    (tmp_path / "parameters").write_text("outFilterType\tBySJout\n")
+    (tmp_path / "link").symlink_to("reads1")
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "BySJout is not supported" in result.stderr
+
+
+def test_other_steps_of_a_script_keep_their_arguments(shared_pool, tmp_path, index_directory):
+    aligner = f"bowtie2 -x {index_directory}/genome"
+    other_step = f"{aligner} -U other_reads1 --no-unal --un unaligned.$step >sam.$step"
+    script = f"step=1; {other_step}; {aligner} -U $0; step=2; {other_step}"
+    write_script(tmp_path / "script", "#!/bin/sh\n" + script.replace("$0", "$1"))
+    record = f"@read\n{'A' * 50}\n+\n{'I' * 50}\n"
+    (tmp_path / "other_reads1").write_text(record)
+    MapJob(tmp_path, ["./script", "{}"], MATES[:1]).run_map(shared_pool)
+    for step in "12":
+        assert (tmp_path / f"unaligned.{step}").read_text() == record
+        assert "A" * 50 not in (tmp_path / f"sam.{step}").read_text()
+
+
+def test_script_named_like_star_keeps_its_arguments(shared_pool, tmp_path):
+    write_script(tmp_path / "STAR_run", '#!/bin/bash --norc\necho $#; cat "$2"')
+    (tmp_path / "genome.fa").write_text(">contig\nACGT\n")
+    job = MapJob(tmp_path, ["./STAR_run", "genome.fa", "{}"], MATES[:1])
+    job.run_map(shared_pool)
+    assert job.read_output_lines()[0] == "2"
+
+
+def test_profile_of_an_interpreter_does_not_vouch_for_a_script(shared_pool, tmp_path):
+    script = f"#!{sys.executable}\nimport sys; print(len(open(sys.argv[1]).read()))"
+    write_script(tmp_path / "pycount", script)
+    (tmp_path / "py.toml").write_text("[py]\nprocess = 'py*'\nvouched_commands = ['PATH {1}']")
+    job = MapJob(tmp_path, ["./pycount", "{}"], MATES[:1])
+    result = job.run_map(shared_pool, "--profile=py.toml", check=False)
+    assert result.returncode == 1 and "depends on where the input is cut" in result.stderr
+
+
+def test_kraken2_reads_the_stored_file_if_another_process_is_forked(
+    shared_pool, tmp_path, index_directory
+):
+    script = f"kraken2 --db {index_directory}/kraken --gzip-compressed $0 >$1; sed '' $0"
+    job = MapJob(tmp_path, ["sh", "-ec", script, "{}", "actual"], MATES[:1])
+    command = ["sh", "-ec", script, "reads1", "expected"]
+    subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
+    job.run_map(shared_pool, "--fork-in=sed")
+    assert (tmp_path / "actual").read_text() == (tmp_path / "expected").read_text()
+
+
+@pytest.mark.parametrize("pattern, expected_status", [("read1199", "0"), ("absent", "1")])
+def test_wrapper_gets_the_status_of_grep(shared_pool, tmp_path, pattern, expected_status):
+    job = MapJob(tmp_path, ["sh", "-c", f"grep {pattern} {{}}; echo $?"], MATES[:1])
+    job.run_map(shared_pool)
+    assert job.read_output_lines()[-1] == expected_status

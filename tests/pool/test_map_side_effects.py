@@ -165,6 +165,15 @@ def test_refused_job_removes_only_the_segments_of_its_program(shared_pool, tmp_p
     assert result.stdout.count("\n0x") == 1 and " 54321 " in result.stdout
 
 
+def test_refused_job_removes_the_segments_of_an_earlier_star(shared_pool, tmp_path, star_command):
+    script = '"$1" "$2" "$3" --genomeLoad LoadAndExit >&2; "$@"'
+    arguments = ["--genomeLoad", "LoadAndKeep", "--outSAMreadID", "Number"]
+    job = MapJob(tmp_path, ["sh", "-ec", script, "sh", *star_command, *arguments], READS)
+    result = run_and_list_segments(shared_pool, job)
+    assert result.returncode == 1 and "depends on where the input is cut" in result.stderr
+    assert "\n0x" not in result.stdout
+
+
 def test_temporary_files_of_the_parent_are_removed_after_the_last_clone(shared_pool, tmp_path):
     script = """
 import os, pathlib, sys, tempfile

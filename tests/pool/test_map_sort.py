@@ -238,7 +238,8 @@ def test_runs_of_restarted_clone_are_recomputed(create_pool, tmp_path):
 def test_different_alignments_after_loss_fail_the_job(create_pool, tmp_path):
     pool = create_pool(CLONE_COUNT + 1)
     job = create_job(tmp_path, padding_bytes=2048)
-    job.command[-2] = 'NR == 1 { getline shift < "shift" } $4 > 0 { $4 += shift }' + ALIGNER_SCRIPT
+    rule = 'NR == 1 { shift = !system("test -e shift") } $4 > 0 { $4 += shift }'
+    job.command[-2] = rule + ALIGNER_SCRIPT
 
     def change_alignments_and_kill_host():
         (tmp_path / "shift").write_text("1\n")
@@ -300,7 +301,7 @@ def test_output_file_is_written_again_after_different_alignments(shared_pool, tm
 
     job = create_job(tmp_path, padding_bytes=2048)
     # Only the first task is affected, which has finished before the change.
-    rule = f'/^>read0-/ {{ getline shift < "{tmp_path}/shift"; if (shift) $0 = $1 " 0 b 1 9M" }}'
+    rule = f'/^>read0-/ && !system("test -e {tmp_path}/shift") {{ $0 = $1 " 0 b 1 9M" }}'
     job.command[-2] = rule + ALIGNER_SCRIPT
     sort_with_corrupt_run(shared_pool, job, change_alignments_and_corrupt_last_block)
     assert_equals_samtools(job, ["b:1-1"])

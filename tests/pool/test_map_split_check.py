@@ -128,7 +128,13 @@ def test_program_that_leaves_records_in_its_pipe_fails(shared_pool, tmp_path):
 
 @pytest.mark.parametrize(
     "name, option",
-    [("bowtie2", "-u500000"), ("bowtie2", "--upto=500000"), ("STAR", "--readMapNumber 500000")],
+    [
+        ("bowtie2", "-u500000"),
+        ("bowtie2", "--upto=500000"),
+        ("bowtie2", "--skip=500000"),
+        ("hisat2", "-qs500000"),
+        ("STAR", "--readMapNumber 500000"),
+    ],
 )
 def test_read_limit_beyond_every_sample_is_refused(
     shared_pool, tmp_path, index_directory, name, option
@@ -173,7 +179,6 @@ sys.stdout.writelines(executor.map(str.lower, open(sys.argv[1])))
 @pytest.mark.parametrize(
     "command",
     [
-        ["sort", "{}"],
         ["paste", "{}", "{}"],
         ["awk", 'NR % 4 == 2 { printf "%s", $0 }', "{}"],
         get_python_command("print(*dict.fromkeys(list(open(sys.argv[1]))[::4]), sep='', end='')"),
@@ -187,6 +192,71 @@ def test_split_independent_program_needs_no_option(shared_pool, tmp_path, comman
     job = MapJob(tmp_path, command, READS)
     job.run_map(shared_pool)
     assert sorted(job.read_output_lines()) == sorted(job.run_standalone())
+
+
+@pytest.mark.parametrize(
+    "command",
+    [["sort", "{}"], get_python_command("print(*sorted(map(len, open(sys.argv[1]))), sep='\\n')")],
+)
+def test_program_that_sorts_is_refused(shared_pool, tmp_path, command):
+    assert_refusal(shared_pool, MapJob(tmp_path, command, READS), "the order of the program's")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "sys.stdout.writelines([*open(sys.argv[1]), *open(sys.argv[2])])",
+        "lines = [*open(sys.argv[1]), *open(sys.argv[2])]\n"
+        "sys.stdout.writelines(sorted(lines, key=lambda _: os.urandom(8)))",
+    ],
+)
+def test_inputs_in_sequence_and_a_random_order_are_accepted(shared_pool, tmp_path, script):
+    job = MapJob(tmp_path, get_python_command(script, "{2}"), MATES)
+    job.command[-2] = "{1}"
+    job.run_map(shared_pool)
+    assert sorted(job.read_output_lines()) == sorted(job.run_standalone())
+
+
+def test_dependence_at_a_cut_of_the_job_is_refused(shared_pool, tmp_path):
+    script = '/^@read0\\// { seen = 1 } NR % 4 == 1 { print $1, $1 == "@read200/1" && seen }'
+    assert_refusal(shared_pool, MapJob(tmp_path, ["awk", script, "{}"], READS), SPLIT_REFUSAL)
+
+
+def test_program_without_output_passes_only_if_the_sample_is_the_input(shared_pool, tmp_path):
+    (tmp_path / "skip.awk").write_text("NR > 300000")
+    job = MapJob(tmp_path, ["awk", "-f", "skip.awk", "{}"], generate_short_records(160_000))
+    assert_refusal(shared_pool, job, "wrote nothing for a sample")
+    job.command = ["grep", "-w", "read159999", "{}"]
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == [">read159999"]
+    job = MapJob(tmp_path, ["awk", "-f", "skip.awk", "{}"], READS)
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == []
+
+
+def test_time_in_header_hides_no_column(shared_pool, tmp_path):
+    script = """lines = open(sys.argv[1]).read().split()
+print("#", os.urandom(8).hex())
+for index, line in enumerate(lines): print(line, FIELD)"""
+    job = MapJob(tmp_path, get_python_command(script.replace("FIELD", "index")), READS)
+    assert_refusal(shared_pool, job, SPLIT_REFUSAL, options=["--header-lines=1"])
+    job.command = get_python_command(script.replace("FIELD", "len(line)"))
+    job.run_map(shared_pool, "--header-lines=1")
+    assert job.read_output_lines()[1:] == job.run_standalone()[1:]
+
+
+def test_merged_files_are_compared(shared_pool, tmp_path, index_directory):
+    # Unlike the built-in profile, this one does not know that the ordinals depend on the cuts.
+    (tmp_path / "star.toml").write_text(
+        "[star]\nprocess = 'STAR*'\ninput = 'fork-at-read'\n"
+        "log_files = ['Log.out', 'Log.progress.out', 'Log.std.out', 'SJ.start_gap.tsv']"
+    )
+    options = "--outSAMtype BAM Unsorted --outSAMreadID Number".split()
+    job = MapJob(tmp_path, get_aligner_command("STAR", index_directory) + options, READS)
+    assert_refusal(shared_pool, job, SPLIT_REFUSAL, options=["--profile=star.toml"])
+    job.command[-1] = "Standard"
+    job.run_map(shared_pool, "--profile=star.toml")
+    assert has_run_split_check(job) and (tmp_path / "Aligned.out.bam").stat().st_size > 10_000
 
 
 def test_gzip_output_is_compared_as_text(shared_pool, tmp_path):

@@ -1,9 +1,11 @@
 """`flockfork map` gives one output for each task, whatever happens to its runs."""
 
+import random
 import subprocess
 import sys
 
 import pytest
+from local_pool import wait_until
 from map_jobs import ALIGNERS, CLONE_COUNT, MapJob, generate_reads, get_aligner_command
 
 MATES = generate_reads()
@@ -114,3 +116,93 @@ assert read_size_mib() > initial_mib - 200
 for _ in range(10): bytes(256 << 20)
 assert read_size_mib() < initial_mib + 200"""
     create_job(tmp_path, statement, setup).run_map(shared_pool)
+
+
+LATE_INDEX_SCRIPT = """import os, sys
+names = open(sys.argv[1]).read().split()[::4]
+index = os.popen("cat index/data").read() if sys.argv[2] == "child" else open("index/data").read()
+for name in names: print(name, index)"""
+
+
+@pytest.mark.parametrize(
+    "reader, clone_text, expected_error",
+    [
+        ("task", "one", None),
+        ("task", "two", "differs between the parent's host and a clone's"),
+        ("child", "two", "differs between the parent's host and a clone's"),
+        ("child", None, "is missing on a clone's host"),
+    ],
+)
+def test_file_that_tasks_open_must_equal_the_parents(
+    shared_pool, tmp_path, reader, clone_text, expected_error
+):
+    # Stands for local disks: the link leads to another copy for the command than for the clones.
+    job = MapJob(tmp_path, [sys.executable, "-c", LATE_INDEX_SCRIPT, "{}", reader], READS)
+    (tmp_path / "index").symlink_to("/proc/self/cwd/copy")
+    for directory, text in ((tmp_path / "copy", clone_text), (tmp_path / "parent/copy", "one")):
+        directory.mkdir(parents=True)
+        if text is not None:
+            (directory / "data").write_text(text)
+    job.input_names = [str(tmp_path / "reads1")]
+    job.command = ["env", "--chdir", str(tmp_path), *job.command]
+    result = shared_pool.run_command(*job.format_arguments(), cwd=tmp_path / "parent", check=False)
+    assert result.returncode == (0 if expected_error is None else 1), result.stderr
+    assert (expected_error or "1,200 reads") in result.stderr
+
+
+def test_file_that_tasks_open_must_not_change_during_the_job(shared_pool, tmp_path):
+    job = MapJob(tmp_path, [sys.executable, "-c", LATE_INDEX_SCRIPT, "{}", "task"], READS)
+    (tmp_path / "index").mkdir()
+    (tmp_path / "index/data").write_text("one")
+    arguments = ("--clones=2", "--input=-", "--output=output", "--fork-timeout-ms=60000")
+    process = shared_pool.start_command("map", *arguments, "--", *job.command, cwd=tmp_path)
+    process.stdin.write(READ_TEXT * 40)
+    process.stdin.flush()
+    wait_until(lambda: any(path.stat().st_size for path in tmp_path.glob(".flockfork-map-*")))
+    (tmp_path / "next").write_text("two")
+    (tmp_path / "next").rename(tmp_path / "index/data")
+    _, stderr = process.communicate(READ_TEXT, timeout=120)
+    assert process.returncode == 1 and "has changed during the job" in stderr
+
+
+def test_deletion_by_child_of_task_waits_for_the_end_of_the_job(shared_pool, tmp_path):
+    setup = "os.mkdir('scratch'); open('scratch/index', 'w').close(); time.sleep(0.05)"
+    statement = "assert os.listdir('scratch') and os.system('rm -r scratch') == 0"
+    job = create_job(tmp_path, statement, setup)
+    job.run_map(shared_pool)
+    assert job.output_path.read_text() == READ_TEXT and not (tmp_path / "scratch").exists()
+
+
+def test_summary_follows_the_records_if_errors_go_to_the_output(
+    shared_pool, tmp_path, index_directory
+):
+    command = ["sh", "-c", '"$@" 2>&1; echo end', "sh"]
+    job = MapJob(tmp_path, command + get_aligner_command("bowtie2", index_directory), READS)
+    job.run_map(shared_pool)
+    lines = job.read_output_lines()
+    assert lines[-2:] == ["100.00% overall alignment rate", "end"]
+    assert [line for line in lines if "reads; of these" in line] == ["1200 reads; of these:"]
+    assert sum("YT:Z:" in line for line in lines) == 1200
+
+
+def test_star_removes_temporary_files_that_were_open_at_the_fork_point(
+    shared_pool, tmp_path, index_directory
+):
+    options = "--outTmpDir scratch --outReadsUnmapped Fastx".split()
+    job = MapJob(tmp_path, get_aligner_command("STAR", index_directory) + options, READS)
+    job.run_map(shared_pool)
+    assert not (tmp_path / "scratch").exists()
+
+
+def test_junctions_of_added_references_are_in_their_order(shared_pool, tmp_path, index_directory):
+    generator = random.Random(3)
+    references, records = "", []
+    for index in range(2):
+        left, intron, right = ("".join(generator.choices("ACGT", k=200)) for _ in range(3))
+        references += f">added{index} text\n{left}GT{intron}AG{right}\n"
+        bases = left[-50:] + right[:50]
+        records[:0] = [f"@{index}.{copy}\n{bases}\n+\n{'I' * 100}\n" for copy in range(150)]
+    (tmp_path / "added.fa").write_text(references)
+    command = get_aligner_command("STAR", index_directory) + ["--genomeFastaFiles", "added.fa"]
+    MapJob(tmp_path, command, (records,)).run_map(shared_pool)
+    assert (tmp_path / "SJ.out.tab").read_text().split()[::9] == ["added0", "added1"]

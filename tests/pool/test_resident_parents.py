@@ -213,6 +213,70 @@ def test_only_files_that_the_command_has_loaded_count(client):
     assert "/source has changed" in read_error(client.start_job())
 
 
+@pytest.mark.parametrize(
+    "script",
+    [
+        "cat LINK/index >/dev/null",
+        "(cd LINK && cat index >/dev/null)",
+        "cat $(realpath LINK/index) >/dev/null",
+    ],
+)
+def test_job_is_refused_after_a_link_to_a_directory_has_changed(client, script):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        link = Path(directory, "current")
+        link.symlink_to(client.directory)
+        script = script.replace("LINK", str(link)) + '; exec "$@"'
+        client.start_ready_parent(command=["sh", "-c", script, "sh", *PROGRAM])
+        assert read_output(client.start_job()) == EXPECTED_OUTPUT
+        link.unlink()
+        link.symlink_to(directory)
+        assert re.search(f"{link}(/index)? has changed", read_error(client.start_job()))
+
+
+@pytest.mark.parametrize(
+    "script", ['env -i cat model >/dev/null; exec "$@"', 'LD_PRELOAD=$LD_PRELOAD:./model exec "$@"']
+)
+def test_file_that_is_read_without_the_shim_counts(client, script):
+    shutil.copy("/usr/lib/x86_64-linux-gnu/libresolv.so.2", client.directory / "model")
+    client.start_ready_parent(command=["bash", "-c", script, "bash", *PROGRAM])
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT
+    subprocess.run("cp model new; mv new model", shell=True, cwd=client.directory, check=True)
+    assert "/model has changed" in read_error(client.start_job())
+
+
+def test_job_is_refused_after_the_source_of_a_bind_mount_is_replaced(client):
+    script = "mkdir source data; cp index source"
+    subprocess.run(script, shell=True, cwd=client.directory, check=True)
+    sandbox = f"bwrap --dev-bind / / --ro-bind source {client.directory}/data env --chdir data"
+    client.start_ready_parent(command=[*sandbox.split(), *PROGRAM])
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT
+    subprocess.run("mv source old; cp -r old source", shell=True, cwd=client.directory, check=True)
+    assert "/source has changed" in read_error(client.start_job())
+
+
+def test_deletion_by_another_process_during_the_load_counts(client):
+    script = 'cat source >loading; while [ -e source ]; do sleep 0.02; done; exec "$@"'
+    (client.directory / "source").write_text("one")
+    (client.directory / "loading").touch()
+    client.start_parent(command=["sh", "-c", script, "sh", *PROGRAM])
+    wait_until((client.directory / "loading").read_text)
+    (client.directory / "source").unlink()
+    assert "/source has changed (it is missing)" in read_error(client.start_job())
+
+
+def test_replacement_by_the_program_itself_is_ignored(client):
+    script = 'cat index >next; mv next index; exec "$@"'
+    client.start_ready_parent(command=["sh", "-c", script, "sh", *PROGRAM])
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT
+
+
+def test_wrapper_does_not_continue_after_serve_is_killed(client):
+    parent = client.start_ready_parent(command=["sh", "-c", "cat {}; touch continued"])
+    parent.kill()
+    parent.communicate(timeout=60)  # The wrapper has the same standard error.
+    assert not (client.directory / "continued").exists()
+
+
 def test_job_waits_for_a_parent_that_is_loading(client):
     script = 'touch loading; while [ -e loading ]; do sleep 0.02; done; exec "$@"'
     client.start_parent(command=["sh", "-c", script, "sh", *PROGRAM])

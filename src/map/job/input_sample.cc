@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "map/input/cut_selector.h"
 
@@ -21,6 +22,7 @@ constexpr std::string_view kDuplicateNameSuffix = "9071";
 struct SampledRecord {
   std::string text;
   size_t name_end_index = 0;  // The end of the template name in `text`.
+  uint64_t input_record_index = 0;
 };
 
 struct SampledRecords {
@@ -28,6 +30,7 @@ struct SampledRecords {
   std::vector<size_t> boundary_indexes;  // The records before which the input can be cut.
   bool has_repeated_names = false;       // Other than those of adjacent mates.
   bool is_whole_input = false;
+  bool is_shortened = false;
 };
 
 // The normalized text of one input, which stays in the cutter for the job.
@@ -42,10 +45,12 @@ class PeekedTaskSource : public TextSource {
     cutter_status_ = task.status();
     FF_RETURN_IF_ERROR(cutter_status_);
     has_ended_ = (*task)->is_last;
+    cut_indexes_.insert((*task)->first_record_index);
     FF_ASSIGN_OR_RETURN(texts_, DecodeTaskPayload((*task)->payload.JoinParts()));
     return texts_[input_index_];
   }
 
+  const std::set<uint64_t>& GetCutIndexes() const { return cut_indexes_; }
   const absl::Status& GetCutterStatus() const { return cutter_status_; }
 
  private:
@@ -55,6 +60,7 @@ class PeekedTaskSource : public TextSource {
   size_t task_index_ = 0;
   bool has_ended_ = false;
   std::vector<std::string> texts_;
+  std::set<uint64_t> cut_indexes_;  // The first record of each task so far.
   absl::Status cutter_status_;
 };
 
@@ -90,7 +96,8 @@ absl::StatusOr<SampledRecords> ReadFirstRecords(std::span<RecordParser> parsers,
     records.is_whole_input = !has_record;
     if (!has_record) return records;
     const size_t record_index = records.inputs[0].size();
-    if (tracker.AddRecord(parsers[0].GetRecordIndex(), parsers[0].GetTemplateName())) {
+    const uint64_t input_record_index = parsers[0].GetRecordIndex();
+    if (tracker.AddRecord(input_record_index, parsers[0].GetTemplateName())) {
       const bool is_full = record_index >= size_factor * kMaxRecordCount ||
                            byte_count >= size_factor * kMaxSampleBytes;
       if (is_full && last_boundary_index > 0) return records;
@@ -103,8 +110,12 @@ absl::StatusOr<SampledRecords> ReadFirstRecords(std::span<RecordParser> parsers,
       const size_t name_end_index = 1 + parsers[input_index].GetTemplateName().size();
       std::string text;
       FF_RETURN_IF_ERROR(parsers[input_index].ReadRecord(&text));
-      if (record_index >= last_boundary_index + kMaxMateCount) continue;
-      records.inputs[input_index].push_back({ShortenRecord(text), name_end_index});
+      std::string short_text =
+          record_index < last_boundary_index + kMaxMateCount ? ShortenRecord(text) : "";
+      records.is_shortened |= short_text.size() < text.size();
+      if (short_text.empty()) continue;
+      records.inputs[input_index].push_back(
+          {std::move(short_text), name_end_index, input_record_index});
       byte_count += records.inputs[input_index].back().text.size();
     }
   }
@@ -117,6 +128,19 @@ size_t SelectCutIndex(std::span<const size_t> boundary_indexes) {
   size_t index = boundary_indexes.size() / 2;
   while (index > 0 && std::gcd(boundary_indexes[index], kProductOfSmallPeriods) > 2) --index;
   return boundary_indexes[index];
+}
+
+std::vector<InputTexts> CutRecords(const SampledRecords& records,
+                                   const std::set<uint64_t>& cut_indexes) {
+  std::vector<InputTexts> parts;
+  for (size_t index = 0; index < records.inputs[0].size(); ++index) {
+    if (parts.empty() || cut_indexes.contains(records.inputs[0][index].input_record_index))
+      parts.emplace_back(records.inputs.size());
+    for (size_t input_index = 0; input_index < records.inputs.size(); ++input_index) {
+      parts.back()[input_index] += records.inputs[input_index][index].text;
+    }
+  }
+  return parts;
 }
 
 }  // namespace
@@ -135,7 +159,8 @@ absl::StatusOr<std::optional<InputSample>> ReadInputSample(TaskCutter& cutter, s
   if (records.boundary_indexes.empty()) return std::nullopt;
   const size_t cut_index = SelectCutIndex(records.boundary_indexes);
   const std::string_view name_suffix = records.has_repeated_names ? "" : kDuplicateNameSuffix;
-  InputSample sample{.record_count = records.inputs[0].size(),
+  InputSample sample{.is_shortened = records.is_shortened,
+                     .record_count = records.inputs[0].size(),
                      .is_whole_input = records.is_whole_input};
   for (const std::span<const SampledRecord> input : records.inputs) {
     std::string& first_part = sample.first_part.emplace_back();
@@ -146,6 +171,13 @@ absl::StatusOr<std::optional<InputSample>> ReadInputSample(TaskCutter& cutter, s
       duplicates += std::string(record.text).insert(record.name_end_index, name_suffix);
     }
     for (const SampledRecord& record : input.subspan(cut_index)) second_part += record.text;
+  }
+  std::set<uint64_t> cut_indexes = sources[0].GetCutIndexes();
+  sample.job_parts = CutRecords(records, cut_indexes);
+  cut_indexes.insert(records.inputs[0][cut_index].input_record_index);
+  sample.tasks = CutRecords(records, cut_indexes);
+  for (size_t byte_count = 0; byte_count < sample.first_part[0].size();) {
+    byte_count += sample.tasks[sample.first_part_task_count++][0].size();
   }
   return sample;
 }

@@ -14,7 +14,12 @@ struct InputSample {
   // The records of first_part again, for a program that relates equal or similar reads to each
   // other. They have new names, unless the input itself repeats names.
   InputTexts duplicates;
-  size_t record_count = 0;  // Of both parts, in each input.
+  std::vector<InputTexts> job_parts;  // The records of both parts, cut where the job cuts them.
+  // The same, also cut between the two parts. The first `first_part_task_count` are first_part.
+  std::vector<InputTexts> tasks;
+  size_t first_part_task_count = 0;
+  bool is_shortened = false;  // Bases or records are left out.
+  size_t record_count = 0;    // Of both parts, in each input.
   bool is_whole_input = false;
 };
 

@@ -8,6 +8,8 @@ namespace flockfork {
 namespace {
 
 constexpr absl::string_view kFieldSeparators = "\t ,;";
+// A field that varies in more lines belongs to the records, and not to a header.
+constexpr size_t kMaxHeaderLineCount = 16;
 
 std::vector<std::string_view> SplitText(std::string_view text, absl::string_view separators) {
   std::vector<std::string_view> parts;
@@ -16,6 +18,16 @@ std::vector<std::string_view> SplitText(std::string_view text, absl::string_view
     parts.emplace_back(part.data(), part.size());
   }
   return parts;
+}
+
+std::string JoinOtherFields(std::string_view line, const std::set<size_t>& omitted_indexes) {
+  std::string text;
+  size_t index = 0;
+  for (const std::string_view field : SplitText(line, kFieldSeparators)) {
+    if (!omitted_indexes.contains(index++)) text += field;
+    text += '\t';
+  }
+  return text;
 }
 
 }  // namespace
@@ -42,26 +54,69 @@ bool OutputComparator::IgnoreVaryingFields(std::string_view output,
   const std::vector<OutputLine> lines = ListUnmatchedLines(output, repeated_output);
   const std::vector<OutputLine> repeated_lines = ListUnmatchedLines(repeated_output, output);
   if (lines.size() != repeated_lines.size()) return false;
+  std::map<std::pair<size_t, size_t>, std::vector<std::string_view>> lines_by_field;
   for (size_t line_index = 0; line_index < lines.size(); ++line_index) {
     const auto fields = SplitText(lines[line_index].text, kFieldSeparators);
     const auto repeated_fields = SplitText(repeated_lines[line_index].text, kFieldSeparators);
     if (fields.size() != repeated_fields.size()) return false;
     for (size_t index = 0; index < fields.size(); ++index) {
-      if (fields[index] != repeated_fields[index]) ignored_fields_.emplace(fields.size(), index);
+      if (fields[index] != repeated_fields[index])
+        lines_by_field[{fields.size(), index}].push_back(lines[line_index].text);
+    }
+  }
+  for (const auto& [field, varying_lines] : lines_by_field) {
+    const auto [field_count, index] = field;
+    VaryingFields& varying = varying_fields_by_count_[field_count];
+    varying.in_listed_lines.insert(index);
+    if (varying_lines.size() > kMaxHeaderLineCount) {
+      varying.in_all_lines.insert(index);
+    } else {
+      varying.listed_lines.insert(varying.listed_lines.end(), varying_lines.begin(),
+                                  varying_lines.end());
     }
   }
   return true;
 }
 
-std::string OutputComparator::RemoveIgnoredFields(std::string_view line) const {
-  if (ignored_fields_.empty()) return std::string(line);
-  const std::vector<std::string_view> fields = SplitText(line, kFieldSeparators);
-  std::string text;
-  for (size_t index = 0; index < fields.size(); ++index) {
-    if (!ignored_fields_.contains({fields.size(), index})) text += fields[index];
-    text += '\t';
+bool OutputComparator::HaveEqualOrder(std::string_view output,
+                                      std::string_view other_output) const {
+  return output == other_output || ListComparedLines(output) == ListComparedLines(other_output);
+}
+
+size_t OutputComparator::CountRewinds(std::string_view output,
+                                      std::string_view other_output) const {
+  std::unordered_map<std::string, size_t> line_numbers;  // 0 for a line that repeats.
+  size_t line_number = 0;
+  for (std::string& line : ListComparedLines(other_output)) {
+    const auto [entry, is_new] = line_numbers.try_emplace(std::move(line), ++line_number);
+    if (!is_new) entry->second = 0;
   }
-  return text;
+  size_t rewind_count = 0;
+  size_t previous_number = 0;
+  for (const std::string& line : ListComparedLines(output)) {
+    const size_t number = line_numbers[line];
+    if (number != 0 && std::exchange(previous_number, number) > number) ++rewind_count;
+  }
+  return rewind_count;
+}
+
+std::vector<std::string> OutputComparator::ListComparedLines(std::string_view output) const {
+  std::vector<std::string> lines;
+  for (const std::string_view line : SplitText(output, "\n"))
+    lines.push_back(RemoveIgnoredFields(line));
+  return lines;
+}
+
+std::string OutputComparator::RemoveIgnoredFields(std::string_view line) const {
+  if (varying_fields_by_count_.empty()) return std::string(line);
+  const auto entry = varying_fields_by_count_.find(SplitText(line, kFieldSeparators).size());
+  if (entry == varying_fields_by_count_.end()) return std::string(line);
+  const VaryingFields& varying = entry->second;
+  std::string text = JoinOtherFields(line, varying.in_listed_lines);
+  for (const std::string& listed_line : varying.listed_lines) {
+    if (JoinOtherFields(listed_line, varying.in_listed_lines) == text) return text;
+  }
+  return JoinOtherFields(line, varying.in_all_lines);
 }
 
 }  // namespace flockfork

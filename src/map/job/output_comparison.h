@@ -1,10 +1,10 @@
-// Compares two outputs of a program as multisets of lines.
+// Compares the lines of two outputs of a program.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 namespace flockfork {
@@ -21,14 +21,30 @@ class OutputComparator {
                                              std::string_view other_output) const;
 
   // Takes the outputs of two runs on the same input. Later comparisons ignore the fields in which
-  // they differ, such as times and host names. Returns false if the outputs differ even then.
+  // they differ, such as times and host names. A field that varies in few lines, as in a header, is
+  // ignored only there. Returns false if the outputs differ even then.
   bool IgnoreVaryingFields(std::string_view output, std::string_view repeated_output);
 
+  bool HaveEqualOrder(std::string_view output, std::string_view other_output) const;
+
+  // Returns how often a reader of `other_output` has to start again to find the unique lines of
+  // `output` in their order.
+  size_t CountRewinds(std::string_view output, std::string_view other_output) const;
+
  private:
+  using FieldIndexes = std::set<size_t>;
+
+  // What varies in the lines that have one field count.
+  struct VaryingFields {
+    FieldIndexes in_all_lines;
+    FieldIndexes in_listed_lines;
+    std::vector<std::string> listed_lines;
+  };
+
+  std::vector<std::string> ListComparedLines(std::string_view output) const;
   std::string RemoveIgnoredFields(std::string_view line) const;
 
-  // Each entry is the field count of a line and the index of a field in such lines.
-  std::set<std::pair<size_t, size_t>> ignored_fields_;
+  std::map<size_t, VaryingFields> varying_fields_by_count_;
 };
 
 }  // namespace flockfork

@@ -1,5 +1,7 @@
 #include "map/job/sample_tasks.h"
 
+#include "map/job/output_decoder.h"
+#include "map/job/sample_files.h"
 #include "map/job/split_check.h"
 #include "map/output/output_merger.h"
 
@@ -8,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxOutputBytes = size_t{1} << 30;
 
-absl::Status ReadSampleOutput(const ReceivedTask& task, std::string& text) {
+absl::Status ReadSampleOutput(const ReceivedTask& task, SampleOutput& output) {
   FF_RETURN_IF_ERROR(task.failure);
   if (task.output.text_bytes > kMaxOutputBytes) {
     return absl::OutOfRangeError(absl::StrFormat(
@@ -16,17 +18,18 @@ absl::Status ReadSampleOutput(const ReceivedTask& task, std::string& text) {
         "check that --allow-split-dependence skips",
         kMaxOutputBytes >> 20));
   }
-  text.resize(task.output.text_bytes);
-  return DecompressText(task.output, text);
+  output.files = task.output.files;
+  output.text.resize(task.output.text_bytes);
+  return DecompressText(task.output, output.text);
 }
 
-absl::StatusOr<std::vector<std::string>> RunSamples(JobQueue& queue,
-                                                    std::span<const InputTexts> samples) {
+absl::StatusOr<std::vector<SampleOutput>> RunSamples(JobQueue& queue,
+                                                     std::span<const InputTexts> samples) {
   const uint64_t first_task_id = queue.GetNextTaskId();
   for (const InputTexts& sample : samples) {
     FF_RETURN_IF_ERROR(queue.SubmitTask(EncodeTextPayload(sample)));
   }
-  std::vector<std::string> outputs(samples.size());
+  std::vector<SampleOutput> outputs(samples.size());
   absl::Status status;
   ReceivedTask task;
   // Also after a failure, since the check can go on with other samples.
@@ -38,18 +41,20 @@ absl::StatusOr<std::vector<std::string>> RunSamples(JobQueue& queue,
   return outputs;
 }
 
-absl::StatusOr<std::string> MergeOutputs(std::string_view parent_output,
+absl::StatusOr<std::string> MergeOutputs(const proto::ProgramDescription& program,
                                          std::optional<uint64_t> header_line_count,
-                                         std::span<const std::string> outputs) {
+                                         std::span<const SampleOutput> outputs) {
   std::string merged_output;
   const auto append = [&merged_output](std::string_view text) {
     merged_output += text;
     return absl::OkStatus();
   };
   OutputMerger merger(append, header_line_count);
-  FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
-  for (const std::string& output : outputs) FF_RETURN_IF_ERROR(merger.AppendTaskOutput(output));
-  return merged_output;
+  FF_RETURN_IF_ERROR(merger.AppendParentOutput(program.output()));
+  for (const SampleOutput& output : outputs)
+    FF_RETURN_IF_ERROR(merger.AppendTaskOutput(output.text));
+  FF_ASSIGN_OR_RETURN(const std::string file_text, MergeSampleFiles(program.merge_plan(), outputs));
+  return DecompressOutput(merged_output) + file_text;
 }
 
 }  // namespace
@@ -62,12 +67,12 @@ absl::Status RunSplitCheck(const proto::ProgramDescription& program,
   return CheckSplitIndependence(
       [&cutter](size_t size_factor) { return ReadInputSample(cutter, size_factor, {}); },
       {.run_samples = std::bind_front(RunSamples, std::ref(queue)),
-       .merge_outputs =
-           std::bind_front(MergeOutputs, std::string_view(program.output()), header_line_count),
+       .merge_outputs = std::bind_front(MergeOutputs, std::cref(program), header_line_count),
        .suspected_cause = program.suspected_cause(),
        .has_repeated_input = program.has_repeated_input(),
        .known_dependence = program.known_dependence(),
-       .possible_limits = {program.possible_limits().begin(), program.possible_limits().end()}});
+       .possible_limits = {program.possible_limits().begin(), program.possible_limits().end()},
+       .may_reorder_lines = program.may_reorder_lines()});
 }
 
 }  // namespace flockfork

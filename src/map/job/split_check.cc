@@ -4,15 +4,16 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "map/job/output_comparison.h"
-#include "map/job/output_decoder.h"
 
 namespace flockfork {
 namespace {
 
 constexpr size_t kMaxExcerptBytes = 160;
 constexpr size_t kLargeSampleFactor = 32;
+constexpr size_t kOrderRunCount = 4;  // Threads can repeat an order by chance.
 // The line count of 100,000 FASTQ records, which a large sample exceeds with its duplicates.
 constexpr uint64_t kMaxTestableLimit = 400'000;
 
@@ -27,23 +28,18 @@ InputTexts ConcatenateTexts(InputTexts texts, const InputTexts& later_texts) {
   return texts;
 }
 
-absl::StatusOr<std::string> MergeToText(const CheckedProgram& program,
-                                        std::span<const std::string> outputs) {
-  FF_ASSIGN_OR_RETURN(const std::string output, program.merge_outputs(outputs));
-  return DecompressOutput(output);
-}
-
 absl::StatusOr<MergedOutputs> RunWholeAndSplit(const CheckedProgram& program,
-                                               const InputTexts& first_part,
-                                               const InputTexts& second_part) {
-  const std::vector<InputTexts> runs = {ConcatenateTexts(first_part, second_part), first_part,
-                                        second_part};
-  FF_ASSIGN_OR_RETURN(const std::vector<std::string> outputs, program.run_samples(runs));
+                                               std::span<const InputTexts> parts,
+                                               size_t first_part_task_count) {
+  std::vector<InputTexts> runs = {
+      std::accumulate(parts.begin() + 1, parts.end(), parts[0], ConcatenateTexts)};
+  runs.insert(runs.end(), parts.begin(), parts.end());
+  FF_ASSIGN_OR_RETURN(const std::vector<SampleOutput> outputs, program.run_samples(runs));
   MergedOutputs merged_outputs;
-  FF_ASSIGN_OR_RETURN(merged_outputs.whole, MergeToText(program, std::span(outputs).first(1)));
-  FF_ASSIGN_OR_RETURN(merged_outputs.split, MergeToText(program, std::span(outputs).subspan(1)));
+  FF_ASSIGN_OR_RETURN(merged_outputs.whole, program.merge_outputs(std::span(outputs).first(1)));
+  FF_ASSIGN_OR_RETURN(merged_outputs.split, program.merge_outputs(std::span(outputs).subspan(1)));
   FF_ASSIGN_OR_RETURN(const std::string first_part_text,
-                      MergeToText(program, std::span(outputs).subspan(1, 1)));
+                      program.merge_outputs(std::span(outputs).subspan(1, first_part_task_count)));
   merged_outputs.is_informative = merged_outputs.whole != first_part_text;
   return merged_outputs;
 }
@@ -70,7 +66,7 @@ std::string DescribeFirstDifference(const OutputComparator& comparator,
     if (equal_bytes >= kMaxExcerptBytes) start_index = equal_bytes - kMaxExcerptBytes / 2;
   }
   return absl::StrFormat(
-      "A sample of the input was run whole and in two parts. The first difference:\n"
+      "A sample of the input was run whole and in parts. The first difference:\n"
       "  only whole:    %s\n  only in parts: %s",
       FormatFirstLine(whole_lines, start_index), FormatFirstLine(split_lines, start_index));
 }
@@ -84,29 +80,58 @@ absl::Status MakeRefusal(const CheckedProgram& program, absl::string_view summar
       "--allow-split-dependence runs the command without this check."));
 }
 
-// Takes outputs that have the same lines. Returns their is_informative.
-absl::StatusOr<bool> CheckDeclaredOrder(const MergedOutputs& outputs) {
+// Takes outputs that have the same lines. Their order counts unless it varies between equal runs,
+// as with threads. `run_again` has returned `repeated_outputs`.
+absl::Status CheckOrder(const CheckedProgram& program, size_t input_count,
+                        OutputComparator comparator, const MergedOutputs& outputs,
+                        MergedOutputs repeated_outputs,
+                        const std::function<absl::StatusOr<MergedOutputs>()>& run_again) {
+  if (comparator.HaveEqualOrder(outputs.whole, outputs.split)) return absl::OkStatus();
   const std::string first_line = outputs.whole.substr(0, outputs.whole.find('\n'));
   for (const char* tag : {"SO:coordinate", "SO:queryname", "GO:reference", "SS:unsorted:"}) {
-    if (first_line.starts_with("@HD\t") && absl::StrContains(first_line, tag) &&
-        outputs.whole != outputs.split) {
+    if (first_line.starts_with("@HD\t") && absl::StrContains(first_line, tag)) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "the program's SAM header declares %s, but each task would be sorted separately; write "
           "unsorted output, and pipe --output - into samtools sort",
           tag));
     }
   }
-  return outputs.is_informative;
+  // The second case is a program that reads {1} and then {2}.
+  if (program.may_reorder_lines ||
+      (input_count == 2 && comparator.CountRewinds(outputs.whole, outputs.split) == 1)) {
+    return absl::OkStatus();
+  }
+  for (size_t run_count = 2; comparator.HaveEqualOrder(outputs.whole, repeated_outputs.whole) &&
+                             comparator.HaveEqualOrder(outputs.split, repeated_outputs.split);
+       ++run_count) {
+    if (run_count == kOrderRunCount) {
+      return MakeRefusal(program,
+                         "the order of the program's output depends on where the input is cut",
+                         "A sample of the input gave the same lines whole and in parts, but always "
+                         "in another order.");
+    }
+    FF_ASSIGN_OR_RETURN(repeated_outputs, run_again());
+    // A time in whole seconds may vary only now.
+    comparator.IgnoreVaryingFields(outputs.whole, repeated_outputs.whole);
+    comparator.IgnoreVaryingFields(outputs.split, repeated_outputs.split);
+  }
+  return absl::OkStatus();
 }
 
 // Returns false if the outputs agree only because the program wrote nothing for the records.
 absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram& program) {
-  InputTexts second_part = ConcatenateTexts(sample.second_part, sample.duplicates);
-  absl::StatusOr<MergedOutputs> outputs = RunWholeAndSplit(program, sample.first_part, second_part);
-  if (absl::IsAborted(outputs.status())) {
+  // A known dependence is harmless only if the very tasks of the job do not show it.
+  const bool is_exact = !program.known_dependence.empty();
+  std::vector<InputTexts> parts = is_exact ? sample.job_parts : sample.tasks;
+  if (!is_exact) parts.back() = ConcatenateTexts(parts.back(), sample.duplicates);
+  const auto run_parts = [&] {
+    return RunWholeAndSplit(program, parts, is_exact ? 1 : sample.first_part_task_count);
+  };
+  absl::StatusOr<MergedOutputs> outputs = run_parts();
+  if (absl::IsAborted(outputs.status()) && !is_exact) {
     // A program may reject the duplicates, for example if it looks their names up.
-    second_part = sample.second_part;
-    outputs = RunWholeAndSplit(program, sample.first_part, second_part);
+    parts = sample.tasks;
+    outputs = run_parts();
   }
   if (absl::IsAborted(outputs.status())) {
     return absl::AbortedError(
@@ -116,12 +141,10 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
                      outputs.status().message()));
   }
   FF_RETURN_IF_ERROR(outputs.status());
+  if (outputs->whole == outputs->split) return outputs->is_informative;
   OutputComparator comparator;
   const std::string exact_difference = DescribeFirstDifference(comparator, *outputs);
-  if (exact_difference.empty()) return CheckDeclaredOrder(*outputs);
-
-  FF_ASSIGN_OR_RETURN(const MergedOutputs repeated_outputs,
-                      RunWholeAndSplit(program, sample.first_part, second_part));
+  FF_ASSIGN_OR_RETURN(MergedOutputs repeated_outputs, run_parts());
   if (!comparator.IgnoreVaryingFields(outputs->whole, repeated_outputs.whole) ||
       !comparator.IgnoreVaryingFields(outputs->split, repeated_outputs.split)) {
     return MakeRefusal(program,
@@ -130,8 +153,12 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
                        exact_difference);
   }
   const std::string difference = DescribeFirstDifference(comparator, *outputs);
-  if (difference.empty()) return CheckDeclaredOrder(*outputs);
-  return MakeRefusal(program, "the program's output depends on where the input is cut", difference);
+  if (!difference.empty())
+    return MakeRefusal(program, "the program's output depends on where the input is cut",
+                       difference);
+  FF_RETURN_IF_ERROR(CheckOrder(program, parts[0].size(), comparator, *outputs,
+                                std::move(repeated_outputs), run_parts));
+  return outputs->is_informative;
 }
 
 // Returns whether a larger sample could reach a limit that `sample` does not.
@@ -147,6 +174,7 @@ bool IsBelowPossibleLimit(const InputSample& sample, const CheckedProgram& progr
 absl::Status CheckSplitIndependence(const SampleReader& read_sample,
                                     const CheckedProgram& program) {
   absl::StatusOr<bool> is_conclusive;
+  bool is_complete = false;
   size_t size_factor = 1;
   while (true) {
     FF_ASSIGN_OR_RETURN(const std::optional<InputSample> sample, read_sample(size_factor));
@@ -156,7 +184,8 @@ absl::Status CheckSplitIndependence(const SampleReader& read_sample,
       size_factor *= 2;
       continue;
     }
-    if (!program.known_dependence.empty() && !sample->is_whole_input) {
+    is_complete = sample->is_whole_input && !sample->is_shortened;
+    if (!program.known_dependence.empty() && !is_complete) {
       return absl::FailedPreconditionError(
           absl::StrFormat("%s, or pass --allow-split-dependence", program.known_dependence));
     }
@@ -167,7 +196,7 @@ absl::Status CheckSplitIndependence(const SampleReader& read_sample,
     if (!needs_larger_sample || !can_grow) break;
     size_factor = kLargeSampleFactor;
   }
-  if (is_conclusive.ok() && !*is_conclusive && program.has_repeated_input) {
+  if (is_conclusive.ok() && !*is_conclusive && (!is_complete || program.has_repeated_input)) {
     return MakeRefusal(program, "the program's output may depend on where the input is cut",
                        "The program wrote nothing for a sample of the input.");
   }

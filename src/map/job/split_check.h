@@ -9,17 +9,23 @@
 
 #include "base/status.h"
 #include "map/job/input_sample.h"
+#include "map/task_output.h"
 
 namespace flockfork {
 
+struct SampleOutput {
+  std::string text;  // Standard output.
+  std::vector<TaskFile> files;
+};
+
 // The program under test, held at its fork point.
 struct CheckedProgram {
-  // Continues a copy of the program on each element of `runs`, and returns the standard output of
+  // Continues a copy of the program on each element of `runs`, and returns the output of
   // each. Returns Aborted if a copy fails.
-  std::function<absl::StatusOr<std::vector<std::string>>(std::span<const InputTexts> runs)>
+  std::function<absl::StatusOr<std::vector<SampleOutput>>(std::span<const InputTexts> runs)>
       run_samples;
-  // Returns the output of a job whose consecutive runs had `outputs`.
-  std::function<absl::StatusOr<std::string>(std::span<const std::string> outputs)> merge_outputs;
+  // Returns the output and the merged files of a job whose consecutive runs had `outputs`, as text.
+  std::function<absl::StatusOr<std::string>(std::span<const SampleOutput> outputs)> merge_outputs;
   // Part of the error if not empty: what in the command may be the cause.
   std::string suspected_cause;
   // Such a program probably compares reads, so a sample without output does not pass.
@@ -28,14 +34,15 @@ struct CheckedProgram {
   std::string known_dependence;
   // Numbers that may limit the count of records or lines. The sample grows beyond them if it can.
   std::vector<uint64_t> possible_limits;
+  // A known program, which does not sort, although its threads or index parts change the order.
+  bool may_reorder_lines = false;
 };
 
 // Calls ReadInputSample at the start of the input.
 using SampleReader = std::function<absl::StatusOr<std::optional<InputSample>>(size_t size_factor)>;
 
-// Runs a sample whole and in two parts. Fails, with the first difference, if the outputs differ in
-// more than the order of their lines and the fields that vary between runs on the same input.
-// The order counts too if a SAM header declares one.
+// Runs a sample whole and in parts. Fails, with the first difference, if the outputs differ in more
+// than two runs on the same input do. Also fails if no sample shows anything.
 absl::Status CheckSplitIndependence(const SampleReader& read_sample, const CheckedProgram& program);
 
 }  // namespace flockfork

@@ -6,6 +6,7 @@
 
 #include <fstream>
 #include <iterator>
+#include <sstream>
 
 #include "map/mergers/option_values.h"
 
@@ -107,7 +108,18 @@ absl::StatusOr<std::vector<std::string>> DisableJunctionFilters(const ProcessDes
 std::vector<std::string> ReadStarChromosomeNames(const ProcessDescription& star) {
   const std::vector<std::string> paths = GetStarOptionValues(star, "--genomeDir");
   std::ifstream file(star.LocateFile(paths.empty() ? "GenomeDir" : paths[0]) / "chrName.txt");
-  return {std::istream_iterator<std::string>(file), std::istream_iterator<std::string>()};
+  std::vector<std::string> names{std::istream_iterator<std::string>(file),
+                                 std::istream_iterator<std::string>()};
+  // These references are appended to the index at mapping time.
+  for (const std::string& path : GetStarOptionValues(star, "--genomeFastaFiles")) {
+    if (std::error_code error; !is_regular_file(star.LocateFile(path), error)) continue;
+    std::ifstream fasta_file(star.LocateFile(path));
+    for (std::string line, name; std::getline(fasta_file, line);) {
+      if (line.starts_with('>') && std::istringstream(line.substr(1)) >> name)
+        names.push_back(name);
+    }
+  }
+  return names;
 }
 
 }  // namespace flockfork

@@ -12,6 +12,7 @@
 #include "map/formats/bam_lane.h"
 #include "map/input/lane_paths.h"
 #include "map/profiles/argument_pattern.h"
+#include "map/substitute_errors.h"
 
 namespace flockfork {
 namespace {
@@ -25,8 +26,8 @@ bool IsInertInShell(const std::string& path) {
 // A program may test that its input exists and is a regular file, on any host.
 std::string GetSubstitutePath(const std::string& path, size_t input_index) {
   const bool is_fasta = MatchesGlob("*.@(fa|fna|faa|fasta)?(.+([a-z0-9]))", path);
-  return GetLibraryDirectory() /
-         absl::StrCat("flockfork/reads_", input_index + 1, is_fasta ? ".fasta" : ".fastq");
+  return GetLibraryDirectory() / absl::StrCat("flockfork/", kSubstituteNamePrefix, input_index + 1,
+                                              is_fasta ? ".fasta" : ".fastq");
 }
 
 absl::StatusOr<std::string> SelectInputPath(const std::string& input_value, size_t input_index) {
@@ -111,6 +112,7 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
     if (!is_paired) placeholders.insert(placeholders.begin(), "{}");
     FF_RETURN_IF_ERROR(CheckPlaceholderUse(arguments, placeholders, input_value, path));
     FF_ASSIGN_OR_RETURN(ShimInput input, DescribeInput(path, arguments));
+    input.is_substitute = path == GetSubstitutePath(path, command.inputs.size());
     for (const std::string& placeholder : placeholders) {
       replacements.emplace_back(placeholder, input.argument);
     }
@@ -121,8 +123,9 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
     return absl::InvalidArgumentError(absl::StrFormat(
         "both inputs are the file %s; give an interleaved file once", input_paths[0]));
   }
-  for (const std::string& argument : RemoveDecompressionOptions(arguments, options)) {
-    command.arguments.push_back(absl::StrReplaceAll(argument, replacements));
+  command.arguments = RemoveDecompressionOptions(arguments, options);
+  for (std::string& argument : command.arguments) {
+    command.placeholder_count += absl::StrReplaceAll(replacements, &argument);
   }
   return command;
 }
@@ -138,8 +141,12 @@ absl::StatusOr<ExpandedCommand> ExpandResidentCommand(const std::vector<std::str
     return absl::InvalidArgumentError(
         "the command does not use the input; write {} where its path belongs, or {1} and {2}");
   }
-  return ExpandCommand(arguments, std::vector<std::string>(has_placeholder("{2}") ? 2 : 1, "-"),
-                       options);
+  FF_ASSIGN_OR_RETURN(
+      ExpandedCommand command,
+      ExpandCommand(arguments, std::vector<std::string>(has_placeholder("{2}") ? 2 : 1, "-"),
+                    options));
+  command.is_resident = true;
+  return command;
 }
 
 }  // namespace flockfork

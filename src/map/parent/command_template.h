@@ -13,6 +13,8 @@ struct ExpandedCommand {
   std::vector<std::string> arguments;
   std::vector<ShimInput> inputs;
   bool names_whole_inputs = true;  // Each input is one regular file.
+  bool is_resident = false;
+  size_t placeholder_count = 0;
 };
 
 // Replaces {} or {1}, and {2}, in `arguments` with a path for each `--input` value, also inside an

@@ -1,18 +1,20 @@
 #include "map/parent/held_program.h"
 
+#include <sys/stat.h>
+
 #include <iostream>
 #include <thread>
 
 #include "base/fd_wait.h"
 #include "base/peer_identity.h"
+#include "base/procfs.h"
 #include "base/socket_io.h"
 #include "map/formats/encoder_files.h"
-#include "map/input/program_batches.h"
-#include "map/mergers/merge_plan.h"
 #include "map/output/stale_logs.h"
 #include "map/parent/opened_file_check.h"
+#include "map/parent/program_inspection.h"
 #include "map/parent/segment_cleanup.h"
-#include "map/profiles/named_files.h"
+#include "map/substitute_errors.h"
 
 namespace flockfork {
 namespace {
@@ -24,44 +26,12 @@ using map_protocol::Order;
 constexpr Duration kForkOutcomeTimeout = 10s;
 constexpr Duration kPollInterval = 200ms;
 
-absl::StatusOr<std::string> SelectEncodedPolicy(pid_t pid, const ExpandedCommand& command,
-                                                const ProfileOptions& options,
-                                                MergePlanner& planner) {
-  const ProcessDescription process = DescribeProcess(pid, command.inputs);
-  FF_ASSIGN_OR_RETURN(ProcessPolicy policy, SelectProcessPolicy(process, options));
-  if (policy.input_policy == InputPolicy::kProvideRealFile && !command.names_whole_inputs) {
-    policy.input_policy = InputPolicy::kRefuse;
-    policy.refusal_reason = absl::StrCat(
-        process.command_name,
-        " opens the input, but with lanes, a stream or a resident parent, only the process that "
-        "--fork-in selects can read it");
-  }
-  if (policy.input_policy == InputPolicy::kProvideEmptyFile || MayLeadToFork(process, options)) {
-    FF_ASSIGN_OR_RETURN(policy.replacement_arguments,
-                        planner.SelectReplacementArguments(pid, options));
-  }
-  if (MayLeadToFork(process, options))
-    policy.merged_file_paths = ListMergedPaths(DescribeProcess(pid, /*inputs=*/{}));
-  return EncodePolicy(policy);
-}
-
-absl::StatusOr<proto::ProgramDescription> DescribeProgram(const ProcessDescription& parent,
-                                                          const ProfileOptions& options) {
-  FF_ASSIGN_OR_RETURN(const ProcessPolicy policy, SelectProcessPolicy(parent, options));
-  proto::ProgramDescription program;
-  program.set_working_directory(parent.working_directory.native());
-  program.set_has_log_files(!policy.log_file_patterns.empty());
-  program.set_batch_base_count(GetBatchBaseCount(parent.executable_name, parent.arguments));
-  program.set_is_vouched(IsVouchedCommand(parent, options));
-  if (program.is_vouched()) return program;
-  const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);
-  program.set_suspected_cause(repeated_input.value_or(DescribeNamedFiles(parent)));
-  program.set_has_repeated_input(repeated_input.has_value());
-  program.set_known_dependence(DescribeKnownDependence(parent, options));
-  for (const uint64_t number : ListUnknownNumbers(parent, options)) {
-    program.add_possible_limits(number);
-  }
-  return program;
+bool WritesErrorsToOutput(pid_t pid) {
+  struct stat output {};
+  struct stat errors {};
+  return stat(GetProcPath(pid, "fd/1").c_str(), &output) == 0 &&
+         stat(GetProcPath(pid, "fd/2").c_str(), &errors) == 0 && output.st_dev == errors.st_dev &&
+         output.st_ino == errors.st_ino;
 }
 
 }  // namespace
@@ -81,11 +51,9 @@ absl::Status HeldProgram::StartProgram(const CommandExecutor& execute) {
 absl::StatusOr<proto::ProgramDescription> HeldProgram::WaitForForkPoint() {
   FF_RETURN_IF_ERROR(WaitForParent(TimePoint::max()));
   parent_ = DescribeProcess(GetParentPid(), command_.inputs);
-  FF_ASSIGN_OR_RETURN(proto::ProgramDescription program,
-                      DescribeProgram(parent_, profile_options_));
-  FF_ASSIGN_OR_RETURN(*program.mutable_merge_plan(), merge_planner_.CreatePlan(GetParentPid()));
-  program.set_is_in_container(parent_.container_pid != 0);
-  program.set_input_count(command_.inputs.size());
+  FF_ASSIGN_OR_RETURN(
+      proto::ProgramDescription program,
+      DescribeProgram(GetParentPid(), parent_, command_, profile_options_, merge_planner_));
   FF_ASSIGN_OR_RETURN(*program.mutable_output(), process_.ReadOutput(0));
   fork_point_output_bytes_ = program.output().size();
   return program;
@@ -119,12 +87,14 @@ absl::StatusOr<std::string> HeldProgram::FinishProgram(const SideEffects& effect
   if (!HasWrapper()) std::cerr << effects.log_text;
   FF_RETURN_IF_ERROR(CheckParent().ok() ? ApplySideEffects(effects) : CheckProgram());
   state_.UpdateValue([](State& state) { state.is_parent_released = true; });
-  SendOrder({.kind = Order::Kind::kExit});
+  SendOrder({.kind = HasWrapper() && !effects.has_match ? Order::Kind::kExitWithoutMatch
+                                                        : Order::Kind::kExit});
   // A wrapper script continues after the parent exits, and can still write or fail.
   FF_RETURN_IF_ERROR(state_.WaitUntil(&State::wait_status).status());
   FF_RETURN_IF_ERROR(process_.WaitForOutputEnd());
   FF_RETURN_IF_ERROR(state_.ReadValue(&State::error));
   socket_.RemoveSocket();
+  process_.ReleaseProcesses();
   return process_.ReadOutput(fork_point_output_bytes_);
 }
 
@@ -170,14 +140,26 @@ absl::Status HeldProgram::ServeConnection(UniqueFd& connection) {
                         request.version, map_protocol::kVersion));
   }
   FF_ASSIGN_OR_RETURN(const PeerIdentity peer, GetPeerIdentity(connection.Get()));
-  state_.UpdateValue([&peer](State& state) { state.program_pids.insert(peer.pid); });
+  // The segment of a script's other tool is not the aligner's index.
+  if (request.operation != Operation::kAnnounceSegment ||
+      HasVouchedCommands(DescribeProcess(peer.pid, /*inputs=*/{}), profile_options_)) {
+    state_.UpdateValue([&peer](State& state) { state.program_pids.insert(peer.pid); });
+  }
   std::string payload;
   switch (request.operation) {
-    case Operation::kGetPolicy: {
-      FF_ASSIGN_OR_RETURN(
-          payload, SelectEncodedPolicy(peer.pid, command_, profile_options_, merge_planner_));
+    case Operation::kGetPolicy:
+    case Operation::kGetPolicyAtOpen: {
+      const bool opens_input = request.operation == Operation::kGetPolicyAtOpen;
+      FF_ASSIGN_OR_RETURN(payload, SelectEncodedPolicy(peer.pid, opens_input, command_,
+                                                       profile_options_, merge_planner_));
       break;
     }
+    case Operation::kAnnounceExecution:
+      if (GetParentPid() != 0) return MakeMissingShimError(request.GetText());
+      programs_without_shim_[peer.pid] = request.GetText();
+      break;
+    case Operation::kAnnounceSegment:
+      break;
     case Operation::kGetEncoderFiles:
       return SendEncoderFiles(connection.Get());
     case Operation::kAnnounceFork:
@@ -202,6 +184,10 @@ absl::Status HeldProgram::RecordForkPoint(pid_t pid, UniqueFd stdout_read_end) {
         "a second process of the command uses the input, but only one can be forked; select it "
         "with --fork-in NAME");
   }
+  // An ancestor has only passed the path on.
+  for (const pid_t ancestor_pid : ListLineage(pid)) programs_without_shim_.erase(ancestor_pid);
+  if (!programs_without_shim_.empty())
+    return MakeMissingShimError(programs_without_shim_.begin()->second);
   parent_stdout_read_end_ = std::move(stdout_read_end);
   state_.UpdateValue([pid](State& state) { state.parent_pid = pid; });
   return absl::OkStatus();
@@ -247,7 +233,10 @@ void HeldProgram::SendOrder(const Order& order, const std::string& text) {
 
 absl::Status HeldProgram::ApplySideEffects(const SideEffects& effects) {
   FF_RETURN_IF_ERROR(RenameStaleLogFiles(GetParentPid(), effects.log_file_paths));
-  if (HasWrapper() && !effects.log_text.empty()) {  // It can have redirected standard error.
+  // A wrapper can have redirected standard error. The parent's standard output is a full pipe.
+  if (HasWrapper() && WritesErrorsToOutput(GetParentPid())) {
+    FF_RETURN_IF_ERROR(process_.AppendOutput(effects.log_text));
+  } else if (HasWrapper() && !effects.log_text.empty()) {
     SendOrder({.kind = Order::Kind::kWriteLog}, effects.log_text);
     FF_RETURN_IF_ERROR(WaitForParent(TimePoint::max()));
   }

@@ -15,10 +15,7 @@ void AppendRewrite(const proto::MergePlan& rewrite, proto::MergePlan& plan) {
 absl::Status CheckOutputDirectories(const ProcessDescription& process, proto::MergePlan plan) {
   if (process.container_pid == 0) return absl::OkStatus();
   FF_RETURN_IF_ERROR(AddMergedFiles(process, plan));
-  std::vector<std::string> paths;
-  for (const auto& file : plan.files()) paths.push_back(file.path());
-  for (const auto& file : plan.read_files()) paths.push_back(file.path());
-  for (const std::string& path : paths) {
+  for (const std::string& path : ListPlannedPaths(plan)) {
     const std::filesystem::path directory = (process.working_directory / path).parent_path();
     std::error_code error;
     if (directory == "/dev" || directory == "/dev/fd" ||
@@ -33,6 +30,23 @@ absl::Status CheckOutputDirectories(const ProcessDescription& process, proto::Me
 }
 
 }  // namespace
+
+std::vector<pid_t> ListLineage(pid_t pid) {
+  std::vector<pid_t> lineage{pid};
+  while (lineage[0] != 0 && lineage[0] != getpid()) {
+    const std::string status_text = ReadProcFile(lineage[0], "status").value_or("");
+    lineage.insert(lineage.begin(),
+                   static_cast<pid_t>(ParseNumber(FindField(status_text, "PPid"))));
+  }
+  return lineage;
+}
+
+std::vector<std::string> ListPlannedPaths(const proto::MergePlan& plan) {
+  std::vector<std::string> paths;
+  for (const auto& file : plan.files()) paths.push_back(file.path());
+  for (const auto& file : plan.read_files()) paths.push_back(file.path());
+  return paths;
+}
 
 absl::StatusOr<std::vector<std::string>> MergePlanner::SelectReplacementArguments(
     pid_t pid, const ProfileOptions& options) {
@@ -54,15 +68,9 @@ absl::StatusOr<std::vector<std::string>> MergePlanner::SelectReplacementArgument
 }
 
 absl::StatusOr<proto::MergePlan> MergePlanner::CreatePlan(pid_t pid) {
-  std::vector<pid_t> lineage{pid};  // The oldest ancestor first.
-  while (lineage[0] != 0 && lineage[0] != getpid()) {
-    const std::string status_text = ReadProcFile(lineage[0], "status").value_or("");
-    lineage.insert(lineage.begin(),
-                   static_cast<pid_t>(ParseNumber(FindField(status_text, "PPid"))));
-  }
   proto::MergePlan plan;
   const absl::MutexLock lock(&mutex_);
-  for (const pid_t ancestor_pid : lineage) AppendRewrite(rewrites_[ancestor_pid], plan);
+  for (const pid_t ancestor_pid : ListLineage(pid)) AppendRewrite(rewrites_[ancestor_pid], plan);
   FF_RETURN_IF_ERROR(AddMergedFiles(DescribeProcess(pid, /*inputs=*/{}), plan));
   return plan;
 }

@@ -9,6 +9,11 @@
 
 namespace flockfork {
 
+// Returns `pid` and its ancestors up to the calling process, the oldest first.
+std::vector<pid_t> ListLineage(pid_t pid);
+
+std::vector<std::string> ListPlannedPaths(const proto::MergePlan& plan);
+
 // Builds the merge plan from the processes of a command, whichever script starts them. Thread-safe.
 class MergePlanner {
  public:

@@ -8,6 +8,7 @@
 
 #include <csignal>
 
+#include "base/file_io.h"
 #include "base/text_file.h"
 #include "map/control_protocol.h"
 #include "map/inherited_path.h"
@@ -55,6 +56,14 @@ absl::Status ProgramProcess::Start(const std::vector<std::string>& command, Shim
   }
   setpgid(pid, pid);  // Also done here, so that KillProcesses cannot precede it.
   pid_ = pid;
+  // The kernel signals the owner of either end of a pipe when the other end is closed.
+  FF_ASSIGN_OR_RETURN(kill_pipe_, CreatePipe());
+  for (const int fd : {kill_pipe_.read_end.Get(), kill_pipe_.write_end.Get()}) {
+    if (fcntl(fd, F_SETOWN, -pid) != 0 || fcntl(fd, F_SETSIG, SIGKILL) != 0 ||
+        fcntl(fd, F_SETFL, O_ASYNC) != 0) {
+      return MakeErrnoError("cannot tie the processes of %s to this one", command[0]);
+    }
+  }
   return absl::OkStatus();
 }
 
@@ -73,6 +82,11 @@ void ProgramProcess::KillProcesses() const {
   if (pid_ != 0) kill(-pid_, SIGKILL);
 }
 
+void ProgramProcess::ReleaseProcesses() const {
+  for (const int fd : {kill_pipe_.read_end.Get(), kill_pipe_.write_end.Get()})
+    fcntl(fd, F_SETFL, 0);
+}
+
 absl::Status ProgramProcess::CheckOutputSize() const {
   struct stat status {};
   if (fstat(stdout_file_.Get(), &status) != 0 || status.st_size <= kMaxOutputBytes) {
@@ -82,6 +96,11 @@ absl::Status ProgramProcess::CheckOutputSize() const {
       "the program wrote more than %d MiB without reaching its fork point; it must be dynamically "
       "linked and open the path that replaces {}",
       kMaxOutputBytes >> 20));
+}
+
+absl::Status ProgramProcess::AppendOutput(std::string_view text) const {
+  fcntl(stdout_file_.Get(), F_SETFL, O_APPEND);
+  return WriteFully(stdout_file_.Get(), std::as_bytes(std::span(text)));
 }
 
 absl::StatusOr<std::string> ProgramProcess::ReadOutput(uint64_t offset) const {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/pipe.h"
 #include "base/status.h"
 #include "base/subprocess.h"
 #include "base/unique_fd.h"
@@ -38,8 +39,13 @@ class ProgramProcess {
   // Kills the process group, if it was started.
   void KillProcesses() const;
 
+  // Until this call, the process group is killed when the calling process ends in any way.
+  void ReleaseProcesses() const;
+
   // Fails if standard output has outgrown any plausible header.
   absl::Status CheckOutputSize() const;
+
+  absl::Status AppendOutput(std::string_view text) const;
 
   // Returns standard output from `offset` on.
   absl::StatusOr<std::string> ReadOutput(uint64_t offset) const;
@@ -47,6 +53,7 @@ class ProgramProcess {
  private:
   pid_t pid_ = 0;
   UniqueFd stdout_file_;
+  Pipe kill_pipe_;
 };
 
 }  // namespace flockfork

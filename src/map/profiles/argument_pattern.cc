@@ -18,6 +18,12 @@ size_t MatchLeadingArguments(const std::string& pattern, std::span<const std::st
       while (match_count < arguments.size() && !IsOption(arguments[match_count])) ++match_count;
       continue;
     }
+    if (word == "FLAGS") {
+      while (match_count < arguments.size() && !arguments[match_count].starts_with("--")) {
+        if (!MatchesGlob("@(-*|+([0-9]))", arguments[match_count++])) return 0;
+      }
+      continue;
+    }
     if (match_count == arguments.size()) return 0;
     const std::string& argument = arguments[match_count++];
     const bool is_match = word == "PATH" ? !IsOption(argument) && !ContainsInput(argument)

@@ -1,8 +1,9 @@
 // Patterns for consecutive arguments of a command, in which the inputs are spelled {1} and {2}.
 //
 // A pattern is a list of words with spaces between them. `PATH` matches one argument that is not an
-// option and contains no input. `...` matches all arguments up to the next option. Any other word
-// is a glob for one argument.
+// option and contains no input. `...` matches all arguments up to the next option. `FLAGS` matches
+// all up to the next long option, if each is a short option or a number. Any other word is a glob
+// for one argument.
 #pragma once
 
 #include <span>

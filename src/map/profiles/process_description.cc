@@ -4,6 +4,9 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include <array>
+#include <fstream>
+
 #include "base/procfs.h"
 #include "base/text_file.h"
 
@@ -17,7 +20,8 @@ void ReplaceListItems(const std::string& item, const std::string& replacement,
   for (size_t start = argument.find(item); start != std::string::npos;
        start = argument.find(item, start + 1)) {
     const size_t end = start + item.size();
-    if ((start == 0 || absl::StrContains(kListSeparators, argument[start - 1])) &&
+    if ((start == 0 || (start == 2 && argument[0] == '-' && argument[1] != '-') ||
+         absl::StrContains(kListSeparators, argument[start - 1])) &&
         (end == argument.size() || absl::StrContains(kListSeparators, argument[end]))) {
       argument.replace(start, item.size(), replacement);
     }
@@ -48,19 +52,29 @@ ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs)
   process.arguments.erase(process.arguments.begin());
   for (std::string& argument : process.arguments) {
     for (size_t index = 0; index < inputs.size(); ++index) {
-      ReplaceListItems(inputs[index].argument, absl::StrCat("{", index + 1, "}"), argument);
+      const std::string placeholder = absl::StrCat("{", index + 1, "}");
+      ReplaceListItems(inputs[index].argument, placeholder, argument);
+      if (inputs[index].is_matched_by_spelling) continue;
+      for (const std::string& item : SplitArgumentLists(std::array{argument})) {
+        if (equivalent(process.LocateFile(item), inputs[index].absolute_path, error)) {
+          ReplaceListItems(item, placeholder, argument);
+        }
+      }
     }
   }
   return process;
 }
 
 bool IsScript(const ProcessDescription& process) {
-  // The script's path can follow one argument of its #! line. The kernel truncates command_name.
+  // The script's path can follow one argument of its #! line.
   const std::span arguments(process.arguments);
   return std::ranges::any_of(arguments.first(std::min<size_t>(2, arguments.size())),
-                             [&process](const std::filesystem::path& path) {
-                               return path.filename().native().starts_with(process.command_name) &&
-                                      !process.arguments[0].starts_with("--");
+                             [&process](const std::string& argument) {
+                               const std::filesystem::path path = process.LocateFile(argument);
+                               if (std::error_code error; !is_regular_file(path, error))
+                                 return false;
+                               std::ifstream file(path);
+                               return file.get() == '#' && file.get() == '!';
                              });
 }
 

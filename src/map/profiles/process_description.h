@@ -16,7 +16,7 @@ struct ProcessDescription {
   std::string command_name;  // As in /proc/PID/comm. For a script it is not the interpreter's name.
   std::string executable_name;
   std::filesystem::path working_directory;
-  std::vector<std::string> arguments;  // Without argv[0], and with {1} and {2} for the inputs.
+  std::vector<std::string> arguments;  // Without argv[0]. {1} and {2} replace inputs' paths.
   pid_t container_pid = 0;  // The process's ID, if it has another mount namespace than the command.
 
   // Returns the path by which the command reaches the file that the process names `path`.
@@ -26,7 +26,7 @@ struct ProcessDescription {
 // Leaves empty what procfs does not reveal. No profile vouches for such a process.
 ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs);
 
-// Returns whether `process` is the interpreter of a script that has its command_name.
+// Returns whether `process` is the interpreter of a script with a #! line.
 bool IsScript(const ProcessDescription& process);
 
 // Splits `arguments` at the separators of --option=VALUE and of lists such as a.fq,b.fq.

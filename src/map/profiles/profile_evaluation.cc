@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/text_file.h"
 #include "map/profiles/argument_pattern.h"
 #include "map/profiles/named_files.h"
 
@@ -31,7 +32,7 @@ ProgramProfile FindProfileOfPath(const std::filesystem::path& path, const Profil
 }
 
 absl::Status CheckNamedReads(const ProgramProfile& profile, const ProcessDescription& process) {
-  if (!profile.reference_operand_count.has_value()) return absl::OkStatus();
+  if (!profile.reference_operand_count.has_value() || IsScript(process)) return absl::OkStatus();
   const std::vector<std::string> operands =
       RemoveMatchingArguments(profile.options, process.arguments);
   const size_t reference_count = std::min(*profile.reference_operand_count, operands.size());
@@ -57,10 +58,43 @@ std::string FindArguments(const std::string& pattern, std::span<const std::strin
   return "";
 }
 
-absl::Status CheckRefusedOptions(const ProgramProfile& profile,
-                                 std::span<const std::string> arguments) {
+// Returns the arguments with --NAME=VALUE as two, followed by the options of the parameter files.
+std::vector<std::string> ExpandArguments(const ProgramProfile& profile,
+                                         const ProcessDescription& process) {
+  std::vector<std::string> arguments;
+  for (const std::string& argument : process.arguments) {
+    const size_t end = argument.starts_with("--") ? argument.find('=') : std::string::npos;
+    arguments.push_back(argument.substr(0, end));
+    if (end != std::string::npos) arguments.push_back(argument.substr(end + 1));
+  }
+  std::vector<std::string> expanded_arguments = arguments;
+  bool is_parameter_file = false;
+  for (const std::string& argument : arguments) {
+    if (IsOption(argument)) is_parameter_file = argument == profile.parameter_file_option;
+    std::error_code error;
+    if (!is_parameter_file || !is_regular_file(process.LocateFile(argument), error)) continue;
+    for (const absl::string_view line :
+         absl::StrSplit(ReadTextFile(process.LocateFile(argument)).value_or(""), '\n')) {
+      std::vector<std::string> words =
+          absl::StrSplit(line, absl::ByAnyChar(" \t\r\""), absl::SkipEmpty());
+      // The command line overrides the files.
+      if (words.empty() || std::ranges::count(arguments, words[0].insert(0, "--")) > 0) continue;
+      std::ranges::move(words, std::back_inserter(expanded_arguments));
+    }
+  }
+  return expanded_arguments;
+}
+
+// Like FindArguments, for every way of giving an option to `process`.
+std::string FindOption(const std::string& pattern, const ProgramProfile& profile,
+                       const ProcessDescription& process) {
+  const std::string text = FindArguments(pattern, process.arguments);
+  return text.empty() ? FindArguments(pattern, ExpandArguments(profile, process)) : text;
+}
+
+absl::Status CheckRefusedOptions(const ProgramProfile& profile, const ProcessDescription& process) {
   for (const RefusedOption& option : profile.refused_options) {
-    const std::string text = FindArguments(option.pattern, arguments);
+    const std::string text = FindOption(option.pattern, profile, process);
     if (text.empty()) continue;
     return absl::InvalidArgumentError(absl::StrCat(text, " is not supported: ", option.reason));
   }
@@ -105,11 +139,13 @@ bool MaySelectDecoderBySuffix(std::span<const std::string> command, const std::s
 }
 
 absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& process,
-                                                  const ProfileOptions& options) {
+                                                  bool opens_input, const ProfileOptions& options) {
   const ProgramProfile profile = FindProfile(process, options);
   ProcessPolicy policy = profile.policy;
   std::ranges::copy(options.log_file_patterns, std::back_inserter(policy.log_file_patterns));
-  if (policy.input_policy == InputPolicy::kProvideEmptyFile) return policy;
+  policy.has_input = opens_input || std::ranges::any_of(process.arguments, ContainsInput);
+  if (policy.input_policy == InputPolicy::kProvideEmptyFile && MayLeadToFork(process, options))
+    return policy;
   if (!options.process_pattern.empty() && !MatchesProcess(options.process_pattern, process)) {
     policy.input_policy = InputPolicy::kProvideRealFile;
     return policy;
@@ -118,9 +154,9 @@ absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& proc
     policy.input_policy = options.fork_point == ForkPoint::kOpen ? InputPolicy::kForkAtOpen
                                                                  : InputPolicy::kForkAtRead;
   }
-  if (std::ranges::any_of(process.arguments, ContainsInput)) {
+  if (policy.has_input) {
     FF_RETURN_IF_ERROR(CheckNamedReads(profile, process));
-    FF_RETURN_IF_ERROR(CheckRefusedOptions(profile, process.arguments));
+    FF_RETURN_IF_ERROR(CheckRefusedOptions(profile, process));
     policy.is_vouched =
         policy.input_policy != InputPolicy::kRefuse && IsVouchedCommand(process, options);
   }
@@ -130,15 +166,23 @@ absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& proc
 
 bool MayLeadToFork(const ProcessDescription& process, const ProfileOptions& options) {
   const std::string& pattern = options.process_pattern;
-  return pattern.empty() || MatchesProcess(pattern, process) ||
-         MatchesGlob(pattern, process.command_name + "-align-s") ||
-         MatchesGlob(pattern, process.command_name + "-align-l");
+  if (pattern.empty() || MatchesProcess(pattern, process)) return true;
+  const ProgramProfile profile = FindProfile(process, options);
+  if (profile.child_process_names.empty())
+    return profile.policy.input_policy == InputPolicy::kProvideEmptyFile;
+  return std::ranges::any_of(profile.child_process_names, std::bind_front(MatchesGlob, pattern));
+}
+
+bool HasVouchedCommands(const ProcessDescription& process, const ProfileOptions& options) {
+  const ProgramProfile profile = FindProfile(process, options);
+  // A script can have any name.
+  return !profile.vouched_commands.empty() &&
+         MatchesGlob(profile.process_pattern, process.executable_name) && !IsScript(process);
 }
 
 bool IsVouchedCommand(const ProcessDescription& process, const ProfileOptions& options) {
+  if (!HasVouchedCommands(process, options)) return false;
   const ProgramProfile profile = FindProfile(process, options);
-  // A script can have any name.
-  if (!MatchesGlob(profile.process_pattern, process.executable_name)) return false;
   for (const std::string& pattern : profile.required_options) {
     if (FindArguments(pattern, process.arguments).empty()) return false;
   }
@@ -165,11 +209,17 @@ std::string DescribeKnownDependence(const ProcessDescription& process,
                                     const ProfileOptions& options) {
   const ProgramProfile profile = FindProfile(process, options);
   for (const std::string& pattern : profile.read_limit_options) {
-    if (std::string text = FindArguments(pattern, process.arguments); !text.empty()) {
+    if (std::string text = FindOption(pattern, profile, process); !text.empty()) {
       return absl::StrFormat(
           "`%s` limits the number of reads, and would apply to each task; select the reads before "
           "flockfork map",
           text);
+    }
+  }
+  for (const std::string& pattern : profile.dependent_options) {
+    if (std::string text = FindOption(pattern, profile, process); !text.empty()) {
+      return absl::StrFormat("with `%s`, the output depends on where the input is cut; remove it",
+                             text);
     }
   }
   for (const std::string& pattern : profile.required_options) {

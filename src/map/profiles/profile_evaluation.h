@@ -32,13 +32,16 @@ std::vector<std::string> RemoveDecompressionOptions(std::vector<std::string> com
 bool MaySelectDecoderBySuffix(std::span<const std::string> command, const std::string& path,
                               const ProfileOptions& options);
 
-// Fails if the profile of `process` knows that its arguments cannot work on parts of the input.
+// Fails if `process` has an input as an argument or `opens_input`, and its profile knows that its
+// arguments cannot work on parts of the input.
 absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& process,
-                                                  const ProfileOptions& options);
+                                                  bool opens_input, const ProfileOptions& options);
 
-// Returns whether --fork-in permits `process` or, for bowtie2 and hisat2, the aligner that it
-// starts.
+// Returns whether --fork-in permits `process` or a program that it starts as a wrapper.
 bool MayLeadToFork(const ProcessDescription& process, const ProfileOptions& options);
+
+// Returns whether a profile vouches for any command of the executable of `process`.
+bool HasVouchedCommands(const ProcessDescription& process, const ProfileOptions& options);
 
 // Returns whether a profile vouches for the executable and for every argument of `process`.
 bool IsVouchedCommand(const ProcessDescription& process, const ProfileOptions& options);
@@ -47,7 +50,7 @@ bool IsVouchedCommand(const ProcessDescription& process, const ProfileOptions& o
 std::optional<std::string> DescribeRepeatedInput(const ProcessDescription& process);
 
 // Returns the cause and the remedy if `process` has one of its profile's read_limit_options or
-// lacks one of its required_options. Otherwise returns an empty string.
+// dependent_options, or lacks one of its required_options. Otherwise returns an empty string.
 std::string DescribeKnownDependence(const ProcessDescription& process,
                                     const ProfileOptions& options);
 

@@ -33,7 +33,9 @@ TEST(ProfileEvaluationTest, VouchesForNothingElse) {
         "bowtie2-align-s -x ref -u 10 -U {1}", "bowtie2-align-s -x ref -U {1},other",
         "STAR --outSAMreadID Number --readFilesIn {1}", "STAR --readMapNumber 9 --readFilesIn {1}",
         "classify -H hash -t taxo -o opts -R /dev/stdout {1}", "classify {1}", "cat -n {1}",
-        "hisat2-align-s -x ref -U {1}", "cat"}) {
+        "hisat2-align-s -x ref -U {1}", "cat",
+        "STAR --outMultimapperOrder Random --readFilesIn {1}", "grep -c A {1}",
+        "grep -e A other {1}"}) {
     EXPECT_FALSE(IsVouchedCommand(ParseCommand(command), {})) << command;
   }
 }

@@ -52,6 +52,9 @@ ProgramProfile ReadProfile(TableReader& reader, const std::string& name) {
   reader.ReadStrings(name + ".required_options", profile.required_options);
   reader.ReadStrings(name + ".vouched_commands", profile.vouched_commands);
   reader.ReadStrings(name + ".read_limit_options", profile.read_limit_options);
+  reader.ReadStrings(name + ".dependent_options", profile.dependent_options);
+  reader.ReadString(name + ".parameter_file_option", profile.parameter_file_option);
+  reader.ReadStrings(name + ".child_processes", profile.child_process_names);
   reader.ReadStrings(name + ".decompression_options", profile.decompression_options);
   reader.ReadBoolean(name + ".ignores_gzip_suffix", profile.ignores_gzip_suffix);
   int operand_count = -1;

@@ -29,6 +29,11 @@ struct ProgramProfile {
   std::vector<RefusedOption> refused_options;
   // Options that limit the number of reads. The limit can exceed every sample of the split check.
   std::vector<std::string> read_limit_options;
+  // Other options whose dependence on the cuts a sample can miss.
+  std::vector<std::string> dependent_options;
+  // Its values are files with a line "NAME VALUE..." for each further option --NAME.
+  std::string parameter_file_option;
+  std::vector<std::string> child_process_names;  // The programs that a wrapper starts.
   // Options that make the program decompress its input. They are removed from the command.
   std::vector<std::string> decompression_options;
   bool ignores_gzip_suffix = false;  // The program accepts plain text from a path that ends in .gz.

@@ -1,16 +1,20 @@
-// The log in which the shim lists the files that a resident parent's processes open before the fork
-// point. It is a sequence of entries, each followed by an absolute path.
+// The log in which the shim lists the files that processes use: those of a resident parent before
+// the fork point, and those of a task. It is a sequence of entries, each followed by its text.
 #pragma once
 
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <cstring>
+#include <ctime>
 #include <optional>
+
+#include "base/text_file.h"
 
 namespace flockfork {
 
-// The path of the log. Without it the shim logs nothing.
+// The path of a resident parent's log.
 inline constexpr char kFileLogVariable[] = "FLOCKFORK_MAP_FILE_LOG";
 
 // No user can set the change time, so every write, rename or replacement gives another version.
@@ -22,11 +26,58 @@ struct FileVersion {
   bool operator==(const FileVersion&) const = default;
 };
 
+enum class FileAccess : uint32_t {
+  kRead,
+  kChange,          // The process writes, renames or deletes the file or directory, or may do so.
+  kLinkResolution,  // The path has a symbolic link. A zero byte and its canonical form follow it.
+  kDeferredRemoval,
+};
+
 struct FileLogEntry {
-  FileVersion version;  // Just before the open.
-  int32_t open_flags = 0;
+  FileVersion version;  // Just before the access. All 0 unless the path leads to a regular file.
+  uint64_t device = 0;
+  uint64_t root_mount_id = 0;  // Of the process.
+  FileAccess access{};
   uint32_t path_length = 0;
 };
+
+// Calls `visit` with each entry of the log `fd` and its path.
+template <typename Visitor>
+absl::Status ReadFileLog(int fd, Visitor visit) {
+  constexpr size_t kMaxLogBytes = size_t{256} << 20;  // About 2 million opens.
+  FF_ASSIGN_OR_RETURN(const std::string log,
+                      ReadTextFile(absl::StrCat("/proc/self/fd/", fd), kMaxLogBytes));
+  FileLogEntry entry;
+  for (size_t offset = 0; offset + sizeof entry <= log.size(); offset += entry.path_length) {
+    std::memcpy(&entry, &log[offset], sizeof entry);
+    offset += sizeof entry;
+    visit(entry, log.substr(offset, entry.path_length));
+  }
+  return absl::OkStatus();
+}
+
+inline int64_t ToNanoseconds(const auto& time) {
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+// Reads the clock of file times.
+inline int64_t ReadFileClockNanoseconds() {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  return ToNanoseconds(now);
+}
+
+// Uses the change time if the file system has no birth times.
+inline int64_t GetBirthTimeNanoseconds(const struct statx& status) {
+  return ToNanoseconds((status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime);
+}
+
+// Returns 0 after an error.
+inline uint64_t ReadMountId(const std::string& path) {
+  struct statx status {};
+  statx(AT_FDCWD, path.c_str(), /*flags=*/0, STATX_MNT_ID, &status);
+  return status.stx_mnt_id;
+}
 
 // Returns std::nullopt unless `path` leads to a regular file. Bypasses the attribute cache of a
 // network file system.
@@ -36,8 +87,7 @@ inline std::optional<FileVersion> ReadFileVersion(int directory_fd, const char* 
       !S_ISREG(status.stx_mode)) {
     return std::nullopt;
   }
-  return FileVersion{status.stx_ino, status.stx_size,
-                     status.stx_ctime.tv_sec * 1'000'000'000 + status.stx_ctime.tv_nsec};
+  return FileVersion{status.stx_ino, status.stx_size, ToNanoseconds(status.stx_ctime)};
 }
 
 }  // namespace flockfork

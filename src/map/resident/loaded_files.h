@@ -25,18 +25,25 @@ class LoadedFiles {
  private:
   struct LoadedFile {
     FileVersion version;
-    bool is_written = false;       // By the program, after or while it read the file.
-    bool is_temporary = false;     // Deleted before the fork point.
+    bool is_temporary = false;     // Deleted by the program before the fork point.
     bool is_in_container = false;  // The path leads elsewhere for this process.
   };
 
+  std::string LocateFile(const std::string& path, bool is_in_container) const;
   std::optional<FileVersion> ReadVersion(const std::string& path, bool is_in_container) const;
-  void AddEntry(const FileLogEntry& entry, const std::string& path);
+  // Returns the directory of its file system that each mount of the parent shows, by mount ID.
+  std::map<uint64_t, std::string> ReadMountRoots() const;
+  // With `may_have_changed`, the state at the fork point counts instead of `version`.
+  void AddFile(const std::string& path, const FileVersion& version, bool may_have_changed);
+  absl::Status AddMappedFiles();
 
   pid_t parent_pid_ = 0;
   UniqueFd log_fd_;
-  std::string log_path_;
   std::map<std::string, LoadedFile> files_;
+  // The results of LocateFile for the paths whose symbolic links the program has resolved itself.
+  std::map<std::pair<std::string, bool>, std::string> link_targets_;
+  // A bind mount keeps its directory when that is renamed or deleted, but shows it in its root.
+  std::map<uint64_t, std::string> mount_roots_;
 };
 
 }  // namespace flockfork

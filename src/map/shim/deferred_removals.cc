@@ -4,11 +4,13 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include <atomic>
 #include <map>
 
 #include "map/shim/descriptors.h"
 #include "map/shim/guest_mutex.h"
+#include "map/shim/inherited_files.h"
+#include "map/shim/loaded_file_log.h"
+#include "map/shim/shim.h"
 
 namespace flockfork {
 
@@ -22,16 +24,10 @@ int InterposeRemove(const char* path) __asm__("remove") __attribute__((visibilit
 namespace {
 
 struct DeferredRemovals {
-  std::function<absl::Status(uint64_t, const std::string&)> request_removal;
-  timespec clone_start_time{};
   GuestMutex mutex;
   // In descending order, a directory follows its entries.
   std::map<std::string, uint64_t, std::greater<>> inodes_by_path ABSL_GUARDED_BY(mutex);
 };
-
-// Set last, in clones. Not in DeferredRemovals, because unlink must not allocate in a signal
-// handler.
-std::atomic<pid_t> clone_pid = 0;
 
 // Never destroyed, because programs delete their files in exit handlers.
 DeferredRemovals& GetRemovals() {
@@ -39,33 +35,28 @@ DeferredRemovals& GetRemovals() {
   return *removals;
 }
 
-bool IsOlderThanClone(const struct statx& status) {
-  const statx_timestamp time =
-      (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime;
-  const timespec& start_time = GetRemovals().clone_start_time;
-  return time.tv_sec != start_time.tv_sec ? time.tv_sec < start_time.tv_sec
-                                          : time.tv_nsec < start_time.tv_nsec;
-}
-
-// Returns false if the caller has to make the system call.
+// Returns false if the caller has to make the system call. Allocates only if it defers, since
+// unlink can be called in a signal handler.
 bool DeferRemoval(int directory_fd, const char* path, bool is_directory) {
-  if (clone_pid != getpid()) return false;  // A child of the clone cannot send messages.
-  const UniqueFd fd(
-      static_cast<int>(syscall(SYS_openat, directory_fd, path, O_PATH | O_NOFOLLOW | O_CLOEXEC)));
+  const int64_t start_time_ns = GetTaskStartNanoseconds();
+  if (start_time_ns == 0) return false;
+  const UniqueFd fd(static_cast<int>(TEMP_FAILURE_RETRY(
+      syscall(SYS_openat, directory_fd, path, O_PATH | O_NOFOLLOW | O_CLOEXEC))));
   struct statx status {};
-  return statx(fd.Get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &status) == 0 &&
-         S_ISDIR(status.stx_mode) == is_directory && IsOlderThanClone(status) &&
-         GetRemovals().request_removal(status.stx_ino, GetDescriptorTarget(fd.Get())).ok();
+  if (statx(fd.Get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &status) != 0 ||
+      S_ISDIR(status.stx_mode) != is_directory) {
+    return false;
+  }
+  if (GetBirthTimeNanoseconds(status) < start_time_ns) {
+    return LogDeferredRemoval(status.stx_ino, GetDescriptorTarget(fd.Get())).ok();
+  }
+  if (const std::optional<Removal> original = FindOriginalOfCopy(fd.Get())) {
+    LogDeferredRemoval(original->id, original->path).IgnoreError();
+  }
+  return false;
 }
 
 }  // namespace
-
-void RedirectFileRemovals(
-    std::function<absl::Status(uint64_t, const std::string&)> request_removal) {
-  GetRemovals().request_removal = std::move(request_removal);
-  clock_gettime(CLOCK_REALTIME_COARSE, &GetRemovals().clone_start_time);  // As for file times.
-  clone_pid = getpid();
-}
 
 void ScheduleFileRemoval(uint64_t inode, const std::string& path) {
   const GuestMutexLock lock(&GetRemovals().mutex);
@@ -81,7 +72,12 @@ void RemoveScheduledFiles() {
 }
 
 int InterposeUnlinkAt(int directory_fd, const char* path, int flags) {
-  if (DeferRemoval(directory_fd, path, (flags & AT_REMOVEDIR) != 0)) return 0;
+  InterceptFileAccess(FileAccess::kChange, directory_fd, path);
+  bool is_deferred = false;
+  CallShim([&](Shim& /*shim*/) {
+    is_deferred = DeferRemoval(directory_fd, path, (flags & AT_REMOVEDIR) != 0);
+  });
+  if (is_deferred) return 0;
   return static_cast<int>(syscall(SYS_unlinkat, directory_fd, path, flags));
 }
 

@@ -1,20 +1,13 @@
-// Files and directories that the program created before its fork point, and deletes in a clone. On
-// a shared file system, other clones and later attempts still need them. So the shim replaces
-// unlink(2), rmdir(2) and remove(3) for an entry that is older than the clone: the call succeeds,
-// and the parent removes the entry when the job is complete.
+// Files and directories that the program created before its fork point, and that any process of a
+// task deletes. On a shared file system, other clones and later attempts still need them. So the
+// shim replaces unlink(2), rmdir(2) and remove(3) for an entry that is older than the clone: the
+// call succeeds, and the parent removes the entry when the job is complete.
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <string>
 
-#include "base/status.h"
-
 namespace flockfork {
-
-// Called in each clone. `request_removal` has to reach ScheduleFileRemoval in the parent.
-void RedirectFileRemovals(
-    std::function<absl::Status(uint64_t inode, const std::string& path)> request_removal);
 
 // Thread-safe.
 void ScheduleFileRemoval(uint64_t inode, const std::string& path);

@@ -21,6 +21,23 @@ std::string GetDescriptorTarget(int fd) {
   return error ? "a closed descriptor" : target;
 }
 
+std::string GetAbsolutePath(int directory_fd, const std::string& path) {
+  std::error_code error;
+  std::string result = path;
+  if (!path.starts_with('/')) {
+    const std::filesystem::path directory = std::filesystem::read_symlink(
+        directory_fd == AT_FDCWD ? "/proc/self/cwd" : absl::StrCat("/proc/self/fd/", directory_fd),
+        error);
+    if (directory.native().ends_with(" (deleted)")) return directory_fd == AT_FDCWD ? path : "";
+    result = directory / path;
+  }
+  if (result.starts_with("/dev/fd/") || result.starts_with("/dev/std") ||
+      result.starts_with("/proc/")) {
+    result = std::filesystem::canonical(result, error);
+  }
+  return error || result.starts_with("/proc/") || result.starts_with("/sys/") ? "" : result;
+}
+
 absl::StatusOr<std::vector<int>> ListDescriptors() {
   std::vector<int> fds;
   std::error_code error;

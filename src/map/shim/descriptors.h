@@ -25,6 +25,11 @@ std::optional<FileId> GetFileId(int fd);
 // Returns the path of `fd`, or a text such as "pipe:[123]".
 std::string GetDescriptorTarget(int fd);
 
+// Keeps symbolic links, so that pointing one at another index counts as a change. Returns an empty
+// string for a file that has no path or that the kernel generates, and `path` itself if it is
+// relative to a deleted working directory.
+std::string GetAbsolutePath(int directory_fd, const std::string& path);
+
 // The list may include descriptors that have been closed since.
 absl::StatusOr<std::vector<int>> ListDescriptors();
 

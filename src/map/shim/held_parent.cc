@@ -30,7 +30,7 @@ int ForkWithParameters(const map_protocol::ForkParameters& parameters, const cha
 
 }  // namespace
 
-absl::StatusOr<ff_cluster*> ForkOnRequest(const ShimConfig& config) {
+absl::StatusOr<ff_cluster*> ForkOnRequest(const ShimConfig& config, const ProcessPolicy& policy) {
   constexpr map_protocol::Request kNoOutcome{.operation = map_protocol::Operation::kGetOrder};
   map_protocol::Request outcome = kNoOutcome;
   ff_cluster* cluster = nullptr;
@@ -59,10 +59,11 @@ absl::StatusOr<ff_cluster*> ForkOnRequest(const ShimConfig& config) {
         dprintf(STDERR_FILENO, "%s", payload.c_str() + sizeof order);
         break;
       case Order::Kind::kExit:
+      case Order::Kind::kExitWithoutMatch:
         RemoveScheduledFiles();
         WaitForSnapshotDetachment();
         // Not exit(3): the program's buffers and exit handlers belong to the tasks.
-        _exit(EXIT_SUCCESS);
+        _exit(order.kind == Order::Kind::kExit ? EXIT_SUCCESS : policy.no_match_exit_status);
     }
   }
 }

@@ -8,6 +8,6 @@ namespace flockfork {
 
 // Holds the calling thread at the fork point and executes the command's orders. Returns in each
 // clone, and in the parent only if the command is lost.
-absl::StatusOr<ff_cluster*> ForkOnRequest(const ShimConfig& config);
+absl::StatusOr<ff_cluster*> ForkOnRequest(const ShimConfig& config, const ProcessPolicy& policy);
 
 }  // namespace flockfork

@@ -15,6 +15,8 @@ namespace {
 
 struct DetachedFile {
   std::string content;
+  uint64_t inode = 0;
+  std::optional<FileId> copy_id;  // Set in a task's process.
   // Descriptors with equal status flags and offsets are taken to be duplicates of each other.
   std::map<std::pair<int, off_t>, std::vector<int>> fds_by_flags_and_offset;
 };
@@ -38,6 +40,7 @@ absl::Status DetachOutputFile(int fd) {
                                 "--collect-directory would need a copy for each task"));
   DetachedFile& file = GetFilesByPath()[path];
   file.content = *std::move(content);
+  file.inode = GetFileId(duplicate.Get()).value_or(FileId()).inode;
   const int flags = fcntl(duplicate.Get(), F_GETFL) & (O_ACCMODE | O_APPEND);
   file.fds_by_flags_and_offset[{flags, lseek(duplicate.Get(), 0, SEEK_CUR)}].push_back(fd);
   return absl::OkStatus();
@@ -50,11 +53,12 @@ std::vector<std::string> ListDetachedFiles() {
 }
 
 absl::Status ReopenDetachedFiles() {
-  for (const auto& [path, file] : GetFilesByPath()) {
+  for (auto& [path, file] : GetFilesByPath()) {
     // The host's file must be neither copied nor marked as stale.
     const UniqueFd private_copy(
         open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | file_delegation::kOpenPrivateFlag,
              DEFFILEMODE));
+    file.copy_id = GetFileId(private_copy.Get());
     FF_RETURN_IF_ERROR(WriteTextFile(path, file.content));
     for (const auto& [flags_and_offset, fds] : file.fds_by_flags_and_offset) {
       const UniqueFd new_fd(open(path.c_str(), flags_and_offset.first | O_CLOEXEC));
@@ -65,6 +69,13 @@ absl::Status ReopenDetachedFiles() {
     }
   }
   return absl::OkStatus();
+}
+
+std::optional<Removal> FindOriginalOfCopy(int fd) {
+  for (const auto& [path, file] : GetFilesByPath()) {
+    if (file.copy_id == GetFileId(fd)) return Removal{file.inode, path};
+  }
+  return std::nullopt;
 }
 
 }  // namespace flockfork

@@ -1,10 +1,12 @@
 // Output files that are open at the fork point. Each task continues a copy of its own.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "map/task_output.h"
 
 namespace flockfork {
 
@@ -16,5 +18,8 @@ std::vector<std::string> ListDetachedFiles();
 
 // Called in a task's process, after ff_delegate_file_output.
 absl::Status ReopenDetachedFiles();
+
+// If `fd` is the task's copy of a detached file, returns the removal of the parent's file.
+std::optional<Removal> FindOriginalOfCopy(int fd);
 
 }  // namespace flockfork

@@ -39,20 +39,8 @@ FILE* InterposeReopenStream64(const char* path, const char* mode, FILE* stream)
 ssize_t InterposeRead(int fd, void* buffer, size_t size) FF_EXPORT_AS("read");
 ssize_t InterposeCheckedRead(int fd, void* buffer, size_t size, size_t capacity)
     FF_EXPORT_AS("__read_chk");
-int InterposeExecute(const char* file, char* const* arguments) FF_EXPORT_AS("execvp");
 
 namespace {
-
-// Calls `function` with the shim, unless the caller is the shim itself. Preserves errno.
-template <typename Function>
-void CallShim(Function function) {
-  if (is_inside_shim) return;
-  const int saved_errno = errno;
-  is_inside_shim = true;
-  if (Shim* shim = Shim::GetInstance()) function(*shim);
-  is_inside_shim = false;
-  errno = saved_errno;
-}
 
 // The env of a script's #! line opens no file, and only it has the script's name.
 // The shim's check of the sandbox calls fork(2), which is safest before the program has threads.
@@ -153,12 +141,6 @@ ssize_t InterposeRead(int fd, void* buffer, size_t size) {
 ssize_t InterposeCheckedRead(int fd, void* buffer, size_t size, size_t capacity) {
   FF_CHECK(size <= capacity);
   return InterposeRead(fd, buffer, size);
-}
-
-int InterposeExecute(const char* file, char* const* arguments) {
-  static auto* const next_execvp = FindNextDefinition<int(const char*, char* const*)>("execvp");
-  CallShim([](Shim& shim) { shim.InterceptExecute(); });
-  return next_execvp(file, arguments);
 }
 
 }  // namespace flockfork

@@ -1,62 +1,153 @@
 #include "map/shim/loaded_file_log.h"
 
-#include <ctime>
+#include <absl/strings/strip.h>
+#include <sys/mman.h>
+
+#include <atomic>
 #include <filesystem>
 #include <thread>
 
+#include "base/procfs.h"
 #include "base/time.h"
-#include "base/unique_fd.h"
 #include "map/inherited_path.h"
-#include "map/resident/file_log_format.h"
+#include "map/shim/clone_marker.h"
+#include "map/shim/descriptors.h"
 #include "map/shim/private_heap.h"
 
 namespace flockfork {
 namespace {
 
-namespace fs = std::filesystem;
+// The name of the memfd continues with the task's start time.
+constexpr char kTaskLogNamePrefix[] = "flockfork-task-files-";
 
-// Keeps symbolic links, so that pointing one at another index counts as a change. Returns an empty
-// string for a file that has no path or that the kernel generates.
-std::string GetAbsolutePath(int directory_fd, const fs::path& path) {
-  std::error_code error;
-  const std::string directory_link =
-      directory_fd == AT_FDCWD ? "/proc/self/cwd" : absl::StrCat("/proc/self/fd/", directory_fd);
-  std::string result = path.is_absolute() ? path : fs::read_symlink(directory_link, error) / path;
-  if (result.starts_with("/dev/") || result.starts_with("/proc/")) {
-    result = fs::canonical(result, error);
+struct TaskLog {
+  bool is_in_task = false;
+  int64_t start_time_ns = 0;
+  std::string path;  // In procfs. Empty if the task's process is out of reach.
+  int fd = -1;       // Unless the program has closed it. Saves the open.
+  std::optional<FileId> file_id;
+};
+
+TaskLog FindLogOfAncestor() {
+  const std::optional<pid_t> pid = FindClonePid();
+  if (!pid.has_value()) return {};
+  for (const int fd : ListProcDirectory(*pid, "fd").value_or(std::vector<int>())) {
+    const std::string name = absl::StrCat("fd/", fd);
+    const std::string target = ReadProcLink(*pid, name).value_or("");
+    if (absl::string_view suffix = target;
+        absl::ConsumePrefix(&suffix, absl::StrCat("/memfd:", kTaskLogNamePrefix))) {
+      return {true, static_cast<int64_t>(ParseNumber(suffix)), GetProcPath(*pid, name)};
+    }
   }
-  return error || result.starts_with("/proc/") || result.starts_with("/sys/") ? "" : result;
+  return {.is_in_task = true};
+}
+
+// Never destroyed, because programs use files in exit handlers, and in other threads.
+std::atomic<const TaskLog*>& GetTaskLogPointer() {
+  static std::atomic<const TaskLog*> log = [] {
+    const PrivateHeapScope private_heap;
+    return new TaskLog(FindLogOfAncestor());
+  }();
+  return log;
+}
+
+const TaskLog& GetTaskLog() { return *GetTaskLogPointer(); }
+
+const char* GetResidentLogPath() {
+  static const char* const path = std::getenv(kFileLogVariable);
+  return path;
+}
+
+// The program can clear its environment, as `env -i` does.
+[[gnu::constructor]] void SaveResidentLogPath() { GetResidentLogPath(); }
+
+absl::Status AppendEntry(FileLogEntry entry, const std::string& path) {
+  entry.path_length = path.size();
+  const std::string bytes = std::string(reinterpret_cast<const char*>(&entry), sizeof entry) + path;
+  const TaskLog& task_log = GetTaskLog();
+  int fd = task_log.fd;
+  UniqueFd new_fd;
+  if (fd < 0 || GetFileId(fd) != task_log.file_id) {
+    const std::string log_path = task_log.is_in_task
+                                     ? task_log.path
+                                     : FindInheritedPath(kFileLogFd).value_or(GetResidentLogPath());
+    // The descriptor number can have been reused, or the task's process can have exited.
+    if (std::error_code error;
+        task_log.is_in_task &&
+        !absl::StrContains(std::filesystem::read_symlink(log_path, error).native(),
+                           kTaskLogNamePrefix)) {
+      return absl::OkStatus();
+    }
+    new_fd.Reset(TEMP_FAILURE_RETRY(open(log_path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC)));
+    if (!new_fd.IsValid() && task_log.is_in_task) return absl::OkStatus();
+    fd = new_fd.Get();
+  }
+  if (fd >= 0 && write(fd, bytes.data(), bytes.size()) == std::ssize(bytes))
+    return absl::OkStatus();
+  return MakeErrnoError("cannot log the use of %s", path);
 }
 
 // File times come from the coarse clock, so a second write within one tick keeps the version.
 void WaitForNextClockTick(int64_t change_time_ns) {
-  for (timespec now{}; clock_gettime(CLOCK_REALTIME_COARSE, &now) == 0 &&
-                       now.tv_sec * 1'000'000'000 + now.tv_nsec == change_time_ns;) {
-    std::this_thread::sleep_for(1ms);
-  }
+  while (ReadFileClockNanoseconds() == change_time_ns) std::this_thread::sleep_for(1ms);
 }
 
 }  // namespace
 
-absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {
-  static const char* const log_path = std::getenv(kFileLogVariable);
-  if (log_path == nullptr || (flags & O_PATH) != 0) return absl::OkStatus();
-  const PrivateHeapScope private_heap;
-  const std::optional<FileVersion> version = ReadFileVersion(directory_fd, path);
-  if (!version.has_value()) return absl::OkStatus();
-  const std::string absolute_path = GetAbsolutePath(directory_fd, path);
-  if (absolute_path.empty()) return absl::OkStatus();
-  WaitForNextClockTick(version->change_time_ns);
-
-  const FileLogEntry entry{*version, flags, static_cast<uint32_t>(absolute_path.size())};
-  const std::string bytes =
-      std::string(reinterpret_cast<const char*>(&entry), sizeof entry) + absolute_path;
-  const UniqueFd log_fd(open(FindInheritedPath(kFileLogFd).value_or(log_path).c_str(),
-                             O_WRONLY | O_APPEND | O_CLOEXEC));
-  if (!log_fd.IsValid() || write(log_fd.Get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
-    return MakeErrnoError("cannot log the open of %s in %s", absolute_path, log_path);
+absl::StatusOr<int> CreateTaskFileLog() {
+  const int64_t time_ns = ReadFileClockNanoseconds();
+  const UniqueFd file(memfd_create(absl::StrCat(kTaskLogNamePrefix, time_ns).c_str(), MFD_CLOEXEC));
+  const int fd = file.IsValid() ? fcntl(file.Get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1) : -1;
+  if (fd < 0 || fcntl(fd, F_SETFL, O_APPEND) != 0) {
+    return MakeErrnoError("cannot create the log of the task's files");
   }
-  return absl::OkStatus();
+  GetTaskLogPointer() =
+      new TaskLog{true, time_ns, GetProcPath(getpid(), absl::StrCat("fd/", fd)), fd, GetFileId(fd)};
+  return fd;
+}
+
+int64_t GetTaskStartNanoseconds() { return GetTaskLog().start_time_ns; }
+
+absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path) {
+  const bool is_in_task = GetTaskLog().is_in_task;
+  if (is_in_task ? access != FileAccess::kRead : GetResidentLogPath() == nullptr) {
+    return absl::OkStatus();
+  }
+  const PrivateHeapScope private_heap;
+  struct stat status {};
+  const bool exists = fstatat(directory_fd, path, &status, /*flags=*/0) == 0;
+  // Only a task can lack a file that the parent has.
+  if (access == FileAccess::kRead && (exists ? !S_ISREG(status.st_mode) : !is_in_task)) {
+    return absl::OkStatus();
+  }
+  std::string text = GetAbsolutePath(directory_fd, path);
+  if (text.empty()) return absl::OkStatus();
+  if (access == FileAccess::kLinkResolution) {
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::canonical(text, error);
+    if (error || target / "" == (std::filesystem::path(text) / "").lexically_normal()) {
+      return absl::OkStatus();
+    }
+    text += '\0' + target.native();
+  }
+  const FileVersion version = ReadFileVersion(directory_fd, path).value_or(FileVersion());
+  if (access == FileAccess::kRead && !is_in_task) WaitForNextClockTick(version.change_time_ns);
+  return AppendEntry({version, status.st_dev, is_in_task ? 0 : ReadMountId("/"), access}, text);
+}
+
+absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {
+  if ((flags & (O_PATH | O_DIRECTORY)) != 0) {
+    return LogFileAccess(FileAccess::kLinkResolution, directory_fd, path);
+  }
+  if ((flags & O_ACCMODE) != O_WRONLY && (flags & (O_TRUNC | O_APPEND | O_EXCL)) == 0) {
+    FF_RETURN_IF_ERROR(LogFileAccess(FileAccess::kRead, directory_fd, path));
+  }
+  if ((flags & O_ACCMODE) == O_RDONLY) return absl::OkStatus();
+  return LogFileAccess(FileAccess::kChange, directory_fd, path);
+}
+
+absl::Status LogDeferredRemoval(uint64_t inode, const std::string& path) {
+  return AppendEntry({.version = {.inode = inode}, .access = FileAccess::kDeferredRemoval}, path);
 }
 
 }  // namespace flockfork

@@ -1,10 +1,25 @@
+// Writes the log of map/resident/file_log_format.h.
 #pragma once
 
 #include "base/status.h"
+#include "map/resident/file_log_format.h"
 
 namespace flockfork {
 
-// In a program that `flockfork serve` has started, logs a file that openat(2) is about to open.
+// Called in a task's process. Returns the descriptor of a new log, which stays open. The processes
+// that the task starts append to it too, for as long as that process exists.
+absl::StatusOr<int> CreateTaskFileLog();
+
+// Returns the time of that call in all those processes, by ReadFileClockNanoseconds, and else 0.
+int64_t GetTaskStartNanoseconds();
+
+// Logs an access that is about to happen, if the process has a log and that needs it.
+absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path);
+
+// LogFileAccess for openat(2).
 absl::Status LogFileOpen(int directory_fd, const char* path, int flags);
+
+// Logs a Removal in any process of a task.
+absl::Status LogDeferredRemoval(uint64_t inode, const std::string& path);
 
 }  // namespace flockfork

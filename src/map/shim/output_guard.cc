@@ -11,6 +11,7 @@
 #include "base/page.h"
 #include "map/shim/inherited_files.h"
 #include "map/shim/merged_file_guard.h"
+#include "map/worker/task_file_log.h"
 
 namespace flockfork {
 namespace {
@@ -52,17 +53,6 @@ absl::StatusOr<Pipe> CreateFullPipe() {
     return MakeErrnoError("cannot fill a pipe");
   }
   return pipe;
-}
-
-std::vector<std::string> ListTemporaryDirectories() {
-  std::error_code error;
-  std::vector<std::string> directories;
-  for (const std::filesystem::path& path :
-       {std::filesystem::temp_directory_path(error), {"/tmp"}, {"/var/tmp"}, {"/dev/shm"}}) {
-    const std::filesystem::path canonical_path = std::filesystem::canonical(path, error);
-    if (!error) directories.push_back(canonical_path);
-  }
-  return directories;
 }
 
 std::vector<const char*> MakeNullTerminatedArray(const std::vector<std::string>& values) {

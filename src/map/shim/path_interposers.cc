@@ -9,6 +9,7 @@
 
 #include "base/file_delegation.h"
 #include "base/unique_fd.h"
+#include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
 namespace flockfork {
@@ -105,6 +106,7 @@ int InterposeLinkStat(const char* path, void* status) {
 }
 
 int InterposeChangeDirectory(const char* path) {
+  InterceptFileAccess(FileAccess::kLinkResolution, AT_FDCWD, path);
   const UniqueFd fd = OpenPathIfCollecting(AT_FDCWD, path, 0);
   return fd.IsValid() ? fchdir(fd.Get()) : static_cast<int>(syscall(SYS_chdir, path));
 }

@@ -9,11 +9,14 @@
 
 #include "base/procfs.h"
 #include "base/time.h"
+#include "map/shim/shim.h"
+#include "map/shim/symbol_export.h"
 
 namespace flockfork {
 
 int InterposeControlSegment(int segment_id, int command, shmid_ds* attributes) __asm__("shmctl")
     __attribute__((visibility("default")));
+int InterposeGetSegment(key_t key, size_t size, int flags) FF_EXPORT_AS("shmget");
 
 namespace {
 
@@ -92,6 +95,12 @@ int InterposeControlSegment(int segment_id, int command, shmid_ds* attributes) {
   if (segments.clone_pid == getpid() && segments.request_removal(segment_id).ok()) return 0;
   errno = EPERM;
   return -1;
+}
+
+int InterposeGetSegment(key_t key, size_t size, int flags) {
+  if (key == IPC_PRIVATE || (flags & IPC_CREAT) != 0)
+    CallShim([](Shim& shim) { shim.InterceptCreateSegment(); });
+  return static_cast<int>(syscall(SYS_shmget, key, size, flags));
 }
 
 }  // namespace flockfork

@@ -16,6 +16,7 @@
 #include "map/formats/encoder_files.h"
 #include "map/shim/clone_marker.h"
 #include "map/shim/deferred_removals.h"
+#include "map/shim/executed_program.h"
 #include "map/shim/held_parent.h"
 #include "map/shim/index_id.h"
 #include "map/shim/inherited_heap.h"
@@ -27,6 +28,8 @@
 #include "map/shim/process_restart.h"
 #include "map/shim/sandbox_check.h"
 #include "map/shim/shared_segments.h"
+#include "map/shim/substitute_guard.h"
+#include "map/substitute_errors.h"
 #include "map/worker/worker.h"
 
 namespace flockfork {
@@ -38,11 +41,19 @@ absl::StatusOr<UniqueFd> DuplicateDescriptor(int source_fd) {
   return fd;
 }
 
+struct NoMatchReport {
+  int exit_status;
+  pid_t task_pid;
+  WorkerChannel& channel;
+};
+
 // glibc permits exit(3) in an exit handler, and then runs the remaining handlers.
-void IgnoreExitStatus(int exit_status, void* ignored_status) {
-  // NOLINTNEXTLINE(concurrency-mt-unsafe)
-  if (exit_status != 0 && exit_status == *static_cast<int*>(ignored_status))
-    std::exit(EXIT_SUCCESS);
+void ReportNoMatch(int exit_status, void* argument) {
+  const NoMatchReport& report = *static_cast<NoMatchReport*>(argument);
+  if (exit_status != 0 && exit_status == report.exit_status && getpid() == report.task_pid &&
+      report.channel.ReportNoMatch().ok()) {
+    std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe)
+  }
 }
 
 }  // namespace
@@ -57,7 +68,7 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   LeaveInitProcess().IgnoreError();  // CheckSandbox refuses a process that still has PID 1.
   // Asking now lets the command refuse or replace the arguments before the index is loaded. After a
   // failure, OpenInput asks again.
-  FetchPolicy().IgnoreError();
+  FetchPolicy(map_protocol::Operation::kGetPolicy).IgnoreError();
   if (policy_.is_vouched && was_stdout_redirected_at_start_) {
     ReportFailureAndExit(MakeRedirectionError(policy_));
   }
@@ -66,17 +77,16 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   may_have_own_mounts_ = *may_have_own_mounts;
 }
 
-absl::Status Shim::FetchPolicy() {
+absl::Status Shim::FetchPolicy(map_protocol::Operation operation) {
   if (has_policy_) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const std::string payload,
-                      map_protocol::CallCommand(
-                          config_.socket_path, {.operation = map_protocol::Operation::kGetPolicy}));
+                      map_protocol::CallCommand(config_.socket_path, {.operation = operation}));
   policy_ = DecodePolicy(payload);
   SetMergedFilePaths(policy_.merged_file_paths);
   if (!policy_.replacement_arguments.empty()) {
     ReportFailureAndExit(RestartProcess(policy_.replacement_arguments));
   }
-  has_policy_ = true;
+  has_policy_ = policy_.has_input;
   return absl::OkStatus();
 }
 
@@ -96,9 +106,8 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
   if (!fd.ok()) ReportFailureAndExit(fd.status());
   if (!fd->IsValid()) {
     if (clone_pid_ == 0) UpdateIndexId(directory_fd, path, flags);
-    const absl::Status status =
-        clone_pid_ == 0 ? LogFileOpen(directory_fd, path, flags) : absl::OkStatus();
-    if (!status.ok()) ReportFailureAndExit(status);
+    ExitIfFailed(CheckDerivedPath(config_, directory_fd, path, (flags & O_ACCMODE) != O_RDONLY));
+    if (!is_forking_) ExitIfFailed(LogFileOpen(directory_fd, path, flags));
     return std::nullopt;
   }
   if ((flags & O_CLOEXEC) == 0) fcntl(fd->Get(), F_SETFD, 0);
@@ -112,13 +121,46 @@ void Shim::InterceptRead(int fd) {
   if (const absl::Status status = ForkProgram(); !status.ok()) ReportFailureAndExit(status);
 }
 
-// bubblewrap makes the call inside the finished sandbox.
-void Shim::InterceptExecute() {
-  if (!has_input_argument_ || clone_pid_ != 0 ||
-      std::string_view(program_invocation_short_name) != "bwrap")
-    return;
-  if (const absl::Status status = CheckShimIsInherited(); !status.ok())
-    ReportFailureAndExit(status);
+void Shim::InterceptExecute(const char* file, bool searches_path, char* const* arguments,
+                            char* const* environment) {
+  const PrivateHeapScope private_heap;
+  // bubblewrap makes the call inside the finished sandbox.
+  if (has_input_argument_ && clone_pid_ == 0 &&
+      std::string_view(program_invocation_short_name) == "bwrap") {
+    ExitIfFailed(CheckShimIsInherited());
+  }
+  const ExecutedProgram program =
+      DescribeExecutedProgram(file, searches_path, arguments, environment);
+  if (program.path.empty() || is_forking_) return;
+  if (std::ranges::any_of(program.unobserved_arguments,
+                          std::bind_front(ContainsSubstitute, std::cref(config_)))) {
+    if (clone_pid_ != 0) ReportFailureAndExit(MakeMissingShimError(program.path));
+    map_protocol::Request request{.operation = map_protocol::Operation::kAnnounceExecution};
+    request.SetText(program.path);
+    ExitIfFailed(map_protocol::CallCommand(config_.socket_path, request).status());
+  }
+  if (clone_pid_ == 0)
+    ExitIfFailed(LogFileAccess(FileAccess::kRead, AT_FDCWD, program.path.c_str()));
+  ExitIfFailed(LogArgumentFiles(program));
+}
+
+void Shim::InterceptAccess(FileAccess access, int directory_fd, const char* path) {
+  if (access == FileAccess::kChange) {
+    ExitIfFailed(CheckDerivedPath(config_, directory_fd, path, /*is_change=*/true));
+  }
+  if (!is_forking_) ExitIfFailed(LogFileAccess(access, directory_fd, path));
+}
+
+void Shim::InterceptMakeDirectory(int directory_fd, const char* path) {
+  ExitIfFailed(CheckDerivedPath(config_, directory_fd, path, /*is_change=*/true));
+}
+
+void Shim::InterceptCreateSegment() const {
+  if (clone_pid_ != 0 || is_forking_) return;
+  const PrivateHeapScope private_heap;
+  map_protocol::CallCommand(config_.socket_path,
+                            {.operation = map_protocol::Operation::kAnnounceSegment})
+      .IgnoreError();
 }
 
 bool Shim::IsPlaceholder(int fd) {
@@ -163,7 +205,7 @@ absl::StatusOr<UniqueFd> Shim::OpenReplacement(int directory_fd, const char* pat
 absl::StatusOr<UniqueFd> Shim::OpenInput(uint32_t input_index) {
   const GuestMutexLock lock(&mutex_);
   if (clone_pid_ == 0) {
-    FF_RETURN_IF_ERROR(FetchPolicy());
+    FF_RETURN_IF_ERROR(FetchPolicy(map_protocol::Operation::kGetPolicyAtOpen));
     switch (policy_.input_policy) {
       case InputPolicy::kForkAtOpen:
         FF_RETURN_IF_ERROR(ForkProgram());
@@ -236,6 +278,7 @@ absl::Status Shim::ForkProgram() {
                                   {.operation = map_protocol::Operation::kGetEncoderFiles}));
     FF_RETURN_IF_ERROR(MapEncoderFiles(connection.Get()));
   }
+  is_forking_ = true;
   FF_RETURN_IF_ERROR(DetachPlaceholders());
   FF_RETURN_IF_ERROR(RecordSharedSegments());
   FF_RETURN_IF_ERROR(DetachInputPipes());
@@ -249,7 +292,7 @@ absl::Status Shim::ForkProgram() {
                                   stdout_read_end.Get())
             .status());
   }
-  FF_ASSIGN_OR_RETURN(ff_cluster* const cluster, ForkOnRequest(config_));
+  FF_ASSIGN_OR_RETURN(ff_cluster* const cluster, ForkOnRequest(config_, policy_));
   if (ff_get_process_channel(cluster) < 0) RunWorker(cluster);
   return PrepareTaskProcess(cluster);
 }
@@ -258,15 +301,21 @@ absl::Status Shim::PrepareTaskProcess(ff_cluster* cluster) {
   RetainInheritedBlocks();
   clone_pid_ = getpid();
   MarkProcessAsClone();
-  on_exit(IgnoreExitStatus, &policy_.no_match_exit_status);
   auto* const channel = new WorkerChannel(ff_get_process_channel(cluster));
   channel_ = channel;
+  FF_ASSIGN_OR_RETURN(const int log_fd, CreateTaskFileLog());
+  is_forking_ = false;
+  FF_RETURN_IF_ERROR(channel->AttachFileLog(log_fd));
   FF_RETURN_IF_ERROR(channel->RedirectStandardError());
+  on_exit(ReportNoMatch, new NoMatchReport{policy_.no_match_exit_status, getpid(), *channel});
   RedirectSharedSegments(
       [channel](int segment_id) { return channel->DeferRemoval(segment_id, /*path=*/""); });
-  RedirectFileRemovals(std::bind_front(&WorkerChannel::DeferRemoval, channel));
   FF_RETURN_IF_ERROR(GuardFileOutput(policy_, cluster, *channel));
   return ReplacePlaceholdersWithInputs();
+}
+
+void Shim::ExitIfFailed(const absl::Status& status) {
+  if (!status.ok()) ReportFailureAndExit(status);
 }
 
 void Shim::ReportFailureAndExit(const absl::Status& error) {

@@ -6,8 +6,11 @@
 #include <vector>
 
 #include "flockfork.h"
+#include "map/control_protocol.h"
+#include "map/resident/file_log_format.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/guest_mutex.h"
+#include "map/shim/shim_thread.h"
 #include "map/shim/worker_channel.h"
 #include "map/shim_config.h"
 
@@ -30,8 +33,16 @@ class Shim {
   // Returns whether `fd` stands for an input whose first read is the fork point.
   bool IsPlaceholder(int fd);
 
-  // Called before execvp(3).
-  void InterceptExecute();
+  // Called before a program is executed, with the parameters of DescribeExecutedProgram.
+  void InterceptExecute(const char* file, bool searches_path, char* const* arguments,
+                        char* const* environment);
+
+  // Called before an access other than an open.
+  void InterceptAccess(FileAccess access, int directory_fd, const char* path);
+  void InterceptMakeDirectory(int directory_fd, const char* path);
+
+  // Called before a System V shared memory segment is created.
+  void InterceptCreateSegment() const;
 
  private:
   // The write end of a pipe. Like the pipe that replaces it, it is a FIFO, so programs do not seek
@@ -44,7 +55,7 @@ class Shim {
 
   explicit Shim(ShimConfig config);
 
-  absl::Status FetchPolicy() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status FetchPolicy(map_protocol::Operation operation) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<uint32_t> FindInput(int directory_fd, const char* path) const;
   absl::StatusOr<UniqueFd> OpenReplacement(int directory_fd, const char* path, int flags);
   absl::StatusOr<UniqueFd> OpenInput(uint32_t input_index);
@@ -56,6 +67,7 @@ class Shim {
   absl::Status ReplacePlaceholdersWithInputs() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ForkProgram() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status PrepareTaskProcess(ff_cluster* cluster) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ExitIfFailed(const absl::Status& status);
   [[noreturn]] void ReportFailureAndExit(const absl::Status& error);
 
   const ShimConfig config_;
@@ -68,8 +80,26 @@ class Shim {
   ProcessPolicy policy_ ABSL_GUARDED_BY(mutex_);
   std::vector<Placeholder> placeholders_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_placeholders_ = false;
+  // From the fork point until a task's process has its file log.
+  std::atomic<bool> is_forking_ = false;
   std::atomic<WorkerChannel*> channel_ = nullptr;  // Set in a task's process.
   std::atomic<pid_t> clone_pid_;  // Not 0 in a task's process and in every process that it starts.
 };
+
+// Calls `function` with the shim, unless the caller is the shim itself. Preserves errno.
+template <typename Function>
+void CallShim(Function function) {
+  if (is_inside_shim) return;
+  const int saved_errno = errno;
+  is_inside_shim = true;
+  if (Shim* shim = Shim::GetInstance()) function(*shim);
+  is_inside_shim = false;
+  errno = saved_errno;
+}
+
+inline void InterceptFileAccess(FileAccess access, int directory_fd, const char* path) {
+  if (path != nullptr)
+    CallShim([=](Shim& shim) { shim.InterceptAccess(access, directory_fd, path); });
+}
 
 }  // namespace flockfork

@@ -27,6 +27,16 @@ absl::Status WorkerChannel::AttachFileSocket(int socket_fd) {
   return SendRequest({.operation = Operation::kAttachFileSocket}, {}, socket_fd);
 }
 
+absl::Status WorkerChannel::AttachFileLog(int log_fd) {
+  const GuestMutexLock lock(&mutex_);
+  return SendRequest({.operation = Operation::kAttachFileLog}, {}, log_fd);
+}
+
+absl::Status WorkerChannel::ReportNoMatch() {
+  const GuestMutexLock lock(&mutex_);
+  return SendRequest({.operation = Operation::kReportNoMatch});
+}
+
 absl::Status WorkerChannel::RedirectStandardError() {
   // A program without standard error can have opened a file that it reads as descriptor 2.
   if (GetFileId(STDERR_FILENO) == GetFileId(STDOUT_FILENO) ||

@@ -19,6 +19,11 @@ class WorkerChannel {
   // Makes the worker the delegate of ff_delegate_file_output.
   absl::Status AttachFileSocket(int socket_fd);
 
+  // Takes the result of CreateTaskFileLog.
+  absl::Status AttachFileLog(int log_fd);
+
+  absl::Status ReportNoMatch();
+
   // Lets the worker quote the last messages of this process if it fails.
   absl::Status RedirectStandardError();
 

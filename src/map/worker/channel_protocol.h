@@ -19,6 +19,10 @@ enum class Operation : uint32_t {
   kAttachErrorPipe,
   // Carries the result of ff_delegate_file_output.
   kAttachFileSocket,
+  // Carries the task's log of map/resident/file_log_format.h.
+  kAttachFileLog,
+  // The program exits with its no_match_exit_status.
+  kReportNoMatch,
   // `value` and the text are the fields of a Removal.
   kDeferRemoval,
   // The text is an error that another run cannot cure.

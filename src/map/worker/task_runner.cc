@@ -22,6 +22,7 @@
 #include "map/sort/worker/run_exchange.h"
 #include "map/worker/channel_protocol.h"
 #include "map/worker/input_pipe.h"
+#include "map/worker/task_file_log.h"
 
 namespace flockfork {
 namespace {
@@ -67,6 +68,8 @@ class TaskExecution {
       inspection_time = Clock::now() + kInspectionInterval;
     }
     if (!crash_reason_.empty()) return MakeCrashError();
+    FF_ASSIGN_OR_RETURN(std::vector<OpenedFile> opened_files,
+                        EvaluateTaskFileLog(file_log_.Get(), start_time_ns_, removals_));
     FF_RETURN_IF_ERROR(CheckInputsWereRead());
     FF_RETURN_IF_ERROR(encoder_process_.WaitForExit());
     FF_ASSIGN_OR_RETURN(
@@ -74,8 +77,8 @@ class TaskExecution {
         file_system_.ReadFiles(task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes()));
     FF_ASSIGN_OR_RETURN(std::vector<TaskFile> read_files, encoder_process_.ReadExtractedFiles());
     std::ranges::move(read_files, std::back_inserter(files));
-    const std::string_view output =
-        encoder_.FinishOutput(removals_, std::move(files), log_tail_, usage_);
+    const std::string_view output = encoder_.FinishOutput(
+        removals_, std::move(files), log_tail_, usage_, std::move(opened_files), has_no_match_);
     const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());
     return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
   }
@@ -146,6 +149,12 @@ class TaskExecution {
         break;
       case Operation::kAttachFileSocket:
         return file_system_.AttachSocket(std::move(attached_fd));
+      case Operation::kAttachFileLog:
+        file_log_ = std::move(attached_fd);
+        break;
+      case Operation::kReportNoMatch:
+        has_no_match_ = true;
+        break;
       case Operation::kDeferRemoval:
         removals_.push_back({request.value, std::move(text)});
         break;
@@ -241,6 +250,9 @@ class TaskExecution {
   std::string log_tail_;
   std::string crash_reason_;
   ff_process_usage usage_{};
+  const int64_t start_time_ns_ = ReadFileClockNanoseconds();
+  bool has_no_match_ = false;
+  UniqueFd file_log_;
   UniqueFd stdout_;
   UniqueFd stderr_;
   UniqueFd channel_;

@@ -1,0 +1,89 @@
+#include "map/parent/program_inspection.h"
+
+#include "map/input/program_batches.h"
+#include "map/mergers/merge_plan.h"
+#include "map/profiles/argument_pattern.h"
+#include "map/profiles/named_files.h"
+#include "map/substitute_errors.h"
+
+namespace flockfork {
+namespace {
+
+absl::Status CheckSubstituteUse(const ProcessDescription& parent, const ExpandedCommand& command,
+                                const proto::MergePlan& plan) {
+  for (const ShimInput& input : command.inputs) {
+    if (!input.is_substitute) continue;
+    // As after ${1/_R1/_R2}, which finds nothing to replace.
+    if (std::cmp_greater(std::ranges::count_if(SplitArgumentLists(parent.arguments),
+                                               std::bind_front(MatchesGlob, "{[12]}")),
+                         command.placeholder_count)) {
+      return AddContext(
+          MakeDerivedPathError(input.absolute_path),
+          parent.command_name + " gets the input more often than the command names it");
+    }
+    const std::filesystem::path substitute_path = input.absolute_path;
+    const std::string name_pattern = "?(*/)" + substitute_path.filename().native() + "!(|.gz)";
+    for (const std::string& path : ListPlannedPaths(plan)) {
+      if ((parent.working_directory / path)
+              .native()
+              .starts_with((substitute_path.parent_path() / "").native()) ||
+          (!command.is_resident && MatchesGlob(name_pattern, path))) {
+        return MakeDerivedPathError(path);
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> SelectEncodedPolicy(pid_t pid, bool opens_input,
+                                                const ExpandedCommand& command,
+                                                const ProfileOptions& options,
+                                                MergePlanner& planner) {
+  const ProcessDescription process = DescribeProcess(pid, command.inputs);
+  FF_ASSIGN_OR_RETURN(ProcessPolicy policy, SelectProcessPolicy(process, opens_input, options));
+  if (policy.input_policy == InputPolicy::kProvideRealFile && !command.names_whole_inputs) {
+    policy.input_policy = InputPolicy::kRefuse;
+    policy.refusal_reason = absl::StrCat(
+        process.command_name,
+        " opens the input, but with lanes, a stream or a resident parent, only the process that "
+        "--fork-in selects can read it");
+  }
+  if (policy.has_input && MayLeadToFork(process, options)) {
+    FF_ASSIGN_OR_RETURN(policy.replacement_arguments,
+                        planner.SelectReplacementArguments(pid, options));
+    policy.merged_file_paths = ListMergedPaths(DescribeProcess(pid, /*inputs=*/{}));
+  }
+  return EncodePolicy(policy);
+}
+
+absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
+                                                          const ProcessDescription& parent,
+                                                          const ExpandedCommand& command,
+                                                          const ProfileOptions& options,
+                                                          MergePlanner& planner) {
+  FF_ASSIGN_OR_RETURN(const ProcessPolicy policy,
+                      SelectProcessPolicy(parent, /*opens_input=*/true, options));
+  proto::ProgramDescription program;
+  FF_ASSIGN_OR_RETURN(*program.mutable_merge_plan(), planner.CreatePlan(pid));
+  FF_RETURN_IF_ERROR(CheckSubstituteUse(parent, command, program.merge_plan()));
+  program.set_is_in_container(parent.container_pid != 0);
+  program.set_input_count(command.inputs.size());
+  program.set_working_directory(parent.working_directory.native());
+  program.set_has_log_files(!policy.log_file_patterns.empty());
+  program.set_batch_base_count(GetBatchBaseCount(parent.executable_name, parent.arguments));
+  program.set_is_vouched(IsVouchedCommand(parent, options));
+  if (program.is_vouched()) return program;
+  const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);
+  program.set_suspected_cause(repeated_input.value_or(DescribeNamedFiles(parent)));
+  program.set_has_repeated_input(repeated_input.has_value());
+  program.set_known_dependence(DescribeKnownDependence(parent, options));
+  program.set_may_reorder_lines(HasVouchedCommands(parent, options));
+  for (const uint64_t number : ListUnknownNumbers(parent, options)) {
+    program.add_possible_limits(number);
+  }
+  return program;
+}
+
+}  // namespace flockfork

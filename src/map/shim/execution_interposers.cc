@@ -1,0 +1,68 @@
+// The libc functions that execute a program, which may not load the shim.
+#include <spawn.h>
+#include <unistd.h>
+
+#include "base/next_definition.h"
+#include "map/shim/shim.h"
+#include "map/shim/symbol_export.h"
+
+namespace flockfork {
+
+using Strings = char* const*;
+using Spawn = int(pid_t*, const char*, const posix_spawn_file_actions_t*, const posix_spawnattr_t*,
+                  Strings, Strings);
+
+int InterposeExecve(const char* path, Strings arguments, Strings environment)
+    FF_EXPORT_AS("execve");
+int InterposeExecvpe(const char* file, Strings arguments, Strings environment)
+    FF_EXPORT_AS("execvpe");
+int InterposeExecv(const char* path, Strings arguments) FF_EXPORT_AS("execv");
+int InterposeExecute(const char* file, Strings arguments) FF_EXPORT_AS("execvp");
+Spawn InterposeSpawn FF_EXPORT_AS("posix_spawn");
+Spawn InterposeSpawnWithSearch FF_EXPORT_AS("posix_spawnp");
+
+namespace {
+
+void InterceptExecute(const char* file, bool searches_path, Strings arguments,
+                      Strings environment) {
+  if (file == nullptr) return;
+  CallShim([=](Shim& shim) { shim.InterceptExecute(file, searches_path, arguments, environment); });
+}
+
+}  // namespace
+
+int InterposeExecve(const char* path, Strings arguments, Strings environment) {
+  InterceptExecute(path, /*searches_path=*/false, arguments, environment);
+  return GetNextDefinition<InterposeExecve>("execve")(path, arguments, environment);
+}
+
+int InterposeExecvpe(const char* file, Strings arguments, Strings environment) {
+  InterceptExecute(file, /*searches_path=*/true, arguments, environment);
+  return GetNextDefinition<InterposeExecvpe>("execvpe")(file, arguments, environment);
+}
+
+int InterposeExecv(const char* path, Strings arguments) {
+  return InterposeExecve(path, arguments, environ);
+}
+
+int InterposeExecute(const char* file, Strings arguments) {
+  return InterposeExecvpe(file, arguments, environ);
+}
+
+int InterposeSpawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
+                   const posix_spawnattr_t* attributes, Strings arguments, Strings environment) {
+  InterceptExecute(path, /*searches_path=*/false, arguments, environment);
+  return GetNextDefinition<InterposeSpawn>("posix_spawn")(pid, path, actions, attributes, arguments,
+                                                          environment);
+}
+
+int InterposeSpawnWithSearch(pid_t* pid, const char* file,
+                             const posix_spawn_file_actions_t* actions,
+                             const posix_spawnattr_t* attributes, Strings arguments,
+                             Strings environment) {
+  InterceptExecute(file, /*searches_path=*/true, arguments, environment);
+  return GetNextDefinition<InterposeSpawnWithSearch>("posix_spawnp")(pid, file, actions, attributes,
+                                                                     arguments, environment);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,17 @@
+// An empty file of the installation can substitute for the input's path. Only the shim turns it
+// into the reads, and a path that a program derives from it is not that of a plain run.
+#pragma once
+
+#include "base/status.h"
+#include "map/shim_config.h"
+
+namespace flockfork {
+
+// Call it for each path that is not opened as an input. Fails for a change in the directory of a
+// substitute, and for a read of a supposed mate file there.
+absl::Status CheckDerivedPath(const ShimConfig& config, int directory_fd, const char* path,
+                              bool is_change);
+
+bool ContainsSubstitute(const ShimConfig& config, std::string_view argument);
+
+}  // namespace flockfork

@@ -1,0 +1,127 @@
+#include "map/worker/task_file_log.h"
+
+#include <fnmatch.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include "map/file_checksum.h"
+#include "map/shim/guest_mutex.h"
+
+namespace flockfork {
+namespace {
+
+// These describe a host or a process, and so are meant to differ.
+constexpr std::array kHostFilePatterns = {
+    "/etc/host*",     "/etc/resolv.conf", "/etc/machine-id", "/etc/passwd",
+    "/etc/group",     "/etc/localtime",   "/etc/timezone",   "/etc/mtab",
+    "/etc/fstab",     "/etc/ld.so.cache", "/etc/*-release",  "/etc/debian_version",
+    "/dev/shm/sem.*", "/tmp/hsperfdata_*"};
+
+bool IsHostFile(const std::string& path) {
+  return std::ranges::any_of(kHostFilePatterns, [&path](const char* pattern) {
+    return fnmatch(pattern, path.c_str(), /*flags=*/0) == 0;
+  });
+}
+
+bool IsTemporaryFileOfTask(const std::string& path, int64_t start_time_ns) {
+  std::error_code error;
+  const std::string real_path = std::filesystem::canonical(path, error);
+  return std::ranges::any_of(ListTemporaryDirectories(), [&](const std::string& directory) {
+    const std::string entry_path = real_path.substr(0, real_path.find('/', directory.size() + 1));
+    struct statx status {};
+    return real_path.starts_with(directory + "/") &&
+           statx(AT_FDCWD, entry_path.c_str(), /*flags=*/0, STATX_CTIME | STATX_BTIME, &status) ==
+               0 &&
+           GetBirthTimeNanoseconds(status) >= start_time_ns;
+  });
+}
+
+// Python's cache file has the time of its source, which it stands for, and any task can write it.
+std::optional<std::string> FindPythonSource(const std::filesystem::path& path) {
+  if (path.parent_path().filename() != "__pycache__") return std::nullopt;
+  const std::string name = path.filename();
+  return path.parent_path().parent_path() / (name.substr(0, name.find('.')) + ".py");
+}
+
+class ChecksumCache {
+ public:
+  absl::StatusOr<uint64_t> GetChecksum(const std::string& path, const FileVersion& version) {
+    const GuestMutexLock lock(&mutex_);
+    auto& [known_version, checksum] = checksums_[path];
+    if (known_version != version) {
+      FF_ASSIGN_OR_RETURN(checksum, ComputeFileChecksum(path, version));
+      known_version = version;
+    }
+    return checksum;
+  }
+
+ private:
+  GuestMutex mutex_;
+  std::map<std::string, std::pair<FileVersion, uint64_t>> checksums_ ABSL_GUARDED_BY(mutex_);
+};
+
+absl::StatusOr<OpenedFile> DescribeFile(const std::string& path, const FileVersion& version) {
+  static auto* const cache = new ChecksumCache;
+  if (version == FileVersion() || access(path.c_str(), R_OK) != 0) return OpenedFile{path};
+  FF_ASSIGN_OR_RETURN(const uint64_t checksum, cache->GetChecksum(path, version));
+  return OpenedFile{path, version, checksum};
+}
+
+// The task has deleted a file that the worker cannot find. Another device means a collected file,
+// or the task's copy of a container's tmpfs.
+bool IsPrivateToTask(const FileLogEntry& entry, const std::string& path, int64_t start_time_ns) {
+  struct stat status {};
+  return entry.version != FileVersion() &&
+         (stat(path.c_str(), &status) != 0 || status.st_dev != entry.device ||
+          (entry.version.change_time_ns >= start_time_ns &&
+           IsTemporaryFileOfTask(path, start_time_ns)));
+}
+
+}  // namespace
+
+std::vector<std::string> ListTemporaryDirectories() {
+  std::error_code error;
+  std::vector<std::string> directories;
+  for (const std::filesystem::path& path :
+       {std::filesystem::temp_directory_path(error), {"/tmp"}, {"/var/tmp"}, {"/dev/shm"}}) {
+    const std::filesystem::path canonical_path = std::filesystem::canonical(path, error);
+    if (!error) directories.push_back(canonical_path);
+  }
+  return directories;
+}
+
+absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t start_time_ns,
+                                                            std::vector<Removal>& removals) {
+  std::map<std::tuple<std::string, uint64_t, int64_t>, FileLogEntry> reads;
+  FF_RETURN_IF_ERROR(ReadFileLog(log_fd, [&](const FileLogEntry& entry, const std::string& path) {
+    if (entry.access == FileAccess::kDeferredRemoval) {
+      removals.push_back({entry.version.inode, path});
+    } else if (!IsHostFile(path)) {
+      reads.try_emplace({path, entry.version.inode, entry.version.change_time_ns}, entry);
+    }
+  }));
+  std::vector<OpenedFile> files;
+  for (const auto& [key, entry] : reads) {
+    const std::optional<std::string> source_path = FindPythonSource(std::get<0>(key));
+    const std::string path = source_path.value_or(std::get<0>(key));
+    const FileVersion version = ReadFileVersion(AT_FDCWD, path.c_str()).value_or(FileVersion());
+    if (!source_path.has_value()) {
+      if (IsPrivateToTask(entry, path, start_time_ns)) continue;
+      // The task has hidden an old file from itself, or has created the file that it had missed.
+      if (entry.version == FileVersion() && version != FileVersion() &&
+          (version.change_time_ns < start_time_ns || IsTemporaryFileOfTask(path, start_time_ns))) {
+        continue;
+      }
+      if (version != entry.version) return MakeOpenedFileError(path, "has changed during the job");
+    }
+    FF_ASSIGN_OR_RETURN(files.emplace_back(), DescribeFile(path, version));
+  }
+  return files;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,73 @@
+"""The empty file that replaces an input's path never passes for the reads or their directory."""
+
+import os
+import shutil
+import sys
+
+import pytest
+from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path
+from map_jobs import MapJob, generate_reads
+
+READS = generate_reads()[:1]
+STATIC_PROGRAM = get_guest_path("write_file")
+
+
+@pytest.fixture(scope="module")
+def installation(tmp_path_factory):
+    """A copy, since a failing test changes it."""
+    directory = tmp_path_factory.mktemp("installation")
+    (directory / "bin").mkdir()
+    shutil.copy(FLOCKFORK_PATH, directory / "bin")
+    ignore = shutil.ignore_patterns("*.a")
+    shutil.copytree(BUILD_DIRECTORY / "lib", directory / "lib", ignore=ignore)
+    return directory
+
+
+def run_with_substitute(pool, directory, installation, command):
+    job = MapJob(directory, command, READS)
+    job.input_names = [(directory / "reads1").rename(directory / "a_R1.fq.zst").name]
+    arguments = job.format_arguments("--allow-split-dependence", "--max-attempts=1")
+    executable = installation / "bin/flockfork"
+    return pool.run_command(*arguments, cwd=directory, executable=executable, check=False)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "paste $0 $(dirname $0)/$(basename $0 | tr 1 2)",
+        "paste $0 ${0/_R1/_R2}",
+        "cat $0; echo done >${0%.fq*}.done",
+        "mkdir $0.results; cat $0",
+        "cat $0; rm $0",
+        "cat $0; mv $0 .",
+        "kraken2 --db $1 --report ${0%.fq*}.report $0",
+        "kraken2 --db $1 --report $(basename $0 .fq.zst).report $0",
+    ],
+)
+def test_derived_path_is_refused(shared_pool, tmp_path, installation, index_directory, script):
+    (installation / "lib/flockfork/reads_1.fastq").touch()
+    expected_names = sorted(os.listdir(installation / "lib/flockfork"))
+    command = ["bash", "-c", script, "{}", str(index_directory / "kraken")]
+    result = run_with_substitute(shared_pool, tmp_path, installation, command)
+    assert result.returncode == 1 and "derives the path" in result.stderr
+    assert sorted(os.listdir(installation / "lib/flockfork")) == expected_names
+
+
+@pytest.mark.parametrize("program", ["env -i wc", f"{STATIC_PROGRAM} /dev/null"])
+@pytest.mark.parametrize("step", ["earlier", "task", "later"])
+def test_program_without_shim_is_refused(shared_pool, tmp_path, installation, program, step):
+    script = f"import os, sys; open(sys.argv[1]).read(); os.system('{program} ' + sys.argv[1])"
+    command = {
+        "earlier": ["sh", "-c", f"{program} $0; cat $0", "{}"],
+        "task": [sys.executable, "-c", script, "{}"],
+        "later": ["sh", "-c", f"cat $0; {program} $0; true", "{}"],
+    }[step]
+    result = run_with_substitute(shared_pool, tmp_path, installation, command)
+    assert result.returncode == 1 and "would read an empty file" in result.stderr
+
+
+def test_launcher_without_shim_can_pass_the_path_on(shared_pool, tmp_path, installation):
+    script = 'env -u LD_PRELOAD timeout 600 env LD_PRELOAD="$LD_PRELOAD" cat $0'
+    result = run_with_substitute(shared_pool, tmp_path, installation, ["sh", "-c", script, "{}"])
+    assert result.returncode == 0, result.stderr
+    assert (tmp_path / "output").read_text() == "".join(READS[0])
