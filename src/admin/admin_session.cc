@@ -190,7 +190,8 @@ absl::Status AdminSession::FollowFork(const ForkVisitor& visit) {
 }
 
 absl::Status AdminSession::SendHosts() {
-  FF_ASSIGN_OR_RETURN(const std::vector<proto::HostStatus> hosts, DescribeHosts(context_.etcd));
+  FF_ASSIGN_OR_RETURN(const std::vector<proto::HostStatus> hosts,
+                      DescribeHosts(context_.etcd, context_.channels));
   proto::AdminResponse response;
   response.mutable_hosts()->Assign(hosts.begin(), hosts.end());
   return SendFrame(connection_fd_, response);

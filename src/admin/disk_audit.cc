@@ -221,6 +221,8 @@ absl::Status DiskAudit::CheckReplica(const ReplicaEntry& entry, bool should_veri
   const std::string& host_name = context_.GetHostName();
   FF_ASSIGN_OR_RETURN(const auto result, ResolveReplicaEntry(context_, host_name, entry));
   if (!result) return absl::OkStatus();
+  // etcd has been restored again, from a newer backup.
+  directory_.RecoverQuarantinedFile(entry.fork_id, GetFileKey(entry).second);
   const auto check_stop = [&](auto&&...) {
     return stop_token.stop_requested() ? absl::CancelledError("stopping") : absl::OkStatus();
   };

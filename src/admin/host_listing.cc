@@ -5,11 +5,17 @@
 #include <set>
 
 #include "admin/host_context.h"
+#include "base/parallel.h"
+#include "proto/control.grpc.pb.h"
+#include "rpc/status.h"
 #include "store/fork_catalog.h"
 #include "store/host_catalog.h"
 
 namespace flockfork {
 namespace {
+
+constexpr Duration kDrainCallTimeout = 1s;
+constexpr size_t kConcurrentCallCount = 16;
 
 struct HostLoad {
   uint32_t clone_count = 0;
@@ -33,11 +39,33 @@ absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& 
   return loads;
 }
 
+// Returns the clone counts of the draining hosts that answer, by host name.
+absl::flat_hash_map<std::string, uint32_t> AnnounceDrains(ChannelPool& channels,
+                                                          std::vector<KnownHost> hosts) {
+  std::erase_if(hosts,
+                [](const KnownHost& host) { return !host.is_up || !host.record.is_draining(); });
+  std::vector<proto::AnnounceDrainReply> replies(hosts.size());
+  const TimePoint deadline = Clock::now() + kDrainCallTimeout;
+  RunInParallel(hosts.size(), kConcurrentCallCount, [&](size_t index) {
+    grpc::ClientContext call;
+    SetDeadline(call, deadline);
+    proto::Control::Stub(channels.GetChannel(hosts[index].record.host()))
+        .AnnounceDrain(&call, {}, &replies[index]);
+  });
+  absl::flat_hash_map<std::string, uint32_t> clone_counts;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    clone_counts[hosts[index].record.host().name()] = replies[index].clone_count();
+  }
+  return clone_counts;
+}
+
 }  // namespace
 
-absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd) {
+absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
+                                                             ChannelPool& channels) {
   ForkCatalog catalog(etcd);
   FF_ASSIGN_OR_RETURN(auto known_hosts, HostCatalog(etcd).ListHosts(GetEtcdDeadline()));
+  auto reported_counts = AnnounceDrains(channels, known_hosts);
   FF_ASSIGN_OR_RETURN(const auto forks, catalog.ReadActiveForks(GetEtcdDeadline()));
   auto loads = CountLoad(forks);
   std::vector<proto::HostStatus> hosts;
@@ -46,7 +74,8 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd) {
     proto::HostStatus& host = hosts.emplace_back();
     host.set_is_up(known_host.is_up);
     // Also without a lease: the host's clones run until the ledger shows their end.
-    host.set_clone_count(loads[reference.incarnation()].clone_count);
+    host.set_clone_count(
+        std::max(loads[reference.incarnation()].clone_count, reported_counts[reference.name()]));
     host.set_served_fork_count(loads[reference.incarnation()].served_fork_count);
     if (known_host.record.is_draining()) {
       FF_ASSIGN_OR_RETURN(const auto replicas,

@@ -3,18 +3,26 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "admin/disk_audit.h"
 #include "admin/fork_reaper.h"
 #include "admin/replica_repair.h"
 #include "admin/retention.h"
 #include "base/random.h"
 #include "base/sleep.h"
+#include "proto/control.grpc.pb.h"
+#include "rpc/status.h"
 #include "store/host_catalog.h"
 
 namespace flockfork {
 namespace {
 
 constexpr Duration kElectionInterval = 4s;
+// A host that has resigned leaves the role to others for this long.
+constexpr Duration kResignationDuration = 3 * kElectionInterval;
+constexpr size_t kMaxPingCount = 3;
+constexpr Duration kPingTimeout = 2s;
 // About this many hosts check the janitor key in each interval, whatever the size of the pool.
 constexpr int64_t kCandidatesPerElection = 32;
 constexpr uint64_t kCyclesPerHousekeeping = 4;
@@ -89,7 +97,40 @@ void Janitor::RunHostDuties(const std::stop_token& stop_token) {
   } while (SleepUnlessStopped(kElectionInterval, stop_token));
 }
 
+bool Janitor::CanReachOtherHost() {
+  auto hosts =
+      context_.hosts.GetLiveHosts(GetEtcdDeadline()).value_or(std::vector<proto::HostRecord>());
+  std::erase_if(hosts,
+                [&](const auto& record) { return record.host().name() == context_.GetHostName(); });
+  std::ranges::shuffle(hosts, std::minstd_rand(GenerateRandom<uint32_t>()));
+  std::ranges::stable_sort(
+      hosts, {}, [&](const auto& record) { return record.host().name() != reachable_host_name_; });
+  hosts.resize(std::min(hosts.size(), kMaxPingCount));
+  return hosts.empty() || std::ranges::any_of(hosts, [&](const proto::HostRecord& record) {
+           grpc::ClientContext call;
+           SetDeadline(call, Clock::now() + kPingTimeout);
+           proto::EmptyReply reply;
+           const grpc::StatusCode code =
+               proto::Control::Stub(context_.channels.GetChannel(record.host()))
+                   .Ping(&call, {}, &reply)
+                   .error_code();
+           if (code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED) return false;
+           reachable_host_name_ = record.host().name();
+           return true;
+         });
+}
+
 void Janitor::UpdateRole() {
+  if (Clock::now() < next_candidacy_time_) return;
+  if (!pool_duty_threads_.empty() && !CanReachOtherHost() &&
+      HostCatalog(context_.etcd)
+          .ResignJanitorRole(context_.registry.GetLeaseId(), GetEtcdDeadline())
+          .ok()) {
+    spdlog::warn("this host reaches no other host, and leaves the repair of replicas to another");
+    pool_duty_threads_.clear();
+    next_candidacy_time_ = Clock::now() + kResignationDuration;
+    return;
+  }
   const absl::StatusOr<bool> is_elected =
       HostCatalog(context_.etcd)
           .ClaimJanitorRole(context_.GetHostName(), context_.registry.GetLeaseId(),

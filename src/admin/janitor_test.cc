@@ -198,7 +198,7 @@ TEST_F(JanitorTest, HostWithoutALeaseIsListedWithItsClones) {
   *record.mutable_clone_hosts(0) = GetHost(1).registry->GetHost();
   CreateFork(record);
   StopHost(1);
-  EXPECT_EQ(GetValue(DescribeHosts(context_.etcd)).at(1).clone_count(), 1);
+  EXPECT_EQ(GetValue(DescribeHosts(context_.etcd, context_.channels)).at(1).clone_count(), 1);
 }
 
 TEST_F(JanitorTest, ReplicaWhoseCommitIsNotInTheLedgerSurvivesTheAuditAndTheRemoval) {
@@ -308,6 +308,28 @@ TEST_F(JanitorTest, RemovalByADaemonThatSendsNoTombstoneDeletesConfirmedReplicas
     context_.MakeReplicaClient().DeleteFiles({"host1"}, request);
     return !fs::exists(GetReplicaPath(1, record));
   }));
+}
+
+TEST_F(JanitorTest, AuditRecoversAQuarantinedReplicaThatTheLedgerListsAgain) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord record = CommitResult();
+  for (const int index : {1, 2}) {
+    ASSERT_OK(
+        GetHost(index).directory->QuarantineFile("f", GetReplicaPath(index, record).filename()));
+  }
+  ASSERT_OK(AuditDisk(1));
+  EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
+}
+
+TEST_F(JanitorTest, AbortedCallsDoNotCountAgainstTheRetainedForks) {
+  CreateFork(MakeTestRecord("a", 1));
+  FinishFork("a", kHourUs);
+  ForkRecord aborted = MakeTestRecord("b", 0);
+  aborted.set_phase(ForkRecord::ABORTED);
+  aborted.set_finished_unix_us(2 * kHourUs);
+  CreateFork(aborted);
+  ASSERT_OK(Retention(context_, {.max_fork_count = 1}).RemoveExpiredForks(3 * kHourUs, {}));
+  EXPECT_THAT(ListForkIds(), ElementsAre("a", "b"));
 }
 
 TEST_F(JanitorTest, TrimmingKeepsTheTombstonesOfTheLatestRemovals) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 
 #include "proto/control.grpc.pb.h"
 #include "results/result_removal.h"
@@ -56,10 +57,13 @@ absl::StatusOr<std::vector<std::string>> Retention::ListExpiredForks(int64_t now
   });
   std::ranges::sort(forks, std::greater(), &proto::ForkSummary::finished_unix_us);
   std::vector<std::string> fork_ids;
-  for (size_t rank = 0; rank < forks.size(); ++rank) {
-    const std::chrono::microseconds age(now_unix_us - forks[rank].finished_unix_us());
+  // Failed calls, which are not listed, must not displace forks.
+  std::map<proto::ForkRecord::Phase, size_t> newer_counts;
+  for (const proto::ForkSummary& fork : forks) {
+    const size_t rank = newer_counts[fork.phase()]++;
+    const std::chrono::microseconds age(now_unix_us - fork.finished_unix_us());
     if (age > rule_.max_age || (rank >= rule_.max_fork_count && age > kMinAge)) {
-      fork_ids.push_back(forks[rank].fork_id());
+      fork_ids.push_back(fork.fork_id());
     }
   }
   return fork_ids;

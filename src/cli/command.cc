@@ -15,7 +15,10 @@ void SetHandler(CLI::App& command, std::function<absl::Status()> handler) {
 
 void SetExitStatusHandler(CLI::App& command, std::function<absl::StatusOr<int>()> handler) {
   command.callback([handler = std::move(handler)] {
-    const absl::StatusOr<int> exit_status = handler();
+    absl::StatusOr<int> exit_status = handler();
+    if (!std::cout.flush() && exit_status.value_or(EXIT_FAILURE) == EXIT_SUCCESS) {
+      exit_status = absl::DataLossError("cannot write to standard output");
+    }
     if (!exit_status.ok()) std::cerr << "flockfork: " << exit_status.status().message() << '\n';
     // CLI11 carries an exit status out of a callback in this exception, and prints nothing for it.
     throw CLI::RuntimeError(exit_status.value_or(GetExitStatus(exit_status.status())));

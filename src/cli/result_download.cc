@@ -7,6 +7,7 @@
 
 #include "base/file_io.h"
 #include "base/parallel.h"
+#include "base/random.h"
 #include "base/unique_fd.h"
 
 namespace flockfork {
@@ -17,13 +18,22 @@ constexpr size_t kConcurrentDownloadCount = 8;
 absl::Status DownloadResult(const AdminClient& client, const std::string& fork_id,
                             uint32_t clone_id, int directory_fd) {
   const std::string name = absl::StrCat(clone_id);
-  const std::string partial_name = absl::StrCat(".", clone_id, ".", getpid(), ".partial");
-  const UniqueFd file(
-      openat(directory_fd, partial_name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  const std::string partial_name =
+      absl::StrFormat(".%d.%016x.partial", clone_id, GenerateRandom<uint64_t>());
+  // A file without a name leaves nothing behind after a signal, but NFS has no such files.
+  UniqueFd file(openat(directory_fd, ".", O_WRONLY | O_TMPFILE | O_CLOEXEC, 0666));
+  const bool needs_link = file.IsValid();
+  if (!needs_link) {
+    file.Reset(
+        openat(directory_fd, partial_name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  }
   if (!file.IsValid()) return MakeErrnoError("cannot create %s", partial_name);
   const absl::Cleanup delete_partial = [&] { unlinkat(directory_fd, partial_name.c_str(), 0); };
   FF_RETURN_IF_ERROR(client.ReadResult(fork_id, clone_id, std::bind_front(WriteFully, file.Get())));
+  const std::string fd_path = absl::StrCat("/proc/self/fd/", file.Get());
   if (fsync(file.Get()) != 0 ||
+      (needs_link && linkat(AT_FDCWD, fd_path.c_str(), directory_fd, partial_name.c_str(),
+                            AT_SYMLINK_FOLLOW) != 0) ||
       renameat(directory_fd, partial_name.c_str(), directory_fd, name.c_str()) != 0 ||
       fsync(directory_fd) != 0) {
     return MakeErrnoError("cannot save %s", name);

@@ -1,5 +1,7 @@
 #include "cluster/fork_view.h"
 
+#include <algorithm>
+
 #include "base/status.h"
 
 namespace flockfork {
@@ -16,6 +18,11 @@ void CopyNewerMembers(const ForkState& source, ForkState& target) {
 }
 
 }  // namespace
+
+bool IsSnapshot(const ForkState& state) {
+  return std::ranges::all_of(state.member_revisions,
+                             [&](int64_t revision) { return revision <= state.revision; });
+}
 
 void ForkView::RequestWatch() {
   if (!is_watch_requested_.exchange(true)) on_watch_request_();

@@ -15,6 +15,10 @@ namespace flockfork {
 
 using SharedForkState = std::shared_ptr<const ForkState>;
 
+// False while `state` mixes revisions, because ApplyMembers has overtaken the watch. A conclusion
+// from several records can then be one that never held.
+bool IsSnapshot(const ForkState& state);
+
 // This host's newest knowledge of one fork's records. No record in it ever moves back to an older
 // revision, whether it came from a watch, a heartbeat or a direct read. Thread-safe.
 class ForkView {

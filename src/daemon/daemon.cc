@@ -217,6 +217,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     sigwait(&stop_signals, &signal_number);
     spdlog::info("host={} stops on signal {}", config.host_name, signal_number);
     registry->WithdrawHost();
+    CloneLog::FinishAllLogs();
     _exit(EXIT_SUCCESS);
   };
   spdlog::critical("{}", std::string(serve().message()));

@@ -7,16 +7,29 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <set>
 
 #include "base/file_io.h"
 #include "base/pipe.h"
 #include "base/status.h"
+#include "base/time.h"
 
 namespace flockfork {
 namespace {
 
-// The tail stays in memory until the clone ends.
 constexpr uint64_t kMaxTailBytes = 256 << 10;
+// A crash of the daemon loses this much of the tail.
+constexpr Duration kTailWriteInterval = 1s;
+
+struct OpenLogs {
+  absl::Mutex mutex;
+  std::set<CloneLog*> logs ABSL_GUARDED_BY(mutex);
+};
+
+OpenLogs& GetOpenLogs() {
+  static OpenLogs open_logs;
+  return open_logs;
+}
 
 std::string GetLogFileName(uint32_t clone_id, uint32_t attempt) {
   return absl::StrCat("log-", clone_id, "-", attempt);
@@ -52,15 +65,45 @@ CloneLog::CloneLog(const DataDirectory& directory, std::string fork_id, Temporar
 
 absl::Status CloneLog::AssignAttempt(uint32_t clone_id, uint32_t attempt) {
   FF_RETURN_IF_ERROR(directory_.PublishFile(file_, fork_id_, GetLogFileName(clone_id, attempt)));
+  OpenLogs& open_logs = GetOpenLogs();
+  const absl::MutexLock logs_lock(&open_logs.mutex);
+  open_logs.logs.insert(this);
+  const absl::MutexLock lock(&thread_mutex_);
   thread_ = std::thread(&CloneLog::CopyUntilFinished, this);
   return absl::OkStatus();
 }
 
+CloneLog::~CloneLog() {
+  FinishLog();
+  OpenLogs& open_logs = GetOpenLogs();
+  const absl::MutexLock lock(&open_logs.mutex);
+  open_logs.logs.erase(this);
+}
+
+void CloneLog::FinishAllLogs() {
+  OpenLogs& open_logs = GetOpenLogs();
+  const absl::MutexLock lock(&open_logs.mutex);
+  for (CloneLog* log : open_logs.logs) log->FinishLog();
+}
+
 void CloneLog::FinishLog() {
+  const absl::MutexLock lock(&thread_mutex_);
   if (!thread_.joinable()) return;
   eventfd_write(finish_event_.Get(), 1);
   thread_.join();
   CopyPendingOutput();
+  WriteTail();
+  if (output_bytes_ > 0) {
+    if (fsync(file_.GetFd()) != 0) write_status_.Update(MakeErrnoError("fsync failed"));
+    write_status_.Update(directory_.SyncNames(fork_id_));
+  }
+  if (!write_status_.ok()) {
+    spdlog::warn("fork_id={} cannot write the clone's log: {}", fork_id_, write_status_.ToString());
+  }
+}
+
+void CloneLog::WriteTail() {
+  if (output_bytes_ == head_bytes_) return;
   KeepLastBytes(tail_, tail_limit_bytes_);
   const auto write_end = [this] {
     std::string text;
@@ -70,27 +113,37 @@ void CloneLog::FinishLog() {
                              write_status_.ok() ? "raise max_log_mib to keep them"
                                                 : "the host's disk could not store them");
     }
-    return WriteAfterHead(text + tail_);
+    text += tail_;
+    FF_RETURN_IF_ERROR(WriteAfterHead(text));
+    const bool is_truncated =
+        ftruncate(file_.GetFd(), static_cast<off_t>(head_bytes_ + text.size())) == 0;
+    return is_truncated ? absl::OkStatus() : MakeErrnoError("ftruncate failed");
   };
   // A full disk must not stop the clone. The line that counts the loss is exempt from the limit.
   if (const absl::Status status = directory_.WriteWithinLimit(tail_.size(), write_end);
-      !status.ok() && output_bytes_ > head_bytes_) {
+      !status.ok()) {
     write_status_.Update(status);
     tail_.clear();
     write_end().IgnoreError();
-  }
-  if (!write_status_.ok()) {
-    spdlog::warn("fork_id={} cannot write the clone's log: {}", fork_id_, write_status_.ToString());
   }
 }
 
 void CloneLog::CopyUntilFinished() {
   std::array<pollfd, 2> events{{{.fd = pipe_reader_.Get(), .events = POLLIN},
                                 {.fd = finish_event_.Get(), .events = POLLIN}}};
+  uint64_t stored_bytes = 0;  // Of the output, as of the last WriteTail.
+  TimePoint write_time;
+  const auto has_new_tail = [&] { return output_bytes_ > std::max(head_bytes_, stored_bytes); };
   while (true) {
-    poll(events.data(), events.size(), -1);
+    poll(events.data(), events.size(),
+         has_new_tail() ? static_cast<int>(kTailWriteInterval / 1ms) : -1);
     if (events[1].revents != 0) return;
     CopyPendingOutput();
+    if (has_new_tail() && Clock::now() >= write_time) {
+      WriteTail();
+      stored_bytes = output_bytes_;
+      write_time = Clock::now() + kTailWriteInterval;
+    }
   }
 }
 

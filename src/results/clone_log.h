@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/synchronization/mutex.h>
 
 #include <memory>
 #include <string>
@@ -14,26 +15,29 @@ namespace flockfork {
 // The output of one clone, which may not have an ID yet. The clone writes to a pipe, and a thread
 // appends the bytes to a file. Of output beyond `limit_bytes` or the disk's limit, the file gets
 // the first bytes, a line that counts the omitted ones, and the last bytes. Leaves no file unless
-// AssignAttempt succeeds. Not thread-safe.
+// AssignAttempt succeeds. Only FinishLog and FinishAllLogs are thread-safe.
 class CloneLog {
  public:
   static absl::StatusOr<std::unique_ptr<CloneLog>> Create(const DataDirectory& directory,
                                                           std::string fork_id,
                                                           uint64_t limit_bytes);
-  ~CloneLog() { FinishLog(); }
+  ~CloneLog();
 
   // The write end of the pipe.
   int GetFd() const { return pipe_writer_.Get(); }
   // Publishes the file as the log of this attempt and starts copying. Call at most once.
   absl::Status AssignAttempt(uint32_t clone_id, uint32_t attempt);
-  // Completes the file with the output so far. Later output is not copied.
+  // Makes the file durable with the output so far. Later output is not copied.
   void FinishLog();
+  // For the daemon's shutdown, which runs no destructors.
+  static void FinishAllLogs();
 
  private:
   CloneLog(const DataDirectory& directory, std::string fork_id, TemporaryFile file,
            uint64_t limit_bytes);
   void CopyUntilFinished();
   void CopyPendingOutput();
+  void WriteTail();
   absl::Status WriteAfterHead(std::string_view text) const;
 
   const DataDirectory& directory_;
@@ -48,7 +52,8 @@ class CloneLog {
   uint64_t head_bytes_ = 0;    // In the file.
   std::string tail_;           // The last output after the head.
   absl::Status write_status_;  // The first error ends the head.
-  std::thread thread_;
+  absl::Mutex thread_mutex_;
+  std::thread thread_ ABSL_GUARDED_BY(thread_mutex_);
 };
 
 // Returns NotFound if this host has no log of the attempt. Logs are not replicated.

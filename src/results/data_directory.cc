@@ -255,6 +255,16 @@ absl::Status DataDirectory::QuarantineFile(const std::string& fork_id,
   return RenamePath(fork_path / file_name, target_directory / file_name);
 }
 
+void DataDirectory::RecoverQuarantinedFile(const std::string& fork_id,
+                                           const std::string& file_name) const {
+  const auto fork_path = GetForkPath(fork_id);
+  const fs::path source = path_ / kQuarantineName / fork_id / file_name;
+  if (fork_path.ok() && access(source.c_str(), F_OK) == 0 &&
+      access((*fork_path / file_name).c_str(), F_OK) != 0 && CreateDirectory(*fork_path).ok()) {
+    RenamePath(source, *fork_path / file_name).IgnoreError();
+  }
+}
+
 void DataDirectory::ReportDamage(FileKey file) const {
   const absl::MutexLock lock(&mutex_);
   if (damaged_files_.size() < kMaxDamageReports) damaged_files_.insert(std::move(file));

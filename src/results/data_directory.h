@@ -81,6 +81,8 @@ class DataDirectory {
 
   // Moves a file to the directory `quarantine`, where nothing deletes it.
   absl::Status QuarantineFile(const std::string& fork_id, const std::string& file_name) const;
+  // Moves a file back from there, unless its name is in use.
+  void RecoverQuarantinedFile(const std::string& fork_id, const std::string& file_name) const;
 
   // Tells the disk audit that a read has found a file corrupt or missing.
   using FileKey = ChunkHashCache::FileKey;

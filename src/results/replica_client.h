@@ -75,6 +75,7 @@ class ReplicaClient {
     return {channels_.GetChannel(host)};
   }
 
+  const std::string& GetHostName() const { return this_host_.name(); }
   HostDirectory& GetHosts() const { return hosts_; }
 
  private:

@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/sleep.h"
 #include "base/status.h"
+#include "store/host_catalog.h"
 
 namespace flockfork {
 namespace {
@@ -22,6 +23,18 @@ constexpr Duration kRetryDelay = 500ms;
 
 bool HasReplicaOn(const proto::ResultRecord& record, const std::string& host_name) {
   return std::ranges::count(record.replica_hosts(), host_name) > 0;
+}
+
+absl::Status ReplicaPlacement::AvoidDrainingHosts(proto::ResultReference& result) {
+  for (std::string& host_name : *result.mutable_record()->mutable_replica_hosts()) {
+    if (host_name == client_.GetHostName()) continue;  // Its drain waits for the clone.
+    FF_ASSIGN_OR_RETURN(
+        const bool is_draining,
+        HostCatalog(store_.GetEtcdClient()).IsDraining(host_name, Clock::now() + kStoreTimeout));
+    if (!is_draining) continue;
+    host_name = CopyToTarget(result, host_name, MoveReason::kDrain).value_or(host_name);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status ReplicaPlacement::ConfirmResult(proto::ResultReference result) {
@@ -87,14 +100,30 @@ absl::StatusOr<std::vector<proto::HostRecord>> ReplicaPlacement::ListTargets(
   return hosts;
 }
 
+absl::StatusOr<std::string> ReplicaPlacement::CopyToTarget(const proto::ResultReference& result,
+                                                           const std::string& host_name,
+                                                           MoveReason reason) {
+  FF_ASSIGN_OR_RETURN(const auto targets, ListTargets(result.record(), host_name, reason));
+  absl::Status status;
+  for (const proto::HostRecord& target : targets) {
+    status = client_.CopyReplica(target.host(), result, stop_token_);
+    if (status.ok()) return target.host().name();
+    if (absl::IsDataLoss(status) || stop_token_.stop_requested()) break;
+  }
+  return status;
+}
+
 absl::Status ReplicaPlacement::MoveReplica(const proto::ResultReference& result,
                                            const std::string& host_name, MoveReason reason) {
-  const auto targets = ListTargets(result.record(), host_name, reason);
-  absl::Status status = targets.status();
-  for (const proto::HostRecord& target : targets.value_or(std::vector<proto::HostRecord>())) {
-    status = client_.CopyReplica(target.host(), result, stop_token_);
-    if (status.ok()) return ReplaceHost(result, host_name, target.host().name());
-    if (absl::IsDataLoss(status) || stop_token_.stop_requested()) break;
+  const absl::StatusOr<std::string> target_name = CopyToTarget(result, host_name, reason);
+  if (target_name.ok()) return ReplaceHost(result, host_name, *target_name);
+  const absl::Status& status = target_name.status();
+  // The entry of a result that no host has any more must not keep a drain waiting.
+  if (reason == MoveReason::kDrain && absl::IsDataLoss(status) &&
+      absl::IsDataLoss(client_.VerifyReplica(
+          host_name, result, proto::VerifyReplicaRequest::CONFIRM_AND_READ, stop_token_))) {
+    FF_ASSIGN_OR_RETURN(const auto targets, ListTargets(result.record(), host_name, reason));
+    ReplaceHost(result, host_name, targets.front().host().name()).IgnoreError();
   }
   return AddContext(status,
                     absl::StrFormat("fork_id=%s clone_id=%d cannot move the replica on %s",

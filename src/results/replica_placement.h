@@ -11,14 +11,17 @@ namespace flockfork {
 
 bool HasReplicaOn(const proto::ResultRecord& record, const std::string& host_name);
 
-// Every method takes a `result` that has been read from the ledger, and changes the ledger only if
-// that still lists the same hosts. Otherwise it returns Aborted.
+// The ledger changes only if it still lists the hosts of `result`. Otherwise the error is Aborted.
 class ReplicaPlacement {
  public:
   enum class MoveReason { kDrain, kLoss };
 
   ReplicaPlacement(EtcdClient& etcd, ReplicaClient client, std::stop_token stop_token)
       : store_(etcd), client_(std::move(client)), stop_token_(std::move(stop_token)) {}
+
+  // For a `result` that is about to enter the ledger. Replaces the other hosts that are draining,
+  // as far as ready hosts take copies: `drain` may already have reported them as empty.
+  absl::Status AvoidDrainingHosts(proto::ResultReference& result);
 
   // Returns once the two hosts that the ledger lists hold confirmed replicas, and replaces those
   // that do not. Fails only after a stop request, the fork's removal, or the loss of both.
@@ -34,6 +37,9 @@ class ReplicaPlacement {
                            const std::string& new_name);
 
  private:
+  // Returns the name of the host that has taken the copy.
+  absl::StatusOr<std::string> CopyToTarget(const proto::ResultReference& result,
+                                           const std::string& host_name, MoveReason reason);
   absl::StatusOr<std::vector<proto::HostRecord>> ListTargets(const proto::ResultRecord& record,
                                                              const std::string& host_name,
                                                              MoveReason reason) const;

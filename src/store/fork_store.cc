@@ -159,13 +159,15 @@ absl::Status ForkStore::ReplaceRecord(const ForkState& state, const ForkRecord& 
 absl::StatusOr<int64_t> ForkStore::WriteMember(const std::string& fork_id, uint32_t member_id,
                                                const MemberRecord& member,
                                                int64_t expected_revision, int64_t record_revision,
-                                               TimePoint deadline) {
+                                               TimePoint deadline,
+                                               const std::optional<etcd::Comparison>& condition) {
   const std::string key = GetMemberKey(fork_id, member_id);
   etcd::TxnRequest request;
   *request.add_comparisons() = RequireRevision(key, expected_revision);
   *request.add_comparisons() = record_revision == 0
                                    ? RequireKey(GetRecordKey(fork_id))
                                    : RequireRevision(GetRecordKey(fork_id), record_revision);
+  if (condition) *request.add_comparisons() = *condition;
   *request.add_on_success() = MakePut(key, EncodeRecord(member));
   for (const std::string& host_name : member.result().replica_hosts()) {
     *request.add_on_success() =

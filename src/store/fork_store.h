@@ -73,10 +73,12 @@ class ForkStore {
                              TimePoint deadline);
 
   // `expected_revision` 0 means that the member has no key. Unless `record_revision` is 0, the fork
-  // record must have that revision, which fences a superseded coordinator.
-  absl::StatusOr<int64_t> WriteMember(const std::string& fork_id, uint32_t member_id,
-                                      const proto::MemberRecord& member, int64_t expected_revision,
-                                      int64_t record_revision, TimePoint deadline);
+  // record must have that revision, which fences a superseded coordinator. The write also
+  // requires `condition`.
+  absl::StatusOr<int64_t> WriteMember(
+      const std::string& fork_id, uint32_t member_id, const proto::MemberRecord& member,
+      int64_t expected_revision, int64_t record_revision, TimePoint deadline,
+      const std::optional<etcd::Comparison>& condition = std::nullopt);
 
   // Read-modify-write loops that return the state after the write, as ReadFork and ReadMember
   // would, but with the read's `revision`. The write takes effect only if the fork record is still

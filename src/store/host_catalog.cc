@@ -141,6 +141,13 @@ absl::StatusOr<std::vector<KnownHost>> HostCatalog::ListHosts(TimePoint deadline
   return hosts;
 }
 
+absl::StatusOr<bool> HostCatalog::IsDraining(const std::string& host_name, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
+  if (entries.known.mod_revision() == 0) return false;
+  FF_ASSIGN_OR_RETURN(const auto record, DecodeRecord<proto::HostRecord>(entries.known));
+  return record.is_draining();
+}
+
 absl::Status HostCatalog::SetDraining(const std::string& host_name, bool is_draining,
                                       TimePoint deadline) {
   while (true) {
@@ -202,6 +209,14 @@ absl::StatusOr<bool> HostCatalog::ClaimJanitorRole(const std::string& host_name,
   *request.add_on_success() = MakePut(kJanitorKey, host_name, lease_id);
   FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
   return result.response.succeeded();
+}
+
+absl::Status HostCatalog::ResignJanitorRole(int64_t lease_id, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const auto range, etcd_.ReadRange(MakeKeyRead(kJanitorKey), deadline));
+  if (range.entries().empty() || range.entries(0).lease_id() != lease_id) return absl::OkStatus();
+  return RunOperationIf(etcd_, RequireRevision(kJanitorKey, range.entries(0).mod_revision()),
+                        MakeDelete(kJanitorKey), deadline)
+      .status();
 }
 
 }  // namespace flockfork

@@ -35,6 +35,7 @@ class HostCatalog {
   // Returns the host's last run, whether or not it holds a lease.
   absl::StatusOr<proto::HostReference> FindHost(const std::string& host_name, TimePoint deadline);
   absl::StatusOr<int64_t> CountLiveHosts(TimePoint deadline);
+  absl::StatusOr<bool> IsDraining(const std::string& host_name, TimePoint deadline);
   // Works whether the host is up or down.
   absl::Status SetDraining(const std::string& host_name, bool is_draining, TimePoint deadline);
   // Removes a host that is down from the listing.
@@ -43,6 +44,8 @@ class HostCatalog {
   // Returns true if the janitor key is held under `lease_id`, taking it if it is free.
   absl::StatusOr<bool> ClaimJanitorRole(const std::string& host_name, int64_t lease_id,
                                         TimePoint deadline);
+  // Deletes that key if it is held under `lease_id`.
+  absl::Status ResignJanitorRole(int64_t lease_id, TimePoint deadline);
 
  private:
   struct HostEntries;

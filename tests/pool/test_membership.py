@@ -61,8 +61,11 @@ def test_barrier_survives_timeouts_and_restarts_and_breaks_on_a_final_member(sha
     fork = ScriptedFork(shared_pool, 1)
     assert fork.call_parent("barrier 0")[0] == -errno.ETIMEDOUT
     assert fork.call_parent("barrier 10")[0] == -errno.ETIMEDOUT
-    assert fork.call_clone(1, f"barrier {LONG_TIMEOUT_MS}") == (0, "")
+    assert fork.call_clone(1, "barrier 500")[0] == -errno.ETIMEDOUT
+    assert fork.call_parent("barrier 500")[0] == -errno.ETIMEDOUT
+    fork.post_command(1, f"barrier {LONG_TIMEOUT_MS}")
     assert fork.call_parent(f"barrier {LONG_TIMEOUT_MS}") == (0, "")
+    assert fork.receive_answer() == (0, "")
 
     fork.post_command(1, "exit 1")
     fork.wait_for_attempt(1, 2)

@@ -4,6 +4,8 @@ import os
 import shutil
 import struct
 import sys
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from local_pool import wait_until
@@ -238,7 +240,8 @@ def test_compressed_result_is_restored_on_a_disk_that_is_smaller_than_the_result
 def test_slow_drain_does_not_delay_the_repair_of_a_lost_host(create_pool):
     pool = create_pool(5)
     pool.inject_fault("host2,host3,host4", "kill")
-    large_id = run_python(pool, "cluster.commit_result(os.urandom(48 << 20))", "--clone-hosts=host1")
+    source = "cluster.commit_result(os.urandom(48 << 20))"
+    large_id = run_python(pool, source, "--clone-hosts=host1")
     pool.inject_fault("host2,host3,host4", "restart")
     pool.set_link("host0,host1", link_mbit=2)
     for host in ("host0", "host1"):
@@ -248,3 +251,65 @@ def test_slow_drain_does_not_delay_the_repair_of_a_lost_host(create_pool):
     pool.inject_fault("host4", "kill")
     wait_until(lambda: "host4" not in get_replica_hosts(pool, small_id))
     assert "host0" in get_replica_hosts(pool, large_id)
+
+
+def test_commit_avoids_the_host_of_a_sibling_that_is_drained(create_pool):
+    pool = create_pool(3, settings={"standby": False})
+    fork = ScriptedFork(pool, 2)
+    host = fork.get_member(2)["host"]
+    fork.post_command(2, "exit 0")
+    pool.run_command("drain", host)
+    assert fork.call_clone(1, "commit 0 answer") == (0, "")
+    assert host not in get_replica_hosts(pool, fork.fork_id)
+
+
+def test_drain_ends_although_a_listed_result_no_longer_exists(create_pool):
+    pool = create_pool(3)
+    fork_id = run_fork(pool, 1, 1)
+    hosts = get_replica_hosts(pool, fork_id)
+    for host in hosts:
+        find_replica(pool, host, fork_id).unlink()
+    pool.run_command("drain", hosts[0], timeout_seconds=60)
+    assert hosts[0] not in get_replica_hosts(pool, fork_id)
+
+
+def test_no_clone_starts_on_a_host_after_its_drain_has_returned(create_pool):
+    pool = create_pool(3)
+    pool.add_input_rules("host2", "tcp dport 7420 drop")
+    parent = pool.start_guest("scripted_member", 2, 0, 1, 10_000, 1)
+    # A reservation creates the file of its log.
+    wait_until(lambda: any((pool.get_data_directory("host1") / "temporary").iterdir()))
+    pool.run_command("drain", "host1")
+    pool.delete_input_rules("host2")
+    assert int(parent.stdout.readline().split()[0]) < 0
+
+
+def test_janitor_that_reaches_no_host_is_replaced(create_pool):
+    pool = create_pool(3)
+    hosts = {"host0", "host1", "host2"}
+
+    def list_janitors():
+        return {host for host in hosts if "now the pool's janitor" in pool.read_daemon_log(host)}
+
+    janitors = wait_until(list_janitors)
+    addresses = [row["address"] for row in pool.read_json("hosts") if row["host"] in janitors]
+    for host in hosts - janitors:
+        pool.add_input_rules(host, *(f"ip saddr {address} drop" for address in addresses))
+    wait_until(lambda: list_janitors() - janitors)
+
+
+def test_killed_download_leaves_no_file(create_pool, tmp_path):
+    pool = create_pool(3)
+    fork_id = run_fork(pool, 2, 1)
+    pool.inject_fault("host1,host2", "pause")
+    download = pool.start_command("results", fork_id, "--output-directory", tmp_path)
+
+    def has_open_file():
+        paths = Path(f"/proc/{download.pid}/fd").iterdir()
+        with suppress(FileNotFoundError):  # A descriptor was closed meanwhile.
+            return any(os.readlink(path).startswith(f"{tmp_path}/") for path in paths)
+
+    wait_until(has_open_file)
+    download.kill()
+    download.wait()
+    assert not list(tmp_path.iterdir())

@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "cluster/control/call_tree.h"
 #include "rpc/status.h"
+#include "store/host_catalog.h"
 
 namespace flockfork {
 
@@ -33,6 +34,11 @@ grpc::Status ControlService::ReserveClone(grpc::ServerContext* call,
                                           proto::ReserveCloneReply* reply) {
   return Dispatch(request->header(), [&](ForkParticipant& participant) -> absl::Status {
     FF_ASSIGN_OR_RETURN(*reply, participant.ReserveClone(*request));
+    // After the reservation, so that AnnounceDrain either counts it or causes its refusal.
+    if (absl::Status status = CheckIsNotDrained(); !status.ok()) {
+      participant.CancelReservation(request->reservation_id());
+      return status;
+    }
     // The coordinator's cancellation may have overtaken this call.
     if (call->IsCancelled()) participant.AbandonReservation(request->reservation_id());
     return absl::OkStatus();
@@ -86,6 +92,7 @@ grpc::Status ControlService::PrepareStandby(grpc::ServerContext* /*call*/,
                                             proto::EmptyReply* /*reply*/) {
   return Dispatch(request->header(), [&](ForkParticipant& participant) -> absl::Status {
     FF_RETURN_IF_ERROR(check_owner_(request->generation().owner_uid()));
+    FF_RETURN_IF_ERROR(CheckIsNotDrained());
     return participant.PrepareStandby(*request);
   });
 }
@@ -137,6 +144,25 @@ grpc::Status ControlService::FindProcess(grpc::ServerContext* /*call*/,
     return {grpc::NOT_FOUND, "the PID belongs to a later process"};
   }
   return ToGrpcStatus(start_id.status());
+}
+
+grpc::Status ControlService::AnnounceDrain(grpc::ServerContext* /*call*/,
+                                           const proto::AnnounceDrainRequest* /*request*/,
+                                           proto::AnnounceDrainReply* reply) {
+  ++drain_announcement_count_;
+  reply->set_clone_count(context_.admission.GetUsage().clone_count);
+  return grpc::Status::OK;
+}
+
+absl::Status ControlService::CheckIsNotDrained() {
+  uint64_t announcement_count = drain_announcement_count_;
+  if (announcement_count == 0) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const bool is_draining,
+                      HostCatalog(context_.forks.GetEtcdClient())
+                          .IsDraining(context_.this_host.name(), GetStoreDeadline()));
+  if (is_draining) return absl::ResourceExhaustedError("draining");
+  drain_announcement_count_.compare_exchange_strong(announcement_count, 0);
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

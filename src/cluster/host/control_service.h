@@ -47,8 +47,12 @@ class ControlService final : public proto::Control::Service {
                               proto::TaskDemand* reply) override;
   grpc::Status FindProcess(grpc::ServerContext* call, const proto::FindProcessRequest* request,
                            proto::EmptyReply* reply) override;
+  grpc::Status AnnounceDrain(grpc::ServerContext* call, const proto::AnnounceDrainRequest* request,
+                             proto::AnnounceDrainReply* reply) override;
 
  private:
+  // A coordinator can have chosen this host before the drain.
+  absl::Status CheckIsNotDrained();
   grpc::Status CheckHeader(const proto::CallHeader& header) const;
   grpc::Status Dispatch(const proto::CallHeader& header,
                         const std::function<absl::Status(ForkParticipant&)>& handler);
@@ -57,6 +61,7 @@ class ControlService final : public proto::Control::Service {
   ForkTable& table_;
   const OwnerCheck check_owner_;
   const DemandReader read_demand_;
+  std::atomic<uint64_t> drain_announcement_count_ = 0;  // Since the flag was last found unset.
 };
 
 }  // namespace flockfork

@@ -12,6 +12,7 @@
 #include "results/replica_file.h"
 #include "results/replica_placement.h"
 #include "store/fork_store.h"
+#include "store/schema.h"
 
 namespace flockfork {
 namespace {
@@ -20,7 +21,10 @@ namespace {
 constexpr uint64_t kReadOverheadBytes = 3 * kChunkBytes;
 constexpr Duration kCommitRetryDelay = 200ms;
 
-bool AreAllClonesFinal(const ForkState& state) { return !FindRunningClone(state); }
+// The list of an elastic fork can have grown before its last known clone ended.
+bool AreAllClonesFinal(const ForkState& state) {
+  return !FindRunningClone(state) && (!state.record.is_elastic() || IsSnapshot(state));
+}
 
 }  // namespace
 
@@ -61,7 +65,8 @@ absl::Status LocalMember::UpdateRecord(const ForkStore::MemberMutation& mutate,
 }
 
 absl::Status LocalMember::WaitBarrier(const WaitLimit& limit,
-                                      const std::function<absl::Status()>& send_reply) {
+                                      const std::function<absl::Status()>& send_reply,
+                                      bool keeps_arrival) {
   if (identity_.is_elastic) {
     return MakeGuestError(
         EINVAL, "a fork with FF_FORK_ELASTIC has no barriers, because its clone list can grow");
@@ -82,16 +87,23 @@ absl::Status LocalMember::WaitBarrier(const WaitLimit& limit,
 
   view_->RequestWatch();
   const uint64_t number = next_barrier_number_;
-  FF_RETURN_IF_ERROR(RecordArrival(number, limit));
-  BarrierState barrier;
-  const auto state = view_->WaitForState(
-      [&](const ForkState& current) {
-        barrier = GetBarrierState(current.members, number);
-        return barrier.kind != BarrierState::kWaiting;
-      },
-      limit);
-  FF_RETURN_IF_ERROR(AddContext(state.status(), absl::StrFormat("barrier %d waits for member %d",
-                                                                number, barrier.absent_member_id)));
+  BarrierState barrier{BarrierState::kWaiting, identity_.member_id};
+  const auto is_decided = [&](const ForkState& current) {
+    barrier = GetBarrierState(current.members, number);
+    return barrier.kind != BarrierState::kWaiting && IsSnapshot(current);
+  };
+  if (limit.is_abandoned()) return limit.CheckLimit();
+  absl::Status status = RecordArrival(number, limit);
+  if (status.ok()) status = view_->WaitForState(is_decided, limit).status();
+  if (absl::IsCancelled(status) || (absl::IsDeadlineExceeded(status) && !keeps_arrival)) {
+    FF_ASSIGN_OR_RETURN(barrier, WithdrawArrival(number));
+    if (barrier.kind != BarrierState::kWaiting) status = absl::OkStatus();
+  }
+  if (absl::IsDeadlineExceeded(status)) {
+    return AddContext(status, absl::StrFormat("barrier %d waits for member %d", number,
+                                              barrier.absent_member_id));
+  }
+  FF_RETURN_IF_ERROR(status);
   if (barrier.kind == BarrierState::kBroken) {
     return MakeGuestError(EHOSTDOWN,
                           absl::StrFormat("member %d reached a final state before barrier %d",
@@ -104,7 +116,7 @@ absl::Status LocalMember::WaitBarrier(const WaitLimit& limit,
 
 absl::Status LocalMember::RecordArrival(uint64_t barrier_number, const WaitLimit& limit) {
   const SharedForkState known = view_->GetState();
-  if (known->IsCommitted() &&
+  if (known->IsCommitted() && known->members[identity_.member_id].attempt() == identity_.attempt &&
       known->members[identity_.member_id].barrier_count() >= barrier_number) {
     return absl::OkStatus();
   }
@@ -118,10 +130,39 @@ absl::Status LocalMember::RecordArrival(uint64_t barrier_number, const WaitLimit
     return true;
   };
   while (true) {
-    // Even a call with timeout 0 counts as an arrival, so the write gets time of its own.
+    // Even a call with timeout 0 can be the last arrival, so the write gets time of its own.
     absl::Status status = UpdateRecord(arrive, Clock::now() + 1s);
     if (!absl::IsUnavailable(status)) return status;
     FF_RETURN_IF_ERROR(AddContext(limit.CheckLimit(), status.message()));
+  }
+}
+
+absl::StatusOr<BarrierState> LocalMember::WithdrawArrival(uint64_t barrier_number) {
+  const uint32_t member_id = identity_.member_id;
+  const auto try_withdrawal = [&]() -> absl::StatusOr<BarrierState> {
+    FF_ASSIGN_OR_RETURN(ForkState state,
+                        context_.forks.ReadFork(identity_.fork_id, GetStoreDeadline()));
+    view_->ApplyMembers(state);
+    const BarrierState barrier = GetBarrierState(state.members, barrier_number);
+    proto::MemberRecord& member = state.members[member_id];
+    if (barrier.kind != BarrierState::kWaiting || member.attempt() != identity_.attempt)
+      return barrier;
+    // Written even without an arrival, so that a delayed write of one fails.
+    member.set_barrier_count(barrier_number - 1);
+    const etcd::Comparison is_still_absent =
+        RequireRevision(GetMemberKey(identity_.fork_id, barrier.absent_member_id),
+                        state.member_revisions[barrier.absent_member_id]);
+    FF_ASSIGN_OR_RETURN(state.member_revisions[member_id],
+                        context_.forks.WriteMember(
+                            identity_.fork_id, member_id, member, state.member_revisions[member_id],
+                            /*record_revision=*/0, GetStoreDeadline(), is_still_absent));
+    view_->ApplyMembers(state);
+    return barrier;
+  };
+  while (true) {
+    absl::StatusOr<BarrierState> barrier = try_withdrawal();
+    if (!absl::IsAborted(barrier.status()) && !absl::IsUnavailable(barrier.status()))
+      return barrier;
   }
 }
 
@@ -165,6 +206,8 @@ absl::Status LocalMember::RecordResult(proto::ResultRecord result, bool is_fresh
     return true;
   };
   const std::stop_token stop_token = commit_stop_source_.get_token();
+  ReplicaPlacement placement(context_.forks.GetEtcdClient(), context_.results.GetReplicaClient(),
+                             stop_token);
   const auto write_ledger = [&]() -> absl::Status {
     if (stop_token.stop_requested()) return absl::CancelledError("the attempt has ended");
     if (!std::exchange(is_fresh, false)) {
@@ -178,6 +221,9 @@ absl::Status LocalMember::RecordResult(proto::ResultRecord result, bool is_fresh
       FF_ASSIGN_OR_RETURN(result, context_.results.ReplaceLostReplicas(
                                       identity_.fork_id, identity_.member_id, result, stop_token));
     }
+    auto reference = MakeResultReference(identity_.fork_id, identity_.member_id, result);
+    FF_RETURN_IF_ERROR(placement.AvoidDrainingHosts(reference));
+    result = reference.record();
     return UpdateRecord(accept, GetStoreDeadline());
   };
   absl::Status status;
@@ -185,9 +231,8 @@ absl::Status LocalMember::RecordResult(proto::ResultRecord result, bool is_fresh
     SleepUnlessStopped(kCommitRetryDelay, stop_token);
   FF_RETURN_IF_ERROR(status);
   has_committed_ = true;
-  return ReplicaPlacement(context_.forks.GetEtcdClient(), context_.results.GetReplicaClient(),
-                          stop_token)
-      .ConfirmResult(MakeResultReference(identity_.fork_id, identity_.member_id, result));
+  return placement.ConfirmResult(
+      MakeResultReference(identity_.fork_id, identity_.member_id, result));
 }
 
 // Starts with the next clone's host, so that each host of a fork stores two results.

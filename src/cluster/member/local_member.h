@@ -13,6 +13,7 @@
 #include "base/condition_variable.h"
 #include "cluster/cluster_context.h"
 #include "cluster/fork_view.h"
+#include "cluster/member/member_rules.h"
 #include "cluster/member/messenger.h"
 #include "results/result_service.h"
 #include "store/fork_store.h"
@@ -38,8 +39,9 @@ class LocalMember {
   absl::Status UpdateRecord(const ForkStore::MemberMutation& mutate, TimePoint deadline);
 
   // The barrier counts as passed only if `send_reply` succeeds, since a guest that has stopped
-  // waiting repeats its call.
-  absl::Status WaitBarrier(const WaitLimit& limit, const std::function<absl::Status()>& send_reply);
+  // waiting repeats its call. A call that times out withdraws its arrival unless `keeps_arrival`.
+  absl::Status WaitBarrier(const WaitLimit& limit, const std::function<absl::Status()>& send_reply,
+                           bool keeps_arrival = false);
 
   // Stores the bytes of `read` on two hosts and records them in the ledger. Waits while etcd has no
   // quorum. Ends early only through CancelCommit.
@@ -66,6 +68,9 @@ class LocalMember {
  private:
   absl::Status CheckIsParent(const char* function_name) const;
   absl::Status RecordArrival(uint64_t barrier_number, const WaitLimit& limit);
+  // Returns the barrier's state, which is kWaiting if the arrival is withdrawn. Waits while etcd
+  // has no quorum.
+  absl::StatusOr<BarrierState> WithdrawArrival(uint64_t barrier_number);
   std::vector<proto::HostReference> ListReplicaHosts() const;
   absl::Status FetchResult(uint32_t clone_id, uint64_t offset, size_t capacity,
                            std::string& buffer);

@@ -64,7 +64,8 @@ struct BarrierState {
 };
 
 // Returns the state of the `barrier_number`-th barrier, counted from 1. Complete and broken are
-// permanent, since counts only grow and a final member's count is frozen.
+// permanent in a snapshot: an arrival is withdrawn only while another member is absent, and a final
+// member cannot arrive.
 BarrierState GetBarrierState(std::span<const proto::MemberRecord> members, uint64_t barrier_number);
 
 // Returns the failure reason for a wait(2) status; empty for exit status 0.
