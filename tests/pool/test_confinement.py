@@ -1,5 +1,6 @@
 """Clones, restarts and nested clones reach what their confined parent reaches, and no more."""
 
+import os
 import socket
 import subprocess
 import sys
@@ -238,6 +239,40 @@ def test_replaced_source_of_a_mount_is_not_followed(site, tmp_path, link_target)
     prefix = site.format_bubblewrap("--bind", directory / "old", "/mnt")
     command = [*prefix, sys.executable, "-c", RENAMING_SCRIPT, link_target]
     assert site.run_command("run", "--", *command, cwd=directory).stdout == "EACCES False\n"
+
+
+RESTARTING_SCRIPT = """
+import os, sys, time, flockfork
+cluster = flockfork.fork(1, max_attempts=2, timeout=60)
+if cluster.member_id == 0:
+    print("forked", flush=True)
+    print(cluster.read_result(1).decode() if cluster.join_clones() else False)
+elif cluster.attempt == 1:
+    while not os.path.exists("renamed"):
+        time.sleep(0.02)
+    os.kill(os.getpid(), 9)
+else:
+    cluster.commit_result(str(os.access(sys.argv[1], int(sys.argv[2]))).encode())
+"""
+
+
+@pytest.mark.parametrize("mount_kind", ["hiding", "writable"])
+def test_rename_outside_a_read_only_sandbox_adds_no_access(site, create_pool, tmp_path, mount_kind):
+    pool = create_pool(3, settings={"restart_timeout_seconds": 5})
+    directory = create_user_directory(site, tmp_path.name + mount_kind)
+    (directory / "old/hidden/secret").touch()
+    options, path, mode = {
+        "hiding": (["--tmpfs", directory / "old/hidden"], "new/hidden/secret", os.F_OK),
+        "writable": (["--bind", directory / "old", directory / "old"], "old", os.W_OK),
+    }[mount_kind]
+    prefix = ["bwrap", "--ro-bind", "/", "/", "--dev", "/dev", *options]
+    command = [*prefix, sys.executable, "-c", RESTARTING_SCRIPT, path, mode]
+    with pool.start_command("run", "--", *command, cwd=directory) as parent:
+        assert parent.stdout.readline() == "forked\n", parent.communicate()
+        (directory / "old").rename(directory / "new")
+        (directory / "old").mkdir()
+        (directory / "renamed").touch()
+        assert parent.stdout.read() == "False\n"
 
 
 def test_clone_does_not_start_after_a_hidden_directory_has_moved(site, create_pool, tmp_path):

@@ -126,12 +126,11 @@ bool IsAccessDenied(int root_fd, const std::string& path, const proto::Credentia
 }
 
 // Renaming a directory moves the mounts below it, so the mount point of a clone that starts later
-// would not cover the same files.
+// would not cover the same files. A process outside can rename what is read-only for the guest.
 bool CanRenameDirectory(const MountTable& guest, const MountTable& daemon,
                         const std::string& directory) {
   const MountEntry& enclosing = guest.FindMount(directory);
-  return directory != enclosing.mount_point && (enclosing.attributes & MOUNT_ATTR_RDONLY) == 0 &&
-         daemon.FindPath(enclosing).has_value();
+  return directory != enclosing.mount_point && daemon.FindPath(enclosing).has_value();
 }
 
 struct MountInspector {
@@ -168,6 +167,21 @@ struct MountInspector {
       mount.clear_host_path();
     }
     return absl::OkStatus();
+  }
+
+  // An optional mount that lifts a restriction of the enclosing one must not do that for another
+  // file that takes its path later.
+  void InspectOptionalMount(proto::Mount& mount) const {
+    const std::filesystem::path path = mount.mount_point();
+    // Nobody can rename a mount point of the host.
+    if (daemon.FindMount(mount.host_path()).mount_point == mount.host_path()) return;
+    if ((guest.FindMount(path.parent_path().native()).attributes & ~mount.attributes()) == 0)
+      return;
+    const absl::StatusOr<UniqueFd> source = OpenAsDaemonOrGuest(root_fd, path, credentials);
+    if (!source.ok()) return;
+    if (const auto identity = DescribeInode(source->Get()); identity.ok()) {
+      *mount.mutable_source_identity() = *identity;
+    }
   }
 
   const MountTable& guest;
@@ -227,7 +241,10 @@ absl::Status NamespaceCapture::DescribeMounts(proto::Descriptor& descriptor) con
   const proto::Credentials credentials = GetHostCredentials(descriptor);
   MountInspector inspector{guest, daemon, root_.Get(), credentials};
   for (proto::Mount& mount : mounts) {
-    if (mount.is_optional()) continue;
+    if (mount.is_optional()) {
+      inspector.InspectOptionalMount(mount);
+      continue;
+    }
     FF_RETURN_IF_ERROR(AddContext(inspector.InspectMount(mount),
                                   "inspecting the process's mount at " + mount.mount_point()));
   }
