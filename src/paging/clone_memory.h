@@ -35,6 +35,9 @@ class CloneMemory {
   // process must be paused. The result is empty if it is not served, as after execve(2).
   virtual absl::StatusOr<InheritedMemory> DescribeProcess(uint64_t marker_address) const = 0;
 
+  // Fails if a process maps pages that another process's MADV_COLLAPSE has exposed.
+  virtual absl::Status DetectForeignCollapse() const = 0;
+
   virtual void SetCpuThrottle(CpuThrottle throttle) = 0;
 
   virtual proto::PagingSummary GetSummary() const = 0;

@@ -177,6 +177,11 @@ std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& 
       const AddressRange range = GetRemovedRange(message);
       for (const Region& region : tracker_.FindInAllLayers(range)) {
         if (region.kind == Region::Kind::kFile) installed_pages_.Erase(region.GetPages());
+        if (region.kind == Region::Kind::kAnonymous &&
+            host_image_.GetMappedExtents().GetPages().Contains(region.first_page)) {
+          const absl::MutexLock lock(&detector_mutex_);
+          collapse_detector_.HandleDiscard(region.range, Clock::now());
+        }
       }
       return tracker_.HandleDiscard(range);
     }
@@ -321,6 +326,17 @@ absl::Status AddressSpace::DetectForeignCollapse() {
   const absl::MutexLock detector_lock(&detector_mutex_);
   ++counters_.collapse_checks;
   return CanFill() ? collapse_detector_.CheckBlocks(tracker_.GetRegions()) : absl::OkStatus();
+}
+
+absl::Status AddressSpace::CheckAllBlocks() {
+  const absl::ReaderMutexLock lock(&mutex_);
+  const absl::MutexLock detector_lock(&detector_mutex_);
+  return CanFill() ? collapse_detector_.CheckAllBlocks(tracker_.GetRegions()) : absl::OkStatus();
+}
+
+bool AddressSpace::ConfirmDiscards() {
+  const absl::MutexLock lock(&detector_mutex_);
+  return collapse_detector_.ConfirmDiscards(Clock::now());
 }
 
 void AddressSpace::Wipe(AddressRange range) {

@@ -77,6 +77,8 @@ class AddressSpace {
 
   // See CollapseDetector.
   absl::Status DetectForeignCollapse();
+  absl::Status CheckAllBlocks();
+  bool ConfirmDiscards();
 
   void Wipe(AddressRange range);
 

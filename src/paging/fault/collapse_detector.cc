@@ -4,23 +4,53 @@
 
 #include <utility>
 
+#include "base/procfs.h"
+#include "base/text_file.h"
+
 namespace flockfork {
 namespace {
 
 // Faults wait during a check.
 constexpr size_t kMaxBlockCount = 2048;
 
+// A MADV_FREE that the kernel refuses raises the event too, and never takes effect.
+constexpr Duration kConfirmationTimeout = 50ms;
+
+// Returns how often the machine has mapped a huge page of a file.
+std::optional<uint64_t> ReadHugeMappingCount() {
+  constexpr std::string_view kName = "\nthp_file_mapped ";
+  const std::string text = ReadTextFile("/proc/vmstat").value_or("");
+  const size_t offset = text.find(kName);
+  if (offset == std::string::npos) return std::nullopt;
+  return ParseNumber(text.substr(offset + kName.size()));
+}
+
 }  // namespace
 
 absl::Status CollapseDetector::CheckBlocks(const RegionTable& regions) {
+  return CheckBlocksFrom(next_address_, kMaxBlockCount, regions);
+}
+
+absl::Status CollapseDetector::CheckAllBlocks(const RegionTable& regions) {
   if (image_.GetMappedExtents().GetPages().GetSize() == 0) return absl::OkStatus();
-  const uint64_t start = std::exchange(next_address_, 0);
+  const std::optional<uint64_t> mapping_count = ReadHugeMappingCount();
+  if (mapping_count.has_value() && mapping_count == checked_mapping_count_) return absl::OkStatus();
+  uint64_t next_address = 0;
+  FF_RETURN_IF_ERROR(CheckBlocksFrom(next_address, SIZE_MAX, regions));
+  checked_mapping_count_ = mapping_count;
+  return absl::OkStatus();
+}
+
+absl::Status CollapseDetector::CheckBlocksFrom(uint64_t& next_address, size_t max_block_count,
+                                               const RegionTable& regions) {
+  if (image_.GetMappedExtents().GetPages().GetSize() == 0) return absl::OkStatus();
+  const uint64_t start = std::exchange(next_address, 0);
   size_t block_count = 0;
   for (const Region& region : regions.FindByAddress({start, kUserAddressLimit - start})) {
     for (uint64_t address = region.range.address; address < region.range.GetEnd();
          address = RoundUp(address + 1, kHugePageSize)) {
-      if (++block_count > kMaxBlockCount) {
-        next_address_ = address;
+      if (++block_count > max_block_count) {
+        next_address = address;
         return absl::OkStatus();
       }
       if (!IsExposed(region.ClipToAddresses({RoundDown(address, kHugePageSize), kHugePageSize}))) {
@@ -38,6 +68,22 @@ void CollapseDetector::HandleMove(AddressRange destination) {
   discarded_block_addresses_.erase(
       discarded_block_addresses_.lower_bound(RoundDown(destination.address, kHugePageSize)),
       discarded_block_addresses_.lower_bound(destination.GetEnd()));
+}
+
+void CollapseDetector::HandleDiscard(AddressRange range, TimePoint now) {
+  for (uint64_t address = RoundDown(range.address, kHugePageSize); address < range.GetEnd();
+       address += kHugePageSize) {
+    confirmation_deadlines_[address] = now + kConfirmationTimeout;
+  }
+}
+
+bool CollapseDetector::ConfirmDiscards(TimePoint now) {
+  std::erase_if(confirmation_deadlines_, [&](const auto& entry) {
+    const bool has_taken_effect = !userfaultfd_.ProbeHugePage(entry.first).value_or(true);
+    if (has_taken_effect) discarded_block_addresses_.insert(entry.first);
+    return has_taken_effect || now >= entry.second;
+  });
+  return confirmation_deadlines_.empty();
 }
 
 bool CollapseDetector::IsExposed(const Region& part) {

@@ -20,6 +20,7 @@ constexpr Duration kMaxDeliveryDelay = 100ms;
 
 constexpr Duration kMaxSettleDelay = 5s;
 
+constexpr Duration kDiscardCheckInterval = 1ms;
 constexpr Duration kFaultRetryInterval = 50ms;
 constexpr Duration kIdleTimerInterval = 250ms;
 constexpr Duration kThrottleCheckInterval = 10ms;
@@ -130,6 +131,13 @@ absl::StatusOr<std::shared_ptr<AddressSpace>> FaultHandler::FindAddressSpace(
       marker_address));
 }
 
+absl::Status FaultHandler::DetectForeignCollapse() const {
+  for (const auto& address_space : GetAddressSpaces()) {
+    FF_RETURN_IF_ERROR(address_space->CheckAllBlocks());
+  }
+  return absl::OkStatus();
+}
+
 FaultHandler::AddressSpaces FaultHandler::GetAddressSpaces() const {
   const absl::MutexLock lock(&mutex_);
   return address_spaces_;
@@ -165,6 +173,7 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
     for (const auto& address_space : GetAddressSpaces()) {
       FF_ASSIGN_OR_RETURN(const bool is_settled, address_space->TrySettle());
       if (!is_settled) timeout = kBusyRetryInterval;
+      if (!address_space->ConfirmDiscards()) timeout = std::min(timeout, kDiscardCheckInterval);
       if (!address_space->GetPendingFaults().IsEmpty()) {
         timeout = std::min(timeout, kFaultRetryInterval);
       }

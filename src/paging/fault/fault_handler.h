@@ -53,6 +53,9 @@ class FaultHandler {
   // CloneMemory.
   absl::StatusOr<std::shared_ptr<AddressSpace>> FindAddressSpace(uint64_t marker_address) const;
 
+  // See CloneMemory.
+  absl::Status DetectForeignCollapse() const;
+
   AddressSpace& GetCloneSpace() const { return *clone_space_; }
 
  private:

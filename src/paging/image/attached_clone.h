@@ -27,6 +27,7 @@ class AttachedClone final : public CloneMemory {
   absl::Status InstallResumePages(const std::string& encoded) override;
   bool WaitForServer(Duration timeout) const override { return image_->WaitForServer(timeout); }
   absl::StatusOr<InheritedMemory> DescribeProcess(uint64_t marker_address) const override;
+  absl::Status DetectForeignCollapse() const override { return handler_->DetectForeignCollapse(); }
   void SetCpuThrottle(CpuThrottle throttle) override {
     handler_->SetCpuThrottle(std::move(throttle));
   }
