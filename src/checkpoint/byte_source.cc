@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <vector>
 
@@ -17,6 +18,21 @@ namespace {
 
 constexpr uint64_t kCopyChunkBytes = 4 * kHugePageSize;
 constexpr size_t kMaxCopyThreadCount = 16;
+constexpr uint64_t kCompareBytes = 64 * kPageSize;
+
+// Calls `visit(offset, chunk)` for the chunks of `bytes` in parallel, and returns the first error.
+absl::Status VisitChunks(std::span<std::byte> bytes, auto visit) {
+  std::vector<absl::Status> results(RoundUp(bytes.size(), kCopyChunkBytes) / kCopyChunkBytes);
+  RunInParallel(
+      results.size(), std::min<size_t>(kMaxCopyThreadCount, GetUsableCoreCount()),
+      [&](size_t index) {
+        const uint64_t offset = index * kCopyChunkBytes;
+        results[index] =
+            visit(offset, bytes.subspan(offset, std::min(kCopyChunkBytes, bytes.size() - offset)));
+      });
+  const auto failure = std::ranges::find_if_not(results, &absl::Status::ok);
+  return failure == results.end() ? absl::OkStatus() : *failure;
+}
 
 }  // namespace
 
@@ -38,16 +54,28 @@ absl::Status CopiedBytes::CopyRange(AddressRange range, ByteSource& source,
     const uint64_t start = RoundDown(range.address, kPageSize);
     madvise(&bytes_[start], range.GetEnd() - start, MADV_HUGEPAGE);
   }
-  std::vector<absl::Status> results(RoundUp(range.size_bytes, kCopyChunkBytes) / kCopyChunkBytes);
-  RunInParallel(results.size(), std::min<size_t>(kMaxCopyThreadCount, GetUsableCoreCount()),
-                [&](size_t index) {
-                  const uint64_t offset = index * kCopyChunkBytes;
-                  const uint64_t size_bytes = std::min(kCopyChunkBytes, range.size_bytes - offset);
-                  results[index] = source.ReadBytes(
-                      source_offset + offset, bytes_.subspan(range.address + offset, size_bytes));
-                });
-  const auto failure = std::ranges::find_if_not(results, &absl::Status::ok);
-  return failure == results.end() ? absl::OkStatus() : *failure;
+  return VisitChunks(bytes_.subspan(range.address, range.size_bytes),
+                     [&](uint64_t offset, std::span<std::byte> chunk) {
+                       return source.ReadBytes(source_offset + offset, chunk);
+                     });
+}
+
+absl::StatusOr<bool> CopiedBytes::UpdateRange(AddressRange range, ByteSource& source,
+                                              uint64_t source_offset) {
+  std::atomic<bool> has_changed = false;
+  const auto update_chunk = [&](uint64_t chunk_offset, std::span<std::byte> chunk) -> absl::Status {
+    std::vector<std::byte> buffer;
+    for (uint64_t offset = 0; offset < chunk.size(); offset += kCompareBytes) {
+      buffer.resize(std::min(kCompareBytes, chunk.size() - offset));
+      FF_RETURN_IF_ERROR(source.ReadBytes(source_offset + chunk_offset + offset, buffer));
+      if (std::memcmp(&chunk[offset], buffer.data(), buffer.size()) == 0) continue;
+      std::ranges::copy(buffer, &chunk[offset]);
+      has_changed = true;
+    }
+    return absl::OkStatus();
+  };
+  FF_RETURN_IF_ERROR(VisitChunks(bytes_.subspan(range.address, range.size_bytes), update_chunk));
+  return has_changed.load();
 }
 
 absl::Status CopiedBytes::ReadBytes(uint64_t offset, std::span<std::byte> destination) {

@@ -65,9 +65,17 @@ absl::Status ImageCapture::ListFilesAndMappings(pid_t caller_tid) {
   FF_RETURN_IF_ERROR(namespaces_.ListNamespaces(request_.guest.pid, caller_tid,
                                                 *descriptor_.mutable_confinement()));
   FF_RETURN_IF_ERROR(DescribeProcessAttributes(request_.guest.pid, descriptor_));
-  files_.emplace(request_, hello_.connection_fd, memory_files_, budget_, *image_);
+  files_.emplace(request_, hello_.connection_fd, memory_files_, copier_, *image_);
   FF_RETURN_IF_ERROR(files_->ListFiles());
   return mappings_.ListMappings(reads_flags_, hello_.marker_address);
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): a posted step owns its arguments.
+absl::Status ImageCapture::ReadRobustLists(std::vector<uint64_t> head_addresses) {
+  for (const uint64_t address : head_addresses) {
+    robust_list_pages_[address] = FindRobustListPages(request_.guest.pid, address);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status ImageCapture::CaptureUnfrozenState() {
@@ -81,10 +89,11 @@ absl::Status ImageCapture::CaptureUnfrozenState() {
   mappings_.AddSharedMappings(scratch_ranges_, memory_files_);
 
   const TimePoint copy_start = Clock::now();
-  FF_RETURN_IF_ERROR(memory_files_.CopyFiles(budget_, *image_, descriptor_));
-  FF_RETURN_IF_ERROR(mappings_.CopyUnfrozenMemory(memory_files_, unfetched_ranges_, budget_));
-  copy_duration_ = Clock::now() - copy_start;
+  FF_RETURN_IF_ERROR(memory_files_.CopyFiles(copier_, *image_, descriptor_));
+  FF_RETURN_IF_ERROR(mappings_.CopyUnfrozenMemory(memory_files_, unfetched_ranges_, copier_));
   FF_RETURN_IF_ERROR(files_->DescribeFiles(descriptor_));
+  FF_RETURN_IF_ERROR(copier_.StabilizeCopies());
+  copy_duration_ = Clock::now() - copy_start;
   files_.reset();
   return absl::OkStatus();
 }
@@ -109,7 +118,9 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
 
   const RangeSet hinted_ranges = AlignHints(scratch_ranges_.GetRanges(), Rounding::kInward)
                                      .Unite(FindWipedRanges(mappings_.GetMappings()));
-  const RangeSet zero_ranges = untouched_ranges->Unite(hinted_ranges);
+  FF_ASSIGN_OR_RETURN(const RangeSet guard_ranges,
+                      DescribeGuardRegions(snapshot->GetPid(), descriptor_));
+  const RangeSet zero_ranges = untouched_ranges->Unite(hinted_ranges).Unite(guard_ranges);
   FF_RETURN_IF_ERROR(DescribeLayout(snapshot, zero_ranges));
   // A page that is partly scratch differs from the snapshot's.
   const RangeSet altered_ranges =
@@ -133,6 +144,10 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
   DescribeMemory(mappings, snapshot, zero_ranges, inherited_file_ranges_, *image_, descriptor_);
   image_->SetZeroBytes(scratch_ranges_.Subtract(zero_ranges));
   FF_RETURN_IF_ERROR(image_->CopySmallFiles());
+  for (proto::Thread& thread : *descriptor_.mutable_threads()) {
+    const std::set<uint64_t>& pages = robust_list_pages_[thread.robust_list_address()];
+    thread.mutable_futex_page_addresses()->Add(pages.begin(), pages.end());
+  }
   RemoveUnwritableFutexPages(mappings, descriptor_);
   MoveThreadsToPortableInstructions(descriptor_);
 

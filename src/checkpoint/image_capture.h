@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "checkpoint/agent/agent_protocol.h"
 #include "checkpoint/capture_request.h"
@@ -26,6 +28,9 @@ class ImageCapture {
 
   // While no thread runs the guest's program. Threads may be in a ThreadQuery.
   absl::Status ListFilesAndMappings(pid_t caller_tid);
+
+  // While all threads are stopped.
+  absl::Status ReadRobustLists(std::vector<uint64_t> head_addresses);
 
   // While all threads are stopped: copies what fork(2) does not freeze, and describes the open
   // files.
@@ -52,13 +57,14 @@ class ImageCapture {
   const RangeSet scratch_ranges_;
   MappingCapture mappings_;
   NamespaceCapture namespaces_;
+  std::map<uint64_t, std::set<uint64_t>> robust_list_pages_;  // By the address of the head.
   RangeSet unfetched_ranges_;
   RangeSet inherited_file_ranges_;
   proto::Descriptor descriptor_;
   std::unique_ptr<FrozenImage> image_ = std::make_unique<FrozenImage>();
   std::shared_ptr<const PageOrigins> origins_;
   MemoryFileTable memory_files_;
-  CopyBudget budget_;
+  PauseCopier copier_;
   std::optional<FileCapture> files_;  // Holds the guest's files open, so only during the pause.
   Duration copy_duration_{};
   bool is_complete_ = false;

@@ -33,10 +33,11 @@ proto::TimerSetting DescribeIntervalTimer(const agent_protocol::ProcessReport& r
   return setting;
 }
 
-absl::Status ReadTimerSetting(int connection_fd, TimePoint deadline, proto::PosixTimer& timer) {
-  FF_ASSIGN_OR_RETURN(
-      const auto setting,
-      CallAgent<itimerspec>(connection_fd, {Opcode::kReportTimer, timer.timer_id()}, deadline));
+absl::Status ReadTimerSetting(int connection_fd, TimePoint deadline, proto::PosixTimer& timer,
+                              pid_t traced_tid = 0) {
+  FF_ASSIGN_OR_RETURN(const auto setting,
+                      CallAgent<itimerspec>(connection_fd, {Opcode::kReportTimer, timer.timer_id()},
+                                            deadline, traced_tid));
   *timer.mutable_setting() = DescribeTimerSetting(setting);
   return absl::OkStatus();
 }
@@ -90,13 +91,13 @@ absl::StatusOr<proto::PosixTimer> ParsePosixTimer(std::span<const absl::string_v
   return timer;
 }
 
-absl::Status DescribePosixTimers(pid_t pid, int connection_fd, TimePoint deadline,
+absl::Status DescribePosixTimers(pid_t pid, pid_t traced_tid, int connection_fd, TimePoint deadline,
                                  proto::Descriptor& descriptor) {
   FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(pid, "timers"));
   const std::vector<absl::string_view> words = SplitWords(text);
   for (std::span rest(words); rest.size() >= 8; rest = rest.subspan(8)) {
     FF_ASSIGN_OR_RETURN(proto::PosixTimer timer, ParsePosixTimer(rest.first<8>()));
-    FF_RETURN_IF_ERROR(ReadTimerSetting(connection_fd, deadline, timer));
+    FF_RETURN_IF_ERROR(ReadTimerSetting(connection_fd, deadline, timer, traced_tid));
     *descriptor.add_posix_timers() = std::move(timer);
   }
   auto& timers = *descriptor.mutable_posix_timers();
@@ -159,12 +160,13 @@ absl::Status DescribeProcessAttributes(pid_t pid, proto::Descriptor& descriptor)
   return DescribeFileSystemState(pid, descriptor);
 }
 
-absl::Status DescribeAgentState(pid_t pid, int connection_fd, TimePoint deadline,
+absl::Status DescribeAgentState(pid_t pid, pid_t traced_tid, int connection_fd, TimePoint deadline,
                                 proto::Descriptor& descriptor) {
-  FF_ASSIGN_OR_RETURN(const auto report, CallAgent<agent_protocol::ProcessReport>(
-                                             connection_fd, {Opcode::kReportState}, deadline));
+  FF_ASSIGN_OR_RETURN(const auto report,
+                      CallAgent<agent_protocol::ProcessReport>(
+                          connection_fd, {Opcode::kReportState}, deadline, traced_tid));
   DescribeReport(report, descriptor);
-  return DescribePosixTimers(pid, connection_fd, deadline, descriptor);
+  return DescribePosixTimers(pid, traced_tid, connection_fd, deadline, descriptor);
 }
 
 absl::Status UpdateExpiredTimers(std::span<const siginfo_t> signals, int connection_fd,

@@ -16,8 +16,8 @@ namespace flockfork {
 absl::Status DescribeProcessAttributes(pid_t pid, proto::Descriptor& descriptor);
 
 // Adds signal actions, timers and clocks to `descriptor`. The agent on `connection_fd` must be the
-// only thread of `pid` that runs.
-absl::Status DescribeAgentState(pid_t pid, int connection_fd, TimePoint deadline,
+// only thread of `pid` that runs. `traced_tid` is as for WaitForAgent.
+absl::Status DescribeAgentState(pid_t pid, pid_t traced_tid, int connection_fd, TimePoint deadline,
                                 proto::Descriptor& descriptor);
 
 // Reads again each timer whose signal is among the pending `signals`. It may have expired after

@@ -43,7 +43,7 @@ class CaptureAttempt {
   absl::Status WaitForSteps() {
     return worker_.WaitForCalls(request_.deadline + kCaptureStepGrace);
   }
-  absl::Status CheckAgent() const;
+  absl::Status CheckAgent(pid_t traced_tid) const;
   absl::Status TraceGuest();
   absl::Status StopAndCapture(GuestThreads& threads);
   absl::StatusOr<std::shared_ptr<SnapshotProcess>> ForkAndResume(GuestThreads& threads);
@@ -65,8 +65,9 @@ absl::Status CaptureAttempt::Run() {
   return status.ok() ? WaitForSteps() : status;
 }
 
-absl::Status CaptureAttempt::CheckAgent() const {
-  FF_ASSIGN_OR_RETURN(const pid_t pid, IdentifyAgent(request_.connection_fd, request_.deadline));
+absl::Status CaptureAttempt::CheckAgent(pid_t traced_tid) const {
+  FF_ASSIGN_OR_RETURN(const pid_t pid,
+                      IdentifyAgent(request_.connection_fd, request_.deadline, traced_tid));
   if (pid == request_.guest.pid) return absl::OkStatus();
   return absl::PermissionDeniedError(
       absl::StrFormat("process %d uses the connection of process %d", pid, request_.guest.pid));
@@ -76,7 +77,7 @@ absl::Status CaptureAttempt::TraceGuest() {
   FF_ASSIGN_OR_RETURN(auto threads,
                       GuestThreads::Attach(request_.guest, hello_, request_.has_collapse_filter,
                                            request_.deadline));
-  FF_RETURN_IF_ERROR(CheckAgent());
+  FF_RETURN_IF_ERROR(CheckAgent(threads->GetCallerTid()));
   FF_RETURN_IF_ERROR(WaitForSteps());
   FF_RETURN_IF_ERROR(threads->AttachOtherThreads());
 
@@ -92,14 +93,24 @@ absl::Status CaptureAttempt::TraceGuest() {
 
 absl::Status CaptureAttempt::StopAndCapture(GuestThreads& threads) {
   FF_RETURN_IF_ERROR(threads.StopOtherThreads());
+  const TimePoint clock_read_time = Clock::now();
   const auto use_agent = [&] {
-    return DescribeAgentState(request_.guest.pid, request_.connection_fd, request_.deadline,
-                              capture_->GetDescriptor());
+    return DescribeAgentState(request_.guest.pid, threads.GetCallerTid(), request_.connection_fd,
+                              request_.deadline, capture_->GetDescriptor());
   };
   FF_RETURN_IF_ERROR(threads.QueryThreads(
       use_agent, [&] { PostStep(&ImageCapture::ListFilesAndMappings, threads.GetCallerTid()); }));
+  PostStep(&ImageCapture::ReadRobustLists, threads.ListRobustListAddresses());
   PostStep(&ImageCapture::CaptureUnfrozenState);
-  return WaitForSteps();
+  FF_RETURN_IF_ERROR(WaitForSteps());
+  // A timer whose remaining time was read later than the clocks would expire early.
+  const int64_t elapsed_ns = std::chrono::nanoseconds(Clock::now() - clock_read_time).count();
+  proto::Descriptor& descriptor = capture_->GetDescriptor();
+  descriptor.set_monotonic_clock_ns(
+      static_cast<int64_t>(static_cast<uint64_t>(descriptor.monotonic_clock_ns()) + elapsed_ns));
+  descriptor.set_boot_clock_ns(
+      static_cast<int64_t>(static_cast<uint64_t>(descriptor.boot_clock_ns()) + elapsed_ns));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::shared_ptr<SnapshotProcess>> CaptureAttempt::ForkAndResume(

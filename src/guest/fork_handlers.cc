@@ -1,20 +1,27 @@
 #include "guest/fork_handlers.h"
 
+#include <dirent.h>
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <gnu/lib-names.h>
 #include <link.h>
+#include <linux/futex.h>
 #include <pthread.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <span>
 #include <string_view>
 
+#include "base/unique_fd.h"
 #include "guest/last_error.h"
 
 namespace flockfork::guest {
@@ -129,6 +136,25 @@ bool HasCloneOtherThreads() {
   return stat("/proc/self/task", &directory) != 0 || directory.st_nlink > 4;
 }
 
+// A child handler that initializes a lock again wakes no thread that has blocked on it since the
+// prepare handler. Every user of futex(2) tolerates a spurious wake-up.
+void WakeFutexWaiters() {
+  DIR* const directory = opendir("/proc/self/task");
+  if (directory == nullptr) return;
+  while (const dirent* entry = readdir(directory)) {
+    char path[PATH_MAX];
+    snprintf(path, sizeof path, "%s/syscall", entry->d_name);
+    const UniqueFd file(openat(dirfd(directory), path, O_RDONLY | O_CLOEXEC));
+    char text[64] = {};
+    char* first_argument = nullptr;
+    if (read(file.Get(), text, sizeof text - 1) > 0 &&
+        std::strtol(text, &first_argument, 10) == SYS_futex) {
+      syscall(SYS_futex, std::strtoull(first_argument, nullptr, 16), FUTEX_WAKE_PRIVATE, INT_MAX);
+    }
+  }
+  closedir(directory);
+}
+
 void ReportSkippedHandler(const char* module_path) {
   dprintf(STDERR_FILENO,
           "flockfork: skipped a pthread_atfork handler of %s, because other threads continue in "
@@ -175,6 +201,13 @@ void ForkHandlers::RunInClone() const {
     } else {
       handler.child();
     }
+  }
+  if (std::ranges::any_of(handlers,
+                          [&](const Handler& handler) {
+                            return handler.prepare != nullptr && !is_skipped(handler);
+                          }) &&
+      HasCloneOtherThreads()) {
+    WakeFutexWaiters();
   }
 }
 

@@ -15,11 +15,11 @@
 
 #include "base/image_mapping.h"
 #include "guest/own_mappings.h"
+#include "process/guard_advice.h"
 
 namespace flockfork {
 namespace {
 
-constexpr int kAdviceGuardInstall = 102;  // MADV_GUARD_INSTALL, from Linux 6.13 on.
 constexpr int kMaxReservationAttemptCount = 60'000;
 constexpr useconds_t kReservationRetryMicroseconds = 1000;
 

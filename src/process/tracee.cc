@@ -90,6 +90,17 @@ absl::StatusOr<int> Tracee::WaitForStop(TimePoint deadline) const {
       absl::StrFormat("thread %d did not stop before the deadline", tid_));
 }
 
+absl::Status Tracee::ContinueIfStopped() const {
+  siginfo_t change{};
+  if (waitid(P_PID, tid_, &change, WEXITED | __WALL | WNOHANG | WNOWAIT) != 0 ||
+      change.si_code != CLD_TRAPPED) {
+    return absl::OkStatus();
+  }
+  FF_ASSIGN_OR_RETURN(const int status, WaitForStop(TimePoint::max()));
+  // A group stop takes effect when the thread is detached.
+  return Continue(IsEventStop(status) ? 0 : WSTOPSIG(status));
+}
+
 absl::Status Tracee::WaitForInterrupt(TimePoint deadline) const {
   while (true) {
     FF_ASSIGN_OR_RETURN(const int status, WaitForStop(deadline));

@@ -46,6 +46,8 @@ class Tracee {
 
   // Returns the wait(2) status of the next stop. NotFound: the thread has exited.
   absl::StatusOr<int> WaitForStop(TimePoint deadline) const;
+  // Continues the thread, with its signal, if it has stopped. Does not wait.
+  absl::Status ContinueIfStopped() const;
   // Waits for the stop that Interrupt requested. Signals that arrive first are delivered.
   absl::Status WaitForInterrupt(TimePoint deadline) const;
 

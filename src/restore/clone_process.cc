@@ -29,7 +29,8 @@ namespace flockfork {
 struct CloneProcess::State {
   absl::StatusOr<Restorer> StartRestorer(const proto::Descriptor& descriptor, int cgroup_fd,
                                          TimePoint deadline);
-  absl::Status RestoreDescriptors(const RestoreRequest& request, Restorer& restorer,
+  absl::Status RestoreDescriptors(const RestoreRequest& request,
+                                  const proto::Descriptor& descriptor, Restorer& restorer,
                                   FdTable& fd_table);
   absl::StatusOr<std::vector<Tracee>> RebuildGuest(const RestoreRequest& request);
   absl::StatusOr<std::vector<Tracee>> StartCallingThread(const RestoreRequest& request);
@@ -57,6 +58,7 @@ absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const proto::Descrip
 }
 
 absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& request,
+                                                     const proto::Descriptor& descriptor,
                                                      Restorer& restorer, FdTable& fd_table) {
   const auto kill_clone = [this, report = request.on_read_failure](const absl::Status& status) {
     if (report) report(AddContext(status, "reading a file of the parent's host failed"));
@@ -72,7 +74,7 @@ absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& reque
   };
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
   connection = std::move(sockets.local);
-  return RestoreFiles(request.descriptor,
+  return RestoreFiles(descriptor,
                       {request.stdin_fd, request.stdout_fd, request.stderr_fd, sockets.remote.Get(),
                        request.served_files.get(), open_served_file, &reopened_files},
                       restorer, fd_table);
@@ -97,7 +99,8 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   FF_RETURN_IF_ERROR(confinement.EnterConfinement(request.deadline));
   CreateThreads(descriptor, restorer);
   AssumeIdentity(descriptor.threads(0).credentials(), restorer, restorer.GetProgram());
-  FF_RETURN_IF_ERROR(RestoreDescriptors(request, restorer, fd_table));
+  FF_RETURN_IF_ERROR(RestoreDescriptors(request, descriptor, restorer, fd_table));
+  RestoreGuardRegions(descriptor, restorer.GetProgram());
   FF_RETURN_IF_ERROR(RestoreProcessState(descriptor, restorer, fd_table));
   fd_table.CloseSocket();
   FF_RETURN_IF_ERROR(RestoreThreadState(descriptor, restorer));
@@ -105,6 +108,7 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   FF_RETURN_IF_ERROR(restorer.Run().status());
   FF_RETURN_IF_ERROR(restorer.Uninstall());
   FF_RETURN_IF_ERROR(RestoreRegisters(descriptor, restorer.GetThreads()));
+  RestorePendingContinueSignals(descriptor, restorer.GetThreads());
   return restorer.GetThreads();
 }
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "process/platform.h"
+#include "restore/process_id.h"
 #include "restore/test_descriptor.h"
 
 namespace flockfork {
@@ -76,6 +77,13 @@ TEST(CloneProcessTest, KillAtAnyInstantFailsOnlyTheRestore) {
     if (index < 10) clone->WaitForExit();  // The files of init in /proc are empty from now on.
     EXPECT_FALSE(RestoreUntilPager(*clone).ok());
   }
+}
+
+TEST(ProcessIdTest, DiffersFromThatOfTheCaptureChildsParent) {
+  proto::Descriptor descriptor;
+  descriptor.set_parent_pid(100);
+  descriptor.add_threads()->set_tid(101);
+  EXPECT_EQ(FindUnusedPid(descriptor, 100), 102);
 }
 
 }  // namespace

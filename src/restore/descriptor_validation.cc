@@ -115,6 +115,9 @@ absl::Status ValidateMappings(const proto::Descriptor& descriptor) {
   }
 
   const RangeSet mapped(std::move(ranges));
+  std::vector<AddressRange> guard_ranges;
+  FF_RETURN_IF_ERROR(CollectRanges(descriptor.guard_regions(), guard_ranges));
+  for (const AddressRange& range : guard_ranges) FF_REQUIRE(mapped.FindGaps(range).empty());
   std::vector<AddressRange> kernel_ranges;
   FF_RETURN_IF_ERROR(CollectRanges(descriptor.kernel_mappings(), kernel_ranges));
   for (const AddressRange& range : kernel_ranges) FF_REQUIRE(mapped.FindOverlaps(range).empty());
@@ -191,13 +194,13 @@ absl::Status ValidateFiles(const proto::Descriptor& descriptor, const RangeSet& 
     }
     if (file.endpoint() == OpenFile::FORK_CONNECTION) ++connection_count;
   }
-  FF_REQUIRE(fds.size() <= kMaxFdCount && connection_count == 1);
+  FF_REQUIRE(fds.size() <= kMaxFdCount + 1 && connection_count == 1);
 
   FF_REQUIRE(descriptor.channels_size() <= kMaxFdCount);
   for (const proto::Channel& channel : descriptor.channels()) {
     FF_REQUIRE(channel.unread_data_size() == 2 && channel.socket_type() <= SOCK_SEQPACKET);
   }
-  FF_REQUIRE(descriptor.memory_files_size() <= kMaxFdCount);
+  FF_REQUIRE(descriptor.memory_files_size() <= kMaxFdCount + kMaxMappingCount);
   uint64_t memory_file_bytes = 0;
   for (const proto::FileContents& contents : descriptor.memory_files()) {
     FF_RETURN_IF_ERROR(ValidateContents(contents, file_pages));

@@ -92,6 +92,22 @@ absl::StatusOr<UniqueFd> OpenHostPath(const std::string& path, int flags, FdTabl
   return CheckCreated(open(path.c_str(), flags | O_CLOEXEC), "opening a device");
 }
 
+// The capacity of a socket depends on the sizes of the writes, so it is raised for this one.
+bool WriteUnreadData(int fd, const std::string& data) {
+  int doubled_capacity_bytes = 0;
+  socklen_t option_bytes = sizeof doubled_capacity_bytes;
+  getsockopt(fd, SOL_SOCKET, SO_SNDBUF, &doubled_capacity_bytes, &option_bytes);
+  const auto set_capacity = [fd](int capacity_bytes) {
+    for (const int option : {SO_SNDBUF, SO_SNDBUFFORCE}) {
+      setsockopt(fd, SOL_SOCKET, option, &capacity_bytes, sizeof capacity_bytes);
+    }
+  };
+  set_capacity(std::max(doubled_capacity_bytes, static_cast<int>(data.size())));
+  const bool is_written = write(fd, data.data(), data.size()) == std::ssize(data);
+  set_capacity(doubled_capacity_bytes / 2);
+  return is_written;
+}
+
 absl::Status RestoreFlagsAndOffset(int fd, const OpenFile& description) {
   if (description.has_endpoint() || (description.status_flags() & O_PATH) != 0) {
     return absl::OkStatus();
@@ -123,6 +139,7 @@ class FileRestorer {
   void FillEpollSets();
 
  private:
+  void AddEpollTargets(const OpenFile& file, bool are_armed);
   absl::StatusOr<UniqueFd> CreateFile(int file_index);
   absl::StatusOr<UniqueFd> CreateEndpoint(OpenFile::Endpoint endpoint) const;
 
@@ -167,8 +184,7 @@ absl::Status FileRestorer::CreateChannels() {
     if (is_pipe) fcntl(ends[1].Get(), F_SETPIPE_SZ, channel.pipe_capacity_bytes());
     for (int index = 0; index < 2; ++index) {
       const std::string& data = channel.unread_data(index);
-      if (!data.empty() &&
-          write(ends[1 - index].Get(), data.data(), data.size()) != std::ssize(data)) {
+      if (!data.empty() && !WriteUnreadData(ends[1 - index].Get(), data)) {
         return absl::ResourceExhaustedError(absl::StrFormat(
             "%d unread bytes exceed the capacity of a pipe or socket on this host", data.size()));
       }
@@ -250,13 +266,24 @@ absl::Status FileRestorer::InstallFiles() {
 }
 
 // An epoll set identifies a target by its descriptor number too, so the clone must add it.
-void FileRestorer::FillEpollSets() {
-  for (const OpenFile& file : descriptor_.open_files()) {
-    for (const OpenFile::EpollSet::Target& target : file.epoll_set().targets()) {
-      const epoll_event event{.events = target.events(), .data = {.u64 = target.data()}};
-      restorer_.GetProgram().AddCall("epoll_ctl", SYS_epoll_ctl, file.numbers(0).fd(),
-                                     EPOLL_CTL_ADD, target.fd(), restorer_.PushValue(event));
+void FileRestorer::AddEpollTargets(const OpenFile& file, bool are_armed) {
+  for (const OpenFile::EpollSet::Target& target : file.epoll_set().targets()) {
+    if (((target.events() & EPOLLHUP) != 0) != are_armed) continue;
+    const uint64_t event_address =
+        restorer_.PushValue(epoll_event{.events = target.events(), .data = {.u64 = target.data()}});
+    SyscallProgram& program = restorer_.GetProgram();
+    program.AddCall("epoll_ctl", SYS_epoll_ctl, file.numbers(0).fd(), EPOLL_CTL_ADD, target.fd(),
+                    event_address);
+    if (!are_armed) {
+      program.AddOptionalCall(SYS_epoll_wait, file.numbers(0).fd(), event_address, 1, 0);
     }
+  }
+}
+
+// EPOLL_CTL_ADD always arms EPOLLHUP, and only a report disarms an EPOLLONESHOT target again.
+void FileRestorer::FillEpollSets() {
+  for (const bool are_armed : {false, true}) {
+    for (const OpenFile& file : descriptor_.open_files()) AddEpollTargets(file, are_armed);
   }
 }
 

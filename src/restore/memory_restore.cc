@@ -10,6 +10,7 @@
 
 #include "base/paged_shared_memory.h"
 #include "base/userfaultfd_requests.h"
+#include "process/guard_advice.h"
 #include "process/limits.h"
 #include "process/range_set.h"
 #include "restore/collapse_filter.h"
@@ -196,6 +197,13 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
   }
   FF_RETURN_IF_ERROR(RegisterMemory(fds.memory, descriptor, RangeSet(image.ranges)));
   return fds;
+}
+
+void RestoreGuardRegions(const proto::Descriptor& descriptor, SyscallProgram& program) {
+  for (const proto::GuardRegion& region : descriptor.guard_regions()) {
+    program.AddCall("MADV_GUARD_INSTALL", SYS_madvise, region.address(),
+                    region.page_count() * kPageSize, kAdviceGuardInstall);
+  }
 }
 
 }  // namespace flockfork

@@ -16,4 +16,7 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
 // Adds the calls that create `mapping`. `fd` is its memory file in the clone, or -1.
 void AddMappingCalls(const proto::Mapping& mapping, int fd, SyscallProgram& program);
 
+// Follows the creation of all mappings.
+void RestoreGuardRegions(const proto::Descriptor& descriptor, SyscallProgram& program);
+
 }  // namespace flockfork

@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 
@@ -94,6 +95,22 @@ absl::Status RestoreRegisters(const proto::Descriptor& descriptor,
     FF_RETURN_IF_ERROR(tracee.SetSignalMask(thread.signal_mask()));
   }
   return absl::OkStatus();
+}
+
+void RestorePendingContinueSignals(const proto::Descriptor& descriptor,
+                                   const std::vector<Tracee>& threads) {
+  const auto has_signal = [](const auto& signals) {
+    return std::any_of(signals.begin(), signals.end(), [](const std::string& signal) {
+      return GetSignalNumber(signal) == SIGCONT;
+    });
+  };
+  const pid_t pid = threads.front().GetTid();
+  if (has_signal(descriptor.pending_signals())) kill(pid, SIGCONT);
+  for (int index = 0; const Tracee& tracee : threads) {
+    if (has_signal(descriptor.threads(index++).pending_signals())) {
+      tgkill(pid, tracee.GetTid(), SIGCONT);
+    }
+  }
 }
 
 }  // namespace flockfork

@@ -19,4 +19,8 @@ absl::Status RestoreThreadState(const proto::Descriptor& descriptor, Restorer& r
 absl::Status RestoreRegisters(const proto::Descriptor& descriptor,
                               const std::vector<Tracee>& threads);
 
+// Each stop of the restorer discards a pending SIGCONT, so this comes last.
+void RestorePendingContinueSignals(const proto::Descriptor& descriptor,
+                                   const std::vector<Tracee>& threads);
+
 }  // namespace flockfork

@@ -41,6 +41,15 @@ static void queue_datagram(void) {
   EXPECT(socketpair(AF_UNIX, SOCK_DGRAM, 0, fds) == 0 && write(fds[0], "x", 1) == 1);
 }
 
+static void queue_empty_datagram(void) {
+  int fds[2];
+  EXPECT(socketpair(AF_UNIX, SOCK_DGRAM, 0, fds) == 0 && send(fds[0], "", 0, 0) == 0);
+}
+
+static void open_private_proc_file(void) {
+  EXPECT(open("/proc/self/io", O_RDONLY) >= 0 && setuid(54321) == 0);
+}
+
 static void open_inotify(void) { EXPECT(inotify_init() >= 0); }
 
 static void open_terminal(void) { EXPECT(posix_openpt(O_RDWR | O_NOCTTY) >= 0); }
@@ -195,6 +204,8 @@ static const struct {
     {"external_pipe", open_external_pipe},
     {"socket", open_socket},
     {"unread_datagram", queue_datagram},
+    {"empty_datagram", queue_empty_datagram},
+    {"private_proc_file", open_private_proc_file},
     {"inotify", open_inotify},
     {"terminal", open_terminal},
     {"stale_epoll_target", watch_closed_descriptor},

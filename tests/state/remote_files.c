@@ -1,6 +1,7 @@
 /* Maps or opens a file of a FUSE file system, which stands in for any that has a server.
  * "hidden_write": a write after the fork that sets no timestamp never reaches the clone.
  * "open_file": the same for a file that is open and has just changed.
+ * "stalled_mutex": ff_fork returns although a held robust mutex lies in a page that cannot be read.
  * "stalled_server": ff_fork fails, and does not hang, while the server is stopped. */
 #define FUSE_USE_VERSION 35
 #include <fuse.h>
@@ -29,13 +30,21 @@ static int get_attributes(const char* path, struct stat* status, struct fuse_fil
 static int read_contents(const char* path, char* buffer, size_t size, off_t offset,
                          struct fuse_file_info* file) {
   (void)path, (void)file;
+  if (access("stall", F_OK) == 0) pause();
   memcpy(buffer, contents + offset, size);
   return (int)size;
 }
 
+static int write_contents(const char* path, const char* buffer, size_t size, off_t offset,
+                          struct fuse_file_info* file) {
+  (void)path, (void)file;
+  memcpy(contents + offset, buffer, size);
+  return (int)size;
+}
+
 static pid_t start_server(void) {
-  static const struct fuse_operations kOperations = {.getattr = get_attributes,
-                                                     .read = read_contents};
+  static const struct fuse_operations kOperations = {
+      .getattr = get_attributes, .read = read_contents, .write = write_contents};
   EXPECT(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0);
   char* arguments[] = {"remote_files", NULL};
   struct fuse_args options = FUSE_ARGS_INIT(1, arguments);
@@ -63,6 +72,19 @@ static void verify_descriptor(void) {
   verify_mapping();
 }
 
+static void fork_with_unreadable_mutex(void) {
+  pthread_mutex_t* mutex = map_memory(kPageSize, MAP_SHARED, open("mount/data", O_RDWR));
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  EXPECT(pthread_mutex_init(mutex, &attributes) == 0 && pthread_mutex_lock(mutex) == 0);
+  EXPECT(msync(mutex, kPageSize, MS_SYNC) == 0 && madvise(mutex, kPageSize, MADV_DONTNEED) == 0);
+  EXPECT(posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED) == 0 && mkdir("stall", 0755) == 0);
+  ff_cluster* cluster = NULL;
+  const int result = ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 2000}, &cluster);
+  EXPECT(result == -ENOTSUP || result == -ETIMEDOUT);
+}
+
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
   if (strcmp(arguments[1], "open_file") == 0) change_time = time(NULL) - 3;
@@ -74,6 +96,8 @@ int main(int argument_count, char** arguments) {
     fork_change_and_verify(write_through_mapping, verify_mapping);
   } else if (strcmp(arguments[1], "open_file") == 0) {
     fork_change_and_verify(write_through_mapping, verify_descriptor);
+  } else if (strcmp(arguments[1], "stalled_mutex") == 0) {
+    fork_with_unreadable_mutex();
   } else {
     EXPECT(kill(server_pid, SIGSTOP) == 0 && waitpid(server_pid, NULL, WUNTRACED) == server_pid);
     ff_cluster* cluster = NULL;

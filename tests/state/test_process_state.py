@@ -37,6 +37,8 @@ EXPECTED_REFUSALS = {
     "external_pipe": r"descriptor 4 \(pipe:\[\d+\]\) is a pipe to another process",
     "socket": r"descriptor 3 \(socket:\[\d+\]\) is a socket that leads out of the process",
     "unread_datagram": r"descriptor 4 \(socket:\[\d+\]\) has unread datagrams",
+    "empty_datagram": r"descriptor 4 \(socket:\[\d+\]\) has unread datagrams",
+    "private_proc_file": r"descriptor 3 \(/proc/\d+/io\) is a kind of file that cannot be forked",
     "inotify": r"descriptor 3 \(anon_inode:inotify\) is a kind of file that cannot be forked",
     "terminal": r"descriptor 3 \(/dev/.*ptmx\) is a device",
     "stale_epoll_target": r"\(anon_inode:\[eventpoll\]\) watches a file that is no longer desc",
@@ -207,8 +209,9 @@ def test_write_that_a_remote_file_system_hides_is_never_read(create_pool, tmp_pa
     run_program(pool, tmp_path, "remote_files", "open_file")
 
 
-def test_stalled_file_server_fails_the_fork(shared_pool, tmp_path):
-    run_program(shared_pool, tmp_path, "remote_files", "stalled_server")
+@pytest.mark.parametrize("case", ["stalled_server", "stalled_mutex"])
+def test_stalled_file_server_fails_the_fork(shared_pool, tmp_path, case):
+    run_program(shared_pool, tmp_path, "remote_files", case)
     run_program(shared_pool, tmp_path, "second_fork")
 
 

@@ -6,15 +6,21 @@
 
 namespace flockfork {
 
+// Waits until `socket_fd` is readable or `deadline` has passed. `traced_tid` is the agent's thread
+// if the calling thread traces it, or else 0. SIGSTOP and SIGCONT stop a tracee until it is
+// continued.
+absl::Status WaitForAgent(int socket_fd, TimePoint deadline, pid_t traced_tid);
+
 template <typename Answer>
 absl::StatusOr<Answer> CallAgent(int socket_fd, const agent_protocol::Command& command,
-                                 TimePoint deadline) {
+                                 TimePoint deadline, pid_t traced_tid = 0) {
   FF_RETURN_IF_ERROR(SendToProcess(socket_fd, &command, sizeof command));
+  FF_RETURN_IF_ERROR(WaitForAgent(socket_fd, deadline, traced_tid));
   return ReceiveMessage<Answer>(socket_fd, deadline);
 }
 
 // Returns the ID of the process that answers a random challenge on `socket_fd`. That process runs
 // the agent now, so it is not a program that took over the ID by exec or by reuse.
-absl::StatusOr<pid_t> IdentifyAgent(int socket_fd, TimePoint deadline);
+absl::StatusOr<pid_t> IdentifyAgent(int socket_fd, TimePoint deadline, pid_t traced_tid = 0);
 
 }  // namespace flockfork

@@ -96,7 +96,10 @@ absl::StatusOr<std::string> PeekPipe(const GuestFile& file, int capacity_bytes) 
 
 absl::StatusOr<std::string> PeekSocket(const GuestFile& file, int socket_type) {
   std::string data = AllocateUnreadBytes(file);
-  if (data.empty()) return data;
+  // FIONREAD is 0 for an empty datagram too.
+  const bool has_datagram =
+      socket_type != SOCK_STREAM && (PollNow(file) & (POLLIN | POLLRDHUP)) == POLLIN;
+  if (data.empty() && !has_datagram) return data;
   iovec buffer{data.data(), data.size()};
   msghdr message{.msg_iov = &buffer, .msg_iovlen = 1};
   if (socket_type != SOCK_STREAM ||

@@ -56,6 +56,12 @@ bool IsHostPath(const GuestFile& file) {
           (S_ISDIR(file.status.st_mode) || (file.flags & O_PATH) != 0 || IsKernelFile(file)));
 }
 
+// Such a file belongs to root while a clone is restored, which is when the clone opens its files.
+bool IsPrivateProcFile(const GuestFile& file) {
+  return (file.status.st_mode & S_IROTH) == 0 && S_ISREG(file.status.st_mode) &&
+         file.IsReadable() && GetFileSystemType(file.fd.Get()) == PROC_SUPER_MAGIC;
+}
+
 // From a count of 2 or more, a read takes 1 in semaphore mode and everything otherwise.
 bool ProbeSemaphoreMode(int fd, uint64_t count) {
   const bool is_raised = count < 2;
@@ -177,9 +183,9 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
   const bool is_volatile =
       source_file->IsVolatile() || (source_file->MayHaveRemoteWriter() && !trusts_file_timestamps_);
   if (is_volatile && size_bytes > 0) {
-    FF_RETURN_IF_ERROR(budget_.Charge(size_bytes, file.GetName()));
+    FF_RETURN_IF_ERROR(copier_.GetBudget().Charge(size_bytes, file.GetName()));
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(size_bytes));
-    FF_RETURN_IF_ERROR(copy->CopyRange({0, size_bytes}, *source_file, 0));
+    FF_RETURN_IF_ERROR(copier_.CopyPart({copy, {0, size_bytes}, source_file, 0, file.GetName()}));
     source = {.bytes = std::move(copy)};
   }
   OpenFile::RegularFile& regular_file = *description.mutable_regular_file();
@@ -232,6 +238,8 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
     *description.mutable_channel_end() = channel_ends_.at(&file);
   } else if (IsDaemonConnection(file) || IsHandleOfLocalObject(file)) {
     description.set_endpoint(OpenFile::CLOSED_CONNECTION);
+  } else if (guest_.uid != 0 && IsPrivateProcFile(file)) {
+    return detaches_descriptors_ ? DetachFile(file, description) : RefuseFile(file);
   } else if (IsHostPath(file)) {
     description.set_host_path(file.path);
   } else if (file.path == "anon_inode:[eventfd]") {

@@ -15,14 +15,14 @@ class FileCapture {
  public:
   // `connection_fd` is the guest's descriptor for its connection to the daemon.
   FileCapture(const CaptureRequest& request, int connection_fd, MemoryFileTable& memory_files,
-              CopyBudget& budget, FrozenImage& image)
+              PauseCopier& copier, FrozenImage& image)
       : guest_(request.guest),
         connection_fd_(connection_fd),
         trusts_file_timestamps_(request.trusts_file_timestamps),
         detaches_descriptors_(request.detaches_descriptors),
         detaches_shared_state_(request.detaches_shared_state),
         memory_files_(memory_files),
-        budget_(budget),
+        copier_(copier),
         image_(image) {}
 
   // Lists the files and enters them in the memory file table.
@@ -42,7 +42,7 @@ class FileCapture {
   bool detaches_descriptors_;
   bool detaches_shared_state_;
   MemoryFileTable& memory_files_;
-  CopyBudget& budget_;
+  PauseCopier& copier_;
   FrozenImage& image_;
   std::vector<GuestFile> files_;
   std::map<const GuestFile*, std::shared_ptr<SourceFile>> source_files_;

@@ -21,9 +21,11 @@ std::string GuestFile::GetName() const {
 
 absl::StatusOr<std::vector<GuestFile>> ListGuestFiles(pid_t pid) {
   FF_ASSIGN_OR_RETURN(const std::vector<int> guest_fds, ListProcDirectory(pid, "fd"));
-  if (guest_fds.size() > kMaxFdCount || (!guest_fds.empty() && guest_fds.back() > kMaxFdNumber)) {
+  // One of them is the connection of ff_fork.
+  if (guest_fds.size() > kMaxFdCount + 1 ||
+      (!guest_fds.empty() && guest_fds.back() > kMaxFdNumber)) {
     return MakeRefusal("the process has %d descriptors up to number %d; the limits are %d and %d",
-                       guest_fds.size(), guest_fds.back(), kMaxFdCount, kMaxFdNumber);
+                       guest_fds.size() - 1, guest_fds.back(), kMaxFdCount, kMaxFdNumber);
   }
   FF_ASSIGN_OR_RETURN(const UniqueFd pidfd, OpenPidfd(pid));
 

@@ -10,6 +10,8 @@ namespace {
 
 // A clone fetches memory files before it starts: this much takes 130 ms at 1 Gbit/s.
 constexpr uint64_t kMaxOptionalBytes = uint64_t{16} << 20;
+// The restore holds a descriptor for each.
+constexpr int kMaxOptionalCount = 1024;
 
 bool HasOverlap(std::vector<AddressRange> ranges) {
   std::ranges::sort(ranges, {}, &AddressRange::address);
@@ -50,15 +52,15 @@ void MemoryFileTable::AddSharedMapping(const std::shared_ptr<SourceFile>& file,
   }
 }
 
-absl::Status MemoryFileTable::CopyFiles(CopyBudget& budget, FrozenImage& image,
+absl::Status MemoryFileTable::CopyFiles(PauseCopier& copier, FrozenImage& image,
                                         proto::Descriptor& descriptor) {
   uint64_t total_bytes = 0;
   for (auto& [key, entry] : entries_) {
     const uint64_t size_bytes = entry.file->GetSize();
     const bool is_required = entry.has_descriptor || HasOverlap(entry.readable_ranges);
-    if (!entry.is_writable || (!is_required && total_bytes + size_bytes > kMaxOptionalBytes)) {
-      continue;
-    }
+    const bool has_room = total_bytes + size_bytes <= kMaxOptionalBytes &&
+                          descriptor.memory_files_size() < kMaxOptionalCount;
+    if (!entry.is_writable || (!is_required && !has_room)) continue;
     total_bytes += size_bytes;
     if (total_bytes > kMaxMemoryFileBytes) {
       return MakeRefusal(
@@ -66,12 +68,13 @@ absl::Status MemoryFileTable::CopyFiles(CopyBudget& budget, FrozenImage& image,
           "bytes in total; map it once and close its descriptor",
           entry.file->GetPath(), size_bytes, kMaxMemoryFileBytes);
     }
-    FF_RETURN_IF_ERROR(budget.Charge(size_bytes, entry.file->GetPath()));
+    FF_RETURN_IF_ERROR(copier.GetBudget().Charge(size_bytes, entry.file->GetPath()));
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(std::max<uint64_t>(size_bytes, 1)));
     // mremap(2) can extend a mapping to any part of the object.
     const AddressRange whole_pages{0, RoundUp(size_bytes, kPageSize)};
     for (const AddressRange& range : RangeSet(entry.scratch_ranges).FindGaps(whole_pages)) {
-      FF_RETURN_IF_ERROR(copy->CopyRange(range, *entry.file, range.address));
+      FF_RETURN_IF_ERROR(
+          copier.CopyPart({copy, range, entry.file, range.address, entry.file->GetPath()}));
     }
     entry.index = descriptor.memory_files_size();
     *descriptor.add_memory_files() = image.AddMemoryFile(std::move(copy), size_bytes);

@@ -9,6 +9,7 @@
 #include "checkpoint/files/guest_file.h"
 #include "checkpoint/files/source_file.h"
 #include "checkpoint/frozen_image.h"
+#include "checkpoint/pause_copier.h"
 #include "process/range_set.h"
 
 namespace flockfork {
@@ -24,7 +25,7 @@ class MemoryFileTable {
 
   // Copies the objects into `image` and lists them in `descriptor`. A large object without a
   // descriptor, no byte of which is mapped twice, is left out, so that it can be paged.
-  absl::Status CopyFiles(CopyBudget& budget, FrozenImage& image, proto::Descriptor& descriptor);
+  absl::Status CopyFiles(PauseCopier& copier, FrozenImage& image, proto::Descriptor& descriptor);
 
   // After CopyFiles, returns the object's index in Descriptor.memory_files.
   std::optional<uint32_t> FindIndex(const SourceFile& file) const;

@@ -228,27 +228,28 @@ absl::StatusOr<std::vector<AddressRange>> MappingCapture::FindRangesToCopy(
 }
 
 absl::Status MappingCapture::CopyMapping(GuestMapping& mapping, const RangeSet& unfetched_ranges,
-                                         CopyBudget& budget) const {
+                                         PauseCopier& copier) const {
   const AddressRange range = mapping.GetBackedRange();
   if (range.size_bytes == 0) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(mapping.copied_ranges, FindRangesToCopy(mapping, unfetched_ranges));
   FF_ASSIGN_OR_RETURN(UniqueFd memory_file, OpenProcFile(pid_, "mem", O_RDONLY));
-  GuestMemory memory(pid_, std::move(memory_file));
+  std::shared_ptr<ByteSource> source = mapping.file;
+  if (!IsReadFromFile(mapping))
+    source = std::make_shared<GuestMemory>(pid_, std::move(memory_file));
+  const uint64_t source_offset = IsReadFromFile(mapping) ? mapping.file_offset : range.address;
   FF_ASSIGN_OR_RETURN(mapping.copy, CopiedBytes::Allocate(range.size_bytes));
   for (const AddressRange& part : mapping.copied_ranges) {
-    FF_RETURN_IF_ERROR(budget.Charge(part.size_bytes, mapping.Describe()));
+    FF_RETURN_IF_ERROR(copier.GetBudget().Charge(part.size_bytes, mapping.Describe()));
     const AddressRange offsets{part.address - range.address, part.size_bytes};
-    FF_RETURN_IF_ERROR(
-        IsReadFromFile(mapping)
-            ? mapping.copy->CopyRange(offsets, *mapping.file, mapping.file_offset + offsets.address)
-            : mapping.copy->CopyRange(offsets, memory, part.address));
+    FF_RETURN_IF_ERROR(copier.CopyPart(
+        {mapping.copy, offsets, source, source_offset + offsets.address, mapping.Describe()}));
   }
   return absl::OkStatus();
 }
 
 absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_files,
                                                 const RangeSet& unfetched_ranges,
-                                                CopyBudget& budget) {
+                                                PauseCopier& copier) {
   for (GuestMapping& mapping : mappings_) {
     if (mapping.is_shared) mapping.memory_file_index = memory_files.FindIndex(*mapping.file);
     if (mapping.memory_file_index.has_value() || mapping.IsKernelMapping() ||
@@ -256,7 +257,7 @@ absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_fi
       continue;
     }
     if (CanChangeUnnoticed(mapping) || IsExcludedFromFork(mapping)) {
-      FF_RETURN_IF_ERROR(CopyMapping(mapping, unfetched_ranges, budget));
+      FF_RETURN_IF_ERROR(CopyMapping(mapping, unfetched_ranges, copier));
     }
   }
   return absl::OkStatus();

@@ -62,7 +62,7 @@ class MappingCapture {
   void AddSharedMappings(const RangeSet& scratch_ranges, MemoryFileTable& memory_files) const;
   // Follows MemoryFileTable::CopyFiles.
   absl::Status CopyUnfrozenMemory(const MemoryFileTable& memory_files,
-                                  const RangeSet& unfetched_ranges, CopyBudget& budget);
+                                  const RangeSet& unfetched_ranges, PauseCopier& copier);
 
   // After the pause, takes the flags from the snapshot process. Returns false if that lacks memory
   // that was not copied, in which case the capture must be repeated with `reads_flags`.
@@ -77,7 +77,7 @@ class MappingCapture {
   absl::StatusOr<std::vector<AddressRange>> FindRangesToCopy(
       const GuestMapping& mapping, const RangeSet& unfetched_ranges) const;
   absl::Status CopyMapping(GuestMapping& mapping, const RangeSet& unfetched_ranges,
-                           CopyBudget& budget) const;
+                           PauseCopier& copier) const;
 
   pid_t pid_;
   pid_t parent_pid_;

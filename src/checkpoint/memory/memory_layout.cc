@@ -122,6 +122,17 @@ absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappi
   return RangeSet(std::move(untouched_ranges));
 }
 
+absl::StatusOr<RangeSet> DescribeGuardRegions(pid_t snapshot_pid, proto::Descriptor& descriptor) {
+  FF_ASSIGN_OR_RETURN(const PageMap page_map, PageMap::Open(snapshot_pid));
+  FF_ASSIGN_OR_RETURN(std::vector<AddressRange> ranges, page_map.FindGuardRanges());
+  for (const AddressRange& range : ranges) {
+    proto::GuardRegion& region = *descriptor.add_guard_regions();
+    region.set_address(range.address);
+    region.set_page_count(range.size_bytes / kPageSize);
+  }
+  return RangeSet(std::move(ranges));
+}
+
 RangeSet FindWipedRanges(std::span<const GuestMapping> mappings) {
   std::vector<AddressRange> ranges;
   for (const GuestMapping& mapping : mappings) {

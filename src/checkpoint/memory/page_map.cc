@@ -6,6 +6,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/page.h"
 #include "base/procfs.h"
 #include "checkpoint/byte_source.h"
 
@@ -24,10 +25,32 @@ struct ScanArguments {
 constexpr auto kPagemapScan = _IOWR('f', 16, ScanArguments);
 constexpr uint64_t kPresentOrSwappedCategories = (1 << 3) | (1 << 4);
 constexpr uint64_t kFileCategory = 1 << 2;
+constexpr uint64_t kGuardCategory = 1 << 8;
 
 bool IsPopulated(PageMapEntry entry, PageFilter filter) {
   return (entry.IsPresent() || entry.IsSwapped()) &&
          (filter == PageFilter::kAll || !entry.IsFilePage());
+}
+
+// `scan` has the categories. Returns Unimplemented if the kernel lacks one of them, or the request.
+absl::StatusOr<std::vector<AddressRange>> ScanRanges(int fd, AddressRange range,
+                                                     ScanArguments scan) {
+  std::vector<AddressRange> ranges;
+  std::array<ScanRegion, 512> regions;
+  scan.regions = reinterpret_cast<uint64_t>(regions.data());
+  scan.region_capacity = regions.size();
+  scan.end = range.GetEnd();
+  for (scan.start = range.address; scan.start < scan.end; scan.start = scan.walk_end) {
+    const int region_count = ioctl(fd, kPagemapScan, &scan);
+    if (region_count < 0 && (errno == ENOTTY || errno == EINVAL)) {
+      return absl::UnimplementedError("PAGEMAP_SCAN");
+    }
+    if (region_count < 0) return MakeErrnoError("PAGEMAP_SCAN(address=%#x) failed", scan.start);
+    for (const ScanRegion& region : std::span(regions).first(region_count)) {
+      AppendRange(ranges, {region.start, region.end - region.start});
+    }
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -39,27 +62,19 @@ absl::StatusOr<PageMap> PageMap::Open(pid_t pid) {
 
 absl::StatusOr<std::vector<AddressRange>> PageMap::FindPopulatedRanges(AddressRange range,
                                                                        PageFilter filter) const {
-  std::vector<AddressRange> ranges;
-  std::array<ScanRegion, 512> regions;
   const uint64_t excluded_categories = filter == PageFilter::kAll ? 0 : kFileCategory;
-  for (uint64_t address = range.address; address < range.GetEnd();) {
-    ScanArguments scan{.start = address,
-                       .end = range.GetEnd(),
-                       .regions = reinterpret_cast<uint64_t>(regions.data()),
-                       .region_capacity = regions.size(),
-                       .inverted_categories = excluded_categories,
-                       .required_categories = excluded_categories,
-                       .any_of_categories = kPresentOrSwappedCategories};
-    const int region_count = ioctl(file_.Get(), kPagemapScan, &scan);
-    if (region_count < 0 && (errno == ENOTTY || errno == EINVAL)) {
-      return ReadPopulatedRanges(range, filter);
-    }
-    if (region_count < 0) return MakeErrnoError("PAGEMAP_SCAN(address=%#x) failed", address);
-    for (const ScanRegion& region : std::span(regions).first(region_count)) {
-      AppendRange(ranges, {region.start, region.end - region.start});
-    }
-    address = scan.walk_end;
-  }
+  auto ranges = ScanRanges(file_.Get(), range,
+                           {.inverted_categories = excluded_categories,
+                            .required_categories = excluded_categories,
+                            .any_of_categories = kPresentOrSwappedCategories});
+  if (absl::IsUnimplemented(ranges.status())) return ReadPopulatedRanges(range, filter);
+  return ranges;
+}
+
+absl::StatusOr<std::vector<AddressRange>> PageMap::FindGuardRanges() const {
+  auto ranges =
+      ScanRanges(file_.Get(), {0, kUserAddressLimit}, {.required_categories = kGuardCategory});
+  if (absl::IsUnimplemented(ranges.status())) return std::vector<AddressRange>();
   return ranges;
 }
 

@@ -49,6 +49,9 @@ class PageMap {
   absl::StatusOr<std::vector<AddressRange>> ReadPopulatedRanges(
       AddressRange range, PageFilter filter = PageFilter::kAll) const;
 
+  // Returns the pages with MADV_GUARD_INSTALL. Kernels before Linux 6.15 report none.
+  absl::StatusOr<std::vector<AddressRange>> FindGuardRanges() const;
+
   // Reads the entries of the pages from `address` on.
   absl::Status ReadEntries(uint64_t address, std::span<PageMapEntry> entries) const;
 

@@ -55,17 +55,20 @@ std::vector<uint64_t> FindRobustListWords(const Tracee& tracee, uint64_t head_ad
   return addresses;
 }
 
+std::set<uint64_t> ToPageAddresses(const std::vector<uint64_t>& addresses) {
+  std::set<uint64_t> page_addresses;
+  for (const uint64_t address : addresses) page_addresses.insert(RoundDown(address, kPageSize));
+  return page_addresses;
+}
+
 }  // namespace
 
-std::set<uint64_t> FindFutexPages(const Tracee& tracee, const user_regs_struct* registers,
-                                  uint64_t robust_list_address) {
-  std::set<uint64_t> page_addresses;
-  for (const std::vector<uint64_t>& addresses :
-       {registers == nullptr ? std::vector<uint64_t>() : FindFutexesInRegisters(*registers),
-        FindRobustListWords(tracee, robust_list_address)}) {
-    for (const uint64_t address : addresses) page_addresses.insert(RoundDown(address, kPageSize));
-  }
-  return page_addresses;
+std::set<uint64_t> FindFutexPages(const user_regs_struct& registers) {
+  return ToPageAddresses(FindFutexesInRegisters(registers));
+}
+
+std::set<uint64_t> FindRobustListPages(pid_t pid, uint64_t head_address) {
+  return ToPageAddresses(FindRobustListWords(Tracee(pid), head_address));
 }
 
 void RemoveUnwritableFutexPages(std::span<const GuestMapping> mappings,

@@ -267,6 +267,16 @@ std::vector<siginfo_t> GuestThreads::ListPendingSignals() const {
   return signals;
 }
 
+std::vector<uint64_t> GuestThreads::ListRobustListAddresses() const {
+  std::vector<uint64_t> addresses;
+  for (const Shard& shard : shards_) {
+    for (const proto::Thread& thread : shard.descriptions) {
+      addresses.push_back(thread.robust_list_address());
+    }
+  }
+  return addresses;
+}
+
 absl::Status GuestThreads::ResumeCaller() {
   shards_.front().threads.pop_back();
   return caller_.Detach();

@@ -38,6 +38,7 @@ class GuestThreads {
   absl::Status QueryThreads(absl::FunctionRef<absl::Status()> use_agent,
                             absl::FunctionRef<void()> on_caller_stopped);
   std::vector<siginfo_t> ListPendingSignals() const;
+  std::vector<uint64_t> ListRobustListAddresses() const;
   // The guest can then execute a set-user-ID program, so read its files and memory before this.
   absl::Status ResumeCaller();
   // May overlap the guest's fork(2).

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "checkpoint/threads/restarted_call.h"
+
 namespace flockfork {
 namespace {
 
@@ -40,13 +42,15 @@ void RewindSyscall(user_regs_struct& registers, uint64_t number) {
   registers.orig_rax = kNoSyscall;
 }
 
-void MakeSyscallRestart(user_regs_struct& registers) {
-  const uint64_t number = registers.orig_rax;
+void MakeSyscallRestart(const Tracee& tracee, user_regs_struct& registers) {
+  uint64_t number = registers.orig_rax;
   const auto result = static_cast<int64_t>(registers.rax);
   if (number == kNoSyscall) return;
   if (result == -EINTR && std::ranges::count(kCallsThatFailAfterStop, number) > 0) {
     registers.rax = kRestartUnlessHandlerRuns;
   } else if (result == kRestartWithRestartSyscall) {
+    // An earlier SIGSTOP or freeze has left no tag.
+    if (number == SYS_restart_syscall) number = IdentifyRestartedCall(tracee, registers);
     RewindSyscall(registers, IsTaggedRestart(number) ? number : kRestartTag | number << 32);
   }
 }
@@ -65,7 +69,7 @@ absl::StatusOr<StoppedThread> StoppedThread::WaitForInterrupt(Tracee tracee, Tim
   StoppedThread thread(tracee);
   FF_ASSIGN_OR_RETURN(thread.registers_, tracee.GetRegisters());
   const user_regs_struct stop_registers = thread.registers_;
-  MakeSyscallRestart(thread.registers_);
+  MakeSyscallRestart(tracee, thread.registers_);
   FF_RETURN_IF_ERROR(thread.AbortRestartableSequence());
   if (std::memcmp(&thread.registers_, &stop_registers, sizeof stop_registers) != 0) {
     FF_RETURN_IF_ERROR(tracee.SetRegisters(thread.registers_));
@@ -94,7 +98,12 @@ absl::Status StoppedThread::AbortRestartableSequence() {
 
 user_regs_struct StoppedThread::GetCloneRegisters() const {
   user_regs_struct registers = registers_;
-  if (IsTaggedRestart(registers.rax)) registers.rax = (registers.rax & ~kRestartTagMask) >> 32;
+  if (IsTaggedRestart(registers.rax)) {
+    // The clone's kernel rewinds the call itself, unless a signal handler interrupts it.
+    registers.orig_rax = (registers.rax & ~kRestartTagMask) >> 32;
+    registers.rax = kRestartUnlessHandlerRuns;
+    registers.rip += kSyscallInstructionBytes;
+  }
   return registers;
 }
 

@@ -73,8 +73,8 @@ absl::Status DescribeFutexes(const StoppedThread& thread, bool is_caller,
     return MakeErrnoError("get_robust_list(tid=%d) failed", tracee.GetTid());
   }
   description.set_robust_list_address(list_address);
-  const user_regs_struct* registers = is_caller ? nullptr : &thread.GetRegisters();
-  for (const uint64_t address : FindFutexPages(tracee, registers, list_address)) {
+  if (is_caller) return absl::OkStatus();
+  for (const uint64_t address : FindFutexPages(thread.GetRegisters())) {
     description.add_futex_page_addresses(address);
   }
   return absl::OkStatus();

@@ -1,0 +1,12 @@
+# A disarmed EPOLLONESHOT target reported again
+
+Found by a tester (a model), area `memory`: `disarmed_oneshot_reports_again.sh`.
+
+**Symptom.** The clone got a hang-up that the parent had consumed.
+
+**Cause.** `EPOLL_CTL_ADD` always arms `EPOLLHUP` and `EPOLLERR`.
+
+**Fix.** Disarmed targets are added first, and their report is consumed. A target that hangs up only later in the clone
+still reports that once.
+
+**Test.** `tests/state/descriptor_limits.c`. On the old code it failed at an earlier check.

@@ -1,0 +1,12 @@
+# An open file of /proc/self failed some forks
+
+Found by a tester (a model), area `memory`: `proc_file_fails_calling_thread_fork.sh`,
+`madvise_wrapper_fails_nested_fork.sh`.
+
+**Symptom.** `-EAGAIN`, with `FF_FORK_CALLING_THREAD` and in a nested fork.
+
+**Cause.** The path had a process ID that no thread of the clone has.
+
+**Fix.** The restore puts the clone's ID into such paths.
+
+**Test.** `tests/state/own_proc_file.c`. It failed on the old code.
