@@ -7,6 +7,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/thread_start.h"
+
 namespace flockfork {
 
 // Calls `run` once for each index below `count`, on up to `thread_count` threads including this
@@ -18,7 +20,9 @@ inline void RunInParallel(size_t count, size_t thread_count,
     for (size_t index = next_index++; index < count; index = next_index++) run(index);
   };
   std::vector<std::jthread> threads;
-  while (threads.size() + 1 < std::min(count, thread_count)) threads.emplace_back(run_remaining);
+  while (threads.size() + 1 < std::min(count, thread_count)) {
+    if (!TryStartThread([&] { threads.emplace_back(run_remaining); }).ok()) break;
+  }
   run_remaining();
 }
 

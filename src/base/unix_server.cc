@@ -4,6 +4,7 @@
 
 #include "base/socket_io.h"
 #include "base/status.h"
+#include "base/thread_start.h"
 #include "base/time.h"
 
 namespace flockfork {
@@ -50,10 +51,16 @@ void UnixServer::AcceptConnections() {
     }
     const absl::StatusOr<PeerIdentity> peer = GetPeerIdentity(connection.Get());
     if (!peer.ok()) continue;
-    const absl::MutexLock lock(&mutex_);
+    absl::ReleasableMutexLock lock(&mutex_);
     if (connection_counts_[peer->uid] == kMaxConnectionsPerUser) continue;
     ++connection_counts_[peer->uid];
-    std::thread(&UnixServer::ServeConnection, this, std::move(connection), *peer).detach();
+    lock.Release();
+    const auto serve = [this, fd = connection.Release(), identity = *peer] {
+      ServeConnection(UniqueFd(fd), identity);
+    };
+    while (!TryStartThread([&] { std::thread(serve).detach(); }).ok()) {
+      std::this_thread::sleep_for(10ms);
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/condition_variable.h"
+#include "base/thread_start.h"
 
 namespace flockfork {
 namespace {
@@ -77,7 +78,7 @@ absl::StatusOr<std::unique_ptr<BlockingWorker>> BlockingWorker::Start(uid_t uid)
         kMaxAbandonedWorkerCount, uid));
   }
   auto state = std::make_shared<State>();
-  std::thread(&State::RunCalls, state).detach();
+  FF_RETURN_IF_ERROR(TryStartThread([&] { std::thread(&State::RunCalls, state).detach(); }));
   return std::unique_ptr<BlockingWorker>(new BlockingWorker(uid, std::move(state)));
 }
 

@@ -100,12 +100,14 @@ int WaitForFork(const ForkArguments& arguments) {
     std::cerr << "flockfork: the fork failed: one of its tasks was cancelled\n";
   }
   if (fork->record().phase() == proto::ForkRecord::ABORTED) {
-    std::cerr << "flockfork: the fork was aborted: " << fork->record().abort_reason() << '\n';
+    std::cerr << "flockfork: the fork was aborted: " << MakePrintable(fork->record().abort_reason())
+              << '\n';
   }
   for (int clone_id = 1; clone_id < fork->members_size(); ++clone_id) {
     const proto::MemberRecord& clone = fork->members(clone_id);
     if (clone.state() != proto::MemberRecord::FAILED) continue;
-    std::cerr << "flockfork: clone " << clone_id << " failed: " << clone.failure_reason() << '\n';
+    std::cerr << "flockfork: clone " << clone_id
+              << " failed: " << MakePrintable(clone.failure_reason()) << '\n';
   }
   return kCloneFailedStatus;
 }

@@ -48,7 +48,9 @@ std::filesystem::path ExportSocketToApptainer(const std::filesystem::path& socke
 void ExportToApptainer(const std::filesystem::path& socket_path) {
   std::vector<std::string> names;
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    if (absl::StartsWith(*entry, "FLOCKFORK_")) names.emplace_back(*entry, strcspn(*entry, "="));
+    if (absl::StartsWith(*entry, "FLOCKFORK_") || absl::StartsWith(*entry, "SLURM_JOB_NODELIST")) {
+      names.emplace_back(*entry, strcspn(*entry, "="));
+    }
   }
   for (const std::string& name : names)
     SetVariable("APPTAINERENV_" + name, GetVariable(name.c_str()));

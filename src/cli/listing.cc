@@ -13,6 +13,10 @@ namespace {
 
 constexpr int kColumnGap = 2;
 
+std::string FormatJson(const nlohmann::ordered_json& value, int indent = -1) {
+  return value.dump(indent, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace);
+}
+
 std::vector<std::vector<std::string>> FormatCells(const nlohmann::ordered_json& rows) {
   std::vector<std::vector<std::string>> lines(1);
   for (const auto& column : rows.front().items()) {
@@ -21,16 +25,30 @@ std::vector<std::vector<std::string>> FormatCells(const nlohmann::ordered_json& 
   for (const nlohmann::ordered_json& row : rows) {
     std::vector<std::string>& cells = lines.emplace_back();
     for (const auto& value : row)
-      cells.push_back(value.is_string() ? value.get<std::string>() : value.dump());
+      cells.push_back(
+          MakePrintable(value.is_string() ? value.get<std::string>() : FormatJson(value)));
   }
   return lines;
 }
 
 }  // namespace
 
+std::string MakePrintable(const std::string& text) {
+  std::string result;
+  for (const char byte : nlohmann::json::parse(FormatJson(text)).get<std::string>()) {
+    // U+0080 to U+009F are control characters too.
+    if (result.ends_with('\xC2') && static_cast<uint8_t>(byte) < 0xA0) {
+      result.back() = '?';
+    } else {
+      result += absl::ascii_iscntrl(byte) ? '?' : byte;
+    }
+  }
+  return result;
+}
+
 void PrintListing(const nlohmann::ordered_json& rows, bool is_json) {
   if (is_json) {
-    std::cout << rows.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
+    std::cout << FormatJson(rows, /*indent=*/2) << '\n';
     return;
   }
   if (rows.empty()) return;

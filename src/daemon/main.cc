@@ -1,10 +1,29 @@
+#include <pthread.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
+#include "base/next_definition.h"
+#include "base/thread_start.h"
 #include "daemon/daemon.h"
+
+// NOLINTBEGIN(*-identifier-naming,*-reserved-identifier,cert-dcl*,*-parameter-name)
+extern "C" [[gnu::weak]] decltype(pthread_create) __interceptor_pthread_create;  // A sanitizer's.
+
+// Takes precedence over glibc's definition, so that every thread start of the daemon waits at a
+// limit. std::thread would throw, and gRPC would abort or continue without the thread.
+extern "C" [[gnu::visibility("default")]] int pthread_create(pthread_t* thread,
+                                                             const pthread_attr_t* attributes,
+                                                             void* (*run)(void*),
+                                                             void* argument) noexcept {
+  const auto create = __interceptor_pthread_create != nullptr
+                          ? __interceptor_pthread_create
+                          : flockfork::GetNextDefinition<pthread_create>("pthread_create");
+  return flockfork::RetryThreadCreation([&] { return create(thread, attributes, run, argument); });
+}
+// NOLINTEND(*-identifier-naming,*-reserved-identifier,cert-dcl*,*-parameter-name)
 
 int main(int argc, char** argv) {
   CLI::App app("The Flockfork daemon of one host", "flockforkd");

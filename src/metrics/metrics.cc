@@ -52,7 +52,9 @@ class Collector : public prometheus::Collectable {
 struct Endpoint {
   Endpoint(const std::string& address, MetricSource source)
       : collector(std::make_shared<Collector>(std::move(source))),
-        exposer(address, /*num_threads=*/1) {
+        // A connection occupies a thread until its request is complete.
+        exposer(std::vector<std::string>{"listening_ports", address, "num_threads", "16",
+                                         "request_timeout_ms", "2000"}) {
     exposer.RegisterCollectable(collector);
   }
 

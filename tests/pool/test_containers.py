@@ -309,3 +309,13 @@ def test_refusal_precedes_the_program(site, options, expected_message):
         result = site.run_command(*command, "--", *program, check=False)
         assert result.returncode == 1 and re.search(expected_message, result.stderr), result.stderr
         assert not (site.work_directory / "started").exists()
+
+
+def test_apptainer_with_a_clean_environment_gets_the_slurm_allocation(site, image_directory):
+    variables = {"SLURM_JOB_NODELIST": "host[0-1]", "SLURM_JOB_NODELIST_HET_GROUP_0": "host2,host3"}
+    command = [*format_apptainer(site, image_directory, "--containall"), "sh", "-c"]
+    script = 'echo "' + " ".join(f"${name}" for name in variables) + '"'
+    options = site.get_options()
+    options["env"] = options.get("env", site.pool.environment) | variables
+    result = site.pool.run_command("run", "--", *command, script, **options)
+    assert result.stdout.split() == list(variables.values())

@@ -143,3 +143,21 @@ def test_commands_accept_a_unique_prefix_and_list_the_output_name(create_pool, t
     assert pool.run_command("remove", "", check=False).returncode == 1
     (remaining_fork,) = pool.read_json("forks")
     assert remaining_fork["label"] == "second.fa"
+
+
+def test_idle_connections_do_not_block_metrics(create_pool):
+    pool = create_pool(1, settings={"metrics_port": 9420})
+    script = (
+        "import socket\n"
+        "idle = [socket.create_connection(('127.0.0.1', 9420)) for _ in range(20)]\n"
+        "socket.setdefaulttimeout(60)\n"
+    )
+    command = ["local", "exec", "host0", "--", sys.executable, "-c", script + SCRAPE_SCRIPT]
+    assert "flockfork_running_clones" in pool.run_command(*command).stdout
+
+
+def test_listing_replaces_the_control_characters_of_a_label(shared_pool, tmp_path):
+    (tmp_path / "reads.fq").write_text("@read\nACGT\n+\nIIII\n")
+    options = ["--clones=1", "--input=reads.fq", "--output=\u00e4\nrow\x1b[1m\u009b.txt"]
+    shared_pool.run_command("map", *options, "--", "cat", "{}", cwd=tmp_path)
+    assert "\u00e4?row?[1m?.txt" in shared_pool.run_command("forks").stdout

@@ -1,0 +1,59 @@
+"""A daemon at its limit of threads or descriptors refuses or delays work, and keeps running."""
+
+import contextlib
+import os
+import resource
+import socket
+import sys
+from pathlib import Path
+
+import pytest
+from local_pool import wait_until
+
+FORK_SCRIPT = """
+import sys, flockfork
+with flockfork.fork(1, timeout=float(sys.argv[1])):
+    pass
+"""
+
+
+@contextlib.contextmanager
+def lower_limit(pid, kind, value):
+    original_limits = resource.prlimit(pid, kind)
+    resource.prlimit(pid, kind, (value, original_limits[1]))
+    yield
+    resource.prlimit(pid, kind, original_limits)
+
+
+def run_fork(pool, timeout_seconds, **options):
+    pool.run_command("run", "--", sys.executable, "-c", FORK_SCRIPT, timeout_seconds, **options)
+
+
+def test_connections_wait_for_a_thread(create_pool):
+    pool = create_pool(2)
+    pid = pool.get_daemon_pid("host0")
+    size_bytes = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * resource.getpagesize()
+    # RLIMIT_NPROC does not apply to root, but each thread needs address space for its stack.
+    with (
+        lower_limit(pid, resource.RLIMIT_AS, size_bytes + (7 << 20)),
+        contextlib.ExitStack() as stack,
+    ):
+        for _ in range(50):
+            connection = stack.enter_context(socket.socket(socket.AF_UNIX))
+            connection.connect(str(pool.directory / "host0" / "guest.sock"))
+        wait_until(lambda: "cannot create a thread" in pool.read_daemon_log("host0"))
+    run_fork(pool, 60)
+    assert pool.get_daemon_pid("host0") == pid
+
+
+@pytest.mark.parametrize("host", ["host0", "host1"])
+def test_forks_at_the_descriptor_limit_end_no_daemon(create_pool, host):
+    pool = create_pool(2)
+    pid = pool.get_daemon_pid(host)
+    script = "import flockfork; flockfork.fork(1, timeout=0.3)"
+    for free_count in range(4, 40, 4):
+        fd_count = len(os.listdir(f"/proc/{pid}/fd"))
+        with lower_limit(pid, resource.RLIMIT_NOFILE, fd_count + free_count):
+            pool.run_command("run", "--", sys.executable, "-c", script, check=False)
+    run_fork(pool, 60)
+    assert pool.get_daemon_pid(host) == pid
