@@ -6,6 +6,8 @@
  *   - The members of a fork are the parent, with ID 0, and its N clones, with IDs 1 to N.
  *   - Any thread may call any function. If another thread forks the process during a call, the
  *     call continues in the parent and fails in the clones.
+ *   - Only waits for messages, barriers, claims, members and processes are cancellation points of
+ *     pthread_cancel(3). A cancelled call has no effect.
  *   - A handle works only in the process to which ff_fork returned it. A fork(2) child and a clone
  *     of a later fork get -EPERM from their inherited copies, but may close them.
  */
@@ -85,6 +87,8 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
  * that child shares with the parent is detached too: transfers fail on all inherited pipes, socket
  * pairs and eventfds, and shared memory is read-only, except for POSIX named semaphores. */
 #define FF_FORK_CALLING_THREAD 16U
+/* The call uses the attribute is_cancelled. */
+#define FF_FORK_CANCELLABLE 32U
 
 /* ff_fork with a bitwise OR of FF_FORK_* flags. */
 int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags, ff_cluster** cluster);
@@ -117,7 +121,7 @@ int ff_get_member_id(const ff_cluster* cluster);
 int ff_get_attempt(const ff_cluster* cluster);
 
 /* Returns N and stores the first min(N, capacity) clone IDs. The list has no gaps even if N is
- * less than clone_count. It is the same in all members, and constant. */
+ * less than clone_count. It is the same in all members, and constant unless the fork is elastic. */
 int ff_get_clone_ids(const ff_cluster* cluster, uint32_t* clone_ids, size_t capacity);
 
 /* Stores the current state of the member `member_id`. */
@@ -175,7 +179,9 @@ int64_t ff_submit_task(ff_cluster* cluster, const void* input, size_t size, int 
 int ff_close_tasks(ff_cluster* cluster);
 
 /* Clone only. Returns 1 and stores a task with its input. Returns 0 once the tasks are closed and
- * the parent has every output, or the parent is gone. Several threads can each hold a task. */
+ * the parent has every output, or the parent has exited or closed its handle. Several threads can
+ * each hold a task.
+ *   -EHOSTDOWN  the tasks were lost with the parent's daemon or host */
 int ff_claim_task(ff_cluster* cluster, ff_task* task, int timeout_ms);
 
 /* Clone only. Offers at most 1 GiB as the output of a task that this attempt has claimed, or else
@@ -275,6 +281,9 @@ typedef struct {
   const ff_task_queue_address* task_queue; /* As in ff_fork_for_task_queue. */
   /* With FF_FORK_CALLING_THREAD, a language runtime's wrapper of fork(2). Default: fork. */
   pid_t (*fork_function)(void);
+  /* With FF_FORK_CANCELLABLE, is called every 250 ms while the parent waits for hosts. If it
+   * returns 1, the call fails with -EINTR, unless the fork has taken effect meanwhile. */
+  int (*is_cancelled)(void);
 } ff_fork_attributes;
 
 /* The general form of ff_fork. */

@@ -101,8 +101,10 @@ absl::Status MeasureFork(int connection_fd, const PeerIdentity& guest) {
   SendAll(connection_fd, &reply, sizeof reply);
 
   const TimePoint start = Clock::now();
-  FF_ASSIGN_OR_RETURN(const std::shared_ptr<Snapshot> snapshot,
-                      Snapshot::Capture({connection_fd, guest, {}, {}, start + 1min}));
+  FF_ASSIGN_OR_RETURN(
+      const std::shared_ptr<Snapshot> snapshot,
+      Snapshot::Capture(
+          {.connection_fd = connection_fd, .guest = guest, .deadline = start + 1min}));
   const Duration capture_duration = Clock::now() - start;
   FF_ASSIGN_OR_RETURN(const std::string clone_fields, RunClone(snapshot, guest.pid));
   FF_ASSIGN_OR_RETURN(const double read_rate, MeasureReadRate(*snapshot));

@@ -18,11 +18,13 @@ from .errors import create_error, use_python_terms
 FF_FORK_DETACH_DESCRIPTORS = 4
 FF_FORK_ELASTIC = 8
 FF_FORK_CALLING_THREAD = 16
+FF_FORK_CANCELLABLE = 32
 _LIBRARY_NAME = "libflockfork.so.0"
 # Python runs signal handlers, and so raises KeyboardInterrupt, only between library calls.
 _SIGNAL_CHECK_INTERVAL_SECONDS = 0.25
 
 ForkFunction = ctypes.CFUNCTYPE(c_int)
+CancellationCheck = ctypes.CFUNCTYPE(c_int)
 
 
 class ForkOptions(ctypes.Structure):
@@ -80,6 +82,7 @@ class ForkAttributes(ctypes.Structure):
         ("clone_hosts", c_char_p),
         ("task_queue", POINTER(TaskQueueAddress)),
         ("fork_function", ForkFunction),
+        ("is_cancelled", CancellationCheck),
     ]
 
 

@@ -11,7 +11,7 @@ import sys
 import tempfile
 import traceback
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from types import TracebackType
@@ -21,7 +21,8 @@ from ._buffers import Buffer, borrow_buffer
 from ._fork_hooks import Hook, collect_fork_hooks, run_fork_hooks
 from ._import_guard import install_import_guard, record_module_names
 from ._interpreter import prefetch_interpreter
-from ._library import FF_FORK_ELASTIC, ForkAttributes, ForkOptions, MemberRecord
+from ._library import FF_FORK_CANCELLABLE, FF_FORK_ELASTIC, CancellationCheck
+from ._library import ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
 from .errors import CloneFailedError, FlockforkError
 from .hints import apply_scratch_marks, take_scratch_views
@@ -85,7 +86,9 @@ class Cluster:
                 self.kill_clones()
 
     def __del__(self) -> None:
-        self.close()
+        # A closed handle means success, whereas the exit status can still tell of an exception.
+        if not sys.is_finalizing():
+            self.close()
 
     def close(self) -> None:
         """Frees the handle. The clones continue."""
@@ -248,10 +251,18 @@ def fork_with_attributes(
     record_module_names()
     prefetch_interpreter()
     fork_hooks = collect_fork_hooks()
+    interrupts: list[BaseException] = []
+    checks = _catch_interrupts(interrupts)
+    next(checks)
+    attributes.flags |= FF_FORK_CANCELLABLE
+    attributes.is_cancelled = CancellationCheck(partial(next, checks, 1))
     handle = ctypes.c_void_p()
     try:
         apply_scratch_marks(scratch_views)
-        member_id = check_result(library.ff_fork_with_attributes(options, attributes, handle))
+        result = library.ff_fork_with_attributes(options, attributes, handle)
+        if interrupts:
+            raise interrupts.pop()
+        member_id = check_result(result)
         # The list of an elastic fork would cost a read of etcd, and map() does not use it.
         is_elastic = attributes.flags & FF_FORK_ELASTIC
         clone_count = 0 if is_elastic else library.ff_get_clone_ids(handle, None, 0)
@@ -267,6 +278,18 @@ def fork_with_attributes(
             library.ff_kill_clones(handle)
             _close_handle(handle)
         raise
+
+
+def _catch_interrupts(interrupts: list[BaseException]) -> Iterator[int]:
+    """Each step runs the signal handlers. A function would run them before its `try`, and ctypes
+    would discard their exception."""
+    try:
+        while True:
+            yield 0
+    except GeneratorExit:
+        pass
+    except BaseException as interrupt:
+        interrupts.append(interrupt)
 
 
 def _close_handle(handle: ctypes.c_void_p) -> None:

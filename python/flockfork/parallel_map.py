@@ -11,7 +11,7 @@ from .hints import take_scratch_views
 Item = TypeVar("Item")
 Value = TypeVar("Value")
 
-_IMAP_WINDOW_BYTES = 1 << 30
+_IMAP_WINDOW_BYTES = 64 << 20
 
 
 def map_items(

@@ -10,7 +10,7 @@
 
 namespace flockfork::guest_protocol {
 
-inline constexpr uint32_t kVersion = 2;
+inline constexpr uint32_t kVersion = 3;
 inline constexpr char kSocketPathVariable[] = "FLOCKFORK_SOCKET";
 inline constexpr char kCloneHostsVariable[] = "FLOCKFORK_CLONE_HOSTS";
 inline constexpr char kDefaultSocketPath[] = "/run/flockfork/guest.sock";
@@ -48,9 +48,10 @@ enum class Operation : uint32_t {
   // Payload: the message for member_id.
   kSendMessage = 4,
   // Reads capacity and timeout_ms. Reply: value is the source ID and the payload is the message.
-  // With -EMSGSIZE, value is the size of the message.
+  // With -EMSGSIZE, value is the size of the message. The message leaves the mailbox only once the
+  // guest has acknowledged the reply with one byte.
   kReceiveMessage = 5,
-  // Reads timeout_ms.
+  // Reads timeout_ms. The guest acknowledges a success as for kReceiveMessage.
   kWaitBarrier = 6,
   // Payload: the result. The library sends the contents of a file as chunks instead: payload_bytes
   // is kChunkedPayload, each chunk follows its uint64_t size, and size 0 ends the result. A stream

@@ -51,7 +51,7 @@ struct Credit {
 
   // Returns false, without effect, if the credit does not cover the task.
   bool ChargeTask(uint64_t input_bytes) {
-    if (task_count == 0 || input_bytes > size_bytes) return false;
+    if (task_count == 0 || size_bytes == 0 || input_bytes > size_bytes) return false;
     *this = {next_task_id + 1, task_count - 1, size_bytes - input_bytes};
     return true;
   }

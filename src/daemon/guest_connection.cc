@@ -177,6 +177,12 @@ absl::Status GuestConnection::SendReply(int64_t value, std::span<const std::byte
   return Send({.value = value}, payload);
 }
 
+absl::Status GuestConnection::DeliverReply(int64_t value, std::span<const std::byte> payload) {
+  FF_RETURN_IF_ERROR(SendReply(value, payload));
+  std::byte acknowledgement{};
+  return ReceiveBytes(AsWritableBytes(acknowledgement));
+}
+
 void GuestConnection::SendError(const absl::Status& status, int64_t value) {
   const absl::string_view text = status.message().substr(0, guest_protocol::kMaxErrorTextBytes);
   Send({.error = -GetGuestErrorNumber(status), .value = value},

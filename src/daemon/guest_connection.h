@@ -37,6 +37,8 @@ class GuestConnection {
   absl::StatusOr<size_t> ReceiveResultBytes(std::span<std::byte> buffer);
 
   absl::Status SendReply(int64_t value = 0, std::span<const std::byte> payload = {});
+  // SendReply that succeeds only once the guest has acknowledged the reply.
+  absl::Status DeliverReply(int64_t value = 0, std::span<const std::byte> payload = {});
   void SendError(const absl::Status& status, int64_t value = 0);
 
  private:

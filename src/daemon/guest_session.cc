@@ -110,7 +110,7 @@ class GuestSession {
         return ServeReceiveMessage(*member);
       case Operation::kWaitBarrier:
         FF_RETURN_IF_ERROR(CheckCanCommunicate(*member));
-        return member->WaitBarrier(limit_, [this] { return connection_.SendReply(); });
+        return member->WaitBarrier(limit_, [this] { return connection_.DeliverReply(); });
       case Operation::kCommitResult:
         return ServeCommitResult(*member);
       case Operation::kJoinClones:
@@ -118,6 +118,7 @@ class GuestSession {
       case Operation::kReadResult:
         return ServeReadResult(*member);
       case Operation::kKillClones:
+        tasks_.RecordOutcomes(request_.fork_id);
         return ReplyIfOk(member->KillClones());
       case Operation::kCloseCluster:
         return ServeClose(*member);
@@ -249,7 +250,13 @@ class GuestSession {
       if (auto member = participant->FindMemberByProcess(guest_)) return member;
     }
     // A parent survives a restart of its daemon, and can still collect its results.
-    FF_ASSIGN_OR_RETURN(const ForkState state, ReadOwnFork());
+    const bool may_wait = request_.operation == Operation::kJoinClones ||
+                          request_.operation == Operation::kReadResult;
+    absl::StatusOr<ForkState> own_fork = ReadOwnFork();
+    while (may_wait && absl::IsUnavailable(own_fork.status()) && limit_.CheckLimit().ok()) {
+      own_fork = ReadOwnFork();
+    }
+    FF_ASSIGN_OR_RETURN(const ForkState state, std::move(own_fork));
     if (!state.IsCommitted()) return MakeGuestError(EINVAL, "the fork is not committed");
     MemberIdentity identity = GetParentIdentity(state.record);
     identity.is_recovered = true;
@@ -307,7 +314,7 @@ class GuestSession {
     return member.GetMessenger().ReceiveMessage(limit_, is_fenced, [this](const Message& message) {
       const size_t size_bytes = message.data.size();
       if (size_bytes <= request_.capacity) {
-        return connection_.SendReply(message.source_id, std::as_bytes(std::span(message.data)));
+        return connection_.DeliverReply(message.source_id, std::as_bytes(std::span(message.data)));
       }
       error_value_ = static_cast<int64_t>(size_bytes);
       return MakeGuestError(

@@ -110,6 +110,7 @@ class ConsumerSession : public TaskSession {
     if (call.operation == Operation::kReceiveOutputs) return ServeReceiveOutputs(*queue, limit);
     if (call.operation == Operation::kSubmitTask) return ServeSubmitTask(*queue, call.size_bytes);
     credit_ = {};
+    reserved_input_.reset();
     if (!is_submitter_) {
       const absl::Status status = queue->AcquireSubmitterRole(limit);
       if (!status.ok()) return SendStatus(status);
@@ -126,6 +127,9 @@ class ConsumerSession : public TaskSession {
   absl::Status ServeRequestCredit(TaskQueue& queue, uint64_t size_bytes, const WaitLimit& limit) {
     const absl::StatusOr<task_protocol::Credit> credit = queue.WaitForCredit(size_bytes, limit);
     if (!credit.ok()) return SendStatus(credit.status());
+    // A submission has no reply, so only this one can report a lack of space.
+    reserved_input_ = queue.GetInputStore().AllocatePayload(size_bytes, /*is_required=*/true);
+    if (!reserved_input_->IsStored()) return SendStatus(queue.MakeFullDiskError());
     credit_ = *credit;
     std::string payload;
     AppendStructure(credit_, payload);
@@ -134,7 +138,11 @@ class ConsumerSession : public TaskSession {
 
   absl::Status ServeSubmitTask(TaskQueue& queue, uint64_t size_bytes) {
     if (!credit_.ChargeTask(size_bytes)) return RejectCall();
-    auto input = queue.GetInputStore().AllocatePayload(size_bytes, /*is_required=*/true);
+    std::shared_ptr<Payload> input = std::move(reserved_input_);
+    if (input == nullptr || input->GetSize() != size_bytes) {
+      input.reset();
+      input = queue.GetInputStore().AllocatePayload(size_bytes, /*is_required=*/true);
+    }
     FF_RETURN_IF_ERROR(ReceivePayload(*input));
     queue.AddTask(std::move(input));
     if (!HasBufferedCall()) queue.RunDueActions();
@@ -155,6 +163,7 @@ class ConsumerSession : public TaskSession {
   const std::weak_ptr<TaskQueue> queue_;
   bool is_submitter_ = false;
   task_protocol::Credit credit_;
+  std::shared_ptr<Payload> reserved_input_;  // For the task that has requested credit_.
 };
 
 class CloneSession : public TaskSession {

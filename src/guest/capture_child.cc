@@ -83,16 +83,21 @@ pid_t StartCaptureChild(pid_t (*fork_function)(), int connection_fd) {
   return 0;
 }
 
+bool WaitForChildExit(pid_t child_pid, Deadline deadline) {
+  const UniqueFd pidfd(static_cast<int>(syscall(SYS_pidfd_open, child_pid, 0)));
+  if (!IsUnreapedChild(child_pid)) return true;
+  pollfd poll_entry{.fd = pidfd.Get(), .events = POLLIN};
+  while (pidfd.IsValid() && poll(&poll_entry, 1, deadline.GetRemainingMilliseconds()) <= 0) {
+    if (deadline.HasExpired()) return false;
+  }
+  return true;
+}
+
 int WaitForCaptureChild(pid_t child_pid, Deadline deadline) {
   const UniqueFd pidfd(static_cast<int>(syscall(SYS_pidfd_open, child_pid, 0)));
   // If the program has reaped the child, the daemon's reply alone gives the outcome.
   if (!IsUnreapedChild(child_pid)) return 0;
-  bool has_timed_out = false;
-  pollfd poll_entry{.fd = pidfd.Get(), .events = POLLIN};
-  while (pidfd.IsValid() && !has_timed_out &&
-         poll(&poll_entry, 1, deadline.GetRemainingMilliseconds()) <= 0) {
-    has_timed_out = deadline.HasExpired();
-  }
+  const bool has_timed_out = !WaitForChildExit(child_pid, deadline);
   if (has_timed_out) syscall(SYS_pidfd_send_signal, pidfd.Get(), SIGKILL, nullptr, 0);
   siginfo_t exit_info{};
   if (TEMP_FAILURE_RETRY(waitid(P_PID, child_pid, &exit_info, WEXITED)) != 0) return 0;

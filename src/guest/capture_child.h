@@ -13,6 +13,9 @@ namespace flockfork::guest {
 // null.
 pid_t StartCaptureChild(pid_t (*fork_function)(), int connection_fd);
 
+// Returns true once the child has exited, and false at `deadline`.
+bool WaitForChildExit(pid_t child_pid, Deadline deadline);
+
 // Reaps the child, and kills it at `deadline`. Returns its negated exit status, -ETIMEDOUT, or
 // -ECHILD if another signal has killed it.
 int WaitForCaptureChild(pid_t child_pid, Deadline deadline);

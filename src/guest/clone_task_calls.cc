@@ -1,4 +1,7 @@
 // The task calls of a clone.
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
 #include <atomic>
 #include <cerrno>
 #include <cinttypes>
@@ -40,13 +43,34 @@ class CloneCall {
     int error = OpenTaskSession(cluster_, connection_, deadline);
     if (error == 0) error = connection_.Send(&call, sizeof call);
     if (error == 0) error = connection_.Send(payload, call.size_bytes);
-    return error != 0 ? error : connection_.ReceiveReplyHeader(deadline);
+    if (error != 0) return error;
+    is_claim_ = call.operation == Operation::kClaimTask;
+    if (is_claim_ || call.operation == Operation::kWaitTaskRedundant) {
+      const auto undo_call = [](void* context) { static_cast<CloneCall*>(context)->UndoCall(); };
+      connection_.WaitCancellably(deadline, undo_call, this);
+    }
+    return connection_.ReceiveReplyHeader(deadline);
   }
 
   DaemonConnection& GetConnection() { return connection_; }
 
  private:
+  // The daemon itself returns a task that it could not send completely.
+  void UndoCall() {
+    const int fd = connection_.GetFd();
+    shutdown(fd, SHUT_RD);
+    guest_protocol::Reply reply;
+    uint32_t unread_bytes = 0;
+    const bool holds_task = is_claim_ && recv(fd, &reply, sizeof reply, 0) == sizeof reply &&
+                            reply.error == 0 && reply.value != task_protocol::kNoTask &&
+                            ioctl(fd, FIONREAD, &unread_bytes) == 0 &&
+                            unread_bytes == reply.payload_bytes;
+    connection_.Close();
+    if (holds_task) ff_fail_task(&cluster_, reply.value, FF_TASK_RETURNED, nullptr);
+  }
+
   ff_cluster& cluster_;
+  bool is_claim_ = false;
   DaemonConnection connection_{cluster_.grant.socket_path};
 };
 

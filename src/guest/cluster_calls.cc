@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "base/socket_io.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
 #include "guest/exit_report.h"
@@ -17,6 +18,8 @@ using guest_protocol::Operation;
 
 // A parent outlives its daemon, so its calls wait this long for the daemon to restart.
 constexpr int kReconnectTimeoutMs = 30'000;
+// Failed attempts that end within this time of each other belong to one outage.
+constexpr int kMaxOutageGapMs = 1000;
 constexpr size_t kResultChunkBytes = size_t{256} << 10;
 
 // One API call that is a single request and reply.
@@ -26,6 +29,8 @@ struct Call {
   Role role = Role::kAny;
   // Whether the request may be sent again if the daemon died before it replied.
   bool is_idempotent = false;
+  // Whether the call takes effect only with the acknowledgement of its reply.
+  bool is_acknowledged = false;
   uint32_t member_id = 0;
   int timeout_ms = -1;
   uint64_t offset = 0;
@@ -73,19 +78,37 @@ CallResult AttemptCall(const ff_cluster& cluster, const Call& call, Deadline dea
   int error = connection.Open(request);
   if (error == 0) error = connection.Send(call.payload, call.payload_bytes);
   const bool was_delivered = error == 0;
-  if (error == 0) {
-    error = connection.ReceiveReply(deadline.Extend(kReplyGraceMs), call.buffer, call.capacity);
+  const Deadline reply_deadline = deadline.Extend(kReplyGraceMs);
+  if (error == 0 && (call.is_idempotent || call.is_acknowledged)) {
+    const auto close_connection = [](void* context) {
+      static_cast<DaemonConnection*>(context)->Close();
+    };
+    connection.WaitCancellably(reply_deadline, close_connection, &connection);
   }
+  if (error == 0) error = connection.ReceiveReply(reply_deadline, call.buffer, call.capacity);
+  // A daemon that has died since cannot repeat the reply.
+  if (error == 0 && call.is_acknowledged) SendAll(connection.GetFd(), "", 1);
   return {error, connection.GetReply(),
           connection.IsBroken() && (!was_delivered || call.is_idempotent)};
+}
+
+// Call it after each attempt that found no daemon. An outage can span many calls with short
+// timeouts, and one call can span several outages.
+bool HasOutageExpired() {
+  thread_local Deadline gap_deadline;
+  thread_local Deadline outage_deadline;
+  thread_local bool is_in_outage = false;
+  if (!is_in_outage || gap_deadline.HasExpired()) outage_deadline = Deadline(kReconnectTimeoutMs);
+  gap_deadline = Deadline(kMaxOutageGapMs);
+  is_in_outage = !outage_deadline.HasExpired();
+  return !is_in_outage;
 }
 
 CallResult ExecuteCall(const ff_cluster* cluster, const Call& call) {
   if (const int error = CheckCall(cluster, call); error != 0) return {error};
   const Deadline deadline(call.timeout_ms);
   CallResult result = AttemptCall(*cluster, call, deadline);
-  const Deadline reconnect_deadline(kReconnectTimeoutMs);
-  while (result.can_retry && !reconnect_deadline.HasExpired()) {
+  while (result.can_retry && !HasOutageExpired()) {
     if (deadline.HasExpired()) return {-ETIMEDOUT};  // The error text names the daemon.
     poll(nullptr, 0, kReconnectIntervalMs);
     // The connection also breaks in the clones of a fork that another thread made meanwhile.
@@ -113,6 +136,7 @@ ssize_t ReceiveMessage(ff_cluster* cluster, const char* function_name, Operation
                        uint32_t* source_id, void* buffer, size_t capacity, int timeout_ms) {
   const Call call{.function_name = function_name,
                   .operation = operation,
+                  .is_acknowledged = true,
                   .timeout_ms = timeout_ms,
                   .buffer = buffer,
                   .capacity = capacity};
@@ -229,8 +253,10 @@ int64_t ff_get_min_free_disk_bytes(const ff_cluster* cluster) {
 }
 
 int ff_wait_barrier(ff_cluster* cluster, int timeout_ms) {
-  const Call call{
-      .function_name = __func__, .operation = Operation::kWaitBarrier, .timeout_ms = timeout_ms};
+  const Call call{.function_name = __func__,
+                  .operation = Operation::kWaitBarrier,
+                  .is_acknowledged = true,
+                  .timeout_ms = timeout_ms};
   return ExecuteCall(cluster, call).error;
 }
 

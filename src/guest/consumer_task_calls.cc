@@ -21,9 +21,7 @@ constexpr int kCreditLifetimeMs = 10;
 class SessionUse {
  public:
   SessionUse(const ff_cluster& cluster, ConsumerSession& session)
-      : cluster_(cluster), session_(session) {
-    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_);
-  }
+      : cluster_(cluster), session_(session) {}
   SessionUse(const SessionUse&) = delete;
 
   ~SessionUse() {
@@ -35,7 +33,6 @@ class SessionUse {
       }
       pthread_mutex_unlock(&session_.mutex);
     }
-    pthread_setcancelstate(cancel_state_, nullptr);
   }
 
   int Acquire(Deadline deadline) {
@@ -56,7 +53,7 @@ class SessionUse {
     while (true) {
       const bool is_earlier_call = session_.is_reply_pending;
       call.timeout_ms = deadline.GetRemainingMilliseconds();
-      int error = is_earlier_call ? 0 : connection_.Send(&call, sizeof call);
+      int error = is_earlier_call ? 0 : connection_.Send(&call, sizeof call, deadline);
       if (error != 0) return error;
       session_.is_reply_pending = !connection_.WaitUntilReadable(deadline.Extend(kReplyGraceMs));
       if (session_.is_reply_pending) return connection_.ReportTimeout();
@@ -72,7 +69,6 @@ class SessionUse {
   ConsumerSession& session_;
   DaemonConnection connection_{cluster_.grant.socket_path};
   bool is_locked_ = false;
-  int cancel_state_ = 0;
 };
 
 int64_t SubmitTask(const char* function_name, ff_cluster* cluster, std::span<const iovec> parts,
@@ -105,9 +101,9 @@ int64_t SubmitTask(const char* function_name, ff_cluster* cluster, std::span<con
     session.credit_expiry = Deadline(kCreditLifetimeMs);
   }
   const Call call{.operation = Operation::kSubmitTask, .size_bytes = size_bytes};
-  if (error == 0) error = use.GetConnection().Send(&call, sizeof call);
+  if (error == 0) error = use.GetConnection().Send(&call, sizeof call, deadline);
   for (const iovec& part : parts) {
-    if (error == 0) error = use.GetConnection().Send(part.iov_base, part.iov_len);
+    if (error == 0) error = use.GetConnection().Send(part.iov_base, part.iov_len, deadline);
   }
   return error != 0 ? error : static_cast<int64_t>(session.credit.next_task_id - 1);
 }
@@ -121,8 +117,8 @@ int ReceiveOutputHeader(SessionUse& use, ConsumerSession& session, Deadline dead
     session.unread_output_count = use.GetConnection().GetReply().value;
     if (session.unread_output_count == 0) return 0;
   }
-  const int error =
-      use.GetConnection().Receive(&session.output_header, sizeof session.output_header);
+  const int error = use.GetConnection().ReceiveResumably(
+      &session.output_header, sizeof session.output_header, session.received_bytes, deadline);
   session.has_output_header = error == 0;
   return error != 0 ? error : 1;
 }
@@ -136,7 +132,10 @@ int ReceiveOutput(ff_cluster& cluster, ff_task& task, size_t& capacity, ff_task_
   if (const int result = ReceiveOutputHeader(use, session, deadline); result != 1) return result;
 
   const task_protocol::OutputHeader& header = session.output_header;
-  if (task.data == nullptr || capacity < header.size_bytes) {
+  if (session.partial_output != nullptr) {
+    std::free(std::exchange(task.data, std::exchange(session.partial_output, nullptr)));
+    capacity = header.size_bytes;
+  } else if (task.data == nullptr || capacity < header.size_bytes) {
     std::free(task.data);
     task.data = std::malloc(std::max(header.size_bytes, 1U));
     capacity = task.data != nullptr ? header.size_bytes : 0;
@@ -145,8 +144,13 @@ int ReceiveOutput(ff_cluster& cluster, ff_task& task, size_t& capacity, ff_task_
                           header.size_bytes);
     }
   }
-  if (const int error = use.GetConnection().Receive(task.data, header.size_bytes); error != 0)
-    return error;
+  const int error = use.GetConnection().ReceiveResumably(task.data, header.size_bytes,
+                                                         session.received_bytes, deadline);
+  if (error == -ETIMEDOUT) {
+    session.partial_output = std::exchange(task.data, nullptr);
+    capacity = 0;
+  }
+  if (error != 0) return error;
   session.has_output_header = false;
   --session.unread_output_count;
   task.id = header.task_id;

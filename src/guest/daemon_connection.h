@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <cstddef>
 
 #include "base/guest_protocol.h"
@@ -12,8 +14,23 @@ namespace flockfork::guest {
 inline constexpr int kReplyGraceMs = 2000;
 inline constexpr int kReconnectIntervalMs = 50;
 
+// Defers pthread_cancel(3), which runs no destructor of this library.
+class CancellationGuard {
+ public:
+  CancellationGuard() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &previous_state_); }
+  CancellationGuard(const CancellationGuard&) = delete;
+  // Each guard restores the state that it has found.
+  CancellationGuard& operator=(CancellationGuard&& /*other*/) noexcept { return *this; }
+  ~CancellationGuard() { pthread_setcancelstate(previous_state_, nullptr); }
+
+  int GetPreviousState() const { return previous_state_; }
+
+ private:
+  int previous_state_ = 0;
+};
+
 // One exchange on the guest socket. Methods return 0, or set the last error and return a negative
-// errno value.
+// errno value. While it exists, its thread can be cancelled only in WaitCancellably.
 class DaemonConnection {
  public:
   // `socket_path` must outlive the connection.
@@ -23,7 +40,8 @@ class DaemonConnection {
   int Open(const guest_protocol::Request& request);
 
   // Sends payload bytes. If the daemon has rejected the request early, returns its error.
-  int Send(const void* data, size_t size);
+  // Times out only if the daemon also accepts nothing for kReplyGraceMs.
+  int Send(const void* data, size_t size, Deadline deadline = {});
 
   // Reads a reply, and its payload into `buffer`. Returns the daemon's error if it sent one. After
   // `deadline` the daemon's next write fails, so a reply is either read here or known to be lost.
@@ -33,7 +51,15 @@ class DaemonConnection {
   int ReceiveReplyHeader(Deadline deadline, UniqueFd* attached_fd = nullptr);
   int Receive(void* buffer, size_t size, UniqueFd* attached_fd = nullptr);
 
+  // Receive that continues at `received_bytes`, and resets it on success. Times out as Send does,
+  // and then leaves the connection intact.
+  int ReceiveResumably(void* buffer, size_t size, size_t& received_bytes, Deadline deadline);
+
   bool WaitUntilReadable(Deadline deadline) const;
+  // WaitUntilReadable as a cancellation point. A cancellation calls `undo_call`, which must dispose
+  // of the socket.
+  bool WaitCancellably(Deadline deadline, void (*undo_call)(void*), void* context) const;
+  void Close();
   int ReportTimeout() const;
 
   // For a connection that is used again. ReleaseIfIntact returns -1 after an incomplete transfer.
@@ -51,6 +77,7 @@ class DaemonConnection {
   int ReceiveErrorText();
   int MarkBroken(int error);
 
+  CancellationGuard cancellation_guard_;
   const char* socket_path_;
   UniqueFd socket_;
   guest_protocol::Reply reply_;

@@ -3,6 +3,7 @@
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -22,6 +23,7 @@
 #include "guest/exit_report.h"
 #include "guest/fork_arguments.h"
 #include "guest/fork_handlers.h"
+#include "guest/fork_lock.h"
 #include "guest/hints.h"
 #include "guest/last_error.h"
 #include "guest/own_mappings.h"
@@ -40,39 +42,7 @@ struct CloneHook {
 };
 AtomicList<CloneHook> clone_hooks;
 
-// Admits one ff_fork call at a time, because each stops all other threads. The forking thread holds
-// the lock in the parent and in the clones alike.
-class ForkLock {
- public:
-  ForkLock() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_); }
-  ForkLock(const ForkLock&) = delete;
-  ForkLock& operator=(const ForkLock&) = delete;
-  ~ForkLock() {
-    if (is_held_) is_locked = false;
-    pthread_setcancelstate(cancel_state_, nullptr);
-  }
-
-  // A fork(2) child lacks the thread that holds the lock.
-  static void ResetInChild() { is_locked = false; }
-
-  int Acquire(Deadline deadline) {
-    const uint32_t clone_depth = GetCloneDepth();
-    while (is_locked.exchange(true)) {
-      if (deadline.HasExpired()) {
-        return SetLastError(-ETIMEDOUT, "ff_fork: timed out behind another thread's ff_fork");
-      }
-      poll(nullptr, 0, /*timeout=*/1);
-    }
-    is_held_ = true;
-    if (GetCloneDepth() == clone_depth) return 0;
-    return SetLastError(-ECANCELED, "ff_fork: another thread's ff_fork cloned this call");
-  }
-
- private:
-  static inline std::atomic<bool> is_locked = false;
-  bool is_held_ = false;
-  int cancel_state_ = 0;
-};
+constexpr int kWaitIntervalMs = 250;
 
 [[gnu::constructor]] void RegisterForkLockReset() {
   pthread_atfork(nullptr, nullptr, ForkLock::ResetInChild);
@@ -102,17 +72,22 @@ class ForkExchange {
       : arguments_(MakeForkArguments(options, attributes)),
         clone_hosts_(attributes.clone_hosts),
         fork_function_(attributes.fork_function),
+        is_cancelled_((attributes.flags & FF_FORK_CANCELLABLE) != 0 ? attributes.is_cancelled
+                                                                    : nullptr),
         deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs),
         hints_(hints) {}
 
   // Fills `handle` and returns 0 in the parent and in each clone, or fails in the parent alone.
   int Run(ff_cluster& handle) {
-    ForkLock lock;
-    int error = lock.Acquire(deadline_);
-    if (error == 0) error = RunSteps();
+    const bool copies_all_threads = (arguments_.flags & guest_protocol::kCallingThread) == 0;
+    if (const int error = lock_.Acquire(deadline_, copies_all_threads); error != 0) return error;
+    const int error = RunSteps();
+    lock_.Resume();
+    if (error != 0) return error;
     // Under the lock, or the clones of the next fork could take the handle for their own.
-    if (error == 0) handle = MakeHandle(grant_);
-    return error;
+    handle = MakeHandle(grant_);
+    if (grant_.member_id == guest_protocol::kParentId) NoteParentHandleOpened();
+    return 0;
   }
 
  private:
@@ -128,13 +103,14 @@ class ForkExchange {
     if (child_pid < 0) return child_pid;
     int agent_error = 0;
     if (child_pid > 0) {
-      agent_error = WaitForCaptureChild(child_pid, deadline_.Extend(kReplyGraceMs));
+      const bool is_cancelled =
+          !WaitForHosts([&](Deadline end) { return WaitForChildExit(child_pid, end); });
+      agent_error = WaitForCaptureChild(child_pid, Deadline(/*timeout_ms=*/0));
+      if (is_cancelled) return AbandonFork(-EINTR, "the call was cancelled");
       // A killed child can have left a message unread, so the daemon's reply cannot be located.
-      if (agent_error == -ECHILD) {
-        return SetLastError(-ECHILD, "ff_fork: a signal killed the fork(2) child");
-      }
+      if (agent_error == -ECHILD) return AbandonFork(-ECHILD, "a signal killed the fork(2) child");
       if (agent_error == -ETIMEDOUT) {
-        return SetLastError(-ETIMEDOUT, "ff_fork: the fork(2) child timed out; raise timeout_ms");
+        return AbandonFork(-ETIMEDOUT, "the fork(2) child timed out; raise timeout_ms");
       }
     } else {
       const ScopedSignalMask signal_mask;
@@ -196,29 +172,64 @@ class ForkExchange {
                         DescribeError(agent_error));
   }
 
+  // Repeats `wait` until it returns true or the call has timed out. Returns false after a
+  // cancellation.
+  template <typename Wait>
+  bool WaitForHosts(Wait wait) {
+    const Deadline deadline = deadline_.Extend(kReplyGraceMs);
+    while (!wait(Deadline(std::min(kWaitIntervalMs, deadline.GetRemainingMilliseconds()))) &&
+           !deadline.HasExpired()) {
+      if ((arguments_.flags & guest_protocol::kElastic) == 0) lock_.Suspend();
+      if (is_cancelled_ != nullptr && is_cancelled_() == 1) return false;
+    }
+    return true;
+  }
+
+  // Returns `error`, unless the daemon has announced a commit that then succeeds.
+  int AbandonFork(int error, const char* cause) {
+    shutdown(connection_.GetFd(), SHUT_RDWR);
+    uint32_t unread_bytes = 0;
+    ioctl(connection_.GetFd(), FIONREAD, &unread_bytes);
+    if (unread_bytes >= sizeof(guest_protocol::Reply) && ResolveFork() == 0) return 0;
+    return SetLastError(error, "ff_fork: %s", cause);
+  }
+
   // Steps 3 and 4.
   int FinishInParent() {
+    if (!WaitForHosts([this](Deadline end) { return connection_.WaitUntilReadable(end); })) {
+      return AbandonFork(-EINTR, "the call was cancelled");
+    }
     if (const int error = connection_.ReceiveReply(deadline_.Extend(kReplyGraceMs)); error != 0) {
       return error;
     }
-    const auto resolve_request = MakeRequest(grant_, Operation::kResolveFork);
-    int error = connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_);
-    // The member list may have been written, so only a daemon's answer can end the call.
-    while (error != 0 && connection_.IsBroken()) {
+    const int error = ReceiveParentGrant();
+    return error != 0 && connection_.IsBroken() ? ResolveFork() : error;
+  }
+
+  // The member list may have been written, so only a daemon's answer can end the call.
+  int ResolveFork() {
+    const auto request = MakeRequest(grant_, Operation::kResolveFork);
+    while (true) {
       poll(nullptr, 0, kReconnectIntervalMs);
       connection_ = DaemonConnection(GetLocalSocketPath());
-      error = connection_.Open(resolve_request);
-      if (error == 0) error = connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_);
+      int error = connection_.Open(request);
+      if (error == 0) error = ReceiveParentGrant();
+      if (error == 0 || !connection_.IsBroken()) return error;
     }
+  }
+
+  int ReceiveParentGrant() {
+    const int error = connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_);
     // A container can have the socket at another path than the daemon's.
     snprintf(grant_.socket_path, sizeof grant_.socket_path, "%s", GetLocalSocketPath());
-    if (error == 0) NoteParentHandleOpened();
     return error;
   }
 
+  ForkLock lock_;
   ForkArguments arguments_;
   const char* clone_hosts_;
   pid_t (*fork_function_)();
+  int (*is_cancelled_)();
   Deadline deadline_;
   const ForkHints& hints_;
   DaemonConnection connection_{GetLocalSocketPath()};
@@ -278,7 +289,7 @@ extern "C" int ff_check_fork() {
   const Deadline deadline(kDefaultTimeoutMs + kReplyGraceMs);
   ForkLock lock;
   DaemonConnection connection(GetLocalSocketPath());
-  int error = lock.Acquire(deadline);
+  int error = lock.Acquire(deadline, /*copies_all_threads=*/true);
   if (error == 0) error = connection.Open({.operation = Operation::kCheckFork});
   if (error == 0) error = connection.ReceiveReply(deadline);
   if (error != 0) return error;

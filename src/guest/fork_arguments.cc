@@ -46,7 +46,7 @@ size_t MeasureCloneHosts(const char* clone_hosts) {
 }
 
 int ValidateAttributes(const ff_fork_attributes& attributes) {
-  if ((attributes.flags & ~guest_protocol::kAllForkFlags) != 0) {
+  if ((attributes.flags & ~(guest_protocol::kAllForkFlags | FF_FORK_CANCELLABLE)) != 0) {
     return SetLastError(-EINVAL, "ff_fork: flags=%#x has an unknown bit", attributes.flags);
   }
   if (attributes.task_queue != nullptr && attributes.task_queue->queue_id == 0) {
@@ -73,7 +73,7 @@ guest_protocol::ForkArguments MakeForkArguments(const ff_fork_options& options,
       .clone_count = std::min(options.clone_count, guest_protocol::kMaxCloneCount),
       .min_clone_count = options.min_clone_count,
       .max_attempts = options.max_attempts,
-      .flags = attributes.flags,
+      .flags = attributes.flags & guest_protocol::kAllForkFlags,
       .core_count = attributes.core_count,
       .memory_bytes = attributes.memory_bytes,
       .queue_timeout_ms = attributes.queue_timeout_ms};

@@ -24,7 +24,10 @@ extern "C" int ff_wait_process(int process_fd, ff_process_usage* usage, int time
   DaemonConnection connection(GetLocalSocketPath());
   connection.Adopt(process_fd);
   guest_protocol::ProcessUsage reply;
-  const int error = connection.WaitUntilReadable(Deadline(timeout_ms))
+  const auto keep_process = [](void* context) {
+    static_cast<DaemonConnection*>(context)->ReleaseFd();
+  };
+  const int error = connection.WaitCancellably(Deadline(timeout_ms), keep_process, &connection)
                         ? connection.ReceiveReply(Deadline(), &reply, sizeof reply)
                         : SetLastError(-ETIMEDOUT, "%s: the process still runs after timeout_ms=%d",
                                        __func__, timeout_ms);

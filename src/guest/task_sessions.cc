@@ -39,6 +39,7 @@ void CloseTaskSessions(ff_cluster& cluster) {
   TaskSessions& sessions = cluster.tasks;
   UniqueFd(sessions.submission.fd).Reset();
   UniqueFd(sessions.reception.fd).Reset();
+  std::free(sessions.reception.partial_output);
   for (const auto& session : sessions.idle_clone_sessions) UniqueFd(session.fd).Reset();
   if (sessions.queue_id == 0) return;
   // Best effort: the daemon also ends the queue when its owner exits.

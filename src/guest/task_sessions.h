@@ -22,6 +22,9 @@ struct ConsumerSession {
   uint64_t unread_output_count = 0;
   bool has_output_header = false;  // Of the first unread output.
   task_protocol::OutputHeader output_header;
+  // What a call that timed out had read of that header, or of the output in partial_output.
+  size_t received_bytes = 0;
+  void* partial_output = nullptr;
 };
 
 struct TaskSessions {

@@ -10,37 +10,59 @@ namespace {
 // A watch does not report that etcd is unreachable.
 constexpr Duration kQueuedReadInterval = 30s;
 
+constexpr char kAllFinalMessage[] = "tasks remain, and every clone is final";
+
 int GetAbortErrorNumber(const proto::ForkRecord& record) {
   if (record.is_killed()) return EHOSTDOWN;
   const std::string& reason = record.abort_reason();
   return reason == kParentHostLossReason || reason == kSnapshotLossReason ? ECONNRESET : EAGAIN;
 }
 
+absl::Status DescribeEnd(const ForkState& state) {
+  if (!state.IsCommitted()) {
+    return MakeGuestError(GetAbortErrorNumber(state.record),
+                          MakeAbortError(state.record).message());
+  }
+  for (size_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    const proto::MemberRecord& clone = state.members[clone_id];
+    if (clone.state() != proto::MemberRecord::FAILED) continue;
+    return MakeGuestError(
+        EHOSTDOWN,
+        absl::StrFormat("%s; clone %d failed: %s; see `flockfork logs %s %d`", kAllFinalMessage,
+                        clone_id, clone.failure_reason(), state.record.fork_id(), clone_id));
+  }
+  return MakeGuestError(EHOSTDOWN, kAllFinalMessage);
+}
+
+TimePoint GetQueueDeadline(const proto::ForkRecord& record) {
+  if (!IsLaunching(record) || record.queue_timeout_ms() == 0) return TimePoint::max();
+  return Clock::now() + std::chrono::milliseconds(record.queue_timeout_ms()) -
+         std::chrono::microseconds(GetUnixMicroseconds() - record.created_unix_us());
+}
+
 }  // namespace
 
 absl::StatusOr<bool> ForkLiveness::CheckForks(const std::set<std::string>& fork_ids) {
   const absl::MutexLock lock(&mutex_);
-  if (is_queued_ && Clock::now() < next_read_time_) return true;
+  if (is_queued_ && Clock::now() < std::min(next_read_time_, queue_deadline_)) return true;
   watch_.reset();
-  std::string failure;
+  is_queued_ = false;
+  absl::Status failure = MakeGuestError(EHOSTDOWN, kAllFinalMessage);
   for (const std::string& fork_id : fork_ids) {
     const absl::StatusOr<ForkState> state = forks_.ReadFork(fork_id, Clock::now() + 500ms);
     if (absl::IsNotFound(state.status())) continue;
-    if (!state.ok()) return false;
+    if (!state.ok() && (has_started_ || Clock::now() < queue_deadline_)) return false;
+    if (!state.ok()) {
+      return MakeGuestError(
+          EAGAIN,
+          "the queue timeout expired while etcd was unreachable; check it with `flockfork doctor`");
+    }
     if (state->record.phase() == proto::ForkRecord::QUEUED) WatchQueuedFork(*state);
+    queue_deadline_ = GetQueueDeadline(state->record);
     if (MayRunClones(*state)) return true;
-    if (!state->IsCommitted()) {
-      return MakeGuestError(GetAbortErrorNumber(state->record),
-                            MakeAbortError(state->record).message());
-    }
-    for (size_t clone_id = 1; clone_id < state->members.size() && failure.empty(); ++clone_id) {
-      const proto::MemberRecord& clone = state->members[clone_id];
-      if (clone.state() != proto::MemberRecord::FAILED) continue;
-      failure = absl::StrFormat("; clone %d failed: %s; see `flockfork logs %s %d`", clone_id,
-                                clone.failure_reason(), fork_id, clone_id);
-    }
+    failure = DescribeEnd(*state);
   }
-  return MakeGuestError(EHOSTDOWN, "tasks remain, and every clone is final" + failure);
+  return failure;
 }
 
 // Thousands of forks can be queued for hours, which must cost etcd next to nothing.

@@ -16,17 +16,23 @@ class ForkLiveness {
   explicit ForkLiveness(ForkStore& forks) : forks_(forks) {}
 
   // Returns true if one of `fork_ids` waits for hosts or has a running clone, and false if etcd is
-  // unreachable. Otherwise returns -ECONNRESET if a queued fork has lost its daemon, -EAGAIN if
-  // it was aborted for another reason, or else -EHOSTDOWN.
+  // unreachable. Otherwise the newest fork decides: -ECONNRESET if it has lost its daemon while it
+  // was queued, -EAGAIN if it was aborted for another reason or has outlasted its queue timeout,
+  // or else -EHOSTDOWN.
   absl::StatusOr<bool> CheckForks(const std::set<std::string>& fork_ids);
+  // A worker shows that the wait for hosts has ended, even if etcd is unreachable later.
+  void NoteWorker() { has_started_ = true; }
 
  private:
   void WatchQueuedFork(const ForkState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   ForkStore& forks_;
   std::atomic<bool> is_queued_ = false;
+  std::atomic<bool> has_started_ = false;
   absl::Mutex mutex_;
   TimePoint next_read_time_ ABSL_GUARDED_BY(mutex_);  // While is_queued_.
+  // When the last fork that was seen waiting for hosts gives up.
+  TimePoint queue_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
   std::unique_ptr<ForkWatch> watch_ ABSL_GUARDED_BY(mutex_);
 };
 

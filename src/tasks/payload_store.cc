@@ -1,5 +1,6 @@
 #include "tasks/payload_store.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <cstring>
@@ -39,10 +40,8 @@ std::span<std::byte> Payload::GetWriteBuffer(std::vector<std::byte>& scratch) {
 }
 
 void Payload::CommitWrite(std::span<const std::byte> bytes) {
-  const auto write_bytes = [&] {
-    return WriteFullyAt(file_->GetFd(), file_offset_ + written_bytes_, bytes);
-  };
-  if (file_ != nullptr && !store_->directory_.WriteWithinLimit(bytes.size(), write_bytes).ok()) {
+  if (file_ != nullptr &&
+      !WriteFullyAt(file_->GetFd(), file_offset_ + written_bytes_, bytes).ok()) {
     file_.reset();
   }
   written_bytes_ += bytes.size();
@@ -158,6 +157,12 @@ bool PayloadStore::AllocateFileRange(Payload& payload) {
     current_file_ = file = std::make_shared<const TemporaryFile>(*std::move(new_file));
     current_file_bytes_ = 0;
   }
+  // Otherwise the disk could fill while the payload arrives, after its sender was promised space.
+  const auto reserve_range = [&, offset = static_cast<off_t>(current_file_bytes_)] {
+    const auto size_bytes = static_cast<off_t>(std::max<uint64_t>(payload.size_bytes_, 1));
+    return absl::ErrnoToStatus(posix_fallocate(file->GetFd(), offset, size_bytes), "fallocate");
+  };
+  if (!directory_.WriteWithinLimit(payload.size_bytes_, reserve_range).ok()) return false;
   payload.file_ = std::move(file);
   payload.file_offset_ = current_file_bytes_;
   current_file_bytes_ += payload.size_bytes_;

@@ -17,6 +17,8 @@ constexpr uint64_t kMaxCreditTaskCount = 256;
 constexpr uint64_t kMaxCreditBytes = 1 << 20;
 // By this time, the clones have stopped waiting for an isolated host.
 constexpr Duration kIsolationTimeout = 30s;
+// A clone that has committed its result can stay connected without ever claiming again.
+constexpr Duration kInactivityTimeout = 3s;
 // Without a coordinator, nothing would replace a dismissed worker.
 constexpr Duration kContentionLifetime = 2s;
 
@@ -117,16 +119,18 @@ absl::StatusOr<task_protocol::Credit> TaskQueue::WaitForCredit(uint64_t input_by
     is_disk_full = outputs_.GetBacklog().is_storage_full || (!has_space && inputs_.empty());
     return is_disk_full || (has_space && !IsInputFull());
   }));
-  if (is_disk_full) {
-    return MakeGuestError(
-        ENOSPC, absl::StrFormat("host %s has no space for tasks above min_free_disk_mib; receive "
-                                "outputs, or free space in its data_directory",
-                                context_.this_host.name()));
-  }
+  if (is_disk_full) return MakeFullDiskError();
   return task_protocol::Credit{
       scheduler_.GetNextTaskId(),
       std::min(kMaxCreditTaskCount, kMaxUnfinishedCount - inputs_.size()),
       std::max(input_bytes, std::min(kMaxCreditBytes, GetInputLimit() - input_bytes_))};
+}
+
+absl::Status TaskQueue::MakeFullDiskError() const {
+  return MakeGuestError(
+      ENOSPC, absl::StrFormat("host %s has no space for tasks above min_free_disk_mib; receive "
+                              "outputs, or free space in its data_directory",
+                              context_.this_host.name()));
 }
 
 void TaskQueue::AddTask(std::shared_ptr<const Payload> input) {
@@ -159,22 +163,22 @@ absl::StatusOr<OutputBatch> TaskQueue::TakeOutputs(const WaitLimit& limit) {
   return batch;
 }
 
-// Reads etcd only while tasks wait and no worker is connected.
+// Reads etcd only while tasks wait and no worker is active.
 absl::Status TaskQueue::WaitForProgress(const WaitLimit& limit,
                                         const std::function<bool()>& predicate) {
   const auto is_done = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
     return !end_reason_.ok() || predicate();
   };
   while (!changed_.WaitUntil(mutex_, limit.GetNextCheckTime(), is_done)) {
-    if (workers_.empty() && !inputs_.empty() && !fork_ids_.empty()) {
+    if (!HasActiveWorker() && !inputs_.empty() && !fork_ids_.empty()) {
       const std::set<std::string> fork_ids = fork_ids_;
       mutex_.Unlock();
       const absl::StatusOr<bool> has_clone = liveness_.CheckForks(fork_ids);
       mutex_.Lock();
       if (is_done()) break;
-      if (!workers_.empty() || fork_ids != fork_ids_) continue;
+      if (HasActiveWorker() || fork_ids != fork_ids_) continue;
       FF_RETURN_IF_ERROR(has_clone.status());
-      isolation_deadline_ = *has_clone
+      isolation_deadline_ = *has_clone || !workers_.empty()
                                 ? TimePoint::max()
                                 : std::min(isolation_deadline_, Clock::now() + kIsolationTimeout);
       if (Clock::now() > isolation_deadline_) {
@@ -196,6 +200,7 @@ void TaskQueue::ServeWorker(const WorkerHello& hello, TaskStream& stream) {
   const WorkerId worker_id = scheduler_.AddWorker(hello.max_attempts);
   workers_.emplace(worker_id, Worker{hello, stream});
   fork_ids_.insert(hello.fork_id);
+  liveness_.NoteWorker();
   dismissed_clone_ids_.erase(hello.clone_id);
   isolation_deadline_ = TimePoint::max();
   start_lock.Release();
@@ -243,6 +248,9 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
   const absl::MutexLock lock(&mutex_);
   if (header.type == FrameType::kKeepalive || !workers_.contains(worker_id)) return;
   scheduler_.SetSlotCount(worker_id, header.slot_count);
+  TimePoint& inactive_since = workers_.at(worker_id).inactive_since;
+  inactive_since =
+      header.slot_count > 0 ? TimePoint::max() : std::min(inactive_since, Clock::now());
   if (header.type == FrameType::kResume)
     scheduler_.ResumeRun(worker_id, header.task_id, Clock::now());
   if (header.type != FrameType::kOutput && header.type != FrameType::kFailure) return;
@@ -305,6 +313,8 @@ TimePoint TaskQueue::UpdateWorkers() {
   const TimePoint next_time = scheduler_.StartRuns(outputs_.GetBacklog(), now);
   if (!is_pool_contended || (flags_ & FF_TASK_QUEUE_KEEP_IDLE_CLONES) != 0) return next_time;
   for (const WorkerId worker_id : scheduler_.SelectSurplusWorkers(now)) {
+    // The stream of a lost attempt lingers, and must not make its successor look redundant.
+    if (HasSeveralStreams(workers_.at(worker_id).hello)) continue;
     dismissed_clone_ids_.insert(workers_.at(worker_id).hello.clone_id);
     DismissWorker(worker_id, /*has_succeeded=*/true);
   }
@@ -394,6 +404,21 @@ void TaskQueue::ReleaseWorkers() {
   const absl::MutexLock lock(&mutex_);
   retains_workers_ = false;
   UpdateWorkers();
+}
+
+bool TaskQueue::HasActiveWorker() const {
+  return std::ranges::any_of(workers_,
+                             [cutoff = Clock::now() - kInactivityTimeout](const auto& entry) {
+                               return entry.second.inactive_since > cutoff;
+                             });
+}
+
+bool TaskQueue::HasSeveralStreams(const WorkerHello& clone) const {
+  const auto is_same_clone = [&](const auto& entry) {
+    const WorkerHello& other = entry.second.hello;
+    return other.clone_id == clone.clone_id && std::string_view(other.fork_id) == clone.fork_id;
+  };
+  return std::ranges::count_if(workers_, is_same_clone) > 1;
 }
 
 uint64_t TaskQueue::GetInputLimit() const {

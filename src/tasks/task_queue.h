@@ -28,6 +28,7 @@ class TaskQueue : private TaskScheduler::Listener {
   absl::StatusOr<task_protocol::Credit> WaitForCredit(uint64_t input_bytes, const WaitLimit& limit);
   void AddTask(std::shared_ptr<const Payload> input);  // It starts with RunDueActions.
   void CloseTasks();
+  absl::Status MakeFullDiskError() const;
   PayloadStore& GetInputStore() { return *input_store_; }
 
   // The batch is empty once the tasks are closed and all outputs are taken.
@@ -60,6 +61,8 @@ class TaskQueue : private TaskScheduler::Listener {
   struct Worker {
     const WorkerHello& hello;
     TaskStream& stream;
+    // Since when its clone has neither held nor awaited a task.
+    TimePoint inactive_since = Clock::now();
   };
 
   void StartRun(WorkerId worker_id, uint64_t task_id, bool is_exclusive) override
@@ -79,6 +82,8 @@ class TaskQueue : private TaskScheduler::Listener {
   void RemoveWorker(WorkerId worker_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SetEndReason(const absl::Status& reason) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
+  bool HasActiveWorker() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  bool HasSeveralStreams(const WorkerHello& clone) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   uint64_t GetInputLimit() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   bool IsInputFull() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   bool AreAllOutputsTaken() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);

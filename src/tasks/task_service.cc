@@ -60,13 +60,30 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     queue.reset();
     std::this_thread::sleep_until(kill_time);
     for (const std::string& fork_id : fork_ids) KillRunningClones(fork_id);
+    const absl::MutexLock end_lock(&mutex_);
+    closed_queues_.erase({owner.uid, queue_id});
   }).detach();
   return address;
 }
 
 void TaskService::CloseStandaloneQueue(uint64_t queue_id) {
   const absl::MutexLock lock(&mutex_);
-  standalone_queues_.erase(queue_id);
+  const auto entry = standalone_queues_.extract(queue_id);
+  if (!entry || !entry.mapped().queue->IsComplete()) return;
+  closed_queues_[{entry.mapped().owner.uid, queue_id}] = entry.mapped().queue;
+}
+
+void TaskService::RecordOutcomes(const std::string& fork_id) {
+  std::vector<std::shared_ptr<TaskQueue>> queues;
+  {
+    const absl::MutexLock lock(&mutex_);
+    for (const auto& [queue_id, entry] : standalone_queues_) queues.push_back(entry.queue);
+    for (const auto& [queue_id, queue] : closed_queues_) queues.push_back(queue.lock());
+  }
+  for (const std::shared_ptr<TaskQueue>& queue : queues) {
+    if (queue && queue->IsComplete() && queue->GetForkIds().contains(fork_id))
+      RecordOutcome(*queue);
+  }
 }
 
 std::optional<TaskService::StandaloneQueue> TaskService::FindStandaloneEntry(uint64_t queue_id) {
@@ -228,8 +245,16 @@ void TaskService::ServeWorkerConnection(UniqueFd socket) {
   }
   const auto queue = FindQueue(hello.queue_id, hello.fork_id, hello.owner_uid);
   if (queue.ok()) return (*queue)->ServeWorker(hello, **stream);
-  (*stream)->SendOnlyFrame(absl::IsPermissionDenied(queue.status()) ? FrameType::kRefusal
-                                                                    : FrameType::kEnd);
+  absl::ReleasableMutexLock lock(&mutex_);
+  const auto entry = closed_queues_.find({hello.owner_uid, hello.queue_id});
+  const bool is_complete = entry != closed_queues_.end();
+  const std::shared_ptr<TaskQueue> closed_queue = is_complete ? entry->second.lock() : nullptr;
+  lock.Release();
+  // It holds the worker until the outcome is recorded.
+  if (closed_queue != nullptr) return closed_queue->ServeWorker(hello, **stream);
+  const bool is_refused = absl::IsPermissionDenied(queue.status());
+  (*stream)->SendOnlyFrame(
+      {.type = is_refused ? FrameType::kRefusal : FrameType::kEnd, .value = is_complete ? 1 : 0});
 }
 
 }  // namespace flockfork

@@ -27,6 +27,9 @@ class TaskService {
   // Makes a fork of `owner_uid` end with the queue, at once if that has ended. Has no effect if the
   // queue belongs to another user.
   void AttachFork(uint64_t queue_id, const std::string& fork_id, uid_t owner_uid);
+  // Records the outcome of each complete standalone queue of the fork now. Call it before a kill,
+  // after which the fork would otherwise count as failed for a moment.
+  void RecordOutcomes(const std::string& fork_id);
 
   // These two create their result on first use.
   absl::StatusOr<std::shared_ptr<TaskQueue>> GetParentQueue(const std::string& fork_id);
@@ -63,6 +66,10 @@ class TaskService {
 
   absl::Mutex mutex_;
   std::map<uint64_t, StandaloneQueue> standalone_queues_ ABSL_GUARDED_BY(mutex_);
+  // The complete queues that their owners have closed, by user and ID, until their clones have
+  // ended.
+  std::map<std::pair<uid_t, uint64_t>, std::weak_ptr<TaskQueue>> closed_queues_
+      ABSL_GUARDED_BY(mutex_);
   std::map<std::string, std::shared_ptr<TaskQueue>> parent_queues_ ABSL_GUARDED_BY(mutex_);
   std::map<const CloneAttempt*, std::shared_ptr<TaskWorker>> workers_ ABSL_GUARDED_BY(mutex_);
 };

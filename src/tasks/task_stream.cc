@@ -88,8 +88,8 @@ absl::Status TaskStream::ExchangeFrames(Handler& handler) {
   }
 }
 
-void TaskStream::SendOnlyFrame(FrameType type) {
-  SendFrame({type});
+void TaskStream::SendOnlyFrame(const FrameHeader& header) {
+  SendFrame(header);
   FinishSending();
   DiscardingHandler handler;
   ExchangeFrames(handler).IgnoreError();

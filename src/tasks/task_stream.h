@@ -71,7 +71,7 @@ class TaskStream {
   // Returns why the stream has ended: the peer has closed it, or has sent nothing for 5 s.
   absl::Status ExchangeFrames(Handler& handler);
   // In place of ExchangeFrames: sends one frame of `type`, and waits for the end of the stream.
-  void SendOnlyFrame(FrameType type);
+  void SendOnlyFrame(const FrameHeader& header);
 
   // These two are thread-safe and do not block. SendFrame sets header.payload_bytes. A deferred
   // frame can wait until after the next call of Handler::RunDueActions.

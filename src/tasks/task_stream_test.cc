@@ -29,7 +29,7 @@ absl::Status AcceptWorker(const TlsFiles& queue_files, const TlsFiles& worker_fi
   const std::jthread worker([&] {
     const auto stream =
         TaskStream::Connect(GetValue(TlsContext::Create(worker_files)), host, hello);
-    if (stream.ok()) (*stream)->SendOnlyFrame(FrameType::kKeepalive);
+    if (stream.ok()) (*stream)->SendOnlyFrame({FrameType::kKeepalive});
   });
   WorkerHello received_hello;
   return TaskStream::Accept(channels->GetTlsContext(), socket.get_future().get(), received_hello)

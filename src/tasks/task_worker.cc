@@ -4,7 +4,9 @@
 
 #include "base/status.h"
 #include "cluster/guest_error.h"
+#include "cluster/member/member_rules.h"
 #include "rpc/channel_pool.h"
+#include "store/fork_store.h"
 #include "store/host_directory.h"
 
 namespace flockfork {
@@ -46,13 +48,37 @@ bool TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision) 
     }
     // The caller fails the clone of a standalone queue, which must not exit with status 0 first.
     if (is_queue_lost && hello_.queue_id != 0) return false;
+    std::optional<absl::Status> claim_status;
+    if (is_queue_lost) {
+      claim_status = ExplainMissingQueue(
+          host, !stream.ok() || HasDaemonExited(context_.hosts.GetHostStatus(host, revision)));
+    }
     const absl::MutexLock lock(&mutex_);
-    if (is_queue_lost) EndWork(absl::OkStatus());
+    if (claim_status) EndWork(*claim_status);
     if (changed_.WaitUntil(mutex_, Clock::now() + kReconnectInterval,
                            [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return has_ended_; })) {
       return is_queue_complete_;
     }
   }
+}
+
+// Only the parent's record shows that it has ended. It can also be alive behind a restarted daemon,
+// or still be waiting for the reply to the fork's commit.
+std::optional<absl::Status> TaskWorker::ExplainMissingQueue(const proto::HostReference& host,
+                                                            bool is_daemon_lost) const {
+  const auto state = context_.forks.ReadMember(hello_.fork_id, kParentId, GetStoreDeadline());
+  if (state.ok() && state->IsCommitted()) {
+    const proto::MemberRecord& parent = state->members[kParentId];
+    if (parent.failure_reason().starts_with(absl::StrCat("host ", host.name(), " lost"))) {
+      is_daemon_lost = true;
+    } else if (parent.state() != proto::MemberRecord::RUNNING) {
+      return absl::OkStatus();
+    }
+  }
+  if (!is_daemon_lost) return std::nullopt;
+  return MakeGuestError(
+      EHOSTDOWN,
+      absl::StrFormat("the parent's tasks were lost with flockforkd on host %s", host.name()));
 }
 
 bool TaskWorker::ServeStream(TaskStream& stream) {
@@ -70,7 +96,7 @@ bool TaskWorker::ServeStream(TaskStream& stream) {
   const absl::MutexLock lock(&mutex_);
   stream_ = nullptr;
   unclaimed_tasks_.clear();
-  return !is_queue_abandoned_;
+  return !std::exchange(is_queue_abandoned_, false);
 }
 
 std::shared_ptr<Payload> TaskWorker::AllocatePayload(const FrameHeader& header) {
@@ -93,7 +119,7 @@ void TaskWorker::HandleFrame(const FrameHeader& header, std::shared_ptr<const Pa
                              [&](const Task& task) { return task.id == task_id; }) > 0) {
       SendFailure(task_id, RunFailure::kReturned);
     }
-  } else if (header.type == FrameType::kEnd && header.value == 0 && hello_.queue_id != 0) {
+  } else if (header.type == FrameType::kEnd && header.value == 0) {
     is_queue_abandoned_ = true;
     stream_->FinishSending();
   } else if (header.type == FrameType::kEnd) {

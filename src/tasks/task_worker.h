@@ -53,8 +53,12 @@ class TaskWorker : private TaskStream::Handler {
   void HandleFrame(const FrameHeader& header, std::shared_ptr<const Payload> payload) override;
   TimePoint RunDueActions() override;
 
-  // Returns false if a standalone queue has ended early.
+  // Returns false if the queue has ended early, or its host does not know it.
   bool ServeStream(TaskStream& stream);
+  // Returns the result of claims without the parent's queue on `host`, or nullopt while that queue
+  // may still appear.
+  std::optional<absl::Status> ExplainMissingQueue(const proto::HostReference& host,
+                                                  bool is_daemon_lost) const;
   void EndWork(const absl::Status& claim_status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool CanClaimTask() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   absl::StatusOr<HeldTask> FindHeldTask(uint64_t task_id) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);

@@ -102,6 +102,7 @@ static long run_command(const char* line, char* text) {
   if (IS_VERB("submit")) return ff_submit_task(cluster, argument, strlen(argument), number);
   if (IS_VERB("close_tasks")) return ff_close_tasks(cluster);
   if (IS_VERB("claim")) return describe_task(ff_claim_task, number, text);
+  if (IS_VERB("exit_after_claim")) _exit(describe_task(ff_claim_task, -1, text) != 0);
   if (IS_VERB("complete")) return ff_complete_task(cluster, number, argument, strlen(argument));
   if (IS_VERB("fail")) return ff_fail_task(cluster, number, argument[0] - '0', argument + 1);
   if (IS_VERB("wait_redundant")) return ff_wait_task_redundant(cluster, number, 60000);

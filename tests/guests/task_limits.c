@@ -1,6 +1,7 @@
 /* Checks the limits and the argument errors of the task calls.
- * Usage: task_limits count|bytes|output|disk|user */
+ * Usage: task_limits count|bytes|output|disk|concurrent_disk|user */
 #include <errno.h>
+#include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -88,6 +89,26 @@ static void check_full_disk(void) {
   receive_all_outputs(cluster, task_count, kMaxInputBytes);
 }
 
+static void* submit_large_input(void* input) {
+  ff_cluster* queue = NULL;
+  ff_task_queue_address address;
+  ff_task task;
+  EXPECT(ff_open_task_queue(&(ff_task_queue_options){.max_input_bytes = 1}, &address, &queue) == 0);
+  const int64_t result = ff_submit_task(queue, input, 100 << 20, -1);
+  EXPECT(result == 0 || result == -ENOSPC);
+  EXPECT(ff_receive_task_output(queue, &task, 1000) == -ETIMEDOUT);
+  return NULL;
+}
+
+/* The disk has room for one of the inputs. */
+static void check_concurrent_submissions(void) {
+  pthread_t threads[4];
+  for (int index = 0; index < 4; ++index) {
+    EXPECT(pthread_create(&threads[index], NULL, submit_large_input, map_zeros()) == 0);
+  }
+  for (int index = 0; index < 4; ++index) pthread_join(threads[index], NULL);
+}
+
 static void check_other_user(void) {
   ff_cluster* queue = NULL;
   ff_task_queue_address address;
@@ -116,6 +137,7 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[1], "bytes") == 0) check_submission_limit(16, kMaxInputBytes);
   if (strcmp(arguments[1], "output") == 0) check_largest_output();
   if (strcmp(arguments[1], "disk") == 0) check_full_disk();
+  if (strcmp(arguments[1], "concurrent_disk") == 0) check_concurrent_submissions();
   if (strcmp(arguments[1], "user") == 0) check_other_user();
   return 0;
 }

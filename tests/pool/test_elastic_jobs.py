@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import map_jobs
 import pytest
@@ -63,6 +64,75 @@ def finish_job(job, process):
     job.open_gate()
     test_map_sort.wait_for_exit(process)
     assert job.read_output_lines() == job.run_standalone()
+
+
+def test_restarted_clone_is_not_dismissed_beside_its_lost_attempt(pool, tmp_path):
+    process = start_python(pool, """
+import flockfork, os, sys, time
+def run_item(index):
+    if index == 1 and not os.path.exists(sys.argv[1]):
+        os.mkdir(sys.argv[1])
+        time.sleep(600)
+    time.sleep(6 if index == 0 else 0)  # A shorter expected time would repeat item 1 early.
+    return index
+print(flockfork.map(run_item, range(2), 1))
+""", tmp_path / "started")
+    fork_id = wait_until(lambda: pool.read_json("forks"))[0]["fork_id"]
+    (clone,) = wait_until(lambda: list_clones(pool, fork_id))
+    start_python(pool, "import flockfork; flockfork.map(abs, range(3), 3, min_clone_count=3)")
+    wait_until((tmp_path / "started").exists)
+    pool.inject_fault(clone["host"], "isolate")
+    assert process.communicate()[0] == "[0, 1]\n"
+
+
+@pytest.mark.parametrize("call", ["fork(1, timeout=600)", "map(abs, [1], timeout=600)"])
+def test_ctrl_c_ends_the_wait_of_a_fork_that_is_not_elastic(pool, call):
+    occupy_hosts(pool, WORKER_COUNT)
+    process = start_python(pool, f"import flockfork; flockfork.{call}")
+    wait_until(lambda: "queued" in list_fork_states(pool))
+    process.send_signal(signal.SIGINT)
+    assert process.communicate(timeout=30)[1].endswith("KeyboardInterrupt\n")
+    wait_until(lambda: "queued" not in list_fork_states(pool))
+
+
+def test_map_is_queued_beside_the_queued_fork_of_another_thread(pool):
+    blocker = occupy_hosts(pool, WORKER_COUNT)
+    process = start_python(pool, """
+import concurrent.futures, flockfork
+first = concurrent.futures.ThreadPoolExecutor().submit(flockfork.map, abs, [-1], timeout=600)
+input()
+print(flockfork.map(abs, [-2]) + first.result())
+""")
+    wait_until(lambda: "queued" in list_fork_states(pool))
+    print(file=process.stdin, flush=True)
+    wait_until(lambda: list_fork_states(pool).count("queued") == 2, timeout_seconds=30)
+    blocker.communicate()
+    assert process.communicate()[0] == "[2, 1]\n"
+
+
+def test_fork_that_commits_while_its_child_is_stopped_succeeds(pool):
+    blocker = occupy_hosts(pool, WORKER_COUNT)
+    process = start_python(pool, """
+import flockfork, os
+os.register_at_fork(after_in_child=lambda: os.write(1, b"%d\\n" % os.getpid()))
+print(*flockfork.imap(abs, [-7], timeout=600))
+""")
+    child_pid = int(process.stdout.readline())
+    # After its capture, the child polls for the reply.
+    wait_until(lambda: Path(f"/proc/{child_pid}/syscall").read_text().startswith("7 "))
+    os.kill(child_pid, signal.SIGSTOP)
+    blocker.communicate()
+    wait_until(lambda: pool.read_daemon_log("host0").count(" committed clone_count") == 2)
+    os.kill(child_pid, signal.SIGKILL)
+    assert process.communicate()[0] == "7\n"
+
+
+def test_queue_timeout_expires_without_etcd(pool):
+    occupy_hosts(pool, WORKER_COUNT)
+    process = start_python(pool, "import flockfork; flockfork.map(abs, [1], queue_timeout=5)")
+    assert "is queued" in process.stderr.readline()
+    pool.inject_fault("store0,store1", "kill")
+    assert "TooFewHostsError" in process.communicate()[1]
 
 
 def test_job_waits_for_one_host_and_grows(pool, tmp_path):

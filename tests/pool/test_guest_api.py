@@ -36,6 +36,11 @@ def test_clones_see_the_fork_instant_while_the_parent_overwrites_everything(crea
     expect_guest_succeeds(create_pool(4, transport=transport), "overwrite_memory")
 
 
+@pytest.mark.parametrize("call", ["receive", "barrier", "claim"])
+def test_cancelled_call_consumes_nothing(shared_pool, call):
+    assert shared_pool.run_guest("cancelled_calls", call).stdout
+
+
 def test_hinted_ranges_read_as_zero_and_are_not_transferred(create_pool):
     pool = create_pool(4)
     expect_guest_succeeds(pool, "hints")

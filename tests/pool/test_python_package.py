@@ -347,6 +347,18 @@ def test_imap_yields_values_while_later_items_run(run_script):
     """)
 
 
+def test_slow_item_does_not_let_imap_run_far_ahead(run_script):
+    run_script("""
+        import time
+        directory = tempfile.TemporaryDirectory()
+        def count_started_items(index):
+            os.makedirs(f"{directory.name}/{index}", exist_ok=True)
+            time.sleep(4 if index == 0 else 0)
+            return len(os.listdir(directory.name)), bytes(4 << 20)
+        assert next(imap_items(count_started_items, range(100), 4))[0] < 40
+    """)
+
+
 def test_imap_yields_all_values_before_a_failed_item(run_script):
     run_script("""
         flockfork._map_job._MAX_OUTSTANDING_TASK_COUNT = 7

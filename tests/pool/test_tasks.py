@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 from errno import ECANCELED, EHOSTDOWN, EINVAL, EPIPE, ETIMEDOUT
 from os import kill
 from pathlib import Path
@@ -110,6 +111,51 @@ def test_finished_outputs_precede_the_error_for_final_clones(shared_pool):
     assert fork.join_clones() == 1
     assert fork.call_parent(OUTPUT) == (1, "0 FIRST")
     assert fork.call_parent(OUTPUT)[0] == -EHOSTDOWN
+
+
+def test_final_clone_that_stays_connected_does_not_block_the_parent(shared_pool):
+    fork = ScriptedFork(shared_pool, 1)
+    submit_tasks(fork, "first", "second")
+    assert fork.call_clone(1, CLAIM) == (1, "0 first")
+    assert fork.call_clone(1, "complete 0 FIRST") == fork.call_clone(1, "commit 0 x") == (0, "")
+    assert fork.call_parent(OUTPUT) == (1, "0 FIRST")
+    assert fork.call_parent(OUTPUT)[0] == -EHOSTDOWN
+    fork.call_parent("kill")
+
+
+def test_claims_fail_if_the_tasks_are_lost_while_the_parent_lives(create_pool):
+    pool = create_pool(2)
+    fork = ScriptedFork(pool, 1, max_attempts=1)
+    wait_until(lambda: len(fork.inspect_fork()["memory_servers"]) == 2)
+    fork.post_command(1, "exit_after_claim")
+    assert fork.call_parent("output 1000")[0] == -ETIMEDOUT
+    pool.inject_fault("host0", "restart")
+    assert fork.join_clones() == 0
+
+
+@pytest.mark.parametrize("case", ["late_claim", "second_fork"])
+def test_forks_of_a_standalone_queue(create_pool, case):
+    pool = create_pool(3 if case == "late_claim" else 2, settings={"max_clone_count": 1})
+    assert pool.run_guest("standalone_queue", case).returncode == 0
+
+
+def test_kill_after_the_last_output_never_shows_a_failure(shared_pool):
+    for _ in range(8):
+        guest = shared_pool.start_guest("standalone_queue", "kill")
+        waiter = shared_pool.start_command("wait", guest.stdout.readline().strip())
+        time.sleep(0.2)  # The command must see every state.
+        guest.communicate("\n")
+        assert (guest.returncode, waiter.wait()) == (0, 0)
+
+
+def test_concurrent_submissions_to_a_full_disk_end_no_queue(create_pool):
+    pool = create_pool(1, settings={"min_free_disk_mib": 16, "memory_limit_mib": 256}, disk_mib=160)
+    assert pool.run_guest("task_limits", "concurrent_disk").returncode == 0
+
+
+def test_transfers_time_out_while_the_daemon_is_stopped(create_pool):
+    pool = create_pool(2)
+    assert pool.run_guest("stopped_transfer", pool.get_daemon_pid("host0")).returncode == 0
 
 
 @pytest.mark.parametrize("limit", ["count", "bytes", "output", "user"])

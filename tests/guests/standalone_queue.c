@@ -1,0 +1,86 @@
+/* Checks how a standalone queue treats its forks.
+ * Usage: standalone_queue late_claim|second_fork|unrelated_fork|kill */
+#include <errno.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "expect.h"
+
+static ff_cluster* queue;
+static ff_task_queue_address address;
+
+/* Clone 2 claims only after a message. */
+static ff_cluster* fork_workers(uint32_t clone_count, uint32_t flags, uint64_t queue_timeout_ms) {
+  const ff_fork_options options = {.clone_count = clone_count, .timeout_ms = 60000};
+  const ff_fork_attributes attributes = {
+      .flags = flags, .queue_timeout_ms = queue_timeout_ms, .task_queue = &address};
+  ff_cluster* cluster = NULL;
+  const int member_id = ff_fork_with_attributes(&options, &attributes, &cluster);
+  EXPECT(member_id >= 0);
+  if (member_id == 0) return cluster;
+  if (member_id == 2) EXPECT(ff_receive_unfenced_message(cluster, NULL, NULL, 0, -1) == 0);
+  ff_task task;
+  int result = 0;
+  while ((result = ff_claim_task(cluster, &task, -1)) == 1)
+    ff_complete_task(cluster, task.id, "", 0);
+  _exit(-result);
+}
+
+static int receive_output(void) {
+  ff_task task;
+  const int result = ff_receive_task_output(queue, &task, -1);
+  free(task.data);
+  return result;
+}
+
+/* Its clone exits after a message. */
+static ff_cluster* occupy_host(void) {
+  ff_cluster* cluster = NULL;
+  if (fork_clones(1, &cluster) > 0) _exit(ff_receive_message(cluster, NULL, NULL, 0, -1) != 0);
+  return cluster;
+}
+
+static void check_late_claim(void) {
+  ff_cluster* cluster = fork_workers(2, 0, 0);
+  EXPECT(receive_output() == 1);
+  ff_close_cluster(queue);
+  EXPECT(ff_send_message(cluster, 2, "", 0) == 0);
+  expect_clones_succeed(cluster);
+}
+
+/* Needs a pool with room for one clone. */
+static void check_second_fork(void) {
+  ff_cluster* occupant = occupy_host();
+  fork_workers(1, FF_FORK_ELASTIC, 100);
+  EXPECT(receive_output() == -EAGAIN);
+  fork_workers(1, FF_FORK_ELASTIC, 0);
+  ff_task task;
+  EXPECT(ff_receive_task_output(queue, &task, 500) == -ETIMEDOUT);
+  EXPECT(ff_send_message(occupant, 1, "", 0) == 0 && receive_output() == 1);
+}
+
+static void check_unrelated_fork(void) {
+  ff_cluster* occupant = occupy_host();
+  EXPECT(ff_attach_fork(queue, ff_get_fork_id(occupant)) == -EINVAL);
+  ff_close_cluster(queue);
+  EXPECT(ff_send_message(occupant, 1, "", 0) == 0);
+  expect_clones_succeed(occupant);
+}
+
+/* Prints the fork's ID, and completes the job after a line of standard input. */
+static void kill_after_last_output(void) {
+  ff_cluster* cluster = fork_workers(1, 0, 0);
+  dprintf(STDOUT_FILENO, "%s\n", ff_get_fork_id(cluster));
+  EXPECT(getchar() != EOF && receive_output() == 1 && ff_kill_clones(cluster) == 0);
+}
+
+int main(int argument_count, char** arguments) {
+  EXPECT(argument_count == 2);
+  EXPECT(ff_open_task_queue(&(ff_task_queue_options){0}, &address, &queue) == 0);
+  EXPECT(ff_submit_task(queue, "", 0, -1) == 0 && ff_close_tasks(queue) == 0);
+  if (strcmp(arguments[1], "late_claim") == 0) check_late_claim();
+  if (strcmp(arguments[1], "second_fork") == 0) check_second_fork();
+  if (strcmp(arguments[1], "unrelated_fork") == 0) check_unrelated_fork();
+  if (strcmp(arguments[1], "kill") == 0) kill_after_last_output();
+  return 0;
+}
