@@ -13,8 +13,10 @@
 
 #include "flockfork.h"
 
-// Like ff_forbid_file_output, but returns the delegate's end of the socket. Not public API.
-extern "C" int ff_delegate_file_output(ff_cluster* cluster, const ff_file_rules* rules);
+// Like ff_forbid_file_output, but returns the delegate's end of the socket. Unless
+// `delegates_output`, the delegate gets only kReplaceLogFile. Not public API.
+extern "C" int ff_delegate_file_output(ff_cluster* cluster, const ff_file_rules* rules,
+                                       bool delegates_output);
 
 namespace flockfork::file_delegation {
 
@@ -36,6 +38,9 @@ inline constexpr int kHideEntryFlag = 1 << 30;
 // The status flag of an open directory whose reader also lists the delegate's entries.
 inline constexpr int kMergedListingFlag = O_APPEND;
 
+// The `capacity` of guest_protocol::Operation::kForbidFileOutput.
+enum class Mode : uint64_t { kNone, kAllOperations, kLogFilesOnly };
+
 enum class Kind : uint16_t {
   kOpen,
   kCreateDirectory,
@@ -46,6 +51,9 @@ enum class Kind : uint16_t {
   kReadLink,
   kListDirectory,   // getdents without kMergedListingFlag.
   kAccessMetadata,  // A call such as access or chmod, for which the result 0 suffices.
+  // A notice that the clone would have overwritten a log file. The path is not canonical, and is
+  // relative if it is below the clone's first working directory.
+  kReplaceLogFile,
 };
 
 // Followed by the canonical path and, for kRename and kLink, the canonical old path.

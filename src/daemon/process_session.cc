@@ -41,10 +41,11 @@ absl::StatusOr<UniqueFd> CreateScratchFile(const proto::Credentials& credentials
   return file;
 }
 
-// A request with capacity 1 asks for a delegate, whose socket follows the reply with one byte.
+// The socket of a delegate follows the reply with one byte.
 absl::Status SendGuardReply(const GuestCall& call, FileOutputGuard& guard) {
-  if (call.request.capacity == 0) return call.connection.SendReply();
-  FF_ASSIGN_OR_RETURN(const UniqueFd socket, guard.EnableDelegation());
+  const auto mode = static_cast<file_delegation::Mode>(call.request.capacity);
+  if (mode == file_delegation::Mode::kNone) return call.connection.SendReply();
+  FF_ASSIGN_OR_RETURN(const UniqueFd socket, guard.EnableDelegation(mode));
   return SendReplyAndDescriptor(call.connection, socket.Get());
 }
 
@@ -95,13 +96,11 @@ absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
   FF_RETURN_IF_ERROR(SendGuardReply(call, guard));
 
   absl::Status status = guard.ServeNotifications();
-  const bool is_retriable = status.ok();
-  if (status.ok()) status = attempt.RecordLogFiles(guard.GetPolicy().GetLogFilePaths());
   if (status.ok()) return status;
   if (further_process == nullptr) {
-    attempt.Kill({std::string(status.message()), is_retriable});
+    attempt.Kill({std::string(status.message()), /*is_retriable=*/false});
   } else {
-    further_process->KillNamespace(MakeGuestError(is_retriable ? ECHILD : EPERM, status.message()));
+    further_process->KillNamespace(MakeGuestError(EPERM, status.message()));
   }
   return absl::OkStatus();
 }

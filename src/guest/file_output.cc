@@ -124,9 +124,9 @@ int ReceiveDescriptor(const char* caller, DaemonConnection& connection) {
                       : SetLastError(-EMFILE, "%s: cannot receive a descriptor", caller);
 }
 
-// Returns the delegate's socket, or 0 without `has_delegate`.
+// Returns the delegate's socket, or 0 without one.
 int StartFileGuard(const char* caller, ff_cluster* cluster, const ff_file_rules* rules,
-                   bool has_delegate) {
+                   file_delegation::Mode mode) {
   if (const int error = CheckHandle(caller, cluster, Role::kClone); error != 0) return error;
   if (rules == nullptr) return SetLastError(-EINVAL, "%s: rules is NULL", caller);
   const MallocPtr<EncodedRules> encoded = AllocateZeroed<EncodedRules>();
@@ -138,7 +138,7 @@ int StartFileGuard(const char* caller, ff_cluster* cluster, const ff_file_rules*
     return SetLastError(-E2BIG, "%s: the rules exceed %zu bytes", caller, sizeof encoded->bytes);
   }
 
-  const UniqueFd listener(InstallFilter(has_delegate));
+  const UniqueFd listener(InstallFilter(mode == file_delegation::Mode::kAllOperations));
   if (!listener.IsValid()) {
     return SetLastError(-errno, "%s: cannot install a seccomp filter: %s", caller,
                         DescribeError(-errno));
@@ -146,13 +146,13 @@ int StartFileGuard(const char* caller, ff_cluster* cluster, const ff_file_rules*
   guest_protocol::Request request =
       MakeRequest(cluster->grant, guest_protocol::Operation::kForbidFileOutput);
   request.offset = listener.Get();
-  request.capacity = has_delegate ? 1 : 0;
+  request.capacity = static_cast<uint64_t>(mode);
   request.payload_bytes = encoded->size_bytes;
   DaemonConnection connection(cluster->grant.socket_path);
   int error = connection.Open(request);
   if (error == 0) error = connection.Send(encoded->bytes, encoded->size_bytes);
   if (error == 0) error = connection.ReceiveReply(Deadline());
-  if (error != 0 || !has_delegate) return error;
+  if (error != 0 || mode == file_delegation::Mode::kNone) return error;
   return ReceiveDescriptor(caller, connection);
 }
 
@@ -168,11 +168,14 @@ extern "C" int ff_open_scratch_file(const ff_cluster* cluster) {
 }
 
 extern "C" int ff_forbid_file_output(ff_cluster* cluster, const ff_file_rules* rules) {
-  return StartFileGuard(__func__, cluster, rules, /*has_delegate=*/false);
+  return StartFileGuard(__func__, cluster, rules, file_delegation::Mode::kNone);
 }
 
-extern "C" int ff_delegate_file_output(ff_cluster* cluster, const ff_file_rules* rules) {
-  return StartFileGuard(__func__, cluster, rules, /*has_delegate=*/true);
+extern "C" int ff_delegate_file_output(ff_cluster* cluster, const ff_file_rules* rules,
+                                       bool delegates_output) {
+  using file_delegation::Mode;
+  return StartFileGuard(__func__, cluster, rules,
+                        delegates_output ? Mode::kAllOperations : Mode::kLogFilesOnly);
 }
 
 }  // namespace flockfork::guest

@@ -12,7 +12,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskFile, path, encoded_content, replaces_hos
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileVersion, inode, size_bytes, change_time_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenedFile, path, version, checksum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files, log_tail, usage,
-                                   opened_files, has_no_match)
+                                   opened_files, has_no_match, log_file_paths)
 
 namespace {
 
@@ -83,23 +83,13 @@ void TaskOutputEncoder::AppendText(std::string_view text) {
   CompressText(text, ZSTD_e_continue);
 }
 
-std::string_view TaskOutputEncoder::FinishOutput(std::span<const Removal> removals,
-                                                 std::vector<TaskFile> files, std::string log_tail,
-                                                 ff_process_usage usage,
-                                                 std::vector<OpenedFile> opened_files,
-                                                 bool has_no_match) {
+std::string_view TaskOutputEncoder::FinishOutput(TaskOutput output) {
   CompressText({}, ZSTD_e_end);
   const FrameSize frame_bytes = encoded_bytes_ - sizeof frame_bytes;
   std::memcpy(buffer_.data(), &frame_bytes, sizeof frame_bytes);
   buffer_.resize(encoded_bytes_);
-  nlohmann::json::to_cbor(TaskOutput{.text_bytes = text_bytes_,
-                                     .removals = {removals.begin(), removals.end()},
-                                     .files = std::move(files),
-                                     .log_tail = std::move(log_tail),
-                                     .usage = usage,
-                                     .opened_files = std::move(opened_files),
-                                     .has_no_match = has_no_match},
-                          buffer_);
+  output.text_bytes = text_bytes_;
+  nlohmann::json::to_cbor(output, buffer_);
   return buffer_;
 }
 

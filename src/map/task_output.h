@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -49,7 +50,8 @@ struct TaskOutput {
   std::string log_tail;  // The end of the program's standard error.
   ff_process_usage usage{};
   std::vector<OpenedFile> opened_files;
-  bool has_no_match = false;  // The program has exited with its no_match_exit_status.
+  bool has_no_match = false;             // The program has exited with its no_match_exit_status.
+  std::set<std::string> log_file_paths;  // Those that a plain run would have overwritten.
 };
 
 // The result refers to `bytes`.
@@ -69,11 +71,8 @@ class TaskOutputEncoder {
   void StartOutput();
   void AppendText(std::string_view text);
   size_t GetEncodedBytes() const { return encoded_bytes_; }
-  // The result is valid until the next StartOutput.
-  std::string_view FinishOutput(std::span<const Removal> removals, std::vector<TaskFile> files = {},
-                                std::string log_tail = {}, ff_process_usage usage = {},
-                                std::vector<OpenedFile> opened_files = {},
-                                bool has_no_match = false);
+  // `output` has all fields but the text. The result is valid until the next StartOutput.
+  std::string_view FinishOutput(TaskOutput output);
 
  private:
   void CompressText(std::string_view text, ZSTD_EndDirective directive);

@@ -17,7 +17,8 @@ TEST(TaskOutputTest, ReusedEncoderPreservesTextAndRemovals) {
     encoder.StartOutput();
     encoder.AppendText(text.substr(0, text_bytes / 3));
     encoder.AppendText(text.substr(text_bytes / 3));
-    const absl::StatusOr<TaskOutput> output = ParseTaskOutput(encoder.FinishOutput(removals));
+    const absl::StatusOr<TaskOutput> output =
+        ParseTaskOutput(encoder.FinishOutput({.removals = removals}));
     ASSERT_OK(output.status());
     std::string decoded_text(output->text_bytes, '\0');
     ASSERT_OK(DecompressText(*output, decoded_text));

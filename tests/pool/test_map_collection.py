@@ -124,6 +124,26 @@ def test_replaced_files_of_an_earlier_run_are_renamed(shared_pool, tmp_path):
     assert {(tmp_path / name).read_text() for name in names} == {"earlier"}
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "if os.path.exists('a/result'): os.remove('a/result')",
+        "if os.path.exists('a/result'): os.rename('a/result', 'old'); os.remove('old')",
+        "shutil.rmtree('a', ignore_errors=True)",
+        format_shell_call("rmdir .. $PWD || ls >/dev/null; rm -f a/result"),
+    ],
+)
+def test_deleted_file_of_an_earlier_run_is_not_continued(shared_pool, tmp_path, statement):
+    statement += """
+assert not os.path.exists('a/result')
+os.makedirs('a', exist_ok=True); open('a/result', 'a').write(names)"""
+    job = create_job(tmp_path, statement)
+    (tmp_path / "a").mkdir()
+    (tmp_path / "a" / "result").write_text("earlier")
+    job.run_map(shared_pool, OPTION)
+    assert_files_equal_standalone_runs(job, ["result"])
+
+
 def test_files_of_crashed_runs_are_discarded(shared_pool, tmp_path):
     # A symbolic link is no output, so it reaches the directory that the pool's hosts share.
     statement = """open('result', 'a').write(names)

@@ -86,6 +86,23 @@ os.system('cd logs; echo new | env -i tee child.log >>appended.log')"""
     assert {path.read_text() for path in log_directory.iterdir()} == {"earlier"}
 
 
+def test_tasks_that_write_log_files_need_no_etcd_quorum(create_pool, tmp_path):
+    pool = create_pool(2)
+    statement = """import time
+os.symlink('absent', 'started')
+while not os.path.exists('gate'): time.sleep(0.05)
+open('run.log', 'w')"""
+    job = MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:1],), clone_count=1)
+    (tmp_path / "run.log").write_text("earlier")
+    process = pool.start_command(*job.format_arguments("--log-file=run.log"), cwd=tmp_path)
+    wait_until((tmp_path / "started").is_symlink, timeout_seconds=120)
+    pool.inject_fault("store0,store1", "kill")
+    (tmp_path / "gate").touch()
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 0, stderr
+    assert (tmp_path / "run.log.stale").read_text() == "earlier"
+
+
 @pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@"', "sh"]])
 def test_merged_star_files_replace_earlier_ones(shared_pool, tmp_path, star_command, wrapper):
     job = MapJob(tmp_path, wrapper + star_command, READS)

@@ -11,7 +11,8 @@
 
 namespace flockfork {
 
-absl::StatusOr<UniqueFd> FileDelegate::CreateSocket() {
+absl::StatusOr<UniqueFd> FileDelegate::CreateSocket(file_delegation::Mode mode) {
+  mode_ = mode;
   FF_ASSIGN_OR_RETURN(const UniqueFd root, CreateDetachedMount("tmpfs"));
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateSocketPair(SOCK_STREAM));
   socket_ = std::move(sockets.local);
@@ -24,7 +25,7 @@ absl::StatusOr<UniqueFd> FileDelegate::CreateSocket() {
 absl::StatusOr<file_delegation::Reply> FileDelegate::ForwardOperation(
     const FileOperation& operation, file_delegation::Request request, int listener_fd,
     UniqueFd& result_fd) {
-  has_output_ = true;
+  has_output_ |= operation.kind != FileOperation::Kind::kReplaceLogFile;
   request.kind = operation.kind;
   request.flags = operation.flags;
   request.path_bytes = operation.path.native().size();
@@ -41,6 +42,14 @@ absl::StatusOr<file_delegation::Reply> FileDelegate::ForwardOperation(
   }
   if (error != 0) return absl::ErrnoToStatus(-error, "the file delegate does not reply");
   return reply;
+}
+
+absl::Status FileDelegate::ReportLogFile(const std::string& portable_path, int listener_fd) {
+  if (!socket_.IsValid()) return absl::OkStatus();
+  UniqueFd unused_fd;
+  return ForwardOperation({FileOperation::Kind::kReplaceLogFile, portable_path}, {}, listener_fd,
+                          unused_fd)
+      .status();
 }
 
 }  // namespace flockfork

@@ -11,13 +11,14 @@ namespace flockfork {
 class FileDelegate {
  public:
   // Returns the delegate's end of the socket.
-  absl::StatusOr<UniqueFd> CreateSocket();
+  absl::StatusOr<UniqueFd> CreateSocket(file_delegation::Mode mode);
 
   // Until the first output, the delegate has no file that an operation could refer to.
   bool NeedsOperation(const FileOperation& operation, bool creates_output) const {
     const bool hides_entry = operation.kind == FileOperation::Kind::kRemove &&
                              operation.flags == file_delegation::kHideEntryFlag;
-    return socket_.IsValid() && (creates_output || hides_entry || has_output_);
+    return mode_ == file_delegation::Mode::kAllOperations &&
+           (creates_output || hides_entry || has_output_);
   }
 
   // Stops waiting for the reply once no process uses the seccomp listener `listener_fd`.
@@ -25,7 +26,11 @@ class FileDelegate {
                                                           file_delegation::Request request,
                                                           int listener_fd, UniqueFd& result_fd);
 
+  // Has no effect without a delegate. Like ForwardOperation, it waits for the reply.
+  absl::Status ReportLogFile(const std::string& portable_path, int listener_fd);
+
  private:
+  file_delegation::Mode mode_ = file_delegation::Mode::kNone;
   UniqueFd socket_;
   bool has_output_ = false;
 };

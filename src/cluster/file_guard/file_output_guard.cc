@@ -204,8 +204,12 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
   if (!operation.ok() && !absl::IsInvalidArgument(operation.status())) {
     return AddContext(operation.status(), "cannot check the files of " + ReadProcessName(tid));
   }
+  const size_t log_file_count = policy_.GetLogFilePaths().size();
   const FileDecision decision =
       operation.ok() ? policy_.CheckOperation(*operation) : FileDecision::kAllow;
+  if (policy_.GetLogFilePaths().size() > log_file_count) {
+    FF_RETURN_IF_ERROR(delegate_.ReportLogFile(operation->portable_path, listener_.Get()));
+  }
   const bool creates_output =
       decision == FileDecision::kForbid || decision == FileDecision::kAllowOutputDirectory;
   if (operation.ok() && (creates_output || decision == FileDecision::kAllow) &&

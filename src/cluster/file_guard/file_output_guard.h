@@ -28,10 +28,10 @@ class FileOutputGuard {
   // Also fails if background processes do not end, as BackgroundProcesses defines.
   absl::Status ServeNotifications();
 
-  // Forwards forbidden operations to a delegate, and returns its end of the socket.
-  absl::StatusOr<UniqueFd> EnableDelegation() { return delegate_.CreateSocket(); }
-
-  const FileOutputPolicy& GetPolicy() const { return policy_; }
+  // Forwards the operations of `mode` to a delegate, and returns its end of the socket.
+  absl::StatusOr<UniqueFd> EnableDelegation(file_delegation::Mode mode) {
+    return delegate_.CreateSocket(mode);
+  }
 
  private:
   FileOutputGuard(UniqueFd listener, UniqueFd log, std::string working_directory,

@@ -26,7 +26,7 @@ struct FileOperation {
   Kind kind = Kind::kOpen;
   std::filesystem::path path;         // Canonical. For kRename and kLink, the new path.
   uint64_t flags = 0;                 // As in file_delegation::Request.
-  std::string portable_path;          // `path` as in MemberRecord.log_file_paths.
+  std::string portable_path;          // `path` as for Kind::kReplaceLogFile.
   std::filesystem::path source_path;  // The canonical old path of kRename and kLink.
   bool has_existing_entry = false;    // At `path`. Set only if MayCreateTemporaryEntry.
 };
@@ -45,7 +45,7 @@ enum class FileDecision {
 // Not thread-safe.
 class FileOutputPolicy {
  public:
-  // The total size of GetLogFilePaths, which goes into the member record.
+  // The total size of GetLogFilePaths.
   static constexpr size_t kMaxLogPathBytes = 8192;
 
   // `encoded_rules` is the payload of guest_protocol::Operation::kForbidFileOutput.

@@ -8,7 +8,6 @@
 
 #include "base/condition_variable.h"
 #include "cluster/cluster_context.h"
-#include "cluster/file_guard/log_file_record.h"
 #include "cluster/file_guard/temporary_names.h"
 #include "cluster/host/further_process.h"
 #include "cluster/host/restored_process.h"
@@ -61,9 +60,6 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   absl::StatusOr<std::shared_ptr<FurtherProcess>> StartFurtherProcess(int stdout_fd,
                                                                       int channel_fd);
   const FurtherProcessSet& GetFurtherProcesses() const { return further_processes_; }
-  absl::Status RecordLogFiles(const std::set<std::string>& paths) {
-    return log_files_.RecordPaths(*GetMember(), paths);
-  }
   TemporaryNames& GetTemporaryNames() { return temporary_names_; }
 
   // Called after the exit, before it is recorded. `crash_reason` is empty unless the process has
@@ -97,7 +93,6 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   std::shared_ptr<const ForkImage> image_;
   std::shared_ptr<CloneCgroup> cgroup_;  // Null if clones have no limits.
   FurtherProcessSet further_processes_;
-  LogFileRecord log_files_;
   TemporaryNames temporary_names_;
 
   mutable absl::Mutex mutex_;

@@ -140,9 +140,15 @@ absl::Status TaskFileSystem::ServeRequest() {
     socket_.Reset();
     return absl::OkStatus();
   }
+  if (request.kind == Kind::kReplaceLogFile) {
+    log_file_paths_.insert(std::move(text));
+    SendAll(socket_.Get(), &kExecuteInKernel, sizeof kExecuteInKernel);
+    return absl::OkStatus();
+  }
   if (request.kind == Kind::kRemove && request.flags == file_delegation::kHideEntryFlag) {
-    hidden_paths_.insert(text);
-    request.flags = AT_REMOVEDIR;  // For the empty counterpart of a directory.
+    const file_delegation::Reply reply = HideEntry(text);
+    SendAll(socket_.Get(), &reply, sizeof reply);
+    return absl::OkStatus();
   }
   const auto make_path = [this](const std::string& path) {
     return TaskPath{IsHidden(path) ? "" : path, GetPrivatePath(path)};
@@ -175,6 +181,7 @@ absl::Status TaskFileSystem::ServeRequest() {
       request.source_path_bytes > 0
           ? RenameOrLink(request, make_path(text.substr(request.path_bytes)), path)
           : ExecuteOperation(request, path, result_fd));
+  if (request.kind == Kind::kRemove && reply == 0) hidden_paths_.insert(text);
   if (request.kind == Kind::kRename && reply == 0 && !request.is_source_temporary) {
     hidden_paths_.insert(text.substr(request.path_bytes));
   }
@@ -197,6 +204,18 @@ absl::StatusOr<std::vector<TaskFile>> TaskFileSystem::ReadFiles(size_t max_encod
   }
   if (error) return absl::ErrnoToStatus(error.value(), "cannot list the files of a task");
   return files;
+}
+
+file_delegation::Reply TaskFileSystem::HideEntry(const std::string& path) {
+  std::error_code error;
+  if (!std::ranges::all_of(
+          fs::directory_iterator(is_symlink(fs::path(path), error) ? "" : path, error),
+          std::bind_front(&TaskFileSystem::IsHidden, this)) ||
+      (rmdir(GetPrivatePath(path).c_str()) != 0 && errno == ENOTEMPTY)) {
+    return ENOTEMPTY;
+  }
+  hidden_paths_.insert(path);
+  return 0;
 }
 
 bool TaskFileSystem::IsHidden(fs::path path) const {

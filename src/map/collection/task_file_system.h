@@ -26,13 +26,17 @@ class TaskFileSystem {
   // Returns FailedPrecondition if the files exceed `max_encoded_bytes` in total.
   absl::StatusOr<std::vector<TaskFile>> ReadFiles(size_t max_encoded_bytes) const;
 
+  const std::set<std::string>& GetLogFilePaths() const { return log_file_paths_; }
+
  private:
+  file_delegation::Reply HideEntry(const std::string& path);
   bool IsHidden(std::filesystem::path path) const;
   std::filesystem::path GetPrivatePath(const std::string& path) const;
 
   UniqueFd socket_;
   UniqueFd root_;
   std::set<std::string> hidden_paths_;  // The host's entries that the task has deleted or renamed.
+  std::set<std::string> log_file_paths_;  // As in TaskOutput.
   std::set<std::string> replaced_paths_;  // See TaskFile::replaces_host_file.
 };
 

@@ -21,10 +21,6 @@ bool HasLostAllHosts(const proto::ForkDetails& fork) {
 
 void RecordCommittedFork(const proto::ForkDetails& fork, JobProgress& progress) {
   const proto::ForkRecord& record = fork.record();
-  for (const proto::MemberRecord& member : fork.members()) {
-    const auto& paths = member.log_file_paths();
-    progress.side_effects.log_file_paths.insert(paths.begin(), paths.end());
-  }
   if (!progress.timeline.fork_end) progress.timeline.fork_end = Clock::now();
   progress.fork = {
       .queued_duration =

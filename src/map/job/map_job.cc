@@ -34,8 +34,6 @@ constexpr int kSignalExitStatusBase = 128;
 constexpr Duration kMessageTimeout = 3s;
 // After the last output, clones are final within milliseconds unless their host hangs or is lost.
 constexpr Duration kCloneExitTimeout = 500ms;
-// Applies if the clones' records can name log files.
-constexpr Duration kLogPathTimeout = 10s;
 
 // Returns whether the report goes to a stream. The reader of a FIFO may open it only later.
 absl::StatusOr<bool> ProbeReportPath(const std::string& path) {
@@ -145,11 +143,11 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     const OutputMerger::Writer write = std::bind_front(&OutputFile::Write, &output_);
     FF_RETURN_IF_ERROR(RunTasks(MergedFiles::RestoreHeader(program), write));
 
-    const Duration timeout = program.has_log_files() ? kLogPathTimeout : kCloneExitTimeout;
     const auto are_clones_final = [](const JobProgress& progress) {
       return progress.fork.are_clones_final;
     };
-    FF_RETURN_IF_ERROR(state_.WaitUntil(are_clones_final, Clock::now() + timeout).status());
+    FF_RETURN_IF_ERROR(
+        state_.WaitUntil(are_clones_final, Clock::now() + kCloneExitTimeout).status());
     SideEffects effects = state_.ReadValue(&JobProgress::side_effects);
     // A wrapper script can read the merged files.
     FF_ASSIGN_OR_RETURN(effects.log_text, merged_files_.CommitFiles());

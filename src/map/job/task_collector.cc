@@ -81,6 +81,8 @@ class TaskCollector {
       record.usage = task.output.usage;
       progress.side_effects.removals.insert(task.output.removals.begin(),
                                             task.output.removals.end());
+      progress.side_effects.log_file_paths.insert(task.output.log_file_paths.begin(),
+                                                  task.output.log_file_paths.end());
     });
     return absl::OkStatus();
   }

@@ -71,7 +71,6 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
   program.set_is_in_container(parent.container_pid != 0);
   program.set_input_count(command.inputs.size());
   program.set_working_directory(parent.working_directory.native());
-  program.set_has_log_files(!policy.log_file_patterns.empty());
   program.set_batch_base_count(GetBatchBaseCount(parent.executable_name, parent.arguments));
   program.set_is_vouched(IsVouchedCommand(parent, options));
   if (program.is_vouched()) return program;

@@ -112,11 +112,11 @@ absl::Status GuardFileOutput(const ProcessPolicy& policy, ff_cluster* cluster,
   const ff_file_rules rules{.temporary_directories = directory_array.data(),
                             .log_patterns = pattern_array.data(),
                             .advice = advice.c_str()};
-  const int result =
-      (collects_files ? ff_delegate_file_output : ff_forbid_file_output)(cluster, &rules);
+  const bool has_delegate = collects_files || !log_patterns.empty();
+  const int result = has_delegate ? ff_delegate_file_output(cluster, &rules, collects_files)
+                                  : ff_forbid_file_output(cluster, &rules);
   if (result < 0) return absl::UnknownError(ff_get_last_error());
-  if (!collects_files) return absl::OkStatus();
-  FF_RETURN_IF_ERROR(channel.AttachFileSocket(UniqueFd(result).Get()));
+  if (has_delegate) FF_RETURN_IF_ERROR(channel.AttachFileSocket(UniqueFd(result).Get()));
   return ReopenDetachedFiles();
 }
 

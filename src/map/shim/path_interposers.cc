@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <optional>
 
 #include "base/file_delegation.h"
 #include "base/unique_fd.h"
@@ -43,24 +44,24 @@ int InterposeOldStatAt64(int version, int directory_fd, const char* path, void* 
 
 namespace {
 
-// Returns an invalid descriptor unless files are collected and `path` exists. Async-signal-safe.
-UniqueFd OpenPathIfCollecting(int directory_fd, const char* path, int at_flags) {
+// Returns std::nullopt if the kernel has to resolve `path`, and an invalid descriptor, with errno
+// set, if the task has no such file. Async-signal-safe.
+std::optional<UniqueFd> OpenPathIfCollecting(int directory_fd, const char* path, int at_flags) {
+  if (!file_delegation::IsDelegating()) return std::nullopt;
   const int saved_errno = errno;
-  UniqueFd fd;
-  if (file_delegation::IsDelegating()) {
-    const int flags = O_PATH | O_CLOEXEC | ((at_flags & AT_SYMLINK_NOFOLLOW) != 0 ? O_NOFOLLOW : 0);
-    fd.Reset(static_cast<int>(TEMP_FAILURE_RETRY(syscall(SYS_openat, directory_fd, path, flags))));
-  }
+  const int flags = O_PATH | O_CLOEXEC | ((at_flags & AT_SYMLINK_NOFOLLOW) != 0 ? O_NOFOLLOW : 0);
+  UniqueFd fd(static_cast<int>(TEMP_FAILURE_RETRY(syscall(SYS_openat, directory_fd, path, flags))));
+  if (!fd.IsValid() && errno == ENOENT && *path != '\0') return fd;
   errno = saved_errno;
-  return fd;
+  return fd.IsValid() ? std::optional(std::move(fd)) : std::nullopt;
 }
 
 // For the calls whose first arguments are a directory and a path.
 template <typename Function>
 int CallWithPath(int directory_fd, const char* path, int flags, Function function) {
-  const UniqueFd fd = OpenPathIfCollecting(directory_fd, path, flags);
-  return static_cast<int>(fd.IsValid() ? function(fd.Get(), "", flags | AT_EMPTY_PATH)
-                                       : function(directory_fd, path, flags));
+  const std::optional<UniqueFd> fd = OpenPathIfCollecting(directory_fd, path, flags);
+  if (!fd.has_value()) return static_cast<int>(function(directory_fd, path, flags));
+  return fd->IsValid() ? static_cast<int>(function(fd->Get(), "", flags | AT_EMPTY_PATH)) : -1;
 }
 
 }  // namespace
@@ -107,8 +108,9 @@ int InterposeLinkStat(const char* path, void* status) {
 
 int InterposeChangeDirectory(const char* path) {
   InterceptFileAccess(FileAccess::kLinkResolution, AT_FDCWD, path);
-  const UniqueFd fd = OpenPathIfCollecting(AT_FDCWD, path, 0);
-  return fd.IsValid() ? fchdir(fd.Get()) : static_cast<int>(syscall(SYS_chdir, path));
+  const std::optional<UniqueFd> fd = OpenPathIfCollecting(AT_FDCWD, path, 0);
+  if (!fd.has_value()) return static_cast<int>(syscall(SYS_chdir, path));
+  return fd->IsValid() ? fchdir(fd->Get()) : -1;
 }
 
 }  // namespace flockfork

@@ -77,8 +77,14 @@ class TaskExecution {
         file_system_.ReadFiles(task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes()));
     FF_ASSIGN_OR_RETURN(std::vector<TaskFile> read_files, encoder_process_.ReadExtractedFiles());
     std::ranges::move(read_files, std::back_inserter(files));
-    const std::string_view output = encoder_.FinishOutput(
-        removals_, std::move(files), log_tail_, usage_, std::move(opened_files), has_no_match_);
+    const std::string_view output =
+        encoder_.FinishOutput({.removals = removals_,
+                               .files = std::move(files),
+                               .log_tail = log_tail_,
+                               .usage = usage_,
+                               .opened_files = std::move(opened_files),
+                               .has_no_match = has_no_match_,
+                               .log_file_paths = file_system_.GetLogFilePaths()});
     const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());
     return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
   }

@@ -49,7 +49,7 @@ absl::StatusOr<std::string> ReadTaskText(const ReadExtraction& extraction) {
     files.push_back({path, std::string(encoder.FinishOutput({}))});
     encoder.StartOutput();
   }
-  const std::string_view bytes = encoder.FinishOutput({}, std::move(files));
+  const std::string_view bytes = encoder.FinishOutput({.files = std::move(files)});
   FF_RETURN_IF_ERROR(WriteFully(kExtractedFilesFd, std::as_bytes(std::span(bytes))));
   return std::move(reads.sam);
 }
