@@ -32,6 +32,7 @@ struct CaptureRequest {
   // That flag with FF_FORK_CALLING_THREAD: the guest shares its pipes and shared memory with its
   // parent, so a write to a clone's copy of them would be lost.
   bool detaches_shared_state = false;
+  bool stdout_is_result = false;  // FF_FORK_STDOUT_IS_RESULT.
 };
 
 // A step of a capture that has begun may outlast the deadline by this much. Abandoning it is safe,

@@ -2,11 +2,23 @@
 
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "base/file_io.h"
 #include "base/text_file.h"
 #include "results/clone_log.h"
 #include "results/testing/test_pool.h"
+
+// The inodes that this thread has fsynced, with their sizes at that time, while it is set.
+static thread_local std::map<ino_t, off_t>* synced_sizes = nullptr;
+
+extern "C" int fsync(int fd) {  // NOLINT(readability-identifier-naming)
+  struct stat status {};
+  if (synced_sizes != nullptr && fstat(fd, &status) == 0)
+    (*synced_sizes)[status.st_ino] = status.st_size;
+  return static_cast<int>(syscall(SYS_fsync, fd));
+}
 
 namespace flockfork {
 namespace {
@@ -216,6 +228,19 @@ TEST_F(ReplicaFileTest, LogKeepsTheFirstAndLastBytesOfOutputBeyondItsLimit) {
   EXPECT_EQ(store_output("headtail"), "headtail");
   EXPECT_EQ(store_output("head" + std::string(1'000'000, 'x') + "tail"),
             "head\n[flockfork: 1000000 bytes omitted; raise max_log_mib to keep them]\ntail");
+}
+
+TEST_F(ReplicaFileTest, FinishedLogIsFsynced) {
+  const auto log = GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100));
+  ASSERT_OK(log->AssignAttempt(1, 1));
+  ASSERT_EQ(write(log->GetFd(), "output", 6), 6);
+  std::map<ino_t, off_t> sizes;
+  synced_sizes = &sizes;
+  log->FinishLog();
+  synced_sizes = nullptr;
+  struct stat status {};
+  ASSERT_EQ(stat((path_ / "forks/f/log-1-1").c_str(), &status), 0);
+  EXPECT_EQ(sizes[status.st_ino], 6);
 }
 
 TEST_F(ReplicaFileTest, LogCountsTheBytesThatWouldBreakTheDiskLimit) {

@@ -1,5 +1,7 @@
 """The standard streams of clones, and their logs."""
 
+import errno
+import subprocess
 import sys
 
 import pytest
@@ -39,3 +41,12 @@ def test_listing_fails_if_it_cannot_be_written(shared_pool, command):
     with open("/dev/full", "w") as output:
         result = shared_pool.run_command(*command.split(), stdout=output, check=False)
     assert (result.returncode, result.stderr) == (1, "flockfork: cannot write to standard output\n")
+
+
+def test_clone_of_an_ordinary_user_opens_its_output_streams_by_name(shared_pool):
+    assert shared_pool.run_guest("clone_streams", "open_output").stdout == "result"
+
+
+def test_standard_input_cannot_be_reopened_in_a_clone_or_its_clone(shared_pool):
+    parent = shared_pool.start_guest("clone_streams", "open_input")  # Its input stays open.
+    assert parent.stdout.read() == "result", parent.stderr.read()

@@ -135,3 +135,12 @@ def test_host_short_of_memory_is_refused(create_pool):
     fork = ScriptedFork(pool, 1, timeout_ms=3000, image_mib=128)
     assert fork.status == -errno.EAGAIN
     assert "host1: short of memory" in fork.text
+
+
+def test_receive_without_a_timeout_fails_once_no_sender_remains(shared_pool):
+    fork = ScriptedFork(shared_pool, 1)
+    fork.post_command(1, "attempt 0")
+    fork.post_command(1, "exit 0")
+    assert fork.join_clones() == 1
+    answers = fork.parent.communicate("receive -1\n" * 2, timeout=60)[0].splitlines()
+    assert [int(answer.split()[0]) for answer in answers] == [2, -errno.EHOSTDOWN]

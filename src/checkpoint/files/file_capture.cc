@@ -100,6 +100,25 @@ absl::Status DescribeTimer(const GuestFile& file, OpenFile::Timer& timer) {
   return absl::OkStatus();
 }
 
+// The kernel does not record from which number a descriptor was duplicated.
+absl::Status CheckDuplicatesAreUnambiguous(const GuestFile& file) {
+  const uint32_t last_fd = file.numbers.back().fd();
+  if (!file.HasNumber(STDOUT_FILENO) || !file.HasNumber(STDERR_FILENO) ||
+      last_fd == STDERR_FILENO) {
+    return absl::OkStatus();
+  }
+  return MakeRefusal(
+      "descriptor %d is a duplicate of both standard output and standard error, so it could belong "
+      "to the result or to the log; close it before ff_fork, or redirect the two streams "
+      "separately",
+      last_fd);
+}
+
+// The standard input of a clone.
+bool IsUnreadableInput(const GuestFile& file) {
+  return IsStatelessDevice(file) && (file.flags & O_ACCMODE) == O_ACCMODE;
+}
+
 // A terminal is often one description behind all three standard streams, which a clone separates.
 void DescribeStandardStreams(const GuestFile& file, proto::Descriptor& descriptor) {
   std::map<OpenFile::Endpoint, OpenFile> descriptions;
@@ -240,13 +259,13 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
     description.set_endpoint(OpenFile::CLOSED_CONNECTION);
   } else if (guest_.uid != 0 && IsPrivateProcFile(file)) {
     return detaches_descriptors_ ? DetachFile(file, description) : RefuseFile(file);
-  } else if (IsHostPath(file)) {
+  } else if (IsHostPath(file) && !IsUnreadableInput(file)) {
     description.set_host_path(file.path);
   } else if (file.path == "anon_inode:[eventfd]") {
     *description.mutable_event_counter() = DescribeEventCounter(file);
   } else if (file.path == "anon_inode:[signalfd]") {
     description.set_signalfd_mask(ParseNumber(FindField(file.info, "sigmask"), 16));
-  } else if (file.HasNumber(STDIN_FILENO)) {
+  } else if (file.HasNumber(STDIN_FILENO) || IsUnreadableInput(file)) {
     description.set_endpoint(OpenFile::UNREADABLE_INPUT);
   } else {
     return detaches_descriptors_ ? DetachFile(file, description) : RefuseFile(file);
@@ -260,6 +279,7 @@ absl::Status FileCapture::DescribeFiles(proto::Descriptor& descriptor) {
   }
   for (const GuestFile& file : files_) {
     if (IsStandardOutput(file)) {
+      if (stdout_is_result_) FF_RETURN_IF_ERROR(CheckDuplicatesAreUnambiguous(file));
       DescribeStandardStreams(file, descriptor);
       continue;
     }

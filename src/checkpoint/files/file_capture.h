@@ -21,6 +21,7 @@ class FileCapture {
         trusts_file_timestamps_(request.trusts_file_timestamps),
         detaches_descriptors_(request.detaches_descriptors),
         detaches_shared_state_(request.detaches_shared_state),
+        stdout_is_result_(request.stdout_is_result),
         memory_files_(memory_files),
         copier_(copier),
         image_(image) {}
@@ -41,6 +42,7 @@ class FileCapture {
   bool trusts_file_timestamps_;
   bool detaches_descriptors_;
   bool detaches_shared_state_;
+  bool stdout_is_result_;
   MemoryFileTable& memory_files_;
   PauseCopier& copier_;
   FrozenImage& image_;

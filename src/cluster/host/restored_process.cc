@@ -1,5 +1,8 @@
 #include "cluster/host/restored_process.h"
 
+#include <fcntl.h>
+#include <sys/mount.h>
+
 #include <csignal>
 
 #include "base/fd_wait.h"
@@ -10,6 +13,28 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kExitCheckInterval = 20ms;
+
+// Returns a /dev/null that never reports a false end of the input. Reads fail because of the access
+// mode 3, and opening /dev/stdin fails because its mount forbids devices. All clones share it,
+// since the release of a mount waits for an RCU grace period.
+absl::StatusOr<int> GetUnreadableInput() {
+  static struct {
+    absl::Mutex mutex;
+    UniqueFd fd ABSL_GUARDED_BY(mutex);
+  } input;
+  const absl::MutexLock lock(&input.mutex);
+  if (input.fd.IsValid()) return input.fd.Get();
+  const UniqueFd mount(open_tree(AT_FDCWD, "/dev/null", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  if (!mount.IsValid()) return MakeErrnoError("open_tree of /dev/null failed");
+  UniqueFd fd(open(absl::StrCat("/proc/self/fd/", mount.Get()).c_str(), O_ACCMODE | O_CLOEXEC));
+  mount_attr attributes{.attr_set = MOUNT_ATTR_NODEV};
+  if (!fd.IsValid() ||
+      mount_setattr(mount.Get(), "", AT_EMPTY_PATH, &attributes, sizeof attributes) != 0) {
+    return MakeErrnoError("creating the standard input of clones failed");
+  }
+  input.fd = std::move(fd);
+  return input.fd.Get();
+}
 
 // One process's reads of served files.
 class StoppablePageSource final : public PageSource {
@@ -71,6 +96,8 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
     }
     return resume_pages.empty() ? absl::OkStatus() : memory_->InstallResumePages(resume_pages);
   };
+  FF_ASSIGN_OR_RETURN(const int stdin_fd,
+                      options.stdin_fd >= 0 ? options.stdin_fd : GetUnreadableInput());
   const ImageMapping image_mapping = image_->generation->DescribeImageMapping();
   has_collapse_filter_ = !image_mapping.ranges.empty();
   FF_RETURN_IF_ERROR(process_->Restore({
@@ -84,7 +111,7 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
       .on_read_failure = options.on_paging_failure,
       .socket_path = options.socket_path,
       .image_mapping = image_mapping,
-      .stdin_fd = options.stdin_fd,
+      .stdin_fd = stdin_fd,
       .cgroup_fd = cgroup_fd,
   }));
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(process_->GetPid()));

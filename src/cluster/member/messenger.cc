@@ -24,6 +24,8 @@ constexpr uint64_t kMaxEagerBytes = 64 << 10;
 constexpr Duration kGrantLifetime = 5s;
 // In transit, a message exists in its request, and in gRPC before and after encryption.
 constexpr uint64_t kTransferCopyCount = 3;
+// The Python package, which waits in short calls, looks for this text.
+constexpr char kNoSenderMessage[] = "every other member has ended";
 
 bool CanNeverReceive(const proto::MemberRecord& member) {
   return member.state() == proto::MemberRecord::FAILED || member.has_exited();
@@ -156,7 +158,7 @@ absl::Status Messenger::ReceiveMessage(const WaitLimit& limit, bool is_fenced,
                                        const std::function<absl::Status(const Message&)>& deliver) {
   const absl::MutexLock lock(&mailbox_mutex_);
   while (true) {
-    FF_RETURN_IF_ERROR(AddContext(WaitForMessage(limit), "no message has arrived"));
+    FF_RETURN_IF_ERROR(WaitForMessage(limit));
     const MessageHeader& oldest = *mailbox_.PeekMessage();
     if (!is_fenced || IsSourceConfirmed(oldest)) break;
     const absl::Status status = ConfirmSource(oldest.source_id);
@@ -209,7 +211,19 @@ absl::Status Messenger::WaitForMessage(const WaitLimit& limit) {
     DropSupersededMessages();
     return !is_delivering_ && mailbox_.PeekMessage() != nullptr;
   };
-  absl::Status arrival = limit.WaitUntil(mailbox_changed_, mailbox_mutex_, has_message);
+  const auto has_sender = [this] {
+    const SharedForkState state = view_->GetState();
+    return !state->IsCommitted() || std::ranges::any_of(state->members, [&](const auto& member) {
+      return &member != &state->members[identity_.member_id] && !CanNeverReceive(member);
+    });
+  };
+  const auto is_decided = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_) {
+    return has_message() ||
+           (limit.deadline == TimePoint::max() && !is_delivering_ && !has_sender());
+  };
+  absl::Status arrival = limit.WaitUntil(mailbox_changed_, mailbox_mutex_, is_decided);
+  if (arrival.ok() && mailbox_.PeekMessage() == nullptr)
+    return MakeGuestError(EHOSTDOWN, kNoSenderMessage);
   // Another thread's delivery is no reason to time out while messages are queued.
   if (absl::IsDeadlineExceeded(arrival) && is_delivering_) {
     mailbox_changed_.WaitUntil(
@@ -217,7 +231,7 @@ absl::Status Messenger::WaitForMessage(const WaitLimit& limit) {
         [this]() ABSL_SHARED_LOCKS_REQUIRED(mailbox_mutex_) { return !is_delivering_; });
     if (has_message()) arrival = absl::OkStatus();
   }
-  return arrival;
+  return AddContext(arrival, has_sender() ? "no message has arrived" : kNoSenderMessage);
 }
 
 void Messenger::DropSupersededMessages() {
