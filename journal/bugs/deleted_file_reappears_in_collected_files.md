@@ -11,5 +11,5 @@ earlier records.
 as a request to hide the host's entry. A rename hides its source too. A listing of the host's directory still has the
 name.
 
-**Test.** `test_deleted_file_of_an_earlier_run_is_not_continued` in `tests/pool/test_map_collection.py`. Seen to fail
+**Test.** `test_deleted_file_of_an_earlier_run_is_not_continued` in `tests/pool/test_map_collection.py`. Three of its four cases were seen to fail
 with 0.4.0.

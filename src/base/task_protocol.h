@@ -13,6 +13,11 @@ inline constexpr uint64_t kMaxInputBytes = uint64_t{16} << 20;
 // Of an output, and of an input of a standalone queue.
 inline constexpr uint64_t kMaxPayloadBytes = uint64_t{1} << 30;
 
+// A flag of ff_task_queue_options that is not public API. The queue is complete only once its owner
+// has called ff_close_tasks again after the last output, so that its forks fail with an owner that
+// cannot store the outputs.
+inline constexpr uint32_t kAwaitConfirmationFlag = 1U << 30;
+
 enum class Operation : uint16_t {
   // Reads size_bytes and timeout_ms. Reply payload: a Credit for at least that input, which
   // replaces the session's previous one.

@@ -147,6 +147,7 @@ void TaskQueue::AddTask(std::shared_ptr<const Payload> input) {
 
 void TaskQueue::CloseTasks() {
   const absl::MutexLock lock(&mutex_);
+  if (AreAllOutputsTaken()) awaits_confirmation_ = false;
   scheduler_.CloseTasks();
   UpdateWorkers();
   changed_.NotifyAll();
@@ -299,12 +300,12 @@ TimePoint TaskQueue::RunDueActions() {
 }
 
 TimePoint TaskQueue::UpdateWorkers() {
-  if (retains_workers_ && end_reason_.ok() && AreAllOutputsTaken()) {
+  if (retains_workers_ && end_reason_.ok() && AreOutputsConfirmed()) {
     completion_event_.Notify();
     return TimePoint::max();
   }
-  if (!end_reason_.ok() || AreAllOutputsTaken()) {
-    while (!workers_.empty()) DismissWorker(workers_.begin()->first, AreAllOutputsTaken());
+  if (!end_reason_.ok() || AreOutputsConfirmed()) {
+    while (!workers_.empty()) DismissWorker(workers_.begin()->first, AreOutputsConfirmed());
     return TimePoint::max();
   }
   const TimePoint now = Clock::now();
@@ -336,7 +337,7 @@ proto::TaskDemand TaskQueue::ReadDemand(const proto::ReadTaskDemandRequest& requ
   contention_expiry_time_ = may_dismiss ? now + kContentionLifetime : TimePoint();
   UpdateWorkers();
   proto::TaskDemand demand;
-  demand.set_has_ended(!end_reason_.ok() || (AreAllOutputsTaken() && !retains_workers_));
+  demand.set_has_ended(!end_reason_.ok() || (AreOutputsConfirmed() && !retains_workers_));
   demand.set_useful_clone_count(scheduler_.CountUsefulWorkers(
       outputs_.GetBacklog(), !scheduler_.IsClosed() && IsInputFull(), now));
   demand.set_dismissed_clone_count(dismissed_clone_ids_.size());
@@ -392,7 +393,7 @@ void TaskQueue::SetEndReason(const absl::Status& reason) {
 
 bool TaskQueue::IsComplete() const {
   const absl::MutexLock lock(&mutex_);
-  return AreAllOutputsTaken();
+  return AreOutputsConfirmed();
 }
 
 bool TaskQueue::HasCancelledTask() const {

@@ -31,7 +31,8 @@ class TaskQueue : private TaskScheduler::Listener {
   absl::Status MakeFullDiskError() const;
   PayloadStore& GetInputStore() { return *input_store_; }
 
-  // The batch is empty once the tasks are closed and all outputs are taken.
+  // The batch is empty once the tasks are closed and all outputs are taken and, if necessary,
+  // confirmed.
   absl::StatusOr<OutputBatch> TakeOutputs(const WaitLimit& limit);
 
   // Serves one worker on the calling thread, until its stream ends.
@@ -87,6 +88,9 @@ class TaskQueue : private TaskScheduler::Listener {
   uint64_t GetInputLimit() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   bool IsInputFull() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   bool AreAllOutputsTaken() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  bool AreOutputsConfirmed() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return AreAllOutputsTaken() && !awaits_confirmation_;
+  }
   absl::Status WaitForProgress(const WaitLimit& limit, const std::function<bool()>& predicate)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -111,6 +115,8 @@ class TaskQueue : private TaskScheduler::Listener {
   TimePoint contention_expiry_time_ ABSL_GUARDED_BY(mutex_);
   std::set<uint32_t> dismissed_clone_ids_ ABSL_GUARDED_BY(mutex_);
   bool retains_workers_ ABSL_GUARDED_BY(mutex_);
+  bool awaits_confirmation_ ABSL_GUARDED_BY(mutex_) = (flags_ &
+                                                       task_protocol::kAwaitConfirmationFlag) != 0;
   bool has_cancelled_task_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_submitter_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status end_reason_ ABSL_GUARDED_BY(mutex_);

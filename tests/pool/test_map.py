@@ -418,6 +418,20 @@ def test_standard_descriptors_can_be_closed(shared_pool, tmp_path, script, wrapp
     assert job.output_path.read_text() == "".join(READS[0])
 
 
+def test_fork_fails_if_the_last_output_cannot_be_written(shared_pool, tmp_path):
+    """The only task's output exceeds the pipe's capacity, so it is received but never written."""
+    job = MapJob(tmp_path, ["cat", "{}"], ([f">read\n{'A' * (4 << 20)}\n"],))
+    arguments = [word.replace("=output", "=-") for word in job.format_arguments()]
+    process = shared_pool.start_command(*arguments, cwd=tmp_path)
+    assert process.stdout.readline() == ">read\n"
+    fork_id = shared_pool.read_json("forks")[-1]["fork_id"]
+    early_result = shared_pool.run_command("wait", fork_id, "--timeout=1", check=False)
+    process.stdout.close()
+    assert process.wait(timeout=120) == 1
+    assert early_result.returncode == 124
+    assert shared_pool.run_command("wait", fork_id, check=False).returncode == 1
+
+
 def test_failure_of_wrapper_is_noticed_with_sigchld_ignored(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["sh", "-c", "cat {}; exit 3"], READS)
     result = run_map_in_shell(shared_pool, job, 'env --ignore-signal=CHLD "$@"')

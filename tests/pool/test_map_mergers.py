@@ -363,6 +363,12 @@ def test_merged_files_can_have_any_path(shared_pool, create_job, tmp_path):
     assert_files_equal(job, "a/s.xz", "b/s.xz", "link", "fifo")
 
 
+def test_read_group_is_refused_for_a_merged_alignment_file(shared_pool, create_job):
+    job = create_job(f"{STAR} --outStd SAM --quantMode TranscriptomeSAM")
+    result = job.run_map(shared_pool, r"--read-group=@RG\tID:a", check=False)
+    assert result.returncode == 1 and "--outSAMattrRGline" in result.stderr
+
+
 def test_gzip_file_without_reads_is_valid(shared_pool, create_job):
     job = create_job("bowtie2 -x REF/genome --un-gz unpaired.gz -1 {1} -2 {2}")
     job.run_map(shared_pool)

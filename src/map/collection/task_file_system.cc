@@ -181,6 +181,12 @@ absl::Status TaskFileSystem::ServeRequest() {
       request.source_path_bytes > 0
           ? RenameOrLink(request, make_path(text.substr(request.path_bytes)), path)
           : ExecuteOperation(request, path, result_fd));
+  // A plain run would not get this error, and the program may ignore it.
+  if (reply == EMFILE || reply == ENFILE || reply == ENOMEM || reply == ENOSPC) {
+    return absl::UnknownError(absl::ErrnoToStatus(reply, "the worker cannot provide " +
+                                                             text.substr(0, request.path_bytes))
+                                  .message());
+  }
   if (request.kind == Kind::kRemove && reply == 0) hidden_paths_.insert(text);
   if (request.kind == Kind::kRename && reply == 0 && !request.is_source_temporary) {
     hidden_paths_.insert(text.substr(request.path_bytes));

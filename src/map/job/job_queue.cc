@@ -146,6 +146,11 @@ absl::Status JobQueue::CloseTasks() {
   return CheckResultOrRecover(handle, ff_close_tasks(handle.get()));
 }
 
+void JobQueue::ConfirmOutputs() const {
+  // The job no longer needs the queue, so its loss is no error.
+  if (const Handle handle = state_.ReadValue(&State::handle)) ff_close_tasks(handle.get());
+}
+
 absl::StatusOr<bool> JobQueue::ReceiveTask(ReceivedTask& task) {
   while (true) {
     FF_RETURN_IF_ERROR(state_.WaitUntil(&State::handle).status());

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "base/task_protocol.h"
 #include "flockfork.h"
 #include "guest/malloc_ptr.h"
 #include "map/input/payload_spool.h"
@@ -57,6 +58,8 @@ class JobQueue {
   // Outputs arrive in the order of their tasks, and a failure at once. Returns false after the
   // last.
   absl::StatusOr<bool> ReceiveTask(ReceivedTask& task);
+  // Call it once all outputs are stored. Only then do the clones end, and the fork succeed.
+  void ConfirmOutputs() const;
 
  private:
   using Handle = std::shared_ptr<ff_cluster>;
@@ -82,7 +85,8 @@ class JobQueue {
   // Waits until the caller may submit, and then applies `update`.
   absl::StatusOr<Handle> BeginSubmission(const std::function<void(State&)>& update);
 
-  ff_task_queue_options options_{.flags = FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE};
+  ff_task_queue_options options_{.flags = FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE |
+                                          task_protocol::kAwaitConfirmationFlag};
   uint64_t max_retained_bytes_ = 0;
   ForkFunction fork_program_;
   std::function<absl::Status(const TaskOutput&)> check_output_;

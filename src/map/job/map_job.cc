@@ -142,15 +142,17 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     }
     const OutputMerger::Writer write = std::bind_front(&OutputFile::Write, &output_);
     FF_RETURN_IF_ERROR(RunTasks(MergedFiles::RestoreHeader(program), write));
+    FF_RETURN_IF_ERROR(output_.PrepareCommit());
+    SideEffects effects = state_.ReadValue(&JobProgress::side_effects);
+    // A wrapper script can read the merged files.
+    FF_ASSIGN_OR_RETURN(effects.log_text, merged_files_.CommitFiles());
+    queue_.ConfirmOutputs();
 
     const auto are_clones_final = [](const JobProgress& progress) {
       return progress.fork.are_clones_final;
     };
     FF_RETURN_IF_ERROR(
         state_.WaitUntil(are_clones_final, Clock::now() + kCloneExitTimeout).status());
-    SideEffects effects = state_.ReadValue(&JobProgress::side_effects);
-    // A wrapper script can read the merged files.
-    FF_ASSIGN_OR_RETURN(effects.log_text, merged_files_.CommitFiles());
     FF_ASSIGN_OR_RETURN(const std::string wrapper_output, parent_->FinishProgram(effects));
     FF_RETURN_IF_ERROR(encoding_.WriteTrailer(write, wrapper_output));
     RecordTime(&JobTimeline::merge_end);
@@ -168,6 +170,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     MergeOptions options{options_.file_prefix, options_.collection_path.has_value(),
                          ListLanePaths(options_)};
     std::ranges::move(ListWrittenPaths(options_), std::back_inserter(options.job_paths));
+    options.has_read_groups = !options_.read_group_values.empty();
     if (options.collects_files || !program.merge_plan().files().empty())
       queue_.EnableFileCollection();
     encoding_.SetReadExtraction(GetReadExtraction(program.merge_plan()));

@@ -64,7 +64,8 @@ absl::Status MergedFiles::StartMerge(const proto::ProgramDescription& program,
     const fs::path path = working_directory / file.path();
     const fs::path real_path = weakly_canonical(ResolveOutputPath(path).value_or(path), error);
     files_.push_back({error ? path : real_path, get_destination(file.path()),
-                      CreateMerger(file.format(), plan)});
+                      CreateMerger(file.format(), plan),
+                      file.format() == PlannedFile::SAM || file.format() == PlannedFile::BAM});
   }
   for (const proto::MergePlan::ReadFile& file : plan.read_files()) {
     files_.push_back(
@@ -95,15 +96,23 @@ absl::Status MergedFiles::AddTaskOutput(const TaskOutput& output) {
     }
     FF_ASSIGN_OR_RETURN(std::string content, DecompressFile(task_file));
     File& file = files_[index];
-    if (!std::exchange(file.has_content, true)) FF_RETURN_IF_ERROR(OpenOutput(file));
+    if (file.task_count++ == 0) FF_RETURN_IF_ERROR(OpenOutput(file));
     FF_RETURN_IF_ERROR(WriteResult(file, file.merger->AddContent(std::move(content))));
+  }
+  ++task_count_;
+  // kraken2 exits with status 0 after it has failed to open a file.
+  for (const File& file : files_) {
+    if (file.task_count == 0 || file.task_count == task_count_) continue;
+    return absl::DataLossError(
+        absl::StrFormat("cannot merge %s: only %d of the first %d tasks have written it",
+                        file.destination.native(), file.task_count, task_count_));
   }
   return absl::OkStatus();
 }
 
 absl::StatusOr<std::string> MergedFiles::CommitFiles() {
   for (const File& file : files_) {
-    if (file.has_content) FF_RETURN_IF_ERROR(WriteResult(file, file.merger->FinishFile()));
+    if (file.task_count > 0) FF_RETURN_IF_ERROR(WriteResult(file, file.merger->FinishFile()));
   }
   const absl::MutexLock lock(&mutex_);
   if (is_discarded_) return absl::CancelledError();
@@ -141,6 +150,11 @@ absl::StatusOr<size_t> MergedFiles::FindFileIndex(const fs::path& task_path) con
 absl::Status MergedFiles::OpenOutput(File& file) {
   constexpr char kAdvice[] = "; select other paths for the merged files with --file-prefix";
   const fs::path& path = file.destination;
+  if (options_.has_read_groups && file.has_alignments) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--read-group applies only to --output, but STAR also writes alignments to ",
+                     path.native(), "; give STAR --outSAMattrRGline instead"));
+  }
   std::error_code error;
   create_directories(path.parent_path(), error);
   if (std::ranges::any_of(options_.job_paths, std::bind_front(IsSameFile, path))) {

@@ -17,6 +17,7 @@ struct MergeOptions {
   std::optional<std::string> file_prefix;  // Replaces the directory of each path of the plan.
   bool collects_files = false;  // --collect-directory receives the files that have no merger.
   std::vector<std::string> job_paths;  // The inputs and the other outputs.
+  bool has_read_groups = false;
 };
 
 std::unique_ptr<FileMerger> CreateMerger(proto::MergePlan::File::Format format,
@@ -36,7 +37,7 @@ class MergedFiles {
   static std::string RestoreHeader(const proto::ProgramDescription& program);
 
   // Call it once for each task, in input order. Fails for a file that is neither merged nor
-  // collected.
+  // collected, and for a merged file that only some tasks write.
   absl::Status AddTaskOutput(const TaskOutput& output);
 
   // Writes what depends on all tasks. Returns the merged text for the program's standard error,
@@ -50,7 +51,8 @@ class MergedFiles {
     std::filesystem::path task_path;
     std::filesystem::path destination;
     std::unique_ptr<FileMerger> merger;
-    bool has_content = false;
+    bool has_alignments = false;
+    size_t task_count = 0;  // Of those that have written the file.
     UniqueFd lock;
   };
 
@@ -62,6 +64,7 @@ class MergedFiles {
   bool has_shared_paths_ =
       false;  // Other jobs of a resident parent can have the same destinations.
   std::vector<File> files_;
+  size_t task_count_ = 0;
   std::unique_ptr<FileMerger> log_merger_;  // Can be null.
   absl::Mutex mutex_;
   std::map<std::filesystem::path, OutputFile> outputs_ ABSL_GUARDED_BY(mutex_);

@@ -125,5 +125,18 @@ TEST_F(MergedFilesTest, ExtractsUnalignedReads) {
   EXPECT_FALSE(ExtractReads(extraction, "a\t0\t\n").ok());
 }
 
+TEST_F(MergedFilesTest, RefusesFileThatOnlySomeTasksWrite) {
+  PlanMerge("STAR", "--outReadsUnmapped Fastx");
+  const TaskOutput output{
+      .files = {{"/Unmapped.out.mate1", std::string(TaskOutputEncoder().FinishOutput({}))}}};
+  for (const bool is_first_missing : {false, true}) {
+    MergedFiles files;
+    ASSERT_OK(files.StartMerge(program_, {}));
+    ASSERT_OK(files.AddTaskOutput(is_first_missing ? TaskOutput() : output));
+    EXPECT_THAT(files.AddTaskOutput(is_first_missing ? output : TaskOutput()).ToString(),
+                HasSubstr("only 1 of the first 2 tasks"));
+  }
+}
+
 }  // namespace
 }  // namespace flockfork

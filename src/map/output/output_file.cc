@@ -122,9 +122,7 @@ absl::Status OutputFile::TruncateFile() {
 }
 
 absl::Status OutputFile::PrepareCommit() {
-  if (IsStream()) return absl::OkStatus();
-  FF_RETURN_IF_ERROR(format_check_.CheckEnd());
-  return PrepareReplacement(fd_.Get(), path_);
+  return IsStream() ? absl::OkStatus() : PrepareReplacement(fd_.Get(), path_);
 }
 
 absl::Status OutputFile::Commit() {
