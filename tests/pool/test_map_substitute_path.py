@@ -54,11 +54,12 @@ def test_derived_path_is_refused(shared_pool, tmp_path, installation, index_dire
 
 
 @pytest.mark.parametrize("program", ["env -i wc", f"{STATIC_PROGRAM} /dev/null"])
-@pytest.mark.parametrize("step", ["earlier", "task", "later"])
+@pytest.mark.parametrize("step", ["earlier", "link", "task", "later"])
 def test_program_without_shim_is_refused(shared_pool, tmp_path, installation, program, step):
     script = f"import os, sys; open(sys.argv[1]).read(); os.system('{program} ' + sys.argv[1])"
     command = {
         "earlier": ["sh", "-c", f"{program} $0; cat $0", "{}"],
+        "link": ["sh", "-c", f"ln -s $0 link; {program} link; cat $0", "{}"],
         "task": [sys.executable, "-c", script, "{}"],
         "later": ["sh", "-c", f"cat $0; {program} $0; true", "{}"],
     }[step]

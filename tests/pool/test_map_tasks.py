@@ -185,6 +185,24 @@ def test_summary_follows_the_records_if_errors_go_to_the_output(
     assert sum("YT:Z:" in line for line in lines) == 1200
 
 
+@pytest.mark.parametrize(
+    "name, script, expected_text",
+    [
+        ("bowtie2", 'exec bowtie2-align-s "${@:2}" 2>log', "1200 reads; of these"),
+        ("bowtie2", '"$@" 2> >(cat 3>&1 >log); true', "1200 reads; of these"),
+        ("STAR", '"$@" 2>&1; echo $? >log', "0"),
+    ],
+)
+def test_script_can_redirect_standard_error(
+    shared_pool, tmp_path, index_directory, name, script, expected_text
+):
+    command = ["bash", "-c", script, "bash", *get_aligner_command(name, index_directory)]
+    job = MapJob(tmp_path, command, READS)
+    job.run_map(shared_pool)
+    assert expected_text in (tmp_path / "log").read_text()
+    assert len({line.split()[0] for line in job.read_output_lines() if line[0] != "@"}) == 1200
+
+
 def test_star_removes_temporary_files_that_were_open_at_the_fork_point(
     shared_pool, tmp_path, index_directory
 ):

@@ -1,13 +1,10 @@
 #include "map/parent/held_program.h"
 
-#include <sys/stat.h>
-
 #include <iostream>
 #include <thread>
 
 #include "base/fd_wait.h"
 #include "base/peer_identity.h"
-#include "base/procfs.h"
 #include "base/socket_io.h"
 #include "map/formats/encoder_files.h"
 #include "map/output/stale_logs.h"
@@ -25,14 +22,6 @@ using map_protocol::Order;
 // ff_fork outlasts its timeout while its outcome is unknown, for ever if the daemon stays down.
 constexpr Duration kForkOutcomeTimeout = 10s;
 constexpr Duration kPollInterval = 200ms;
-
-bool WritesErrorsToOutput(pid_t pid) {
-  struct stat output {};
-  struct stat errors {};
-  return stat(GetProcPath(pid, "fd/1").c_str(), &output) == 0 &&
-         stat(GetProcPath(pid, "fd/2").c_str(), &errors) == 0 && output.st_dev == errors.st_dev &&
-         output.st_ino == errors.st_ino;
-}
 
 }  // namespace
 
@@ -84,8 +73,9 @@ absl::Status HeldProgram::CheckProgram() {
 }
 
 absl::StatusOr<std::string> HeldProgram::FinishProgram(const SideEffects& effects) {
-  if (!HasWrapper()) std::cerr << effects.log_text;
-  FF_RETURN_IF_ERROR(CheckParent().ok() ? ApplySideEffects(effects) : CheckProgram());
+  const bool has_parent = CheckParent().ok();
+  if (!has_parent) std::cerr << effects.log_text;
+  FF_RETURN_IF_ERROR(has_parent ? ApplySideEffects(effects) : CheckProgram());
   state_.UpdateValue([](State& state) { state.is_parent_released = true; });
   SendOrder({.kind = HasWrapper() && !effects.has_match ? Order::Kind::kExitWithoutMatch
                                                         : Order::Kind::kExit});
@@ -233,10 +223,7 @@ void HeldProgram::SendOrder(const Order& order, const std::string& text) {
 
 absl::Status HeldProgram::ApplySideEffects(const SideEffects& effects) {
   FF_RETURN_IF_ERROR(RenameStaleLogFiles(GetParentPid(), effects.log_file_paths));
-  // A wrapper can have redirected standard error. The parent's standard output is a full pipe.
-  if (HasWrapper() && WritesErrorsToOutput(GetParentPid())) {
-    FF_RETURN_IF_ERROR(process_.AppendOutput(effects.log_text));
-  } else if (HasWrapper() && !effects.log_text.empty()) {
+  if (!effects.log_text.empty()) {  // A script can have redirected standard error.
     SendOrder({.kind = Order::Kind::kWriteLog}, effects.log_text);
     FF_RETURN_IF_ERROR(WaitForParent(TimePoint::max()));
   }

@@ -8,7 +8,6 @@
 
 #include <csignal>
 
-#include "base/file_io.h"
 #include "base/text_file.h"
 #include "map/control_protocol.h"
 #include "map/inherited_path.h"
@@ -96,11 +95,6 @@ absl::Status ProgramProcess::CheckOutputSize() const {
       "the program wrote more than %d MiB without reaching its fork point; it must be dynamically "
       "linked and open the path that replaces {}",
       kMaxOutputBytes >> 20));
-}
-
-absl::Status ProgramProcess::AppendOutput(std::string_view text) const {
-  fcntl(stdout_file_.Get(), F_SETFL, O_APPEND);
-  return WriteFully(stdout_file_.Get(), std::as_bytes(std::span(text)));
 }
 
 absl::StatusOr<std::string> ProgramProcess::ReadOutput(uint64_t offset) const {

@@ -45,8 +45,6 @@ class ProgramProcess {
   // Fails if standard output has outgrown any plausible header.
   absl::Status CheckOutputSize() const;
 
-  absl::Status AppendOutput(std::string_view text) const;
-
   // Returns standard output from `offset` on.
   absl::StatusOr<std::string> ReadOutput(uint64_t offset) const;
 

@@ -44,6 +44,13 @@ bool IsWritableRegularFile(int fd) {
          (fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY;
 }
 
+// bash leaves such a descriptor open for 2> >(PROGRAM).
+bool IsErrorPipe(int fd) {
+  struct stat status {};
+  return fstat(fd, &status) == 0 && S_ISFIFO(status.st_mode) &&
+         GetFileId(fd) == GetFileId(STDERR_FILENO) && (fcntl(fd, F_GETFL) & O_ACCMODE) == O_WRONLY;
+}
+
 absl::StatusOr<Pipe> CreateFullPipe() {
   FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
   const int capacity_bytes = fcntl(pipe.write_end.Get(), F_SETPIPE_SZ, kPageSize);
@@ -79,9 +86,13 @@ absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProcessPolicy& policy, FileI
   FF_ASSIGN_OR_RETURN(const std::vector<int> fds, ListDescriptors());
   std::vector<int> stdout_fds;
   for (const int fd : fds) {
+    if (fd == STDERR_FILENO)
+      continue;  // Also after 2>&1, since the parent writes the summary there.
     if (GetFileId(fd) == expected_stdout) {
       stdout_fds.push_back(fd);
-    } else if (fd != STDERR_FILENO && IsWritableRegularFile(fd)) {
+    } else if (IsErrorPipe(fd)) {
+      FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, STDERR_FILENO));
+    } else if (IsWritableRegularFile(fd)) {
       const bool is_log =
           IsLogFile(policy, GetDescriptorTarget(fd)) || GetFileId(fd) == GetFileId(STDERR_FILENO);
       FF_RETURN_IF_ERROR(is_log ? ReplaceDescriptor(fd, STDERR_FILENO) : DetachOutputFile(fd));

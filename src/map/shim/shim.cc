@@ -132,8 +132,12 @@ void Shim::InterceptExecute(const char* file, bool searches_path, char* const* a
   const ExecutedProgram program =
       DescribeExecutedProgram(file, searches_path, arguments, environment);
   if (program.path.empty() || is_forking_) return;
-  if (std::ranges::any_of(program.unobserved_arguments,
-                          std::bind_front(ContainsSubstitute, std::cref(config_)))) {
+  const auto names_substitute = [this](const std::string& argument) {
+    const std::optional<uint32_t> input_index = FindInput(AT_FDCWD, argument.c_str());
+    return input_index.has_value() ? config_.inputs[*input_index].is_substitute
+                                   : ContainsSubstitute(config_, argument);
+  };
+  if (std::ranges::any_of(program.unobserved_arguments, names_substitute)) {
     if (clone_pid_ != 0) ReportFailureAndExit(MakeMissingShimError(program.path));
     map_protocol::Request request{.operation = map_protocol::Operation::kAnnounceExecution};
     request.SetText(program.path);
