@@ -12,6 +12,7 @@
 #include "checkpoint/agent/agent_client.h"
 #include "checkpoint/files/source_file.h"
 #include "checkpoint/refusal.h"
+#include "process/directory_identity.h"
 #include "process/kernel_time.h"
 #include "process/limits.h"
 #include "process/xsave_area.h"
@@ -142,6 +143,10 @@ absl::Status DescribeAddressSpace(pid_t pid, proto::AddressSpace& space) {
 
 absl::Status DescribeFileSystemState(pid_t pid, proto::Descriptor& descriptor) {
   FF_ASSIGN_OR_RETURN(*descriptor.mutable_working_directory(), ReadProcLink(pid, "cwd"));
+  const DirectoryIdentity directory =
+      ReadDirectoryIdentity(AT_FDCWD, GetProcPath(pid, "cwd").c_str());
+  descriptor.set_working_directory_inode(directory.inode);
+  descriptor.set_working_directory_birth_time_ns(directory.birth_time_ns);
   FF_ASSIGN_OR_RETURN(*descriptor.mutable_executable_path(), ReadProcLink(pid, "exe"));
   FF_ASSIGN_OR_RETURN(const UniqueFd executable, OpenProcFile(pid, "exe", O_PATH));
   FF_ASSIGN_OR_RETURN(*descriptor.mutable_executable_identity(), GetFileIdentity(executable.Get()));

@@ -11,6 +11,8 @@
 
 #include <csignal>
 
+#include "base/procfs.h"
+#include "process/directory_identity.h"
 #include "process/kernel_signals.h"
 #include "process/kernel_time.h"
 #include "process/mounts.h"
@@ -37,11 +39,48 @@ absl::StatusOr<UniqueFd> CreateDeletedDirectory() {
   return directory;
 }
 
-absl::Status RestoreWorkingDirectory(const std::string& path, Restorer& restorer,
+// A process can have a working directory below one that it cannot search, as after `sudo -u`. The
+// daemon opens it for the clone, if it is the very directory that the parent has. Returns false if
+// this host has another one, or if the parent cannot use it either.
+absl::StatusOr<bool> EnterUnreachableDirectory(const proto::Descriptor& descriptor,
+                                               Restorer& restorer, FdTable& fd_table) {
+  FF_ASSIGN_OR_RETURN(const UniqueFd root,
+                      OpenProcFile(restorer.GetThreads()[0].GetTid(), "root", O_PATH));
+  const absl::StatusOr<UniqueFd> directory =
+      OpenWithoutLinks(root.Get(), descriptor.working_directory(), O_PATH | O_DIRECTORY);
+  if (absl::IsPermissionDenied(directory.status())) {
+    return AddContext(
+        directory.status(),
+        "neither the user nor flockforkd can reach the working directory on this host");
+  }
+  if (!directory.ok()) return false;
+  const DirectoryIdentity identity = ReadDirectoryIdentity(directory->Get(), "");
+  if (identity != DirectoryIdentity{descriptor.working_directory_inode(),
+                                    descriptor.working_directory_birth_time_ns()}) {
+    return false;
+  }
+  FF_ASSIGN_OR_RETURN(const int number, fd_table.SendFile(directory->Get()));
+  restorer.GetProgram().AddOptionalCall(SYS_fchdir, number);
+  FF_ASSIGN_OR_RETURN(const int64_t result, restorer.Run());
+  fd_table.CloseNumber(number);
+  if (result != 0 || identity.birth_time_ns != 0) return result == 0;
+  return absl::PermissionDeniedError(
+      absl::StrFormat("the user cannot search a directory above the working directory %s, whose "
+                      "file system has no birth times to identify it",
+                      descriptor.working_directory()));
+}
+
+absl::Status RestoreWorkingDirectory(const proto::Descriptor& descriptor, Restorer& restorer,
                                      FdTable& fd_table) {
-  restorer.GetProgram().AddOptionalCall(SYS_chdir, restorer.PushString(path));
+  restorer.GetProgram().AddOptionalCall(SYS_chdir,
+                                        restorer.PushString(descriptor.working_directory()));
   FF_ASSIGN_OR_RETURN(const int64_t result, restorer.Run());
   if (result == 0) return absl::OkStatus();
+  if (result == -EACCES) {
+    FF_ASSIGN_OR_RETURN(const bool has_entered,
+                        EnterUnreachableDirectory(descriptor, restorer, fd_table));
+    if (has_entered) return absl::OkStatus();
+  }
   FF_ASSIGN_OR_RETURN(const UniqueFd directory, CreateDeletedDirectory());
   return fd_table.AddCallOnFile("fchdir", SYS_fchdir, directory.Get());
 }
@@ -167,7 +206,7 @@ void EnableKernelFeatures(const proto::Descriptor& descriptor, SyscallProgram& p
 
 absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& restorer,
                                  FdTable& fd_table) {
-  FF_RETURN_IF_ERROR(RestoreWorkingDirectory(descriptor.working_directory(), restorer, fd_table));
+  FF_RETURN_IF_ERROR(RestoreWorkingDirectory(descriptor, restorer, fd_table));
   FF_RETURN_IF_ERROR(RestoreAddressSpace(descriptor, restorer, fd_table));
   RestoreSignalActions(descriptor, restorer);
   RestoreResourceLimits(descriptor, restorer);

@@ -111,6 +111,18 @@ def test_mount_below_an_inaccessible_directory_of_the_container_stays_inaccessib
     assert list(report.values()) == [{probe: "ENOENT"}] * 3
 
 
+def test_working_directory_below_a_private_one_stays_usable(site):
+    directory = site.directory / "private-home/project"
+    directory.mkdir(parents=True)
+    directory.parent.chmod(0o700)
+    for path in (directory / "file", directory.parent / "file"):
+        path.write_text(path.parent.name)
+    identity = [f"--reuid={USER_ID}", f"--regid={GROUP_ID}", "--clear-groups"]
+    prefix = ["env", f"--chdir={directory}", "setpriv", *identity]
+    expected_results = {"read:file": "project OK", "read:../file": "EACCES"}
+    assert_results(site, prefix, expected_results, is_root=True)
+
+
 def test_deleted_working_directory_does_not_lead_out(site):
     script = 'cd "$(mktemp -d)"; rmdir "$PWD"; exec "$@"'
     prefix = site.format_bubblewrap("sh", "-ec", script, "sh")
