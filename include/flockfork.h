@@ -142,7 +142,8 @@ int ff_send_message(ff_cluster* cluster, uint32_t destination_id, const void* da
 
 /* Returns the size of the next message and stores its sender in *source_id, unless that is NULL.
  * A message larger than `capacity` gives -EMSGSIZE and stays queued. A running clone's message
- * stays queued while etcd is unreachable; the call can then exceed its timeout by a second. */
+ * stays queued while etcd is unreachable; the call can then exceed its timeout by a second. Without
+ * a timeout, it returns -EHOSTDOWN once every other member has failed or exited. */
 ssize_t ff_receive_message(ff_cluster* cluster, uint32_t* source_id, void* buffer, size_t capacity,
                            int timeout_ms);
 
@@ -155,6 +156,10 @@ ssize_t ff_receive_unfenced_message(ff_cluster* cluster, uint32_t* source_id, vo
  * the next one waits for the same barrier. A restarted clone does not wait at completed barriers.
  */
 int ff_wait_barrier(ff_cluster* cluster, int timeout_ms);
+
+/* The same for a member that waits in several short calls: after -ETIMEDOUT it stays at the
+ * barrier, until a call of ff_wait_barrier times out. */
+int ff_poll_barrier(ff_cluster* cluster, int timeout_ms);
 
 /* ---- Tasks ----
  * Tasks spread work over the clones of a fork as they become free. The parent receives exactly one

@@ -127,8 +127,13 @@ class Cluster:
         buffer = ctypes.create_string_buffer(capacity)
         sizes: list[int] = []
         receive = partial(library.ff_receive_message, self.handle, source_id, buffer, capacity)
+
+        def check_senders() -> None:
+            if timeout is None and b"every other member has ended" in library.ff_get_last_error():
+                check_result(-errno.EHOSTDOWN)
+
         try:
-            sizes += [wait_interruptibly(receive, timeout, keep_result=sizes.append)]
+            sizes += [wait_interruptibly(receive, timeout, check_senders, keep_result=sizes.append)]
             return source_id.value, ctypes.string_at(buffer, sizes[0])
         except BaseException:
             for size in sizes:
@@ -140,8 +145,16 @@ class Cluster:
         if self._unreported_barriers:
             self._unreported_barriers.pop()
             return
-        wait = partial(library.ff_wait_barrier, self.handle)
-        wait_interruptibly(wait, timeout, keep_result=self._unreported_barriers.append)
+        poll = partial(library.ff_poll_barrier, self.handle)
+        try:
+            wait_interruptibly(poll, timeout, keep_result=self._unreported_barriers.append)
+        except BaseException as error:
+            # Withdraws the arrival, unless the barrier has opened meanwhile.
+            if self._unreported_barriers or library.ff_wait_barrier(self.handle, 0) != 0:
+                raise
+            if not isinstance(error, FlockforkError):
+                self._unreported_barriers.append(0)
+                raise
 
     def commit_result(self, data: Buffer) -> None:
         """Clone only. Stores the clone's one result on two hosts."""

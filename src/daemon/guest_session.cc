@@ -110,7 +110,9 @@ class GuestSession {
         return ServeReceiveMessage(*member);
       case Operation::kWaitBarrier:
         FF_RETURN_IF_ERROR(CheckCanCommunicate(*member));
-        return member->WaitBarrier(limit_, [this] { return connection_.DeliverReply(); });
+        return member->WaitBarrier(
+            limit_, [this] { return connection_.DeliverReply(); },
+            /*keeps_arrival=*/request_.offset != 0);
       case Operation::kCommitResult:
         return ServeCommitResult(*member);
       case Operation::kJoinClones:

@@ -260,6 +260,15 @@ int ff_wait_barrier(ff_cluster* cluster, int timeout_ms) {
   return ExecuteCall(cluster, call).error;
 }
 
+int ff_poll_barrier(ff_cluster* cluster, int timeout_ms) {
+  const Call call{.function_name = __func__,
+                  .operation = Operation::kWaitBarrier,
+                  .is_acknowledged = true,
+                  .timeout_ms = timeout_ms,
+                  .offset = 1};  // Keeps the arrival.
+  return ExecuteCall(cluster, call).error;
+}
+
 int ff_commit_result(ff_cluster* cluster, const void* data, size_t size) {
   const Call call{.function_name = __func__,
                   .operation = Operation::kCommitResult,

@@ -32,6 +32,10 @@ absl::Status ReceiveChunks(TimedStream<Request, proto::Chunk>& stream, const Req
   }
 }
 
+bool HasChecksumDigest(const proto::ResultReference& result) {
+  return result.record().digest_kind() == proto::ResultRecord::BLOCK_CHECKSUMS;
+}
+
 proto::ReadReplicaRequest MakeReadRequest(const proto::ResultReference& result, uint64_t offset,
                                           uint64_t size) {
   const uint64_t result_bytes = result.record().size_bytes();
@@ -95,10 +99,21 @@ absl::Status CheckResponder(const proto::ResultRecord& response, const std::stri
 absl::Status ReplicaClient::ReadResult(const proto::ResultReference& result, uint64_t offset,
                                        uint64_t size, const ChunkConsumer& consume,
                                        const std::stop_token& stop_token) {
-  return ReadRange(
-      MakeReadRequest(result, offset, size),
-      [&](EncodedChunk chunk) { return chunk.data.empty() ? absl::OkStatus() : consume(chunk); },
-      stop_token);
+  absl::Status consumer_status;
+  const ChunkConsumer advance = [&](EncodedChunk chunk) -> absl::Status {
+    FF_ASSIGN_OR_RETURN(const size_t byte_count, GetDecodedSize(chunk));
+    offset += byte_count;
+    size -= byte_count;
+    return consumer_status = byte_count == 0 ? absl::OkStatus() : consume(chunk);
+  };
+  absl::Status status = ReadRange(MakeReadRequest(result, offset, size), advance, stop_token);
+  if (!absl::IsDataLoss(status) || !consumer_status.ok() || !HasChecksumDigest(result))
+    return status;
+  // Such a file is served only if it is intact, so one host first combines the two.
+  const auto host =
+      hosts_.FindLiveHost(result.record().replica_hosts(0), Clock::now() + kHostLookupTimeout);
+  if (!host.ok() || !CopyReplica(*host, result, stop_token).ok()) return status;
+  return ReadRange(MakeReadRequest(result, offset, size), advance, stop_token);
 }
 
 // `consume` also receives the empty chunks that show progress.
@@ -172,8 +187,7 @@ absl::Status ReplicaClient::RestoreLocalReplica(const proto::ResultReference& re
                                                 const std::stop_token& stop_token) {
   proto::ReadReplicaRequest request = MakeReadRequest(result, 0, UINT64_MAX);
   absl::Status status = WriteLocalReplica(request, on_progress, stop_token);
-  if (!absl::IsDataLoss(status) ||
-      result.record().digest_kind() != proto::ResultRecord::BLOCK_CHECKSUMS) {
+  if (!absl::IsDataLoss(status) || !HasChecksumDigest(result)) {
     return status;
   }
   request.set_accepts_checksums(true);
@@ -207,7 +221,10 @@ absl::Status ReplicaClient::CopyReplica(const proto::HostReference& target,
   FF_RETURN_IF_ERROR(stream.Write(result, kReplicaResponseTimeout));
   proto::ResultRecord progress;
   FF_RETURN_IF_ERROR(stream.Read(progress, kReplicaResponseTimeout).status());
-  FF_RETURN_IF_ERROR(CheckResponder(progress, target.name()));
+  // During an upgrade, a daemon before 0.5 can take a result of its own format.
+  if (!progress.replica_hosts().empty() || !HasChecksumDigest(result)) {
+    FF_RETURN_IF_ERROR(CheckResponder(progress, target.name()));
+  }
   while (true) {
     FF_ASSIGN_OR_RETURN(const bool is_running, stream.Read(progress, kReplicaProgressTimeout));
     if (!is_running) return absl::OkStatus();

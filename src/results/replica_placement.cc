@@ -152,7 +152,10 @@ absl::Status ReplicaPlacement::ReplaceHost(const proto::ResultReference& result,
   spdlog::info("fork_id={} clone_id={} replica moved from {} to {}", key.fork_id(), key.clone_id(),
                old_name, new_name);
   // A host that has lost the file since the copy learns of that here, and restores it.
-  return client_.VerifyReplica(new_name, result, proto::VerifyReplicaRequest::CONFIRM, stop_token_);
+  const absl::Status status =
+      client_.VerifyReplica(new_name, result, proto::VerifyReplicaRequest::CONFIRM, stop_token_);
+  // A daemon before 0.5 confirms it in its next audit.
+  return absl::IsUnimplemented(status) ? absl::OkStatus() : status;
 }
 
 }  // namespace flockfork

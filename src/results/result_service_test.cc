@@ -5,6 +5,8 @@
 #include "base/text_file.h"
 #include "proto/results.grpc.pb.h"
 #include "results/chunk_codec.h"
+#include "results/replica_client.h"
+#include "results/replica_file.h"
 #include "results/testing/test_pool.h"
 #include "rpc/status.h"
 #include "store/host_catalog.h"
@@ -87,6 +89,43 @@ TEST_F(ResultServiceTest, CombinesReplicasThatAreCorruptInDifferentChunks) {
   EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
   FlipFileByte(GetReplicaPath(2, record), kChunkBytes * 3 / 2);
   EXPECT_EQ(ReadResult(0, record).status().code(), StatusCode::kDataLoss);
+}
+
+TEST_F(ResultServiceTest, CombinesCorruptReplicasOfFormat1) {
+  proto::ResultRecord record;
+  for (const int index : {1, 2}) {
+    auto writer = GetValue(ReplicaWriter::Create(*GetHost(index).directory,
+                                                 MakeResultReference("f", 1, {}).key(),
+                                                 proto::ResultRecord::BLOCK_CHECKSUMS));
+    for (const size_t offset : {size_t{0}, kChunkBytes}) {
+      ASSERT_OK(writer.AppendChunk({std::as_bytes(std::span(text_)).subspan(offset, kChunkBytes)}));
+    }
+    record = GetValue(writer.CommitReplica());
+    FlipFileByte(GetReplicaPath(index, record), index * kChunkBytes - 1000);
+  }
+  for (const char* host_name : {"host1", "host2"}) record.add_replica_hosts(host_name);
+  EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_.substr(0, 2 * kChunkBytes));
+}
+
+TEST_F(ResultServiceTest, DaemonThatDoesNotNameItselfTakesOnlyResultsOfEarlierFormats) {
+  class EarlierService : public proto::ReplicaServiceV1::Service {
+    grpc::Status CopyReplica(
+        grpc::ServerContext* /*context*/,
+        grpc::ServerReaderWriter<proto::ResultRecord, proto::ResultReference>* stream) override {
+      proto::ResultReference result;
+      return stream->Read(&result) && stream->Write({}) ? grpc::Status::OK
+                                                        : grpc::Status::CANCELLED;
+    }
+  } service;
+  proto::HostReference host = GetHost(3).registry->GetHost();
+  host.set_control_port(host.control_port() + 1);
+  const auto server =
+      GetValue(etcd_.GetChannels().StartServer(host.address(), host.control_port(), {&service}));
+  ReplicaClient& client = GetHost(0).results->GetReplicaClient();
+  proto::ResultReference result;
+  EXPECT_TRUE(WaitUntil([&] { return client.CopyReplica(host, result, {}).ok(); }));
+  result.mutable_record()->set_digest_kind(proto::ResultRecord::CHUNK_HASHES);
+  EXPECT_TRUE(absl::IsUnavailable(client.CopyReplica(host, result, {})));
 }
 
 TEST_F(ResultServiceTest, CopiesCompressedResultWhenTheReplicaHostIsLost) {

@@ -1,6 +1,7 @@
 """Placement, messages, barriers and commits on a pool without host faults."""
 
 import errno
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from local_pool import wait_until
@@ -144,3 +145,27 @@ def test_receive_without_a_timeout_fails_once_no_sender_remains(shared_pool):
     assert fork.join_clones() == 1
     answers = fork.parent.communicate("receive -1\n" * 2, timeout=60)[0].splitlines()
     assert [int(answer.split()[0]) for answer in answers] == [2, -errno.EHOSTDOWN]
+
+
+PYTHON_WAITS = """
+import contextlib, errno, flockfork
+with flockfork.fork(1, timeout=60) as cluster:
+    if cluster.is_clone:
+        cluster.receive_message()
+    with contextlib.suppress(TimeoutError):
+        cluster.wait_barrier(timeout=0.6)
+        raise AssertionError("the barrier has opened for one member")
+    cluster.send_message(1 - cluster.member_id, b"")
+    if not cluster.is_clone:
+        cluster.receive_message()
+    cluster.wait_barrier()
+try:
+    cluster.receive_message()
+except flockfork.FlockforkError as error:
+    print(errno.errorcode[error.errno])
+"""
+
+
+def test_python_withdraws_from_a_barrier_and_notices_that_no_sender_remains(shared_pool):
+    result = shared_pool.run_command("run", "--", sys.executable, "-c", PYTHON_WAITS)
+    assert result.stdout == "EHOSTDOWN\n"
