@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include "base/descriptor_limit.h"
 #include "base/machine.h"
 #include "config/daemon_config.h"
 #include "deployment/certificates.h"
@@ -91,10 +92,7 @@ absl::Status WriteNodeFiles(const PoolLayout& layout, const LocalPoolOptions& op
 }
 
 absl::Status StartNetwork(const PoolLayout& layout, const LocalPoolOptions& options) {
-  rlimit file_limit{};  // The supervisor holds one descriptor per node.
-  getrlimit(RLIMIT_NOFILE, &file_limit);
-  file_limit.rlim_cur = file_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &file_limit);
+  RaiseDescriptorLimit();  // The supervisor holds one descriptor per node.
 
   FF_ASSIGN_OR_RETURN(const PoolNetwork network, CreateNetwork(layout.GetNodes(), options.mtu));
   if (!options.has_multicast) {

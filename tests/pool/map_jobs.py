@@ -120,6 +120,11 @@ class MapJob:
     ) -> subprocess.CompletedProcess[str]:
         return pool.run_command(*self.format_arguments(*options), cwd=self.directory, check=check)
 
+    def run_wrapper(self, pool: LocalPool, *command: Any) -> subprocess.CompletedProcess[str]:
+        """Runs `command`, which starts `flockfork map`, in the job's directory."""
+        options: Any = {"cwd": self.directory, "env": pool.environment, "timeout": 120}
+        return subprocess.run(command, capture_output=True, text=True, **options)
+
     def start_gated_map(
         self, pool: LocalPool, *options: str, **popen_options: Any
     ) -> subprocess.Popen[str]:

@@ -376,14 +376,7 @@ def run_map_in_shell(pool, job, script, *replacements):
     arguments = job.format_arguments()
     for old_text, new_text in replacements:
         arguments = [word.replace(old_text, new_text) for word in arguments]
-    return subprocess.run(
-        ["bash", "-c", script, "bash", pool.flockfork_path, *arguments],
-        cwd=job.directory,
-        env=pool.environment,
-        capture_output=True,
-        text=True,
-        timeout=120,
-    )
+    return job.run_wrapper(pool, "bash", "-c", script, "bash", pool.flockfork_path, *arguments)
 
 
 @pytest.mark.parametrize(

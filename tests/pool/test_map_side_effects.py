@@ -1,6 +1,5 @@
 """`flockfork map` and what a program leaves behind: processes, log files and shared memory."""
 
-import subprocess
 import sys
 
 import pytest
@@ -34,14 +33,7 @@ def run_and_list_segments(pool, job):
     """Returns the result of the job, with the table of the remaining segments as its stdout."""
     # Without its own IPC namespace, the parent would share its segments with the clones' hosts.
     wrapper = ["unshare", "--ipc", "sh", "-c", 'trap "ipcs -m" EXIT; "$@"', "sh"]
-    return subprocess.run(
-        [*wrapper, pool.flockfork_path, *job.format_arguments()],
-        cwd=job.directory,
-        env=pool.environment,
-        capture_output=True,
-        text=True,
-        timeout=120,
-    )
+    return job.run_wrapper(pool, *wrapper, pool.flockfork_path, *job.format_arguments())
 
 
 @pytest.mark.parametrize(
