@@ -8,6 +8,7 @@ Found by a tester (a model), area `clients` and `memory`: `short_stop_freezes_pa
 **Cause.** The calling thread is traced while it still answers as the agent. Both signals stop a tracee, and nobody
 continued it.
 
-**Fix.** The wait for the agent continues a stopped thread every millisecond.
+**Fix.** The wait for the agent continues a stopped thread every millisecond. Continuing it only once each time
+made no progress on one emulated core: a `SIGCONT` had always arrived during the stop, which stops the thread again.
 
 **Test.** `tests/state/job_control.c`. On the old code it failed at an earlier check.

@@ -90,15 +90,17 @@ absl::StatusOr<int> Tracee::WaitForStop(TimePoint deadline) const {
       absl::StrFormat("thread %d did not stop before the deadline", tid_));
 }
 
-absl::Status Tracee::ContinueIfStopped() const {
-  siginfo_t change{};
-  if (waitid(P_PID, tid_, &change, WEXITED | __WALL | WNOHANG | WNOWAIT) != 0 ||
-      change.si_code != CLD_TRAPPED) {
-    return absl::OkStatus();
+absl::Status Tracee::ContinueWhileStopped(TimePoint deadline) const {
+  // A SIGCONT during a stop causes another stop at once.
+  constexpr Duration kRepeatedStopTimeout = 200us;
+  while (Clock::now() < deadline) {
+    const absl::StatusOr<int> status = WaitForStop(Clock::now() + kRepeatedStopTimeout);
+    if (absl::IsDeadlineExceeded(status.status())) break;
+    FF_RETURN_IF_ERROR(status.status());
+    // A group stop takes effect when the thread is detached.
+    FF_RETURN_IF_ERROR(Continue(IsEventStop(*status) ? 0 : WSTOPSIG(*status)));
   }
-  FF_ASSIGN_OR_RETURN(const int status, WaitForStop(TimePoint::max()));
-  // A group stop takes effect when the thread is detached.
-  return Continue(IsEventStop(status) ? 0 : WSTOPSIG(status));
+  return absl::OkStatus();
 }
 
 absl::Status Tracee::WaitForInterrupt(TimePoint deadline) const {

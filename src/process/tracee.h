@@ -46,8 +46,8 @@ class Tracee {
 
   // Returns the wait(2) status of the next stop. NotFound: the thread has exited.
   absl::StatusOr<int> WaitForStop(TimePoint deadline) const;
-  // Continues the thread, with its signal, if it has stopped. Does not wait.
-  absl::Status ContinueIfStopped() const;
+  // Continues the thread, with its signal, until it stays running for a moment.
+  absl::Status ContinueWhileStopped(TimePoint deadline) const;
   // Waits for the stop that Interrupt requested. Signals that arrive first are delivered.
   absl::Status WaitForInterrupt(TimePoint deadline) const;
 

@@ -12,7 +12,7 @@ absl::Status WaitForAgent(int socket_fd, TimePoint deadline, pid_t traced_tid) {
   constexpr Duration kStopCheckInterval = 1ms;
   while (traced_tid != 0 && Clock::now() < deadline &&
          !WaitForFdEvents(socket_fd, POLLIN, Clock::now() + kStopCheckInterval)) {
-    FF_RETURN_IF_ERROR(Tracee(traced_tid).ContinueIfStopped());
+    FF_RETURN_IF_ERROR(Tracee(traced_tid).ContinueWhileStopped(deadline));
   }
   return absl::OkStatus();
 }
