@@ -14,6 +14,7 @@
 #include "proto/control.grpc.pb.h"
 #include "rpc/status.h"
 #include "store/host_catalog.h"
+#include "store/store_quota.h"
 
 namespace flockfork {
 namespace {
@@ -152,7 +153,8 @@ void Janitor::UpdateRole() {
   pool_duty_threads_.emplace_back([this](const std::stop_token& stop_token) {
     Retention retention(context_, retention_rule_);
     RepeatDuty("retention", stop_token, [&] {
-      absl::Status status = retention.CompactHistory(Clock::now());
+      absl::Status status = StoreQuota(context_.etcd).ReclaimSpace(GetEtcdDeadline());
+      status.Update(retention.CompactHistory(Clock::now()));
       status.Update(retention.RemoveExpiredForks(GetUnixMicroseconds(), stop_token));
       return status;
     });

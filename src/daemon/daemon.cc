@@ -27,6 +27,7 @@
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
 #include "daemon/slurm_enforcement.h"
+#include "deployment/etcd_quota.h"
 #include "process/platform.h"
 #include "rpc/control_port.h"
 
@@ -155,6 +156,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
       const auto channels,
       ChannelPool::Create({config.tls.ca_path, config.tls.certificate_path, config.tls.key_path}));
   FF_ASSIGN_OR_RETURN(const auto etcd, EtcdClient::Create(*channels, config.etcd_endpoints));
+  etcd->SetQuotaReader([&config] { return ReadEtcdQuota(config.tls, config.etcd_endpoints); });
   FF_ASSIGN_OR_RETURN(const auto pager, Pager::Create(MakePagerOptions(config)));
 
   const proto::HostRecord host_record = DescribeThisHost(config);

@@ -2,9 +2,11 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "base/status.h"
@@ -87,6 +89,19 @@ absl::StatusOr<std::vector<std::string>> ConsumePattern(absl::string_view& text)
   return names;
 }
 
+// `numbers` are ascending and have the same width.
+std::string FormatRanges(const std::vector<std::string>& numbers) {
+  std::vector<std::string> ranges;
+  for (size_t first = 0, last = 0; first < numbers.size(); first = ++last) {
+    while (last + 1 < numbers.size() &&
+           std::stoi(numbers[last + 1]) == std::stoi(numbers[last]) + 1) {
+      ++last;
+    }
+    ranges.push_back(first == last ? numbers[first] : numbers[first] + "-" + numbers[last]);
+  }
+  return numbers.size() == 1 ? numbers[0] : "[" + absl::StrJoin(ranges, ",") + "]";
+}
+
 }  // namespace
 
 absl::StatusOr<HostNameSet> ExpandHostList(absl::string_view host_list) {
@@ -113,6 +128,28 @@ absl::StatusOr<HostNameSet> ExpandCloneHosts(absl::string_view host_list) {
   FF_ASSIGN_OR_RETURN(HostNameSet names, ExpandHostList(host_list));
   if (names.empty()) return absl::InvalidArgumentError("it has no name");
   return names;
+}
+
+std::vector<std::string> CompressHostNames(const HostNameSet& names) {
+  constexpr size_t kMaxUncompressedCount = 64;
+  constexpr size_t kMaxDigitCount = 9;
+  if (names.size() <= kMaxUncompressedCount) return {names.begin(), names.end()};
+  std::vector<std::string> patterns;
+  // The last number before the domain, by prefix, suffix and width.
+  std::map<std::tuple<std::string, std::string, size_t>, std::vector<std::string>> numbers;
+  for (const std::string& name : names) {
+    const size_t end = name.find_last_of("0123456789", name.find('.')) + 1;
+    size_t start = end;
+    while (start > 0 && end - start < kMaxDigitCount && absl::ascii_isdigit(name[start - 1]))
+      --start;
+    numbers[{name.substr(0, start), name.substr(end), end - start}].push_back(
+        name.substr(start, end - start));
+  }
+  patterns.reserve(numbers.size());
+  for (const auto& [key, group] : numbers) {
+    patterns.push_back(std::get<0>(key) + FormatRanges(group) + std::get<1>(key));
+  }
+  return patterns;
 }
 
 bool ContainsHost(const HostNameSet& names, const std::string& host_name) {

@@ -5,6 +5,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 namespace flockfork {
 
@@ -20,6 +21,19 @@ absl::StatusOr<HostNameSet> ExpandHostList(absl::string_view host_list);
 
 // Like ExpandHostList, but an empty result, which allows every host, comes only from "" and "all".
 absl::StatusOr<HostNameSet> ExpandCloneHosts(absl::string_view host_list);
+
+// Returns patterns that expand to `names`, for storage. A short list stays as it is.
+std::vector<std::string> CompressHostNames(const HostNameSet& names);
+
+// Reverses CompressHostNames.
+template <typename Patterns>
+HostNameSet ExpandHostPatterns(const Patterns& patterns) {
+  HostNameSet names;
+  for (const std::string& pattern : patterns) {
+    names.merge(ExpandHostList(pattern).value_or(HostNameSet{pattern}));
+  }
+  return names;
+}
 
 // A name without a domain also matches that name in any domain.
 bool ContainsHost(const HostNameSet& names, const std::string& host_name);

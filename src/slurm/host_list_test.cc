@@ -63,5 +63,14 @@ TEST(HostListTest, DefaultPrefersTheVariableToAllComponentsToOneComponent) {
   EXPECT_EQ(get_default_with("FLOCKFORK_CLONE_HOSTS", "all"), "all");
 }
 
+TEST(HostListTest, CompressedNamesExpandToTheSameNames) {
+  const HostNameSet names =
+      ExpandHostList("login,a.b7,n[1-120,130,007],9,x12345678901[1-3],c[00001-16000]-ib.dc1.org")
+          .value();
+  const std::vector<std::string> patterns = CompressHostNames(names);
+  EXPECT_LT(patterns.size(), 10);
+  EXPECT_EQ(ExpandHostPatterns(patterns), names);
+}
+
 }  // namespace
 }  // namespace flockfork

@@ -22,10 +22,9 @@ constexpr Duration kRoundDelay = 50ms;
 constexpr char kRollbackMessage[] = "etcd has returned to an earlier state";
 
 // etcd also reports transient conditions as FailedPrecondition ("not leader") and as
-// ResourceExhausted ("too many requests").
+// ResourceExhausted ("too many requests"). It can apply a write and still answer "space exceeded".
 bool IsPermanent(const absl::Status& status) {
-  return absl::IsInvalidArgument(status) || absl::IsOutOfRange(status) ||
-         absl::IsNotFound(status) || absl::StrContains(status.message(), "space exceeded");
+  return absl::IsInvalidArgument(status) || absl::IsOutOfRange(status) || absl::IsNotFound(status);
 }
 
 template <typename Stub, typename Request, typename Response>
@@ -111,6 +110,7 @@ absl::StatusOr<EtcdClient::TransactionResult> EtcdClient::RunTransaction(
 absl::Status EtcdClient::CompactHistory(int64_t revision, TimePoint deadline) {
   etcd::CompactionRequest request;
   request.set_revision(revision);
+  request.set_physical(true);
   etcd::CompactionResponse response;
   const absl::Status status = CallWithFailover(deadline, [&](Member& member, TimePoint try_end) {
     return CallUnary(member.keys, &etcd::KV::Stub::Compact, request, response, try_end);
@@ -154,7 +154,10 @@ absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) 
 
     last_error = absl::StrCat(member.endpoint, ": ", status.message());
     // The remainder of a caller's deadline can be too short for a healthy member.
-    if (!absl::IsDeadlineExceeded(status) || try_deadline - start_time > kFirstTryTimeout / 2) {
+    const bool is_member_suspect = absl::IsDeadlineExceeded(status)
+                                       ? try_deadline - start_time > kFirstTryTimeout / 2
+                                       : !absl::StrContains(status.message(), "space exceeded");
+    if (is_member_suspect) {
       spdlog::debug("etcd call failed: {}", last_error);
       ReportFailure(selection);
     }

@@ -59,11 +59,15 @@ class EtcdClient {
     on_rollback_ = std::move(on_rollback);
   }
 
+  // `read_quota` returns etcd's quota in bytes, for StoreQuota. Set it before the first call.
+  void SetQuotaReader(std::function<int64_t()> read_quota) { read_quota_ = std::move(read_quota); }
+
   EtcdWatcher& GetWatcher() { return *watcher_; }
 
  private:
   friend class EtcdWatcher;
   friend class LeaseRenewer;
+  friend class StoreQuota;
   struct Member;
   using Call = std::function<absl::Status(Member&, TimePoint deadline)>;
 
@@ -87,6 +91,8 @@ class EtcdClient {
   std::atomic<int64_t> known_revision_ = 0;
   std::atomic<bool> is_rolled_back_ = false;
   std::function<void()> on_rollback_ = [] {};
+  std::function<int64_t()> read_quota_ = [] { return INT64_MAX; };
+  std::atomic<int64_t> known_quota_bytes_ = 0;
   std::unique_ptr<EtcdWatcher> watcher_;
 };
 

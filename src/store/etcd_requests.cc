@@ -91,6 +91,22 @@ absl::StatusOr<std::vector<etcd::KeyValue>> ReadAllEntries(EtcdClient& etcd,
   }
 }
 
+absl::StatusOr<etcd::RangeResponse> ReadPrefixSnapshot(EtcdClient& etcd, const std::string& prefix,
+                                                       int entries_per_page,
+                                                       Duration page_timeout) {
+  etcd::RangeRequest request = MakePrefixRead(prefix);
+  request.set_limit(entries_per_page);
+  FF_ASSIGN_OR_RETURN(auto snapshot, etcd.ReadRange(request, Clock::now() + page_timeout));
+  request.set_revision(snapshot.header().revision());
+  while (snapshot.has_more()) {
+    request.set_key(snapshot.entries().rbegin()->key() + '\0');
+    FF_ASSIGN_OR_RETURN(const auto page, etcd.ReadRange(request, Clock::now() + page_timeout));
+    snapshot.mutable_entries()->MergeFrom(page.entries());
+    snapshot.set_has_more(page.has_more());
+  }
+  return snapshot;
+}
+
 absl::StatusOr<bool> RunOperationIf(EtcdClient& etcd, etcd::Comparison condition,
                                     etcd::Operation operation, TimePoint deadline) {
   etcd::TxnRequest request;
@@ -105,7 +121,10 @@ absl::StatusOr<std::vector<etcd::OperationResponse>> RunOperations(
   std::vector<etcd::OperationResponse> responses;
   for (auto next = operations.begin(); next != operations.end();) {
     etcd::TxnRequest request;
-    while (next != operations.end() && request.on_success_size() < kMaxTransactionOperations) {
+    size_t size_bytes = 0;
+    while (next != operations.end() && request.on_success_size() < kMaxTransactionOperations &&
+           size_bytes < kFullTransactionBytes) {
+      size_bytes += next->ByteSizeLong();
       *request.add_on_success() = std::move(*next++);
     }
     FF_ASSIGN_OR_RETURN(auto result, etcd.RunTransaction(request, deadline));

@@ -12,7 +12,7 @@ inline constexpr int kMaxTransactionOperations = 128;
 
 // A transaction of this size takes no further operation. The rest of the 1.5 MiB that is etcd's
 // default for --max-request-bytes is for the operation that crosses it.
-inline constexpr size_t kFullTransactionBytes = size_t{1} << 20;
+inline constexpr size_t kFullTransactionBytes = size_t{512} << 10;
 
 // Returns the first key after all those that start with `prefix`, whose last byte is ASCII.
 std::string GetPrefixEnd(std::string prefix);
@@ -37,6 +37,10 @@ const etcd::KeyValue& GetFirstEntry(const etcd::TxnResponse& response, int index
 absl::StatusOr<std::vector<etcd::KeyValue>> ReadAllEntries(EtcdClient& etcd,
                                                            const std::string& prefix,
                                                            TimePoint deadline);
+
+// Reads `prefix` in pages of one revision. `entries_per_page` 0 means no limit.
+absl::StatusOr<etcd::RangeResponse> ReadPrefixSnapshot(EtcdClient& etcd, const std::string& prefix,
+                                                       int entries_per_page, Duration page_timeout);
 
 // Returns whether `condition` held, and so `operation` was run.
 absl::StatusOr<bool> RunOperationIf(EtcdClient& etcd, etcd::Comparison condition,

@@ -6,6 +6,7 @@
 #include "rpc/status.h"
 #include "store/cancelable_callback.h"
 #include "store/etcd_requests.h"
+#include "store/schema.h"
 
 namespace flockfork {
 namespace {
@@ -18,6 +19,11 @@ constexpr Duration kReconnectDelay = 100ms;
 // fork gets every member's events, and a callback's cost also grows with the number of members.
 constexpr int kDelayPerCallbackDuration = 100;
 constexpr Duration kMaxDeliveryDelay = 100ms;
+
+// The queue has any number of entries, each with up to 512 KiB of clone hosts.
+int GetEntriesPerPage(const std::string& prefix) {
+  return prefix.starts_with(kQueueEntryPrefix) ? 64 : 0;
+}
 
 }  // namespace
 
@@ -123,8 +129,8 @@ class EtcdWatcher::Stream {
   bool DeliverSnapshot() {
     for (auto& [watch_id, watch] : watches_) {
       if (!watch.is_created || !watch.registration->needs_snapshot.exchange(false)) continue;
-      auto range = client_.ReadRange(MakePrefixRead(watch.registration->snapshot_prefix),
-                                     Clock::now() + kSnapshotTimeout);
+      const std::string& prefix = watch.registration->snapshot_prefix;
+      auto range = ReadPrefixSnapshot(client_, prefix, GetEntriesPerPage(prefix), kSnapshotTimeout);
       is_broken_ = !range.ok();
       if (is_broken_) return true;
       WatchUpdate& update = watch.registration->pending;

@@ -8,6 +8,7 @@
 
 #include "store/etcd_requests.h"
 #include "store/schema.h"
+#include "store/store_quota.h"
 
 namespace flockfork {
 
@@ -46,6 +47,7 @@ absl::StatusOr<std::map<std::string, etcd::RangeResponse>> ForkCatalog::ReadActi
     TimePoint deadline) {
   // Bounds the size of a response.
   constexpr int kFullBatchCloneCount = 512;
+  constexpr int kCloneCountPerRecord = 16;  // A record can have 512 KiB of clone hosts.
   // In one transaction, because a fork moves between the two indexes.
   FF_ASSIGN_OR_RETURN(auto indexes, RunOperations(etcd_,
                                                   {MakeRead(MakePrefixRead(kActiveForkPrefix)),
@@ -60,7 +62,7 @@ absl::StatusOr<std::map<std::string, etcd::RangeResponse>> ForkCatalog::ReadActi
     for (int clone_count = 0; entry != entries.end() && clone_count < kFullBatchCloneCount;
          ++entry) {
       FF_ASSIGN_OR_RETURN(const auto fork, DecodeRecord<proto::ActiveFork>(*entry));
-      clone_count += fork.clone_host_names_size();
+      clone_count += kCloneCountPerRecord + fork.clone_host_names_size();
       fork_ids.push_back(entry->key().substr(entry->key().rfind('/') + 1));
       reads.push_back(MakeRead(MakePrefixRead(GetForkPrefix(fork_ids.back()))));
     }
@@ -91,15 +93,21 @@ absl::StatusOr<proto::ForkTombstone> ForkCatalog::DeleteFork(const ForkState& st
                                                              TimePoint deadline) {
   const std::string& fork_id = state.record.fork_id();
   proto::ForkTombstone tombstone = MakeTombstone(state);
-  FF_RETURN_IF_ERROR(
-      RunOperations(
-          etcd_,
-          {MakePrefixDelete(GetForkPrefix(fork_id)), MakeDelete(kSummaryPrefix + fork_id),
-           MakeDelete(kActiveForkPrefix + fork_id), MakeDelete(kQueuedForkPrefix + fork_id),
-           MakePrefixDelete(GetJobPrefix(fork_id)),
-           MakePut(kTombstonePrefix + fork_id, EncodeRecord(tombstone))},
-          deadline)
-          .status());
+  std::vector<etcd::Operation> operations = {
+      MakePrefixDelete(GetForkPrefix(fork_id)), MakeDelete(kSummaryPrefix + fork_id),
+      MakeDelete(kActiveForkPrefix + fork_id), MakeDelete(kQueuedForkPrefix + fork_id),
+      MakePrefixDelete(GetJobPrefix(fork_id))};
+  const etcd::Operation tombstone_put =
+      MakePut(kTombstonePrefix + fork_id, EncodeRecord(tombstone));
+  // A full etcd accepts only deletions. Without the tombstone, a host that misses the request to
+  // delete its files quarantines them.
+  StoreQuota quota(etcd_);
+  const bool is_full = absl::IsResourceExhausted(quota.ReclaimSpace(deadline));
+  if (!is_full) operations.push_back(tombstone_put);
+  FF_RETURN_IF_ERROR(RunOperations(etcd_, std::move(operations), deadline).status());
+  if (is_full && quota.ReclaimSpace(deadline).ok()) {
+    RunOperations(etcd_, {tombstone_put}, deadline).IgnoreError();
+  }
   // The hosts' disk audits delete any entries that remain.
   DeleteReplicaEntries(state, deadline).IgnoreError();
   return tombstone;
@@ -120,6 +128,7 @@ absl::Status ForkCatalog::TrimTombstones(size_t max_count, TimePoint deadline) {
   if (std::cmp_less_equal(range.count(), max_count)) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(auto entries, ReadAllEntries(etcd_, kTombstonePrefix, deadline));
   std::ranges::sort(entries, std::greater(), &etcd::KeyValue::mod_revision);
+  FF_RETURN_IF_ERROR(RunOperations(etcd_, {MakePut(kLastTrimKey, "")}, deadline).status());
   std::vector<etcd::Operation> deletions;
   for (size_t index = max_count - max_count / 10; index < entries.size(); ++index) {
     deletions.push_back(MakeDelete(entries[index].key()));

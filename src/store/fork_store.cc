@@ -72,6 +72,17 @@ etcd::TxnRequest MakeCloneUpdate(const ForkState& state, const ForkStore::CloneM
   return request;
 }
 
+// A creating write that timed out can arrive after the fork has run and been removed, and even
+// after its tombstone has been deleted.
+etcd::TxnRequest RequireNoRemoval(etcd::TxnRequest request, const std::string& fork_id,
+                                  int64_t known_revision) {
+  *request.add_comparisons() = RequireRevision(kTombstonePrefix + fork_id, 0);
+  etcd::Comparison& no_later_trim = *request.add_comparisons() =
+      RequireRevision(kLastTrimKey, known_revision + 1);
+  no_later_trim.set_relation(etcd::Comparison::LESS);
+  return request;
+}
+
 }  // namespace
 
 proto::ActiveFork DescribeActiveFork(const ForkRecord& record) {
@@ -141,7 +152,15 @@ absl::StatusOr<int64_t> ForkStore::WriteRecord(const ForkRecord& record, int64_t
     *request.add_on_success() =
         MakePut(GetCoordinatorKey(fork_id), record.coordinator().name(), lease_id);
   }
-  return CompareAndSwap(std::move(request), fork_id, deadline);
+  if (expected_revision != 0) return CompareAndSwap(std::move(request), fork_id, deadline);
+  while (true) {
+    auto revision = CompareAndSwap(RequireNoRemoval(request, fork_id, etcd_.GetKnownRevision()),
+                                   fork_id, deadline);
+    if (!absl::IsNotFound(revision.status())) return revision;
+    FF_ASSIGN_OR_RETURN(const auto tombstone,
+                        etcd_.ReadRange(MakeKeyRead(kTombstonePrefix + fork_id), deadline));
+    if (!tombstone.entries().empty()) return revision;
+  }
 }
 
 absl::Status ForkStore::ReplaceRecord(const ForkState& state, const ForkRecord& record,

@@ -8,6 +8,7 @@
 #include "store/fork_catalog.h"
 #include "store/queue_store.h"
 #include "store/schema.h"
+#include "store/takeover_revocation.h"
 #include "store/testing/test_etcd.h"
 
 namespace flockfork {
@@ -240,6 +241,45 @@ TEST_F(ForkStoreTest, NamesBothFormatVersionsOnAMismatch) {
                          {MakePut(GetRecordKey("f"), record.SerializeAsString())}, deadline_));
   EXPECT_THAT(store_.ReadFork("f", deadline_).status().ToString(),
               HasSubstr("has format version 2, but this flockforkd reads version 1"));
+}
+
+TEST_F(ForkStoreTest, LateCreationDoesNotRecreateARemovedFork) {
+  CreateFork(MakeTestRecord("f", 1));
+  GetValue(catalog_.DeleteFork(ReadFork(), deadline_));
+  EXPECT_FALSE(store_.WriteRecord(MakeTestRecord("f", 1), 0, 0, deadline_).ok());
+  EXPECT_EQ(store_.ReadFork("f", deadline_).status().code(), StatusCode::kNotFound);
+
+  EXPECT_OK(catalog_.TrimTombstones(/*max_count=*/0, deadline_));
+  const auto client_without_revision = etcd_.CreateClient();
+  EXPECT_OK(ForkStore(*client_without_revision)
+                .WriteRecord(MakeTestRecord("e", 1), 0, 0, deadline_)
+                .status());
+}
+
+TEST_F(ForkStoreTest, RevokedTakeoverLeavesNoCoordinatorInEitherOrder) {
+  const int64_t lease_id = GetValue(etcd_.GetClient().GrantLease(600s, deadline_));
+  ForkRecord record = MakeTestRecord("f", 1);
+  const int64_t revision = CreateFork(record);
+  record.set_epoch(2);
+  record.mutable_coordinator()->set_name("host1");
+  EXPECT_OK(RevokeTakeover(store_, "f", record.coordinator(), 2, deadline_));
+  EXPECT_EQ(store_.WriteRecord(record, revision, lease_id, deadline_).status().code(),
+            StatusCode::kAborted);
+
+  GetValue(store_.WriteRecord(record, ReadFork().record_revision, lease_id, deadline_));
+  EXPECT_OK(RevokeTakeover(store_, "f", record.parent_host(), 2, deadline_));
+  EXPECT_TRUE(ReadFork().has_coordinator);
+  EXPECT_OK(RevokeTakeover(store_, "f", record.coordinator(), 2, deadline_));
+  EXPECT_FALSE(ReadFork().has_coordinator);
+}
+
+TEST_F(ForkStoreTest, OperationsAndSnapshotsExceedOneRequest) {
+  std::vector<etcd::Operation> puts(12);
+  for (size_t index = 0; index < puts.size(); ++index) {
+    puts[index] = MakePut(absl::StrCat("/a/", index), std::string(600 << 10, 'x'));
+  }
+  EXPECT_OK(RunOperations(etcd_.GetClient(), puts, deadline_).status());
+  EXPECT_EQ(GetValue(ReadPrefixSnapshot(etcd_.GetClient(), "/a/", 5, 60s)).entries_size(), 12);
 }
 
 }  // namespace

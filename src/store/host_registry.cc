@@ -8,6 +8,7 @@
 #include "metrics/metrics.h"
 #include "store/host_catalog.h"
 #include "store/lease_renewer.h"
+#include "store/store_quota.h"
 
 namespace flockfork {
 namespace {
@@ -32,6 +33,8 @@ TimePoint GetNextRenewalTime() {
 absl::StatusOr<std::unique_ptr<HostRegistry>> HostRegistry::Register(
     EtcdClient& etcd, proto::HostRecord record, TimePoint deadline,
     std::function<void()> on_displacement) {
+  // A full etcd grants no lease, and a pool without leases has no janitor to free the space.
+  StoreQuota(etcd).ReclaimSpace(std::min(deadline, Clock::now() + kLeaseTtl)).IgnoreError();
   FF_RETURN_IF_ERROR(HostCatalog(etcd).CheckFormatVersion(deadline));
   std::unique_ptr<HostRegistry> registry(new HostRegistry(etcd, std::move(record)));
   registry->on_displacement_ = std::move(on_displacement);
@@ -88,6 +91,7 @@ void HostRegistry::KeepRegistered(const std::stop_token& stop_token) {
       is_published = false;
     }
     if (!is_published) {
+      if (!was_healthy) StoreQuota(etcd_).ReclaimSpace(Clock::now() + kLeaseTtl).IgnoreError();
       status = PublishHost(Clock::now() + kLeaseTtl);
       is_published = status.ok();
       if (absl::IsAlreadyExists(status)) {

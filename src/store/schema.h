@@ -27,6 +27,9 @@ inline constexpr char kKnownHostPrefix[] = "/flockfork/known-hosts/";
 inline constexpr char kImageListingPrefix[] = "/flockfork/images/";
 inline constexpr char kSummaryPrefix[] = "/flockfork/summaries/";
 inline constexpr char kTombstonePrefix[] = "/flockfork/tombstones/";
+// Rewritten before tombstones or recent history are deleted. It then fences late writes in their
+// place.
+inline constexpr char kLastTrimKey[] = "/flockfork/last-trim";
 inline constexpr char kActiveForkPrefix[] = "/flockfork/active-forks/";
 // Replaces kActiveForkPrefix in the phase QUEUED, so that placement does not read a backlog.
 inline constexpr char kQueuedForkPrefix[] = "/flockfork/queued-forks/";

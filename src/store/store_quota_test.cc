@@ -1,0 +1,92 @@
+#include "store/store_quota.h"
+
+#include <absl/strings/match.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "deployment/etcd_quota.h"
+#include "store/fork_catalog.h"
+#include "store/fork_store.h"
+#include "store/host_registry.h"
+#include "store/schema.h"
+#include "store/testing/test_etcd.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int64_t kQuotaBytes = 4 << 20;
+constexpr int64_t kValueBytes = 64 << 10;
+
+class StoreQuotaTest : public ::testing::Test {
+ protected:
+  static void SetUpTestSuite() {
+    setenv("ETCD_QUOTA_BACKEND_BYTES", absl::StrCat(kQuotaBytes).c_str(), /*overwrite=*/1);
+    // The database's size then follows each write.
+    setenv("ETCD_BACKEND_BATCH_LIMIT", "1", /*overwrite=*/1);
+    signal(SIGPIPE, SIG_IGN);
+  }
+
+  StoreQuotaTest() {
+    client_.SetQuotaReader([this] {
+      const TlsFiles& tls = etcd_.GetTlsFiles();
+      return ReadEtcdQuota({tls.ca_path, tls.certificate_path, tls.key_path}, etcd_.GetEndpoints());
+    });
+    GetValue(store_.WriteRecord(MakeTestRecord("f", 1), 0, 0, GetTestDeadline()));
+  }
+
+  // The key is deleted with the fork.
+  absl::Status PutValue(int index) {
+    const std::string key = absl::StrCat(GetJobPrefix("f"), index);
+    return RunOperations(client_, {MakePut(key, std::string(kValueBytes, 'x'))}, Clock::now() + 1s)
+        .status();
+  }
+
+  void FillDatabase(int key_count) {
+    int index = 0;
+    ASSERT_TRUE(WaitUntil([&] {
+      return absl::StrContains(PutValue(index++ % key_count).message(), "space exceeded");
+    }));
+  }
+
+  void RemoveFork() {
+    const ForkState state = GetValue(store_.ReadFork("f", GetTestDeadline()));
+    EXPECT_OK(ForkCatalog(client_).DeleteFork(state, GetTestDeadline()).status());
+  }
+
+  absl::Status RegisterHost() {
+    proto::HostRecord record;
+    record.mutable_host()->set_name("host0");
+    return HostRegistry::Register(client_, record, GetTestDeadline()).status();
+  }
+
+  TestEtcd etcd_;
+  EtcdClient& client_ = etcd_.GetClient();
+  ForkStore store_{client_};
+  StoreQuota quota_{client_};
+};
+
+TEST_F(StoreQuotaTest, ForksAreRefusedAboveHalfTheQuotaUntilARemoval) {
+  int index = 0;
+  while (index * kValueBytes < kQuotaBytes / 4) PutValue(index++).IgnoreError();
+  EXPECT_OK(quota_.CheckRoomForFork(GetTestDeadline()));
+  while (index * kValueBytes < kQuotaBytes * 9 / 16) PutValue(index++).IgnoreError();
+  EXPECT_TRUE(absl::IsResourceExhausted(quota_.CheckRoomForFork(GetTestDeadline())));
+  RemoveFork();
+  EXPECT_OK(quota_.CheckRoomForFork(GetTestDeadline()));
+}
+
+TEST_F(StoreQuotaTest, HostRegistersAfterHistoryHasFilledTheDatabase) {
+  FillDatabase(/*key_count=*/1);
+  EXPECT_OK(RegisterHost());
+}
+
+TEST_F(StoreQuotaTest, RemovalEmptiesADatabaseThatIsFullOfKeys) {
+  FillDatabase(/*key_count=*/INT_MAX);
+  RemoveFork();
+  EXPECT_OK(ForkCatalog(client_).ReadTombstone("f", GetTestDeadline()).status());
+  EXPECT_OK(RegisterHost());
+}
+
+}  // namespace
+}  // namespace flockfork
