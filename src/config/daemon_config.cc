@@ -3,7 +3,9 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <arpa/inet.h>
+#include <netdb.h>
 #include <sys/utsname.h>
 
 #include <algorithm>
@@ -36,6 +38,35 @@ void ReadIdentity(TableReader& reader, DaemonConfig& config) {
   read_tls_path("tls.key", config.tls.key_path);
 }
 
+bool IsListenAddress(const std::string& text) {
+  const std::string host(absl::StripSuffix(absl::StripPrefix(text, "["), "]"));
+  // A malformed IPv4 address is not sent to a name server.
+  const bool is_numeric = host.find_first_not_of("0123456789.") == std::string::npos;
+  const addrinfo hints{.ai_flags = is_numeric ? AI_NUMERICHOST : 0};
+  addrinfo* addresses = nullptr;
+  if (getaddrinfo(host.c_str(), nullptr, &hints, &addresses) != 0) return false;
+  freeaddrinfo(addresses);
+  return true;
+}
+
+// etcd shares data_directory, and a full disk would stop it.
+void ReserveDiskForEtcd(DaemonConfig& config) {
+  // Its log, its database at the default quota, and a copy of the keys during a defragmentation.
+  constexpr uint64_t kEtcdReserveBytes = uint64_t{4} << 30;
+  const auto is_this_host = [&](const auto& text) {
+    return text.starts_with(config.address + ":");
+  };
+  if (std::ranges::none_of(config.etcd_endpoints, is_this_host)) return;
+  std::error_code error;
+  std::filesystem::path directory = config.data_directory;
+  while (directory.has_relative_path() && !std::filesystem::exists(directory, error)) {
+    directory = directory.parent_path();
+  }
+  const uint64_t capacity_bytes = std::filesystem::space(directory, error).capacity;
+  config.min_free_disk_bytes =
+      std::clamp(capacity_bytes / 2, config.min_free_disk_bytes, kEtcdReserveBytes);
+}
+
 void ReadAddresses(TableReader& reader, DaemonConfig& config) {
   reader.ReadString("address", config.address);
   if (!IsUnicastAddress(config.address)) {
@@ -45,6 +76,9 @@ void ReadAddresses(TableReader& reader, DaemonConfig& config) {
   reader.ReadInteger("page_port", config.page_port, 1);
   reader.ReadInteger("metrics_port", config.metrics_port, 0);
   reader.ReadString("metrics_address", config.metrics_address);
+  if (config.metrics_port != 0 && !IsListenAddress(config.metrics_address)) {
+    reader.RejectValue("metrics_address", "an IP address or a resolvable name of this host");
+  }
   reader.ReadStrings("etcd_endpoints", config.etcd_endpoints);
   const auto is_valid = [](const auto& text) { return ParseEtcdEndpoint(text).has_value(); };
   if (config.etcd_endpoints.empty() || !std::ranges::all_of(config.etcd_endpoints, is_valid)) {
@@ -146,9 +180,10 @@ absl::StatusOr<DaemonConfig> ParseDaemonConfig(std::string_view text,
   DaemonConfig config;
   ReadAddresses(reader, config);
   ReadIdentity(reader, config);
+  reader.ReadPath("data_directory", config.data_directory);
+  ReserveDiskForEtcd(config);
   ReadLimits(reader, config);
   ReadTransport(reader, config.transport);
-  reader.ReadPath("data_directory", config.data_directory);
   reader.ReadPath("runtime_directory", config.runtime_directory);
   reader.ReadChoice(
       "log_level", config.log_level,

@@ -92,5 +92,21 @@ TEST(DaemonConfigTest, ReportsAnotherFormatVersionBeforeItsUnknownKeys) {
             "/etc/pool/d.toml: format_version is 2, but this release reads version 1");
 }
 
+TEST(DaemonConfigTest, NamesTheLineOfAnInvalidMetricsAddress) {
+  EXPECT_THAT(GetErrorMessage("metrics_address = '127.0.0.256.1'\nmetrics_port = 9100"),
+              HasSubstr(":4: metrics_address must be"));
+  EXPECT_TRUE(ParseWithLines("metrics_address = '0.0.0.0'\nmetrics_port = 9100").ok());
+  EXPECT_TRUE(ParseWithLines("metrics_address = '[::1]'\nmetrics_port = 9100").ok());
+}
+
+TEST(DaemonConfigTest, HostOfAnEtcdMemberLeavesMoreOfItsDiskFreeByDefault) {
+  const std::string text =
+      "address = '192.0.2.9'\netcd_endpoints = ['192.0.2.9:2379']\ndata_directory = '/tmp/absent'\n"
+      "tls = {ca = 'a', certificate = 'b', key = 'c'}\n";
+  EXPECT_GT(ParseDaemonConfig(text, "d").value().min_free_disk_bytes, 256 << 20);
+  EXPECT_EQ(ParseDaemonConfig(text + "min_free_disk_mib = 1", "d").value().min_free_disk_bytes,
+            1 << 20);
+}
+
 }  // namespace
 }  // namespace flockfork

@@ -180,7 +180,24 @@ def test_member_with_a_new_address_replaces_its_former_entry(create_pool):
     (pool.get_data_directory("host2") / "etcd").rename(pool.get_data_directory("host3") / "etcd")
     start_members(pool, ["host0", "host1", "host3"], ["host3"])
     assert read_key(pool, "host3") == "confirmed"
-    assert len(pool.run_etcdctl("host3", "member", "list").splitlines()) == 3
+    members = json.loads(pool.run_etcdctl("host3", "member", "list", "-w", "json"))["members"]
+    assert len(members) == 3
+    assert all(member["peerURLs"] == [f"https://{member['name']}:2380"] for member in members)
+
+
+def test_members_keep_their_ids_after_a_long_shutdown(create_pool):
+    pool = create_pool(1)
+    pool.run_etcdctl("store0", "put", "key", "confirmed")
+    members = pool.run_etcdctl("store0", "member", "list")
+    power_off(pool, STORES)
+    for store in STORES:
+        for path in (pool.get_data_directory(store) / "etcd").rglob("*"):
+            os.utime(path, (0, 0))
+    restart = pool.start_command("local", "fault", "store0,store1", "restart")
+    wait_until(lambda: restart.poll() == 0 or "store confirm" in pool.read_daemon_log("store0"))
+    pool.inject_fault("store2", "restart")
+    assert [read_key(pool, store) for store in STORES] == ["confirmed"] * 3
+    assert pool.run_etcdctl("store0", "member", "list") == members
 
 
 def test_documented_backup_restores_a_cluster_whose_members_wait(create_pool, tmp_path):
