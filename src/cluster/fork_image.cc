@@ -31,8 +31,9 @@ absl::Status ValidateDelta(const proto::ImageDelta& delta, uint64_t page_count) 
 
 absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
     Pager& pager, proto::GenerationSpec spec, const proto::PageGroup& group,
-    std::shared_ptr<PageSource> snapshot) {
+    std::shared_ptr<PageSource> snapshot, std::function<bool()> has_snapshot_exited) {
   auto image = std::make_shared<ForkImage>();
+  image->has_snapshot_exited = std::move(has_snapshot_exited);
   GenerationSecret secret;
   if (spec.generation_id().size() != secret.id.size() ||
       spec.generation_key().size() != secret.key.size() ||

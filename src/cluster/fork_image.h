@@ -18,12 +18,14 @@ struct ForkImage {
   proto::GenerationSpec spec;
   proto::Descriptor descriptor;
   std::shared_ptr<Generation> generation;
+  std::function<bool()> has_snapshot_exited = [] { return false; };  // Only on the parent's host.
 };
 
 // Validates `spec` and joins `group`. `snapshot` is null except on the parent's host.
 absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
     Pager& pager, proto::GenerationSpec spec, const proto::PageGroup& group,
-    std::shared_ptr<PageSource> snapshot);
+    std::shared_ptr<PageSource> snapshot,
+    std::function<bool()> has_snapshot_exited = [] { return false; });
 
 // Returns the size of the pages in `layout` that hold data.
 uint64_t CountImageBytes(const proto::ImageLayout& layout);

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from local_pool import wait_until
 from scripted_fork import FAILED, LONG_TIMEOUT_MS, ScriptedFork
+from test_repeated_forks import list_snapshots
 
 # By whether the shutdown was orderly.
 DAEMON_EXIT_CAUSES = {
@@ -260,3 +261,50 @@ def test_clone_message_waits_until_etcd_confirms_its_attempt(create_pool):
     wait_until(is_message_withheld)
     pool.inject_fault("store0,store1", "restart")
     assert fork.receive_answer() == (1, "")
+
+
+def test_parent_host_is_a_memory_server_whenever_it_has_the_snapshot(create_pool):
+    pool = create_pool(4)
+    fork = ScriptedFork(pool, 1)
+
+    def list_servers():
+        return fork.inspect_fork()["memory_servers"]
+
+    wait_for_standby(fork)
+    pool.inject_fault("host0", "pause")
+    wait_until(lambda: "host0" not in list_servers())
+    pool.inject_fault("host0", "resume")
+    wait_until(lambda: list_servers()[0] == "host0")
+
+    for pid in list_snapshots(pool):
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: "host0" not in list_servers())
+    wait_for_standby(fork)
+
+
+def test_fork_waits_for_hosts_whose_leases_have_just_been_revoked(create_pool):
+    pool = create_pool(2)
+    pool.inject_fault("host1", "pause")
+    # The daemon of host0 keeps its lease, like one that has not noticed the revocation yet.
+    pool.run_etcdctl("store0", "del", "--prefix", "/flockfork/directory/hosts/")
+    parent = pool.start_guest("queued_fork", 1, 1, 0, 0, 0)
+    wait_until(lambda: pool.read_json("forks"))
+    pool.inject_fault("host1", "restart")
+    assert parent.wait(timeout=120) == 0, parent.stdout.read()
+
+
+def test_fork_whose_creating_write_is_lost_gets_an_aborted_record(create_pool):
+    pool = create_pool(2)
+    stores = ("store0", "store1", "store2")
+    # The record is the only request of the fork that exceeds this size.
+    pool.environment["FLOCKFORK_CLONE_HOSTS"] = ""
+    pool.environment["SLURM_JOB_NODELIST"] = f"host1,{'n' * 50}[10-60]"
+    for store in stores:
+        pool.add_input_rules(store, "tcp dport 2379 meta length > 2500 drop")
+    assert ScriptedFork(pool, 1, timeout_ms=5000).status == -errno.ETIMEDOUT
+    for store in stores:
+        pool.delete_input_rules(store)
+    # That record makes the creating write fail, however late it arrives.
+    arguments = ("get", "--prefix", "--keys-only", "/flockfork/summaries/")
+    fork_id = Path(wait_until(lambda: pool.run_etcdctl("store0", *arguments).strip())).name
+    wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "aborted")

@@ -1,6 +1,7 @@
 """The pool's queue, on hosts that run one clone each. Clones run on host2 and host3."""
 
 import errno
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -193,3 +194,34 @@ def test_loss_of_the_evaluating_submitter_blocks_no_other_fork(pool, fault, repa
         pool.inject_fault("host1", repair)
     second.kill_fork()
     first.wait_for_state("running" if fault == "pause" else "failed")
+
+
+def test_new_fork_does_not_take_the_host_that_a_restart_waits_for(pool):
+    failing_job = Job(pool, "running", 1, host="host1")
+    occupant = Job(pool, "running", 1)
+    lost_host = failing_job.inspect_fork()["members"][0]["host"]
+    pool.inject_fault(lost_host, "kill")
+    try:
+        # Without an entry, a new fork asks the hosts directly.
+        wait_until(lambda: read_queue_keys(pool, "entries/"))
+        occupant.kill_fork()
+        waiting = Job(pool, "queued", 1)
+        wait_until(lambda: failing_job.inspect_fork()["members"][0]["host"])
+    finally:
+        pool.inject_fault(lost_host, "restart")
+    waiting.wait_for_state("running")
+
+
+def test_image_that_exceeds_every_host_fails_although_the_parent_has_not_read_it(
+    create_pool, tmp_path
+):
+    pool = create_pool(2, settings={"memory_limit_mib": 160})
+    (tmp_path / "index").write_bytes(b"x" * (200 << 20))
+    program = (
+        "import flockfork, mmap\n"
+        "with open('index') as file:\n"
+        "    index = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)\n"
+        "flockfork.map(abs, [1], clone_count=1, queue_timeout=60)\n"
+    )
+    result = pool.run_command("run", "--", sys.executable, "-c", program, cwd=tmp_path, check=False)
+    assert "hosts can hold the image" in result.stderr

@@ -20,7 +20,8 @@ constexpr Duration kMinResponseTimeout = 1s;
 // multiple of the response timeout then decides alone.
 constexpr int kTimeoutFactorAfterElection = 3;
 // A host that has a lease or answers, but not both, is lost after this time. The exception is a
-// released clone on an unresponsive host with a lease, which needs no coordinator to finish.
+// possibly released clone on an unresponsive host with a lease, which needs no coordinator to
+// finish.
 constexpr Duration kSuspicionTimeout = 10s;
 
 // Returns the revision of the last change that hosts need at once: a kill, a new memory server, or
@@ -66,6 +67,7 @@ std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState
       }
     }
   }
+  has_checked_clones_ = true;
   return lost_attempts;
 }
 
@@ -78,7 +80,9 @@ CloneMonitor::Observation& CloneMonitor::GetObservation(const ForkState& state, 
   Observation& observation = observations_[clone_id];
   const uint32_t attempt = state.members[clone_id].attempt();
   if (observation.attempt == attempt) return observation;
-  observation = {.attempt = attempt};
+  observation = {.attempt = attempt,
+                 .is_inherited = !has_checked_clones_ && state.record.epoch() > 1 &&
+                                 state.members[clone_id].has_host()};
   const auto call = earlier_calls_.find(state.members[clone_id].host().name());
   if (call != earlier_calls_.end()) observation.unanswered_since = call->second;
   return observation;
@@ -218,7 +222,8 @@ std::optional<std::string> CloneMonitor::FindLossCause(Observation& observation,
       io_.GetLastElectionTime() > unanswered_since - kHeartbeatInterval;
   if ((may_lease_be_extended &&
        unanswered_duration >= kTimeoutFactorAfterElection * response_timeout) ||
-      (!observation.is_released && unanswered_duration >= kSuspicionTimeout)) {
+      (!observation.is_released && !observation.is_inherited &&
+       unanswered_duration >= kSuspicionTimeout)) {
     return "it does not answer";
   }
   return std::nullopt;

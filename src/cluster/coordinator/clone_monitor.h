@@ -41,6 +41,7 @@ class CloneMonitor {
 
     uint32_t attempt = 0;
     bool is_released = false;
+    bool is_inherited = false;  // An earlier coordinator may have released the attempt.
     bool is_call_pending = false;
     TimePoint last_call_time;
     TimePoint retry_time;
@@ -70,6 +71,7 @@ class CloneMonitor {
   CoordinatorIo& io_;
   UnansweredCallTimes earlier_calls_;             // Empty after the first CheckClones.
   std::map<uint32_t, Observation> observations_;  // By clone ID.
+  bool has_checked_clones_ = false;
   TimePoint bypass_time_ = TimePoint::max();
   TimePoint last_initial_release_time_;
   std::string serialized_record_;

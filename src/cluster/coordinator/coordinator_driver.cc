@@ -3,14 +3,19 @@
 #include <pthread.h>
 
 #include "cluster/coordinator/coordinator.h"
+#include "cluster/coordinator/memory_servers.h"
 #include "cluster/coordinator/pool_coordinator_io.h"
 #include "cluster/coordinator/takeover_monitor.h"
 #include "cluster/placement/live_placement.h"
 #include "config/daemon_config.h"
 #include "store/host_directory.h"
+#include "store/host_registry.h"
+#include "store/takeover_revocation.h"
 
 namespace flockfork {
 namespace {
+
+constexpr Duration kRevocationTimeout = 60s;
 
 bool NeedsCoordinator(const ForkState& state) {
   return !state.is_removed && state.record.phase() == proto::ForkRecord::COMMITTED;
@@ -32,6 +37,29 @@ CoordinatorDriver::CoordinatorDriver(const ClusterContext& context, const std::s
 CoordinatorDriver::~CoordinatorDriver() {
   thread_.request_stop();
   io_->RequestPoll();
+  thread_.join();
+  const uint64_t epoch = io_->GetLastTakeoverEpoch();
+  const SharedForkState state = view_->GetState();
+  if (!NeedsCoordinator(*state) || epoch < state->record.epoch()) return;
+  // This host leaves the fork before it has seen the outcome of its takeover. The coordinator key
+  // would stay under its lease, so that neither another host nor the janitor would act.
+  RevokeTakeover(context_.forks, state->record.fork_id(), context_.this_host, epoch,
+                 Clock::now() + kRevocationTimeout)
+      .IgnoreError();
+}
+
+// Only the parent's host knows that it is running and has the snapshot.
+TimePoint CoordinatorDriver::RecordSnapshotState(const ForkState& state) {
+  if (!IsSameHost(state.record.parent_host(), context_.this_host)) return TimePoint::max();
+  const bool has_snapshot = !image_->has_snapshot_exited();
+  if (context_.registry.HasLease() && IsParentListingOutdated(state.record, has_snapshot)) {
+    const auto update_listing = [&](proto::ForkRecord& record) {
+      return UpdateParentListing(record, has_snapshot);
+    };
+    context_.forks.UpdateRecord(state.record.fork_id(), update_listing, Clock::now() + 1s)
+        .IgnoreError();
+  }
+  return Clock::now() + kCoordinatorPollInterval;
 }
 
 void CoordinatorDriver::NotifyStateChange() { io_->RequestPoll(); }
@@ -44,7 +72,8 @@ void CoordinatorDriver::RunStateMachines(const std::stop_token& stop_token) {
     if (IsCoordinator(*state)) {
       CoordinateEpoch(state->record, takeover_monitor, stop_token);
     } else if (NeedsCoordinator(*state)) {
-      io_->WaitForEvents(takeover_monitor.Poll(*state, Clock::now()));
+      const TimePoint check_time = RecordSnapshotState(*state);
+      io_->WaitForEvents(std::min(check_time, takeover_monitor.Poll(*state, Clock::now())));
     } else {
       io_->WaitForEvents(TimePoint::max());
     }
@@ -66,6 +95,7 @@ void CoordinatorDriver::CoordinateEpoch(const proto::ForkRecord& record,
   while (!stop_token.stop_requested()) {
     const SharedForkState state = view_->GetState();
     if (!IsCoordinator(*state) || state->record.epoch() != record.epoch()) break;
+    RecordSnapshotState(*state);
     io_->WaitForEvents(coordinator.Poll(*state, Clock::now()));
   }
   io_->ResetOperations(/*epoch=*/0);

@@ -34,6 +34,8 @@ class CoordinatorDriver {
   // Returns once this host no longer coordinates the epoch of `record`.
   void CoordinateEpoch(const proto::ForkRecord& record, TakeoverMonitor& takeover_monitor,
                        const std::stop_token& stop_token);
+  // Returns the time of the next call.
+  TimePoint RecordSnapshotState(const ForkState& state);
   bool IsCoordinator(const ForkState& state) const;
 
   const ClusterContext& context_;

@@ -87,6 +87,8 @@ class CoordinatorIo {
   virtual void RequestHosts(const PlacementRequest& placement, uint32_t host_count,
                             uint32_t failed_start_count) = 0;
   virtual std::optional<proto::HostGrant> GetGrant() const = 0;
+  // While `placement` is not null, new forks pass through the queue, which keeps room for restarts.
+  virtual void SetWaitingRestart(const PlacementRequest* placement) = 0;
   virtual void CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_finish) = 0;
 
   // Of the cached list of hosts, whatever their load. UINT32_MAX while there is no such list.

@@ -215,6 +215,16 @@ TEST_F(CloneMonitorTest, UnreleasedAttemptIsLostAfterARefusalOrTenSeconds) {
   EXPECT_THAT(ListEarlierReasons(2), ElementsAre("host host2 lost: it does not answer"));
 }
 
+TEST_F(CloneMonitorTest, NewCoordinatorKeepsTheAttemptOnALeasedHostThatItCannotReach) {
+  io_.ChangeRecord().set_epoch(2);
+  io_.blocked_operations = {"release host1"};
+  AdvanceTime(1min);
+  EXPECT_EQ(GetMember(1).attempt(), 1);
+  io_.host_statuses["host1"] = HostStatus::kLeaseExpired;
+  AdvanceTime(1s);
+  EXPECT_EQ(GetMember(1).attempt(), 2);
+}
+
 TEST_F(CloneMonitorTest, PingsBeforeATakeoverCountTowardsTheResponseTimeout) {
   earlier_calls_ = {{"host1", io_.now - 1s}};
   io_.blocked_operations = {"release host1"};

@@ -37,6 +37,7 @@ void PoolCoordinatorIo::ResetOperations(uint64_t epoch) {
   std::exchange(stop_source_, {}).request_stop();
   FinishRestart(/*unused_hosts=*/{});  // A successor can still release the restored clones.
   ticket_.reset();
+  restart_ticket_.reset();
   tree_calls_.clear();
   client_.CancelCalls();
   client_.SetEpoch(epoch);
@@ -192,6 +193,16 @@ std::optional<proto::HostGrant> PoolCoordinatorIo::GetGrant() const {
   return ticket_ != nullptr ? ticket_->GetGrant() : std::nullopt;
 }
 
+void PoolCoordinatorIo::SetWaitingRestart(const PlacementRequest* placement) {
+  if (placement == nullptr) return restart_ticket_.reset();
+  if (restart_ticket_ != nullptr) return;
+  restart_ticket_ = context_.queue.EnqueueRequest({.fork_id = fork_id_,
+                                                   .owner_uid = image_->spec.owner_uid(),
+                                                   .max_clone_count = 0,
+                                                   .placement = *placement},
+                                                  [] {});
+}
+
 void PoolCoordinatorIo::CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_finish) {
   RunOnWorker(
       [this] { return context_.queue.HasOtherWaiters(fork_id_, Clock::now() + kReadTimeout); },
@@ -307,6 +318,7 @@ void PoolCoordinatorIo::WriteOccupiedHosts(const ForkState& state,
 
 void PoolCoordinatorIo::WriteTakeover(const ForkState& state, proto::ForkRecord record,
                                       StatusCallback on_finish) {
+  last_takeover_epoch_ = record.epoch();
   view_->RequestWatch();  // It also reports the effect of a write whose outcome is unknown.
   auto write_takeover = [this, previous_name = state.record.coordinator().name(),
                          revision = state.record_revision,

@@ -33,6 +33,8 @@ class PoolCoordinatorIo final : public CoordinatorIo {
   void WaitForEvents(TimePoint deadline);
   // Makes the current or next WaitForEvents return. Never blocks.
   void RequestPoll();
+  // The epoch of the last WriteTakeover, whatever its outcome, or 0.
+  uint64_t GetLastTakeoverEpoch() const { return last_takeover_epoch_; }
 
   HostStatus GetHostStatus(const proto::HostReference& host, int64_t min_revision) override;
   bool HasLease() const override;
@@ -52,6 +54,7 @@ class PoolCoordinatorIo final : public CoordinatorIo {
   void RequestHosts(const PlacementRequest& placement, uint32_t host_count,
                     uint32_t failed_start_count) override;
   std::optional<proto::HostGrant> GetGrant() const override;
+  void SetWaitingRestart(const PlacementRequest* placement) override;
   void CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_finish) override;
   uint32_t CountUsableHosts(const PlacementRequest& request) override;
   void RankLiveHosts(PlacementRequest request,
@@ -91,6 +94,8 @@ class PoolCoordinatorIo final : public CoordinatorIo {
   std::vector<std::function<void()>> worker_events_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::string> refusing_hosts_ ABSL_GUARDED_BY(mutex_);  // In the last StartRestart.
   std::unique_ptr<QueueTicket> ticket_;
+  std::unique_ptr<QueueTicket> restart_ticket_;
+  uint64_t last_takeover_epoch_ = 0;
   std::list<std::future<void>> workers_;  // Last, because they use the members above.
 };
 

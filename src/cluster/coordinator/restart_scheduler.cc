@@ -33,6 +33,9 @@ CoordinatorIo::RestartRequest MakeRestartRequest(const CoordinatorOptions& optio
 void RestartScheduler::RecordRoundOutcome(const ForkState& state, TimePoint now) {
   if (!assignments_.empty()) WriteAssignments(state, now);
   if (!restore_status_.ok()) FailOverdueClones(state, now);
+  const auto needs_host = [&](const auto& entry) { return NeedsHost(state, entry.first); };
+  if (std::ranges::none_of(unplaced_since_, needs_host)) lacks_capacity_ = false;
+  io_.SetWaitingRestart(lacks_capacity_ ? &options_.placement : nullptr);
 }
 
 void RestartScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
@@ -82,7 +85,10 @@ void RestartScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::
   const bool have_hosts_failed =
       absl::IsFailedPrecondition(restore_status_) || absl::IsDeadlineExceeded(restore_status_);
   failing_since_ = have_hosts_failed ? std::optional(failing_since_.value_or(now)) : std::nullopt;
-  if (!hosts.ok()) return;
+  if (!hosts.ok()) {
+    lacks_capacity_ = absl::IsResourceExhausted(restore_status_);
+    return;
+  }
   FF_CHECK(!hosts->empty() && hosts->size() <= unplaced_since_.size());
   auto unplaced = unplaced_since_.begin();
   for (const proto::HostReference& host : *hosts) assignments_.emplace((unplaced++)->first, host);

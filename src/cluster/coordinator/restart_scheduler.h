@@ -48,6 +48,7 @@ class RestartScheduler {
 
   std::map<AttemptId, TimePoint> unplaced_since_;  // The attempts of the latest round.
   bool is_restoring_ = false;
+  bool lacks_capacity_ = false;
   absl::Status restore_status_;
   TimePoint restore_end_time_;
   std::optional<TimePoint>

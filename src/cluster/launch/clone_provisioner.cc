@@ -8,6 +8,7 @@
 #include "cluster/placement/delay_scheduling.h"
 #include "config/daemon_config.h"
 #include "paging/image/resume_pages.h"
+#include "store/host_directory.h"
 #include "store/host_registry.h"
 
 namespace flockfork {
@@ -61,6 +62,23 @@ void CloneProvisioner::StartNextRound(proto::HostGrant grant, TimePoint deadline
   request_.grant = std::move(grant);
   request_.deadline = deadline;
   selector_.StartNextRound(GetCloneCount(request_), deadline);
+}
+
+absl::Status CloneProvisioner::UpdateImageSize(uint64_t image_bytes) {
+  if (image_bytes <= request_.memory_bytes) return absl::OkStatus();
+  const PlacementRequest estimate = request_.placement;
+  request_.memory_bytes = request_.placement.demand.image_bytes = image_bytes;
+  const auto hosts = context_.hosts.GetLiveHosts(request_.deadline);
+  if (!hosts.ok()) return absl::OkStatus();
+  const Placement placement = RankHosts(*hosts, /*usage=*/{}, request_.placement);
+  if (placement.candidates.size() >= request_.min_clone_count ||
+      RankHosts(*hosts, /*usage=*/{}, estimate).candidates.size() < request_.min_clone_count) {
+    return absl::OkStatus();
+  }
+  return absl::ResourceExhaustedError(
+      absl::StrFormat("only %d of min_clone_count=%d hosts can hold the image of %d MiB%s",
+                      placement.candidates.size(), request_.min_clone_count, image_bytes >> 20,
+                      SummarizeRefusals(placement.refusals)));
 }
 
 QueueRequest CloneProvisioner::MakeQueueRequest(uint32_t owner_uid) const {
@@ -130,7 +148,8 @@ void CloneProvisioner::SupplyPlacement() {
     RemoveColdCandidates(placement->candidates, request_.clone_count);
   }
   const TimePoint now = Clock::now();
-  const bool may_lack_hosts = now - kRegistrationPeriod < context_.registry.GetLastExpiryTime();
+  const bool may_lack_hosts = now - kRegistrationPeriod < context_.registry.GetLastExpiryTime() ||
+                              (placement.ok() && placement->is_this_host_unlisted);
   selector_.HandlePlacement(std::move(placement), may_lack_hosts, now);
 }
 

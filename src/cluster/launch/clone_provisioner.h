@@ -55,6 +55,10 @@ class CloneProvisioner final : private HostSelectorIo {
   // Makes the next RestoreClones ask the hosts of `grant`.
   void StartNextRound(proto::HostGrant grant, TimePoint deadline);
 
+  // Replaces the estimate from before the capture. Returns ResourceExhausted if fewer than
+  // min_clone_count hosts can hold the image, although enough could hold the estimate.
+  absl::Status UpdateImageSize(uint64_t image_bytes);
+
   QueueRequest MakeQueueRequest(uint32_t owner_uid) const;
   std::vector<std::string> ListRefusingHosts() const;
   const HostSelector& GetSelector() const { return selector_; }

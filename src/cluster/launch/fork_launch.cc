@@ -17,6 +17,7 @@
 #include "process/platform.h"
 #include "store/host_directory.h"
 #include "store/host_registry.h"
+#include "store/store_quota.h"
 
 namespace flockfork {
 namespace {
@@ -46,6 +47,16 @@ absl::StatusOr<proto::TaskSource> FindTaskSource(const ClusterContext& context,
     FF_ASSIGN_OR_RETURN(*source.mutable_host(), context.hosts.FindLiveHost(host_name, deadline));
   }
   return source;
+}
+
+// Excludes a creating write that is still in flight.
+absl::Status CreateAbortedRecord(ForkStore& forks, proto::ForkRecord record,
+                                 const std::string& reason) {
+  record.set_phase(proto::ForkRecord::ABORTED);
+  record.set_abort_reason(reason);
+  record.set_finished_unix_us(GetUnixMicroseconds());
+  return forks.WriteRecord(record, /*expected_revision=*/0, /*lease_id=*/0, Clock::now() + 1s)
+      .status();
 }
 
 }  // namespace
@@ -93,6 +104,10 @@ absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
   }
   const absl::Status reservation_status = reservation.get();
   origins_ = snapshot_->GetOrigins();  // The reserving thread calls CheckCancellation.
+  // Pages that the guest has mapped but not read are missing from the estimate.
+  const uint64_t image_bytes = CountImageBytes(snapshot_->GetDescriptor().layout());
+  record_.set_image_bytes(std::max(memory_bytes_, image_bytes));
+  FF_RETURN_IF_ERROR(provisioner_->UpdateImageSize(image_bytes));
   if (!reservation_status.ok()) FF_RETURN_IF_ERROR(WaitForAdmission(reservation_status));
 
   proto::PageGroup group;
@@ -198,8 +213,11 @@ absl::Status ForkLaunch::CreateRecord(std::span<const proto::HostReference> pref
     queued_lease_id_ = context_.registry.GetLeaseId();
   }
   for (const auto& host : preferred_hosts) record.add_preferred_host_names(host.name());
-  may_have_record_ = true;
-  const absl::StatusOr<int64_t> revision = WriteRecord(record, /*expected_revision=*/0, deadline_);
+  const absl::Status room = StoreQuota(context_.forks.GetEtcdClient()).CheckRoomForFork(deadline_);
+  if (absl::IsResourceExhausted(room)) return MakeGuestError(ENOSPC, room.message());
+  may_have_record_ = room.ok();
+  const absl::StatusOr<int64_t> revision =
+      room.ok() ? WriteRecord(record, /*expected_revision=*/0, deadline_) : room;
   if (!revision.ok()) {
     return MakeGuestError(
         ETIMEDOUT,
@@ -326,8 +344,9 @@ absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
   *spec.mutable_delta() = std::move(delta_);
   record_.set_descriptor_bytes(spec.serialized_descriptor().size());
 
-  FF_ASSIGN_OR_RETURN(image_,
-                      OpenForkImage(context_.pager, std::move(spec), group, std::move(snapshot_)));
+  const auto has_snapshot_exited = [origins = origins_] { return origins->HasSnapshotExited(); };
+  FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, std::move(spec), group,
+                                            std::move(snapshot_), has_snapshot_exited));
   return absl::OkStatus();
 }
 
@@ -413,9 +432,12 @@ void ForkLaunch::AbortFork(const absl::Status& cause, const GuestChannel& channe
 
   // Returns false while etcd is unavailable. A failed commit has resolved the record already.
   const auto abort_record = [&, reason = std::string(cause.message())] {
-    return !may_have_record_ || !IsLaunching(record_) ||
-           !absl::IsUnavailable(
-               ResolveFork(context_.forks, GetForkId(), reason, Clock::now() + 1s).status());
+    if (!may_have_record_ || !IsLaunching(record_)) return true;
+    if (record_revision_ == 0 &&
+        absl::IsUnavailable(CreateAbortedRecord(context_.forks, record_, reason)))
+      return false;
+    return !absl::IsUnavailable(
+        ResolveFork(context_.forks, GetForkId(), reason, Clock::now() + 1s).status());
   };
   bool is_aborted = record_revision_ != 0 && abort_record();
   if (!has_returned_) channel.report_failure(cause);

@@ -37,14 +37,16 @@ absl::StatusOr<Placement> PlaceOnLiveHosts(const ClusterContext& context,
   }
   Placement placement = RankHosts(live_hosts, SumPoolUsage(activity.forks), request);
   placement.has_queue = activity.has_queue;
+  placement.is_this_host_unlisted = std::ranges::none_of(live_hosts, [&](const auto& record) {
+    return record.host().name() == context.this_host.name();
+  });
   return placement;
 }
 
 PlacementRequest MakePlacementRequest(const proto::ForkRecord& record) {
-  const auto& host_names = record.requirements().host_names();
   return {.demand = GetCloneDemand(DescribeActiveFork(record)),
           .excluded_hosts = {record.parent_host().name()},
-          .allowed_hosts = {host_names.begin(), host_names.end()}};
+          .allowed_hosts = ExpandHostPatterns(record.requirements().host_names())};
 }
 
 PlacementRequest MakePlacementRequest(const ClusterContext& context, const ForkImage& image,

@@ -134,12 +134,11 @@ Placement RankHosts(std::span<const proto::HostRecord> live_hosts, const PoolUsa
 absl::Status InheritCloneHosts(const proto::CloneRequirements& enclosing,
                                proto::CloneRequirements& requirements) {
   if (enclosing.host_names().empty()) return absl::OkStatus();
-  const HostNameSet stated_names(requirements.host_names().begin(),
-                                 requirements.host_names().end());
+  const HostNameSet stated_names = ExpandHostPatterns(requirements.host_names());
+  HostNameSet names = ExpandHostPatterns(enclosing.host_names());
+  std::erase_if(names, [&](const std::string& name) { return !IsHostAllowed(stated_names, name); });
   requirements.clear_host_names();
-  for (const std::string& name : enclosing.host_names()) {
-    if (IsHostAllowed(stated_names, name)) requirements.add_host_names(name);
-  }
+  for (const std::string& pattern : CompressHostNames(names)) requirements.add_host_names(pattern);
   if (!requirements.host_names().empty()) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
       "clone_hosts has none of the enclosing fork's clone hosts, such as %s; name one of those",

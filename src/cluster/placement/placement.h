@@ -63,6 +63,8 @@ struct Placement {
   std::vector<Candidate> candidates;  // In order of preference.
   HostRefusals refusals;              // Hosts that are draining, incompatible or too small.
   bool has_queue = false;             // Other forks wait for hosts.
+  // Other healthy hosts are then likely to be unlisted too, as after a stall of etcd.
+  bool is_this_host_unlisted = false;
 };
 
 uint64_t ComputeAffinityKey(uid_t uid, const GuestSummary& guest);

@@ -7,6 +7,17 @@
 #include "cluster/placement/delay_scheduling.h"
 
 namespace flockfork {
+namespace {
+
+void KeepLeastLoadedHosts(std::vector<Candidate>& candidates, size_t max_count) {
+  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tuple(candidate.is_full, candidate.clone_count,
+                      UINT64_MAX - candidate.free_core_count);
+  });
+  candidates.resize(std::min(candidates.size(), max_count));
+}
+
+}  // namespace
 
 FreeCapacity::FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks)
     : hosts_(hosts) {
@@ -71,23 +82,41 @@ void FreeCapacity::AddClone(const std::string& host_name, const CloneDemand& dem
   if (!HasRoom(host_name, {})) open_hosts_.erase(host_name);
 }
 
-void FreeCapacity::HoldHostsForRestarts(const ForkOccupancy& fork) {
-  for (const std::string& name : ListFreeHosts(fork.placement, fork, fork.restart_count)) {
-    AddClone(name, fork.placement.demand);
+void FreeCapacity::HoldHost(const std::string& fork_id, const Candidate& candidate,
+                            const CloneDemand& demand) {
+  const std::string& name = candidate.host.name();
+  if (candidate.is_full) holds_[fork_id] += GetHostUsage(usage_, name).GetTotal().clone_count;
+  AddClone(name, demand);
+}
+
+void FreeCapacity::HoldHostsForRestarts(const std::string& fork_id, const ForkOccupancy& fork,
+                                        bool may_hold_full_hosts) {
+  if (fork.restart_count == 0) return;
+  // The platform comes with the entry that the coordinator writes after its first round.
+  if (fork.placement.platform.ByteSizeLong() == 0) {
+    for (const std::string& name : ListFreeHosts(fork.placement, fork, fork.restart_count)) {
+      AddClone(name, fork.placement.demand);
+    }
+    return;
+  }
+  PlacementRequest placement = fork.placement;
+  placement.excluded_hosts.insert(fork.host_names.begin(), fork.host_names.end());
+  placement.excluded_hosts.insert(fork.granted_host_names.begin(), fork.granted_host_names.end());
+  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, placement).candidates;
+  KeepLeastLoadedHosts(candidates, fork.restart_count);
+  for (const Candidate& candidate : candidates) {
+    if (!candidate.is_full || may_hold_full_hosts) HoldHost(fork_id, candidate, placement.demand);
   }
 }
 
-bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, uint32_t elapsed_delay_count) {
+bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, uint32_t elapsed_delay_count,
+                                       bool is_overdue) {
   const CloneDemand& demand = request.placement.demand;
   std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
   if (candidates.size() < request.min_clone_count) return false;
   RemoveColdCandidates(candidates, request.max_clone_count, elapsed_delay_count);
-  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
-    return std::tuple(candidate.is_full, candidate.clone_count,
-                      UINT64_MAX - candidate.free_core_count);
-  });
-  candidates.resize(request.min_clone_count);
-  for (const Candidate& candidate : candidates) AddClone(candidate.host.name(), demand);
+  if (!is_overdue) KeepLeastLoadedHosts(candidates, request.min_clone_count);
+  for (const Candidate& candidate : candidates) HoldHost(request.fork_id, candidate, demand);
   return true;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/placement/capacity.h"
+#include "cluster/queue/hold_timer.h"
 #include "cluster/queue/queue_request.h"
 
 namespace flockfork {
@@ -35,12 +36,19 @@ class FreeCapacity {
                                        uint32_t elapsed_delay_count) const;
 
   void AddClone(const std::string& host_name, const CloneDemand& demand);
-  void HoldHostsForRestarts(const ForkOccupancy& fork);
+  // Without `may_hold_full_hosts`, holds only hosts that already have room.
+  void HoldHostsForRestarts(const std::string& fork_id, const ForkOccupancy& fork,
+                            bool may_hold_full_hosts);
   // Adds min_clone_count clones to the hosts that are closest to having room, so that smaller
   // clones do not take what becomes free there. Returns false if the pool has too few usable hosts.
-  bool HoldHostsForRequest(const QueueRequest& request, uint32_t elapsed_delay_count);
+  // An overdue request holds all hosts without room, because any of them may be the next to have
+  // it.
+  bool HoldHostsForRequest(const QueueRequest& request, uint32_t elapsed_delay_count,
+                           bool is_overdue);
+  const BlockingCloneCounts& GetHolds() const { return holds_; }
 
  private:
+  void HoldHost(const std::string& fork_id, const Candidate& candidate, const CloneDemand& demand);
   bool IsFreeForFork(const std::string& host_name, const PlacementRequest& placement,
                      const ForkOccupancy& fork) const;
 
@@ -49,6 +57,7 @@ class FreeCapacity {
 
   const std::span<const proto::HostRecord> hosts_;
   PoolUsage usage_;
+  BlockingCloneCounts holds_;
   // The capacity of each host with room for the smallest possible clone. Few in a full pool.
   std::map<std::string, Resources> open_hosts_;
 };

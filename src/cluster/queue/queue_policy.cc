@@ -20,7 +20,7 @@ struct Contender {
   const ForkOccupancy& fork;
   bool is_anticipated = false;
   uint32_t elapsed_delay_count = 0;
-  uint64_t bypass_count = 0;
+  QueuePolicy::BypassCounts bypass_counts;
   bool exceeds_pool = false;  // The usable hosts are too few even when they are idle.
   std::optional<std::vector<Candidate>> candidates;  // The most preferred comes last.
   std::vector<proto::HostReference> granted_hosts;
@@ -36,15 +36,16 @@ double CountCores(const CloneDemand& demand) { return std::max(demand.core_count
 class Evaluation {
  public:
   Evaluation(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks,
-             std::span<Contender> contenders)
+             std::span<Contender> contenders, bool may_hold_hosts)
       : capacity_(hosts, forks),
         contenders_(contenders),
-        max_bypass_count_(QueuePolicy::kMaxBypassesPerHost * hosts.size()) {
+        max_bypass_count_(QueuePolicy::kMaxBypassesPerHost * hosts.size()),
+        may_hold_hosts_(may_hold_hosts) {
     for (const auto& [fork_id, fork] : forks) {
       users_[fork.owner_uid].core_count +=
           CountCores(fork.placement.demand) *
           static_cast<double>(fork.host_names.size() + fork.granted_host_names.size());
-      capacity_.HoldHostsForRestarts(fork);
+      capacity_.HoldHostsForRestarts(fork_id, fork, may_hold_hosts);
     }
   }
 
@@ -83,12 +84,14 @@ class Evaluation {
     return grant;
   }
 
+  const BlockingCloneCounts& GetHolds() const { return capacity_.GetHolds(); }
+
  private:
   // A user's cores and next fork. Lower is better; contenders_ is sorted by age.
   using Rank = std::pair<double, Contender*>;
 
   bool IsOverdue(const Contender& contender) const {
-    return contender.bypass_count >= max_bypass_count_;
+    return contender.bypass_counts.as_oldest_of_user >= max_bypass_count_;
   }
 
   // Without the penalty for a cold host, users with equal shares would exchange hosts, and so
@@ -141,9 +144,10 @@ class Evaluation {
     const bool is_first_grant = contender.granted_hosts.empty();
     const uint32_t host_count = is_first_grant ? request.min_clone_count : 1;
     if (!HasFreeHosts(contender, host_count)) {
-      if (is_first_grant && !contender.fork.is_committed && contender.bypass_count >= host_count) {
-        contender.exceeds_pool =
-            !capacity_.HoldHostsForRequest(request, contender.elapsed_delay_count);
+      if (may_hold_hosts_ && is_first_grant && !contender.fork.is_committed &&
+          contender.bypass_counts.as_oldest_of_group >= host_count) {
+        contender.exceeds_pool = !capacity_.HoldHostsForRequest(
+            request, contender.elapsed_delay_count, IsOverdue(contender));
       }
       return false;
     }
@@ -159,16 +163,27 @@ class Evaluation {
   FreeCapacity capacity_;
   const std::span<Contender> contenders_;
   const uint64_t max_bypass_count_;
+  const bool may_hold_hosts_;
   std::map<uint32_t, User> users_;
 };
 
-// Returns each user's oldest new fork and oldest running fork, among those that got no host.
-std::vector<const Contender*> ListBypassedForks(std::span<const Contender> contenders) {
-  absl::flat_hash_set<std::pair<uint32_t, bool>> groups;
+// Equal for forks that can use the same hosts.
+size_t HashConstraints(const Contender& contender) {
+  const PlacementRequest& placement = contender.fork.placement;
+  return absl::HashOf(placement.allowed_hosts, placement.excluded_hosts,
+                      placement.demand.core_count, placement.demand.memory_bytes);
+}
+
+// Returns each user's oldest new fork and oldest running fork with each value of `get_group`, among
+// those that got no host.
+std::vector<const Contender*> ListBypassedForks(std::span<const Contender> contenders,
+                                                size_t (*get_group)(const Contender&)) {
+  absl::flat_hash_set<std::tuple<uint32_t, bool, size_t>> groups;
   std::vector<const Contender*> bypassed;
   for (const Contender& contender : contenders) {
     if (contender.granted_hosts.empty() && !contender.exceeds_pool && !contender.is_anticipated &&
-        groups.emplace(contender.fork.owner_uid, contender.fork.is_committed).second) {
+        groups.emplace(contender.fork.owner_uid, contender.fork.is_committed, get_group(contender))
+            .second) {
       bypassed.push_back(&contender);
     }
   }
@@ -195,13 +210,14 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
     const auto entry = bypass_counts_.find(request->fork_id);
     // A new fork that has a grant is no longer overdue.
     if (entry != bypass_counts_.end() && (!is_anticipated || contenders.back().fork.is_committed)) {
-      contenders.back().bypass_count = entry->second;
+      contenders.back().bypass_counts = entry->second;
     }
   }
 
-  Evaluation evaluation(hosts, forks, contenders);
+  Evaluation evaluation(hosts, forks, contenders, !hold_timer_.IsSuspended(now));
   evaluation.ServeOverdueForks();
   evaluation.ServeUsers();
+  hold_timer_.NoteHolds(evaluation.GetHolds(), now);
 
   std::map<size_t, proto::HostGrant> grants;
   uint64_t clone_count = 0;
@@ -210,8 +226,13 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
     grants[index] = evaluation.MakeGrant(contenders[index]);
     clone_count += contenders[index].granted_hosts.size();
   }
-  for (const Contender* contender : ListBypassedForks(contenders)) {
-    bypass_counts_[contender->request.fork_id] += clone_count;
+  if (clone_count == 0) return grants;
+  for (const Contender* contender :
+       ListBypassedForks(contenders, [](const Contender&) { return size_t{0}; })) {
+    bypass_counts_[contender->request.fork_id].as_oldest_of_user += clone_count;
+  }
+  for (const Contender* contender : ListBypassedForks(contenders, HashConstraints)) {
+    bypass_counts_[contender->request.fork_id].as_oldest_of_group += clone_count;
   }
   return grants;
 }
@@ -221,7 +242,7 @@ uint32_t QueuePolicy::ColdHostDelays::CountElapsed(TimePoint now) const {
 }
 
 TimePoint QueuePolicy::GetNextDelayEnd(TimePoint now) const {
-  TimePoint next_time = TimePoint::max();
+  TimePoint next_time = hold_timer_.GetNextChangeTime();
   for (const auto& [fork_id, delays] : delays_) {
     if (const uint32_t elapsed_count = delays.CountElapsed(now); elapsed_count < kMaxDelayCount) {
       next_time = std::min(next_time, delays.start_time + (elapsed_count + 1) * delays.length);

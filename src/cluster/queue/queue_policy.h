@@ -23,13 +23,19 @@ struct WaitingRequest {
 //   2. a new fork that has been bypassed by kMaxBypassesPerHost clones for each host of the pool;
 //   3. the user who occupies the fewest cores, and among that user's forks to the oldest.
 // A fork that does not fit is skipped until min_clone_count clones have bypassed it. From then on,
-// the hosts that it needs stay free. Only a user's oldest forks count bypasses. An elastic fork
+// the hosts that it needs stay free, within the limits of HoldTimer. An elastic fork
 // avoids cold hosts for some time after its first request; see delay_scheduling.h.
 //
 // The counts and those times are the only state. Not thread-safe.
 class QueuePolicy {
  public:
   static constexpr uint64_t kMaxBypassesPerHost = 2;
+
+  // A fork counts bypasses only while no older one of the same kind waits.
+  struct BypassCounts {
+    uint64_t as_oldest_of_user = 0;   // For rule 2.
+    uint64_t as_oldest_of_group = 0;  // Among the user's forks with equal constraints. For holds.
+  };
 
   // `requests` are sorted by fork ID, and `forks` has each of their forks. Returns the grants by
   // index in `requests`.
@@ -48,8 +54,9 @@ class QueuePolicy {
     Duration length;
   };
 
-  absl::flat_hash_map<std::string, uint64_t> bypass_counts_;  // By fork ID.
-  absl::flat_hash_map<std::string, ColdHostDelays> delays_;   // By fork ID.
+  absl::flat_hash_map<std::string, BypassCounts> bypass_counts_;  // By fork ID.
+  absl::flat_hash_map<std::string, ColdHostDelays> delays_;       // By fork ID.
+  HoldTimer hold_timer_;
 };
 
 }  // namespace flockfork

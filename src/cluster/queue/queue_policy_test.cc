@@ -258,5 +258,78 @@ TEST_P(QueueBacklogTest, UserWithSeveralIndexesMostlyGetsWarmHosts) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, QueueBacklogTest, testing::Values(1, 2, 3));
 
+TEST(QueuePolicyTest, HoldForAWideForkBlocksNoForkThatARunningOneWaitsFor) {
+  SimulatedPool pool(3);
+  const std::string first_stage_id = pool.SubmitJob({.work = INT32_MAX});
+  pool.RunSteps(1);
+  const std::string wide_id = pool.SubmitJob({.min_clone_count = 3});
+  for (int index = 0; index < 4; ++index) pool.SubmitJob({.work = 1});
+  pool.RunSteps(3);
+  const std::string second_stage_id = pool.SubmitJob({.work = 1});
+  pool.RunSteps(60);
+  ASSERT_GT(pool.jobs[second_stage_id].start_step, 0);
+  pool.jobs[first_stage_id].work = 0;
+  pool.RunSteps(2);
+  EXPECT_GT(pool.jobs[wide_id].start_step, 0);
+}
+
+TEST(QueuePolicyTest, WideForkDoesNotStarveBehindLongJobs) {
+  SimulatedPool pool(4);
+  pool.SubmitJob({.work = 100});
+  pool.RunSteps(1);
+  const std::string wide_id = pool.SubmitJob({.min_clone_count = 4});
+  for (int index = 0; index < 100; ++index) pool.SubmitJob({.work = 200 + 37 * (index % 5)});
+  pool.RunSteps(2000);
+  EXPECT_GT(pool.jobs[wide_id].start_step, 0);
+}
+
+TEST(QueuePolicyTest, OlderForkForOtherHostsHidesNoWideFork) {
+  SimulatedPool pool(3);
+  const auto submit_job = [&](const SimulatedPool::Job& job, const HostNameSet& allowed_hosts) {
+    std::string fork_id = pool.SubmitJob(job);
+    pool.requests[fork_id].placement.allowed_hosts = allowed_hosts;
+    pool.forks[fork_id].placement.allowed_hosts = allowed_hosts;
+    return fork_id;
+  };
+  submit_job({.work = INT32_MAX}, {"0"});
+  submit_job({}, {"0"});
+  submit_job({.work = 3}, {"1", "2"});
+  const std::string wide_id = submit_job({.min_clone_count = 2}, {"1", "2"});
+  for (int index = 0; index < 100; ++index) submit_job({.work = 2}, {"1", "2"});
+  pool.RunSteps(20);
+  EXPECT_GT(pool.jobs[wide_id].start_step, 0);
+}
+
+TEST(QueuePolicyTest, SmallClonesDoNotTakeTheCoresThatARestartWaitsFor) {
+  SimulatedPool pool(1);
+  pool.hosts[0].set_max_clone_count(2);
+  const std::string small_id = pool.SubmitJob({});
+  PlacementRequest& placement = pool.requests[small_id].placement;
+  placement.demand.core_count = 1;
+  pool.forks["running"] = {.is_committed = true, .placement = placement, .host_names = {"0"}};
+  pool.forks["lost"] = {.is_committed = true, .placement = placement, .restart_count = 1};
+  pool.forks["lost"].placement.demand.core_count = 2;
+  const std::vector<WaitingRequest> requests = {{&pool.requests[small_id]}};
+  EXPECT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).empty());
+  pool.forks.erase("lost");
+  EXPECT_EQ(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).size(), 1);
+}
+
+TEST(QueuePolicyTest, OverdueForkIsNotBypassedOnAHostThatItDoesNotPrefer) {
+  SimulatedPool pool(2);
+  for (proto::HostRecord& host : pool.hosts) host.set_max_clone_count(2);
+  QueueRequest& large = pool.requests[pool.SubmitJob({})];
+  QueueRequest& small = pool.requests[pool.SubmitJob({})];
+  large.placement.demand.core_count = 2;
+  small.placement.demand.core_count = 1;
+  pool.forks["running"] = {.placement = small.placement, .host_names = {"0", "1"}};
+  const std::vector<WaitingRequest> requests = {{&large}, {&small}};
+  size_t bypass_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    bypass_count += pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).size();
+  }
+  EXPECT_EQ(bypass_count, QueuePolicy::kMaxBypassesPerHost * 2);
+}
+
 }  // namespace
 }  // namespace flockfork

@@ -22,7 +22,7 @@ proto::QueueEntry EncodeQueueRequest(const QueueRequest& request) {
   };
   copy_values(placement.recent_hosts, entry.mutable_recent_hosts());
   copy_values(placement.excluded_hosts, entry.mutable_excluded_hosts());
-  copy_values(placement.allowed_hosts, entry.mutable_allowed_hosts());
+  copy_values(CompressHostNames(placement.allowed_hosts), entry.mutable_allowed_hosts());
   copy_values(request.refusing_hosts, entry.mutable_refusing_hosts());
   entry.set_failed_start_count(request.failed_start_count);
   entry.set_refusal_summary(request.refusal_summary);
@@ -36,7 +36,7 @@ QueueRequest DecodeQueueRequest(const proto::QueueEntry& entry) {
   placement.affinity_key = entry.affinity_key();
   placement.recent_hosts = {entry.recent_hosts().begin(), entry.recent_hosts().end()};
   placement.excluded_hosts = {entry.excluded_hosts().begin(), entry.excluded_hosts().end()};
-  placement.allowed_hosts = {entry.allowed_hosts().begin(), entry.allowed_hosts().end()};
+  placement.allowed_hosts = ExpandHostPatterns(entry.allowed_hosts());
   return {.fork_id = entry.fork_id(),
           .owner_uid = entry.fork().owner_uid(),
           .min_clone_count = entry.min_clone_count(),

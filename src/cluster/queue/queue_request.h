@@ -13,6 +13,7 @@ struct QueueRequest {
   std::string fork_id;
   uint32_t owner_uid = 0;
   uint32_t min_clone_count = 1;
+  // 0 asks for no grant. It makes new forks pass through the queue while a restart waits for room.
   uint32_t max_clone_count = 1;
   PlacementRequest placement;  // The hosts of the fork's running clones need no exclusion.
 

@@ -80,6 +80,7 @@ absl::Status QueueView::PutEntry(const etcd::KeyValue& stored, TimePoint now) {
   FF_ASSIGN_OR_RETURN(const auto value, DecodeRecord<proto::QueueEntry>(stored));
   Entry& entry = entries_[stored.key()] = {.stored = stored, .request = DecodeQueueRequest(value)};
   QueueRequest& request = entry.request;
+  entry.is_for_restart = request.max_clone_count == 0;
   for (const std::string& name : request.refusing_hosts) {
     if (!request.placement.excluded_hosts.insert(name).second) continue;
     entry.avoided_host_names.push_back(name);
@@ -108,6 +109,8 @@ void QueueView::UpdateOccupancy() {
   for (const auto& [key, entry] : entries_) {
     const auto fork = occupancy_.find(entry.request.fork_id);
     if (fork == occupancy_.end()) continue;
+    if (fork->second.restart_count > 0)
+      fork->second.placement.platform = entry.request.placement.platform;
     for (const std::string& name : entry.granted_host_names) {
       if (absl::c_linear_search(fork->second.host_names, name)) continue;
       fork->second.granted_host_names.push_back(name);
@@ -128,6 +131,7 @@ QueueView::Input QueueView::PrepareInput(TimePoint now) {
       }
     }
     input.expiry_time = std::min({input.expiry_time, entry.retry_time, entry.removal_time});
+    if (entry.is_for_restart) continue;
     const Entry*& newest = newest_entries[entry.request.fork_id];
     if (newest == nullptr || newest->stored.mod_revision() < entry.stored.mod_revision()) {
       newest = &entry;

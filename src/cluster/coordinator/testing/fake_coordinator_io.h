@@ -108,6 +108,9 @@ class FakeCoordinatorIo final : public CoordinatorIo {
     grant.reset();
   }
   std::optional<proto::HostGrant> GetGrant() const override { return grant; }
+  void SetWaitingRestart(const PlacementRequest* placement) override {
+    has_waiting_restart = placement != nullptr;
+  }
   void CheckForOtherWaiters(Callback<absl::StatusOr<bool>> on_finish) override {
     StartQuery("check waiters", on_finish, [this] { return has_other_waiters; });
   }
@@ -192,6 +195,7 @@ class FakeCoordinatorIo final : public CoordinatorIo {
   RestartRequest last_restart;
   proto::ReadTaskDemandRequest last_demand_request;
   uint32_t requested_host_count = 0;
+  bool has_waiting_restart = false;
   std::vector<std::string> occupied_host_names;
 
  private:
