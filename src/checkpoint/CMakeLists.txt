@@ -7,7 +7,7 @@ target_compile_options(ff_guest_agent PRIVATE
   $<$<COMPILE_LANGUAGE:CXX>:-fno-exceptions -fno-sanitize=all -fvisibility=hidden>)
 
 flockfork_list_sources(sources test_sources EXCLUDE ${agent_sources})
-flockfork_add_library(checkpoint SOURCES ${sources} LIBRARIES ff_process)
+flockfork_add_library(checkpoint SOURCES ${sources} LIBRARIES ff_guest_agent ff_process)
 
 set(delta_test_sources ${test_sources})
 list(FILTER delta_test_sources INCLUDE REGEX ^delta/)

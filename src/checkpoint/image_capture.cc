@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "base/thread_start.h"
+#include "checkpoint/agent/agent_client.h"
 #include "checkpoint/confinement/snapshot_checks.h"
 #include "checkpoint/memory/memory_layout.h"
 #include "checkpoint/memory/startup_pages.h"
@@ -56,6 +58,10 @@ ImageCapture::ImageCapture(CaptureRequest request, const agent_protocol::Hello& 
   descriptor_.set_uid(request_.guest.uid);
 }
 
+absl::Status ImageCapture::CheckAgentCode(pid_t caller_tid) {
+  return CheckTrampolines(caller_tid, hello_.trampolines);
+}
+
 absl::Status ImageCapture::OpenMappedFiles() {
   mappings_.OpenMappedFiles();
   return absl::OkStatus();
@@ -106,12 +112,19 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
   FF_RETURN_IF_ERROR(CheckSnapshotConfinement(request_.guest, descriptor_, snapshot->GetPid(),
                                               hello_.trampolines.syscall_address, deadline));
   // The two steps use different fields of the mappings.
-  auto flags_result = std::async(std::launch::async,
-                                 [&] { return mappings_.AdoptSnapshotFlags(*snapshot, deadline); });
+  const auto adopt_flags = [&] { return mappings_.AdoptSnapshotFlags(*snapshot, deadline); };
+  std::future<absl::StatusOr<bool>> flags_result;
+  FF_RETURN_IF_ERROR(
+      TryStartThread([&] { flags_result = std::async(std::launch::async, adopt_flags); }));
   const absl::StatusOr<RangeSet> untouched_ranges =
       FindUntouchedRanges(mappings_.GetMappings(), snapshot->GetPid(), unfetched_ranges_);
   FF_RETURN_IF_ERROR(namespaces_.CompleteDescription(descriptor_));
   FF_ASSIGN_OR_RETURN(const bool has_all_memory, flags_result.get());
+  // The daemon itself keeps the PID namespace of a clone.
+  if (!is_clone &&
+      NeedsSnapshotExitHold(request_.parent_pid != 0 ? request_.parent_pid : request_.guest.pid)) {
+    FF_RETURN_IF_ERROR(snapshot->HoldAtExit());
+  }
   FF_RETURN_IF_ERROR(snapshot->CheckAlive(deadline));
   if (!has_all_memory) return absl::OkStatus();
   FF_RETURN_IF_ERROR(untouched_ranges.status());

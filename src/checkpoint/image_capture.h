@@ -25,6 +25,7 @@ class ImageCapture {
 
   // Before the pause. Affects speed only.
   absl::Status OpenMappedFiles();
+  absl::Status CheckAgentCode(pid_t caller_tid);
 
   // While no thread runs the guest's program. Threads may be in a ThreadQuery.
   absl::Status ListFilesAndMappings(pid_t caller_tid);

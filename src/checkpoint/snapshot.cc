@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/thread_start.h"
 #include "checkpoint/agent/agent_client.h"
 #include "checkpoint/blocking_worker.h"
 #include "checkpoint/image_capture.h"
@@ -60,7 +61,8 @@ absl::Status CaptureAttempt::Run() {
   absl::Status status;
   {
     // Only the thread that attached may trace, and its exit detaches the tracees in any state.
-    const TracerThread thread([&] { status = TraceGuest(); });
+    std::optional<TracerThread> thread;
+    FF_RETURN_IF_ERROR(TryStartThread([&] { thread.emplace([&] { status = TraceGuest(); }); }));
   }
   return status.ok() ? WaitForSteps() : status;
 }
@@ -78,6 +80,7 @@ absl::Status CaptureAttempt::TraceGuest() {
                       GuestThreads::Attach(request_.guest, hello_, request_.has_collapse_filter,
                                            request_.deadline));
   FF_RETURN_IF_ERROR(CheckAgent(threads->GetCallerTid()));
+  PostStep(&ImageCapture::CheckAgentCode, threads->GetCallerTid());
   FF_RETURN_IF_ERROR(WaitForSteps());
   FF_RETURN_IF_ERROR(threads->AttachOtherThreads());
 

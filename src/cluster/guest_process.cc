@@ -34,6 +34,7 @@ constexpr auto kPidfdGetInfo = _IOWR(0xFF, 11, PidfdInfo);
 constexpr int kPeerPidfdOption = 77;  // SO_PEERPIDFD of Linux 6.5.
 
 // Field numbers of proc_pid_stat(5).
+constexpr size_t kFlagsField = 9;
 constexpr size_t kStartTimeField = 22;
 constexpr size_t kExitCodeField = 52;
 
@@ -128,6 +129,19 @@ absl::StatusOr<GuestProcess> GuestProcess::IdentifyChild(int socket_fd, TimePoin
 
 absl::Status GuestProcess::CheckIsRunning() const {
   return HasProcessExited(GetPidfd()) ? MakeExitedError(pid) : absl::OkStatus();
+}
+
+bool GuestProcess::IsExiting() const {
+  constexpr uint64_t kExitingFlag = 4;  // PF_EXITING.
+  const auto is_exiting = [](pid_t tid) {
+    const auto stat = ReadProcFile(tid, "stat");
+    return stat.ok() && (ParseStatField(*stat, kFlagsField) & kExitingFlag) != 0;
+  };
+  if (is_exiting(pid)) {
+    const auto tids = ListProcDirectory(pid, "task");
+    if (tids.ok() && std::ranges::all_of(*tids, is_exiting)) return true;
+  }
+  return HasProcessExited(GetPidfd());
 }
 
 bool GuestProcess::IsSameProcess(const GuestProcess& other) const {

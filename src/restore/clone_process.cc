@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/pidfd.h"
+#include "base/thread_start.h"
 #include "process/platform.h"
 #include "process/process_socket.h"
 #include "restore/clone_namespace.h"
@@ -141,12 +142,13 @@ void CloneProcess::State::WaitForRelease(const std::vector<Tracee>& stopped_thre
 absl::Status CloneProcess::State::RunTracer(const RestoreRequest& request) {
   std::promise<absl::Status> promise;
   std::future<absl::Status> result = promise.get_future();
-  tracer = std::jthread([this, &request, promise = std::move(promise)]() mutable {
+  auto trace_clone = [this, &request, promise = std::move(promise)]() mutable {
     pthread_setname_np(pthread_self(), "ff-restore");
     const auto stopped_threads = StartCallingThread(request);
     promise.set_value(stopped_threads.status());
     if (stopped_threads.ok()) WaitForRelease(*stopped_threads);
-  });
+  };
+  FF_RETURN_IF_ERROR(TryStartThread([&] { tracer = std::jthread(std::move(trace_clone)); }));
   if (result.wait_until(request.deadline) == std::future_status::ready) return result.get();
   clone_namespace->Kill();  // Ends the tracer's wait.
   result.wait();

@@ -35,9 +35,8 @@ absl::StatusOr<UniqueFd> DuplicateFd(int fd) {
   return CheckCreated(fcntl(fd, F_DUPFD_CLOEXEC, 0), "duplicating a descriptor");
 }
 
-absl::StatusOr<UniqueFd> CreateMemoryFile(const proto::FileContents& contents, PageSource& pages) {
-  FF_ASSIGN_OR_RETURN(UniqueFd file,
-                      CheckCreated(memfd_create("flockfork", MFD_CLOEXEC), "memfd_create"));
+absl::Status FillMemoryFile(const UniqueFd& file, const proto::FileContents& contents,
+                            PageSource& pages) {
   std::vector<std::byte> buffer;
   for (uint64_t offset = 0; offset < contents.size_bytes(); offset += kMemoryFileChunkBytes) {
     const size_t size_bytes = std::min(kMemoryFileChunkBytes, contents.size_bytes() - offset);
@@ -55,7 +54,7 @@ absl::StatusOr<UniqueFd> CreateMemoryFile(const proto::FileContents& contents, P
     std::ranges::copy(std::span(buffer).last(kPageSize), static_cast<std::byte*>(page));
     munmap(page, kPageSize);
   }
-  return file;
+  return absl::OkStatus();
 }
 
 absl::StatusOr<UniqueFd> CreateEventCounter(const OpenFile::EventCounter& counter) {
@@ -134,6 +133,7 @@ class FileRestorer {
         fd_table_(fd_table) {}
 
   absl::Status RestoreMemoryFiles();
+  absl::StatusOr<UniqueFd> AllocateMemoryFile(uint64_t size_bytes);
   absl::Status CreateChannels();
   absl::Status InstallFiles();
   void FillEpollSets();
@@ -153,8 +153,8 @@ class FileRestorer {
 
 absl::Status FileRestorer::RestoreMemoryFiles() {
   for (const proto::FileContents& contents : descriptor_.memory_files()) {
-    FF_ASSIGN_OR_RETURN(memory_files_.emplace_back(),
-                        CreateMemoryFile(contents, *host_files_.pages));
+    FF_ASSIGN_OR_RETURN(memory_files_.emplace_back(), AllocateMemoryFile(contents.size_bytes()));
+    FF_RETURN_IF_ERROR(FillMemoryFile(memory_files_.back(), contents, *host_files_.pages));
   }
   for (const proto::Mapping& mapping : descriptor_.mappings()) {
     if (!mapping.has_memory_file_index()) continue;
@@ -164,6 +164,21 @@ absl::Status FileRestorer::RestoreMemoryFiles() {
     fd_table_.CloseNumber(number);
   }
   return absl::OkStatus();
+}
+
+// The clone allocates the pages, so that they are charged to its cgroup and not to the daemon's.
+absl::StatusOr<UniqueFd> FileRestorer::AllocateMemoryFile(uint64_t size_bytes) {
+  FF_ASSIGN_OR_RETURN(UniqueFd file,
+                      CheckCreated(memfd_create("flockfork", MFD_CLOEXEC), "memfd_create"));
+  if (size_bytes == 0) return file;
+  if (ftruncate(file.Get(), static_cast<off_t>(size_bytes)) != 0) {
+    return MakeErrnoError("creating a memory file of %d bytes failed", size_bytes);
+  }
+  FF_ASSIGN_OR_RETURN(const int number, fd_table_.SendFile(file.Get()));
+  restorer_.GetProgram().AddCall("fallocate", SYS_fallocate, number, 0, 0, size_bytes);
+  fd_table_.CloseNumber(number);
+  FF_RETURN_IF_ERROR(restorer_.Run().status());
+  return file;
 }
 
 absl::Status FileRestorer::CreateChannels() {

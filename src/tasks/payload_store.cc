@@ -13,6 +13,8 @@ namespace {
 
 // New pages cost as much processor time as their encryption, so blocks are reused.
 constexpr size_t kMaxFreeBlockCount = 256;
+// A Payload, and the entries for it in the tables of a queue and its scheduler.
+constexpr uint64_t kEntryBytes = 320;
 // Payloads share a file, which is deleted with the last of them.
 constexpr uint64_t kFileBytes = uint64_t{64} << 20;
 
@@ -68,6 +70,7 @@ absl::Status Payload::AppendTo(std::string& destination) const {
 
 std::shared_ptr<Payload> PayloadStore::AllocatePayload(uint64_t size_bytes, bool is_required) {
   auto payload = std::make_shared<Payload>(shared_from_this(), size_bytes);
+  payload->entry_charge_ = entry_account_.ForceCharge(kEntryBytes);
   if (!AllocateMemory(*payload, /*is_required=*/false) && !AllocateFileRange(*payload) &&
       is_required) {
     AllocateMemory(*payload, /*is_required=*/true);
@@ -88,6 +91,7 @@ std::shared_ptr<Payload> PayloadStore::CopyPayload(std::string_view bytes, bool 
 }
 
 bool PayloadStore::HasSpace(uint64_t size_bytes) {
+  if (!entry_account_.CanGrow()) return false;
   const absl::MutexLock lock(&mutex_);
   return (memory_bytes_ + size_bytes <= memory_limit_bytes_ && account_.TryCharge(size_bytes)) ||
          directory_.CheckDiskSpace(size_bytes).ok();

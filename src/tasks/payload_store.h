@@ -58,6 +58,7 @@ class Payload {
   const std::shared_ptr<PayloadStore> store_;
   const uint64_t size_bytes_;
   uint64_t written_bytes_ = 0;
+  BufferAccount::Charge entry_charge_;
 
   bool is_in_memory_ = false;
   BufferAccount::Charge charge_;
@@ -76,7 +77,10 @@ class PayloadStore : public std::enable_shared_from_this<PayloadStore> {
 
   // Payloads go to disk beyond `memory_limit_bytes`, or if `admission` refuses the memory.
   PayloadStore(Admission& admission, const DataDirectory& directory, uint64_t memory_limit_bytes)
-      : account_(admission), directory_(directory), memory_limit_bytes_(memory_limit_bytes) {}
+      : account_(admission),
+        entry_account_(admission),
+        directory_(directory),
+        memory_limit_bytes_(memory_limit_bytes) {}
 
   // If the disk is full too, the result is not stored, unless `is_required` lifts the memory limit.
   // The caller must bound the required payloads that it holds.
@@ -99,6 +103,7 @@ class PayloadStore : public std::enable_shared_from_this<PayloadStore> {
   void ReleaseMemory(Payload& payload);
 
   BufferAccount account_;
+  BufferAccount entry_account_;  // Separate, because bytes can move to disk and entries cannot.
   const DataDirectory& directory_;
   const uint64_t memory_limit_bytes_;
 

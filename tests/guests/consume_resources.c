@@ -103,6 +103,8 @@ static void run_clone(ff_cluster* cluster, const char* mode, size_t amount) {
     while (amount-- > 0) EXPECT(run_further_process(cluster) == 0);
   } else if (strcmp(mode, "compute") == 0) {
     compute_checksum(amount);
+  } else if (strcmp(mode, "unlinked-file") == 0) {
+    return;
   } else if (strcmp(mode, "hold") == 0) {
     allocate_memory(amount);
     wait_forever();
@@ -120,6 +122,9 @@ int main(int argc, char** argv) {
   EXPECT(argc >= 3);
   const size_t image_mib = parse_argument(argc, argv, 4);
   const volatile char* image = allocate_memory(image_mib);
+  if (strcmp(argv[1], "unlinked-file") == 0) {
+    EXPECT(ftruncate(fileno(tmpfile()), (off_t)parse_argument(argc, argv, 2) * kMebibyte) == 0);
+  }
   const ff_fork_options options = {.clone_count = 1, .max_attempts = 1, .timeout_ms = 60000};
   const ff_fork_attributes attributes = {.core_count = parse_argument(argc, argv, 5),
                                          .memory_bytes = parse_argument(argc, argv, 3) * kMebibyte};

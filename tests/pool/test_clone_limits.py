@@ -89,6 +89,11 @@ def test_stated_memory_is_a_limit_that_excludes_the_image(pool):
     assert (clone["state"], clone["failure_reason"]) == ("failed", expected_reason)
 
 
+def test_copy_of_an_unlinked_file_counts_against_the_stated_memory(pool):
+    clone = pool.run_consumer(FIRST_UID, "unlinked-file", 16, 64)
+    assert clone["state"] == "succeeded" and clone["peak_memory_bytes"] >= 16 << 20
+
+
 @pytest.mark.parametrize("mode", ["allocate", "fork"])
 def test_unbounded_memory_ends_only_that_clone(pool, mode):
     # With its image, this process is larger than any of the other clone.

@@ -89,3 +89,10 @@ def test_daemon_lowers_its_oom_score_and_clones_do_not_inherit_it(create_pool):
         assert "cannot lower oom_score_adj" in pool.read_daemon_log("host1")
         score_path.write_text("123")
     assert pool.run_command("run", "--", sys.executable, "-c", OOM_SCORE_SCRIPT).stdout == "0\n"
+
+
+def test_small_tasks_stay_within_the_buffer_share(create_pool):
+    pool = create_pool(1, settings={"memory_limit_mib": 128})
+    initial_mib = pool.read_peak_memory_mib("host0")
+    pool.run_guest("small_tasks")
+    assert pool.read_peak_memory_mib("host0") - initial_mib < 64

@@ -4,6 +4,7 @@
 
 #include "base/fd_wait.h"
 #include "base/random.h"
+#include "checkpoint/agent/trampolines.h"
 #include "process/tracee.h"
 
 namespace flockfork {
@@ -29,6 +30,23 @@ absl::StatusOr<pid_t> IdentifyAgent(int socket_fd, TimePoint deadline, pid_t tra
     return absl::InvalidArgumentError("the guest violated the capture protocol");
   }
   return pid;
+}
+
+absl::Status CheckTrampolines(pid_t tid, const agent_protocol::Trampolines& trampolines) {
+  constexpr uint64_t kSyscallInstructionBytes = 2;
+  const agent_protocol::Trampolines own = GetTrampolines();
+  const uint64_t offset = trampolines.query_address - own.query_address;
+  std::string code(own.syscall_address + kSyscallInstructionBytes - own.query_end_address, '\0');
+  FF_RETURN_IF_ERROR(
+      Tracee(tid).ReadMemory(trampolines.query_end_address, code.data(), code.size()));
+  if (trampolines.query_end_address == own.query_end_address + offset &&
+      trampolines.syscall_address == own.syscall_address + offset &&
+      code == std::string_view(flockfork_query_trampoline_end, code.size())) {
+    return absl::OkStatus();
+  }
+  return absl::PermissionDeniedError(
+      absl::StrFormat("thread %d lacks the code of this release's libflockfork at address %#x", tid,
+                      trampolines.query_address));
 }
 
 }  // namespace flockfork

@@ -23,4 +23,9 @@ absl::StatusOr<Answer> CallAgent(int socket_fd, const agent_protocol::Command& c
 // the agent now, so it is not a program that took over the ID by exec or by reuse.
 absl::StatusOr<pid_t> IdentifyAgent(int socket_fd, TimePoint deadline, pid_t traced_tid = 0);
 
+// Succeeds if thread `tid` has the code of trampolines.S at the addresses `trampolines`. A user can
+// make a privileged program relay the agent's messages, and must not choose the code that it runs.
+// Can block on a file server.
+absl::Status CheckTrampolines(pid_t tid, const agent_protocol::Trampolines& trampolines);
+
 }  // namespace flockfork

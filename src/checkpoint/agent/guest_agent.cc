@@ -16,10 +16,8 @@
 #include "base/socket_io.h"
 #include "checkpoint/agent/agent_protocol.h"
 #include "checkpoint/agent/leader_thread.h"
+#include "checkpoint/agent/trampolines.h"
 #include "process/raw_syscall.h"
-
-extern "C" const char flockfork_syscall_trampoline[], flockfork_query_trampoline[],
-    flockfork_query_trampoline_end[];
 
 namespace flockfork {
 namespace {
@@ -236,9 +234,7 @@ struct AgentContext {
       .peer_pid = peer.GetPid(),
       .parent_userfaultfd = parent_userfaultfd,
       .marker_address = marker.GetAddress(),
-      .trampolines = {reinterpret_cast<uint64_t>(flockfork_syscall_trampoline),
-                      reinterpret_cast<uint64_t>(flockfork_query_trampoline),
-                      reinterpret_cast<uint64_t>(flockfork_query_trampoline_end)},
+      .trampolines = GetTrampolines(),
       .resume_address = reinterpret_cast<uint64_t>(&ResumeInClone),
       .resume_argument = reinterpret_cast<uint64_t>(&context),
       .resume_stack_pointer = reinterpret_cast<uint64_t>(__builtin_frame_address(0)) - 8};

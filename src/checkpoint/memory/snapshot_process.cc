@@ -84,7 +84,13 @@ absl::StatusOr<std::vector<ProcMapping>> SnapshotProcess::ReadMappingFlags(
   return ReadMappings(children.empty() ? pid_ : static_cast<pid_t>(ParseNumber(children)), "smaps");
 }
 
+absl::Status SnapshotProcess::HoldAtExit() {
+  FF_ASSIGN_OR_RETURN(exit_hold_, SnapshotExitHold::Create(pid_, pidfd_.Get(), memory_.Get()));
+  return absl::OkStatus();
+}
+
 void SnapshotProcess::MakeIdle(std::span<const AddressRange> released_ranges) {
+  if (exit_hold_ != nullptr) exit_hold_->ReleaseProcess();
   if (!RaiseOomScore() || !SendUnmapCommands(released_ranges)) KillProcess(pidfd_.Get());
 }
 
@@ -123,7 +129,9 @@ absl::Status SnapshotProcess::Populate(AddressRange range) {
 // process_vm_readv(2) would pin the pages, which breaks copy-on-write and doubles the memory.
 absl::Status SnapshotProcess::ReadBytes(uint64_t offset, std::span<std::byte> destination) {
   const size_t read_bytes = ReadAvailableBytes(memory_.Get(), offset, destination);
-  if (read_bytes == destination.size()) return absl::OkStatus();
+  if (read_bytes == destination.size()) {
+    return exit_hold_ != nullptr ? exit_hold_->CheckMemoryIsIntact() : absl::OkStatus();
+  }
   // A read of /proc/PID/mem does not wait for a page that a clone has not fetched yet.
   const std::span<std::byte> rest = destination.subspan(read_bytes);
   FF_RETURN_IF_ERROR(Populate({offset + read_bytes, rest.size()}));

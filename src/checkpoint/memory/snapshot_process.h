@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "checkpoint/byte_source.h"
+#include "checkpoint/memory/snapshot_exit_hold.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
@@ -35,6 +36,10 @@ class SnapshotProcess : public ByteSource {
   absl::StatusOr<std::vector<ProcMapping>> ReadMappingFlags(
       std::span<const AddressRange> large_ranges, TimePoint deadline);
 
+  // Keeps the memory until MakeIdle even if the process is killed. Call it before other threads use
+  // this object, and CheckAlive afterwards.
+  absl::Status HoldAtExit();
+
   // Prepares a process that serves no more pages for retention. It unmaps `released_ranges`, whose
   // files would keep their locks and their space, and becomes the OOM killer's first choice. Kills
   // the process if that fails. Never blocks.
@@ -59,6 +64,7 @@ class SnapshotProcess : public ByteSource {
   UniqueFd pidfd_;
   UniqueFd memory_;
   Duration populate_timeout_{};
+  std::unique_ptr<SnapshotExitHold> exit_hold_;
 };
 
 }  // namespace flockfork

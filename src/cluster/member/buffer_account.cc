@@ -43,6 +43,11 @@ BufferAccount::Charge BufferAccount::ForceCharge(uint64_t size_bytes) {
 }
 
 // Rounding down grants the allowance, and keeps small messages away from the host's lock.
+bool BufferAccount::CanGrow() {
+  if (const absl::MutexLock lock(&mutex_); used_bytes_ < kAllowanceBytes) return true;
+  return TryCharge(kAllowanceBytes).has_value();
+}
+
 bool BufferAccount::SetUsedBytes(uint64_t used_bytes, bool is_forced) {
   const uint64_t demand_bytes = RoundDown(used_bytes, kAllowanceBytes);
   if (demand_bytes != RoundDown(used_bytes_, kAllowanceBytes)) {

@@ -39,6 +39,8 @@ class BufferAccount {
   // An account within its allowance gets one buffer of any size, so this waits only for the
   // account's own buffers.
   absl::StatusOr<Charge> WaitForCharge(uint64_t size_bytes, const WaitLimit& limit);
+  // Whether the account is within its allowance, or the host has room for more.
+  bool CanGrow();
   // For a buffer of which the caller holds at most one.
   Charge ForceCharge(uint64_t size_bytes);
 

@@ -1,0 +1,82 @@
+"""The end of a parent's PID namespace kills its snapshot, whose pages the clones still need."""
+
+import ctypes
+import os
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from local_pool import FLOCKFORK_PATH, wait_until
+
+SYSCALL_PROCESS_MRELEASE = 448
+SANDBOX = ["bwrap", "--unshare-pid", "--die-with-parent", "--dev-bind", "/", "/", "--proc", "/proc"]
+# The clone reads its data once the file `gate` exists.
+SCRIPT = """
+import hashlib, mmap, os, time, flockfork
+with open("data", "rb") as file:
+    data = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)
+data.write(os.urandom(len(data)))
+digest = hashlib.sha256(data).digest()
+cluster = flockfork.fork(1, timeout=60, max_attempts=1)
+if cluster.is_clone:
+    while not os.path.exists("gate"):
+        time.sleep(0.05)
+    print("equal" if hashlib.sha256(data).digest() == digest else "different", flush=True)
+    os._exit(0)
+print(cluster.fork_id, os.readlink("/proc/self/ns/pid"), flush=True)
+"""
+
+
+def find_stopped_process(namespace):
+    for path in Path("/proc").glob("[0-9]*"):
+        try:
+            if os.readlink(path / "ns/pid") == namespace and ") t " in (path / "stat").read_text():
+                return int(path.name)
+        except OSError:
+            continue
+    return None
+
+
+@pytest.mark.parametrize(
+    "is_memory_discarded", [pytest.param(False, marks=pytest.mark.emulated), True]
+)
+def test_clone_fetches_pages_after_the_sandbox_has_ended(
+    create_pool, tmp_path, is_memory_discarded
+):
+    settings = {"source_timeout_seconds": 3} if is_memory_discarded else {}
+    pool = create_pool(2, settings=settings)
+    (tmp_path / "data").write_bytes(bytes(32 << 20))
+    parent = pool.start_command("run", "--", *SANDBOX, sys.executable, "-c", SCRIPT, cwd=tmp_path)
+    assert (line := parent.stdout.readline()), parent.communicate()[1]
+    fork_id, namespace = line.split()
+    snapshot_pid = wait_until(lambda: find_stopped_process(namespace))
+    if is_memory_discarded:  # As the OOM killer does.
+        pidfd = os.pidfd_open(snapshot_pid)
+        assert ctypes.CDLL(None).syscall(SYSCALL_PROCESS_MRELEASE, pidfd, 0) == 0
+        os.close(pidfd)
+    (tmp_path / "gate").touch()
+    outcome = pool.run_command("wait", fork_id, check=not is_memory_discarded)
+    log = pool.run_command("logs", fork_id).stdout
+    assert "different" not in log and ("equal" in log or "page source lost" in outcome.stderr)
+    wait_until(lambda: not Path(f"/proc/{snapshot_pid}").exists())
+
+
+def test_job_ends_when_its_command_is_killed_as_the_init_process(shared_pool, tmp_path):
+    (tmp_path / "reads.fq").write_text("@read\nACGT\n+\nIIII\n")
+    script = "import sys, time; open(sys.argv[1]).read() and time.sleep(600)"
+    options = ["--clones=1", "--input=reads.fq", "--output=killed_init.txt"]
+    job = [FLOCKFORK_PATH, "map", *options, "--", sys.executable, "-c", script, "{}"]
+    command = ["unshare", "--pid", "--kill-child", "--mount-proc", *job]
+    runtime = shared_pool.start_command("local", "exec", "host0", "--", *command, cwd=tmp_path)
+
+    def is_job_running():
+        rows = shared_pool.read_json("forks")
+        return any("killed_init" in row["label"] and row["state"] == "running" for row in rows)
+
+    wait_until(lambda: is_job_running() or runtime.poll() is not None)
+    assert runtime.poll() is None, runtime.communicate()[1]
+    init_pid = int(Path(f"/proc/{runtime.pid}/task/{runtime.pid}/children").read_text())
+    os.kill(init_pid, signal.SIGKILL)
+    runtime.wait(timeout=60)
+    wait_until(lambda: not is_job_running())
