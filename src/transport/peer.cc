@@ -15,6 +15,8 @@ constexpr Duration kTakeoverTimeoutStep = 2 * kHeartbeatInterval;
 constexpr uint32_t kMaxReadFailureCount = 8;
 // A cold host repeats its unfinished pull requests several times within this time.
 constexpr Duration kWarmCopyTimeout = 500ms;
+// Each unicast stream has its own initial and minimum rate, so many of them overflow a link.
+constexpr int kMaxBulkStreamCount = 4;
 
 }  // namespace
 
@@ -123,7 +125,9 @@ void Peer::HandlePullRequest(Endpoint sender, const proto::PullRequest& request)
   if (request.scope() == proto::PullRequest::GROUP) {
     if (server_) server_->HandlePullRequest(sender, request);
   } else if (auto* unicast_sender = GetUnicastSender(sender, request.max_datagram_bytes())) {
-    unicast_sender->HandlePullRequest(request);
+    const bool may_share = server_ && request.scope() == proto::PullRequest::SHARED;
+    unicast_sender->HandlePullRequest(may_share ? server_->ShareMissedPages(sender, request)
+                                                : request);
     if (request.scope() == proto::PullRequest::WARM)
       warm_copy_deadline_ = context_.now + kWarmCopyTimeout;
   }
@@ -155,11 +159,16 @@ TimePoint Peer::RunDueActions() {
   const bool is_group_busy = server_ && server_->IsBusy();
   const bool is_uplink_needed =
       !unicast_senders_.empty() && receiver_ && receiver_->NeedsUplink(wakeup);
+  int64_t bulk_stream_count = absl::c_count_if(
+      unicast_senders_, [](const auto& entry) { return entry.second->IsSendingBulkData(); });
   for (const auto& [receiver, sender] : unicast_senders_) {
+    bulk_stream_count -= sender->IsSendingBulkData() ? 1 : 0;
+    sender->AllowBulkData(bulk_stream_count < kMaxBulkStreamCount);
     sender->GetStream().SetPaused(is_uplink_needed ||
                                   (server_ && server_->IsUnicastPaused(receiver, wakeup)));
     const uint64_t repair_bytes = context_.counters.repair_bytes;
     sender->RunDueActions(is_group_busy, wakeup);
+    bulk_stream_count += sender->IsSendingBulkData() ? 1 : 0;
     if (server_)
       server_->ChargeUnicastRepairs(receiver, context_.counters.repair_bytes - repair_bytes);
   }

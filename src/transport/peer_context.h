@@ -86,6 +86,8 @@ class PeerContext {
   PageSet reusable_pages;
   // Known to have been sent or offered to the group.
   PageSet shared_pages;
+  // Those of them whose bytes this host has received from a group stream.
+  PageSet streamed_pages{config.image.page_count};
   DigestTable digests;
   // Failures of the snapshot's ReadPages since its last success.
   uint32_t read_failure_count = 0;

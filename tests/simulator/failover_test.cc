@@ -107,6 +107,13 @@ TEST_P(FailoverTest, UnlistedLateHostCatchesUpFromASibling) {
   EXPECT_LT(server_->GetPeer().GetCounters().unicast_payload_bytes, kPageCount * kPageSize / 4);
 }
 
+TEST_P(FailoverTest, LateHostWithASmallerMtuGetsThePagesOfAShortStream) {
+  OpenFork({kServerHost}, {2});
+  ASSERT_TRUE(ReadPages(*clones_[0], {7}));
+  clones_[0]->LeaveGroup();
+  EXPECT_TRUE(ReadPages(simulation_.OpenSession(kSpareHost, fork_, {.mtu = 1500}), {7}));
+}
+
 TEST_P(FailoverTest, HostThatReopensTheGenerationGetsEveryPageAgain) {
   OpenFork({kServerHost}, {2, 3});
   ASSERT_TRUE(ReadPages(*clones_[0], ListPages(0, kPageCount)));

@@ -68,6 +68,17 @@ TEST(OverloadTest, CatchUpDoesNotOverflowTheLinkOfAHostThatHasRejoined) {
   EXPECT_EQ(figures.server_counters.slow_receivers, 1U);
 }
 
+TEST(OverloadTest, RateLimitOnMulticastSelectsTheRelay) {
+  for (const double link_fraction : {0.01, 0.1}) {
+    Scenario scenario{.clone_count = 8, .image_mib = 128, .timeout = 8s};
+    scenario.simulation.link.bytes_per_second = 125e6;
+    scenario.simulation.multicast_bytes_per_second = link_fraction * 125e6;
+    const Figures figures = RunScenario(scenario);
+    EXPECT_TRUE(figures.is_finished) << "link_fraction=" << link_fraction;
+    EXPECT_LE(figures.server_sent_copies, 2) << "link_fraction=" << link_fraction;
+  }
+}
+
 class SuccessiveDipTest : public testing::TestWithParam<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(FanOut, SuccessiveDipTest, testing::Bool());

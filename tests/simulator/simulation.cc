@@ -15,8 +15,10 @@ bool IsInSubset(PageIndex page, double fraction) {
   return static_cast<double>((page * 0x9e3779b97f4a7c15) >> 44) < fraction * (1 << 20);
 }
 
-TransportOptions WithEndpoint(TransportOptions options, Endpoint endpoint) {
+TransportOptions WithEndpoint(TransportOptions options, Endpoint endpoint,
+                              std::optional<uint32_t> mtu) {
   options.endpoint = endpoint;
+  options.mtu = mtu.value_or(options.mtu);
   return options;
 }
 
@@ -30,7 +32,7 @@ Participant::Participant(Simulation& simulation, size_t host, const Fork& fork,
       image_(fork.image),
       tag_(ComputeGenerationTag(fork.secret)),
       pages_(fork.shape.page_count),
-      peer_(WithEndpoint(simulation.config_.options, Simulation::GetEndpoint(host)),
+      peer_(WithEndpoint(simulation.config_.options, Simulation::GetEndpoint(host), config.mtu),
             {.secret = fork.secret,
              .image = fork.shape,
              .group = fork.group,
@@ -101,6 +103,7 @@ void Participant::SchedulePoll(TimePoint time) {
 
 void Participant::ReceiveDatagrams(size_t source, std::span<const SharedDatagram> datagrams,
                                    bool is_multicast) {
+  if (config_.mtu && datagrams.front().bytes.size() + kIpAndUdpHeaderBytes > *config_.mtu) return;
   InboundDatagram inbound{.source = Simulation::GetEndpoint(source),
                           .arrival_time = simulation_.GetHostTime(host_),
                           .is_multicast = is_multicast};
@@ -130,7 +133,8 @@ void Participant::SendBatch(Endpoint destination, std::span<const std::byte> dat
     const size_t host = Simulation::GetHost(destination);
     if (host < simulation_.hosts_.size()) hosts.push_back(host);
   } else if (simulation_.config_.has_multicast &&
-             datagram_size <= simulation_.config_.max_multicast_datagram_bytes) {
+             datagram_size <= simulation_.config_.max_multicast_datagram_bytes &&
+             simulation_.AdmitMulticast(datagrams.size())) {
     for (const Participant& other : simulation_.participants_) {
       if (other.tag_ == tag_ && other.is_open_ && other.is_in_multicast_group_) {
         hosts.push_back(other.host_);
@@ -317,6 +321,15 @@ void Simulation::RunOnIoThread(size_t host, absl::AnyInvocable<void()> function)
                                     function();
                                     return std::exchange(charged_time_, {});
                                   });
+}
+
+bool Simulation::AdmitMulticast(size_t size_bytes) {
+  if (!config_.multicast_bytes_per_second) return true;
+  const TimePoint now = events_.GetTime();
+  if (next_multicast_time_ > now + 10ms) return false;
+  next_multicast_time_ = std::max(next_multicast_time_, now) +
+                         GetTransmissionTime(size_bytes, *config_.multicast_bytes_per_second);
+  return true;
 }
 
 void Simulation::ChargeBatch(size_t size_bytes) {

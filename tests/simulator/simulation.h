@@ -33,6 +33,8 @@ struct SimulationConfig {
   TransportOptions options{.mtu = 9000};
   bool has_multicast = true;
   size_t max_multicast_datagram_bytes = kMaxBatchBytes;  // The network drops larger ones.
+  // The network drops multicast datagrams beyond this rate, as a switch's storm control does.
+  std::optional<double> multicast_bytes_per_second;
   // The mean of an exponentially distributed delay before a host handles a wake-up.
   Duration scheduling_delay{};
   // If absent, the I/O thread takes no time.
@@ -64,6 +66,7 @@ class Participant final : private PeerIo, private PageSink {
     bool is_cache_inherited = false;
     // The sink returns modified bytes for this fraction of the pages.
     double modified_fraction = 0;
+    std::optional<uint32_t> mtu;  // Default: that of the simulation.
   };
 
   Participant(Simulation& simulation, size_t host, const Fork& fork, const Config& config);
@@ -186,6 +189,7 @@ class Simulation {
   // Adds the cost of one batch of datagrams to the function that is running on an I/O thread.
   void ChargeBatch(size_t size_bytes);
   CpuScheduler& GetCpuScheduler(size_t host);
+  bool AdmitMulticast(size_t size_bytes);
 
   SimulationConfig config_;
   std::mt19937_64 random_;
@@ -194,6 +198,7 @@ class Simulation {
   std::deque<Host> hosts_;
   std::deque<CpuScheduler> cpu_schedulers_;  // One for each machine.
   Duration charged_time_{};
+  TimePoint next_multicast_time_;
   std::deque<Participant> participants_;
 };
 

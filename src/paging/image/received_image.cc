@@ -219,7 +219,7 @@ absl::Status ReceivedImage::ReadPages(MutablePageSpan destination,
   Duration time_without_progress{};
   absl::Status status;
   for (uint64_t missing_count = UINT64_MAX; status.ok();) {
-    RequestMissingPages(range, read);
+    RequestMissingPages(range, read, /*is_retry=*/missing_count != UINT64_MAX);
     const uint64_t earlier_count =
         std::exchange(missing_count, read.WaitForPages(kReadRetryInterval));
     if (missing_count == 0) return absl::OkStatus();
@@ -246,7 +246,7 @@ void ReceivedImage::RemoveRead(BlockingRead& read) {
   std::erase(reads_, &read);
 }
 
-void ReceivedImage::RequestMissingPages(PageRange range, BlockingRead& read) {
+void ReceivedImage::RequestMissingPages(PageRange range, BlockingRead& read, bool is_retry) {
   image_->VisitPages(range, [&](ConstPageSpan pages) { read.DeliverPages(pages); });
   VisitRuns(
       range, [&](PageIndex page) { return read.IsMissing(page); },
@@ -254,6 +254,10 @@ void ReceivedImage::RequestMissingPages(PageRange range, BlockingRead& read) {
         ForgetEvictedPages(run);
         RequestPage(run.first_page);
         PrefetchPages(run);
+        // The server ignores a hint for a page that the group has been sent before.
+        for (PageIndex page = run.first_page + 1; page < run.GetEnd(); ++page) {
+          if (is_retry || evicted_pages_.Contains(page)) RequestPage(page);
+        }
       });
 }
 

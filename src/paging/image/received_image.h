@@ -77,7 +77,7 @@ class ReceivedImage final : public PageSink, public PageProvider {
 
   void AddRead(BlockingRead& read);
   void RemoveRead(BlockingRead& read);
-  void RequestMissingPages(PageRange range, BlockingRead& read);
+  void RequestMissingPages(PageRange range, BlockingRead& read, bool is_retry);
 
   const std::shared_ptr<HostImage> image_;
   const std::vector<std::weak_ptr<HostImage>> lenders_;

@@ -243,6 +243,19 @@ TEST_F(ReceivedImageTest, FileReadFailsAfterTheSourceTimeout) {
             absl::StatusCode::kOutOfRange);
 }
 
+// The server ignores a hint for a page that the group has been sent before.
+TEST_F(ReceivedImageTest, FileReadFaultsOnEveryPageThatItsHintDoesNotBring) {
+  image_->AddFileExtent(8);
+  TestFork fork(host_, image_);
+  fork.GetSession().SetPaused(true);
+  fork.AttachClone([] {});
+  std::vector<std::byte> bytes(8 * kPageSize);
+  auto status = std::async([&] { return fork.GetGeneration().ReadPages(kPageCount - 8, bytes); });
+  EXPECT_TRUE(WaitUntil([&] { return fork.GetSession().GetLastFaultedPage() == kPageCount - 1; }));
+  fork.GetSession().SetPaused(false);
+  EXPECT_TRUE(status.get().ok());
+}
+
 TEST_F(ReceivedImageTest, StopRequestCancelsAFileReadWhileOtherProcessesRun) {
   image_->AddFileExtent(1);
   TestFork fork(host_, image_);

@@ -29,11 +29,15 @@ class FakeSession final : public Session {
   void SetGroupUpdateHook(std::function<void()> hook) { on_group_update_ = std::move(hook); }
 
   bool IsRequested(PageIndex page) const;
+  PageIndex GetLastFaultedPage() const { return last_faulted_page_; }
   bool WasSent(PageIndex page) const;
   uint64_t GetSentPageCount() const;
   PageSink& GetSink() const { return *config_.sink; }
 
-  void RequestPage(PageIndex page) override { PrefetchPages({page, 1}); }
+  void RequestPage(PageIndex page) override {
+    last_faulted_page_ = page;
+    PrefetchPages({page, 1});
+  }
   void PrefetchPages(PageRange range) override;
   void ForgetPages(PageRange range) override;
   void UpdateGroup(PeerGroup /*group*/) override { on_group_update_(); }
@@ -55,6 +59,7 @@ class FakeSession final : public Session {
   const SessionConfig config_;
   const std::shared_ptr<PageSource> source_;
   std::function<void()> on_group_update_ = [] {};
+  std::atomic<PageIndex> last_faulted_page_ = 0;
   mutable absl::Mutex mutex_;
   ConditionVariable has_requests_;
   std::vector<Page> pages_ ABSL_GUARDED_BY(mutex_);

@@ -73,7 +73,7 @@ std::optional<ByteBuffer> GroupClient::HandleDatagram(const InboundDatagram& dat
   if (datagram.source == server_ && !datagram.header.hop.IsRepair()) {
     server_offset_us_ = ToWireTime(datagram.arrival_time) - datagram.header.hop.send_time_us;
   }
-  if (datagram.is_multicast) ++multicast_datagram_count_;
+  if (datagram.is_multicast && !datagram.header.hop.IsRepair()) ++multicast_datagram_count_;
   history_.DiscardDatagramsBefore(result.new_fragment->GetStableSequence(datagram.header.sequence));
   lossless_bytes_ = datagram.header.hop.IsRepair() ? 0 : lossless_bytes_ + datagram.bytes.size();
   if (IsSiblingRepairEnabled() && lossless_bytes_ < kMaxLosslessHistoryBytes) {

@@ -92,6 +92,8 @@ bool PageTracker::HandleFrame(ByteBuffer encoded, DatagramKind stream_kind,
   new_pages.reserve(frame->pages.size());
   for (const PageIndex page : frame->pages) {
     if (frame->is_shared) context_.shared_pages.Insert(page);
+    if (!is_offer && stream_kind == DatagramKind::kGroupStream)
+      context_.streamed_pages.Insert(page);
     if (is_ignored || !IsMissing(page)) {
       if (!is_offer) context_.counters.duplicate_bytes += kPageSize;
     } else if ((is_offer ? filling_pages_ : arrived_pages_).Insert(page)) {

@@ -56,7 +56,8 @@ void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatu
   host.path.HandleStatus(status, context_.now);
   if (IsMember(endpoint)) {
     stream_.HandleFeedback(endpoint, status.feedback());
-    multicast_detector_.HandleReport(endpoint, status.multicast_datagram_count());
+    multicast_detector_.HandleReport(endpoint, status.multicast_datagram_count(),
+                                     status.feedback().end_sequence());
     offer_policy_.UpdateMember(endpoint, status);
   } else if (MayJoin(host)) {
     AddMember(endpoint, host);
@@ -118,7 +119,9 @@ bool GroupMembership::MayJoin(const HostState& host) const {
 void GroupMembership::AddMember(Endpoint endpoint, HostState& host) {
   // While the log still has the whole stream, repairs are the quickest way to catch up.
   const StreamLog& log = stream_.GetLog();
-  const bool is_from_start = log.GetBeginSequence() == 0 && !host.rejoin_policy.HasBeenRemoved();
+  const bool is_from_start =
+      log.GetBeginSequence() == 0 && !host.rejoin_policy.HasBeenRemoved() &&
+      context_.GetDatagramBytes(host.status.max_datagram_bytes()) >= largest_datagram_bytes_;
   stream_.GetFlowController().AddMember(endpoint, is_from_start ? 0 : log.GetEndSequence(),
                                         context_.now);
   if (host.rejoin_policy.IsRemoved()) {
@@ -160,6 +163,7 @@ void GroupMembership::HandleMemberListChange(Endpoint endpoint) {
     max_datagram_bytes = std::min<size_t>(max_datagram_bytes, host.status.max_datagram_bytes());
   }
   max_datagram_bytes = context_.GetDatagramBytes(max_datagram_bytes);
+  largest_datagram_bytes_ = std::max(largest_datagram_bytes_, max_datagram_bytes);
   stream_.SetMaxDatagramBytes(max_datagram_bytes);
   multicast_detector_.SetProbeBytes(max_datagram_bytes);
 }

@@ -62,6 +62,7 @@ class GroupMembership {
   std::vector<Endpoint> degraded_members_;
   uint64_t warm_page_count_ = 0;
 
+  size_t largest_datagram_bytes_ = 0;  // That the stream has ever been allowed.
   bool is_assembled_ = false;
   std::optional<TimePoint> first_join_time_;
   TimePoint last_join_time_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "transport/wire/pull_request.h"
+
 namespace flockfork {
 namespace {
 
@@ -78,6 +80,22 @@ bool GroupServer::IsUnicastLimited(Endpoint receiver) const {
 
 double GroupServer::GetUnicastRateLimit() const {
   return kMaxUnicastRateShare * stream_.GetFlowController().GetRate();
+}
+
+proto::PullRequest GroupServer::ShareMissedPages(Endpoint receiver,
+                                                 const proto::PullRequest& request) {
+  proto::PullRequest remainder = request;
+  const auto& members = stream_.GetFlowController().GetMembers();
+  const auto member = members.find(receiver);
+  if (member == members.end() || request.is_offer()) return remainder;
+  const auto get_shared_word = [&](uint64_t index) { return context_.shared_pages.GetWord(index); };
+  for (const PageIndex page : ListPulledPages(request, get_shared_word)) {
+    if (!scheduler_.ShareMissedPage(receiver, member->second.cumulative_sequence, page)) continue;
+    const uint64_t bit_index = page - request.first_page();
+    char& bits = (*remainder.mutable_bitmap())[bit_index / 8];
+    bits = static_cast<char>(bits & ~(1 << bit_index % 8));
+  }
+  return remainder;
 }
 
 void GroupServer::HandlePullRequest(Endpoint receiver, const proto::PullRequest& request) {

@@ -17,6 +17,8 @@ class GroupServer final : private StreamSender::Delegate {
 
   // Returns the requested pages that `receiver` is to be sent by unicast.
   PageList HandleFaultRequest(Endpoint receiver, const proto::FaultRequest& request);
+  // Returns `request`, a pull with the scope SHARED, without the pages that the stream will bring.
+  proto::PullRequest ShareMissedPages(Endpoint receiver, const proto::PullRequest& request);
   // `request` has the scope GROUP.
   void HandlePullRequest(Endpoint receiver, const proto::PullRequest& request);
   void RunDueActions(Wakeup& wakeup);

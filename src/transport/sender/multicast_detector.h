@@ -19,7 +19,8 @@ class MulticastDetector {
 
   void AddMember(Endpoint endpoint);
   void RemoveMember(Endpoint endpoint);
-  void HandleReport(Endpoint endpoint, uint32_t multicast_datagram_count);
+  // `end_sequence` is the end of the stream as far as the member knows it.
+  void HandleReport(Endpoint endpoint, uint32_t multicast_datagram_count, Sequence end_sequence);
   // Probes more often while `is_stream_active`.
   void RunDueActions(bool is_stream_active, Wakeup& wakeup);
   // The size of the stream's datagrams. A network may deliver only smaller ones by multicast.
@@ -29,12 +30,22 @@ class MulticastDetector {
   bool ReachesOnlySomeMembers() const;
 
  private:
+  // Where the measurement of a member's share of the multicast datagrams began.
+  struct Sample {
+    uint32_t datagram_count = 0;
+    Sequence end_sequence = 0;
+    TimePoint time;
+  };
+
   struct Member {
     uint32_t datagram_count = 0;
     uint64_t acknowledged_probe_count = 0;  // `probe_count_` when `datagram_count` last increased.
     bool is_reached = false;
+    bool is_rate_limited = false;
+    std::optional<Sample> sample;
   };
 
+  void MeasureDelivery(Member& member, const Sample& current);
   void SendProbe();
   void UpdateFanOut();
 
@@ -46,6 +57,8 @@ class MulticastDetector {
   uint64_t probe_count_ = 0;  // Of periodic probes.
   TimePoint periodic_probe_time_;
   TimePoint probe_time_;
+  TimePoint suspension_end_time_;
+  int suspension_count_ = 0;
 };
 
 }  // namespace flockfork

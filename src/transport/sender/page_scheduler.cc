@@ -33,10 +33,11 @@ PageScheduler::PageScheduler(PeerContext& context, StreamSender& stream, OfferPo
       waiting_reply_pages_(context.config.image.page_count),
       data_queue_(context.config.image.page_count),
       offer_queue_(context.config.image.page_count),
-      sent_pages_(context.shared_pages),
+      sent_pages_(context.streamed_pages),
       offered_pages_(context.config.image.page_count),
       speculated_pages_(context.config.image.page_count),
-      end_sequences_(context.config.image.page_count) {}
+      end_sequences_(context.config.image.page_count),
+      common_misses_(context.config.image.page_count) {}
 
 PageScheduler::FaultResult PageScheduler::HandleFault(const Fault& fault) {
   const PageIndex page = fault.page;
@@ -182,6 +183,17 @@ void PageScheduler::PrefetchPage(PageIndex page) {
 void PageScheduler::QueueMissedPage(PageIndex page) {
   if (speculated_pages_.Contains(page)) offered_pages_.Insert(page);
   QueuePage(page);
+}
+
+bool PageScheduler::ShareMissedPage(Endpoint member, Sequence received_sequence, PageIndex page) {
+  if (data_queue_.Contains(page)) return true;
+  if (sent_pages_.Contains(page) && end_sequences_[page] > received_sequence) return true;
+  if (!context_.HasPage(page) || !common_misses_.AddRequest(member, page, context_.now))
+    return false;
+  sent_pages_.Erase(page);
+  offer_queue_.Erase(page);
+  data_queue_.Push(page);
+  return true;
 }
 
 bool PageScheduler::SubmitSpeculativeOffer() {

@@ -8,6 +8,7 @@
 
 #include "base/sparse_array.h"
 #include "transport/congestion/token_bucket.h"
+#include "transport/sender/common_misses.h"
 #include "transport/sender/offer_policy.h"
 #include "transport/sender/offer_sweep.h"
 #include "transport/sender/page_queue.h"
@@ -17,7 +18,7 @@
 namespace flockfork {
 
 // Decides which pages the group is sent, in which order, and whether as data, as an offer or as a
-// speculative offer. Each page is sent at most once in each form.
+// speculative offer. Each page is sent once in each form, unless several members have missed it.
 class PageScheduler {
  public:
   enum class FaultResult {
@@ -36,7 +37,7 @@ class PageScheduler {
     const proto::StreamFeedback* position = nullptr;
   };
 
-  // Pages that are in `context.shared_pages` count as sent by an earlier server.
+  // Pages that are in `context.streamed_pages` count as sent by an earlier server.
   PageScheduler(PeerContext& context, StreamSender& stream, OfferPolicy& offer_policy);
 
   FaultResult HandleFault(const Fault& fault);
@@ -49,6 +50,9 @@ class PageScheduler {
   void PrefetchPage(PageIndex page);
   // The same as QueuePage for a page that a member has not found in its cache.
   void QueueMissedPage(PageIndex page);
+  // Notes that `member` pulls `page`, and queues it for the group again if others do too. Returns
+  // whether the stream will deliver it after `received_sequence`, or has been queued to.
+  bool ShareMissedPage(Endpoint member, Sequence received_sequence, PageIndex page);
   // Schedules the image's startup and prefetch ranges.
   void QueueInitialPages();
 
@@ -93,6 +97,8 @@ class PageScheduler {
   PageSet speculated_pages_;
   // For each such page, the end of its newest frame in the stream, or kInPipeline.
   SparseArray<Sequence> end_sequences_;
+
+  CommonMisses common_misses_;
 
   // How many faults in prefetched blocks may be answered with a single page. It grows with the
   // pages that are sent, and not with time, because a stream that lacks CPU is far below its rate.

@@ -15,6 +15,8 @@ constexpr size_t kMaxFaultedPageCount = 4096;
 // A receiver repeats its unfinished pulls, unless it has turned to another source.
 constexpr Duration kPullTimeout = 1s;
 constexpr Duration kIdleTimeout = 10s;
+// A slower stream takes so little of the link that it must not make others wait.
+constexpr Duration kMaxBulkFrameInterval = 500ms;
 
 }  // namespace
 
@@ -99,10 +101,15 @@ bool UnicastSender::IsExpired() const {
          !stream_.GetFlowController().FindFailedMembers(context_.now).empty();
 }
 
+bool UnicastSender::IsSendingBulkData() const {
+  return !pulls_.empty() && last_bulk_frame_time_ > context_.now - kMaxBulkFrameInterval;
+}
+
 bool UnicastSender::SubmitBulkFrame() {
   const auto pull = std::ranges::find_if(
       pulls_, [](const Pull& candidate) { return !candidate.waiting_pages.empty(); });
-  if (pull == pulls_.end()) return false;
+  if (pull == pulls_.end() || (!pull->is_offer && !is_bulk_data_allowed_)) return false;
+  if (!pull->is_offer) last_bulk_frame_time_ = context_.now;
   const auto [encoding, page_count] =
       pull->is_offer ? std::pair(Encoding::kOffer, kMaxOfferPageCount) : stream_.PlanDataFrame();
   auto& pages = pull->waiting_pages;

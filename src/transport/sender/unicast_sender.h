@@ -24,6 +24,11 @@ class UnicastSender final : private StreamSender::Delegate {
   // Whether the receiver has stopped answering, or has not asked for anything for a long time.
   bool IsExpired() const;
 
+  // Whether it has recently begun a frame of pulled pages.
+  bool IsSendingBulkData() const;
+  // While this is false, pulls of pages wait.
+  void AllowBulkData(bool is_allowed) { is_bulk_data_allowed_ = is_allowed; }
+
   StreamSender& GetStream() { return stream_; }
 
  private:
@@ -59,6 +64,8 @@ class UnicastSender final : private StreamSender::Delegate {
   // The stream delivers these, so a repeated request for one needs no answer.
   absl::flat_hash_set<PageIndex> faulted_pages_;
   TimePoint last_request_time_;
+  std::optional<TimePoint> last_bulk_frame_time_;
+  bool is_bulk_data_allowed_ = false;
 };
 
 }  // namespace flockfork
