@@ -309,7 +309,8 @@ int64_t ff_get_min_free_disk_bytes(const ff_cluster* cluster);
 int ff_open_scratch_file(const ff_cluster* cluster);
 
 /* Tells `queue` of a fork that was made for it on another host. Otherwise it learns of that fork
- * from the first ff_claim_task, and cannot report -EHOSTDOWN if all clones fail earlier. */
+ * from the first ff_claim_task, and cannot report -EHOSTDOWN if all clones fail earlier. Returns
+ * -EINVAL for a fork that was not made for `queue`. */
 int ff_attach_fork(ff_cluster* queue, const char* fork_id);
 
 /* ---- Further processes ----

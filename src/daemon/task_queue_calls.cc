@@ -26,6 +26,10 @@ absl::Status ServeAttachFork(const GuestCall& call, TaskService& tasks, ForkStor
     return MakeGuestError(EPERM,
                           absl::StrFormat("fork %s belongs to another user", call.request.fork_id));
   }
+  if (state.record.task_queue_id() != call.request.offset) {
+    return MakeGuestError(
+        EINVAL, absl::StrFormat("fork %s was not made for this task queue", call.request.fork_id));
+  }
   tasks.AttachFork(call.request.offset, call.request.fork_id, call.guest.uid);
   return call.connection.SendReply();
 }

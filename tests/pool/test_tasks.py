@@ -133,7 +133,7 @@ def test_claims_fail_if_the_tasks_are_lost_while_the_parent_lives(create_pool):
     assert fork.join_clones() == 0
 
 
-@pytest.mark.parametrize("case", ["late_claim", "second_fork"])
+@pytest.mark.parametrize("case", ["late_claim", "second_fork", "unrelated_fork"])
 def test_forks_of_a_standalone_queue(create_pool, case):
     pool = create_pool(3 if case == "late_claim" else 2, settings={"max_clone_count": 1})
     assert pool.run_guest("standalone_queue", case).returncode == 0

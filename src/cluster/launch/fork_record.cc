@@ -27,6 +27,7 @@ proto::ForkRecord MakeForkRecord(const ForkRequest& request, const PeerIdentity&
   record.set_min_clone_count(request.arguments.min_clone_count);
   record.set_max_clone_count(request.arguments.clone_count);
   record.set_queue_timeout_ms(request.arguments.queue_timeout_ms);
+  record.set_task_queue_id(request.arguments.task_queue_id);
   record.set_max_attempts(request.arguments.max_attempts);
   record.set_stdout_is_result((request.arguments.flags & guest_protocol::kStdoutIsResult) != 0);
   record.set_is_standby_disabled((request.arguments.flags & guest_protocol::kNoStandby) != 0);
