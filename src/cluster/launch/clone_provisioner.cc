@@ -1,6 +1,7 @@
 #include "cluster/launch/clone_provisioner.h"
 
 #include <atomic>
+#include <thread>
 
 #include "base/random.h"
 #include "base/status.h"
@@ -8,6 +9,8 @@
 #include "cluster/placement/delay_scheduling.h"
 #include "config/daemon_config.h"
 #include "paging/image/resume_pages.h"
+#include "store/fork_store.h"
+#include "store/host_catalog.h"
 #include "store/host_directory.h"
 #include "store/host_registry.h"
 
@@ -20,6 +23,8 @@ constexpr Duration kReservationGracePeriod = 10s;
 constexpr Duration kCancellationTimeout = 300ms;
 // After leases have expired together, the healthy hosts are listed again within this time.
 constexpr Duration kRegistrationPeriod = 5s;
+constexpr Duration kRenewalTimeout = 2s;
+constexpr Duration kPlacementRetryInterval = 50ms;
 
 uint32_t GetCloneCount(const ProvisioningRequest& request) {
   return std::min<uint32_t>(request.clone_count,
@@ -139,10 +144,28 @@ absl::Status CloneProvisioner::RunSelector(HostSelector::Stage goal) {
   return absl::CancelledError("the fork was cancelled");
 }
 
+// A new fork fails if the hosts are too few, and a healthy host is unlisted until the renewal that
+// follows the expiry of its lease.
+absl::StatusOr<Placement> CloneProvisioner::WaitForPlacement() const {
+  auto placement = PlaceOnLiveHosts(context_, request_.placement, request_.deadline);
+  const auto lacks_hosts = [&] {
+    return placement.ok() && placement->candidates.size() < request_.min_clone_count;
+  };
+  if (!request_.may_queue || image_ != nullptr || !lacks_hosts()) return placement;
+  const auto known_hosts = HostCatalog(context_.forks.GetEtcdClient()).ListHosts(request_.deadline);
+  if (!known_hosts.ok() || std::ranges::all_of(*known_hosts, &KnownHost::is_up)) return placement;
+  const TimePoint now = Clock::now();
+  const TimePoint end_time = now + std::min(kRenewalTimeout, (request_.deadline - now) / 2);
+  while (lacks_hosts() && Clock::now() < end_time) {
+    std::this_thread::sleep_for(kPlacementRetryInterval);
+    placement = PlaceOnLiveHosts(context_, request_.placement, request_.deadline);
+  }
+  return placement;
+}
+
 void CloneProvisioner::SupplyPlacement() {
   const auto grant = std::exchange(request_.grant, std::nullopt);
-  auto placement = grant ? ConvertGrant(*grant, request_.placement)
-                         : PlaceOnLiveHosts(context_, request_.placement, request_.deadline);
+  auto placement = grant ? ConvertGrant(*grant, request_.placement) : WaitForPlacement();
   if (placement.ok() && !grant && request_.may_queue && request_.is_elastic &&
       GetColdHostDelay(request_.placement.demand) > 0s) {
     RemoveColdCandidates(placement->candidates, request_.clone_count);

@@ -72,6 +72,7 @@ class CloneProvisioner final : private HostSelectorIo {
 
  private:
   absl::Status RunSelector(HostSelector::Stage goal);
+  absl::StatusOr<Placement> WaitForPlacement() const;
   void SupplyPlacement();
   CallTree MakeCallTree();
 
