@@ -29,8 +29,15 @@ absl::StatusOr<UniqueFd> RetryUntilMonitorExits(
   }
 }
 
-// etcd and etcdctl would otherwise reach the members through https_proxy.
-void DisableProxies() {
+// etcd and etcdctl would reach the members through https_proxy, and etcdctl refuses an option that
+// also has a variable.
+void PrepareEnvironment() {
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry)
+    names.emplace_back(*entry, strcspn(*entry, "="));
+  for (const std::string& name : names) {
+    if (name.starts_with("ETCDCTL_")) unsetenv(name.c_str());
+  }
   for (const char* name : {"NO_PROXY", "no_proxy"}) setenv(name, "*", /*overwrite=*/1);
 }
 
@@ -70,10 +77,14 @@ class MemberLauncher {
 
  private:
   void UpdateReport() {
-    report_ = files_.CreateReport(EtcdLog(files_.GetMemberDirectory()).ReadNewRecords());
-    if (!initial_log_.has_value()) initial_log_ = report_.log;
+    const LogState log = EtcdLog(files_.GetMemberDirectory()).ReadNewRecords();
+    if (!initial_log_.has_value()) initial_log_ = log;
+    // A damaged database counts as lost, so that no member waits for this one's log.
+    if (log.cluster_id == 0 || (log != intact_log_ && IsDatabaseIntact(files_))) intact_log_ = log;
+    report_ = files_.CreateReport(log == intact_log_ ? log : LogState());
+    if (log != intact_log_) report_.rollback_evidence = "has a damaged database";
     // The copy may be incomplete.
-    if (report_.log != initial_log_ && !report_.is_current) report_.rollback_evidence = "is a copy";
+    if (log != initial_log_ && !report_.is_current) report_.rollback_evidence = "is a copy";
     reporter_.PublishReport(report_);
   }
 
@@ -99,10 +110,8 @@ class MemberLauncher {
   absl::StatusOr<StartPlan> JoinNewCluster() {
     const auto reports = reporter_.FetchReports();
     FF_RETURN_IF_ERROR(AddContext(reports.status(), "a new cluster needs all of etcd_endpoints"));
-    const std::optional<BootstrapPlan> bootstrap = PlanBootstrap(*reports);
-    if (!bootstrap.has_value()) {
-      return absl::UnavailableError("`flockfork store init` has not run on every member's host");
-    }
+    const absl::StatusOr<BootstrapPlan> bootstrap = PlanBootstrap(*reports);
+    FF_RETURN_IF_ERROR(bootstrap.status());
     FF_RETURN_IF_ERROR(LockMember());
     if (bootstrap->snapshot_member_index.has_value()) {
       FF_ASSIGN_OR_RETURN(const std::string snapshot,
@@ -130,12 +139,13 @@ class MemberLauncher {
     const auto reports = reporter_.FetchReports();
     if (!reports.ok()) {
       const bool may_be_current = report_.log.cluster_id != 0 && report_.rollback_evidence.empty();
-      return absl::UnavailableError(absl::StrCat(
-          reports.status().message(),
-          may_be_current ? ". If that member is lost and this one's data is not from a backup, run "
-                           "`flockfork store confirm`"
-                         : ". For a new pool, or to restore the whole cluster, run "
-                           "`flockfork store init` on each member's host"));
+      return absl::UnavailableError(
+          absl::StrCat(reports.status().message(),
+                       may_be_current ? ". If that member is lost or runs an earlier release, and "
+                                        "this one's data is not from a backup, run "
+                                        "`flockfork store confirm`"
+                                      : ". For a new pool, or to restore the whole cluster, run "
+                                        "`flockfork store init` on each member's host"));
     }
     FF_RETURN_IF_ERROR(CheckLogAllowsStart(*reports, cluster_.self_index));
     return FindNewestEntry(*reports, report_.log.cluster_id);
@@ -172,6 +182,7 @@ class MemberLauncher {
   MemberReporter reporter_;
   MemberReport report_;
   std::optional<LogState> initial_log_;
+  LogState intact_log_;
   UniqueFd lock_;  // The log monitor inherits it.
 };
 
@@ -194,6 +205,7 @@ absl::Status InitializeEtcdMember(const DaemonConfig& config) {
                       RetryUntilMonitorExits([&] { return files.LockMember(); }));
   int64_t snapshot_revision = 0;
   if (files.HasWriteAheadLog()) {
+    PrepareEnvironment();
     FF_RETURN_IF_ERROR(files.RemoveFounderMarker());
     FF_ASSIGN_OR_RETURN(snapshot_revision, CreateSnapshot(files));
   } else {
@@ -224,13 +236,14 @@ absl::Status ConfirmEtcdMember(const DaemonConfig& config) {
 absl::Status ExecuteEtcdMember(const DaemonConfig& config) {
   FF_ASSIGN_OR_RETURN(const EtcdCluster cluster, EtcdCluster::Create(config));
   FF_ASSIGN_OR_RETURN(const std::filesystem::path program, FindProgram("etcd"));
+  FF_RETURN_IF_ERROR(FindProgram("etcdctl").status());
   FF_ASSIGN_OR_RETURN(const MemberHttps https, MemberHttps::Create(config.tls));
   const EtcdMember& self = cluster.GetSelf();
   FF_ASSIGN_OR_RETURN(UniqueFd listener, RetryUntilMonitorExits([&] {
                         return CreateListener(self.GetReportEndpoint());
                       }));
   signal(SIGPIPE, SIG_IGN);
-  DisableProxies();
+  PrepareEnvironment();
   RaisePriority();
   MemberLauncher launcher(config, cluster, https, std::move(listener));
   FF_ASSIGN_OR_RETURN(std::vector<std::string> command, launcher.PrepareStart());

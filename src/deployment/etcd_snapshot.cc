@@ -17,6 +17,7 @@ namespace {
 constexpr char kClientSocketName[] = "client:0";
 constexpr char kReplayLogName[] = "log";
 constexpr Duration kReplayPollInterval = 100ms;
+constexpr Duration kReplayTimeout = 5min;
 
 std::filesystem::path CreateTemporaryDirectory(const MemberFiles& files) {
   std::filesystem::remove_all(files.GetTemporaryDirectory());
@@ -56,10 +57,12 @@ absl::Status ReplayLog(const std::filesystem::path& directory,
                                          absl::StrCat("--endpoints=unix://", kClientSocketName)});
     return RunProgram(arguments).status();
   };
+  const TimePoint deadline = Clock::now() + kReplayTimeout;
   while (!WaitForFdEvents(pidfd.Get(), POLLIN, Clock::now() + kReplayPollInterval)) {
-    if (std::filesystem::exists(directory / kClientSocketName) && run_etcdctl({"get", "/"}).ok()) {
-      return run_etcdctl({"snapshot", "save", snapshot_path});
-    }
+    if (!std::filesystem::exists(directory / kClientSocketName)) continue;
+    absl::Status status = run_etcdctl({"get", "/"});
+    if (status.ok()) return run_etcdctl({"snapshot", "save", snapshot_path});
+    if (Clock::now() > deadline) return status;
   }
   return absl::DataLossError(absl::StrFormat(
       "etcd cannot load this member's data; %s has its log. Delete the data to use that of the "
@@ -68,6 +71,10 @@ absl::Status ReplayLog(const std::filesystem::path& directory,
 }
 
 }  // namespace
+
+bool IsDatabaseIntact(const MemberFiles& files) {
+  return RunProgram({"etcdctl", "snapshot", "status", files.GetMemberDirectory() / "snap/db"}).ok();
+}
 
 absl::StatusOr<int64_t> CreateSnapshot(const MemberFiles& files) {
   const std::filesystem::path directory = CreateTemporaryDirectory(files);

@@ -6,6 +6,8 @@
 
 namespace flockfork {
 
+bool IsDatabaseIntact(const MemberFiles& files);
+
 // Writes files.GetSnapshotPath() with the effect of every entry of the log, and returns its
 // revision. Leaves the member's data unchanged.
 absl::StatusOr<int64_t> CreateSnapshot(const MemberFiles& files);

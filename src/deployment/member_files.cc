@@ -1,5 +1,6 @@
 #include "deployment/member_files.h"
 
+#include <absl/time/time.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -86,9 +87,10 @@ bool MemberFiles::IsDataCopied() const {
 absl::Status MemberFiles::RecordCurrentLog(const RecordedLog& record) const {
   const auto& [log, durable_entry] = record;
   // One write of a constant size, so that a killed process leaves a complete record.
-  const std::string text = absl::StrFormat(
-      "%s %020d %020d %020d %020d %020d %020d\n", boot_id_, log.cluster_id, log.member_id,
-      log.last_entry.term, log.last_entry.index, durable_entry.term, durable_entry.index);
+  const std::string text =
+      absl::StrFormat("%s %020d %020d %020d %020d %020d %020d %020d\n", boot_id_,
+                      GetUnixMicroseconds(), log.cluster_id, log.member_id, log.last_entry.term,
+                      log.last_entry.index, durable_entry.term, durable_entry.index);
   const UniqueFd file(open(position_path_.c_str(), O_WRONLY | O_CLOEXEC));
   if (!file.IsValid()) return MakeErrnoError("cannot open %s", position_path_.string());
   return WriteFully(file.Get(), std::as_bytes(std::span(text)));
@@ -99,9 +101,15 @@ std::optional<RecordedLog> MemberFiles::ReadRecordedLog() const {
   std::string boot_id;
   RecordedLog record;
   auto& [log, durable_entry] = record;
-  file >> boot_id >> log.cluster_id >> log.member_id >> log.last_entry.term >>
+  int64_t write_unix_us = 0;
+  file >> boot_id >> write_unix_us >> log.cluster_id >> log.member_id >> log.last_entry.term >>
       log.last_entry.index >> durable_entry.term >> durable_entry.index;
-  return file && boot_id == boot_id_ ? std::optional(record) : std::nullopt;
+  // A record that was restored with the data has a later change time.
+  struct stat attributes {};
+  const bool is_original = stat(position_path_.c_str(), &attributes) == 0 &&
+                           absl::TimeFromTimespec(attributes.st_ctim) <
+                               absl::FromUnixMicros(write_unix_us) + absl::Milliseconds(500);
+  return file && is_original && boot_id == boot_id_ ? std::optional(record) : std::nullopt;
 }
 
 absl::Status MemberFiles::WriteFounderMarker(int64_t snapshot_revision) const {

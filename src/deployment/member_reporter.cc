@@ -6,12 +6,14 @@
 
 #include "base/parallel.h"
 #include "base/pidfd.h"
+#include "base/pipe.h"
 #include "base/text_file.h"
 
 namespace flockfork {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogState, cluster_id, member_id, last_entry)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogState, cluster_id, member_id, last_entry,
+                                   is_restored_snapshot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, log, is_current, rollback_evidence, init_id,
                                    init_revision, cluster_token)
 
@@ -22,6 +24,15 @@ constexpr timespec kLogPollInterval = {.tv_nsec = 100'000'000};
 
 std::string GetResourcePath(absl::string_view name) {
   return absl::StrCat("/v", kMemberReportVersion, "/", name);
+}
+
+// etcd must not write entries that no monitor records. The request outlasts execve(2).
+absl::Status RequestKillAtEndOfFile(int pipe_fd) {
+  if (fcntl(pipe_fd, F_SETFD, 0) != 0 || fcntl(pipe_fd, F_SETOWN, getpid()) != 0 ||
+      fcntl(pipe_fd, F_SETSIG, SIGKILL) != 0 || fcntl(pipe_fd, F_SETFL, O_ASYNC) != 0) {
+    return MakeErrnoError("cannot watch the log monitor");
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -67,8 +78,10 @@ absl::StatusOr<std::string> MemberReporter::FetchSnapshot(size_t member_index) c
 absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition required_entry) {
   FF_ASSIGN_OR_RETURN(const UniqueFd etcd_pidfd, OpenPidfd(getpid()));
   server_thread_ = {};  // The child must inherit no lock that another thread holds.
+  FF_ASSIGN_OR_RETURN(Pipe monitor_pipe, CreatePipe());
   const pid_t pid = fork();
-  if (pid != 0) return pid > 0 ? absl::OkStatus() : MakeErrnoError("cannot fork the log monitor");
+  if (pid < 0) return MakeErrnoError("cannot fork the log monitor");
+  if (pid > 0) return RequestKillAtEndOfFile(monitor_pipe.read_end.Release());
 
   prctl(PR_SET_NAME, "ff-log-monitor");
   // It has to record the entries that etcd writes during its shutdown.

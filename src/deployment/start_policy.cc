@@ -49,14 +49,29 @@ absl::Status CheckLogAllowsStart(std::span<const MemberReport> reports, size_t m
   return absl::UnavailableError("the members with newer logs start first");
 }
 
-std::optional<BootstrapPlan> PlanBootstrap(std::span<const MemberReport> reports) {
+absl::StatusOr<BootstrapPlan> PlanBootstrap(std::span<const MemberReport> reports) {
   uint64_t id_sum = 0;
   for (const MemberReport& member : reports) id_sum += member.init_id;
   BootstrapPlan plan{.cluster_token = absl::StrCat(id_sum)};
   for (const MemberReport& member : reports) {
     const bool has_other_token =
         !member.cluster_token.empty() && member.cluster_token != plan.cluster_token;
-    if (member.init_id == 0 || has_other_token) return std::nullopt;
+    if (member.init_id == 0 || has_other_token) {
+      return absl::UnavailableError("`flockfork store init` has not run on every member's host");
+    }
+  }
+  // Revisions of different clusters cannot be compared. A restored snapshot names no cluster.
+  const MemberReport* first = nullptr;
+  for (const MemberReport& member : reports) {
+    if (member.init_revision == 0 || member.log.is_restored_snapshot ||
+        !member.cluster_token.empty())
+      continue;
+    if (first == nullptr) first = &member;
+    if (first->log.cluster_id == member.log.cluster_id) continue;
+    return absl::FailedPreconditionError(
+        absl::StrFormat("%s and %s have data of different clusters; move the obsolete data away, "
+                        "and run `flockfork store init` there again",
+                        first->name, member.name));
   }
   const auto newest = std::ranges::max_element(reports, {}, [](const MemberReport& member) {
     return std::tie(member.init_revision, member.name);

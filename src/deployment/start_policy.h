@@ -38,6 +38,6 @@ struct BootstrapPlan {
 };
 
 // Returns a plan, the same on each member, once `flockfork store init` has run on all of them.
-std::optional<BootstrapPlan> PlanBootstrap(std::span<const MemberReport> reports);
+absl::StatusOr<BootstrapPlan> PlanBootstrap(std::span<const MemberReport> reports);
 
 }  // namespace flockfork

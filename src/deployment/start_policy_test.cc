@@ -83,15 +83,24 @@ TEST(StartPolicyTest, NoMemberStartsIfAMajorityHasLostItsData) {
 TEST(StartPolicyTest, BootstrapNeedsEveryMemberAndUsesTheNewestSnapshot) {
   std::vector<MemberReport> reports = {
       {.init_id = 1, .init_revision = 4}, {.init_id = 2, .init_revision = 8}, {}};
-  EXPECT_FALSE(PlanBootstrap(reports).has_value());
+  EXPECT_FALSE(PlanBootstrap(reports).ok());
   reports[2].init_id = 3;
   const BootstrapPlan plan = PlanBootstrap(reports).value();
   EXPECT_EQ(plan.snapshot_member_index, 1);
 
   reports[0].cluster_token = plan.cluster_token;
-  EXPECT_TRUE(PlanBootstrap(reports).has_value());
+  EXPECT_TRUE(PlanBootstrap(reports).ok());
   reports[2].init_id = 4;  // A second `store init`, after member 0 has started.
-  EXPECT_FALSE(PlanBootstrap(reports).has_value());
+  EXPECT_FALSE(PlanBootstrap(reports).ok());
+}
+
+TEST(StartPolicyTest, BootstrapRefusesDataOfDifferentClusters) {
+  std::vector<MemberReport> reports = {
+      {.log = {.cluster_id = 1}, .init_id = 1, .init_revision = 4},
+      {.log = {.cluster_id = 2}, .init_id = 2, .init_revision = 8}};
+  EXPECT_FALSE(PlanBootstrap(reports).ok());
+  reports[1].log.is_restored_snapshot = true;
+  EXPECT_TRUE(PlanBootstrap(reports).ok());
 }
 
 }  // namespace

@@ -1,8 +1,12 @@
 """etcd members whose data comes back from a backup."""
 
+import contextlib
 import json
 import os
 import shutil
+import signal
+import time
+from pathlib import Path
 
 import pytest
 from local_pool import wait_until
@@ -29,8 +33,11 @@ def restore_store(pool, store, backup_directory, method):
 
 
 def run_store_command(pool, command, stores):
+    # As in the shell of an operator who has just used etcdctl.
+    environment = pool.environment | {"ETCDCTL_ENDPOINTS": "unix://absent:0"}
     for store in stores:
-        pool.run_command("store", command, "--config", pool.directory / store / "flockforkd.toml")
+        config_path = pool.directory / store / "flockforkd.toml"
+        pool.run_command("store", command, "--config", config_path, env=environment)
 
 
 def power_off(pool, stores):
@@ -54,6 +61,11 @@ def read_key(pool, store):
     return wait_until(lambda: pool.run_etcdctl(store, *arguments, check=False)).strip()
 
 
+def is_follower(pool, store):
+    (row,) = json.loads(pool.run_etcdctl(store, "endpoint", "status", "--write-out=json"))
+    return row["Status"]["leader"] != row["Status"]["header"]["member_id"]
+
+
 def commit_result(pool):
     fork = ScriptedFork(pool, 1)
     assert fork.call_clone(1, "commit 0 confirmed") == (0, "")
@@ -75,18 +87,24 @@ def test_member_from_a_backup_catches_up_as_a_new_member(create_pool, tmp_path, 
     assert fork.call_parent("read 1") == (9, "confirmed")
 
 
-@pytest.mark.parametrize("is_power_cut", [False, True])
-def test_old_disk_and_lagging_member_elect_no_leader(create_pool, tmp_path, is_power_cut):
+@pytest.mark.parametrize("position_file", ["kept", "lost", "restored"])
+def test_old_disk_and_lagging_member_elect_no_leader(create_pool, tmp_path, position_file):
     pool = create_pool(1)
     pool.run_etcdctl("store1", "put", "key", "old")
+    (position_path,) = (pool.directory / "store1").glob("etcd-position-*")
+    shutil.copy2(position_path, tmp_path)
     back_up_stores(pool, ["store1"], tmp_path)
     pool.run_etcdctl("store1", "put", "key", "lagging")
     pool.inject_fault("store2", "kill")
     put = ("put", "key", "confirmed", "--command-timeout=2s")
     wait_until(lambda: pool.run_etcdctl("store1", *put, check=False))
     pool.inject_fault("store0,store1", "kill")
-    if is_power_cut:
+    if position_file == "lost":
         power_off(pool, STORES)
+    elif position_file == "restored":
+        backup_path = tmp_path / position_path.name
+        wait_until(lambda: time.time() > backup_path.stat().st_mtime + 1)
+        shutil.copy2(backup_path, position_path)
     restore_store(pool, "store1", tmp_path, "snapshot")
 
     pool.start_command("local", "fault", "store2", "restart")
@@ -97,12 +115,7 @@ def test_old_disk_and_lagging_member_elect_no_leader(create_pool, tmp_path, is_p
 
 def test_follower_behind_its_acknowledged_entries_is_replaced(create_pool, tmp_path):
     pool = create_pool(1)
-
-    def is_follower(store):
-        (row,) = json.loads(pool.run_etcdctl(store, "endpoint", "status", "--write-out=json"))
-        return row["Status"]["leader"] != row["Status"]["header"]["member_id"]
-
-    follower = next(filter(is_follower, STORES))
+    follower = next(store for store in STORES if is_follower(pool, store))
     back_up_stores(pool, [follower], tmp_path)
     for value in ("acknowledged", "confirmed"):
         pool.run_etcdctl(follower, "put", "key", value)
@@ -125,6 +138,29 @@ def test_pool_that_has_lost_a_member_needs_the_operator_only_after_a_boot(create
     run_store_command(pool, "confirm", survivors)
     assert read_key(pool, "store2") == "confirmed"
     assert pool.get_daemon_pid("host0")
+
+
+def test_member_with_the_newest_log_and_a_damaged_database_is_replaced(create_pool):
+    pool = create_pool(1)
+    pool.run_etcdctl("store0", "put", "key", "confirmed")
+    followers = [store for store in STORES if is_follower(pool, store)][:2]
+    (leader,) = set(STORES) - set(followers)
+    pool.inject_fault(",".join(followers), "kill")
+    pool.run_etcdctl(leader, "del", "uncommitted", "--command-timeout=1s", check=False)
+    power_off(pool, STORES)
+    os.truncate(pool.get_data_directory(leader) / "etcd/member/snap/db", 8192)
+    pool.inject_fault(",".join(STORES), "restart")
+    assert [read_key(pool, store) for store in STORES] == ["confirmed"] * 3
+
+
+def test_etcd_ends_with_its_log_monitor(create_pool):
+    pool = create_pool(1)
+    etcd_pid = pool.get_daemon_pid("store0")
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):  # The process has exited.
+            if f"\nPPid:\t{etcd_pid}\n".encode() in (path / "status").read_bytes():
+                os.kill(int(path.name), signal.SIGKILL)
+    wait_until(lambda: not pool.get_daemon_pid("store0"))
 
 
 def restore_snapshot(pool, store, snapshot_path, *options):

@@ -1,0 +1,12 @@
+# A restore preferred a former cluster's data
+
+**Found by.** A tester (a model), area `review_storage`, in the first version of the new start policy.
+Scripts: `restore_prefers_former_cluster.sh`.
+
+**Symptom.** The data with the highest revision won, although it was from an earlier cluster.
+
+**Cause.** Revisions of different clusters were compared.
+
+**Fix.** The members refuse to start and name the two that disagree.
+
+**Test.** `StartPolicyTest.BootstrapRefusesDataOfDifferentClusters`, which was not run on that version.
