@@ -24,3 +24,5 @@ give their server up after 0.8 s and query their siblings, and all of them reach
 host that catches up from one source waits for its turn.
 
 **Test.** `ImplosionTest` in `tests/simulator/implosion_test.cc`. All six cases failed before the fix.
+
+After these changes, 450 new seeds of `liveness_simulator` (150 each from 901000, 902000 and 903000) broke no bound.

@@ -2,16 +2,56 @@
 
 import ctypes
 import errno
+import mmap
 import sys
 import threading
+from collections.abc import Callable
 from typing import Any, NoReturn
 
 _post_semaphore = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(("sem_post", ctypes.CDLL(None)))
+_protect_memory = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(
+    ("mprotect", ctypes.CDLL(None))
+)
 
 
 def forget_absent_workers() -> None:
     _abandon_imports()
     _detach_multiprocessing()
+    _guard_method("concurrent.futures.thread", "ThreadPoolExecutor", "submit", _reset_executor)
+    _guard_method("concurrent.futures.process", "ProcessPoolExecutor", "submit", _check_executor)
+    _guard_method("multiprocessing.pool", "Pool", "_check_running", _check_pool)
+
+
+def _guard_method(module: str, class_name: str, name: str, guard: Callable[[Any], None]) -> None:
+    if (owner := getattr(sys.modules.get(module), class_name, None)) is None:
+        return
+    method = getattr(owner, name)
+
+    def call_method(self: object, /, *arguments: object, **keywords: object) -> object:
+        guard(self)
+        return method(self, *arguments, **keywords)
+
+    setattr(owner, name, call_method)
+
+
+def _reset_executor(executor: Any) -> None:
+    """Drops the parent's pending work, and lets new threads start."""
+    if executor._threads and not any(thread.is_alive() for thread in list(executor._threads)):
+        executor._work_queue = type(executor._work_queue)()
+        executor._idle_semaphore = threading.Semaphore(0)
+        executor._shutdown_lock = threading.Lock()
+        executor._threads = set()
+
+
+def _check_executor(executor: Any) -> None:
+    queue = executor._call_queue
+    if queue is not None and isinstance(queue._sem._semlock, _DetachedSemaphore):
+        _refuse_call()
+
+
+def _check_pool(pool: Any) -> None:
+    if pool._state == "RUN" and not pool._task_handler.is_alive():
+        _refuse_call()
 
 
 def _abandon_imports() -> None:
@@ -27,7 +67,7 @@ def _abandon_imports() -> None:
 def _refuse_call(*arguments: object, **keywords: object) -> NoReturn:
     raise OSError(
         errno.EBADF,
-        "a clone cannot use a multiprocessing queue, lock, semaphore or event of the parent",
+        "a clone cannot use a multiprocessing pool, queue, lock, semaphore or event of the parent",
     )
 
 
@@ -40,6 +80,8 @@ class _DetachedSemaphore:
 
 def _detach_lock(lock: Any) -> None:
     semaphore = lock._semlock
+    if isinstance(semaphore, _DetachedSemaphore):  # An item has called map().
+        return
     semaphore._after_fork()
     if semaphore.maxvalue == 1 and semaphore._is_zero():
         _post_semaphore(semaphore.handle)  # The owner releases only the parent's copy.
@@ -48,6 +90,16 @@ def _detach_lock(lock: Any) -> None:
     if lock is not getattr(tqdm_locks, "mp_lock", None):
         lock._semlock = _DetachedSemaphore()
         lock._make_methods()
+        # A stored acquire or release must not appear to work. Each semaphore has its own page.
+        _protect_memory(semaphore.handle, 1, mmap.PROT_READ)
+
+
+def _create_lock_property(name: str) -> property:
+    def get_method(array: Any) -> object:
+        is_detached = isinstance(getattr(array._lock, "_semlock", None), _DetachedSemaphore)
+        return (lambda: True) if is_detached else getattr(array._lock, name)
+
+    return property(get_method, lambda array, method: None)
 
 
 def _detach_multiprocessing() -> None:
@@ -63,8 +115,10 @@ def _detach_multiprocessing() -> None:
             instance._start_thread = instance._poll = _refuse_call
         elif isinstance(instance, lock_type):
             _detach_lock(instance)
-    # An Array is read-only, so its accessors can use the private semaphore that they have bound.
+    # An Array is read-only, so its accessors need no lock.
     if shared_types := sys.modules.get("multiprocessing.sharedctypes"):
+        for name in ("acquire", "release"):
+            setattr(shared_types.SynchronizedBase, name, _create_lock_property(name))
         shared_types.SynchronizedBase.__enter__ = lambda array: array.acquire()
         shared_types.SynchronizedBase.__exit__ = lambda array, *exception_info: array.release()
     process_module = sys.modules["multiprocessing.process"]

@@ -296,6 +296,28 @@ def test_multiprocessing_synchronization_fails_in_clones(run_script):
     """)
 
 
+def test_stored_acquire_of_a_multiprocessing_lock_fails(run_script):
+    run_script("""
+        lock = multiprocessing.Lock()
+        with raises(flockfork.CloneFailedError, match="shared memory"):
+            map_items(lock.acquire, [False], max_attempts=1)
+    """)
+
+
+def test_inherited_executors_and_pools_do_not_hang(run_script):
+    run_script("""
+        from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+        threads, processes = ThreadPoolExecutor(1), ProcessPoolExecutor(1)
+        workers = multiprocessing.Pool(1)
+        compute_value = lambda executor: executor.submit(abs, -1).result(20)
+        assert compute_value(threads) == compute_value(processes) == 1
+        assert map_items(compute_value, [threads]) == [1]
+        for call in (lambda: compute_value(processes), lambda: workers.apply_async(int).get(20)):
+            with raises(OSError, match="a clone cannot use a multiprocessing"):
+                map_items(lambda _: call(), [0])
+    """)
+
+
 def test_event_loop_with_sockets_and_subprocess_pipes(run_script):
     run_script("""
         import asyncio
