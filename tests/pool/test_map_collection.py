@@ -186,6 +186,13 @@ def test_directory_must_be_new_or_empty(shared_pool, tmp_path):
     assert_files_equal_standalone_runs(job, ["result"])
 
 
+def test_report_can_be_in_a_new_directory(shared_pool, tmp_path):
+    arguments = create_job(tmp_path, "").format_arguments(OPTION)
+    arguments[arguments.index("--report=report.json")] = "--report=collected/report.json"
+    shared_pool.run_command(*arguments, cwd=tmp_path)
+    assert "fork_id" in (tmp_path / "collected" / "report.json").read_text()
+
+
 def test_job_of_unprivileged_user(create_pool):
     pool = create_pool(CLONE_COUNT + 1)
     with tempfile.TemporaryDirectory() as directory_name:

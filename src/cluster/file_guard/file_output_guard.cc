@@ -229,6 +229,9 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
     case FileDecision::kFailAsCrossDevice:
       SendResponse(notification.id, decision == FileDecision::kIgnore ? 0 : EXDEV);
       return absl::OkStatus();
+    case FileDecision::kFailAsExisting:
+      SendResponse(notification.id, EEXIST);
+      return absl::OkStatus();
     case FileDecision::kForbidSharedTemporaryPath:
       advice =
           "another task has created that path like a temporary one, so its name is not "

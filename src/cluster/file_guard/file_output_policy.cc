@@ -91,7 +91,14 @@ FileDecision FileOutputPolicy::CheckOperation(const FileOperation& operation) {
   if (!WritesToPath(operation)) return FileDecision::kAllow;
   const FileDecision kernel_decision =
       MovesHostEntry(operation) ? FileDecision::kFailAsCrossDevice : FileDecision::kAllow;
-  if (TrackTemporaryPath(operation) || IsNonOutputPath(path)) return kernel_decision;
+  if (IsTemporaryPath(path)) return kernel_decision;
+  if (CreatesTemporaryEntry(operation)) {
+    if (operation.has_existing_entry) return FileDecision::kFailAsExisting;
+    own_names_->AddName(path.filename());
+    if (clone_names_ != nullptr) clone_names_->AddName(path.filename());
+    return FileDecision::kAllow;
+  }
+  if (IsNonOutputPath(path)) return kernel_decision;
   if (HasTemporaryName(clone_names_, path) && !IsLogPath(path)) {
     return FileDecision::kForbidSharedTemporaryPath;
   }
@@ -142,19 +149,10 @@ bool FileOutputPolicy::IsTemporaryPath(const std::string& path) const {
   return HasTemporaryName(own_names_.get(), path);
 }
 
-// Returns whether the path is a temporary file or is inside a temporary directory of the clone, or
-// the call is an attempt to create one that the kernel fails with EEXIST.
-bool FileOutputPolicy::TrackTemporaryPath(const FileOperation& operation) {
-  if (IsTemporaryPath(operation.path)) return true;
+bool FileOutputPolicy::CreatesTemporaryEntry(const FileOperation& operation) const {
   const std::string name = operation.path.filename();
-  if (RemoveTemporaryDirectory(operation.path) != name || name.size() > NAME_MAX ||
-      !operation.MayCreateTemporaryEntry()) {
-    return false;
-  }
-  if (operation.has_existing_entry) return true;
-  own_names_->AddName(name);
-  if (clone_names_ != nullptr) clone_names_->AddName(name);
-  return true;
+  return operation.MayCreateTemporaryEntry() && name.size() <= NAME_MAX &&
+         RemoveTemporaryDirectory(operation.path) == name;
 }
 
 }  // namespace flockfork

@@ -37,6 +37,7 @@ enum class FileDecision {
   kRedirectToLog,
   kIgnore,             // The call succeeds without an effect.
   kFailAsCrossDevice,  // A rename would move a file of the host to where it is discarded.
+  kFailAsExisting,     // An attempt to create a temporary entry finds another.
   kForbid,
   kForbidSharedTemporaryPath,  // Also with a delegate, which has missed another process's files.
   kTooManyLogFiles
@@ -67,7 +68,7 @@ class FileOutputPolicy {
  private:
   std::optional<std::filesystem::path> RemoveTemporaryDirectory(const std::string& path) const;
   bool HasTemporaryName(const TemporaryNames* names, const std::string& path) const;
-  bool TrackTemporaryPath(const FileOperation& operation);
+  bool CreatesTemporaryEntry(const FileOperation& operation) const;
   bool IsLogPath(const std::filesystem::path& path) const;
   bool MovesHostEntry(const FileOperation& operation) const;
 

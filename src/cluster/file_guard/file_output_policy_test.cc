@@ -60,5 +60,20 @@ TEST(FileOutputPolicyTest, LimitsTotalSizeOfDistinctLogPaths) {
   EXPECT_EQ(policy.CheckOperation(MakeOpen("/a")), FileDecision::kTooManyLogFiles);
 }
 
+// In the kernel, the call could succeed after another task has deleted the entry.
+TEST(FileOutputPolicyTest, AnswersCreationOfExistingTemporaryEntryItself) {
+  const auto kind = static_cast<char>(guest_protocol::FileRuleKind::kTemporaryDirectory);
+  FileOutputPolicy policy = FileOutputPolicy::Parse(kind + std::string("/tmp")).value();
+  FileOperation creation{.kind = FileOperation::Kind::kCreateDirectory,
+                         .path = "/tmp/a",
+                         .flags = S_IRWXU,
+                         .has_existing_entry = true};
+  EXPECT_EQ(policy.CheckOperation(creation), FileDecision::kFailAsExisting);
+  EXPECT_EQ(policy.CheckOperation(MakeOpen("/tmp/a/b")), FileDecision::kForbid);
+  creation.has_existing_entry = false;
+  EXPECT_EQ(policy.CheckOperation(creation), FileDecision::kAllow);
+  EXPECT_EQ(policy.CheckOperation(MakeOpen("/tmp/a/b")), FileDecision::kAllow);
+}
+
 }  // namespace
 }  // namespace flockfork

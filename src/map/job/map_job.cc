@@ -1,5 +1,7 @@
 #include "map/job/map_job.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <cstring>
 #include <filesystem>
@@ -334,7 +336,6 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
                               const ParentFactory& create_parent) {
   FF_RETURN_IF_ERROR(CheckJobPaths(options));
-  FF_ASSIGN_OR_RETURN(const bool is_report_stream, ProbeReportPath(options.report_path));
   const size_t lane_count = SplitLanePaths(options.input_values.at(0)).size();
   FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
                       ParseReadGroups(options.read_group_values, lane_count));
@@ -349,13 +350,13 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   if (options.collection_path.has_value()) {
     FF_RETURN_IF_ERROR(collection->CreateDirectory(*options.collection_path));
   }
-  absl::StatusOr<OutputFile> output =
-      OutputFile::Create(options.output_path, /*allows_gzip=*/format != OutputFormat::kText);
-  if (!output.ok()) {
-    collection->DiscardFiles();
-    return output.status();
-  }
-  return std::make_shared<MapJob>(options, std::move(client), *std::move(output),
+  absl::Cleanup discard_collection = [&collection] { collection->DiscardFiles(); };
+  FF_ASSIGN_OR_RETURN(const bool is_report_stream, ProbeReportPath(options.report_path));
+  FF_ASSIGN_OR_RETURN(
+      OutputFile output,
+      OutputFile::Create(options.output_path, /*allows_gzip=*/format != OutputFormat::kText));
+  std::move(discard_collection).Cancel();
+  return std::make_shared<MapJob>(options, std::move(client), std::move(output),
                                   std::move(encoding), collection, is_report_stream)
       ->RunJob(create_parent);
 }

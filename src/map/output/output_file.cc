@@ -122,7 +122,8 @@ absl::Status OutputFile::TruncateFile() {
 }
 
 absl::Status OutputFile::PrepareCommit() {
-  return IsStream() ? absl::OkStatus() : PrepareReplacement(fd_.Get(), path_);
+  if (IsStream() || fsync(fd_.Get()) == 0) return absl::OkStatus();
+  return MakeErrnoError("cannot synchronize output %s", path_.native());
 }
 
 absl::Status OutputFile::Commit() {

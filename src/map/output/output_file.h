@@ -41,7 +41,7 @@ class OutputFile {
   // Discards what has been written. Must not be called for a stream.
   absl::Status TruncateFile();
 
-  // Does those steps of Commit that take time or can lack disk space, and replaces nothing. A job
+  // Makes the temporary file durable, which takes time and can lack disk space. A job
   // calls it for all its files before it commits the first.
   absl::Status PrepareCommit();
 

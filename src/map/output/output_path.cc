@@ -135,10 +135,6 @@ std::vector<std::string> ListIndexPaths(const std::filesystem::path& path) {
   return index_paths;
 }
 
-absl::Status PrepareReplacement(int fd, const std::filesystem::path& path) {
-  return PrepareDestination(fd, path).status();
-}
-
 absl::Status ReplaceFile(int fd, const std::filesystem::path& temporary_path,
                          const std::filesystem::path& path,
                          const std::vector<std::string>& index_paths) {

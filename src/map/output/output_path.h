@@ -22,16 +22,10 @@ bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& 
 // Returns the paths at which htslib or htsjdk would look for an index of `path`.
 std::vector<std::string> ListIndexPaths(const std::filesystem::path& path);
 
-// In these two, `fd` is a temporary file beside `path`, open for reading and writing.
-
-// Makes `fd` durable, and does the other steps of ReplaceFile that can lack disk space. Leaves the
-// contents of `path` unchanged.
-absl::Status PrepareReplacement(int fd, const std::filesystem::path& path);
-
-// Durably moves the contents of `temporary_path` to `path`, and deletes `index_paths` just before.
-// An existing file keeps its owner, mode, extended attributes and hard links. If a rename cannot
-// preserve them, the contents are copied. Until that copy is durable, they have a further name,
-// which is printed to standard error.
+// Durably moves the contents of `temporary_path`, which is open as `fd` for reading and writing, to
+// `path`, and deletes `index_paths` just before. An existing file keeps its owner, mode, extended
+// attributes and hard links. If a rename cannot preserve them, the contents are copied. Until that
+// copy is durable, they have a further name, which is printed to standard error.
 absl::Status ReplaceFile(int fd, const std::filesystem::path& temporary_path,
                          const std::filesystem::path& path,
                          const std::vector<std::string>& index_paths);
