@@ -33,7 +33,8 @@ enum class Operation : uint32_t {
   // reply below can be an error instead, which ends the exchange.
   //   1. The daemon replies with a ForkGrant that has only fork_id set.
   //   2. The guest runs RunCheckpointAgent on the connection. With kCallingThread, a child of the
-  //      guest does, after it has identified itself by echoing one byte of the daemon.
+  //      guest does, after it has identified itself by echoing one byte of the daemon. The guest
+  //      forks once that byte has arrived.
   //   3. Parent only: the daemon sends an empty reply before it tries to commit. If the connection
   //      breaks before this reply, no commit can happen. If it breaks later, the outcome is
   //      unknown, and the guest repeats kResolveFork until a daemon answers.
@@ -145,6 +146,7 @@ struct ForkArguments {
   uint64_t memory_bytes = 0;
   uint64_t queue_timeout_ms = 0;
   uint64_t clone_hosts_bytes = 0;
+  int64_t calling_tid = 0;
   char label[128] = {};
   // The standalone queue from which the clones claim. ID 0 selects the parent's own queue.
   uint64_t task_queue_id = 0;

@@ -35,7 +35,7 @@ TEST(GuestConnectionTest, NamesBothVersionsOfAMismatch) {
   const absl::Status status = ConnectGuest(uint32_t{7}).ReceiveRequest().status();
   EXPECT_EQ(GetGuestErrorNumber(status), EPROTO);
   EXPECT_THAT(std::string(status.message()),
-              testing::HasSubstr("version 7 and flockforkd version 2"));
+              testing::HasSubstr("version 7 and flockforkd version 3"));
 }
 
 TEST(GuestConnectionTest, IncompleteRequestTimesOutAndCannotBeCompletedLater) {
@@ -63,7 +63,7 @@ TEST(GuestConnectionTest, RejectsAForkIdThatCouldNameAnotherKey) {
 
 TEST(GuestConnectionTest, FillsInDefaultsAndEnforcesLimits) {
   EXPECT_THAT(ParseFork({.clone_count = 4})->arguments,
-              testing::FieldsAre(4, 4, 3, 5000, 0, 0, 0, 0, 0, 0, 0, testing::StrEq(""), 0,
+              testing::FieldsAre(4, 4, 3, 5000, 0, 0, 0, 0, 0, 0, 0, 0, testing::StrEq(""), 0,
                                  testing::StrEq("")));
   EXPECT_EQ(ParseFork({.clone_count = 257}).status().message(),
             "clone_count=257 is outside the range 1 to 256");

@@ -64,6 +64,15 @@ class ScopedSignalMask {
   sigset_t previous_mask_{};
 };
 
+// A program with a clone hook has its own way to reseed generators.
+int CollectForkHandlers(uint32_t flags, ForkHandlers& handlers) {
+  const int error = handlers.CollectHandlers();
+  bool has_hook = false;
+  clone_hooks.VisitOldestFirst([&](CloneHook /*hook*/) { has_hook = true; });
+  if (error != 0 || has_hook || (flags & FF_FORK_CALLING_THREAD) != 0) return error;
+  return handlers.RefuseSkippedGenerators();
+}
+
 // The steps of one fork, numbered as in guest_protocol.h.
 class ForkExchange {
  public:
@@ -94,6 +103,8 @@ class ForkExchange {
   int RunSteps() {
     if (const int error = RequestFork(); error != 0) return error;
     const bool captures_child = (arguments_.flags & guest_protocol::kCallingThread) != 0;
+    // See ParentPause. After a timeout, the wait for the child fails.
+    if (captures_child) connection_.WaitUntilReadable(deadline_.Extend(kReplyGraceMs));
     const int parent_userfaultfd =
         captures_child ? static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY))
                        : -1;
@@ -253,7 +264,9 @@ extern "C" int ff_fork_with_attributes(const ff_fork_options* options,
   MallocPtr<ff_cluster> handle = AllocateZeroed<ff_cluster>();
   if (!handle) return SetLastError(-ENOMEM, "ff_fork: no memory for the handle");
   ForkHandlers fork_handlers;
-  if (const int error = fork_handlers.CollectHandlers(); error != 0) return error;
+  if (const int error = CollectForkHandlers(attributes->flags, fork_handlers); error != 0) {
+    return error;
+  }
 
   if (const int error = ForkExchange(*options, *attributes, hints).Run(*handle); error != 0) {
     return error;
@@ -286,6 +299,8 @@ extern "C" int ff_fork(const ff_fork_options* options, ff_cluster** cluster) {
 }
 
 extern "C" int ff_check_fork() {
+  ForkHandlers fork_handlers;
+  if (const int error = CollectForkHandlers(/*flags=*/0, fork_handlers); error != 0) return error;
   const Deadline deadline(kDefaultTimeoutMs + kReplyGraceMs);
   ForkLock lock;
   DaemonConnection connection(GetLocalSocketPath());

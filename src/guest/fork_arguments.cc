@@ -1,5 +1,7 @@
 #include "guest/fork_arguments.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
@@ -77,6 +79,7 @@ guest_protocol::ForkArguments MakeForkArguments(const ff_fork_options& options,
       .core_count = attributes.core_count,
       .memory_bytes = attributes.memory_bytes,
       .queue_timeout_ms = attributes.queue_timeout_ms};
+  arguments.calling_tid = gettid();
   arguments.clone_hosts_bytes = MeasureCloneHosts(attributes.clone_hosts);
   if (attributes.label != nullptr) {
     std::strncpy(arguments.label, attributes.label, sizeof arguments.label - 1);

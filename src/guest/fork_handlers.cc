@@ -6,6 +6,7 @@
 #include <gnu/lib-names.h>
 #include <link.h>
 #include <linux/futex.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -22,6 +23,7 @@
 #include <string_view>
 
 #include "base/unique_fd.h"
+#include "guest/cluster_handle.h"
 #include "guest/last_error.h"
 
 namespace flockfork::guest {
@@ -130,10 +132,49 @@ const char* FindThreadedModule(void (*function)()) {
   return can_start_threads ? symbol.dli_fname : nullptr;
 }
 
-bool HasCloneOtherThreads() {
-  // The directory has two links of its own, and one each for the caller and the idle leader.
+bool HasOtherThreads() {
+  // The directory has two links of its own, and one each for the caller and a clone's idle leader.
   struct stat directory {};
-  return stat("/proc/self/task", &directory) != 0 || directory.st_nlink > 4;
+  const nlink_t max_link_count = GetCloneHandle() != nullptr ? 4 : 3;
+  return stat("/proc/self/task", &directory) != 0 || directory.st_nlink > max_link_count;
+}
+
+struct TextSearch {
+  uintptr_t address;
+  std::span<const std::string_view> texts;
+};
+
+// A callback of dl_iterate_phdr(3). Returns 1 if the module at TextSearch::address has one of the
+// texts among its symbol names or constants.
+int SearchModuleTexts(dl_phdr_info* module, size_t /*size*/, void* argument) {
+  const auto& search = *static_cast<const TextSearch*>(argument);
+  const std::span segments(module->dlpi_phdr, module->dlpi_phnum);
+  const auto has_address = [&](const Elf64_Phdr& segment) {
+    return segment.p_type == PT_LOAD &&
+           search.address - module->dlpi_addr - segment.p_vaddr < segment.p_memsz;
+  };
+  const auto has_text = [&](const Elf64_Phdr& segment) {
+    return segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R &&
+           std::ranges::any_of(search.texts, [&](std::string_view text) {
+             return memmem(reinterpret_cast<void*>(module->dlpi_addr + segment.p_vaddr),
+                           segment.p_filesz, text.data(), text.size()) != nullptr;
+           });
+  };
+  return std::ranges::any_of(segments, has_address) && std::ranges::any_of(segments, has_text) ? 1
+                                                                                               : 0;
+}
+
+// Whether the module of `handler` can obtain a seed, and contains no allocator or thread pool that
+// explains the handler.
+bool MayReseedGenerator(void (*handler)()) {
+  constexpr std::string_view kRuntimeTexts[] = {"jemalloc", "tcmalloc", "OMP_NUM_THREADS"};
+  constexpr std::string_view kSeedTexts[] = {"getrandom",     "getentropy", "/dev/urandom",
+                                             "random_device", "srand",      "RAND_"};
+  const auto has_any = [&](std::span<const std::string_view> texts) {
+    TextSearch search{reinterpret_cast<uintptr_t>(handler), texts};
+    return dl_iterate_phdr(SearchModuleTexts, &search) != 0;
+  };
+  return !has_any(kRuntimeTexts) && has_any(kSeedTexts);
 }
 
 // A child handler that initializes a lock again wakes no thread that has blocked on it since the
@@ -185,10 +226,31 @@ int ForkHandlers::CollectHandlers() {
   return 0;
 }
 
+int ForkHandlers::RefuseSkippedGenerators() const {
+  // A thread is listed for a moment after pthread_join has returned.
+  constexpr int kMaxExitWaitMs = 100;
+  for (const Handler& handler : std::span(handlers_.get(), handler_count_)) {
+    if (handler.threaded_module_path == nullptr || !HasOtherThreads() ||
+        !MayReseedGenerator(handler.child)) {
+      continue;
+    }
+    for (int elapsed_ms = 0; elapsed_ms < kMaxExitWaitMs; ++elapsed_ms) {
+      if (!HasOtherThreads()) return 0;
+      poll(nullptr, 0, /*timeout=*/1);
+    }
+    return SetLastError(-ENOTSUP,
+                        "ff_fork: a pthread_atfork handler of %s may reseed a random generator, "
+                        "and cannot run beside other threads; end them, use "
+                        "FF_FORK_CALLING_THREAD, or reseed with ff_register_clone_hook",
+                        handler.threaded_module_path);
+  }
+  return 0;
+}
+
 void ForkHandlers::RunInClone() const {
   const std::span handlers(handlers_.get(), handler_count_);
   const bool has_other_threads =
-      std::ranges::any_of(handlers, &Handler::threaded_module_path) && HasCloneOtherThreads();
+      std::ranges::any_of(handlers, &Handler::threaded_module_path) && HasOtherThreads();
   const auto is_skipped = [&](const Handler& handler) {
     return handler.threaded_module_path != nullptr && has_other_threads;
   };
@@ -206,7 +268,7 @@ void ForkHandlers::RunInClone() const {
                           [&](const Handler& handler) {
                             return handler.prepare != nullptr && !is_skipped(handler);
                           }) &&
-      HasCloneOtherThreads()) {
+      HasOtherThreads()) {
     WakeFutexWaiters();
   }
 }

@@ -14,6 +14,9 @@ class ForkHandlers {
   // -ENOMEM.
   int CollectHandlers();
 
+  // Returns -ENOTSUP if RunInClone would skip a handler that may reseed a generator, or else 0.
+  int RefuseSkippedGenerators() const;
+
   // Runs the prepare handlers and then the child handlers, in the order of fork(2). Reports the
   // registrations that it skips on standard error.
   void RunInClone() const;

@@ -1,5 +1,5 @@
-// madvise(2) for clones. Their large mappings are private mappings of the host's image file, for
-// which the kernel refuses MADV_FREE and MADV_WIPEONFORK. See docs/paging.md.
+// madvise(2) and shmdt(2) for clones. Their large mappings are private mappings of the host's image
+// file, for which the kernel refuses MADV_FREE and MADV_WIPEONFORK. See docs/paging.md.
 //
 // Allocators call madvise, so nothing here allocates memory.
 
@@ -146,4 +146,19 @@ extern "C" [[gnu::visibility("default")]] int madvise(void* address, size_t size
   }
   range.size_bytes = flockfork::RoundUp(size_bytes, kPageSize);
   return advice == MADV_FREE ? flockfork::FreePages(range) : flockfork::WipeOnFork(range);
+}
+
+// An inherited System V segment is a mapping of a memfd, which the kernel does not detach.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" [[gnu::visibility("default")]] int shmdt(const void* address) noexcept {
+  if (syscall(SYS_shmdt, address) == 0) return 0;
+  const int error_number = errno;
+  const auto start = reinterpret_cast<uint64_t>(address);
+  flockfork::MappingPart part;
+  if (FindMappingPart({start, UINT64_MAX - start}, /*reads_flags=*/false, part) &&
+      part.maps_inherited_object && part.range.address == start) {
+    return munmap(const_cast<void*>(address), part.range.size_bytes);
+  }
+  errno = error_number;
+  return -1;
 }

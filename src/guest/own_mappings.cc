@@ -102,6 +102,8 @@ bool FindMappingPart(AddressRange range, bool reads_flags, MappingPart& part) {
     part.is_shared = field[4] == 's';
     const char* name = std::strchr(line, '/');
     part.maps_image = name != nullptr && std::strcmp(name, kImageMappingName) == 0;
+    part.maps_inherited_object =
+        name != nullptr && std::strcmp(name, "/memfd:flockfork (deleted)") == 0;
     while (reads_flags && reader.ReadLine(part.flags)) {
       if (std::strstr(part.flags, "VmFlags:") != nullptr) return true;
     }

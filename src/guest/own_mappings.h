@@ -12,7 +12,8 @@ struct MappingPart {
   int protection = 0;
   bool is_shared = false;
   bool maps_image = false;
-  char flags[kMaxLineBytes] = {};  // The line "VmFlags" of smaps.
+  bool maps_inherited_object = false;  // The clone's copy of shared memory.
+  char flags[kMaxLineBytes] = {};      // The line "VmFlags" of smaps.
 };
 
 // Finds the part of `range` in the first mapping that overlaps it. `reads_flags` makes the kernel

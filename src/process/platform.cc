@@ -134,7 +134,8 @@ proto::Platform DetectPlatform() {
 
 absl::StatusOr<proto::Platform> GetGuestPlatform(pid_t pid) {
   proto::Platform platform = DetectPlatform();
-  FF_ASSIGN_OR_RETURN(const std::string environment, ReadProcFile(pid, "environ"));
+  // It is unreadable once the main thread has exited, which the capture refuses by name.
+  const std::string environment = ReadProcFile(pid, "environ").value_or("");
   const std::string prefix = absl::StrCat(kFeaturesVariable, "=");
   for (absl::string_view variable : absl::StrSplit(environment, '\0')) {
     if (!absl::ConsumePrefix(&variable, prefix)) continue;

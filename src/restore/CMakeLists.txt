@@ -18,7 +18,7 @@ flockfork_add_library(restore
           descriptor_validation.cc
           embedded_code.S fd_table.cc file_restore.cc image_restore.cc memory_restore.cc process_id.cc
           process_restore.cc reopened_files.cc restorer.cc served_file_system.cc stop_waiter.cc
-          thread_restore.cc confinement_restore.cc mount_restore.cc mount_tree.cc
+          thread_restore.cc timer_signals.cc confinement_restore.cc mount_restore.cc mount_tree.cc
   LIBRARIES ff_checkpoint ff_process PkgConfig::fuse3)
 add_dependencies(ff_restore clone_init)
 

@@ -30,6 +30,7 @@ namespace flockfork {
 struct CloneProcess::State {
   absl::StatusOr<Restorer> StartRestorer(const proto::Descriptor& descriptor, int cgroup_fd,
                                          TimePoint deadline);
+  absl::Status MountServedFiles(const RestoreRequest& request);
   absl::Status RestoreDescriptors(const RestoreRequest& request,
                                   const proto::Descriptor& descriptor, Restorer& restorer,
                                   FdTable& fd_table);
@@ -58,19 +59,23 @@ absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const proto::Descrip
   return Restorer::Install(leader, process.syscall_address, descriptor);
 }
 
-absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& request,
-                                                     const proto::Descriptor& descriptor,
-                                                     Restorer& restorer, FdTable& fd_table) {
+absl::Status CloneProcess::State::MountServedFiles(const RestoreRequest& request) {
+  if (served_files != nullptr) return absl::OkStatus();
   const auto kill_clone = [this, report = request.on_read_failure](const absl::Status& status) {
     if (report) report(AddContext(status, "reading a file of the parent's host failed"));
     KillProcess(guest_pidfd.Get());  // Init would take the guest down only after the read returns.
     clone_namespace->Kill();
   };
+  FF_ASSIGN_OR_RETURN(
+      served_files, ServedFileSystem::Mount(request.descriptor, request.served_files, kill_clone));
+  return absl::OkStatus();
+}
+
+absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& request,
+                                                     const proto::Descriptor& descriptor,
+                                                     Restorer& restorer, FdTable& fd_table) {
   const auto open_served_file = [&](int file_index) -> absl::StatusOr<UniqueFd> {
-    if (served_files == nullptr) {
-      FF_ASSIGN_OR_RETURN(served_files, ServedFileSystem::Mount(request.descriptor,
-                                                                request.served_files, kill_clone));
-    }
+    FF_RETURN_IF_ERROR(MountServedFiles(request));
     return served_files->OpenFile(file_index);
   };
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
@@ -102,7 +107,10 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   AssumeIdentity(descriptor.threads(0).credentials(), restorer, restorer.GetProgram());
   FF_RETURN_IF_ERROR(RestoreDescriptors(request, descriptor, restorer, fd_table));
   RestoreGuardRegions(descriptor, restorer.GetProgram());
-  FF_RETURN_IF_ERROR(RestoreProcessState(descriptor, restorer, fd_table));
+  const auto get_missing_directory = [&] {
+    return MountServedFiles(request).ok() ? served_files->GetMissingDirectory() : -1;
+  };
+  FF_RETURN_IF_ERROR(RestoreProcessState(descriptor, restorer, fd_table, get_missing_directory));
   fd_table.CloseSocket();
   FF_RETURN_IF_ERROR(RestoreThreadState(descriptor, restorer));
   FinishProcessState(descriptor, restorer);

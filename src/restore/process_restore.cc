@@ -20,6 +20,7 @@
 #include "restore/credential_restore.h"
 #include "restore/file_restore.h"
 #include "restore/thread_restore.h"
+#include "restore/timer_signals.h"
 
 namespace flockfork {
 namespace {
@@ -33,7 +34,7 @@ absl::StatusOr<UniqueFd> CreateDeletedDirectory() {
   FF_ASSIGN_OR_RETURN(const UniqueFd root, CreateDetachedMount("tmpfs", {"mode=0555"}));
   mkdirat(root.Get(), kName, 0);
   UniqueFd directory(openat(root.Get(), kName, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (fchmod(directory.Get(), 0555) != 0 || unlinkat(root.Get(), kName, AT_REMOVEDIR) != 0) {
+  if (fchmod(directory.Get(), 0111) != 0 || unlinkat(root.Get(), kName, AT_REMOVEDIR) != 0) {
     return MakeErrnoError("creating a deleted working directory failed");
   }
   return directory;
@@ -71,7 +72,8 @@ absl::StatusOr<bool> EnterUnreachableDirectory(const proto::Descriptor& descript
 }
 
 absl::Status RestoreWorkingDirectory(const proto::Descriptor& descriptor, Restorer& restorer,
-                                     FdTable& fd_table) {
+                                     FdTable& fd_table,
+                                     absl::FunctionRef<int()> get_missing_directory) {
   restorer.GetProgram().AddOptionalCall(SYS_chdir,
                                         restorer.PushString(descriptor.working_directory()));
   FF_ASSIGN_OR_RETURN(const int64_t result, restorer.Run());
@@ -80,6 +82,9 @@ absl::Status RestoreWorkingDirectory(const proto::Descriptor& descriptor, Restor
     FF_ASSIGN_OR_RETURN(const bool has_entered,
                         EnterUnreachableDirectory(descriptor, restorer, fd_table));
     if (has_entered) return absl::OkStatus();
+  }
+  if (const int fd = get_missing_directory(); fd >= 0) {
+    return fd_table.AddCallOnFile("fchdir", SYS_fchdir, fd);
   }
   FF_ASSIGN_OR_RETURN(const UniqueFd directory, CreateDeletedDirectory());
   return fd_table.AddCallOnFile("fchdir", SYS_fchdir, directory.Get());
@@ -167,8 +172,12 @@ void RestorePosixTimers(const proto::Descriptor& descriptor, Restorer& restorer)
                       id_address);
       if (next_id < timer.timer_id()) program.AddCall("timer_delete", SYS_timer_delete, next_id);
     }
-    program.AddCall("timer_settime", SYS_timer_settime, timer.timer_id(), 0,
-                    restorer.PushValue(ToItimerspec(timer.setting())), 0);
+    itimerspec setting = ToItimerspec(timer.setting());
+    // An expiration in the past queues the timer's own signal, and keeps the phase.
+    const bool has_expired = HasPendingSignal(descriptor, timer);
+    if (has_expired) setting.it_value = ToTimespec(GetLastExpirationNs(descriptor, timer));
+    program.AddCall("timer_settime", SYS_timer_settime, timer.timer_id(),
+                    has_expired ? TIMER_ABSTIME : 0, restorer.PushValue(setting), 0);
   }
 }
 
@@ -205,8 +214,10 @@ void EnableKernelFeatures(const proto::Descriptor& descriptor, SyscallProgram& p
 }
 
 absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& restorer,
-                                 FdTable& fd_table) {
-  FF_RETURN_IF_ERROR(RestoreWorkingDirectory(descriptor, restorer, fd_table));
+                                 FdTable& fd_table,
+                                 absl::FunctionRef<int()> get_missing_directory) {
+  FF_RETURN_IF_ERROR(
+      RestoreWorkingDirectory(descriptor, restorer, fd_table, get_missing_directory));
   FF_RETURN_IF_ERROR(RestoreAddressSpace(descriptor, restorer, fd_table));
   RestoreSignalActions(descriptor, restorer);
   RestoreResourceLimits(descriptor, restorer);
@@ -229,6 +240,7 @@ void FinishProcessState(const proto::Descriptor& descriptor, Restorer& restorer)
   program.AddOptionalCall(SYS_madvise, arguments_start, space.env_end() - arguments_start,
                           MADV_POPULATE_READ);
   for (const std::string& signal : descriptor.pending_signals()) {
+    if (IsQueuedByTimer(descriptor, signal)) continue;
     program.AddCall("rt_sigqueueinfo", SYS_rt_sigqueueinfo, descriptor.threads(0).tid(),
                     GetSignalNumber(signal), restorer.PushBytes(signal));
   }

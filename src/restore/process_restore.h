@@ -1,6 +1,8 @@
 // Process-wide state other than memory and file descriptors.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "restore/fd_table.h"
 
 namespace flockfork {
@@ -11,8 +13,9 @@ void EnableKernelFeatures(const proto::Descriptor& descriptor, SyscallProgram& p
 
 // Restores the working directory, the executable, the address space's boundaries, signal actions
 // and limits. The leader has assumed its identity, and has not dropped its privileges yet.
+// `get_missing_directory` returns ServedFileSystem::GetMissingDirectory, or -1 without FUSE.
 absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& restorer,
-                                 FdTable& fd_table);
+                                 FdTable& fd_table, absl::FunctionRef<int()> get_missing_directory);
 
 // Adds the calls that must follow the last change of credentials, and those that start timers.
 void FinishProcessState(const proto::Descriptor& descriptor, Restorer& restorer);

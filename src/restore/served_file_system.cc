@@ -20,7 +20,9 @@
 namespace flockfork {
 namespace {
 
-constexpr fuse_ino_t kFirstInode = FUSE_ROOT_ID + 1;
+constexpr fuse_ino_t kMissingDirectoryInode = FUSE_ROOT_ID + 1;
+constexpr char kMissingDirectoryName[] = "flockfork";
+constexpr fuse_ino_t kFirstInode = FUSE_ROOT_ID + 2;
 constexpr double kCacheSeconds = 1e9;  // The files never change.
 
 // Runs functions on the thread that it starts, which shares its creator's descriptor table.
@@ -98,10 +100,18 @@ class ServedFileSystem::Server {
     std::future<bool> result = is_started.get_future();
     thread_ = std::thread([this, device_fd, is_started = std::move(is_started)]() mutable {
       fuse_session* session = CreateSession(device_fd);
+      session_ = session;
       is_started.set_value(session != nullptr);
       if (session != nullptr) ServeRequests(session);
     });
     return result.get() ? absl::OkStatus() : absl::InternalError("starting a FUSE session failed");
+  }
+
+  // The caller must still have the `device_fd` of Start open.
+  bool DeleteMissingDirectory() const {
+    return fuse_lowlevel_notify_delete(session_, FUSE_ROOT_ID, kMissingDirectoryInode,
+                                       kMissingDirectoryName,
+                                       sizeof kMissingDirectoryName - 1) == 0;
   }
 
  private:
@@ -110,8 +120,11 @@ class ServedFileSystem::Server {
   }
 
   fuse_session* CreateSession(int device_fd) {
-    static constexpr fuse_lowlevel_ops kOperations = {
-        .lookup = HandleLookup, .getattr = HandleGetattr, .open = HandleOpen, .read = HandleRead};
+    static constexpr fuse_lowlevel_ops kOperations = {.lookup = HandleLookup,
+                                                      .getattr = HandleGetattr,
+                                                      .open = HandleOpen,
+                                                      .read = HandleRead,
+                                                      .opendir = HandleOpendir};
     if (!stop_event_.IsValid() || !IsolateDescriptors({device_fd, stop_event_.Get()})) {
       return nullptr;
     }
@@ -156,11 +169,14 @@ class ServedFileSystem::Server {
   }
 
   static void HandleLookup(fuse_req_t request, fuse_ino_t /*parent*/, const char* name) {
-    const fuse_ino_t inode = kFirstInode + ParseNumber(name);
-    const fuse_entry_param entry{.ino = GetServer(request).files_.contains(inode) ? inode : 0,
-                                 .attr = GetServer(request).GetAttributes(inode),
-                                 .attr_timeout = kCacheSeconds,
-                                 .entry_timeout = kCacheSeconds};
+    const bool is_directory = std::string_view(name) == kMissingDirectoryName;
+    const fuse_ino_t inode =
+        is_directory ? kMissingDirectoryInode : kFirstInode + ParseNumber(name);
+    const fuse_entry_param entry{
+        .ino = is_directory || GetServer(request).files_.contains(inode) ? inode : 0,
+        .attr = GetServer(request).GetAttributes(inode),
+        .attr_timeout = kCacheSeconds,
+        .entry_timeout = kCacheSeconds};
     fuse_reply_entry(request, &entry);
   }
 
@@ -173,6 +189,10 @@ class ServedFileSystem::Server {
     file->keep_cache = 1;
     file->noflush = 1;  // Closing the file must not wait for the server.
     fuse_reply_open(request, file);
+  }
+
+  static void HandleOpendir(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* /*file*/) {
+    fuse_reply_err(request, ENOENT);
   }
 
   static void HandleRead(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
@@ -200,6 +220,7 @@ class ServedFileSystem::Server {
   std::map<fuse_ino_t, proto::OpenFile::RegularFile> files_;
   std::shared_ptr<PageSource> pages_;
   std::function<void(const absl::Status&)> on_read_failure_;
+  fuse_session* session_ = nullptr;
   Executor executor_;
   UniqueFd stop_event_{eventfd(0, EFD_CLOEXEC)};
   std::thread thread_;
@@ -218,6 +239,12 @@ absl::StatusOr<std::unique_ptr<ServedFileSystem>> ServedFileSystem::Mount(
   file_system->server_ =
       std::make_unique<Server>(descriptor, std::move(pages), std::move(on_read_failure));
   FF_RETURN_IF_ERROR(file_system->server_->Start(device.Get()));
+  file_system->missing_directory_.Reset(
+      openat(file_system->mount_.Get(), kMissingDirectoryName, O_PATH | O_CLOEXEC));
+  if (!file_system->missing_directory_.IsValid() ||
+      !file_system->server_->DeleteMissingDirectory()) {
+    return absl::InternalError("creating a deleted directory on FUSE failed");
+  }
   return file_system;
 }
 

@@ -23,6 +23,8 @@ class ServedFileSystem {
 
   // Opens descriptor.open_files(file_index), which is a regular file.
   absl::StatusOr<UniqueFd> OpenFile(int file_index) const;
+  // Returns a deleted directory that, unlike any other, cannot be opened and listed as empty.
+  int GetMissingDirectory() const { return missing_directory_.Get(); }
 
  private:
   class Server;
@@ -30,6 +32,7 @@ class ServedFileSystem {
 
   std::unique_ptr<Server> server_;
   UniqueFd mount_;
+  UniqueFd missing_directory_;
 };
 
 }  // namespace flockfork

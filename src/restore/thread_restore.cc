@@ -14,12 +14,13 @@
 #include "process/xsave_area.h"
 #include "restore/confinement_restore.h"
 #include "restore/credential_restore.h"
+#include "restore/timer_signals.h"
 
 namespace flockfork {
 namespace {
 
-void AddStateCalls(const proto::Thread& thread, pid_t pid, Restorer& restorer,
-                   SyscallProgram& program) {
+void AddStateCalls(const proto::Thread& thread, const proto::Descriptor& descriptor,
+                   Restorer& restorer, SyscallProgram& program) {
   program.AddCall("PR_SET_NAME", SYS_prctl, PR_SET_NAME, restorer.PushString(thread.name()));
   program.AddCall("set_tid_address", SYS_set_tid_address, thread.clear_tid_address());
   program.AddCall("set_robust_list", SYS_set_robust_list, thread.robust_list_address(),
@@ -37,8 +38,9 @@ void AddStateCalls(const proto::Thread& thread, pid_t pid, Restorer& restorer,
   }
   // Only a thread itself may queue a signal that claims to come from the kernel.
   for (const std::string& signal : thread.pending_signals()) {
-    program.AddCall("rt_tgsigqueueinfo", SYS_rt_tgsigqueueinfo, pid, thread.tid(),
-                    GetSignalNumber(signal), restorer.PushBytes(signal));
+    if (IsQueuedByTimer(descriptor, signal)) continue;
+    program.AddCall("rt_tgsigqueueinfo", SYS_rt_tgsigqueueinfo, descriptor.threads(0).tid(),
+                    thread.tid(), GetSignalNumber(signal), restorer.PushBytes(signal));
   }
   if (thread.rseq_address() != 0) {
     program.AddCall("rseq", SYS_rseq, thread.rseq_address(), thread.rseq_bytes(), 0,
@@ -75,7 +77,7 @@ absl::Status RestoreThreadState(const proto::Descriptor& descriptor, Restorer& r
     if (index > 0) AssumeIdentity(thread.credentials(), restorer, programs[index]);
     DropPrivileges(thread.credentials(), restorer, programs[index]);
     programs[index].AddCall("personality", SYS_personality, descriptor.personality());
-    AddStateCalls(thread, descriptor.threads(0).tid(), restorer, programs[index]);
+    AddStateCalls(thread, descriptor, restorer, programs[index]);
   }
   return restorer.RunInThreads(programs);
 }

@@ -36,7 +36,10 @@ static void verify(bool is_clone) {
 }
 
 static void verify_missing_directory(bool is_clone) {
-  (void)is_clone;
+  char link[64] = "";
+  EXPECT(readlink("/proc/self/cwd", link, sizeof link - 1) > 0);
+  EXPECT(!is_clone || strcmp(link, "/flockfork (deleted)") == 0); /* The file guard relies on it. */
+  EXPECT(!is_clone || (open(".", O_RDONLY) == -1 && errno == ENOENT));
   EXPECT(open("output", O_WRONLY | O_CREAT, 0644) == -1 && errno == ENOENT);
 }
 

@@ -10,6 +10,7 @@
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
+#include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -49,6 +50,11 @@ static void queue_empty_datagram(void) {
 static void open_private_proc_file(void) {
   EXPECT(open("/proc/self/io", O_RDONLY) >= 0 && setuid(54321) == 0);
 }
+
+static uint64_t seed;
+static void clear_seed(void) { seed = 0; }
+static void draw_seed(void) { EXPECT(getrandom(&seed, sizeof seed, 0) == sizeof seed); }
+static void register_reseeding_handler(void) { pthread_atfork(clear_seed, NULL, draw_seed); }
 
 static void open_inotify(void) { EXPECT(inotify_init() >= 0); }
 
@@ -206,6 +212,7 @@ static const struct {
     {"unread_datagram", queue_datagram},
     {"empty_datagram", queue_empty_datagram},
     {"private_proc_file", open_private_proc_file},
+    {"reseeding_handler", register_reseeding_handler},
     {"inotify", open_inotify},
     {"terminal", open_terminal},
     {"stale_epoll_target", watch_closed_descriptor},
@@ -253,9 +260,24 @@ static void expect_refusal(void) {
   EXPECT(pthread_join(thread, NULL) == 0);
 }
 
+static void* expect_refusal_after_exit(void* main_thread) {
+  EXPECT(pthread_join(*(pthread_t*)main_thread, NULL) == 0);
+  for (char text[1024] = ""; strstr(text, ") Z ") == NULL;) {
+    read_text_file("/proc/self/stat", text, sizeof text);
+  }
+  expect_refusal();
+  exit(0);
+}
+
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count >= 2);
   case_name = arguments[1];
+  if (strcmp(case_name, "exited_main_thread") == 0) {
+    static pthread_t main_thread;
+    main_thread = pthread_self();
+    start_thread(expect_refusal_after_exit, &main_thread);
+    pthread_exit(NULL);
+  }
   ff_cluster* cluster = NULL;
   if (argument_count > 2 && strcmp(arguments[2], "calling_thread") == 0) {
     fork_flags = FF_FORK_CALLING_THREAD;

@@ -19,6 +19,8 @@ static void verify(bool is_clone) {
   (void)is_clone;
   EXPECT(has_pattern(small_segment, kPageSize, 2));
   EXPECT(has_pattern(paged_segment, kPagedSize, 2));
+  EXPECT(shmdt(small_segment) == 0 && shmdt(paged_segment) == 0);
+  EXPECT(shmdt(small_segment) == -1 && errno == EINVAL);
   EXPECT(
       has_pattern(mremap(partial_mapping, kPageSize, kObjectSize, MREMAP_MAYMOVE), kObjectSize, 1));
 }

@@ -26,6 +26,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "remote_files",
     "reopened_file",
     "shrinking_move",
+    "sparse_table",
     "standard_streams",
     "swapped_memory",
 }
@@ -39,6 +40,8 @@ EXPECTED_REFUSALS = {
     "unread_datagram": r"descriptor 4 \(socket:\[\d+\]\) has unread datagrams",
     "empty_datagram": r"descriptor 4 \(socket:\[\d+\]\) has unread datagrams",
     "private_proc_file": r"descriptor 3 \(/proc/\d+/io\) is a kind of file that cannot be forked",
+    "reseeding_handler": r"a pthread_atfork handler of \S*refused_state may reseed",
+    "exited_main_thread": r"the main thread has exited",
     "inotify": r"descriptor 3 \(anon_inode:inotify\) is a kind of file that cannot be forked",
     "terminal": r"descriptor 3 \(/dev/.*ptmx\) is a device",
     "stale_epoll_target": r"\(anon_inode:\[eventpoll\]\) watches a file that is no longer desc",
@@ -184,6 +187,11 @@ def test_child_never_reads_zeros_after_a_concurrent_move(shared_pool, tmp_path):
 def test_later_write_to_a_reopened_file_never_counts(shared_pool, tmp_path, report):
     reason = run_program(shared_pool, tmp_path, "reopened_file", report).strip()
     assert reason == "" or re.search(r"/input, .* changed after the fork", reason)
+
+
+def test_sparse_table_fits_a_host_that_has_room_for_its_touched_pages(create_pool, tmp_path):
+    pool = create_pool(3, settings={**ON_DEMAND_SETTINGS, "memory_limit_mib": 512})
+    run_program(pool, tmp_path, "sparse_table")
 
 
 def test_advice_on_the_image_has_anonymous_semantics(shared_pool, tmp_path):

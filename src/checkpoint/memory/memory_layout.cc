@@ -11,7 +11,10 @@
 namespace flockfork {
 namespace {
 
-constexpr size_t kMaxUntouchedRangeCount = 8192;  // At most 80 KiB of the descriptor.
+// Beyond this count, which takes 80 KiB of the descriptor, shorter ranges become data. So an image
+// is at most four times the touched memory.
+constexpr size_t kMaxUntouchedRangeCount = 8192;
+constexpr uint64_t kMinRetainedRangeBytes = 4 * kPageSize;
 
 // A zero range of this size is left out of the image, so that a sparse reservation costs no page
 // state. Smaller ones stay, because a clone's mapping is split at each such hole.
@@ -117,7 +120,11 @@ absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappi
   if (untouched_ranges.size() > kMaxUntouchedRangeCount) {
     std::ranges::nth_element(untouched_ranges, untouched_ranges.begin() + kMaxUntouchedRangeCount,
                              std::greater(), &AddressRange::size_bytes);
-    untouched_ranges.resize(kMaxUntouchedRangeCount);
+    untouched_ranges.erase(
+        std::remove_if(
+            untouched_ranges.begin() + kMaxUntouchedRangeCount, untouched_ranges.end(),
+            [](AddressRange range) { return range.size_bytes < kMinRetainedRangeBytes; }),
+        untouched_ranges.end());
   }
   return RangeSet(std::move(untouched_ranges));
 }

@@ -10,7 +10,7 @@ namespace flockfork {
 
 // Returns the addresses that are zero by record: holes of copied shared memory, and private
 // anonymous pages that are neither present nor swapped out nor in `unfetched_ranges`. To keep the
-// descriptor small, only the longest ranges are returned; the others are read like any page.
+// descriptor small, ranges of a few pages can be omitted; they are read like any page.
 absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappings,
                                              pid_t snapshot_pid, const RangeSet& unfetched_ranges);
 

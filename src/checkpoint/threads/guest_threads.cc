@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <linux/kcmp.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -33,9 +34,11 @@ absl::StatusOr<pid_t> FindThread(pid_t pid, pid_t inner_tid) {
       absl::StrFormat("process %d has no thread with ID %d", pid, inner_tid));
 }
 
-bool IsFaultThread(absl::string_view tid) {
+// Whether `tid` is a thread of this daemon that is about to detach its tracees.
+bool IsTransientTracer(absl::string_view tid) {
   const auto name = ReadProcFile(getpid(), absl::StrCat("task/", tid, "/comm"));
-  return name.ok() && *name == absl::StrCat(kFaultThreadName, "\n");
+  return name.ok() && (*name == absl::StrCat(kFaultThreadName, "\n") ||
+                       *name == absl::StrCat(kParentPauseThreadName, "\n"));
 }
 
 // NotFound: the thread is exiting, or the pager traces it until other threads have stopped.
@@ -50,7 +53,7 @@ absl::StatusOr<Tracee> SeizeThread(pid_t pid, pid_t tid) {
     if (!absl::IsPermissionDenied(tracee.status())) return tracee;
     FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
     if (const auto tracer = FindField(status_text, "TracerPid"); tracer != "0") {
-      if (IsFaultThread(tracer)) return absl::NotFoundError("the pager traces the thread");
+      if (IsTransientTracer(tracer)) return absl::NotFoundError("the daemon traces the thread");
       return MakeRefusal("thread %d is traced by process %s; detach the debugger", tid, tracer);
     }
     if (FindField(status_text, "State").find_first_of("ZX") == 0) {
@@ -99,8 +102,13 @@ absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
                      std::strerror(static_cast<int>(-int64_t{hello.leader_tid}))));
   }
   FF_ASSIGN_OR_RETURN(const pid_t tid, FindThread(guest.pid, hello.tid));
-  FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(tid, "status"));
+  FF_ASSIGN_OR_RETURN(std::string status_text, ReadProcFile(tid, "status"));
   FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
+  // The ParentPause of a call that has just failed can still trace the thread.
+  while (Clock::now() < deadline && IsTransientTracer(FindField(status_text, "TracerPid"))) {
+    std::this_thread::sleep_for(1ms);
+    FF_ASSIGN_OR_RETURN(status_text, ReadProcFile(tid, "status"));
+  }
   FF_ASSIGN_OR_RETURN(const Tracee caller, SeizeThread(guest.pid, tid));
   // Until it was seized, the thread could execute a set-user-ID program, or its ID be reused.
   FF_ASSIGN_OR_RETURN(const std::string seized_status_text, ReadProcFile(tid, "status"));
@@ -109,6 +117,32 @@ absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
   std::unique_ptr<GuestThreads> threads(new GuestThreads(
       guest, hello, caller, has_collapse_filter, deadline, ChooseTracerCount(thread_count)));
   return threads;
+}
+
+absl::Status GuestThreads::TraceCallerSyscalls() {
+  FF_RETURN_IF_ERROR(caller_.Interrupt());
+  FF_RETURN_IF_ERROR(caller_.WaitForInterrupt(deadline_));
+  return caller_.ContinueToSyscall();
+}
+
+absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled) {
+  constexpr Duration kCancellationCheckInterval = 20ms;
+  while (!is_cancelled()) {
+    const absl::Status status =
+        caller_.WaitForSyscallStop(Clock::now() + kCancellationCheckInterval);
+    if (absl::IsDeadlineExceeded(status)) continue;
+    FF_RETURN_IF_ERROR(status);
+    FF_ASSIGN_OR_RETURN(const user_regs_struct registers, caller_.GetRegisters());
+    if (registers.orig_rax == SYS_fork ||
+        (registers.orig_rax == SYS_clone && (registers.rdi & CLONE_VM) == 0)) {
+      FF_RETURN_IF_ERROR(StopOtherThreads());
+      return caller_.Detach();
+    }
+    FF_RETURN_IF_ERROR(caller_.ContinueToSyscall());
+  }
+  return MakeRefusal(
+      "fork_function has not called fork(2) on the calling thread, while other threads can write "
+      "to shared memory");
 }
 
 void GuestThreads::ResumeThreads() {

@@ -14,6 +14,8 @@
 
 namespace flockfork {
 
+inline constexpr char kParentPauseThreadName[] = "ff-parent-pause";
+
 // Stops, describes and resumes the threads of a guest. The calling thread is the one that runs the
 // agent. Use it on a thread that exits afterwards, which detaches threads that never stopped.
 class GuestThreads {
@@ -26,6 +28,11 @@ class GuestThreads {
   ~GuestThreads() { ResumeThreads(); }
 
   pid_t GetCallerTid() const { return caller_.GetTid(); }
+
+  // For ParentPause, instead of the functions below. The second waits until the calling thread
+  // enters fork(2), stops all other threads, and detaches the calling thread.
+  absl::Status TraceCallerSyscalls();
+  absl::Status StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled);
 
   // Call these in order.
 

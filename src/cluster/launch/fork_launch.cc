@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "checkpoint/delta/page_origins.h"
+#include "checkpoint/threads/parent_pause.h"
 #include "cluster/guest_error.h"
 #include "cluster/launch/fork_record.h"
 #include "cluster/launch/nested_capture.h"
@@ -143,6 +144,10 @@ absl::Status ForkLaunch::InspectGuest() {
 
 absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connection_fd) {
   const bool captures_child = (request_.arguments.flags & guest_protocol::kCallingThread) != 0;
+  std::optional<ParentPause> parent_pause;
+  if (captures_child) {
+    parent_pause.emplace(guest_, static_cast<pid_t>(request_.arguments.calling_tid), deadline_);
+  }
   const absl::StatusOr<GuestProcess> process =
       captures_child ? guest_.IdentifyChild(connection_fd, deadline_) : guest_;
   has_capture_failed_ = !process.ok();
@@ -164,6 +169,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   auto snapshot = Snapshot::Capture(request);
   absl::Status liveness = guest_.CheckIsRunning();
   if (snapshot.ok()) liveness.Update(process->CheckIsRunning());
+  if (snapshot.ok() && parent_pause.has_value()) liveness.Update(parent_pause->ResumeThreads());
   if (enclosing_attempt_ != nullptr) {
     liveness.Update(enclosing_attempt_->GetProcess().VerifyInheritedState());
   }

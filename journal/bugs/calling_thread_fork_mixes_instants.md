@@ -1,0 +1,15 @@
+# FF_FORK_CALLING_THREAD mixed two instants
+
+Found by a tester (a model), area `memory`: `calling_thread_fork_mixes_instants.sh`.
+
+**Symptom.** A clone had the private memory of the `fork(2)`, and later writes in shared memory.
+
+**Cause.** The parent's other threads ran until the daemon had copied the child's shared memory.
+
+**Fix.** If the parent has other threads and a writable shared mapping, the daemon traces the calling thread's system
+calls, stops the others when it enters `fork(2)`, and resumes them after the capture. Stopping them earlier would
+deadlock on the locks that `fork(2)` takes. Comparing the memory before and after would refuse healthy Python programs
+at random. The cost is that pause, and that such a parent cannot be under a debugger. Other parents are not stopped, so
+a file offset or a pipe that another thread uses can be later than their memory, as in any `fork(2)` child.
+
+**Test.** `tests/state/calling_thread_instant.c`. It failed on the old code.

@@ -1,0 +1,12 @@
+# Untouched pages became image data
+
+Found by a tester (a model), area `transport`: `untouched_pages_become_image_data.sh`.
+
+**Symptom.** A parent with 64 MiB resident had an image of 4 GiB.
+
+**Cause.** Only the longest 8,192 untouched ranges were recorded.
+
+**Fix.** Every range of four pages or more is recorded too, at about 10 bytes of the descriptor each.
+
+**Test.** `test_sparse_table_fits_a_host_that_has_room_for_its_touched_pages`. I did not run it on the old code, on
+which the script fails.

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/synchronization/notification.h>
+
+#include <optional>
+
+#include "checkpoint/capture_request.h"
+#include "checkpoint/threads/tracer_threads.h"
+
+namespace flockfork {
+
+// For FF_FORK_CALLING_THREAD. The captured child shares its parent's shared memory, so the parent's
+// other threads are stopped from the fork(2) on until that memory has been copied. They cannot be
+// stopped earlier, because fork(2) takes locks that they may hold.
+class ParentPause {
+ public:
+  // Returns once thread `calling_tid`, an ID in the parent's PID namespace, may call fork(2). Does
+  // nothing unless the parent has other threads and a writable shared mapping.
+  ParentPause(const PeerIdentity& parent, pid_t calling_tid, TimePoint deadline);
+  ParentPause(const ParentPause&) = delete;
+  ~ParentPause() { ResumeThreads().IgnoreError(); }
+
+  // Fails if the threads should have been stopped and were not.
+  absl::Status ResumeThreads();
+
+ private:
+  absl::Status TraceParent(const PeerIdentity& parent, pid_t calling_tid, TimePoint deadline);
+
+  absl::Notification may_fork_;
+  absl::Notification may_resume_;
+  absl::Status status_;
+  std::optional<TracerThread> thread_;
+};
+
+}  // namespace flockfork
