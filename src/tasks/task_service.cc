@@ -194,11 +194,20 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
   if (!attempt->SetExitHandler(handle_exit)) return absl::CancelledError("the clone has exited");
   workers_.emplace(key, worker);
 
-  std::thread([worker, source, revision = state->revision,
+  std::thread([worker, source, revision = state->revision, is_elastic = state->record.is_elastic(),
                weak_attempt = std::weak_ptr(attempt)]() mutable {
     pthread_setname_np(pthread_self(), "ff-task-worker");
     const std::weak_ptr weak_worker = worker;
-    const bool is_complete = std::exchange(worker, nullptr)->ServeQueue(source.host(), revision);
+    // The clone restarts on another host, which costs an elastic fork no attempt.
+    const auto on_partition = [&] {
+      const std::shared_ptr<CloneAttempt> current_attempt = weak_attempt.lock();
+      if (current_attempt == nullptr || !is_elastic) return;
+      current_attempt->Kill({.failure_reason = absl::StrCat("cannot reach the task queue on host ",
+                                                            source.host().name()),
+                             .is_preempted = true});
+    };
+    const bool is_complete =
+        std::exchange(worker, nullptr)->ServeQueue(source.host(), revision, on_partition);
     if (source.queue_id() == 0) return;
     const auto holds_tasks = [&] {
       const std::shared_ptr<TaskWorker> current_worker = weak_worker.lock();

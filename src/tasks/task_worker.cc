@@ -8,6 +8,7 @@
 #include "rpc/channel_pool.h"
 #include "store/fork_store.h"
 #include "store/host_directory.h"
+#include "store/host_registry.h"
 
 namespace flockfork {
 namespace {
@@ -20,6 +21,8 @@ constexpr Duration kBatchInterval = 3ms;
 constexpr Duration kReconnectInterval = 100ms;
 // A host without a lease can be paused or partitioned, and then still has its queues.
 constexpr Duration kQueueHostTimeout = 20s;
+// Longer than the lease of a host that has stopped.
+constexpr Duration kPartitionTimeout = 5s;
 
 }  // namespace
 
@@ -29,16 +32,23 @@ TaskWorker::TaskWorker(const ClusterContext& context, const WorkerHello& hello)
       store_(std::make_shared<PayloadStore>(context.admission, context.data_directory,
                                             kMemoryLimitBytes)) {}
 
-bool TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision) {
+bool TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision,
+                            const std::function<void()>& on_partition) {
   TimePoint last_contact_time = Clock::now();
+  TimePoint partition_start_time = TimePoint::max();
   while (true) {
     const auto stream = TaskStream::Connect(context_.channels.GetTlsContext(), host, hello_);
     bool is_queue_lost = false;
     if (stream.ok()) {
       is_queue_lost = !ServeStream(**stream);
       last_contact_time = Clock::now();
+      partition_start_time = TimePoint::max();
     } else {
       const HostStatus status = context_.hosts.GetHostStatus(host, revision);
+      const bool are_hosts_up = status == HostStatus::kUp && context_.registry.HasLease();
+      partition_start_time =
+          are_hosts_up ? std::min(partition_start_time, Clock::now()) : TimePoint::max();
+      if (Clock::now() - kPartitionTimeout > partition_start_time) on_partition();
       is_queue_lost =
           HasDaemonExited(status) || (status == HostStatus::kLeaseExpired &&
                                       Clock::now() > last_contact_time + kQueueHostTimeout);

@@ -23,7 +23,9 @@ class TaskWorker : private TaskStream::Handler {
 
   // Connects to the queue on `host`, again after each interruption, until the queue or the clone
   // has ended. `host` was registered at `revision`. Returns true if the consumer has every output.
-  bool ServeQueue(const proto::HostReference& host, int64_t revision);
+  // Calls `on_partition` while `host` has a lease and has been unreachable for some seconds.
+  bool ServeQueue(const proto::HostReference& host, int64_t revision,
+                  const std::function<void()>& on_partition);
 
   bool HoldsTasks() {
     const absl::MutexLock lock(&mutex_);

@@ -3,6 +3,7 @@
 import errno
 import os
 import signal
+import sys
 from pathlib import Path
 
 import pytest
@@ -308,3 +309,35 @@ def test_fork_whose_creating_write_is_lost_gets_an_aborted_record(create_pool):
     arguments = ("get", "--prefix", "--keys-only", "/flockfork/summaries/")
     fork_id = Path(wait_until(lambda: pool.run_etcdctl("store0", *arguments).strip())).name
     wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "aborted")
+
+
+def test_clone_whose_host_receives_no_pages_restarts_if_a_standby_has_them(create_pool, tmp_path):
+    pool = create_pool(4, settings={"source_timeout_seconds": 5})
+    fork = ScriptedFork(pool, 1, image_mib=64)
+    wait_for_standby(fork)
+    pool.add_input_rules(fork.get_member(1)["host"], "meta l4proto udp drop")
+    verify_in_all_clones(fork, pool.directory)
+    fork.wait_for_attempt(1, 2)
+    verify_in_all_clones(fork, pool.directory)
+    assert fork.join_clones() == 1
+    assert read_results(fork, tmp_path) == {1: "intact"}
+
+
+def test_clone_that_cannot_reach_its_task_queue_restarts_elsewhere(create_pool, tmp_path):
+    pool = create_pool(3)
+    program = (
+        "import flockfork, os, time\n"
+        "def process_item(item):\n"
+        "    open('started', 'w').close()\n"
+        "    while not os.path.exists('gate'):\n"
+        "        time.sleep(0.05)\n"
+        "flockfork.map(process_item, [0], 1)\n"
+    )
+    job = pool.start_command("run", "--", sys.executable, "-c", program, cwd=tmp_path)
+    wait_until((tmp_path / "started").exists)
+    (fork,) = pool.read_json("forks")
+    (member,) = pool.read_json("inspect", fork["fork_id"])["members"]
+    route = ("ip", "route", "add", "blackhole", pool.read_json("local", "status")[0]["address"])
+    pool.run_command("local", "exec", member["host"], "--", *route)
+    (tmp_path / "gate").touch()
+    assert job.wait(timeout=120) == 0, job.stderr.read()

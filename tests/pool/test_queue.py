@@ -225,3 +225,17 @@ def test_image_that_exceeds_every_host_fails_although_the_parent_has_not_read_it
     )
     result = pool.run_command("run", "--", sys.executable, "-c", program, cwd=tmp_path, check=False)
     assert "hosts can hold the image" in result.stderr
+
+
+def test_long_host_list_takes_little_space_in_etcd(pool, monkeypatch):
+    occupant = Job(pool, "running", 2)
+    clone_hosts = "host2,compute[00001-16000].cluster.example.org"
+    monkeypatch.setitem(pool.environment, "FLOCKFORK_CLONE_HOSTS", "")
+    monkeypatch.setitem(pool.environment, "SLURM_JOB_NODELIST", clone_hosts)
+    job = Job(pool, "queued", 1)
+    wait_until(lambda: read_queue_keys(pool, "entries/"))
+    for prefix in (f"/flockfork/forks/{job.fork_id}", "/flockfork/fork-queue/"):
+        assert len(pool.run_etcdctl("store0", "get", "--prefix", prefix, "-w", "json")) < 20_000
+    occupant.kill_fork()
+    job.wait_for_state("running")
+    assert job.inspect_fork()["members"][0]["host"] == "host2"

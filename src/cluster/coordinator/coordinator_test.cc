@@ -312,6 +312,13 @@ TEST_F(RestartSchedulerTest, CloneWaitsForCapacityUntilTheRestartTimeout) {
   EXPECT_EQ(GetMember(1).failure_reason(), "no host could restart the clone: the pool is full");
 }
 
+TEST_F(RestartSchedulerTest, RestoreTimeoutGrowsWhileRestoresTimeOut) {
+  io_.blocked_operations = {"restart"};
+  RecordExit(1, "crash");
+  AdvanceTime(12s);
+  EXPECT_GT(io_.last_restart.deadline, io_.now + 6s);
+}
+
 TEST_F(RestartSchedulerTest, RestoresThatGetNoPagesEndEarlyAfterTheSourceIsLost) {
   options_.this_host = MakeTestHost(2);
   io_.host_statuses["host0"] = HostStatus::kShutDown;

@@ -52,6 +52,11 @@ void RestartScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
   restore_status_ = absl::OkStatus();
   CoordinatorIo::RestartRequest request =
       MakeRestartRequest(options_, state, unplaced_since_.size(), now);
+  // A restore can need longer than kRestoreTimeout, so the timeout doubles while rounds fail.
+  if (failing_since_ && state.record.source_loss_reason().empty()) {
+    request.deadline +=
+        std::min(now - *failing_since_ + kRestoreTimeout, options_.restart_timeout / 2);
+  }
   for (const auto& [id, start_time] : unplaced_since_) {
     for (const auto& earlier : state.members[id.clone_id].earlier_attempts()) {
       request.placement.last_resort_hosts.insert(earlier.host_name());

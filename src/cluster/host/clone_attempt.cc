@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
+#include "cluster/host/standby_probe.h"
 #include "cluster/resources/host_cgroups.h"
 #include "metrics/metrics.h"
 #include "store/fork_store.h"
@@ -26,6 +27,12 @@ constexpr int kSampleCostRatio = 100;  // Between those intervals, sampling take
 absl::Status SetPipeOwner(int fd, uid_t uid) {
   if (fchown(fd, uid, static_cast<gid_t>(-1)) == 0) return absl::OkStatus();
   return MakeErrnoError("fchown(uid=%d) of an output pipe failed", uid);
+}
+
+AttemptOutcome DescribeSourceLoss(const absl::Status& status) {
+  return {.failure_reason = std::string(status.message()),
+          .is_retriable = false,
+          .is_source_timeout = true};
 }
 
 }  // namespace
@@ -57,8 +64,8 @@ absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image
   const auto on_paging_failure = [this](const absl::Status& status) {
     // Without a source, every further attempt would block on the same pages.
     const bool is_source_lost = absl::IsUnavailable(status);
-    NoteFailure({absl::StrCat(is_source_lost ? "" : "paging failed: ", status.message()),
-                 /*is_retriable=*/!is_source_lost});
+    NoteFailure(is_source_lost ? DescribeSourceLoss(status)
+                               : AttemptOutcome{absl::StrCat("paging failed: ", status.message())});
   };
   return process_->RestoreImage(
       std::move(image),
@@ -94,7 +101,7 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::StartFurtherProces
                                                                                   int channel_fd) {
   FF_ASSIGN_OR_RETURN(std::shared_ptr<FurtherProcess> further, further_processes_.CreateProcess());
   const auto on_paging_failure = [this, &process = *further](const absl::Status& status) {
-    if (absl::IsUnavailable(status)) Kill({std::string(status.message()), /*is_retriable=*/false});
+    if (absl::IsUnavailable(status)) Kill(DescribeSourceLoss(status));
     process.NoteFailure(MakeGuestError(ECHILD, absl::StrCat("paging failed: ", status.message())));
   };
   RestoredProcess& process = further->GetProcess();
@@ -118,6 +125,10 @@ void CloneAttempt::WaitAndRecordExit() {
   MeasureUsage();
   further_processes_.KillProcesses();
   GetMember()->CancelCommit();
+  if (outcome.is_source_timeout) {
+    outcome.is_retriable =
+        HasResponsiveStandby(context_, GetMember()->GetView().GetState()->record);
+  }
   const MemberIdentity& identity = GetMember()->GetIdentity();
   spdlog::log(outcome.failure_reason.empty() ? spdlog::level::debug : spdlog::level::warn,
               "fork_id={} clone_id={} attempt={} ended: {}", identity.fork_id, identity.member_id,

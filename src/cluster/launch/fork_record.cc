@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "slurm/host_list.h"
 
 namespace flockfork {
 namespace {
@@ -35,7 +36,10 @@ proto::ForkRecord MakeForkRecord(const ForkRequest& request, const PeerIdentity&
   proto::CloneRequirements& requirements = *record.mutable_requirements();
   requirements.set_core_count(request.arguments.core_count);
   requirements.set_memory_bytes(request.arguments.memory_bytes);
-  for (const std::string& name : request.clone_host_names) requirements.add_host_names(name);
+  const HostNameSet host_names(request.clone_host_names.begin(), request.clone_host_names.end());
+  for (const std::string& pattern : CompressHostNames(host_names)) {
+    requirements.add_host_names(pattern);
+  }
   record.set_epoch(1);
   *record.mutable_parent_host() = this_host;
   *record.mutable_coordinator() = this_host;

@@ -40,8 +40,9 @@ bool IsFenced(const proto::ForkRecord& fork, const proto::MemberRecord& member, 
 struct AttemptOutcome {
   std::string failure_reason;  // Empty for exit status 0.
   bool is_retriable = true;
-  bool is_preempted = false;   // By a daemon's orderly shutdown; if elastic, by any host loss.
-  bool is_task_crash = false;  // The clone crashed while it held a task.
+  bool is_preempted = false;       // By a daemon's orderly shutdown; if elastic, by any host loss.
+  bool is_task_crash = false;      // The clone crashed while it held a task.
+  bool is_source_timeout = false;  // Retriable only if another host has the pages.
 };
 
 // Applies the end of the current attempt. A final state never changes. A running member succeeds,
