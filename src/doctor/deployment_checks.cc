@@ -68,10 +68,6 @@ std::vector<Diagnosis> DiagnoseDeployment(const DaemonConfig& config) {
        "Free space, for example with `flockfork remove FORK_ID`."},
       DiagnoseCloneLimits(config.GetAdminSocketPath()),
   };
-  for (const std::string& endpoint : config.etcd_endpoints) {
-    diagnoses.push_back({"etcd member " + endpoint, CheckReachable(*ParseEtcdEndpoint(endpoint)),
-                         "Start flockfork-store.service on that host, and open its TCP port."});
-  }
   if (const absl::StatusOr<EtcdCluster> cluster = EtcdCluster::Create(config); cluster.ok()) {
     for (const EtcdMember& member : cluster->members) {
       const EtcdEndpoint endpoint = member.GetReportEndpoint();
@@ -79,6 +75,10 @@ std::vector<Diagnosis> DiagnoseDeployment(const DaemonConfig& config) {
                            CheckReachable(endpoint),
                            "Open this TCP port between the members, which need it after a boot."});
     }
+  }
+  for (const std::string& endpoint : config.etcd_endpoints) {
+    diagnoses.push_back({"etcd member " + endpoint, CheckReachable(*ParseEtcdEndpoint(endpoint)),
+                         "Start flockfork-store.service on that host, and open its TCP port."});
   }
   if (config.requires_slurm_allocation) {
     diagnoses.push_back({"Slurm node " + config.host_name, CheckIsSlurmNode(config.host_name),
