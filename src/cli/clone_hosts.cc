@@ -65,17 +65,15 @@ absl::Status CheckCloneHosts(const std::string& option_value, const HostLocation
   HostNameSet parent_names;
   if (parent_host != nullptr) parent_names.insert(GetHostName(*parent_host));
   uint32_t usable_count = 0;
-  uint32_t down_count = 0;
   for (const proto::HostStatus& host : hosts) {
     const std::string& name = host.record().host().name();
     if (!IsHostAllowed(*names, name) || ContainsHost(parent_names, name)) continue;
-    ++(host.is_up() ? usable_count : down_count);
+    ++usable_count;
   }
-  // A job can start on one host, and grow when the others return.
-  if (usable_count > 0 && usable_count + down_count >= clone_count.value_or(1))
-    return absl::OkStatus();
+  // A job waits in the queue for hosts that are down.
+  if (usable_count >= clone_count.value_or(1)) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
-      "%s besides the parent's, but %s has %d that `flockfork hosts` lists as ready; add hosts%s",
+      "%s besides the parent's, but %s has %d that `flockfork hosts` lists; add hosts%s",
       clone_count > 1 ? absl::StrFormat("--clones %1$d needs %1$d hosts", clone_count.value_or(1))
                       : "a clone needs a host",
       description, usable_count, usable_count > 0 ? " or lower --clones" : ""));

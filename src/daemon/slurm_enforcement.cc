@@ -35,7 +35,8 @@ void KillClones(const ForkTable& table, uid_t uid, const absl::Status& reason) {
 }  // namespace
 
 ControlService::OwnerCheck StartSlurmEnforcement(const ClusterContext& context, ForkTable& table) {
-  if (!context.config.requires_slurm_allocation) return [](uid_t) { return absl::OkStatus(); };
+  if (!context.config.requires_slurm_allocation)
+    return [](uid_t, TimePoint, TimePoint) { return absl::OkStatus(); };
   const auto get_poll_interval = [&context, host_count = size_t{0},
                                   expiry_time = TimePoint::min()]() mutable {
     if (Clock::now() >= expiry_time) {
@@ -52,8 +53,9 @@ ControlService::OwnerCheck StartSlurmEnforcement(const ClusterContext& context, 
       .kill_clones = std::bind_front(KillClones, std::cref(table)),
       .get_poll_interval = get_poll_interval,
       .outage_timeout = context.config.slurm_outage_timeout});
-  return [monitor](uid_t uid) {
-    return monitor->CheckAllocation(uid, Clock::now() + kAdmissionTimeout);
+  return [monitor](uid_t uid, TimePoint start_time, TimePoint deadline) {
+    return monitor->CheckAllocation(uid, std::min(deadline, Clock::now() + kAdmissionTimeout),
+                                    start_time);
   };
 }
 

@@ -122,6 +122,9 @@ int32_t CreateGuestProcess() {
     arguments.flags = CLONE_INTO_CGROUP;
     arguments.cgroup = cgroup_fd;
   }
+  if (request.has_network_namespace != 0) {  // The guest can read /proc/1/net.
+    RequireSuccess(Step::kNetworkNamespace, InvokeSyscall(SYS_unshare, CLONE_NEWNET));
+  }
   if (request.has_user_namespace != 0) NestPidNamespace();
   arguments.exit_signal = SIGCHLD;
   arguments.set_tid = reinterpret_cast<uint64_t>(&request.pid);

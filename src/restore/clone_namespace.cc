@@ -29,6 +29,7 @@ constexpr const char* kStepNames[] = {"making the clone's mounts private",
                                       "mounting /proc for the clone",
                                       "creating a time namespace",
                                       "creating a user namespace (check user.max_user_namespaces)",
+                                      "creating a network namespace",
                                       "writing kernel.ns_last_pid",
                                       "creating the clone's process",
                                       "waiting for the guest"};
@@ -140,8 +141,9 @@ absl::StatusOr<CloneNamespace::EmptyProcess> CloneNamespace::CreateGuestProcess(
   // The guest must not inherit the daemon's protection from the out-of-memory killer. Lowering the
   // value may be forbidden, which is harmless.
   WriteTextFile(absl::StrCat("/proc/", init_pid_, "/oom_score_adj"), "0").IgnoreError();
-  const init_protocol::GuestRequest request{descriptor.threads(0).tid(),
-                                            descriptor.confinement().has_user_namespace() ? 1 : 0};
+  const init_protocol::GuestRequest request{
+      descriptor.threads(0).tid(), descriptor.confinement().has_user_namespace() ? 1 : 0,
+      (descriptor.confinement().namespace_flags() & CLONE_NEWNET) != 0 ? 1 : 0};
   FF_RETURN_IF_ERROR(SendToProcess(socket_.Get(), &request, sizeof request, cgroup_fd));
   Report report{};
   FF_ASSIGN_OR_RETURN(const pid_t pid,

@@ -20,6 +20,7 @@ enum class Step : int64_t {
   kProcMount,
   kTimeNamespace,
   kUserNamespace,
+  kNetworkNamespace,
   kLastPid,
   kGuestProcess,
   kGuestExit
@@ -28,6 +29,7 @@ enum class Step : int64_t {
 struct GuestRequest {
   int32_t pid;
   int32_t has_user_namespace;
+  int32_t has_network_namespace;
 };
 
 struct Report {

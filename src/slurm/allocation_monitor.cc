@@ -10,16 +10,19 @@ AllocationMonitor::AllocationMonitor(Options options) : options_(std::move(optio
   thread_.RequestStep();
 }
 
-absl::Status AllocationMonitor::CheckAllocation(uid_t uid, TimePoint deadline) {
+absl::Status AllocationMonitor::CheckAllocation(uid_t uid, TimePoint deadline,
+                                                TimePoint start_time) {
   const absl::MutexLock lock(&mutex_);
   const TimePoint now = Clock::now();
   User& user = users_[uid];
-  if (user.job_id.ok() && now < user.query_time + options_.min_query_interval) {
-    return absl::OkStatus();
-  }
+  const auto has_allocation = [&] { return user.job_id.ok() && now < user.expiry_time; };
+  if (has_allocation()) return absl::OkStatus();
   user.request_time = now;
   thread_.RequestStep();
-  while (user.query_time < now) {
+  // A fork that waits here holds its grant of this host, which the queue denies to all others.
+  if (absl::IsPermissionDenied(user.job_id.status()) && user.query_time > start_time)
+    return user.job_id.status();
+  while (user.query_time < now && !has_allocation()) {
     if (Clock::now() >= deadline) {
       return absl::FailedPreconditionError("cannot query Slurm: slurmctld does not answer");
     }
@@ -58,6 +61,8 @@ void AllocationMonitor::QueryUser(uid_t uid, const std::string& likely_job_id) {
     User& user = users_[uid];
     user.job_id = job_id;
     user.query_time = query_time;
+    user.expiry_time =
+        Clock::now() + std::max(options_.min_query_interval, Clock::now() - query_time);
     query_finished_.NotifyAll();
     if (job_id.ok() || must_kill) {
       user.outage_start_time.reset();

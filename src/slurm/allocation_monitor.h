@@ -32,14 +32,18 @@ class AllocationMonitor {
 
   explicit AllocationMonitor(Options options);
 
-  // Succeeds if a query that is at most min_query_interval old has found an allocation. A refusal
-  // always comes from a new query, because the user's job may have just started.
-  absl::Status CheckAllocation(uid_t uid, TimePoint deadline);
+  // Succeeds if a query has found an allocation, and its answer is younger than min_query_interval
+  // or than the query's duration. The user's job may have just started, so a denial comes only from
+  // a query that began after `start_time`, or during this call. The former is returned at once, and
+  // renewed for later calls.
+  absl::Status CheckAllocation(uid_t uid, TimePoint deadline,
+                               TimePoint start_time = TimePoint::max());
 
  private:
   struct User {
     absl::StatusOr<std::string> job_id;  // The result of the last query.
     TimePoint query_time = TimePoint::min();
+    TimePoint expiry_time = TimePoint::min();   // Of job_id, for admission.
     TimePoint request_time = TimePoint::min();  // Of the last CheckAllocation that needs a query.
     TimePoint poll_time = TimePoint::min();
     std::optional<TimePoint> outage_start_time;

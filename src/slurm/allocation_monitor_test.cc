@@ -86,6 +86,32 @@ TEST_F(AllocationMonitorTest, BlockedQueryRefusesAtTheDeadline) {
   is_blocked_.notify_all();
 }
 
+TEST_F(AllocationMonitorTest, DenialAfterTheStartOfAForkRefusesItWithoutAWait) {
+  StartMonitor(/*min_query_interval=*/1ms);
+  const TimePoint start_time = Clock::now();
+  code_ = absl::StatusCode::kPermissionDenied;
+  ASSERT_TRUE(WaitUntil([&] { return !CheckAllocation().ok(); }));
+  is_blocked_ = true;
+  EXPECT_TRUE(
+      absl::IsPermissionDenied(monitor_->CheckAllocation(kUid, GetTestDeadline(), start_time)));
+  code_ = absl::StatusCode::kOk;
+  is_blocked_ = false;
+  is_blocked_.notify_all();
+  EXPECT_TRUE(monitor_->CheckAllocation(kUid, GetTestDeadline(), Clock::now()).ok());
+}
+
+TEST_F(AllocationMonitorTest, SlowAnswerAdmitsALaterCallWithAShortDeadline) {
+  AllocationMonitor monitor({.find_job =
+                                 [](uid_t, const std::string&) {
+                                   std::this_thread::sleep_for(200ms);
+                                   return std::string("7");
+                                 },
+                             .list_clone_owners = [] { return std::set<uid_t>(); },
+                             .get_poll_interval = [] { return 1h; },
+                             .min_query_interval = 1ms});
+  EXPECT_TRUE(WaitUntil([&] { return monitor.CheckAllocation(kUid, Clock::now()).ok(); }));
+}
+
 TEST(SlurmPollIntervalTest, GrowsWithThePool) {
   EXPECT_LE(ComputeSlurmPollInterval(/*host_count=*/4), 2500ms);
   EXPECT_GE(ComputeSlurmPollInterval(/*host_count=*/1000), 30s);

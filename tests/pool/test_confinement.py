@@ -295,3 +295,15 @@ def test_clone_does_not_start_after_a_hidden_directory_has_moved(site, create_po
     result = pool.run_command("run", "--", *command, cwd=directory, check=False)
     assert result.returncode != 0 and result.stdout == ""
     assert "old has been renamed or removed" in result.stderr + pool.read_daemon_log("host0")
+
+
+def test_init_process_shows_no_interface_of_the_host(shared_pool):
+    script = """
+import flockfork
+def count_interfaces(process):
+    return len(open(f"/proc/{process}/net/dev").readlines())
+assert list(flockfork.map(count_interfaces, [1], timeout=60)) == [count_interfaces("self")]
+"""
+    for options in (["--net"], ["--net", "--map-root-user"]):
+        command = ["unshare", *options, sys.executable, "-c", script]
+        shared_pool.run_command("run", "--", *command)

@@ -155,6 +155,9 @@ def test_outage_refuses_new_clones_and_keeps_running_ones(slurm):
         command = [sys.executable, "-c", "import flockfork; flockfork.fork(1, timeout=7)"]
         result = pool.run_command("run", "--clone-hosts=host1", "--", *command, check=False)
         assert "host1: cannot query Slurm" in result.stderr
+        command[-1] = "import flockfork; flockfork.fork(1, timeout=3)"  # Below MessageTimeout.
+        arguments = ["run", "--clone-hosts=host2", "--", *command]
+        wait_until(lambda: "cannot query Slurm" in pool.run_command(*arguments, check=False).stderr)
         Path("gate").unlink()
         assert parent.wait(timeout=60) == 0
     finally:

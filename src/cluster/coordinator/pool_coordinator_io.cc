@@ -233,6 +233,7 @@ void PoolCoordinatorIo::StartRestart(RestartRequest request,
       .placement = request.placement,
       .grant = request.grant,
       .deadline = request.deadline,
+      .owner_uid = image_->spec.owner_uid(),
       .is_cancelled = [token = stop_source_.get_token()] { return token.stop_requested(); }};
   StartWorker([this, provisioning, request = std::move(request),
                unused_hosts = unused_hosts_.emplace().get_future().share(),

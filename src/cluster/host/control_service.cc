@@ -33,6 +33,10 @@ grpc::Status ControlService::ReserveClone(grpc::ServerContext* call,
                                           const proto::ReserveCloneRequest* request,
                                           proto::ReserveCloneReply* reply) {
   return Dispatch(request->header(), [&](ForkParticipant& participant) -> absl::Status {
+    // A refusal must arrive before the caller's timeout, or its reason is lost.
+    FF_RETURN_IF_ERROR(check_owner_(request->owner_uid(),
+                                    Clock::now() - request->fork_age_us() * 1us,
+                                    Clock::now() + request->timeout_us() * 1us * 3 / 4));
     FF_ASSIGN_OR_RETURN(*reply, participant.ReserveClone(*request));
     // After the reservation, so that AnnounceDrain either counts it or causes its refusal.
     if (absl::Status status = CheckIsNotDrained(); !status.ok()) {
@@ -49,8 +53,7 @@ grpc::Status ControlService::RestoreClone(grpc::ServerContext* /*call*/,
                                           const proto::RestoreCloneRequest* request,
                                           proto::EmptyReply* /*reply*/) {
   return Dispatch(request->header(), [&](ForkParticipant& participant) {
-    absl::Status status = check_owner_(request->generation().owner_uid());
-    if (status.ok()) status = participant.RestoreClone(*request);
+    absl::Status status = participant.RestoreClone(*request);
     if (!status.ok()) participant.CancelReservation(request->reservation_id());
     return status;
   });
@@ -91,7 +94,8 @@ grpc::Status ControlService::PrepareStandby(grpc::ServerContext* /*call*/,
                                             const proto::PrepareStandbyRequest* request,
                                             proto::EmptyReply* /*reply*/) {
   return Dispatch(request->header(), [&](ForkParticipant& participant) -> absl::Status {
-    FF_RETURN_IF_ERROR(check_owner_(request->generation().owner_uid()));
+    FF_RETURN_IF_ERROR(
+        check_owner_(request->generation().owner_uid(), TimePoint::min(), TimePoint::max()));
     FF_RETURN_IF_ERROR(CheckIsNotDrained());
     return participant.PrepareStandby(*request);
   });

@@ -8,8 +8,9 @@ namespace flockfork {
 // Checks each call of proto/control.proto and passes it to the fork's participant.
 class ControlService final : public proto::Control::Service {
  public:
-  // Tells whether a user may have a clone or a standby on this host. Can block.
-  using OwnerCheck = std::function<absl::Status(uid_t)>;
+  // Tells whether a user may have a clone or a standby on this host. Can block until `deadline`.
+  // `start_time` is that of the fork.
+  using OwnerCheck = std::function<absl::Status(uid_t, TimePoint start_time, TimePoint deadline)>;
   using DemandReader = std::function<proto::TaskDemand(const proto::ReadTaskDemandRequest&)>;
 
   ControlService(const ClusterContext& context, ForkTable& table, OwnerCheck check_owner,

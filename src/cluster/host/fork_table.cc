@@ -58,4 +58,14 @@ std::shared_ptr<CloneAttempt> ForkTable::FindEnclosingAttempt(const GuestProcess
   return nullptr;
 }
 
+std::shared_ptr<CloneAttempt> ForkTable::FindOwningAttempt(const GuestProcess& guest) const {
+  const std::vector<ino_t> pid_namespaces = guest.ListNamespaces();
+  for (const auto& participant : ListForks()) {
+    for (const auto& attempt : participant->GetAttempts().ListAttempts()) {
+      if (attempt->GetFurtherProcesses().HasNamespace(pid_namespaces)) return attempt;
+    }
+  }
+  return FindEnclosingAttempt(guest);
+}
+
 }  // namespace flockfork

@@ -26,6 +26,8 @@ class ForkTable {
 
   // Returns the attempt in whose PID namespace `guest` runs, or null.
   std::shared_ptr<CloneAttempt> FindEnclosingAttempt(const GuestProcess& guest) const;
+  // Also finds the attempt of a further process and of its descendants.
+  std::shared_ptr<CloneAttempt> FindOwningAttempt(const GuestProcess& guest) const;
 
  private:
   const ClusterContext& context_;

@@ -76,6 +76,13 @@ std::shared_ptr<FurtherProcess> FurtherProcessSet::FindProcess(const GuestProces
   return nullptr;
 }
 
+bool FurtherProcessSet::HasNamespace(std::span<const ino_t> inodes) const {
+  const absl::MutexLock lock(&mutex_);
+  return std::ranges::any_of(processes_, [&](const auto& entry) {
+    return std::ranges::count(inodes, entry.first->GetProcess().GetPidNamespace()) > 0;
+  });
+}
+
 ProcessUsage FurtherProcessSet::MeasureUsage() const {
   absl::ReleasableMutexLock copy_lock(&mutex_);
   const auto processes = processes_;

@@ -49,6 +49,8 @@ class FurtherProcessSet {
   absl::StatusOr<std::shared_ptr<FurtherProcess>> CreateProcess();
   // Returns null unless `guest` is one of them.
   std::shared_ptr<FurtherProcess> FindProcess(const GuestProcess& guest) const;
+  // Whether one of them has one of the PID namespaces `inodes`.
+  bool HasNamespace(std::span<const ino_t> inodes) const;
   // Ends them without waiting. CreateProcess fails from now on.
   void KillProcesses();
   // Returns the CPU time of all processes so far. The memory is that of the current ones together,

@@ -87,7 +87,7 @@ class RestoredProcess {
 
   std::shared_ptr<const ForkImage> image_;
   std::function<void(absl::Status)> on_paging_failure_;
-  ino_t pid_namespace_inode_ = 0;
+  std::atomic<ino_t> pid_namespace_inode_ = 0;
   bool has_collapse_filter_ = false;
   mutable absl::Mutex mutex_;
   ProcessUsage peak_usage_ ABSL_GUARDED_BY(mutex_);

@@ -171,9 +171,21 @@ void CloneProvisioner::SupplyPlacement() {
     RemoveColdCandidates(placement->candidates, request_.clone_count);
   }
   const TimePoint now = Clock::now();
-  const bool may_lack_hosts = now - kRegistrationPeriod < context_.registry.GetLastExpiryTime() ||
-                              (placement.ok() && placement->is_this_host_unlisted);
+  const bool may_lack_hosts =
+      now - kRegistrationPeriod < context_.registry.GetLastExpiryTime() ||
+      (placement.ok() && placement->is_this_host_unlisted) ||
+      (request_.is_elastic && placement.ok() &&
+       placement->candidates.size() < request_.min_clone_count && CanKnownHostsSuffice());
   selector_.HandlePlacement(std::move(placement), may_lack_hosts, now);
+}
+
+// Counts the hosts that are down too. An elastic fork waits for them in the queue.
+bool CloneProvisioner::CanKnownHostsSuffice() const {
+  auto hosts = HostCatalog(context_.forks.GetEtcdClient()).ListHosts(request_.deadline);
+  if (!hosts.ok()) return false;
+  std::vector<proto::HostRecord> records;
+  for (KnownHost& host : *hosts) records.push_back(std::move(host.record));
+  return RankHosts(records, {}, request_.placement).candidates.size() >= request_.min_clone_count;
 }
 
 CallTree CloneProvisioner::MakeCallTree() {
@@ -207,6 +219,9 @@ void CloneProvisioner::StartReservations(std::span<const HostReservation> reserv
   shared_request.set_core_count(request_.placement.demand.core_count);
   shared_request.set_clone_memory_bytes(request_.placement.demand.memory_bytes);
   shared_request.set_parent_key(request_.placement.demand.parent_key);
+  shared_request.set_owner_uid(request_.owner_uid);
+  shared_request.set_fork_age_us(GetUnixMicroseconds() - request_.created_unix_us);
+  shared_request.set_timeout_us(ToMicroseconds(request_.deadline - Clock::now()));
   shared_request.set_lifetime_ms(
       ToMicroseconds(request_.deadline - Clock::now() + kReservationGracePeriod) / 1000);
   tree.Start(shared_request);

@@ -27,6 +27,8 @@ struct ProvisioningRequest {
   TimePoint deadline;
   bool may_queue = false;  // These two are the HostSelector::Options.
   bool is_elastic = false;
+  uint32_t owner_uid = 0;
+  int64_t created_unix_us = 0;  // Of the fork, or 0 for a restart.
   std::function<bool()> is_cancelled = [] { return false; };
 };
 
@@ -74,6 +76,7 @@ class CloneProvisioner final : private HostSelectorIo {
   absl::Status RunSelector(HostSelector::Stage goal);
   absl::StatusOr<Placement> WaitForPlacement() const;
   void SupplyPlacement();
+  bool CanKnownHostsSuffice() const;
   CallTree MakeCallTree();
 
   uint64_t GenerateReservationId() override;

@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "base/status.h"
+#include "base/thread_start.h"
 #include "checkpoint/delta/page_origins.h"
 #include "checkpoint/threads/parent_pause.h"
 #include "cluster/guest_error.h"
@@ -83,16 +84,26 @@ absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
   // 1. Capture the guest. Meanwhile, place the clones, create the record and reserve the hosts.
   // The capture starts whatever else fails, because the guest's agent waits for it.
   const absl::Status inspection = InspectGuest();
-  auto capture = std::async(std::launch::async, &ForkLaunch::CaptureGuest, this, channel.fd);
+  const auto capture_guest = [this, &channel] { return CaptureGuest(channel.fd); };
+  std::future<absl::StatusOr<std::unique_ptr<Snapshot>>> capture;
+  if (absl::Status status =
+          TryStartThread([&] { capture = std::async(std::launch::async, capture_guest); });
+      !status.ok()) {
+    capture_guest().IgnoreError();
+    return status;
+  }
   FF_RETURN_IF_ERROR(inspection);
   FF_ASSIGN_OR_RETURN(const auto preferred_hosts, PlaceClones());
   NoteStep("placed");
   const absl::Status placement = provisioner_->GetSelector().GetPlacementError();
-  auto reservation = std::async(std::launch::async, [this] {
+  const auto reserve_hosts = [this] {
     absl::Status status = provisioner_->ReserveHosts();
     NoteStep("reserved");
     return status;
-  });
+  };
+  std::future<absl::Status> reservation;
+  FF_RETURN_IF_ERROR(
+      TryStartThread([&] { reservation = std::async(std::launch::async, reserve_hosts); }));
   const absl::Status creation = CreateRecord(preferred_hosts, placement.ok());
   FF_ASSIGN_OR_RETURN(snapshot_, capture.get());
   FF_RETURN_IF_ERROR(creation);
@@ -137,8 +148,9 @@ absl::Status ForkLaunch::InspectGuest() {
   memory_bytes_ = summary.memory_bytes;
   record_.set_image_bytes(memory_bytes_);  // An estimate until the capture has ended.
   affinity_key_ = ComputeAffinityKey(guest_.uid, summary);
-  if (enclosing_attempt_ == nullptr) return absl::OkStatus();
-  const SharedForkState enclosing_fork = enclosing_attempt_->GetMember()->GetView().GetState();
+  const std::shared_ptr<CloneAttempt> owning_attempt = table_.FindOwningAttempt(guest_);
+  if (owning_attempt == nullptr) return absl::OkStatus();
+  const SharedForkState enclosing_fork = owning_attempt->GetMember()->GetView().GetState();
   return InheritCloneHosts(enclosing_fork->record.requirements(), *record_.mutable_requirements());
 }
 
@@ -207,6 +219,8 @@ absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones() {
                                     .deadline = deadline_,
                                     .may_queue = true,
                                     .is_elastic = record_.is_elastic(),
+                                    .owner_uid = guest_.uid,
+                                    .created_unix_us = record_.created_unix_us(),
                                     .is_cancelled = [this] { return !CheckCancellation().ok(); }});
   return provisioner_->PlaceClones();
 }

@@ -133,13 +133,6 @@ def _is_survivable(job: Job, fault: Event) -> bool:
     )
 
 
-def _has_no_usable_host(history: History, job: Job, outcome: Event) -> bool:
-    """Whether the job was refused while all its clone hosts were down."""
-    hosts = set(job.request["clone_hosts"]) - {job.hosts[-1]}
-    are_down = all(history.has_fault(outcome["call_time"], outcome["time"], [h]) for h in hosts)
-    return bool(hosts) and are_down and "host besides the parent's" in job.error
-
-
 def check_job_survives(history: History) -> Iterator[object]:
     """A job fails only by its queue timeout, or a fault of etcd or of its own or parent's host."""
     for job in history.jobs:
@@ -148,7 +141,6 @@ def check_job_survives(history: History) -> Iterator[object]:
         start_time, end_time = job.outcome["call_time"], job.outcome["time"]
         faults = history.list_faults(start_time, end_time, (*job.hosts, *STORE_HOSTS))
         is_excused = len(faults) > 1 or any(not _is_survivable(job, fault) for fault in faults)
-        is_excused = is_excused or _has_no_usable_host(history, job, job.outcome)
         if not is_excused and "is draining" not in job.error:  # check_map_output covers drains.
             yield job.error, job.request, faults
 
