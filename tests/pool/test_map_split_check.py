@@ -245,6 +245,28 @@ for index, line in enumerate(lines): print(line, FIELD)"""
     assert job.read_output_lines()[1:] == job.run_standalone()[1:]
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "print(*sorted(lines[::2], reverse=True), sep='\\n')",
+        "hits = [line for line in lines if line in ('>read5000', '>read15000')]\n"
+        "for row in enumerate(hits): print(*row)",
+    ],
+)
+def test_time_in_header_hides_no_other_line(shared_pool, tmp_path, statement):
+    script = "import time; lines = open(sys.argv[1]).read().split(); print(f'#{time.time_ns()}')\n"
+    job = MapJob(tmp_path, get_python_command(script + statement), generate_short_records(20_000))
+    assert_refusal(shared_pool, job, SPLIT_REFUSAL, options=["--header-lines=1"])
+    job.command = get_python_command(script + "print(*lines, sep='\\n')")
+    job.run_map(shared_pool, "--header-lines=1")
+
+
+def test_collected_files_count_as_output(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["sed", "-n", "w part", "{}"], generate_short_records(100_000))
+    job.run_map(shared_pool, "--collect-directory=parts")
+    assert sum(path.read_text().count(">") for path in tmp_path.glob("parts/*/part")) == 100_000
+
+
 def test_merged_files_are_compared(shared_pool, tmp_path, index_directory):
     # Unlike the built-in profile, this one does not know that the ordinals depend on the cuts.
     (tmp_path / "star.toml").write_text(

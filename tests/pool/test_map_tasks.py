@@ -120,6 +120,7 @@ assert read_size_mib() < initial_mib + 200"""
 
 LATE_INDEX_SCRIPT = """import os, sys
 names = open(sys.argv[1]).read().split()[::4]
+if sys.argv[2] == "test" and not os.path.exists("index/data"): sys.exit()
 index = os.popen("cat index/data").read() if sys.argv[2] == "child" else open("index/data").read()
 for name in names: print(name, index)"""
 
@@ -131,6 +132,7 @@ for name in names: print(name, index)"""
         ("task", "two", "differs between the parent's host and a clone's"),
         ("child", "two", "differs between the parent's host and a clone's"),
         ("child", None, "is missing on a clone's host"),
+        ("test", None, "is missing on a clone's host"),
     ],
 )
 def test_file_that_tasks_open_must_equal_the_parents(
@@ -171,6 +173,13 @@ def test_deletion_by_child_of_task_waits_for_the_end_of_the_job(shared_pool, tmp
     job = create_job(tmp_path, statement, setup)
     job.run_map(shared_pool)
     assert job.output_path.read_text() == READ_TEXT and not (tmp_path / "scratch").exists()
+
+
+def test_task_can_delete_its_link_to_an_older_file(shared_pool, tmp_path):
+    setup = "os.environ['TMPDIR'] = os.getcwd(); open('index', 'w').close(); time.sleep(0.05)"
+    statement = "assert os.system('path=$(mktemp -d) && ln index $path && rm -r $path') == 0"
+    create_job(tmp_path, statement, setup).run_map(shared_pool)
+    assert (tmp_path / "index").exists()
 
 
 def test_summary_follows_the_records_if_errors_go_to_the_output(

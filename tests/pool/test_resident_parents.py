@@ -264,6 +264,14 @@ def test_deletion_by_another_process_during_the_load_counts(client):
     assert "/source has changed (it is missing)" in read_error(client.start_job())
 
 
+def test_arguments_of_a_launcher_without_the_shim_do_not_count(client):
+    (client.directory / "summary").write_text("earlier")
+    script = 'exec env -u LD_PRELOAD env LD_PRELOAD="$LD_PRELOAD" "$@" summary'
+    client.start_ready_parent(command=["sh", "-c", script, "sh", *PROGRAM])
+    (client.directory / "summary").unlink()
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT
+
+
 def test_replacement_by_the_program_itself_is_ignored(client):
     script = 'cat index >next; mv next index; exec "$@"'
     client.start_ready_parent(command=["sh", "-c", script, "sh", *PROGRAM])

@@ -1,7 +1,9 @@
 #include "map/job/output_comparison.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <unordered_map>
 
 namespace flockfork {
@@ -28,6 +30,27 @@ std::string JoinOtherFields(std::string_view line, const std::set<size_t>& omitt
     text += '\t';
   }
   return text;
+}
+
+// Replaces each run of digits with one zero.
+std::string MaskNumbers(std::string_view line) {
+  std::string text;
+  for (const char character : line) {
+    if (!absl::ascii_isdigit(character)) {
+      text += character;
+    } else if (!text.ends_with('0')) {
+      text += '0';
+    }
+  }
+  return text;
+}
+
+// Returns whether few `lines` have the key of `line`, which so identifies a header line.
+template <typename Function>
+bool HasRareKey(std::string_view line, const std::vector<std::string_view>& lines,
+                Function get_key) {
+  return std::cmp_less_equal(std::ranges::count(lines, get_key(line), get_key),
+                             kMaxHeaderLineCount);
 }
 
 }  // namespace
@@ -64,6 +87,7 @@ bool OutputComparator::IgnoreVaryingFields(std::string_view output,
         lines_by_field[{fields.size(), index}].push_back(lines[line_index].text);
     }
   }
+  std::set<std::string_view> header_lines;
   for (const auto& [field, varying_lines] : lines_by_field) {
     const auto [field_count, index] = field;
     VaryingFields& varying = varying_fields_by_count_[field_count];
@@ -71,8 +95,18 @@ bool OutputComparator::IgnoreVaryingFields(std::string_view output,
     if (varying_lines.size() > kMaxHeaderLineCount) {
       varying.in_all_lines.insert(index);
     } else {
-      varying.listed_lines.insert(varying.listed_lines.end(), varying_lines.begin(),
-                                  varying_lines.end());
+      header_lines.insert(varying_lines.begin(), varying_lines.end());
+    }
+  }
+  const std::vector<std::string_view> all_lines = SplitText(output, "\n");
+  for (const std::string_view line : header_lines) {
+    VaryingFields& varying = varying_fields_by_count_[SplitText(line, kFieldSeparators).size()];
+    if (HasRareKey(line, all_lines, [&](std::string_view text) {
+          return JoinOtherFields(text, varying.in_listed_lines);
+        })) {
+      varying.listed_lines.emplace_back(line);
+    } else if (HasRareKey(line, all_lines, MaskNumbers)) {
+      varying.masked_lines.insert(MaskNumbers(line));
     }
   }
   return true;
@@ -116,6 +150,7 @@ std::string OutputComparator::RemoveIgnoredFields(std::string_view line) const {
   for (const std::string& listed_line : varying.listed_lines) {
     if (JoinOtherFields(listed_line, varying.in_listed_lines) == text) return text;
   }
+  if (text = MaskNumbers(line); varying.masked_lines.contains(text)) return text;
   return JoinOtherFields(line, varying.in_all_lines);
 }
 

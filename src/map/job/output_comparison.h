@@ -39,6 +39,7 @@ class OutputComparator {
     FieldIndexes in_all_lines;
     FieldIndexes in_listed_lines;
     std::vector<std::string> listed_lines;
+    std::set<std::string> masked_lines;  // Their other fields do not tell them from the records.
   };
 
   std::vector<std::string> ListComparedLines(std::string_view output) const;

@@ -20,7 +20,13 @@ constexpr uint64_t kMaxTestableLimit = 400'000;
 struct MergedOutputs {
   std::string whole;
   std::string split;
-  bool is_informative = false;  // The records of the second part changed the output.
+  std::string first_part;
+  bool has_files = false;  // Collected files are output too, although they are not compared.
+
+  // Returns whether the records of the second part have changed the output.
+  bool IsInformative(const OutputComparator& comparator) const {
+    return has_files || !comparator.HaveEqualOrder(whole, first_part);
+  }
 };
 
 InputTexts ConcatenateTexts(InputTexts texts, const InputTexts& later_texts) {
@@ -38,9 +44,9 @@ absl::StatusOr<MergedOutputs> RunWholeAndSplit(const CheckedProgram& program,
   MergedOutputs merged_outputs;
   FF_ASSIGN_OR_RETURN(merged_outputs.whole, program.merge_outputs(std::span(outputs).first(1)));
   FF_ASSIGN_OR_RETURN(merged_outputs.split, program.merge_outputs(std::span(outputs).subspan(1)));
-  FF_ASSIGN_OR_RETURN(const std::string first_part_text,
+  FF_ASSIGN_OR_RETURN(merged_outputs.first_part,
                       program.merge_outputs(std::span(outputs).subspan(1, first_part_task_count)));
-  merged_outputs.is_informative = merged_outputs.whole != first_part_text;
+  merged_outputs.has_files = !outputs[0].files.empty();
   return merged_outputs;
 }
 
@@ -141,8 +147,8 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
                      outputs.status().message()));
   }
   FF_RETURN_IF_ERROR(outputs.status());
-  if (outputs->whole == outputs->split) return outputs->is_informative;
   OutputComparator comparator;
+  if (outputs->whole == outputs->split) return outputs->IsInformative(comparator);
   const std::string exact_difference = DescribeFirstDifference(comparator, *outputs);
   FF_ASSIGN_OR_RETURN(MergedOutputs repeated_outputs, run_parts());
   if (!comparator.IgnoreVaryingFields(outputs->whole, repeated_outputs.whole) ||
@@ -158,7 +164,7 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
                        difference);
   FF_RETURN_IF_ERROR(CheckOrder(program, parts[0].size(), comparator, *outputs,
                                 std::move(repeated_outputs), run_parts));
-  return outputs->is_informative;
+  return outputs->IsInformative(comparator);
 }
 
 // Returns whether a larger sample could reach a limit that `sample` does not.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <sys/stat.h>
 
@@ -99,6 +100,7 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
                                                 : "the command has {2}, but there is one --input");
   }
   ExpandedCommand command;
+  command.original_text = absl::StrJoin(arguments, " ") + " " + absl::StrJoin(input_values, " ");
   std::vector<std::pair<std::string, std::string>> replacements;
   std::vector<std::string> input_paths;
   for (const std::string& input_value : input_values) {

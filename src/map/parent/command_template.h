@@ -15,6 +15,7 @@ struct ExpandedCommand {
   bool names_whole_inputs = true;  // Each input is one regular file.
   bool is_resident = false;
   size_t placeholder_count = 0;
+  std::string original_text;  // The arguments and the inputs, as the user has written them.
 };
 
 // Replaces {} or {1}, and {2}, in `arguments` with a path for each `--input` value, also inside an

@@ -1,5 +1,8 @@
 #include "map/parent/program_inspection.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+
 #include "map/input/program_batches.h"
 #include "map/mergers/merge_plan.h"
 #include "map/profiles/argument_pattern.h"
@@ -8,6 +11,18 @@
 
 namespace flockfork {
 namespace {
+
+bool IsNamedAfter(const std::filesystem::path& substitute_path, const std::string& path,
+                  const ExpandedCommand& command, const proto::MergePlan& plan) {
+  if (MatchesGlob("?(*/)" + substitute_path.filename().native() + "!(|.gz)", path)) return true;
+  const std::string stem = substitute_path.stem();
+  // The user can have chosen the same stem, also through a pattern for mates such as reads#.fq.
+  const std::string mate_path = absl::StrReplaceAll(
+      path, {{stem, absl::StrCat(kSubstituteNamePrefix, stem.ends_with('1') ? 2 : 1)}});
+  return MatchesGlob("?(*/)" + stem + "?([-._/]*)", path) &&
+         !absl::StrContains(command.original_text, stem) &&
+         std::ranges::count(ListPlannedPaths(plan), mate_path) == 0;
+}
 
 absl::Status CheckSubstituteUse(const ProcessDescription& parent, const ExpandedCommand& command,
                                 const proto::MergePlan& plan) {
@@ -22,12 +37,11 @@ absl::Status CheckSubstituteUse(const ProcessDescription& parent, const Expanded
           parent.command_name + " gets the input more often than the command names it");
     }
     const std::filesystem::path substitute_path = input.absolute_path;
-    const std::string name_pattern = "?(*/)" + substitute_path.filename().native() + "!(|.gz)";
     for (const std::string& path : ListPlannedPaths(plan)) {
       if ((parent.working_directory / path)
               .native()
               .starts_with((substitute_path.parent_path() / "").native()) ||
-          (!command.is_resident && MatchesGlob(name_pattern, path))) {
+          (!command.is_resident && IsNamedAfter(substitute_path, path, command, plan))) {
         return MakeDerivedPathError(path);
       }
     }

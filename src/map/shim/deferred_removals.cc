@@ -49,7 +49,14 @@ bool DeferRemoval(int directory_fd, const char* path, bool is_directory) {
     return false;
   }
   if (GetBirthTimeNanoseconds(status) < start_time_ns) {
-    return LogDeferredRemoval(status.stx_ino, GetDescriptorTarget(fd.Get())).ok();
+    const std::string target = GetDescriptorTarget(fd.Get());
+    // A directory of the task can have a link to an old file.
+    struct statx directory_status {};
+    syscall(SYS_statx, AT_FDCWD, target.substr(0, target.rfind('/') + 1).c_str(), /*flags=*/0,
+            STATX_BTIME, &directory_status);
+    const bool is_in_new_directory = (directory_status.stx_mask & STATX_BTIME) != 0 &&
+                                     GetBirthTimeNanoseconds(directory_status) >= start_time_ns;
+    return !is_in_new_directory && LogDeferredRemoval(status.stx_ino, target).ok();
   }
   if (const std::optional<Removal> original = FindOriginalOfCopy(fd.Get())) {
     LogDeferredRemoval(original->id, original->path).IgnoreError();

@@ -110,7 +110,8 @@ int64_t GetTaskStartNanoseconds() { return GetTaskLog().start_time_ns; }
 
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path) {
   const bool is_in_task = GetTaskLog().is_in_task;
-  if (is_in_task ? access != FileAccess::kRead : GetResidentLogPath() == nullptr) {
+  if (is_in_task ? access == FileAccess::kLinkResolution
+                 : (access == FileAccess::kFailedLookup || GetResidentLogPath() == nullptr)) {
     return absl::OkStatus();
   }
   const PrivateHeapScope private_heap;

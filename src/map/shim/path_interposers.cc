@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/file_delegation.h"
+#include "base/next_definition.h"
 #include "base/unique_fd.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
@@ -27,6 +28,9 @@ int InterposeStatAt64(int directory_fd, const char* path, void* status, int flag
 int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigned mask,
                           void* status) FF_EXPORT_AS("statx");
 int InterposeChangeDirectory(const char* path) FF_EXPORT_AS("chdir");
+int InterposeAccess(const char* path, int mode) FF_EXPORT_AS("access");
+int InterposeAccessAt(int directory_fd, const char* path, int mode, int flags)
+    FF_EXPORT_AS("faccessat");
 int InterposeEffectiveAccess(const char* path, int mode) FF_EXPORT_AS("euidaccess");
 int InterposeShortEffectiveAccess(const char* path, int mode) FF_EXPORT_AS("eaccess")
     FF_ALIAS_OF("euidaccess");
@@ -56,12 +60,25 @@ std::optional<UniqueFd> OpenPathIfCollecting(int directory_fd, const char* path,
   return fd.IsValid() ? std::optional(std::move(fd)) : std::nullopt;
 }
 
+// Returns `result`. A lookup that follows no link usually belongs to a cleanup.
+int ReportLookup(int64_t result, int directory_fd, const char* path, int flags) {
+  if (result != 0 && errno == ENOENT && (flags & AT_SYMLINK_NOFOLLOW) == 0) {
+    InterceptFileAccess(FileAccess::kFailedLookup, directory_fd, path);
+  }
+  return static_cast<int>(result);
+}
+
 // For the calls whose first arguments are a directory and a path.
 template <typename Function>
 int CallWithPath(int directory_fd, const char* path, int flags, Function function) {
   const std::optional<UniqueFd> fd = OpenPathIfCollecting(directory_fd, path, flags);
-  if (!fd.has_value()) return static_cast<int>(function(directory_fd, path, flags));
-  return fd->IsValid() ? static_cast<int>(function(fd->Get(), "", flags | AT_EMPTY_PATH)) : -1;
+  int64_t result = -1;
+  if (!fd.has_value()) {
+    result = function(directory_fd, path, flags);
+  } else if (fd->IsValid()) {
+    result = function(fd->Get(), "", flags | AT_EMPTY_PATH);
+  }
+  return ReportLookup(result, directory_fd, path, flags);
 }
 
 }  // namespace
@@ -77,6 +94,15 @@ int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigne
   return CallWithPath(directory_fd, path, flags, [=](int fd, const char* name, int at_flags) {
     return syscall(SYS_statx, fd, name, at_flags, mask, status);
   });
+}
+
+int InterposeAccess(const char* path, int mode) {
+  return ReportLookup(syscall(SYS_access, path, mode), AT_FDCWD, path, /*flags=*/0);
+}
+
+int InterposeAccessAt(int directory_fd, const char* path, int mode, int flags) {
+  const auto next_faccessat = GetNextDefinition<InterposeAccessAt>("faccessat");
+  return ReportLookup(next_faccessat(directory_fd, path, mode, flags), directory_fd, path, flags);
 }
 
 // glibc's own would call a stat that cannot be interposed.

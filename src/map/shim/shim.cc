@@ -129,8 +129,7 @@ void Shim::InterceptExecute(const char* file, bool searches_path, char* const* a
       std::string_view(program_invocation_short_name) == "bwrap") {
     ExitIfFailed(CheckShimIsInherited());
   }
-  const ExecutedProgram program =
-      DescribeExecutedProgram(file, searches_path, arguments, environment);
+  ExecutedProgram program = DescribeExecutedProgram(file, searches_path, arguments, environment);
   if (program.path.empty() || is_forking_) return;
   const auto names_substitute = [this](const std::string& argument) {
     const std::optional<uint32_t> input_index = FindInput(AT_FDCWD, argument.c_str());
@@ -142,6 +141,9 @@ void Shim::InterceptExecute(const char* file, bool searches_path, char* const* a
     map_protocol::Request request{.operation = map_protocol::Operation::kAnnounceExecution};
     request.SetText(program.path);
     ExitIfFailed(map_protocol::CallCommand(config_.socket_path, request).status());
+    // It must be a launcher, whose program has the shim. Only a script can name further readers.
+    std::erase_if(program.unobserved_arguments,
+                  [](const std::string& argument) { return !absl::StrContains(argument, ' '); });
   }
   if (clone_pid_ == 0)
     ExitIfFailed(LogFileAccess(FileAccess::kRead, AT_FDCWD, program.path.c_str()));
@@ -149,8 +151,9 @@ void Shim::InterceptExecute(const char* file, bool searches_path, char* const* a
 }
 
 void Shim::InterceptAccess(FileAccess access, int directory_fd, const char* path) {
-  if (access == FileAccess::kChange) {
-    ExitIfFailed(CheckDerivedPath(config_, directory_fd, path, /*is_change=*/true));
+  if (access == FileAccess::kFailedLookup && FindInput(directory_fd, path).has_value()) return;
+  if (access != FileAccess::kLinkResolution) {
+    ExitIfFailed(CheckDerivedPath(config_, directory_fd, path, access == FileAccess::kChange));
   }
   if (!is_forking_) ExitIfFailed(LogFileAccess(access, directory_fd, path));
 }

@@ -1,6 +1,7 @@
 #include "map/shim/substitute_guard.h"
 
 #include <absl/strings/match.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 
@@ -9,6 +10,15 @@
 #include "map/substitute_errors.h"
 
 namespace flockfork {
+namespace {
+
+// A program may look for an index such as INPUT.fai.
+bool MayNameReads(const ShimConfig& config, const std::string& path) {
+  return !ContainsSubstitute(config, path) ||
+         fnmatch("*.fast[aq]*.f?(ast|n)[aq]?(.*)", path.c_str(), FNM_EXTMATCH) == 0;
+}
+
+}  // namespace
 
 absl::Status CheckDerivedPath(const ShimConfig& config, int directory_fd, const char* path,
                               bool is_change) {
@@ -20,9 +30,8 @@ absl::Status CheckDerivedPath(const ShimConfig& config, int directory_fd, const 
   const PrivateHeapScope private_heap;
   const std::string absolute_path = GetAbsolutePath(directory_fd, path);
   const std::string directory = input->absolute_path.substr(0, input->absolute_path.rfind('/') + 1);
-  // A program may look for an index such as INPUT.fai.
   if (!absolute_path.starts_with(directory) || absolute_path == directory ||
-      (!is_change && ContainsSubstitute(config, absolute_path))) {
+      (!is_change && !MayNameReads(config, absolute_path))) {
     return absl::OkStatus();
   }
   return MakeDerivedPathError(absolute_path);

@@ -98,14 +98,25 @@ std::vector<std::string> ListTemporaryDirectories() {
 absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t start_time_ns,
                                                             std::vector<Removal>& removals) {
   std::map<std::tuple<std::string, uint64_t, int64_t>, FileLogEntry> reads;
+  std::set<std::string> missing_paths;
+  std::set<std::string> changed_paths;
   FF_RETURN_IF_ERROR(ReadFileLog(log_fd, [&](const FileLogEntry& entry, const std::string& path) {
     if (entry.access == FileAccess::kDeferredRemoval) {
       removals.push_back({entry.version.inode, path});
+    } else if (entry.access != FileAccess::kRead) {
+      (entry.access == FileAccess::kChange ? changed_paths : missing_paths).insert(path);
     } else if (!IsHostFile(path)) {
       reads.try_emplace({path, entry.version.inode, entry.version.change_time_ns}, entry);
     }
   }));
   std::vector<OpenedFile> files;
+  for (const std::string& path : missing_paths) {
+    // A program may test the path of its output, and Python looks for the source of a warning.
+    if (!changed_paths.contains(path) && !path.ends_with(".py") && !IsHostFile(path) &&
+        access(path.c_str(), F_OK) != 0) {
+      files.push_back({path});
+    }
+  }
   for (const auto& [key, entry] : reads) {
     const std::optional<std::string> source_path = FindPythonSource(std::get<0>(key));
     const std::string path = source_path.value_or(std::get<0>(key));
