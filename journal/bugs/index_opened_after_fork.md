@@ -30,6 +30,9 @@ of a lazily imported Python module differ now fail the job. Not covered: directo
 files that a statically linked program opens without having them as arguments. If a resident parent cannot be reached,
 the tasks are compared only with each other.
 
+Comparing directory listings is still open, and has not been built. It needs a rule for directories that differ without harm:
+Python lists its script's directory and `site-packages` for each late import, and the job itself writes to the working directory.
+
 ## Test
 
 `test_file_that_tasks_open_*` in `tests/pool/test_map_tasks.py`. I saw the new cases fail with the programs of 0.4.0.

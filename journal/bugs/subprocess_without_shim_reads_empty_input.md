@@ -27,6 +27,8 @@ which paired each read with itself.
 
 Cost: scripts that derive paths from `{}` are refused, not corrected. Each `exec` reads the program's ELF header.
 
+Still open: a static helper that a static shell starts, since no process with the shim sees that call.
+
 ## Test
 
 `tests/pool/test_map_substitute_path.py`. I saw the new cases fail with the programs of 0.4.0.
