@@ -29,6 +29,9 @@ from .hints import apply_scratch_marks, take_scratch_views
 
 MAX_MESSAGE_BYTES = 16 << 20
 _SMALL_BUFFER_BYTES = 64 << 10
+# The program may still fail to save the results of its latest dropped clusters.
+_MAX_DEFERRED_HANDLE_COUNT = 8
+_deferred_handles: deque[ctypes.c_void_p] = deque()
 
 _clone_hooks: list[Callable[[int], object]] = []
 
@@ -58,6 +61,7 @@ class Cluster:
     def __init__(self, handle: ctypes.c_void_p, member_id: int, clone_count: int) -> None:
         self.handle = handle
         self._has_joined = False
+        self._has_read_result = False
         # The outcomes of calls that a signal handler's exception has kept from returning.
         self._undelivered_messages: deque[tuple[int, bytes]] = deque()
         self._unreported_barriers: deque[int] = deque()
@@ -87,7 +91,13 @@ class Cluster:
 
     def __del__(self) -> None:
         # A closed handle means success, whereas the exit status can still tell of an exception.
-        if not sys.is_finalizing():
+        if sys.is_finalizing():
+            return
+        if self._has_joined and self._has_read_result and self.handle:
+            _deferred_handles.append(self.handle)
+            if len(_deferred_handles) > _MAX_DEFERRED_HANDLE_COUNT:
+                _close_handle(_deferred_handles.popleft())
+        else:
             self.close()
 
     def close(self) -> None:
@@ -185,6 +195,7 @@ class Cluster:
         if offset < 0 or (size is not None and size < 0):
             raise ValueError(f"offset={offset} and size={size} must not be negative")
         end = sys.maxsize if size is None else offset + size
+        self._has_read_result = True
         chunks: list[bytes] = []
         while True:
             capacity = min(MAX_MESSAGE_BYTES if chunks else _SMALL_BUFFER_BYTES, end - offset)

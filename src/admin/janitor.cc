@@ -107,18 +107,19 @@ bool Janitor::CanReachOtherHost() {
   std::ranges::stable_sort(
       hosts, {}, [&](const auto& record) { return record.host().name() != reachable_host_name_; });
   hosts.resize(std::min(hosts.size(), kMaxPingCount));
-  return hosts.empty() || std::ranges::any_of(hosts, [&](const proto::HostRecord& record) {
-           grpc::ClientContext call;
-           SetDeadline(call, Clock::now() + kPingTimeout);
-           proto::EmptyReply reply;
-           const grpc::StatusCode code =
-               proto::Control::Stub(context_.channels.GetChannel(record.host()))
-                   .Ping(&call, {}, &reply)
-                   .error_code();
-           if (code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED) return false;
-           reachable_host_name_ = record.host().name();
-           return true;
-         });
+  const auto ping = [&](const proto::HostRecord& record) {
+    grpc::ClientContext call;
+    SetDeadline(call, Clock::now() + kPingTimeout);
+    proto::EmptyReply reply;
+    const grpc::StatusCode code = proto::Control::Stub(context_.channels.GetChannel(record.host()))
+                                      .Ping(&call, {}, &reply)
+                                      .error_code();
+    if (code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED) return false;
+    reachable_host_name_ = record.host().name();
+    return true;
+  };
+  if (has_repair_failed_.exchange(false)) return std::ranges::all_of(hosts, ping);
+  return hosts.empty() || std::ranges::any_of(hosts, ping);
 }
 
 void Janitor::UpdateRole() {
@@ -127,7 +128,8 @@ void Janitor::UpdateRole() {
       HostCatalog(context_.etcd)
           .ResignJanitorRole(context_.registry.GetLeaseId(), GetEtcdDeadline())
           .ok()) {
-    spdlog::warn("this host reaches no other host, and leaves the repair of replicas to another");
+    spdlog::warn(
+        "this host cannot reach other hosts, and leaves the repair of replicas to another");
     pool_duty_threads_.clear();
     next_candidacy_time_ = Clock::now() + kResignationDuration;
     return;
@@ -147,8 +149,11 @@ void Janitor::UpdateRole() {
   });
   pool_duty_threads_.emplace_back([this](const std::stop_token& stop_token) {
     ReplicaRepair repair(context_);
-    RepeatDuty("replica repair", stop_token,
-               [&] { return repair.RunPass(Clock::now(), stop_token, kRepairWaitTimeout); });
+    RepeatDuty("replica repair", stop_token, [&] {
+      absl::Status status = repair.RunPass(Clock::now(), stop_token, kRepairWaitTimeout);
+      if (absl::IsUnavailable(status)) has_repair_failed_ = true;
+      return status;
+    });
   });
   pool_duty_threads_.emplace_back([this](const std::stop_token& stop_token) {
     Retention retention(context_, retention_rule_);

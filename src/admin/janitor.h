@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <stop_token>
 #include <thread>
 
@@ -18,13 +19,15 @@ class Janitor {
  private:
   void RunHostDuties(const std::stop_token& stop_token);
   void UpdateRole();
-  // Returns false if other hosts are up, and none of several answers.
+  // Returns false if other hosts are up, and none of several answers. After a failed repair,
+  // all of them must answer.
   bool CanReachOtherHost();
 
   const HostContext context_;
   const RetentionRule retention_rule_;
   std::string reachable_host_name_;  // The last that has answered.
   TimePoint next_candidacy_time_;
+  std::atomic<bool> has_repair_failed_ = false;
   // Separate threads, so that a long copy does not delay the end of an abandoned fork.
   std::vector<std::jthread> pool_duty_threads_;
   std::jthread host_thread_;

@@ -155,6 +155,13 @@ absl::Status DataDirectory::CheckDiskSpace(uint64_t size_bytes) const {
                       path_.string(), free_bytes >> 20, min_free_bytes_ >> 20));
 }
 
+uint64_t DataDirectory::GetAvailableBytes() const {
+  const uint64_t needed_bytes = pending_write_bytes_ + kMetadataBytes + min_free_bytes_;
+  std::error_code error;
+  const uint64_t free_bytes = fs::space(path_, error).available;
+  return error ? 0 : free_bytes - std::min(free_bytes, needed_bytes);
+}
+
 absl::Status DataDirectory::WriteWithinLimit(uint64_t size_bytes,
                                              absl::FunctionRef<absl::Status()> write) const {
   pending_write_bytes_ += size_bytes;

@@ -48,6 +48,8 @@ class DataDirectory {
 
   // Returns ResourceExhausted unless `size_bytes` more would leave `min_free_bytes` free.
   absl::Status CheckDiskSpace(uint64_t size_bytes) const;
+  // Returns the most that CheckDiskSpace allows.
+  uint64_t GetAvailableBytes() const;
   // Runs `write`, which adds at most `size_bytes` to a file, if CheckDiskSpace allows them. Other
   // threads' checks count those bytes meanwhile.
   absl::Status WriteWithinLimit(uint64_t size_bytes, absl::FunctionRef<absl::Status()> write) const;

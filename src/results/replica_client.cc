@@ -152,6 +152,8 @@ absl::Status ReplicaClient::ReadRange(proto::ReadReplicaRequest request,
     const bool is_last_resort = failure_count >= sources.size();
     errors[source] = ReadReplica(source, request, is_last_resort, advance, stop_token);
     FF_RETURN_IF_ERROR(consumer_status);
+    if (request.has_max_file_bytes() && absl::IsResourceExhausted(errors[source]))
+      return errors[source];
     if (request.size() == 0) return absl::OkStatus();
     failure_count = request.offset() == start_offset ? failure_count + 1 : 0;
   }
@@ -186,6 +188,7 @@ absl::Status ReplicaClient::RestoreLocalReplica(const proto::ResultReference& re
                                                 const std::function<absl::Status()>& on_progress,
                                                 const std::stop_token& stop_token) {
   proto::ReadReplicaRequest request = MakeReadRequest(result, 0, UINT64_MAX);
+  request.set_max_file_bytes(directory_.GetAvailableBytes());
   absl::Status status = WriteLocalReplica(request, on_progress, stop_token);
   if (!absl::IsDataLoss(status) || !HasChecksumDigest(result)) {
     return status;

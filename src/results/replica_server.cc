@@ -56,12 +56,28 @@ absl::Status FetchReplica(ReplicaClient& client, const proto::ResultRecord& acce
   return client.RestoreLocalReplica(result, [&] { return SendResponse(stream); });
 }
 
+absl::Status CheckFileSize(const DataDirectory& directory,
+                           const proto::ReadReplicaRequest& request) {
+  const proto::ResultReference& result = request.result();
+  FF_RETURN_IF_ERROR(ReadReplicaFile(directory, result, 0, 0, {}));
+  FF_ASSIGN_OR_RETURN(
+      const UniqueFd file,
+      directory.OpenFile(result.key().fork_id(),
+                         GetReplicaFileName(result.key().clone_id(), result.record().digest())));
+  const off_t file_bytes = lseek(file.Get(), 0, SEEK_END);
+  if (std::cmp_less_equal(file_bytes, request.max_file_bytes())) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "No space left on device: a replica of %d MiB would leave less than min_free_disk_mib",
+      file_bytes >> 20));
+}
+
 absl::Status SendReplica(const DataDirectory& directory,
                          Stream<proto::ReadReplicaRequest, proto::Chunk>& stream) {
   proto::ReadReplicaRequest request;
   FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
   // An empty chunk shows that this host is alive, however slow its disk or link.
   FF_RETURN_IF_ERROR(SendResponse(stream));
+  if (request.has_max_file_bytes()) FF_RETURN_IF_ERROR(CheckFileSize(directory, request));
   return ReadReplicaFile(directory, request.result(), request.offset(), request.size(),
                          CreateChunkSender(stream), request.accepts_checksums());
 }

@@ -1,7 +1,5 @@
 """The standard streams of clones, and their logs."""
 
-import errno
-import subprocess
 import sys
 
 import pytest

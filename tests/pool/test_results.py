@@ -1,6 +1,7 @@
 """Results through the loss of hosts, disks and blocks, and their retention."""
 
 import os
+import re
 import shutil
 import struct
 import sys
@@ -230,6 +231,46 @@ def test_commit_replaces_a_replica_that_is_lost_while_it_waits_for_etcd(create_p
         assert find_replica(pool, host, fork.fork_id).stat().st_mode & 0o777 == 0o400
 
 
+def test_repair_sends_nothing_to_a_disk_without_room(create_pool):
+    pool = create_pool(4, disk_mib=24, settings={"min_free_disk_mib": 1})
+    pool.inject_fault("host0,host1", "kill")
+    pool.run_command("wait", pool.run_guest("stream_result", 1, 12, host="host2").stdout.strip())
+    pool.inject_fault("host0,host1", "restart")
+    run_python(pool, "cluster.commit_result(os.urandom(16 << 20))", "--clone-hosts=host1")
+    pool.run_command("drain", "host1", "--no-wait")
+    hosts = [f"host{index}" for index in range(4)]
+    pattern = "replica repair.*a replica of 16 MiB would leave less"
+    wait_until(lambda: any(re.search(pattern, pool.read_daemon_log(host)) for host in hosts))
+
+
+FAILING_PARENT = """
+import flockfork, sys
+def compute_result():
+    with flockfork.fork(1, timeout=60) as cluster:
+        if cluster.is_clone:
+            cluster.commit_result(b"answer")
+    print(cluster.fork_id, cluster.read_result(1).decode())
+    return cluster
+compute_result()
+cluster = compute_result()
+sys.exit(int(sys.argv[1]))
+"""
+
+
+def test_results_are_collected_only_if_the_python_parent_succeeds(shared_pool):
+    def run_parent(exit_status):
+        command = ["run", "--", sys.executable, "-c", FAILING_PARENT, exit_status]
+        return shared_pool.run_command(*command, check=False).stdout.split()[::2]
+
+    def list_collection_flags(fork_ids):
+        forks = [shared_pool.read_json("inspect", fork_id) for fork_id in fork_ids]
+        return [fork["members"][0]["result"]["is_collected"] for fork in forks]
+
+    failed_ids, succeeded_ids = run_parent(1), run_parent(0)
+    wait_until(lambda: list_collection_flags(succeeded_ids) == [True, True])
+    assert list_collection_flags(failed_ids) == [False, False]
+
+
 def test_compressed_result_is_restored_on_a_disk_that_is_smaller_than_the_result(create_pool):
     pool = create_pool(2, disk_mib=16, settings={"min_free_disk_mib": 1})
     fork_id = run_python(pool, "cluster.commit_result(bytes(32 << 20))")
@@ -298,11 +339,27 @@ def test_janitor_that_reaches_no_host_is_replaced(create_pool):
     wait_until(lambda: list_janitors() - janitors)
 
 
-def test_killed_download_leaves_no_file(create_pool, tmp_path):
+def test_janitor_that_cannot_reach_the_target_of_a_repair_is_replaced(create_pool):
+    pool = create_pool(4)
+    pool.inject_fault("host2,host3", "kill")
+    run_python(pool, "cluster.commit_result(b'answer')", "--clone-hosts=host1")
+    command = ["get", "/flockfork/janitor", "--print-value-only"]
+    wait_until(lambda: pool.run_etcdctl("store0", *command).strip() in ("host0", "host1"))
+    for host in ("host2", "host3"):
+        pool.add_input_rules(host, "tcp dport 7420 reject with tcp reset")
+    pool.inject_fault("host2,host3", "restart")
+    pool.run_command("drain", "host1", "--no-wait")
+    text = "leaves the repair of replicas to another"
+    wait_until(lambda: text in pool.read_daemon_log("host0") + pool.read_daemon_log("host1"))
+
+
+def test_download_avoids_closed_standard_descriptors_and_leaves_no_file_if_killed(create_pool, tmp_path):
     pool = create_pool(3)
     fork_id = run_fork(pool, 2, 1)
     pool.inject_fault("host1,host2", "pause")
-    download = pool.start_command("results", fork_id, "--output-directory", tmp_path)
+    download = pool.start_command(
+        "results", fork_id, "--output-directory", tmp_path, preexec_fn=lambda: os.closerange(0, 3)
+    )
 
     def has_open_file():
         paths = Path(f"/proc/{download.pid}/fd").iterdir()
@@ -310,6 +367,8 @@ def test_killed_download_leaves_no_file(create_pool, tmp_path):
             return any(os.readlink(path).startswith(f"{tmp_path}/") for path in paths)
 
     wait_until(has_open_file)
+    # An error message would otherwise enter a result.
+    assert not any(str(tmp_path) in os.readlink(f"/proc/{download.pid}/fd/{fd}") for fd in range(3))
     download.kill()
     download.wait()
     assert not list(tmp_path.iterdir())

@@ -19,6 +19,7 @@ namespace {
 
 constexpr int kStdoutPipeBytes = 1 << 20;
 constexpr Duration kFurtherRestoreTimeout = 120s;
+constexpr int kMaxRestoreTries = 20;
 constexpr Duration kMinSampleInterval = 200ms;
 constexpr Duration kMaxSampleInterval = 2s;
 constexpr int kSampleCostRatio = 100;  // Between those intervals, sampling takes 1% of a core.
@@ -99,6 +100,20 @@ void CloneAttempt::ReleaseProcess() {
 
 absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::StartFurtherProcess(int stdout_fd,
                                                                                   int channel_fd) {
+  auto further = RestoreFurtherProcess(stdout_fd);
+  // A pause of the host aborts a restore, which has had no effect yet.
+  for (int try_count = 1; try_count < kMaxRestoreTries && absl::IsAborted(further.status());
+       ++try_count) {
+    further = RestoreFurtherProcess(stdout_fd);
+  }
+  FF_RETURN_IF_ERROR(further.status());
+  const ForkGrantReply reply = MakeForkGrantReply(GetMember()->GetIdentity(), context_.config);
+  FF_RETURN_IF_ERROR(
+      (*further)->GetProcess().ReleaseThreads(std::as_bytes(std::span(&reply, 1)), channel_fd));
+  return further;
+}
+
+absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::RestoreFurtherProcess(int stdout_fd) {
   FF_ASSIGN_OR_RETURN(std::shared_ptr<FurtherProcess> further, further_processes_.CreateProcess());
   const auto on_paging_failure = [this, &process = *further](const absl::Status& status) {
     if (absl::IsUnavailable(status)) Kill(DescribeSourceLoss(status));
@@ -112,8 +127,6 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::StartFurtherProces
                                     .cgroup = cgroup_.get(),
                                     .socket_path = context_.config.GetGuestSocketPath(),
                                     .on_paging_failure = on_paging_failure}));
-  const ForkGrantReply reply = MakeForkGrantReply(GetMember()->GetIdentity(), context_.config);
-  FF_RETURN_IF_ERROR(process.ReleaseThreads(std::as_bytes(std::span(&reply, 1)), channel_fd));
   return further;
 }
 
@@ -196,7 +209,7 @@ AttemptOutcome CloneAttempt::WaitForOutcome() {
   std::string reason = GetFailureReason(process_->WaitForExit());
   if (const bool is_task_crash = RunExitHandler(process_->ExplainFailure(reason));
       !reason.empty()) {
-    Kill({.failure_reason = std::move(reason), .is_task_crash = is_task_crash});
+    KillExceptSnapshots({.failure_reason = std::move(reason), .is_task_crash = is_task_crash});
   } else if (!stored_output.valid()) {
     return {};
   } else {
@@ -256,9 +269,24 @@ void CloneAttempt::Kill(AttemptOutcome outcome) {
   process_->KillNamespace();
 }
 
+void CloneAttempt::KillExceptSnapshots(AttemptOutcome outcome) {
+  absl::ReleasableMutexLock lock(&mutex_);
+  if (!has_exited_ || !IsNamespaceHeld()) {
+    lock.Release();
+    Kill(std::move(outcome));
+    return;
+  }
+  if (std::exchange(spares_snapshots_, true)) return;
+  kill_outcome_ = std::move(outcome);
+  member_->CancelCommit();
+  lock.Release();
+  process_->KillExceptSnapshots();
+}
+
 // Precedes the kill that closes the pipe, so that truncated output is never taken for complete.
 void CloneAttempt::NoteFailure(AttemptOutcome outcome) {
   const absl::MutexLock lock(&mutex_);
+  spares_snapshots_ = false;
   if (!kill_outcome_) kill_outcome_ = std::move(outcome);
   changed_.NotifyAll();
   if (member_ != nullptr) member_->CancelCommit();

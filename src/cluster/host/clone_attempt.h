@@ -44,6 +44,8 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
 
   // Ends the processes without waiting. The first reason given becomes the attempt's outcome.
   void Kill(AttemptOutcome outcome);
+  // The same, but once the clone has exited by itself, the snapshots of its running forks stay.
+  void KillExceptSnapshots(AttemptOutcome outcome);
 
   // Returns the usage so far, with that of descendants and further processes.
   proto::ResourceUsage MeasureUsage();
@@ -75,11 +77,12 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
  private:
   void NoteFailure(AttemptOutcome outcome);
   ProcessUsage MeasureProcesses();
+  absl::StatusOr<std::shared_ptr<FurtherProcess>> RestoreFurtherProcess(int stdout_fd);
   void SampleUsageUntilExit();
   AttemptOutcome WaitForOutcome();
   bool RunExitHandler(const std::string& failure_reason);
   bool IsNamespaceHeld() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    return hold_count_ > 0 && !kill_outcome_;
+    return hold_count_ > 0 && (!kill_outcome_ || spares_snapshots_);
   }
   void WaitForNamespaceHolds(const AttemptOutcome& outcome);
   absl::StatusOr<size_t> ReadStandardOutput(std::span<std::byte> buffer);
@@ -102,6 +105,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   proto::ResourceUsage usage_ ABSL_GUARDED_BY(mutex_);
   int hold_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool has_exited_ ABSL_GUARDED_BY(mutex_) = false;
+  bool spares_snapshots_ ABSL_GUARDED_BY(mutex_) = false;
   ExitHandler exit_handler_ ABSL_GUARDED_BY(mutex_);
 
   // Last, because its threads use the members above until it is destroyed.

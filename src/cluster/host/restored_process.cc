@@ -4,8 +4,10 @@
 #include <sys/mount.h>
 
 #include <csignal>
+#include <set>
 
 #include "base/fd_wait.h"
+#include "base/pidfd.h"
 #include "base/procfs.h"
 #include "base/status.h"
 
@@ -13,6 +15,7 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kExitCheckInterval = 20ms;
+constexpr int kMaxKillRounds = 8;
 
 // Returns a /dev/null that never reports a false end of the input. Reads fail because of the access
 // mode 3, and opening /dev/stdin fails because its mount forbids devices. All clones share it,
@@ -140,6 +143,27 @@ int RestoredProcess::WaitForExit() {
       {guest_exit.cpu_us, std::max(guest_exit.max_resident_bytes, image_bytes) - image_bytes});
   if (guest_exit.wait_status == 0 && !VerifyInheritedState().ok()) return SIGKILL;
   return guest_exit.wait_status;
+}
+
+// A guest can give any process a snapshot's name, but it also controls the code of a real one.
+void RestoredProcess::KillExceptSnapshots() {
+  const pid_t init_pid = process_->GetNamespace().GetInitPid();
+  std::set<pid_t> seen_pids = {init_pid};
+  for (int round = 0; round < kMaxKillRounds; ++round) {
+    const size_t seen_count = seen_pids.size();
+    for (const pid_t pid : ListProcessTree(init_pid)) {
+      if (!seen_pids.insert(pid).second) continue;
+      const auto pidfd = OpenPidfd(pid);
+      const auto namespaces = ListPidNamespaces(pid);
+      if (pidfd.ok() && namespaces.ok() &&
+          std::ranges::count(*namespaces, pid_namespace_inode_) > 0 &&
+          ReadProcFile(pid, "comm").value_or("") != "ff-snapshot\n") {
+        KillProcess(pidfd->Get());
+      }
+    }
+    if (round > 0 && seen_pids.size() == seen_count) return;
+  }
+  KillNamespace();  // Processes appear faster than they are killed.
 }
 
 bool RestoredProcess::PollForExit(TimePoint deadline) const {

@@ -62,6 +62,8 @@ class RestoredProcess {
   std::string ExplainFailure(std::string failure_reason) const;
   // Ends the process and its descendants without waiting.
   void KillNamespace() { process_->Kill(); }
+  // The same, except for the snapshot processes of nested forks.
+  void KillExceptSnapshots();
 
   // Returns the current usage of the namespace. Thread-safe.
   ProcessUsage MeasureUsage();

@@ -38,12 +38,14 @@ void AppendChildPids(pid_t pid, std::vector<pid_t>& pids) {
 // A parent is read before its children, so the time of a child that it reaps never counts twice.
 ProcessUsage MeasureProcessTree(pid_t root_pid) {
   ProcessUsage usage;
-  std::vector<pid_t> pids = {root_pid};
-  for (size_t index = 0; index < pids.size(); ++index) {
-    usage += MeasureProcess(pids[index]);
-    AppendChildPids(pids[index], pids);
-  }
+  for (const pid_t pid : ListProcessTree(root_pid)) usage += MeasureProcess(pid);
   return usage;
+}
+
+std::vector<pid_t> ListProcessTree(pid_t root_pid) {
+  std::vector<pid_t> pids = {root_pid};
+  for (size_t index = 0; index < pids.size(); ++index) AppendChildPids(pids[index], pids);
+  return pids;
 }
 
 }  // namespace flockfork

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <vector>
 
 namespace flockfork {
 
@@ -21,5 +22,8 @@ struct ProcessUsage {
 // Returns the sum for `root_pid` and its descendants. A process that exits meanwhile can be missed,
 // and a page counts once for each process that shares it after fork(2).
 ProcessUsage MeasureProcessTree(pid_t root_pid);
+
+// Returns `root_pid` and its descendants, each parent before its children.
+std::vector<pid_t> ListProcessTree(pid_t root_pid);
 
 }  // namespace flockfork

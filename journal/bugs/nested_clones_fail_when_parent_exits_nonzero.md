@@ -1,0 +1,17 @@
+# A nested fork's snapshot died with the clone that had made it
+
+Found by a tester (a model), area `cluster` and area `history`. Scripts:
+`nested_clones_fail_when_parent_exits_nonzero`, `kill_after_exit_fails_nested_clones`.
+
+**Symptom.** The nested clones failed with `page source lost` after that clone exited with status 1, or after
+a kill that followed its exit.
+
+**Cause.** Both ended the clone's PID namespace, which holds the snapshot.
+
+**Fix.** Once the clone has exited by itself, the daemon kills the namespace's other processes one by one and
+spares the snapshots. It knows them by name, which a guest could imitate, but a guest also controls a real
+snapshot's code. Not covered: if the failed clone is restarted and the outer fork then finishes, pages that
+the snapshot itself never fetched have no source.
+
+**Test.** `test_nested_clone_outlives_the_clone_that_forked_it`. It was not run without the fix. The scripts
+fail there.
