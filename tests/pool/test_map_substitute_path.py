@@ -75,3 +75,22 @@ def test_launcher_without_shim_can_pass_the_path_on(shared_pool, tmp_path, insta
     result = run_with_substitute(shared_pool, tmp_path, installation, ["sh", "-c", script, "{}"])
     assert result.returncode == 0, result.stderr
     assert (tmp_path / "output").read_text() == "".join(READS[0])
+
+
+def test_script_can_repeat_the_input_if_the_command_does(shared_pool, tmp_path, installation):
+    command = ["sh", "-c", "paste $0 $0", "{}", "{}"]
+    result = run_with_substitute(shared_pool, tmp_path, installation, command)
+    assert result.returncode == 0, result.stderr
+    assert (tmp_path / "output").read_text().split()[::2] == "".join(READS[0]).split()
+
+
+@pytest.mark.parametrize("function", ["execl", "execlp", "execle"])
+def test_variadic_exec_is_checked(shared_pool, tmp_path, installation, function):
+    script = f"""import ctypes, os, sys
+arguments = map(os.fsencode, sys.argv[1:2] + sys.argv[1:])
+ctypes.CDLL(None).{function}(*arguments, None, None)"""
+    launcher = [sys.executable, "-c", script, str(STATIC_PROGRAM), "written"]
+    command = ["sh", "-c", '"$@"; "$@" $0; cat $0', "{}", *launcher]
+    result = run_with_substitute(shared_pool, tmp_path, installation, command)
+    assert result.returncode == 1 and "would read an empty file" in result.stderr
+    assert (tmp_path / "written").exists()

@@ -32,9 +32,10 @@ absl::Status CheckSubstituteUse(const ProcessDescription& parent, const Expanded
     if (std::cmp_greater(std::ranges::count_if(SplitArgumentLists(parent.arguments),
                                                std::bind_front(MatchesGlob, "{[12]}")),
                          command.placeholder_count)) {
-      return AddContext(
-          MakeDerivedPathError(input.absolute_path),
-          parent.command_name + " gets the input more often than the command names it");
+      return AddContext(MakeDerivedPathError(input.absolute_path),
+                        parent.command_name +
+                            " gets the input more often than the command names it; if that is "
+                            "intended, write {} once for each use; otherwise");
     }
     const std::filesystem::path substitute_path = input.absolute_path;
     for (const std::string& path : ListPlannedPaths(plan)) {

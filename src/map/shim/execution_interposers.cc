@@ -2,6 +2,8 @@
 #include <spawn.h>
 #include <unistd.h>
 
+#include <cstdarg>
+
 #include "base/next_definition.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
@@ -18,6 +20,9 @@ int InterposeExecvpe(const char* file, Strings arguments, Strings environment)
     FF_EXPORT_AS("execvpe");
 int InterposeExecv(const char* path, Strings arguments) FF_EXPORT_AS("execv");
 int InterposeExecute(const char* file, Strings arguments) FF_EXPORT_AS("execvp");
+int InterposeExecl(const char* path, char* name, ...) FF_EXPORT_AS("execl");
+int InterposeExeclp(const char* file, char* name, ...) FF_EXPORT_AS("execlp");
+int InterposeExecle(const char* path, char* name, ...) FF_EXPORT_AS("execle");
 Spawn InterposeSpawn FF_EXPORT_AS("posix_spawn");
 Spawn InterposeSpawnWithSearch FF_EXPORT_AS("posix_spawnp");
 
@@ -29,7 +34,47 @@ void InterceptExecute(const char* file, bool searches_path, Strings arguments,
   CallShim([=](Shim& shim) { shim.InterceptExecute(file, searches_path, arguments, environment); });
 }
 
+// `list` has the arguments after `name`, a null pointer and, if `has_environment`, the environment.
+// The array is on the stack, because the caller can be a child of vfork(2).
+int ExecuteList(decltype(&InterposeExecve) execute, const char* file, char* name, va_list list,
+                bool has_environment) {
+  va_list counted_list;
+  va_copy(counted_list, list);
+  size_t argument_count = 0;
+  for (const char* argument = name; argument != nullptr; argument = va_arg(counted_list, char*))
+    ++argument_count;
+  va_end(counted_list);
+  auto** const arguments = static_cast<char**>(alloca((argument_count + 1) * sizeof(char*)));
+  arguments[0] = name;
+  for (size_t index = 1; index <= argument_count; ++index) arguments[index] = va_arg(list, char*);
+  return execute(file, arguments, has_environment ? va_arg(list, char**) : environ);
+}
+
 }  // namespace
+
+int InterposeExecl(const char* path, char* name, ...) {
+  va_list list;
+  va_start(list, name);
+  const int result = ExecuteList(InterposeExecve, path, name, list, /*has_environment=*/false);
+  va_end(list);
+  return result;
+}
+
+int InterposeExeclp(const char* file, char* name, ...) {
+  va_list list;
+  va_start(list, name);
+  const int result = ExecuteList(InterposeExecvpe, file, name, list, /*has_environment=*/false);
+  va_end(list);
+  return result;
+}
+
+int InterposeExecle(const char* path, char* name, ...) {
+  va_list list;
+  va_start(list, name);
+  const int result = ExecuteList(InterposeExecve, path, name, list, /*has_environment=*/true);
+  va_end(list);
+  return result;
+}
 
 int InterposeExecve(const char* path, Strings arguments, Strings environment) {
   InterceptExecute(path, /*searches_path=*/false, arguments, environment);
