@@ -156,7 +156,7 @@ void RestoredProcess::KillExceptSnapshots() {
       const auto pidfd = OpenPidfd(pid);
       const auto namespaces = ListPidNamespaces(pid);
       if (pidfd.ok() && namespaces.ok() &&
-          std::ranges::count(*namespaces, pid_namespace_inode_) > 0 &&
+          std::ranges::count(*namespaces, GetPidNamespace()) > 0 &&
           ReadProcFile(pid, "comm").value_or("") != "ff-snapshot\n") {
         KillProcess(pidfd->Get());
       }
