@@ -8,5 +8,5 @@ Found by a tester (a model), area `administration`. Scripts: `closed_streams_cor
 
 **Fix.** The command reserves descriptors 0 to 2 at its start, as for `closed_stderr_corrupts_output`.
 
-**Test.** `test_download_avoids_closed_standard_descriptors_and_leaves_no_file_if_killed`. It fails on 0.4.0
+**Test.** `test_download_avoids_standard_descriptors_and_leaves_no_file_if_killed`. It fails on 0.4.0
 (seen).

@@ -8,4 +8,4 @@ Found by a tester (a model), area `administration`. Scripts: `interrupted_result
 
 **Fix.** It is an `O_TMPFILE`, or has a random name on a file system without those.
 
-**Test.** `test_download_avoids_closed_standard_descriptors_and_leaves_no_file_if_killed`. It fails on 0.4.0 (seen).
+**Test.** `test_download_avoids_standard_descriptors_and_leaves_no_file_if_killed`. It fails on 0.4.0 (seen).

@@ -1,5 +1,7 @@
 """The standard streams of clones, and their logs."""
 
+import errno
+import subprocess
 import sys
 
 import pytest
@@ -48,3 +50,9 @@ def test_clone_of_an_ordinary_user_opens_its_output_streams_by_name(shared_pool)
 def test_standard_input_cannot_be_reopened_in_a_clone_or_its_clone(shared_pool):
     parent = shared_pool.start_guest("clone_streams", "open_input")  # Its input stays open.
     assert parent.stdout.read() == "result", parent.stderr.read()
+
+
+def test_ambiguous_duplicate_is_refused_if_standard_output_is_the_result(shared_pool):
+    assert shared_pool.run_guest("clone_streams", "duplicate").stdout == "result"
+    output = shared_pool.run_guest("clone_streams", "duplicate", stderr=subprocess.STDOUT).stdout
+    assert output.startswith(f"{-errno.ENOTSUP} ") and "descriptor 9 " in output

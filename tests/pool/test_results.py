@@ -353,7 +353,7 @@ def test_janitor_that_cannot_reach_the_target_of_a_repair_is_replaced(create_poo
     wait_until(lambda: text in pool.read_daemon_log("host0") + pool.read_daemon_log("host1"))
 
 
-def test_download_avoids_closed_standard_descriptors_and_leaves_no_file_if_killed(create_pool, tmp_path):
+def test_download_avoids_standard_descriptors_and_leaves_no_file_if_killed(create_pool, tmp_path):
     pool = create_pool(3)
     fork_id = run_fork(pool, 2, 1)
     pool.inject_fault("host1,host2", "pause")

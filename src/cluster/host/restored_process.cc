@@ -155,8 +155,7 @@ void RestoredProcess::KillExceptSnapshots() {
       if (!seen_pids.insert(pid).second) continue;
       const auto pidfd = OpenPidfd(pid);
       const auto namespaces = ListPidNamespaces(pid);
-      if (pidfd.ok() && namespaces.ok() &&
-          std::ranges::count(*namespaces, GetPidNamespace()) > 0 &&
+      if (pidfd.ok() && namespaces.ok() && std::ranges::count(*namespaces, GetPidNamespace()) > 0 &&
           ReadProcFile(pid, "comm").value_or("") != "ff-snapshot\n") {
         KillProcess(pidfd->Get());
       }
