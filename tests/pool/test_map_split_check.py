@@ -261,6 +261,15 @@ def test_time_in_header_hides_no_other_line(shared_pool, tmp_path, statement):
     job.run_map(shared_pool, "--header-lines=1")
 
 
+def test_field_that_varies_in_one_record_is_ignored_in_all(shared_pool, tmp_path):
+    # Like a duration, the field is large for a task's first read, and sometimes for another.
+    script = """for index, name in enumerate(open(sys.argv[1]).read().split()[::4]):
+    print(name, os.urandom(8).hex() if name == "@read7/1" else int(index == 0))"""
+    job = MapJob(tmp_path, get_python_command(script), READS)
+    job.run_map(shared_pool)
+    assert job.output_path.read_text().split()[::2] == "".join(READS[0]).split()[::4]
+
+
 def test_collected_files_count_as_output(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["sed", "-n", "w part", "{}"], generate_short_records(100_000))
     job.run_map(shared_pool, "--collect-directory=parts")

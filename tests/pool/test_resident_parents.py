@@ -278,9 +278,14 @@ def test_replacement_by_the_program_itself_is_ignored(client):
     assert read_output(client.start_job()) == EXPECTED_OUTPUT
 
 
-def test_wrapper_does_not_continue_after_serve_is_killed(client):
-    parent = client.start_ready_parent(command=["sh", "-c", "cat {}; touch continued"])
-    parent.kill()
+@pytest.mark.parametrize(
+    "launcher, signal_number",
+    [("", signal.SIGKILL), ("timeout 600", signal.SIGKILL), ("timeout 600", signal.SIGTERM)],
+)
+def test_wrapper_does_not_continue_after_serve_is_killed(client, launcher, signal_number):
+    script = launcher + " sh -c 'cat {}; touch continued'; true"
+    parent = client.start_ready_parent(command=["sh", "-c", script])
+    parent.send_signal(signal_number)
     parent.communicate(timeout=60)  # The wrapper has the same standard error.
     assert not (client.directory / "continued").exists()
 

@@ -73,7 +73,8 @@ std::vector<OutputLine> OutputComparator::ListUnmatchedLines(std::string_view ou
 }
 
 bool OutputComparator::IgnoreVaryingFields(std::string_view output,
-                                           std::string_view repeated_output) {
+                                           std::string_view repeated_output,
+                                           std::string_view part_output) {
   const std::vector<OutputLine> lines = ListUnmatchedLines(output, repeated_output);
   const std::vector<OutputLine> repeated_lines = ListUnmatchedLines(repeated_output, output);
   if (lines.size() != repeated_lines.size()) return false;
@@ -89,10 +90,20 @@ bool OutputComparator::IgnoreVaryingFields(std::string_view output,
   }
   std::set<std::string_view> header_lines;
   for (const auto& [field, varying_lines] : lines_by_field) {
+    varying_fields_by_count_[field.first].in_listed_lines.insert(field.second);
+  }
+  const std::vector<std::string_view> part_lines = SplitText(part_output, "\n");
+  for (const auto& [field, varying_lines] : lines_by_field) {
     const auto [field_count, index] = field;
     VaryingFields& varying = varying_fields_by_count_[field_count];
-    varying.in_listed_lines.insert(index);
-    if (varying_lines.size() > kMaxHeaderLineCount) {
+    const auto get_key = [&varying](std::string_view line) {
+      return JoinOtherFields(line, varying.in_listed_lines);
+    };
+    const auto is_record = [&](std::string_view line) {
+      return std::ranges::find(part_lines, get_key(line), get_key) == part_lines.end();
+    };
+    if (varying_lines.size() > kMaxHeaderLineCount ||
+        std::ranges::any_of(varying_lines, is_record)) {
       varying.in_all_lines.insert(index);
     } else {
       header_lines.insert(varying_lines.begin(), varying_lines.end());

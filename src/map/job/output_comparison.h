@@ -21,9 +21,11 @@ class OutputComparator {
                                              std::string_view other_output) const;
 
   // Takes the outputs of two runs on the same input. Later comparisons ignore the fields in which
-  // they differ, such as times and host names. A field that varies in few lines, as in a header, is
-  // ignored only there. Returns false if the outputs differ even then.
-  bool IgnoreVaryingFields(std::string_view output, std::string_view repeated_output);
+  // they differ, such as times and host names. A field of a header line, which `part_output` of a
+  // run on a later part of that input has too, is ignored only there. Returns false if the outputs
+  // differ even then.
+  bool IgnoreVaryingFields(std::string_view output, std::string_view repeated_output,
+                           std::string_view part_output);
 
   bool HaveEqualOrder(std::string_view output, std::string_view other_output) const;
 

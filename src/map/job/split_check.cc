@@ -21,6 +21,7 @@ struct MergedOutputs {
   std::string whole;
   std::string split;
   std::string first_part;
+  std::string second_task;
   bool has_files = false;  // Collected files are output too, although they are not compared.
 
   // Returns whether the records of the second part have changed the output.
@@ -46,6 +47,8 @@ absl::StatusOr<MergedOutputs> RunWholeAndSplit(const CheckedProgram& program,
   FF_ASSIGN_OR_RETURN(merged_outputs.split, program.merge_outputs(std::span(outputs).subspan(1)));
   FF_ASSIGN_OR_RETURN(merged_outputs.first_part,
                       program.merge_outputs(std::span(outputs).subspan(1, first_part_task_count)));
+  FF_ASSIGN_OR_RETURN(merged_outputs.second_task, program.merge_outputs(std::span(outputs).subspan(
+                                                      std::min<size_t>(2, parts.size()), 1)));
   merged_outputs.has_files = !outputs[0].files.empty();
   return merged_outputs;
 }
@@ -118,8 +121,8 @@ absl::Status CheckOrder(const CheckedProgram& program, size_t input_count,
     }
     FF_ASSIGN_OR_RETURN(repeated_outputs, run_again());
     // A time in whole seconds may vary only now.
-    comparator.IgnoreVaryingFields(outputs.whole, repeated_outputs.whole);
-    comparator.IgnoreVaryingFields(outputs.split, repeated_outputs.split);
+    comparator.IgnoreVaryingFields(outputs.whole, repeated_outputs.whole, outputs.second_task);
+    comparator.IgnoreVaryingFields(outputs.split, repeated_outputs.split, outputs.second_task);
   }
   return absl::OkStatus();
 }
@@ -151,8 +154,10 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
   if (outputs->whole == outputs->split) return outputs->IsInformative(comparator);
   const std::string exact_difference = DescribeFirstDifference(comparator, *outputs);
   FF_ASSIGN_OR_RETURN(MergedOutputs repeated_outputs, run_parts());
-  if (!comparator.IgnoreVaryingFields(outputs->whole, repeated_outputs.whole) ||
-      !comparator.IgnoreVaryingFields(outputs->split, repeated_outputs.split)) {
+  if (!comparator.IgnoreVaryingFields(outputs->whole, repeated_outputs.whole,
+                                      outputs->second_task) ||
+      !comparator.IgnoreVaryingFields(outputs->split, repeated_outputs.split,
+                                      outputs->second_task)) {
     return MakeRefusal(program,
                        "the program's output differs between two runs on the same input, so it "
                        "may also depend on where the input is cut",

@@ -174,8 +174,15 @@ absl::Status HeldProgram::RecordForkPoint(pid_t pid, UniqueFd stdout_read_end) {
         "a second process of the command uses the input, but only one can be forked; select it "
         "with --fork-in NAME");
   }
-  // An ancestor has only passed the path on.
-  for (const pid_t ancestor_pid : ListLineage(pid)) programs_without_shim_.erase(ancestor_pid);
+  const std::vector<pid_t> lineage = ListLineage(pid);
+  for (const pid_t ancestor_pid : std::span(lineage).subspan(1)) {
+    programs_without_shim_.erase(ancestor_pid);  // It has only passed the path on.
+    // The ancestors of an orphan are not the command's.
+    if (lineage[0] == getpid() && ancestor_pid != process_.GetPid() &&
+        getpgid(ancestor_pid) == ancestor_pid) {
+      FF_RETURN_IF_ERROR(process_.AddProcessGroup(ancestor_pid));
+    }
+  }
   if (!programs_without_shim_.empty())
     return MakeMissingShimError(programs_without_shim_.begin()->second);
   parent_stdout_read_end_ = std::move(stdout_read_end);

@@ -55,14 +55,20 @@ absl::Status ProgramProcess::Start(const std::vector<std::string>& command, Shim
   }
   setpgid(pid, pid);  // Also done here, so that KillProcesses cannot precede it.
   pid_ = pid;
+  return AddProcessGroup(pid);
+}
+
+absl::Status ProgramProcess::AddProcessGroup(pid_t group_id) {
   // The kernel signals the owner of either end of a pipe when the other end is closed.
-  FF_ASSIGN_OR_RETURN(kill_pipe_, CreatePipe());
-  for (const int fd : {kill_pipe_.read_end.Get(), kill_pipe_.write_end.Get()}) {
-    if (fcntl(fd, F_SETOWN, -pid) != 0 || fcntl(fd, F_SETSIG, SIGKILL) != 0 ||
+  FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
+  for (const int fd : {pipe.read_end.Get(), pipe.write_end.Get()}) {
+    if (fcntl(fd, F_SETOWN, -group_id) != 0 || fcntl(fd, F_SETSIG, SIGKILL) != 0 ||
         fcntl(fd, F_SETFL, O_ASYNC) != 0) {
-      return MakeErrnoError("cannot tie the processes of %s to this one", command[0]);
+      return MakeErrnoError("cannot tie process group %d to this process", group_id);
     }
   }
+  const absl::MutexLock lock(&mutex_);
+  kill_pipes_.push_back(std::move(pipe));
   return absl::OkStatus();
 }
 
@@ -77,13 +83,17 @@ absl::Status ProgramProcess::WaitForOutputEnd() const {
   return MakeErrnoError("flock on the program's standard output failed");
 }
 
-void ProgramProcess::KillProcesses() const {
+void ProgramProcess::KillProcesses() {
   if (pid_ != 0) kill(-pid_, SIGKILL);
+  const absl::MutexLock lock(&mutex_);
+  kill_pipes_.clear();
 }
 
-void ProgramProcess::ReleaseProcesses() const {
-  for (const int fd : {kill_pipe_.read_end.Get(), kill_pipe_.write_end.Get()})
-    fcntl(fd, F_SETFL, 0);
+void ProgramProcess::ReleaseProcesses() {
+  const absl::MutexLock lock(&mutex_);
+  for (const Pipe& pipe : kill_pipes_) {
+    for (const int fd : {pipe.read_end.Get(), pipe.write_end.Get()}) fcntl(fd, F_SETFL, 0);
+  }
 }
 
 absl::Status ProgramProcess::CheckOutputSize() const {

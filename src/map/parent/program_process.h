@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -36,11 +37,14 @@ class ProgramProcess {
   // Waits, as the reader of a pipe would, until no process has the program's standard output open.
   absl::Status WaitForOutputEnd() const;
 
-  // Kills the process group, if it was started.
-  void KillProcesses() const;
+  // Takes a further group of the command, such as that of timeout(1).
+  absl::Status AddProcessGroup(pid_t group_id);
 
-  // Until this call, the process group is killed when the calling process ends in any way.
-  void ReleaseProcesses() const;
+  // Kills the process groups.
+  void KillProcesses();
+
+  // Until this call, the process groups are killed when the calling process ends in any way.
+  void ReleaseProcesses();
 
   // Fails if standard output has outgrown any plausible header.
   absl::Status CheckOutputSize() const;
@@ -51,7 +55,8 @@ class ProgramProcess {
  private:
   pid_t pid_ = 0;
   UniqueFd stdout_file_;
-  Pipe kill_pipe_;
+  absl::Mutex mutex_;
+  std::vector<Pipe> kill_pipes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

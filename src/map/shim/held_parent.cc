@@ -1,5 +1,7 @@
 #include "map/shim/held_parent.h"
 
+#include <csignal>
+
 #include "map/control_protocol.h"
 #include "map/shim/deferred_removals.h"
 #include "map/shim/shared_segments.h"
@@ -16,7 +18,10 @@ absl::StatusOr<std::string> FetchOrder(const std::string& socket_path,
   const absl::StatusOr<UniqueFd> connection = map_protocol::SendRequest(socket_path, outcome);
   ff_close_cluster(cluster);
   FF_RETURN_IF_ERROR(connection.status());
-  return map_protocol::ReceiveReply(connection->Get());
+  absl::StatusOr<std::string> order = map_protocol::ReceiveReply(connection->Get());
+  // A dying command can close this connection before it kills the wrapper, which would continue.
+  if (!order.ok()) kill(0, SIGKILL);
+  return order;
 }
 
 int ForkWithParameters(const map_protocol::ForkParameters& parameters, const char* clone_hosts,
