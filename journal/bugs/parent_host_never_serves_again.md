@@ -2,7 +2,8 @@
 
 **Found by.** A tester (a model), area `cluster` and `transport`. Scripts:
 `parent_host_never_serves_again.sh`, `served_file_lost_after_parent_host_pause.sh`,
-`returned_parent_host_is_not_a_source.sh`.
+`returned_parent_host_is_not_a_source.sh`, and
+`etcd_leader_disk_stall_fails_healthy_clone.sh` of `followup_core`.
 
 **Symptom.** Clones failed with "page source lost" although the snapshot was alive.
 

@@ -17,7 +17,7 @@ TEST(DeploymentChecksTest, SignalsDoNotEndTheConnectionAttempt) {
   ASSERT_EQ(getsockname(listener.Get(), reinterpret_cast<sockaddr*>(&address), &size_bytes), 0);
   ASSERT_EQ(listen(listener.Get(), 0), 0);
   DaemonConfig config;
-  config.address = "127.0.0.1";
+  config.address = "127.0.0.2";  // Not a member, so that only the listener is probed.
   config.data_directory = testing::TempDir();
   config.runtime_directory = testing::TempDir();
   config.etcd_endpoints = {absl::StrCat("127.0.0.1:", ntohs(address.sin_port))};
