@@ -2,6 +2,7 @@
 
 import errno
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -239,3 +240,16 @@ def test_long_host_list_takes_little_space_in_etcd(pool, monkeypatch):
     occupant.kill_fork()
     job.wait_for_state("running")
     assert job.inspect_fork()["members"][0]["host"] == "host2"
+
+
+def test_queue_timeout_ends_the_wait_for_a_host_that_does_not_answer(create_pool):
+    pool = create_pool(2)
+    pool.add_input_rules("host1", "tcp dport 7420 drop")
+    parent = pool.start_guest("queued_fork", 1, 1, ELASTIC, 500, 0)
+    fork_id = parent.stdout.readline().strip()
+    # After the queue timeout, and before that of the connection attempt.
+    time.sleep(2.5)
+    pool.delete_input_rules("host1")
+    parent.wait(timeout=60)
+    wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "aborted")
+    assert "the queue timeout of 0.5 s expired" in pool.read_daemon_log("host0")

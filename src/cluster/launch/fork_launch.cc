@@ -222,7 +222,9 @@ absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones() {
                                     .is_elastic = record_.is_elastic(),
                                     .owner_uid = guest_.uid,
                                     .created_unix_us = record_.created_unix_us(),
-                                    .is_cancelled = [this] { return !CheckCancellation().ok(); }});
+                                    .is_cancelled = [this] {
+                                      return !CheckCancellation().ok() || IsReservationOverdue();
+                                    }});
   return provisioner_->PlaceClones();
 }
 
@@ -307,6 +309,14 @@ TimePoint ForkLaunch::GetQueueDeadline() const {
   if (!record_.is_elastic()) return deadline_;
   if (record_.queue_timeout_ms() == 0) return TimePoint::max();
   return call_time_ + std::chrono::milliseconds(record_.queue_timeout_ms());
+}
+
+// The wait for a host's answer counts as waiting in the queue. Even a timeout of 0 allows one try.
+bool ForkLaunch::IsReservationOverdue() const {
+  constexpr Duration kMinReservationTimeout = 2s;
+  return record_.is_elastic() &&
+         Clock::now() >= std::max(GetQueueDeadline(), admission_time_ + kMinReservationTimeout) &&
+         !provisioner_->GetSelector().HasReservedMinimum();
 }
 
 absl::Status ForkLaunch::DescribeQueueTimeout() const {

@@ -51,6 +51,7 @@ class ForkLaunch {
   absl::StatusOr<ForkState> StartClones(const GuestChannel& channel, const proto::PageGroup& group);
   absl::Status WaitForAdmission(const absl::Status& failure);
   TimePoint GetQueueDeadline() const;
+  bool IsReservationOverdue() const;
   absl::Status DescribeQueueTimeout() const;
   void RecordQueuedPhase(TimePoint deadline);
   absl::Status CheckCancellation() const;

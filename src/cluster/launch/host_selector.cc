@@ -236,8 +236,7 @@ size_t HostSelector::StartReservations(size_t count, TimePoint now) {
 
 void HostSelector::StartRestores(TimePoint now) {
   // Pages are wasted on a set of hosts that is about to be returned.
-  if (CountReservations(Stage::kReserved) == 0 ||
-      reservations_.size() - CountReservations(Stage::kReserving) < options_.min_clone_count) {
+  if (CountReservations(Stage::kReserved) == 0 || !HasReservedMinimum()) {
     return;
   }
 

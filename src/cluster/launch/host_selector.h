@@ -68,6 +68,10 @@ class HostSelector {
   // Follows a round that has failed. The first round starts at construction.
   void StartNextRound(uint32_t clone_count, TimePoint deadline);
 
+  bool HasReservedMinimum() const {
+    return reservations_.size() - CountReservations(Stage::kReserving) >= options_.min_clone_count;
+  }
+
   // `goal` is kReserved or kRestored.
   void SetGoal(Stage goal, TimePoint now);
 
