@@ -16,3 +16,7 @@ Not covered: a generator in the same module as one of those runtimes, or one tha
 process ID. The clone's log still names such a module.
 
 **Test.** `test_unsupported_state_is_refused_by_name[reseeding_handler]`. It failed on the old code.
+
+**Review.** `tcl_library_refuses_threaded_fork.sh` (area `review_memory`): the constant "srand" in libtcl caused a
+refusal, which Python's hook did not lift. Function names are now sought among the dynamic symbols only, and a Python
+hook counts. Only that script checks it.

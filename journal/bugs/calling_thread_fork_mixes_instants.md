@@ -13,3 +13,6 @@ at random. The cost is that pause, and that such a parent cannot be under a debu
 a file offset or a pipe that another thread uses can be later than their memory, as in any `fork(2)` child.
 
 **Test.** `tests/state/calling_thread_instant.c`. It failed on the old code.
+
+**Review.** `calling_thread_fork_mixes_memfd_instants.sh` (area `review_memory`) wrote to a memfd without mapping it. An
+open unlinked file now stops the threads too. Only that script checks it.

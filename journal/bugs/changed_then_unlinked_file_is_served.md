@@ -14,3 +14,7 @@ The cost: nothing shows the writers of a remote file, so unlinking one that is r
 does unlinking a local file if the daemon has reached `fs.inotify.max_user_watches`.
 
 **Test.** `LocalFileTest` in `source_file_test.cc`. I did not run it on the old code, on which the scripts fail.
+
+**Review.** `replaced_remote_file_fails_clones.sh` (area `review_memory`) showed that the first cost broke the promise
+that replacing is harmless. On a remote file system, a changed link count excuses the change time again. So there, a
+write that keeps the size and the modification time is still missed if an unlink follows. Only that script checks it.

@@ -10,3 +10,6 @@ Found by a tester (a model), area `transport`: `untouched_pages_become_image_dat
 
 **Test.** `test_sparse_table_fits_a_host_that_has_room_for_its_touched_pages`. I did not run it on the old code, on
 which the script fails.
+
+**Review.** `sparse_table_times_out_fork.sh` (area `review_memory`): three million ranges made a fork time out. At most
+the longest 262,144 are recorded. Only that script checks it.

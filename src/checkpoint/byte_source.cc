@@ -1,10 +1,10 @@
 #include "checkpoint/byte_source.h"
 
+#include <absl/synchronization/mutex.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
 #include <vector>
 
@@ -60,22 +60,28 @@ absl::Status CopiedBytes::CopyRange(AddressRange range, ByteSource& source,
                      });
 }
 
-absl::StatusOr<bool> CopiedBytes::UpdateRange(AddressRange range, ByteSource& source,
-                                              uint64_t source_offset) {
-  std::atomic<bool> has_changed = false;
+absl::StatusOr<std::vector<AddressRange>> CopiedBytes::UpdateRange(AddressRange range,
+                                                                   ByteSource& source,
+                                                                   uint64_t source_offset) {
+  absl::Mutex mutex;
+  std::vector<AddressRange> changed_ranges;
   const auto update_chunk = [&](uint64_t chunk_offset, std::span<std::byte> chunk) -> absl::Status {
     std::vector<std::byte> buffer;
     for (uint64_t offset = 0; offset < chunk.size(); offset += kCompareBytes) {
       buffer.resize(std::min(kCompareBytes, chunk.size() - offset));
       FF_RETURN_IF_ERROR(source.ReadBytes(source_offset + chunk_offset + offset, buffer));
-      if (std::memcmp(&chunk[offset], buffer.data(), buffer.size()) == 0) continue;
-      std::ranges::copy(buffer, &chunk[offset]);
-      has_changed = true;
+      for (uint64_t start = 0; start < buffer.size(); start += kPageSize) {
+        const uint64_t size_bytes = std::min<uint64_t>(kPageSize, buffer.size() - start);
+        if (std::memcmp(&chunk[offset + start], &buffer[start], size_bytes) == 0) continue;
+        std::memcpy(&chunk[offset + start], &buffer[start], size_bytes);
+        const absl::MutexLock lock(&mutex);
+        changed_ranges.push_back({range.address + chunk_offset + offset + start, size_bytes});
+      }
     }
     return absl::OkStatus();
   };
   FF_RETURN_IF_ERROR(VisitChunks(bytes_.subspan(range.address, range.size_bytes), update_chunk));
-  return has_changed.load();
+  return changed_ranges;
 }
 
 absl::Status CopiedBytes::ReadBytes(uint64_t offset, std::span<std::byte> destination) {

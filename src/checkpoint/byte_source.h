@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/page.h"
 #include "base/status.h"
@@ -26,8 +27,9 @@ class CopiedBytes : public ByteSource {
   // Copies `range`, which is in offsets of this object, from `source_offset` of `source`. A large
   // range is copied by several threads, onto huge pages.
   absl::Status CopyRange(AddressRange range, ByteSource& source, uint64_t source_offset);
-  // Repeats a CopyRange, and returns whether that changed any byte.
-  absl::StatusOr<bool> UpdateRange(AddressRange range, ByteSource& source, uint64_t source_offset);
+  // Repeats a CopyRange, and returns the parts of at most a page that this has changed.
+  absl::StatusOr<std::vector<AddressRange>> UpdateRange(AddressRange range, ByteSource& source,
+                                                        uint64_t source_offset);
 
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
 

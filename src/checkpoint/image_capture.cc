@@ -99,6 +99,7 @@ absl::Status ImageCapture::CaptureUnfrozenState() {
   FF_RETURN_IF_ERROR(mappings_.CopyUnfrozenMemory(memory_files_, unfetched_ranges_, copier_));
   FF_RETURN_IF_ERROR(files_->DescribeFiles(descriptor_));
   FF_RETURN_IF_ERROR(copier_.StabilizeCopies());
+  files_->AddCopiedFiles();
   copy_duration_ = Clock::now() - copy_start;
   files_.reset();
   return absl::OkStatus();
@@ -131,8 +132,9 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
 
   const RangeSet hinted_ranges = AlignHints(scratch_ranges_.GetRanges(), Rounding::kInward)
                                      .Unite(FindWipedRanges(mappings_.GetMappings()));
-  FF_ASSIGN_OR_RETURN(const RangeSet guard_ranges,
-                      DescribeGuardRegions(snapshot->GetPid(), descriptor_));
+  FF_ASSIGN_OR_RETURN(
+      const RangeSet guard_ranges,
+      DescribeGuardRegions(mappings_.GetMappings(), snapshot->GetPid(), descriptor_));
   const RangeSet zero_ranges = untouched_ranges->Unite(hinted_ranges).Unite(guard_ranges);
   FF_RETURN_IF_ERROR(DescribeLayout(snapshot, zero_ranges));
   // A page that is partly scratch differs from the snapshot's.

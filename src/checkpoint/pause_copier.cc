@@ -20,24 +20,54 @@ absl::Status PauseCopier::CopyPart(Part part) {
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::string> PauseCopier::UpdateParts(bool selects_changed_ranges) {
+  std::string subject;
+  for (Part& part : parts_) {
+    std::vector<AddressRange> new_ranges;
+    for (const AddressRange& range : selects_changed_ranges
+                                         ? part.changed_ranges.GetRanges()
+                                         : part.changed_ranges.FindGaps(part.range)) {
+      FF_ASSIGN_OR_RETURN(
+          const auto ranges,
+          part.copy->UpdateRange(range, *part.source,
+                                 part.source_offset + (range.address - part.range.address)));
+      new_ranges.insert(new_ranges.end(), ranges.begin(), ranges.end());
+    }
+    if (new_ranges.empty()) continue;
+    subject = part.subject;
+    part.changed_ranges = part.changed_ranges.Unite(RangeSet(std::move(new_ranges)));
+  }
+  return subject;
+}
+
+// Ranges that have changed before are read twice in quick succession. The instant lies between.
+absl::StatusOr<std::string> PauseCopier::TryStabilize() {
+  FF_RETURN_IF_ERROR(UpdateParts(/*selects_changed_ranges=*/true).status());
+  for (const Updater& update : append_updaters_) FF_RETURN_IF_ERROR(update());
+  FF_ASSIGN_OR_RETURN(std::string subject, UpdateParts(/*selects_changed_ranges=*/true));
+  if (!subject.empty()) return subject;
+  const size_t part_count = parts_.size();
+  for (const Updater& update : hole_updaters_) FF_RETURN_IF_ERROR(update());
+  if (parts_.size() > part_count) return parts_.back().subject;
+  return UpdateParts(/*selects_changed_ranges=*/false);
+}
+
 absl::Status PauseCopier::StabilizeCopies() {
-  const std::vector<Part> parts = std::exchange(parts_, {});
   const TimePoint deadline = Clock::now() + kMinRetryDuration;
   for (int pass_count = 1;; ++pass_count) {
-    const Part* changed_part = nullptr;
-    for (const Part& part : parts) {
-      FF_ASSIGN_OR_RETURN(const bool has_changed,
-                          part.copy->UpdateRange(part.range, *part.source, part.source_offset));
-      if (has_changed) changed_part = &part;
-    }
-    if (changed_part == nullptr) return absl::OkStatus();
+    FF_ASSIGN_OR_RETURN(const std::string subject, TryStabilize());
+    if (subject.empty()) break;
     if (pass_count >= kMinPassCount && Clock::now() >= deadline) {
       return MakeRefusal(
           "another process keeps writing to %s, so no copy of it is of one instant; pause that "
           "process during ff_fork",
-          changed_part->subject);
+          subject);
     }
   }
+  parts_.clear();
+  append_updaters_.clear();
+  hole_updaters_.clear();
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

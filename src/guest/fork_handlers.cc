@@ -107,9 +107,9 @@ int SearchModule(dl_phdr_info* module, size_t /*size*/, void* result) {
   return 0;
 }
 
-// Returns the path of the program or library that contains `function`, or null if it imports no
-// function that starts a thread.
-const char* FindThreadedModule(void (*function)()) {
+// Returns the path of the program or library that contains `function`, or null if it has no
+// dynamic symbol whose name contains one of `names`.
+const char* FindImportingModule(void (*function)(), std::span<const char* const> names) {
   Dl_info symbol{};
   link_map* module = nullptr;
   if (dladdr1(reinterpret_cast<void*>(function), &symbol, reinterpret_cast<void**>(&module),
@@ -124,12 +124,17 @@ const char* FindThreadedModule(void (*function)()) {
   }
   // The dynamic linker does not relocate a read-only dynamic section.
   if (names_address < module->l_addr) names_address += module->l_addr;
-  constexpr const char* kThreadFunctionNames[] = {"pthread_create", "thrd_create", "start_thread"};
-  const bool can_start_threads = std::ranges::any_of(kThreadFunctionNames, [&](const char* name) {
+
+  const bool has_symbol = std::ranges::any_of(names, [&](const char* name) {
     return memmem(reinterpret_cast<void*>(names_address), names_bytes, name, std::strlen(name)) !=
            nullptr;
   });
-  return can_start_threads ? symbol.dli_fname : nullptr;
+  return has_symbol ? symbol.dli_fname : nullptr;
+}
+
+const char* FindThreadedModule(void (*function)()) {
+  constexpr const char* kThreadFunctionNames[] = {"pthread_create", "thrd_create", "start_thread"};
+  return FindImportingModule(function, kThreadFunctionNames);
 }
 
 bool HasOtherThreads() {
@@ -168,13 +173,15 @@ int SearchModuleTexts(dl_phdr_info* module, size_t /*size*/, void* argument) {
 // explains the handler.
 bool MayReseedGenerator(void (*handler)()) {
   constexpr std::string_view kRuntimeTexts[] = {"jemalloc", "tcmalloc", "OMP_NUM_THREADS"};
-  constexpr std::string_view kSeedTexts[] = {"getrandom",     "getentropy", "/dev/urandom",
-                                             "random_device", "srand",      "RAND_"};
+  constexpr std::string_view kSeedTexts[] = {"/dev/urandom"};
+  constexpr const char* kSeedFunctionNames[] = {"getrandom", "getentropy", "random_device", "srand",
+                                                "RAND_"};
   const auto has_any = [&](std::span<const std::string_view> texts) {
     TextSearch search{reinterpret_cast<uintptr_t>(handler), texts};
     return dl_iterate_phdr(SearchModuleTexts, &search) != 0;
   };
-  return !has_any(kRuntimeTexts) && has_any(kSeedTexts);
+  return !has_any(kRuntimeTexts) &&
+         (FindImportingModule(handler, kSeedFunctionNames) != nullptr || has_any(kSeedTexts));
 }
 
 // A child handler that initializes a lock again wakes no thread that has blocked on it since the

@@ -20,4 +20,7 @@ int main(void) {
            mprotect(guard_pages[index], kPageSize, PROT_NONE) == 0);
   }
   fork_and_verify(verify);
+  if (madvise(map_memory(kLargeSize, MAP_SHARED, -1), kPageSize, kAdviceGuardInstall) == 0) {
+    EXPECT(ff_check_fork() == -ENOTSUP && strstr(ff_get_last_error(), "guard region") != NULL);
+  }
 }

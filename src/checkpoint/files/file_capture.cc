@@ -138,6 +138,21 @@ void DescribeStandardStreams(const GuestFile& file, proto::Descriptor& descripto
     *descriptor.add_open_files() = description;
 }
 
+class AppendedBytes : public ByteSource {
+ public:
+  explicit AppendedBytes(std::shared_ptr<SourceFile> file) : file_(std::move(file)) {}
+
+  absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override {
+    if (ReadAvailableBytes(file_->GetFd(), offset, destination) == destination.size()) {
+      return absl::OkStatus();
+    }
+    return absl::DataLossError(absl::StrCat(file_->GetPath(), " was truncated during the fork"));
+  }
+
+ private:
+  std::shared_ptr<SourceFile> file_;
+};
+
 absl::Status DetachFile(const GuestFile& file, OpenFile& description) {
   description.set_status_flags(O_RDWR);
   if (S_ISREG(file.status.st_mode) && (file.flags & O_APPEND) != 0) {
@@ -201,21 +216,51 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
                      .version = source_file->GetVersion()};
   const bool is_volatile =
       source_file->IsVolatile() || (source_file->MayHaveRemoteWriter() && !trusts_file_timestamps_);
-  if (is_volatile && size_bytes > 0) {
-    FF_RETURN_IF_ERROR(copier_.GetBudget().Charge(size_bytes, file.GetName()));
-    FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(size_bytes));
-    FF_RETURN_IF_ERROR(copier_.CopyPart({copy, {0, size_bytes}, source_file, 0, file.GetName()}));
-    source = {.bytes = std::move(copy)};
-  }
   OpenFile::RegularFile& regular_file = *description.mutable_regular_file();
   regular_file.set_path(file.path);
   regular_file.set_is_always_served(is_volatile ||
                                     GetFileSystemKind(file.fd.Get()) == FileSystemKind::kInMemory);
   FF_ASSIGN_OR_RETURN(*regular_file.mutable_identity(), GetFileIdentity(file.fd.Get()));
   regular_file.set_modification_time_ns(ToNanoseconds(file.status.st_mtim));
+  if (is_volatile) return CopyVolatileFile(file, description);
   *regular_file.mutable_contents() =
       image_.AddServedFile(std::move(source), size_bytes, description.offset());
   return absl::OkStatus();
+}
+
+absl::Status FileCapture::CopyVolatileFile(const GuestFile& file, OpenFile& description) {
+  constexpr uint64_t kMaxAppendedBytes = 16 << 20;
+  const std::shared_ptr<SourceFile>& source = source_files_.at(&file);
+  FF_RETURN_IF_ERROR(copier_.GetBudget().Charge(source->GetSize(), file.GetName()));
+  const uint64_t capacity_bytes = source->GetSize() + kMaxAppendedBytes;
+  FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(capacity_bytes));
+  CopiedFile& entry = copied_files_.emplace_back(CopiedFile{copy, source->GetSize(), &description});
+  copier_.WatchAppends([=, this, &file, &entry]() -> absl::Status {
+    struct stat status {};
+    if (fstat(source->GetFd(), &status) != 0)
+      return MakeErrnoError("fstat of %s failed", file.path);
+    const uint64_t size_bytes = status.st_size;
+    if (size_bytes <= entry.size_bytes) return absl::OkStatus();
+    if (size_bytes > capacity_bytes) {
+      return MakeRefusal(
+          "%s has grown by more than %d bytes during the pause; close it before ff_fork",
+          file.GetName(), kMaxAppendedBytes);
+    }
+    const AddressRange range{entry.size_bytes, size_bytes - entry.size_bytes};
+    entry.size_bytes = size_bytes;
+    FF_RETURN_IF_ERROR(copier_.GetBudget().Charge(range.size_bytes, file.GetName()));
+    // A SourceFile reads only up to the size that it had when it was opened.
+    return copier_.CopyPart({entry.copy, range, std::make_shared<AppendedBytes>(source),
+                             range.address, file.GetName()});
+  });
+  return copier_.CopyPart({std::move(copy), {0, entry.size_bytes}, source, 0, file.GetName()});
+}
+
+void FileCapture::AddCopiedFiles() {
+  for (const auto& [copy, size_bytes, description] : copied_files_) {
+    *description->mutable_regular_file()->mutable_contents() =
+        image_.AddServedFile({.bytes = copy}, size_bytes, description->offset());
+  }
 }
 
 // Parses lines such as "tfd: 5 events: 19 data: 500000005 pos:0 ino:61af sdev:7".

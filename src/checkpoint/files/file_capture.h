@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 
@@ -30,8 +31,17 @@ class FileCapture {
   absl::Status ListFiles();
   // Call after MemoryFileTable::CopyFiles.
   absl::Status DescribeFiles(proto::Descriptor& descriptor);
+  // Completes the descriptions of volatile files. Call after PauseCopier::StabilizeCopies.
+  void AddCopiedFiles();
 
  private:
+  struct CopiedFile {
+    std::shared_ptr<CopiedBytes> copy;
+    uint64_t size_bytes = 0;
+    proto::OpenFile* description = nullptr;
+  };
+
+  absl::Status CopyVolatileFile(const GuestFile& file, proto::OpenFile& description);
   absl::Status DescribeKind(const GuestFile& file, proto::OpenFile& description);
   absl::Status DescribeRegularFile(const GuestFile& file, proto::OpenFile& description);
   absl::Status DescribeEpollSet(const GuestFile& file, proto::OpenFile::EpollSet& set) const;
@@ -49,6 +59,7 @@ class FileCapture {
   std::vector<GuestFile> files_;
   std::map<const GuestFile*, std::shared_ptr<SourceFile>> source_files_;
   ChannelEnds channel_ends_;
+  std::list<CopiedFile> copied_files_;
 };
 
 }  // namespace flockfork

@@ -112,9 +112,11 @@ absl::Status SourceFile::CheckUnchanged(AttributeCache cache) const {
   }
   const int sync_flag = cache == AttributeCache::kUse ? AT_STATX_DONT_SYNC : AT_STATX_FORCE_SYNC;
   FF_ASSIGN_OR_RETURN(const struct statx current, ReadAttributes(*this, sync_flag));
+  const bool is_remote_file_unlinked = IsRemote() && current.stx_nlink != status_.st_nlink;
   // Renaming and unlinking set only the change time, and so does a write by `cp -p`.
   if (current.stx_size == GetSize() && IsSameTime(current.stx_mtime, status_.st_mtim) &&
-      (IsSameTime(current.stx_ctime, status_.st_ctim) || !MayBeModified())) {
+      (IsSameTime(current.stx_ctime, status_.st_ctim) || !MayBeModified() ||
+       is_remote_file_unlinked)) {
     return absl::OkStatus();
   }
   return absl::DataLossError(

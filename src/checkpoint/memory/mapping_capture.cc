@@ -231,20 +231,28 @@ absl::Status MappingCapture::CopyMapping(GuestMapping& mapping, const RangeSet& 
                                          PauseCopier& copier) const {
   const AddressRange range = mapping.GetBackedRange();
   if (range.size_bytes == 0) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(mapping.copied_ranges, FindRangesToCopy(mapping, unfetched_ranges));
+
   FF_ASSIGN_OR_RETURN(UniqueFd memory_file, OpenProcFile(pid_, "mem", O_RDONLY));
   std::shared_ptr<ByteSource> source = mapping.file;
   if (!IsReadFromFile(mapping))
     source = std::make_shared<GuestMemory>(pid_, std::move(memory_file));
   const uint64_t source_offset = IsReadFromFile(mapping) ? mapping.file_offset : range.address;
   FF_ASSIGN_OR_RETURN(mapping.copy, CopiedBytes::Allocate(range.size_bytes));
-  for (const AddressRange& part : mapping.copied_ranges) {
-    FF_RETURN_IF_ERROR(copier.GetBudget().Charge(part.size_bytes, mapping.Describe()));
-    const AddressRange offsets{part.address - range.address, part.size_bytes};
-    FF_RETURN_IF_ERROR(copier.CopyPart(
-        {mapping.copy, offsets, source, source_offset + offsets.address, mapping.Describe()}));
-  }
-  return absl::OkStatus();
+  const auto copy_new_ranges = [=, this, &mapping, &unfetched_ranges, &copier]() -> absl::Status {
+    FF_ASSIGN_OR_RETURN(auto ranges, FindRangesToCopy(mapping, unfetched_ranges));
+    const RangeSet old_ranges(mapping.copied_ranges);
+    const RangeSet new_ranges = RangeSet(std::move(ranges)).Subtract(old_ranges);
+    mapping.copied_ranges = old_ranges.Unite(new_ranges).GetRanges();
+    for (const AddressRange& part : new_ranges.GetRanges()) {
+      FF_RETURN_IF_ERROR(copier.GetBudget().Charge(part.size_bytes, mapping.Describe()));
+      const AddressRange offsets{part.address - range.address, part.size_bytes};
+      FF_RETURN_IF_ERROR(copier.CopyPart(
+          {mapping.copy, offsets, source, source_offset + offsets.address, mapping.Describe()}));
+    }
+    return absl::OkStatus();
+  };
+  if (mapping.file != nullptr && IsReadFromFile(mapping)) copier.WatchHoles(copy_new_ranges);
+  return copy_new_ranges();
 }
 
 absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_files,

@@ -7,14 +7,16 @@
 #include "base/paged_shared_memory.h"
 #include "checkpoint/files/checked_source.h"
 #include "checkpoint/memory/page_map.h"
+#include "checkpoint/refusal.h"
 
 namespace flockfork {
 namespace {
 
-// Beyond this count, which takes 80 KiB of the descriptor, shorter ranges become data. So an image
-// is at most four times the touched memory.
+// Beyond this count, which takes 80 KiB of the descriptor, shorter ranges become data.
 constexpr size_t kMaxUntouchedRangeCount = 8192;
 constexpr uint64_t kMinRetainedRangeBytes = 4 * kPageSize;
+// Each range delays the fork by about 3 us.
+constexpr size_t kMaxRetainedRangeCount = size_t{1} << 18;
 
 // A zero range of this size is left out of the image, so that a sparse reservation costs no page
 // state. Smaller ones stay, because a clone's mapping is split at each such hole.
@@ -117,19 +119,21 @@ absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappi
     std::ranges::copy(RangeSet(std::move(used_ranges)).FindGaps(mapping.GetBackedRange()),
                       std::back_inserter(untouched_ranges));
   }
-  if (untouched_ranges.size() > kMaxUntouchedRangeCount) {
-    std::ranges::nth_element(untouched_ranges, untouched_ranges.begin() + kMaxUntouchedRangeCount,
-                             std::greater(), &AddressRange::size_bytes);
-    untouched_ranges.erase(
-        std::remove_if(
-            untouched_ranges.begin() + kMaxUntouchedRangeCount, untouched_ranges.end(),
-            [](AddressRange range) { return range.size_bytes < kMinRetainedRangeBytes; }),
-        untouched_ranges.end());
-  }
+  const auto limit_ranges = [&](ptrdiff_t retained_count, uint64_t min_other_bytes) {
+    if (std::ssize(untouched_ranges) <= retained_count) return;
+    const auto others = untouched_ranges.begin() + retained_count;
+    std::ranges::nth_element(untouched_ranges, others, std::greater(), &AddressRange::size_bytes);
+    const auto is_short = [&](AddressRange range) { return range.size_bytes < min_other_bytes; };
+    untouched_ranges.erase(std::remove_if(others, untouched_ranges.end(), is_short),
+                           untouched_ranges.end());
+  };
+  limit_ranges(kMaxRetainedRangeCount, UINT64_MAX);
+  limit_ranges(kMaxUntouchedRangeCount, kMinRetainedRangeBytes);
   return RangeSet(std::move(untouched_ranges));
 }
 
-absl::StatusOr<RangeSet> DescribeGuardRegions(pid_t snapshot_pid, proto::Descriptor& descriptor) {
+absl::StatusOr<RangeSet> DescribeGuardRegions(std::span<const GuestMapping> mappings,
+                                              pid_t snapshot_pid, proto::Descriptor& descriptor) {
   FF_ASSIGN_OR_RETURN(const PageMap page_map, PageMap::Open(snapshot_pid));
   FF_ASSIGN_OR_RETURN(std::vector<AddressRange> ranges, page_map.FindGuardRanges());
   for (const AddressRange& range : ranges) {
@@ -137,7 +141,18 @@ absl::StatusOr<RangeSet> DescribeGuardRegions(pid_t snapshot_pid, proto::Descrip
     region.set_address(range.address);
     region.set_page_count(range.size_bytes / kPageSize);
   }
-  return RangeSet(std::move(ranges));
+  RangeSet guard_ranges(std::move(ranges));
+  for (const GuestMapping& mapping : mappings) {
+    // These bytes would return after MADV_GUARD_REMOVE.
+    if ((mapping.file != nullptr || NeedsFileSubstitute(mapping)) && !mapping.memory_file_index &&
+        !guard_ranges.FindOverlaps(mapping.range).empty()) {
+      return MakeRefusal(
+          "%s has a guard region over bytes of a file or of shared memory; remove it before "
+          "ff_fork",
+          mapping.Describe());
+    }
+  }
+  return guard_ranges;
 }
 
 RangeSet FindWipedRanges(std::span<const GuestMapping> mappings) {

@@ -15,7 +15,8 @@ absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappi
                                              pid_t snapshot_pid, const RangeSet& unfetched_ranges);
 
 // Adds the guard regions of the snapshot, which nobody can read, to `descriptor` and returns them.
-absl::StatusOr<RangeSet> DescribeGuardRegions(pid_t snapshot_pid, proto::Descriptor& descriptor);
+absl::StatusOr<RangeSet> DescribeGuardRegions(std::span<const GuestMapping> mappings,
+                                              pid_t snapshot_pid, proto::Descriptor& descriptor);
 
 // Returns the memory that fork(2) would zero in a child.
 RangeSet FindWipedRanges(std::span<const GuestMapping> mappings);

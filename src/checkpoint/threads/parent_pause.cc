@@ -11,8 +11,19 @@
 namespace flockfork {
 namespace {
 
+// Only the names are read, because stat(2) can wait for a file server.
+bool HasOpenMemoryObject(pid_t pid) {
+  return std::ranges::any_of(
+      ListProcDirectory(pid, "fd").value_or(std::vector<int>()), [pid](int fd) {
+        const std::string path = ReadProcLink(pid, absl::StrCat("fd/", fd)).value_or("");
+        return fd > STDERR_FILENO &&
+               (path.ends_with(" (deleted)") || path.starts_with("/dev/shm/"));
+      });
+}
+
 bool CanOtherThreadsWriteSharedMemory(pid_t pid) {
   if (FindField(ReadProcFile(pid, "status").value_or(""), "Threads") == "1") return false;
+  if (HasOpenMemoryObject(pid)) return true;
   const auto mappings = ReadMappings(pid, "maps");
   return !mappings.ok() || std::ranges::any_of(*mappings, [](const ProcMapping& mapping) {
     return mapping.is_shared && (mapping.protection & PROT_WRITE) != 0 &&

@@ -15,7 +15,7 @@ namespace flockfork {
 class ParentPause {
  public:
   // Returns once thread `calling_tid`, an ID in the parent's PID namespace, may call fork(2). Does
-  // nothing unless the parent has other threads and a writable shared mapping.
+  // nothing unless the parent has other threads and shared memory or an open unlinked file.
   ParentPause(const PeerIdentity& parent, pid_t calling_tid, TimePoint deadline);
   ParentPause(const ParentPause&) = delete;
   ~ParentPause() { ResumeThreads().IgnoreError(); }

@@ -1,0 +1,13 @@
+# An append fails a clone that has closed the file
+
+Found by a tester (a model), area `review_memory`: `closed_input_file_fails_clone.sh`.
+
+**Symptom.** The attempt fails at its commit, although it has read only bytes of the fork instant. A restart gets the
+file served.
+
+**Cause.** The check of reopened files knows neither when a clone read nor what a write changed.
+
+**Attempt.** Nothing was built. Serving every small file would avoid it, but changes the inode and the path that
+programs see. The check stays, because the earlier wrong answer was worse.
+
+**Test.** None.
