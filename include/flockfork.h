@@ -296,7 +296,8 @@ int ff_fork_with_attributes(const ff_fork_options* options, const ff_fork_attrib
                             ff_cluster** cluster);
 
 /* Parent only. Stores up to `capacity` bytes, without a NUL, of a text that says what a queued fork
- * waits for. Returns their number, or 0 if the fork is not queued. Each call reads etcd. */
+ * waits for. Returns their number, 0 if the fork is not queued, or -ECANCELED if it was killed on
+ * request. Each call reads etcd. */
 ssize_t ff_get_wait_reason(const ff_cluster* cluster, char* buffer, size_t capacity);
 
 /* Returns this host's min_free_disk_mib in bytes, which temporary files should leave free.

@@ -19,7 +19,7 @@ from ._map_worker import Worker
 from ._retained_process import RetainedProcess
 from ._tasks import TaskQueue
 from .cluster import Cluster
-from .errors import FlockforkError
+from .errors import FlockforkError, create_error
 
 # Yields an empty list once it has forked, and then the values of each task.
 _Batches = Generator[list[Any], None, None]
@@ -29,6 +29,7 @@ _TASKS_PER_CLONE = 128
 _MAX_OUTSTANDING_TASK_COUNT = 32768
 _RECOVERY_TIMEOUT_SECONDS = 15.0
 _RECOVERY_INTERVAL_SECONDS = 0.2
+_RESET_IF_ABANDONED_FLAG = 1 << 29  # From src/base/task_protocol.h.
 
 
 class MapJob:
@@ -58,11 +59,12 @@ class MapJob:
         """Forks again after the loss of the daemon or of the snapshot."""
         if not self._remaining_indices:
             return
-        with RetainedProcess(self) as process, contextlib.ExitStack() as resources:
+        with RetainedProcess(self) as process, contextlib.ExitStack() as job_resources:
+            job_resources.callback(self._close_cluster)
+            resources = job_resources.enter_context(contextlib.ExitStack())
             self._retained_process = process
             wait_start_time = time.monotonic()
-            queue = resources.enter_context(TaskQueue(0))
-            resources.callback(self._close_cluster)
+            queue = resources.enter_context(TaskQueue(0, _RESET_IF_ABANDONED_FLAG))
             self._fork_clones(queue.address, partial(process.start_process, self._close_cluster))
             self._worker.files.release_files()
             reporter = WaitReporter(self._describe_wait)
@@ -95,21 +97,22 @@ class MapJob:
             is_last_attempt = time.monotonic() >= deadline
             resources.close()
             try:
-                queue = resources.enter_context(TaskQueue(0))
+                queue = resources.enter_context(TaskQueue(0, _RESET_IF_ABANDONED_FLAG))
+                self._close_lost_fork()
                 process.call_method(
                     "_fork_again", bytes(queue.address), self._remaining_indices,
                     self._get_queue_timeout(wait_start_time),
                 )
                 return queue
             except FlockforkError as error:
-                if is_last_attempt or error.errno == errno.ESTALE:
+                if is_last_attempt or error.errno in (errno.ESTALE, errno.EHOSTDOWN):
                     raise
             time.sleep(_RECOVERY_INTERVAL_SECONDS)
 
     def _fork_again(self, address: bytes, indices: range, queue_timeout: float | None) -> None:
         """In the retained process. No task is submitted unless it returns."""
         assert self._retained_process is not None
-        self._close_cluster()
+        self._close_lost_fork()
         self._remaining_indices = indices
         self._request = dataclasses.replace(self._request, queue_timeout=queue_timeout)
         self._fork_clones(TaskQueueAddress.from_buffer_copy(address))
@@ -137,6 +140,15 @@ class MapJob:
     def _close_cluster(self) -> None:
         if self._cluster is not None:
             self._cluster.close()
+            self._cluster = None
+
+    def _close_lost_fork(self) -> None:
+        """Raises if the fork was killed on request while this host's daemon was down."""
+        if self._cluster is None:
+            return
+        if library.ff_get_wait_reason(self._cluster.handle, None, 0) == -errno.ECANCELED:
+            raise create_error(errno.EHOSTDOWN, f"fork {self._cluster.fork_id} was killed")
+        self._close_cluster()
 
     def _describe_wait(self) -> str | None:
         assert self._cluster is not None

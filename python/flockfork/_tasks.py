@@ -19,12 +19,12 @@ _free_memory = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(("free", ctypes.CDLL(None
 class TaskQueue(contextlib.AbstractContextManager["TaskQueue"]):
     """A standalone queue. Its clones end with the `with` block, or with the process."""
 
-    def __init__(self, ordered_window_bytes: int) -> None:
+    def __init__(self, ordered_window_bytes: int, flags: int = 0) -> None:
         self.address = TaskQueueAddress()
         self.on_wait: Callable[[], None] = lambda: None  # Called while receive_value waits.
         self._handle = ctypes.c_void_p()
         self._task = Task()  # Its buffer is reused.
-        options = TaskQueueOptions(ordered_window_bytes)
+        options = TaskQueueOptions(ordered_window_bytes, flags=flags)
         check_result(library.ff_open_task_queue(options, self.address, self._handle))
         self._receive_run = partial(
             library.ff_receive_task_run, self._handle, self._task, ctypes.c_size_t(), TaskRun()

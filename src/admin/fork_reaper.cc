@@ -59,6 +59,7 @@ absl::Status ForkReaper::EndFork(const ForkState& fork) {
   if (fork.IsCommitted()) {
     // This write fails if a participant has taken over meanwhile, and fences one that tries later.
     record.set_epoch(record.epoch() + 1);
+    if (!record.is_killed()) record.set_kill_cause(proto::ForkRecord::ABANDONED);
     record.set_is_killed(true);
     FF_ASSIGN_OR_RETURN(revision, store.WriteRecord(record, revision, 0, GetEtcdDeadline()));
     const char* reason = fork.record.is_killed() ? "killed" : "every host of the fork was lost";

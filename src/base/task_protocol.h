@@ -17,6 +17,9 @@ inline constexpr uint64_t kMaxPayloadBytes = uint64_t{1} << 30;
 // has called ff_close_tasks again after the last output, so that its forks fail with an owner that
 // cannot store the outputs.
 inline constexpr uint32_t kAwaitConfirmationFlag = 1U << 30;
+// Likewise. If the janitor ends the queue's last fork, calls return -ECONNRESET instead of
+// -EHOSTDOWN, so that the owner forks again.
+inline constexpr uint32_t kResetIfAbandonedFlag = 1U << 29;
 
 enum class Operation : uint16_t {
   // Reads size_bytes and timeout_ms. Reply payload: a Credit for at least that input, which

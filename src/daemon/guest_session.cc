@@ -168,6 +168,7 @@ class GuestSession {
 
   absl::Status ServeGetWaitReason() {
     FF_ASSIGN_OR_RETURN(const ForkState state, ReadOwnFork());
+    if (IsKilledByRequest(state.record)) return MakeGuestError(ECANCELED, "the fork was killed");
     if (state.record.phase() != proto::ForkRecord::QUEUED) return connection_.SendReply();
     FF_ASSIGN_OR_RETURN(
         std::string reason,

@@ -40,6 +40,10 @@ std::optional<uint32_t> FindRunningClone(const ForkState& state);
 // True in the phases before the commit or the abort.
 bool IsLaunching(const proto::ForkRecord& record);
 
+inline bool IsKilledByRequest(const proto::ForkRecord& record) {
+  return record.is_killed() && record.kill_cause() == proto::ForkRecord::KILL_REQUEST;
+}
+
 // The abort_reason that the janitor writes.
 inline constexpr char kParentHostLossReason[] = "the parent's host was lost before the commit";
 

@@ -275,8 +275,9 @@ absl::StatusOr<ForkState> ForkStore::UpdateKnownMember(const std::string& fork_i
   return UpdateMember(fork_id, member_id, mutate, deadline);
 }
 
-absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline) {
-  const auto mark_killed = [](ForkRecord& record) {
+absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline,
+                                 ForkRecord::KillCause cause) {
+  const auto mark_killed = [cause](ForkRecord& record) {
     if (IsLaunching(record)) {
       record.set_phase(ForkRecord::ABORTED);
       record.set_abort_reason("killed");
@@ -285,6 +286,7 @@ absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline)
       return false;
     }
     record.set_is_killed(true);
+    record.set_kill_cause(cause);
     return true;
   };
   FF_ASSIGN_OR_RETURN(const ForkState state, UpdateRecord(fork_id, mark_killed, deadline));

@@ -100,7 +100,8 @@ class ForkStore {
 
   // Sets is_killed, then fails every running clone with the reason "killed". A fork that is not
   // committed is aborted instead. The hosts see the records and end the processes.
-  absl::Status KillFork(const std::string& fork_id, TimePoint deadline);
+  absl::Status KillFork(const std::string& fork_id, TimePoint deadline,
+                        proto::ForkRecord::KillCause cause = proto::ForkRecord::KILL_REQUEST);
 
   // Fails every running clone with `reason`. Returns the state after that.
   absl::StatusOr<ForkState> FailRunningClones(const std::string& fork_id, const std::string& reason,

@@ -60,7 +60,10 @@ absl::StatusOr<bool> ForkLiveness::CheckForks(const std::set<std::string>& fork_
     if (state->record.phase() == proto::ForkRecord::QUEUED) WatchQueuedFork(*state);
     queue_deadline_ = GetQueueDeadline(state->record);
     if (MayRunClones(*state)) return true;
-    failure = DescribeEnd(*state);
+    const bool is_abandoned = state->record.kill_cause() == proto::ForkRecord::ABANDONED;
+    failure = is_abandoned && resets_if_abandoned_
+                  ? MakeGuestError(ECONNRESET, "every host of the fork was lost")
+                  : DescribeEnd(*state);
   }
   return failure;
 }

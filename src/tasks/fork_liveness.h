@@ -13,7 +13,9 @@ namespace flockfork {
 // Finds out whether a task queue without workers can expect one. Thread-safe.
 class ForkLiveness {
  public:
-  explicit ForkLiveness(ForkStore& forks) : forks_(forks) {}
+  // See task_protocol::kResetIfAbandonedFlag for `resets_if_abandoned`.
+  ForkLiveness(ForkStore& forks, bool resets_if_abandoned)
+      : forks_(forks), resets_if_abandoned_(resets_if_abandoned) {}
 
   // Returns true if one of `fork_ids` waits for hosts or has a running clone, and false if etcd is
   // unreachable. Otherwise the newest fork decides: -ECONNRESET if it has lost its daemon while it
@@ -27,6 +29,7 @@ class ForkLiveness {
   void WatchQueuedFork(const ForkState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   ForkStore& forks_;
+  const bool resets_if_abandoned_;
   std::atomic<bool> is_queued_ = false;
   std::atomic<bool> has_started_ = false;
   absl::Mutex mutex_;

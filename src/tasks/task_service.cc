@@ -162,7 +162,8 @@ void TaskService::KillRunningClones(const std::string& fork_id) {
     FF_ASSIGN_OR_RETURN(const ForkState state,
                         context_.forks.ReadFork(fork_id, GetStoreDeadline()));
     if (!MayRunClones(state)) return absl::OkStatus();
-    return context_.forks.KillFork(fork_id, GetStoreDeadline());
+    return context_.forks.KillFork(fork_id, GetStoreDeadline(),
+                                   proto::ForkRecord::TASK_QUEUE_ENDED);
   };
   while (absl::IsUnavailable(try_kill())) {
   }

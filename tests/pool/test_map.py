@@ -5,11 +5,13 @@ import itertools
 import os
 import pty
 import re
+import select
 import shutil
 import signal
 import subprocess
 import sys
 import termios
+import time
 
 import map_jobs
 import pytest
@@ -202,6 +204,47 @@ def test_job_recruits_no_standby(shared_pool, tmp_path):
     assert shared_pool.read_json("inspect", fork_id)["memory_servers"] == ["host0"]
     job.open_gate()
     assert finish_process(process)[0] == 0
+
+
+def test_job_forks_again_after_the_janitor_has_ended_its_fork(create_pool, tmp_path):
+    pool = create_pool(3)
+    job = MapJob(tmp_path, ["cat", "{}"], READS, clone_count=1)
+    process = job.start_gated_map(pool, "--clone-hosts=host1", "--allow-split-dependence")
+    job.wait_for_clones_at_gate(process)
+    for host in ("host0", "host1"):
+        pool.add_input_rules(host, "tcp sport 2379 drop")
+    log_path = pool.directory / "host2" / "log"
+    wait_until(lambda: "ended by the janitor" in log_path.read_text(), timeout_seconds=120)
+    for host in ("host0", "host1"):
+        pool.delete_input_rules(host)
+    wait_until(lambda: process.poll() is not None or len(pool.read_json("forks")) > 1)
+    job.open_gate()
+    exit_status, stderr = finish_process(process)
+    assert exit_status == 0, stderr
+    assert job.output_path.read_text() == "".join(READS[0])
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_only_a_requested_kill_ends_a_job_across_a_restart(create_pool, tmp_path, is_killed):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = MapJob(tmp_path, ["cat", "{}"], (READS[0] * 20,))
+    # The unread output keeps the job from noticing the restart before its fork has ended.
+    process = pool.start_command(
+        "map", "--clones=2", "--input=reads1", "--output=-", "--allow-split-dependence",
+        "--", "cat", "{}", cwd=job.directory,
+    )
+    assert select.select([process.stdout], [], [], 120)[0]
+    time.sleep(3)  # Until every collector thread blocks in its write.
+    fork_id = pool.read_json("forks")[0]["fork_id"]
+    pool.inject_fault("host0", "kill-daemon")
+    if is_killed:
+        pool.run_command("kill", fork_id)
+    pool.inject_fault("all", "restart")
+    wait_until(lambda: pool.read_json("inspect", fork_id)["state"] != "running")
+    stdout, stderr = process.communicate(timeout=120)
+    assert (process.returncode, "the fork was killed" in stderr) == (is_killed, is_killed), stderr
+    is_complete = stdout == "".join(READS[0] * 20)
+    assert is_killed or is_complete
 
 
 def test_input_that_is_also_the_reference_stays_whole_as_reference(shared_pool, tmp_path):

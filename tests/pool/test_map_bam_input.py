@@ -62,6 +62,17 @@ def test_wrong_pairing_is_refused(shared_pool, tmp_path, records, input_names, e
     job.assert_no_output_remains()
 
 
+def test_paired_file_without_a_suffix(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["paste", "{1}", "{2}"], MATES)
+    run_script(job, "samtools import -1 reads1 -2 reads2 -O bam -o pairs; cp pairs pairs.bam")
+    outputs = []
+    for name in ("pairs", "pairs.bam"):
+        job.input_names = [name, name]
+        job.run_map(shared_pool)
+        outputs.append(job.output_path.read_bytes())
+    assert outputs[0] == outputs[1]
+
+
 def test_mate_without_bases_is_refused(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["cat", "{}"], MATES[:1])
     write_bam(job, zip("aa", [77, 141]), read="*\t*")

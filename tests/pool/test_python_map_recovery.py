@@ -78,6 +78,27 @@ def test_changed_shared_state_fails_the_job(run_script, setup):
     """)
 
 
+@pytest.mark.parametrize("earlier_restart_count", [0, 1])
+def test_kill_while_the_daemon_is_down_ends_the_job(run_script, earlier_restart_count):
+    run_script(f"""
+        import json
+        def run_command(*arguments):
+            return subprocess.check_output([sys.argv[1], *arguments], text=True)
+        def restart_daemon(restart_without_kill=restart_daemon):
+            for _ in range({earlier_restart_count}):
+                os.remove("started")
+                restart_without_kill()
+                wait_for_file("started")
+            forks = json.loads(run_command("forks", "--json"))
+            run_command("local", "fault", "host0", "kill-daemon")
+            for fork in forks:
+                run_command("local", "exec", "host1", "--", sys.argv[1], "kill", fork["fork_id"])
+            run_command("local", "fault", "host0", "restart")
+        with raises(flockfork.FlockforkError, match="was killed"):
+            map_across_restart(int, int)
+    """)
+
+
 def test_restart_during_the_submission(run_script):
     run_script("""
         queue_type = flockfork._tasks.TaskQueue

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "store/fork_state.h"
+
 namespace flockfork {
 namespace {
 
@@ -37,7 +39,7 @@ absl::Status WatchFork(const AdminClient& client, const std::string& fork_id, Jo
   const auto record_fork = [&](const proto::ForkDetails& fork) {
     return state.UpdateValue([&](JobProgress& progress) {
       if (progress.fork_id != fork_id) return absl::OkStatus();
-      if (fork.record().is_killed()) return absl::CancelledError("the fork was killed");
+      if (IsKilledByRequest(fork.record())) return absl::CancelledError("the fork was killed");
       if (fork.record().clone_hosts_size() > 0) RecordCommittedFork(fork, progress);
       return absl::OkStatus();
     });

@@ -58,8 +58,8 @@ absl::StatusOr<JobQueue::Handle> JobQueue::OpenAndFork() const {
 absl::Status JobQueue::RecoverFromRestarts() {
   while (true) {
     FF_RETURN_IF_ERROR(state_.WaitUntil([](const State& state) { return !state.handle; }).status());
-    std::cerr
-        << "flockfork: flockforkd has stopped on the submitting host; waiting for its restart\n";
+    std::cerr << "flockfork: flockforkd has stopped on the submitting host or has lost the fork; "
+                 "waiting for its restart to fork again\n";
     const TimePoint deadline = Clock::now() + kRecoveryTimeout;
     absl::StatusOr<Handle> handle;
     while (!(handle = OpenAndFork()).ok() && Clock::now() < deadline) {

@@ -86,7 +86,8 @@ class JobQueue {
   absl::StatusOr<Handle> BeginSubmission(const std::function<void(State&)>& update);
 
   ff_task_queue_options options_{.flags = FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE |
-                                          task_protocol::kAwaitConfirmationFlag};
+                                          task_protocol::kAwaitConfirmationFlag |
+                                          task_protocol::kResetIfAbandonedFlag};
   uint64_t max_retained_bytes_ = 0;
   ForkFunction fork_program_;
   std::function<absl::Status(const TaskOutput&)> check_output_;

@@ -26,6 +26,7 @@
 #include "map/parent/opened_file_check.h"
 #include "map/sort/sort_job.h"
 #include "map/stop_signals.h"
+#include "store/fork_state.h"
 
 namespace flockfork {
 namespace {
@@ -226,7 +227,20 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     return absl::OkStatus();
   }
 
+  // WatchFork misses a kill that arrives while this host's daemon is down.
+  absl::Status CheckPreviousFork() {
+    const std::string fork_id = state_.ReadValue(&JobProgress::fork_id);
+    if (fork_id.empty()) return absl::OkStatus();
+    const auto fork = client_.InspectFork(fork_id);
+    if (absl::IsUnavailable(fork.status())) return fork.status();
+    if (!fork.ok() || !IsKilledByRequest(fork->record())) return absl::OkStatus();
+    absl::Status error = absl::CancelledError("the fork was killed");
+    state_.RecordError(error);
+    return error;
+  }
+
   absl::StatusOr<std::string> ForkProgram(const ff_task_queue_address& queue_address) {
+    FF_RETURN_IF_ERROR(CheckPreviousFork());
     FF_ASSIGN_OR_RETURN(std::string fork_id,
                         parent_->ForkProgram(MakeForkOrder(options_, queue_address)));
     state_.UpdateValue([&fork_id](JobProgress& progress) {

@@ -106,7 +106,14 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
   for (const std::string& input_value : input_values) {
     FF_ASSIGN_OR_RETURN(std::string path, SelectInputPath(input_value, input_paths.size()));
     input_paths.push_back(path);
-    if (MaySelectDecoderBySuffix(arguments, path, options)) {
+    // The shim tells the mates apart by their files, but one BAM file can have both.
+    const bool repeats_first_input =
+        input_paths.size() == 2 && std::filesystem::equivalent(input_paths[0], path);
+    if (repeats_first_input && !IsBamFile(path)) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "both inputs are the file %s; give an interleaved file once", input_paths[0]));
+    }
+    if (repeats_first_input || MaySelectDecoderBySuffix(arguments, path, options)) {
       path = GetSubstitutePath(path, command.inputs.size());
     }
     command.names_whole_inputs &= path == input_value;
@@ -119,11 +126,6 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
       replacements.emplace_back(placeholder, input.argument);
     }
     command.inputs.push_back(std::move(input));
-  }
-  if (is_paired && std::filesystem::equivalent(input_paths[0], input_paths[1]) &&
-      !IsBamFile(input_paths[0])) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "both inputs are the file %s; give an interleaved file once", input_paths[0]));
   }
   command.arguments = RemoveDecompressionOptions(arguments, options);
   for (std::string& argument : command.arguments) {
