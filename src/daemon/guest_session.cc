@@ -7,6 +7,7 @@
 #include "cluster/host/fork_grant.h"
 #include "cluster/launch/fork_launch.h"
 #include "cluster/launch/fork_record.h"
+#include "cluster/resources/call_cpu_charge.h"
 #include "daemon/fork_check.h"
 #include "daemon/process_session.h"
 #include "daemon/task_queue_calls.h"
@@ -88,7 +89,13 @@ class GuestSession {
     }
   }
 
+  std::weak_ptr<CloneCgroup> FindCallerCgroup() const {
+    const auto attempt = context_.cgroups != nullptr ? table_.FindOwningAttempt(guest_) : nullptr;
+    return attempt != nullptr ? attempt->GetCgroup() : std::weak_ptr<CloneCgroup>();
+  }
+
   absl::Status DispatchMemberCall() {
+    const CallCpuCharge cpu_charge(FindCallerCgroup());
     if (request_.operation == Operation::kOpenScratchFile) {
       return ServeScratchFile(connection_, FindCallerAttempt().get());
     }

@@ -5,6 +5,7 @@
  * The clone first reads an image of IMAGE_MIB. MEMORY_MIB and CORE_COUNT are what the fork states.
  * The parent prints the fork ID, and exits with status 0 if the clone succeeds.
  */
+#include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -91,6 +92,12 @@ static void fork_forever(size_t size_mib) {
   }
 }
 
+static void* poll_for_messages(void* cluster) {
+  while (1) {
+    EXPECT(ff_receive_message(cluster, NULL, NULL, 0, 0) < 0);
+  }
+}
+
 static void run_clone(ff_cluster* cluster, const char* mode, size_t amount) {
   if (ff_get_process_channel(cluster) >= 0) {
     if (strcmp(mode, "three-processes") == 0) use_cpu_time(amount);
@@ -105,6 +112,10 @@ static void run_clone(ff_cluster* cluster, const char* mode, size_t amount) {
     compute_checksum(amount);
   } else if (strcmp(mode, "unlinked-file") == 0) {
     return;
+  } else if (strcmp(mode, "call") == 0) {
+    pthread_t thread;
+    while (--amount > 0) EXPECT(pthread_create(&thread, NULL, poll_for_messages, cluster) == 0);
+    poll_for_messages(cluster);
   } else if (strcmp(mode, "hold") == 0) {
     allocate_memory(amount);
     wait_forever();

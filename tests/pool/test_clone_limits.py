@@ -80,6 +80,18 @@ def test_cpu_is_shared_by_user_and_then_by_stated_cores(pool):
     assert shares == pytest.approx([1 / 2, 1 / 8, 3 / 8], abs=0.05)
 
 
+def test_calls_of_a_clone_leave_another_user_its_cpu_share(pool):
+    _, caller_id = pool.start_consumer(FIRST_UID, "call", 4)
+    _, spinner_id = pool.start_consumer(SECOND_UID, "spin", 1)
+    cgroups = [find_cgroup(spinner_id), WORKER_CGROUP]
+    time.sleep(0.5)  # Exceeds the burst that an account allows.
+    start_times = [read_cpu_us(cgroup) for cgroup in cgroups]
+    time.sleep(1.5)
+    spinner_us, total_us = (read_cpu_us(path) - start for path, start in zip(cgroups, start_times))
+    assert pool.inspect_clone(caller_id)["state"] == "running"
+    assert spinner_us / total_us > 0.42
+
+
 def test_stated_memory_is_a_limit_that_excludes_the_image(pool):
     clone = pool.run_consumer(FIRST_UID, "compute", 1, 64, 128)
     assert clone["state"] == "succeeded"

@@ -61,6 +61,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // the clone ends.
   absl::StatusOr<std::shared_ptr<FurtherProcess>> StartFurtherProcess(int stdout_fd,
                                                                       int channel_fd);
+  std::weak_ptr<CloneCgroup> GetCgroup() const { return cgroup_; }
   const FurtherProcessSet& GetFurtherProcesses() const { return further_processes_; }
   TemporaryNames& GetTemporaryNames() { return temporary_names_; }
 

@@ -1,0 +1,13 @@
+# A clone's calls took CPU time from other users
+
+- Found by: reading, in `journal/clone-cgroups.md`.
+- Symptom: beside a clone that polled `ff_receive_message` on four threads, another user's clone got 17% of the emulated
+  core instead of half.
+- Cause: the daemon serves calls at ten times the weight of all clones, and only fault threads were charged.
+- Fix: each call of a member first waits for the debt in its clone's `DaemonCpuAccount`, and is then charged twice its
+  thread's time. The other user now gets 57 to 59%, so the factor is somewhat high.
+- Cost: on a host with several busy clones, a call of one that has used its share can wait for up to 250 ms.
+- Remaining: a call is charged at most 20 ms. Task sessions, the file guard and restores of further processes are not
+  charged: a clone that uses its whole share has only 0.03 cores left for the daemon's work, which would slow ordinary
+  `map` jobs.
+- Test: `test_calls_of_a_clone_leave_another_user_its_cpu_share`. It failed on the old code.
