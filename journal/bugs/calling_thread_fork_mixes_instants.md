@@ -16,3 +16,5 @@ a file offset or a pipe that another thread uses can be later than their memory,
 
 **Review.** `calling_thread_fork_mixes_memfd_instants.sh` (area `review_memory`) wrote to a memfd without mapping it. An
 open unlinked file now stops the threads too. Only that script checks it.
+
+`traced_parent_refuses_python_map.sh` shows the refusal under a tracer, which stays.

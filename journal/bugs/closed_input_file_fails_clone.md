@@ -11,3 +11,6 @@ file served.
 programs see. The check stays, because the earlier wrong answer was worse.
 
 **Test.** None.
+
+`append_to_large_input_fails_all_attempts.sh` has the same cause. Its file is too large to have been copied, so the
+restarts fail too. The attributes cannot tell an append from a longer rewrite.

@@ -10,3 +10,5 @@ Found by a tester (a model), area `memory`: `disarmed_oneshot_reports_again.sh`.
 still reports that once.
 
 **Test.** `tests/state/descriptor_limits.c`. On the old code it failed at an earlier check.
+
+`disarmed_oneshot_reports_hangup.sh` (area `review_memory`) shows the later hang-up, which is open.

@@ -10,3 +10,6 @@ Found by a tester (a model), area `connectors`: `missing_working_directory_lists
 FUSE, does not stop root. The cost is that mount, with its two threads, for each such process.
 
 **Test.** `tests/state/process_attributes.c`. It failed on the old code.
+
+**Review.** `missing_working_directory_fails_find.sh` (area `review_memory`): `find` could not save its directory. An
+`open` without `O_DIRECTORY` now succeeds, which the test checks.

@@ -191,8 +191,14 @@ class ServedFileSystem::Server {
     fuse_reply_open(request, file);
   }
 
-  static void HandleOpendir(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* /*file*/) {
-    fuse_reply_err(request, ENOENT);
+  // Programs such as find(1) open "." without O_DIRECTORY, only to return there. Reading that
+  // descriptor fails with ENOSYS.
+  static void HandleOpendir(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file) {
+    if ((file->flags & O_DIRECTORY) != 0) {
+      fuse_reply_err(request, ENOENT);
+    } else {
+      fuse_reply_open(request, file);
+    }
   }
 
   static void HandleRead(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,

@@ -23,7 +23,7 @@ class ServedFileSystem {
 
   // Opens descriptor.open_files(file_index), which is a regular file.
   absl::StatusOr<UniqueFd> OpenFile(int file_index) const;
-  // Returns a deleted directory that, unlike any other, cannot be opened and listed as empty.
+  // Returns a deleted directory that, unlike any other, cannot be listed as empty.
   int GetMissingDirectory() const { return missing_directory_.Get(); }
 
  private:

@@ -39,7 +39,8 @@ static void verify_missing_directory(bool is_clone) {
   char link[64] = "";
   EXPECT(readlink("/proc/self/cwd", link, sizeof link - 1) > 0);
   EXPECT(!is_clone || strcmp(link, "/flockfork (deleted)") == 0); /* The file guard relies on it. */
-  EXPECT(!is_clone || (open(".", O_RDONLY) == -1 && errno == ENOENT));
+  EXPECT(fchdir(open(".", O_RDONLY)) == 0);
+  EXPECT(!is_clone || (open(".", O_RDONLY | O_DIRECTORY) == -1 && errno == ENOENT));
   EXPECT(open("output", O_WRONLY | O_CREAT, 0644) == -1 && errno == ENOENT);
 }
 
