@@ -119,6 +119,7 @@ _SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ff_commit_result_file": (c_int, c_void_p, c_int),
     "ff_read_result": (c_ssize_t, c_void_p, c_uint32, c_uint64, c_void_p, c_size_t),
     "ff_discard_memory": (c_int, c_void_p, c_size_t),
+    "ff_register_clone_hook": (c_int, c_void_p, c_void_p),
     "ff_mark_scratch": (c_int, c_void_p, c_size_t),
     "ff_prefetch_memory": (c_int, c_void_p, c_size_t),
 }

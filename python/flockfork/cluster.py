@@ -323,6 +323,9 @@ def _close_handle(handle: ctypes.c_void_p) -> None:
 
 def register_clone_hook(hook: Callable[[int], object]) -> None:
     """Makes each clone of every later fork call `hook(clone_id)` before fork() returns."""
+    if not _clone_hooks:
+        # A hook without effect, which lifts the library's refusal of a skipped fork handler.
+        check_result(library.ff_register_clone_hook(ctypes.CDLL(None).getpid, None))
     _clone_hooks.append(hook)
 
 
