@@ -9,5 +9,4 @@ Found by a tester (a model), area `operations`. Scripts: `audit_deletes_replica_
 **Fix.** `DataDirectory::DeleteFileIf` registers the deletion before the ledger is read. A publication or
 confirmation of the file cancels it. The mover verifies its target after the ledger's write.
 
-**Test.** `PublicationOrConfirmationCancelsAPendingDeletion`. It uses new interfaces and was not run on 0.4.0;
-the script fails there.
+**Test.** `PublicationOrConfirmationCancelsAPendingDeletion`. It fails with the fix disabled (seen).

@@ -8,5 +8,4 @@ Found by a tester (a model), area `followup_core`. Scripts: `elastic_join_return
 
 **Fix.** The join of an elastic fork accepts only a view of one revision.
 
-**Test.** `JoinWaitsForAnAddedCloneThatTheViewLacks`. It was not run without the fix; the script fails on
-0.4.0.
+**Test.** `JoinWaitsForAnAddedCloneThatTheViewLacks`. It fails with the fix disabled (seen).

@@ -8,5 +8,4 @@ Found by a tester (a model), area `administration`. Scripts: `failed_calls_expir
 
 **Fix.** Each phase has its own count, so etcd can hold twice as many records.
 
-**Test.** `AbortedCallsDoNotCountAgainstTheRetainedForks`. It was not run without the fix; the script fails on
-0.4.0.
+**Test.** `AbortedCallsDoNotCountAgainstTheRetainedForks`. It fails with the fix disabled (seen).

@@ -9,4 +9,4 @@ Found by a tester (a model), area `operations`. Scripts: `failed_disk_is_never_r
 **Fix.** Every error of `open` does, except a lack of descriptors or memory. The daemon also probes its
 directory every 4 s, so no read is needed.
 
-**Test.** `AuditMovesAReplicaThatCannotBeOpened`. Not run on 0.4.0, where the script fails.
+**Test.** `AuditMovesAReplicaThatCannotBeOpened`. It fails with the fix disabled (seen).

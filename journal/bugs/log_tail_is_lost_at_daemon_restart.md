@@ -11,4 +11,4 @@ Found by a tester (a model), area `operations`. Scripts: `log_tail_is_lost_at_da
 before the exit is recorded. Cost: three `fsync` calls for each attempt that has output.
 
 **Test.** `test_tail_of_a_log_survives_the_end_of_its_daemon`. It fails without the fix (seen).
-`FinishedLogIsFsynced` covers the second script. It was not run without the fix.
+`FinishedLogIsFsynced` covers the second script. It fails with the fix disabled (seen).

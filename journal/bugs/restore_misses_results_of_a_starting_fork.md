@@ -8,4 +8,4 @@ Found by a tester (a model), area `operations`. Scripts: `restore_misses_results
 
 **Fix.** It quarantines them. That includes clones that an elastic fork added after the backup.
 
-**Test.** `AuditQuarantinesTheReplicaOfACloneThatTheRecordLacks`. Not run on 0.4.0, where the script fails.
+**Test.** `AuditQuarantinesTheReplicaOfACloneThatTheRecordLacks`. It fails with the fix disabled (seen).

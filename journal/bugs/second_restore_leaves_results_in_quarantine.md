@@ -8,5 +8,4 @@ Found by a tester (a model), area `administration`. Scripts: `second_restore_lea
 
 **Fix.** It moves a listed file back, and verifies it.
 
-**Test.** `AuditRecoversAQuarantinedReplicaThatTheLedgerListsAgain`. It was not run without the fix; the
-script fails on 0.4.0.
+**Test.** `AuditRecoversAQuarantinedReplicaThatTheLedgerListsAgain`. It fails with the fix disabled (seen).

@@ -16,5 +16,5 @@ the compressor. Cost, not measured: each write and read hashes every byte, and t
 decompresses. The data directory gets version 3 with its first such replica, and 0.4.0 then refuses it.
 
 **Test.** `ResultsThatEndInTheirOwnChecksumHaveDifferentDigests` and
-`RangeReadDetectsIntactBlocksOfAnotherResultInEveryFormat`. Not run on 0.4.0, where the script fails.
+`RangeReadDetectsIntactBlocksOfAnotherResultInEveryFormat`. The second fails with the fix disabled (seen).
 `test_results_of_an_earlier_release_are_moved_and_restored` covers the old formats.

@@ -16,6 +16,8 @@ namespace flockfork {
 namespace {
 
 constexpr int kMaxStandaloneQueuesPerUser = 1024;
+// Later attempts count against max_attempts, since an output may fit on no host.
+constexpr uint32_t kMaxNoSpaceAttempt = 4;
 constexpr Duration kOwnerCheckInterval = 100ms;
 // How long the clones of a complete standalone queue can take to exit by themselves.
 constexpr Duration kExitTimeout = 2s;
@@ -187,10 +189,16 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
   const CloneAttempt* key = attempt.get();
   if (const auto entry = workers_.find(key); entry != workers_.end()) return entry->second;
   auto worker = std::make_shared<TaskWorker>(context_, hello);
-  const auto handle_exit = [this, key, worker](const std::string& crash_reason) {
+  const auto handle_exit = [this, key, worker, &clone = *attempt](const std::string& crash_reason) {
+    const bool is_host_fault = !crash_reason.empty() && worker->HasRefusedOutput();
+    if (is_host_fault) {
+      clone.Kill(
+          {.failure_reason = crash_reason + " after its host had no space for a task's output",
+           .is_preempted = clone.GetMember()->GetIdentity().attempt <= kMaxNoSpaceAttempt});
+    }
     const absl::MutexLock exit_lock(&mutex_);
     workers_.erase(key);
-    return worker->HandleCloneExit(crash_reason);
+    return worker->HandleCloneExit(is_host_fault ? "" : crash_reason);
   };
   if (!attempt->SetExitHandler(handle_exit)) return absl::CancelledError("the clone has exited");
   workers_.emplace(key, worker);

@@ -191,6 +191,7 @@ absl::Status TaskWorker::CompleteTask(uint64_t task_id, std::shared_ptr<const Pa
   const absl::MutexLock lock(&mutex_);
   FF_ASSIGN_OR_RETURN(const HeldTask task, FindHeldTask(task_id));
   if (!task.is_redundant && !output->IsStored()) {
+    held_tasks_[task_id].is_output_refused = true;
     return MakeNoSpaceError(context_.this_host.name(), "output", task_id, output->GetSize());
   }
   held_tasks_.erase(task_id);
@@ -221,6 +222,12 @@ absl::StatusOr<bool> TaskWorker::WaitUntilRedundant(uint64_t task_id, const Wait
     return !held_tasks_.contains(task_id) || held_tasks_.at(task_id).is_redundant;
   }));
   return held_tasks_.contains(task_id);
+}
+
+bool TaskWorker::HasRefusedOutput() {
+  const absl::MutexLock lock(&mutex_);
+  return std::ranges::any_of(held_tasks_,
+                             [](const auto& entry) { return entry.second.is_output_refused; });
 }
 
 bool TaskWorker::HandleCloneExit(const std::string& crash_reason) {

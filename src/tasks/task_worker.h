@@ -40,6 +40,8 @@ class TaskWorker : private TaskStream::Handler {
   absl::Status FailTask(uint64_t task_id, RunFailure failure, std::string_view reason);
   absl::StatusOr<bool> WaitUntilRedundant(uint64_t task_id, const WaitLimit& limit);
 
+  // True if the clone holds a task whose output did not fit on this host.
+  bool HasRefusedOutput();
   // `crash_reason` is empty unless the clone has failed by itself. Returns true if the crash counts
   // against its tasks.
   bool HandleCloneExit(const std::string& crash_reason);
@@ -49,6 +51,7 @@ class TaskWorker : private TaskStream::Handler {
     TimePoint claim_time;
     bool is_exclusive = false;
     bool is_redundant = false;
+    bool is_output_refused = false;  // For lack of space on this host.
   };
 
   std::shared_ptr<Payload> AllocatePayload(const FrameHeader& header) override;
