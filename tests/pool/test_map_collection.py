@@ -113,6 +113,19 @@ def test_resident_parent_with_file_open_at_fork_point(shared_pool, tmp_path, mod
     assert_files_equal_standalone_runs(job, ["result"])
 
 
+def test_earlier_output_that_a_task_renames_becomes_stale(shared_pool, tmp_path):
+    script = "mv result backup; mv results backups; rm backups/a; mkdir results; "
+    script += "tee result results/a </dev/null"
+    job = create_job(tmp_path, format_shell_call(script))
+    (tmp_path / "results").mkdir()
+    for name in ("result", "results/a"):
+        (tmp_path / name).write_text("earlier")
+    job.run_map(shared_pool, OPTION)
+    for name in ("result", "results/a"):
+        assert not (tmp_path / name).exists()
+        assert (tmp_path / f"{name}.stale").read_text() == "earlier"
+
+
 def test_replaced_files_of_an_earlier_run_are_renamed(shared_pool, tmp_path):
     script = "echo new > truncated; echo new > part; mv part replaced; echo new >> appended"
     job = create_job(tmp_path, format_shell_call(script))

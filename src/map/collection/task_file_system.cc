@@ -189,7 +189,7 @@ absl::Status TaskFileSystem::ServeRequest() {
   }
   if (request.kind == Kind::kRemove && reply == 0) hidden_paths_.insert(text);
   if (request.kind == Kind::kRename && reply == 0 && !request.is_source_temporary) {
-    hidden_paths_.insert(text.substr(request.path_bytes));
+    HideRenamedEntry(text.substr(request.path_bytes));
   }
   SendAll(socket_.Get(), &reply, sizeof reply, result_fd.Get());  // Fails only after an exit.
   return absl::OkStatus();
@@ -222,6 +222,18 @@ file_delegation::Reply TaskFileSystem::HideEntry(const std::string& path) {
   }
   hidden_paths_.insert(path);
   return 0;
+}
+
+void TaskFileSystem::HideRenamedEntry(const fs::path& path) {
+  if (IsHidden(path)) return;
+  hidden_paths_.insert(path);
+  // The host's files stay at their paths, where a later file of the task replaces them.
+  std::error_code error;
+  if (is_regular_file(path, error)) replaced_paths_.insert(path);
+  for (fs::recursive_directory_iterator entry(path, error); entry != end(entry);
+       entry.increment(error)) {
+    if (entry->is_regular_file(error)) replaced_paths_.insert(entry->path());
+  }
 }
 
 bool TaskFileSystem::IsHidden(fs::path path) const {

@@ -30,6 +30,7 @@ class TaskFileSystem {
 
  private:
   file_delegation::Reply HideEntry(const std::string& path);
+  void HideRenamedEntry(const std::filesystem::path& path);
   bool IsHidden(std::filesystem::path path) const;
   std::filesystem::path GetPrivatePath(const std::string& path) const;
 
