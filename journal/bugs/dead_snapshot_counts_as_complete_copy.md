@@ -6,7 +6,7 @@
 
 **Cause.** Nothing recorded the snapshot's exit.
 
-**Fix.** The parent's host unlists itself once a standby is complete. Without one it stays listed, so
+**Fix.** The parent's host stops counting as complete once a standby is complete. Without one it still counts, so
 that `map` still learns of the loss as before.
 
 **Test.** The second half of `test_parent_host_is_a_memory_server_whenever_it_has_the_snapshot`, which

@@ -7,10 +7,10 @@ again.
 
 **Cause.** A hold had no time limit.
 
-**Fix.** `HoldTimer` suspends all holds after 15 s without progress, for as long, and doubles that time.
+**Fix.** `HoldTimer` suspends a hold after 15 s without progress, for as long, and doubles that time.
 The queue cannot see which jobs depend on which, so it cannot exempt them. Cost: behind long jobs, a wide
-fork can wait several times their run time. One timer for each fork was rejected, because staggered holds
-could cover each other's suspensions.
+fork can wait several times their run time. The first version had one
+timer for the pool; see `unrelated_fork_suspends_all_holds.md`.
 
 **Test.** `QueuePolicyTest.HoldForAWideForkBlocksNoForkThatARunningOneWaitsFor`. It was not run on the
 old code; the script fails there and passes now. `WideForkDoesNotStarveBehindLongJobs` checks the other

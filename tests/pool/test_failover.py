@@ -281,6 +281,7 @@ def test_parent_host_is_a_memory_server_whenever_it_has_the_snapshot(create_pool
         os.kill(pid, signal.SIGKILL)
     wait_until(lambda: "host0" not in list_servers())
     wait_for_standby(fork)
+    assert "host0" in fork.inspect_fork()["filling_standbys"]  # It still serves files.
 
 
 def test_fork_waits_for_hosts_whose_leases_have_just_been_revoked(create_pool):

@@ -17,11 +17,13 @@ inline bool HasCompleteCopy(const proto::ForkRecord& record, const proto::HostRe
 }
 
 // A coordinator unlists the parent's host when its lease expires, although it may return. After the
-// snapshot's exit, it stays listed until a standby is complete.
+// snapshot's exit, that host stays listed for the served files, and counts as complete only until a
+// standby is.
 inline bool IsParentListingOutdated(const proto::ForkRecord& record, bool has_snapshot) {
   if (record.phase() != proto::ForkRecord::COMMITTED || record.is_killed()) return false;
-  if (!IsListedServer(record, record.parent_host())) return has_snapshot;
-  return !has_snapshot && record.complete_server_names_size() > 1;
+  if (!IsListedServer(record, record.parent_host())) return true;
+  return !has_snapshot && HasCompleteCopy(record, record.parent_host()) &&
+         record.complete_server_names_size() > 1;
 }
 
 // Returns whether `record` has changed.
@@ -31,10 +33,8 @@ inline bool UpdateParentListing(proto::ForkRecord& record, bool has_snapshot) {
   record.clear_memory_servers();
   record.clear_complete_server_names();
   // First, because it alone has all served files.
-  if (has_snapshot) {
-    *record.add_memory_servers() = record.parent_host();
-    record.add_complete_server_names(record.parent_host().name());
-  }
+  *record.add_memory_servers() = record.parent_host();
+  if (has_snapshot) record.add_complete_server_names(record.parent_host().name());
   for (const proto::HostReference& server : previous.memory_servers()) {
     if (IsSameHost(server, record.parent_host())) continue;
     *record.add_memory_servers() = server;

@@ -77,15 +77,18 @@ void StandbySelector::RemoveLostServers(const ForkState& state, proto::ForkRecor
   }
   // Only the first live host serves, and a host that serves stops filling its copy.
   auto& listed_servers = *record.mutable_memory_servers();
-  std::stable_partition(listed_servers.begin(), listed_servers.end(),
-                        [&](const auto& server) { return HasCompleteCopy(state.record, server); });
+  std::stable_partition(listed_servers.begin(), listed_servers.end(), [&](const auto& server) {
+    return HasCompleteCopy(state.record, server) || IsSameHost(server, record.parent_host());
+  });
   // Also after a loss, if a standby has completed its copy from the clones' hosts.
   if (!record.complete_server_names().empty()) record.clear_source_loss_reason();
 }
 
 bool StandbySelector::NeedsStandby(const ForkState& state, const proto::ForkRecord& record) const {
   const auto is_up = [&](const proto::HostReference& server) {
-    return GetServerStatus(server, state) == HostStatus::kUp;
+    const bool has_only_files =
+        IsSameHost(server, record.parent_host()) && !HasCompleteCopy(record, server);
+    return !has_only_files && GetServerStatus(server, state) == HostStatus::kUp;
   };
   return options_.is_standby_enabled && !record.is_standby_disabled() &&
          std::ranges::count_if(record.memory_servers(), is_up) < 2;

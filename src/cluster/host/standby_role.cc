@@ -50,6 +50,7 @@ TimePoint StandbyRole::RunStep() {
 
 bool StandbyRole::IsCopyUnrecorded(const proto::ForkRecord& record) const {
   return record.phase() == proto::ForkRecord::COMMITTED &&
+         !IsSameHost(record.parent_host(), context_.this_host) &&
          IsListedServer(record, context_.this_host) && !HasCompleteCopy(record, context_.this_host);
 }
 

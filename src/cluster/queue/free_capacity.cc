@@ -19,8 +19,9 @@ void KeepLeastLoadedHosts(std::vector<Candidate>& candidates, size_t max_count) 
 
 }  // namespace
 
-FreeCapacity::FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks)
-    : hosts_(hosts) {
+FreeCapacity::FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks,
+                           HostPredicate is_hold_suspended)
+    : hosts_(hosts), is_hold_suspended_(std::move(is_hold_suspended)) {
   for (const auto& [fork_id, fork] : forks) {
     for (const std::string& name : fork.host_names) usage_[name].AddClone(fork.placement.demand);
     for (const std::string& name : fork.granted_host_names)
@@ -85,12 +86,14 @@ void FreeCapacity::AddClone(const std::string& host_name, const CloneDemand& dem
 void FreeCapacity::HoldHost(const std::string& fork_id, const Candidate& candidate,
                             const CloneDemand& demand) {
   const std::string& name = candidate.host.name();
-  if (candidate.is_full) holds_[fork_id] += GetHostUsage(usage_, name).GetTotal().clone_count;
-  AddClone(name, demand);
+  HostHold& hold = holds_[fork_id];
+  hold.host_names.push_back(name);
+  if (candidate.is_full)
+    hold.blocking_clone_count += GetHostUsage(usage_, name).GetTotal().clone_count;
+  if (!is_hold_suspended_(name)) AddClone(name, demand);
 }
 
-void FreeCapacity::HoldHostsForRestarts(const std::string& fork_id, const ForkOccupancy& fork,
-                                        bool may_hold_full_hosts) {
+void FreeCapacity::HoldHostsForRestarts(const std::string& fork_id, const ForkOccupancy& fork) {
   if (fork.restart_count == 0) return;
   // The platform comes with the entry that the coordinator writes after its first round.
   if (fork.placement.platform.ByteSizeLong() == 0) {
@@ -103,9 +106,15 @@ void FreeCapacity::HoldHostsForRestarts(const std::string& fork_id, const ForkOc
   placement.excluded_hosts.insert(fork.host_names.begin(), fork.host_names.end());
   placement.excluded_hosts.insert(fork.granted_host_names.begin(), fork.granted_host_names.end());
   std::vector<Candidate> candidates = RankHosts(hosts_, usage_, placement).candidates;
-  KeepLeastLoadedHosts(candidates, fork.restart_count);
+  if (std::ranges::count(candidates, false, &Candidate::is_full) >= fork.restart_count) {
+    KeepLeastLoadedHosts(candidates, fork.restart_count);
+  }
   for (const Candidate& candidate : candidates) {
-    if (!candidate.is_full || may_hold_full_hosts) HoldHost(fork_id, candidate, placement.demand);
+    if (candidate.is_full) {
+      HoldHost(fork_id, candidate, placement.demand);
+    } else {
+      AddClone(candidate.host.name(), placement.demand);
+    }
   }
 }
 

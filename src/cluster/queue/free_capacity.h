@@ -1,6 +1,7 @@
 // An estimate of the room on each host, from which one evaluation of the queue subtracts.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -27,7 +28,10 @@ using PoolOccupancy = std::map<std::string, ForkOccupancy>;  // By fork ID.
 // Does no I/O. `hosts` must outlive it.
 class FreeCapacity {
  public:
-  FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks);
+  using HostPredicate = std::function<bool(const std::string& host_name)>;
+
+  FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks,
+               HostPredicate is_hold_suspended);
 
   bool HasRoom(const std::string& host_name, const CloneDemand& demand) const;
   // Returns the hosts with room for a further clone of `fork` in order of preference, or none if
@@ -36,16 +40,15 @@ class FreeCapacity {
                                        uint32_t elapsed_delay_count) const;
 
   void AddClone(const std::string& host_name, const CloneDemand& demand);
-  // Without `may_hold_full_hosts`, holds only hosts that already have room.
-  void HoldHostsForRestarts(const std::string& fork_id, const ForkOccupancy& fork,
-                            bool may_hold_full_hosts);
+  // If too few hosts have room, holds all usable ones.
+  void HoldHostsForRestarts(const std::string& fork_id, const ForkOccupancy& fork);
   // Adds min_clone_count clones to the hosts that are closest to having room, so that smaller
   // clones do not take what becomes free there. Returns false if the pool has too few usable hosts.
   // An overdue request holds all hosts without room, because any of them may be the next to have
   // it.
   bool HoldHostsForRequest(const QueueRequest& request, uint32_t elapsed_delay_count,
                            bool is_overdue);
-  const BlockingCloneCounts& GetHolds() const { return holds_; }
+  const HostHolds& GetHolds() const { return holds_; }
 
  private:
   void HoldHost(const std::string& fork_id, const Candidate& candidate, const CloneDemand& demand);
@@ -57,7 +60,8 @@ class FreeCapacity {
 
   const std::span<const proto::HostRecord> hosts_;
   PoolUsage usage_;
-  BlockingCloneCounts holds_;
+  HostHolds holds_;
+  const HostPredicate is_hold_suspended_;
   // The capacity of each host with room for the smallest possible clone. Few in a full pool.
   std::map<std::string, Resources> open_hosts_;
 };

@@ -1,26 +1,39 @@
 #include "cluster/queue/hold_timer.h"
 
+#include <utility>
+
 namespace flockfork {
 
-void HoldTimer::NoteHolds(const BlockingCloneCounts& holds, TimePoint now) {
-  if (holds.empty()) {
-    min_blocking_count_ = UINT64_MAX;
-    next_change_time_ = IsSuspended(now) ? suspension_end_time_ : TimePoint::max();
-    return;
+bool HoldTimer::IsSuspended(const std::string& host_name, TimePoint now) const {
+  const auto entry = suspension_end_times_.find(host_name);
+  return entry != suspension_end_times_.end() && now < entry->second;
+}
+
+void HoldTimer::NoteHolds(const HostHolds& holds, TimePoint now) {
+  std::erase_if(timers_, [&](const auto& entry) { return !holds.contains(entry.first); });
+  const auto previous_end_times = std::exchange(suspension_end_times_, {});
+  next_change_time_ = TimePoint::max();
+  for (const auto& [fork_id, hold] : holds) {
+    ForkTimer& timer = timers_[fork_id];
+    next_change_time_ = std::min(next_change_time_, timer.NoteHold(hold.blocking_clone_count, now));
+    for (const std::string& name : hold.host_names) {
+      suspension_end_times_.try_emplace(name, timer.suspension_end_time);
+    }
   }
-  const auto& [fork_id, blocking_count] = *holds.begin();
-  if (fork_id != oldest_fork_id_) {
-    *this = {};
-    oldest_fork_id_ = fork_id;
+  if (suspension_end_times_ != previous_end_times) next_change_time_ = now;
+}
+
+TimePoint HoldTimer::ForkTimer::NoteHold(uint64_t blocking_clone_count, TimePoint now) {
+  if (now < suspension_end_time) return suspension_end_time;
+  if (blocking_clone_count < min_blocking_count) {
+    min_blocking_count = blocking_clone_count;
+    expiry_time = now + timeout;
   }
-  if (blocking_count < min_blocking_count_) {
-    min_blocking_count_ = blocking_count;
-    next_change_time_ = now + timeout_;
-  } else if (now >= next_change_time_) {
-    suspension_end_time_ = now + timeout_;
-    timeout_ *= 2;
-    min_blocking_count_ = UINT64_MAX;
-  }
+  if (now < expiry_time) return expiry_time;
+  suspension_end_time = now + timeout;
+  timeout *= 2;
+  min_blocking_count = UINT64_MAX;
+  return suspension_end_time;
 }
 
 }  // namespace flockfork

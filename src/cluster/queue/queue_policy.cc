@@ -36,16 +36,15 @@ double CountCores(const CloneDemand& demand) { return std::max(demand.core_count
 class Evaluation {
  public:
   Evaluation(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks,
-             std::span<Contender> contenders, bool may_hold_hosts)
-      : capacity_(hosts, forks),
+             std::span<Contender> contenders, FreeCapacity::HostPredicate is_hold_suspended)
+      : capacity_(hosts, forks, std::move(is_hold_suspended)),
         contenders_(contenders),
-        max_bypass_count_(QueuePolicy::kMaxBypassesPerHost * hosts.size()),
-        may_hold_hosts_(may_hold_hosts) {
+        max_bypass_count_(QueuePolicy::kMaxBypassesPerHost * hosts.size()) {
     for (const auto& [fork_id, fork] : forks) {
       users_[fork.owner_uid].core_count +=
           CountCores(fork.placement.demand) *
           static_cast<double>(fork.host_names.size() + fork.granted_host_names.size());
-      capacity_.HoldHostsForRestarts(fork_id, fork, may_hold_hosts);
+      capacity_.HoldHostsForRestarts(fork_id, fork);
     }
   }
 
@@ -84,7 +83,7 @@ class Evaluation {
     return grant;
   }
 
-  const BlockingCloneCounts& GetHolds() const { return capacity_.GetHolds(); }
+  const HostHolds& GetHolds() const { return capacity_.GetHolds(); }
 
  private:
   // A user's cores and next fork. Lower is better; contenders_ is sorted by age.
@@ -144,7 +143,7 @@ class Evaluation {
     const bool is_first_grant = contender.granted_hosts.empty();
     const uint32_t host_count = is_first_grant ? request.min_clone_count : 1;
     if (!HasFreeHosts(contender, host_count)) {
-      if (may_hold_hosts_ && is_first_grant && !contender.fork.is_committed &&
+      if (is_first_grant && !contender.fork.is_committed &&
           contender.bypass_counts.as_oldest_of_group >= host_count) {
         contender.exceeds_pool = !capacity_.HoldHostsForRequest(
             request, contender.elapsed_delay_count, IsOverdue(contender));
@@ -163,7 +162,6 @@ class Evaluation {
   FreeCapacity capacity_;
   const std::span<Contender> contenders_;
   const uint64_t max_bypass_count_;
-  const bool may_hold_hosts_;
   std::map<uint32_t, User> users_;
 };
 
@@ -214,7 +212,9 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
     }
   }
 
-  Evaluation evaluation(hosts, forks, contenders, !hold_timer_.IsSuspended(now));
+  Evaluation evaluation(hosts, forks, contenders, [&](const std::string& host_name) {
+    return hold_timer_.IsSuspended(host_name, now);
+  });
   evaluation.ServeOverdueForks();
   evaluation.ServeUsers();
   hold_timer_.NoteHolds(evaluation.GetHolds(), now);

@@ -300,13 +300,22 @@ TEST(QueuePolicyTest, OlderForkForOtherHostsHidesNoWideFork) {
   EXPECT_GT(pool.jobs[wide_id].start_step, 0);
 }
 
+TEST(QueuePolicyTest, OnlyTheOldestHoldOnAHostSuspendsItsHolds) {
+  HoldTimer timer;
+  timer.NoteHolds({{"1", {{"shared"}, 1}}}, TimePoint());
+  const TimePoint now = TimePoint() + HoldTimer::kInitialTimeout;
+  timer.NoteHolds({{"1", {{"shared"}, 1}}, {"2", {{"shared", "other"}, 1}}}, now);
+  EXPECT_TRUE(timer.IsSuspended("shared", now));
+  EXPECT_FALSE(timer.IsSuspended("other", now));
+}
+
 TEST(QueuePolicyTest, SmallClonesDoNotTakeTheCoresThatARestartWaitsFor) {
-  SimulatedPool pool(1);
-  pool.hosts[0].set_max_clone_count(2);
+  SimulatedPool pool(2);
+  for (proto::HostRecord& host : pool.hosts) host.set_max_clone_count(2);
   const std::string small_id = pool.SubmitJob({});
   PlacementRequest& placement = pool.requests[small_id].placement;
   placement.demand.core_count = 1;
-  pool.forks["running"] = {.is_committed = true, .placement = placement, .host_names = {"0"}};
+  pool.forks["running"] = {.is_committed = true, .placement = placement, .host_names = {"0", "1"}};
   pool.forks["lost"] = {.is_committed = true, .placement = placement, .restart_count = 1};
   pool.forks["lost"].placement.demand.core_count = 2;
   const std::vector<WaitingRequest> requests = {{&pool.requests[small_id]}};

@@ -1,0 +1,13 @@
+# A restart waited for the wrong host
+
+**Found by.** A tester (a model), area `review_cluster`, in an earlier fix of this release. Scripts:
+`restart_starves_behind_long_clone.sh`.
+
+**Symptom.** It failed at its timeout while new forks kept another host busy.
+
+**Cause.** It held only the least loaded host, where a long clone ran.
+
+**Fix.** While too few hosts have room, it holds all usable ones.
+
+**Test.** `QueuePolicyTest.SmallClonesDoNotTakeTheCoresThatARestartWaitsFor`, now on two hosts. It was
+not run on that version; the script fails there and passes now.
