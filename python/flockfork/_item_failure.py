@@ -36,8 +36,9 @@ def _rebuild_error(error_type: Any, arguments: tuple[Any, ...]) -> Any:
             for entry in list_subclasses(BaseException)
             if (id(entry), entry.__qualname__) == error_type
         )
-    base = next(entry for entry in error_type.__mro__
-                if entry.__module__ == "builtins" and issubclass(entry, BaseException))
+    base = error_type
+    while base.__module__ != "builtins":
+        base = base.__base__
     error = base.__new__(error_type, *arguments)
     base.__init__(error, *arguments)
     return error
@@ -67,6 +68,10 @@ class _ErrorPickler(pickle.Pickler):
 def describe_failure(item_index: int, error: BaseException) -> ItemFailure:
     """Call it while `error` is being handled."""
     failure = ItemFailure(f"item {item_index} failed in a clone:\n{traceback.format_exc()}")
+    with contextlib.suppress(Exception):
+        copy = pickle.loads(pickled_error := pickle.dumps(error))
+        if (type(copy), str(copy), copy.args) == (type(error), str(error), error.args):
+            return ItemFailure(failure.message, pickled_error)
     with contextlib.suppress(Exception):  # An attribute can be unpicklable.
         stream = io.BytesIO()
         _ErrorPickler(stream).dump(error)

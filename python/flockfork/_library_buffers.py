@@ -11,6 +11,7 @@ import fcntl
 import io
 import os
 import socket
+import sys
 from collections.abc import Iterator
 from typing import Any
 
@@ -20,11 +21,13 @@ _get_next_stream = ctypes.CFUNCTYPE(ctypes.c_void_p, ctypes.c_void_p)(("_IO_iter
 _StreamFunction = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)
 _get_stream_fd = _StreamFunction(("fileno", _C_LIBRARY))
 _is_stream_writable = _StreamFunction(("__fwritable", _C_LIBRARY))
+_is_stream_readable = _StreamFunction(("__freadable", _C_LIBRARY))
 _count_pending_bytes = _StreamFunction(("__fpending", _C_LIBRARY))
 _has_error = _StreamFunction(("ferror", _C_LIBRARY))
 _purge_stream = _StreamFunction(("__fpurge", _C_LIBRARY))
 _flush_stream = _StreamFunction(("fflush", _C_LIBRARY))
 _MAX_WRAPPER_DEPTH = 4
+_SQLITE_TXN_WRITE = 2
 _DESCRIPTOR_OWNER_TYPES = (
     io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper, socket.SocketIO
 )
@@ -83,8 +86,11 @@ def is_output_file(file: Any) -> bool:
 def _read_file_state(file: Any) -> set[tuple[str, object]]:
     """Returns the positions, counters and buffer sizes of `file`, by name."""
     state: set[tuple[str, object]] = set()
-    for name, value in (_get_attributes(file) or {"": file}).items():
-        if type(value) is int:
+    attributes = _get_attributes(file) or {"": file}
+    # Only counters show what a compressor holds. Those of other objects can count anything.
+    has_compressor = any(hasattr(type(value), "compress") for value in attributes.values())
+    for name, value in attributes.items():
+        if type(value) is int and has_compressor:
             state.add((name, value))
         elif type(value) in (bytes, str, bytearray, list):
             state.add((name, len(value)))
@@ -109,6 +115,15 @@ def _is_log(fd: int) -> bool:
     return False
 
 
+def _writes_main_database(connection: Any) -> bool:
+    """A transaction can also hold only temporary tables."""
+    with _ignore_errors:  # The function needs SQLite 3.34.
+        sqlite = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
+        handle = ctypes.c_void_p.from_address(id(connection) + object.__basicsize__)
+        return bool(sqlite.sqlite3_txn_state(handle, b"main") == _SQLITE_TXN_WRITE)
+    return bool(connection.in_transaction)
+
+
 class LibraryBuffers:
     """Created in a clone, before its first task."""
 
@@ -120,7 +135,7 @@ class LibraryBuffers:
                 self._change_counts.append((connection, connection.total_changes))
         self._stream_states = {}
         for stream, fd in _list_c_streams():
-            if _is_log(fd):
+            if _is_log(fd) or not _is_stream_readable(stream):
                 _purge_stream(stream)  # The parent writes these bytes.
             self._stream_states[stream, fd] = (_count_pending_bytes(stream), _has_error(stream))
 
@@ -133,7 +148,7 @@ class LibraryBuffers:
             path = ""
             with _ignore_errors:
                 # Only an item's change shows that no absent thread has locked the connection.
-                if connection.total_changes != change_count and connection.in_transaction:
+                if connection.total_changes != change_count and _writes_main_database(connection):
                     cursor = connection.cursor()
                     cursor.row_factory = None
                     path = cursor.execute("PRAGMA database_list").fetchone()[2]

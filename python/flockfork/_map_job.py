@@ -18,7 +18,7 @@ from ._map_fork import ForkRequest, WaitReporter
 from ._map_worker import Worker
 from ._retained_process import RetainedProcess
 from ._tasks import TaskQueue
-from .cluster import Cluster
+from .cluster import Cluster, flush_standard_streams
 from .errors import FlockforkError, create_error
 
 # Yields an empty list once it has forked, and then the values of each task.
@@ -41,6 +41,7 @@ class MapJob:
         self.failure: ItemFailure | None = None
         self._request = request
         self._remaining_indices = range(len(items))
+        flush_standard_streams()
         self._worker = Worker(function, items, InheritedFiles(), CloneOutput())
         self._cluster: Cluster | None = None
         self._retained_process: RetainedProcess | None = None

@@ -21,6 +21,7 @@ from ._shared_state import SharedState, unshare_descriptors
 from .errors import FlockforkError, create_error
 
 _MAX_MESSAGE_BYTES = 1 << 16
+_EXIT_TIMEOUT_SECONDS = 5.0
 _SYS_PIDFD_OPEN = 434
 
 
@@ -49,14 +50,18 @@ class RetainedProcess(contextlib.AbstractContextManager["RetainedProcess"]):
 
     def __exit__(self, *exception_info: object) -> None:
         with contextlib.suppress(OSError, ValueError), _create_socket() as connection:
+            connection.settimeout(_EXIT_TIMEOUT_SECONDS)
             connection.connect(self._address)
             connection.shutdown(socket.SHUT_WR)
-            if self._parent_pid == 1:  # The init of a container inherits the process.
-                os.waitpid(int(connection.recv(_MAX_MESSAGE_BYTES)), 0)
+            pid = int(connection.recv(_MAX_MESSAGE_BYTES))  # It has then closed the parent's files.
+            with contextlib.suppress(ChildProcessError):  # An init or a subreaper inherits it.
+                os.waitpid(pid, 0)
 
     def start_process(self, on_exit: Callable[[], None]) -> None:
         """In the child that the daemon is about to capture. Returns only in that child."""
         signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        self._is_gc_enabled = gc.isenabled()
+        gc.disable()  # The finalizer of a temporary file would delete the parent's file.
         # Without the process, the job runs but cannot fork again.
         with contextlib.suppress(OSError), _create_socket() as listener:
             listener.bind(self._address)
@@ -65,8 +70,7 @@ class RetainedProcess(contextlib.AbstractContextManager["RetainedProcess"]):
             if os.fork() == 0:
                 try:
                     self._signal_mask = signal_mask
-                    self._serve_calls(listener)
-                    on_exit()
+                    self._serve_calls(listener, on_exit)
                 finally:
                     os._exit(0)
         signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
@@ -75,8 +79,8 @@ class RetainedProcess(contextlib.AbstractContextManager["RetainedProcess"]):
         """In a clone."""
         if self._signal_mask is not None:
             signal.pthread_sigmask(signal.SIG_SETMASK, self._signal_mask)
-            if self._is_gc_enabled:
-                gc.enable()
+        if self._is_gc_enabled:
+            gc.enable()
 
     def call_method(self, name: str, *arguments: object) -> Any:
         """Returns the method's value, or raises its FlockforkError."""
@@ -94,9 +98,7 @@ class RetainedProcess(contextlib.AbstractContextManager["RetainedProcess"]):
             raise value
         return value
 
-    def _serve_calls(self, listener: socket.socket) -> None:
-        self._is_gc_enabled = gc.isenabled()
-        gc.disable()  # The finalizer of a temporary file would delete the parent's file.
+    def _serve_calls(self, listener: socket.socket, on_exit: Callable[[], None]) -> None:
         unshare_descriptors(listener.fileno())
         parent_pidfd = ctypes.CDLL(None).syscall(_SYS_PIDFD_OPEN, self._parent_pid, 0)
         poller = select.poll()
@@ -108,6 +110,9 @@ class RetainedProcess(contextlib.AbstractContextManager["RetainedProcess"]):
                     continue
                 connection.setblocking(True)
                 if not (request := connection.recv(_MAX_MESSAGE_BYTES)):
+                    on_exit()
+                    os.closerange(0, connection.fileno())
+                    os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
                     with contextlib.suppress(ConnectionError):
                         connection.send(b"%d" % os.getpid())
                     return

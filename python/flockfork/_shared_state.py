@@ -1,9 +1,11 @@
 """What fork(2) does not freeze: descriptors, the contents of files, and shared memory."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import hashlib
+import mmap
 import os
 import stat
 from collections.abc import Iterator
@@ -12,7 +14,9 @@ from ._mappings import MemoryMapping, read_mappings
 from .errors import create_error
 
 _MAX_HASHED_BYTES = 256 << 20
-_CHUNK_BYTES = 1 << 20
+_read_residency = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_char_p)(
+    ("mincore", ctypes.CDLL(None))
+)
 
 
 def _list_descriptors() -> Iterator[tuple[int, os.stat_result, int]]:
@@ -37,7 +41,8 @@ def _is_input_file(fd: int, status: os.stat_result, flags: int) -> bool:
 
 def unshare_descriptors(kept_fd: int) -> None:
     """In a child: makes its file offsets private, and lets the peers of the parent's pipes and
-    sockets see when the parent closes them. Transfers on those fail in a clone in any case."""
+    sockets see when the parent closes them. Transfers on those fail in a clone in any case, as do
+    writes to files, whose locks must end with the parent's descriptors."""
     descriptors = list(_list_descriptors())
     placeholder_fd, _ = os.pipe()
     for fd, status, flags in descriptors:
@@ -48,23 +53,33 @@ def unshare_descriptors(kept_fd: int) -> None:
                 os.lseek(new_fd, offset, os.SEEK_SET)
                 os.dup2(new_fd, fd, os.get_inheritable(fd))
                 os.close(new_fd)
-        elif stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode):
-            if fd != kept_fd and not _is_standard_output(fd):
-                os.dup2(placeholder_fd, fd, os.get_inheritable(fd))
+        elif stat.S_IFMT(status.st_mode) in (stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFREG):
+            if fd != kept_fd and not _is_standard_output(fd) and not flags & os.O_PATH:
+                is_log = stat.S_ISREG(status.st_mode) and flags & os.O_APPEND
+                os.dup2(2 if is_log else placeholder_fd, fd, os.get_inheritable(fd))
+
+
+def _is_in_memory(mapping: MemoryMapping) -> bool:
+    return mapping.name.startswith((b"/dev/shm/", b"/dev/zero", b"/memfd:", b"/SYSV"))
 
 
 def _is_shared_memory(mapping: MemoryMapping) -> bool:
     """A write to it can leave the timestamps of its file unchanged."""
-    is_in_memory = mapping.name.startswith(b"/dev/shm/") or mapping.name.endswith(b" (deleted)")
-    return mapping.permissions.endswith(b"s") and (is_in_memory or b"w" in mapping.permissions)
+    lacks_timestamps = _is_in_memory(mapping) or mapping.name.endswith(b" (deleted)")
+    return mapping.permissions.endswith(b"s") and (lacks_timestamps or b"w" in mapping.permissions)
 
 
-def _hash_memory(addresses: range) -> bytes:
-    digest = hashlib.sha256()
+def _hash_memory(mapping: MemoryMapping) -> bytes:
+    """Skips the holes of a file in memory, since a read would allocate them."""
+    addresses = mapping.addresses[:: mmap.PAGESIZE]
+    residency = ctypes.create_string_buffer(b"\1" * len(addresses))
+    if _is_in_memory(mapping):
+        _read_residency(addresses.start, len(mapping.addresses), residency)
+    digest, zeros = hashlib.sha256(), bytes(mmap.PAGESIZE)
     with open("/proc/self/mem", "rb", buffering=0) as memory:
-        for address in addresses[::_CHUNK_BYTES]:
-            size_bytes = min(_CHUNK_BYTES, addresses.stop - address)
-            digest.update(os.pread(memory.fileno(), size_bytes, address))
+        for address, flags in zip(addresses, residency.raw):
+            if flags & 1 and (page := os.pread(memory.fileno(), mmap.PAGESIZE, address)) != zeros:
+                digest.update(b"%x " % address + page)
     return digest.digest()
 
 
@@ -104,7 +119,7 @@ class SharedState:
             raise OSError("the parent has over 256 MiB of shared memory, which may have changed")
         for mapping in shared_mappings:
             name = f"the shared memory {os.fsdecode(mapping.name)} at {mapping.addresses.start:#x}"
-            yield name, _hash_memory(mapping.addresses)
+            yield name, _hash_memory(mapping)
         for path, inode in {(mapping.name, mapping.inode) for mapping in self._mappings}:
             # A mapping keeps the bytes of a file that is removed or replaced.
             with contextlib.suppress(OSError):

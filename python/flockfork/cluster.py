@@ -1,5 +1,6 @@
 """fork(), and the handle that it returns."""
 
+import codecs
 import contextlib
 import ctypes
 import enum
@@ -15,7 +16,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from types import TracebackType
-from typing import IO, NoReturn
+from typing import IO, Any, NoReturn
 
 from ._buffers import Buffer, borrow_buffer
 from ._fork_hooks import Hook, collect_fork_hooks, run_fork_hooks
@@ -184,8 +185,14 @@ class Cluster:
             return
         # The bytes of any other object, such as a decompressor, are not those of its descriptor.
         with tempfile.TemporaryFile() as copy:
-            while (chunk := file.read(_SMALL_BUFFER_BYTES)) != b"":
-                copy.write(chunk)  # Raises for text, and for the None of a non-blocking file.
+            source: Any = file
+            if isinstance(source, io.TextIOBase):
+                texts = iter(partial(source.read, _SMALL_BUFFER_BYTES), "")
+                copy.writelines(
+                    codecs.iterencode(texts, source.encoding or "utf-8", source.errors or "strict")
+                )
+            else:  # Raises for the None of a non-blocking file.
+                copy.writelines(iter(partial(source.read, _SMALL_BUFFER_BYTES), b""))
             copy.seek(0)
             self.commit_result_file(copy)
 
@@ -248,6 +255,7 @@ def fork(
     scratch_views = take_scratch_views()
     options = create_fork_options(clone_count, min_clone_count, max_attempts, timeout)
     attributes = ForkAttributes(clone_hosts=clone_hosts.encode() or None)
+    flush_standard_streams()  # Each clone would write the buffered text again.
     return fork_with_attributes(options, attributes, scratch_views)
 
 
@@ -271,7 +279,6 @@ def fork_with_attributes(
     prepare_clone: Hook = lambda: None,
 ) -> Cluster:
     """Each clone calls `prepare_clone` before the program's hooks."""
-    flush_standard_streams()  # Each clone would write the buffered text again.
     record_module_names()
     prefetch_interpreter()
     fork_hooks = collect_fork_hooks()

@@ -318,6 +318,45 @@ def test_inherited_executors_and_pools_do_not_hang(run_script):
     """)
 
 
+def test_files_are_closed_everywhere_once_map_has_returned(run_script):
+    run_script("""
+        import fcntl, subprocess
+        for mode in ["w", "w+"] * 5:
+            with open("script", mode) as file:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                file.writelines(map_items(str, ["#!/bin/true"]))
+            os.chmod("script", 0o755)
+            subprocess.run("./script", check=True)
+    """)
+
+
+def test_untouched_shared_memory_stays_unallocated(run_script):
+    run_script("""
+        import mmap
+        os.ftruncate(fd := os.memfd_create("buffer"), 32 << 20)
+        memory = mmap.mmap(fd, 0)
+        assert map_items(abs, [-1]) == [1] and os.fstat(fd).st_blocks == 0
+    """)
+
+
+def test_changes_beside_an_output_are_not_taken_for_writes(run_script):
+    run_script("""
+        import ctypes, sqlite3
+        class Annotator:
+            write = flush = close = None
+        annotator, libc, database = Annotator(), ctypes.CDLL(None), sqlite3.connect("database")
+        annotator.output, annotator.count = open("annotations", "w"), 0
+        libc.fopen.restype = ctypes.c_void_p
+        libc.fputs(b"header", ctypes.c_void_p(libc.fopen(b"output", b"w")))
+        def change_state(_):
+            annotator.count += 1
+            libc.fflush(None)
+            database.execute("create temp table t(n)")
+            return database.execute("insert into t values (1)").rowcount
+        assert map_items(change_state, [0]) == [1]
+    """)
+
+
 def test_event_loop_with_sockets_and_subprocess_pipes(run_script):
     run_script("""
         import asyncio

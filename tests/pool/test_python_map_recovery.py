@@ -99,6 +99,15 @@ def test_kill_while_the_daemon_is_down_ends_the_job(run_script, earlier_restart_
     """)
 
 
+def test_buffered_output_of_the_parent_is_not_repeated(run_script):
+    result = run_script("""
+        sys.stdout, parent_pid = open(1, "w", closefd=False), os.getpid()
+        os.register_at_fork(before=lambda: os.getpid() == parent_pid and print("text"))
+        map_across_restart(int, int)
+    """)
+    assert result.stdout == "text\n"
+
+
 def test_restart_during_the_submission(run_script):
     run_script("""
         queue_type = flockfork._tasks.TaskQueue

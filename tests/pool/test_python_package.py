@@ -94,9 +94,11 @@ def test_result_file_can_be_a_buffered_pipe_or_a_decompressor(run_script):
     run_script("""
         import gzip, subprocess
         text = subprocess.check_output(["seq", "10000"])
-        with fork(2) as cluster:
+        with fork(3) as cluster:
             if cluster.member_id == 1:
                 file = subprocess.Popen(["seq", "10000"], stdout=subprocess.PIPE).stdout
+            elif cluster.member_id == 3:
+                file = subprocess.Popen(["seq", "10000"], stdout=subprocess.PIPE, text=True).stdout
             elif cluster.member_id == 2:
                 compressed_file = tempfile.TemporaryFile()
                 compressed_file.write(gzip.compress(text))
@@ -105,7 +107,7 @@ def test_result_file_can_be_a_buffered_pipe_or_a_decompressor(run_script):
             if cluster.is_clone:
                 file.readline()
                 cluster.commit_result_file(file)
-        assert cluster.read_result(1) == cluster.read_result(2) == text[2:]
+        assert set(map(cluster.read_result, cluster.clone_ids)) == {text[2:]}
     """)
 
 
@@ -272,10 +274,11 @@ def test_map_raises_the_exception_of_the_first_failed_item(run_script):
     "StopIteration(7)", "SystemExit()", "ReadError('r1', 5)", "create_local_error()",
     "FileNotFoundError(2, 'missing', 'path')", "json.JSONDecodeError('invalid', 'text', 1)",
     "subprocess.CalledProcessError(returncode=1, cmd='false')",
+    "smtplib.SMTPResponseException(550, 'refused')",
 ])
 def test_map_raises_an_equal_exception(run_script, error):
     run_script(f"""
-        import json, subprocess
+        import json, smtplib, subprocess
         class ReadError(Exception):
             def __init__(self, name, position):
                 super().__init__(f"base {{position}} of {{name}}")
