@@ -2,6 +2,7 @@
 # shellcheck shell=dash
 # The init process of the emulated machine; see run.sh. If it exits, the kernel panics.
 set -eu
+echo "init has started"
 /bin/busybox --install -s /bin
 for module_path in /modules/*; do insmod "$module_path"; done
 

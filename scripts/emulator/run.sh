@@ -89,21 +89,41 @@ fi
 # QEMU opens its output by name, which would truncate a file and fails for a socket.
 exec {output_fd}> >(cat)
 output_pid=$!
-# Five-level page tables and byte-wise string instructions are slow to emulate. With SMAP, QEMU 7.2
-# raises a kernel fault for iretq in user mode.
-timeout --foreground --verbose "$timeout_seconds" qemu-system-x86_64 \
-  -nodefaults -nic none -display none -no-reboot \
-  "${accelerator_options[@]}" -cpu max,la57=off,erms=off,smap=off -smp "$core_count" -m "$memory_mib" \
-  -kernel "$kernel_directory/boot/vmlinuz-$kernel_release" -initrd initramfs.cpio \
-  -append "console=ttyS0 loglevel=5 oops=panic panic=-1 mitigations=off no_timer_check \
-    $clock_parameters cryptomgr.notests transparent_hugepage=$huge_page_mode \
-    service_manager=$service_manager" \
-  -virtfs local,path=/,mount_tag=machine,security_model=none,readonly=on,multidevs=remap \
-  -drive file=tmp.img,format=raw,if=virtio,cache=unsafe \
-  -drive file=swap.img,format=raw,if=virtio,cache=unsafe \
-  -serial file:kernel.log -serial file:exit-status -device virtio-serial \
-  -chardev "file,id=output,path=/dev/fd/$output_fd" -device virtserialport,chardev=output &
-wait "$!" || true
+start_emulator() {
+  # Five-level page tables and byte-wise string instructions are slow to emulate. With SMAP, QEMU 7.2
+  # raises a kernel fault for iretq in user mode.
+  timeout --foreground --verbose "$timeout_seconds" qemu-system-x86_64 \
+    -nodefaults -nic none -display none -no-reboot \
+    "${accelerator_options[@]}" -cpu max,la57=off,erms=off,smap=off -smp "$core_count" -m "$memory_mib" \
+    -kernel "$kernel_directory/boot/vmlinuz-$kernel_release" -initrd initramfs.cpio \
+    -append "console=ttyS0 loglevel=5 oops=panic panic=-1 mitigations=off no_timer_check \
+      $clock_parameters cryptomgr.notests transparent_hugepage=$huge_page_mode \
+      service_manager=$service_manager" \
+    -virtfs local,path=/,mount_tag=machine,security_model=none,readonly=on,multidevs=remap \
+    -drive file=tmp.img,format=raw,if=virtio,cache=unsafe \
+    -drive file=swap.img,format=raw,if=virtio,cache=unsafe \
+    -serial file:kernel.log -serial file:exit-status -device virtio-serial \
+    -chardev "file,id=output,path=/dev/fd/$output_fd" -device virtserialport,chardev=output &
+}
+
+# On a busy host the kernel can miscalibrate its timers and never reach init. The command has not
+# started by then, so it still runs at most once.
+for boot_number in 1 2 3; do
+  : >kernel.log
+  start_emulator
+  emulator_pid=$! boot_deadline=$((SECONDS + 180))
+  while [[ -d /proc/$emulator_pid ]] && ! grep --quiet "init has started" kernel.log; do
+    if ((boot_number < 3 && SECONDS > boot_deadline)); then
+      echo "$0: boot $boot_number did not reach init" >&2
+      kill "$emulator_pid"
+      wait "$emulator_pid" || true
+      continue 2
+    fi
+    sleep 1
+  done
+  break
+done
+wait "$emulator_pid" || true
 exec {output_fd}>&-
 wait "$output_pid"
 
