@@ -10,5 +10,5 @@ index.
 **Fix.** The captured size replaces the estimate, and the fork fails with `-EAGAIN` if that leaves too
 few hosts.
 
-**Test.** `test_image_that_exceeds_every_host_fails_although_the_parent_has_not_read_it`. It failed with
-0.4.0's programs.
+**Test.** The second half of `test_unread_image_fails_only_if_it_also_exceeds_the_hosts_that_are_down`.
+As a test of its own, that half failed with 0.4.0's programs.

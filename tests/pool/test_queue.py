@@ -213,18 +213,24 @@ def test_new_fork_does_not_take_the_host_that_a_restart_waits_for(pool):
     waiting.wait_for_state("running")
 
 
-def test_image_that_exceeds_every_host_fails_although_the_parent_has_not_read_it(
-    create_pool, tmp_path
-):
-    pool = create_pool(2, settings={"memory_limit_mib": 160})
+def test_unread_image_fails_only_if_it_also_exceeds_the_hosts_that_are_down(create_pool, tmp_path):
+    pool = create_pool(3, settings={"memory_limit_mib": 2000})
+    config_path = pool.directory / "host1/flockforkd.toml"
+    config_path.write_text(config_path.read_text().replace("mib = 2000", "mib = 160"))
+    pool.inject_fault("host1", "restart")
+    pool.inject_fault("host2", "kill")
+    wait_until(lambda: pool.read_json("hosts")[2]["state"] == "down")
     (tmp_path / "index").write_bytes(b"x" * (200 << 20))
     program = (
-        "import flockfork, mmap\n"
+        "import flockfork, mmap, sys\n"
         "with open('index') as file:\n"
         "    index = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)\n"
-        "flockfork.map(abs, [1], clone_count=1, queue_timeout=60)\n"
+        "flockfork.map(abs, [1], clone_count=1, queue_timeout=int(sys.argv[1]))\n"
     )
-    result = pool.run_command("run", "--", sys.executable, "-c", program, cwd=tmp_path, check=False)
+    command = ("run", "--", sys.executable, "-c", program)
+    assert "timeout of 1 s" in pool.run_command(*command, 1, cwd=tmp_path, check=False).stderr
+    pool.run_command("forget", "host2")
+    result = pool.run_command(*command, 60, cwd=tmp_path, check=False)
     assert "hosts can hold the image" in result.stderr
 
 

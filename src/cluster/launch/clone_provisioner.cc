@@ -77,7 +77,8 @@ absl::Status CloneProvisioner::UpdateImageSize(uint64_t image_bytes) {
   if (!hosts.ok()) return absl::OkStatus();
   const Placement placement = RankHosts(*hosts, /*usage=*/{}, request_.placement);
   if (placement.candidates.size() >= request_.min_clone_count ||
-      RankHosts(*hosts, /*usage=*/{}, estimate).candidates.size() < request_.min_clone_count) {
+      RankHosts(*hosts, /*usage=*/{}, estimate).candidates.size() < request_.min_clone_count ||
+      CanKnownHostsSuffice()) {
     return absl::OkStatus();
   }
   return absl::ResourceExhaustedError(

@@ -110,7 +110,8 @@ void FreeCapacity::HoldHostsForRestarts(const std::string& fork_id, const ForkOc
     KeepLeastLoadedHosts(candidates, fork.restart_count);
   }
   for (const Candidate& candidate : candidates) {
-    if (candidate.is_full) {
+    // Any other restart ends at its timeout, and so cannot cause a deadlock.
+    if (candidate.is_full && fork.is_elastic) {
       HoldHost(fork_id, candidate, placement.demand);
     } else {
       AddClone(candidate.host.name(), placement.demand);

@@ -21,6 +21,7 @@ struct ForkOccupancy {
   std::vector<std::string> host_names;  // Of its running clones.
   std::vector<std::string> granted_host_names;
   uint32_t restart_count = 0;  // Its lost clones that have no new host yet.
+  bool is_elastic = false;     // Its restarts can wait without a limit.
 };
 
 using PoolOccupancy = std::map<std::string, ForkOccupancy>;  // By fork ID.

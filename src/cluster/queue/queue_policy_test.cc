@@ -319,7 +319,9 @@ TEST(QueuePolicyTest, SmallClonesDoNotTakeTheCoresThatARestartWaitsFor) {
   pool.forks["lost"] = {.is_committed = true, .placement = placement, .restart_count = 1};
   pool.forks["lost"].placement.demand.core_count = 2;
   const std::vector<WaitingRequest> requests = {{&pool.requests[small_id]}};
-  EXPECT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).empty());
+  for (TimePoint now; now < TimePoint(1min); now += 1s) {
+    ASSERT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, now).empty());
+  }
   pool.forks.erase("lost");
   EXPECT_EQ(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).size(), 1);
 }

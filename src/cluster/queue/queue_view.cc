@@ -23,7 +23,8 @@ ForkOccupancy DescribeOccupancy(const ForkState& state) {
   const proto::ForkRecord& record = state.record;
   ForkOccupancy fork{.owner_uid = record.owner_uid(),
                      .is_committed = state.IsCommitted(),
-                     .placement = MakePlacementRequest(record)};
+                     .placement = MakePlacementRequest(record),
+                     .is_elastic = record.is_elastic()};
   if (state.has_coordinator) {
     fork.host_names = {record.preferred_host_names().begin(), record.preferred_host_names().end()};
   }
