@@ -16,7 +16,12 @@ namespace flockfork {
 namespace {
 
 constexpr char kFounderMarkerName[] = "founder";
+constexpr char kAddressName[] = "address";
 constexpr char kIdentityName[] = "directory-identity";
+
+absl::Status UpdateTextFile(const std::filesystem::path& path, const std::string& text) {
+  return ReadTextFile(path).value_or("") == text ? absl::OkStatus() : WriteTextFile(path, text);
+}
 
 }  // namespace
 
@@ -38,8 +43,11 @@ MemberReport MemberFiles::CreateReport(const LogState& log) const {
   // Such a marker was left by `store init` before the data was copied into the directory.
   if (report.init_revision == 0) report.init_id = 0;
   const std::optional<RecordedLog> recorded = ReadRecordedLog();
+  const std::string address = ReadTextFile(directory_ / kAddressName).value_or("");
   if (IsDataCopied()) {
     report.rollback_evidence = "is a copy";
+  } else if (!address.empty() && address != name_) {
+    report.rollback_evidence = "is from the address " + address;
   } else if (recorded.has_value()) {
     const bool has_same_ids =
         log.cluster_id == recorded->log.cluster_id && log.member_id == recorded->log.member_id;
@@ -74,9 +82,8 @@ std::string MemberFiles::GetDirectoryIdentity() const {
 absl::Status MemberFiles::RecordDirectoryIdentity() const {
   std::filesystem::create_directories(directory_);
   std::filesystem::permissions(directory_, std::filesystem::perms::owner_all);
-  const std::string identity = GetDirectoryIdentity();
-  if (ReadTextFile(directory_ / kIdentityName).value_or("") == identity) return absl::OkStatus();
-  return WriteTextFile(directory_ / kIdentityName, identity);
+  FF_RETURN_IF_ERROR(UpdateTextFile(directory_ / kAddressName, name_));
+  return UpdateTextFile(directory_ / kIdentityName, GetDirectoryIdentity());
 }
 
 bool MemberFiles::IsDataCopied() const {
