@@ -13,3 +13,5 @@
   log says so every 10 s. A failed allocation of heap memory still aborts.
 - Descriptors: I found no abort by reading, nor by forks with few free descriptors on either host.
 - Tests: `tests/pool/test_daemon_limits.py`. The test of threads fails on 0.4.0.
+- A reviewer (a model) showed with `descriptor_limit_fails_calls` that calls failed at once at the descriptor limit. The
+  caller's identification now waits up to 5 s for a descriptor. Later steps of a call can still fail.

@@ -5,4 +5,4 @@
 - Cause: the search for the enclosing attempt compared only the PID namespace of the clone's own process.
 - Fix: the clone hosts come from `FindOwningAttempt`, which includes further processes. The other callers keep the old
   search, because they use the clone's own process.
-- Test: `test_fork_below_a_further_process_stays_within_the_clone_hosts`. I ran only the script on the old code.
+- Test: `test_fork_below_a_further_process_stays_within_the_clone_hosts`. I did not run it on the old code.

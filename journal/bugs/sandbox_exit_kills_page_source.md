@@ -6,14 +6,16 @@
   source lost`.
 - Cause: the snapshot is a `fork(2)` child of the guest. It cannot leave the namespace, whose end kills it.
 - Fix: `SnapshotExitHold` traces such a snapshot with `PTRACE_O_TRACEEXIT`. The exit stop also follows SIGKILL, and
-  precedes the release of the memory, so `/proc/PID/mem` still works. The hold ends with the fork. ptrace(2) says that
+  precedes the release of the memory. The daemon then copies the image and lets the process end. ptrace(2) says that
   this stop may change; it works on Linux 6.1 and later.
-- Rejected: an open `/proc/PID/mem` alone keeps no pages. A copy into the daemon would double the image's memory.
+- Rejected: an open `/proc/PID/mem` alone keeps no pages. A copy at the fork would double every sandboxed parent's
+  memory.
+- First attempt: holding the process until the fork's end, without a copy. A reviewer (a model) showed with
+  `cancelled_sandbox_drains_slurm_node` that Slurm then drains the node, because a cancelled job step cannot end.
 - A new risk: the OOM killer or `process_mrelease` can discard the memory of a killed process, and a written page of a
-  private file mapping could then read as the file's bytes. Each read of a stopped snapshot is therefore followed by a
-  check.
-- A new deadlock: the namespace's init process cannot finish its exit during the hold, so its pidfd reports nothing. A
-  task queue now ends when all threads of its owner are exiting, and a parent that is PID 1 gets no hold.
-- Cost: a thread for each such fork, one `waitid` for each read, and a runtime that waits for its init process returns
-  only when the fork has ended.
-- Tests: `tests/pool/test_sandbox_exit.py`. I ran only the scripts on the old code.
+  private file mapping could then read as the file's bytes. The copy, and each read of a stopped snapshot, is therefore
+  followed by a check.
+- Remaining: the source is lost as before if the copy takes over 20 s, or if all copies exceed half of the available
+  memory.
+- Cost: a thread for each such fork, one `waitid` for each read, and the copy's time at the container's end.
+- Tests: `tests/pool/test_sandbox_exit.py`. I did not run them on the old code.

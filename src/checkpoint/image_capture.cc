@@ -121,11 +121,6 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
       FindUntouchedRanges(mappings_.GetMappings(), snapshot->GetPid(), unfetched_ranges_);
   FF_RETURN_IF_ERROR(namespaces_.CompleteDescription(descriptor_));
   FF_ASSIGN_OR_RETURN(const bool has_all_memory, flags_result.get());
-  // The daemon itself keeps the PID namespace of a clone.
-  if (!is_clone &&
-      NeedsSnapshotExitHold(request_.parent_pid != 0 ? request_.parent_pid : request_.guest.pid)) {
-    FF_RETURN_IF_ERROR(snapshot->HoldAtExit());
-  }
   FF_RETURN_IF_ERROR(snapshot->CheckAlive(deadline));
   if (!has_all_memory) return absl::OkStatus();
   FF_RETURN_IF_ERROR(untouched_ranges.status());
@@ -137,6 +132,16 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
       DescribeGuardRegions(mappings_.GetMappings(), snapshot->GetPid(), descriptor_));
   const RangeSet zero_ranges = untouched_ranges->Unite(hinted_ranges).Unite(guard_ranges);
   FF_RETURN_IF_ERROR(DescribeLayout(snapshot, zero_ranges));
+  // The daemon itself keeps the PID namespace of a clone.
+  if (!is_clone &&
+      NeedsSnapshotExitHold(request_.parent_pid != 0 ? request_.parent_pid : request_.guest.pid)) {
+    std::vector<AddressRange> ranges;
+    for (const proto::MemoryExtent& extent : descriptor_.layout().memory_extents()) {
+      ranges.push_back({extent.address(), extent.page_count() * kPageSize});
+    }
+    FF_RETURN_IF_ERROR(snapshot->HoldAtExit(request_.guest.uid,
+                                            RangeSet(std::move(ranges)).Subtract(zero_ranges)));
+  }
   // A page that is partly scratch differs from the snapshot's.
   const RangeSet altered_ranges =
       zero_ranges.Unite(AlignHints(scratch_ranges_.GetRanges(), Rounding::kOutward));

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <fstream>
+#include <thread>
 
 #include "base/fd_wait.h"
 #include "base/index_id.h"
@@ -34,7 +35,6 @@ constexpr auto kPidfdGetInfo = _IOWR(0xFF, 11, PidfdInfo);
 constexpr int kPeerPidfdOption = 77;  // SO_PEERPIDFD of Linux 6.5.
 
 // Field numbers of proc_pid_stat(5).
-constexpr size_t kFlagsField = 9;
 constexpr size_t kStartTimeField = 22;
 constexpr size_t kExitCodeField = 52;
 
@@ -46,8 +46,12 @@ absl::Status MakeExitedError(pid_t pid) {
 absl::StatusOr<UniqueFd> OpenPeerPidfd(int socket_fd, const PeerIdentity& peer) {
   int peer_pidfd = -1;
   socklen_t size = sizeof peer_pidfd;
-  if (getsockopt(socket_fd, SOL_SOCKET, kPeerPidfdOption, &peer_pidfd, &size) == 0) {
-    return UniqueFd(peer_pidfd);
+  // The wait is bounded, because waiting connections can hold all descriptors.
+  for (const TimePoint deadline = Clock::now() + 5s;; std::this_thread::sleep_for(10ms)) {
+    if (getsockopt(socket_fd, SOL_SOCKET, kPeerPidfdOption, &peer_pidfd, &size) == 0) {
+      return UniqueFd(peer_pidfd);
+    }
+    if (errno != EMFILE || Clock::now() >= deadline) break;
   }
   if (errno == ESRCH || errno == EINVAL) return MakeExitedError(peer.pid);
   if (errno != ENOPROTOOPT) return MakeErrnoError("getsockopt(SO_PEERPIDFD) failed");
@@ -129,19 +133,6 @@ absl::StatusOr<GuestProcess> GuestProcess::IdentifyChild(int socket_fd, TimePoin
 
 absl::Status GuestProcess::CheckIsRunning() const {
   return HasProcessExited(GetPidfd()) ? MakeExitedError(pid) : absl::OkStatus();
-}
-
-bool GuestProcess::IsExiting() const {
-  constexpr uint64_t kExitingFlag = 4;  // PF_EXITING.
-  const auto is_exiting = [](pid_t tid) {
-    const auto stat = ReadProcFile(tid, "stat");
-    return stat.ok() && (ParseStatField(*stat, kFlagsField) & kExitingFlag) != 0;
-  };
-  if (is_exiting(pid)) {
-    const auto tids = ListProcDirectory(pid, "task");
-    if (tids.ok() && std::ranges::all_of(*tids, is_exiting)) return true;
-  }
-  return HasProcessExited(GetPidfd());
 }
 
 bool GuestProcess::IsSameProcess(const GuestProcess& other) const {

@@ -40,9 +40,6 @@ class GuestProcess : public PeerIdentity {
 
   int GetPidfd() const { return pidfd_->Get(); }
   absl::Status CheckIsRunning() const;
-  // Also true while all threads are inside exit(2). The init process of a PID namespace stays there
-  // as long as a SnapshotExitHold keeps one of its processes.
-  bool IsExiting() const;
   // Returns false once either has exited.
   bool IsSameProcess(const GuestProcess& other) const;
 

@@ -45,7 +45,7 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
   std::thread([this, queue, owner, queue_id = address.queue_id]() mutable {
     bool is_complete = false;
     RunQueue(*queue, [&] {
-      const bool is_owner_present = !owner.IsExiting() && FindStandaloneEntry(queue_id);
+      const bool is_owner_present = owner.CheckIsRunning().ok() && FindStandaloneEntry(queue_id);
       if (!is_complete && queue->IsComplete()) {
         is_complete = true;
         RecordOutcome(*queue);

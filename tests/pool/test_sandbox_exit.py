@@ -1,5 +1,6 @@
 """The end of a parent's PID namespace kills its snapshot, whose pages the clones still need."""
 
+import contextlib
 import ctypes
 import os
 import signal
@@ -25,17 +26,30 @@ if cluster.is_clone:
     print("equal" if hashlib.sha256(data).digest() == digest else "different", flush=True)
     os._exit(0)
 print(cluster.fork_id, os.readlink("/proc/self/ns/pid"), flush=True)
+input()
 """
 
 
-def find_stopped_process(namespace):
+def list_processes(namespace):
+    pids = []
     for path in Path("/proc").glob("[0-9]*"):
-        try:
-            if os.readlink(path / "ns/pid") == namespace and ") t " in (path / "stat").read_text():
-                return int(path.name)
-        except OSError:
-            continue
-    return None
+        with contextlib.suppress(OSError):
+            if os.readlink(path / "ns/pid") == namespace and read_state(path.name) != "Z":
+                pids.append(int(path.name))
+    return pids
+
+
+def read_state(pid):
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
+
+
+def discard_stopped_process(namespace):
+    """Acts as the OOM killer does."""
+    for pid in list_processes(namespace):
+        with contextlib.suppress(OSError), os.fdopen(os.pidfd_open(pid)) as pidfd:
+            if read_state(pid) == "t":
+                return ctypes.CDLL(None).syscall(SYSCALL_PROCESS_MRELEASE, pidfd.fileno(), 0) == 0
+    return False
 
 
 @pytest.mark.parametrize(
@@ -50,16 +64,19 @@ def test_clone_fetches_pages_after_the_sandbox_has_ended(
     parent = pool.start_command("run", "--", *SANDBOX, sys.executable, "-c", SCRIPT, cwd=tmp_path)
     assert (line := parent.stdout.readline()), parent.communicate()[1]
     fork_id, namespace = line.split()
-    snapshot_pid = wait_until(lambda: find_stopped_process(namespace))
-    if is_memory_discarded:  # As the OOM killer does.
-        pidfd = os.pidfd_open(snapshot_pid)
-        assert ctypes.CDLL(None).syscall(SYSCALL_PROCESS_MRELEASE, pidfd, 0) == 0
-        os.close(pidfd)
+    daemon_pid = pool.get_daemon_pid("host0")
+    if is_memory_discarded:
+        os.kill(daemon_pid, signal.SIGSTOP)  # Delays the copy.
+    parent.stdin.write("\n")
+    parent.stdin.flush()
+    if is_memory_discarded:
+        wait_until(lambda: discard_stopped_process(namespace))
+        os.kill(daemon_pid, signal.SIGCONT)
+    wait_until(lambda: not list_processes(namespace))  # While the clone still runs.
     (tmp_path / "gate").touch()
     outcome = pool.run_command("wait", fork_id, check=not is_memory_discarded)
     log = pool.run_command("logs", fork_id).stdout
     assert "different" not in log and ("equal" in log or "page source lost" in outcome.stderr)
-    wait_until(lambda: not Path(f"/proc/{snapshot_pid}").exists())
 
 
 def test_job_ends_when_its_command_is_killed_as_the_init_process(shared_pool, tmp_path):

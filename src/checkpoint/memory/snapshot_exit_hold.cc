@@ -1,6 +1,7 @@
 #include "checkpoint/memory/snapshot_exit_hold.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <future>
@@ -8,19 +9,23 @@
 #include "base/procfs.h"
 #include "base/sleep.h"
 #include "base/thread_start.h"
+#include "checkpoint/blocking_worker.h"
 #include "process/tracee.h"
 
 namespace flockfork {
 namespace {
 
 constexpr Duration kStopCheckInterval = 100ms;
+// Below the 60 s after which Slurm drains a node whose job step has not ended.
+constexpr Duration kCopyTimeout = 20s;
 constexpr int kExitStopStatus = SIGTRAP | PTRACE_EVENT_EXIT << 8;
 constexpr size_t kStackStartField = 28;  // Of proc_pid_stat(5).
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<SnapshotExitHold>> SnapshotExitHold::Create(pid_t pid, int pidfd,
-                                                                           int memory_fd) {
+                                                                           int memory_fd, uid_t uid,
+                                                                           RangeSet ranges) {
   std::unique_ptr<SnapshotExitHold> hold(new SnapshotExitHold(pidfd, memory_fd));
   FF_ASSIGN_OR_RETURN(hold->clear_refs_, OpenProcFile(pid, "clear_refs", O_WRONLY));
   FF_ASSIGN_OR_RETURN(const std::string stat_text, ReadProcFile(pid, "stat"));
@@ -29,7 +34,7 @@ absl::StatusOr<std::unique_ptr<SnapshotExitHold>> SnapshotExitHold::Create(pid_t
   const auto attach_status = std::make_shared<std::promise<absl::Status>>();
   std::future<absl::Status> result = attach_status->get_future();
   // The exit of this thread detaches the process.
-  const auto trace_process = [self = hold.get(), pid,
+  const auto trace_process = [self = hold.get(), pid, uid, ranges = std::move(ranges),
                               attach_status](const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), "ff-exit-hold");
     const absl::StatusOr<Tracee> process = Tracee::Seize(pid, PTRACE_O_TRACEEXIT);
@@ -37,11 +42,45 @@ absl::StatusOr<std::unique_ptr<SnapshotExitHold>> SnapshotExitHold::Create(pid_t
     while (process.ok() && SleepUnlessStopped(kStopCheckInterval, stop_token)) {
       const int stop_status = self->ReadStopStatus();
       if (stop_status != 0 && stop_status != kExitStopStatus) process->Continue().IgnoreError();
+      if (stop_status != kExitStopStatus) continue;
+      self->is_killed_ = true;
+      if (const absl::Status status = self->CopyMemory(uid, ranges, stop_token); !status.ok()) {
+        spdlog::warn("cannot copy the killed snapshot process {}: {}", pid, status.ToString());
+      }
+      return;
     }
   };
   FF_RETURN_IF_ERROR(TryStartThread([&] { hold->thread_ = std::jthread(trace_process); }));
   FF_RETURN_IF_ERROR(result.get());
   return hold;
+}
+
+absl::Status SnapshotExitHold::CopyMemory(uid_t uid, const RangeSet& ranges,
+                                          const std::stop_token& stop_token) {
+  FF_ASSIGN_OR_RETURN(const auto worker, BlockingWorker::Start(uid));
+  const auto memory = std::make_shared<UniqueFd>(fcntl(memory_fd_, F_DUPFD_CLOEXEC, 0));
+  if (!memory->IsValid()) return MakeErrnoError("fcntl(F_DUPFD_CLOEXEC) failed");
+  const auto copy = std::make_shared<std::shared_ptr<SnapshotCopy>>();
+  worker->PostCall([memory, copy, ranges] {
+    FF_ASSIGN_OR_RETURN(*copy, SnapshotCopy::Create(memory->Get(), ranges));
+    return absl::OkStatus();
+  });
+  const TimePoint deadline = Clock::now() + kCopyTimeout;
+  absl::Status status;
+  do {
+    if (stop_token.stop_requested()) return absl::OkStatus();
+    status = worker->WaitForCalls(Clock::now() + kStopCheckInterval);
+  } while (absl::IsDeadlineExceeded(status) && Clock::now() < deadline);
+  FF_RETURN_IF_ERROR(status);
+  FF_RETURN_IF_ERROR(CheckMemoryIsIntact());
+  const absl::MutexLock lock(&mutex_);
+  copy_ = *copy;
+  return absl::OkStatus();
+}
+
+bool SnapshotExitHold::ReadCopy(uint64_t address, std::span<std::byte> destination) const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return copy_ != nullptr && copy_->ReadBytes(address, destination);
 }
 
 // Returns 0 unless the process is in a ptrace stop.
@@ -56,7 +95,7 @@ int SnapshotExitHold::ReadStopStatus() const {
 // lock that a discard in progress holds.
 absl::Status SnapshotExitHold::CheckMemoryIsIntact() const {
   char byte = 0;
-  if (ReadStopStatus() != kExitStopStatus ||
+  if ((ReadStopStatus() != kExitStopStatus && !is_killed_) ||
       (write(clear_refs_.Get(), "5", 1) == 1 &&
        pread(memory_fd_, &byte, 1, static_cast<off_t>(stack_address_)) == 1)) {
     return absl::OkStatus();
@@ -66,8 +105,7 @@ absl::Status SnapshotExitHold::CheckMemoryIsIntact() const {
 
 bool NeedsSnapshotExitHold(pid_t parent_pid) {
   const auto read_namespace = [](pid_t pid) { return ReadProcLink(pid, "ns/pid").value_or(""); };
-  return read_namespace(parent_pid) != read_namespace(getpid()) &&
-         ParseInnerTid(ReadProcFile(parent_pid, "status").value_or("")) > 1;
+  return read_namespace(parent_pid) != read_namespace(getpid());
 }
 
 }  // namespace flockfork

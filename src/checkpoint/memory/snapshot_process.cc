@@ -84,8 +84,9 @@ absl::StatusOr<std::vector<ProcMapping>> SnapshotProcess::ReadMappingFlags(
   return ReadMappings(children.empty() ? pid_ : static_cast<pid_t>(ParseNumber(children)), "smaps");
 }
 
-absl::Status SnapshotProcess::HoldAtExit() {
-  FF_ASSIGN_OR_RETURN(exit_hold_, SnapshotExitHold::Create(pid_, pidfd_.Get(), memory_.Get()));
+absl::Status SnapshotProcess::HoldAtExit(uid_t uid, RangeSet ranges) {
+  FF_ASSIGN_OR_RETURN(exit_hold_, SnapshotExitHold::Create(pid_, pidfd_.Get(), memory_.Get(), uid,
+                                                           std::move(ranges)));
   return absl::OkStatus();
 }
 
@@ -129,9 +130,12 @@ absl::Status SnapshotProcess::Populate(AddressRange range) {
 // process_vm_readv(2) would pin the pages, which breaks copy-on-write and doubles the memory.
 absl::Status SnapshotProcess::ReadBytes(uint64_t offset, std::span<std::byte> destination) {
   const size_t read_bytes = ReadAvailableBytes(memory_.Get(), offset, destination);
-  if (read_bytes == destination.size()) {
-    return exit_hold_ != nullptr ? exit_hold_->CheckMemoryIsIntact() : absl::OkStatus();
+  absl::Status integrity = exit_hold_ ? exit_hold_->CheckMemoryIsIntact() : absl::OkStatus();
+  if ((read_bytes == destination.size() && integrity.ok()) ||
+      (exit_hold_ && exit_hold_->ReadCopy(offset, destination))) {
+    return absl::OkStatus();
   }
+  if (!integrity.ok()) return integrity;
   // A read of /proc/PID/mem does not wait for a page that a clone has not fetched yet.
   const std::span<std::byte> rest = destination.subspan(read_bytes);
   FF_RETURN_IF_ERROR(Populate({offset + read_bytes, rest.size()}));

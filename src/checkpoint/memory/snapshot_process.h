@@ -36,9 +36,9 @@ class SnapshotProcess : public ByteSource {
   absl::StatusOr<std::vector<ProcMapping>> ReadMappingFlags(
       std::span<const AddressRange> large_ranges, TimePoint deadline);
 
-  // Keeps the memory until MakeIdle even if the process is killed. Call it before other threads use
+  // Keeps the memory at `ranges` even if the process is killed. Call it before other threads use
   // this object, and CheckAlive afterwards.
-  absl::Status HoldAtExit();
+  absl::Status HoldAtExit(uid_t uid, RangeSet ranges);
 
   // Prepares a process that serves no more pages for retention. It unmaps `released_ranges`, whose
   // files would keep their locks and their space, and becomes the OOM killer's first choice. Kills
