@@ -314,6 +314,8 @@ TimePoint ForkLaunch::GetQueueDeadline() const {
 // The wait for a host's answer counts as waiting in the queue. Even a timeout of 0 allows one try.
 bool ForkLaunch::IsReservationOverdue() const {
   constexpr Duration kMinReservationTimeout = 2s;
+  // A healthy host then answers only after its query of slurmctld.
+  if (context_.config.requires_slurm_allocation) return false;
   return record_.is_elastic() &&
          Clock::now() >= std::max(GetQueueDeadline(), admission_time_ + kMinReservationTimeout) &&
          !provisioner_->GetSelector().HasReservedMinimum();
