@@ -19,4 +19,4 @@ process ID. The clone's log still names such a module.
 
 **Review.** `tcl_library_refuses_threaded_fork.sh` (area `review_memory`): the constant "srand" in libtcl caused a
 refusal, which Python's hook did not lift. Function names are now sought among the dynamic symbols only, and a Python
-hook counts. Only that script checks it.
+hook counts. `tests/state/seed_function_name.c` checks the constant; only the script checks the Python hook.

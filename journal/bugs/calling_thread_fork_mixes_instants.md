@@ -15,6 +15,6 @@ a file offset or a pipe that another thread uses can be later than their memory,
 **Test.** `tests/state/calling_thread_instant.c`. It failed on the old code.
 
 **Review.** `calling_thread_fork_mixes_memfd_instants.sh` (area `review_memory`) wrote to a memfd without mapping it. An
-open unlinked file now stops the threads too. Only that script checks it.
+open unlinked file now stops the threads too. `tests/state/calling_thread_memfd.c` checks it.
 
 `traced_parent_refuses_python_map.sh` shows the refusal under a tracer, which stays.

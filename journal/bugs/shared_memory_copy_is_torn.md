@@ -18,3 +18,4 @@ beside 256 MiB never let a whole pass succeed, so only the pages that have chang
 the others before and after. `shared_log_reads_zeros_in_new_pages.sh`: holes are listed again.
 `growing_file_copy_ends_early.sh`: an open file's size is read between the two reads. The test has the last two
 patterns; it failed at the holes before this change. The size of a mapped file or of a memory object is still read once.
+`PauseCopierTest.AcceptsACounterThatChangesDuringEveryFullPass` has the first pattern.

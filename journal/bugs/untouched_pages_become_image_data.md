@@ -12,4 +12,4 @@ Found by a tester (a model), area `transport`: `untouched_pages_become_image_dat
 which the script fails.
 
 **Review.** `sparse_table_times_out_fork.sh` (area `review_memory`): three million ranges made a fork time out. At most
-the longest 262,144 are recorded. Only that script checks it.
+the longest 262,144 are recorded. `UntouchedRangesTest.CountIsLimited` checks it.

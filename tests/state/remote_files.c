@@ -1,6 +1,7 @@
 /* Maps or opens a file of a FUSE file system, which stands in for any that has a server.
  * "hidden_write": a write after the fork that sets no timestamp never reaches the clone.
  * "open_file": the same for a file that is open and has just changed.
+ * "unlinked_file": an unlink on the server, which sets the change time, is harmless.
  * "stalled_mutex": ff_fork returns although a held robust mutex lies in a page that cannot be read.
  * "stalled_server": ff_fork fails, and does not hang, while the server is stopped. */
 #define FUSE_USE_VERSION 35
@@ -21,9 +22,10 @@ static time_t change_time;
 static int get_attributes(const char* path, struct stat* status, struct fuse_file_info* file) {
   (void)file;
   status->st_mode = strcmp(path, "/") == 0 ? S_IFDIR | 0755 : S_IFREG | 0644;
-  status->st_nlink = 1;
+  const bool is_unlinked = access("unlinked", F_OK) == 0;
+  status->st_nlink = is_unlinked && S_ISREG(status->st_mode) ? 0 : 1;
   status->st_size = kSize;
-  status->st_ctime = change_time;
+  status->st_ctime = is_unlinked ? change_time + 1 : change_time;
   return 0;
 }
 
@@ -72,6 +74,18 @@ static void verify_descriptor(void) {
   verify_mapping();
 }
 
+static void fork_and_unlink(void) {
+  ff_cluster* cluster = NULL;
+  const bool is_clone = fork_clones(1, &cluster) > 0;
+  if (!is_clone) EXPECT(mkdir("unlinked", 0755) == 0);
+  ff_wait_barrier(cluster, -1);
+  if (is_clone) {
+    verify_descriptor();
+    _exit(0);
+  }
+  expect_clones_succeed(cluster);
+}
+
 static void fork_with_unreadable_mutex(void) {
   pthread_mutex_t* mutex = map_memory(kPageSize, MAP_SHARED, open("mount/data", O_RDWR));
   pthread_mutexattr_t attributes;
@@ -96,6 +110,8 @@ int main(int argument_count, char** arguments) {
     fork_change_and_verify(write_through_mapping, verify_mapping);
   } else if (strcmp(arguments[1], "open_file") == 0) {
     fork_change_and_verify(write_through_mapping, verify_descriptor);
+  } else if (strcmp(arguments[1], "unlinked_file") == 0) {
+    fork_and_unlink();
   } else if (strcmp(arguments[1], "stalled_mutex") == 0) {
     fork_with_unreadable_mutex();
   } else {

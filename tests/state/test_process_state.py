@@ -217,6 +217,11 @@ def test_write_that_a_remote_file_system_hides_is_never_read(create_pool, tmp_pa
     run_program(pool, tmp_path, "remote_files", "open_file")
 
 
+def test_unlinked_remote_file_is_still_served(create_pool, tmp_path):
+    pool = create_pool(2, settings=ON_DEMAND_SETTINGS)
+    run_program(pool, tmp_path, "remote_files", "unlinked_file")
+
+
 @pytest.mark.parametrize("case", ["stalled_server", "stalled_mutex"])
 def test_stalled_file_server_fails_the_fork(shared_pool, tmp_path, case):
     run_program(shared_pool, tmp_path, "remote_files", case)

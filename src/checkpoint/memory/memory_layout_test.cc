@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 namespace flockfork {
 namespace {
@@ -24,6 +25,26 @@ bool IsDescribedAsFile(const std::string& name) {
 TEST(MemoryLayoutTest, AnonymousHugetlbMemoryIsNotAFileMapping) {
   EXPECT_TRUE(IsDescribedAsFile("/data/index"));
   EXPECT_FALSE(IsDescribedAsFile("/anon_hugepage (deleted)"));
+}
+
+TEST(UntouchedRangesTest, CountIsLimited) {
+  constexpr size_t kMaxRangeCount = size_t{1} << 18;
+  constexpr uint64_t kStrideBytes = 5 * kPageSize;
+  constexpr uint64_t kTableBytes = (kMaxRangeCount + 100) * kStrideBytes;
+  void* const table =
+      mmap(nullptr, kTableBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  ASSERT_NE(table, MAP_FAILED);
+  GuestMapping mapping;
+  mapping.range = {reinterpret_cast<uint64_t>(table), kTableBytes};
+  std::vector<AddressRange> unfetched_ranges;
+  for (uint64_t offset = 0; offset < kTableBytes; offset += kStrideBytes) {
+    unfetched_ranges.push_back({mapping.range.address + offset, kPageSize});
+  }
+  const auto ranges =
+      FindUntouchedRanges({&mapping, 1}, getpid(), RangeSet(std::move(unfetched_ranges)));
+  munmap(table, kTableBytes);
+  ASSERT_EQ(ranges.status(), absl::OkStatus());
+  EXPECT_EQ(ranges->GetRanges().size(), kMaxRangeCount);
 }
 
 }  // namespace
