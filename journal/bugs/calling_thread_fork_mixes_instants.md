@@ -17,4 +17,6 @@ a file offset or a pipe that another thread uses can be later than their memory,
 **Review.** `calling_thread_fork_mixes_memfd_instants.sh` (area `review_memory`) wrote to a memfd without mapping it. An
 open unlinked file now stops the threads too. `tests/state/calling_thread_memfd.c` checks it.
 
-`traced_parent_refuses_python_map.sh` shows the refusal under a tracer, which stays.
+`traced_parent_refuses_python_map.sh` showed that a parent under `strace` was refused, unlike in 0.4.0. If the daemon
+cannot attach, it now accepts the capture when every other thread was blocked before the `fork(2)` and after the capture,
+with equal context switch counts. The refusal stays if one has run. `tests/state/traced_parent.c` checks both cases.

@@ -4,9 +4,11 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/procfs.h"
 #include "checkpoint/threads/guest_threads.h"
+#include "checkpoint/threads/thread_description.h"
 
 namespace flockfork {
 namespace {
@@ -31,6 +33,30 @@ bool CanOtherThreadsWriteSharedMemory(pid_t pid) {
   });
 }
 
+// The voluntary and involuntary context switch counts, by thread ID.
+using SwitchCounts = std::map<pid_t, std::pair<std::string, std::string>>;
+
+// Covers all threads but `calling_tid`, and fails if one is running. So if two calls return equal
+// counts, none of those threads has run between them.
+absl::StatusOr<SwitchCounts> ReadBlockedThreads(pid_t pid, pid_t calling_tid) {
+  FF_ASSIGN_OR_RETURN(const std::vector<int> tids, ListProcDirectory(pid, "task"));
+  SwitchCounts counts;
+  for (const pid_t tid : tids) {
+    // Unlike the state in `status`, this file shows that the thread has left its CPU.
+    FF_ASSIGN_OR_RETURN(const std::string syscall_text,
+                        ReadProcFile(pid, absl::StrCat("task/", tid, "/syscall")));
+    FF_ASSIGN_OR_RETURN(const std::string status_text,
+                        ReadProcFile(pid, absl::StrCat("task/", tid, "/status")));
+    if (ParseInnerTid(status_text) == calling_tid) continue;
+    if (syscall_text.starts_with("running")) {
+      return absl::UnavailableError(absl::StrFormat("thread %d is running", tid));
+    }
+    counts[tid] = {std::string(FindField(status_text, "voluntary_ctxt_switches")),
+                   std::string(FindField(status_text, "nonvoluntary_ctxt_switches"))};
+  }
+  return counts;
+}
+
 }  // namespace
 
 ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, TimePoint deadline) {
@@ -45,13 +71,21 @@ ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, TimePoin
 
 absl::Status ParentPause::TraceParent(const PeerIdentity& parent, pid_t calling_tid,
                                       TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(
-      const auto threads,
-      GuestThreads::Attach(parent, {.tid = calling_tid}, /*has_collapse_filter=*/false, deadline));
-  FF_RETURN_IF_ERROR(threads->TraceCallerSyscalls());
+  const auto threads =
+      GuestThreads::Attach(parent, {.tid = calling_tid}, /*has_collapse_filter=*/false, deadline);
+  if (!threads.ok()) {
+    // Under another tracer, no thread can be stopped. Threads that stay blocked need no stop.
+    const auto initial_counts = ReadBlockedThreads(parent.pid, calling_tid);
+    if (!initial_counts.ok()) return threads.status();
+    may_fork_.Notify();
+    may_resume_.WaitForNotification();
+    return ReadBlockedThreads(parent.pid, calling_tid) == initial_counts ? absl::OkStatus()
+                                                                         : threads.status();
+  }
+  FF_RETURN_IF_ERROR((*threads)->TraceCallerSyscalls());
   may_fork_.Notify();
   FF_RETURN_IF_ERROR(
-      threads->StopOtherThreadsAtFork([this] { return may_resume_.HasBeenNotified(); }));
+      (*threads)->StopOtherThreadsAtFork([this] { return may_resume_.HasBeenNotified(); }));
   may_resume_.WaitForNotification();
   return absl::OkStatus();
 }
