@@ -4,7 +4,9 @@
 
 static const char* volatile command_name = "srand";
 
-static void handle_fork(void) {}
+static atomic_bool is_locked;
+static void acquire_lock(void) { is_locked = true; }
+static void reset_lock(void) { is_locked = false; }
 
 static void* wait_for_signal(void* argument) {
   pause();
@@ -17,7 +19,7 @@ static void verify_command_name(bool is_clone) {
 }
 
 int main(void) {
-  EXPECT(pthread_atfork(handle_fork, NULL, handle_fork) == 0);
+  EXPECT(pthread_atfork(acquire_lock, NULL, reset_lock) == 0);
   start_thread(wait_for_signal, NULL);
   fork_and_verify(verify_command_name);
 }
