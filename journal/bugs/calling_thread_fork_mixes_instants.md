@@ -20,3 +20,4 @@ open unlinked file now stops the threads too. `tests/state/calling_thread_memfd.
 `traced_parent_refuses_python_map.sh` showed that a parent under `strace` was refused, unlike in 0.4.0. If the daemon
 cannot attach, it now accepts the capture when every other thread was blocked before the `fork(2)` and after the capture,
 with equal context switch counts. The refusal stays if one has run. `tests/state/traced_parent.c` checks both cases.
+It and `calling_thread_memfd.c` failed on the code before their fixes.

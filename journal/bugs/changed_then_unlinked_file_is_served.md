@@ -18,4 +18,4 @@ does unlinking a local file if the daemon has reached `fs.inotify.max_user_watch
 **Review.** `replaced_remote_file_fails_clones.sh` (area `review_memory`) showed that the first cost broke the promise
 that replacing is harmless. On a remote file system, a changed link count excuses the change time again. So there, a
 write that keeps the size and the modification time is still missed if an unlink follows.
-`test_unlinked_remote_file_is_still_served` checks the unlink.
+`test_unlinked_remote_file_is_still_served` checks the unlink, and failed before this change.

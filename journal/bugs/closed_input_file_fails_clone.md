@@ -14,3 +14,12 @@ programs see. The check stays, because the earlier wrong answer was worse.
 
 `append_to_large_input_fails_all_attempts.sh` has the same cause. Its file is too large to have been copied, so the
 restarts fail too. The attributes cannot tell an append from a longer rewrite.
+
+**Second attempt.** Four designs were considered, and none was built:
+
+- A digest of the original length accepts a clone that has read the appended bytes, or a rewrite that was undone. For a
+  served file it must also be computed before `ff_fork` returns.
+- Ending the check when the clone closes the file needs proof that its last reference is gone. inotify does not identify
+  the description, and a scan of `/proc` races with threads and misses descriptors in transit.
+- An OFD lock on the description gives that proof, but blocks other programs' write locks.
+- A held lease would allow a copy before the write, but fails a writer's `open` with `O_NONBLOCK`.

@@ -1,11 +1,14 @@
 #!/bin/bash
-# A parent with another thread and a multiprocessing.Lock runs under a tracer that does not follow children; flockfork.map is refused, because the daemon stops the parent's threads.
+# A parent with another running thread and a multiprocessing.Lock runs under a tracer that does not follow children; flockfork.map is refused, because the daemon stops the parent's threads.
 # Expected: the map runs. The control has no lock.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
 import flockfork, multiprocessing, os, threading, time
 lock = None if os.environ.get("CONTROL") else multiprocessing.Lock()
-threading.Thread(target=time.sleep, args=[100], daemon=True).start()
+def wake_periodically():
+    while True:
+        time.sleep(0.0001)
+threading.Thread(target=wake_periodically, daemon=True).start()
 try:
     print(flockfork.map(abs, [-1], 1, timeout=120))
 except OSError as error:
