@@ -63,8 +63,10 @@ absl::Status CopiedBytes::CopyRange(AddressRange range, ByteSource& source,
 absl::StatusOr<std::vector<AddressRange>> CopiedBytes::UpdateRange(AddressRange range,
                                                                    ByteSource& source,
                                                                    uint64_t source_offset) {
-  absl::Mutex mutex;
-  std::vector<AddressRange> changed_ranges;
+  struct {
+    absl::Mutex mutex;
+    std::vector<AddressRange> ranges ABSL_GUARDED_BY(mutex);
+  } changes;
   const auto update_chunk = [&](uint64_t chunk_offset, std::span<std::byte> chunk) -> absl::Status {
     std::vector<std::byte> buffer;
     for (uint64_t offset = 0; offset < chunk.size(); offset += kCompareBytes) {
@@ -74,14 +76,15 @@ absl::StatusOr<std::vector<AddressRange>> CopiedBytes::UpdateRange(AddressRange 
         const uint64_t size_bytes = std::min<uint64_t>(kPageSize, buffer.size() - start);
         if (std::memcmp(&chunk[offset + start], &buffer[start], size_bytes) == 0) continue;
         std::memcpy(&chunk[offset + start], &buffer[start], size_bytes);
-        const absl::MutexLock lock(&mutex);
-        changed_ranges.push_back({range.address + chunk_offset + offset + start, size_bytes});
+        const absl::MutexLock lock(&changes.mutex);
+        changes.ranges.push_back({range.address + chunk_offset + offset + start, size_bytes});
       }
     }
     return absl::OkStatus();
   };
   FF_RETURN_IF_ERROR(VisitChunks(bytes_.subspan(range.address, range.size_bytes), update_chunk));
-  return changed_ranges;
+  const absl::MutexLock lock(&changes.mutex);
+  return std::move(changes.ranges);
 }
 
 absl::Status CopiedBytes::ReadBytes(uint64_t offset, std::span<std::byte> destination) {
