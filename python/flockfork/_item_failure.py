@@ -6,7 +6,7 @@ import io
 import pickle
 import traceback
 from dataclasses import dataclass
-from types import MethodDescriptorType
+from types import MemberDescriptorType, MethodDescriptorType
 from typing import Any, NoReturn
 
 from ._instance_search import list_subclasses
@@ -44,6 +44,20 @@ def _rebuild_error(error_type: Any, arguments: tuple[Any, ...]) -> Any:
     return error
 
 
+def _read_slots(error: BaseException) -> dict[str, object]:
+    return {
+        name: getattr(error, name)
+        for base in type(error).__mro__
+        if "__slots__" in vars(base)
+        for name, member in vars(base).items()
+        if isinstance(member, MemberDescriptorType) and hasattr(error, name)
+    }
+
+
+def _summarize_error(error: BaseException) -> object:
+    return type(error), str(error), error.args, _read_slots(error)
+
+
 class _ErrorPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         error_type: Any = type(value)
@@ -54,11 +68,7 @@ class _ErrorPickler(pickle.Pickler):
         ):
             return NotImplemented
         reduction: Any = value.__reduce__()
-        state = dict(*reduction[2:])
-        for base in error_type.__mro__:
-            slot_names = set(vars(base).get("__slots__", ())) - {"__dict__", "__weakref__"}
-            state.update((name, getattr(value, name)) for name in slot_names & set(dir(value))
-                         if hasattr(value, name))
+        state = dict(*reduction[2:]) | _read_slots(value)
         # Pickle cannot name such a class. The parent has it at the same address.
         if "<locals>" in error_type.__qualname__:
             error_type = (id(error_type), error_type.__qualname__)
@@ -70,7 +80,7 @@ def describe_failure(item_index: int, error: BaseException) -> ItemFailure:
     failure = ItemFailure(f"item {item_index} failed in a clone:\n{traceback.format_exc()}")
     with contextlib.suppress(Exception):
         copy = pickle.loads(pickled_error := pickle.dumps(error))
-        if (type(copy), str(copy), copy.args) == (type(error), str(error), error.args):
+        if _summarize_error(copy) == _summarize_error(error):
             return ItemFailure(failure.message, pickled_error)
     with contextlib.suppress(Exception):  # An attribute can be unpicklable.
         stream = io.BytesIO()

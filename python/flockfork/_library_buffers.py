@@ -4,6 +4,7 @@ No call flushes all such buffers, so each clone compares their state after every
 journal/bugs/python_map_loses_writes_in_library_buffers.md.
 """
 
+import array
 import contextlib
 import ctypes
 import errno
@@ -87,10 +88,13 @@ def _read_file_state(file: Any) -> set[tuple[str, object]]:
     """Returns the positions, counters and buffer sizes of `file`, by name."""
     state: set[tuple[str, object]] = set()
     attributes = _get_attributes(file) or {"": file}
-    # Only counters show what a compressor holds. Those of other objects can count anything.
-    has_compressor = any(hasattr(type(value), "compress") for value in attributes.values())
+    # Only counters show what a compressor or a fixed buffer holds. Others can count anything.
+    has_opaque_buffer = any(
+        hasattr(type(value), "compress") or type(value) in (bytearray, memoryview, array.array)
+        for value in attributes.values()
+    )
     for name, value in attributes.items():
-        if type(value) is int and has_compressor:
+        if type(value) is int and (has_opaque_buffer or hasattr(type(file), "tell")):
             state.add((name, value))
         elif type(value) in (bytes, str, bytearray, list):
             state.add((name, len(value)))
@@ -115,13 +119,22 @@ def _is_log(fd: int) -> bool:
     return False
 
 
-def _writes_main_database(connection: Any) -> bool:
-    """A transaction can also hold only temporary tables."""
+def _has_write_transaction(connection: Any, schema: bytes) -> bool:
     with _ignore_errors:  # The function needs SQLite 3.34.
         sqlite = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
         handle = ctypes.c_void_p.from_address(id(connection) + object.__basicsize__)
-        return bool(sqlite.sqlite3_txn_state(handle, b"main") == _SQLITE_TXN_WRITE)
+        return bool(sqlite.sqlite3_txn_state(handle, schema) == _SQLITE_TXN_WRITE)
     return bool(connection.in_transaction)
+
+
+def _list_written_databases(connection: Any) -> Iterator[str]:
+    """Yields their paths. Temporary tables and databases in memory belong to the clone."""
+    cursor = connection.cursor()
+    cursor.row_factory = None
+    for _, name, path in cursor.execute("PRAGMA database_list").fetchall():
+        schema = os.fsencode(name)
+        if path and schema != b"temp" and _has_write_transaction(connection, schema):
+            yield path
 
 
 class LibraryBuffers:
@@ -148,10 +161,8 @@ class LibraryBuffers:
             path = ""
             with _ignore_errors:
                 # Only an item's change shows that no absent thread has locked the connection.
-                if connection.total_changes != change_count and _writes_main_database(connection):
-                    cursor = connection.cursor()
-                    cursor.row_factory = None
-                    path = cursor.execute("PRAGMA database_list").fetchone()[2]
+                if connection.total_changes != change_count:
+                    path = next(_list_written_databases(connection), "")
             if path:
                 raise create_write_error(path)
         for stream, fd in _list_c_streams() if self._stream_states else ():

@@ -199,7 +199,12 @@ def test_output_that_cannot_reach_the_parent_fails(run_script):
         "write = functools.partial(file.write, record)"
         for mode in ("w", "wb")
     ),
-], ids=["stdio", "tarfile", "zipfile", "sqlite", "subclass", "sam", "bam"])
+    "file = sqlite3.connect(''); file.executescript('attach out as a; create table a.t(n)');"
+    "write = lambda: file.execute('insert into t values (1)').rowcount",
+    "file = type('Writer', (), dict.fromkeys(['write', 'flush', 'close']))();"
+    "file.output, file.data, file.offset = open('out', 'wb'), bytearray(9), 0;"
+    "write = lambda: setattr(file, 'offset', file.offset + 1)",
+], ids=["stdio", "tarfile", "zipfile", "sqlite", "subclass", "sam", "bam", "attached", "offset"])
 def test_write_into_the_buffer_of_a_library_fails(run_script, setup):
     run_script(f"""
         import ctypes, io, pysam, sqlite3, tarfile, zipfile

@@ -299,6 +299,19 @@ def test_map_raises_an_equal_exception(run_script, error):
     """)
 
 
+def test_exception_keeps_its_slots(run_script):
+    run_script("""
+        from pytest import raises
+        class RecordError(Exception):
+            __slots__ = ("line",)
+        def raise_error(line):
+            error = RecordError()
+            error.line = line
+            raise error
+        assert raises(RecordError, map_items, raise_error, [7]).value.line == 7
+    """)
+
+
 def test_crash_is_reported_after_the_items_before_it(run_script):
     run_script("""
         import time
