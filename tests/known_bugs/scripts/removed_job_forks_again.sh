@@ -6,7 +6,7 @@ subcommand=remove
 [ "$CONTROL" = 1 ] && subcommand="kill"
 timeout 200 flockfork run -- /usr/bin/python3 -c \
   'import flockfork, time; flockfork.map(time.sleep, [0.1] * 300, 2)' 2>/dev/null &
-sleep 2
+timeout 100 sh -c 'until flockfork forks | grep -q running; do sleep 0.1; done' || exit 2
 flockfork local fault host0 kill-daemon || exit 2
 fork_id=$(flockfork local exec host1 -- flockfork forks | awk 'END { print $1 }')
 flockfork local exec host1 -- flockfork "$subcommand" "$fork_id" || exit 2
