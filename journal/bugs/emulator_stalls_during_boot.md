@@ -1,13 +1,17 @@
-# An emulator with parallel cores stalled during its boot
+# An emulator stalled on a busy host
 
 Found by a developer (a model) in a run of the emulated stage at a load average of about 80.
 
 **Symptom.** One machine had not reached init after 10 minutes. Its log had "APIC calibration not consistent with PM-Timer: 770ms instead of
 100ms", and QEMU's main thread used a whole core.
 
-**Cause.** Inferred from that line: the host descheduled the emulator during the calibration, which left a timer that fires too often.
+A second machine, with one core, stalled in its first test. QEMU's main loop and its processor thread both spun, six samples found
+them almost only in timer and scheduling code, and the instruction count rose by about a million a second, which is 1 ms of the machine's time.
 
-**Fix.** `scripts/emulator/run.sh` repeats a boot that has not reached init after 180 s. No test is repeated. `nolapic_timer` would avoid the
-calibration, but would change the tests' timers.
+**Cause.** A timer of QEMU that expires continuously. Which timer, and why, is unknown. In the first case the calibration is the suspect.
 
-**Test.** None: the stall was seen once.
+**Fix.** None of the cause. The machine writes a heartbeat every 0.5 s of its own time, and `scripts/emulator/run.sh` starts it again, at most
+twice, after 180 s without one. A test that fails or hangs keeps the heartbeat, and is not repeated. A lockup of the emulated kernel would be
+repeated too, with a line in the log. The first version watched only the boot.
+
+**Test.** None: the stall was seen twice, and cannot be provoked.

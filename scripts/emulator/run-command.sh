@@ -2,6 +2,9 @@
 # Runs the command of run.sh inside the emulated machine, reports its output and exit status, and
 # ends the machine.
 export PATH=/usr/local/bin:/usr/sbin:/usr/bin HOME=/tmp LANG=C.UTF-8 FLOCKFORK_EMULATED=1
+# A heartbeat for run.sh. Unlike sleep, the builtin takes no process IDs.
+mkfifo /run/heartbeat
+(while ! read -r -t 0.5; do printf .; done <>/run/heartbeat >/dev/ttyS0 &)
 /run/modprobe fuse
 : >/run/output
 setsid env --default-signal bash /run/command </dev/null &>>/run/output &

@@ -75,8 +75,6 @@ work_directory=$(mktemp --directory --tmpdir flockfork-emulator-XXXXXX)
 trap 'jobs -pr | xargs --no-run-if-empty kill; rm -rf "$work_directory"' EXIT
 create_initramfs "$@" >"$work_directory/initramfs.cpio"
 cd "$work_directory"
-(umask 077 && truncate --size "${memory_mib}M" swap.img && truncate --size 64G tmp.img)
-/sbin/mkfs.ext4 -q -O sparse_super2 -E lazy_itable_init,lazy_journal_init,num_backup_sb=0 tmp.img
 
 accelerator_options=(-accel tcg -icount shift=0)
 clock_parameters=tsc=reliable
@@ -106,15 +104,18 @@ start_emulator() {
     -chardev "file,id=output,path=/dev/fd/$output_fd" -device virtserialport,chardev=output &
 }
 
-# On a busy host the kernel can miscalibrate its timers and never reach init. The command has not
-# started by then, so it still runs at most once.
+# On a busy host QEMU can enter a loop of timer expirations, in which the machine's clock all but
+# stops. Such a machine is started again. One whose command fails or hangs keeps its heartbeat.
 for boot_number in 1 2 3; do
   : >kernel.log
+  rm -f tmp.img
+  (umask 077 && truncate --size "${memory_mib}M" swap.img && truncate --size 64G tmp.img)
+  /sbin/mkfs.ext4 -q -O sparse_super2 -E lazy_itable_init,lazy_journal_init,num_backup_sb=0 tmp.img
   start_emulator
-  emulator_pid=$! boot_deadline=$((SECONDS + 180))
-  while [[ -d /proc/$emulator_pid ]] && ! grep --quiet "init has started" kernel.log; do
-    if ((boot_number < 3 && SECONDS > boot_deadline)); then
-      echo "$0: boot $boot_number did not reach init" >&2
+  emulator_pid=$!
+  while ((boot_number < 3)) && [[ -d /proc/$emulator_pid ]]; do
+    if ((EPOCHSECONDS - $(stat --format=%Y kernel.log) > 180)); then
+      echo "$0: the clock of boot $boot_number has not advanced by 0.5 s in 180 s" >&2
       kill "$emulator_pid"
       wait "$emulator_pid" || true
       continue 2
