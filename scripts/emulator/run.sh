@@ -89,10 +89,11 @@ exec {output_fd}> >(cat)
 output_pid=$!
 start_emulator() {
   # Five-level page tables and byte-wise string instructions are slow to emulate. With SMAP, QEMU 7.2
-  # raises a kernel fault for iretq in user mode.
+  # raises a kernel fault for iretq in user mode. Its cmpxchg16b can corrupt the flags register.
   timeout --foreground --verbose "$timeout_seconds" qemu-system-x86_64 \
     -nodefaults -nic none -display none -no-reboot \
-    "${accelerator_options[@]}" -cpu max,la57=off,erms=off,smap=off -smp "$core_count" -m "$memory_mib" \
+    "${accelerator_options[@]}" -cpu max,la57=off,erms=off,smap=off,cx16=off \
+    -smp "$core_count" -m "$memory_mib" \
     -kernel "$kernel_directory/boot/vmlinuz-$kernel_release" -initrd initramfs.cpio \
     -append "console=ttyS0 loglevel=5 oops=panic panic=-1 mitigations=off no_timer_check \
       $clock_parameters cryptomgr.notests transparent_hugepage=$huge_page_mode \
