@@ -1,14 +1,17 @@
-# Two upgraded members wait for one that runs 0.4.0
+# Two upgraded members waited for one that runs 0.4.0
 
 **Found by.** A tester (a model), area `review_storage`, in the first version of the new start policy.
 Scripts: `upgraded_members_wait_for_running_old_member.sh`.
 
-**Symptom.** No quorum forms until the third member is restarted, or the operator runs `store confirm`.
+**Symptom.** No quorum formed until the third member was restarted, or the operator ran `store confirm`.
 
 **Cause.** 0.4.0 has no report port, and wrote no position file.
 
-**Fix.** Not fixed. Without the third log, this is the case of an old disk beside a lagging member. The
-waiting members name the remedy, and the upgrade steps say to restart members one at a time or all
-together; both were run on data of 0.4.0.
+**Fix.** The first analysis called this unsolvable: without the third log, it is the case of an old disk
+beside a lagging member. That holds only if both start. Now a member without a report counts if its etcd
+answers, and only as many others start, the newest first, as make a majority with all such members. The
+election then compares the unknown logs itself. The rest join that quorum.
 
-**Test.** Only the script.
+**Test.** `test_members_of_0_4_0_are_upgraded_in_any_groups`, which runs etcd with the options and files of
+0.4.0 and needs no old program. It upgrades one at a time, two together and all together. The second case failed
+on the old code.

@@ -32,6 +32,15 @@ EtcdEndpoint EtcdMember::GetReportEndpoint() const {
   return {GetName(), static_cast<uint16_t>(client_endpoint.port + 2)};
 }
 
+std::optional<nlohmann::json> EtcdMember::FetchRaftStatus(const MemberHttps& https) const {
+  const auto variables =
+      nlohmann::json::parse(https.FetchBody(client_endpoint, "/debug/vars").value_or(""), nullptr,
+                            /*allow_exceptions=*/false);
+  const auto status = variables.find("raft.status");
+  if (status == variables.end()) return std::nullopt;
+  return std::make_optional(*status);
+}
+
 absl::StatusOr<EtcdCluster> EtcdCluster::Create(const DaemonConfig& config) {
   EtcdCluster cluster{.tls = config.tls};
   for (const std::string& endpoint : config.etcd_endpoints) {
@@ -61,18 +70,15 @@ EtcdLeader::EtcdLeader(const EtcdCluster& cluster, std::string client_url,
 
 std::optional<EtcdLeader> EtcdLeader::FindLeader(const EtcdCluster& cluster,
                                                  const MemberHttps& https) {
-  std::vector<std::string> bodies(cluster.members.size());
-  RunInParallel(bodies.size(), bodies.size(), [&](size_t index) {
-    if (index == cluster.self_index) return;
-    bodies[index] =
-        https.FetchBody(cluster.members[index].client_endpoint, "/debug/vars").value_or("");
+  std::vector<std::optional<nlohmann::json>> statuses(cluster.members.size());
+  RunInParallel(statuses.size(), statuses.size(), [&](size_t index) {
+    if (index != cluster.self_index)
+      statuses[index] = cluster.members[index].FetchRaftStatus(https);
   });
   std::optional<EtcdLeader> leader;
-  for (size_t index = 0; index < bodies.size(); ++index) {
-    const auto variables =
-        nlohmann::json::parse(bodies[index], nullptr, /*allow_exceptions=*/false);
-    const auto status = variables.find("raft.status");
-    if (status == variables.end() || status->at("raftState") != "StateLeader") continue;
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    const std::optional<nlohmann::json>& status = statuses[index];
+    if (!status.has_value() || status->at("raftState") != "StateLeader") continue;
     // A member that runs a restored snapshot by itself leads a cluster of one.
     if (status->at("progress").size() <= cluster.members.size() / 2) continue;
     if (leader.has_value() && leader->raft_status_.at("term") > status->at("term")) continue;

@@ -15,6 +15,8 @@ struct EtcdMember {
   std::string GetClientUrl() const;
   std::string GetPeerUrl() const;
   EtcdEndpoint GetReportEndpoint() const;
+  // Returns std::nullopt unless the member runs an etcd that has been part of a quorum.
+  std::optional<nlohmann::json> FetchRaftStatus(const MemberHttps& https) const;
 
   EtcdEndpoint client_endpoint;
 };

@@ -134,21 +134,39 @@ class MemberLauncher {
     return StartPlan{.arguments = {kExistingClusterOption, "--initial-cluster=" + members}};
   }
 
-  // Returns the last entry of the newest log.
+  // Returns the entry from which this member's log is current.
   absl::StatusOr<LogPosition> CompareLogs() const {
-    const auto reports = reporter_.FetchReports();
-    if (!reports.ok()) {
-      const bool may_be_current = report_.log.cluster_id != 0 && report_.rollback_evidence.empty();
-      return absl::UnavailableError(
-          absl::StrCat(reports.status().message(),
-                       may_be_current ? ". If that member is lost or runs an earlier release, and "
-                                        "this one's data is not from a backup, run "
-                                        "`flockfork store confirm`"
-                                      : ". For a new pool, or to restore the whole cluster, run "
-                                        "`flockfork store init` on each member's host"));
+    const std::vector<absl::StatusOr<MemberReport>> replies = reporter_.FetchEachReport();
+    std::vector<MemberReport> reports;
+    uint64_t unreported_term = 0;
+    for (size_t index = 0; index < replies.size(); ++index) {
+      if (replies[index].ok()) {
+        reports.push_back(*replies[index]);
+      } else if (const auto raft_status = cluster_.members[index].FetchRaftStatus(https_)) {
+        unreported_term = std::max<uint64_t>(unreported_term, raft_status->at("term"));
+      } else {
+        return MakeMissingReportError(replies[index].status());
+      }
     }
-    FF_RETURN_IF_ERROR(CheckLogAllowsStart(*reports, cluster_.self_index));
-    return FindNewestEntry(*reports, report_.log.cluster_id);
+    const LogPosition newest_entry = FindNewestEntry(reports, report_.log.cluster_id);
+    if (reports.size() == replies.size()) {
+      FF_RETURN_IF_ERROR(CheckLogAllowsStart(reports, cluster_.self_index));
+      return newest_entry;
+    }
+    FF_RETURN_IF_ERROR(
+        CheckStartBesideUnreportedMembers(reports, report_, replies.size() - reports.size()));
+    // Only a leader that is elected from now on writes an entry of that term.
+    return LogPosition{.term = std::max(unreported_term, newest_entry.term) + 1};
+  }
+
+  absl::Status MakeMissingReportError(const absl::Status& cause) const {
+    const bool may_be_current = report_.log.cluster_id != 0 && report_.rollback_evidence.empty();
+    return absl::UnavailableError(absl::StrCat(
+        cause.message(),
+        may_be_current ? ". If that member is lost, and this one's data is not from a backup, run "
+                         "`flockfork store confirm`"
+                       : ". For a new pool, or to restore the whole cluster, run "
+                         "`flockfork store init` on each member's host"));
   }
 
   absl::Status LockMember() {

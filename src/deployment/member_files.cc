@@ -2,9 +2,12 @@
 
 #include <absl/time/time.h>
 #include <fcntl.h>
+#include <isa-l/crc64.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <fstream>
 
@@ -23,12 +26,40 @@ absl::Status UpdateTextFile(const std::filesystem::path& path, const std::string
   return ReadTextFile(path).value_or("") == text ? absl::OkStatus() : WriteTextFile(path, text);
 }
 
+bool IsOnTmpfs(const std::filesystem::path& path) {
+  struct statfs file_system {};
+  return statfs(path.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
+// Any user can create a file in /dev/shm, but only its owner can replace it.
+bool IsOwnRegularFile(const std::filesystem::path& path) {
+  struct stat attributes {};
+  return lstat(path.c_str(), &attributes) == 0 && S_ISREG(attributes.st_mode) &&
+         attributes.st_uid == geteuid() && attributes.st_nlink == 1;
+}
+
+absl::Status OverwriteFile(const std::filesystem::path& path, int flags, const std::string& text) {
+  const UniqueFd file(open(path.c_str(), O_WRONLY | O_CLOEXEC | flags, 0600));
+  if (!file.IsValid()) return MakeErrnoError("cannot open %s", path.string());
+  return WriteFully(file.Get(), std::as_bytes(std::span(text)));
+}
+
 }  // namespace
+
+std::filesystem::path GetPositionCopyPath(const std::filesystem::path& runtime_directory,
+                                          const std::string& address) {
+  std::error_code error;
+  const std::string key = weakly_canonical(absolute(runtime_directory) / address, error);
+  const uint64_t hash =
+      crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(key.data()), key.size());
+  return absl::StrFormat("/dev/shm/flockfork-etcd-position-%s-%016x", address, hash);
+}
 
 MemberFiles::MemberFiles(const DaemonConfig& config)
     : name_(config.address),
       directory_(config.data_directory / "etcd"),
-      position_path_(config.runtime_directory / ("etcd-position-" + name_)) {
+      position_path_(config.runtime_directory / ("etcd-position-" + name_)),
+      position_copy_path_(GetPositionCopyPath(config.runtime_directory, name_)) {
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_;
 }
 
@@ -98,13 +129,23 @@ absl::Status MemberFiles::RecordCurrentLog(const RecordedLog& record) const {
       absl::StrFormat("%s %020d %020d %020d %020d %020d %020d %020d\n", boot_id_,
                       GetUnixMicroseconds(), log.cluster_id, log.member_id, log.last_entry.term,
                       log.last_entry.index, durable_entry.term, durable_entry.index);
-  const UniqueFd file(open(position_path_.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!file.IsValid()) return MakeErrnoError("cannot open %s", position_path_.string());
-  return WriteFully(file.Get(), std::as_bytes(std::span(text)));
+  if (!IsOnTmpfs(position_path_)) {
+    const bool has_copy = IsOwnRegularFile(position_copy_path_);
+    if (!has_copy) remove(position_copy_path_.c_str());
+    FF_RETURN_IF_ERROR(OverwriteFile(position_copy_path_, has_copy ? 0 : O_CREAT | O_EXCL, text));
+  }
+  return OverwriteFile(position_path_, 0, text);
 }
 
 std::optional<RecordedLog> MemberFiles::ReadRecordedLog() const {
-  std::ifstream file(position_path_);
+  const std::optional<RecordedLog> record = ReadPositionFile(position_path_);
+  if (!record.has_value() || IsOnTmpfs(position_path_)) return record;
+  if (!IsOwnRegularFile(position_copy_path_)) return std::nullopt;
+  return ReadPositionFile(position_copy_path_);
+}
+
+std::optional<RecordedLog> MemberFiles::ReadPositionFile(const std::filesystem::path& path) const {
+  std::ifstream file(path);
   std::string boot_id;
   RecordedLog record;
   auto& [log, durable_entry] = record;
@@ -113,7 +154,7 @@ std::optional<RecordedLog> MemberFiles::ReadRecordedLog() const {
       log.last_entry.index >> durable_entry.term >> durable_entry.index;
   // A record that was restored with the data has a later change time.
   struct stat attributes {};
-  const bool is_original = stat(position_path_.c_str(), &attributes) == 0 &&
+  const bool is_original = stat(path.c_str(), &attributes) == 0 &&
                            absl::TimeFromTimespec(attributes.st_ctim) <
                                absl::FromUnixMicros(write_unix_us) + absl::Milliseconds(500);
   return file && is_original && boot_id == boot_id_ ? std::optional(record) : std::nullopt;

@@ -12,6 +12,11 @@ struct RecordedLog {
   LogPosition durable_entry;  // One that ends before this entry is from a backup.
 };
 
+// A block-level snapshot restores a runtime directory that is on a disk, timestamps included. The
+// position of the log is then read from this file, which is in memory.
+std::filesystem::path GetPositionCopyPath(const std::filesystem::path& runtime_directory,
+                                          const std::string& address);
+
 class MemberFiles {
  public:
   explicit MemberFiles(const DaemonConfig& config);
@@ -28,8 +33,7 @@ class MemberFiles {
   absl::StatusOr<UniqueFd> LockMember() const;
   // Creates the directory if necessary, and makes it count as the original instead of a copy.
   absl::Status RecordDirectoryIdentity() const;
-  // The record is valid until the next boot. It is in the runtime directory, which a restore of the
-  // data does not affect.
+  // The record is valid until the next boot. A restore of the data does not affect it.
   absl::Status RecordCurrentLog(const RecordedLog& record) const;
 
   absl::Status WriteFounderMarker(int64_t snapshot_revision) const;
@@ -41,10 +45,12 @@ class MemberFiles {
   std::string GetDirectoryIdentity() const;
   bool IsDataCopied() const;
   std::optional<RecordedLog> ReadRecordedLog() const;
+  std::optional<RecordedLog> ReadPositionFile(const std::filesystem::path& path) const;
 
   std::string name_;
   std::filesystem::path directory_;
   std::filesystem::path position_path_;
+  std::filesystem::path position_copy_path_;
   std::string boot_id_;
 };
 

@@ -56,16 +56,28 @@ absl::StatusOr<std::string> MemberReporter::GetBody(const std::string& path) {
   return nlohmann::json(report_).dump();
 }
 
-absl::StatusOr<std::vector<MemberReport>> MemberReporter::FetchReports() const {
+std::vector<absl::StatusOr<MemberReport>> MemberReporter::FetchEachReport() const {
   std::vector<absl::StatusOr<std::string>> bodies(cluster_.members.size());
   RunInParallel(bodies.size(), bodies.size(), [&](size_t index) {
     bodies[index] =
         https_.FetchBody(cluster_.members[index].GetReportEndpoint(), GetResourcePath("report"));
   });
-  std::vector<MemberReport> reports;
+  std::vector<absl::StatusOr<MemberReport>> reports;
   for (const absl::StatusOr<std::string>& body : bodies) {
-    FF_RETURN_IF_ERROR(body.status());
-    reports.push_back(nlohmann::json::parse(*body));
+    if (body.ok()) {
+      reports.emplace_back(nlohmann::json::parse(*body).get<MemberReport>());
+    } else {
+      reports.emplace_back(body.status());
+    }
+  }
+  return reports;
+}
+
+absl::StatusOr<std::vector<MemberReport>> MemberReporter::FetchReports() const {
+  std::vector<MemberReport> reports;
+  for (const absl::StatusOr<MemberReport>& report : FetchEachReport()) {
+    FF_RETURN_IF_ERROR(report.status());
+    reports.push_back(*report);
   }
   return reports;
 }

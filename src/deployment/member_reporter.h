@@ -21,6 +21,7 @@ class MemberReporter {
   void PublishReport(MemberReport report);
   // Returns the reports in the order of the cluster's members. Fails unless every member answers.
   absl::StatusOr<std::vector<MemberReport>> FetchReports() const;
+  std::vector<absl::StatusOr<MemberReport>> FetchEachReport() const;
   absl::StatusOr<std::string> FetchSnapshot(size_t member_index) const;
 
   // Forks a child that follows etcd's log until this process exits. It keeps `report` up to date,

@@ -5,6 +5,13 @@
 #include <vector>
 
 namespace flockfork {
+namespace {
+
+auto GetStartPriority(const MemberReport& member) {
+  return std::tie(member.is_current, member.log.last_entry, member.name);
+}
+
+}  // namespace
 
 LogPosition FindNewestEntry(std::span<const MemberReport> reports, uint64_t cluster_id) {
   LogPosition newest_entry;
@@ -38,8 +45,7 @@ absl::Status CheckLogAllowsStart(std::span<const MemberReport> reports, size_t m
     return member.log.last_entry == newest_entry;
   };
   const auto lags_and_precedes_self = [&](const MemberReport& member) {
-    return !is_newest(member) && std::tie(member.is_current, member.log.last_entry, member.name) >
-                                     std::tie(self.is_current, self.log.last_entry, self.name);
+    return !is_newest(member) && GetStartPriority(member) > GetStartPriority(self);
   };
   const bool may_start =
       self.rollback_evidence.empty()
@@ -47,6 +53,25 @@ absl::Status CheckLogAllowsStart(std::span<const MemberReport> reports, size_t m
           : is_newest(self) && count_members(is_newest) == 0;
   if (may_start) return absl::OkStatus();
   return absl::UnavailableError("the members with newer logs start first");
+}
+
+absl::Status CheckStartBesideUnreportedMembers(std::span<const MemberReport> reports,
+                                               const MemberReport& self, size_t unreported_count) {
+  size_t preceding_count = unreported_count;
+  bool may_start = self.log.cluster_id != 0 && self.rollback_evidence.empty();
+  for (const MemberReport& member : reports) {
+    if (member.log.cluster_id != self.log.cluster_id) continue;
+    if (!member.rollback_evidence.empty()) {
+      may_start &= member.log.last_entry <= self.log.last_entry;
+    } else if (GetStartPriority(member) > GetStartPriority(self)) {
+      ++preceding_count;
+    }
+  }
+  if (may_start && preceding_count <= (reports.size() + unreported_count) / 2) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(
+      "the members with newer logs start first, beside those that run an earlier release");
 }
 
 absl::StatusOr<BootstrapPlan> PlanBootstrap(std::span<const MemberReport> reports) {

@@ -32,6 +32,12 @@ LogPosition FindNewestEntry(std::span<const MemberReport> reports, uint64_t clus
 // only a minority has old or no data.
 absl::Status CheckLogAllowsStart(std::span<const MemberReport> reports, size_t member_index);
 
+// The same if `unreported_count` further members run etcd under a release that sends no report. Any
+// of them may have the newest log, so only as many others start as make a majority with all of
+// them.
+absl::Status CheckStartBesideUnreportedMembers(std::span<const MemberReport> reports,
+                                               const MemberReport& self, size_t unreported_count);
+
 struct BootstrapPlan {
   std::string cluster_token;  // Gives the cluster and its members IDs that no earlier one had.
   std::optional<size_t> snapshot_member_index;  // The member with the newest data, if any has data.

@@ -19,6 +19,7 @@
 #include "base/socket_io.h"
 #include "base/subprocess.h"
 #include "deployment/host_config.h"
+#include "deployment/member_files.h"
 #include "local/node_processes.h"
 #include "local/private_socket.h"
 
@@ -199,6 +200,9 @@ class Supervisor {
       if (pid != 0) kill(pid, SIGKILL);
     }
     ReapChildren(KillProcesses(inodes).ok() ? 0 : WNOHANG);
+    for (const Node& node : layout_.GetNodes()) {
+      unlink(GetPositionCopyPath(node.directory, node.address).c_str());
+    }
     is_shut_down_ = true;
   }
 

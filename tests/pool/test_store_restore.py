@@ -87,11 +87,12 @@ def test_member_from_a_backup_catches_up_as_a_new_member(create_pool, tmp_path, 
     assert fork.call_parent("read 1") == (9, "confirmed")
 
 
-@pytest.mark.parametrize("position_file", ["kept", "lost", "restored"])
+@pytest.mark.parametrize("position_file", ["kept", "lost", "restored", "rolled_back"])
 def test_old_disk_and_lagging_member_elect_no_leader(create_pool, tmp_path, position_file):
     pool = create_pool(1)
     pool.run_etcdctl("store1", "put", "key", "old")
     (position_path,) = (pool.directory / "store1").glob("etcd-position-*")
+    wait_until(position_path.read_text)
     shutil.copy2(position_path, tmp_path)
     back_up_stores(pool, ["store1"], tmp_path)
     pool.run_etcdctl("store1", "put", "key", "lagging")
@@ -105,6 +106,10 @@ def test_old_disk_and_lagging_member_elect_no_leader(create_pool, tmp_path, posi
         backup_path = tmp_path / position_path.name
         wait_until(lambda: time.time() > backup_path.stat().st_mtime + 1)
         shutil.copy2(backup_path, position_path)
+    elif position_file == "rolled_back":
+        # After a block-level rollback, the file's change time agrees with the time in its record.
+        boot_id, _, position = (tmp_path / position_path.name).read_text().split(" ", 2)
+        position_path.write_text(f"{boot_id} {int((time.time() + 60) * 1e6):020} {position}")
     restore_store(pool, "store1", tmp_path, "snapshot")
 
     pool.start_command("local", "fault", "store2", "restart")
@@ -180,6 +185,12 @@ def test_member_from_an_etcdctl_snapshot_joins_its_cluster(create_pool, tmp_path
     assert read_key(pool, "store0") == "confirmed"
 
 
+def start_logged_command(pool, host, command):
+    with open(pool.directory / host / "log", "a") as log:
+        options = {"cwd": pool.directory / host, "stdout": log, "stderr": log}
+        pool.start_command("local", "exec", host, "--", *command, **options)
+
+
 def start_members(pool, member_hosts, starting_hosts, is_new_cluster=False):
     """Runs `store run` on `starting_hosts`, with `member_hosts` as etcd_endpoints."""
     addresses = {row["host"]: row["address"] for row in pool.read_json("local", "status")}
@@ -191,9 +202,7 @@ def start_members(pool, member_hosts, starting_hosts, is_new_cluster=False):
         run_store_command(pool, "init", starting_hosts)
     command = [pool.flockfork_path, "store", "run", "--config", "flockforkd.toml"]
     for host in starting_hosts:
-        with open(pool.directory / host / "log", "a") as log:
-            options = {"cwd": pool.directory / host, "stdout": log, "stderr": log}
-            pool.start_command("local", "exec", host, "--", *command, **options)
+        start_logged_command(pool, host, command)
 
 
 def test_wiped_member_of_five_rejoins_while_another_is_down(create_pool):
@@ -219,6 +228,37 @@ def test_member_with_a_new_address_replaces_its_former_entry(create_pool):
     members = json.loads(pool.run_etcdctl("host3", "member", "list", "-w", "json"))["members"]
     assert len(members) == 3
     assert all(member["peerURLs"] == [f"https://{member['name']}:2380"] for member in members)
+
+
+def start_member_of_0_4_0(pool, store):
+    """Runs etcd as `store run` of 0.4.0 does: with no report port, position file or address file."""
+    address = {row["host"]: row["address"] for row in pool.read_json("local", "status")}[store]
+    (pool.get_data_directory(store) / "etcd/address").unlink()
+    command = ["etcd", f"--name={address}", "--data-dir=data/etcd", "--pre-vote=true"]
+    command += ["--initial-cluster-state=existing", "--enable-grpc-gateway=false", "--logger=zap"]
+    for option, port in [("listen-client", 2379), ("advertise-client", 2379), ("listen-peer", 2380)]:
+        command.append(f"--{option}-urls=https://{address}:{port}")
+    for prefix in ("--", "--peer-"):
+        command += [f"{prefix}client-cert-auth=true", f"{prefix}trusted-ca-file=ca.crt"]
+        command += [f"{prefix}cert-file=host.crt", f"{prefix}key-file=host.key"]
+    start_logged_command(pool, store, command)
+
+
+@pytest.mark.parametrize("steps", ["0 1 2", "01 2", "012"])
+def test_members_of_0_4_0_are_upgraded_in_any_groups(create_pool, steps):
+    pool = create_pool(1)
+    members = pool.run_etcdctl("store0", "member", "list")
+    power_off(pool, STORES)
+    for store in STORES:
+        start_member_of_0_4_0(pool, store)
+    for step in steps.split():
+        put = ("put", "key", step, "--command-timeout=2s")
+        wait_until(lambda: pool.run_etcdctl("store2", *put, check=False))
+        stores = ",".join(f"store{index}" for index in step)
+        pool.inject_fault(stores, "kill")
+        pool.inject_fault(stores, "restart")
+        assert [read_key(pool, store) for store in STORES] == [step] * 3
+    assert pool.run_etcdctl("store0", "member", "list") == members
 
 
 def test_members_keep_their_ids_after_a_long_shutdown(create_pool):
