@@ -11,6 +11,7 @@
 #include "base/clone_userfaultfds.h"
 #include "base/image_mapping.h"
 #include "base/page_source.h"
+#include "base/unique_fd.h"
 #include "paging/clone_memory.h"
 #include "proto/image.pb.h"
 #include "transport/peer_group.h"
@@ -52,7 +53,15 @@ class Generation : public PageSource {
     return ReadPagesUntilStopped(first_page, destination, {});
   }
 
-  // Returns whether this host has the snapshot, or is a standby that holds the whole image.
+  // These give a standby the ranges of ImageLayout.standby_excluded_runs. The first serves `range`
+  // from `source`. The second, which may be called once, fetches `ranges` and stores each page in
+  // `file`, at its offset in the image.
+  virtual void AddReopenedPages(PageRange /*range*/,
+                                const std::shared_ptr<PageSource>& /*source*/) {}
+  virtual void CopyPagesToFile(const std::vector<PageRange>& /*ranges*/, UniqueFd&& /*file*/) {}
+
+  // Returns whether this host has the snapshot, or is a standby that holds the whole image. Of
+  // ImageLayout.standby_excluded_runs, only the ranges of CopyPagesToFile count.
   virtual bool IsComplete() const = 0;
 
   // See Session::IsHelpingColdHost.

@@ -41,6 +41,10 @@ void Peer::ForgetPages(PageRange range) {
   if (receiver_) receiver_->GetPageTracker().ForgetPages(ClipToImage(range));
 }
 
+void Peer::AddStandbyPages(PageRange range) {
+  if (receiver_) receiver_->GetPageTracker().AddStandbyPages(ClipToImage(range));
+}
+
 void Peer::UpdateGroup(PeerGroup group) {
   if (GetServerRank(context_.GetEndpoint()) == context_.config.group.servers.size()) {
     predecessor_contact_time_ = context_.now;

@@ -31,6 +31,8 @@ class Peer {
   void RequestPage(PageIndex page);
   void PrefetchPages(PageRange range);
   void ForgetPages(PageRange range);
+  void AddStandbyPages(PageRange range);
+  void AddReadablePages(PageRange range) { context_.readable_pages.Insert(ClipToImage(range)); }
   void UpdateGroup(PeerGroup group);
 
   void HandleDatagram(const InboundDatagram& datagram);

@@ -83,7 +83,8 @@ size_t PeerContext::GetDatagramBytes(size_t peer_max_bytes) const {
 }
 
 bool PeerContext::HasPage(PageIndex page) const {
-  return (config.snapshot != nullptr ? data_pages : present_pages).Contains(page);
+  return (config.snapshot != nullptr ? data_pages : present_pages).Contains(page) ||
+         readable_pages.Contains(page);
 }
 
 size_t GetTotalBytes(std::span<const SealedDatagram> datagrams) {

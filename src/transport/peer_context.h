@@ -82,6 +82,8 @@ class PeerContext {
   const PageSet data_pages;
   // Passed to the sink and not forgotten. Empty on the host with the snapshot.
   PageSet present_pages;
+  // Those of Session::AddReadablePages.
+  PageSet readable_pages{config.image.page_count};
   // Obtained without a transfer: present from the start, or found in the cache.
   PageSet reusable_pages;
   // Known to have been sent or offered to the group.

@@ -131,6 +131,12 @@ class UdpSession final : public Session, private PeerIo {
   void ForgetPages(PageRange range) override {
     PostEvent([range](Peer& peer) { peer.ForgetPages(range); });
   }
+  void AddStandbyPages(PageRange range) override {
+    PostEvent([range](Peer& peer) { peer.AddStandbyPages(range); });
+  }
+  void AddReadablePages(PageRange range) override {
+    PostEvent([range](Peer& peer) { peer.AddReadablePages(range); });
+  }
   void UpdateGroup(PeerGroup group) override {
     PostEvent([group = std::move(group)](Peer& peer) { peer.UpdateGroup(group); });
   }

@@ -66,6 +66,13 @@ class Session {
   // A standby fetches them by itself.
   virtual void ForgetPages(PageRange range) = 0;
 
+  // Removes `range` from ImageShape::standby_excluded_ranges. A standby then passes all its pages
+  // to the sink, including those that it has passed before.
+  virtual void AddStandbyPages(PageRange range) = 0;
+
+  // Reports that PageSink::ReadPresentPage can read `range` without having received it.
+  virtual void AddReadablePages(PageRange range) = 0;
+
   // A host that is in `group.servers` completes its copy and serves if those before it do not. Its
   // sink must then keep every page unmodified.
   virtual void UpdateGroup(PeerGroup group) = 0;

@@ -57,6 +57,8 @@ bool StandbyRole::IsCopyUnrecorded(const proto::ForkRecord& record) const {
 void StandbyRole::RecordCopyIfComplete(const std::string& fork_id) {
   const std::shared_ptr<const ForkImage> image = image_.GetImage();
   if (image == nullptr || !image->generation->IsComplete()) return;
+  // The files follow the memory, which every clone needs.
+  if (!files_.PrepareFiles(image, fork_id) || !image->generation->IsComplete()) return;
   const auto add_this_host = [this](proto::ForkRecord& record) {
     if (!IsCopyUnrecorded(record)) return false;
     record.add_complete_server_names(context_.this_host.name());

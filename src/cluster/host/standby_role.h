@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/host/local_image.h"
+#include "cluster/host/standby_files.h"
 
 namespace flockfork {
 
@@ -28,6 +29,7 @@ class StandbyRole {
   ForkView& view_;
   ForkAllocation& allocation_;
   LocalImage& image_;
+  StandbyFiles files_{context_.data_directory};  // Used only by `thread_`.
 
   absl::Mutex operation_mutex_;  // Also serializes the changes of ForkUsage::is_standby.
   TimePoint listing_deadline_ ABSL_GUARDED_BY(operation_mutex_);

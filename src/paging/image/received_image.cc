@@ -48,15 +48,18 @@ void ReceivedImage::WritePages(PageIndex first_page, std::span<const std::byte> 
   const PageRange range{first_page, digests.size()};
   PrepareBlocks(range);
   fetched_page_count_ += image_->WritePages({first_page, pages}, digests);
+  stored_file_pages_.WritePages({first_page, pages});
   DeliverPages(range);
 }
 
 bool ReceivedImage::ReadPresentPage(PageIndex page, std::span<std::byte> destination) {
   bool is_present = false;
-  image_->VisitPages({page, 1}, [&](ConstPageSpan source) {
+  const auto copy_page = [&](ConstPageSpan source) {
     std::ranges::copy(source.bytes, destination.begin());
     is_present = true;
-  });
+  };
+  image_->VisitPages({page, 1}, copy_page);
+  if (!is_present) stored_file_pages_.VisitPages({page, 1}, copy_page);
   return is_present;
 }
 
@@ -76,6 +79,14 @@ void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDige
   VisitMemberRuns(range, present_pages, [&](PageRange run) {
     std::ranges::fill(is_filled.subspan(run.first_page - first_page, run.page_count), true);
     hit_count += run.page_count;
+  });
+  const PageSet& pending_pages = stored_file_pages_.GetPendingPages();
+  VisitMemberRuns(range, pending_pages, [&](PageRange run) {
+    image_->VisitPages(run, [&](ConstPageSpan pages) { stored_file_pages_.WritePages(pages); });
+  });
+  // A page that was evicted before it reached the disk must be fetched.
+  VisitMemberRuns(range, pending_pages, [&](PageRange run) {
+    std::ranges::fill(is_filled.subspan(run.first_page - first_page, run.page_count), false);
   });
   context_.counters.cache_hits += hit_count;
   context_.counters.cache_misses += range.page_count - hit_count;
@@ -138,7 +149,10 @@ void ReceivedImage::EvictServedBlocks(PageRange new_block, bool has_room) {
 }
 
 void ReceivedImage::ForgetEvictedPages(PageRange range) {
-  VisitMemberRuns(range, evicted_pages_, [&](PageRange run) {
+  const auto is_evicted = [&](PageIndex page) {
+    return evicted_pages_.Contains(page) && !stored_file_pages_.GetStoredPages().Contains(page);
+  };
+  VisitRuns(range, is_evicted, [&](PageRange run) {
     PartitionRange(run, image_->GetPresentPages(), [&](PageRange part, bool is_present) {
       if (is_present) return;
       context_.counters.refetched_pages += part.page_count;
@@ -157,6 +171,16 @@ void ReceivedImage::SetStandby(bool is_standby) {
 bool ReceivedImage::IsStandby() const {
   const absl::MutexLock lock(&eviction_mutex_);
   return is_standby_;
+}
+
+void ReceivedImage::AddReopenedPages(PageRange range, std::shared_ptr<PageSource> source) {
+  stored_file_pages_.AddReopenedPages(range, std::move(source));
+  session_.load()->AddReadablePages(range);
+}
+
+void ReceivedImage::CopyPagesToFile(std::span<const PageRange> ranges, UniqueFd file) {
+  stored_file_pages_.StartCopy(ranges, std::move(file));
+  for (const PageRange range : ranges) session_.load()->AddStandbyPages(range);
 }
 
 // A handler or a read that is added later finds the pages present.
@@ -247,18 +271,20 @@ void ReceivedImage::RemoveRead(BlockingRead& read) {
 }
 
 void ReceivedImage::RequestMissingPages(PageRange range, BlockingRead& read, bool is_retry) {
-  image_->VisitPages(range, [&](ConstPageSpan pages) { read.DeliverPages(pages); });
-  VisitRuns(
-      range, [&](PageIndex page) { return read.IsMissing(page); },
-      [&](PageRange run) {
-        ForgetEvictedPages(run);
-        RequestPage(run.first_page);
-        PrefetchPages(run);
-        // The server ignores a hint for a page that the group has been sent before.
-        for (PageIndex page = run.first_page + 1; page < run.GetEnd(); ++page) {
-          if (is_retry || evicted_pages_.Contains(page)) RequestPage(page);
-        }
-      });
+  const auto deliver_pages = [&](ConstPageSpan pages) { read.DeliverPages(pages); };
+  const auto is_missing = [&](PageIndex page) { return read.IsMissing(page); };
+  image_->VisitPages(range, deliver_pages);
+  VisitRuns(range, is_missing,
+            [&](PageRange run) { stored_file_pages_.VisitPages(run, deliver_pages); });
+  VisitRuns(range, is_missing, [&](PageRange run) {
+    ForgetEvictedPages(run);
+    RequestPage(run.first_page);
+    PrefetchPages(run);
+    // The server ignores a hint for a page that the group has been sent before.
+    for (PageIndex page = run.first_page + 1; page < run.GetEnd(); ++page) {
+      if (is_retry || evicted_pages_.Contains(page)) RequestPage(page);
+    }
+  });
 }
 
 }  // namespace flockfork

@@ -13,6 +13,7 @@
 #include "paging/fault/fault_handler.h"
 #include "paging/fault/page_provider.h"
 #include "paging/image/blocking_read.h"
+#include "paging/image/stored_file_pages.h"
 #include "paging/pager_context.h"
 #include "transport/runtime/worker_pool.h"
 #include "transport/transport.h"
@@ -56,6 +57,10 @@ class ReceivedImage final : public PageSink, public PageProvider {
   // A standby keeps the pages of served files too, and fetches those again that it has evicted.
   void SetStandby(bool is_standby);
   bool IsStandby() const;
+  // See the methods of Generation.
+  void AddReopenedPages(PageRange range, std::shared_ptr<PageSource> source);
+  void CopyPagesToFile(std::span<const PageRange> ranges, UniqueFd file);
+  bool IsFileCopyComplete() const { return stored_file_pages_.GetPendingPages().GetSize() == 0; }
 
   // See Generation::ReadPagesUntilStopped.
   absl::Status ReadPages(MutablePageSpan destination, const std::stop_token& stop_token);
@@ -98,6 +103,7 @@ class ReceivedImage final : public PageSink, public PageProvider {
   std::deque<PageRange> served_blocks_ ABSL_GUARDED_BY(eviction_mutex_);  // Oldest first.
   // Never cleared: a page can be forgotten while the transport still passes it to WritePages.
   PageSet evicted_pages_;
+  StoredFilePages stored_file_pages_{GetIndex().GetAllPages().page_count};
 
   mutable absl::Mutex mutex_;
   std::vector<FaultHandler*> handlers_ ABSL_GUARDED_BY(mutex_);

@@ -25,7 +25,15 @@ class ReceivingGeneration final : public Generation,
   void SetSourceLossReason(const std::string& reason) override {
     image_->GetSourceTimeout().SetLossReason(reason);
   }
-  bool IsComplete() const override { return image_->IsStandby() && session_->IsComplete(); }
+  void AddReopenedPages(PageRange range, const std::shared_ptr<PageSource>& source) override {
+    image_->AddReopenedPages(range, source);
+  }
+  void CopyPagesToFile(const std::vector<PageRange>& ranges, UniqueFd&& file) override {
+    image_->CopyPagesToFile(ranges, std::move(file));
+  }
+  bool IsComplete() const override {
+    return image_->IsStandby() && session_->IsComplete() && image_->IsFileCopyComplete();
+  }
   bool IsHelpingColdHost() const override { return session_->IsHelpingColdHost(); }
   ImageMapping DescribeImageMapping() const override {
     return image_->GetHostImage().DescribeMapping();

@@ -40,6 +40,8 @@ class FakeSession final : public Session {
   }
   void PrefetchPages(PageRange range) override;
   void ForgetPages(PageRange range) override;
+  void AddStandbyPages(PageRange range) override { ForgetPages(range); }
+  void AddReadablePages(PageRange /*range*/) override {}
   void UpdateGroup(PeerGroup /*group*/) override { on_group_update_(); }
   bool IsComplete() const override;
   bool IsHelpingColdHost() const override { return false; }

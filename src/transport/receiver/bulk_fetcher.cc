@@ -9,6 +9,7 @@ constexpr Duration kGroupPassInterval = 10ms;
 // Bounds the rate of requests at the server, whatever the size of the group.
 constexpr Duration kGroupPassIntervalPerHost = 1ms;
 constexpr Duration kRetryInterval = 100ms;
+constexpr int kMaxRetryDoublingCount = 7;
 // The timeout grows up to this, since a round trip may take longer than the default.
 constexpr Duration kMaxSourceTimeout = 5s;
 // A removed host that has caught up, and is not admitted within this time, catches up again.
@@ -175,7 +176,11 @@ Duration BulkFetcher::FinishUnicastPass(const SourceView& sources, PullPass::Out
     stage_ = Stage::kCaughtUp;
     return {};
   }
-  return kRetryInterval;
+  // The server cannot read the rest of the standby's copy, for example of a file that has changed.
+  const bool is_empty =
+      outcome == PullPass::Outcome::kDone && unicast_pass_->GetReceivedPageCount() == 0;
+  empty_pass_count_ = is_empty ? std::min(empty_pass_count_ + 1, kMaxRetryDoublingCount) : 0;
+  return kRetryInterval * (1 << empty_pass_count_);
 }
 
 }  // namespace flockfork

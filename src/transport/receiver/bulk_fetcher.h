@@ -46,6 +46,7 @@ class BulkFetcher {
   std::optional<PullPass> unicast_pass_;
   TimePoint next_unicast_pass_time_;
   Duration source_timeout_ = PullPass::kDefaultSourceTimeout;
+  int empty_pass_count_ = 0;  // Successive ones for the standby's copy.
   Stage stage_ = Stage::kCaughtUp;
   // With a useful cache, a pass for digests precedes each pass for data.
   bool has_pulled_offers_ = false;

@@ -206,6 +206,18 @@ void PageTracker::ForgetPages(PageRange range) {
   }
 }
 
+void PageTracker::AddStandbyPages(PageRange range) {
+  ForEachWordMask(range, [&](size_t word_index, uint64_t mask) {
+    const uint64_t data_word = context_.data_pages.GetWord(word_index) & mask;
+    for (uint64_t word = data_word & ~GetMissingWord(word_index); word != 0; word &= word - 1) {
+      ForgetPages({word_index * PageSet::kWordBits + std::countr_zero(word), 1});
+    }
+    absent_required_count_ +=
+        std::popcount(data_word & standby_excluded_pages_.GetWord(word_index));
+  });
+  standby_excluded_pages_.Erase(range);
+}
+
 void PageTracker::AddNeededPages(PageRange range) {
   ForEachWordMask(range, [&](size_t word_index, uint64_t mask) {
     for (uint64_t word = GetMissingWord(word_index) & mask; word != 0; word &= word - 1) {

@@ -20,6 +20,7 @@ class PageTracker {
   bool HandleFrame(ByteBuffer encoded, DatagramKind stream_kind,
                    absl::FunctionRef<bool(PageIndex)> is_blocking);
   void ForgetPages(PageRange range);
+  void AddStandbyPages(PageRange range);
 
   // Marks the missing pages of `range` as needed.
   void AddNeededPages(PageRange range);
@@ -66,7 +67,7 @@ class PageTracker {
   void MarkPagePresent(PageIndex page);
 
   PeerContext& context_;
-  const PageSet standby_excluded_pages_;
+  PageSet standby_excluded_pages_;
   PageSet arrived_pages_;  // Present, or on their way to the sink.
   PageSet filling_pages_;
   PageSet offered_pages_;

@@ -131,7 +131,7 @@ void FramePipeline::FinishPreparation(Preparation& preparation) {
   context_.counters.digest_mismatches += preparation.mismatch_count;
   if (preparation.read_status.ok()) {
     context_.read_failure_count = 0;
-  } else if (context_.read_failure_count++ == 0) {
+  } else if (!frame.order.is_for_standby && context_.read_failure_count++ == 0) {
     spdlog::warn("reading the snapshot failed: {}", preparation.read_status.ToString());
   }
   on_prepared_(frame.order, preparation.failed_pages);

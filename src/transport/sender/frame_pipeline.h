@@ -25,6 +25,8 @@ struct FrameOrder {
   bool is_shared = false;
   std::optional<Endpoint> blocked_receiver;
   uint64_t request_id = 0;  // Of the pull request that it answers.
+  // No clone waits for it, so a failed read does not make the server yield to the standby.
+  bool is_for_standby = false;
 };
 
 struct PreparedFrame {

@@ -121,7 +121,8 @@ bool UnicastSender::SubmitBulkFrame() {
   stream_.GetPipeline().SubmitFrame({.pages = {pages.begin(), end},
                                      .encoding = encoding,
                                      .is_shared = pull->scope == proto::PullRequest::SHARED,
-                                     .request_id = pull->reply.request_id()});
+                                     .request_id = pull->reply.request_id(),
+                                     .is_for_standby = pull->scope == proto::PullRequest::ALL});
   pages.erase(pages.begin(), end);
   ++pull->unsent_frame_count;
   return true;
@@ -139,17 +140,15 @@ void UnicastSender::HandlePreparedFrame(const FrameOrder& order, const PageList&
 }
 
 void UnicastSender::SendFrame(const PreparedFrame& prepared, SentFrame& frame) {
-  bool is_for_standby = false;
   if (prepared.order.priority != Priority::kUrgent) {
     Pull& pull = *FindPull(prepared.order.request_id);
     --pull.unsent_frame_count;
     pull.end_sequence = frame.GetEndSequence();
     pull.reply.set_sent_page_count(pull.reply.sent_page_count() + prepared.order.pages.size());
-    is_for_standby = pull.scope == proto::PullRequest::ALL;
   }
   TransportCounters& counters = context_.counters;
-  (is_for_standby ? counters.standby_payload_bytes : counters.unicast_payload_bytes) +=
-      prepared.encoded.size();
+  (prepared.order.is_for_standby ? counters.standby_payload_bytes
+                                 : counters.unicast_payload_bytes) += prepared.encoded.size();
   context_.SendDatagrams(receiver_, frame.datagrams, {.send_time_us = ToWireTime(context_.now)});
 }
 
