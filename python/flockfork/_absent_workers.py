@@ -8,15 +8,23 @@ import threading
 from collections.abc import Callable
 from typing import Any, NoReturn
 
+from ._mappings import read_mappings
+
 _post_semaphore = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(("sem_post", ctypes.CDLL(None)))
 _protect_memory = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(
     ("mprotect", ctypes.CDLL(None))
 )
 
 
-def forget_absent_workers() -> None:
+def list_semaphores() -> list[range]:
+    """In the parent, since a clone's mappings have other names."""
+    return [mapping.addresses for mapping in read_mappings() if mapping.is_semaphore]
+
+
+def forget_absent_workers(semaphores: list[range]) -> None:
     _abandon_imports()
     _detach_multiprocessing()
+    _protect_semaphores(semaphores)
     _guard_method("concurrent.futures.thread", "ThreadPoolExecutor", "submit", _reset_executor)
     _guard_method("concurrent.futures.process", "ProcessPoolExecutor", "submit", _check_executor)
     _guard_method("multiprocessing.pool", "Pool", "_check_running", _check_pool)
@@ -85,13 +93,23 @@ def _detach_lock(lock: Any) -> None:
     semaphore._after_fork()
     if semaphore.maxvalue == 1 and semaphore._is_zero():
         _post_semaphore(semaphore.handle)  # The owner releases only the parent's copy.
-    # That of tqdm guards standard error, of which each clone has its own.
-    tqdm_locks = getattr(sys.modules.get("tqdm.std"), "TqdmDefaultWriteLock", None)
-    if lock is not getattr(tqdm_locks, "mp_lock", None):
+    if lock is not _get_tqdm_lock():
         lock._semlock = _DetachedSemaphore()
         lock._make_methods()
-        # A stored acquire or release must not appear to work. Each semaphore has its own page.
-        _protect_memory(semaphore.handle, 1, mmap.PROT_READ)
+
+
+def _get_tqdm_lock() -> Any:
+    """It guards standard error, of which each clone has its own."""
+    tqdm_locks = getattr(sys.modules.get("tqdm.std"), "TqdmDefaultWriteLock", None)
+    return getattr(tqdm_locks, "mp_lock", None)
+
+
+def _protect_semaphores(semaphores: list[range]) -> None:
+    """A stored acquire or release must not appear to work, even if its lock object is gone."""
+    private_address = tqdm_lock._semlock.handle if (tqdm_lock := _get_tqdm_lock()) else None
+    for addresses, permissions, _, _ in read_mappings() if semaphores else ():
+        if addresses in semaphores and permissions == b"rw-s" and addresses[0] != private_address:
+            _protect_memory(addresses.start, len(addresses), mmap.PROT_READ)
 
 
 def _create_lock_property(name: str) -> property:

@@ -16,10 +16,13 @@ from typing import Any
 
 from ._fork_hooks import unfreeze_objects
 from ._instance_search import find_instances, list_subclasses
-from ._library_buffers import LibraryBuffers, create_write_error, is_file_type, is_output_file
+from ._library_buffers import LibraryBuffers, create_write_error, find_cpp_buffers
+from ._library_buffers import is_file_type, is_output_file
 
 _BUFFER_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
-_COMPRESSOR_TYPE_NAMES = {"gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile"}
+_COMPRESSOR_TYPE_NAMES = {
+    "gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile", "compression.zstd": "ZstdFile"
+}
 # A file can be closed or unseekable, or can wrap an object of any class.
 _ignore_errors = contextlib.suppress(Exception)
 
@@ -100,6 +103,10 @@ class InheritedFiles:
                 if isinstance(getattr(file, "buffer", file), io.BufferedRandom):
                     file.flush()  # So that the clones can read those bytes.
 
+    def find_native_buffers(self) -> None:
+        """In the child that the daemon captures, where no other thread can close a stream."""
+        self._cpp_buffers = find_cpp_buffers()
+
     def release_files(self) -> None:
         """In the parent, where a file must close as soon as the program drops it."""
         vars(self).clear()
@@ -132,6 +139,8 @@ class InheritedFiles:
             # For a write method that the parent has bound.
             encoder = SimpleNamespace(compress=_refuse_write, flush=lambda *mode: b"")
             compressor.compress = compressor._compressor = encoder
+            if isinstance(getattr(compressor, "_buffer", None), io.BufferedWriter):  # Since 3.12.
+                compressor._buffer.write = _refuse_write
         for file in (*self._text_files, *self._buffers):
             with _ignore_errors:
                 if getattr(file, "buffer", None) in self._compressors:
@@ -139,7 +148,9 @@ class InheritedFiles:
                     file.reconfigure(write_through=True)
                 elif file.writable():
                     self._writers.append(file)
-        self._library_buffers = LibraryBuffers(self._other_outputs, self._connections)
+        self._library_buffers = LibraryBuffers(
+            self._other_outputs, self._connections, self._cpp_buffers
+        )
 
     def flush_files(self) -> None:
         """Raises OSError if this clone has written to a file whose descriptor is detached."""

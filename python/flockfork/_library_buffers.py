@@ -16,6 +16,8 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
+from ._cpp_streams import find_stream_buffers, read_buffer_state
+
 _C_LIBRARY = ctypes.CDLL(None)
 _get_first_stream = ctypes.CFUNCTYPE(ctypes.c_void_p)(("_IO_iter_begin", _C_LIBRARY))
 _get_next_stream = ctypes.CFUNCTYPE(ctypes.c_void_p, ctypes.c_void_p)(("_IO_iter_next", _C_LIBRARY))
@@ -24,6 +26,7 @@ _get_stream_fd = _StreamFunction(("fileno", _C_LIBRARY))
 _is_stream_writable = _StreamFunction(("__fwritable", _C_LIBRARY))
 _is_stream_readable = _StreamFunction(("__freadable", _C_LIBRARY))
 _count_pending_bytes = _StreamFunction(("__fpending", _C_LIBRARY))
+_get_buffer_size = _StreamFunction(("__fbufsize", _C_LIBRARY))
 _has_error = _StreamFunction(("ferror", _C_LIBRARY))
 _purge_stream = _StreamFunction(("__fpurge", _C_LIBRARY))
 _flush_stream = _StreamFunction(("fflush", _C_LIBRARY))
@@ -119,6 +122,11 @@ def _is_log(fd: int) -> bool:
     return False
 
 
+def find_cpp_buffers() -> dict[int, int]:
+    streams = [stream for stream, _ in _list_c_streams() if _get_buffer_size(stream) == 0]
+    return find_stream_buffers(streams)
+
+
 def _has_write_transaction(connection: Any, schema: bytes) -> bool:
     with _ignore_errors:  # The function needs SQLite 3.34.
         sqlite = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
@@ -140,7 +148,10 @@ def _list_written_databases(connection: Any) -> Iterator[str]:
 class LibraryBuffers:
     """Created in a clone, before its first task."""
 
-    def __init__(self, files: list[Any], connections: list[Any]) -> None:
+    def __init__(
+        self, files: list[Any], connections: list[Any], cpp_buffers: dict[int, int]
+    ) -> None:
+        self._cpp_buffers = cpp_buffers
         self._file_states = [(file, _read_file_state(file)) for file in files]
         self._change_counts = []
         for connection in connections:
@@ -150,7 +161,12 @@ class LibraryBuffers:
         for stream, fd in _list_c_streams():
             if _is_log(fd) or not _is_stream_readable(stream):
                 _purge_stream(stream)  # The parent writes these bytes.
-            self._stream_states[stream, fd] = (_count_pending_bytes(stream), _has_error(stream))
+            self._stream_states[stream, fd] = self._read_stream_state(stream)
+
+    def _read_stream_state(self, stream: int) -> tuple[int, int]:
+        if (address := self._cpp_buffers.get(stream)) is not None:
+            return read_buffer_state(address)
+        return _count_pending_bytes(stream), _has_error(stream)
 
     def check_unwritten(self) -> None:
         """Raises OSError if this clone has written to one of the buffers."""
@@ -170,5 +186,5 @@ class LibraryBuffers:
                 continue
             if _is_log(fd):
                 _flush_stream(stream)
-            elif (_count_pending_bytes(stream), _has_error(stream)) != expected:
+            elif self._read_stream_state(stream) != expected:
                 raise create_write_error(f"/dev/fd/{fd}")

@@ -5,6 +5,7 @@ import ctypes
 import dataclasses
 import errno
 import logging
+import math
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import partial
@@ -29,6 +30,7 @@ _TASKS_PER_CLONE = 128
 _MAX_OUTSTANDING_TASK_COUNT = 32768
 _RECOVERY_TIMEOUT_SECONDS = 15.0
 _RECOVERY_INTERVAL_SECONDS = 0.2
+_CONNECTION_ERRNOS = (errno.ECONNRESET, errno.ECONNREFUSED)
 _RESET_IF_ABANDONED_FLAG = 1 << 29  # From src/base/task_protocol.h.
 
 
@@ -74,7 +76,7 @@ class MapJob:
                     yield from self._exchange_tasks(queue, reporter)
                     return
                 except FlockforkError as error:
-                    if error.errno not in (errno.ECONNRESET, errno.ECONNREFUSED):
+                    if error.errno not in _CONNECTION_ERRNOS:
                         raise
                     logging.getLogger("flockfork").warning(
                         "flockfork: %s; forking again", error.strerror
@@ -93,9 +95,11 @@ class MapJob:
     def _restart_job(
         self, process: RetainedProcess, resources: contextlib.ExitStack, wait_start_time: float
     ) -> TaskQueue:
+        timeout = self._request.queue_timeout
+        daemon_deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
         while True:
-            is_last_attempt = time.monotonic() >= deadline
+            attempt_time = time.monotonic()
             resources.close()
             try:
                 queue = resources.enter_context(TaskQueue(0, _RESET_IF_ABANDONED_FLAG))
@@ -106,7 +110,10 @@ class MapJob:
                 )
                 return queue
             except FlockforkError as error:
-                if is_last_attempt or error.errno in (errno.ESTALE, errno.EHOSTDOWN):
+                if error.errno in _CONNECTION_ERRNOS:
+                    renewed_deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
+                    deadline = max(deadline, min(renewed_deadline, daemon_deadline))
+                if attempt_time >= deadline or error.errno in (errno.ESTALE, errno.EHOSTDOWN):
                     raise
             time.sleep(_RECOVERY_INTERVAL_SECONDS)
 
@@ -120,9 +127,14 @@ class MapJob:
         self._retained_process.shared_state.check_unchanged()
 
     def _fork_clones(
-        self, address: TaskQueueAddress, prepare_child: Callable[[], None] = lambda: None
+        self, address: TaskQueueAddress, retain_child: Callable[[], None] = lambda: None
     ) -> None:
         """Returns only in the parent."""
+
+        def prepare_child() -> None:
+            retain_child()
+            self._worker.files.find_native_buffers()
+
         self._cluster = self._request.fork_clones(
             self._get_clone_count(), address, prepare_child, self._prepare_clone
         )
@@ -144,11 +156,16 @@ class MapJob:
             self._cluster = None
 
     def _close_lost_fork(self) -> None:
-        """Raises if the fork was killed on request while this host's daemon was down."""
+        """Raises if the fork was killed or removed on request, or while that is unknown."""
         if self._cluster is None:
             return
-        if library.ff_get_wait_reason(self._cluster.handle, None, 0) == -errno.ECANCELED:
-            raise create_error(errno.EHOSTDOWN, f"fork {self._cluster.fork_id} was killed")
+        name = f"fork {self._cluster.fork_id}"
+        error_number = -library.ff_get_wait_reason(self._cluster.handle, None, 0)
+        if error_number in (errno.ECANCELED, errno.ENOENT):
+            raise create_error(errno.EHOSTDOWN, f"{name} was killed or removed")
+        if error_number > 0 and error_number != errno.EPERM:
+            cause = library.ff_get_last_error().decode(errors="replace")
+            raise create_error(errno.ECONNRESET, f"{name} may have been killed: {cause}")
         self._close_cluster()
 
     def _describe_wait(self) -> str | None:

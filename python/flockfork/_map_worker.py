@@ -3,12 +3,14 @@
 import gc
 import os
 import pickle
+import sys
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
-from ._absent_workers import forget_absent_workers
+from ._absent_workers import forget_absent_workers, list_semaphores
 from ._clone_output import Call, CloneOutput, flush_c_stdout
+from ._deadlock_detector import start_deadlock_detector
 from ._inherited_files import InheritedFiles
 from ._item_failure import ItemFailure, describe_failure
 from ._tasks import MAX_OUTPUT_BYTES, claim_tasks, complete_task
@@ -23,12 +25,16 @@ class Worker:
     items: Sequence[Any]
     files: InheritedFiles
     output: CloneOutput
+    semaphores: list[range] = field(default_factory=list_semaphores)
+    parent_thread_count: int = field(default_factory=lambda: len(sys._current_frames()))
 
     def prepare_clone(self) -> None:
         gc.freeze()  # A full collection would fetch every inherited container.
         self.files.replace_buffers()
         self.output.redirect_output()
-        forget_absent_workers()
+        forget_absent_workers(self.semaphores)
+        if self.parent_thread_count > 1:
+            start_deadlock_detector()
 
     def execute_tasks(self, cluster: Cluster) -> None:
         for task_id, data in claim_tasks(cluster.handle):

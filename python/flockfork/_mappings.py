@@ -11,6 +11,10 @@ class MemoryMapping(NamedTuple):
     inode: int
     name: bytes
 
+    @property
+    def is_semaphore(self) -> bool:
+        return self.name.startswith(b"/dev/shm/sem.")
+
 
 def read_mappings() -> Iterator[MemoryMapping]:
     for line in Path("/proc/self/maps").read_bytes().split(b"\n")[:-1]:

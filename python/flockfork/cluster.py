@@ -19,11 +19,12 @@ from types import TracebackType
 from typing import IO, Any, NoReturn
 
 from ._buffers import Buffer, borrow_buffer
+from ._event_loops import call_fork_function
 from ._fork_hooks import Hook, collect_fork_hooks, run_fork_hooks
 from ._import_guard import install_import_guard, record_module_names
 from ._interpreter import prefetch_interpreter
-from ._library import FF_FORK_CANCELLABLE, FF_FORK_ELASTIC, CancellationCheck
-from ._library import ForkAttributes, ForkOptions, MemberRecord
+from ._library import FF_FORK_CALLING_THREAD, FF_FORK_CANCELLABLE, FF_FORK_ELASTIC
+from ._library import CancellationCheck, ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
 from .errors import CloneFailedError, FlockforkError
 from .hints import apply_scratch_marks, take_scratch_views
@@ -290,7 +291,11 @@ def fork_with_attributes(
     handle = ctypes.c_void_p()
     try:
         apply_scratch_marks(scratch_views)
-        result = library.ff_fork_with_attributes(options, attributes, handle)
+        arguments = (options, attributes, handle)
+        if attributes.flags & FF_FORK_CALLING_THREAD:
+            result = library.ff_fork_with_attributes(*arguments)
+        else:
+            result = call_fork_function(library.ff_fork_with_attributes, *arguments)
         if interrupts:
             raise interrupts.pop()
         member_id = check_result(result)

@@ -217,6 +217,41 @@ def test_write_into_the_buffer_of_a_library_fails(run_script, setup):
     """)
 
 
+def test_write_into_a_cpp_stream_fails(run_script, tmp_path):
+    (tmp_path / "writer.cc").write_text("""
+        #include <fstream>
+        std::ofstream output("output");
+        std::fstream* both = new std::fstream("writer.cc");
+        extern "C" void write_output(int size) { output << std::string(size, 'x'); }
+        extern "C" void write_both(int value) { *both << value; }
+        extern "C" int read_both(int offset) { return both->seekg(offset).get(); }
+    """)
+    run_script("""
+        import ctypes, subprocess
+        subprocess.run("c++ -shared -fPIC writer.cc -o writer.so".split(), check=True)
+        writer = ctypes.CDLL("./writer.so")
+        writer.write_output(1)
+        assert map_items(writer.read_both, [0, 9999], clone_count=1) == [10, -1]
+        for write in (writer.write_output, writer.write_both):
+            for size in (1, 100000):
+                with raises(OSError, match="a clone cannot write"):
+                    map_items(write, [size])
+    """)
+
+
+def test_stored_write_of_a_buffered_compressor_fails(run_script):
+    run_script("""
+        import gzip, io
+        class BufferedGzipFile(gzip.GzipFile):  # As in Python 3.12.
+            def write(self, data):
+                return self._buffer.write(data)
+        file = BufferedGzipFile("out", "wb")
+        file._buffer = io.BufferedWriter(io.BytesIO())
+        with raises(OSError, match="a clone cannot write"):
+            map_items(file.write, [b"x"])
+    """)
+
+
 def test_stored_methods_and_the_buffer_of_a_replaced_stdout_reach_the_parent(run_script):
     run_script("""
         import contextlib, csv, io
@@ -301,11 +336,32 @@ def test_multiprocessing_synchronization_fails_in_clones(run_script):
     """)
 
 
-def test_stored_acquire_of_a_multiprocessing_lock_fails(run_script):
-    run_script("""
+@pytest.mark.parametrize("lock", ["lock", "multiprocessing.Lock()"], ids=["kept", "dropped"])
+def test_stored_acquire_of_a_multiprocessing_lock_fails(run_script, lock):
+    run_script(f"""
         lock = multiprocessing.Lock()
         with raises(flockfork.CloneFailedError, match="shared memory"):
-            map_items(lock.acquire, [False], max_attempts=1)
+            map_items({lock}.acquire, [False], max_attempts=1)
+    """)
+
+
+def test_wait_for_an_absent_thread_fails(run_script):
+    run_script("""
+        import ctypes, queue
+        lock, requests = threading.Lock(), queue.Queue()
+        lock.acquire()
+        start_thread(threading.Event().wait)
+        for wait in (lock.acquire, requests.get):
+            with raises(OSError, match="deadlock"):
+                map_items(wait, [True])
+        lock_mutex, mutex = ctypes.CDLL(None).pthread_mutex_lock, ctypes.create_string_buffer(40)
+        lock_mutex(mutex)
+        with raises(flockfork.CloneFailedError):
+            map_items(lock_mutex, [mutex], max_attempts=1)
+        def wait_for_own_thread(seconds):
+            threading.Timer(seconds, requests.put, [7]).start()
+            return requests.get()
+        assert map_items(wait_for_own_thread, [5]) == [7]
     """)
 
 

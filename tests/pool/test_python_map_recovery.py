@@ -78,8 +78,42 @@ def test_changed_shared_state_fails_the_job(run_script, setup):
     """)
 
 
-@pytest.mark.parametrize("earlier_restart_count", [0, 1])
-def test_kill_while_the_daemon_is_down_ends_the_job(run_script, earlier_restart_count):
+@pytest.mark.parametrize("directory", [".", "/dev/shm"], ids=["disk", "tmpfs"])
+def test_mapped_write_of_another_process_fails_the_job(run_script, directory):
+    run_script(f"""
+        import mmap, multiprocessing, tempfile
+        file = tempfile.NamedTemporaryFile("rb", buffering=0, dir="{directory}")
+        os.truncate(file.name, 1)
+        connection, writer_connection = multiprocessing.Pipe()
+        def write_values():
+            memory = mmap.mmap(os.open(file.name, os.O_RDWR), 0)
+            while True:
+                memory[0] = writer_connection.recv()
+                writer_connection.send(None)
+        def write_value(value):
+            connection.send(value)
+            connection.recv()
+        multiprocessing.get_context("fork").Process(target=write_values, daemon=True).start()
+        write_value(1)
+        with raises(flockfork.FlockforkError, match="has changed since the call"):
+            map_across_restart(file.read, lambda: write_value(2))
+    """)
+
+
+def test_job_waits_for_a_daemon_that_stays_down(run_script):
+    run_script("""
+        def restart_daemon():
+            subprocess.run([sys.argv[1], "local", "fault", "host0", "kill-daemon"], check=True)
+            time.sleep(17)
+            subprocess.run([sys.argv[1], "local", "fault", "host0", "restart"], check=True)
+        assert map_across_restart(int, int) == [0, 0]
+    """)
+
+
+@pytest.mark.parametrize(
+    "command, earlier_restart_count", [("kill", 0), ("kill", 1), ("remove", 0)]
+)
+def test_kill_while_the_daemon_is_down_ends_the_job(run_script, command, earlier_restart_count):
     run_script(f"""
         import json
         def run_command(*arguments):
@@ -92,10 +126,23 @@ def test_kill_while_the_daemon_is_down_ends_the_job(run_script, earlier_restart_
             forks = json.loads(run_command("forks", "--json"))
             run_command("local", "fault", "host0", "kill-daemon")
             for fork in forks:
-                run_command("local", "exec", "host1", "--", sys.argv[1], "kill", fork["fork_id"])
+                command = [sys.argv[1], "{command}", fork["fork_id"]]
+                run_command("local", "exec", "host1", "--", *command)
             run_command("local", "fault", "host0", "restart")
         with raises(flockfork.FlockforkError, match="was killed"):
             map_across_restart(int, int)
+    """)
+
+
+def test_job_does_not_fork_again_while_a_kill_is_unknown(run_script):
+    run_script("""
+        import errno
+        def fail_next_queries():
+            results = iter([-errno.ETIMEDOUT, -errno.ECANCELED])
+            get_wait_reason = lambda handle, buffer, capacity: 0 if buffer else next(results)
+            flockfork._library.library.ff_get_wait_reason = get_wait_reason
+        with raises(flockfork.FlockforkError, match="was killed"):
+            map_across_restart(int, fail_next_queries)
     """)
 
 

@@ -462,3 +462,22 @@ def test_mappy_example_equals_one_process(run_python, tmp_path):
     )
     assert actual == expected
     assert float(actual.splitlines()[1].split("\t")[1]) > 0.3
+
+
+def test_event_loops_of_all_threads_continue_in_clones(run_script):
+    run_script("""
+        import asyncio, queue
+        loops = queue.Queue()
+        async def spin_loop():
+            loops.put(asyncio.get_running_loop())
+            while True:
+                await asyncio.sleep(1e-6)
+        async def fork_in_coroutine(other_loop):
+            def run_coroutine():
+                asyncio.get_running_loop()
+                future = asyncio.run_coroutine_threadsafe(asyncio.sleep(0.1, 7), other_loop)
+                return future.result(60)
+            assert call_in_each_clone(run_coroutine, 2) == [run_coroutine()] * 2
+        threading.Thread(target=asyncio.run, args=[spin_loop()], daemon=True).start()
+        asyncio.run(fork_in_coroutine(loops.get()))
+    """)

@@ -5,8 +5,9 @@
 cat >writer.cc <<'CC'
 #include <fstream>
 static std::ofstream output("output.txt");
-extern "C" void write_line(int value) { output << value << '\n'; }
-extern "C" void close_output() { output.close(); }
+static std::string buffer;
+extern "C" void write_line(int value) { buffer += std::to_string(value) + '\n'; }
+extern "C" void close_output() { output << buffer << std::flush; }
 CC
 c++ -shared -fPIC writer.cc -o writer.so || exit 2
 cat >parent.py <<'PYTHON'

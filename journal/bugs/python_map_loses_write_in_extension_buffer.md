@@ -1,0 +1,18 @@
+# An item's write vanishes in a buffer of native code
+
+Found by a tester (a model), area `review_clients`: `python_map_loses_write_in_extension_buffer`.
+
+**Symptom.** `map` succeeded, and a line that an item wrote to the parent's `std::ofstream` was lost.
+
+**Cause.** libstdc++ has its own buffer in front of an unused C stream, and no list of its streams.
+
+**Fix.** Partial. If a writable C stream has no buffer, the captured child searches up to 1 GiB of its memory for pointers to it, and
+identifies the C++ stream by its `type_info`. Clones then compare its pending bytes and its state. The first version found its own copy of
+the object in the search buffer.
+
+**Open.** A buffer that the program defines, such as a string that it writes out later, cannot be told from any other object that an item
+may change, like a cache. Running the destructors in a child of the clone would reveal some, but would also delete the parent's temporary
+files. Refusing all parents with an unexplained writable descriptor would refuse ordinary ones, and miss a file that is opened later.
+
+**Test.** `test_write_into_a_cpp_stream_fails` in `tests/pool/test_python_map_parents.py` failed on the old code. The remainder is the
+expected failure `tests/known_bugs/scripts/python_map_loses_write_in_extension_buffer.sh`.
